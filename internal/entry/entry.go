@@ -1,0 +1,107 @@
+// Package entry defines one record of the replicated log and its encoding.
+//
+// An entry holds effects, not requests: the leader has already evaluated the
+// transaction, so applying an entry cannot fail. Entries are immutable and are
+// encoded once; the same bytes go to followers, the local log and the bucket.
+package entry
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// An Epoch is one holder's tenure of the leader lease. It only grows.
+type Epoch uint64
+
+// An Index numbers the log's entries from 1.
+type Index uint64
+
+// A Checksum covers an entry and, through the chain, every entry before it.
+type Checksum uint64
+
+// An Incarnation is the random id that a process draws when it starts, so that
+// it is never mistaken for an earlier process on the same node. It is never 0.
+type Incarnation uint64
+
+// A Position names an entry and the whole log up to it: two logs that share a
+// Position are equal up to there.
+type Position struct {
+	Epoch    Epoch    `json:"epoch"`
+	Index    Index    `json:"index"`
+	Revision int64    `json:"revision"` // the store's revision once the entry is applied
+	Checksum Checksum `json:"checksum,string"`
+}
+
+// Origin is the position of the empty log. As in etcd, revisions start at 1.
+var Origin = Position{Revision: 1}
+
+// Compare orders the ends of two logs by epoch, then index.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Epoch, q.Epoch), cmp.Compare(p.Index, q.Index))
+}
+
+func (p Position) String() string {
+	return fmt.Sprintf("%d/%d@%d", p.Epoch, p.Index, p.Revision)
+}
+
+// A KeyValue is one version of a key, with etcd's meaning for each field.
+type KeyValue struct {
+	Key, Value     []byte
+	CreateRevision int64
+	ModRevision    int64
+	Version        int64 // 0 in a deletion, which has only Key and ModRevision
+	Lease          int64
+}
+
+// Deleted reports whether kv records the key's deletion.
+func (kv *KeyValue) Deleted() bool { return kv.Version == 0 }
+
+// A Body is what an entry does. The entry that opens an epoch has an empty one.
+type Body struct {
+	// Changes all take the next revision, in this order.
+	Changes []KeyValue
+	// Effects is everything that is not a key: key leases, compaction, request
+	// ids. Package store encodes it.
+	Effects []byte
+	// JumpTo, if not 0, is the revision to skip ahead to. Only recovery uses it,
+	// and never together with Changes.
+	JumpTo int64
+}
+
+// A Stamp says when the leader made an entry. Both parts count milliseconds.
+type Stamp struct {
+	// Wall is the leader's Unix time. It steers retention, never correctness.
+	Wall int64
+	// Clock is the time that the cluster has spent with a leader. It never goes
+	// back and never runs ahead of real time, so key leases expire by it.
+	Clock int64
+}
+
+// Time returns Wall as a time.
+func (s Stamp) Time() time.Time { return time.UnixMilli(s.Wall) }
+
+// An Entry is one record of the log. Its byte slices alias its encoding.
+type Entry struct {
+	Position
+	Stamp
+	Body
+	parent  Checksum
+	encoded []byte
+}
+
+// Follows reports whether e is the entry right after p in p's log.
+func (e *Entry) Follows(p Position) bool {
+	return e.Index == p.Index+1 && e.parent == p.Checksum
+}
+
+// Bytes returns e's encoding, which must not be modified.
+func (e *Entry) Bytes() []byte { return e.encoded }
+
+// A Record is an entry with what it replaced. It is the unit of history: it
+// serves a prev_kv watch by itself, and can be undone.
+type Record struct {
+	*Entry
+	// Previous[i] is the version that Changes[i] replaced, or nil.
+	Previous []*KeyValue
+}
