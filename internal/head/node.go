@@ -1,0 +1,34 @@
+package head
+
+import (
+	"fmt"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+// A Node is the record at nodes/<name>, written only by that node. It is how
+// nodes find each other, and how they reach a leader that cannot hear them.
+// Nothing that keeps a promise depends on it.
+type Node struct {
+	Member
+	PeerAddress string `json:"peer_address"`
+	ClientURL   string `json:"client_url"`
+	// Serial grows with each record that this incarnation writes.
+	Serial uint64 `json:"serial"`
+	// Against, if not 0, petitions that epoch's holder to give way.
+	Against entry.Epoch `json:"against,omitempty"`
+	// Left says that the node stopped cleanly.
+	Left bool `json:"left,omitempty"`
+}
+
+// Encode returns the record's stored form.
+func (n *Node) Encode() []byte { return wrap(n) }
+
+// DecodeNode checks and decodes a stored record.
+func DecodeNode(b []byte) (Node, error) {
+	var n Node
+	if err := unwrap(b, &n); err != nil {
+		return Node{}, fmt.Errorf("node record: %w", err)
+	}
+	return n, nil
+}
