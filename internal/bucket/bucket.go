@@ -23,7 +23,8 @@ var (
 type Bucket interface {
 	// Get returns a whole object and its ETag.
 	Get(ctx context.Context, name string) (data []byte, etag string, err error)
-	// GetRange returns length bytes from offset, or fewer if the object ends first.
+	// GetRange returns length bytes from offset, or fewer (even none) if the
+	// object ends first. The length must be positive.
 	GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	// Put stores an object if cond holds, and returns its ETag.
 	Put(ctx context.Context, name string, data []byte, cond Condition) (etag string, err error)
@@ -37,6 +38,12 @@ type Bucket interface {
 type Condition struct {
 	Absent bool   // the object must not exist
 	ETag   string // if not empty, the object must exist with this ETag
+}
+
+// Holds reports whether c allows a put over the object whose ETag is current,
+// which is empty if there is no object.
+func (c Condition) Holds(current string) bool {
+	return (!c.Absent || current == "") && (c.ETag == "" || c.ETag == current)
 }
 
 // An Object is one row of a listing.
