@@ -1,0 +1,88 @@
+// Package clustertest ties a cluster's life to a test's.
+package clustertest
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/cairn-kv/cairn/test/cluster"
+)
+
+// Patience is how long a test waits for what must happen in the end. It is far
+// more than anything should take, so that a slow machine fails no test.
+const Patience = 2 * time.Minute
+
+const logLinesShown = 40
+
+// Start starts a cluster that ends with the test. A node's panic, data race or
+// unexpected exit fails the test. A failed test shows the logs, and keeps them.
+func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
+	t.Helper()
+	if config.Dir == "" {
+		config.Dir = t.TempDir()
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			showLogs(t, filepath.Join(config.Dir, "logs"))
+		}
+	})
+	if config.Binary == "" {
+		var err error
+		if config.Binary, err = cluster.Build(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c, err := cluster.Start(Context(t), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := c.Close(); err != nil {
+			t.Error(err)
+		}
+	})
+	return c
+}
+
+// Context returns a context that ends when Patience or the test does.
+func Context(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// Client returns a stock etcd client that is closed when the test ends.
+func Client(t testing.TB, endpoints ...string) *clientv3.Client {
+	t.Helper()
+	client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { client.Close() })
+	return client
+}
+
+func showLogs(t testing.TB, dir string) {
+	logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
+	for _, path := range logs {
+		log, _ := os.ReadFile(path)
+		lines := strings.SplitAfter(string(log), "\n")
+		t.Logf("%s ends:\n%s", filepath.Base(path), strings.Join(lines[max(0, len(lines)-logLinesShown):], ""))
+	}
+	kept, err := os.MkdirTemp("", "cairn-logs-")
+	if err == nil {
+		err = os.CopyFS(kept, os.DirFS(dir))
+	}
+	if err != nil {
+		t.Log("could not keep the logs:", err)
+		return
+	}
+	t.Log("the whole logs are in", kept)
+}

@@ -1,0 +1,181 @@
+package cluster
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+)
+
+// Cut silently holds up all that one node sends to another, until Heal. Nodes
+// send only on connections that they dialled, so the other way still works.
+func (c *Cluster) Cut(from, to *Node) {
+	if !c.config.Proxies {
+		panic("cluster: partitions need Config.Proxies")
+	}
+	c.network.mu.Lock()
+	defer c.network.mu.Unlock()
+	if c.network.cuts == nil {
+		c.network.cuts, c.network.healed = map[link]bool{}, make(chan struct{})
+	}
+	c.network.cuts[link{from, to}] = true
+}
+
+// Isolate cuts the given nodes off from all others, both ways. Clients and the
+// bucket can still reach them.
+func (c *Cluster) Isolate(side ...*Node) {
+	for _, inside := range side {
+		for _, outside := range c.Others(side...) {
+			c.Cut(inside, outside)
+			c.Cut(outside, inside)
+		}
+	}
+}
+
+// Heal ends every cut. As with TCP, what was held up arrives late.
+func (c *Cluster) Heal() { c.network.heal() }
+
+type link struct{ from, to *Node }
+
+// network is the state of the links between nodes.
+type network struct {
+	relays sync.WaitGroup
+
+	mu     sync.Mutex // guards cuts and healed
+	cuts   map[link]bool
+	healed chan struct{} // closed when cuts is next emptied
+}
+
+func (n *network) heal() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.cuts != nil {
+		close(n.healed)
+		n.cuts = nil
+	}
+}
+
+// close waits for the relays, which end once their nodes have.
+func (n *network) close() {
+	n.heal()
+	n.relays.Wait()
+}
+
+// pass returns when a link is not cut. Finding a dialler is slow, so it asks
+// only while there are cuts.
+func (n *network) pass(from func() *Node, to *Node) {
+	n.mu.Lock()
+	whole := n.cuts == nil
+	n.mu.Unlock()
+	if whole {
+		return
+	}
+	l := link{from(), to}
+	n.mu.Lock()
+	// A dialler that can't be found has died, and might have been cut off.
+	cut, healed := n.cuts[l] || n.cuts != nil && l.from == nil, n.healed
+	n.mu.Unlock()
+	if cut {
+		<-healed
+	}
+}
+
+// proxy relays connections to a node's peer port until the listener is closed.
+// That happens when the node exits, so that its address refuses as its own would.
+func (c *Cluster) proxy(to *Node) (net.Listener, error) {
+	listener, err := net.Listen("tcp", to.proxyAddress)
+	if err != nil {
+		return nil, err
+	}
+	c.network.relays.Go(func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			c.network.relays.Go(func() { c.relay(conn, to) })
+		}
+	})
+	return listener, nil
+}
+
+func (c *Cluster) relay(dialled net.Conn, to *Node) {
+	defer dialled.Close()
+	from := sync.OnceValue(func() *Node { return c.dialler(dialled) })
+	c.network.relays.Go(func() { from() }) // while it is still there
+	pass := func() { c.network.pass(from, to) }
+	pass()
+	target, err := net.Dial("tcp", to.PeerAddress)
+	if err != nil {
+		return
+	}
+	c.network.relays.Go(func() { pump(target, dialled, pass) })
+	pump(dialled, target, pass)
+}
+
+// pump copies src to dst, and then closes both. Even the close must pass.
+func pump(dst, src net.Conn, pass func()) {
+	defer dst.Close()
+	defer src.Close()
+	buffer := make([]byte, 256<<10)
+	for {
+		n, err := src.Read(buffer)
+		pass()
+		if err != nil {
+			return
+		}
+		if _, err := dst.Write(buffer[:n]); err != nil {
+			return
+		}
+	}
+}
+
+// dialler returns the node whose process holds conn's other end, or nil.
+func (c *Cluster) dialler(conn net.Conn) *Node {
+	// The kernel's table can skip a row when it changes under a reader.
+	const attempts = 3
+	for range attempts {
+		socket := farSocket(conn)
+		for _, n := range c.Nodes() {
+			if socket != "" && n.Running() && hasOpen(n.PID(), socket) {
+				return n
+			}
+		}
+	}
+	return nil
+}
+
+// farSocket returns the name under /proc of conn's other end, or "".
+func farSocket(conn net.Conn) string {
+	table, err := os.Open("/proc/net/tcp")
+	if err != nil {
+		return ""
+	}
+	defer table.Close()
+	far := fmt.Sprintf(":%04X", conn.RemoteAddr().(*net.TCPAddr).Port)
+	near := fmt.Sprintf(":%04X", conn.LocalAddr().(*net.TCPAddr).Port)
+	const localColumn, remoteColumn, inodeColumn = 1, 2, 9
+	for rows := bufio.NewScanner(table); rows.Scan(); {
+		if !strings.Contains(rows.Text(), far) {
+			continue
+		}
+		row := strings.Fields(rows.Text())
+		if strings.HasSuffix(row[localColumn], far) && strings.HasSuffix(row[remoteColumn], near) {
+			return "socket:[" + row[inodeColumn] + "]"
+		}
+	}
+	return ""
+}
+
+func hasOpen(pid int, file string) bool {
+	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+	for _, descriptor := range descriptors {
+		if target, _ := os.Readlink(descriptor); target == file {
+			return true
+		}
+	}
+	return false
+}
