@@ -1,0 +1,116 @@
+package store
+
+import (
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// Answer builds the response to a transaction that was accepted with verdict v.
+// It asks at for the keys that the transaction saw, unless it needs none, and
+// for any older revision that it reads. Headers carry only revisions.
+func Answer(txn *pb.TxnRequest, v Verdict, at func(revision int64) (View, error)) (*pb.TxnResponse, error) {
+	ops := branch(txn, v.Succeeded)
+	response := &pb.TxnResponse{Header: header(v.Result()), Succeeded: v.Succeeded}
+	if !slices.ContainsFunc(ops, readsKeys) {
+		response.Responses = make([]*pb.ResponseOp, len(ops))
+		for i := range ops {
+			response.Responses[i] = putResponse(v.Result(), nil)
+		}
+		return response, nil
+	}
+	base, err := at(v.Revision)
+	if err != nil {
+		return nil, err
+	}
+	a := answerer{draft: draft{base: base}, at: at}
+	if response.Responses, err = a.answerAll(ops); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+func readsKeys(op *pb.RequestOp) bool {
+	put := op.GetRequestPut()
+	return put == nil || put.PrevKv
+}
+
+func header(revision int64) *pb.ResponseHeader { return &pb.ResponseHeader{Revision: revision} }
+
+func putResponse(revision int64, previous *mvccpb.KeyValue) *pb.ResponseOp {
+	r := &pb.PutResponse{Header: header(revision), PrevKv: previous}
+	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: r}}
+}
+
+// An answerer runs a transaction again, this time for its responses.
+type answerer struct {
+	draft
+	at func(revision int64) (View, error)
+}
+
+func (a *answerer) answerAll(ops []*pb.RequestOp) (responses []*pb.ResponseOp, err error) {
+	responses = make([]*pb.ResponseOp, len(ops))
+	for i, op := range ops {
+		switch op := op.GetRequest().(type) {
+		case *pb.RequestOp_RequestRange:
+			responses[i], err = a.answerRange(op.RequestRange)
+		case *pb.RequestOp_RequestPut:
+			responses[i], err = a.answerPut(op.RequestPut)
+		case *pb.RequestOp_RequestDeleteRange:
+			responses[i], err = a.answerDeleteRange(op.RequestDeleteRange)
+		case *pb.RequestOp_RequestTxn:
+			responses[i], err = a.answerTxn(op.RequestTxn)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return responses, nil
+}
+
+func (a *answerer) answerRange(r *pb.RangeRequest) (_ *pb.ResponseOp, err error) {
+	view := a.base
+	switch {
+	case r.Revision > 0 && r.Revision != view.Revision():
+		if view, err = a.at(r.Revision); err != nil {
+			return nil, err
+		}
+	case r.Revision <= 0 && len(a.changes) > 0:
+		view = &a.draft
+	}
+	response, err := Range(view, r)
+	if err != nil {
+		return nil, err
+	}
+	response.Header = header(a.Revision())
+	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: response}}, nil
+}
+
+func (a *answerer) answerPut(r *pb.PutRequest) (*pb.ResponseOp, error) {
+	previous, err := a.put(r)
+	if previous == nil || !r.PrevKv {
+		return putResponse(a.Revision(), nil), err
+	}
+	return putResponse(a.Revision(), Message(previous)), err
+}
+
+func (a *answerer) answerDeleteRange(r *pb.DeleteRangeRequest) (*pb.ResponseOp, error) {
+	deleted, err := a.deleteRange(r)
+	response := &pb.DeleteRangeResponse{Header: header(a.Revision()), Deleted: int64(len(deleted))}
+	if r.PrevKv {
+		response.PrevKvs = messages(deleted)
+	}
+	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: response}}, err
+}
+
+func (a *answerer) answerTxn(txn *pb.TxnRequest) (*pb.ResponseOp, error) {
+	succeeded, err := allHold(a.base, txn.GetCompare())
+	if err != nil {
+		return nil, err
+	}
+	// etcd leaves a nested transaction's header empty.
+	response := &pb.TxnResponse{Header: header(0), Succeeded: succeeded}
+	response.Responses, err = a.answerAll(branch(txn, succeeded))
+	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: response}}, err
+}

@@ -1,0 +1,152 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/codec"
+)
+
+// A Kind says what a Command asks for, and which of its fields count.
+type Kind uint8
+
+// The kinds of command.
+const (
+	KindTxn     Kind = iota + 1 // Txn
+	KindCompact                 // Revision
+	KindGrant                   // Lease, TTL
+	KindRevoke                  // Lease
+	KindRenew                   // Leases
+	KindClock                   // tell the leader's clock
+	KindFence                   // give the verdict on the proposal's id, or see that there never is another
+	kindEnd
+)
+
+// A Command is a request that only the leader can decide.
+type Command struct {
+	Kind     Kind
+	Txn      *pb.TxnRequest
+	Revision int64
+	Lease    int64
+	TTL      int64 // seconds
+	Leases   []int64
+}
+
+// Put returns the transaction that makes only this put.
+func Put(r *pb.PutRequest) Command {
+	return only(&pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: r}})
+}
+
+// DeleteRange returns the transaction that makes only this deletion.
+func DeleteRange(r *pb.DeleteRangeRequest) Command {
+	return only(&pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: r}})
+}
+
+func only(op *pb.RequestOp) Command {
+	return Command{Kind: KindTxn, Txn: &pb.TxnRequest{Success: []*pb.RequestOp{op}}}
+}
+
+// Idempotent reports whether c may be carried out twice, and so needs no id.
+func (c Command) Idempotent() bool { return c.Kind == KindRenew || c.Kind == KindClock }
+
+// Size returns a close upper bound on the length of c's encoding.
+func (c Command) Size() int {
+	return 1 + (4+len(c.Leases))*binary.MaxVarintLen64 + proto.Size(c.Txn)
+}
+
+// Append appends c's encoding, which runs to the end of whatever contains it.
+func (c Command) Append(b []byte) []byte {
+	b = append(b, byte(c.Kind))
+	if c.Kind == KindTxn {
+		b, err := proto.MarshalOptions{}.MarshalAppend(b, c.Txn)
+		if err != nil {
+			panic(fmt.Sprintf("store: cannot encode a transaction: %v", err))
+		}
+		return b
+	}
+	for _, v := range [...]int64{c.Revision, c.Lease, c.TTL, int64(len(c.Leases))} {
+		b = appendInt(b, v)
+	}
+	for _, id := range c.Leases {
+		b = appendInt(b, id)
+	}
+	return b
+}
+
+// DecodeCommand decodes what Append wrote. The result does not alias b.
+func DecodeCommand(b []byte) (Command, error) {
+	r := codec.NewReader(b)
+	c := Command{Kind: Kind(r.Byte())}
+	switch {
+	case c.Kind == KindTxn:
+		c.Txn = new(pb.TxnRequest)
+		if proto.Unmarshal(r.Take(r.Len()), c.Txn) != nil {
+			r.Fail("bad transaction")
+		}
+	case KindTxn < c.Kind && c.Kind < kindEnd:
+		c.Revision, c.Lease, c.TTL = readInt(&r), readInt(&r), readInt(&r)
+		for range r.Count() {
+			c.Leases = append(c.Leases, readInt(&r))
+		}
+	default:
+		r.Fail("unknown kind")
+	}
+	if err := r.Finish(); err != nil {
+		return Command{}, fmt.Errorf("command: %w", err)
+	}
+	return c, nil
+}
+
+// A RequestID makes a request safe to repeat. The zero RequestID is none.
+type RequestID struct {
+	Nonce [16]byte
+	// Since is a revision that the sender saw before it first sent the request.
+	// While the store remembers all that it decided since then, it can tell a
+	// request that was never applied from one that it has forgotten.
+	Since int64
+}
+
+// IsZero reports whether id is none.
+func (id RequestID) IsZero() bool { return id == RequestID{} }
+
+func (id RequestID) append(b []byte) []byte { return appendInt(append(b, id.Nonce[:]...), id.Since) }
+
+func readRequestID(r *codec.Reader) (id RequestID) {
+	copy(id.Nonce[:], r.Take(len(id.Nonce)))
+	id.Since = readInt(r)
+	return id
+}
+
+// A Proposal is a command on its way to the leader.
+type Proposal struct {
+	Command Command
+	ID      RequestID
+	// Repeat says that an earlier copy may still be on its way.
+	Repeat bool
+}
+
+// A proposal starts with flags, so that optional parts can be added to it.
+const proposalRepeat = 1
+
+// Append appends p's encoding, which runs to the end of whatever contains it.
+func (p Proposal) Append(b []byte) []byte {
+	return p.Command.Append(p.ID.append(append(b, flag(p.Repeat, proposalRepeat))))
+}
+
+// DecodeProposal decodes what Append wrote. The result does not alias b.
+func DecodeProposal(b []byte) (p Proposal, err error) {
+	r := codec.NewReader(b)
+	flags := r.Byte()
+	if flags&^proposalRepeat != 0 {
+		r.Fail("unknown flags")
+	}
+	p.Repeat, p.ID = flags&proposalRepeat != 0, readRequestID(&r)
+	if r.Err() != nil {
+		return Proposal{}, fmt.Errorf("proposal: %w", r.Err())
+	}
+	p.Command, err = DecodeCommand(r.Take(r.Len()))
+	return p, err
+}

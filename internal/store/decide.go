@@ -1,0 +1,135 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+// A command that would exceed either bound is refused as TooLarge.
+const (
+	// ChangeBytesMax bounds the encoded changes of one entry.
+	ChangeBytesMax = 47 << 20
+	// PreviousBytesMax bounds the keys and values that one entry replaces, which
+	// history stores, and reads back, as one record.
+	PreviousBytesMax = 256 << 20
+)
+
+// entrySize adds up an entry against its bounds.
+type entrySize struct{ changes, previous int64 }
+
+// add counts one change, and reports whether the entry still fits.
+func (s *entrySize) add(change, previous *entry.KeyValue) bool {
+	const deletionOverhead, putOverhead = 8, 5 * binary.MaxVarintLen64
+	if change.Deleted() {
+		s.changes += weight(change) + deletionOverhead
+	} else {
+		s.changes += weight(change) + putOverhead
+	}
+	s.previous += weight(previous)
+	return s.changes <= ChangeBytesMax && s.previous <= PreviousBytesMax
+}
+
+// Decide evaluates p. It returns the body of the entry that carries p out, or
+// nil if there is nothing to log. The verdict holds once that entry, or without
+// one s itself, is committed.
+//
+// A request with an id is carried out at most once, and a remembered one gets
+// its first verdict again. The first copy of a request that changes nothing
+// leaves no trace. A repeat must, or a first copy that arrived after it could
+// contradict its answer.
+func (s *State) Decide(p Proposal, now entry.Stamp) (Verdict, *entry.Body) {
+	var fx effects
+	if !p.Command.Idempotent() {
+		fx.id = p.ID
+	}
+	identified := !fx.id.IsZero()
+	if identified {
+		if v, settled := s.recall(fx.id); settled {
+			return v, nil
+		}
+	}
+
+	v, changes := s.evaluate(&p.Command, now, &fx)
+	fences := identified && (p.Repeat || p.Command.Kind == KindFence)
+	if !v.Wrote && !fx.compacts && len(fx.leases) == 0 && !fences {
+		return v, nil
+	}
+	if identified && !v.Wrote && s.requests.full() {
+		if fences {
+			return Verdict{Revision: v.Revision, Refusal: TooOld}, nil
+		}
+		return Verdict{Revision: v.Revision, Refusal: Overloaded}, nil
+	}
+	fx.verdict = v
+	return v, &entry.Body{Changes: changes, Effects: fx.append(make([]byte, 0, receiptBytes))}
+}
+
+// recall returns the verdict that a request gets for its id alone, if any.
+func (s *State) recall(id RequestID) (v Verdict, settled bool) {
+	v.Revision = s.Revision()
+	switch first := s.requests.find(id); {
+	case first != nil:
+		v = first.verdict()
+	case id.Since < s.requests.floor:
+		v.Refusal = TooOld
+	case id.Since > s.Revision():
+		v.Refusal = SinceAhead
+	default:
+		return v, false
+	}
+	return v, true
+}
+
+// evaluate returns c's verdict and changes, and adds its other effects to fx.
+func (s *State) evaluate(c *Command, now entry.Stamp, fx *effects) (v Verdict, changes []entry.KeyValue) {
+	v.Revision = s.Revision()
+	switch c.Kind {
+	case KindTxn:
+		changes, v.Succeeded, v.Refusal = s.transact(c.Txn)
+	case KindCompact:
+		v.Refusal = s.compact(c.Revision, fx)
+	case KindGrant:
+		v.Refusal = s.grant(c.Lease, c.TTL, now, fx)
+	case KindRevoke:
+		changes, v.Refusal = s.revoke(c.Lease, fx)
+	case KindRenew:
+		s.renew(c.Leases, now, fx)
+	case KindClock:
+		v.Clock = now.Clock
+	case KindFence:
+		v.Refusal = Fenced
+	default:
+		panic("store: a command without a kind")
+	}
+	v.Wrote = len(changes) > 0
+	return v, changes
+}
+
+func (s *State) compact(revision int64, fx *effects) Refusal {
+	switch {
+	case revision <= s.compacted:
+		return Compacted
+	case revision > s.Revision():
+		return FutureRevision
+	}
+	fx.compacts, fx.compactTo = true, revision
+	return Accepted
+}
+
+// Housekeep returns the body of an entry that the passing of time calls for, or
+// nil: one key lease's expiry, a higher floor for request ids, or just the clock.
+func (s *State) Housekeep(now entry.Stamp) *entry.Body {
+	next, leased := s.leases.byExpiry.first()
+	if leased && now.Clock > next.Expiry {
+		return s.expire(next)
+	}
+	if floor := s.requests.dueFloor(now.Clock); floor != 0 {
+		fx := effects{floor: floor}
+		return &entry.Body{Effects: fx.append(nil)}
+	}
+	if leased && s.clockIsDue(next, now) {
+		return &entry.Body{}
+	}
+	return nil
+}

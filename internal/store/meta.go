@@ -1,0 +1,97 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/codec"
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+// metaVersion numbers the format in docs/formats/store-meta.md.
+const metaVersion = 1
+
+// AppendMeta appends all of s but its keys. Equal states give equal bytes.
+func (s *State) AppendMeta(b []byte) []byte {
+	b = entry.AppendPosition(append(b, metaVersion), s.position)
+	for _, v := range [...]int64{s.stamp.Wall, s.stamp.Clock, s.epochBegan, int64(s.requests.count)} {
+		b = appendInt(b, v)
+	}
+	var last receipt
+	for r := range s.requests.all() {
+		v := r.verdict()
+		v.Revision -= last.revision
+		b = appendInt(v.Append(append(b, r.nonce[:]...)), r.clock-last.clock)
+		last = *r
+	}
+
+	// The rest is written as the effects that would bring it about.
+	fx := effects{compacts: s.compacted != neverCompacted, compactTo: s.compacted, floor: s.requests.floor}
+	for l := range s.Leases() {
+		fx.leases = append(fx.leases, edit[Lease]{item: l})
+	}
+	return fx.append(b)
+}
+
+// Load returns the state that has this meta and these keys, which it keeps. The
+// parts must be sorted, disjoint and in order.
+func Load(meta []byte, parts [][]*entry.KeyValue) (*State, error) {
+	s, err := decodeMeta(meta)
+	if err == nil {
+		err = s.loadKeys(slices.Concat(parts...))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the store: %w", err)
+	}
+	return s, nil
+}
+
+func decodeMeta(meta []byte) (*State, error) {
+	r := codec.NewReader(meta)
+	if version := r.Byte(); r.Err() == nil && version != metaVersion {
+		return nil, fmt.Errorf("%w: %d", codec.ErrUnknownVersion, version)
+	}
+	s := Empty()
+	s.position = entry.ReadPosition(&r)
+	s.stamp = entry.Stamp{Wall: readInt(&r), Clock: readInt(&r)}
+	s.epochBegan = readInt(&r)
+	var last receipt
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		var nonce [16]byte
+		copy(nonce[:], r.Take(len(nonce)))
+		v := ReadVerdict(&r)
+		v.Revision += last.revision
+		last = newReceipt(nonce, v, last.clock+readInt(&r))
+		s.requests.add(last)
+	}
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	fx, err := decodeEffects(r.Take(r.Len()))
+	if err != nil {
+		return nil, err
+	}
+	s.applyEffects(&fx)
+	return s, nil
+}
+
+func (s *State) loadKeys(keys []*entry.KeyValue) error {
+	leased := map[int64][]attachment{}
+	for i, kv := range keys {
+		if kv.Deleted() || i > 0 && bytes.Compare(keys[i-1].Key, kv.Key) >= 0 {
+			return fmt.Errorf("%w: key %d is deleted or out of order", codec.ErrCorrupt, i)
+		}
+		s.bytes += weight(kv)
+		if kv.Lease != 0 {
+			leased[kv.Lease] = append(leased[kv.Lease], attachment{kv.Lease, string(kv.Key)})
+		}
+	}
+	var attached []attachment
+	for _, id := range slices.Sorted(maps.Keys(leased)) {
+		attached = append(attached, leased[id]...)
+	}
+	s.keys, s.leases.attached = newTree(keys), newTree(attached)
+	return nil
+}

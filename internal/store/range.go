@@ -1,0 +1,122 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+// Range answers r from v, whatever revision r names. The response has no header,
+// and shares the bytes of its keys and values with v.
+func Range(v View, r *pb.RangeRequest) (*pb.RangeResponse, error) {
+	kvs, count, err := selectKeys(v, r)
+	if err != nil {
+		return nil, err
+	}
+	sortKeys(kvs, r)
+	response := &pb.RangeResponse{Count: int64(count)}
+	if r.Limit > 0 && int64(len(kvs)) > r.Limit {
+		kvs, response.More = kvs[:r.Limit], true
+	}
+	response.Kvs = messages(kvs)
+	if r.KeysOnly {
+		for _, kv := range response.Kvs {
+			StripValue(kv, r)
+		}
+	}
+	return response, nil
+}
+
+// StripValue removes from kv what a keys-only request doesn't get. etcd answers
+// those from an index that lacks leases, unless it must sort by value.
+func StripValue(kv *mvccpb.KeyValue, r *pb.RangeRequest) {
+	kv.Value = nil
+	if r.SortTarget != pb.RangeRequest_VALUE {
+		kv.Lease = 0
+	}
+}
+
+// selectKeys returns the keys that r may answer with, one more than its limit if
+// there are more, and the count of the whole range before any filter.
+func selectKeys(v View, r *pb.RangeRequest) ([]*entry.KeyValue, int, error) {
+	keys := entry.RangeOf(r.Key, r.RangeEnd)
+	if r.CountOnly {
+		count, err := v.Count(keys)
+		return nil, count, err
+	}
+	// Given a sort target but neither an order nor a filter, etcd applies the
+	// limit first and sorts only what is left.
+	limited := r.Limit > 0 && InKeyOrder(r) && (r.SortTarget == pb.RangeRequest_KEY || !Filtered(r))
+	var kvs []*entry.KeyValue
+	count, all := 0, true
+	err := v.Ascend(keys, func(kv *entry.KeyValue) bool {
+		count++
+		if within(kv.ModRevision, r.MinModRevision, r.MaxModRevision) &&
+			within(kv.CreateRevision, r.MinCreateRevision, r.MaxCreateRevision) {
+			kvs = append(kvs, kv)
+		}
+		all = !limited || int64(len(kvs)) <= r.Limit
+		return all
+	})
+	if err == nil && !all {
+		count, err = v.Count(keys)
+	}
+	return kvs, count, err
+}
+
+// InKeyOrder reports whether r asks for no order but that of the keys.
+func InKeyOrder(r *pb.RangeRequest) bool {
+	return r.SortOrder == pb.RangeRequest_NONE ||
+		r.SortOrder == pb.RangeRequest_ASCEND && r.SortTarget == pb.RangeRequest_KEY
+}
+
+// Filtered reports whether r selects keys by their revisions.
+func Filtered(r *pb.RangeRequest) bool {
+	return r.MinModRevision|r.MaxModRevision|r.MinCreateRevision|r.MaxCreateRevision != 0
+}
+
+func within(revision, least, most int64) bool {
+	return revision >= least && (most == 0 || revision <= most)
+}
+
+// sortKeys uses Go's unstable sort, as etcd does, so that ties fall the same way.
+func sortKeys(kvs []*entry.KeyValue, r *pb.RangeRequest) {
+	compare := byKey
+	switch r.SortTarget {
+	case pb.RangeRequest_VERSION:
+		compare = func(a, b *entry.KeyValue) int { return cmp.Compare(a.Version, b.Version) }
+	case pb.RangeRequest_CREATE:
+		compare = func(a, b *entry.KeyValue) int { return cmp.Compare(a.CreateRevision, b.CreateRevision) }
+	case pb.RangeRequest_MOD:
+		compare = func(a, b *entry.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) }
+	case pb.RangeRequest_VALUE:
+		compare = func(a, b *entry.KeyValue) int { return bytes.Compare(a.Value, b.Value) }
+	}
+	switch {
+	case r.SortOrder == pb.RangeRequest_DESCEND:
+		slices.SortFunc(kvs, func(a, b *entry.KeyValue) int { return compare(b, a) })
+	case r.SortTarget != pb.RangeRequest_KEY:
+		slices.SortFunc(kvs, compare)
+	}
+}
+
+// Message returns kv as etcd sends it. The two share their bytes.
+func Message(kv *entry.KeyValue) *mvccpb.KeyValue {
+	return &mvccpb.KeyValue{
+		Key: kv.Key, Value: kv.Value,
+		CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version, Lease: kv.Lease,
+	}
+}
+
+func messages(kvs []*entry.KeyValue) []*mvccpb.KeyValue {
+	out := make([]*mvccpb.KeyValue, len(kvs))
+	for i, kv := range kvs {
+		out[i] = Message(kv)
+	}
+	return out
+}

@@ -1,0 +1,195 @@
+// Package store is the replicated state: keys and their revisions, key leases,
+// the compaction point and the requests that are remembered by id.
+//
+// A write has three steps. The leader turns a Command into a Verdict and the
+// body of an entry (Decide). Every node applies the entry (Apply). The node that
+// the client asked builds etcd's response from the Verdict and its own copy of
+// the keys that the command saw (Answer), away from the write path.
+//
+// The package is deterministic: it has no clock, randomness, I/O or goroutine.
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+// A View is the keys at one revision. Only a view of the past can fail.
+type View interface {
+	Revision() int64
+	// Count returns the number of keys in r.
+	Count(r entry.KeyRange) (int, error)
+	// Ascend yields the keys in r, in order. They must not be modified.
+	Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) error
+}
+
+// A State is the store after some entry. It is immutable, and all its methods
+// are safe for concurrent use.
+type State struct {
+	position   entry.Position
+	stamp      entry.Stamp
+	epochBegan int64 // the clock at the first entry of position's epoch
+	compacted  int64
+	keys       tree[*entry.KeyValue]
+	bytes      int64
+	leases     leaseTable
+	requests   requestTable
+}
+
+// neverCompacted is below 0 because etcd accepts one compaction at revision 0.
+const neverCompacted = -1
+
+// Empty returns the state before the first entry.
+func Empty() *State {
+	return &State{position: entry.Origin, compacted: neverCompacted}
+}
+
+// Position returns the position of the last entry applied.
+func (s *State) Position() entry.Position { return s.position }
+
+// Stamp returns the stamp of the last entry applied.
+func (s *State) Stamp() entry.Stamp { return s.stamp }
+
+// Revision returns the revision of the last change to a key.
+func (s *State) Revision() int64 { return s.position.Revision }
+
+// Compacted returns the oldest revision that may be read, or 0 if all may.
+func (s *State) Compacted() int64 { return max(s.compacted, 0) }
+
+// Bytes returns the size of the live keys and their values.
+func (s *State) Bytes() int64 { return s.bytes }
+
+// Keys returns the number of live keys.
+func (s *State) Keys() int { return s.keys.len() }
+
+// Get returns the key's live version, or nil.
+func (s *State) Get(key []byte) *entry.KeyValue {
+	kv, _ := s.keys.get(seekKey(key))
+	return kv
+}
+
+// Count implements View, without visiting the keys. It never fails.
+func (s *State) Count(r entry.KeyRange) (int, error) {
+	end := s.keys.len()
+	if r.End != nil {
+		end = s.keys.rank(seekKey(r.End))
+	}
+	return max(0, end-s.keys.rank(seekKey(r.Start))), nil
+}
+
+// Ascend implements View. It never fails.
+func (s *State) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) error {
+	ascendKeys(s.keys, r, yield)
+	return nil
+}
+
+func ascendKeys(keys tree[*entry.KeyValue], r entry.KeyRange, yield func(*entry.KeyValue) bool) {
+	keys.ascend(seekKey(r.Start), func(kv *entry.KeyValue) bool {
+		return (r.End == nil || bytes.Compare(kv.Key, r.End) < 0) && yield(kv)
+	})
+}
+
+func seekKey(key []byte) func(*entry.KeyValue) int {
+	return func(kv *entry.KeyValue) int { return bytes.Compare(kv.Key, key) }
+}
+
+func byKey(a, b *entry.KeyValue) int { return bytes.Compare(a.Key, b.Key) }
+
+type keyEdit = edit[*entry.KeyValue]
+
+// Apply returns the state after e, which must follow s, and e's record. If e has
+// a single change the state keeps e's bytes, which should therefore not be part
+// of a larger buffer.
+//
+// An entry can change one key twice (etcd's check for that has gaps). As in
+// etcd's watches, each change's Previous is then the version before the entry,
+// or nil if the change creates the key.
+func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
+	if !e.Follows(s.position) {
+		panic(fmt.Sprintf("store: entry %v does not follow %v", e.Position, s.position))
+	}
+	fx, err := decodeEffects(e.Effects)
+	if err != nil {
+		panic(fmt.Sprintf("store: entry %v: %v", e.Position, err))
+	}
+	next := *s
+	next.position, next.stamp = e.Position, e.Stamp
+	if e.Epoch != s.position.Epoch {
+		next.epochBegan = e.Clock
+	}
+	if e.JumpTo != 0 {
+		fx.compacts, fx.compactTo, fx.floor = true, e.JumpTo, e.JumpTo
+	}
+	previous := next.applyChanges(e.Changes)
+	next.applyEffects(&fx)
+	return &next, entry.Record{Entry: e, Previous: previous}
+}
+
+// applyChanges modifies s, which nobody else has seen yet.
+func (s *State) applyChanges(changes []entry.KeyValue) (previous []*entry.KeyValue) {
+	if len(changes) == 0 {
+		return nil
+	}
+	previous = make([]*entry.KeyValue, len(changes))
+	edits := slices.Grow(make([]keyEdit, 0, 1), len(changes))
+	for i := range changes {
+		kv := &changes[i]
+		if kv.Version != 1 {
+			previous[i] = s.Get(kv.Key)
+		}
+		if len(changes) > 1 && !kv.Deleted() {
+			kv = detached(kv)
+		}
+		edits = append(edits, keyEdit{kv, kv.Deleted()})
+	}
+
+	var attachments []edit[attachment]
+	s.keys = s.keys.with(edits, byKey, func(old, current *entry.KeyValue) {
+		s.bytes += weight(current) - weight(old)
+		attachments = appendReattachment(attachments, old, current)
+	})
+	s.leases.attached = s.leases.attached.with(attachments, byLeaseAndKey, nil)
+	return previous
+}
+
+// detached copies kv out of its entry, so that one long-lived key doesn't keep
+// all that was written with it in memory.
+func detached(kv *entry.KeyValue) *entry.KeyValue {
+	own := *kv
+	both := slices.Concat(kv.Key, kv.Value)
+	own.Key = both[:len(kv.Key):len(kv.Key)]
+	if len(kv.Value) > 0 {
+		own.Value = both[len(kv.Key):]
+	}
+	return &own
+}
+
+func weight(kv *entry.KeyValue) int64 {
+	if kv == nil {
+		return 0
+	}
+	return int64(len(kv.Key) + len(kv.Value))
+}
+
+// Undo returns the keys as they were before records, which are the newest that
+// were applied to s, oldest first. The result is good only as a View, and to
+// undo further.
+func (s *State) Undo(records []entry.Record) *State {
+	past := &State{position: entry.Position{Revision: s.Revision()}}
+	var edits []keyEdit
+	for _, record := range slices.Backward(records) {
+		for i, previous := range slices.Backward(record.Previous) {
+			if previous != nil {
+				edits = append(edits, keyEdit{item: previous})
+			} else {
+				edits = append(edits, keyEdit{item: &record.Changes[i], remove: true})
+			}
+			past.position.Revision = record.Revision - 1
+		}
+	}
+	past.keys = s.keys.with(edits, byKey, nil)
+	return past
+}

@@ -1,0 +1,126 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+// transact evaluates a transaction's compares and writes. Of its reads it checks
+// only the revisions: they are Answer's work.
+func (s *State) transact(txn *pb.TxnRequest) (changes []entry.KeyValue, succeeded bool, refusal Refusal) {
+	d := draft{base: s}
+	succeeded, err := s.run(&d, txn)
+	if err != nil {
+		return nil, false, err.(Refusal) // a State fails in no other way
+	}
+	return d.changes, succeeded, Accepted
+}
+
+func (s *State) run(d *draft, txn *pb.TxnRequest) (succeeded bool, err error) {
+	// As in etcd, nested compares too see none of the transaction's own writes.
+	succeeded, err = allHold(s, txn.GetCompare())
+	for _, op := range branch(txn, succeeded) {
+		if err != nil {
+			break
+		}
+		switch op := op.GetRequest().(type) {
+		case *pb.RequestOp_RequestRange:
+			if revision := op.RequestRange.Revision; revision != 0 {
+				err = s.CheckReadable(revision)
+			}
+		case *pb.RequestOp_RequestPut:
+			if id := op.RequestPut.Lease; id != 0 {
+				if _, alive := s.Lease(id); !alive {
+					return false, LeaseNotFound
+				}
+			}
+			_, err = d.put(op.RequestPut)
+		case *pb.RequestOp_RequestDeleteRange:
+			_, err = d.deleteRange(op.RequestDeleteRange)
+		case *pb.RequestOp_RequestTxn:
+			_, err = s.run(d, op.RequestTxn)
+		}
+	}
+	return succeeded, err
+}
+
+// CheckReadable returns FutureRevision, Compacted or nil.
+func (s *State) CheckReadable(revision int64) error {
+	switch {
+	case revision > s.Revision():
+		return FutureRevision
+	case revision < s.compacted:
+		return Compacted
+	}
+	return nil
+}
+
+func branch(txn *pb.TxnRequest, succeeded bool) []*pb.RequestOp {
+	if succeeded {
+		return txn.GetSuccess()
+	}
+	return txn.GetFailure()
+}
+
+func allHold(v View, compares []*pb.Compare) (bool, error) {
+	for _, c := range compares {
+		if ok, err := holds(v, c); !ok || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func holds(v View, c *pb.Compare) (bool, error) {
+	if len(c.RangeEnd) == 0 {
+		kv, err := lookup(v, c.Key)
+		return holdsFor(kv, c), err
+	}
+	empty, all := true, true
+	err := v.Ascend(entry.RangeOf(c.Key, c.RangeEnd), func(kv *entry.KeyValue) bool {
+		empty, all = false, holdsFor(kv, c)
+		return all
+	})
+	if empty {
+		return holdsFor(nil, c), err
+	}
+	return all, err
+}
+
+// holdsFor compares one key. A missing one has zeros, and no value at all.
+func holdsFor(kv *entry.KeyValue, c *pb.Compare) bool {
+	if kv == nil {
+		if c.Target == pb.Compare_VALUE {
+			return false
+		}
+		kv = &entry.KeyValue{}
+	}
+	var order int
+	switch c.Target {
+	case pb.Compare_VALUE:
+		order = bytes.Compare(kv.Value, c.GetValue())
+	case pb.Compare_CREATE:
+		order = cmp.Compare(kv.CreateRevision, c.GetCreateRevision())
+	case pb.Compare_MOD:
+		order = cmp.Compare(kv.ModRevision, c.GetModRevision())
+	case pb.Compare_VERSION:
+		order = cmp.Compare(kv.Version, c.GetVersion())
+	case pb.Compare_LEASE:
+		order = cmp.Compare(kv.Lease, c.GetLease())
+	}
+	switch c.Result {
+	case pb.Compare_EQUAL:
+		return order == 0
+	case pb.Compare_NOT_EQUAL:
+		return order != 0
+	case pb.Compare_GREATER:
+		return order > 0
+	case pb.Compare_LESS:
+		return order < 0
+	}
+	return true // as etcd has it
+}

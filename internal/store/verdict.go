@@ -1,0 +1,129 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/cairn-kv/cairn/internal/codec"
+)
+
+// The ways in which a proposal ends without a Verdict.
+var (
+	// ErrRefused means that the request was not applied, and never will be.
+	ErrRefused = errors.New("refused, not applied")
+	// ErrUnknown means that the request may have been applied, or may yet be.
+	ErrUnknown = errors.New("outcome unknown")
+	// ErrReadOnly is why a node that only reads the bucket refuses every write.
+	ErrReadOnly = errors.New("this node is read-only")
+)
+
+// A Refusal is why the store did not carry out a command. Its values are stored.
+type Refusal uint8
+
+// The refusals. All but the last two mean that the request was never applied.
+const (
+	Accepted Refusal = iota // not a refusal
+	Compacted
+	FutureRevision
+	KeyNotFound
+	LeaseNotFound
+	LeaseExists
+	LeaseTTLTooLarge
+	TooLarge
+	Overloaded
+	Fenced
+	TooOld
+	SinceAhead
+)
+
+var refusalTexts = [...]string{
+	Accepted:         "accepted",
+	Compacted:        "the revision has been compacted",
+	FutureRevision:   "the revision is in the future",
+	KeyNotFound:      "key not found",
+	LeaseNotFound:    "key lease not found",
+	LeaseExists:      "the key lease already exists",
+	LeaseTTLTooLarge: "the key lease's TTL is too large",
+	TooLarge:         "too much to change at one revision: delete the keys in smaller ranges",
+	Overloaded:       "too many requests that change no key",
+	Fenced:           "the request was resolved as never applied",
+	TooOld:           "the request is too old to know whether it was applied",
+	SinceAhead:       "the request's id names a revision that the cluster has not reached",
+}
+
+func (r Refusal) Error() string { return refusalTexts[r] }
+
+// A Verdict is the leader's decision on a command. With the keys at Revision it
+// determines the whole response.
+type Verdict struct {
+	Revision  int64 // the revision that the command saw
+	Clock     int64 // the leader's clock; only for KindClock
+	Wrote     bool  // it changed keys, at Revision+1
+	Succeeded bool  // a transaction's compares held
+	Refusal   Refusal
+}
+
+// Result returns the store's revision after the command.
+func (v Verdict) Result() int64 {
+	if v.Wrote {
+		return v.Revision + 1
+	}
+	return v.Revision
+}
+
+// Err returns the Refusal, or nil if there was none.
+func (v Verdict) Err() error {
+	if v.Refusal == Accepted {
+		return nil
+	}
+	return v.Refusal
+}
+
+const (
+	verdictWrote = 1 << iota
+	verdictSucceeded
+	verdictHasClock
+	verdictRefusalShift = iota
+)
+
+// Append appends v's encoding.
+func (v Verdict) Append(b []byte) []byte {
+	flags := byte(v.Refusal)<<verdictRefusalShift |
+		flag(v.Wrote, verdictWrote) | flag(v.Succeeded, verdictSucceeded) | flag(v.Clock != 0, verdictHasClock)
+	b = appendInt(append(b, flags), v.Revision)
+	if v.Clock != 0 {
+		b = appendInt(b, v.Clock)
+	}
+	return b
+}
+
+// ReadVerdict reads what Append wrote.
+func ReadVerdict(r *codec.Reader) Verdict {
+	flags := r.Byte()
+	v := Verdict{
+		Revision:  readInt(r),
+		Wrote:     flags&verdictWrote != 0,
+		Succeeded: flags&verdictSucceeded != 0,
+		Refusal:   Refusal(flags >> verdictRefusalShift),
+	}
+	if flags&verdictHasClock != 0 {
+		v.Clock = readInt(r)
+	}
+	if int(v.Refusal) >= len(refusalTexts) {
+		r.Fail("unknown refusal")
+		return Verdict{}
+	}
+	return v
+}
+
+func flag(set bool, bit byte) byte {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+// appendInt appends a number that is seldom negative.
+func appendInt(b []byte, v int64) []byte { return binary.AppendUvarint(b, uint64(v)) }
+
+func readInt(r *codec.Reader) int64 { return int64(r.Uvarint()) }
