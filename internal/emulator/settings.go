@@ -54,8 +54,8 @@ const (
 	NoOutage Outage = ""
 	// OutageErrors answers every request 503.
 	OutageErrors Outage = "errors"
-	// OutageSilence answers nothing. When the settings next change, it closes
-	// the connections that are still waiting.
+	// OutageSilence answers nothing. When these settings are replaced, the
+	// connections that are still waiting are closed.
 	OutageSilence Outage = "silence"
 )
 
