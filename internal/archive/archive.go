@@ -1,0 +1,224 @@
+// Package archive owns what is in the bucket: it writes and reads chunks,
+// indexes and snapshots, rebuilds a state from them, and deletes them when their
+// time has passed. docs/formats/bucket.md describes the objects.
+//
+// Every byte that it hands out has passed a checksum which binds it to its
+// object and offset, so damage costs an error that names the object, never a
+// wrong answer or a gap. It decides nothing about who may write: the head is put
+// by its caller, and a [Keeper] acts only through the [Holder] of the lease.
+//
+// All calls block. With a Parallelism of 1 none starts a goroutine or waits for
+// another call, and time passes only through Options, so a simulation can run it.
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+var (
+	// ErrGone says that an object was deleted after a newer head dropped it.
+	// Read the head again.
+	ErrGone = errors.New("object is gone")
+	// ErrNotRetained says that what was asked for lies outside the manifest's history.
+	ErrNotRetained = errors.New("not in the retained history")
+)
+
+// A DamageError says that an object which the head still names is missing or
+// corrupt. Trying again will not help.
+type DamageError struct {
+	Object string
+	Err    error
+}
+
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("bucket object %s is damaged: %v", e.Object, e.Err)
+}
+
+func (e *DamageError) Unwrap() error { return e.Err }
+
+// Options tune an Archive. None changes an answer, and the zero value of each
+// stands for its default.
+type Options struct {
+	// Parallelism bounds the requests that one call has in flight.
+	Parallelism int
+	// CacheDir holds up to CacheBytes of history that was read from the bucket.
+	// Without both there is no cache.
+	CacheDir   string
+	CacheBytes int64
+	// BlockBytes and PartBytes are the sizes, before compression, at which a
+	// chunk's block and a snapshot's part end.
+	BlockBytes, PartBytes int
+
+	Now    func() time.Time
+	Sleep  func(context.Context, time.Duration) error
+	Logger *slog.Logger
+}
+
+const (
+	defaultParallelism = 64
+	defaultBlockBytes  = 256 << 10
+	defaultPartBytes   = 32 << 20
+
+	// tablesBytesMax bounds the decoded indexes and footers kept in memory. Two
+	// hours at 20 MB/s need about a third of it.
+	tablesBytesMax = 64 << 20
+)
+
+// An Archive is one cluster's bucket. It is safe for concurrent use.
+type Archive struct {
+	bucket bucket.Bucket
+	opts   Options
+	cache  *diskCache
+	tables *lru[string, *table] // by object name
+
+	downloads downloads
+	damage    damageReport
+}
+
+// New returns the archive in b. It empties the cache, and makes no request.
+func New(b bucket.Bucket, o Options) *Archive {
+	o.Parallelism = cmp.Or(o.Parallelism, defaultParallelism)
+	o.BlockBytes = cmp.Or(o.BlockBytes, defaultBlockBytes)
+	o.PartBytes = cmp.Or(o.PartBytes, defaultPartBytes)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	if o.Sleep == nil {
+		o.Sleep = sleep
+	}
+	return &Archive{
+		bucket: b,
+		opts:   o,
+		cache:  newDiskCache(o.CacheDir, o.CacheBytes),
+		tables: newLRU[string, *table](tablesBytesMax),
+	}
+}
+
+// ReadHead makes one attempt to read the head. It returns the zero Version if
+// there is none.
+func (a *Archive) ReadHead(ctx context.Context) (head.Version, error) {
+	data, etag, err := a.bucket.Get(ctx, headName)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return head.Version{}, nil
+	}
+	if err != nil {
+		return head.Version{}, fmt.Errorf("read the head: %w", err)
+	}
+	h, err := head.Decode(data)
+	if err != nil {
+		return head.Version{}, err
+	}
+	return head.Version{Head: h, ETag: etag}, nil
+}
+
+// CurrentHead is ReadHead with retries.
+func (a *Archive) CurrentHead(ctx context.Context) (v head.Version, err error) {
+	err = a.retry(ctx, func() error {
+		v, err = a.ReadHead(ctx)
+		return err
+	})
+	return v, err
+}
+
+// PutHead makes one attempt to replace the head whose ETag is over or, if that
+// is empty, to create the first.
+func (a *Archive) PutHead(ctx context.Context, h head.Head, over string) (etag string, err error) {
+	etag, err = a.bucket.Put(ctx, headName, h.Encode(), bucket.Condition{Absent: over == "", ETag: over})
+	if err != nil {
+		return "", fmt.Errorf("put the head: %w", err)
+	}
+	return etag, nil
+}
+
+// PutNode makes one attempt to write a node's record.
+func (a *Archive) PutNode(ctx context.Context, n head.Node) error {
+	return a.put(ctx, nodesPrefix+n.Name, n.Encode())
+}
+
+// ReadNodes returns the nodes' records, sorted by name, without those that it
+// could not read. If known names all of them it takes one round trip. A failed
+// listing is an error only if no record was read either.
+func (a *Archive) ReadNodes(ctx context.Context, known []string) ([]head.Node, error) {
+	var (
+		nodes   []head.Node
+		listed  []bucket.Object
+		listErr error
+	)
+	// The listing runs as the request for the empty name.
+	read := func(names []string) error {
+		return pipeline(ctx, a, names, nil, func(ctx context.Context, name string) (head.Node, error) {
+			if name == "" {
+				listed, listErr = a.bucket.List(ctx, nodesPrefix)
+				return head.Node{}, nil
+			}
+			return a.readNode(ctx, name), nil
+		}, func(n head.Node) error {
+			if n.Name != "" {
+				nodes = append(nodes, n)
+			}
+			return nil
+		})
+	}
+	first := slices.Compact(slices.Sorted(slices.Values(append([]string{""}, known...))))
+	if err := read(first); err != nil {
+		return nil, err
+	}
+	if listErr != nil && len(nodes) == 0 {
+		return nil, fmt.Errorf("list the nodes: %w", listErr)
+	}
+	var unknown []string
+	for _, o := range listed {
+		if name := o.Name[len(nodesPrefix):]; !slices.Contains(first, name) {
+			unknown = append(unknown, name)
+		}
+	}
+	if err := read(unknown); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(nodes, func(x, y head.Node) int { return cmp.Compare(x.Name, y.Name) })
+	return nodes, nil
+}
+
+// readNode returns a node's record, or the zero Node if it cannot.
+func (a *Archive) readNode(ctx context.Context, name string) head.Node {
+	data, _, err := a.bucket.Get(ctx, nodesPrefix+name)
+	if err != nil {
+		return head.Node{}
+	}
+	n, err := head.DecodeNode(data)
+	if err != nil || n.Name != name {
+		return head.Node{}
+	}
+	return n
+}
+
+// PutChunk makes one attempt to upload the records that follow after, of which
+// there must be some. Repeating it writes the same bytes to the same name.
+func (a *Archive) PutChunk(ctx context.Context, epoch entry.Epoch, after entry.Position, records []entry.Record) (head.Chunk, error) {
+	data, footer := encodeChunk(epoch, after, records, a.opts.BlockBytes)
+	c := footer.chunks[0].Chunk
+	if err := a.put(ctx, ChunkName(c), data); err != nil {
+		return head.Chunk{}, err
+	}
+	// The keeper will soon fold this footer into an index.
+	a.tables.add(ChunkName(c), footer, footer.size())
+	return c, nil
+}
+
+func (a *Archive) put(ctx context.Context, name string, data []byte) error {
+	if _, err := a.bucket.Put(ctx, name, data, bucket.Condition{}); err != nil {
+		return fmt.Errorf("put %s: %w", name, err)
+	}
+	return nil
+}

@@ -1,0 +1,138 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/cairn-kv/cairn/internal/codec"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// The calls in this file read history. They retry failed requests for a few
+// seconds, and concurrent calls for the same bytes share one download. Beside a
+// bucket's own errors they can return ErrGone and *DamageError, and those that
+// take revisions return ErrNotRetained unless all are from m.FirstRevision()
+// through m.Tip.Revision.
+
+func checkRetained(m head.Manifest, from, to int64) error {
+	if from < m.FirstRevision() || to > m.Tip.Revision {
+		return fmt.Errorf("revisions %d to %d are %w, which is %d to %d", from, to, ErrNotRetained, m.FirstRevision(), m.Tip.Revision)
+	}
+	return nil
+}
+
+// revisions picks the runs that hold any of those from from through to.
+func revisions(from, to int64) filter {
+	return func(after, last entry.Position) bool { return max(from, after.Revision+1) <= min(to, last.Revision) }
+}
+
+// Chunks returns the chunks that hold the revisions from from through to, in
+// order. Chunks in which no entry takes a revision are left out.
+func (a *Archive) Chunks(ctx context.Context, m head.Manifest, from, to int64) ([]head.Chunk, error) {
+	if err := checkRetained(m, from, to); err != nil {
+		return nil, err
+	}
+	return a.chunks(ctx, m, revisions(from, to))
+}
+
+// Blocks returns the blocks that hold the given ascending revisions, in order,
+// each once.
+func (a *Archive) Blocks(ctx context.Context, m head.Manifest, revisions []int64) ([]Block, error) {
+	if len(revisions) == 0 {
+		return nil, nil
+	}
+	if err := checkRetained(m, revisions[0], revisions[len(revisions)-1]); err != nil {
+		return nil, err
+	}
+	sources, err := a.sources(ctx, m, func(after, last entry.Position) bool {
+		i, _ := slices.BinarySearch(revisions, after.Revision+1)
+		return i < len(revisions) && revisions[i] <= last.Revision
+	})
+	if err != nil {
+		return nil, err
+	}
+	tables, err := collect(ctx, a, sources, a.table)
+	if err != nil {
+		return nil, err
+	}
+	var blocks []Block
+	for _, revision := range revisions {
+		if len(blocks) > 0 && revision <= blocks[len(blocks)-1].Last {
+			continue
+		}
+		for revision > tables[0].chunks[len(tables[0].chunks)-1].Last.Revision {
+			tables = tables[1:]
+		}
+		chunks := tables[0].chunks
+		l := &chunks[sort.Search(len(chunks), func(i int) bool { return chunks[i].Last.Revision >= revision })]
+		blocks = append(blocks, l.block(sort.Search(len(l.blocks), func(i int) bool { return l.blocks[i].revision >= revision })))
+	}
+	return blocks, nil
+}
+
+// FetchChunk returns all of a chunk's blocks, by one request at most.
+func (a *Archive) FetchChunk(ctx context.Context, c head.Chunk) ([]Packed, error) {
+	sections, err := a.fetchCached(ctx, chunkObject(c), 0, c.Bytes-trailerBytes)
+	if err != nil {
+		return nil, err
+	}
+	return a.packedBlocks(c, sections)
+}
+
+func (a *Archive) packedBlocks(c head.Chunk, sections []section) ([]Packed, error) {
+	blocks, footer := sections[:len(sections)-1], sections[len(sections)-1]
+	t, err := source{chunk: c}.decodeTable(footer)
+	if err == nil && len(t.chunks[0].blocks) != len(blocks) {
+		err = fmt.Errorf("%w: the footer miscounts the blocks", codec.ErrCorrupt)
+	}
+	if err != nil {
+		return nil, a.damaged(chunkObject(c), err)
+	}
+	packed := make([]Packed, len(blocks))
+	for i, s := range blocks {
+		packed[i] = Packed{t.chunks[0].block(i), s}
+	}
+	return packed, nil
+}
+
+// FetchBlock returns one block, by one request at most.
+func (a *Archive) FetchBlock(ctx context.Context, b Block) (Packed, error) {
+	o := chunkObject(b.Chunk)
+	if sections := a.cached(extent{o.name, 0, b.Chunk.Bytes - trailerBytes}, extent{o.name, b.Offset, b.Bytes}); sections != nil {
+		return Packed{b, sections[0]}, nil
+	}
+	sections, err := a.fetchCached(ctx, o, b.Offset, b.Bytes)
+	if err != nil {
+		return Packed{}, err
+	}
+	return Packed{b, sections[0]}, nil
+}
+
+// Keys tells yield of every change from revision from through to, without
+// reading a value. It goes through history in a few runs, oldest first, and
+// through each run in key order, so a key may come more than once but its
+// changes come in order. yield must not keep its arguments. After an error,
+// what it was told is true but incomplete.
+func (a *Archive) Keys(ctx context.Context, m head.Manifest, from, to int64, yield func(key []byte, changes []Change)) error {
+	if err := checkRetained(m, from, to); err != nil {
+		return err
+	}
+	sources, err := a.sources(ctx, m, revisions(from, to))
+	if err != nil {
+		return err
+	}
+	weigh := func(s source) int64 { return 4 * s.index.Bytes } // packed and unpacked
+	return pipeline(ctx, a, sources, weigh, a.keys, func(keys keyList) error {
+		r := keys.reader()
+		for r.next() {
+			changes := slices.DeleteFunc(r.changes, func(c Change) bool { return c.Revision < from || c.Revision > to })
+			if len(changes) > 0 {
+				yield(r.key, changes)
+			}
+		}
+		return r.Err()
+	})
+}

@@ -1,0 +1,71 @@
+package archive
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+const (
+	headName        = "head"
+	nodesPrefix     = "nodes/"
+	chunksPrefix    = "chunks/"
+	indexesPrefix   = "indexes/"
+	snapshotsPrefix = "snapshots/"
+)
+
+// rangeName says which entries an object covers, so that a listing reads as
+// history, and who wrote it. With the last entry's checksum in it, one name
+// never stands for two histories.
+func rangeName(first entry.Index, last entry.Position, writer entry.Epoch) string {
+	return fmt.Sprintf("%016d-%016d.%016x.e%d", first, last.Index, uint64(last.Checksum), writer)
+}
+
+// ChunkName returns the name of c's object.
+func ChunkName(c head.Chunk) string {
+	return chunksPrefix + rangeName(c.After.Index+1, c.Last, c.Epoch)
+}
+
+// IndexName returns the name of x's object.
+func IndexName(x head.Index) string {
+	return fmt.Sprintf("%s%s.%d", indexesPrefix, rangeName(x.After.Index+1, x.Last, x.Epoch), x.Serial)
+}
+
+// SnapshotName returns what the names of s's objects begin with.
+func SnapshotName(s head.Snapshot) string {
+	return fmt.Sprintf("%s%s.%d/", snapshotsPrefix, rangeName(1, s.At, s.Epoch), s.Serial)
+}
+
+func metaName(s head.Snapshot) string { return SnapshotName(s) + "meta" }
+
+func partName(s head.Snapshot, part int) string { return fmt.Sprintf("%s%06d", SnapshotName(s), part) }
+
+// A label is what an immutable object's name says of it.
+type label struct {
+	first, last entry.Index
+	checksum    entry.Checksum
+	writer      entry.Epoch
+}
+
+var labelPattern = regexp.MustCompile(`^[a-z]+/(\d{16,19})-(\d{16,19})\.([0-9a-f]{16})\.e(\d{1,19})(\.\d+(/meta|/\d+)?)?$`)
+
+// parseLabel reports false for a name that Cairn did not make.
+func parseLabel(name string) (label, bool) {
+	match := labelPattern.FindStringSubmatch(name)
+	if match == nil {
+		return label{}, false
+	}
+	number := func(group, base int) uint64 {
+		n, _ := strconv.ParseUint(match[group], base, 64) // the pattern admits only what fits
+		return n
+	}
+	return label{
+		first:    entry.Index(number(1, 10)),
+		last:     entry.Index(number(2, 10)),
+		checksum: entry.Checksum(number(3, 16)),
+		writer:   entry.Epoch(number(4, 10)),
+	}, true
+}

@@ -1,0 +1,120 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/codec"
+)
+
+const (
+	// With these a request is given up after about five seconds of waiting.
+	attemptsMax  = 8
+	firstBackoff = 40 * time.Millisecond
+
+	// pipelineBytesMax bounds the weight of the work that one call has under way.
+	pipelineBytesMax = 512 << 20
+)
+
+// transient reports whether trying again might get past err.
+func transient(err error) bool {
+	var damage *DamageError
+	if errors.As(err, &damage) {
+		return false
+	}
+	for _, lasting := range []error{
+		ErrGone, ErrNotRetained, bucket.ErrNotFound, bucket.ErrNoBucket,
+		bucket.ErrConditionFailed, codec.ErrCorrupt, codec.ErrUnknownVersion,
+	} {
+		if errors.Is(err, lasting) {
+			return false
+		}
+	}
+	return true
+}
+
+// retry calls attempt until it succeeds, fails for good or has had its chances.
+// It gives up early if ctx carries a guard that has closed.
+func (a *Archive) retry(ctx context.Context, attempt func() error) error {
+	for n := 1; ; n++ {
+		err := attempt()
+		if err == nil || !transient(err) || n == attemptsMax || bucket.CheckGuard(ctx) != nil {
+			return err
+		}
+		if err := a.opts.Sleep(ctx, firstBackoff<<(n-1)); err != nil {
+			return err
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// pipeline runs work on the items in parallel, and passes the results to use in
+// order, on the caller's goroutine, until either fails. It runs ahead of use by
+// at most Parallelism items and, if weigh is not nil, pipelineBytesMax.
+func pipeline[I, R any](ctx context.Context, a *Archive, items []I, weigh func(I) int64,
+	work func(context.Context, I) (R, error), use func(R) error) error {
+	type task struct {
+		weight int64
+		done   chan struct{}
+		result R
+		err    error
+	}
+	var (
+		workers sync.WaitGroup
+		tasks   []*task
+		weight  int64
+	)
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	for len(items) > 0 || len(tasks) > 0 {
+		for len(items) > 0 && len(tasks) < a.opts.Parallelism && weight < pipelineBytesMax {
+			item, t := items[0], &task{done: make(chan struct{})}
+			if weigh != nil {
+				t.weight = weigh(item)
+			}
+			items, tasks, weight = items[1:], append(tasks, t), weight+t.weight
+			run := func() {
+				defer close(t.done)
+				t.result, t.err = work(ctx, item)
+			}
+			if a.opts.Parallelism == 1 {
+				run()
+			} else {
+				workers.Go(run)
+			}
+		}
+		t := tasks[0]
+		<-t.done
+		tasks[0], tasks, weight = nil, tasks[1:], weight-t.weight
+		if t.err != nil {
+			return t.err
+		}
+		if err := use(t.result); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// collect is a pipeline whose results are all kept.
+func collect[I, R any](ctx context.Context, a *Archive, items []I, work func(context.Context, I) (R, error)) ([]R, error) {
+	results := make([]R, 0, len(items))
+	err := pipeline(ctx, a, items, nil, work, func(r R) error {
+		results = append(results, r)
+		return nil
+	})
+	return results, err
+}
