@@ -1,0 +1,203 @@
+// Package history is a node's committed present and past. The node publishes each
+// entry as it commits; reads and watches take from here all that they show.
+//
+// The newest records stay in memory, within a budget, and the rest are read from
+// the bucket. The two always meet: a record is dropped only once a head covers
+// it. An index of the revisions that changed each key says which part of the
+// bucket a narrow reader needs. Nothing above the published state is ever shown,
+// whatever the bucket holds.
+package history
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// Options bound a History. None changes an answer; a zero field takes its default.
+type Options struct {
+	// RecentBytes is the budget for records in memory, beyond those that no head
+	// covers yet. The default is 512 MiB.
+	RecentBytes int64
+	Logger      *slog.Logger
+}
+
+const (
+	// upkeepInterval is how often Run indexes new records. Polling, unlike a
+	// wake-up for each, costs the write path nothing.
+	upkeepInterval = 100 * time.Millisecond
+	// RetryInterval is a fit pause after the bucket has failed a reader.
+	RetryInterval = time.Second
+)
+
+// A History is safe for concurrent use, except that Publish and Reset have one
+// caller at a time.
+type History struct {
+	archive  *archive.Archive
+	options  Options
+	current  atomic.Pointer[store.State]
+	advanced chan struct{}
+
+	// mu guards the fields below. Publish takes it, so nobody holds it for long.
+	mu        sync.Mutex
+	head      head.Head
+	recent    recent
+	newest    newest
+	kept      keptViews
+	published int64 // the weight of all records so far
+
+	index     keyIndex
+	indexing  *semaphore.Weighted // is held by whoever extends the index
+	decoders  *semaphore.Weighted // bounds the cores that decompress history
+	readAhead *semaphore.Weighted // bounds the bytes fetched ahead of all readers
+}
+
+// New returns a History over a. It has no state until the first Reset.
+func New(a *archive.Archive, o Options) *History {
+	o.RecentBytes = cmp.Or(o.RecentBytes, 512<<20)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	return &History{
+		archive:   a,
+		options:   o,
+		advanced:  make(chan struct{}, 1),
+		index:     newKeyIndex(),
+		indexing:  semaphore.NewWeighted(1),
+		decoders:  semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
+		readAhead: semaphore.NewWeighted(sharedReadAheadBytes),
+	}
+}
+
+// Publish shows the next committed entry, and the state that it led to. It never
+// waits, and takes constant time for each change.
+func (h *History) Publish(state *store.State, record entry.Record) {
+	if record.JumpTo != 0 {
+		h.Reset(state)
+		return
+	}
+	if len(record.Changes) == 0 {
+		h.current.Store(state)
+		return
+	}
+	if last := h.Current().Revision(); record.Revision != last+1 {
+		panic(fmt.Sprintf("history: revision %d published after %d", record.Revision, last))
+	}
+	weight, budget := weigh(record), h.options.RecentBytes
+	h.mu.Lock()
+	h.published += weight
+	h.recent.add(record, state, weight, budget)
+	h.recent.trim(budget, h.head.Tip.Revision)
+	h.newest.add(state, weight, budget/4)
+	h.current.Store(state)
+	h.mu.Unlock()
+	h.signal()
+}
+
+// Reset skips ahead to state. What lies between must be in the bucket.
+func (h *History) Reset(state *store.State) {
+	if last := h.Current(); last != nil && state.Revision() < last.Revision() {
+		panic(fmt.Sprintf("history: reset from revision %d back to %d", last.Revision(), state.Revision()))
+	}
+	h.mu.Lock()
+	// The new state may share nothing with the old ones, which must therefore go.
+	h.recent = recent{from: state.Revision() + 1}
+	h.newest = newest{states: []weighed{{State: state}}}
+	h.kept = nil
+	h.current.Store(state)
+	h.mu.Unlock()
+	h.signal()
+}
+
+// SetHead says what the bucket holds. A head older than the last is ignored.
+func (h *History) SetHead(next head.Head) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if next.Counter >= h.head.Counter {
+		h.head = next
+		h.recent.trim(h.options.RecentBytes, next.Tip.Revision)
+	}
+}
+
+func (h *History) signal() {
+	select {
+	case h.advanced <- struct{}{}:
+	default:
+	}
+}
+
+// Advanced yields a value after the revision has moved. It is for one follower.
+func (h *History) Advanced() <-chan struct{} { return h.advanced }
+
+// Current returns the newest committed state, or nil before the first Reset. The
+// methods that read history must not be called until then.
+func (h *History) Current() *store.State { return h.current.Load() }
+
+// Recent returns some of the records of consecutive revisions, starting at from.
+// It returns none if from is still to come, and false if it has left memory.
+func (h *History) Recent(from int64) ([]entry.Record, bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	records, _ := h.recent.since(from)
+	return records, from >= h.recent.from
+}
+
+// Oldest returns the first revision whose changes may be read: the compaction
+// revision, unless history starts later.
+func (h *History) Oldest() int64 {
+	m, inMemory := h.bounds()
+	return max(h.Current().Compacted(), min(m.FirstRevision(), inMemory))
+}
+
+// bounds returns what the bucket holds, and the first revision in memory.
+func (h *History) bounds() (m head.Manifest, inMemory int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.head.Manifest, h.recent.from
+}
+
+// Run keeps the index up to date, and frees what readers no longer use, until
+// ctx ends.
+func (h *History) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	// Loading the index can take long, and memory must be freed meanwhile.
+	loops.Go(func() {
+		h.repeat(ctx, func() time.Duration {
+			h.expireViews(time.Now())
+			return upkeepInterval
+		})
+	})
+	h.repeat(ctx, func() time.Duration {
+		if err := h.extendIndex(ctx); err != nil && ctx.Err() == nil {
+			h.options.Logger.Warn("cannot load the index of history", "error", err)
+			return RetryInterval
+		}
+		h.index.trim(h.Oldest())
+		return upkeepInterval
+	})
+}
+
+// repeat calls step, once there is a state, with the pauses that it asks for.
+func (h *History) repeat(ctx context.Context, step func() time.Duration) {
+	for pause := upkeepInterval; ; {
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return
+		}
+		if h.Current() != nil {
+			pause = step()
+		}
+	}
+}

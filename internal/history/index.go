@@ -1,0 +1,249 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// trimKeysMax is how many keys one call of trim visits.
+const trimKeysMax = 16384
+
+// A keyIndex knows which revisions changed each key. It grows only at its end,
+// and adding a change twice is harmless, so a load that fails can be repeated.
+type keyIndex struct {
+	mu   sync.RWMutex // guards all below; the write path never takes it
+	keys *btree.BTreeG[*keyChanges]
+	// It has every change from revision from through through, and perhaps others.
+	from, through int64
+	// damage, if not nil, is why from is later than history's start.
+	damage error
+
+	// A sweep drops the changes before sweepBelow, and goes on at sweepKey.
+	sweepBelow int64
+	sweepKey   []byte // nil between sweeps
+}
+
+type keyChanges struct {
+	key []byte
+	// Each change is a uvarint: its revision less the one before, times two, plus
+	// one if it created the key. The first counts from base.
+	deltas     []byte
+	base, last int64
+}
+
+// A mark is one change of a key.
+type mark struct {
+	revision int64
+	created  bool
+	end      int // of its encoding
+}
+
+func (k *keyChanges) all() iter.Seq[mark] {
+	return func(yield func(mark) bool) {
+		for m := (mark{revision: k.base}); m.end < len(k.deltas); {
+			v, n := binary.Uvarint(k.deltas[m.end:])
+			m = mark{m.revision + int64(v>>1), v&1 == 1, m.end + n}
+			if !yield(m) {
+				return
+			}
+		}
+	}
+}
+
+// add keeps only the first change of a revision, which is the one to undo.
+func (k *keyChanges) add(revision int64, created bool) {
+	if revision > k.last {
+		v := uint64(revision-k.last) << 1
+		if created {
+			v |= 1
+		}
+		k.deltas, k.last = binary.AppendUvarint(k.deltas, v), revision
+	}
+}
+
+func (k *keyChanges) dropBefore(revision int64) {
+	var dropped mark
+	for m := range k.all() {
+		if m.revision >= revision {
+			break
+		}
+		dropped = m
+	}
+	if dropped.end > 0 {
+		k.base, k.deltas = dropped.revision, k.deltas[dropped.end:]
+		if dropped.end > len(k.deltas) {
+			k.deltas = bytes.Clone(k.deltas)
+		}
+	}
+}
+
+func newKeyIndex() keyIndex {
+	less := func(a, b *keyChanges) bool { return bytes.Compare(a.key, b.key) < 0 }
+	return keyIndex{keys: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})}
+}
+
+// of returns the key's changes, for adding to them. It needs the write lock.
+func (x *keyIndex) of(key []byte) *keyChanges {
+	k, ok := x.keys.Get(&keyChanges{key: key})
+	if !ok {
+		k = &keyChanges{key: bytes.Clone(key)}
+		x.keys.Set(k)
+	}
+	return k
+}
+
+func (x *keyIndex) addRecords(records []entry.Record) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, record := range records {
+		for i := range record.Changes {
+			x.of(record.Changes[i].Key).add(record.Revision, record.Previous[i] == nil)
+		}
+		x.through = record.Revision
+	}
+}
+
+func (x *keyIndex) addChanges(key []byte, changes []archive.Change) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	k := x.of(key)
+	for _, c := range changes {
+		k.add(c.Revision, c.Kind == archive.Created)
+	}
+}
+
+// cover records that the index is complete through one revision, and need not be
+// before another. It returns the next revision to add.
+func (x *keyIndex) cover(from, through int64, damage error) int64 {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if from > x.from {
+		x.from, x.damage = from, damage
+	}
+	x.through = max(x.through, through, x.from-1)
+	return x.through + 1
+}
+
+// trim does a bounded part of forgetting the changes before oldest.
+func (x *keyIndex) trim(oldest int64) {
+	x.cover(oldest, 0, nil)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.sweepKey == nil && x.sweepBelow == x.from {
+		return
+	}
+	if x.sweepKey == nil {
+		x.sweepBelow = x.from
+	}
+	var emptied []*keyChanges
+	start, visited := &keyChanges{key: x.sweepKey}, 0
+	x.sweepKey = nil
+	x.keys.Ascend(start, func(k *keyChanges) bool {
+		if visited++; visited > trimKeysMax {
+			x.sweepKey = k.key
+			return false
+		}
+		if k.dropBefore(x.sweepBelow); len(k.deltas) == 0 {
+			emptied = append(emptied, k)
+		}
+		return true
+	})
+	for _, k := range emptied {
+		x.keys.Delete(k)
+	}
+}
+
+// changed yields the keys in r that changed at revision from or later. It needs
+// the read lock.
+func (x *keyIndex) changed(r entry.KeyRange, from int64) iter.Seq[*keyChanges] {
+	return func(yield func(*keyChanges) bool) {
+		x.keys.Ascend(&keyChanges{key: r.Start}, func(k *keyChanges) bool {
+			return r.Contains(k.key) && (k.last < from || yield(k))
+		})
+	}
+}
+
+// A Selection is the few revisions, up to Through, that changed certain keys.
+type Selection struct {
+	Revisions []int64 // ascending
+	Through   int64
+}
+
+// Select finds the revisions, from from on, that changed a key in ranges. It
+// reports false if there are more than limit, or the index cannot tell before
+// ctx ends.
+func (h *History) Select(ctx context.Context, ranges []entry.KeyRange, from int64, limit int) (Selection, bool) {
+	if h.extendIndex(ctx) != nil {
+		return Selection{}, false
+	}
+	x := &h.index
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if from < x.from {
+		return Selection{}, false
+	}
+	s := Selection{Through: x.through}
+	for _, r := range ranges {
+		for k := range x.changed(r, from) {
+			for m := range k.all() {
+				if m.revision >= from && m.revision <= s.Through {
+					s.Revisions = append(s.Revisions, m.revision)
+				}
+			}
+			if len(s.Revisions) > limit {
+				return Selection{}, false
+			}
+		}
+	}
+	slices.Sort(s.Revisions)
+	s.Revisions = slices.Compact(s.Revisions)
+	return s, true
+}
+
+// extendIndex indexes all that has been published.
+func (h *History) extendIndex(ctx context.Context) error {
+	if err := h.indexing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer h.indexing.Release(1)
+	for target := h.Current().Revision(); ; {
+		next := h.index.cover(h.Oldest(), 0, nil)
+		if next > target {
+			return nil
+		}
+		if records, ok := h.Recent(next); ok {
+			h.index.addRecords(records)
+		} else if err := h.loadIndex(ctx, next); err != nil && !errors.Is(err, store.Compacted) {
+			return err
+		}
+	}
+}
+
+// loadIndex adds what the bucket has from revision from on, and memory has not.
+func (h *History) loadIndex(ctx context.Context, from int64) error {
+	_, inMemory := h.bounds()
+	err := h.withManifest(ctx, from, inMemory-1, func(m head.Manifest) error {
+		return h.archive.Keys(ctx, m, from, inMemory-1, h.index.addChanges)
+	})
+	if damage := new(archive.DamageError); errors.As(err, &damage) {
+		h.options.Logger.Error("older revisions can be watched, but not read", "before", inMemory, "error", err)
+		h.index.cover(inMemory, 0, err)
+		return nil
+	}
+	if err == nil {
+		h.index.cover(0, inMemory-1, nil)
+	}
+	return err
+}

@@ -1,0 +1,311 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/codec"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+const (
+	// A view that took work to make is kept for the list that is paging through it:
+	// at most keptViewsMax of them, each until it has been idle for keptViewIdle,
+	// or keeps alive about twice Options.RecentBytes of values replaced since.
+	keptViewsMax = 16
+	keptViewIdle = 30 * time.Second
+
+	// A view of the past doesn't know how many keys its reader wants, so it fetches
+	// their values in batches that grow.
+	firstBatchKeys = 32
+	batchKeysMax   = 2048
+)
+
+// At returns the keys at revision. It costs nothing for the newest revisions, a
+// little for those still in memory, and for older ones a request to the bucket
+// for each key that is read and has changed since; ctx bounds those too.
+//
+// It fails with store.FutureRevision, or store.Compacted once the data has gone.
+// That may be later than the compaction, which callers check for themselves.
+func (h *History) At(ctx context.Context, revision int64) (store.View, error) {
+	h.mu.Lock()
+	if state := h.newest.at(revision); state != nil {
+		h.mu.Unlock()
+		return state, nil
+	}
+	now, published := h.Current(), h.published
+	p := h.kept.use(revision)
+	undo, after := h.recent.since(revision + 1)
+	h.mu.Unlock()
+
+	if p == nil {
+		switch {
+		case revision > now.Revision():
+			return nil, store.FutureRevision
+		case revision < entry.Origin.Revision:
+			return nil, store.Compacted
+		case after != nil:
+			now = after.Undo(undo)
+		default:
+			if err := h.extendIndex(ctx); err != nil {
+				return nil, err
+			}
+		}
+		p = &past{revision: revision, base: now, published: published, used: time.Now()}
+		h.mu.Lock()
+		h.kept.add(p)
+		h.mu.Unlock()
+	}
+	if p.base.Revision() == revision {
+		return p.base, nil
+	}
+	return pastView{p, h, ctx}, nil
+}
+
+// A past is the keys at an old revision: those of a later state, less what
+// changed in between.
+type past struct {
+	revision int64
+	base     *store.State
+	// changed is the last difference worked out. The pages of a list each read a
+	// part of the range before, so the first one's serves them all.
+	changed atomic.Pointer[difference]
+
+	published int64     // History's, when base was taken
+	used      time.Time // guarded by History's lock
+}
+
+type keptViews []*past
+
+func (k keptViews) use(revision int64) *past {
+	for _, p := range k {
+		if p.revision == revision {
+			p.used = time.Now()
+			return p
+		}
+	}
+	return nil
+}
+
+func (k *keptViews) add(p *past) {
+	if len(*k) == keptViewsMax {
+		idlest := slices.MinFunc(*k, func(a, b *past) int { return a.used.Compare(b.used) })
+		*k = slices.DeleteFunc(*k, func(p *past) bool { return p == idlest })
+	}
+	*k = append(*k, p)
+}
+
+func (h *History) expireViews(now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.kept = slices.DeleteFunc(h.kept, func(p *past) bool {
+		return now.Sub(p.used) > keptViewIdle || h.published-p.published > 2*h.options.RecentBytes
+	})
+}
+
+// A difference is the keys of a range that changed between a past's revision and
+// its base, in order.
+type difference struct {
+	entry.KeyRange
+	keys []changedKey
+}
+
+type changedKey struct {
+	key []byte
+	// at is the revision of its first change. What that replaced is the key's old
+	// version, if it existed.
+	at      int64
+	existed bool
+	// before and through count how many more keys the past has than its base,
+	// without and with this one, so that counting needs no scan.
+	before, through int32
+}
+
+// A pastView is a past as one request reads it.
+type pastView struct {
+	*past
+	history *History
+	ctx     context.Context
+}
+
+func (v pastView) Revision() int64 { return v.revision }
+
+func (v pastView) Count(r entry.KeyRange) (int, error) {
+	changed, err := v.changedIn(r)
+	if err != nil {
+		return 0, err
+	}
+	count, err := v.base.Count(r)
+	if len(changed) > 0 {
+		count += int(changed[len(changed)-1].through - changed[0].before)
+	}
+	return count, err
+}
+
+func (v pastView) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) error {
+	changed, err := v.changedIn(r)
+	if err != nil {
+		return err
+	}
+	b := batch{view: v, yield: yield, size: firstBatchKeys}
+	// addChanged adds the changed keys up to and including key; nil means all.
+	addChanged := func(key []byte) {
+		for !b.done && len(changed) > 0 && (key == nil || bytes.Compare(changed[0].key, key) <= 0) {
+			if changed[0].existed {
+				b.addMissing(changed[0])
+			}
+			changed = changed[1:]
+		}
+	}
+	err = v.base.Ascend(r, func(kv *entry.KeyValue) bool {
+		if addChanged(kv.Key); !b.done && kv.ModRevision <= v.revision {
+			b.add(kv)
+		}
+		return !b.done
+	})
+	addChanged(nil)
+	b.flush()
+	return cmp.Or(err, b.err)
+}
+
+// changedIn returns the keys in r that changed after the view's revision.
+func (v pastView) changedIn(r entry.KeyRange) ([]changedKey, error) {
+	d := v.changed.Load()
+	if d == nil || !covers(d.KeyRange, r) {
+		wider, err := v.subtract(r)
+		if err != nil {
+			return nil, err
+		}
+		if d == nil || len(wider.keys) >= len(d.keys) {
+			v.changed.Store(wider)
+		}
+		d = wider
+	}
+	rank := func(key []byte) int {
+		i, _ := slices.BinarySearchFunc(d.keys, key, func(c changedKey, key []byte) int { return bytes.Compare(c.key, key) })
+		return i
+	}
+	start, end := rank(r.Start), len(d.keys)
+	if r.End != nil {
+		end = max(start, rank(r.End))
+	}
+	return d.keys[start:end], nil
+}
+
+func covers(outer, inner entry.KeyRange) bool {
+	return bytes.Compare(outer.Start, inner.Start) <= 0 &&
+		(outer.End == nil || inner.End != nil && bytes.Compare(inner.End, outer.End) <= 0)
+}
+
+// subtract works out the difference in r from the index.
+func (v pastView) subtract(r entry.KeyRange) (*difference, error) {
+	x := &v.history.index
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if v.revision+1 < x.from {
+		return nil, cmp.Or(x.damage, error(store.Compacted))
+	}
+	d := &difference{KeyRange: entry.KeyRange{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}}
+	var surplus int32
+	for k := range x.changed(r, v.revision+1) {
+		var first mark
+		for first = range k.all() {
+			if first.revision > v.revision {
+				break
+			}
+		}
+		if first.revision > v.base.Revision() {
+			continue
+		}
+		c := changedKey{key: k.key, at: first.revision, existed: !first.created, before: surplus}
+		if c.existed {
+			surplus++
+		}
+		if v.base.Get(k.key) != nil {
+			surplus--
+		}
+		c.through = surplus
+		d.keys = append(d.keys, c)
+	}
+	return d, nil
+}
+
+// A batch holds back keys on their way to a reader, so that the old versions
+// among them can be fetched together.
+type batch struct {
+	view  pastView
+	yield func(*entry.KeyValue) bool
+	size  int
+	done  bool // the reader has had enough, or err is set
+	err   error
+
+	kvs       []*entry.KeyValue // nil where the version is missing
+	missing   map[missingVersion]int
+	revisions []int64
+}
+
+type missingVersion struct {
+	key        string
+	replacedAt int64
+}
+
+func (b *batch) addMissing(c changedKey) {
+	if b.missing == nil {
+		b.missing = make(map[missingVersion]int)
+	}
+	b.missing[missingVersion{string(c.key), c.at}] = len(b.kvs)
+	b.revisions = append(b.revisions, c.at)
+	b.add(nil)
+}
+
+func (b *batch) add(kv *entry.KeyValue) {
+	b.kvs = append(b.kvs, kv)
+	if len(b.missing) == 0 {
+		b.flush()
+	} else if len(b.kvs) == b.size {
+		b.flush()
+		b.size = min(4*b.size, batchKeysMax)
+	}
+}
+
+func (b *batch) flush() {
+	if !b.done && len(b.missing) > 0 {
+		b.err = b.fetch()
+		b.done = b.err != nil
+	}
+	for _, kv := range b.kvs {
+		b.done = b.done || !b.yield(kv)
+	}
+	b.kvs, b.revisions = b.kvs[:0], b.revisions[:0]
+}
+
+func (b *batch) fetch() error {
+	slices.Sort(b.revisions)
+	err := b.view.history.Fetch(b.view.ctx, slices.Compact(b.revisions), func(records []entry.Record) bool {
+		for _, record := range records {
+			for _, previous := range record.Previous {
+				if previous == nil {
+					continue
+				}
+				version := missingVersion{string(previous.Key), record.Revision}
+				if i, ok := b.missing[version]; ok {
+					own := *previous
+					own.Key, own.Value = bytes.Clone(own.Key), bytes.Clone(own.Value)
+					b.kvs[i] = &own
+					delete(b.missing, version)
+				}
+			}
+		}
+		return true
+	})
+	if err == nil && len(b.missing) > 0 {
+		return fmt.Errorf("%w: the chunks lack versions at revision %d that their index lists", codec.ErrCorrupt, b.view.revision)
+	}
+	return err
+}

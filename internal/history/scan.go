@@ -1,0 +1,298 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+const (
+	// A reader may always fetch ownReadAheadBytes ahead of itself. While the bucket
+	// keeps it waiting that grows up to readAheadBytesMax, which is about 500 MB/s
+	// at S3's latency, out of sharedReadAheadBytes for all readers.
+	ownReadAheadBytes    = 16 << 20
+	readAheadBytesMax    = 192 << 20
+	sharedReadAheadBytes = 384 << 20
+	// fetchesMax bounds one reader's requests in flight.
+	fetchesMax = 192
+	// decodeAheadMax bounds the blocks that one reader holds decompressed.
+	decodeAheadMax = 16
+)
+
+// A Visitor is given records that have changes, in order, and returns false to
+// stop. It must copy what it keeps, because their memory is used again.
+type Visitor func([]entry.Record) bool
+
+// errStopped ends a read whose Visitor has had enough.
+var errStopped = errors.New("stopped")
+
+// Scan visits the records from revision from on that have left memory, and
+// returns the revision at which Recent can take over, unless it has moved on
+// meanwhile. Like Fetch, it fails with store.Compacted if the bucket no longer
+// has them, and with an *archive.DamageError if it never will.
+func (h *History) Scan(ctx context.Context, from int64, visit Visitor) (int64, error) {
+	_, inMemory := h.bounds()
+	if from >= inMemory {
+		return from, nil
+	}
+	var chunks []head.Chunk
+	err := h.withManifest(ctx, from, inMemory-1, func(m head.Manifest) (err error) {
+		chunks, err = h.archive.Chunks(ctx, m, from, inMemory-1)
+		return err
+	})
+	if err != nil {
+		return from, err
+	}
+	fetches := make([]fetch, len(chunks))
+	for i, c := range chunks {
+		fetches[i] = fetch{c.Bytes, func(ctx context.Context) ([]archive.Packed, error) { return h.archive.FetchChunk(ctx, c) }}
+	}
+	err = h.read(ctx, fetches, from, inMemory-1, func(records []entry.Record) bool {
+		from = records[len(records)-1].Revision + 1
+		return visit(records)
+	})
+	if err != nil {
+		return from, ignoreStop(err)
+	}
+	return inMemory, nil
+}
+
+// Fetch visits the records of some ascending revisions, reading from the bucket
+// only the blocks that hold them.
+func (h *History) Fetch(ctx context.Context, revisions []int64, visit Visitor) error {
+	for len(revisions) > 0 {
+		if records, ok := h.Recent(revisions[0]); ok {
+			if !visit(records[:1]) {
+				return nil
+			}
+			revisions = revisions[1:]
+			continue
+		}
+		_, inMemory := h.bounds()
+		n, _ := slices.BinarySearch(revisions, inMemory)
+		if err := h.fetchBlocks(ctx, revisions[:n], visit); err != nil {
+			return ignoreStop(err)
+		}
+		revisions = revisions[n:]
+	}
+	return nil
+}
+
+func (h *History) fetchBlocks(ctx context.Context, revisions []int64, visit Visitor) error {
+	from, through := revisions[0], revisions[len(revisions)-1]
+	var blocks []archive.Block
+	err := h.withManifest(ctx, from, through, func(m head.Manifest) (err error) {
+		blocks, err = h.archive.Blocks(ctx, m, revisions)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	fetches := make([]fetch, len(blocks))
+	for i, b := range blocks {
+		fetches[i] = fetch{b.Bytes, func(ctx context.Context) ([]archive.Packed, error) {
+			packed, err := h.archive.FetchBlock(ctx, b)
+			return []archive.Packed{packed}, err
+		}}
+	}
+	return h.read(ctx, fetches, from, through, func(records []entry.Record) bool {
+		return visit(slices.DeleteFunc(records, func(r entry.Record) bool {
+			_, wanted := slices.BinarySearch(revisions, r.Revision)
+			return !wanted
+		}))
+	})
+}
+
+func ignoreStop(err error) error {
+	if err == errStopped {
+		return nil
+	}
+	return err
+}
+
+// withManifest calls use with a manifest that has the revisions from from through
+// through. If the last one seen turns out to be stale, it reads the head.
+func (h *History) withManifest(ctx context.Context, from, through int64, use func(head.Manifest) error) error {
+	for fresh := false; ; fresh = true {
+		m, _ := h.bounds()
+		if from < m.FirstRevision() {
+			return store.Compacted
+		}
+		err := fmt.Errorf("revision %d has not reached the bucket", through)
+		if through <= m.Tip.Revision {
+			if err = use(m); !errors.Is(err, archive.ErrGone) {
+				return err
+			}
+		}
+		if fresh {
+			return err
+		}
+		if err := h.readHead(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (h *History) readHead(ctx context.Context) error {
+	v, err := h.archive.CurrentHead(ctx)
+	if err == nil && v.Counter != 0 {
+		h.SetHead(v.Head)
+	}
+	return err
+}
+
+// A fetch is one request to the bucket.
+type fetch struct {
+	bytes int64
+	do    func(context.Context) ([]archive.Packed, error)
+}
+
+type decoded struct {
+	records []entry.Record
+	scratch *[]byte
+}
+
+// read visits the revisions from from through through that the fetches bring.
+// Downloads run far ahead, since they are slow and compressed; decoding runs only
+// a little ahead, into buffers that are used again.
+func (h *History) read(ctx context.Context, fetches []fetch, from, through int64, visit Visitor) error {
+	var (
+		decoding inOrder[decoded]
+		spare    []*[]byte
+	)
+	defer decoding.abandon()
+	drainTo := func(n int) error {
+		for decoding.len() > n {
+			block, _, err := decoding.next()
+			if err != nil {
+				return err
+			}
+			records := slices.DeleteFunc(block.records, func(r entry.Record) bool {
+				return len(r.Changes) == 0 || r.Revision < from || r.Revision > through
+			})
+			if len(records) > 0 && !visit(records) {
+				return errStopped
+			}
+			spare = append(spare, block.scratch)
+		}
+		return nil
+	}
+
+	for packed, err := range h.download(ctx, fetches) {
+		if err != nil {
+			// The reader gets all that came before, so that it knows where it stopped.
+			if earlier := drainTo(0); earlier != nil {
+				return earlier
+			}
+			return h.explain(ctx, err)
+		}
+		if packed.Last < from || packed.After >= through {
+			continue
+		}
+		scratch := new([]byte)
+		if n := len(spare); n > 0 {
+			scratch, spare = spare[n-1], spare[:n-1]
+		}
+		decoding.start(func() (decoded, error) {
+			if err := h.decoders.Acquire(ctx, 1); err != nil {
+				return decoded{}, err
+			}
+			defer h.decoders.Release(1)
+			records, err := packed.Records(scratch)
+			return decoded{records, scratch}, err
+		})
+		if err := drainTo(decodeAheadMax); err != nil {
+			return err
+		}
+	}
+	return drainTo(0)
+}
+
+// explain turns the deletion of a chunk into the compaction that allowed it.
+func (h *History) explain(ctx context.Context, err error) error {
+	if errors.Is(err, archive.ErrGone) && h.readHead(ctx) == nil {
+		return store.Compacted
+	}
+	return err
+}
+
+// download yields the blocks that the fetches bring, in order.
+func (h *History) download(ctx context.Context, fetches []fetch) iter.Seq2[archive.Packed, error] {
+	return func(yield func(archive.Packed, error) bool) {
+		var (
+			running         inOrder[[]archive.Packed]
+			ahead, borrowed int64
+		)
+		ctx, cancel := context.WithCancel(ctx)
+		defer func() {
+			cancel()
+			running.abandon()
+			h.readAhead.Release(borrowed)
+		}()
+		for done, f := range fetches {
+			for _, next := range fetches[done+running.len():] {
+				if running.len() == fetchesMax || ahead >= ownReadAheadBytes+borrowed {
+					break
+				}
+				ahead += next.bytes
+				running.start(func() ([]archive.Packed, error) { return next.do(ctx) })
+			}
+			blocks, waited, err := running.next()
+			if err != nil {
+				yield(archive.Packed{}, err)
+				return
+			}
+			more := min(ownReadAheadBytes+borrowed, readAheadBytesMax-ownReadAheadBytes-borrowed)
+			if waited && ahead >= ownReadAheadBytes+borrowed && h.readAhead.TryAcquire(more) {
+				borrowed += more
+			}
+			ahead -= f.bytes
+			for _, block := range blocks {
+				if !yield(block, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// inOrder runs work in parallel, and gives the results in the order it was begun.
+type inOrder[R any] struct{ pending []chan outcome[R] }
+
+type outcome[R any] struct {
+	result R
+	err    error
+}
+
+func (q *inOrder[R]) len() int { return len(q.pending) }
+
+func (q *inOrder[R]) start(work func() (R, error)) {
+	done := make(chan outcome[R], 1)
+	q.pending = append(q.pending, done)
+	go func() {
+		result, err := work()
+		done <- outcome[R]{result, err}
+	}()
+}
+
+// next returns the oldest result, and whether it had to be waited for.
+func (q *inOrder[R]) next() (result R, waited bool, err error) {
+	done := q.pending[0]
+	q.pending, waited = q.pending[1:], len(done) == 0
+	o := <-done
+	return o.result, waited, o.err
+}
+
+// abandon waits for the work that is still running.
+func (q *inOrder[R]) abandon() {
+	for _, done := range q.pending {
+		<-done
+	}
+}
