@@ -102,6 +102,9 @@ func (s *State) evaluate(c *Command, now entry.Stamp, fx *effects) (v Verdict, c
 	default:
 		panic("store: a command without a kind")
 	}
+	if c.Kind != KindTxn {
+		v.Succeeded = v.Refusal == Accepted
+	}
 	v.Wrote = len(changes) > 0
 	return v, changes
 }

@@ -27,6 +27,10 @@ type Lease struct {
 	Expiry int64 // on entry.Stamp's Clock
 }
 
+// SecondsLeft returns how long l has to live at clock, rounded down. As with
+// etcd's finer clock, some time has always passed since it was renewed.
+func (l Lease) SecondsLeft(clock int64) int64 { return max(0, (l.Expiry-clock-1)/1000) }
+
 func leaseFrom(now entry.Stamp, id, ttl int64) Lease {
 	return Lease{ID: id, TTL: ttl, Expiry: now.Clock + ttl*1000}
 }

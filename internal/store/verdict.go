@@ -59,7 +59,7 @@ type Verdict struct {
 	Revision  int64 // the revision that the command saw
 	Clock     int64 // the leader's clock; only for KindClock
 	Wrote     bool  // it changed keys, at Revision+1
-	Succeeded bool  // a transaction's compares held
+	Succeeded bool  // it was accepted, and its compares, if any, held
 	Refusal   Refusal
 }
 
