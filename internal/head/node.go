@@ -13,6 +13,8 @@ type Node struct {
 	Member
 	PeerAddress string `json:"peer_address"`
 	ClientURL   string `json:"client_url"`
+	// PeerKey is the fingerprint of the key by which peers know this process.
+	PeerKey string `json:"peer_key"`
 	// Serial grows with each record that this incarnation writes.
 	Serial uint64 `json:"serial"`
 	// Against, if not 0, petitions that epoch's holder to give way.

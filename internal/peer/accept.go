@@ -1,0 +1,145 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+)
+
+// handshakesMax bounds the connections that are not yet trusted. More are closed at once.
+const handshakesMax = 256
+
+// An inbound is the stream from one peer.
+type inbound struct {
+	order uint64 // of being accepted
+	stop  context.CancelFunc
+	done  chan struct{} // closed after its last callback
+}
+
+func (t *Transport) listen() {
+	handshakes := make(chan struct{}, handshakesMax)
+	for order := uint64(0); t.ctx.Err() == nil; order++ {
+		conn, err := t.config.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil { // out of file descriptors, most likely
+			t.complaints.Do(func() { t.config.Logger.Warn("cannot accept peers", "error", err) })
+			time.Sleep(redialDelayMin)
+			continue
+		}
+		select {
+		case handshakes <- struct{}{}:
+			t.goroutines.Go(func() { t.serve(conn, order, handshakes) })
+		default:
+			conn.Close()
+		}
+	}
+}
+
+func (t *Transport) serve(conn net.Conn, order uint64, handshakes <-chan struct{}) {
+	ctx, stop := context.WithCancel(t.ctx)
+	defer stop()
+	closeWhenDone(ctx, conn)
+	sock := &socket{Conn: conn}
+	secure := tls.Server(sock, t.config.Credentials.tls)
+	peer, err := t.identify(ctx, secure)
+	<-handshakes
+	if err != nil {
+		if ctx.Err() == nil {
+			t.complaints.Do(func() { t.config.Logger.Warn("turned away a peer", "from", conn.RemoteAddr(), "error", err) })
+		}
+		return
+	}
+	in := &inbound{order, stop, make(chan struct{})}
+	defer close(in.done)
+	old, ok := t.admit(peer, in)
+	if !ok {
+		return
+	}
+	// The peer sends nothing until it is welcomed, so streams are admitted in
+	// the order in which it used them.
+	t.goroutines.Go(func() { t.reassure(ctx, secure) })
+	if old != nil {
+		old.stop()
+		<-old.done
+	}
+	t.config.Hello(peer)
+
+	var ready [][]byte
+	sock.watchReads(socketBytes, func() {
+		if len(ready) > 0 {
+			t.config.Receive(peer.Member, ready)
+			ready = nil
+		}
+	})
+	err = readBatches(secure, func(frames [][]byte) { ready = append(ready, frames...) })
+	stop()
+	if t.ctx.Err() == nil {
+		t.config.Logger.Debug("lost the stream from a peer", "peer", peer.Name, "error", err)
+		t.config.Down(peer.Name, false)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.inbound[peer.Name] == in {
+		delete(t.inbound, peer.Name)
+	}
+}
+
+// admit makes in the stream from peer, and returns the one that it replaces. It
+// fails if a newer one got there first.
+func (t *Transport) admit(peer Identity, in *inbound) (old *inbound, ok bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if old = t.inbound[peer.Name]; old != nil && old.order > in.order {
+		return nil, false
+	}
+	t.inbound[peer.Name] = in
+	t.dialBack(peer)
+	return old, true
+}
+
+// identify reads the hello, and sends a refusal unless its sender belongs.
+func (t *Transport) identify(ctx context.Context, conn *tls.Conn) (Identity, error) {
+	conn.SetDeadline(time.Now().Add(silenceMax))
+	h, err := readHello(conn)
+	refusal := "the hello is unreadable, or of another version"
+	if err == nil {
+		refusal, err = t.vet(ctx, conn, h)
+	}
+	if err == nil {
+		return h.from, conn.SetDeadline(time.Time{})
+	}
+	conn.SetDeadline(time.Now().Add(silenceMax))
+	conn.Write(welcome{refusal: refusal}.encode())
+	return Identity{}, err
+}
+
+// vet fails if the sender of h does not belong. The refusal is for the sender,
+// who may be a stranger, and gives nothing away.
+func (t *Transport) vet(ctx context.Context, conn *tls.Conn, h hello) (refusal string, err error) {
+	switch self := t.config.Self.Name; {
+	case h.cluster != t.config.Cluster:
+		return "this is another cluster", fmt.Errorf("%q is of cluster %x, not %x", h.from.Name, h.cluster, t.config.Cluster)
+	case h.to != self || h.from.Name == self:
+		return "this is another node", fmt.Errorf("%q meant to reach %q", h.from.Name, h.to)
+	}
+	return "your key could not be confirmed from the bucket", t.keys.verify(ctx, conn, h.from.Member)
+}
+
+// reassure sends the welcome and then heartbeats. It has a goroutine of its own,
+// so that a slow Receive is not taken for a dead network. If a write fails, so
+// does the stream's reader.
+func (t *Transport) reassure(ctx context.Context, conn net.Conn) {
+	conn.Write(welcome{incarnation: t.config.Self.Incarnation}.encode())
+	for tick := time.Tick(heartbeatInterval); ; {
+		select {
+		case <-tick:
+			conn.Write([]byte{0})
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package peer
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// recordBytes is the most that a TLS record holds.
+	recordBytes = 16 << 10
+	// inlineBytesMax bounds the time that Send spends encrypting. It is well
+	// below socketBytes, so that an inline write never waits for the network.
+	inlineBytesMax = 64 << 10
+)
+
+// inlineShare keeps a busy caller from spending more than about one part in
+// this many of its time on one peer's system calls.
+var inlineShare time.Duration = 10
+
+var errQueueFull = errors.New("the peer is too slow: its queue is full")
+
+// A sender is the writing end of one stream. While traffic is light, send
+// writes to the socket itself, which saves waking a goroutine. Otherwise batches
+// queue up, and run writes many at once.
+type sender struct {
+	socket *socket
+	plain  *bufio.Writer // into TLS, into socket
+	abort  context.CancelCauseFunc
+	wake   chan struct{}
+
+	mu          sync.Mutex // guards what follows, and plain unless busy
+	busy        bool       // run has work, and alone may write
+	broken      bool       // a batch was refused, so no later one may follow
+	queue       [][][]byte
+	queuedBytes int // includes what run is writing
+	inlineAfter time.Time
+}
+
+func newSender(s *socket, secure io.Writer, abort context.CancelCauseFunc) *sender {
+	return &sender{socket: s, plain: bufio.NewWriterSize(secure, recordBytes), abort: abort, wake: make(chan struct{}, 1)}
+}
+
+func (s *sender) send(frames [][]byte) {
+	cost, largest := 0, 0
+	for _, frame := range frames {
+		cost, largest = cost+frameCostBytes+len(frame), max(largest, len(frame))
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch now := time.Now(); {
+	case s.broken:
+		return
+	case largest > FrameBytesMax:
+		s.refuse(fmt.Errorf("a frame of %d bytes is too large to send", largest))
+		return
+	case s.queuedBytes+cost > QueueBytesMax:
+		s.refuse(errQueueFull)
+		return
+	case s.busy || cost > inlineBytesMax || now.Before(s.inlineAfter) || inlineShare < 0:
+		s.queue, s.queuedBytes = append(s.queue, slices.Clone(frames)), s.queuedBytes+cost
+	default:
+		writeBatch(s.plain, frames)
+		done := s.plain.Flush() == nil && s.socket.tryFlush()
+		s.inlineAfter = now.Add(inlineShare * time.Since(now))
+		if done {
+			return
+		}
+	}
+	if !s.busy {
+		s.busy = true
+		s.wake <- struct{}{} // there is room: run took the last one before it cleared busy
+	}
+}
+
+// refuse breaks the stream rather than leave a gap in it.
+func (s *sender) refuse(cause error) {
+	s.broken = true
+	s.abort(cause)
+}
+
+// run writes what is queued, and heartbeats, until the stream breaks.
+func (s *sender) run(ctx context.Context) {
+	heartbeat := time.NewTicker(heartbeatInterval)
+	defer heartbeat.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-heartbeat.C:
+			s.send(nil)
+		case <-s.wake:
+			if err := s.drain(); err != nil {
+				s.abort(err)
+				return
+			}
+		}
+	}
+}
+
+func (s *sender) drain() error {
+	for more := true; more; {
+		s.mu.Lock()
+		batches, cost := s.queue, s.queuedBytes
+		s.queue = nil
+		s.mu.Unlock()
+		for _, frames := range batches {
+			writeBatch(s.plain, frames)
+		}
+		if err := errors.Join(s.plain.Flush(), s.socket.flush()); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		more = len(s.queue) > 0
+		s.busy, s.queuedBytes = more, s.queuedBytes-cost
+		s.mu.Unlock()
+	}
+	return nil
+}
