@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,6 +17,9 @@ import (
 
 // Format is the version of the head and of node records.
 const Format = 1
+
+// ReplicasMax is the most voters that a cluster can have.
+const ReplicasMax = 9
 
 // A Member is one process of one node.
 type Member struct {
@@ -31,6 +35,15 @@ type Voters []Member
 // Contains reports whether that very process votes.
 func (v Voters) Contains(m Member) bool { return slices.Contains(v, m) }
 
+// String lists the voters' names.
+func (v Voters) String() string {
+	names := make([]string, len(v))
+	for i, m := range v {
+		names[i] = m.Name
+	}
+	return "[" + strings.Join(names, " ") + "]"
+}
+
 // A Head is replaced only by conditional put. Treat it as immutable.
 type Head struct {
 	Cluster uint64 `json:"cluster,string"`
@@ -43,12 +56,17 @@ type Head struct {
 	// Released says that the holder has stopped serving for good.
 	Released bool   `json:"released"`
 	Voters   Voters `json:"voters"`
-	// Quorum is how many voters confirm a write.
-	Quorum int `json:"quorum"`
+	// Replicas is the most voters that there may be, and Quorum is how many of
+	// them confirm a write.
+	Replicas int `json:"replicas"`
+	Quorum   int `json:"quorum"`
 	// Written is the holder's Unix time in milliseconds, for operators only.
 	Written int64 `json:"written"`
 	Manifest
 }
+
+// SetReplicas sets Replicas, and Quorum to a majority of them.
+func (h *Head) SetReplicas(n int) { h.Replicas, h.Quorum = n, n/2+1 }
 
 // Seals returns how many voters must seal the epoch to meet every quorum.
 func (h *Head) Seals() int { return len(h.Voters) - h.Quorum + 1 }

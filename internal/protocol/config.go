@@ -1,0 +1,77 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// Config holds one process's limits and timing. Only Lease bears on safety.
+type Config struct {
+	Self head.Member
+	// Replicas replaces the head's own figure only in taking over a released
+	// head with no voters. A running cluster keeps the figure it has.
+	Replicas int
+
+	// Lease is the length of the leader lease.
+	Lease time.Duration
+	// Heartbeat is how often a leader speaks when it has nothing to say.
+	Heartbeat time.Duration
+	// Silence is how long a node may go unheard before it counts as lost.
+	Silence time.Duration
+	// Patience is longer than a request to the bucket takes on a bad day.
+	Patience time.Duration
+	// Stagger is the head start that a candidate gives each better one.
+	Stagger time.Duration
+	// TakeoverPuts is how many copies of the put that wins the lease are sent at
+	// once. Clients wait for the fastest.
+	TakeoverPuts int
+	// FlushInterval is how long an entry that a quorum holds waits to be uploaded.
+	FlushInterval time.Duration
+
+	// ChunkBytes is the size at which a chunk is uploaded without waiting.
+	ChunkBytes int64
+	// BacklogBytes bounds the entries that the bucket lacks. At the bound the
+	// leader takes no writes.
+	BacklogBytes int64
+	// RecentBytes bounds the log in memory, apart from the backlog. A follower
+	// that is further behind catches up from the bucket.
+	RecentBytes int64
+	// WindowBytes bounds the entries on their way to one follower.
+	WindowBytes int64
+}
+
+// DefaultConfig returns everything but Self.
+func DefaultConfig() Config {
+	return Config{
+		Replicas:      3,
+		Lease:         15 * time.Second,
+		Heartbeat:     50 * time.Millisecond,
+		Silence:       500 * time.Millisecond,
+		Patience:      3 * time.Second,
+		Stagger:       300 * time.Millisecond,
+		TakeoverPuts:  1,
+		FlushInterval: time.Second,
+		ChunkBytes:    16 << 20,
+		BacklogBytes:  768 << 20,
+		RecentBytes:   256 << 20,
+		WindowBytes:   16 << 20,
+	}
+}
+
+// batchBytes bounds the entries in one message, unless a single one is larger.
+func (c *Config) batchBytes() int64 { return c.WindowBytes / 16 }
+
+// backoff returns how long to wait after so many failures in a row.
+func (c *Config) backoff(failures int) time.Duration {
+	return min(c.Heartbeat/4<<min(failures, 8), c.Silence)
+}
+
+// Found returns the first head of a new cluster. It has no holder, and is
+// released, so that the first leader comes by an ordinary takeover.
+func (c *Config) Found(cluster uint64, wall int64) head.Head {
+	h := head.Head{Cluster: cluster, Counter: 1, Lease: c.Lease, Released: true, Written: wall, Manifest: head.Manifest{Tip: entry.Origin}}
+	h.SetReplicas(c.Replicas)
+	return h
+}

@@ -1,0 +1,163 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// The directory is the other nodes, and this one's record in the bucket. A node
+// writes its record and then lists the others', so of two that start together
+// at least one finds the other. A healthy cluster never lists again.
+type directory struct {
+	peers []*peer // sorted by name
+	links uint64  // counts the times that messages to or from the leader may have been lost
+
+	record       head.Node // as it should be
+	recorded     uint64    // the Serial that the bucket is known to have
+	recording    bool
+	recordAt     Instant
+	landedInARow uint64
+
+	listed   bool // since the record was first written
+	listing  bool
+	listedAt Instant
+}
+
+// A peer is another node.
+type peer struct {
+	name    string
+	process head.Member // that last spoke
+	heard   Instant
+	refused bool // nobody listens at its address
+	record  head.Node
+
+	stance      Stance
+	stanceUntil Instant
+	resigned    entry.Epoch
+
+	progress // while this node leads
+}
+
+func (d *directory) search(name string) (int, bool) {
+	return slices.BinarySearchFunc(d.peers, name, func(p *peer, name string) int { return cmp.Compare(p.name, name) })
+}
+
+func (d *directory) find(name string) *peer {
+	if i, ok := d.search(name); ok {
+		return d.peers[i]
+	}
+	return nil
+}
+
+// peer returns the named peer, adding it if it is new.
+func (d *directory) peer(name string) *peer {
+	i, ok := d.search(name)
+	if !ok {
+		d.peers = slices.Insert(d.peers, i, &peer{name: name})
+	}
+	return d.peers[i]
+}
+
+func (m *Machine) forget(name string) {
+	if i, ok := m.search(name); ok {
+		m.peers = slices.Delete(m.peers, i, i+1)
+		m.env.Forget(name)
+	}
+}
+
+func (m *Machine) broadcast(msg Message) {
+	for _, p := range m.peers {
+		m.env.Send(p.name, msg)
+	}
+}
+
+// PeerUp is the input for a stream to a node having been opened.
+func (m *Machine) PeerUp(name string) {
+	p := m.peer(name)
+	p.refused, p.told = false, Append{}
+	if s := m.source; s != nil && s.leader.Name == name {
+		m.links++
+		s.ackDue = true
+	}
+	if m.vacancy != nil {
+		m.vacancy.gossipAt = 0
+	}
+}
+
+// PeerDown is the input for a broken stream, or a refusal to open one.
+func (m *Machine) PeerDown(name string, refused bool) {
+	p := m.find(name)
+	if p == nil {
+		return
+	}
+	p.refused = p.refused || refused
+	p.liveUntil, p.stanceUntil = 0, 0
+	if s := m.source; s != nil && s.leader.Name == name {
+		m.links++
+		m.lostAt = min(m.lostAt, m.now)
+	}
+}
+
+func (m *Machine) tendDirectory() {
+	if m.recorded != m.record.Serial && !m.recording && m.now >= m.recordAt {
+		m.recording = true
+		record := m.record
+		m.env.PutNode(record, func(err error) {
+			m.recording = false
+			if err != nil {
+				m.landedInARow, m.recordAt = 0, m.now+m.Silence/4
+				return
+			}
+			m.landedInARow++
+			m.recorded = record.Serial
+		})
+	}
+	if m.recorded != 0 && !m.listed {
+		m.readNodes(m.Silence / 4)
+	}
+}
+
+// readNodes reads the nodes' records, unless that was begun within spacing.
+func (m *Machine) readNodes(spacing time.Duration) {
+	if m.listing || m.now < m.listedAt+spacing {
+		return
+	}
+	m.listing, m.listedAt = true, m.now
+	known := make([]string, len(m.peers))
+	for i, p := range m.peers {
+		known[i] = p.name
+	}
+	announced := m.recorded != 0
+	m.env.ReadNodes(known, func(nodes []head.Node, err error) {
+		m.listing = false
+		if err != nil {
+			return
+		}
+		m.listed = m.listed || announced
+		for _, n := range nodes {
+			m.learnNode(n)
+		}
+	})
+}
+
+func (m *Machine) learnNode(n head.Node) {
+	if n.Name == m.Self.Name {
+		return
+	}
+	// A record may be older than what the node itself has said since.
+	p := m.find(n.Name)
+	speaking := p != nil && p.heard != 0 && m.now < p.heard+m.Patience
+	switch {
+	case !n.Left:
+		m.peer(n.Name).record = n
+		if !speaking {
+			m.env.Meet(n)
+		}
+	case p != nil && p.process == n.Member && !speaking:
+		m.forget(n.Name)
+	}
+}

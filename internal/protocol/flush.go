@@ -1,0 +1,177 @@
+package protocol
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// uploadsMax bounds the chunks that are cut but not yet named by the head.
+const uploadsMax = 48
+
+// ErrDeposed says that this node no longer leads the epoch that a request was for.
+var ErrDeposed = errors.New("this node no longer leads that epoch")
+
+// A flusher moves the log into the bucket: chunks go up in parallel, and each
+// put of the head names a gapless run of them and renews the lease.
+type flusher struct {
+	cut        entry.Position // where the next chunk starts
+	cutAt      Instant
+	uploads    []*upload // in order, from the flushed tip to cut
+	amendments []amendment
+	lastPut    Instant
+}
+
+type upload struct {
+	after    entry.Position
+	records  []entry.Record
+	started  Instant
+	inFlight bool
+	failures int
+	retryAt  Instant
+	chunk    *head.Chunk // once it is up
+}
+
+type amendment struct {
+	head.Amendment
+	done func(error)
+}
+
+// Amend has the leader of epoch make a change to the manifest, and calls done
+// once a head that includes it has landed.
+func (m *Machine) Amend(epoch entry.Epoch, a head.Amendment, done func(error)) {
+	if m.leader == nil || m.epoch != epoch {
+		done(ErrDeposed)
+		return
+	}
+	m.leader.amendments = append(m.leader.amendments, amendment{a, done})
+}
+
+func (l *leader) backlogBytes() int64 { return l.log.bytesAfter(l.head.Tip.Index) }
+
+// mayUpload is false with a lapsed lease, and after a stall long enough to have
+// cost the lease, until the head has been read.
+func (l *leader) mayUpload() bool { return l.leased() && !l.stopped && l.mayPutHead() }
+
+// urgent reports whether someone is waiting for the bucket.
+func (l *leader) urgent() bool {
+	if l.draining || l.change != nil && len(l.change.voters) == 0 || l.backlogBytes() > l.BacklogBytes/2 {
+		return true
+	}
+	committed := max(l.committed, l.opening-1)
+	if committed == l.log.last().Index {
+		return false
+	}
+	// A new leader's followers get a moment to answer.
+	return len(l.head.Voters) == 0 || l.waited(committed) >= l.Silence/2 || !l.quorate() && l.now >= l.since+l.Heartbeat
+}
+
+// ailing reports whether the bucket has been out of reach for long.
+func (l *leader) ailing() bool {
+	limit := l.head.Lease / 3
+	return !l.leased() || l.put != nil && l.now > l.put.firstSent+limit ||
+		len(l.uploads) > 0 && l.uploads[0].failures > 0 && l.uploads[0].chunk == nil && l.now > l.uploads[0].started+limit
+}
+
+func (l *leader) flush() {
+	urgent := l.urgent()
+	if l.mayUpload() {
+		l.cutChunks(urgent)
+		for _, u := range l.uploads {
+			if u.chunk == nil && !u.inFlight && l.now >= u.retryAt {
+				l.send(u)
+			}
+		}
+	}
+	switch {
+	case !l.mayPutHead():
+		l.readHead(l.Heartbeat)
+	case l.put == nil && l.exit == nil:
+		l.nameInHead(urgent)
+	}
+}
+
+func (l *leader) cutChunks(urgent bool) {
+	for l.cut != l.log.last() && len(l.uploads) < uploadsMax {
+		if l.log.bytesAfter(l.cut.Index) < l.ChunkBytes && l.waited(l.cut.Index) < l.FlushInterval && (!urgent || l.now < l.cutAt+l.Heartbeat) {
+			return
+		}
+		items := l.log.after(l.cut.Index, l.ChunkBytes)
+		u := &upload{after: l.cut, records: make([]entry.Record, len(items)), started: l.now}
+		for i := range items {
+			u.records[i] = items[i].Record
+		}
+		l.uploads = append(l.uploads, u)
+		l.cut, l.cutAt = items[len(items)-1].Position, l.now
+	}
+}
+
+func (l *leader) send(u *upload) {
+	u.inFlight = true
+	l.env.PutChunk(l.epoch, u.after, u.records, func(c head.Chunk, err error) {
+		u.inFlight = false
+		if err != nil {
+			u.failures++
+			u.retryAt = l.now + l.backoff(u.failures)
+			l.logger.Debug("an upload failed", "after", u.after, "error", err)
+			return
+		}
+		u.chunk, u.records = &c, nil
+	})
+}
+
+// nameInHead puts the head if it has something to say, or the lease needs it.
+func (l *leader) nameInHead(urgent bool) {
+	uploaded, tip := 0, l.head.Tip.Index
+	for ; uploaded < len(l.uploads) && l.uploads[uploaded].chunk != nil; uploaded++ {
+		tip = l.uploads[uploaded].chunk.Last.Index
+	}
+	amended := 0
+	for amended < len(l.amendments) && l.amendments[amended].Needs <= tip {
+		amended++
+	}
+	changed := l.change != nil && max(tip, l.held(l.change.voters)) >= l.change.through
+	rested := urgent || l.now >= l.lastPut+l.FlushInterval || uploaded >= uploadsMax/4
+	if !changed && !(uploaded+amended > 0 && rested) && l.now < l.lastPut+l.head.Lease/3 {
+		return
+	}
+
+	next := l.head.Head
+	run := make([]head.Chunk, uploaded)
+	for i := range run {
+		run[i] = *l.uploads[i].chunk
+	}
+	next.Manifest = next.Extend(run)
+	for _, a := range l.amendments[:amended] {
+		next.Manifest = next.Amend(a.Amendment)
+	}
+	if changed {
+		next.Voters, l.change.inDoubt = l.change.voters, true
+	}
+	l.renew(next, func() {
+		l.uploads = slices.Delete(l.uploads, 0, uploaded)
+		for _, a := range l.amendments[:amended] {
+			a.done(nil)
+		}
+		l.amendments = slices.Delete(l.amendments, 0, amended)
+		if changed {
+			l.change = nil
+			l.logger.Info("the voters have changed", "voters", next.Voters)
+		}
+	})
+}
+
+// renew puts the head as its holder.
+func (l *leader) renew(next head.Head, landed func()) {
+	l.lastPut = l.now
+	probe := l.newProbe()
+	l.putHead(next, 1, func(p *headPut, ok bool) {
+		if ok && l == l.leader {
+			l.leaseEnd = p.firstSent + next.Lease
+			l.headVouches(probe)
+			landed()
+		}
+	})
+}

@@ -1,0 +1,97 @@
+package protocol
+
+import (
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// bucketTrials is how many puts in a row a follower must land, while its leader
+// cannot, to show that the trouble is the leader's and not the bucket's.
+const bucketTrials = 3
+
+// A source is the current epoch's leader, as a follower sees it.
+type source struct {
+	leader    head.Member
+	matched   entry.Index // the log equals the leader's through here
+	round     uint64
+	probe     uint64
+	gap       bool
+	accepting bool
+	standing  Standing
+
+	ackDue bool
+	acked  entry.Index // the last Synced sent
+	ackAt  Instant     // the next Append is answered even if nothing is new
+
+	trialAt      Instant
+	trialsBefore uint64 // directory.landedInARow when the leader began to ail
+	ailing       bool
+}
+
+func (m *Machine) receiveAppend(from head.Member, a *Append) {
+	if a.Head != nil {
+		m.learnHead(*a.Head)
+	}
+	m.see(a.Epoch)
+	if a.Epoch < m.epoch || a.Epoch <= m.sealed {
+		m.env.Send(from.Name, &Refusal{Epoch: m.epoch, Sealed: m.sealed == m.epoch})
+		return
+	}
+	if m.source == nil {
+		m.source = &source{leader: from}
+		m.logger.Info("following", "leader", from, "epoch", a.Epoch)
+	}
+	s := m.source
+	if a.HearsYou {
+		m.lostAt = m.now + m.Silence
+	}
+	gap := m.restore.needed || !m.log.contains(a.After)
+	s.ackDue = s.ackDue || m.now >= s.ackAt || a.Probe > s.probe || a.Round != s.round || gap != s.gap
+	s.round, s.probe, s.gap = a.Round, max(s.probe, a.Probe), gap
+	s.accepting, s.standing = a.Accepting, a.Standing
+	m.tryBucket(s, a.Ailing)
+
+	switch {
+	case !gap:
+		m.accept(a.Entries)
+		s.matched = max(s.matched, a.After.Index+entry.Index(len(a.Entries)))
+		m.show(min(a.Committed, s.matched))
+	case a.Oldest && a.After.Index > m.settled && !m.restore.needed:
+		m.logger.Info("too far behind the leader; catching up from the bucket", "last", m.log.last(), "leader_starts_after", a.After)
+		m.restore.needed = true
+	}
+}
+
+// tryBucket writes this node's record again and again while the leader ails.
+func (m *Machine) tryBucket(s *source, ailing bool) {
+	if ailing && !s.ailing {
+		s.trialsBefore = m.landedInARow
+	}
+	s.ailing = ailing
+	s.trialsBefore = min(s.trialsBefore, m.landedInARow)
+	if ailing && m.now >= s.trialAt {
+		s.trialAt = m.now + 2*m.Silence
+		m.record.Serial++
+	}
+}
+
+func (m *Machine) acknowledge() {
+	s := m.source
+	if s == nil {
+		return
+	}
+	synced := min(s.matched, m.disk.synced)
+	if !s.ackDue && synced == s.acked {
+		return
+	}
+	s.ackDue, s.acked, s.ackAt = false, synced, m.now+m.Heartbeat/2
+	m.env.Send(s.leader.Name, &Ack{
+		Epoch: m.epoch, Round: s.round, Probe: s.probe,
+		Matched: s.matched, Synced: synced, Gap: s.gap, Last: m.log.last(), Settled: m.settled,
+		HeadCounter:   m.head.Counter,
+		RecordSerial:  m.record.Serial,
+		Restoring:     m.restore.needed,
+		Leaving:       m.departure.wanted,
+		ReachesBucket: s.ailing && m.landedInARow >= s.trialsBefore+bucketTrials,
+	})
+}

@@ -1,0 +1,114 @@
+package protocol
+
+import (
+	"fmt"
+	"sort"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+// entryOverheadBytes is what an entry costs in memory beyond its encoding, so
+// that byte limits hold for tiny entries too.
+const entryOverheadBytes = 512
+
+// A log is the newest entries, in memory. It always reaches back to the flushed
+// tip, or else ends before it.
+type log struct {
+	base       entry.Position // what the first item follows
+	baseOffset int64
+	items      []logItem
+}
+
+type logItem struct {
+	entry.Record
+	at     Instant // when it was appended
+	offset int64   // the bytes of all entries up to and including it
+}
+
+func (l *log) last() entry.Position { return l.position(l.base.Index + entry.Index(len(l.items))) }
+
+func (l *log) item(index entry.Index) *logItem { return &l.items[index-l.base.Index-1] }
+
+func (l *log) position(index entry.Index) entry.Position {
+	if index == l.base.Index {
+		return l.base
+	}
+	return l.item(index).Position
+}
+
+// contains reports whether the log passes through p, or starts just after it.
+func (l *log) contains(p entry.Position) bool {
+	return l.base.Index <= p.Index && p.Index <= l.last().Index && l.position(p.Index) == p
+}
+
+func (l *log) offset(index entry.Index) int64 {
+	if index <= l.base.Index {
+		return l.baseOffset
+	}
+	return l.item(index).offset
+}
+
+// bytesAfter returns the weight of the entries in memory after index.
+func (l *log) bytesAfter(index entry.Index) int64 { return l.offset(l.last().Index) - l.offset(index) }
+
+// after returns the items after index: at least one, if there is one, and then
+// as many as fit in bytesMax.
+func (l *log) after(index entry.Index, bytesMax int64) []logItem {
+	items, start := l.items[index-l.base.Index:], l.offset(index)
+	return items[:sort.Search(len(items), func(i int) bool { return i > 0 && items[i].offset-start > bytesMax })]
+}
+
+func (l *log) entriesAfter(index entry.Index, bytesMax int64) []*entry.Entry {
+	items := l.after(index, bytesMax)
+	entries := make([]*entry.Entry, len(items))
+	for i := range items {
+		entries[i] = items[i].Entry
+	}
+	return entries
+}
+
+func (l *log) append(r entry.Record, now Instant) {
+	last := l.last()
+	if !r.Follows(last) {
+		panic(fmt.Sprintf("protocol: entry %v does not follow %v", r.Position, last))
+	}
+	l.items = append(l.items, logItem{r, now, l.offset(last.Index) + int64(len(r.Bytes())) + entryOverheadBytes})
+}
+
+func (l *log) dropAfter(index entry.Index) {
+	n := index - l.base.Index
+	clear(l.items[n:])
+	l.items = l.items[:n]
+}
+
+// trimTo drops the oldest entries, none past limit, until at most bytes remain.
+func (l *log) trimTo(bytes int64, limit entry.Index) {
+	for l.base.Index < limit && l.bytesAfter(l.base.Index) > bytes {
+		l.base, l.baseOffset = l.items[0].Position, l.items[0].offset
+		l.items[0] = logItem{}
+		l.items = l.items[1:]
+	}
+}
+
+// accept makes the log pass through entries, the first of which must follow a
+// position that it contains. It drops only what differs from them.
+func (m *Machine) accept(entries []*entry.Entry) {
+	for _, e := range entries {
+		if !m.log.contains(e.Position) {
+			m.dropAfter(e.Index - 1)
+			m.log.append(m.app.Stage(e), m.now)
+		}
+	}
+}
+
+func (m *Machine) dropAfter(index entry.Index) {
+	if index == m.log.last().Index {
+		return
+	}
+	if index < m.settled {
+		panic(fmt.Sprintf("protocol: dropping the log after %d, but it is committed through %d", index, m.settled))
+	}
+	m.log.dropAfter(index)
+	m.app.DropAfter(index)
+	m.disk.synced = min(m.disk.synced, index)
+}

@@ -1,0 +1,77 @@
+package protocol
+
+import (
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// A Route is where requests go. Whatever was sent under a Route with another
+// Epoch or Link may have been lost.
+type Route struct {
+	Leader    string // empty if there is none to ask
+	Epoch     entry.Epoch
+	Link      uint64
+	Accepting bool // writes are being taken, and not only reads
+}
+
+// Route returns where requests go now.
+func (m *Machine) Route() Route {
+	switch {
+	case m.leader != nil:
+		return Route{Leader: m.Self.Name, Epoch: m.epoch, Accepting: m.leader.accepting()}
+	case m.source != nil && m.shown >= m.settled && !m.restore.needed && !m.lost():
+		return Route{Leader: m.source.leader.Name, Epoch: m.epoch, Link: m.links, Accepting: m.source.accepting}
+	}
+	return Route{}
+}
+
+// Status is a node's view of the cluster, for operators.
+type Status struct {
+	Route
+	Head head.Head
+	// Ready says that the node serves, and that it votes or is not needed to.
+	Ready    bool
+	Leading  bool // and serving
+	Standing Standing
+	// WaitingFor says, if there is no leader, what a takeover lacks.
+	WaitingFor   string
+	Restoring    bool
+	DiskFailed   bool
+	Last         entry.Position
+	Committed    entry.Index
+	BacklogBytes int64
+	Followers    []FollowerStatus // only at the leader
+}
+
+// FollowerStatus is a follower as its leader sees it.
+type FollowerStatus struct {
+	Name     string
+	Live     bool
+	Standing Standing
+	Synced   entry.Index
+}
+
+// Status returns the node's view of the cluster.
+func (m *Machine) Status() Status {
+	s := Status{
+		Route: m.Route(), Head: m.head.Head,
+		Restoring: m.restore.needed, DiskFailed: m.disk.failed,
+		Last: m.log.last(), Committed: m.shown,
+	}
+	if m.head.Tip.Index < s.Last.Index {
+		s.BacklogBytes = m.log.bytesAfter(m.head.Tip.Index)
+	}
+	switch l := m.leader; {
+	case l != nil:
+		s.Leading, s.Standing = l.serving(), l.standing
+		for _, p := range m.peers {
+			s.Followers = append(s.Followers, FollowerStatus{p.name, l.live(p), p.standing, p.synced})
+		}
+	case m.vacancy != nil:
+		s.WaitingFor = m.waitingFor()
+	case m.source != nil:
+		s.Standing = m.source.standing
+	}
+	s.Ready = s.Leader != "" && m.shown != 0 && !m.departure.wanted && (s.Standing == Voting || s.Standing == Spare)
+	return s
+}
