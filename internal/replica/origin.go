@@ -1,0 +1,260 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+const (
+	// heldMax bounds the writes that wait for a leader. More are refused.
+	heldMax = 1 << 16
+	// barriersMax bounds the reads' requests in flight. More reads share the next.
+	barriersMax = 4
+)
+
+// A Call is a client's request, at the node that received it. It is sent to one
+// leader after another until its outcome is known or it is cancelled.
+type Call struct {
+	// Done is closed once clients can see everything that Verdict speaks of.
+	Done    chan struct{}
+	Verdict store.Verdict
+
+	proposal  *store.Proposal // nil for a read
+	bytes     int64
+	serial    uint64 // of the attempt that is awaited, or 0
+	sentAt    protocol.Instant
+	unsettled int         // attempts that a leader may have decided, or may yet
+	waitsFor  entry.Index // once answered
+	over      bool
+}
+
+// origin is the client's half of a request. A call is held until there is a
+// leader to take it, then sent, then answered, and done once this node has
+// caught up with the answer.
+type origin struct {
+	serial uint64
+	route  protocol.Route
+
+	held      []*Call
+	heldReads []*Call // a new read joins one of these
+	sent      map[uint64]*Call
+	sentBytes int64
+	barriers  int
+	answered  []*Call
+	byID      map[store.RequestID]*Call
+
+	resumeAt protocol.Instant // after a busy leader
+	sweepAt  protocol.Instant
+}
+
+func newOrigin(self head.Member) origin {
+	// A reply meant for an earlier process on this node must match no call.
+	return origin{serial: uint64(self.Incarnation) >> 1, sent: map[uint64]*Call{}, byID: map[store.RequestID]*Call{}}
+}
+
+// Submit has the leader decide p exactly once, however many leaders it takes.
+func (r *Replica) Submit(p store.Proposal) *Call {
+	c := &Call{Done: make(chan struct{}), proposal: &p, bytes: int64(p.Command.Size())}
+	if len(r.held) >= heldMax {
+		c.Verdict.Refusal = store.Overloaded
+		r.finish(c)
+		return c
+	}
+	r.hold(c)
+	return c
+}
+
+// Sync returns a call that is done once what clients see here is at least as new
+// as anything that they had seen anywhere. It is shared, and cannot be cancelled.
+func (r *Replica) Sync() *Call {
+	if len(r.heldReads) == 0 {
+		r.hold(&Call{Done: make(chan struct{})})
+	}
+	return r.heldReads[0]
+}
+
+// Cancel gives up on a submitted call. It returns nil if the call is done after
+// all, and otherwise store.ErrRefused or store.ErrUnknown.
+func (r *Replica) Cancel(c *Call) error {
+	if c.over {
+		return nil
+	}
+	r.drop(c)
+	if c.unsettled == 0 {
+		return store.ErrRefused
+	}
+	return store.ErrUnknown
+}
+
+func (o *origin) drop(c *Call) {
+	o.recall(c)
+	if c.proposal != nil && o.byID[c.proposal.ID] == c {
+		delete(o.byID, c.proposal.ID)
+	}
+	c.over, c.proposal = true, nil
+}
+
+func (o *origin) finish(c *Call) {
+	o.drop(c)
+	close(c.Done)
+}
+
+// recall stops waiting for c's attempt. A reply to it is then ignored, as it must
+// be: a repeat may succeed where the first attempt's compare had failed.
+func (o *origin) recall(c *Call) {
+	if c.serial == 0 {
+		return
+	}
+	delete(o.sent, c.serial)
+	c.serial = 0
+	o.sentBytes -= c.bytes
+	if c.proposal == nil {
+		o.barriers--
+	}
+}
+
+// dispatch sends what can be sent, and reports whether that was anything.
+func (r *Replica) dispatch() (sent bool) {
+	route, now := r.Route(), r.now.Instant
+	if route.Leader != "" && (route.Epoch != r.route.Epoch || route.Link != r.route.Link) {
+		r.route, r.resumeAt = route, 0
+		r.sweep(now)
+	} else if now >= r.sweepAt {
+		r.sweep(now - r.Patience)
+	}
+	if route.Leader == "" {
+		return false
+	}
+	for len(r.heldReads) > 0 && r.barriers < barriersMax && now >= r.resumeAt {
+		r.send(pop(&r.heldReads))
+		sent = true
+	}
+	local := route.Leader == r.Self.Name
+	for len(r.held) > 0 && (local || r.sentBytes < r.WindowBytes) && now >= r.resumeAt && r.Route().Accepting {
+		if c := pop(&r.held); !c.over {
+			r.send(c)
+			sent = true
+		}
+	}
+	return sent
+}
+
+func pop(queue *[]*Call) *Call {
+	c := (*queue)[0]
+	(*queue)[0], *queue = nil, (*queue)[1:]
+	return c
+}
+
+// sweep takes back the calls that were sent no later than a given time.
+func (r *Replica) sweep(sentBy protocol.Instant) {
+	r.sweepAt = r.now.Instant + r.Silence
+	var late []*Call
+	for _, c := range r.sent {
+		if c.sentAt <= sentBy {
+			late = append(late, c)
+		}
+	}
+	slices.SortFunc(late, func(a, b *Call) int { return cmp.Compare(a.serial, b.serial) })
+	newer := slices.DeleteFunc(r.held, func(c *Call) bool { return c.over })
+	r.held = nil
+	for _, c := range late {
+		r.hold(c)
+	}
+	r.held = append(r.held, newer...)
+}
+
+func (o *origin) hold(c *Call) {
+	o.recall(c)
+	if c.proposal == nil {
+		o.heldReads = append(o.heldReads, c)
+	} else {
+		o.held = append(o.held, c)
+	}
+}
+
+func (r *Replica) send(c *Call) {
+	r.serial++
+	c.serial, c.sentAt = r.serial, r.now.Instant
+	r.sent[c.serial] = c
+	r.sentBytes += c.bytes
+	req := &Request{Epoch: r.route.Epoch, Serial: c.serial}
+	if c.proposal == nil {
+		r.barriers++
+	} else {
+		r.identify(c)
+		p := *c.proposal
+		p.Repeat = p.Repeat || c.unsettled > 0
+		req.Proposal = &p
+	}
+	c.unsettled++
+	if r.route.Leader == r.Self.Name {
+		r.decide(r.Self, req, r.receiveReply)
+	} else {
+		r.env.Send(r.route.Leader, req)
+	}
+}
+
+// identify gives c's proposal an id, unless it has one or needs none.
+func (r *Replica) identify(c *Call) {
+	id := &c.proposal.ID
+	if id.IsZero() {
+		if c.proposal.Command.Idempotent() {
+			return
+		}
+		binary.LittleEndian.PutUint64(id.Nonce[:8], uint64(r.Self.Incarnation))
+		binary.LittleEndian.PutUint64(id.Nonce[8:], c.serial)
+		id.Since = r.settled.Revision()
+	}
+	// Of two calls with one id, the earlier is answered when it is next repeated.
+	r.byID[*id] = c
+}
+
+func (r *Replica) receiveReply(reply *Reply) {
+	c := r.sent[reply.Serial]
+	switch {
+	case c == nil:
+	case reply.Busy:
+		c.unsettled--
+		r.hold(c)
+		r.resumeAt = r.now.Instant + r.Heartbeat
+	default:
+		r.recall(c)
+		c.Verdict, c.waitsFor = reply.Verdict, reply.Committed
+		if r.showing(c.waitsFor) {
+			r.finish(c)
+		} else {
+			r.answered = append(r.answered, c)
+		}
+	}
+}
+
+func (r *Replica) showing(index entry.Index) bool {
+	return r.shown && r.settled.Position().Index >= index
+}
+
+// noteReceipt finishes the call, if it is this node's, that a committed entry decides.
+func (r *Replica) noteReceipt(e *entry.Entry) {
+	if len(r.byID) == 0 {
+		return
+	}
+	if id, verdict, ok := store.Receipt(e); ok && r.byID[id] != nil {
+		c := r.byID[id]
+		c.Verdict = verdict
+		r.finish(c)
+	}
+}
+
+func (r *Replica) finishShown() {
+	r.answered = slices.DeleteFunc(r.answered, func(c *Call) bool {
+		if !c.over && r.showing(c.waitsFor) {
+			r.finish(c)
+		}
+		return c.over
+	})
+}

@@ -1,0 +1,142 @@
+// Package replica is one node's copy of the store, kept by the replication
+// protocol. Like the protocol it is deterministic, and does no I/O of its own.
+//
+// Every entry is applied as it enters the log, on every node, giving a new
+// immutable state. So the leader decides each write against all that came
+// before without waiting for them, commitment only publishes a state that is
+// already built, and a follower that takes over has nothing to replay.
+package replica
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// Env is the world, under the same rules as protocol.Env.
+type Env interface {
+	protocol.Env
+	// Restore reads the head and the state at its tip. from is an earlier
+	// committed state, or nil.
+	Restore(from *store.State, done func(*store.State, head.Version, error))
+	// Publish shows clients the next committed entry, and the state after it.
+	Publish(state *store.State, record entry.Record)
+	// Reset shows clients a restored state. It comes before the first Publish.
+	Reset(state *store.State)
+}
+
+// A Replica takes its inputs, and those of its Machine, only inside Step. It is
+// not safe for concurrent use.
+type Replica struct {
+	*protocol.Machine
+	env Env
+	now protocol.Now
+
+	settled *store.State // the newest that is known to be committed, or nil
+	shown   bool         // clients have been shown it
+	staged  []staged     // the entries after it
+
+	origin
+	decider
+}
+
+type staged struct {
+	state  *store.State
+	record entry.Record
+}
+
+// New returns a replica that shows nothing until a leader has vouched for what
+// it restores from the bucket.
+func New(cfg protocol.Config, env Env, logger *slog.Logger, start protocol.Start, now protocol.Now) *Replica {
+	r := &Replica{env: env, now: now, origin: newOrigin(cfg.Self)}
+	r.Machine = protocol.New(cfg, env, (*app)(r), logger, start, now)
+	return r
+}
+
+// Step runs input, which may be nil, and then does all that has become possible.
+// It must be called at least every Config.Heartbeat.
+func (r *Replica) Step(now protocol.Now, input func()) {
+	elapsed := now.Instant - r.now.Instant
+	r.now = now
+	r.Advance(now)
+	r.keepTime(elapsed)
+	if input != nil {
+		input()
+	}
+	r.dispatch()
+	r.Settle()
+	for r.dispatch() {
+		r.Settle()
+	}
+}
+
+// Receive is the input for a message from another node.
+func (r *Replica) Receive(from head.Member, msg protocol.Message) {
+	switch msg := msg.(type) {
+	case *Request:
+		r.decide(from, msg, func(reply *Reply) { r.env.Send(from.Name, reply) })
+	case *Reply:
+		r.receiveReply(msg)
+	default:
+		r.Machine.Receive(from, msg)
+	}
+}
+
+func (r *Replica) newest() *store.State {
+	if n := len(r.staged); n > 0 {
+		return r.staged[n-1].state
+	}
+	return r.settled
+}
+
+// app is the replica as the protocol sees it.
+type app Replica
+
+func (a *app) Stage(e *entry.Entry) entry.Record {
+	state, record := (*Replica)(a).newest().Apply(e)
+	a.staged = append(a.staged, staged{state, record})
+	return record
+}
+
+func (a *app) DropAfter(index entry.Index) {
+	a.staged = slices.Delete(a.staged, int(index-a.settled.Position().Index), len(a.staged))
+}
+
+func (a *app) Show(index entry.Index) {
+	r := (*Replica)(a)
+	if index < r.settled.Position().Index {
+		return
+	}
+	if !r.shown {
+		r.shown = true
+		r.env.Reset(r.settled)
+	}
+	n := int(index - r.settled.Position().Index)
+	for _, s := range r.staged[:n] {
+		r.settled = s.state
+		r.env.Publish(s.state, s.record)
+		r.noteReceipt(s.record.Entry)
+	}
+	clear(r.staged[:n])
+	r.staged = r.staged[n:]
+	r.finishShown()
+}
+
+func (a *app) Stamp() entry.Stamp {
+	r := (*Replica)(a)
+	if epoch := r.Route().Epoch; epoch != r.clockEpoch {
+		r.clockEpoch, r.clock = epoch, time.Duration(r.newest().Stamp().Clock)*time.Millisecond
+	}
+	return entry.Stamp{Wall: r.now.Wall, Clock: r.clock.Milliseconds()}
+}
+
+func (a *app) Load(done func(head.Version, func(), error)) {
+	a.env.Restore(a.settled, func(state *store.State, v head.Version, err error) {
+		done(v, func() { a.settled, a.shown, a.staged = state, false, nil }, err)
+	})
+}
