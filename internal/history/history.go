@@ -38,8 +38,8 @@ const (
 	// upkeepInterval is how often Run indexes new records. Polling, unlike a
 	// wake-up for each, costs the write path nothing.
 	upkeepInterval = 100 * time.Millisecond
-	// RetryInterval is a fit pause after the bucket has failed a reader.
-	RetryInterval = time.Second
+	// retryInterval is its pause after the bucket has failed it.
+	retryInterval = time.Second
 )
 
 // A History is safe for concurrent use, except that Publish and Reset have one
@@ -181,7 +181,7 @@ func (h *History) Run(ctx context.Context) {
 	h.repeat(ctx, func() time.Duration {
 		if err := h.extendIndex(ctx); err != nil && ctx.Err() == nil {
 			h.options.Logger.Warn("cannot load the index of history", "error", err)
-			return RetryInterval
+			return retryInterval
 		}
 		h.index.trim(h.Oldest())
 		return upkeepInterval

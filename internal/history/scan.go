@@ -33,35 +33,28 @@ type Visitor func([]entry.Record) bool
 // errStopped ends a read whose Visitor has had enough.
 var errStopped = errors.New("stopped")
 
-// Scan visits the records from revision from on that have left memory, and
-// returns the revision at which Recent can take over, unless it has moved on
-// meanwhile. Like Fetch, it fails with store.Compacted if the bucket no longer
-// has them, and with an *archive.DamageError if it never will.
-func (h *History) Scan(ctx context.Context, from int64, visit Visitor) (int64, error) {
+// Scan visits the records from revision from on that had left memory when it was
+// called, and returns the last such revision. Like Fetch, it fails with
+// store.Compacted if the bucket no longer has them, and with an
+// *archive.DamageError if it has lost them.
+func (h *History) Scan(ctx context.Context, from int64, visit Visitor) (through int64, err error) {
 	_, inMemory := h.bounds()
-	if from >= inMemory {
-		return from, nil
+	if through = inMemory - 1; from > through {
+		return through, nil
 	}
 	var chunks []head.Chunk
-	err := h.withManifest(ctx, from, inMemory-1, func(m head.Manifest) (err error) {
-		chunks, err = h.archive.Chunks(ctx, m, from, inMemory-1)
+	err = h.withManifest(ctx, from, through, func(m head.Manifest) (err error) {
+		chunks, err = h.archive.Chunks(ctx, m, from, through)
 		return err
 	})
 	if err != nil {
-		return from, err
+		return 0, err
 	}
 	fetches := make([]fetch, len(chunks))
 	for i, c := range chunks {
 		fetches[i] = fetch{c.Bytes, func(ctx context.Context) ([]archive.Packed, error) { return h.archive.FetchChunk(ctx, c) }}
 	}
-	err = h.read(ctx, fetches, from, inMemory-1, func(records []entry.Record) bool {
-		from = records[len(records)-1].Revision + 1
-		return visit(records)
-	})
-	if err != nil {
-		return from, ignoreStop(err)
-	}
-	return inMemory, nil
+	return through, ignoreStop(h.read(ctx, fetches, from, through, visit))
 }
 
 // Fetch visits the records of some ascending revisions, reading from the bucket

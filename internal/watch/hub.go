@@ -1,0 +1,232 @@
+// Package watch delivers history to watchers: every change from a watch's start,
+// once and in order, or else the news that it was compacted.
+//
+// A watcher is a cursor: a key range and the next revision that it is owed. It
+// has no buffer of its own, and is always in one of three places:
+//
+//   - Live. The hub's goroutine matches each new revision against an interval
+//     tree, encodes each event once, and queues it on the watchers' streams. It
+//     never waits for a client, and shares no lock with replay that either holds
+//     for longer than an append.
+//   - Parked. Its stream's outbox was full, so it waits there, at no cost, until
+//     the client reads again.
+//   - In replay. It is behind, and shares a pass over history with others that
+//     are about as far behind. See replayer.
+//
+// Moving between them changes who advances the cursor and nothing else, which is
+// why no hand-over can lose or repeat an event.
+package watch
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/history"
+)
+
+// Options bound a hub. A zero field takes its default.
+type Options struct {
+	// ProgressInterval is the time between progress notices; by default etcd's
+	// ten minutes.
+	ProgressInterval time.Duration
+	// StreamBytes scales each stream's outbox, which holds at most four times as
+	// much, plus one revision. A response merges revisions up to a quarter of it.
+	// The default is 1 MiB.
+	StreamBytes int64
+	// QueuedBytes is how much all outboxes together may hold before each is held
+	// to a sixteenth of its size. The default is 256 MiB.
+	QueuedBytes int64
+	Logger      *slog.Logger
+}
+
+const (
+	// tasksMax is how many tasks may wait for the hub; whoever posts more waits.
+	tasksMax = 256
+	// turnTasksMax is how many tasks a new revision may have to wait for.
+	turnTasksMax = 32
+	// joinChangesMax is how many missed changes the hub looks through itself for
+	// a watcher that joins. One that has missed more goes to replay.
+	joinChangesMax = 512
+)
+
+// A task is work for the hub's goroutine. One field is set.
+type task struct {
+	place    *watcher // is new, has caught up, is no longer parked, or has ended
+	progress *Stream  // asked for a progress notice
+	notify   *Stream  // is due its periodic notices
+}
+
+// A Hub serves all the watches of one node.
+type Hub struct {
+	history *history.History
+	options Options
+	// patience is the unit of every wait in replay; tests shorten it.
+	patience time.Duration
+	replay   *replayer
+	live     *group // belongs to Run's goroutine
+	tasks    chan task
+	started  chan struct{} // closed once history has a state
+	stopped  chan struct{}
+
+	streams, watchers, current, queued atomic.Int64
+}
+
+// NewHub returns a hub that follows h once it is run.
+func NewHub(h *history.History, o Options) *Hub {
+	o.ProgressInterval = cmp.Or(o.ProgressInterval, 10*time.Minute)
+	o.StreamBytes = cmp.Or(o.StreamBytes, 1<<20)
+	o.QueuedBytes = cmp.Or(o.QueuedBytes, 256<<20)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	hub := &Hub{
+		history: h, options: o, patience: 500 * time.Millisecond, tasks: make(chan task, tasksMax),
+		started: make(chan struct{}), stopped: make(chan struct{}),
+	}
+	hub.replay = newReplayer(hub)
+	return hub
+}
+
+// Stats are a hub's gauges.
+type Stats struct {
+	Streams, Watchers int64
+	// Lagging counts the watchers that are parked or in replay.
+	Lagging     int64
+	QueuedBytes int64
+}
+
+// Stats returns the gauges, which are not read at one instant.
+func (h *Hub) Stats() Stats {
+	watchers := h.watchers.Load()
+	return Stats{h.streams.Load(), watchers, max(0, watchers-h.current.Load()), h.queued.Load()}
+}
+
+// Run serves watches until ctx ends.
+func (h *Hub) Run(ctx context.Context) {
+	var replay sync.WaitGroup
+	defer replay.Wait()
+	defer close(h.stopped)
+	for h.history.Current() == nil {
+		select {
+		case <-h.history.Advanced():
+		case <-ctx.Done():
+			return
+		}
+	}
+	h.live = newGroup(h.history.Current().Revision() + 1)
+	close(h.started)
+	replay.Go(func() { h.replay.run(ctx) })
+
+	turn := make([]task, 0, turnTasksMax)
+	for {
+		select {
+		case <-h.history.Advanced():
+		case t := <-h.tasks:
+			turn = append(turn, t)
+		case <-ctx.Done():
+			return
+		}
+		for len(turn) < turnTasksMax && len(h.tasks) > 0 {
+			turn = append(turn, <-h.tasks)
+		}
+		// Catching up after taking the tasks means that none of them has seen a
+		// revision which the live group has not.
+		h.catchUp()
+		for _, t := range turn {
+			h.do(t)
+		}
+		clear(turn)
+		turn = turn[:0]
+		h.current.Store(int64(len(h.live.members)))
+	}
+}
+
+func (h *Hub) post(t task) {
+	select {
+	case h.tasks <- t:
+	case <-h.stopped:
+	}
+}
+
+// catchUp delivers all that has been published.
+func (h *Hub) catchUp() {
+	target := h.history.Current().Revision()
+	for h.live.next <= target {
+		records, ok := h.history.Recent(h.live.next)
+		if !ok {
+			// History skipped ahead, and what lies between is in the bucket or gone.
+			watchers := h.live.releaseAll()
+			h.live.next = h.history.Current().Revision() + 1
+			for _, w := range watchers {
+				h.place(w)
+			}
+			return
+		}
+		for _, record := range records {
+			h.live.deliver(record, 0, func(w *watcher, events []Event) bool {
+				return w.stream.offer(w, record.Revision, events, liveShare)
+			})
+		}
+	}
+}
+
+func (h *Hub) do(t task) {
+	switch {
+	case t.place != nil:
+		h.place(t.place)
+		if s := t.place.stream; s.progressAsked {
+			s.answerProgress(h.live)
+		}
+	case t.progress != nil:
+		t.progress.progressAsked = true
+		t.progress.answerProgress(h.live)
+	default:
+		t.notify.notify(h.live)
+	}
+}
+
+// place puts w where it belongs.
+func (h *Hub) place(w *watcher) {
+	if w.ended.Load() {
+		if m := h.live.members[w]; m != nil {
+			h.live.release(m)
+		}
+		return
+	}
+	compacted := h.history.Current().Compacted()
+	for budget := joinChangesMax; w.next < h.live.next; {
+		records, ok := h.history.Recent(w.next)
+		if !ok || h.live.next-w.next > joinChangesMax {
+			h.replay.submit(w)
+			return
+		}
+		for _, record := range records[:min(int64(len(records)), h.live.next-w.next)] {
+			if budget -= len(record.Changes); budget < 0 {
+				h.replay.submit(w)
+				return
+			}
+			if events := eventsFor(w, record, compacted); len(events) > 0 && !w.stream.offer(w, record.Revision, events, liveShare) {
+				w.stream.park(w)
+				return
+			}
+			w.next++
+		}
+	}
+	w.pace = brisk
+	h.live.add(w)
+}
+
+// eventsFor returns what w is owed of the record.
+func eventsFor(w *watcher, record entry.Record, compacted int64) []Event {
+	var events []Event
+	for i := range record.Changes {
+		if kv := &record.Changes[i]; w.Range.Contains(kv.Key) && !w.filters(kv) {
+			c := changeOf(record, i, compacted)
+			events = append(events, c.event(w.PrevKV))
+		}
+	}
+	return events
+}

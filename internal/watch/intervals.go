@@ -1,0 +1,137 @@
+package watch
+
+import (
+	"bytes"
+	"math/rand/v2"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+// An interval is a key range with everyone in a group who watches it, and a
+// node of that group's interval tree: a treap in order of range, in which each
+// node knows how far its subtree reaches. A nil *interval is the empty tree.
+type interval struct {
+	entry.KeyRange
+	reach       []byte // the greatest End in this subtree; nil is unbounded
+	left, right *interval
+	priority    uint64
+	members     []*member
+}
+
+// find returns the tree's node for r, or nil.
+func (t *interval) find(r entry.KeyRange) *interval {
+	for t != nil {
+		switch order := compareRanges(r, t.KeyRange); {
+		case order < 0:
+			t = t.left
+		case order > 0:
+			t = t.right
+		default:
+			return t
+		}
+	}
+	return nil
+}
+
+func newInterval(r entry.KeyRange) *interval {
+	return &interval{KeyRange: r, reach: r.End, priority: rand.Uint64()}
+}
+
+// insert returns the tree with n, whose range it must not have yet.
+func (t *interval) insert(n *interval) *interval {
+	switch {
+	case t == nil:
+		return n
+	case n.priority > t.priority:
+		n.left, n.right = t.split(n.KeyRange)
+		return n.measure()
+	case compareRanges(n.KeyRange, t.KeyRange) < 0:
+		t.left = t.left.insert(n)
+	default:
+		t.right = t.right.insert(n)
+	}
+	t.reach = furthest(t.reach, n.End)
+	return t
+}
+
+// remove returns the tree without its node n.
+func (t *interval) remove(n *interval) *interval {
+	switch {
+	case t == n:
+		return t.left.merge(t.right)
+	case compareRanges(n.KeyRange, t.KeyRange) < 0:
+		t.left = t.left.remove(n)
+	default:
+		t.right = t.right.remove(n)
+	}
+	return t.measure()
+}
+
+// containing appends the nodes whose ranges contain key.
+func (t *interval) containing(key []byte, found []*interval) []*interval {
+	for t != nil && before(key, t.reach) {
+		found = t.left.containing(key, found)
+		if bytes.Compare(key, t.Start) < 0 {
+			break
+		}
+		if before(key, t.End) {
+			found = append(found, t)
+		}
+		t = t.right
+	}
+	return found
+}
+
+func (t *interval) split(at entry.KeyRange) (low, high *interval) {
+	if t == nil {
+		return nil, nil
+	}
+	if compareRanges(t.KeyRange, at) < 0 {
+		t.right, high = t.right.split(at)
+		return t.measure(), high
+	}
+	low, t.left = t.left.split(at)
+	return low, t.measure()
+}
+
+func (t *interval) merge(high *interval) *interval {
+	switch {
+	case t == nil:
+		return high
+	case high == nil:
+		return t
+	case t.priority > high.priority:
+		t.right = t.right.merge(high)
+		return t.measure()
+	}
+	high.left = t.merge(high.left)
+	return high.measure()
+}
+
+// measure brings t's reach up to date with its children, and returns t.
+func (t *interval) measure() *interval {
+	t.reach = t.End
+	for _, child := range [...]*interval{t.left, t.right} {
+		if child != nil {
+			t.reach = furthest(t.reach, child.reach)
+		}
+	}
+	return t
+}
+
+// compareRanges is a total order in which Start comes first.
+func compareRanges(a, b entry.KeyRange) int {
+	if order := bytes.Compare(a.Start, b.Start); order != 0 {
+		return order
+	}
+	return bytes.Compare(a.End, b.End)
+}
+
+func before(key, end []byte) bool { return end == nil || bytes.Compare(key, end) < 0 }
+
+func furthest(a, b []byte) []byte {
+	if a == nil || !before(a, b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,206 @@
+package watch
+
+import (
+	"context"
+	"time"
+)
+
+// A Response is etcd's WatchResponse, less what the transport adds. One that has
+// no events, and is neither Created nor Canceled, is a progress notice.
+type Response struct {
+	ID       int64
+	Revision int64
+	// Events are all that the watch gets of one or more revisions.
+	Events []Event
+	// MayFragment says that the watch asked for large responses in parts.
+	MayFragment       bool
+	Created, Canceled bool
+	// CompactRevision or Reason says why the watch was canceled or refused.
+	CompactRevision int64
+	Reason          string
+
+	bytes int64
+}
+
+// overheadBytes is charged for each response and event, beside its encoding.
+const overheadBytes = 64
+
+// A share is how many times Options.StreamBytes a sender may fill an outbox to.
+// Faster senders have larger shares, so that a slower one cannot shut them out.
+type share int64
+
+const liveShare share = 4
+
+// An outbox holds a stream's responses, in order, until they are sent.
+type outbox struct {
+	queue []Response
+	// first is the sequence number of queue[0].
+	first uint64
+	// Later events may join a queued response from this sequence number on. They
+	// must not overtake a progress notice, which would then go back in time.
+	open uint64
+	// queued counts the bytes that wait or are being sent, and sent all before.
+	queued, sent int64
+	// sendingSince is when the response being sent was begun; zero if none is.
+	sendingSince time.Time
+	// parked are watchers that found the outbox full. They cost no buffer.
+	parked []*watcher
+
+	wake     chan struct{} // rouses Send
+	progress chan struct{} // if not nil, is closed when a response has been sent
+}
+
+func newOutbox() outbox { return outbox{first: 1, open: 1, wake: make(chan struct{}, 1)} }
+
+// Send passes the stream's responses to send, in order, until that fails or ctx
+// ends. What queues up for a watch meanwhile is merged into fewer responses.
+func (s *Stream) Send(ctx context.Context, send func(*Response) error) error {
+	// Waiting on one channel is cheaper than a select, and happens for each write.
+	defer context.AfterFunc(ctx, func() { rouse(s.wake) })()
+	var batch []Response
+	for {
+		<-s.wake
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		batch = s.take(batch)
+		for i := range batch {
+			if err := send(&batch[i]); err != nil {
+				return err
+			}
+			s.finish(&batch[i], i+1 < len(batch))
+		}
+	}
+}
+
+// take swaps the queue for a spent one. It also sends parked watchers on their
+// way again, if the client has read most of what it had.
+func (s *Stream) take(spent []Response) []Response {
+	s.mu.Lock()
+	batch := s.queue
+	s.queue = spent[:0]
+	s.first += uint64(len(batch))
+	s.open = s.first
+	if len(batch) > 0 {
+		s.sendingSince = time.Now()
+	}
+	var resumed []*watcher
+	if !s.full(1) {
+		resumed, s.parked = s.parked, nil
+	}
+	s.mu.Unlock()
+
+	for _, w := range resumed {
+		s.hub.post(task{place: w})
+	}
+	return batch
+}
+
+// finish accounts for a response that has been sent, and frees it.
+func (s *Stream) finish(r *Response, more bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.credit(r.bytes)
+	*r = Response{}
+	s.sendingSince = time.Time{}
+	if more {
+		s.sendingSince = time.Now()
+	} else if len(s.parked) > 0 {
+		rouse(s.wake)
+	}
+}
+
+// offer queues w's events of one revision, unless the outbox is full for a
+// sender with that share.
+func (s *Stream) offer(w *watcher, revision int64, events []Event, share share) bool {
+	var size int64
+	for _, e := range events {
+		size += int64(len(e)) + overheadBytes
+	}
+	s.mu.Lock()
+	if w.ended.Load() {
+		s.mu.Unlock()
+		return true
+	}
+	if s.full(share) {
+		s.mu.Unlock()
+		return false
+	}
+	idle := len(s.queue) == 0
+	if w.last < s.open || s.queue[w.last-s.first].bytes+size > s.hub.options.StreamBytes/4 {
+		w.last = s.first + uint64(len(s.queue))
+		s.queue = append(s.queue, Response{ID: w.ID, MayFragment: w.Fragment})
+	}
+	r := &s.queue[w.last-s.first]
+	r.Revision, r.Events = revision, append(r.Events, events...)
+	s.charge(r, size)
+	w.quiet = false
+	s.mu.Unlock()
+	if idle {
+		rouse(s.wake)
+	}
+	return true
+}
+
+// park sets w aside until the client has read what it has. Having been too slow
+// for one pace, it will go on at the next.
+func (s *Stream) park(w *watcher) {
+	w.pace = w.pace.slower()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !w.ended.Load() {
+		s.parked = append(s.parked, w)
+		rouse(s.wake)
+	}
+}
+
+// rouse wakes the goroutine that waits on a channel with room for one.
+func rouse(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}
+
+// The methods below need the stream's lock.
+
+// push queues a response without events.
+func (s *Stream) push(r Response) {
+	s.charge(&r, overheadBytes)
+	s.queue = append(s.queue, r)
+	if !r.Created && !r.Canceled {
+		s.open = s.first + uint64(len(s.queue))
+	}
+	rouse(s.wake)
+}
+
+// full reports whether a sender with that share must wait. While the hub as a
+// whole holds too much, every stream makes do with a sixteenth.
+func (s *Stream) full(share share) bool {
+	limit := s.hub.options.StreamBytes * int64(share)
+	return s.queued > limit || s.queued > limit/16 && s.hub.queued.Load() > s.hub.options.QueuedBytes
+}
+
+func (s *Stream) charge(r *Response, size int64) {
+	r.bytes += size
+	s.queued += size
+	s.hub.queued.Add(size)
+}
+
+func (s *Stream) credit(size int64) {
+	s.queued -= size
+	s.sent += size
+	s.hub.queued.Add(-size)
+	if s.progress != nil {
+		close(s.progress)
+		s.progress = nil
+	}
+}
+
+// nextSent returns a channel that is closed when the outbox next shrinks.
+func (s *Stream) nextSent() chan struct{} {
+	if s.progress == nil {
+		s.progress = make(chan struct{})
+	}
+	return s.progress
+}

@@ -1,0 +1,285 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/history"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+const (
+	// A pass asks the index what to read if it has at most selectiveMembersMax
+	// members, and goes by the answer if that is at most selectiveRevisionsMin
+	// revisions, or one in selectiveRatio. Beyond that, a request for each block
+	// takes longer than downloading them all.
+	selectiveMembersMax   = 64
+	selectiveRevisionsMin = 16
+	selectiveRatio        = 512
+
+	// A revision takes about revisionCost to replay from the bucket. A pass spends
+	// a small part of that waiting for company, or for the index to load.
+	revisionCost = 5 * time.Microsecond
+
+	// handOverMax is how many members go live before the pass catches up again.
+	handOverMax = 128
+)
+
+// A pass takes a group of watchers through history, and hands them to the hub.
+type pass struct {
+	*replayer
+	pace      pace
+	timetable // guarded by the replayer's lock
+
+	// The rest belongs to the pass's goroutine.
+	*group
+	accounts accounts
+	late     []*watcher // have boarded behind the group, which has to turn back
+	turned   time.Time  // when it set out, or last turned back
+	swept    time.Time
+}
+
+func newPass(r *replayer, first *watcher, fromMemory bool) *pass {
+	return &pass{
+		replayer:  r,
+		pace:      first.pace,
+		timetable: timetable{position: first.next, fromMemory: fromMemory},
+		group:     newGroup(first.next),
+		accounts:  make(accounts),
+		turned:    time.Now(),
+	}
+}
+
+func (p *pass) run(ctx context.Context) {
+	if !p.fromMemory {
+		p.gather(ctx)
+	}
+	for ctx.Err() == nil && p.regroup() {
+		now := p.hub.history.Current().Revision()
+		records, inMemory := p.hub.history.Recent(p.next)
+		if !inMemory {
+			p.readBucket(ctx)
+			continue
+		}
+		if p.deliverAll(ctx, records); p.next > now {
+			p.handOver()
+		}
+	}
+}
+
+// gather waits while more watchers keep boarding, as they do after a failover.
+func (p *pass) gather(ctx context.Context) {
+	longest := min(2*p.hub.patience, p.cost()/4)
+	for boarded, start := 0, time.Now(); time.Since(start) < longest; {
+		sleep(ctx, longest/16)
+		p.mu.Lock()
+		before := boarded
+		boarded = len(p.boarding)
+		p.mu.Unlock()
+		if boarded == before {
+			return
+		}
+	}
+}
+
+// cost estimates how long it takes to read all that lies ahead.
+func (p *pass) cost() time.Duration {
+	return time.Duration(min(p.behind(p.next), math.MaxInt32)) * revisionCost
+}
+
+// regroup turns back for latecomers, and ends the watchers whose cursors are
+// compacted. It reports false, and retires the pass, if nobody is left.
+func (p *pass) regroup() bool {
+	for {
+		p.board(p.next)
+		if len(p.late) > 0 {
+			p.turnBack()
+		}
+		if oldest := p.hub.history.Oldest(); p.next < oldest {
+			p.endBefore(oldest, oldest, nil)
+		}
+
+		p.mu.Lock()
+		_, p.fromMemory = p.hub.history.Recent(p.next)
+		p.selective = false
+		retired := len(p.members) == 0 && len(p.boarding) == 0
+		if retired {
+			p.passes = slices.DeleteFunc(p.passes, func(other *pass) bool { return other == p })
+			p.vacancy = true
+			rouse(p.wake)
+		}
+		p.mu.Unlock()
+		if retired || len(p.members) > 0 {
+			return !retired
+		}
+	}
+}
+
+// board takes in whoever the replayer has given the pass, and tells it that the
+// group is about to go on to until. Now and then it drops watchers that have ended.
+func (p *pass) board(until int64) {
+	p.mu.Lock()
+	boarding := p.boarding
+	p.boarding = nil
+	p.covered += until - p.next
+	if len(p.late) == 0 && !slices.ContainsFunc(boarding, func(w *watcher) bool { return w.next < p.next }) {
+		p.position = until
+	}
+	p.mu.Unlock()
+
+	for _, w := range boarding {
+		if w.next < p.next {
+			p.late = append(p.late, w)
+		} else {
+			p.add(w)
+		}
+	}
+	if time.Since(p.swept) > p.hub.patience {
+		p.swept = time.Now()
+		for _, m := range p.members {
+			if m.ended.Load() {
+				p.release(m)
+			}
+		}
+	}
+}
+
+// turnBack goes back to the earliest latecomer. Members that would then have too
+// long to wait are given back to the replayer.
+func (p *pass) turnBack() {
+	all := append(p.releaseAll(), p.late...)
+	p.late, p.turned = nil, time.Now()
+	for _, w := range all {
+		p.next = min(p.next, w.next)
+	}
+	for _, w := range all {
+		if p.fromMemory || p.near(p.next, w.next) {
+			p.add(w)
+		} else {
+			p.submit(w)
+		}
+	}
+}
+
+// endBefore ends the members whose cursors are before revision, telling them that
+// they may go on from resume, and skips to the earliest cursor of the rest.
+func (p *pass) endBefore(revision, resume int64, cause error) {
+	earliest := max(p.next, p.hub.history.Current().Revision()+1)
+	for _, m := range p.members {
+		if cursor := p.cursor(m); cursor < revision {
+			m.stream.compacted(p.release(m), resume, cause)
+		} else {
+			earliest = min(earliest, cursor)
+		}
+	}
+	if len(p.members) > 0 {
+		p.next = earliest
+	}
+}
+
+// readBucket goes on until history is in memory again, or the pass must regroup.
+func (p *pass) readBucket(ctx context.Context) {
+	var (
+		h       = p.hub.history
+		through int64
+		stopped bool
+		err     error
+	)
+	visit := func(records []entry.Record) bool {
+		stopped = !p.deliverAll(ctx, records)
+		return !stopped
+	}
+	if s, ok := p.selection(ctx); ok {
+		through, err = s.Through, h.Fetch(ctx, s.Revisions, visit)
+	} else {
+		through, err = h.Scan(ctx, p.next, visit)
+	}
+	if err == nil && !stopped {
+		p.next = max(p.next, through+1)
+	}
+
+	damage := new(archive.DamageError)
+	switch {
+	case err == nil || ctx.Err() != nil:
+	case errors.Is(err, store.Compacted) && p.next < h.Oldest():
+	case errors.As(err, &damage):
+		// To a client, history that is lost is as good as compacted.
+		p.hub.options.Logger.Error("ending watches that need damaged history", "revision", p.next, "error", err)
+		p.endBefore(p.next+1, h.Current().Revision()+1, err)
+	default:
+		p.hub.options.Logger.Warn("replay is waiting for the bucket", "revision", p.next, "error", err)
+		sleep(ctx, p.hub.patience)
+	}
+}
+
+// selection returns the revisions that the members need, if they are few. If so,
+// the pass is closed to newcomers, who would need others.
+func (p *pass) selection(ctx context.Context) (history.Selection, bool) {
+	if len(p.members) > selectiveMembersMax {
+		return history.Selection{}, false
+	}
+	var ranges []entry.KeyRange
+	for _, m := range p.members {
+		if m.slot == 0 {
+			ranges = append(ranges, m.Range)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(p.cost()/4, p.hub.patience/16))
+	defer cancel()
+	s, ok := p.hub.history.Select(ctx, ranges, p.next, max(selectiveRevisionsMin, int(p.behind(p.next)/selectiveRatio)))
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.selective = ok && len(p.boarding) == 0
+	p.vacancy = p.vacancy || p.selective
+	return s, p.selective
+}
+
+// deliverAll delivers some records, and reports whether to go on without regrouping.
+func (p *pass) deliverAll(ctx context.Context, records []entry.Record) bool {
+	if len(records) == 0 {
+		return true
+	}
+	p.board(records[len(records)-1].Revision + 1)
+	compacted := p.hub.history.Current().Compacted()
+	if p.next < compacted {
+		return false
+	}
+	for _, record := range records {
+		p.deliver(record, compacted, func(w *watcher, events []Event) bool {
+			for !w.stream.offer(w, record.Revision, events, p.pace.share()) {
+				if !p.accounts.await(ctx, w.stream, p.pace) {
+					return false
+				}
+			}
+			return true
+		})
+	}
+	// Turning back wastes what was read ahead, so latecomers are left to add up.
+	turn := len(p.late) > 0 && time.Since(p.turned) > 2*p.hub.patience
+	return len(p.members) > 0 && !turn && ctx.Err() == nil
+}
+
+// handOver gives the hub a few members. The pass follows history for the rest, so
+// that each has little to make up for when its turn comes.
+func (p *pass) handOver() {
+	n := 0
+	for _, m := range p.members {
+		p.hub.post(task{place: p.release(m)})
+		if n++; n == handOverMax {
+			return
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,281 @@
+package watch
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// NoID is the id in a response that concerns no single watch.
+const NoID = -1
+
+// Clients know these reasons for refusing a watch by etcd's words for them.
+var (
+	errEmptyRange  = errors.New("mvcc: watcher range is empty")
+	errDuplicateID = errors.New("mvcc: duplicate watch ID provided on the WatchStream")
+)
+
+// A Request describes a watch.
+type Request struct {
+	// ID names the watch within its stream; 0 lets the stream choose.
+	ID    int64
+	Range entry.KeyRange
+	// Start is the first revision to deliver; 0 means the one after the current.
+	Start int64
+	// PrevKV asks for the version that each change replaced.
+	PrevKV          bool
+	NoPut, NoDelete bool
+	// Fragment lets the transport split a large response.
+	Fragment bool
+	// Progress asks for a notice now and then while there are no events.
+	Progress bool
+}
+
+func (r *Request) filters(kv *entry.KeyValue) bool {
+	if kv.Deleted() {
+		return r.NoDelete
+	}
+	return r.NoPut
+}
+
+// A watcher is a cursor. At any time it has one owner, who alone may touch next
+// and pace: the live group, a pass, the replayer's queue or its stream's parked
+// list, or a channel between them.
+type watcher struct {
+	Request
+	stream *Stream
+	next   int64 // the first revision that it is owed; stale while it is in a group
+	pace   pace
+
+	// ended is set under the stream's lock; nothing is queued for it afterwards.
+	ended atomic.Bool
+
+	// The stream's lock guards these.
+	last  uint64 // the sequence number of its newest response with events
+	quiet bool   // it has had no events since notices were last due
+}
+
+// A Stream is one client's watches and the responses that wait to be sent to
+// it. One goroutine makes the client's requests, and another runs Send.
+type Stream struct {
+	hub *Hub
+	// progressAsked belongs to the hub's goroutine.
+	progressAsked bool
+
+	mu       sync.Mutex // guards all below
+	watchers map[int64]*watcher
+	nextID   int64
+	notices  *time.Timer // nil until a watch asks for progress notices
+	closed   bool
+	outbox
+}
+
+// NewStream returns a stream without watches. The caller must Close it.
+func (h *Hub) NewStream() *Stream {
+	h.streams.Add(1)
+	return &Stream{hub: h, watchers: make(map[int64]*watcher), outbox: newOutbox()}
+}
+
+// Watch starts a watch, and queues a response that says whether it did. Like the
+// stream's other requests, it waits while the client is too far behind in its
+// reading, and fails only if ctx ends.
+func (s *Stream) Watch(ctx context.Context, r Request) error {
+	if r.Range.End != nil && bytes.Compare(r.Range.Start, r.Range.End) >= 0 {
+		return s.Refuse(ctx, errEmptyRange)
+	}
+	var w *watcher
+	err := s.request(ctx, func(now *store.State) { w = s.create(r, now) })
+	if w != nil {
+		s.hub.post(task{place: w})
+	}
+	return err
+}
+
+// create needs the stream's lock. It returns nil if it refuses the watch.
+func (s *Stream) create(r Request, now *store.State) *watcher {
+	if r.ID == 0 {
+		for s.watchers[s.nextID] != nil {
+			s.nextID++
+		}
+		r.ID = s.nextID
+		s.nextID++
+	} else if s.watchers[r.ID] != nil {
+		s.push(refusal(now, errDuplicateID))
+		return nil
+	}
+	start := cmp.Or(r.Start, now.Revision()+1)
+	w := &watcher{Request: r, stream: s, next: max(start, entry.Origin.Revision+1), quiet: true}
+	s.watchers[w.ID] = w
+	s.hub.watchers.Add(1)
+	s.push(Response{ID: w.ID, Revision: now.Revision(), Created: true})
+	if start < now.Compacted() {
+		s.endCompacted(w, now.Compacted(), nil)
+	}
+	if r.Progress && s.notices == nil {
+		s.notices = time.AfterFunc(s.noticeInterval(), func() { s.hub.post(task{notify: s}) })
+	}
+	return w
+}
+
+// Refuse answers a request for a watch without starting one.
+func (s *Stream) Refuse(ctx context.Context, reason error) error {
+	return s.request(ctx, func(now *store.State) { s.push(refusal(now, reason)) })
+}
+
+func refusal(now *store.State, reason error) Response {
+	return Response{ID: NoID, Revision: now.Revision(), Created: true, Canceled: true, Reason: reason.Error()}
+}
+
+// Cancel ends a watch. As in etcd, an unknown id gets no answer.
+func (s *Stream) Cancel(ctx context.Context, id int64) error {
+	var w *watcher
+	err := s.request(ctx, func(now *store.State) {
+		if w = s.watchers[id]; w != nil {
+			delete(s.watchers, id)
+			s.end(w)
+			s.push(Response{ID: id, Revision: now.Revision(), Canceled: true})
+		}
+	})
+	if w != nil {
+		s.hub.post(task{place: w})
+	}
+	return err
+}
+
+// RequestProgress asks for one notice on behalf of all the stream's watches. It
+// comes once they are all current.
+func (s *Stream) RequestProgress(ctx context.Context) error {
+	err := s.request(ctx, func(*store.State) {})
+	if err == nil {
+		s.hub.post(task{progress: s})
+	}
+	return err
+}
+
+// request calls answer under the stream's lock, once there is room for a response.
+func (s *Stream) request(ctx context.Context, answer func(now *store.State)) error {
+	ready := s.hub.started
+	for {
+		select {
+		case <-ready:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		s.mu.Lock()
+		if s.closed {
+			s.mu.Unlock()
+			return context.Canceled
+		}
+		if !s.full(liveShare) {
+			answer(s.hub.history.Current())
+			s.mu.Unlock()
+			return nil
+		}
+		ready = s.nextSent()
+		s.mu.Unlock()
+	}
+}
+
+// Close ends the stream's watches and frees what waits to be sent. Send must not
+// be running.
+func (s *Stream) Close() {
+	s.mu.Lock()
+	watchers := s.watchers
+	for _, w := range watchers {
+		s.end(w)
+	}
+	if s.notices != nil {
+		s.notices.Stop()
+	}
+	s.closed, s.watchers, s.queue, s.parked = true, nil, nil, nil
+	s.credit(s.queued)
+	s.mu.Unlock()
+
+	s.hub.streams.Add(-1)
+	for _, w := range watchers {
+		s.hub.post(task{place: w})
+	}
+}
+
+func (s *Stream) end(w *watcher) {
+	if !w.ended.Swap(true) {
+		s.hub.watchers.Add(-1)
+	}
+}
+
+// compacted ends w, whose next revision is gone; cause is nil unless that was an
+// accident. As in etcd, its id stays taken until the client cancels it.
+func (s *Stream) compacted(w *watcher, revision int64, cause error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.endCompacted(w, revision, cause)
+}
+
+func (s *Stream) endCompacted(w *watcher, revision int64, cause error) {
+	if w.ended.Load() {
+		return
+	}
+	s.end(w)
+	r := Response{ID: w.ID, Canceled: true, CompactRevision: revision}
+	if cause != nil {
+		r.Reason = cause.Error()
+	}
+	s.push(r)
+}
+
+// The hub's goroutine calls the two methods below between revisions, so a notice
+// follows every event through its revision and precedes every later one. Neither
+// speaks for a watch that starts in the future: its client may have seen that
+// future on another node, and a notice would take it back in time.
+
+// answerProgress answers the client's request, unless some watch still lags.
+func (s *Stream) answerProgress(live *group) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	revision := live.next - 1
+	for _, w := range s.watchers {
+		if w.ended.Load() || w.Start > revision {
+			s.progressAsked = false
+			return
+		}
+		if live.members[w] == nil {
+			return
+		}
+	}
+	s.progressAsked = false
+	if len(s.watchers) > 0 {
+		s.push(Response{ID: NoID, Revision: revision})
+	}
+}
+
+// notify sends the notices that are due, and sets the timer for the next ones.
+func (s *Stream) notify(live *group) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return
+	}
+	revision := live.next - 1
+	room := !s.full(liveShare)
+	for _, w := range s.watchers {
+		if room && w.Progress && w.quiet && w.Start <= revision && !w.ended.Load() && live.members[w] != nil {
+			s.push(Response{ID: w.ID, Revision: revision})
+		}
+		w.quiet = true
+	}
+	s.notices.Reset(s.noticeInterval())
+}
+
+// noticeInterval has jitter, since streams tend to be opened all at once.
+func (s *Stream) noticeInterval() time.Duration {
+	interval := s.hub.options.ProgressInterval
+	return interval + rand.N(interval/10+1)
+}
