@@ -1,0 +1,254 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-kv/cairn/bench/internal/load"
+	"github.com/cairn-kv/cairn/bench/internal/system"
+	"github.com/cairn-kv/cairn/internal/emulator"
+)
+
+const (
+	// faultLeadIn is the calm before each fault: long enough for a slow put to be in flight.
+	faultLeadIn = 3 * time.Second
+	// A fault lasts at least faultTime, and until writes have flowed for a second.
+	faultTime = 3 * time.Second
+	slowPut   = 2 * time.Second
+)
+
+// A fault strikes the leader, or a follower. Mending is the same for all.
+type fault struct {
+	name      string
+	follower  bool
+	cairnOnly bool
+	slowPuts  bool
+	strike    func(ctx context.Context, s *system.System, victim int) error
+}
+
+func kill(_ context.Context, s *system.System, victim int) error {
+	s.Processes[victim].Kill()
+	return nil
+}
+
+func pause(_ context.Context, s *system.System, victim int) error {
+	s.Processes[victim].Pause()
+	return nil
+}
+
+func cutFromPeers(_ context.Context, s *system.System, victim int) error {
+	s.Cluster.Isolate(s.Cluster.Nodes()[victim])
+	return nil
+}
+
+func cutOff(ctx context.Context, s *system.System, victim int) error {
+	silence := emulator.Settings{Outage: emulator.OutageSilence}
+	return errors.Join(s.Cluster.Emulator().SetClient(ctx, s.Cluster.Nodes()[victim].Name, silence), cutFromPeers(ctx, s, victim))
+}
+
+var faults = []fault{
+	{name: "kill", strike: kill},
+	{name: "pause", strike: pause},
+	{name: "cut-off", cairnOnly: true, strike: cutOff},
+	{name: "cut-from-followers", cairnOnly: true, strike: cutFromPeers},
+	{name: "kill-slow-puts", cairnOnly: true, slowPuts: true, strike: kill},
+	{name: "follower-kill", follower: true, strike: kill},
+	{name: "follower-pause", follower: true, strike: pause},
+}
+
+type failoverResult struct {
+	System string        `json:"system"`
+	Faults []*faultTrial `json:"faults"`
+	Calm   *stretch      `json:"calm,omitempty"`
+	// CalmTakeovers were all needless.
+	CalmTakeovers int64 `json:"calm_takeovers"`
+}
+
+type faultTrial struct {
+	Fault string   `json:"fault"`
+	Load  *stretch `json:"load"`
+	// Needless counts takeovers, from the lead-in until all was mended, beyond the
+	// one that a leader's fault calls for.
+	Needless int64 `json:"needless_takeovers"`
+}
+
+type failover struct {
+	options
+	name   string
+	faults []string
+	rounds int
+	calm   time.Duration
+}
+
+func failoverCommand() *cobra.Command {
+	var f failover
+	cmd := f.command("failover", "Measure the longest gap between confirmed writes through each kind of fault", f.run)
+	f.addSystemFlags(cmd)
+	cmd.Flags().StringVar(&f.name, "system", system.Cairn, "cairn or etcd, which is only killed and paused")
+	cmd.Flags().StringSliceVar(&f.faults, "faults", faultNames(), "what to do")
+	cmd.Flags().IntVar(&f.rounds, "rounds", 10, "how many times to do each")
+	cmd.Flags().DurationVar(&f.calm, "calm", time.Minute, "how long to count takeovers first, with no fault")
+	return cmd
+}
+
+func faultNames() (names []string) {
+	for _, f := range faults {
+		names = append(names, f.name)
+	}
+	return names
+}
+
+func (f *failover) run(ctx context.Context) error {
+	if err := errors.Join(checkChoices("faults", f.faults, faultNames()),
+		checkChoices("system", []string{f.name}, []string{system.Cairn, system.Etcd})); err != nil {
+		return err
+	}
+	chosen := slices.DeleteFunc(slices.Clone(faults), func(c fault) bool {
+		return !slices.Contains(f.faults, c.name) || c.cairnOnly && f.name != system.Cairn
+	})
+	// The proxies that cuts need add a hop, so they are there only for those.
+	f.system.Cairn.Proxies = slices.ContainsFunc(chosen, func(c fault) bool { return strings.HasPrefix(c.name, "cut") })
+	f.report.Failover = &failoverResult{System: f.name}
+	writes := f.rate * (f.calm + time.Duration(f.rounds*len(chosen))*(faultLeadIn+2*faultTime)).Seconds()
+	err := f.withSystem(ctx, f.name, writes, func(s *system.System) error {
+		return f.withGenerator(ctx, s.Endpoints, func(g *load.Generator, _ time.Duration) error {
+			err := f.attach(g, g.Fleet.Watches(), g.Fleet.Connections())
+			if err == nil && f.calm > 0 {
+				err = f.stayCalm(g)
+			}
+			for i := 0; err == nil && i < f.rounds*len(chosen); i++ {
+				err = f.try(ctx, s, g, chosen[i%len(chosen)])
+			}
+			return err
+		})
+	})
+	headline := f.print(chosen)
+	if err == nil {
+		fmt.Println(headline)
+	}
+	return err
+}
+
+func (f *failover) stayCalm(g *load.Generator) error {
+	log.Printf("  calm for %v", f.calm)
+	term := g.Term()
+	record, err := g.Run(f.rate, load.For(f.calm))
+	if err == nil {
+		f.report.Failover.Calm = newStretch(record, record.From, record.To)
+		f.report.Failover.CalmTakeovers = g.Term() - term
+	}
+	return err
+}
+
+// try does one fault under load, and mends it. Writes go on until the victim is
+// mended, but not while it catches up, which would only fill the disk.
+func (f *failover) try(ctx context.Context, s *system.System, g *load.Generator, c fault) error {
+	term := g.Term()
+	var struck, mended time.Duration
+	record, err := g.Run(f.rate, func(ctx context.Context) (err error) {
+		struck, mended, err = c.inflict(ctx, s, g)
+		return err
+	})
+	if err == nil {
+		err = s.AwaitReady(ctx)
+	}
+	if err == nil {
+		err = g.Flood(1) // to learn the term
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.name, err)
+	}
+	trial := &faultTrial{c.name, newStretch(record, struck, mended), g.Term() - term}
+	if !c.follower {
+		trial.Needless = max(0, trial.Needless-1)
+	}
+	f.report.Failover.Faults = append(f.report.Failover.Faults, trial)
+	log.Printf("  %s: longest gap %.0f ms, last watcher p99 %.0f ms, %d takeovers", c.name, trial.Load.LongestGap, trial.Load.LastWatcher.P99, g.Term()-term)
+	return nil
+}
+
+func (c fault) inflict(ctx context.Context, s *system.System, g *load.Generator) (struck, mended time.Duration, err error) {
+	if c.slowPuts {
+		usual, err := s.Cluster.Emulator().Settings(ctx)
+		if err != nil {
+			return 0, 0, err
+		}
+		slow := usual
+		slow.PutLatency = emulator.Exactly(slowPut)
+		if err := s.Cluster.Emulator().Set(ctx, slow); err != nil {
+			return 0, 0, err
+		}
+		defer func() { _ = s.Cluster.Emulator().Set(ctx, usual) }() // a dead emulator fails the run anyway
+	}
+	// The jitter keeps the fault from always meeting the same phase of flushes and heartbeats.
+	if err := load.Sleep(ctx, faultLeadIn+time.Duration(g.Revision()%1000)*slowPut/1000); err != nil {
+		return 0, 0, err
+	}
+	victim, err := s.Leader(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	if c.follower {
+		victim = (victim + 1) % len(s.Processes)
+	}
+	term, struck := g.Term(), g.Now()
+	if err := c.strike(ctx, s, victim); err != nil {
+		return 0, 0, err
+	}
+	if !c.follower {
+		if err := g.AwaitTermAfter(term); err != nil {
+			return 0, 0, err
+		}
+	}
+	if err := load.Sleep(ctx, max(time.Second, struck+faultTime-g.Now())); err != nil {
+		return 0, 0, err
+	}
+	return struck, g.Now(), mend(ctx, s, victim)
+}
+
+func mend(ctx context.Context, s *system.System, victim int) error {
+	if s.Cluster != nil {
+		s.Cluster.Heal()
+		if err := s.Cluster.Emulator().ResetClient(ctx, s.Cluster.Nodes()[victim].Name); err != nil {
+			return err
+		}
+	}
+	if p := s.Processes[victim]; p.Running() {
+		p.Resume()
+		return nil
+	}
+	return s.Processes[victim].Start()
+}
+
+func (f *failover) print(chosen []fault) (headline string) {
+	result := f.report.Failover
+	t := table{{"longest gap between confirmed writes, ms", "median", "worst", "rounds", "needless takeovers"}}
+	headline = "headline:"
+	total := result.CalmTakeovers
+	for _, c := range chosen {
+		var gaps []float64
+		var needless int64
+		for _, trial := range result.Faults {
+			if trial.Fault == c.name {
+				gaps, needless = append(gaps, trial.Load.LongestGap), needless+trial.Needless
+			}
+		}
+		if slices.Sort(gaps); len(gaps) > 0 {
+			t.add(c.name, number(median(gaps)), number(slices.Max(gaps)), fmt.Sprint(len(gaps)), fmt.Sprint(needless))
+			headline += fmt.Sprintf(" %s_ms=%s", strings.ReplaceAll(c.name, "-", "_"), number(median(gaps)))
+		}
+		total += needless
+	}
+	if result.Calm != nil {
+		t.add(fmt.Sprintf("no fault, for %v", f.calm), "-", number(result.Calm.LongestGap), "1", fmt.Sprint(result.CalmTakeovers))
+	}
+	t.print()
+	return fmt.Sprintf("%s needless_takeovers=%d", headline, total)
+}

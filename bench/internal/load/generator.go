@@ -1,0 +1,295 @@
+// Package load plays the workload against any servers that speak etcd's API,
+// checks every answer and every watcher's stream, and times each write from when
+// it was due to when its last watcher had it.
+//
+// The first wrong answer stops the generator, and all its methods then fail.
+// Errors from a server are not wrong answers: they are retried, on the next
+// endpoint, and cost time.
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/cairn-kv/cairn/bench/internal/workload"
+)
+
+const (
+	// inFlightMax bounds the requests of an open loop. At the bound arrivals wait,
+	// which counts in their latency and shows as the generator's lag.
+	inFlightMax = 20_000
+	// floodWriters is how many writers write as fast as they can.
+	floodWriters = 512
+	// connectionsPerEndpoint carry the writes and reads.
+	connectionsPerEndpoint = 16
+
+	pollInterval     = 20 * time.Millisecond
+	progressInterval = 5 * time.Second
+)
+
+// Config says what to play, and against whom.
+type Config struct {
+	Endpoints []string // host:port
+	Fleet     *workload.Fleet
+	Seed      uint64
+	// AttemptTimeout is how long a write or a read waits before it tries the next endpoint.
+	AttemptTimeout time.Duration
+	// Patience is how long to wait with nothing at all arriving before calling the rest lost.
+	Patience time.Duration
+}
+
+// A Generator's first call is Fill and its last two are Audit and Close. Between
+// them Flood, Watch and Run come one at a time, and the rest at any time.
+type Generator struct {
+	Config
+	ctx     context.Context // ends, with the cause, at the first wrong answer
+	fail    context.CancelCauseFunc
+	began   time.Time
+	ledger  *ledger
+	traffic *workload.Traffic
+	conns   []*grpc.ClientConn // neighbours go to different endpoints
+	turn    atomic.Uint32      // spreads requests over conns
+	workers sync.WaitGroup     // everything that ends with ctx
+
+	revision    atomic.Int64 // the highest confirmed
+	term        atomic.Int64 // the highest raft term, or epoch, in a confirmation
+	confirmed   atomic.Int64 // writes
+	unconfirmed atomic.Int64
+	undelivered atomic.Int64 // writes that a timed watcher has yet to get
+	failures    atomic.Int64 // attempts that ended in an error
+	lastFailure atomic.Pointer[error]
+
+	// fanOut counts timed watchers by machine, since every span is whole machines.
+	fanOut []int32
+
+	mu        sync.Mutex // guards audiences
+	audiences []*Audience
+}
+
+// New returns a generator that works until ctx ends.
+func New(ctx context.Context, c Config) (*Generator, error) {
+	if len(c.Endpoints) == 0 {
+		return nil, errors.New("no endpoints")
+	}
+	g := &Generator{
+		Config: c, began: time.Now(), ledger: newLedger(c.Fleet), traffic: c.Fleet.Traffic(c.Seed),
+		fanOut: make([]int32, c.Fleet.Keys()/workload.KeysPerMachine+1),
+	}
+	g.ctx, g.fail = context.WithCancelCause(ctx)
+	for i := range connectionsPerEndpoint * len(c.Endpoints) {
+		conn, err := Dial(c.Endpoints[i%len(c.Endpoints)])
+		if err != nil {
+			g.Close()
+			return nil, err
+		}
+		conn.Connect()
+		g.conns = append(g.conns, conn)
+	}
+	g.workers.Go(g.reportProgress)
+	return g, nil
+}
+
+// Close disconnects from the servers.
+func (g *Generator) Close() {
+	g.fail(errors.New("the generator is closed"))
+	g.workers.Wait()
+	for _, conn := range g.conns {
+		conn.Close()
+	}
+}
+
+// Now returns the time on the clock that all the generator's figures use.
+func (g *Generator) Now() time.Duration { return time.Since(g.began) }
+
+// Revision returns the highest revision confirmed so far.
+func (g *Generator) Revision() int64 { return g.revision.Load() }
+
+// Term returns the highest term (for Cairn, epoch) in which a write was confirmed.
+func (g *Generator) Term() int64 { return g.term.Load() }
+
+// AwaitTermAfter waits until a write is confirmed in a later term than the given one.
+func (g *Generator) AwaitTermAfter(term int64) error {
+	return g.await("takeover never came", func() int64 { return max(0, term+1-g.Term()) })
+}
+
+func (g *Generator) err() error { return context.Cause(g.ctx) }
+
+// check stops the generator if err is not nil.
+func (g *Generator) check(err error) {
+	if err != nil {
+		g.fail(err)
+	}
+}
+
+// Fill writes every key once, as fast as the servers allow.
+func (g *Generator) Fill() error {
+	k := workload.Key(-1)
+	return g.flood(g.Fleet.Keys(), func() workload.Key { k++; return k })
+}
+
+// Flood makes n of the workload's writes, as fast as the servers allow.
+func (g *Generator) Flood(n int) error {
+	return g.flood(n, func() workload.Key {
+		for {
+			if op := g.traffic.Next(); op.Writers > 0 {
+				return op.Key
+			}
+		}
+	})
+}
+
+func (g *Generator) flood(n int, next func() workload.Key) error {
+	keys := make(chan workload.Key, floodWriters)
+	var writers sync.WaitGroup
+	for range floodWriters {
+		writers.Go(func() {
+			for k := range keys {
+				g.check(g.compareAndSet(g.begin(k, g.Now())))
+			}
+		})
+	}
+	for i := 0; i < n && g.err() == nil; i++ {
+		keys <- next()
+	}
+	close(keys)
+	writers.Wait()
+	return g.err()
+}
+
+// Run plays the workload, open loop, at rate writes a second for as long as
+// during takes. It returns once every write has reached its timed watchers.
+func (g *Generator) Run(rate float64, during func(context.Context) error) (*Record, error) {
+	r := &Record{From: g.Now()}
+	first, failures := g.ledger.count.Load()+1, g.failures.Load()
+	var end atomic.Int64
+	var requests sync.WaitGroup
+	requests.Go(func() {
+		g.check(during(g.ctx))
+		end.Store(int64(g.Now()))
+	})
+
+	var reads sync.Mutex // guards r.reads
+	slots := make(chan struct{}, inFlightMax)
+	launch := func(request func() error) {
+		slots <- struct{}{}
+		requests.Go(func() { g.check(request()); <-slots })
+	}
+	var racers []*write
+	for due := r.From + g.traffic.Gap(rate); g.err() == nil; due += g.traffic.Gap(rate) {
+		SleepPrecisely(due - g.Now())
+		if r.To = time.Duration(end.Load()); r.To != 0 && due >= r.To {
+			break
+		}
+		op, due := g.traffic.Next(), due
+		if op.Writers == 0 {
+			launch(func() error {
+				err := g.read(op.Key)
+				took := g.Now() - due
+				reads.Lock()
+				defer reads.Unlock()
+				r.reads = append(r.reads, readSample{due, took})
+				return err
+			})
+		}
+		racers = racers[:0]
+		for range op.Writers {
+			racers = append(racers, g.begin(op.Key, due))
+		}
+		for _, w := range racers {
+			launch(func() error { return g.compareAndSet(w) })
+		}
+	}
+	requests.Wait()
+	if err := g.await("writes never reached all their watchers", g.undelivered.Load); err != nil {
+		return nil, err
+	}
+	r.failures = g.failures.Load() - failures
+	for id := first; id <= g.ledger.count.Load(); id++ {
+		r.writes = append(r.writes, g.ledger.at(id))
+	}
+	return r, nil
+}
+
+// For returns a during, for Run, that only waits.
+func For(d time.Duration) func(context.Context) error {
+	return func(ctx context.Context) error { return Sleep(ctx, d) }
+}
+
+// Sleep waits for d, or until ctx ends.
+func Sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// await returns when remaining does 0, and gives up if it stops changing.
+func (g *Generator) await(complaint string, remaining func() int64) error {
+	last, changed := int64(0), g.Now()
+	for n := remaining(); n != 0 && Sleep(g.ctx, pollInterval) == nil; n = remaining() {
+		if n != last {
+			last, changed = n, g.Now()
+		} else if g.Now()-changed > g.Patience {
+			g.fail(fmt.Errorf("%d %s", n, complaint))
+		}
+	}
+	return g.err()
+}
+
+// Audit checks that the store holds the newest write of every key, and that each
+// watcher has had all that it is owed.
+func (g *Generator) Audit() error {
+	g.check(g.auditWatchers())
+	var lists errgroup.Group
+	lists.SetLimit(8)
+	for _, rack := range g.Fleet.Racks() {
+		lists.Go(func() error { return g.auditKeys(rack) })
+	}
+	g.check(lists.Wait())
+	return g.err()
+}
+
+func (g *Generator) auditKeys(span workload.Span) error {
+	list, err := g.list(&pb.RangeRequest{Key: span.Prefix, RangeEnd: span.RangeEnd(), KeysOnly: true})
+	if err != nil {
+		return err
+	}
+	if len(list.Kvs) != int(span.End-span.First) {
+		return fmt.Errorf("%q ends with %d keys, not %d", span.Prefix, len(list.Kvs), span.End-span.First)
+	}
+	for i, kv := range list.Kvs {
+		if want := g.ledger.newest(span.First + workload.Key(i)).revision.Load(); kv.ModRevision != want {
+			return fmt.Errorf("%q ends at revision %d, but its last confirmed write is %d", kv.Key, kv.ModRevision, want)
+		}
+	}
+	return nil
+}
+
+func (g *Generator) reportProgress() {
+	for before := int64(0); Sleep(g.ctx, progressInterval) == nil; {
+		now := g.confirmed.Load()
+		line := fmt.Sprintf("    %d writes, %.0f a second; %d unconfirmed, %d undelivered",
+			now, float64(now-before)/progressInterval.Seconds(), g.unconfirmed.Load(), g.undelivered.Load())
+		if err := g.lastFailure.Swap(nil); err != nil {
+			line += fmt.Sprintf("; retried after %v", *err)
+		}
+		log.Print(line)
+		before = now
+	}
+}
+
+func raise(a *atomic.Int64, to int64) {
+	for old := a.Load(); old < to && !a.CompareAndSwap(old, to); old = a.Load() {
+	}
+}

@@ -1,0 +1,122 @@
+package load
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"time"
+)
+
+// A Record is the writes and reads that were due between two times.
+type Record struct {
+	From, To time.Duration
+	writes   []*write // in the order that they were due
+	reads    []readSample
+	failures int64
+}
+
+type readSample struct{ due, took time.Duration }
+
+// Latency summarises some durations, in milliseconds.
+type Latency struct {
+	Count int     `json:"count"`
+	P50   float64 `json:"p50_ms"`
+	P99   float64 `json:"p99_ms"`
+	P999  float64 `json:"p999_ms"`
+	Max   float64 `json:"max_ms"`
+}
+
+func (l Latency) String() string {
+	return fmt.Sprintf("p50 %.2f, p99 %.2f, p99.9 %.2f, max %.2f ms", l.P50, l.P99, l.P999, l.Max)
+}
+
+// Summarize sorts durations, and returns their exact percentiles.
+func Summarize(durations []time.Duration) Latency {
+	if len(durations) == 0 {
+		return Latency{}
+	}
+	slices.Sort(durations)
+	at := func(q float64) float64 {
+		return float64(durations[int(math.Ceil(q*float64(len(durations))))-1].Microseconds()) / 1000
+	}
+	return Latency{len(durations), at(0.5), at(0.99), at(0.999), at(1)}
+}
+
+// A Summary's latencies all run from when a request was due.
+type Summary struct {
+	Seconds float64 `json:"seconds"`
+	// Rate is the writes confirmed within the record's time, per second.
+	Rate        float64 `json:"writes_per_second"`
+	LastWatcher Latency `json:"last_watcher"`
+	Confirm     Latency `json:"confirm"`
+	Read        Latency `json:"read"`
+	// Lag ends when the generator began to send a write.
+	Lag Latency `json:"generator_lag"`
+	// Conflicts counts compares that failed and were tried again.
+	Conflicts int `json:"conflicts"`
+	// Failures counts errors and broken streams, in the whole run that the record is from.
+	Failures int64 `json:"failures"`
+}
+
+// Between returns the part of the record that was due from one time to another.
+func (r *Record) Between(from, to time.Duration) *Record {
+	index := func(t time.Duration) int {
+		return sort.Search(len(r.writes), func(i int) bool { return r.writes[i].due >= t })
+	}
+	return &Record{from, to, r.writes[index(from):index(to)], r.reads, r.failures}
+}
+
+// Summary returns the record's figures.
+func (r *Record) Summary() Summary {
+	s := Summary{Seconds: (r.To - r.From).Seconds(), Failures: r.failures}
+	var lastWatcher, confirm, lag, reads []time.Duration
+	for _, w := range r.writes {
+		confirmed := time.Duration(w.confirmed.Load())
+		confirm, lag = append(confirm, confirmed-w.due), append(lag, w.sent-w.due)
+		if delivered := time.Duration(w.delivered.Load()); delivered != 0 {
+			lastWatcher = append(lastWatcher, delivered-w.due)
+		}
+		if confirmed <= r.To {
+			s.Rate += 1 / s.Seconds
+		}
+		s.Conflicts += int(w.attempts - 1)
+	}
+	for _, read := range r.reads {
+		if r.From <= read.due && read.due < r.To {
+			reads = append(reads, read.took)
+		}
+	}
+	s.LastWatcher, s.Confirm, s.Lag, s.Read = Summarize(lastWatcher), Summarize(confirm), Summarize(lag), Summarize(reads)
+	return s
+}
+
+// A Moment is the p99 of the writes that were due in one step of a timeline.
+type Moment struct {
+	Seconds     float64 `json:"seconds"`
+	LastWatcher float64 `json:"last_watcher_p99_ms"`
+	Confirm     float64 `json:"confirm_p99_ms"`
+}
+
+// Timeline cuts the record into steps, with times counted from origin.
+func (r *Record) Timeline(origin, step time.Duration) (timeline []Moment) {
+	for t := origin - (origin-r.From)/step*step; t+step <= r.To; t += step {
+		if s := r.Between(t, t+step).Summary(); s.Confirm.Count > 0 {
+			timeline = append(timeline, Moment{(t - origin).Seconds(), s.LastWatcher.P99, s.Confirm.P99})
+		}
+	}
+	return timeline
+}
+
+// LongestGap returns the longest time between two confirmations.
+func (r *Record) LongestGap() (gap time.Duration) {
+	var times []int64
+	for _, w := range r.writes {
+		times = append(times, w.confirmed.Load())
+	}
+	slices.Sort(times)
+	for i := 1; i < len(times); i++ {
+		gap = max(gap, time.Duration(times[i]-times[i-1]))
+	}
+	return gap
+}

@@ -1,0 +1,215 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/bench/internal/wire"
+	"github.com/cairn-kv/cairn/bench/internal/workload"
+)
+
+const (
+	// retryPause follows each round of failures on every endpoint.
+	retryPause = 25 * time.Millisecond
+	// windowBytes is fixed, which spares both sides gRPC's bandwidth probes.
+	windowBytes = 4 << 20
+)
+
+// Dial returns a connection, not yet established, as the generator makes them.
+func Dial(endpoint string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+endpoint,
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithNoProxy(), grpc.WithDisableRetry(), grpc.WithIdleTimeout(0),
+		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 10 * time.Second}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(wire.Codec), grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+}
+
+// call repeats a request on one endpoint after another until it is answered.
+func (g *Generator) call(method string, request, response any, timeout time.Duration) error {
+	turn, began := int(g.turn.Add(1)), g.Now()
+	for attempt := 1; ; attempt++ {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(g.ctx), timeout)
+		err := g.conns[(turn+attempt)%len(g.conns)].Invoke(ctx, method, request, response)
+		cancel()
+		if err == nil {
+			return g.err()
+		}
+		switch status.Code(err) {
+		case codes.InvalidArgument, codes.OutOfRange, codes.Unimplemented:
+			return fmt.Errorf("%s: %w", method, err)
+		}
+		if g.Now()-began > g.Patience {
+			return fmt.Errorf("%s: no answer in %v: %w", method, g.Patience, err)
+		}
+		g.retrying(err, attempt)
+		if g.err() != nil {
+			return g.err()
+		}
+	}
+}
+
+// retrying counts a failed attempt, and pauses if every endpoint has had its turn.
+func (g *Generator) retrying(err error, attempt int) {
+	g.failures.Add(1)
+	g.lastFailure.Store(&err)
+	if attempt%len(g.Endpoints) == 0 {
+		time.Sleep(retryPause)
+	}
+}
+
+func (g *Generator) begin(k workload.Key, due time.Duration) *write {
+	watchers := g.fanOut[k/workload.KeysPerMachine]
+	g.unconfirmed.Add(1)
+	if watchers > 0 {
+		g.undelivered.Add(1)
+	}
+	return g.ledger.add(k, due, watchers)
+}
+
+var values = sync.Pool{New: func() any { return new([]byte) }}
+
+// compareAndSet makes w take effect exactly once.
+//
+// Repeating an attempt whose outcome is unknown is safe, since it compares the
+// same revision. If the first did commit, then the repeat finds w's own value, or
+// that of a later write, whose writer had to observe w first. Either way the
+// ledger knows of w by then.
+func (g *Generator) compareAndSet(w *write) error {
+	value := values.Get().(*[]byte)
+	defer values.Put(value)
+	*value = g.Fleet.AppendValue((*value)[:0], w.key, g.ledger.tag(w))
+	name, before := g.Fleet.Name(w.key), g.Revision()
+	base := g.ledger.at(w.previous.Load()).revision.Load()
+	w.sent = g.Now()
+	for {
+		w.attempts++
+		var r pb.TxnResponse
+		request := &pb.TxnRequest{Compare: []*pb.Compare{isAt(name, base)}, Success: []*pb.RequestOp{put(name, *value)}, Failure: []*pb.RequestOp{get(name, nil)}}
+		if err := g.call(pb.KV_Txn_FullMethodName, request, &r, g.AttemptTimeout); err != nil {
+			return err
+		}
+		if r.Succeeded {
+			raise(&g.term, int64(r.Header.GetRaftTerm()))
+			if err := g.ledger.committed(w, r.Header.GetRevision()); err != nil {
+				return err
+			}
+			break
+		}
+		found := fetched(&r)
+		if len(found) != 1 || found[0].ModRevision <= base {
+			return fmt.Errorf("comparing %q with revision %d failed, but no newer value came back", name, base)
+		}
+		base = found[0].ModRevision
+		if w.previous.Load() == 0 && !g.ledger.isOurs(found[0].Value) {
+			continue // an earlier run left it
+		}
+		current, err := g.ledger.checkRead(w.key, keyValue(found[0]), before, r.Header.GetRevision())
+		if err != nil {
+			return err
+		}
+		if w.revision.Load() != 0 {
+			break
+		}
+		w.previous.Store(current.id)
+	}
+	w.confirmed.Store(int64(g.Now()))
+	g.confirmed.Add(1)
+	g.unconfirmed.Add(-1)
+	if revision := w.revision.Load(); revision <= before {
+		return fmt.Errorf("%q took revision %d, though %d was confirmed before it was sent", name, revision, before)
+	}
+	raise(&g.revision, w.revision.Load())
+	return nil
+}
+
+func (g *Generator) read(k workload.Key) error {
+	var r pb.RangeResponse
+	before := g.Revision()
+	if err := g.call(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: g.Fleet.Name(k)}, &r, g.AttemptTimeout); err != nil {
+		return err
+	}
+	if len(r.Kvs) != 1 {
+		return fmt.Errorf("a read of %q returned %d keys", g.Fleet.Name(k), len(r.Kvs))
+	}
+	_, err := g.ledger.checkRead(k, keyValue(r.Kvs[0]), before, r.Header.GetRevision())
+	return err
+}
+
+func (g *Generator) list(request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	r := new(pb.RangeResponse)
+	return r, g.call(pb.KV_Range_FullMethodName, request, r, g.Patience)
+}
+
+// List reads and checks all of span as it was at revision (0: now), in pages of
+// limit keys (0: at once). It gives up, between pages, when ctx ends.
+func (g *Generator) List(ctx context.Context, span workload.Span, revision, limit int64) error {
+	since := revision
+	if revision == 0 {
+		since = g.Revision()
+	}
+	for next := span.First; next < span.End; {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		page, err := g.list(&pb.RangeRequest{Key: g.Fleet.Name(next), RangeEnd: span.RangeEnd(), Revision: revision, Limit: limit})
+		if err != nil {
+			return err
+		}
+		if left, n := int64(span.End-next), int64(len(page.Kvs)); page.Count != left || n == 0 || n > left || page.More != (n < left) {
+			return fmt.Errorf("listing %d keys from %q gave %d of %d, more %t", left, g.Fleet.Name(next), n, page.Count, page.More)
+		}
+		if revision == 0 {
+			if revision = page.Header.GetRevision(); revision < since {
+				return fmt.Errorf("stale list: revision %d, after %d was confirmed", revision, since)
+			}
+		}
+		for _, kv := range page.Kvs {
+			if _, err := g.ledger.checkRead(next, keyValue(kv), revision, revision); err != nil {
+				return err
+			}
+			next++
+		}
+	}
+	return nil
+}
+
+func keyValue(kv *mvccpb.KeyValue) wire.KeyValue {
+	return wire.KeyValue{Key: kv.Key, Value: kv.Value, Revision: kv.ModRevision}
+}
+
+func isAt(key []byte, revision int64) *pb.Compare {
+	return &pb.Compare{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}
+}
+
+func put(key, value []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}
+}
+
+func get(key, end []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, RangeEnd: end}}}
+}
+
+// fetched returns what a transaction's one get found.
+func fetched(r *pb.TxnResponse) []*mvccpb.KeyValue {
+	if len(r.Responses) != 1 {
+		return nil
+	}
+	return r.Responses[0].GetResponseRange().GetKvs()
+}

@@ -1,0 +1,239 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/bench/internal/wire"
+	"github.com/cairn-kv/cairn/bench/internal/workload"
+)
+
+// A watcher is current while its events come within this of their confirmation.
+const currentWithin = time.Second
+
+type watcher struct {
+	workload.Watch
+	start int64 // the first revision that it is owed
+	// backlogEnd is the last revision in its range when its audience was formed.
+	backlogEnd int64
+
+	last     atomic.Int64 // it has had everything through here
+	received atomic.Int64
+	behindAt atomic.Int64 // when it was first created, or last got an event late
+}
+
+// A link is one connection, with one stream, that some watchers share.
+type link struct {
+	watchers  []*watcher // a watch's id is its index plus 1
+	lateBytes atomic.Int64
+}
+
+// An Audience is a set of watchers that connect together.
+type Audience struct {
+	g         *Generator
+	timed     bool // a write's latency runs until they all have it
+	watchers  []*watcher
+	links     []link
+	joined    time.Duration
+	uncreated atomic.Int64
+}
+
+// Watch attaches timed watchers, from the present on, and waits for the servers
+// to create them.
+func (g *Generator) Watch(watches []workload.Watch, connections int) error {
+	a := g.NewAudience(watches, connections, func() int64 { return g.Revision() + 1 })
+	a.timed = true
+	for _, w := range a.watchers {
+		w.eachMachine(func(m workload.Key) { g.fanOut[m]++ })
+	}
+	a.Join()
+	return g.await("watches were never created", a.uncreated.Load)
+}
+
+func (w *watcher) eachMachine(visit func(workload.Key)) {
+	for k := w.First; k < w.End; k += workload.KeysPerMachine {
+		visit(k / workload.KeysPerMachine)
+	}
+}
+
+// NewAudience prepares watchers that replay history, each from the revision that
+// start draws for it. They are checked like any others, but not timed.
+func (g *Generator) NewAudience(watches []workload.Watch, connections int, start func() int64) *Audience {
+	a := &Audience{g: g, links: make([]link, min(connections, len(watches)))}
+	for i, watch := range watches {
+		w := &watcher{Watch: watch, start: start()}
+		w.last.Store(w.start - 1)
+		for k := w.First; k < w.End; k++ {
+			w.backlogEnd = max(w.backlogEnd, g.ledger.newest(k).revision.Load())
+		}
+		a.watchers = append(a.watchers, w)
+		l := &a.links[i%len(a.links)]
+		l.watchers = append(l.watchers, w)
+	}
+	a.uncreated.Store(int64(len(watches)))
+	return a
+}
+
+// Join connects the watchers, all at once. They stay until the generator closes.
+func (a *Audience) Join() {
+	g := a.g
+	g.mu.Lock()
+	g.audiences = append(g.audiences, a)
+	g.mu.Unlock()
+	a.joined = g.Now()
+	for i := range a.links {
+		g.workers.Go(func() {
+			// The step differs between links, so that a dead node's spread over the rest.
+			n := len(g.Endpoints)
+			endpoint, step := i%n, 1+i/n%max(1, n-1)
+			for attempt := 1; g.err() == nil; attempt++ {
+				g.retrying(a.follow(&a.links[i], g.Endpoints[endpoint]), attempt)
+				endpoint, step = (endpoint+step)%n, 1
+			}
+		})
+	}
+}
+
+// follow resumes a link's watchers on one endpoint, until the stream breaks.
+func (a *Audience) follow(l *link, endpoint string) error {
+	conn, err := Dial(endpoint)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(a.g.ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader))
+	defer cancel()
+	stream, err := pb.NewWatchClient(conn).Watch(ctx)
+	if err != nil {
+		return err
+	}
+	for i, w := range l.watchers {
+		create := &pb.WatchCreateRequest{WatchId: int64(i + 1), Key: w.Prefix, RangeEnd: w.RangeEnd(), PrevKv: w.PrevKV, StartRevision: w.last.Load() + 1}
+		if stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}) != nil {
+			break // receiving tells why
+		}
+	}
+	var response wire.WatchResponse
+	var sink any = wire.Sink(func(message []byte) {
+		if err := a.receive(l, message, &response); err != nil {
+			a.g.fail(fmt.Errorf("watching on %s: %w", endpoint, err))
+		}
+	})
+	for err == nil {
+		err = stream.RecvMsg(sink)
+	}
+	return err
+}
+
+func (a *Audience) receive(l *link, message []byte, r *wire.WatchResponse) error {
+	now := a.g.Now()
+	if err := r.Parse(message); err != nil {
+		return err
+	}
+	if r.Canceled || r.WatchID < 1 || r.WatchID > int64(len(l.watchers)) {
+		var whole pb.WatchResponse
+		err := proto.Unmarshal(message, &whole)
+		whole.Events = nil
+		return errors.Join(fmt.Errorf("unexpected response: %v", &whole), err)
+	}
+	w := l.watchers[r.WatchID-1]
+	if r.Created && w.behindAt.CompareAndSwap(0, int64(now)) {
+		a.uncreated.Add(-1)
+	}
+	for i := range r.Events {
+		e := &r.Events[i]
+		write, err := a.g.ledger.checkEvent(&w.Watch, w.last.Load(), e)
+		if err != nil {
+			return fmt.Errorf("watcher of %q: %w", w.Prefix, err)
+		}
+		if a.timed {
+			a.g.delivered(write, now)
+		} else if confirmed := time.Duration(write.confirmed.Load()); write.due < a.joined || confirmed != 0 && now-confirmed > currentWithin {
+			w.behindAt.Store(int64(now))
+			l.lateBytes.Add(int64(len(e.Current.Key) + len(e.Current.Value) + len(e.Previous.Key) + len(e.Previous.Value)))
+		}
+		w.last.Store(e.Current.Revision)
+		w.received.Add(1)
+	}
+	return nil
+}
+
+func (g *Generator) delivered(w *write, now time.Duration) {
+	raise(&w.delivered, int64(now))
+	if w.waiting.Add(-1) == 0 {
+		g.undelivered.Add(-1)
+	}
+}
+
+// CatchUp waits until every watcher has replayed its backlog and stays current.
+// It returns how long that took each from joining.
+func (a *Audience) CatchUp() (Latency, error) {
+	var behindAt []time.Duration
+	err := a.g.await("is the sum of revisions that watchers never replayed", func() (remaining int64) {
+		behindAt = behindAt[:0]
+		now := a.g.Now()
+		for _, w := range a.watchers {
+			at := time.Duration(w.behindAt.Load())
+			remaining += max(0, w.backlogEnd-w.last.Load())
+			if at == 0 || now-at < currentWithin {
+				remaining += 1 + w.received.Load()
+			}
+			behindAt = append(behindAt, at-a.joined)
+		}
+		return remaining
+	})
+	return Summarize(behindAt), err
+}
+
+// Joined returns when the watchers began to connect.
+func (a *Audience) Joined() time.Duration { return a.joined }
+
+// ReplayedBytes returns, for each connection, the keys and values that it
+// carried before its watchers were current.
+func (a *Audience) ReplayedBytes() (bytes []int64) {
+	for i := range a.links {
+		bytes = append(bytes, a.links[i].lateBytes.Load())
+	}
+	return bytes
+}
+
+// auditWatchers waits until each watcher has had as many events as it is owed.
+func (g *Generator) auditWatchers() error {
+	type account struct {
+		*watcher
+		owed int64
+	}
+	var accounts []*account
+	byMachine := make([][]*account, len(g.fanOut))
+	g.mu.Lock()
+	for _, a := range g.audiences {
+		for _, w := range a.watchers {
+			account := &account{watcher: w}
+			accounts = append(accounts, account)
+			w.eachMachine(func(m workload.Key) { byMachine[m] = append(byMachine[m], account) })
+		}
+	}
+	g.mu.Unlock()
+	for id := range g.ledger.count.Load() {
+		w := g.ledger.at(id + 1)
+		for _, account := range byMachine[w.key/workload.KeysPerMachine] {
+			if w.revision.Load() >= account.start {
+				account.owed++
+			}
+		}
+	}
+	return g.await("events never reached their watchers", func() (missing int64) {
+		for _, account := range accounts {
+			missing += account.owed - account.received.Load()
+		}
+		return missing
+	})
+}

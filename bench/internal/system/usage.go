@@ -1,0 +1,159 @@
+package system
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/cairn-kv/cairn/internal/emulator"
+)
+
+// Usage is what a system used over some time.
+type Usage struct {
+	Cores          float64 `json:"cores"` // all nodes together
+	GeneratorCores float64 `json:"generator_cores"`
+	// Each of these is the largest node's. The peak is since its process started.
+	MemoryBytes     float64 `json:"memory_bytes"`
+	PeakMemoryBytes float64 `json:"peak_memory_bytes"`
+	DiskBytes       float64 `json:"disk_bytes"`
+
+	Bucket *BucketUsage `json:"bucket,omitempty"`
+}
+
+// BucketUsage is Cairn's use of the emulator.
+type BucketUsage struct {
+	EmulatorCores     float64            `json:"emulator_cores"`
+	PutsPerSecond     float64            `json:"puts_per_second"` // and lists, which cost the same
+	GetsPerSecond     float64            `json:"gets_per_second"`
+	PutBytesPerSecond float64            `json:"put_bytes_per_second"`
+	StoredBytes       float64            `json:"stored_bytes"`
+	ReadBytesByNode   map[string]float64 `json:"read_bytes_by_node"`
+}
+
+// S3 Standard's list prices in us-east-1, in dollars.
+const (
+	putPrice       = 0.005 / 1000
+	getPrice       = 0.0004 / 1000
+	byteMonthPrice = 0.023 / (1 << 30)
+	month          = 730 * time.Hour
+	// retention is how long Cairn keeps history by default.
+	retention = 2 * time.Hour
+)
+
+// DollarsAMonth extends the measured rates to a month, in which the bucket holds
+// what it does now and also everything put within the retention time.
+func (b *BucketUsage) DollarsAMonth() float64 {
+	return (b.PutsPerSecond*putPrice+b.GetsPerSecond*getPrice)*month.Seconds() +
+		(b.StoredBytes+b.PutBytesPerSecond*retention.Seconds())*byteMonthPrice
+}
+
+// Measure returns what the system uses while work runs. It counts the nodes
+// that run at the start.
+func (s *System) Measure(ctx context.Context, work func() error) (u Usage, err error) {
+	var nodes []int
+	for _, p := range s.Processes {
+		if p.Running() {
+			nodes = append(nodes, p.PID())
+		}
+	}
+	bucketUsage, err := s.meterBucket(ctx)
+	if err != nil {
+		return u, err
+	}
+	cores, generatorCores := MeterCores(nodes...), MeterCores(os.Getpid())
+	if err := work(); err != nil {
+		return u, err
+	}
+	u.Cores, u.GeneratorCores = cores(), generatorCores()
+	for _, pid := range nodes {
+		process, err := procfs.NewProc(pid)
+		if err != nil {
+			return u, fmt.Errorf("a node has exited: %w", err)
+		}
+		status, err := process.NewStatus()
+		if err != nil {
+			return u, err
+		}
+		u.MemoryBytes, u.PeakMemoryBytes = max(u.MemoryBytes, float64(status.VmRSS)), max(u.PeakMemoryBytes, float64(status.VmHWM))
+	}
+	for _, dir := range s.dataDirs {
+		u.DiskBytes = max(u.DiskBytes, diskBytes(dir))
+	}
+	u.Bucket, err = bucketUsage()
+	return u, err
+}
+
+// MeterCores returns a function that tells how many cores the processes have
+// kept busy, on average, since now.
+func MeterCores(pids ...int) func() float64 {
+	seconds := func() (sum float64) {
+		for _, pid := range pids {
+			if process, err := procfs.NewProc(pid); err == nil {
+				if stat, err := process.Stat(); err == nil {
+					sum += stat.CPUTime()
+				}
+			}
+		}
+		return sum
+	}
+	began, before := time.Now(), seconds()
+	return func() float64 { return (seconds() - before) / time.Since(began).Seconds() }
+}
+
+func (s *System) meterBucket(ctx context.Context) (func() (*BucketUsage, error), error) {
+	if s.Cluster == nil {
+		return func() (*BucketUsage, error) { return nil, nil }, nil
+	}
+	began, cores := time.Now(), MeterCores(s.Cluster.EmulatorPID())
+	before, err := s.Cluster.Emulator().Counters(ctx)
+	return func() (*BucketUsage, error) {
+		after, err := s.Cluster.Emulator().Counters(ctx)
+		seconds := time.Since(began).Seconds()
+		rate := func(o emulator.Operation) float64 {
+			return float64(after.Total[o].Requests-before.Total[o].Requests) / seconds
+		}
+		b := &BucketUsage{
+			EmulatorCores: cores(), PutsPerSecond: rate(emulator.Put) + rate(emulator.List), GetsPerSecond: rate(emulator.Get),
+			PutBytesPerSecond: float64(after.Total[emulator.Put].Bytes-before.Total[emulator.Put].Bytes) / seconds,
+			StoredBytes:       float64(after.StoredBytes), ReadBytesByNode: map[string]float64{},
+		}
+		for _, n := range s.Cluster.Nodes() {
+			b.ReadBytesByNode[n.Name] = float64(after.ByClient[n.Name][emulator.Get].Bytes - before.ByClient[n.Name][emulator.Get].Bytes)
+		}
+		return b, err
+	}, err
+}
+
+// diskBytes skips files that vanish while it looks.
+func diskBytes(dir string) (sum float64) {
+	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
+		var stat syscall.Stat_t
+		if syscall.Lstat(path, &stat) == nil {
+			sum += float64(stat.Blocks * 512)
+		}
+		return nil
+	})
+	return sum
+}
+
+// diskReserveBytes is left for everyone else.
+const diskReserveBytes = 5e9
+
+// CheckDisk refuses a run that is expected to write more under dir than fits.
+func CheckDisk(dir string, expectedBytes float64) error {
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(dir, &stat); err != nil {
+		return fmt.Errorf("%s: %w", dir, err)
+	}
+	if free := float64(stat.Bavail) * float64(stat.Bsize); expectedBytes > free-min(diskReserveBytes, free/2) {
+		return fmt.Errorf("this run needs about %.1f GB, and %s has %.1f GB free: make it smaller, or choose another --dir",
+			expectedBytes/1e9, dir, free/1e9)
+	}
+	return nil
+}

@@ -1,0 +1,166 @@
+// Package workload describes a fleet scheduler's use of its store: the keys,
+// their values, who watches them, and what is written and read. It does no I/O.
+//
+// The data depends on the scale alone, and a value on its key and its write's
+// tag alone, so that any answer can be checked without keeping what was sent.
+package workload
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+)
+
+// The fleet at scale 1.
+const (
+	PeakRate    = 3000 // writes a second
+	machines    = 12_000
+	watchers    = 50_000
+	connections = 3000
+)
+
+// WriteBytesMean is the size of the average write, for estimates.
+const WriteBytesMean = 4200
+
+const (
+	// KeysPerMachine counts a heartbeat and the tasks.
+	KeysPerMachine        = 50
+	machinesPerRack       = 40
+	machinesPerCollection = 30 * machinesPerRack
+
+	heartbeatBytes = 200
+	settingsBytes  = 1024
+	// Tasks' sizes are log-normal, and add up to 4 GB at scale 1.
+	taskBytesMedian = 3350
+	taskBytesSigma  = 1.2
+	taskBytesMin    = 64
+	taskBytesMax    = 256 << 10
+)
+
+// A Key numbers the fleet's keys in the order of their names. The last is the
+// settings key, which thousands watch.
+type Key int32
+
+// A Span is the keys from First up to End, which are those that start with Prefix.
+type Span struct {
+	Prefix     []byte
+	First, End Key
+}
+
+// Contains reports whether k is in the span.
+func (s Span) Contains(k Key) bool { return s.First <= k && k < s.End }
+
+// RangeEnd returns the first name after all those in the span.
+func (s Span) RangeEnd() []byte {
+	end := append([]byte(nil), s.Prefix...)
+	end[len(end)-1]++
+	return end
+}
+
+// A Fleet is immutable.
+type Fleet struct {
+	prefix   string
+	scale    float64
+	machines int
+	names    []byte // of equal length, end to end: nothing for the collector to scan
+	sizes    []int32
+	bytes    int64
+	corpus   corpus
+}
+
+// New returns the fleet at the given scale, with all its keys under prefix.
+func New(prefix string, scale float64) *Fleet {
+	f := &Fleet{prefix: prefix, scale: scale}
+	f.machines = f.scaled(machines)
+	random := rand.New(rand.NewPCG(1, 1))
+	for m := range f.machines {
+		f.names = append(f.appendMachinePrefix(f.names, m), "health"...)
+		f.sizes = append(f.sizes, heartbeatBytes)
+		for task := 1; task < KeysPerMachine; task++ {
+			f.names = fmt.Appendf(f.appendMachinePrefix(f.names, m), "task%02d", task)
+			size := taskBytesMedian * math.Exp(taskBytesSigma*random.NormFloat64())
+			f.sizes = append(f.sizes, int32(min(max(size, taskBytesMin), taskBytesMax)))
+		}
+	}
+	f.names = append(f.names, prefix+"settings"...)
+	f.sizes = append(f.sizes, settingsBytes)
+	for _, size := range f.sizes {
+		f.bytes += int64(size)
+	}
+	f.corpus = newCorpus(f.bytes, random)
+	return f
+}
+
+func (f *Fleet) scaled(n int) int { return max(1, int(math.Round(float64(n)*f.scale))) }
+
+func (f *Fleet) appendMachinePrefix(b []byte, m int) []byte {
+	return fmt.Appendf(b, "%scollection-%03d/rack-%05d/machine-%07d/", f.prefix, m/machinesPerCollection, m/machinesPerRack, m)
+}
+
+// Keys returns how many keys there are.
+func (f *Fleet) Keys() int { return len(f.sizes) }
+
+// Bytes returns the size of all values together.
+func (f *Fleet) Bytes() int64 { return f.bytes }
+
+// Connections returns how many connections the watchers share.
+func (f *Fleet) Connections() int { return f.scaled(connections) }
+
+func (f *Fleet) settings() Key { return Key(f.machines * KeysPerMachine) }
+
+// Name returns k's name. The caller must not change it.
+func (f *Fleet) Name(k Key) []byte {
+	width := (len(f.names) - len(f.prefix+"settings")) / int(f.settings())
+	return f.names[int(k)*width : min(int(k+1)*width, len(f.names))]
+}
+
+// All spans every key.
+func (f *Fleet) All() Span { return Span{[]byte(f.prefix), 0, f.settings() + 1} }
+
+// Machines returns a span for each machine.
+func (f *Fleet) Machines() []Span { return f.spans(1, "") }
+
+// Racks returns a span for each rack.
+func (f *Fleet) Racks() []Span { return f.spans(machinesPerRack, "machine-0000000/") }
+
+func (f *Fleet) collections() []Span {
+	return f.spans(machinesPerCollection, "rack-00000/machine-0000000/")
+}
+
+// spans groups the machines by size. A group's prefix is its first machine's,
+// less an ending as long as below.
+func (f *Fleet) spans(size int, below string) (spans []Span) {
+	for m := 0; m < f.machines; m += size {
+		prefix := f.appendMachinePrefix(nil, m)
+		end := min(m+size, f.machines)
+		spans = append(spans, Span{prefix[:len(prefix)-len(below)], Key(m * KeysPerMachine), Key(end * KeysPerMachine)})
+	}
+	return spans
+}
+
+// A Watch is what one watcher asks for.
+type Watch struct {
+	Span
+	PrevKV bool
+}
+
+// Watches returns the fleet's watchers, widest first. A write reaches about ten:
+// two on its collection, three on its rack, four on its machine, and one more on
+// average because of the settings key.
+func (f *Fleet) Watches() (watches []Watch) {
+	for _, collection := range f.collections() {
+		watches = append(watches, Watch{collection, true}, Watch{Span: collection})
+	}
+	for _, rack := range f.Racks() {
+		watches = append(watches, Watch{Span: rack}, Watch{Span: rack}, Watch{Span: rack})
+	}
+	narrow := max(0, f.scaled(watchers)-f.Connections()-len(watches))
+	each := f.Machines()
+	for i := range narrow {
+		watches = append(watches, Watch{Span: each[i*len(each)/narrow]})
+	}
+	for range f.Connections() {
+		watches = append(watches, Watch{Span: Span{f.Name(f.settings()), f.settings(), f.settings() + 1}})
+	}
+	return watches
+}

@@ -1,0 +1,81 @@
+package workload
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// An Op is one arrival: a read of Key if Writers is 0, and otherwise that many
+// compare-and-sets, which all start from the same revision.
+type Op struct {
+	Key     Key
+	Writers int
+}
+
+// Arrivals of each kind, for every hundred writes.
+const (
+	heartbeats = 40 // each machine's once in 10 s, at the peak rate
+	updates    = 56
+	races      = 2 // of two writers
+	reads      = 10
+	arrivals   = heartbeats + updates + races + reads
+)
+
+const (
+	// settingsEvery makes the settings change once a second at the peak rate.
+	settingsEvery = PeakRate * arrivals / 100
+	// The task of rank r is chosen in proportion to 1/(r+zipfOffset). With no
+	// offset one key would take 7% of all updates, and the benchmark would
+	// measure how many compare-and-sets can follow each other on one key.
+	zipfOffset = 100
+)
+
+// Traffic is an endless sequence of arrivals, fixed by its seed.
+type Traffic struct {
+	fleet        *Fleet
+	random       *rand.Rand
+	count, beats int
+}
+
+// Traffic starts a sequence of arrivals.
+func (f *Fleet) Traffic(seed uint64) *Traffic {
+	return &Traffic{fleet: f, random: rand.New(rand.NewPCG(seed, 0))}
+}
+
+// Gap returns the time until the next arrival, at rate writes a second.
+func (t *Traffic) Gap(rate float64) time.Duration {
+	return time.Duration(t.random.ExpFloat64() / (rate * arrivals / 100) * float64(time.Second))
+}
+
+// Next returns the next arrival.
+func (t *Traffic) Next() Op {
+	if t.count++; t.count%settingsEvery == 0 {
+		return Op{t.fleet.settings(), 1}
+	}
+	switch n := t.random.IntN(arrivals); {
+	case n < heartbeats:
+		t.beats++
+		return Op{Key(scatter(t.beats, t.fleet.machines) * KeysPerMachine), 1}
+	case n < heartbeats+updates:
+		return Op{t.task(), 1}
+	case n < heartbeats+updates+races:
+		return Op{t.task(), 2}
+	default:
+		return Op{t.task(), 0}
+	}
+}
+
+func (t *Traffic) task() Key {
+	const each = KeysPerMachine - 1
+	tasks := t.fleet.machines * each
+	rank := zipfOffset*math.Pow(1+float64(tasks)/zipfOffset, t.random.Float64()) - zipfOffset
+	task := scatter(int(rank), tasks)
+	return Key(task/each*KeysPerMachine + 1 + task%each)
+}
+
+// scatter permutes the numbers below n, so that neighbours land far apart.
+func scatter(i, n int) int {
+	const prime = 2_654_435_761
+	return int(uint64(i%n) * prime % uint64(n))
+}
