@@ -1,0 +1,149 @@
+package store
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+var fence = Command{Kind: KindFence}
+
+func TestARequestIsAppliedOnceAndKeepsItsVerdict(t *testing.T) {
+	l := newLeader()
+	var proposals []Proposal
+	var verdicts []Verdict
+	for i := range 3 * segmentReceiptsMax {
+		p := Proposal{Command: put("key", "value"), ID: l.newID(i)}
+		if i%100 == 0 {
+			p.ID.Since = 1
+		}
+		proposals, verdicts = append(proposals, p), append(verdicts, l.propose(p))
+		if id, v, ok := Receipt(l.records[i].Entry); !ok || id != p.ID || v != verdicts[i] {
+			t.Fatalf("entry %d has the receipt %v, %+v", i, id, v)
+		}
+	}
+	for _, stage := range []string{"live", "loaded"} {
+		for i, p := range proposals {
+			if p.Repeat = i%2 == 0; i%3 == 0 {
+				p.Command = fence
+			}
+			if v, body := l.Decide(p, l.now); v != verdicts[i] || body != nil {
+				t.Fatalf("%s: request %d again: %+v and %v, want %+v alone", stage, i, v, body, verdicts[i])
+			}
+		}
+		l.load(allKeys(l))
+	}
+}
+
+func TestALateFirstCopyCannotContradictAnAnswer(t *testing.T) {
+	create := swap([]byte("key"), 2, []byte("late"))
+	for name, overtaker := range map[string]Proposal{"repeat": {Command: create, Repeat: true}, "fence": {Command: fence}} {
+		l := newLeader()
+		overtaker.ID = l.newID(1)
+		answered := l.propose(overtaker)
+		l.do(put("key", "now the compare holds"))
+		if late := l.propose(Proposal{Command: create, ID: overtaker.ID}); late != answered || late.Wrote || l.Revision() != 2 {
+			t.Errorf("after a %s answered %+v, the first copy got %+v", name, answered, late)
+		}
+	}
+}
+
+func TestAFirstCopyThatChangesNothingIsNotLogged(t *testing.T) {
+	l := newLeader()
+	for i, c := range []Command{swap([]byte("key"), 7, nil), putLeased("key", "", 1), {Kind: KindClock}, {Kind: KindRenew, Leases: []int64{1}}} {
+		if _, body := l.Decide(Proposal{Command: c, ID: l.newID(i)}, l.now); body != nil {
+			t.Errorf("command %d was logged", i)
+		}
+	}
+}
+
+func TestAnIDFromTheFutureIsRefusedAndNotKept(t *testing.T) {
+	l := newLeader()
+	for _, c := range []Command{put("key", ""), fence} {
+		if v, body := l.Decide(Proposal{Command: c, ID: RequestID{Since: 2}, Repeat: true}, l.now); v.Refusal != SinceAhead || body != nil {
+			t.Errorf("got %+v and %v", v, body)
+		}
+	}
+}
+
+func TestAForgottenRequestIsTooOldAndNeverAppliedAgain(t *testing.T) {
+	l := newLeader()
+	var proposals []Proposal
+	for minute := range 30 {
+		proposals = append(proposals, Proposal{Command: put("key", ""), ID: l.newID(minute)})
+		l.propose(proposals[minute])
+		l.pass(60_000)
+	}
+	for minute, p := range proposals {
+		v, body := l.Decide(p, l.now)
+		if age := 30 - minute; body != nil || age <= 10 && !v.Wrote || age > 12 && v.Refusal != TooOld {
+			t.Errorf("a repeat after %d minutes got %+v and %v", age, v, body)
+		}
+	}
+	if l.pass(20 * 60_000); l.requests.count != 0 || !l.propose(Proposal{Command: put("key", ""), ID: l.newID(99)}).Wrote {
+		t.Errorf("an idle store keeps %d requests, or refuses a fresh one", l.requests.count)
+	}
+}
+
+func TestTheRequestsKeptAreBounded(t *testing.T) {
+	fill := func(n int, wrote bool) *leader {
+		l := newLeader()
+		for i := range n {
+			l.requests.add(receipt{nonce: l.newID(i).Nonce, revision: l.Revision(), wrote: wrote})
+			l.position.Revision = l.requests.at(i).verdict().Result()
+		}
+		l.pass(0)
+		return l
+	}
+	if l := fill(requestsMax+1, true); l.requests.count > requestsMax || l.requests.count < requestsMax/2 {
+		t.Errorf("%d writes are remembered", l.requests.count)
+	}
+
+	l := fill(requestsMax+requestsMax/10, false)
+	if v := l.propose(Proposal{Command: grant(1, 60), ID: l.newID(-1)}); v.Refusal != Overloaded {
+		t.Errorf("a grant in a flood got %+v", v)
+	}
+	if v := l.propose(Proposal{Command: fence, ID: l.newID(-2)}); v.Refusal != TooOld {
+		t.Errorf("a fence that cannot be kept got %+v", v)
+	}
+	l.propose(Proposal{Command: put("key", ""), ID: l.newID(-3)})
+	if l.pass(requestMillis + 1); l.requests.full() {
+		t.Error("a write did not let the floor pass the flood")
+	}
+}
+
+func TestStatesThatBranchKeepTheirOwnRequests(t *testing.T) {
+	trunk := newLeader()
+	trunk.propose(Proposal{Command: put("key", ""), ID: trunk.newID(0)})
+	before := trunk.AppendMeta(nil)
+	const branches, writes = 4, 50
+	var group sync.WaitGroup
+	for b := range branches {
+		group.Go(func() {
+			l := &leader{State: trunk.State, epoch: 2}
+			for i := range writes {
+				l.propose(Proposal{Command: put("key", ""), ID: trunk.newID(1 + b*writes + i)})
+			}
+			for i := range branches * writes {
+				if v, _ := l.Decide(Proposal{Command: fence, ID: trunk.newID(1 + i)}, l.now); v.Wrote != (i/writes == b) {
+					t.Errorf("branch %d says %+v of a request to branch %d", b, v, i/writes)
+				}
+			}
+		})
+	}
+	group.Wait()
+	if !bytes.Equal(trunk.AppendMeta(nil), before) {
+		t.Error("the trunk changed")
+	}
+}
+
+func TestAJumpCompactsAndDisownsOlderRequests(t *testing.T) {
+	l := newLeader()
+	lost := l.newID(1)
+	l.log(&entry.Body{JumpTo: 1000})
+	if v := l.propose(Proposal{Command: fence, ID: lost}); v.Refusal != TooOld || l.Compacted() != 1000 || l.Revision() != 1000 {
+		t.Fatalf("got %+v at revision %d, compacted to %d", v, l.Revision(), l.Compacted())
+	}
+}
