@@ -1,0 +1,79 @@
+package etcdapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
+	"go.etcd.io/etcd/api/v3/version"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/test/bufconn"
+	"google.golang.org/protobuf/encoding/protojson"
+)
+
+const httpIdleTimeout = 5 * time.Minute
+
+// newGateway returns what etcd serves over HTTP/1. The JSON API is a gRPC client
+// of this server, through pipe, so it can do nothing that gRPC wouldn't allow.
+func (s *Server) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGateway func() error, _ error) {
+	conn, err := grpc.NewClient("passthrough:gateway",
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return pipe.DialContext(ctx) }),
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+	if err != nil {
+		return nil, nil, fmt.Errorf("JSON gateway: %w", err)
+	}
+	api := runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{
+		MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
+		UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
+	}))
+	for _, register := range []func(context.Context, *runtime.ServeMux, *grpc.ClientConn) error{
+		gw.RegisterKVHandler, gw.RegisterWatchHandler, gw.RegisterLeaseHandler,
+		gw.RegisterClusterHandler, gw.RegisterMaintenanceHandler, gw.RegisterAuthHandler,
+	} {
+		if err := register(s.running, api, conn); err != nil {
+			return nil, nil, fmt.Errorf("JSON gateway: %w", errors.Join(err, conn.Close()))
+		}
+	}
+
+	// Base64 and field names make JSON longer than the request that it stands for.
+	bounded := http.MaxBytesHandler(api, 2*int64(s.options.MaxRequestBytes+messageOverheadBytes))
+	mux := http.NewServeMux()
+	mux.Handle("/v3/", bounded)
+	mux.HandleFunc("/v3beta/", func(w http.ResponseWriter, r *http.Request) {
+		r.URL.Path = strings.Replace(r.URL.Path, "/v3beta/", "/v3/", 1)
+		bounded.ServeHTTP(w, r)
+	})
+	mux.HandleFunc("GET /version", func(w http.ResponseWriter, _ *http.Request) {
+		writeJSON(w, http.StatusOK, version.Versions{Server: version.Version, Cluster: minorVersion, Storage: minorVersion})
+	})
+	mux.HandleFunc("GET /health", s.serveHealth)
+	return mux, conn.Close, nil
+}
+
+// serveHealth says whether the node can serve a linearizable read or, if asked
+// with ?serializable=true, any read.
+func (s *Server) serveHealth(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Query().Get("serializable") != "true" || s.history.Current() == nil {
+		if err := s.sync(r.Context()); err != nil {
+			writeJSON(w, http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": "RAFT NO LEADER"})
+			return
+		}
+	}
+	writeJSON(w, http.StatusOK, map[string]string{"health": "true", "reason": ""})
+}
+
+func writeJSON(w http.ResponseWriter, code int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(code)
+	_ = json.NewEncoder(w).Encode(body) // it fails only if the client has gone
+}

@@ -1,0 +1,235 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// rangeStreamBytes is about how much one message of a RangeStream carries.
+const rangeStreamBytes = 1 << 20
+
+type kvService struct {
+	pb.UnsafeKVServer
+	*Server
+}
+
+func (s kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
+	if err := validateRange(r); err != nil {
+		return nil, err
+	}
+	state, view, err := s.read(ctx, r.Revision, r.Serializable)
+	if err != nil {
+		return nil, err
+	}
+	response, err := store.Range(view, r)
+	if err != nil {
+		return nil, readError(err)
+	}
+	response.Header = s.header(state.Revision())
+	return response, nil
+}
+
+// read returns the current state, and the keys at revision if that is positive.
+func (s *Server) read(ctx context.Context, revision int64, serializable bool) (*store.State, store.View, error) {
+	// A revision is in the future only if it is the leader's future too.
+	if !serializable || revision > s.history.Current().Revision() {
+		if err := s.sync(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
+	state := s.history.Current()
+	if revision <= 0 {
+		return state, state, nil
+	}
+	if err := state.CheckReadable(revision); err != nil {
+		return nil, nil, readError(err)
+	}
+	view, err := s.viewAt(ctx, state, revision)
+	if err != nil {
+		return nil, nil, readError(err)
+	}
+	return state, view, nil
+}
+
+func (s *Server) viewAt(ctx context.Context, known *store.State, revision int64) (store.View, error) {
+	if revision == known.Revision() {
+		return known, nil
+	}
+	return s.history.At(ctx, revision)
+}
+
+func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
+	switch err := validateRange(r); {
+	case err != nil:
+		return err
+	case !store.InKeyOrder(r):
+		return status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
+	case store.Filtered(r):
+		return status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
+	}
+	state, view, err := s.read(stream.Context(), r.Revision, r.Serializable)
+	if err != nil {
+		return err
+	}
+	last, err := streamRange(view, r, stream)
+	if err != nil {
+		return err
+	}
+	last.Header = s.header(state.Revision())
+	return stream.Send(&pb.RangeStreamResponse{RangeResponse: last})
+}
+
+// streamRange sends all but the last part of the answer to r, and returns that.
+func streamRange(view store.View, r *pb.RangeRequest, stream pb.KV_RangeStreamServer) (*pb.RangeResponse, error) {
+	keys := entry.RangeOf(r.Key, r.RangeEnd)
+	count, err := view.Count(keys)
+	if err != nil {
+		return nil, readError(err)
+	}
+	wanted := int64(count)
+	if r.Limit > 0 {
+		wanted = min(wanted, r.Limit)
+	}
+	if r.CountOnly || wanted == 0 {
+		return &pb.RangeResponse{Count: int64(count)}, nil
+	}
+
+	part, partBytes, left := new(pb.RangeResponse), 0, wanted
+	var sendErr error
+	err = view.Ascend(keys, func(kv *entry.KeyValue) bool {
+		message := store.Message(kv)
+		if r.KeysOnly {
+			store.StripValue(message, r)
+		}
+		part.Kvs, partBytes, left = append(part.Kvs, message), partBytes+proto.Size(message), left-1
+		if left > 0 && partBytes >= rangeStreamBytes {
+			sendErr = stream.Send(&pb.RangeStreamResponse{RangeResponse: part})
+			part, partBytes = new(pb.RangeResponse), 0
+		}
+		return left > 0 && sendErr == nil
+	})
+	if err != nil {
+		return nil, readError(err)
+	}
+	part.Count, part.More = int64(count), wanted < int64(count)
+	return part, sendErr
+}
+
+func (s kvService) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {
+	txn, err := s.Txn(ctx, store.Put(r).Txn)
+	if err != nil {
+		return nil, err
+	}
+	response := txn.Responses[0].GetResponsePut()
+	response.Header = txn.Header
+	return response, nil
+}
+
+func (s kvService) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+	txn, err := s.Txn(ctx, store.DeleteRange(r).Txn)
+	if err != nil {
+		return nil, err
+	}
+	response := txn.Responses[0].GetResponseDeleteRange()
+	response.Header = txn.Header
+	return response, nil
+}
+
+func (s kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if err := validateTxn(r, s.options.MaxTxnOps); err != nil {
+		return nil, err
+	}
+	if !writes(r) {
+		return s.query(ctx, r, serializable(r))
+	}
+	if err := validateDistinct(r); err != nil {
+		return nil, err
+	}
+	if proto.Size(r) > s.options.MaxRequestBytes {
+		return nil, rpctypes.ErrGRPCRequestTooLarge
+	}
+	before := s.history.Current()
+	v, err := s.write(ctx, store.Command{Kind: store.KindTxn, Txn: r})
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.answer(ctx, r, v, before)
+	if err != nil {
+		// Any other error would say that the transaction was not applied.
+		return nil, errUnknown
+	}
+	return response, nil
+}
+
+// query answers a transaction that cannot write, from this node's own state.
+func (s *Server) query(ctx context.Context, r *pb.TxnRequest, serializable bool) (*pb.TxnResponse, error) {
+	state, _, err := s.read(ctx, 0, serializable)
+	if err != nil {
+		return nil, err
+	}
+	v, _ := state.Decide(store.Proposal{Command: store.Command{Kind: store.KindTxn, Txn: r}}, state.Stamp())
+	if serializable && errors.Is(v.Err(), store.FutureRevision) {
+		return s.query(ctx, r, false)
+	}
+	if v.Err() != nil {
+		return nil, readError(v.Err())
+	}
+	response, err := s.answer(ctx, r, v, state)
+	if err != nil {
+		return nil, readError(err)
+	}
+	return response, nil
+}
+
+// answer builds a transaction's response. It saves a visit to the history if
+// known is the state that the transaction saw.
+func (s *Server) answer(ctx context.Context, r *pb.TxnRequest, v store.Verdict, known *store.State) (*pb.TxnResponse, error) {
+	response, err := store.Answer(r, v, func(revision int64) (store.View, error) { return s.viewAt(ctx, known, revision) })
+	if err != nil {
+		return nil, err
+	}
+	response.Header = s.header(v.Result())
+	return response, nil
+}
+
+// writes reports whether any branch of r has a put or a deletion.
+func writes(r *pb.TxnRequest) bool {
+	for _, ops := range branches(r) {
+		for _, op := range ops {
+			if op.GetRequestPut() != nil || op.GetRequestDeleteRange() != nil || writes(op.GetRequestTxn()) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// serializable reports whether r asks to be answered from a state that may be
+// stale. One with nothing but compares doesn't, though etcd would do so.
+func serializable(r *pb.TxnRequest) bool {
+	for _, ops := range branches(r) {
+		for _, op := range ops {
+			if !op.GetRequestRange().GetSerializable() {
+				return false
+			}
+		}
+	}
+	return len(r.Success)+len(r.Failure) > 0
+}
+
+func (s kvService) Compact(ctx context.Context, r *pb.CompactionRequest) (*pb.CompactionResponse, error) {
+	v, err := s.write(ctx, store.Command{Kind: store.KindCompact, Revision: r.Revision})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.CompactionResponse{Header: s.header(v.Result())}, nil
+}

@@ -1,0 +1,80 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+type leaseService struct {
+	pb.UnsafeLeaseServer
+	*Server
+}
+
+func (s leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
+	p, err := proposal(ctx, store.Command{Kind: store.KindGrant, Lease: r.ID, TTL: r.TTL})
+	if err != nil {
+		return nil, err
+	}
+	if r.ID == 0 {
+		p.Command.Lease = chooseLeaseID(p.ID)
+	}
+	v, err := s.submit(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.LeaseGrantResponse{Header: s.header(v.Result()), ID: p.Command.Lease, TTL: max(r.TTL, store.LeaseTTLMin)}, nil
+}
+
+// chooseLeaseID returns a positive id, the same for every copy of one request.
+func chooseLeaseID(request store.RequestID) int64 {
+	bits := rand.Uint64()
+	if !request.IsZero() {
+		bits = xxhash.Sum64(request.Nonce[:])
+	}
+	return max(int64(bits>>1), 1)
+}
+
+func (s leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
+	v, err := s.write(ctx, store.Command{Kind: store.KindRevoke, Lease: r.ID})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.LeaseRevokeResponse{Header: s.header(v.Result())}, nil
+}
+
+func (s leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+	// A read-only node has no leader to ask, and answers as of its last entry.
+	v, err := s.submit(ctx, store.Proposal{Command: store.Command{Kind: store.KindClock}})
+	if err != nil && !errors.Is(err, errReadOnly) {
+		return nil, err
+	}
+	state := s.history.Current()
+	response := &pb.LeaseTimeToLiveResponse{Header: s.header(state.Revision()), ID: r.ID, TTL: -1}
+	if lease, alive := state.Lease(r.ID); alive {
+		response.GrantedTTL = lease.TTL
+		response.TTL = lease.SecondsLeft(max(v.Clock, state.Stamp().Clock))
+		if r.Keys {
+			response.Keys = slices.Collect(state.LeaseKeys(r.ID))
+		}
+	}
+	return response, nil
+}
+
+func (s leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
+	if err := s.sync(ctx); err != nil {
+		return nil, err
+	}
+	state := s.history.Current()
+	response := &pb.LeaseLeasesResponse{Header: s.header(state.Revision())}
+	for lease := range state.Leases() {
+		response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID})
+	}
+	return response, nil
+}

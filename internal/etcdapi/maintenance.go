@@ -1,0 +1,126 @@
+package etcdapi
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"hash/crc32"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/api/v3/version"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/codec"
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+// Clients choose features by version, so Cairn gives that of the API it speaks.
+var minorVersion = version.Cluster(version.Version) + ".0"
+
+// emptyStoreBytes is added to the size that Status gives: clients take 0 for a fault.
+const emptyStoreBytes = 4096
+
+type maintenanceService struct {
+	pb.UnsafeMaintenanceServer
+	*Server
+}
+
+func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+	state, cluster := s.history.Current(), s.backend.Cluster()
+	self, _ := cluster.member(cluster.Self)
+	size, index := emptyStoreBytes+state.Bytes(), uint64(state.Position().Index)
+	response := &pb.StatusResponse{
+		Header:           s.header(state.Revision()),
+		Version:          version.Version,
+		StorageVersion:   minorVersion,
+		DbSize:           size,
+		DbSizeInUse:      size,
+		Leader:           cluster.Leader,
+		RaftTerm:         uint64(cluster.Epoch),
+		RaftIndex:        index,
+		RaftAppliedIndex: index,
+		IsLearner:        self.Learner,
+		DowngradeInfo:    &pb.DowngradeInfo{},
+	}
+	if cluster.Leader == 0 {
+		response.Errors = []string{rpctypes.ErrNoLeader.Error()}
+	}
+	return response, nil
+}
+
+// HashKV hashes the keys that are live at a revision. Nodes agree on the result,
+// but etcd, which hashes its history too, gives another.
+func (s maintenanceService) HashKV(ctx context.Context, r *pb.HashKVRequest) (*pb.HashKVResponse, error) {
+	state, view, err := s.read(ctx, r.Revision, true)
+	if err != nil {
+		return nil, err
+	}
+	hash := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	var prefix []byte
+	err = view.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
+		prefix = codec.AppendBytes(prefix[:0], kv.Key)
+		for _, v := range [...]int64{kv.CreateRevision, kv.ModRevision, kv.Version, kv.Lease, int64(len(kv.Value))} {
+			prefix = binary.AppendVarint(prefix, v)
+		}
+		hash.Write(prefix)
+		hash.Write(kv.Value)
+		return ctx.Err() == nil
+	})
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return nil, readError(err)
+	}
+	return &pb.HashKVResponse{
+		Header:          s.header(state.Revision()),
+		Hash:            hash.Sum32(),
+		HashRevision:    view.Revision(),
+		CompactRevision: cmp.Or(state.Compacted(), -1),
+	}, nil
+}
+
+func (s maintenanceService) Hash(ctx context.Context, _ *pb.HashRequest) (*pb.HashResponse, error) {
+	keys, err := s.HashKV(ctx, &pb.HashKVRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.HashResponse{Header: keys.Header, Hash: keys.Hash}, nil
+}
+
+func (s maintenanceService) MoveLeader(ctx context.Context, r *pb.MoveLeaderRequest) (*pb.MoveLeaderResponse, error) {
+	cluster := s.backend.Cluster()
+	switch target, known := cluster.member(r.TargetID); {
+	case cluster.Self != cluster.Leader:
+		return nil, rpctypes.ErrGRPCNotLeader
+	case r.TargetID == cluster.Self:
+		return &pb.MoveLeaderResponse{}, nil
+	case !known || target.Learner:
+		return nil, rpctypes.ErrGRPCBadLeaderTransferee
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.options.WriteTimeout)
+	defer cancel()
+	if err := s.backend.MoveLeader(ctx, r.TargetID); err != nil {
+		return nil, status.Errorf(codes.Unavailable, "cairn: move the leader: %v", err)
+	}
+	return &pb.MoveLeaderResponse{}, nil
+}
+
+func (s maintenanceService) Alarm(_ context.Context, r *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+	if r.Action == pb.AlarmRequest_ACTIVATE {
+		return nil, unneeded("there are no alarms to raise: there is no quota, and a damaged node rebuilds itself; alert on /metrics")
+	}
+	return &pb.AlarmResponse{Header: s.currentHeader()}, nil
+}
+
+// Defragment succeeds at once: there is no file to defragment.
+func (s maintenanceService) Defragment(context.Context, *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
+	return &pb.DefragmentResponse{Header: s.currentHeader()}, nil
+}
+
+func (maintenanceService) Snapshot(*pb.SnapshotRequest, pb.Maintenance_SnapshotServer) error {
+	return unneeded("the bucket is the backup: copy it, and check the copy with `cairn serve --read-only`")
+}
+
+func (maintenanceService) Downgrade(context.Context, *pb.DowngradeRequest) (*pb.DowngradeResponse, error) {
+	return nil, unneeded("there is no downgrade step: restart each node with the older binary, which refuses formats it cannot read")
+}

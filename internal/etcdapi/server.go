@@ -1,0 +1,188 @@
+// Package etcdapi serves etcd's v3 API: its gRPC services, and on the same port
+// its JSON gateway. It validates and translates. What a request means is package
+// store's business, and how it is replicated is the Backend's.
+package etcdapi
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/cairn-kv/cairn/internal/history"
+	"github.com/cairn-kv/cairn/internal/watch"
+)
+
+// The defaults of Options. The limits are etcd's.
+const (
+	DefaultMaxTxnOps       = 128
+	DefaultMaxRequestBytes = 1536 << 10
+	// DefaultWriteTimeout outlasts the slowest takeover, which waits for a
+	// leader lease to lapse.
+	DefaultWriteTimeout = 20 * time.Second
+	// DefaultReadTimeout is shorter: etcd's clients try a read elsewhere.
+	DefaultReadTimeout = 7 * time.Second
+)
+
+const (
+	// A message up to this much over the limit gets etcd's error, not gRPC's.
+	messageOverheadBytes = 512 << 10
+	// Fixed windows hold a whole request, and spare each burst of calls the ping
+	// with which gRPC would measure the link.
+	streamWindowBytes     = 2 << 20
+	connectionWindowBytes = 16 << 20
+	// pingIntervalMin is how often etcd lets a client ping.
+	pingIntervalMin = 5 * time.Second
+)
+
+// Options configures a Server. A zero field means its default.
+type Options struct {
+	MaxTxnOps       int           // compares or operations in one branch of a transaction
+	MaxRequestBytes int           // of one write
+	WriteTimeout    time.Duration // after which a write is refused, or its outcome unknown
+	ReadTimeout     time.Duration // that a linearizable read waits for the leader
+}
+
+// A Server serves one node's clients.
+type Server struct {
+	backend Backend
+	history *history.History
+	hub     *watch.Hub
+	options Options
+
+	grpc    *grpc.Server
+	http    *http.Server
+	health  *health.Server
+	renewer renewer
+
+	running context.Context // ends when Stop begins
+	stop    context.CancelFunc
+	tasks   sync.WaitGroup // goroutines that outlive the call that started them
+}
+
+// New returns a Server that is not yet serving.
+func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server {
+	o.MaxTxnOps = cmp.Or(o.MaxTxnOps, DefaultMaxTxnOps)
+	o.MaxRequestBytes = cmp.Or(o.MaxRequestBytes, DefaultMaxRequestBytes)
+	o.WriteTimeout = cmp.Or(o.WriteTimeout, DefaultWriteTimeout)
+	o.ReadTimeout = cmp.Or(o.ReadTimeout, DefaultReadTimeout)
+	s := &Server{backend: backend, history: h, hub: hub, options: o, health: health.NewServer()}
+	s.running, s.stop = context.WithCancel(context.Background())
+	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout}
+	s.grpc = grpc.NewServer(
+		grpc.UnaryInterceptor(s.interceptUnary),
+		grpc.StreamInterceptor(s.interceptStream),
+		grpc.MaxRecvMsgSize(o.MaxRequestBytes+messageOverheadBytes),
+		grpc.MaxSendMsgSize(math.MaxInt32),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingIntervalMin, PermitWithoutStream: true}),
+		grpc.ConnectionTimeout(greetingTimeout),
+		grpc.WaitForHandlers(true),
+	)
+	pb.RegisterKVServer(s.grpc, kvService{Server: s})
+	pb.RegisterLeaseServer(s.grpc, leaseService{Server: s})
+	pb.RegisterClusterServer(s.grpc, clusterService{Server: s})
+	pb.RegisterMaintenanceServer(s.grpc, maintenanceService{Server: s})
+	healthpb.RegisterHealthServer(s.grpc, s.health)
+	s.grpc.RegisterService(&outcomeService, s)
+	return s
+}
+
+// Stop ends all streams at once, and gives other calls until ctx ends to finish.
+func (s *Server) Stop(ctx context.Context) {
+	s.health.Shutdown()
+	s.stop()
+	var servers sync.WaitGroup
+	servers.Go(s.grpc.GracefulStop)
+	defer context.AfterFunc(ctx, s.grpc.Stop)()
+	if s.http.Shutdown(ctx) != nil {
+		s.http.Close()
+	}
+	servers.Wait()
+	s.tasks.Wait()
+}
+
+func (s *Server) header(revision int64) *pb.ResponseHeader {
+	c := s.backend.Cluster()
+	return &pb.ResponseHeader{ClusterId: c.ID, MemberId: c.Self, Revision: revision, RaftTerm: uint64(c.Epoch)}
+}
+
+func (s *Server) currentHeader() *pb.ResponseHeader {
+	return s.header(s.history.Current().Revision())
+}
+
+func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if err := s.admit(ctx, info.FullMethod, s.leaderlessFor(ctx)); err != nil {
+		return nil, err
+	}
+	return handler(ctx, request)
+}
+
+// interceptStream ends a stream's context, and supplies its error, when the
+// server stops or a leader that the client requires is lost.
+func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	leaderless := s.leaderlessFor(stream.Context())
+	if err := s.admit(stream.Context(), info.FullMethod, leaderless); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	defer context.AfterFunc(s.running, func() { cancel(rpctypes.ErrGRPCStopped) })()
+	if leaderless != nil {
+		s.tasks.Go(func() {
+			select {
+			case <-leaderless:
+				cancel(rpctypes.ErrGRPCNoLeader)
+			case <-ctx.Done():
+			}
+		})
+	}
+	err := handler(service, streamIn{stream, ctx})
+	if ctx.Err() != nil && stream.Context().Err() == nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// streamIn is a stream in another context.
+type streamIn struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s streamIn) Context() context.Context { return s.ctx }
+
+// leaderlessFor returns the Backend's Leaderless if the caller requires a
+// leader, or else nil.
+func (s *Server) leaderlessFor(ctx context.Context) <-chan struct{} {
+	if slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader) {
+		return s.backend.Leaderless()
+	}
+	return nil
+}
+
+// admit lets a call in. After it, the history has a current state.
+func (s *Server) admit(ctx context.Context, method string, leaderless <-chan struct{}) error {
+	select {
+	case <-leaderless:
+		return rpctypes.ErrGRPCNoLeader
+	default:
+	}
+	if s.history.Current() == nil && !strings.HasPrefix(method, "/"+healthpb.Health_ServiceDesc.ServiceName) {
+		return s.sync(ctx)
+	}
+	return nil
+}

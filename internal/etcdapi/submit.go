@@ -1,0 +1,130 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// errUnknown answers every write whose outcome is unknown. It must not have the
+// code of a context's error: on those etcd's Go client sends even a write again.
+var errUnknown = rpctypes.ErrGRPCTimeout
+
+var refusalErrors = map[store.Refusal]error{
+	store.Compacted:        rpctypes.ErrGRPCCompacted,
+	store.FutureRevision:   rpctypes.ErrGRPCFutureRev,
+	store.KeyNotFound:      rpctypes.ErrGRPCKeyNotFound,
+	store.LeaseNotFound:    rpctypes.ErrGRPCLeaseNotFound,
+	store.LeaseExists:      rpctypes.ErrGRPCLeaseExist,
+	store.LeaseTTLTooLarge: rpctypes.ErrGRPCLeaseTTLTooLarge,
+	store.Overloaded:       rpctypes.ErrGRPCRequestTooManyRequests,
+	store.TooLarge:         outcome.Refused(codes.InvalidArgument, store.TooLarge),
+	store.Fenced:           outcome.Refused(codes.Aborted, store.Fenced),
+	store.TooOld:           outcome.ErrTooOld,
+	store.SinceAhead:       status.Error(codes.InvalidArgument, "cairn: "+store.SinceAhead.Error()),
+}
+
+// proposal returns c with the id that its client gave it, if any.
+func proposal(ctx context.Context, c store.Command) (store.Proposal, error) {
+	id, repeat, err := outcome.Attached(ctx)
+	if err != nil {
+		return store.Proposal{}, outcome.Refused(codes.InvalidArgument, err)
+	}
+	return store.Proposal{Command: c, ID: id, Repeat: repeat}, nil
+}
+
+// write has a client's command carried out.
+func (s *Server) write(ctx context.Context, c store.Command) (store.Verdict, error) {
+	p, err := proposal(ctx, c)
+	if err != nil {
+		return store.Verdict{}, err
+	}
+	return s.submit(ctx, p)
+}
+
+// submit returns the verdict on p, and the error for the client if p failed.
+func (s *Server) submit(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.options.WriteTimeout)
+	defer cancel()
+	v, err := s.backend.Submit(ctx, p)
+	switch {
+	case err == nil && v.Refusal == store.TooOld && p.ID.IsZero():
+		return v, errUnknown // the id was the node's own
+	case err == nil:
+		return v, refusalErrors[v.Refusal]
+	case errors.Is(err, store.ErrReadOnly) && !p.Repeat:
+		return v, errReadOnly
+	case errors.Is(err, store.ErrRefused) && !mayBeRepeat(p):
+		return v, outcome.Refused(codes.Unavailable, err)
+	}
+	return v, errUnknown
+}
+
+var errReadOnly = outcome.Refused(codes.FailedPrecondition, store.ErrReadOnly)
+
+// mayBeRepeat reports whether an earlier copy of p may have been applied, so
+// that refusing this one proves nothing. etcd's Go client repeats grants and
+// revocations without saying so.
+func mayBeRepeat(p store.Proposal) bool {
+	return p.Repeat || p.ID.IsZero() && (p.Command.Kind == store.KindGrant || p.Command.Kind == store.KindRevoke)
+}
+
+// sync makes the history's current state linearizable.
+func (s *Server) sync(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, s.options.ReadTimeout)
+	defer cancel()
+	if s.backend.Sync(ctx) != nil {
+		return rpctypes.ErrGRPCTimeout
+	}
+	return nil
+}
+
+// readError returns the error for a client whose read of the store failed.
+func readError(err error) error {
+	if refusal, ok := errors.AsType[store.Refusal](err); ok {
+		return refusalErrors[refusal]
+	}
+	return status.Errorf(codes.Unavailable, "cairn: cannot read the history: %v", err)
+}
+
+// outcomeService is written by hand: its one call needs no messages of its own.
+var outcomeService = grpc.ServiceDesc{
+	ServiceName: outcome.Service,
+	HandlerType: (*any)(nil),
+	Methods: []grpc.MethodDesc{{
+		MethodName: outcome.ResolveMethod,
+		Handler: func(server any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
+			request := new(wrapperspb.StringValue)
+			if err := decode(request); err != nil {
+				return nil, err
+			}
+			info := &grpc.UnaryServerInfo{Server: server, FullMethod: "/" + outcome.Service + "/" + outcome.ResolveMethod}
+			return intercept(ctx, request, info, func(ctx context.Context, _ any) (any, error) {
+				return server.(*Server).resolve(ctx, request.Value)
+			})
+		},
+	}},
+}
+
+func (s *Server) resolve(ctx context.Context, text string) (*wrapperspb.Int64Value, error) {
+	id, err := outcome.ParseID(text)
+	if err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "cairn: %v", err)
+	}
+	v, err := s.submit(ctx, store.Proposal{Command: store.Command{Kind: store.KindFence}, ID: id, Repeat: true})
+	switch {
+	case err != nil && (v.Refusal == store.Accepted || v.Refusal == store.TooOld || v.Refusal == store.SinceAhead):
+		return nil, err
+	case v.Wrote || v.Succeeded:
+		return wrapperspb.Int64(v.Result()), nil
+	}
+	return wrapperspb.Int64(0), nil
+}

@@ -1,0 +1,81 @@
+// Package outcome is what Cairn adds to etcd's API so that a client can learn
+// what became of a write: request ids, the Resolve call and three errors. Server
+// and client both take it from here. See docs/unknown-outcomes.md.
+package outcome
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// The gRPC metadata of a write.
+const (
+	IDKey     = "cairn-request-id" // as FormatID writes it
+	RepeatKey = "cairn-repeat"     // "false" on the first copy; anything else, or nothing, marks a repeat
+)
+
+// Resolve takes an id in a google.protobuf.StringValue. It answers, in an
+// Int64Value, the revision at which the request committed, or 0 for never.
+const (
+	Service       = "cairn.v1.Outcome"
+	ResolveMethod = "Resolve"
+)
+
+const refusedPrefix = "cairn: refused, not applied: "
+
+// ErrTooOld answers an id that the cluster could have forgotten. This copy of
+// the request was not applied; an earlier one may have been.
+var ErrTooOld = status.Error(codes.OutOfRange, "cairn: "+store.TooOld.Error())
+
+// Refused returns the error for a request that was not applied and won't be.
+func Refused(code codes.Code, reason error) error {
+	return status.Error(code, refusedPrefix+strings.TrimPrefix(reason.Error(), store.ErrRefused.Error()+": "))
+}
+
+// IsRefused reports whether err came from Refused.
+func IsRefused(err error) bool {
+	return strings.HasPrefix(status.Convert(err).Message(), refusedPrefix)
+}
+
+// FormatID writes an id as its nonce in hexadecimal, a dash, and its revision.
+func FormatID(id store.RequestID) string {
+	return hex.EncodeToString(id.Nonce[:]) + "-" + strconv.FormatInt(id.Since, 10)
+}
+
+// ParseID reads what FormatID wrote.
+func ParseID(text string) (id store.RequestID, err error) {
+	digits, revision, _ := strings.Cut(text, "-")
+	nonce, nonceErr := hex.DecodeString(digits)
+	id.Since, err = strconv.ParseInt(revision, 10, 64)
+	if nonceErr != nil || len(nonce) != len(id.Nonce) || err != nil || id.Since < 1 {
+		return store.RequestID{}, fmt.Errorf("request id %.64q is not 32 hexadecimal digits, a dash and a revision", text)
+	}
+	copy(id.Nonce[:], nonce)
+	return id, nil
+}
+
+// Attach returns the context in which to send one copy of a request.
+func Attach(ctx context.Context, id store.RequestID, repeat bool) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, IDKey, FormatID(id), RepeatKey, strconv.FormatBool(repeat))
+}
+
+// Attached returns what the sender of an incoming request attached, if anything.
+func Attached(ctx context.Context) (id store.RequestID, repeat bool, err error) {
+	ids := metadata.ValueFromIncomingContext(ctx, IDKey)
+	if len(ids) == 0 {
+		return id, false, nil
+	}
+	id, err = ParseID(ids[0])
+	// Taking a first copy for a repeat is harmless, and the reverse is not.
+	flags := metadata.ValueFromIncomingContext(ctx, RepeatKey)
+	return id, len(flags) != 1 || flags[0] != "false", err
+}
