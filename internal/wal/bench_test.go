@@ -34,6 +34,9 @@ func BenchmarkThreeLogs(b *testing.B) {
 				if has("s2") {
 					compressAbove = blockBytes - headerBytes
 				}
+				if has("smallfill") {
+					fillBytes = 64 << 10
+				}
 				if has("bigfill") {
 					fillBytes = 16 << 20
 				}
