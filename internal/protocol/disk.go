@@ -17,6 +17,24 @@ type LogWrite struct {
 	Disposable entry.Index
 }
 
+// A LocalLog is what a LogWrite is made to.
+type LocalLog interface {
+	Append(entries []*entry.Entry) error
+	Replace(base entry.Position, entries []*entry.Entry) error
+	Trim(through entry.Index) error
+}
+
+// ApplyTo makes the change, and returns once it is durable.
+func (w LogWrite) ApplyTo(log LocalLog) error {
+	if w.Replace {
+		return log.Replace(w.Base, w.Entries)
+	}
+	if err := log.Append(w.Entries); err != nil {
+		return err
+	}
+	return log.Trim(w.Disposable)
+}
+
 // disk tracks how much of the log in memory is also on disk. Whatever arrives
 // during one write goes into the next, which is all there is to group commit.
 //
@@ -43,6 +61,7 @@ func (m *Machine) writeLog() {
 		w.Entries = m.log.entriesAfter(w.Base.Index, math.MaxInt64)
 	} else {
 		w.Entries = m.log.entriesAfter(d.synced, m.WindowBytes)
+		w.Disposable = min(w.Disposable, d.synced)
 	}
 	end := w.Base
 	if n := len(w.Entries); n > 0 {

@@ -15,6 +15,7 @@
 package protocol
 
 import (
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -22,7 +23,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/head"
 )
 
-// An Instant is a reading of a monotonic clock that counts suspended time.
+// An Instant is a reading of a monotonic clock that counts suspended time. It
+// must be hours past 0, which stands for long ago.
 type Instant = time.Duration
 
 // Now is the time of one step.
@@ -79,6 +81,19 @@ type Start struct {
 	Entries []*entry.Entry
 	// Incarnations are those that the disk remembers.
 	Incarnations []entry.Incarnation
+}
+
+// Check returns an error if the bucket is older than the local log, as a copy of
+// a bucket may be. A process must not start from such a pair.
+func (s *Start) Check() error {
+	last := s.Base
+	if n := len(s.Entries); n > 0 {
+		last = s.Entries[n-1].Position
+	}
+	if last.Epoch > s.Head.Epoch || s.Base.Index > s.Head.Tip.Index {
+		return fmt.Errorf("the local log, from %v to %v, comes from a later head than the bucket's, whose tip is %v", s.Base, last, s.Head.Tip)
+	}
+	return nil
 }
 
 // A Machine is one process's part in the protocol. Its driver calls Advance,

@@ -64,6 +64,9 @@ func (m *Machine) Status() Status {
 	switch l := m.leader; {
 	case l != nil:
 		s.Leading, s.Standing = l.serving(), l.standing
+		if l.ailing() && !l.quorate() {
+			s.Leader, s.WaitingFor = "", "the bucket or a quorum: this node may have been deposed"
+		}
 		for _, p := range m.peers {
 			s.Followers = append(s.Followers, FollowerStatus{p.name, l.live(p), p.standing, p.synced})
 		}

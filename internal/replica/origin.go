@@ -26,6 +26,7 @@ type Call struct {
 	Verdict store.Verdict
 
 	proposal  *store.Proposal // nil for a read
+	riders    []*Call         // the clients' reads that this one is sent for
 	bytes     int64
 	serial    uint64 // of the attempt that is awaited, or 0
 	sentAt    protocol.Instant
@@ -58,25 +59,30 @@ func newOrigin(self head.Member) origin {
 	return origin{serial: uint64(self.Incarnation) >> 1, sent: map[uint64]*Call{}, byID: map[store.RequestID]*Call{}}
 }
 
-// Submit has the leader decide p exactly once, however many leaders it takes.
-func (r *Replica) Submit(p store.Proposal) *Call {
-	c := &Call{Done: make(chan struct{}), proposal: &p, bytes: int64(p.Command.Size())}
-	if len(r.held) >= heldMax {
-		c.Verdict.Refusal = store.Overloaded
-		r.finish(c)
-		return c
-	}
-	r.hold(c)
-	return c
+// NewWrite returns a call that has the leader decide p exactly once, however
+// many leaders it takes.
+func NewWrite(p store.Proposal) *Call {
+	return &Call{Done: make(chan struct{}), proposal: &p, bytes: int64(p.Command.Size())}
 }
 
-// Sync returns a call that is done once what clients see here is at least as new
-// as anything that they had seen anywhere. It is shared, and cannot be cancelled.
-func (r *Replica) Sync() *Call {
-	if len(r.heldReads) == 0 {
-		r.hold(&Call{Done: make(chan struct{})})
+// NewRead returns a call that is done once what clients see here is at least as
+// new as anything that they had seen anywhere before it was submitted.
+func NewRead() *Call { return &Call{Done: make(chan struct{})} }
+
+// Submit is the input for a new call.
+func (r *Replica) Submit(c *Call) {
+	switch {
+	case c.proposal == nil:
+		if len(r.heldReads) == 0 {
+			r.hold(NewRead())
+		}
+		r.heldReads[0].riders = append(r.heldReads[0].riders, c)
+	case len(r.held) >= heldMax:
+		c.Verdict.Refusal = store.Overloaded
+		r.finish(c)
+	default:
+		r.hold(c)
 	}
-	return r.heldReads[0]
 }
 
 // Cancel gives up on a submitted call. It returns nil if the call is done after
@@ -103,6 +109,11 @@ func (o *origin) drop(c *Call) {
 func (o *origin) finish(c *Call) {
 	o.drop(c)
 	close(c.Done)
+	for _, rider := range c.riders {
+		if !rider.over {
+			o.finish(rider)
+		}
+	}
 }
 
 // recall stops waiting for c's attempt. A reply to it is then ignored, as it must
@@ -161,7 +172,11 @@ func (r *Replica) sweep(sentBy protocol.Instant) {
 		}
 	}
 	slices.SortFunc(late, func(a, b *Call) int { return cmp.Compare(a.serial, b.serial) })
-	newer := slices.DeleteFunc(r.held, func(c *Call) bool { return c.over })
+	cancelled := func(c *Call) bool { return c.over }
+	for _, c := range r.heldReads {
+		c.riders = slices.DeleteFunc(c.riders, cancelled)
+	}
+	newer := slices.DeleteFunc(r.held, cancelled)
 	r.held = nil
 	for _, c := range late {
 		r.hold(c)
