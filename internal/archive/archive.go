@@ -33,19 +33,6 @@ var (
 	ErrNotRetained = errors.New("not in the retained history")
 )
 
-// A DamageError says that an object which the head still names is missing or
-// corrupt. Trying again will not help.
-type DamageError struct {
-	Object string
-	Err    error
-}
-
-func (e *DamageError) Error() string {
-	return fmt.Sprintf("bucket object %s is damaged: %v", e.Object, e.Err)
-}
-
-func (e *DamageError) Unwrap() error { return e.Err }
-
 // Options tune an Archive. None changes an answer, and the zero value of each
 // stands for its default.
 type Options struct {
@@ -82,7 +69,7 @@ type Archive struct {
 	tables *lru[string, *table] // by object name
 
 	downloads downloads
-	damage    damageReport
+	damage    damageReports
 }
 
 // New returns the archive in b. It empties the cache, and makes no request.
@@ -128,6 +115,15 @@ func (a *Archive) CurrentHead(ctx context.Context) (v head.Version, err error) {
 		v, err = a.ReadHead(ctx)
 		return err
 	})
+	return v, err
+}
+
+// ExistingHead is CurrentHead for those to whom an empty bucket is a mistake.
+func (a *Archive) ExistingHead(ctx context.Context) (head.Version, error) {
+	v, err := a.CurrentHead(ctx)
+	if err == nil && v.Counter == 0 {
+		err = errors.New("the bucket holds no cluster: check the URL's prefix")
+	}
 	return v, err
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/codec"
-	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 )
 
@@ -21,8 +20,6 @@ type extent struct {
 // An object is what a failed download needs to know of its source.
 type object struct {
 	name string
-	// last is the last entry that it covers.
-	last entry.Index
 	// namedBy reports whether a newer manifest still needs it.
 	namedBy func(context.Context, head.Manifest) bool
 }
@@ -53,33 +50,7 @@ func (a *Archive) download(ctx context.Context, o object, offset, bytes int64) (
 			return data, sections, err
 		}
 	}
-	return nil, nil, a.damaged(o, err)
-}
-
-// explainMissing tells deletion from loss. An object is deleted only after the
-// head has dropped it, so one that the head names now should be there.
-func (a *Archive) explainMissing(ctx context.Context, o object) error {
-	v, err := a.CurrentHead(ctx)
-	if err != nil {
-		return err
-	}
-	if v.Counter != 0 && o.namedBy(ctx, v.Manifest) {
-		return a.damaged(o, errors.New("it is missing"))
-	}
-	return fmt.Errorf("%s: %w", o.name, ErrGone)
-}
-
-// A damageReport is what readers have to tell the keeper.
-type damageReport struct {
-	mu   sync.Mutex
-	last entry.Index // the highest that a damaged object covers
-}
-
-func (a *Archive) damaged(o object, cause error) error {
-	a.damage.mu.Lock()
-	defer a.damage.mu.Unlock()
-	a.damage.last = max(a.damage.last, o.last)
-	return &DamageError{o.name, cause}
+	return nil, nil, a.damaged(o.name, err)
 }
 
 // downloads are those in flight that other readers may join.

@@ -38,6 +38,11 @@ func (a *Archive) Chunks(ctx context.Context, m head.Manifest, from, to int64) (
 	return a.chunks(ctx, m, revisions(from, to))
 }
 
+// AllChunks returns every live chunk, in order.
+func (a *Archive) AllChunks(ctx context.Context, m head.Manifest) ([]head.Chunk, error) {
+	return a.chunks(ctx, m, everything)
+}
+
 // Blocks returns the blocks that hold the given ascending revisions, in order,
 // each once.
 func (a *Archive) Blocks(ctx context.Context, m head.Manifest, revisions []int64) ([]Block, error) {
@@ -68,6 +73,9 @@ func (a *Archive) Blocks(ctx context.Context, m head.Manifest, revisions []int64
 		}
 		chunks := tables[0].chunks
 		l := &chunks[sort.Search(len(chunks), func(i int) bool { return chunks[i].Last.Revision >= revision })]
+		if err := l.check(); err != nil {
+			return nil, err
+		}
 		blocks = append(blocks, l.block(sort.Search(len(l.blocks), func(i int) bool { return l.blocks[i].revision >= revision })))
 	}
 	return blocks, nil
@@ -89,7 +97,7 @@ func (a *Archive) packedBlocks(c head.Chunk, sections []section) ([]Packed, erro
 		err = fmt.Errorf("%w: the footer miscounts the blocks", codec.ErrCorrupt)
 	}
 	if err != nil {
-		return nil, a.damaged(chunkObject(c), err)
+		return nil, a.damaged(ChunkName(c), err)
 	}
 	packed := make([]Packed, len(blocks))
 	for i, s := range blocks {
@@ -120,12 +128,25 @@ func (a *Archive) Keys(ctx context.Context, m head.Manifest, from, to int64, yie
 	if err := checkRetained(m, from, to); err != nil {
 		return err
 	}
-	sources, err := a.sources(ctx, m, revisions(from, to))
+	want := revisions(from, to)
+	sources, err := a.sources(ctx, m, want)
 	if err != nil {
 		return err
 	}
+	read := func(ctx context.Context, s source) (keyList, error) {
+		t, err := a.table(ctx, s)
+		if err != nil {
+			return nil, err
+		}
+		for _, l := range t.chunks {
+			if err := l.check(); err != nil && want(l.After, l.Last) {
+				return nil, err
+			}
+		}
+		return a.keys(ctx, s)
+	}
 	weigh := func(s source) int64 { return 4 * s.index.Bytes } // packed and unpacked
-	return pipeline(ctx, a, sources, weigh, a.keys, func(keys keyList) error {
+	return pipeline(ctx, a, sources, weigh, read, func(keys keyList) error {
 		r := keys.reader()
 		for r.next() {
 			changes := slices.DeleteFunc(r.changes, func(c Change) bool { return c.Revision < from || c.Revision > to })

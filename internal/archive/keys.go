@@ -118,6 +118,17 @@ func keysOf(records []entry.Record) keyList {
 	return w.list
 }
 
+// after returns l without the changes up to that revision.
+func (l keyList) after(revision int64) keyList {
+	var w keyWriter
+	for r := l.reader(); r.next(); {
+		if changes := slices.DeleteFunc(r.changes, func(c Change) bool { return c.Revision <= revision }); len(changes) > 0 {
+			w.add(r.key, changes)
+		}
+	}
+	return w.list
+}
+
 // mergeKeys merges the lists of one or more consecutive runs of history, oldest first.
 func mergeKeys(lists []keyList) (keyList, error) {
 	if len(lists) == 1 {

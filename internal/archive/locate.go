@@ -110,7 +110,7 @@ func (a *Archive) table(ctx context.Context, s source) (*table, error) {
 	}
 	t, err := s.decodeTable(sections[0])
 	if err != nil {
-		return nil, a.damaged(o, err)
+		return nil, a.damaged(o.name, err)
 	}
 	a.tables.add(o.name, t, t.size())
 	return t, nil
@@ -152,19 +152,19 @@ func (a *Archive) keys(ctx context.Context, s source) (keyList, error) {
 	}
 	raw, err := sections[0].unpack(nil)
 	if err != nil {
-		return nil, a.damaged(o, err)
+		return nil, a.damaged(o.name, err)
 	}
 	return raw, nil
 }
 
 func chunkObject(c head.Chunk) object {
-	return object{ChunkName(c), c.Last.Index, func(_ context.Context, m head.Manifest) bool {
+	return object{ChunkName(c), func(_ context.Context, m head.Manifest) bool {
 		return c.Last.Index > m.Floor.Index
 	}}
 }
 
 func (a *Archive) indexObject(x head.Index) object {
-	return object{IndexName(x), x.Last.Index, func(ctx context.Context, m head.Manifest) bool {
+	return object{IndexName(x), func(ctx context.Context, m head.Manifest) bool {
 		if m.Index == x {
 			return true
 		}

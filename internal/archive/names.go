@@ -43,14 +43,22 @@ func metaName(s head.Snapshot) string { return SnapshotName(s) + "meta" }
 
 func partName(s head.Snapshot, part int) string { return fmt.Sprintf("%s%06d", SnapshotName(s), part) }
 
-// A label is what an immutable object's name says of it.
-type label struct {
-	first, last entry.Index
-	checksum    entry.Checksum
-	writer      entry.Epoch
+// snapshotObjects returns the names of s's meta, and then of its parts.
+func snapshotObjects(s head.Snapshot) []string {
+	names := []string{metaName(s)}
+	for i := range s.Parts {
+		names = append(names, partName(s, i))
+	}
+	return names
 }
 
-var labelPattern = regexp.MustCompile(`^[a-z]+/(\d{16,19})-(\d{16,19})\.([0-9a-f]{16})\.e(\d{1,19})(\.\d+(/meta|/\d+)?)?$`)
+// A label is what an immutable object's name says of it.
+type label struct {
+	last   entry.Index
+	writer entry.Epoch
+}
+
+var labelPattern = regexp.MustCompile(`^[a-z]+/\d{16,19}-(\d{16,19})\.[0-9a-f]{16}\.e(\d{1,19})(\.\d+(/meta|/\d+)?)?$`)
 
 // parseLabel reports false for a name that Cairn did not make.
 func parseLabel(name string) (label, bool) {
@@ -58,14 +66,8 @@ func parseLabel(name string) (label, bool) {
 	if match == nil {
 		return label{}, false
 	}
-	number := func(group, base int) uint64 {
-		n, _ := strconv.ParseUint(match[group], base, 64) // the pattern admits only what fits
-		return n
-	}
-	return label{
-		first:    entry.Index(number(1, 10)),
-		last:     entry.Index(number(2, 10)),
-		checksum: entry.Checksum(number(3, 16)),
-		writer:   entry.Epoch(number(4, 10)),
-	}, true
+	// The pattern admits only numbers that fit.
+	last, _ := strconv.ParseUint(match[1], 10, 64)
+	writer, _ := strconv.ParseUint(match[2], 10, 64)
+	return label{entry.Index(last), entry.Epoch(writer)}, true
 }

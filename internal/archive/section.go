@@ -15,34 +15,28 @@ import (
 // and decompressed alone:
 //
 //	byte      format version
-//	frames    each an s2 block behind its 4-byte length
-//	4 bytes   zero
+//	4 bytes   length of the payload
+//	payload   one s2 block
 //	8 bytes   xxhash64 of the object's name, the section's offset (8 bytes),
 //	          and all of the above
 //
 // Hashing the name and offset makes sound bytes in the wrong place count as damage.
 
 const (
-	formatVersion = 1
-	// frameBytesMax splits the rare huge section (the deletion of a whole
-	// collection is one record) since an s2 block cannot pass 4 GB.
-	frameBytesMax = 16 << 20
+	formatVersion      = 1
+	sectionHeaderBytes = 5
 )
 
-// A section is the frames of one whose checksum has passed.
+// A section is the payload of one whose checksum has passed.
 type section []byte
 
 // appendSection appends raw as a section to the object that is being built.
 func appendSection(object []byte, name string, raw []byte) []byte {
 	start := len(object)
-	object = append(object, formatVersion)
-	for frame := range slices.Chunk(raw, frameBytesMax) {
-		object = slices.Grow(object, 4+s2.MaxEncodedLen(len(frame)))
-		at := len(object) + 4
-		packed := s2.Encode(object[at:cap(object)], frame)
-		object = binary.LittleEndian.AppendUint32(object, uint32(len(packed)))[:at+len(packed)]
-	}
-	object = binary.LittleEndian.AppendUint32(object, 0)
+	object = slices.Grow(object, sectionHeaderBytes+s2.MaxEncodedLen(len(raw)))
+	payload := s2.Encode(object[start+sectionHeaderBytes:cap(object)], raw)
+	object = binary.LittleEndian.AppendUint32(append(object, formatVersion), uint32(len(payload)))
+	object = object[:len(object)+len(payload)]
 	return binary.LittleEndian.AppendUint64(object, sectionChecksum(name, int64(start), object[start:]))
 }
 
@@ -53,24 +47,14 @@ func sectionChecksum(name string, offset int64, data []byte) uint64 {
 	return h.Sum64()
 }
 
-// nextFrame returns nil after the last frame, and on failure.
-func nextFrame(r *codec.Reader) []byte {
-	if length := r.Take(4); length != nil {
-		if n := int(binary.LittleEndian.Uint32(length)); n != 0 {
-			return r.Take(n)
-		}
-	}
-	return nil
-}
-
 // splitSections checks data, read from an object at offset, which must be one
 // or more whole sections.
 func splitSections(name string, offset int64, data []byte) ([]section, error) {
 	var sections []section
 	for r := codec.NewReader(data); len(sections) == 0 || r.Len() > 0; {
 		start := len(data) - r.Len()
-		version := r.Byte()
-		for nextFrame(&r) != nil {
+		if header := r.Take(sectionHeaderBytes); header != nil {
+			r.Take(int(binary.LittleEndian.Uint32(header[1:])))
 		}
 		body, at := data[start:len(data)-r.Len()], offset+int64(start)
 		if r.Uint64() != sectionChecksum(name, at, body) {
@@ -79,28 +63,19 @@ func splitSections(name string, offset int64, data []byte) ([]section, error) {
 		if r.Err() != nil {
 			return nil, fmt.Errorf("section at offset %d: %w", at, r.Err())
 		}
-		if version != formatVersion {
-			return nil, fmt.Errorf("%s: %w %d: this build reads %d", name, codec.ErrUnknownVersion, version, formatVersion)
+		if body[0] != formatVersion {
+			return nil, fmt.Errorf("%s: %w %d: this build reads %d", name, codec.ErrUnknownVersion, body[0], formatVersion)
 		}
-		sections = append(sections, body[1:])
+		sections = append(sections, body[sectionHeaderBytes:])
 	}
 	return sections, nil
 }
 
 // unpack decompresses s, into buf's memory if it fits.
 func (s section) unpack(buf []byte) ([]byte, error) {
-	raw := buf[:0]
-	r := codec.NewReader(s)
-	for frame := nextFrame(&r); frame != nil; frame = nextFrame(&r) {
-		n, err := s2.DecodedLen(frame)
-		if err != nil || n > frameBytesMax {
-			return nil, fmt.Errorf("%w: bad frame length", codec.ErrCorrupt)
-		}
-		at := len(raw)
-		raw = slices.Grow(raw, n)[:at+n]
-		if _, err := s2.Decode(raw[at:], frame); err != nil {
-			return nil, fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
-		}
+	raw, err := s2.Decode(buf[:cap(buf)], s)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
 	}
-	return raw, r.Finish()
+	return raw, nil
 }

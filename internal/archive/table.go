@@ -2,6 +2,7 @@ package archive
 
 import (
 	"encoding/binary"
+	"errors"
 	"unsafe"
 
 	"github.com/cairn-kv/cairn/internal/codec"
@@ -24,7 +25,17 @@ type table struct {
 // A layout says where a chunk's blocks are.
 type layout struct {
 	head.Chunk
+	// blocks is empty if the chunk's footer was damaged when it was indexed. The
+	// index then lacks the chunk's keys too.
 	blocks []blockEnd
+}
+
+// check returns an error if the index knows nothing of what the chunk holds.
+func (l *layout) check() error {
+	if len(l.blocks) == 0 {
+		return &DamageError{ChunkName(l.Chunk), errors.New("it could not be read when it was indexed")}
+	}
+	return nil
 }
 
 type blockEnd struct{ revision, offset int64 }
@@ -36,6 +47,14 @@ func (t *table) size() int64 {
 		size += int(unsafe.Sizeof(l)) + len(l.blocks)*int(unsafe.Sizeof(blockEnd{}))
 	}
 	return int64(size)
+}
+
+func (t *table) chunkList() []head.Chunk {
+	chunks := make([]head.Chunk, len(t.chunks))
+	for i, l := range t.chunks {
+		chunks[i] = l.Chunk
+	}
+	return chunks
 }
 
 func (l *layout) block(i int) Block {
@@ -51,7 +70,7 @@ func (l *layout) block(i int) Block {
 // chunk's own footer cannot know.
 func (l *layout) append(b []byte) []byte {
 	b = entry.AppendPosition(b, l.Last)
-	b = appendNumbers(b, int64(l.Epoch), l.Wall, l.Weight, int64(len(l.blocks)))
+	b = appendNumbers(b, int64(l.Epoch), l.Wall, l.Weight, l.Footer, int64(len(l.blocks)))
 	for i := range l.blocks {
 		block := l.block(i)
 		b = appendNumbers(b, block.Last-block.After, block.Bytes)
@@ -66,6 +85,7 @@ func readLayout(r *codec.Reader, after entry.Position) layout {
 		Epoch:  entry.Epoch(r.Uvarint()),
 		Wall:   int64(r.Uvarint()),
 		Weight: int64(r.Uvarint()),
+		Footer: int64(r.Uvarint()),
 	}}
 	l.blocks = make([]blockEnd, r.Count())
 	end := blockEnd{revision: after.Revision}
@@ -74,9 +94,8 @@ func readLayout(r *codec.Reader, after entry.Position) layout {
 		end.offset += int64(r.Uvarint())
 		l.blocks[i] = end
 	}
-	l.Footer = end.offset
-	if len(l.blocks) == 0 || end.revision != l.Last.Revision {
-		r.Fail("a chunk's blocks do not end at its last revision")
+	if len(l.blocks) > 0 && end != (blockEnd{l.Last.Revision, l.Footer}) {
+		r.Fail("a chunk's blocks do not end where it does")
 	}
 	return l
 }

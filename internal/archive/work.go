@@ -17,12 +17,13 @@ const (
 
 	// pipelineBytesMax bounds the weight of the work that one call has under way.
 	pipelineBytesMax = 512 << 20
+
+	progressInterval = 2 * time.Second
 )
 
 // transient reports whether trying again might get past err.
 func transient(err error) bool {
-	var damage *DamageError
-	if errors.As(err, &damage) {
+	if isDamage(err) {
 		return false
 	}
 	for _, lasting := range []error{
@@ -117,4 +118,30 @@ func collect[I, R any](ctx context.Context, a *Archive, items []I, work func(con
 		return nil
 	})
 	return results, err
+}
+
+func (a *Archive) putWithRetries(ctx context.Context, name string, data []byte) error {
+	return a.retry(ctx, func() error { return a.put(ctx, name, data) })
+}
+
+// progress logs how far a long job has come, every couple of seconds.
+type progress struct {
+	opts        *Options
+	job         string
+	done, total int
+	logged      time.Time
+}
+
+func (a *Archive) newProgress(job string, total int) *progress {
+	return &progress{opts: &a.opts, job: job, total: total, logged: a.opts.Now()}
+}
+
+func (p *progress) advance() { p.reach(p.done + 1) }
+
+func (p *progress) reach(done int) {
+	p.done = done
+	if now := p.opts.Now(); now.Sub(p.logged) >= progressInterval {
+		p.logged = now
+		p.opts.Logger.Info(p.job, "objects", p.done, "of", p.total)
+	}
 }

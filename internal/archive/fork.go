@@ -1,0 +1,96 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// forkJump is how far a fork's revisions start beyond its source's: ten years of
+// 30,000 writes a second, and yet far below what a JSON number can hold.
+const forkJump = 10_000_000_000_000
+
+// ErrOccupied says that a bucket already holds a cluster.
+var ErrOccupied = errors.New("the bucket already holds a cluster")
+
+// Fork makes a new cluster, with that id, in the empty archive to, from a's state
+// at a moment. It returns the position that it forked at, and the new head.
+//
+// The new cluster's revision is far beyond any that the old one has used, and
+// all before it is compacted, so a client that strays across is told to start
+// afresh. Fork only reads a. It writes the head last, so if it is interrupted no
+// cluster exists yet, and it can be run again.
+func (a *Archive) Fork(ctx context.Context, to *Archive, at Moment, cluster uint64) (entry.Position, head.Head, error) {
+	if _, err := a.ExistingHead(ctx); err != nil {
+		return entry.Position{}, head.Head{}, fmt.Errorf("source: %w", err)
+	}
+	existing, err := to.CurrentHead(ctx)
+	if err == nil && existing.Counter != 0 {
+		err = ErrOccupied
+	}
+	if err != nil {
+		return entry.Position{}, head.Head{}, fmt.Errorf("destination: %w", err)
+	}
+	state, source, err := a.RestoreAt(ctx, at)
+	if err != nil {
+		return entry.Position{}, head.Head{}, err
+	}
+	h := head.Head{Cluster: cluster, Lease: source.Lease, Quorum: source.Quorum}
+	h, err = to.Found(ctx, h, state, entry.Body{JumpTo: source.Tip.Revision + forkJump})
+	return state.Position(), h, err
+}
+
+// Found makes a cluster in an empty archive: its history is state, followed by
+// one entry with that body. Of h it takes Cluster, Lease and Quorum. The head
+// that it writes is released and has no voters, so any node may take it at once.
+func (a *Archive) Found(ctx context.Context, h head.Head, state *store.State, body entry.Body) (head.Head, error) {
+	at, now := state.Position(), a.opts.Now().UnixMilli()
+	h = head.Head{
+		Cluster: h.Cluster, Lease: h.Lease, Quorum: h.Quorum,
+		Counter: 1, Epoch: at.Epoch + 1, Released: true, Written: now,
+		Manifest: head.Manifest{Tip: at},
+	}
+	if at.Index > 0 {
+		w := a.newSnapshotWriter(state, h.Epoch, 0)
+		progress := a.newProgress("writing a snapshot", int(w.Weight)/a.opts.PartBytes+1)
+		for done := false; !done; progress.reach(w.Parts) {
+			var err error
+			if done, err = w.write(ctx, 0); err != nil {
+				return head.Head{}, err
+			}
+		}
+		h.Floor, h.Snapshots = at, []head.Snapshot{w.Snapshot}
+	}
+
+	_, record := state.Apply(entry.Next(at, h.Epoch, entry.Stamp{Wall: now, Clock: state.Stamp().Clock}, body))
+	var c head.Chunk
+	if err := a.retry(ctx, func() (err error) {
+		c, err = a.PutChunk(ctx, h.Epoch, at, []entry.Record{record})
+		return err
+	}); err != nil {
+		return head.Head{}, err
+	}
+	h.Manifest = h.Extend([]head.Chunk{c})
+	return h, a.putFirstHead(ctx, h)
+}
+
+func (a *Archive) putFirstHead(ctx context.Context, h head.Head) error {
+	err := a.retry(ctx, func() error {
+		_, err := a.PutHead(ctx, h, "")
+		return err
+	})
+	if !errors.Is(err, bucket.ErrConditionFailed) {
+		return err
+	}
+	// What stood in the way may be an earlier attempt whose reply was lost.
+	found, err := a.CurrentHead(ctx)
+	if err == nil && found.Cluster != h.Cluster {
+		return ErrOccupied
+	}
+	return err
+}

@@ -1,0 +1,261 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/codec"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+const (
+	// requestWeight is how many bytes could be loaded in the time that one more
+	// request adds to a restore, many being in flight.
+	requestWeight = 1 << 20
+	// restorePause separates attempts to restore while the bucket is failing.
+	restorePause = time.Second
+)
+
+var (
+	errDiverged = fmt.Errorf("%w: the chunks do not follow the state", codec.ErrCorrupt)
+	errReached  = errors.New("reached the moment")
+)
+
+// A Moment is a point in history: the last entry that is neither past Revision
+// nor made after Time. A zero field sets no limit.
+type Moment struct {
+	Revision int64
+	Time     time.Time
+}
+
+func (t Moment) includes(revision, wall int64) bool {
+	return (t.Revision == 0 || revision <= t.Revision) && (t.Time.IsZero() || wall <= t.Time.UnixMilli())
+}
+
+// Restore reads the head and returns the state at its tip, checked against the
+// checksum chain. A bucket with no head holds the empty state.
+//
+// from may be nil, or a state to go on from if that is cheaper than a snapshot.
+// If it proves not to be of the bucket's history it is ignored. If it is already
+// past the tip, in the tip's epoch or a later one, it is returned as it is.
+//
+// Restore works around damage where another snapshot allows, and keeps trying
+// through any failure that may pass, until ctx ends.
+func (a *Archive) Restore(ctx context.Context, from *store.State) (*store.State, head.Version, error) {
+	return (&restorer{Archive: a, state: from}).run(ctx)
+}
+
+// RestoreAt is Restore for a past moment, which may lie before the compaction.
+// It returns ErrNotRetained if the bucket does not hold that moment.
+func (a *Archive) RestoreAt(ctx context.Context, at Moment) (*store.State, head.Version, error) {
+	state, v, err := (&restorer{Archive: a, stop: at}).run(ctx)
+	if err == nil && at.Time.IsZero() && at.Revision != 0 && state.Revision() != at.Revision {
+		return nil, v, fmt.Errorf("revision %d is %w: the nearest before it is %d", at.Revision, ErrNotRetained, state.Revision())
+	}
+	return state, v, err
+}
+
+type restorer struct {
+	*Archive
+	stop  Moment
+	state *store.State // the furthest reached so far, or nil
+}
+
+func (r *restorer) run(ctx context.Context) (*store.State, head.Version, error) {
+	for {
+		v, err := r.CurrentHead(ctx)
+		if err == nil && v.Counter == 0 {
+			return store.Empty(), v, nil
+		}
+		if err == nil {
+			err = r.reach(ctx, v.Manifest)
+		}
+		switch {
+		case err == nil:
+			return r.state, v, nil
+		case errors.Is(err, ErrGone):
+			r.opts.Logger.Info("restoring from a newer head", "reason", err)
+		case !transient(err) || ctx.Err() != nil:
+			return nil, v, fmt.Errorf("restore: %w", err)
+		default:
+			r.opts.Logger.Warn("restore is held up", "error", err)
+		}
+		if err := r.opts.Sleep(ctx, restorePause); err != nil {
+			return nil, v, fmt.Errorf("restore: %w", err)
+		}
+	}
+}
+
+// reach brings r.state to the moment, or as near as it can.
+func (r *restorer) reach(ctx context.Context, m head.Manifest) error {
+	if r.state != nil {
+		switch at := r.state.Position(); {
+		case at == m.Tip, at.Index > m.Tip.Index && at.Epoch >= m.Tip.Epoch:
+			return nil
+		case at.Index >= m.Tip.Index, at.Index < m.Floor.Index:
+			r.state = nil
+		}
+	}
+	snapshots := slices.DeleteFunc(slices.Clone(m.Snapshots), func(s head.Snapshot) bool {
+		return !r.stop.includes(s.At.Revision, s.Wall)
+	})
+
+	// First by chunks alone, if that is the cheaper way.
+	if r.state != nil && len(snapshots) > 0 && r.isNear(ctx, m, snapshots[len(snapshots)-1]) {
+		switch err := r.replay(ctx, m); {
+		case errors.Is(err, errDiverged):
+			r.state = nil
+		case !isDamage(err):
+			return err
+		}
+	}
+	// Then from the newest sound snapshot that is further on.
+	var damage error
+	for _, s := range slices.Backward(snapshots) {
+		if r.state != nil && s.At.Index <= r.state.Position().Index {
+			break
+		}
+		r.opts.Logger.Info("loading a snapshot", "revision", s.At.Revision, "bytes", s.Weight, "parts", s.Parts)
+		state, err := r.LoadSnapshot(ctx, s)
+		if err == nil {
+			r.state = state
+			return r.replay(ctx, m)
+		}
+		if !isDamage(err) {
+			return err
+		}
+		r.opts.Logger.Error("passing over a damaged snapshot", "error", err)
+		damage = cmp.Or(damage, err)
+	}
+	// Last from what there is, however far back.
+	if r.state != nil {
+		if err := r.replay(ctx, m); !errors.Is(err, errDiverged) {
+			return err
+		}
+		r.state = nil
+		return r.reach(ctx, m)
+	}
+	if m.Floor.Index > 0 {
+		return cmp.Or(damage, fmt.Errorf("that moment is %w, which starts at revision %d, %s",
+			ErrNotRetained, m.Floor.Revision, entry.Stamp{Wall: m.Snapshots[0].Wall}.Time().UTC().Format(time.RFC3339)))
+	}
+	r.state = store.Empty()
+	return r.replay(ctx, m)
+}
+
+// isNear reports whether the chunks from r.state to s cost less than s.
+func (r *restorer) isNear(ctx context.Context, m head.Manifest, s head.Snapshot) bool {
+	from := r.state.Position().Index
+	chunks, err := r.chunks(ctx, m, func(after, last entry.Position) bool { return last.Index > from && after.Index < s.At.Index })
+	var cost int64
+	for _, c := range chunks {
+		cost += c.Weight + requestWeight
+	}
+	return err == nil && cost <= s.Weight+int64(1+s.Parts)*requestWeight
+}
+
+// replay applies the entries after r.state, up to the moment.
+func (r *restorer) replay(ctx context.Context, m head.Manifest) error {
+	from := r.state.Position().Index
+	chunks, err := r.chunksAfter(ctx, m, from)
+	if err != nil {
+		return err
+	}
+	err = r.scan(ctx, chunks, "replaying chunks", false, func(record entry.Record) error {
+		switch {
+		case record.Index <= from:
+		case !record.Follows(r.state.Position()):
+			return errDiverged
+		case !r.stop.includes(record.Revision, record.Wall):
+			return errReached
+		default:
+			r.state, _ = r.state.Apply(record.Entry)
+		}
+		return nil
+	})
+	switch {
+	case errors.Is(err, errReached):
+		return nil
+	case err == nil && r.state.Position() != m.Tip:
+		return errDiverged
+	}
+	return err
+}
+
+// Records passes yield every retained record, from the one after m's floor
+// through its tip, until yield fails. yield may keep them.
+func (a *Archive) Records(ctx context.Context, m head.Manifest, yield func(entry.Record) error) error {
+	chunks, err := a.AllChunks(ctx, m)
+	if err != nil {
+		return err
+	}
+	return a.scan(ctx, chunks, "reading chunks", true, func(r entry.Record) error {
+		if r.Index <= m.Floor.Index {
+			return nil
+		}
+		return yield(r)
+	})
+}
+
+// scan passes yield the chunks' records, in order, reading ahead.
+func (a *Archive) scan(ctx context.Context, chunks []head.Chunk, job string, withPrevious bool, yield func(entry.Record) error) error {
+	progress := a.newProgress(job, len(chunks))
+	return pipeline(ctx, a, chunks, chunkMemory, func(ctx context.Context, c head.Chunk) ([]entry.Record, error) {
+		return a.readChunk(ctx, c, withPrevious)
+	}, func(records []entry.Record) error {
+		for _, r := range records {
+			if err := yield(r); err != nil {
+				return err
+			}
+		}
+		progress.advance()
+		return nil
+	})
+}
+
+func chunkMemory(c head.Chunk) int64 { return c.Bytes + c.Weight }
+
+// readChunk returns c's records, checked to lead from its After to its Last. It
+// goes round the cache, and its entries are fit for a state to keep.
+func (a *Archive) readChunk(ctx context.Context, c head.Chunk, withPrevious bool) ([]entry.Record, error) {
+	_, sections, err := a.download(ctx, chunkObject(c), 0, c.Bytes-trailerBytes)
+	if err != nil {
+		return nil, err
+	}
+	blocks, err := a.packedBlocks(c, sections)
+	if err != nil {
+		return nil, err
+	}
+	var (
+		all     []entry.Record
+		scratch []byte
+		at      = c.After
+		chained = true
+	)
+	for _, b := range blocks {
+		if withPrevious {
+			scratch = nil // they alias it
+		}
+		records, err := b.decode(&scratch, true)
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range records {
+			if !withPrevious {
+				r.Previous = nil
+			}
+			all, at, chained = append(all, r), r.Position, chained && r.Follows(at)
+		}
+		chained = chained && at.Revision == b.Last
+	}
+	if !chained || at != c.Last {
+		return nil, a.damaged(ChunkName(c), fmt.Errorf("%w: its entries do not lead from %v to %v", codec.ErrCorrupt, c.After, c.Last))
+	}
+	return all, nil
+}

@@ -1,0 +1,191 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cairn-kv/cairn/internal/codec"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// A snapshot is an object for the state's meta, which is one section, and
+// numbered parts that hold its keys in order. A part is a run of sections that
+// ends with an empty one, so that truncation shows. Each holds keys:
+//
+//	key       behind its length
+//	the rest  as for a previous value in a chunk
+
+// partsInFlight bounds the memory that writing a snapshot takes.
+const partsInFlight = 4
+
+// A snapshotWriter uploads a state a few parts at a time, so that its caller
+// can pace it and do other work between.
+type snapshotWriter struct {
+	archive *Archive
+	state   *store.State
+	// Parts counts those written so far.
+	head.Snapshot
+	next    []byte // the first key that no part holds yet
+	written int64  // of Weight
+}
+
+func (a *Archive) newSnapshotWriter(state *store.State, epoch entry.Epoch, serial uint64) *snapshotWriter {
+	return &snapshotWriter{archive: a, state: state, Snapshot: head.Snapshot{
+		Epoch: epoch, Serial: serial, At: state.Position(), Wall: state.Stamp().Wall, Weight: state.Bytes(),
+	}}
+}
+
+// write uploads at least bytes more of the state, or else all that is left, and
+// reports whether the snapshot is complete. After an error it can be called again.
+func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err error) {
+	a := w.archive
+	for goal := w.written + bytes; ; {
+		parts, weight, next := w.cut()
+		// Parts upload together but compress in turn, which keeps this to one core.
+		var compressing sync.Mutex
+		_, err := collect(ctx, a, parts, func(ctx context.Context, p part) (struct{}, error) {
+			compressing.Lock()
+			data := p.encode(a.opts.BlockBytes)
+			compressing.Unlock()
+			return struct{}{}, a.putWithRetries(ctx, p.name, data)
+		})
+		if err == nil && next == nil {
+			name := metaName(w.Snapshot)
+			err = a.putWithRetries(ctx, name, appendSection(nil, name, w.state.AppendMeta(nil)))
+		}
+		if err != nil {
+			return false, err
+		}
+		w.Parts, w.written, w.next = w.Parts+len(parts), w.written+weight, next
+		if next == nil || w.written >= goal {
+			return next == nil, nil
+		}
+	}
+}
+
+type part struct {
+	name   string
+	keys   []*entry.KeyValue
+	weight int
+}
+
+// cut returns the next few parts, their weight, and the key after them or nil.
+func (w *snapshotWriter) cut() (parts []part, weight int64, next []byte) {
+	_ = w.state.Ascend(entry.KeyRange{Start: w.next}, func(kv *entry.KeyValue) bool {
+		if len(parts) == 0 || parts[len(parts)-1].weight >= w.archive.opts.PartBytes {
+			if len(parts) == partsInFlight {
+				next = kv.Key
+				return false
+			}
+			parts = append(parts, part{name: partName(w.Snapshot, w.Parts+len(parts))})
+		}
+		p, size := &parts[len(parts)-1], len(kv.Key)+len(kv.Value)
+		p.keys, p.weight, weight = append(p.keys, kv), p.weight+size, weight+int64(size)
+		return true
+	})
+	return parts, weight, next
+}
+
+func (p part) encode(blockBytes int) []byte {
+	object := make([]byte, 0, p.weight/2)
+	var raw []byte
+	for i, kv := range p.keys {
+		raw = appendVersion(codec.AppendBytes(raw, kv.Key), kv)
+		if len(raw) >= blockBytes || i == len(p.keys)-1 {
+			object, raw = appendSection(object, p.name, raw), raw[:0]
+		}
+	}
+	return appendSection(object, p.name, nil)
+}
+
+func decodePart(sections []section) (keys []*entry.KeyValue, err error) {
+	var raw []byte
+	for _, s := range sections {
+		if raw, err = s.unpack(raw); err != nil {
+			return nil, err
+		}
+		if keys, err = appendKeys(keys, raw); err != nil {
+			return nil, err
+		}
+	}
+	if len(raw) > 0 {
+		return nil, fmt.Errorf("%w: truncated", codec.ErrCorrupt)
+	}
+	return keys, nil
+}
+
+// appendKeys gives each key an allocation of its own, to be freed when it changes.
+func appendKeys(keys []*entry.KeyValue, raw []byte) ([]*entry.KeyValue, error) {
+	r := codec.NewReader(raw)
+	for r.Len() > 0 {
+		kv := readVersion(&r, r.Bytes())
+		if kv == nil {
+			r.Fail("a key has no version")
+			break
+		}
+		own, n := slices.Concat(kv.Key, kv.Value), len(kv.Key)
+		kv.Key = own[:n:n]
+		if kv.Value != nil {
+			kv.Value = slices.Clip(own[n:])
+		}
+		keys = append(keys, kv)
+	}
+	return keys, r.Err()
+}
+
+func snapshotObject(s head.Snapshot, name string) object {
+	return object{name, func(_ context.Context, m head.Manifest) bool { return slices.Contains(m.Snapshots, s) }}
+}
+
+// readSnapshot passes s's parts to use, in order, and returns its meta.
+func (a *Archive) readSnapshot(ctx context.Context, s head.Snapshot, use func([]*entry.KeyValue) error) (meta []byte, err error) {
+	names := snapshotObjects(s)
+	weigh := func(string) int64 { return s.Weight / int64(len(names)) }
+	err = pipeline(ctx, a, names, weigh, func(ctx context.Context, name string) (keys []*entry.KeyValue, err error) {
+		_, sections, err := a.download(ctx, snapshotObject(s, name), 0, 0)
+		if err != nil {
+			return nil, err
+		}
+		if name == names[0] {
+			meta, err = sections[0].unpack(nil)
+		} else {
+			keys, err = decodePart(sections)
+		}
+		if err != nil {
+			return nil, a.damaged(name, err)
+		}
+		return keys, nil
+	}, func(keys []*entry.KeyValue) error {
+		if keys == nil { // it was the meta
+			return nil
+		}
+		return use(keys)
+	})
+	return meta, err
+}
+
+// LoadSnapshot returns the state that s holds.
+func (a *Archive) LoadSnapshot(ctx context.Context, s head.Snapshot) (*store.State, error) {
+	var parts [][]*entry.KeyValue
+	progress := a.newProgress("loading a snapshot", s.Parts)
+	meta, err := a.readSnapshot(ctx, s, func(keys []*entry.KeyValue) error {
+		parts = append(parts, keys)
+		progress.advance()
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	state, err := store.Load(meta, parts)
+	if err == nil && (state.Position() != s.At || state.Bytes() != s.Weight) {
+		err = fmt.Errorf("%w: it is not the state that the head describes", codec.ErrCorrupt)
+	}
+	if err != nil {
+		return nil, a.damaged(metaName(s), err)
+	}
+	return state, nil
+}
