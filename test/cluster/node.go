@@ -88,17 +88,18 @@ func (n *Node) Kill() {
 
 // Stop sends SIGTERM, and waits for a clean exit.
 func (n *Node) Stop(ctx context.Context) error {
-	p := n.process()
-	p.doomed.Store(true)
-	p.signal(syscall.SIGTERM)
+	n.process().signal(syscall.SIGTERM)
 	return n.AwaitExit(ctx)
 }
 
-// AwaitExit waits for the process to exit, which is then no misbehaviour, and
-// returns an error unless its status was 0.
+// MayExit says that it is no misbehaviour if the process ends by itself.
+func (n *Node) MayExit() { n.process().doomed.Store(true) }
+
+// AwaitExit waits for the process to exit, as it then may, and returns an error
+// unless its status was 0.
 func (n *Node) AwaitExit(ctx context.Context) error {
+	n.MayExit()
 	p := n.process()
-	p.doomed.Store(true)
 	select {
 	case <-p.exited:
 		if p.exitErr != nil {
