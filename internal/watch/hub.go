@@ -65,13 +65,11 @@ type task struct {
 type Hub struct {
 	history *history.History
 	options Options
-	// patience is the unit of every wait in replay; tests shorten it.
-	patience time.Duration
-	replay   *replayer
-	live     *group // belongs to Run's goroutine
-	tasks    chan task
-	started  chan struct{} // closed once history has a state
-	stopped  chan struct{}
+	replay  *replayer
+	live    *group // belongs to Run's goroutine
+	tasks   chan task
+	started chan struct{} // closed once history has a state
+	stopped chan struct{}
 
 	streams, watchers, current, queued atomic.Int64
 }
@@ -83,7 +81,7 @@ func NewHub(h *history.History, o Options) *Hub {
 	o.QueuedBytes = cmp.Or(o.QueuedBytes, 256<<20)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	hub := &Hub{
-		history: h, options: o, patience: 500 * time.Millisecond, tasks: make(chan task, tasksMax),
+		history: h, options: o, tasks: make(chan task, tasksMax),
 		started: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	hub.replay = newReplayer(hub)

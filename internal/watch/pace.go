@@ -18,13 +18,13 @@ const (
 
 var paces = [...]struct {
 	bytesPerSecond float64
-	// patience, in units of the hub's, is how far short of that a client may fall.
-	patience time.Duration
-	share    share
+	// slack is how far short of that a client may fall.
+	slack time.Duration
+	share share
 }{
-	brisk:  {1 << 30, 1, 2},
-	steady: {32 << 20, 4, 1},
-	slow:   {1 << 20, 8, 1},
+	brisk:  {1 << 30, patience, 2},
+	steady: {32 << 20, 4 * patience, 1},
+	slow:   {1 << 20, 8 * patience, 1},
 }
 
 func (p pace) slower() pace { return min(p+1, slow) }
@@ -51,11 +51,11 @@ func (a accounts) await(ctx context.Context, s *Stream, p pace) bool {
 
 	earned := time.Duration(float64(sent-a[s].sent) / paces[p].bytesPerSecond * float64(time.Second))
 	owed := max(0, a[s].owed-earned)
-	patience, start := paces[p].patience*s.hub.patience, time.Now()
-	wait := patience - owed
+	slack, start := paces[p].slack, time.Now()
+	wait := slack - owed
 	// Clients that stopped together use up their time together, not one by one.
 	if !since.IsZero() {
-		wait = min(wait, 2*patience-start.Sub(since))
+		wait = min(wait, 2*slack-start.Sub(since))
 	}
 	if wait <= 0 {
 		return false

@@ -74,7 +74,7 @@ func (p *pass) run(ctx context.Context) {
 
 // gather waits while more watchers keep boarding, as they do after a failover.
 func (p *pass) gather(ctx context.Context) {
-	longest := min(2*p.hub.patience, p.cost()/4)
+	longest := min(2*patience, p.cost()/4)
 	for boarded, start := 0, time.Now(); time.Since(start) < longest; {
 		sleep(ctx, longest/16)
 		p.mu.Lock()
@@ -139,7 +139,7 @@ func (p *pass) board(until int64) {
 			p.add(w)
 		}
 	}
-	if time.Since(p.swept) > p.hub.patience {
+	if time.Since(p.swept) > patience {
 		p.swept = time.Now()
 		for _, m := range p.members {
 			if m.ended.Load() {
@@ -213,7 +213,7 @@ func (p *pass) readBucket(ctx context.Context) {
 		p.endBefore(p.next+1, h.Current().Revision()+1, err)
 	default:
 		p.hub.options.Logger.Warn("replay is waiting for the bucket", "revision", p.next, "error", err)
-		sleep(ctx, p.hub.patience)
+		sleep(ctx, patience)
 	}
 }
 
@@ -229,7 +229,7 @@ func (p *pass) selection(ctx context.Context) (history.Selection, bool) {
 			ranges = append(ranges, m.Range)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(p.cost()/4, p.hub.patience/16))
+	ctx, cancel := context.WithTimeout(ctx, max(p.cost()/4, patience/16))
 	defer cancel()
 	s, ok := p.hub.history.Select(ctx, ranges, p.next, max(selectiveRevisionsMin, int(p.behind(p.next)/selectiveRatio)))
 
@@ -261,7 +261,7 @@ func (p *pass) deliverAll(ctx context.Context, records []entry.Record) bool {
 		})
 	}
 	// Turning back wastes what was read ahead, so latecomers are left to add up.
-	turn := len(p.late) > 0 && time.Since(p.turned) > 2*p.hub.patience
+	turn := len(p.late) > 0 && time.Since(p.turned) > 2*patience
 	return len(p.members) > 0 && !turn && ctx.Err() == nil
 }
 

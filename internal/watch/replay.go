@@ -19,6 +19,8 @@ const (
 	selectiveRivalsMax = 8
 	// A pass turns back for latecomers until it has read 1/youth of what is left.
 	youth = 8
+	// patience is the unit of every wait in replay.
+	patience = 500 * time.Millisecond
 )
 
 // A replayer puts watchers that are behind into passes over history.
@@ -74,7 +76,7 @@ func (r *replayer) run(ctx context.Context) {
 		// Passes drift apart as they go, which can also make room.
 		var retry <-chan time.Time
 		if len(waiting) > 0 {
-			retry = time.After(r.hub.patience)
+			retry = time.After(patience)
 		}
 		var again bool
 		select {

@@ -1,0 +1,234 @@
+package history_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+	"weak"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/history/historytest"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+var everything = entry.KeyRange{Start: []byte{0}}
+
+// list returns at most limit keys of r, and how many there are.
+func list(v store.View, r entry.KeyRange, limit int) (kvs []entry.KeyValue, count int, err error) {
+	err = v.Ascend(r, func(kv *entry.KeyValue) bool {
+		kvs = append(kvs, *kv)
+		return len(kvs) < limit
+	})
+	if err == nil {
+		count, err = v.Count(r)
+	}
+	return kvs, count, err
+}
+
+func read(t *testing.T, n *historytest.Node, revision int64, r entry.KeyRange, limit int) error {
+	t.Helper()
+	view, err := n.History.At(t.Context(), revision)
+	if err != nil {
+		return err
+	}
+	got, count, err := list(view, r, limit)
+	if err != nil {
+		return err
+	}
+	want, wantCount, _ := list(n.States[revision], r, limit)
+	if view.Revision() != revision || count != wantCount || !reflect.DeepEqual(got, want) {
+		t.Fatalf("%q at %d of %d: got %d keys at %d, %v; want %d, %v", r, revision, n.Revision(), count, view.Revision(), got, wantCount, want)
+	}
+	return nil
+}
+
+func mustRead(t *testing.T, n *historytest.Node, revision int64, r entry.KeyRange, limit int) {
+	t.Helper()
+	if err := read(t, n, revision, r, limit); err != nil {
+		t.Fatalf("%q at %d of %d: %v", r, revision, n.Revision(), err)
+	}
+}
+
+func TestEveryRetainedRevisionReadsAsItWasWhateverTheBudgets(t *testing.T) {
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := rand.New(rand.NewPCG(seed, 0))
+				n := historytest.Start(t, historytest.Options{RecentBytes: 1 << (8 + r.IntN(14)), BlockBytes: 1 << (6 + r.IntN(8))})
+				var compacted int64 = 1
+				for range 1000 {
+					revision := compacted + r.Int64N(n.Revision()-compacted+1)
+					switch step := r.IntN(200); {
+					case step < 1:
+						n.Restart()
+					case step < 2:
+						n.Away(func() { n.Scribble(r); n.Scribble(r) })
+					case step < 3 && revision > compacted:
+						compacted = revision
+						n.Compact(compacted)
+						n.Expire(compacted)
+					case step < 10:
+						time.Sleep(time.Duration(r.IntN(20_000)) * time.Millisecond)
+					case step < 20:
+						n.Flush()
+					case step < 50:
+						for range 3 {
+							mustRead(t, n, revision, historytest.Range(r), 1+r.IntN(50))
+						}
+					default:
+						n.Scribble(r)
+					}
+				}
+			})
+		})
+	}
+}
+
+// fill writes each of some keys once a round, with a flush after each round.
+func fill(n *historytest.Node, keys, rounds int) {
+	for round := range rounds {
+		for key := range keys {
+			n.Put(fmt.Sprintf("key/%04d", key), fmt.Sprint(round, "/", key))
+		}
+		n.Flush()
+	}
+}
+
+func TestRecordsStayInMemoryUntilAHeadCoversThem(t *testing.T) {
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+	first := n.Put("a", "1")
+	n.Put("a", "2")
+	if records, ok := n.History.Recent(first); !ok || records[0].Revision != first {
+		t.Fatal("an unflushed record was dropped")
+	}
+	n.Flush()
+	if _, ok := n.History.Recent(first); ok {
+		t.Fatal("a flushed record was kept over budget")
+	}
+}
+
+func TestReplacedValuesAreFreed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 64 << 10, Forgetful: true})
+		revision := n.Put("a", strings.Repeat("x", 1000))
+		value := weak.Make(&n.History.Current().Get([]byte("a")).Value[0])
+		fill(n, 30, 1)
+		if _, err := n.History.At(t.Context(), revision); err != nil { // keeps a view
+			t.Fatal(err)
+		}
+		n.Put("a", "")
+		fill(n, 100, 2)
+		time.Sleep(time.Second)
+		if runtime.GC(); value.Value() != nil {
+			t.Fatal("a value is still in memory, long after the budget ran out")
+		}
+	})
+}
+
+func TestAPagedListNeedsNoBucketAfterItsRevisionHasLeftMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 256 << 10})
+		fill(n, 30, 1)
+		revision := n.Revision()
+		for range 10 {
+			fill(n, 30, 1)
+			time.Sleep(time.Second)
+			mustRead(t, n, revision, everything, 30)
+		}
+		if _, inMemory := n.History.Recent(revision + 1); inMemory || n.Bucket.Reads.Load() > 0 {
+			t.Fatalf("in memory: %v; %d reads of the bucket", inMemory, n.Bucket.Reads.Load())
+		}
+	})
+}
+
+func TestAnOldCountReadsNoValuesAndAnOldKeyOneBlock(t *testing.T) {
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1, BlockBytes: 256})
+	fill(n, 200, 5)
+	n.Restart()
+	view, err := n.History.At(t.Context(), 101)
+	if err != nil {
+		t.Fatal(err)
+	}
+	before := n.Bucket.Reads.Load()
+	if count, err := view.Count(everything); count != 100 || err != nil || n.Bucket.Reads.Load() != before {
+		t.Fatalf("counted %d (%v) by %d reads", count, err, n.Bucket.Reads.Load()-before)
+	}
+	mustRead(t, n, 101, entry.RangeOf([]byte("key/0050"), nil), 1)
+	if reads := n.Bucket.Reads.Load() - before; reads != 1 {
+		t.Fatalf("one key took %d reads", reads)
+	}
+}
+
+func TestRevisionsOutsideHistoryAreRefused(t *testing.T) {
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+	fill(n, 10, 5)
+	if err := read(t, n, n.Revision()+1, everything, 10); !errors.Is(err, store.FutureRevision) {
+		t.Errorf("the future: %v", err)
+	}
+	mustRead(t, n, 5, everything, 10)
+	n.Expire(30) // a head that this node has not seen
+	if err := read(t, n, 5, everything, 10); !errors.Is(err, store.Compacted) {
+		t.Errorf("deleted history: %v", err)
+	}
+	before := n.Revision()
+	n.Jump(1000)
+	n.Put("after", "the jump")
+	n.Put("after", "that")
+	n.Put("and", "more")
+	n.Flush()
+	mustRead(t, n, 1000, everything, 20)
+	if err := read(t, n, before, everything, 10); !errors.Is(err, store.Compacted) {
+		t.Errorf("before a jump: %v", err)
+	}
+}
+
+func TestALostChunkIsAnErrorThatNamesIt(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+		fill(n, 10, 5)
+		mustRead(t, n, 45, everything, 10)
+		n.Lose(n.Chunks()[1])
+		if restart {
+			n.Restart()
+		}
+		err := read(t, n, 11, everything, 10)
+		if damage := new(archive.DamageError); !errors.As(err, &damage) || damage.Object != archive.ChunkName(n.Chunks()[1]) {
+			t.Errorf("restart %v: got %v", restart, err)
+		}
+	}
+}
+
+func TestTheIndexIsRightAfterLoadsThatFailHalfway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+		fill(n, 10, 100)
+		recovers := time.Now().Add(time.Minute)
+		n.Bucket.Disturb(func() error {
+			if n.Bucket.Reads.Load() > 70 && time.Now().Before(recovers) {
+				return errors.New("outage")
+			}
+			return nil
+		})
+		n.Restart()
+		if err := read(t, n, 11, everything, 10); err == nil {
+			t.Fatal("read through an outage")
+		}
+		time.Sleep(2 * time.Minute)
+		s, ok := n.History.Select(t.Context(), []entry.KeyRange{entry.RangeOf([]byte("key/0000"), nil)}, 2, 100)
+		var want []int64
+		for round := range int64(100) {
+			want = append(want, 2+10*round)
+		}
+		if !ok || !slices.Equal(s.Revisions, want) || s.Through != n.Revision() {
+			t.Fatalf("selected %v (%v)", s, ok)
+		}
+	})
+}

@@ -1,0 +1,251 @@
+// Package historytest plays a node's part toward a History, for the tests of
+// those who read it: it commits, flushes, compacts and skips ahead on demand, and
+// remembers all that it did.
+package historytest
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/bucket/memory"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/history"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// Options say how a Node is built. Zero sizes are the packages' defaults.
+type Options struct {
+	RecentBytes int64
+	BlockBytes  int
+	// Forgetful nodes keep nothing for States and Records, as a benchmark needs.
+	Forgetful bool
+}
+
+// A Node is one writer over a bucket in memory. Its methods have one caller at a
+// time, except for Records.
+type Node struct {
+	History *history.History
+	Bucket  *Bucket
+	// States has the state at each revision.
+	States map[int64]*store.State
+
+	t         testing.TB
+	options   Options
+	archive   *archive.Archive
+	state     *store.State
+	head      head.Version
+	unflushed []entry.Record
+	absent    bool // History is not told of commits
+
+	mu      sync.Mutex // guards records
+	records []entry.Record
+}
+
+// Start returns a node at the empty state, whose History runs until the test ends.
+func Start(t testing.TB, o Options) *Node {
+	n := &Node{t: t, options: o, Bucket: &Bucket{Bucket: memory.New(time.Now)}, state: store.Empty()}
+	n.archive = archive.New(n.Bucket, archive.Options{BlockBytes: o.BlockBytes})
+	n.States = map[int64]*store.State{n.state.Revision(): n.state}
+	n.head.Head = head.Head{Epoch: 1, Quorum: 1, Lease: time.Second, Manifest: head.Manifest{Tip: entry.Origin}}
+	n.Restart()
+	return n
+}
+
+// Restart flushes, and replaces History with one that has only the bucket.
+func (n *Node) Restart() {
+	n.History = history.New(archive.New(n.Bucket, archive.Options{}), history.Options{RecentBytes: n.options.RecentBytes})
+	n.Flush()
+	n.History.Reset(n.state)
+	Background(n.t, n.History.Run)
+}
+
+// Background calls run with a context that ends with the test, which waits for it.
+func Background(t testing.TB, run func(context.Context)) {
+	var running sync.WaitGroup
+	running.Go(func() { run(t.Context()) })
+	t.Cleanup(running.Wait)
+}
+
+// Revision returns the newest revision.
+func (n *Node) Revision() int64 { return n.state.Revision() }
+
+// Records returns the records that have changes, oldest first.
+func (n *Node) Records() []entry.Record {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.records
+}
+
+// Do commits a command, and returns the revision after it.
+func (n *Node) Do(c store.Command) int64 {
+	verdict, body := n.state.Decide(store.Proposal{Command: c}, entry.Stamp{})
+	if err := verdict.Err(); err != nil {
+		n.t.Fatalf("command refused: %v", err)
+	}
+	if body != nil {
+		n.commit(*body)
+	}
+	return n.Revision()
+}
+
+func (n *Node) commit(body entry.Body) {
+	state, record := n.state.Apply(entry.Next(n.state.Position(), n.head.Epoch, entry.Stamp{}, body))
+	n.state, n.unflushed = state, append(n.unflushed, record)
+	if !n.options.Forgetful {
+		n.States[state.Revision()] = state
+		if len(record.Changes) > 0 {
+			n.mu.Lock()
+			n.records = append(n.records, record)
+			n.mu.Unlock()
+		}
+	}
+	if !n.absent {
+		n.History.Publish(state, record)
+	}
+}
+
+// Put sets a key.
+func (n *Node) Put(key, value string) int64 {
+	return n.Do(store.Put(&pb.PutRequest{Key: []byte(key), Value: []byte(value)}))
+}
+
+// Delete deletes the keys from key up to end, or only key if end is empty.
+func (n *Node) Delete(key, end string) int64 {
+	return n.Do(store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte(key), RangeEnd: []byte(end)}))
+}
+
+// Compact compacts up to revision.
+func (n *Node) Compact(revision int64) {
+	n.Do(store.Command{Kind: store.KindCompact, Revision: revision})
+}
+
+// Jump skips to a revision, as recovery does.
+func (n *Node) Jump(revision int64) {
+	n.commit(entry.Body{JumpTo: revision})
+	n.Flush()
+}
+
+// keys is how many keys Key draws from.
+const keys = 40
+
+// Key returns one of a few keys, some of which are prefixes of others.
+func Key(r *rand.Rand) string { return fmt.Sprintf("k%d", r.IntN(keys)) }
+
+// Range returns a key range of any shape over those keys.
+func Range(r *rand.Rand) entry.KeyRange {
+	a, b := Key(r), Key(r)
+	switch r.IntN(4) {
+	case 0:
+		return entry.KeyRange{Start: []byte(a)}
+	case 1:
+		return entry.RangeOf([]byte(a), nil)
+	}
+	return entry.KeyRange{Start: []byte(min(a, b)), End: []byte(max(a, b) + "5")}
+}
+
+// Scribble commits a put, a deletion, several puts at once, or no change at all.
+func (n *Node) Scribble(r *rand.Rand) {
+	value := strings.Repeat(fmt.Sprint(n.Revision()), r.IntN(20))
+	switch key := Key(r); r.IntN(10) {
+	case 0:
+		n.Delete(key, "")
+	case 1:
+		n.Delete(key, key+"3")
+	case 2:
+		txn := new(pb.TxnRequest)
+		for _, i := range r.Perm(keys)[:2+r.IntN(6)] {
+			put := &pb.PutRequest{Key: fmt.Appendf(nil, "k%d", i), Value: []byte(value)}
+			txn.Success = append(txn.Success, store.Put(put).Txn.Success...)
+		}
+		n.Do(store.Command{Kind: store.KindTxn, Txn: txn})
+	case 3:
+		n.commit(entry.Body{})
+	default:
+		n.Put(key, value)
+	}
+}
+
+// Flush puts what has been committed in the bucket, and tells History.
+func (n *Node) Flush() {
+	if len(n.unflushed) > 0 {
+		chunk, err := n.archive.PutChunk(n.t.Context(), n.head.Epoch, n.head.Tip, n.unflushed)
+		if err != nil {
+			n.t.Fatal(err)
+		}
+		n.head.Manifest, n.unflushed = n.head.Extend([]head.Chunk{chunk}), nil
+	}
+	n.putHead()
+	n.History.SetHead(n.head.Head)
+}
+
+func (n *Node) putHead() {
+	n.head.Counter++
+	var err error
+	if n.head.ETag, err = n.archive.PutHead(n.t.Context(), n.head.Head, n.head.ETag); err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+// Away keeps what meanwhile commits from History, which then skips ahead, as on
+// a node that has restored itself from the bucket.
+func (n *Node) Away(meanwhile func()) {
+	n.absent = true
+	meanwhile()
+	n.absent = false
+	n.Flush()
+	n.History.Reset(n.state)
+}
+
+// Chunks returns the chunks that the head names.
+func (n *Node) Chunks() []head.Chunk { return n.head.Chunks }
+
+// Expire deletes the chunks that end before revision, without telling History.
+func (n *Node) Expire(revision int64) {
+	for _, c := range n.head.Chunks {
+		if c.Last.Revision < revision {
+			n.head.Manifest = n.head.Amend(head.Amendment{Floor: c.Last, Snapshots: []head.Snapshot{{At: c.Last}}})
+			n.putHead()
+			n.Lose(c)
+		}
+	}
+}
+
+// Lose deletes a chunk, whatever the head says.
+func (n *Node) Lose(c head.Chunk) {
+	if err := n.Bucket.Delete(n.t.Context(), archive.ChunkName(c)); err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+// A Bucket counts the ranged reads of the one that it wraps, and can disturb them.
+type Bucket struct {
+	bucket.Bucket
+	Reads, BytesRead atomic.Int64
+	before           atomic.Pointer[func() error]
+}
+
+// Disturb has each ranged read call before first, and fail if that does.
+func (b *Bucket) Disturb(before func() error) { b.before.Store(&before) }
+
+// GetRange implements bucket.Bucket.
+func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if before := b.before.Load(); before != nil {
+		if err := (*before)(); err != nil {
+			return nil, err
+		}
+	}
+	b.Reads.Add(1)
+	b.BytesRead.Add(length)
+	return b.Bucket.GetRange(ctx, name, offset, length)
+}

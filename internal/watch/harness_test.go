@@ -1,0 +1,261 @@
+package watch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/history/historytest"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// A rig is a hub on a node. Its tests run in a synctest bubble, so the times that
+// they measure are those of the waits that the hub chose, not of the machine.
+type rig struct {
+	*historytest.Node
+	t   *testing.T
+	hub *Hub
+}
+
+func run(t *testing.T, sizes historytest.Options, o Options, test func(rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := rig{Node: historytest.Start(t, sizes), t: t}
+		r.hub = NewHub(r.History, o)
+		historytest.Background(t, r.hub.Run)
+		test(r)
+	})
+}
+
+// settle lets all that is under way finish.
+func settle() {
+	time.Sleep(5 * time.Minute)
+	synctest.Wait()
+}
+
+// A client keeps all that its stream sends.
+type client struct {
+	*Stream
+	rig rig
+
+	mu       sync.Mutex // guards all below
+	got      []Response
+	lastAt   time.Time
+	requests map[int64]Request
+	delay    time.Duration // before it reads each response
+	resume   chan struct{} // if not nil, it reads nothing until this is closed
+}
+
+func (r rig) connect() *client {
+	c := &client{Stream: r.hub.NewStream(), rig: r, requests: make(map[int64]Request)}
+	historytest.Background(r.t, func(ctx context.Context) {
+		defer c.Close()
+		_ = c.Send(ctx, func(response *Response) error { return c.read(ctx, response) })
+	})
+	return c
+}
+
+func (c *client) read(ctx context.Context, r *Response) error {
+	c.mu.Lock()
+	delay, resume := c.delay, c.resume
+	c.mu.Unlock()
+	if resume != nil {
+		select {
+		case <-resume:
+		case <-ctx.Done():
+		}
+	}
+	if delay > 0 {
+		sleep(ctx, delay)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.got, c.lastAt = append(c.got, *r), time.Now()
+	return ctx.Err()
+}
+
+// setReading stops or resumes the client's reading.
+func (c *client) setReading(reading bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !reading && c.resume == nil {
+		c.resume = make(chan struct{})
+	} else if reading && c.resume != nil {
+		close(c.resume)
+		c.resume = nil
+	}
+}
+
+func (c *client) setDelay(d time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.delay = d
+}
+
+// watch gives r the next id from 1 on, and starts it.
+func (c *client) watch(r Request) int64 {
+	r.ID = int64(len(c.requests) + 1)
+	c.requests[r.ID] = r
+	c.must(c.Watch(c.rig.t.Context(), r))
+	return r.ID
+}
+
+func (c *client) must(err error) {
+	if err != nil {
+		c.rig.t.Fatal(err)
+	}
+}
+
+func prefix(p string) entry.KeyRange {
+	return entry.KeyRange{Start: []byte(p), End: []byte(p + "\xff")}
+}
+
+func decode(t testing.TB, events []Event) []*mvccpb.Event {
+	var r pb.WatchResponse
+	if err := proto.Unmarshal(slices.Concat(events...), &r); err != nil {
+		t.Fatal(err)
+	}
+	return r.Events
+}
+
+// expect waits for all to settle, and compares the responses since it was last
+// called with want, in which those with events are given one event at a time.
+func (c *client) expect(want ...string) {
+	c.rig.t.Helper()
+	settle()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var got []string
+	for _, r := range c.got {
+		got = append(got, describe(c.rig.t, r)...)
+	}
+	if c.got = nil; !slices.Equal(got, want) {
+		c.rig.t.Fatalf("got  %q\nwant %q", got, want)
+	}
+}
+
+func describe(t testing.TB, r Response) (lines []string) {
+	switch {
+	case r.Created && r.Canceled:
+		return []string{fmt.Sprintf("%d refused: %s", r.ID, r.Reason)}
+	case r.Created:
+		return []string{fmt.Sprintf("%d created at %d", r.ID, r.Revision)}
+	case r.CompactRevision != 0:
+		return []string{fmt.Sprintf("%d compacted to %d", r.ID, r.CompactRevision)}
+	case r.Canceled:
+		return []string{fmt.Sprintf("%d canceled", r.ID)}
+	case len(r.Events) == 0:
+		return []string{fmt.Sprintf("%d progress %d", r.ID, r.Revision)}
+	}
+	for _, e := range decode(t, r.Events) {
+		line := fmt.Sprintf("%d %s %s@%d", r.ID, e.Type, e.Kv.Key, e.Kv.ModRevision)
+		if e.PrevKv != nil {
+			line += fmt.Sprintf(" was @%d", e.PrevKv.ModRevision)
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+// owed is the model: every event that r asks for from start on.
+func owed(records []entry.Record, r Request, start int64) (events []*mvccpb.Event) {
+	for _, record := range records {
+		for i := range record.Changes {
+			kv := &record.Changes[i]
+			if record.Revision < start || !r.Range.Contains(kv.Key) || kv.Deleted() && r.NoDelete || !kv.Deleted() && r.NoPut {
+				continue
+			}
+			e := &mvccpb.Event{Kv: store.Message(kv)}
+			if kv.Deleted() {
+				e.Type = mvccpb.Event_DELETE
+			}
+			if r.PrevKV && record.Previous[i] != nil {
+				e.PrevKv = store.Message(record.Previous[i])
+			}
+			events = append(events, e)
+		}
+	}
+	return events
+}
+
+// A ledger follows one watch through the responses that its client got.
+type ledger struct {
+	owed    []*mvccpb.Event
+	through int64 // the client has been told that it has all up to here
+	ended   bool
+}
+
+// verify checks all that the client got against the model. Each watch must have
+// had all of its events, unless it was canceled or fairly found compacted.
+func (c *client) verify() {
+	t := c.rig.t
+	t.Helper()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	ledgers := make(map[int64]*ledger)
+	for _, r := range c.got {
+		switch l, request := ledgers[r.ID], c.requests[r.ID]; {
+		case r.Created:
+			start := request.Start
+			if start == 0 {
+				start = r.Revision + 1
+			}
+			ledgers[r.ID] = &ledger{owed: owed(c.rig.Records(), request, start), through: start - 1}
+		case r.ID == NoID:
+			for id, l := range ledgers {
+				if !l.ended {
+					l.advance(t, id, r.Revision)
+				}
+			}
+		case r.Canceled:
+			if r.CompactRevision != 0 && (l.through+1 >= r.CompactRevision || r.CompactRevision > c.rig.History.Oldest()) {
+				t.Fatalf("watch %d, told of all through %d, was compacted to %d", r.ID, l.through, r.CompactRevision)
+			}
+			l.ended = true
+		case l.ended:
+			t.Fatalf("watch %d got %q after its end", r.ID, describe(t, r))
+		default:
+			l.receive(t, r, c.rig.History.Current().Compacted())
+		}
+	}
+	for id := range c.requests {
+		if l := ledgers[id]; l == nil || !l.ended && len(l.owed) > 0 {
+			t.Fatalf("watch %d (%+v) is still owed something: %+v", id, c.requests[id], l)
+		}
+	}
+}
+
+func (l *ledger) receive(t *testing.T, r Response, compacted int64) {
+	for _, got := range decode(t, r.Events) {
+		if len(l.owed) == 0 {
+			t.Fatalf("watch %d got the extra event %v", r.ID, got)
+		}
+		want := l.owed[0]
+		if got.PrevKv == nil && got.Kv.ModRevision <= compacted {
+			want.PrevKv = nil
+		}
+		if !proto.Equal(got, want) {
+			t.Fatalf("watch %d got %v, want %v", r.ID, got, want)
+		}
+		l.owed = l.owed[1:]
+	}
+	l.advance(t, r.ID, r.Revision)
+}
+
+// advance also catches a revision whose events are split over two responses.
+func (l *ledger) advance(t *testing.T, id, revision int64) {
+	if revision < l.through {
+		t.Fatalf("watch %d went back from %d to %d", id, l.through, revision)
+	}
+	if l.through = revision; len(l.owed) > 0 && l.owed[0].Kv.ModRevision <= revision {
+		t.Fatalf("watch %d was told of %d before it got %v", id, revision, l.owed[0])
+	}
+}

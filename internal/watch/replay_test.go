@@ -1,0 +1,189 @@
+package watch
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/history/historytest"
+)
+
+const (
+	machines      = 1000
+	longHistory   = 12_000
+	bucketLatency = 200 * time.Millisecond
+)
+
+func machine(i int) string { return fmt.Sprintf("machine/%04d/", i%machines) }
+
+// withLongHistory runs a test on many chunks, in a bucket that takes its time. It
+// also tells the test how many bytes they have.
+func withLongHistory(t *testing.T, test func(r rig, stored int64)) {
+	t.Parallel()
+	run(t, historytest.Options{RecentBytes: 256 << 10, BlockBytes: 1 << 10}, Options{StreamBytes: 8 << 10}, func(r rig) {
+		for i := range longHistory {
+			if r.Put(machine(i), fmt.Sprint(i)); i%20 == 0 {
+				r.Flush()
+				time.Sleep(time.Second) // for the index
+			}
+		}
+		var stored int64
+		for _, c := range r.Chunks() {
+			stored += c.Bytes
+		}
+		r.Bucket.Disturb(func() error { time.Sleep(bucketLatency); return nil })
+		test(r, stored)
+	})
+}
+
+// finished checks what c got, and returns how long after start it had it all.
+func (c *client) finished(start time.Time) time.Duration {
+	c.rig.t.Helper()
+	c.verify()
+	return c.lastAt.Sub(start)
+}
+
+func TestAStormReadsHistoryAboutTwiceAtMost(t *testing.T) {
+	withLongHistory(t, func(r rig, stored int64) {
+		random := rand.New(rand.NewPCG(1, 1))
+		var clients []*client
+		for range 20 {
+			c := r.connect()
+			for range 20 {
+				c.watch(Request{Range: prefix(machine(random.IntN(machines))), Start: 1 + random.Int64N(longHistory)})
+			}
+			clients = append(clients, c)
+			time.Sleep(time.Millisecond)
+		}
+		settle()
+		for _, c := range clients {
+			c.verify()
+		}
+		if read := r.Bucket.BytesRead.Load(); read > 2*stored {
+			r.t.Fatalf("read %d bytes of a history of %d", read, stored)
+		}
+	})
+}
+
+func TestALoneNarrowWatcherReadsOnlyItsOwnBlocksAndAllAtOnce(t *testing.T) {
+	withLongHistory(t, func(r rig, stored int64) {
+		c, start := r.connect(), time.Now()
+		c.watch(Request{Range: prefix(machine(7)), Start: 1})
+		settle()
+		const events = longHistory / machines // each takes a block, and its chunk's footer
+		if took, reads := c.finished(start), r.Bucket.Reads.Load(); reads > 2*events || took > 3*bucketLatency {
+			r.t.Fatalf("%d reads in %v", reads, took)
+		}
+	})
+}
+
+func TestWatchersALittleBehindDoNotWaitForThoseFarBehind(t *testing.T) {
+	withLongHistory(t, func(r rig, _ int64) {
+		far, near, nearer, start := r.connect(), r.connect(), r.connect(), time.Now()
+		far.watch(Request{Range: prefix("machine/"), Start: 1})
+		synctest.Wait()
+		near.watch(Request{Range: prefix("machine/"), Start: r.Revision() - 600})
+		nearer.watch(Request{Range: prefix("machine/"), Start: r.Revision() - 100})
+		settle()
+		if a, b, c := far.finished(start), near.finished(start), nearer.finished(start); a < 3*bucketLatency || b > 3*bucketLatency/2 || c > 0 {
+			r.t.Fatalf("far, near and nearer took %v, %v and %v", a, b, c)
+		}
+	})
+}
+
+func TestStoppedAndSlowClientsDoNotHoldUpASharedPass(t *testing.T) {
+	withLongHistory(t, func(r rig, _ int64) {
+		var clients []*client
+		for i := range 12 {
+			c := r.connect()
+			c.setReading(i < 2)
+			clients = append(clients, c)
+		}
+		fast, dripping, start := clients[0], clients[1], time.Now()
+		dripping.setDelay(100 * time.Millisecond)
+		for _, c := range clients {
+			c.watch(Request{Range: prefix("machine/0"), Start: 1})
+		}
+		settle()
+		if took := fast.finished(start); took > 6*patience {
+			r.t.Fatalf("the fast client took %v", took)
+		}
+		for _, c := range clients[1:3] {
+			c.setReading(true)
+			settle()
+			c.verify()
+		}
+	})
+}
+
+func TestAClientThatStopsReadingCostsBoundedMemoryAndMissesNothing(t *testing.T) {
+	const streamBytes, valueBytes = 16 << 10, 1000
+	run(t, historytest.Options{RecentBytes: 64 << 10}, Options{StreamBytes: streamBytes}, func(r rig) {
+		stopped, tooLate, reading := r.connect(), r.connect(), r.connect()
+		stopped.setReading(false)
+		tooLate.setReading(false)
+		for _, c := range []*client{stopped, tooLate, reading} {
+			c.watch(Request{Range: prefix("a")})
+		}
+		for range 1000 {
+			r.Put("a", strings.Repeat("x", valueBytes))
+			synctest.Wait()
+			r.Flush()
+		}
+		reading.verify() // no time has passed
+		if s := r.hub.Stats(); s.Lagging != 2 || s.QueuedBytes > 2*(4*streamBytes+2*valueBytes) {
+			r.t.Fatalf("%+v", s)
+		}
+		stopped.setReading(true)
+		settle()
+		stopped.verify()
+
+		r.Compact(900)
+		tooLate.setReading(true)
+		settle()
+		if tooLate.verify(); tooLate.got[len(tooLate.got)-1].CompactRevision != 900 {
+			r.t.Fatal("no news of the compaction")
+		}
+	})
+}
+
+// etcd's #22264, at its worst.
+func TestReplayWaitsOutTheBucketWhileLiveWatchesGoOn(t *testing.T) {
+	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
+		r.Put("a", "")
+		r.Flush()
+		r.Bucket.Disturb(func() error { return errors.New("outage") })
+		c := r.connect()
+		c.watch(Request{Range: prefix("a"), Start: 2})
+		c.watch(Request{Range: prefix("a")})
+		r.Put("a", "")
+		c.expect("1 created at 2", "2 created at 2", "2 PUT a@3")
+		r.Bucket.Disturb(func() error { return nil })
+		c.expect("1 PUT a@2", "1 PUT a@3")
+	})
+}
+
+func TestALostChunkEndsOnlyTheWatchesThatNeedIt(t *testing.T) {
+	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
+		for range 40 {
+			r.Put("a", "")
+			r.Flush()
+		}
+		lost := r.Chunks()[1]
+		r.Lose(lost)
+		before, after := r.connect(), r.connect()
+		before.watch(Request{Range: prefix("a"), Start: 2})
+		after.watch(Request{Range: prefix("a"), Start: 4})
+		settle()
+		if last := before.got[len(before.got)-1]; !strings.Contains(last.Reason, archive.ChunkName(lost)) {
+			r.t.Errorf("the reason is %q", last.Reason)
+		}
+		before.expect("1 created at 41", "1 PUT a@2", "1 compacted to 42")
+		after.verify()
+	})
+}
