@@ -82,6 +82,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout}
 	s.grpc = grpc.NewServer(
+		grpc.ForceServerCodecV2(newSplicingCodec()),
 		grpc.UnaryInterceptor(s.interceptUnary),
 		grpc.StreamInterceptor(s.interceptStream),
 		grpc.MaxRecvMsgSize(o.MaxRequestBytes+messageOverheadBytes),
@@ -93,6 +94,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 		grpc.WaitForHandlers(true),
 	)
 	pb.RegisterKVServer(s.grpc, kvService{Server: s})
+	pb.RegisterWatchServer(s.grpc, watchService{Server: s})
 	pb.RegisterLeaseServer(s.grpc, leaseService{Server: s})
 	pb.RegisterClusterServer(s.grpc, clusterService{Server: s})
 	pb.RegisterMaintenanceServer(s.grpc, maintenanceService{Server: s})
