@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/s2"
@@ -31,8 +30,6 @@ const (
 	// entryBytesMax bounds what a reader must be ready to decompress.
 	entryBytesMax = 256 << 20
 )
-
-var compressAbove = blockBytes - headerBytes
 
 // A batch is a header, a payload and, in one that is being written, padding.
 type batch []byte
@@ -101,11 +98,11 @@ func (c *encoder) encode(entries []*entry.Entry) (b batch, n int) {
 		c.plain = codec.AppendBytes(c.plain, entries[n].Bytes())
 	}
 	if need := wholeBlocks(headerBytes + s2.MaxEncodedLen(len(c.plain))); need > len(c.blocks) {
-		c.blocks = alignedBlocks(max(need, min(2*need, batchBytesMax)))
+		c.blocks = make([]byte, max(need, min(2*need, batchBytesMax)))
 	}
 	b = c.blocks
 	length, compressed := len(c.plain), uint32(0)
-	if length > compressAbove { // less than one block cannot be written
+	if headerBytes+length > blockBytes { // or else there is no block to save
 		length, compressed = len(s2.Encode(b[headerBytes:], c.plain)), 1
 	} else {
 		copy(b[headerBytes:], c.plain)
@@ -122,10 +119,3 @@ func (c *encoder) encode(entries []*entry.Entry) (b batch, n int) {
 }
 
 func wholeBlocks(n int) int { return (n + blockBytes - 1) / blockBytes * blockBytes }
-
-// alignedBlocks returns n zero bytes at an address that suits direct I/O.
-func alignedBlocks(n int) []byte {
-	b := make([]byte, n+blockBytes)
-	skip := -uintptr(unsafe.Pointer(&b[0])) % blockBytes
-	return b[skip:][:n]
-}

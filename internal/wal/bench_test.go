@@ -3,11 +3,8 @@ package wal
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
-	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -20,26 +17,8 @@ import (
 func BenchmarkThreeLogs(b *testing.B) {
 	values := sampleValues()
 	for _, rate := range []int{3_000, 30_000} {
-		for _, variant := range strings.Fields(os.Getenv("VARIANTS")) {
-			b.Run(fmt.Sprintf("rate=%d/%s", rate, variant), func(b *testing.B) {
-				has := func(s string) bool { return strings.Contains(variant, s) }
-				var fs osFS
-				compressAbove, fillBytes = 1<<30, 256<<10
-				if has("direct") {
-					fs.flags = syscall.O_DIRECT
-				}
-				if has("dsync") {
-					fs.flags |= syscall.O_DSYNC
-				}
-				if has("s2") {
-					compressAbove = blockBytes - headerBytes
-				}
-				if has("smallfill") {
-					fillBytes = 64 << 10
-				}
-				if has("bigfill") {
-					fillBytes = 16 << 20
-				}
+		for _, prepare := range []bool{true, false} {
+			b.Run(fmt.Sprintf("rate=%d/prepare=%t", rate, prepare), func(b *testing.B) {
 				entries, last := make([]*entry.Entry, rate*b.N), entry.Origin
 				for i := range entries {
 					entries[i] = entry.Next(last, 1, entry.Stamp{}, entry.Body{Effects: values[i%len(values)]})
@@ -48,7 +27,7 @@ func BenchmarkThreeLogs(b *testing.B) {
 				var waits [3][]time.Duration
 				var wg sync.WaitGroup
 				for i := range waits {
-					wg.Go(func() { waits[i] = offer(b, fs, !has("unprepared"), entries, rate) })
+					wg.Go(func() { waits[i] = offer(b, prepare, entries, rate) })
 				}
 				wg.Wait()
 				all := slices.Sorted(slices.Values(slices.Concat(waits[:]...)))
@@ -61,8 +40,8 @@ func BenchmarkThreeLogs(b *testing.B) {
 	}
 }
 
-func offer(b *testing.B, fs FS, prepare bool, entries []*entry.Entry, rate int) (waits []time.Duration) {
-	l, _, err := Open(fs, b.TempDir(), Options{Incarnation: 1})
+func offer(b *testing.B, prepare bool, entries []*entry.Entry, rate int) (waits []time.Duration) {
+	l, _, err := Open(OS, b.TempDir(), Options{Incarnation: 1})
 	if err != nil {
 		b.Error(err)
 		return nil

@@ -31,7 +31,8 @@ func TestANewerFormatIsRefusedAndLeftAlone(t *testing.T) {
 
 func FuzzManifest(f *testing.F) {
 	m := manifest{node: "a", incarnations: []entry.Incarnation{1}, segments: []*segment{{file: 1, size: blockBytes}}}
-	f.Add(m.encode()[:64])
+	file := m.encode()
+	f.Add(file[:len(file)-8])
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if m, err := decodeManifest(withChecksum(b[:len(b):len(b)])); err == nil {
 			if _, err := decodeManifest(m.encode()); err != nil {

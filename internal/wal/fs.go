@@ -27,8 +27,7 @@ type FS interface {
 	SyncDir(dir string) error
 }
 
-// A File is open for writing. The log's writes are whole blocks, aligned both
-// in the file and in memory.
+// A File is open for writing.
 type File interface {
 	io.WriterAt
 	io.Closer
@@ -40,7 +39,7 @@ type File interface {
 // OS is the real file system.
 var OS FS = osFS{}
 
-type osFS struct{ flags int }
+type osFS struct{}
 
 func (fs osFS) Lock(dir string) (io.Closer, error) {
 	if err := fs.makeDir(dir); err != nil {
@@ -84,15 +83,12 @@ func (osFS) List(dir string) ([]string, error) {
 	return names, err
 }
 
-func (fs osFS) Open(path string, create bool) (File, error) {
+func (osFS) Open(path string, create bool) (File, error) {
 	flags := os.O_WRONLY
 	if create {
 		flags |= os.O_CREATE | os.O_TRUNC
 	}
-	f, err := os.OpenFile(path, flags|fs.flags, 0o600)
-	if errors.Is(err, syscall.EINVAL) { // not every file system has direct I/O
-		f, err = os.OpenFile(path, flags, 0o600)
-	}
+	f, err := os.OpenFile(path, flags, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -59,10 +59,7 @@ func (m *manifest) encode() []byte {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, s.file), uint64(s.size))
 		b = codec.AppendBool(binary.LittleEndian.AppendUint64(b, s.salt), s.filled)
 	}
-	file := alignedBlocks(wholeBlocks(len(b) + 8))
-	copy(file, b)
-	binary.LittleEndian.PutUint64(file[len(file)-8:], xxhash.Sum64(file[:len(file)-8]))
-	return file
+	return binary.LittleEndian.AppendUint64(b, xxhash.Sum64(b))
 }
 
 func decodeManifest(file []byte) (manifest, error) {
@@ -89,8 +86,8 @@ func decodeManifest(file []byte) (manifest, error) {
 	if len(m.segments) == 0 {
 		r.Fail("no segments")
 	}
-	if r.Err() != nil {
-		return manifest{}, r.Err()
+	if err := r.Finish(); err != nil {
+		return manifest{}, err
 	}
 	return m, nil
 }

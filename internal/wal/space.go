@@ -21,11 +21,11 @@ const (
 	// are kept for reuse until sparesMax are, and then deleted.
 	sparesMin = 2
 	sparesMax = 16
-)
 
-// fillBytes is how much of a new segment is written and synced at a time, and
-// so the most that an append has to queue behind.
-var fillBytes = 256 << 10
+	// fillBytes is how much of a new segment is written and synced at a time, and
+	// so the most that an append has to queue behind.
+	fillBytes = 256 << 10
+)
 
 func isSegment(name string) bool {
 	return strings.HasSuffix(name, segmentSuffix) && len(name) == 16+len(segmentSuffix)
@@ -59,7 +59,7 @@ func (l *Log) Prepare() error {
 }
 
 func (l *Log) fill(f File) error {
-	zeros := alignedBlocks(min(fillBytes, l.segmentBytes))
+	zeros := make([]byte, min(fillBytes, l.segmentBytes))
 	for at := 0; at < l.segmentBytes; at += len(zeros) {
 		if err := writeAndSync(f, zeros[:min(len(zeros), l.segmentBytes-at)], at); err != nil {
 			return err
