@@ -16,12 +16,7 @@ import (
 // Send. Each iteration is a second: use -benchtime 2x.
 func BenchmarkReplication(b *testing.B) {
 	for _, rate := range []int{3_000, 30_000} {
-		for _, share := range []time.Duration{-1, 0, 4, 10} { // never inline, always, and two limits
-			b.Run(fmt.Sprintf("rate=%d/share=%d", rate, share), func(b *testing.B) {
-				inlineShare = share
-				replicate(b, rate)
-			})
-		}
+		b.Run(fmt.Sprintf("rate=%d", rate), func(b *testing.B) { replicate(b, rate) })
 	}
 }
 

@@ -17,11 +17,10 @@ const (
 	// inlineBytesMax bounds the time that Send spends encrypting. It is well
 	// below socketBytes, so that an inline write never waits for the network.
 	inlineBytesMax = 64 << 10
+	// inlineShare keeps a busy caller from spending more than about one part in
+	// this many of its time on one peer's system calls.
+	inlineShare = 10
 )
-
-// inlineShare keeps a busy caller from spending more than about one part in
-// this many of its time on one peer's system calls.
-var inlineShare time.Duration = 10
 
 var errQueueFull = errors.New("the peer is too slow: its queue is full")
 
@@ -62,7 +61,7 @@ func (s *sender) send(frames [][]byte) {
 	case s.queuedBytes+cost > QueueBytesMax:
 		s.refuse(errQueueFull)
 		return
-	case s.busy || cost > inlineBytesMax || now.Before(s.inlineAfter) || inlineShare < 0:
+	case s.busy || cost > inlineBytesMax || now.Before(s.inlineAfter):
 		s.queue, s.queuedBytes = append(s.queue, slices.Clone(frames)), s.queuedBytes+cost
 	default:
 		writeBatch(s.plain, frames)
