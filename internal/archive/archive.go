@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 )
@@ -142,61 +143,63 @@ func (a *Archive) PutNode(ctx context.Context, n head.Node) error {
 	return a.put(ctx, nodesPrefix+n.Name, n.Encode())
 }
 
-// ReadNodes returns the nodes' records, sorted by name, without those that it
-// could not read. If known names all of them it takes one round trip. A failed
-// listing is an error only if no record was read either.
+// ReadNodes returns the nodes' records, sorted by name. If known names all of
+// them it takes one round trip. With an error, it returns those that it did read.
 func (a *Archive) ReadNodes(ctx context.Context, known []string) ([]head.Node, error) {
+	type answer struct {
+		node   head.Node
+		listed []bucket.Object
+		err    error
+	}
 	var (
-		nodes   []head.Node
-		listed  []bucket.Object
-		listErr error
+		nodes    []head.Node
+		listed   []bucket.Object
+		failures []error
 	)
 	// The listing runs as the request for the empty name.
-	read := func(names []string) error {
-		return pipeline(ctx, a, names, nil, func(ctx context.Context, name string) (head.Node, error) {
+	read := func(names []string) {
+		failures = append(failures, pipeline(ctx, a, names, nil, func(ctx context.Context, name string) (r answer, _ error) {
 			if name == "" {
-				listed, listErr = a.bucket.List(ctx, nodesPrefix)
-				return head.Node{}, nil
+				r.listed, r.err = a.bucket.List(ctx, nodesPrefix)
+			} else {
+				r.node, r.err = a.ReadNode(ctx, name)
 			}
-			return a.readNode(ctx, name), nil
-		}, func(n head.Node) error {
-			if n.Name != "" {
-				nodes = append(nodes, n)
+			return r, nil
+		}, func(r answer) error {
+			listed = append(listed, r.listed...)
+			if r.node.Name != "" {
+				nodes = append(nodes, r.node)
+			}
+			if !errors.Is(r.err, bucket.ErrNotFound) && !errors.Is(r.err, codec.ErrCorrupt) {
+				failures = append(failures, r.err)
 			}
 			return nil
-		})
+		}))
 	}
 	first := slices.Compact(slices.Sorted(slices.Values(append([]string{""}, known...))))
-	if err := read(first); err != nil {
-		return nil, err
-	}
-	if listErr != nil && len(nodes) == 0 {
-		return nil, fmt.Errorf("list the nodes: %w", listErr)
-	}
+	read(first)
 	var unknown []string
 	for _, o := range listed {
 		if name := o.Name[len(nodesPrefix):]; !slices.Contains(first, name) {
 			unknown = append(unknown, name)
 		}
 	}
-	if err := read(unknown); err != nil {
-		return nil, err
-	}
+	read(unknown)
 	slices.SortFunc(nodes, func(x, y head.Node) int { return cmp.Compare(x.Name, y.Name) })
-	return nodes, nil
+	return nodes, errors.Join(failures...)
 }
 
-// readNode returns a node's record, or the zero Node if it cannot.
-func (a *Archive) readNode(ctx context.Context, name string) head.Node {
+// ReadNode makes one attempt to read a node's record.
+func (a *Archive) ReadNode(ctx context.Context, name string) (head.Node, error) {
 	data, _, err := a.bucket.Get(ctx, nodesPrefix+name)
 	if err != nil {
-		return head.Node{}
+		return head.Node{}, err
 	}
 	n, err := head.DecodeNode(data)
-	if err != nil || n.Name != name {
-		return head.Node{}
+	if err == nil && n.Name != name {
+		return head.Node{}, fmt.Errorf("%w: %s%s is the record of %q", codec.ErrCorrupt, nodesPrefix, name, n.Name)
 	}
-	return n
+	return n, err
 }
 
 // PutChunk makes one attempt to upload the records that follow after, of which

@@ -134,10 +134,7 @@ func (m *Machine) readNodes(spacing time.Duration) {
 	announced := m.recorded != 0
 	m.env.ReadNodes(known, func(nodes []head.Node, err error) {
 		m.listing = false
-		if err != nil {
-			return
-		}
-		m.listed = m.listed || announced
+		m.listed = m.listed || announced && err == nil
 		for _, n := range nodes {
 			m.learnNode(n)
 		}

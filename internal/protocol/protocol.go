@@ -51,7 +51,7 @@ type Env interface {
 	PutHead(h head.Head, over string, done func(etag string, err error))
 	PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, done func(head.Chunk, error))
 	PutNode(n head.Node, done func(error))
-	ReadNodes(known []string, done func([]head.Node, error))
+	ReadNodes(known []string, done func([]head.Node, error)) // some, even with an error
 
 	// HeadChanged reports each newer head that this node learns of.
 	HeadChanged(h head.Head)

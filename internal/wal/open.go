@@ -28,6 +28,8 @@ type Options struct {
 
 // Contents are what Open found.
 type Contents struct {
+	// Cluster is the one that the directory is bound to, or 0.
+	Cluster uint64
 	// Base is the position before the first entry: entry.Origin in a new log.
 	Base    entry.Position
 	Entries []*entry.Entry
@@ -83,7 +85,7 @@ func (l *Log) open(o Options) (Contents, error) {
 	} else {
 		err = l.resume()
 	}
-	c.Base, c.Incarnations = l.base, slices.Clone(l.incarnations)
+	c.Cluster, c.Base, c.Incarnations = l.cluster, l.base, slices.Clone(l.incarnations)
 	return c, err
 }
 
