@@ -30,6 +30,7 @@ const (
 	DefaultRetention     = 2 * time.Hour
 	DefaultRestorePeriod = 2 * time.Hour
 	DefaultDeleteGrace   = 5 * time.Minute
+	DefaultSnapshotBytes = 64 << 20
 )
 
 // A Policy says what the bucket keeps. A zero duration means none; a zero size
@@ -51,7 +52,6 @@ type Policy struct {
 }
 
 const (
-	defaultSnapshotBytes  = 64 << 20
 	defaultSnapshotChunks = 1024
 	defaultFoldChunks     = 16
 
@@ -86,7 +86,7 @@ type Keeper struct {
 
 // NewKeeper returns the keeper for h's epoch.
 func NewKeeper(a *Archive, h Holder, p Policy) *Keeper {
-	p.SnapshotBytes = cmp.Or(p.SnapshotBytes, defaultSnapshotBytes)
+	p.SnapshotBytes = cmp.Or(p.SnapshotBytes, DefaultSnapshotBytes)
 	p.SnapshotChunks = cmp.Or(p.SnapshotChunks, defaultSnapshotChunks)
 	p.FoldChunks = cmp.Or(p.FoldChunks, defaultFoldChunks)
 	return &Keeper{archive: a, holder: h, policy: p}

@@ -29,10 +29,12 @@ import (
 	"github.com/cairn-kv/cairn/internal/history"
 )
 
+// DefaultProgressInterval is etcd's.
+const DefaultProgressInterval = 10 * time.Minute
+
 // Options bound a hub. A zero field takes its default.
 type Options struct {
-	// ProgressInterval is the time between progress notices; by default etcd's
-	// ten minutes.
+	// ProgressInterval is the time between progress notices.
 	ProgressInterval time.Duration
 	// StreamBytes scales each stream's outbox, which holds at most four times as
 	// much, plus one revision. A response merges revisions up to a quarter of it.
@@ -76,7 +78,7 @@ type Hub struct {
 
 // NewHub returns a hub that follows h once it is run.
 func NewHub(h *history.History, o Options) *Hub {
-	o.ProgressInterval = cmp.Or(o.ProgressInterval, 10*time.Minute)
+	o.ProgressInterval = cmp.Or(o.ProgressInterval, DefaultProgressInterval)
 	o.StreamBytes = cmp.Or(o.StreamBytes, 1<<20)
 	o.QueuedBytes = cmp.Or(o.QueuedBytes, 256<<20)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
