@@ -1,0 +1,96 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/node"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/watch"
+)
+
+func serveCommand() *cobra.Command {
+	cfg := node.Config{Protocol: protocol.DefaultConfig()}
+	var (
+		level  slog.Level
+		format string
+	)
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one node",
+		Long: "Run one node. Nodes that are given the same bucket find each other through it, and form a cluster.\n\n" +
+			"SIGTERM stops a node cleanly: it hands over if it leads, and leaves the voters.",
+		Example: "  cairn serve --name a --bucket s3://my-bucket/prod --data-dir /var/lib/cairn",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			options := &slog.HandlerOptions{Level: level}
+			var handler slog.Handler
+			switch format {
+			case "text":
+				handler = slog.NewTextHandler(cmd.ErrOrStderr(), options)
+			case "json":
+				handler = slog.NewJSONHandler(cmd.ErrOrStderr(), options)
+			default:
+				return fmt.Errorf("--log-format %q: use text or json", format)
+			}
+			return node.Run(cmd.Context(), cfg, slog.New(handler).With("node", cfg.Name))
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	placeFlags(flags, &cfg)
+	replicationFlags(flags, &cfg.Protocol)
+	historyFlags(flags, &cfg)
+	limitFlags(flags, &cfg)
+	flags.TextVar(&level, "log-level", level, "`level`: debug, info, warn or error")
+	flags.StringVar(&format, "log-format", "text", "text or json")
+	flags.BoolVar(&cfg.Profiling, "enable-pprof", false, "serve Go's profiles at /debug/pprof/ on --http-listen")
+	return cmd
+}
+
+func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
+	hostname, _ := os.Hostname()
+	flags.StringVar(&cfg.Name, "name", hostname, "this node's name, unique in the cluster")
+	flags.StringVar(&cfg.Bucket, "bucket", "", "the cluster's home: s3://BUCKET/PREFIX[?endpoint=http://HOST:PORT]")
+	flags.StringVar(&cfg.DataDir, "data-dir", "", "directory for the local log and the cache")
+	flags.BoolVar(&cfg.ReadOnly, "read-only", false, "serve what the bucket alone holds, and write nothing to it")
+	flags.StringVar(&cfg.ClientListen, "client-listen", "127.0.0.1:2379", "address for etcd clients")
+	flags.StringVar(&cfg.ClientAdvertise, "client-advertise", "", "URL that clients are told (default: from --client-listen)")
+	flags.StringVar(&cfg.PeerListen, "peer-listen", "127.0.0.1:2380", "address for other nodes")
+	flags.StringVar(&cfg.PeerAdvertise, "peer-advertise", "", "address that other nodes dial (default: --peer-listen)")
+	flags.StringVar(&cfg.HTTPListen, "http-listen", "127.0.0.1:2381", "address for metrics and health checks")
+	flags.StringVar(&cfg.PeerTLS.CA, "peer-trusted-ca-file", "", "CA that peers' certificates must come from (default: trust the bucket alone)")
+	flags.StringVar(&cfg.PeerTLS.Cert, "peer-cert-file", "", "this node's certificate for peers")
+	flags.StringVar(&cfg.PeerTLS.Key, "peer-key-file", "", "key of --peer-cert-file")
+}
+
+func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
+	flags.IntVar(&p.Replicas, "replicas", p.Replicas, "most nodes that vote; the rest follow as learners")
+	flags.DurationVar(&p.Lease, "lease", p.Lease, "length of the leader lease")
+	flags.DurationVar(&p.Silence, "leader-timeout", p.Silence, "silence after which a leader counts as lost")
+	flags.DurationVar(&p.FlushInterval, "flush-interval", p.FlushInterval, "how long a write that a quorum holds waits to be uploaded")
+	flags.Int64Var(&p.BacklogBytes, "backlog-bytes", p.BacklogBytes, "writes that the bucket may lack before more are delayed")
+	flags.Int64Var(&p.ChunkBytes, "chunk-bytes", p.ChunkBytes, "size at which a chunk is uploaded without waiting")
+	flags.Int64Var(&p.RecentBytes, "recent-bytes", p.RecentBytes, "newest writes kept in memory for followers and watchers")
+}
+
+func historyFlags(flags *pflag.FlagSet, cfg *node.Config) {
+	p := &cfg.Policy
+	flags.DurationVar(&p.Retention, "retention", archive.DefaultRetention, "how long history is kept unless a client compacts it; 0 is for ever")
+	flags.DurationVar(&p.RestorePeriod, "restore-period", archive.DefaultRestorePeriod, "how far back a restore can go, even past a compaction")
+	flags.DurationVar(&p.DeleteGrace, "delete-grace", archive.DefaultDeleteGrace, "how long an object outlives the last head that named it")
+	flags.Int64Var(&p.SnapshotBytes, "snapshot-bytes", archive.DefaultSnapshotBytes, "least writes between two snapshots")
+	flags.Int64Var(&cfg.CacheBytes, "cache-bytes", 8<<30, "local disk for history read from the bucket")
+}
+
+func limitFlags(flags *pflag.FlagSet, cfg *node.Config) {
+	flags.IntVar(&cfg.API.MaxTxnOps, "max-txn-ops", etcdapi.DefaultMaxTxnOps, "most operations in a transaction")
+	flags.IntVar(&cfg.API.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "largest request")
+	flags.DurationVar(&cfg.Watch.ProgressInterval, "watch-progress-notify-interval", watch.DefaultProgressInterval, "time between progress notices to idle watchers")
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// Submit implements etcdapi.Backend.
+func (m *member) Submit(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	call := replica.NewWrite(p)
+	if err := m.await(ctx, call); err != nil {
+		return store.Verdict{}, err
+	}
+	return call.Verdict, nil
+}
+
+// Sync implements etcdapi.Backend.
+func (m *member) Sync(ctx context.Context) error {
+	if m.await(ctx, replica.NewRead()) != nil {
+		return ctx.Err()
+	}
+	return nil
+}
+
+func (m *member) await(ctx context.Context, call *replica.Call) (err error) {
+	m.do(func() { m.replica.Submit(call) })
+	select {
+	case <-call.Done:
+		return nil
+	case <-ctx.Done():
+	}
+	if m.doAndWait(func() { err = m.replica.Cancel(call) }); err != nil {
+		return fmt.Errorf("%w: %w", err, ctx.Err())
+	}
+	return nil
+}
+
+// MoveLeader implements etcdapi.Backend.
+func (m *member) MoveLeader(ctx context.Context, id uint64) (err error) {
+	before := m.Cluster()
+	i := slices.IndexFunc(before.Members, func(member etcdapi.Member) bool { return member.ID == id })
+	if i < 0 {
+		return errors.New("no such member")
+	}
+	if m.doAndWait(func() { err = m.replica.HandOver(before.Members[i].Name) }); err != nil {
+		return err
+	}
+	for pause(ctx, tickInterval) {
+		switch c := m.Cluster(); {
+		case c.Leader == id:
+			return m.Sync(ctx)
+		case c.Leader != 0 && c.Epoch > before.Epoch:
+			return errors.New("another node took over instead")
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/peer"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/watch"
+)
+
+// Config is all that an operator says about a node.
+type Config struct {
+	Name    string
+	Bucket  string // s3://BUCKET/PREFIX
+	DataDir string
+	// ReadOnly serves what the bucket alone holds, and joins no cluster.
+	ReadOnly bool
+
+	ClientListen    string
+	ClientAdvertise string // a URL; by default made from ClientListen
+	PeerListen      string
+	PeerAdvertise   string // by default PeerListen
+	HTTPListen      string
+	PeerTLS         peer.Files
+	Profiling       bool
+
+	CacheBytes int64
+	Protocol   protocol.Config // Self is filled in at start
+	Policy     archive.Policy
+	API        etcdapi.Options
+	Watch      watch.Options
+}
+
+// A name is part of an object's name, and of log lines.
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
+
+func (c *Config) validate() error {
+	p := &c.Protocol
+	switch {
+	case !validName.MatchString(c.Name):
+		return fmt.Errorf("--name %q: use letters, digits, '.', '_' and '-'", c.Name)
+	case c.Bucket == "":
+		return errors.New("--bucket is required, as s3://BUCKET/PREFIX")
+	case c.DataDir == "" && !c.ReadOnly:
+		return errors.New("--data-dir is required")
+	case p.Replicas < 1 || p.Replicas > head.ReplicasMax:
+		return fmt.Errorf("--replicas %d: must be from 1 to %d", p.Replicas, head.ReplicasMax)
+	case p.Lease < time.Second:
+		return fmt.Errorf("--lease %v: must be at least 1s, and several times what a put to the bucket takes", p.Lease)
+	case p.Silence < 4*p.Heartbeat:
+		return fmt.Errorf("--leader-timeout %v: must be at least %v", p.Silence, 4*p.Heartbeat)
+	case p.FlushInterval <= 0:
+		return fmt.Errorf("--flush-interval %v: must be positive", p.FlushInterval)
+	case p.ChunkBytes <= 0 || p.BacklogBytes <= 0 || p.RecentBytes <= 0:
+		return errors.New("--chunk-bytes, --backlog-bytes and --recent-bytes must be positive")
+	case c.CacheBytes < 0 || c.API.MaxTxnOps < 0 || c.API.MaxRequestBytes < 0:
+		return errors.New("--cache-bytes, --max-txn-ops and --max-request-bytes must not be negative")
+	case c.Policy.Retention < 0 || c.Policy.RestorePeriod < 0 || c.Policy.DeleteGrace < 0:
+		return errors.New("--retention, --restore-period and --delete-grace must not be negative")
+	}
+	return nil
+}
+
+// peerAddress returns where other nodes reach a node that listens at bound.
+func (c *Config) peerAddress(bound net.Addr) (string, error) {
+	address := c.PeerAdvertise
+	if address == "" {
+		address = bound.String()
+	}
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", fmt.Errorf("--peer-advertise: %w", err)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return "", fmt.Errorf("other nodes cannot dial %s: give --peer-advertise an address that they can", address)
+	}
+	return address, nil
+}
+
+// clientURL returns where clients reach a node that listens for them at bound.
+// If that is every address, the one that peers use is the best guess.
+func (c *Config) clientURL(bound net.Addr, peerAddress string) string {
+	if c.ClientAdvertise != "" {
+		return c.ClientAdvertise
+	}
+	host, port, _ := net.SplitHostPort(bound.String())
+	if peerHost, _, err := net.SplitHostPort(peerAddress); err == nil && net.ParseIP(host).IsUnspecified() {
+		host = peerHost
+	}
+	return "http://" + net.JoinHostPort(host, port)
+}

@@ -1,0 +1,129 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wire"
+)
+
+const (
+	// A request to the bucket that takes longer than this has hung.
+	requestTimeout = 10 * time.Second
+	chunkTimeout   = 30 * time.Second
+)
+
+// env is the member as its replica sees it. Its methods run inside a step.
+type env member
+
+func (e *env) Send(to string, msg protocol.Message) {
+	frames := wire.Encode(msg)
+	if earlier := e.outboxes[to]; earlier != nil {
+		frames = append(earlier, frames...)
+	}
+	e.outboxes[to] = frames
+}
+
+func (e *env) Meet(n head.Node) { e.transport.Meet(n.Name, n.PeerAddress) }
+
+func (e *env) Forget(name string) {
+	e.transport.Forget(name)
+	delete(e.roster.others, name)
+	delete(e.roster.up, name)
+}
+
+func (e *env) HeadChanged(h head.Head) {
+	e.head.Store(&h)
+	e.history.SetHead(h)
+}
+
+func (e *env) Publish(state *store.State, record entry.Record) { e.history.Publish(state, record) }
+
+func (e *env) Reset(state *store.State) { e.history.Reset(state) }
+
+// ask makes a request on a goroutine of its own, and feeds the answer back as an input.
+func ask[T any](e *env, timeout time.Duration, done func(T, error), request func(context.Context) (T, error)) {
+	e.requests = append(e.requests, func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		answer, err := request(ctx)
+		(*member)(e).do(func() { done(answer, err) })
+	})
+}
+
+func (e *env) ReadHead(done func(head.Version, error)) {
+	ask(e, requestTimeout, done, e.archive.ReadHead)
+}
+
+func (e *env) PutHead(h head.Head, over string, done func(string, error)) {
+	ask(e, requestTimeout, done, func(ctx context.Context) (string, error) {
+		return e.archive.PutHead(bucket.WithGuard(ctx, e.permit.checkHead), h, over)
+	})
+}
+
+func (e *env) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, done func(head.Chunk, error)) {
+	ask(e, chunkTimeout, done, func(ctx context.Context) (head.Chunk, error) {
+		return e.archive.PutChunk(e.permit.guardData(ctx, epoch), epoch, after, records)
+	})
+}
+
+func (e *env) PutNode(n head.Node, done func(error)) {
+	n.PeerAddress, n.ClientURL, n.PeerKey = e.peers.Self.Address, e.peers.Self.ClientURL, e.peers.Credentials.Fingerprint()
+	ask(e, requestTimeout, func(_ any, err error) { done(err) }, func(ctx context.Context) (any, error) {
+		return nil, e.archive.PutNode(ctx, n)
+	})
+}
+
+func (e *env) ReadNodes(known []string, done func([]head.Node, error)) {
+	ask(e, requestTimeout, done, func(ctx context.Context) ([]head.Node, error) { return e.archive.ReadNodes(ctx, known) })
+}
+
+func (e *env) Restore(from *store.State, done func(*store.State, head.Version, error)) {
+	e.requests = append(e.requests, func(ctx context.Context) {
+		state, v, err := e.archive.Restore(ctx, from)
+		if err == nil && v.Cluster != e.peers.Cluster {
+			err = fmt.Errorf("the bucket now holds cluster %x, not this node's %x", v.Cluster, e.peers.Cluster)
+		}
+		(*member)(e).do(func() { done(state, v, err) })
+	})
+}
+
+var errNoPermit = errors.New("this node cannot be sure that it holds the leader lease")
+
+// A permit is the replica's protocol.Permit, for goroutines outside its steps.
+type permit struct {
+	head, data atomic.Int64
+	epoch      atomic.Uint64
+}
+
+func (p *permit) set(next protocol.Permit) {
+	p.head.Store(int64(next.Head))
+	p.epoch.Store(uint64(next.Epoch))
+	p.data.Store(int64(next.Data))
+}
+
+func (p *permit) checkHead() error {
+	if int64(monotonic()) >= p.head.Load() {
+		return errNoPermit
+	}
+	return nil
+}
+
+// guardData returns a context under which puts and deletes leave the process
+// only while it leads epoch.
+func (p *permit) guardData(ctx context.Context, epoch entry.Epoch) context.Context {
+	return bucket.WithGuard(ctx, func() error {
+		if int64(monotonic()) >= p.data.Load() || p.epoch.Load() != uint64(epoch) {
+			return errNoPermit
+		}
+		return nil
+	})
+}

@@ -1,0 +1,125 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/codec"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/peer"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/wal"
+)
+
+// join opens the local log, checks that it and the bucket belong together, and
+// returns the node as a member of the bucket's cluster.
+func (p *parts) join(ctx context.Context) (_ role, err error) {
+	credentials, err := peer.NewCredentials(p.PeerTLS)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := listen("--peer-listen", p.PeerListen)
+	if err != nil {
+		return nil, err
+	}
+	defer closeOnError(&err, listener.Close)
+	self := peer.Identity{Member: head.Member{Name: p.Name, Incarnation: entry.Incarnation(randomID())}}
+	if self.Address, err = p.peerAddress(listener.Addr()); err != nil {
+		return nil, err
+	}
+	self.ClientURL = p.clientURL(p.clientAddr, self.Address)
+	p.Protocol.Self = self.Member
+
+	log, local, err := wal.Open(wal.OS, p.DataDir, wal.Options{Node: p.Name, Incarnation: self.Incarnation})
+	if err != nil {
+		return nil, fmt.Errorf("--data-dir %s: %w", p.DataDir, err)
+	}
+	defer closeOnError(&err, log.Close)
+	if local.Damage != nil {
+		p.logger.Error("the local log is damaged; this node starts as if its disk were empty", "error", local.Damage)
+	}
+	p.openHistory()
+	start := protocol.Start{Base: local.Base, Entries: local.Entries, Incarnations: local.Incarnations}
+	if start.Head, err = p.findCluster(ctx, local.Cluster != 0); err != nil {
+		return nil, fmt.Errorf("--bucket %s: %w", p.Bucket, err)
+	}
+	if err := log.Bind(start.Head.Cluster); err != nil {
+		return nil, fmt.Errorf("--data-dir %s: %w", p.DataDir, err)
+	}
+	if err := start.Check(); err != nil {
+		return nil, fmt.Errorf("--data-dir %s: %w; to go on from this bucket, start with an empty directory", p.DataDir, err)
+	}
+	p.logger.Info("starting", "process", self.Member, "cluster", fmt.Sprintf("%x", start.Head.Cluster), "peers", self.Address)
+	return newMember(p, log, start, peer.Config{Self: self, Listener: listener, Credentials: credentials}), nil
+}
+
+func closeOnError(err *error, close func() error) {
+	if *err != nil {
+		close()
+	}
+}
+
+func randomID() uint64 { return max(rand.Uint64(), 1) }
+
+// findCluster returns the head of a bucket that is fit for use, founding a
+// cluster in it if it has none and the data directory has never had one.
+func (p *parts) findCluster(ctx context.Context, hadCluster bool) (v head.Version, err error) {
+	checks, checking := errgroup.WithContext(ctx)
+	checks.Go(func() error { return p.persist(checking, func() error { return bucket.Probe(checking, p.bucket) }) })
+	checks.Go(func() (err error) {
+		v, err = p.awaitHead(checking)
+		return err
+	})
+	if err := checks.Wait(); err != nil || v.Counter != 0 {
+		return v, err
+	}
+	if hadCluster {
+		return v, errors.New("it holds no cluster, but the data directory belongs to another cluster; check the URL, or start with an empty directory")
+	}
+	first := p.Protocol.Found(randomID(), time.Now().UnixMilli())
+	err = p.persist(ctx, func() (err error) {
+		if etag, err := p.archive.PutHead(ctx, first, ""); err == nil {
+			v = head.Version{Head: first, ETag: etag}
+			return nil
+		}
+		// This put or another node's may have landed all the same.
+		if v, err = p.archive.ReadHead(ctx); err == nil && v.Counter == 0 {
+			return errors.New("the first head cannot be put")
+		}
+		return err
+	})
+	return v, err
+}
+
+func (p *parts) awaitHead(ctx context.Context) (v head.Version, err error) {
+	err = p.persist(ctx, func() (err error) {
+		v, err = p.archive.ReadHead(ctx)
+		return err
+	})
+	return v, err
+}
+
+// persist tries until the bucket answers, or says something that will not change.
+func (p *parts) persist(ctx context.Context, try func() error) error {
+	for wait := 50 * time.Millisecond; ; wait = min(2*wait, 2*time.Second) {
+		err := try()
+		for _, final := range []error{nil, bucket.ErrNoBucket, bucket.ErrUnsafe, codec.ErrCorrupt, codec.ErrUnknownVersion} {
+			if errors.Is(err, final) {
+				return err
+			}
+		}
+		if wait > time.Second {
+			p.logger.Warn("waiting for the bucket", "error", err)
+		}
+		if !pause(ctx, wait) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/peer"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/wal"
+	"github.com/cairn-kv/cairn/internal/wire"
+)
+
+// tickInterval is how often the replica is stepped when nothing happens.
+const tickInterval = 10 * time.Millisecond
+
+// A member drives a replica: it turns sockets, disk, bucket and clock into the
+// replica's inputs, and carries out what the replica asks for.
+//
+// Steps run one at a time, on whichever goroutine brings an input while none is
+// running. So a write at low load reaches the followers' sockets without being
+// handed to another goroutine, and under load inputs pile up behind a step and
+// share the next, with one write to each socket for all of them.
+type member struct {
+	*parts
+	peers     peer.Config
+	transport *peer.Transport
+	log       *wal.Log
+	logWrites chan logWrite
+
+	inboxMu  sync.Mutex // guards the next two
+	inbox    []func()
+	stepping bool
+	backlog  chan struct{} // hands the turn to step to run's goroutine
+
+	// Only a step touches these.
+	replica  *replica.Replica
+	spare    []func()
+	outboxes map[string][][]byte
+	requests []func(context.Context) // to the bucket, to start when the step ends
+	roster   roster
+	keeper   keeper
+
+	running context.Context
+	tasks   sync.WaitGroup
+	permit  permit
+	head    atomic.Pointer[head.Head]
+	view    atomic.Pointer[view]
+}
+
+func newMember(p *parts, log *wal.Log, start protocol.Start, peers peer.Config) *member {
+	m := &member{
+		parts: p, peers: peers, log: log,
+		logWrites: make(chan logWrite, 1),
+		backlog:   make(chan struct{}, 1),
+		stepping:  true, // until run begins
+		outboxes:  map[string][][]byte{},
+		roster:    newRoster(peers.Self),
+	}
+	m.peers.Cluster, m.peers.Logger = start.Head.Cluster, p.logger
+	m.replica = replica.New(p.Protocol, (*env)(m), p.logger, start, now())
+	m.publishView()
+	return m
+}
+
+func (m *member) run(ctx context.Context) {
+	m.running = ctx
+	m.startTransport()
+	m.tasks.Go(func() { m.writeLog(ctx) })
+	m.tasks.Go(func() { every(ctx, 100*time.Millisecond, m.prepareLog) })
+	ticks := time.NewTicker(tickInterval)
+	defer ticks.Stop()
+
+	// This goroutine ends holding the turn, so that no step runs after it.
+	for ctx.Err() == nil {
+		if m.step() {
+			continue
+		}
+		for turn := false; !turn; {
+			select {
+			case <-m.backlog:
+				turn = true
+			case <-ticks.C:
+				turn = m.enqueue(nil)
+			}
+		}
+	}
+	m.transport.Close()
+	m.tasks.Wait()
+	if err := m.log.Close(); err != nil {
+		m.logger.Error("closing the local log", "error", err)
+	}
+}
+
+// enqueue adds an input, and reports whether the caller now has the turn to step.
+func (m *member) enqueue(input func()) (turn bool) {
+	m.inboxMu.Lock()
+	defer m.inboxMu.Unlock()
+	if input != nil {
+		m.inbox = append(m.inbox, input)
+	}
+	turn, m.stepping = !m.stepping, true
+	return turn
+}
+
+// do has input run in a step, now or soon. The caller runs one step at most, so
+// that it is not kept from its own work by other people's.
+func (m *member) do(input func()) {
+	if m.enqueue(input) && m.step() {
+		m.backlog <- struct{}{}
+	}
+}
+
+// doAndWait is do, returning once input has run. It needs run to be running.
+func (m *member) doAndWait(input func()) {
+	done := make(chan struct{})
+	m.do(func() {
+		input()
+		close(done)
+	})
+	<-done
+}
+
+// step runs the inputs that wait. It keeps the turn if more came meanwhile.
+func (m *member) step() (more bool) {
+	m.inboxMu.Lock()
+	inputs := m.inbox
+	m.inbox = m.spare
+	m.inboxMu.Unlock()
+
+	// The clock is read after the inputs have arrived, as a lease read needs.
+	at := now()
+	m.replica.Step(at, func() {
+		for _, input := range inputs {
+			input()
+		}
+	})
+	clear(inputs)
+	m.spare = inputs[:0]
+	m.carryOut()
+	m.refreshView(at.Instant)
+
+	m.inboxMu.Lock()
+	defer m.inboxMu.Unlock()
+	m.stepping = len(m.inbox) > 0
+	return m.stepping
+}
+
+// carryOut sends what a step left in the outboxes, and starts its requests.
+func (m *member) carryOut() {
+	for name, frames := range m.outboxes {
+		m.transport.Send(name, frames...)
+	}
+	clear(m.outboxes)
+	m.permit.set(m.replica.Permit())
+	for _, request := range m.requests {
+		m.tasks.Go(func() { request(m.running) })
+	}
+	m.requests = nil
+}
+
+func (m *member) startTransport() {
+	c := m.peers
+	c.Lookup = m.archive.ReadNode
+	c.Hello = func(id peer.Identity) { m.do(func() { m.roster.others[id.Name] = id }) }
+	c.Up = func(name string) { m.do(func() { m.roster.up[name] = true; m.replica.PeerUp(name) }) }
+	c.Down = func(name string, refused bool) {
+		m.do(func() {
+			if refused {
+				delete(m.roster.up, name)
+			}
+			m.replica.PeerDown(name, refused)
+		})
+	}
+	c.Receive = func(from head.Member, frames [][]byte) {
+		messages, err := wire.Decode(frames)
+		if err != nil {
+			m.logger.Error("dropping messages that cannot be read", "from", from, "error", err)
+			return
+		}
+		m.do(func() {
+			for _, msg := range messages {
+				m.replica.Receive(from, msg)
+			}
+		})
+	}
+	m.transport = peer.Start(c)
+}
+
+func (m *member) leave(ctx context.Context) error {
+	m.do(m.replica.Leave)
+	for left := false; pause(ctx, tickInterval); {
+		if m.doAndWait(func() { left = m.replica.Left() }); left {
+			m.logger.Info("left the cluster")
+			return nil
+		}
+	}
+	return fmt.Errorf("stopped without leaving the cluster, which may need this node's disk; it was waiting for %s", m.waitingFor())
+}
+
+func (m *member) waitingFor() string {
+	if s := m.Status(); s.WaitingFor != "" {
+		return s.WaitingFor
+	}
+	return "the bucket"
+}

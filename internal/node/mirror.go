@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wal"
+)
+
+// mirrorInterval is how often a read-only node looks for a newer tip.
+const mirrorInterval = time.Second
+
+// A mirror serves the bucket's tip, and follows it. It writes nothing.
+type mirror struct {
+	*parts
+	lock io.Closer // on the data directory, if there is one
+	head atomic.Pointer[head.Head]
+}
+
+func (p *parts) mirror(ctx context.Context) (_ role, err error) {
+	m := &mirror{parts: p, lock: io.NopCloser(nil)}
+	if p.DataDir != "" {
+		if m.lock, err = wal.OS.Lock(p.DataDir); err != nil {
+			return nil, fmt.Errorf("--data-dir %s: %w", p.DataDir, err)
+		}
+	}
+	defer closeOnError(&err, m.lock.Close)
+	p.openHistory()
+	v, err := p.awaitHead(ctx)
+	if err == nil && v.Counter == 0 {
+		err = errors.New("it holds no cluster")
+	}
+	if err == nil {
+		m.head.Store(&v.Head)
+		err = p.persist(ctx, func() error { return m.catchUp(ctx) })
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--bucket %s: %w", p.Bucket, err)
+	}
+	return m, nil
+}
+
+func (m *mirror) run(ctx context.Context) {
+	defer m.lock.Close()
+	every(ctx, mirrorInterval, func() {
+		if err := m.catchUp(ctx); err != nil && ctx.Err() == nil {
+			m.logger.Warn("cannot follow the bucket", "error", err)
+		}
+	})
+}
+
+func (m *mirror) catchUp(ctx context.Context) error {
+	before, known := m.history.Current(), m.head.Load()
+	state, v, err := m.archive.Restore(ctx, before)
+	if err != nil {
+		return err
+	}
+	if v.Cluster != known.Cluster || v.Counter < known.Counter {
+		return errors.New("the bucket's head has been replaced by an older one, or another cluster's")
+	}
+	m.head.Store(&v.Head)
+	m.history.SetHead(v.Head)
+	if before == nil || state.Position() != before.Position() {
+		m.history.Reset(state)
+	}
+	return nil
+}
+
+func (m *mirror) leave(context.Context) error { return nil }
+
+func (m *mirror) Status() protocol.Status {
+	h := m.head.Load()
+	return protocol.Status{Head: *h, Ready: true, Standing: protocol.Spare, Last: h.Tip, Committed: h.Tip.Index}
+}
+
+func (m *mirror) Submit(context.Context, store.Proposal) (store.Verdict, error) {
+	return store.Verdict{}, fmt.Errorf("%w: %w", store.ErrRefused, store.ErrReadOnly)
+}
+
+func (m *mirror) Sync(context.Context) error { return nil }
+
+// Cluster shows the mirror as a cluster of one that it leads, since clients take
+// a node without a leader to be unhealthy.
+func (m *mirror) Cluster() etcdapi.Cluster {
+	h, id := m.head.Load(), etcdapi.MemberID(m.Name)
+	self := etcdapi.Member{ID: id, Name: m.Name, ClientURL: m.clientURL(m.clientAddr, "")}
+	return etcdapi.Cluster{ID: h.Cluster, Self: id, Leader: id, Epoch: h.Epoch, Members: []etcdapi.Member{self}}
+}
+
+func (m *mirror) Leaderless() <-chan struct{} { return nil }
+
+func (m *mirror) MoveLeader(context.Context, uint64) error { return store.ErrReadOnly }

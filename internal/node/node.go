@@ -1,0 +1,151 @@
+// Package node is one running node. It wires the packages below it to real
+// sockets, disks and clocks, and owns their goroutines.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/history"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/watch"
+)
+
+const (
+	// drainTimeout is how long a stopping node lets its clients' calls finish.
+	drainTimeout = 5 * time.Second
+	// leaveTimeout is how long it then tries to leave the cluster cleanly.
+	leaveTimeout = 20 * time.Second
+)
+
+// A role is how a node comes by its history: as a member of the cluster, or from
+// the bucket alone.
+type role interface {
+	etcdapi.Backend
+	Status() protocol.Status
+	// run does the role's work until ctx ends.
+	run(ctx context.Context)
+	// leave returns once nothing depends on the node, while run goes on.
+	leave(ctx context.Context) error
+}
+
+// parts are what both roles are built from.
+type parts struct {
+	Config
+	logger     *slog.Logger
+	bucket     bucket.Bucket
+	clientAddr net.Addr
+	archive    *archive.Archive
+	history    *history.History
+}
+
+// Run serves until ctx ends, and then stops cleanly.
+func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
+	if err := cfg.validate(); err != nil {
+		return err
+	}
+	clients, err := listen("--client-listen", cfg.ClientListen)
+	if err != nil {
+		return err
+	}
+	defer clients.Close()
+	admin, err := startAdmin(cfg)
+	if err != nil {
+		return err
+	}
+	defer admin.close()
+	p := &parts{Config: cfg, logger: logger, clientAddr: clients.Addr()}
+	if p.bucket, err = s3.Open(ctx, cfg.Bucket); err != nil {
+		return err
+	}
+
+	start := p.join
+	if cfg.ReadOnly {
+		start = p.mirror
+	}
+	r, err := start(ctx)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	admin.observe(r)
+	return p.serve(ctx, r, clients)
+}
+
+func listen(flag, address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", flag, err)
+	}
+	return listener, nil
+}
+
+// openHistory must wait until the data directory is locked: it empties the cache.
+func (p *parts) openHistory() {
+	options := archive.Options{Logger: p.logger}
+	if p.DataDir != "" {
+		options.CacheDir, options.CacheBytes = filepath.Join(p.DataDir, "cache"), p.CacheBytes
+	}
+	p.archive = archive.New(p.bucket, options)
+	// History's records are the log's entries and, as large again, what they replaced.
+	p.history = history.New(p.archive, history.Options{RecentBytes: 2 * p.Protocol.RecentBytes, Logger: p.logger})
+}
+
+func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
+	hub := watch.NewHub(p.history, p.Watch)
+	api := etcdapi.New(r, p.history, hub, p.API)
+
+	// All of this outlives ctx: stopping cleanly takes a working node.
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stop()
+	for _, run := range []func(context.Context){r.run, p.history.Run, hub.Run, paceCollector} {
+		tasks.Go(func() { run(running) })
+	}
+	served := make(chan error, 1)
+	tasks.Go(func() { served <- api.Serve(clients) })
+	p.logger.Info("listening", "clients", clients.Addr())
+
+	var failure error
+	select {
+	case failure = <-served:
+	case <-ctx.Done():
+	}
+	p.logger.Info("stopping")
+	draining, cancel := context.WithTimeout(running, drainTimeout)
+	defer cancel()
+	api.Stop(draining)
+	leaving, cancel := context.WithTimeout(running, leaveTimeout)
+	defer cancel()
+	return errors.Join(failure, r.leave(leaving))
+}
+
+// pause waits for d, and reports false if ctx ended first.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// every calls f at each interval until ctx ends.
+func every(ctx context.Context, interval time.Duration, f func()) {
+	for pause(ctx, interval) {
+		f()
+	}
+}

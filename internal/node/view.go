@@ -1,0 +1,100 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/peer"
+	"github.com/cairn-kv/cairn/internal/protocol"
+)
+
+const (
+	// viewInterval is how stale a view may be, apart from who leads.
+	viewInterval = 50 * time.Millisecond
+	// leaderlessAfter is long enough that a failover does not end the streams
+	// that require a leader.
+	leaderlessAfter = 3 * time.Second
+)
+
+// A view is what the rest of the node may know of the replica without a step.
+type view struct {
+	at         protocol.Instant
+	route      protocol.Route
+	status     protocol.Status
+	cluster    etcdapi.Cluster
+	ledAt      protocol.Instant // when there last was a leader
+	leaderless chan struct{}
+	isClosed   bool
+}
+
+// A roster is who else has introduced itself, and who still listens.
+type roster struct {
+	self   peer.Identity
+	others map[string]peer.Identity
+	up     map[string]bool
+}
+
+func newRoster(self peer.Identity) roster {
+	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}}
+}
+
+func (r *roster) members(h *head.Head) []etcdapi.Member {
+	listed := map[string]peer.Identity{r.self.Name: r.self}
+	voting := map[string]bool{h.Holder.Name: true}
+	for _, v := range h.Voters {
+		voting[v.Name] = true
+	}
+	for name, id := range r.others {
+		if r.up[name] || voting[name] {
+			listed[name] = id
+		}
+	}
+	var members []etcdapi.Member
+	for _, name := range slices.Sorted(maps.Keys(listed)) {
+		id := listed[name]
+		members = append(members, etcdapi.Member{
+			ID: etcdapi.MemberID(name), Name: name, PeerURL: "https://" + id.Address, ClientURL: id.ClientURL, Learner: !voting[name],
+		})
+	}
+	return members
+}
+
+func (m *member) refreshView(at protocol.Instant) {
+	if v := m.view.Load(); at >= v.at+viewInterval || v.route != m.replica.Route() {
+		m.publishView()
+		m.tendKeeper()
+	}
+}
+
+func (m *member) publishView() {
+	s := m.replica.Status()
+	v := &view{at: monotonic(), route: m.replica.Route(), status: s}
+	v.cluster = etcdapi.Cluster{ID: s.Head.Cluster, Self: etcdapi.MemberID(m.Name), Epoch: s.Head.Epoch, Members: m.roster.members(&s.Head)}
+	if s.Leader != "" {
+		v.cluster.Leader = etcdapi.MemberID(s.Leader)
+	}
+	switch old := m.view.Load(); {
+	case old == nil || s.Leader != "" && old.isClosed:
+		v.ledAt, v.leaderless = v.at, make(chan struct{})
+	case s.Leader != "":
+		v.ledAt, v.leaderless = v.at, old.leaderless
+	default:
+		v.ledAt, v.leaderless, v.isClosed = old.ledAt, old.leaderless, v.at >= old.ledAt+leaderlessAfter
+		if v.isClosed && !old.isClosed {
+			close(v.leaderless)
+		}
+	}
+	m.view.Store(v)
+}
+
+// Status returns the replica's status of a moment ago.
+func (m *member) Status() protocol.Status { return m.view.Load().status }
+
+// Cluster implements etcdapi.Backend.
+func (m *member) Cluster() etcdapi.Cluster { return m.view.Load().cluster }
+
+// Leaderless implements etcdapi.Backend.
+func (m *member) Leaderless() <-chan struct{} { return m.view.Load().leaderless }
