@@ -8,13 +8,16 @@ package relay
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/tidwall/btree"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/bench/internal/wire"
@@ -76,6 +79,13 @@ func (r *relay) read(request *pb.RangeRequest) *pb.RangeResponse {
 }
 
 func (r *relay) Txn(_ context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	// Waking a goroutine can take a system call, which is too slow for under the lock.
+	var told []*stream
+	defer func() {
+		for _, s := range told {
+			s.wake()
+		}
+	}()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, compare := range request.Compare {
@@ -89,29 +99,50 @@ func (r *relay) Txn(_ context.Context, request *pb.TxnRequest) (*pb.TxnResponse,
 	for _, op := range request.Success {
 		kv := &mvccpb.KeyValue{Key: op.GetRequestPut().GetKey(), Value: op.GetRequestPut().GetValue(), ModRevision: r.revision}
 		previous, _ := r.keys.Set(string(kv.Key), kv)
-		r.announce(kv, previous)
+		told = r.announce(kv, previous, told)
 	}
 	return &pb.TxnResponse{Header: &pb.ResponseHeader{Revision: r.revision}, Succeeded: true}, nil
 }
 
-// announce encodes a change at most twice, however many watch it.
-func (r *relay) announce(kv, previous *mvccpb.KeyValue) {
-	var plain, withPrevious []byte
+// announce queues a change for its watchers, and appends their streams to told.
+func (r *relay) announce(kv, previous *mvccpb.KeyValue, told []*stream) []*stream {
+	plain, withPrevious := &change{kv: kv}, &change{kv: kv, previous: previous}
 	for i, c := range kv.Key {
 		if c != '/' && i < len(kv.Key)-1 {
 			continue
 		}
 		for _, w := range r.watchers[string(kv.Key[:i+1])] {
-			encoded, event := &plain, mvccpb.Event{Kv: kv}
 			if w.prevKV {
-				encoded, event.PrevKv = &withPrevious, previous
+				w.stream.enqueue(delivery{w.id, withPrevious})
+			} else {
+				w.stream.enqueue(delivery{w.id, plain})
 			}
-			if *encoded == nil {
-				*encoded = encode(&pb.WatchResponse{Events: []*mvccpb.Event{{Kv: event.Kv, PrevKv: event.PrevKv}}})
-			}
-			w.stream.enqueue(wire.Encoded{w.id, *encoded})
+			told = append(told, w.stream)
 		}
 	}
+	return told
+}
+
+// A change is encoded once, by the first stream to send it.
+type change struct {
+	kv, previous *mvccpb.KeyValue
+	once         sync.Once
+	encoded      []byte
+}
+
+// A delivery is the start of a response, and the change that follows it, if any.
+type delivery struct {
+	start  []byte
+	change *change
+}
+
+func (d delivery) encoded() wire.Encoded {
+	c := d.change
+	if c == nil {
+		return wire.Encoded{d.start}
+	}
+	c.once.Do(func() { c.encoded = encode(&pb.WatchResponse{Events: []*mvccpb.Event{{Kv: c.kv, PrevKv: c.previous}}}) })
+	return wire.Encoded{d.start, c.encoded}
 }
 
 func encode(response *pb.WatchResponse) []byte {
@@ -122,37 +153,65 @@ func encode(response *pb.WatchResponse) []byte {
 	return b
 }
 
-// queueMax bounds a stream's unsent responses. At the bound every write waits.
-const queueMax = 4096
+// queueMax bounds a stream's unsent responses. One that reaches it is ended.
+const queueMax = 1 << 20
 
 type stream struct {
-	queue chan wire.Encoded
-	done  <-chan struct{}
+	ready    chan struct{}
+	prefixes []string // guarded by the relay's lock
+
+	mu    sync.Mutex // guards queue
+	queue []delivery
 }
 
-func (s *stream) enqueue(response wire.Encoded) {
+func (s *stream) enqueue(d delivery) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.queue) < queueMax {
+		s.queue = append(s.queue, d)
+	}
+}
+
+func (s *stream) wake() {
 	select {
-	case s.queue <- response:
-	case <-s.done:
+	case s.ready <- struct{}{}:
+	default:
 	}
 }
 
 func (r *relay) Watch(server pb.Watch_WatchServer) error {
-	s := &stream{make(chan wire.Encoded, queueMax), server.Context().Done()}
+	s := &stream{ready: make(chan struct{}, 1)}
+	defer r.forget(s)
 	go func() {
 		for request, err := server.Recv(); err == nil; request, err = server.Recv() {
 			r.create(s, request.GetCreateRequest())
+			s.wake()
 		}
 	}()
-	for {
-		select {
-		case response := <-s.queue:
-			if err := server.SendMsg(response); err != nil {
+	for batch := []delivery(nil); len(batch) < queueMax; {
+		for _, d := range batch {
+			if err := server.SendMsg(d.encoded()); err != nil {
 				return err
 			}
-		case <-s.done:
+		}
+		clear(batch)
+		select {
+		case <-s.ready:
+		case <-server.Context().Done():
 			return nil
 		}
+		s.mu.Lock()
+		batch, s.queue = s.queue, batch[:0]
+		s.mu.Unlock()
+	}
+	return status.Error(codes.ResourceExhausted, "the client reads too slowly")
+}
+
+func (r *relay) forget(s *stream) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, prefix := range s.prefixes {
+		r.watchers[prefix] = slices.DeleteFunc(r.watchers[prefix], func(w watcher) bool { return w.stream == s })
 	}
 }
 
@@ -165,6 +224,7 @@ func (r *relay) create(s *stream, request *pb.WatchCreateRequest) {
 	} else {
 		w := watcher{s, wire.AppendWatchID(nil, request.WatchId), request.PrevKv}
 		r.watchers[string(request.Key)] = append(r.watchers[string(request.Key)], w)
+		s.prefixes = append(s.prefixes, string(request.Key))
 	}
-	s.enqueue(wire.Encoded{encode(response)})
+	s.enqueue(delivery{start: encode(response)})
 }
