@@ -3,15 +3,14 @@ package floor
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/wire"
 	"github.com/cairn-kv/cairn/internal/bucket"
 )
@@ -98,19 +97,9 @@ func push(_ any, stream grpc.ServerStream) error {
 }
 
 func pull(ctx context.Context, address string, bytes int64) error {
-	conn, err := load.Dial(address)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, "/floor/Push", grpc.WaitForReady(true))
-	if err == nil {
-		err = stream.SendMsg(wrapperspb.Int64(bytes))
-	}
-	for err == nil {
-		err = stream.RecvMsg(wire.Sink(func([]byte) {}))
-	}
-	if err == io.EOF {
+	call := wire.Call{Method: "/floor/Push", Requests: []proto.Message{wrapperspb.Int64(bytes)}}
+	err := call.Stream(ctx, address, func(message []byte) { bytes -= int64(len(message)) })
+	if bytes == 0 {
 		return nil
 	}
 	return err

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -9,7 +8,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/bench/internal/wire"
@@ -104,31 +102,19 @@ func (a *Audience) Join() {
 
 // follow resumes a link's watchers on one endpoint, until the stream breaks.
 func (a *Audience) follow(l *link, endpoint string) error {
-	conn, err := Dial(endpoint)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(a.g.ctx, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataHasLeader))
-	defer cancel()
-	stream, err := pb.NewWatchClient(conn).Watch(ctx)
-	if err != nil {
-		return err
-	}
+	call := wire.Call{Method: pb.Watch_Watch_FullMethodName, Metadata: map[string]string{rpctypes.MetadataRequireLeaderKey: rpctypes.MetadataHasLeader}}
 	for i, w := range l.watchers {
 		create := &pb.WatchCreateRequest{WatchId: int64(i + 1), Key: w.Prefix, RangeEnd: w.RangeEnd(), PrevKv: w.PrevKV, StartRevision: w.last.Load() + 1}
-		if stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}) != nil {
-			break // receiving tells why
-		}
+		call.Requests = append(call.Requests, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 	}
 	var response wire.WatchResponse
-	var sink any = wire.Sink(func(message []byte) {
+	err := call.Stream(a.g.ctx, endpoint, func(message []byte) {
 		if err := a.receive(l, message, &response); err != nil {
 			a.g.fail(fmt.Errorf("watching on %s: %w", endpoint, err))
 		}
 	})
-	for err == nil {
-		err = stream.RecvMsg(sink)
+	if errors.Is(err, wire.ErrCallTooLarge) {
+		a.g.fail(err)
 	}
 	return err
 }

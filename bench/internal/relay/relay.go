@@ -23,10 +23,8 @@ import (
 	"github.com/cairn-kv/cairn/bench/internal/wire"
 )
 
-const (
-	windowBytes   = 4 << 20
-	streamWorkers = 64
-)
+// streamWorkers spare most requests a new goroutine.
+const streamWorkers = 64
 
 type relay struct {
 	pb.UnimplementedKVServer
@@ -48,7 +46,7 @@ type watcher struct {
 func NewServer(options ...grpc.ServerOption) *grpc.Server {
 	s := grpc.NewServer(append(options,
 		grpc.ForceServerCodecV2(wire.Codec), grpc.NumStreamWorkers(streamWorkers),
-		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes),
+		grpc.StaticStreamWindowSize(wire.WindowBytes), grpc.StaticConnWindowSize(wire.WindowBytes),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 1}))...)
 	r := &relay{revision: 1, watchers: map[string][]watcher{}}
 	pb.RegisterKVServer(s, r)

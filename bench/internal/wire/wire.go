@@ -1,10 +1,9 @@
-// Package wire moves watch responses through gRPC without building their
-// generated structs, which would cost more than the rest of a delivery.
+// Package wire moves watch responses at the least cost: it sends them already
+// encoded, receives them straight from the socket, and parses them in place.
 package wire
 
 import (
 	"errors"
-	"sync"
 
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
@@ -18,12 +17,10 @@ type Encoded [][]byte
 // A Sink receives a message's bytes, which are valid only during the call.
 type Sink func(message []byte)
 
-// Codec is gRPC's protobuf codec, except that it also takes Encoded and Sink.
+// Codec is gRPC's protobuf codec, except that it also sends Encoded.
 var Codec encoding.CodecV2 = codec{encoding.GetCodecV2(proto.Name)}
 
 type codec struct{ encoding.CodecV2 }
-
-var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
 func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 	pieces, ok := v.(Encoded)
@@ -35,25 +32,6 @@ func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 		out[i] = mem.SliceBuffer(piece)
 	}
 	return out, nil
-}
-
-func (c codec) Unmarshal(data mem.BufferSlice, v any) error {
-	sink, ok := v.(Sink)
-	if !ok {
-		return c.CodecV2.Unmarshal(data, v)
-	}
-	if len(data) == 1 {
-		sink(data[0].ReadOnlyData())
-		return nil
-	}
-	whole := scratch.Get().(*[]byte)
-	defer scratch.Put(whole)
-	*whole = (*whole)[:0]
-	for _, piece := range data {
-		*whole = append(*whole, piece.ReadOnlyData()...)
-	}
-	sink(*whole)
-	return nil
 }
 
 // A WatchResponse holds the parts of etcd's message that the checker needs.

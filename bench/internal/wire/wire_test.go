@@ -2,6 +2,8 @@ package wire
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -59,6 +61,25 @@ func BenchmarkParse(b *testing.B) {
 	b.Run("generated", func(b *testing.B) {
 		for b.Loop() {
 			_ = proto.Unmarshal(message, new(pb.WatchResponse))
+		}
+	})
+}
+
+func FuzzMessagesSurviveAnyFraming(f *testing.F) {
+	f.Add([]byte("one,,three,and a fourth that is longer"), uint8(0))
+	f.Add([]byte("one,,three,and a fourth that is longer"), uint8(11))
+	f.Fuzz(func(t *testing.T, list []byte, frameBytes uint8) {
+		var body []byte
+		for message := range bytes.SplitSeq(list, []byte(",")) {
+			body = append(binary.BigEndian.AppendUint32(append(body, 0), uint32(len(message))), message...)
+		}
+		var got [][]byte
+		s := stream{sink: func(message []byte) { got = append(got, bytes.Clone(message)) }}
+		for frame := range slices.Chunk(body, 1+int(frameBytes)) {
+			s.receive(frame)
+		}
+		if joined := bytes.Join(got, []byte(",")); !bytes.Equal(joined, list) {
+			t.Fatalf("got %q, want %q", joined, list)
 		}
 	})
 }

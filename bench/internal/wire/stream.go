@@ -1,0 +1,199 @@
+package wire
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/protobuf/proto"
+)
+
+// WindowBytes is the generator's flow-control window. It is fixed, which spares
+// both sides gRPC's bandwidth probes.
+const WindowBytes = 4 << 20
+
+// A silent server is pinged after PingAfter, and given up after as long again.
+const PingAfter = 10 * time.Second
+
+const (
+	streamID = 1
+	// HTTP/2's own values, until a peer says otherwise.
+	initialWindowBytes = 65535
+	frameBytesMax      = 16384
+	headerTableBytes   = 4096
+
+	prefixBytes     = 5 // before each gRPC message: a compression flag, and its length
+	readBufferBytes = 32 << 10
+	// A stream lets go of a larger buffer once it is done with it.
+	keptBufferBytes = 256 << 10
+	dialTimeout     = 5 * time.Second
+)
+
+// A Call is a gRPC stream whose requests are all known at the start.
+type Call struct {
+	Method   string
+	Metadata map[string]string
+	Requests []proto.Message // 64 KB at most, so they need no flow control
+}
+
+// ErrCallTooLarge is the one error from Stream that no other server can cure.
+var ErrCallTooLarge = errors.New("the stream's requests exceed HTTP/2's initial window")
+
+// Stream makes the call on a connection of its own, and gives sink each response
+// until ctx or the stream ends. It always returns an error.
+//
+// It does on the calling goroutine what gRPC's client spreads over several. The
+// hand-offs between those cost more than all the rest of a delivery.
+func (c Call) Stream(ctx context.Context, address string, sink Sink) error {
+	opening, err := c.opening(address)
+	if err != nil {
+		return err
+	}
+	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	s := &stream{conn: conn, sink: sink}
+	s.framer = http2.NewFramer(conn, bufio.NewReaderSize(s, readBufferBytes))
+	s.framer.SetReuseFrames()
+	s.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
+	_, err = conn.Write(opening)
+	for err = errors.Join(err, conn.SetReadDeadline(time.Now().Add(PingAfter))); err == nil; {
+		err = s.handleFrame()
+	}
+	return err
+}
+
+// opening returns all that the client sends unprompted.
+func (c Call) opening(authority string) ([]byte, error) {
+	var body []byte
+	for _, request := range c.Requests {
+		encoded, err := proto.Marshal(request)
+		if err != nil {
+			return nil, err
+		}
+		body = append(binary.BigEndian.AppendUint32(append(body, 0), uint32(len(encoded))), encoded...)
+	}
+	if len(body) > initialWindowBytes {
+		return nil, ErrCallTooLarge
+	}
+	headers := [][2]string{
+		{":method", "POST"}, {":scheme", "http"}, {":path", c.Method}, {":authority", authority},
+		{"content-type", "application/grpc"}, {"te", "trailers"},
+	}
+	for name, value := range c.Metadata {
+		headers = append(headers, [2]string{name, value})
+	}
+	var block bytes.Buffer
+	var err error
+	encoder := hpack.NewEncoder(&block)
+	for _, h := range headers {
+		err = errors.Join(err, encoder.WriteField(hpack.HeaderField{Name: h[0], Value: h[1]}))
+	}
+	out := bytes.NewBufferString(http2.ClientPreface)
+	framer := http2.NewFramer(out, nil)
+	err = errors.Join(err,
+		framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: WindowBytes}),
+		framer.WriteWindowUpdate(0, WindowBytes-initialWindowBytes),
+		framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndHeaders: true}))
+	for piece := range slices.Chunk(body, frameBytesMax) {
+		err = errors.Join(err, framer.WriteData(streamID, false, piece))
+	}
+	return out.Bytes(), err
+}
+
+type stream struct {
+	conn     net.Conn
+	framer   *http2.Framer
+	sink     Sink
+	partial  []byte // the start of a message
+	consumed uint32 // of the window, since the last update
+	heard    bool   // anything, since the read deadline was set
+	pinged   bool
+}
+
+// Read reads from the connection, and pings a server that has gone silent.
+func (s *stream) Read(b []byte) (int, error) {
+	for {
+		n, err := s.conn.Read(b)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			s.heard = true
+			return n, err
+		}
+		if s.pinged && !s.heard {
+			return 0, errors.New("the server does not answer pings")
+		}
+		if s.pinged, s.heard = !s.heard, false; s.pinged {
+			if err := s.framer.WritePing(false, [8]byte{}); err != nil {
+				return 0, err
+			}
+		}
+		if err := s.conn.SetReadDeadline(time.Now().Add(PingAfter)); err != nil {
+			return 0, err
+		}
+	}
+}
+
+func (s *stream) handleFrame() error {
+	frame, err := s.framer.ReadFrame()
+	switch f := frame.(type) {
+	case *http2.DataFrame:
+		s.receive(f.Data())
+		if s.consumed += f.Length; s.consumed >= WindowBytes/4 {
+			err = errors.Join(s.framer.WriteWindowUpdate(0, s.consumed), s.framer.WriteWindowUpdate(streamID, s.consumed))
+			s.consumed = 0
+		}
+	case *http2.SettingsFrame:
+		if !f.IsAck() {
+			return s.framer.WriteSettingsAck()
+		}
+	case *http2.PingFrame:
+		if !f.IsAck() {
+			return s.framer.WritePing(true, f.Data)
+		}
+	case *http2.MetaHeadersFrame:
+		if f.StreamEnded() {
+			return fmt.Errorf("the server ended the stream: %v", f.RegularFields())
+		}
+	case *http2.RSTStreamFrame, *http2.GoAwayFrame:
+		return fmt.Errorf("the server sent %v", frame.Header().Type)
+	}
+	return err
+}
+
+// receive delivers the messages that data completes. It copies only those that
+// span frames.
+func (s *stream) receive(data []byte) {
+	buffered := len(s.partial) > 0
+	if buffered {
+		s.partial = append(s.partial, data...)
+		data = s.partial
+	}
+	rest := data
+	for len(rest) >= prefixBytes {
+		end := prefixBytes + int(binary.BigEndian.Uint32(rest[1:]))
+		if end > len(rest) {
+			break
+		}
+		s.sink(rest[prefixBytes:end])
+		rest = rest[end:]
+	}
+	if buffered && len(rest) == len(data) {
+		return
+	}
+	if len(rest) == 0 && cap(s.partial) > keptBufferBytes {
+		s.partial = nil
+	}
+	s.partial = append(s.partial[:0], rest...)
+}
