@@ -20,7 +20,7 @@ func TestEtcdKeepsEveryPromiseThatIsChecked(t *testing.T) {
 	address, ctx := startEtcd(t), clustertest.Context(t)
 	events := clustertest.Client(t, address).Watch(ctx, "/", clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithRev(1))
 	size := Small
-	size.Writes, size.Reads, size.CompactBehind = 300, 150, 3*time.Second
+	size.Writes, size.Reads, size.WritesWithIDs, size.CompactBehind = 300, 150, 0, 3*time.Second
 	l, err := Start([]string{address}, size)
 	if err != nil {
 		t.Fatal(err)

@@ -24,6 +24,7 @@ import (
 // A Size says how heavy the load is. Rates are per second, over all endpoints.
 type Size struct {
 	Writes, Reads  int // about a fifth of the writes lose their compare
+	WritesWithIDs  int // more writes, which are repeated or resolved; only Cairn can
 	Keys           int
 	ValueBytes     int           // the mean of a long-tailed distribution
 	NarrowWatchers int           // on each endpoint, beside one of each other kind
@@ -32,9 +33,9 @@ type Size struct {
 
 var (
 	// Small suits a test that shares two cores with the race detector.
-	Small = Size{Writes: 90, Reads: 45, Keys: 400, ValueBytes: 400, NarrowWatchers: 2, CompactBehind: 6 * time.Second}
+	Small = Size{Writes: 90, Reads: 45, WritesWithIDs: 20, Keys: 400, ValueBytes: 400, NarrowWatchers: 2, CompactBehind: 6 * time.Second}
 	// Full confirms over 3,000 writes and 20 MB a second.
-	Full = Size{Writes: 3900, Reads: 600, Keys: 50_000, ValueBytes: 6700, NarrowWatchers: 32, CompactBehind: 20 * time.Second}
+	Full = Size{Writes: 3900, Reads: 600, WritesWithIDs: 200, Keys: 50_000, ValueBytes: 6700, NarrowWatchers: 32, CompactBehind: 20 * time.Second}
 )
 
 const (

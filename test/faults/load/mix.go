@@ -35,16 +35,19 @@ func taskKey(i int) string         { return fmt.Sprintf("%s%06d", group(i%groups
 func (l *Load) uneven() int { return int(float64(l.size.Keys) * math.Pow(rand.Float64(), 3)) }
 
 func (l *Load) startSenders(e *endpoint) {
-	l.senders.Go(func() { l.pace(e, l.size.Writes, l.write) })
-	l.senders.Go(func() { l.pace(e, l.size.Reads, l.read) })
+	l.senders.Go(func() { l.pace(l.size.Writes, func() { l.send(e, l.write()) }) })
+	l.senders.Go(func() { l.pace(l.size.Reads, func() { l.send(e, l.read()) }) })
+	if l.size.WritesWithIDs > 0 {
+		l.senders.Go(func() { l.pace(l.size.WritesWithIDs, func() { l.sendWithID(e, l.singleWrite()) }) })
+	}
 	l.senders.Go(func() { l.useLeases(e) })
 	for i := range registers {
 		l.senders.Go(func() { l.useRegister(e, fmt.Sprint(record.Registers, i)) })
 	}
 }
 
-// pace sends an endpoint its share of a rate, at random times.
-func (l *Load) pace(e *endpoint, perSecond int, next func() *request) {
+// pace sends one endpoint's share of a rate, at random times.
+func (l *Load) pace(perSecond int, send func()) {
 	share := float64(perSecond) / float64(len(l.endpoints))
 	unanswered := make(chan struct{}, int(share*backlogSeconds)+1)
 	for due := time.Now(); sleep(l.finishing, time.Until(due)); {
@@ -52,7 +55,7 @@ func (l *Load) pace(e *endpoint, perSecond int, next func() *request) {
 		select {
 		case unanswered <- struct{}{}:
 			l.senders.Go(func() {
-				l.send(e, next())
+				send()
 				<-unanswered
 			})
 		default:
@@ -88,6 +91,15 @@ func (l *Load) write() *request {
 	default:
 		return single(record.Step{Kind: record.Delete, Range: record.Range{Key: taskKey(task), End: taskKey(task + 3*groups)}})
 	}
+}
+
+// singleWrite draws a write that would show if it applied twice, or one whose
+// compare could hold later if it does not now.
+func (l *Load) singleWrite() *request {
+	if rand.N(2) == 0 {
+		return l.put(taskKey(l.uneven()), 0)
+	}
+	return l.compareAndSet(taskKey(l.uneven()))
 }
 
 func (l *Load) read() *request {

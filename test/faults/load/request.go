@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/test/faults/record"
 )
 
@@ -29,15 +29,22 @@ func (l *Load) sendWithin(ctx context.Context, e *endpoint, r *request) *record.
 	defer cancel()
 	r.Endpoint, r.Call = e.address, l.Now()
 	err := r.perform(ctx, e.client)
-	r.Return, r.Outcome = l.Now(), outcomeOf(err)
+	r.conclude(l.Now(), err)
+	if r.Wrote() {
+		raise(&e.lastWrite, int64(r.Call))
+	}
+	return l.keep(r.Op)
+}
+
+func (r *request) conclude(now record.Time, err error) {
+	r.Return, r.Outcome = now, outcomeOf(err)
 	if err != nil {
 		r.Error = err.Error()
 	}
-	return l.keep(e, r.Op)
 }
 
 // keep records an operation, and learns from it what later ones will compare.
-func (l *Load) keep(e *endpoint, op record.Op) *record.Op {
+func (l *Load) keep(op record.Op) *record.Op {
 	for i, result := range op.Results {
 		switch step := op.Steps()[i]; {
 		case step.Kind == record.Put:
@@ -50,9 +57,6 @@ func (l *Load) keep(e *endpoint, op record.Op) *record.Op {
 		}
 	}
 	raise(&l.newest, op.Revision)
-	if op.Wrote() {
-		raise(&e.lastWrite, int64(op.Call))
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.record.Ops = append(l.record.Ops, &op)
@@ -71,7 +75,7 @@ func outcomeOf(err error) record.Outcome {
 		return record.Future
 	case errors.Is(err, rpctypes.ErrLeaseNotFound):
 		return record.NoLease
-	case errors.Is(err, rpctypes.ErrNoLeader), errors.Is(err, rpctypes.ErrTooManyRequests), strings.Contains(err.Error(), "not applied"):
+	case errors.Is(err, rpctypes.ErrNoLeader), errors.Is(err, rpctypes.ErrTooManyRequests), outcome.IsRefused(err):
 		return record.Refused
 	}
 	return record.Unknown

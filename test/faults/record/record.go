@@ -133,8 +133,7 @@ type Op struct {
 	Revision  int64 // in the answer's header
 	Succeeded bool
 	Results   []Result
-	// Resolved says that the answer was lost, and that Outcome and Revision came
-	// from asking afterwards. There are then no Results.
+	// Resolved says that Outcome and Revision came from Resolve. There are no Results.
 	Resolved bool
 }
 

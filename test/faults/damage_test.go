@@ -1,0 +1,192 @@
+package faults
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"io/fs"
+	mathrand "math/rand/v2"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/faults/record"
+)
+
+// damages are what can happen to a file. Each is given the part that has been
+// written: a log may be zeros beyond that.
+var damages = map[string]func(path string, written []byte) error{
+	"corrupt": func(path string, written []byte) error {
+		return overwrite(path, len(written)/4, []byte{^written[len(written)/4]})
+	},
+	"torn": func(path string, written []byte) error {
+		tail := min(100, len(written)/2)
+		return overwrite(path, len(written)-tail, make([]byte, tail))
+	},
+	"truncated": func(path string, written []byte) error { return os.Truncate(path, int64(len(written)/2)) },
+	"missing":   func(path string, _ []byte) error { return os.Remove(path) },
+}
+
+func overwrite(path string, offset int, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, int64(offset))
+	return errors.Join(err, file.Close())
+}
+
+func damage(path, how string) error {
+	data, err := os.ReadFile(path)
+	if written := bytes.TrimRight(data, "\x00"); len(written) > 0 {
+		return damages[how](path, written)
+	}
+	return err
+}
+
+// damageDisk damages every file of a node's that is large enough to hold entries.
+func (tr *trial) damageDisk(n *cluster.Node, how string) {
+	tr.Helper()
+	const entriesBytesMin = 4 << 10
+	damaged := 0
+	tr.must(filepath.WalkDir(n.DataDir, func(path string, file fs.DirEntry, err error) error {
+		if err != nil || file.IsDir() {
+			return err
+		}
+		if info, err := file.Info(); err != nil || info.Size() < entriesBytesMin {
+			return err
+		}
+		damaged++
+		return damage(path, how)
+	}))
+	if damaged == 0 {
+		tr.Fatalf("%s has no log to damage", n)
+	}
+}
+
+func TestNodeWithADamagedLogRebuildsItself(t *testing.T) {
+	parallel(t)
+	for how := range damages {
+		t.Run(how, func(t *testing.T) {
+			tr := begin(t, setup{})
+			leader := tr.leader()
+			leader.Kill()
+			tr.damageDisk(leader, how)
+			tr.mend()
+			tr.awaitWrites(tr.cluster.Nodes()...)
+			tr.awaitAllVote()
+
+			// Now the damage comes when only disks hold the newest writes.
+			leader = tr.leader()
+			tr.killWithUnflushedWrites()
+			tr.damageDisk(leader, how)
+			tr.end()
+		})
+	}
+}
+
+func TestFullDiskStopsNoOtherNodeAndMendsWhenThereIsRoom(t *testing.T) {
+	parallel(t)
+	for role, pick := range roles {
+		t.Run(role, func(t *testing.T) {
+			tr := begin(t, setup{})
+			victim := pick(tr)
+			tr.must(victim.SetDiskFull(true))
+			tr.awaitHead("it to stop voting", func(h head.Head) bool { return !votes(h, victim) })
+			tr.awaitWrites(tr.cluster.Others(victim)...)
+			tr.carryOn()
+			tr.requireNoFailures(tr.end(), func(op *record.Op) bool { return op.Endpoint == victim.ClientAddress })
+		})
+	}
+}
+
+func TestDamagedObjectIsNamedAndNeverServed(t *testing.T) {
+	tr := begin(t, setup{keepHistory: true, flags: []string{"--restore-period", "1h"}})
+	tr.awaitHead("a snapshot", func(h head.Head) bool { return len(h.Snapshots) > 0 })
+	tr.settle()
+	for _, n := range tr.cluster.Nodes() {
+		tr.must(n.Stop(tr.patience()))
+	}
+	chunks, snapshots := tr.reader.Chunks, tr.head().Snapshots
+	snapshot := archive.SnapshotName(snapshots[len(snapshots)-1])
+	for _, object := range []struct {
+		name       string
+		expendable bool // an older snapshot, or the chunks, can stand in for it
+	}{
+		{archive.ChunkName(chunks[0]), false},
+		{archive.ChunkName(chunks[len(chunks)-1]), false},
+		{snapshot + "meta", true},
+		{snapshot + "000000", true},
+	} {
+		for _, how := range []string{"corrupt", "truncated", "missing"} {
+			t.Run(how+" "+url.PathEscape(object.name), func(t *testing.T) {
+				sub := &trial{T: t, cluster: tr.cluster, load: tr.load}
+				sub.serveDamagedCopy(object.name, how, object.expendable)
+			})
+		}
+	}
+	tr.judge()
+}
+
+// serveDamagedCopy records whatever a node will show of a bucket with one bad object.
+func (tr *trial) serveDamagedCopy(object, how string, expendable bool) {
+	c := clustertest.Start(tr.T, cluster.Config{BucketFrom: tr.copyBucket()})
+	tr.must(damage(c.ObjectPath(object), how))
+	n, err := c.AddNode("--read-only")
+	tr.must(err)
+	n.MayExit()
+
+	ctx, cancel := context.WithCancel(tr.patience())
+	defer cancel()
+	inspected := make(chan error, 1)
+	go func() { inspected <- tr.inspectCopy(ctx, c) }()
+	named := cluster.Await(ctx, "the log to name "+object, func(context.Context) error {
+		if !strings.Contains(n.Log(), object) {
+			return errors.New("it does not")
+		}
+		return nil
+	})
+	if !expendable {
+		time.AfterFunc(time.Second, cancel) // time enough to give a wrong answer
+	}
+	if err := <-inspected; expendable && err != nil {
+		tr.Error("the node did not work around it:", err)
+	}
+	tr.must(named)
+}
+
+func TestGarbageOnEveryPortDisturbsNoClient(t *testing.T) {
+	tr := begin(t, setup{})
+	openings := []string{"", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", "POST /v3/kv/put HTTP/1.1\r\nHost: x\r\nContent-Length: 99999\r\n\r\n", "\x16\x03\x01", "\xff\xff\xff\xff\xff\xff\xff\xff"}
+	for _, n := range tr.cluster.Nodes() {
+		for _, address := range []string{n.ClientAddress, n.PeerAddress, n.HTTPAddress} {
+			for i := range sized(50, 500) {
+				conn, err := net.Dial("tcp", address)
+				tr.must(err)
+				tr.must(conn.SetDeadline(time.Now().Add(time.Second)))
+				if i%10 == 9 { // a stranger who does speak TLS
+					conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
+				}
+				garbage := make([]byte, mathrand.N(1<<mathrand.N(17)))
+				rand.Read(garbage)
+				_, _ = conn.Write(append([]byte(openings[mathrand.N(len(openings))]), garbage...)) // the node may well hang up
+				if i%2 == 0 {
+					conn.Close()
+				} else {
+					defer conn.Close()
+				}
+			}
+		}
+	}
+	tr.requireNoFailures(tr.end(), func(*record.Op) bool { return false })
+}

@@ -1,0 +1,134 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/faults/record"
+)
+
+const headObject = cluster.Prefix + "/head"
+
+func TestLeaderPausedPastItsLeaseCommitsAndUploadsNothing(t *testing.T) {
+	const pause = 20 * time.Second
+	tr := begin(t, setup{})
+	leader := tr.pauseLeaderAwaitingAHeadPut()
+	frozen, before := tr.load.Now(), tr.head()
+	tr.load.Deposed(uint64(before.Epoch), frozen)
+	tr.awaitSuccessor(leader)
+	time.Sleep(frozen + pause - tr.load.Now())
+	// These queue at its socket, and must not be answered from its stale state.
+	tr.load.Burst(leader.ClientAddress)
+	tr.carryOn()
+
+	woke := time.Now()
+	leader.Resume()
+	tr.awaitHead("it to vote again", func(h head.Head) bool { return votes(h, leader) })
+	tr.awaitWrites(leader)
+	uploads := slices.DeleteFunc(tr.bucketLog(woke), func(r emulator.Request) bool {
+		return r.Client != leader.Name || r.Operation != emulator.Put && r.Operation != emulator.Delete ||
+			r.Operation == emulator.Put && r.Object == cluster.Prefix+"/nodes/"+leader.Name
+	})
+	rec := tr.end()
+
+	// One request may have been past the lease check, but not a put of the head.
+	for _, r := range uploads {
+		named := slices.ContainsFunc(tr.reader.Chunks, func(c head.Chunk) bool { return strings.HasSuffix(r.Object, archive.ChunkName(c)) })
+		if len(uploads) > 1 || r.Object == headObject || named {
+			t.Errorf("after waking, %s sent %+v", leader, r)
+		}
+	}
+	tr.requireNoFailures(rec, func(op *record.Op) bool { return op.Endpoint == leader.ClientAddress })
+}
+
+// pauseLeaderAwaitingAHeadPut freezes the leader when it has sent a renewal and
+// has no answer. It will wake to good news that is long out of date. And as it
+// has one put of the head in doubt at a time, no other is past the lease check.
+func (tr *trial) pauseLeaderAwaitingAHeadPut() (leader *cluster.Node) {
+	tr.Helper()
+	since := time.Now()
+	awaiting := func() bool {
+		return slices.ContainsFunc(tr.bucketLog(since), func(r emulator.Request) bool {
+			return r.Client == leader.Name && r.Operation == emulator.Put && r.Object == headObject && r.Status == 0
+		})
+	}
+	tr.must(cluster.Await(tr.patience(), "a put of the head", func(context.Context) error {
+		if leader = tr.leader(); awaiting() {
+			if leader.Pause(); awaiting() {
+				return nil
+			}
+			leader.Resume()
+		}
+		return errors.New("none is in flight")
+	}))
+	return leader
+}
+
+func (tr *trial) bucketLog(since time.Time) []emulator.Request {
+	tr.Helper()
+	log, err := tr.cluster.Emulator().Log(tr.patience(), since)
+	tr.must(err)
+	return log
+}
+
+func TestLeaderPausedWithinItsLeaseCommitsNothingAndServesNoStaleRead(t *testing.T) {
+	tr := begin(t, setup{flags: []string{"--lease", "10m"}})
+	for range 3 {
+		leader := tr.leader()
+		before := tr.head()
+		leader.Pause()
+		tr.load.Deposed(uint64(before.Epoch), tr.load.Now())
+		tr.awaitSuccessor(leader)
+		// It wakes with a good lease, and no peer or bucket to tell it the news.
+		tr.cluster.Isolate(leader)
+		tr.setBucket(func(s *emulator.Settings) { s.Outage = emulator.OutageSilence }, leader)
+		tr.load.Burst(leader.ClientAddress)
+		leader.Resume()
+		tr.carryOn()
+		tr.mend()
+		tr.awaitAllVote()
+		tr.awaitWrites(leader)
+	}
+	tr.end()
+}
+
+func TestMajorityTakesOverFromALeaderThatIsCutOff(t *testing.T) {
+	parallel(t)
+	silence := func(s *emulator.Settings) { s.Outage = emulator.OutageSilence }
+	for name, cut := range map[string]func(*trial, *cluster.Node){
+		"from the bucket":    func(tr *trial, leader *cluster.Node) { tr.setBucket(silence, leader) },
+		"from its followers": func(tr *trial, leader *cluster.Node) { tr.cluster.Isolate(leader) },
+		"from both": func(tr *trial, leader *cluster.Node) {
+			tr.setBucket(silence, leader)
+			tr.cluster.Isolate(leader)
+		},
+		"unheard": func(tr *trial, leader *cluster.Node) {
+			for _, n := range tr.cluster.Others(leader) {
+				tr.cluster.Cut(leader, n)
+			}
+		},
+		"deaf": func(tr *trial, leader *cluster.Node) {
+			for _, n := range tr.cluster.Others(leader) {
+				tr.cluster.Cut(n, leader)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tr := begin(t, setup{})
+			leader := tr.leader()
+			cut(tr, leader)
+			tr.awaitSuccessor(leader)
+			tr.load.Burst(leader.ClientAddress)
+			tr.carryOn()
+			tr.requireNoFailures(tr.end(), func(op *record.Op) bool { return op.Endpoint == leader.ClientAddress })
+		})
+	}
+}
