@@ -30,7 +30,8 @@ func (r *Record) Summary() string {
 	}
 	slices.Sort(confirmations)
 	var gap, gapFrom Time
-	for i := 1; i < len(confirmations); i++ {
+	// The last write only marks the end, after a wait for key leases to expire.
+	for i := 1; i < len(confirmations)-1; i++ {
 		if d := confirmations[i] - confirmations[i-1]; d > gap {
 			gap, gapFrom = d, confirmations[i-1]
 		}
