@@ -157,7 +157,7 @@ func TestTheGuardReachesBelowTheRetryOnADeadConnection(t *testing.T) {
 	var arrived, dialled atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { arrived.Add(1) }))
 	ctx, expired := expiring(t.Context())
-	client := transport{&http.Client{Transport: &http.Transport{Dial: func(network, address string) (net.Conn, error) {
+	client := transport{&http.Client{Transport: &http.Transport{DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
 		dialled.Add(1)
 		conn, err := net.Dial(network, address)
 		return &dyingConn{Conn: conn, die: func() { expired.Store(true) }}, err
