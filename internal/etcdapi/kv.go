@@ -162,6 +162,9 @@ func (s kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	if err != nil {
 		return nil, err
 	}
+	if len(r.Compare) == 0 && !v.Succeeded {
+		return nil, status.Error(codes.InvalidArgument, "cairn: the request's id belongs to another request")
+	}
 	response, err := s.answer(ctx, r, v, before)
 	if err != nil {
 		// Any other error would say that the transaction was not applied.

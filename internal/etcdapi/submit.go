@@ -106,7 +106,7 @@ var outcomeService = grpc.ServiceDesc{
 			if err := decode(request); err != nil {
 				return nil, err
 			}
-			info := &grpc.UnaryServerInfo{Server: server, FullMethod: "/" + outcome.Service + "/" + outcome.ResolveMethod}
+			info := &grpc.UnaryServerInfo{Server: server, FullMethod: outcome.ResolvePath}
 			return intercept(ctx, request, info, func(ctx context.Context, _ any) (any, error) {
 				return server.(*Server).resolve(ctx, request.Value)
 			})

@@ -1,5 +1,5 @@
 // Package outcome is what Cairn adds to etcd's API so that a client can learn
-// what became of a write: request ids, the Resolve call and three errors. Server
+// what became of a write: request ids, the Resolve call and their errors. Server
 // and client both take it from here. See docs/unknown-outcomes.md.
 package outcome
 
@@ -28,6 +28,7 @@ const (
 const (
 	Service       = "cairn.v1.Outcome"
 	ResolveMethod = "Resolve"
+	ResolvePath   = "/" + Service + "/" + ResolveMethod
 )
 
 const refusedPrefix = "cairn: refused, not applied: "
