@@ -1,0 +1,34 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+func TestResolvePrintsWhatBecameOfAWrite(t *testing.T) {
+	node := apitest.NewNode(t)
+	_, address := node.Serve(t, node, etcdapi.Options{})
+	applied, lost := store.RequestID{Nonce: [16]byte{1}, Since: 1}, store.RequestID{Nonce: [16]byte{2}, Since: 1}
+	_, _ = node.Submit(t.Context(), store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("key")}), ID: applied})
+
+	for id, want := range map[string]string{
+		outcome.FormatID(applied): "committed at revision 2\n",
+		outcome.FormatID(lost):    "never\n",
+		"nonsense":                "",
+	} {
+		var out strings.Builder
+		cmd := rootCommand()
+		cmd.SetOut(&out)
+		cmd.SetArgs([]string{"resolve", "--endpoints", address, id})
+		if err := cmd.ExecuteContext(t.Context()); out.String() != want || (err != nil) != (want == "") {
+			t.Errorf("%s: printed %q, %v", id, out.String(), err)
+		}
+	}
+}
