@@ -118,7 +118,7 @@ func newLeader(t testing.TB, o Options, p Policy) *leader {
 	o.Sleep = func(ctx context.Context, _ time.Duration) error { return sleep(ctx, 0) }
 	l.opts = o
 	l.bucket = &spy{Bucket: memory.New(o.Now), requests: map[string]int{}}
-	l.head.Head = head.Head{Cluster: 7, Lease: time.Second, Quorum: 1, Manifest: head.Manifest{Tip: entry.Origin}}
+	l.head.Head = head.Head{Cluster: 7, Lease: time.Second, Replicas: 1, Quorum: 1, Manifest: head.Manifest{Tip: entry.Origin}}
 	l.takeOver()
 	return l
 }

@@ -40,18 +40,19 @@ func (a *Archive) Fork(ctx context.Context, to *Archive, at Moment, cluster uint
 	if err != nil {
 		return entry.Position{}, head.Head{}, err
 	}
-	h := head.Head{Cluster: cluster, Lease: source.Lease, Quorum: source.Quorum}
+	h := head.Head{Cluster: cluster, Lease: source.Lease, Replicas: source.Replicas, Quorum: source.Quorum}
 	h, err = to.Found(ctx, h, state, entry.Body{JumpTo: source.Tip.Revision + forkJump})
 	return state.Position(), h, err
 }
 
 // Found makes a cluster in an empty archive: its history is state, followed by
-// one entry with that body. Of h it takes Cluster, Lease and Quorum. The head
-// that it writes is released and has no voters, so any node may take it at once.
+// one entry with that body. Of h it takes Cluster, Lease, Replicas and Quorum.
+// The head that it writes is released and has no voters, so any node may take it
+// at once.
 func (a *Archive) Found(ctx context.Context, h head.Head, state *store.State, body entry.Body) (head.Head, error) {
 	at, now := state.Position(), a.opts.Now().UnixMilli()
 	h = head.Head{
-		Cluster: h.Cluster, Lease: h.Lease, Quorum: h.Quorum,
+		Cluster: h.Cluster, Lease: h.Lease, Replicas: h.Replicas, Quorum: h.Quorum,
 		Counter: 1, Epoch: at.Epoch + 1, Released: true, Written: now,
 		Manifest: head.Manifest{Tip: at},
 	}

@@ -119,6 +119,23 @@ func (a *Archive) FetchBlock(ctx context.Context, b Block) (Packed, error) {
 	return Packed{b, sections[0]}, nil
 }
 
+// RecordsAt passes yield the records that took the given ascending revisions.
+func (a *Archive) RecordsAt(ctx context.Context, m head.Manifest, revisions []int64, yield func(entry.Record)) error {
+	blocks, err := a.Blocks(ctx, m, revisions)
+	if err != nil {
+		return err
+	}
+	return pipeline(ctx, a, blocks, func(b Block) int64 { return b.Bytes }, a.FetchBlock, func(p Packed) error {
+		records, err := p.Records(nil)
+		for _, r := range records {
+			if _, wanted := slices.BinarySearch(revisions, r.Revision); wanted && len(r.Changes) > 0 {
+				yield(r)
+			}
+		}
+		return err
+	})
+}
+
 // Keys tells yield of every change from revision from through to, without
 // reading a value. It goes through history in a few runs, oldest first, and
 // through each run in key order, so a key may come more than once but its

@@ -42,7 +42,7 @@ func transient(err error) bool {
 func (a *Archive) retry(ctx context.Context, attempt func() error) error {
 	for n := 1; ; n++ {
 		err := attempt()
-		if err == nil || !transient(err) || n == attemptsMax || bucket.CheckGuard(ctx) != nil {
+		if err == nil || !transient(err) || n == attemptsMax || ctx.Err() != nil || bucket.CheckGuard(ctx) != nil {
 			return err
 		}
 		if err := a.opts.Sleep(ctx, firstBackoff<<(n-1)); err != nil {
