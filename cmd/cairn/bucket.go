@@ -1,0 +1,29 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/bucket/s3"
+)
+
+// A bucketFlag is a required flag that names a bucket.
+type bucketFlag struct{ url string }
+
+func newBucketFlag(cmd *cobra.Command, name, usage string) *bucketFlag {
+	f := new(bucketFlag)
+	cmd.PersistentFlags().StringVar(&f.url, name, "", usage+": s3://BUCKET/PREFIX[?endpoint=URL]")
+	_ = cmd.MarkPersistentFlagRequired(name) // fails only if there is no such flag
+	return f
+}
+
+// open returns the bucket's archive, which logs progress to standard error.
+func (f *bucketFlag) open(cmd *cobra.Command) (*archive.Archive, error) {
+	b, err := s3.Open(cmd.Context(), f.url)
+	if err != nil {
+		return nil, err
+	}
+	return archive.New(b, archive.Options{Logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}), nil
+}

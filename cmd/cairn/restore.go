@@ -1,0 +1,50 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+)
+
+func restoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore",
+		Short: "Make a new cluster from a past moment of another",
+		Long: "Make a new cluster from a past moment of another, by default its latest.\n\n" +
+			"The source is only read. The new cluster has an id of its own, and starts at a\n" +
+			"revision far beyond the old one's, with all before it compacted, so clients of\n" +
+			"the old cluster cannot mistake it for theirs. If interrupted, run it again.",
+		Args: cobra.NoArgs,
+	}
+	source := newBucketFlag(cmd, "bucket", "the bucket to restore from")
+	destination := newBucketFlag(cmd, "to", "where the new cluster will live")
+	var at archive.Moment
+	cmd.Flags().Int64Var(&at.Revision, "revision", 0, "restore the keys as they were at this revision")
+	cmd.Flags().TimeVar(&at.Time, "time", time.Time{}, []string{time.RFC3339}, "restore the keys as they were at this time, such as 2027-01-31T09:30:00Z")
+	cmd.MarkFlagsMutuallyExclusive("revision", "time")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if cmd.Flags().Changed("revision") && at.Revision < 1 {
+			return errors.New("--revision must be at least 1")
+		}
+		from, err := source.open(cmd)
+		if err != nil {
+			return err
+		}
+		to, err := destination.open(cmd)
+		if err != nil {
+			return err
+		}
+		forked, h, err := from.Fork(cmd.Context(), to, at, max(rand.Uint64(), 1))
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "cluster %x holds the keys as of revision %d, and starts at revision %d\n", h.Cluster, forked.Revision, h.Tip.Revision)
+		return nil
+	}
+	return cmd
+}
