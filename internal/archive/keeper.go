@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -115,6 +116,10 @@ func (k *Keeper) amend(ctx context.Context, change head.Amendment) error {
 	k.inDoubt = &change
 	if err := k.holder.Amend(ctx, change); err != nil {
 		return fmt.Errorf("amend the head: %w", err)
+	}
+	// Going on from an older head would make garbage of what was just named.
+	if m := k.holder.Head().Manifest; m.Tip.Index < change.Needs || !reflect.DeepEqual(m.Amend(change), m) {
+		return errors.New("the holder's head lacks an amendment that it confirmed")
 	}
 	k.inDoubt, k.swept = nil, false
 	return nil

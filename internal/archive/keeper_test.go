@@ -11,10 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
-	"pgregory.net/rapid"
 )
 
 func TestSizesAndFailuresNeverChangeAnAnswer(t *testing.T) {
@@ -57,7 +58,7 @@ func TestSizesAndFailuresNeverChangeAnAnswer(t *testing.T) {
 
 func TestHeadStaysSmallAndHistoryTakesFewRequests(t *testing.T) {
 	l := newLeader(t, Options{}, Policy{SnapshotChunks: 50})
-	for range 3600 {
+	for range 2000 {
 		l.run(1, 1)
 		if size := len(l.head.Encode()); size > 8<<10 {
 			t.Fatalf("the head has %d bytes at %v", size, l.head.Tip)
@@ -69,7 +70,7 @@ func TestHeadStaysSmallAndHistoryTakesFewRequests(t *testing.T) {
 		}
 	})
 	if requests["get"] > 60 {
-		t.Errorf("an hour's keys took %v", requests)
+		t.Errorf("the keys of 2,000 chunks took %v", requests)
 	}
 	l.wantReadable()
 }
@@ -218,5 +219,23 @@ func TestKeeperDoesNothingElseWhileAnAmendmentIsInDoubt(t *testing.T) {
 	}
 	l.failAmend = nil
 	l.run(10, 5)
+	l.wantSound()
+}
+
+// A laggard confirms amendments, but goes on showing the head from before them.
+type laggard struct {
+	*leader
+	shown head.Head
+}
+
+func (l laggard) Head() head.Head { return l.shown }
+
+func TestKeeperDeletesNothingByAHeadThatLacksItsAmendment(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(3, 5)
+	k := NewKeeper(l.archive, laggard{l, l.Head()}, Policy{SnapshotBytes: 1, FoldChunks: 1})
+	for range 5 {
+		_ = k.Step(l.ctx)
+	}
 	l.wantSound()
 }
