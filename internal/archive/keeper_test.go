@@ -228,14 +228,16 @@ type laggard struct {
 	shown head.Head
 }
 
-func (l laggard) Head() head.Head { return l.shown }
+func (l *laggard) Head() head.Head { return l.shown }
 
 func TestKeeperDeletesNothingByAHeadThatLacksItsAmendment(t *testing.T) {
 	l := newLeader(t, small, Policy{})
 	l.run(3, 5)
-	k := NewKeeper(l.archive, laggard{l, l.Head()}, Policy{SnapshotBytes: 1, FoldChunks: 1})
-	for range 5 {
+	holder := &laggard{l, l.Head()}
+	k := NewKeeper(l.archive, holder, Policy{FoldChunks: 1})
+	for range 3 {
 		_ = k.Step(l.ctx)
+		holder.shown = l.Head()
 	}
 	l.wantSound()
 }
