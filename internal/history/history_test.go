@@ -76,7 +76,7 @@ func TestEveryRetainedRevisionReadsAsItWasWhateverTheBudgets(t *testing.T) {
 						n.Compact(compacted)
 						n.Expire(compacted)
 					case step < 10:
-						time.Sleep(time.Duration(r.IntN(20_000)) * time.Millisecond)
+						time.Sleep(time.Duration(r.IntN(2000)) * time.Millisecond)
 					case step < 20:
 						n.Flush()
 					case step < 50:
