@@ -34,7 +34,8 @@ func NewNode(t testing.TB) *Node {
 	h.Reset(store.Empty())
 	n := &Node{History: h, hub: watch.NewHub(h, watch.Options{}), leaderless: make(chan struct{})}
 	var hub sync.WaitGroup
-	hub.Go(func() { n.hub.Run(t.Context()) })
+	ctx := t.Context()
+	hub.Go(func() { n.hub.Run(ctx) })
 	t.Cleanup(hub.Wait)
 	return n
 }

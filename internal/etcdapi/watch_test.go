@@ -1,0 +1,129 @@
+package etcdapi_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// watch opens a stream without the stock client, and asks for one watch on it.
+func (f fixture) watch(ctx context.Context, r *pb.WatchCreateRequest) pb.Watch_WatchClient {
+	stream := must(pb.NewWatchClient(f.ActiveConnection()).Watch(ctx))
+	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: r}}); err != nil {
+		panic(err)
+	}
+	return stream
+}
+
+func TestAWatchSendsEtcdsResponsesAfterTheClientHasClosedItsSide(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	must(f.Put(ctx, "a", "1"))
+	stream := f.watch(ctx, &pb.WatchCreateRequest{
+		RangeEnd: []byte{0}, WatchId: 9, PrevKv: true, Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT},
+	})
+	expect := func(revision int64, want *pb.WatchResponse) {
+		t.Helper()
+		want.Header = &pb.ResponseHeader{ClusterId: 7, MemberId: 1, Revision: revision, RaftTerm: 1}
+		if got := must(stream.Recv()); !proto.Equal(got, want) {
+			t.Fatalf("got %v, want %v", got, want)
+		}
+	}
+	if err := stream.CloseSend(); err != nil {
+		t.Fatal(err)
+	}
+	expect(2, &pb.WatchResponse{WatchId: 9, Created: true})
+	must(f.Put(ctx, "a", "2"))
+	must(f.Delete(ctx, "a"))
+	expect(4, &pb.WatchResponse{WatchId: 9, Events: []*mvccpb.Event{{
+		Type:   mvccpb.Event_DELETE,
+		Kv:     &mvccpb.KeyValue{Key: []byte("a"), ModRevision: 4},
+		PrevKv: &mvccpb.KeyValue{Key: []byte("a"), Value: []byte("2"), CreateRevision: 2, ModRevision: 3, Version: 2},
+	}}})
+}
+
+func TestTheStockClientHearsOfProgressAndCompaction(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	idle := f.Watch(ctx, "idle")
+	must(f.Put(ctx, "a", "1"))
+	must(f.Put(ctx, "a", "2"))
+	if err := f.RequestProgress(ctx); err != nil {
+		t.Fatal(err)
+	}
+	if r := <-idle; !r.IsProgressNotify() || r.Header.Revision != 3 {
+		t.Errorf("progress: %v", r)
+	}
+	must(f.Compact(ctx, 3))
+	if r := <-f.Watch(ctx, "a", clientv3.WithRev(2)); r.CompactRevision != 3 || !errors.Is(r.Err(), rpctypes.ErrCompacted) {
+		t.Errorf("a compacted start: %v", r)
+	}
+	if r := <-f.Watch(ctx, "a", clientv3.WithRev(-1)); !errors.Is(r.Err(), rpctypes.ErrCompacted) {
+		t.Errorf("a negative start: %v", r)
+	}
+}
+
+func TestALargeRevisionIsSplitOnlyIfTheWatchAsked(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	for i := range 5 {
+		must(f.Put(ctx, fmt.Sprint(i), strings.Repeat("x", 800<<10)))
+	}
+	deleted := must(f.Delete(ctx, "", clientv3.WithPrefix())).Header.Revision
+	for fragment, want := range map[bool][]int{false: {5}, true: {2, 2, 1}} {
+		stream := f.watch(ctx, &pb.WatchCreateRequest{RangeEnd: []byte{0}, StartRevision: deleted, PrevKv: true, Fragment: fragment})
+		must(stream.Recv())
+		var got []int
+		for more := true; more; {
+			r := must(stream.Recv())
+			got, more = append(got, len(r.Events)), r.Fragment
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("with fragment %v, responses had %v events, want %v", fragment, got, want)
+		}
+	}
+}
+
+func TestAWatchFromNowStartsAfterWhatTheLeaderHasConfirmedOrIsRefused(t *testing.T) {
+	var cutOff atomic.Bool
+	node := apitest.NewNode(t)
+	f, ctx := serveFaulty(t, apitest.Faulty{Node: node, OnSync: func(ctx context.Context) error {
+		if cutOff.Load() {
+			return context.DeadlineExceeded
+		}
+		return failure(node.Submit(ctx, store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("a"), Value: []byte("elsewhere")})}))
+	}}, etcdapi.Options{}), t.Context()
+
+	fromNow := f.Watch(ctx, "a")
+	cutOff.Store(true)
+	if r := <-f.Watch(ctx, "a"); !errors.Is(r.Err(), rpctypes.ErrNoLeader) {
+		t.Errorf("without a leader: %v", r.Err())
+	}
+	if r := <-f.Watch(ctx, "a", clientv3.WithRev(2)); len(r.Events) != 1 {
+		t.Errorf("without a leader, but with a start: %v", r)
+	}
+	must(f.Put(ctx, "a", "here"))
+	if r := <-fromNow; len(r.Events) != 1 || string(r.Events[0].Kv.Value) != "here" {
+		t.Errorf("the first event: %v", r)
+	}
+}
+
+func TestAWatchThatRequiresALeaderEndsWithoutOne(t *testing.T) {
+	f := serve(t)
+	events := f.Watch(clientv3.WithRequireLeader(t.Context()), "a")
+	f.node.LoseLeader()
+	if r := <-events; !errors.Is(r.Err(), rpctypes.ErrNoLeader) {
+		t.Errorf("got %v", r.Err())
+	}
+}
