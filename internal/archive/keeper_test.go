@@ -231,7 +231,7 @@ type laggard struct {
 func (l *laggard) Head() head.Head { return l.shown }
 
 func TestKeeperDeletesNothingByAHeadThatLacksItsAmendment(t *testing.T) {
-	l := newLeader(t, small, Policy{})
+	l := newLeader(t, Options{Parallelism: 1}, Policy{})
 	l.run(3, 5)
 	holder := &laggard{l, l.Head()}
 	k := NewKeeper(l.archive, holder, Policy{FoldChunks: 1})
