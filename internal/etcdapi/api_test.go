@@ -160,9 +160,12 @@ func TestReadsAskTheLeaderUnlessSerializable(t *testing.T) {
 func TestARangeStreamAddsUpToTheRange(t *testing.T) {
 	f, ctx := serve(t), t.Context()
 	for i := range 9 {
-		must(f.Put(ctx, fmt.Sprint("k", i), strings.Repeat("v", 400<<10)))
+		must(f.Put(ctx, fmt.Sprint("k", 9-i), strings.Repeat("v", 400<<10)))
 	}
-	for _, r := range []*pb.RangeRequest{{}, {Limit: 3}, {Limit: 9}, {Limit: 7, KeysOnly: true}, {CountOnly: true, Limit: 1}, {Revision: 1}, {Revision: 6}} {
+	for _, r := range []*pb.RangeRequest{
+		{}, {Limit: 3}, {Limit: 9}, {Limit: 7, KeysOnly: true}, {CountOnly: true, Limit: 1},
+		{Revision: 1}, {Revision: 6}, {SortTarget: pb.RangeRequest_CREATE, KeysOnly: true},
+	} {
 		r.Key, r.RangeEnd = []byte("k"), []byte("l")
 		stream, merged := must(f.kv().RangeStream(ctx, r)), new(pb.RangeResponse)
 		for merged.Header == nil {
@@ -378,5 +381,19 @@ func BenchmarkPut(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		must(kv.Put(b.Context(), r))
+	}
+}
+
+func TestASortTargetAloneSortsAscending(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	for _, key := range []string{"b", "c", "a"} {
+		must(f.Put(ctx, key, ""))
+	}
+	var order string
+	for _, kv := range must(f.kv().Range(ctx, &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte{0}, SortTarget: pb.RangeRequest_CREATE})).Kvs {
+		order += string(kv.Key)
+	}
+	if order != "bca" {
+		t.Errorf("the keys came as %s", order)
 	}
 }

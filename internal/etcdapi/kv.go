@@ -90,6 +90,14 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 
 // streamRange sends all but the last part of the answer to r, and returns that.
 func streamRange(view store.View, r *pb.RangeRequest, stream pb.KV_RangeStreamServer) (*pb.RangeResponse, error) {
+	// A sort target without an order slips past etcd's check, and is sorted there.
+	if r.CountOnly || r.SortTarget != pb.RangeRequest_KEY {
+		whole, err := store.Range(view, r)
+		if err != nil {
+			return nil, readError(err)
+		}
+		return whole, nil
+	}
 	keys := entry.RangeOf(r.Key, r.RangeEnd)
 	count, err := view.Count(keys)
 	if err != nil {
@@ -98,9 +106,6 @@ func streamRange(view store.View, r *pb.RangeRequest, stream pb.KV_RangeStreamSe
 	wanted := int64(count)
 	if r.Limit > 0 {
 		wanted = min(wanted, r.Limit)
-	}
-	if r.CountOnly || wanted == 0 {
-		return &pb.RangeResponse{Count: int64(count)}, nil
 	}
 
 	part, partBytes, left := new(pb.RangeResponse), 0, wanted
