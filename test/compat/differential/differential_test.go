@@ -121,7 +121,7 @@ func (r *run) round() {
 		case n < 830:
 			r.call(r.rangeRequest(), unary(pb.NewKVClient, pb.KVClient.Range))
 		case n < 900:
-			r.call(r.rangeRequest(), rangeStream)
+			r.call(r.streamRequest(), rangeStream)
 		case n < 980:
 			r.leaseRequest()
 		case n < 995:

@@ -49,7 +49,7 @@ func entriesInBucket(t *testing.T, url string) (entries []*entry.Entry) {
 	stored := archive.New(bucket, archive.Options{})
 	head, err := stored.CurrentHead(ctx)
 	require.NoError(t, err)
-	chunks, err := stored.Chunks(ctx, head.Manifest, entry.Origin.Revision+1, head.Tip.Revision)
+	chunks, err := stored.AllChunks(ctx, head.Manifest)
 	require.NoError(t, err)
 	for _, chunk := range chunks {
 		blocks, err := stored.FetchChunk(ctx, chunk)
