@@ -159,8 +159,11 @@ func (tr *trial) serveDamagedCopy(object, how string, expendable bool) {
 	if !expendable {
 		time.AfterFunc(time.Second, cancel) // time enough to give a wrong answer
 	}
-	if err := <-inspected; expendable && err != nil {
+	switch err := <-inspected; {
+	case expendable && err != nil:
 		tr.Error("the node did not work around it:", err)
+	case named != nil:
+		tr.Log("the inspection ended with", err)
 	}
 	tr.must(named)
 }

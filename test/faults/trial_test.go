@@ -253,7 +253,8 @@ func together(nodes []*cluster.Node, do func(*cluster.Node)) {
 func (tr *trial) requireNoFailures(rec record.Record, excused func(*record.Op) bool) {
 	tr.Helper()
 	failed := slices.DeleteFunc(slices.Clone(rec.Ops), func(op *record.Op) bool {
-		return op.Outcome != record.Unknown && op.Outcome != record.Refused || op.Resolved || excused(op)
+		failed := op.Outcome == record.Unknown || op.Outcome == record.Refused && !op.Impatient
+		return !failed || excused(op)
 	})
 	if len(failed) > 0 {
 		tr.Errorf("%d requests failed on nodes that were up, the first being %v", len(failed), failed[0])

@@ -14,12 +14,11 @@ const listPageKeys = 2000
 // the load's, and if it is stale it may hold only a prefix of the history. It
 // returns the node's revision.
 func (l *Load) Inspect(ctx context.Context, address string, stale bool) (int64, error) {
-	client, err := dial(address)
+	e, err := dial(address)
 	if err != nil {
 		return 0, err
 	}
-	defer client.Close()
-	e := &endpoint{address: address, client: client}
+	defer e.close()
 	read := func(keys record.Range, at, limit int64) (*record.Op, error) {
 		return l.insist(ctx, e, func() *request {
 			r := get(keys, at)

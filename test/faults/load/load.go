@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
+	"github.com/cairn-kv/cairn/client"
 	"github.com/cairn-kv/cairn/test/faults/record"
 )
 
@@ -75,6 +76,7 @@ type Load struct {
 type endpoint struct {
 	address string
 	client  *clientv3.Client
+	once    *client.Client // writes with request ids
 	// lastWrite is the Call of the newest confirmed write.
 	lastWrite atomic.Int64
 }
@@ -86,16 +88,16 @@ func Start(addresses []string, size Size) (_ *Load, err error) {
 	l.newest.Store(1)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.finishing, l.finish = context.WithCancel(l.ctx)
-	if l.roaming, err = dial(addresses...); err != nil {
+	if l.roaming, err = clientv3.New(config(addresses...)); err != nil {
 		return nil, err
 	}
 	for _, address := range addresses {
-		client, err := dial(address)
+		e, err := dial(address)
 		if err != nil {
 			l.Close()
 			return nil, err
 		}
-		l.endpoints = append(l.endpoints, &endpoint{address: address, client: client})
+		l.endpoints = append(l.endpoints, e)
 	}
 	for _, e := range l.endpoints {
 		l.startSenders(e)
@@ -105,14 +107,31 @@ func Start(addresses []string, size Size) (_ *Load, err error) {
 	return l, nil
 }
 
-func dial(addresses ...string) (*clientv3.Client, error) {
+func dial(address string) (e *endpoint, err error) {
+	e = &endpoint{address: address}
+	if e.client, err = clientv3.New(config(address)); err != nil {
+		return nil, err
+	}
+	if e.once, err = client.New(config(address)); err != nil {
+		e.client.Close()
+		return nil, err
+	}
+	return e, nil
+}
+
+func (e *endpoint) close() {
+	e.client.Close()
+	e.once.Close()
+}
+
+func config(addresses ...string) clientv3.Config {
 	// A restarted node should feel the load at once, not after minutes of backoff.
 	prompt := backoff.DefaultConfig
 	prompt.BaseDelay, prompt.MaxDelay = retryInterval, 5*retryInterval
-	return clientv3.New(clientv3.Config{
+	return clientv3.Config{
 		Endpoints: addresses, Logger: zap.NewNop(),
 		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: prompt, MinConnectTimeout: requestTimeout})},
-	})
+	}
 }
 
 // Now returns the time on the record's clock.
@@ -204,7 +223,7 @@ func (l *Load) Close() record.Record {
 	l.watchers.Wait()
 	l.roaming.Close()
 	for _, e := range l.endpoints {
-		e.client.Close()
+		e.close()
 	}
 	return l.record
 }

@@ -38,7 +38,7 @@ func (l *Load) startSenders(e *endpoint) {
 	l.senders.Go(func() { l.pace(l.size.Writes, func() { l.send(e, l.write()) }) })
 	l.senders.Go(func() { l.pace(l.size.Reads, func() { l.send(e, l.read()) }) })
 	if l.size.WritesWithIDs > 0 {
-		l.senders.Go(func() { l.pace(l.size.WritesWithIDs, func() { l.sendWithID(e, l.singleWrite()) }) })
+		l.senders.Go(func() { l.pace(l.size.WritesWithIDs, func() { l.sendImpatiently(e, l.singleWrite()) }) })
 	}
 	l.senders.Go(func() { l.useLeases(e) })
 	for i := range registers {

@@ -127,6 +127,7 @@ type Op struct {
 	Stale      bool  // the Get need not be linearizable
 	Lease      int64 // the key lease that it names, if any
 	TTL        time.Duration
+	Impatient  bool // its client may itself have called it off
 
 	Outcome   Outcome
 	Error     string
