@@ -21,6 +21,8 @@ type directory struct {
 	recording    bool
 	recordAt     Instant
 	landedInARow uint64
+	changedAt    Instant // when the bucket first had that Serial
+	refreshAt    Instant
 
 	listed   bool // since the record was first written
 	listing  bool
@@ -102,8 +104,12 @@ func (m *Machine) PeerDown(name string, refused bool) {
 	}
 }
 
+// tendDirectory keeps this node's record in the bucket. An earlier put, even an
+// earlier process's, may land on top of it at any time, and peers would then not
+// know this process's key. So it is written again, at ever longer intervals.
 func (m *Machine) tendDirectory() {
-	if m.recorded != m.record.Serial && !m.recording && m.now >= m.recordAt {
+	refresh := m.now >= m.refreshAt && (m.leader == nil || m.mayPutHead())
+	if (m.recorded != m.record.Serial || refresh) && !m.recording && m.now >= m.recordAt {
 		m.recording = true
 		record := m.record
 		m.env.PutNode(record, func(err error) {
@@ -113,7 +119,10 @@ func (m *Machine) tendDirectory() {
 				return
 			}
 			m.landedInARow++
-			m.recorded = record.Serial
+			if m.recorded != record.Serial {
+				m.recorded, m.changedAt = record.Serial, m.now
+			}
+			m.refreshAt = m.now + max(m.Patience, m.now-m.changedAt)
 		})
 	}
 	if m.recorded != 0 && !m.listed {
