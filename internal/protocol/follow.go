@@ -85,11 +85,15 @@ func (m *Machine) acknowledge() {
 		return
 	}
 	s.ackDue, s.acked, s.ackAt = false, synced, m.now+m.Heartbeat/2
+	var withdrawn uint64
+	if !m.lost() {
+		withdrawn = m.record.Serial
+	}
 	m.env.Send(s.leader.Name, &Ack{
 		Epoch: m.epoch, Round: s.round, Probe: s.probe,
 		Matched: s.matched, Synced: synced, Gap: s.gap, Last: m.log.last(), Settled: m.settled,
 		HeadCounter:   m.head.Counter,
-		RecordSerial:  m.record.Serial,
+		RecordSerial:  withdrawn,
 		Restoring:     m.restore.needed,
 		Leaving:       m.departure.wanted,
 		ReachesBucket: s.ailing && m.landedInARow >= s.trialsBefore+bucketTrials,
