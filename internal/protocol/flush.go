@@ -28,7 +28,7 @@ type upload struct {
 	after    entry.Position
 	records  []entry.Record
 	started  Instant
-	inFlight bool
+	inFlight int
 	failures int
 	retryAt  Instant
 	chunk    *head.Chunk // once it is up
@@ -79,8 +79,10 @@ func (l *leader) flush() {
 	urgent := l.urgent()
 	if l.mayUpload() {
 		l.cutChunks(urgent)
-		for _, u := range l.uploads {
-			if u.chunk == nil && !u.inFlight && l.now >= u.retryAt {
+		// One request that hangs would hold up all the chunks behind it, so the
+		// oldest gets a second beside it.
+		for i, u := range l.uploads {
+			if u.chunk == nil && l.now >= u.retryAt && (u.inFlight == 0 || u.inFlight == 1 && i == 0) {
 				l.send(u)
 			}
 		}
@@ -109,9 +111,10 @@ func (l *leader) cutChunks(urgent bool) {
 }
 
 func (l *leader) send(u *upload) {
-	u.inFlight = true
+	u.inFlight++
+	u.retryAt = l.now + l.Patience
 	l.env.PutChunk(l.epoch, u.after, u.records, func(c head.Chunk, err error) {
-		u.inFlight = false
+		u.inFlight--
 		if err != nil {
 			u.failures++
 			u.retryAt = l.now + l.backoff(u.failures)
