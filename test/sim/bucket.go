@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/bucket/memory"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// requestTimeout is when a process gives up on a request, as in package node.
+const requestTimeout = 10 * second
+
+var errUnavailable = errors.New("the bucket did not answer")
+
+// storage is the bucket itself.
+type storage struct {
+	objects *memory.Bucket
+	head    head.Version  // as stored
+	strayAt time.Duration // when the last put that is late or hung will be over
+}
+
+func (w *world) openStorage() { w.objects = memory.New(w.wall) }
+
+// auditor reads the bucket in no time, and with nothing cached.
+func (w *world) auditor() *archive.Archive {
+	return archive.New(w.objects, archive.Options{Parallelism: 1, Now: w.wall})
+}
+
+// weather is what happens to one node's requests.
+type weather struct {
+	outages     int // the faults that stop them all
+	slowWrites  time.Duration
+	slowReplies time.Duration
+	flaky       float64 // the chance that one fails, lands late or loses its reply
+}
+
+func (n *node) cutFromBucket() (heal func()) {
+	n.say("CUT from the bucket")
+	n.weather.outages++
+	return func() {
+		n.say("HEALED to the bucket")
+		n.weather.outages--
+	}
+}
+
+// A delayedPut is a story's order for one put to hang, and to land late.
+type delayedPut struct {
+	prefix string // of the object's name
+	by     time.Duration
+}
+
+// remote is the bucket as a process's tasks reach it.
+type remote struct{ p *process }
+
+// request has land happen at the bucket once or never, and not necessarily
+// before it returns.
+func request[T any](r remote, ctx context.Context, writes bool, land func() (T, error)) (T, error) {
+	var none, answer T
+	p, w, weather := r.p, r.p.w, &r.p.node.weather
+	if err := ctx.Err(); err != nil {
+		return none, err
+	}
+	latency := w.bucketLatency / time.Duration(w.running.parallel) / 2
+	there, back := w.about(latency), w.about(latency+weather.slowReplies)
+	if writes {
+		if err := bucket.CheckGuard(ctx); err != nil {
+			return none, err
+		}
+		there += w.about(weather.slowWrites)
+	}
+	took, lands, answers := there+back, true, true
+	switch {
+	case weather.outages > 0:
+		took, lands, answers = w.between(10*ms, requestTimeout), false, false
+	case w.chance(weather.flaky):
+		lands, answers = w.chance(0.7), false
+		if w.chance(0.5) {
+			took = w.between(10*ms, requestTimeout)
+		}
+		if w.chance(0.5) {
+			there = w.between(100*ms, 8*second)
+		}
+	}
+	var err error
+	if lands {
+		w.after(there, func() { answer, err = land() })
+	}
+	if writes && (!answers || there > 2*latency) {
+		w.strayAt = max(w.strayAt, w.now+max(there, took))
+	}
+	if p.sleep(ctx, min(took, requestTimeout)) != nil || !answers || took > requestTimeout {
+		return none, errors.Join(errUnavailable, ctx.Err())
+	}
+	return answer, err
+}
+
+func (r remote) Get(ctx context.Context, name string) ([]byte, string, error) {
+	var etag string
+	data, err := request(r, ctx, false, func() (data []byte, err error) {
+		data, etag, err = r.p.w.objects.Get(context.Background(), name)
+		return data, err
+	})
+	return data, etag, err
+}
+
+func (r remote) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	return request(r, ctx, false, func() ([]byte, error) { return r.p.w.objects.GetRange(context.Background(), name, offset, length) })
+}
+
+func (r remote) List(ctx context.Context, prefix string) ([]bucket.Object, error) {
+	return request(r, ctx, false, func() ([]bucket.Object, error) { return r.p.w.objects.List(context.Background(), prefix) })
+}
+
+func (r remote) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
+	data = bytes.Clone(data)
+	if n := r.p.node; n.delayed.prefix != "" && strings.HasPrefix(name, n.delayed.prefix) && bucket.CheckGuard(ctx) == nil {
+		r.p.w.after(n.delayed.by, func() { _, _ = r.p.landPut(name, data, cond) })
+		n.delayed.prefix = ""
+		return "", errors.Join(errUnavailable, r.p.sleep(ctx, requestTimeout))
+	}
+	return request(r, ctx, true, func() (string, error) { return r.p.landPut(name, data, cond) })
+}
+
+func (r remote) Delete(ctx context.Context, name string) error {
+	_, err := request(r, ctx, true, func() (any, error) {
+		w := r.p.w
+		err := w.objects.Delete(context.Background(), name)
+		if w.chance(0.02) {
+			w.checkBucket()
+		}
+		return nil, err
+	})
+	return err
+}
+
+func (p *process) landPut(name string, data []byte, cond bucket.Condition) (string, error) {
+	w, ctx := p.w, context.Background()
+	_, before, _ := w.objects.Get(ctx, name)
+	etag, err := w.objects.Put(ctx, name, data, cond)
+	switch {
+	case err != nil:
+	case name == "head":
+		h, err := head.Decode(data)
+		if err != nil {
+			w.fail("%v wrote a head that cannot be read: %v", p.self, err)
+		}
+		p.headLanded(head.Version{Head: h, ETag: etag})
+	case strings.HasPrefix(name, "nodes/"):
+		p.node.record = p.self
+	case before != "" && before != etag:
+		w.fail("%v changed %s, which is immutable", p.self, name)
+	}
+	return etag, err
+}

@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// The part of replica.Env that is about the bucket, and the keeper.
+
+var errNoPermit = errors.New("no permit")
+
+// ask makes a request in a task of its own, and feeds the answer back as an input.
+func ask[T any](p *process, done func(T, error), request func() (T, error)) {
+	p.spawn(func() {
+		if answer, err := request(); !p.dead {
+			p.do(fromBucket, func() { done(answer, err) })
+		}
+	})
+}
+
+func (p *process) HeadChanged(h head.Head) { p.head = h }
+
+func (p *process) ReadHead(done func(head.Version, error)) {
+	// This goes round the archive, whose decoding of heads would take a third of a run.
+	ask(p, done, func() (head.Version, error) {
+		return request(remote{p}, p.ctx, false, func() (head.Version, error) { return p.w.head, nil })
+	})
+}
+
+func (p *process) PutHead(h head.Head, over string, done func(string, error)) {
+	p.noteHeadPut(&h)
+	ctx := bucket.WithGuard(p.ctx, func() error {
+		if p.now().Instant >= p.permit.Head {
+			return errNoPermit
+		}
+		p.checkNotDeposedAsleep(h.Epoch)
+		return nil
+	})
+	ask(p, done, func() (string, error) { return p.archive.PutHead(ctx, h, over) })
+}
+
+func (p *process) guardData(epoch entry.Epoch) context.Context {
+	return bucket.WithGuard(p.ctx, func() error {
+		if p.now().Instant >= p.permit.Data || p.permit.Epoch != epoch {
+			return errNoPermit
+		}
+		p.checkMayUpload(epoch)
+		return nil
+	})
+}
+
+func (p *process) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, done func(head.Chunk, error)) {
+	ask(p, done, func() (head.Chunk, error) { return p.archive.PutChunk(p.guardData(epoch), epoch, after, records) })
+}
+
+func (p *process) PutNode(n head.Node, done func(error)) {
+	ask(p, func(_ any, err error) { done(err) }, func() (any, error) { return nil, p.archive.PutNode(p.ctx, n) })
+}
+
+func (p *process) ReadNodes(known []string, done func([]head.Node, error)) {
+	ask(p, done, func() ([]head.Node, error) {
+		p.w.running.parallel = len(known) + 1
+		return p.archive.ReadNodes(p.ctx, known)
+	})
+}
+
+func (p *process) Restore(from *store.State, done func(*store.State, head.Version, error)) {
+	p.spawn(func() {
+		p.w.running.parallel = pick(p.w.dice, 2, 16)
+		state, v, err := p.archive.Restore(p.ctx, from)
+		if p.dead {
+			return
+		}
+		if err != nil {
+			p.w.fail("%v cannot restore from a bucket that nobody damaged: %v", p.self, err)
+		}
+		p.do(fromBucket, func() { done(state, v, nil) })
+	})
+}
+
+// keeper is the task that keeps house in the bucket, for one epoch.
+type keeper struct {
+	epoch entry.Epoch // 0 while none runs
+	stop  context.CancelFunc
+}
+
+func (p *process) tendKeeper() {
+	route := p.replica.Route()
+	leads := route.Leader == p.self.Name
+	if k := p.keeper; k.epoch != 0 && (!leads || route.Epoch != k.epoch) {
+		k.stop()
+		p.keeper = keeper{}
+	}
+	if p.keeper.epoch != 0 || !leads || !p.replica.Status().Leading {
+		return
+	}
+	p.w.moment(firstCommit, p.node)
+	ctx, stop := context.WithCancel(p.guardData(route.Epoch))
+	p.keeper = keeper{route.Epoch, stop}
+	k := archive.NewKeeper(p.archive, &holder{p, route.Epoch, p.head}, p.w.policy)
+	p.spawn(func() {
+		p.w.running.parallel = 4
+		for p.sleep(ctx, p.w.about(second)) == nil {
+			var damage *archive.DamageError
+			if err := k.Step(ctx); errors.As(err, &damage) {
+				p.w.fail("%v's keeper finds damage that nobody did: %v", p.self, err)
+			}
+		}
+	})
+}
+
+// holder implements archive.Holder.
+type holder struct {
+	p     *process
+	epoch entry.Epoch
+	last  head.Head
+}
+
+func (h *holder) Head() head.Head {
+	if h.p.head.Epoch == h.epoch {
+		h.last = h.p.head
+	}
+	return h.last
+}
+
+func (h *holder) State() *store.State { return h.p.shown }
+
+func (h *holder) Amend(_ context.Context, a head.Amendment) error {
+	result := context.Canceled
+	h.p.await(func(wake func()) {
+		h.p.do(fromBucket, func() {
+			h.p.replica.Amend(h.epoch, a, func(err error) {
+				result = err
+				wake()
+			})
+		})
+	})
+	return result
+}
+
+func (h *holder) Compact(_ context.Context, revision int64) error {
+	result := context.Canceled
+	h.p.await(func(wake func()) {
+		compact := replica.NewWrite(store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: revision}})
+		h.p.submit(compact, requestTimeout, func(v store.Verdict, err error) {
+			result = errors.Join(err, v.Err())
+			wake()
+		})
+	})
+	return result
+}

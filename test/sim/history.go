@@ -1,0 +1,194 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// history is the one sequence of entries that there may ever be. An entry joins
+// it when any node shows it to clients or a head names it, and from then on all
+// must agree. A confirmed write has been shown, so none can be lost unnoticed.
+type history struct {
+	states     []*store.State  // by index
+	shown      entry.Index     // the highest that a client could have seen
+	epochBegan []time.Duration // when each epoch's first head landed
+}
+
+func (w *world) openHistory() { w.states = []*store.State{store.Empty()} }
+
+func (w *world) newest() *store.State { return w.states[len(w.states)-1] }
+
+// atRevision returns the keys as they were at a revision that has been reached.
+func (w *world) atRevision(revision int64) *store.State {
+	i, _ := slices.BinarySearchFunc(w.states, revision, func(s *store.State, r int64) int { return int(s.Revision() - r) })
+	return w.states[i]
+}
+
+func (w *world) agree(who string, e *entry.Entry) {
+	if int(e.Index) < len(w.states) {
+		if have := w.states[e.Index].Position(); have != e.Position {
+			w.fail("two histories: %s has %v where %v was shown or flushed", who, e.Position, have)
+		}
+		return
+	}
+	before := w.newest()
+	if !e.Follows(before.Position()) {
+		w.fail("two histories: %s has %v, which does not follow %v", who, e.Position, before.Position())
+	}
+	after, _ := before.Apply(e)
+	w.states = append(w.states, after)
+	w.checkEntry(before, e)
+	w.checkKeyLeases()
+}
+
+// checkRestored checks a state that came from the bucket, down to its contents.
+func (w *world) checkRestored(who string, s *store.State) {
+	at := s.Position()
+	if at.Index > w.head.Tip.Index || w.states[at.Index].Position() != at {
+		w.fail("two histories: %s restored %v, which was never flushed", who, at)
+	}
+	want := w.states[at.Index]
+	same := bytes.Equal(s.AppendMeta(nil), want.AppendMeta(nil)) && s.Keys() == want.Keys()
+	_ = s.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
+		other := want.Get(kv.Key)
+		same = same && other != nil && other.ModRevision == kv.ModRevision && other.Version == kv.Version && bytes.Equal(other.Value, kv.Value)
+		return same
+	})
+	if !same {
+		w.fail("%s restored a state at %v that the history does not lead to", who, at)
+	}
+}
+
+// Publish implements replica.Env. Watches need every entry once, and in order.
+func (p *process) Publish(state *store.State, record entry.Record) {
+	if p.shown == nil || !record.Follows(p.shown.Position()) || state.Position() != record.Position {
+		p.w.fail("%v shows %v out of order", p.self, record.Position)
+	}
+	p.w.agree(p.node.name, record.Entry)
+	p.checkMayCommit(record.Entry)
+	p.shown, p.w.shown = state, max(p.w.shown, record.Index)
+}
+
+// Reset implements replica.Env. Watches read what it skips from the bucket.
+func (p *process) Reset(state *store.State) {
+	at := state.Position()
+	if p.shown != nil && at.Index < p.shown.Position().Index || at.Index > p.head.Tip.Index {
+		p.w.fail("%v jumps to %v, which is backwards or past the tip that it knows", p.self, at)
+	}
+	p.w.checkRestored(p.node.name, state)
+	p.shown, p.w.shown = state, max(p.w.shown, at.Index)
+}
+
+// headLanded checks that the bucket stays an exact prefix of the history.
+func (p *process) headLanded(h head.Version) {
+	w, old := p.w, p.w.head
+	w.head, p.leaseEnd = h, p.headPuts[headKey{h.Counter, h.Epoch}]+w.longest(h.Lease)
+	if h.Epoch != old.Epoch || h.Released != old.Released || !slices.Equal(h.Voters, old.Voters) || w.messages {
+		p.node.say("HEAD %s", describeHead(&h))
+	}
+	if h.Counter != old.Counter+1 || h.Epoch < old.Epoch || h.Epoch == old.Epoch && h.Holder != old.Holder || h.Tip.Index < old.Tip.Index {
+		w.fail("the head went from %s to %s", describeHead(&old), describeHead(&h))
+	}
+	if int(h.Epoch) == len(w.epochBegan) {
+		w.epochBegan = append(w.epochBegan, w.now)
+		w.moment(leaseWon, p.node)
+	}
+	if !slices.Equal(h.Voters, old.Voters) {
+		w.moment(votersChanged, p.node)
+	}
+	if h.Tip.Index == old.Tip.Index {
+		return
+	}
+	w.moment(flushed, p.node)
+	added := head.Manifest{Tip: h.Tip, Floor: old.Tip, Index: h.Index, Chunks: h.Chunks}
+	if h.Index.Last.Index <= old.Tip.Index {
+		added.Index = head.Index{}
+	}
+	err := w.auditor().Records(context.Background(), added, func(r entry.Record) error {
+		w.agree("the bucket", r.Entry)
+		return nil
+	})
+	if err != nil {
+		w.fail("the head names chunks that cannot be read: %v", err)
+	}
+}
+
+// checkBucket checks that all that the head names is there, and is the history.
+func (w *world) checkBucket() {
+	ctx, auditor := context.Background(), w.auditor()
+	if report, err := auditor.Verify(ctx); err != nil || len(report.Damaged) > 0 {
+		w.fail("the bucket does not verify: %v %v", err, report.Damaged)
+	}
+	state, _, err := auditor.Restore(ctx, nil)
+	if err != nil {
+		w.fail("the bucket cannot be restored from: %v", err)
+	}
+	w.checkRestored("a copy of the bucket", state)
+}
+
+// conduct is what promise 4 holds a process to, all in true time.
+type conduct struct {
+	headPuts map[headKey]time.Duration // when each was first sent
+	leaseEnd time.Duration
+	pausedAt time.Duration
+	// wokeIn is the head's epoch when the process last woke from a long pause.
+	wokeIn entry.Epoch
+}
+
+type headKey struct {
+	counter uint64
+	epoch   entry.Epoch
+}
+
+func (p *process) noteHeadPut(h *head.Head) {
+	if p.headPuts == nil {
+		p.headPuts = map[headKey]time.Duration{}
+	}
+	if key := (headKey{h.Counter, h.Epoch}); p.headPuts[key] == 0 {
+		p.headPuts[key] = p.w.now
+		if h.Epoch != p.head.Epoch {
+			p.w.moment(bidding, p.node)
+		} else if !slices.Equal(h.Voters, p.head.Voters) {
+			p.w.moment(changingVoters, p.node)
+		}
+	}
+}
+
+func (p *process) noteWaking() {
+	if p.w.now-p.pausedAt >= p.w.longest(p.w.config.Silence) {
+		p.wokeIn = p.w.head.Epoch
+	}
+}
+
+func (p *process) checkNotDeposedAsleep(epoch entry.Epoch) {
+	if epoch < p.wokeIn {
+		p.w.fail("%v writes to the bucket for epoch %d after waking in epoch %d", p.self, epoch, p.wokeIn)
+	}
+}
+
+// checkMayCommit fails if the leader of e's epoch commits a write that began
+// after that epoch had ended. A later leader may still inherit and commit it.
+func (p *process) checkMayCommit(e *entry.Entry) {
+	w, route, next := p.w, p.replica.Route(), int(e.Epoch)+1
+	if route.Leader != p.self.Name || route.Epoch != e.Epoch || next >= len(w.epochBegan) {
+		return
+	}
+	for _, kv := range e.Changes {
+		if x := w.writeOf(&kv); x.began > w.epochBegan[next] {
+			w.fail("%v, deposed, commits write %d as %v", p.self, x.number, e.Position)
+		}
+	}
+}
+
+func (p *process) checkMayUpload(epoch entry.Epoch) {
+	p.checkNotDeposedAsleep(epoch)
+	if p.w.now > p.leaseEnd {
+		p.w.fail("%v uploads or deletes %v after its lease ended", p.self, p.w.now-p.leaseEnd)
+	}
+}

@@ -1,0 +1,250 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/wire"
+)
+
+// As in package peer, a process dials every node that it has met, sends only on
+// what it dialled, and gives up a stream that has been silent for long.
+const (
+	watchdogInterval = 250 * ms
+	streamSilenceMax = 2 * second
+)
+
+// A network is the paths between nodes, by sender and receiver.
+type network struct {
+	paths    [nodesMax][nodesMax]route
+	messages bool // are traced
+}
+
+type route struct {
+	cuts  int // the faults that cut it
+	delay time.Duration
+	loss  float64
+}
+
+// A link is what a process has of one other node.
+type link struct {
+	met     bool
+	dialing bool
+	stream  *stream  // or nil
+	trusted *process // whose key it has read from the bucket
+}
+
+type stream struct {
+	from, to *process
+	broken   bool
+	soundAt  time.Duration
+	arrival  time.Duration // of the last batch
+	stalled  [][]protocol.Message
+}
+
+func (w *world) path(from, to *node) *route { return &w.paths[from.index][to.index] }
+
+func (s *stream) path() *route { return s.from.w.path(s.from.node, s.to.node) }
+
+// cut loses what from sends to the others, until heal is called.
+func (w *world) cut(from []*node, to []*node) (heal func()) {
+	change := func(by int, verb string) {
+		for _, a := range from {
+			for _, b := range to {
+				a.say("%s to %s", verb, b.name)
+				w.path(a, b).cuts += by
+			}
+		}
+	}
+	change(1, "CUT")
+	return func() { change(-1, "HEALED") }
+}
+
+func (w *world) partition(side, other []*node) (heal func()) {
+	return both(w.cut(side, other), w.cut(other, side))
+}
+
+func (w *world) isolate(n *node) (heal func()) { return w.partition([]*node{n}, w.others(n)) }
+
+func both(first, second func()) func() { return func() { first(); second() } }
+
+func (p *process) Send(to string, m protocol.Message) {
+	if _, sealed := m.(*protocol.Report); sealed {
+		p.w.moment(sealing, p.node)
+	}
+	i := p.w.node(to).index
+	p.outboxes[i] = append(p.outboxes[i], m)
+}
+
+func (p *process) Meet(n head.Node) { p.meet(p.w.node(n.Name)) }
+
+func (p *process) meet(n *node) {
+	p.links[n.index].met = true
+	p.dial(n)
+}
+
+func (p *process) Forget(name string) {
+	n := p.w.node(name)
+	l := &p.links[n.index]
+	l.met, l.trusted = false, nil
+	p.w.breakStream(l.stream)
+	if n.process != nil {
+		p.w.breakStream(n.process.links[p.node.index].stream)
+	}
+}
+
+func (p *process) dial(n *node) {
+	w, l := p.w, &p.links[n.index]
+	if !l.met || l.dialing || l.stream != nil {
+		return
+	}
+	l.dialing = true
+	p.after(3*w.about(w.linkLatency), func() {
+		l.dialing = false
+		switch q := n.process; {
+		case !l.met || n.dark || w.path(p.node, n).cuts > 0:
+		case q == nil:
+			p.do(n.index, func() { p.replica.PeerDown(n.name, true) })
+		case q.replica != nil && !q.paused && p.trusts(q) && q.trusts(p):
+			l.stream = &stream{from: p, to: q, soundAt: w.now}
+			p.do(n.index, func() { p.replica.PeerUp(n.name) })
+			if back := q.links[p.node.index].stream; back != nil && back.to != p {
+				w.breakStream(back)
+			}
+			q.meet(p.node)
+		}
+	})
+}
+
+// trusts reports whether p has read q's key from the bucket, or can now.
+func (p *process) trusts(q *process) bool {
+	l := &p.links[q.node.index]
+	if q.node.record == q.self && p.node.weather.outages == 0 {
+		l.trusted = q
+	}
+	return l.trusted == q
+}
+
+func (w *world) send(s *stream, batch []protocol.Message) {
+	if s == nil {
+		return
+	}
+	path := s.path()
+	if w.chance(path.loss) {
+		if !w.datagrams {
+			w.breakStream(s)
+		}
+		return
+	}
+	at := w.now + w.about(w.linkLatency+path.delay)
+	if !w.datagrams {
+		at = max(at, s.arrival)
+	}
+	s.arrival = at
+	w.after(at-w.now, func() {
+		switch {
+		case !w.datagrams:
+			s.stalled = append(s.stalled, batch)
+			s.flow()
+		case path.cuts == 0:
+			s.deliver(batch)
+		}
+	})
+}
+
+func (s *stream) flow() {
+	if !s.broken && s.path().cuts == 0 {
+		for _, batch := range s.stalled {
+			s.deliver(batch)
+		}
+		s.stalled = s.stalled[:0]
+	}
+}
+
+func (s *stream) deliver(batch []protocol.Message) {
+	from, to := s.from, s.to
+	if to.dead {
+		return
+	}
+	if to.w.encoded {
+		var frames [][]byte
+		for _, m := range batch {
+			frames = append(frames, wire.Encode(m)...)
+		}
+		var err error
+		if batch, err = wire.Decode(frames); err != nil {
+			to.w.fail("%v cannot decode what %v sent: %v", to.self, from.self, err)
+		}
+	}
+	to.do(from.node.index, func() {
+		for _, m := range batch {
+			if to.w.messages {
+				to.node.say("from %s: %s", from.node.name, describeMessage(m))
+			}
+			to.replica.Receive(from.self, m)
+		}
+	})
+}
+
+// breakStream tells both ends. Whatever is still on its way is lost.
+func (w *world) breakStream(s *stream) {
+	if s == nil || s.broken {
+		return
+	}
+	from, to := s.from, s.to
+	s.broken, from.links[to.node.index].stream = true, nil
+	if !from.dead {
+		w.after(0, func() { from.do(to.node.index, func() { from.replica.PeerDown(to.node.name, false) }) })
+		from.dial(to.node)
+	}
+	if !to.dead && (!from.dead || to.links[from.node.index].trusted == from) {
+		w.after(0, func() { to.do(from.node.index, func() { to.replica.PeerDown(from.node.name, false) }) })
+	}
+}
+
+// hangUp closes a dead process's streams, after what it had already sent.
+func (w *world) hangUp(p *process) {
+	for _, n := range w.others(p.node) {
+		out, q := p.links[n.index].stream, n.process
+		if q == nil || w.path(p.node, n).cuts > 0 {
+			continue
+		}
+		in := q.links[p.node.index].stream
+		w.after(2*w.linkLatency, func() {
+			w.breakStream(out)
+			w.breakStream(in)
+		})
+	}
+}
+
+func (w *world) watchStreams() {
+	for _, p := range w.processes() {
+		for i, n := range w.nodes {
+			switch s := p.links[i].stream; {
+			case s == nil:
+				p.dial(n)
+			case !p.paused && !s.to.paused && !s.to.dead && (w.datagrams || s.path().cuts == 0):
+				s.soundAt = w.now
+				s.flow()
+			case w.now >= s.soundAt+streamSilenceMax:
+				w.breakStream(s)
+			}
+		}
+	}
+}
+
+func describeMessage(m protocol.Message) string {
+	switch m := m.(type) {
+	case *protocol.Append:
+		return fmt.Sprintf("Append epoch=%d round=%d after=%v entries=%d committed=%d probe=%d oldest=%v hears=%v %v",
+			m.Epoch, m.Round, m.After, len(m.Entries), m.Committed, m.Probe, m.Oldest, m.HearsYou, m.Standing)
+	case *protocol.Fetched:
+		return fmt.Sprintf("Fetched entries=%d", len(m.Entries))
+	case *replica.Request:
+		return fmt.Sprintf("Request epoch=%d serial=%d write=%v", m.Epoch, m.Serial, m.Proposal != nil)
+	}
+	return fmt.Sprintf("%T %+[1]v", m)
+}

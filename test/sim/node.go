@@ -1,0 +1,216 @@
+package sim
+
+import (
+	"fmt"
+	"path"
+	"syscall"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/wal/memfs"
+)
+
+const (
+	dataDir      = "data"
+	segmentBytes = 32 << 10
+	// leaveTimeout is how long a stopping process tries to leave, as in package node.
+	leaveTimeout = 20 * second
+)
+
+// A node is a machine: what outlives a process.
+type node struct {
+	w       *world
+	index   int
+	name    string
+	process *process // or nil
+	dark    bool     // it has no power, so it does not even refuse connections
+
+	clockRate int64 // in thousandths
+	wallSkew  time.Duration
+
+	disk      *memfs.FS
+	backup    *memfs.FS
+	diskFails bool
+	diskHangs time.Duration // until then
+	damaged   bool
+	// forgetful says that the disk lost entries which a takeover may yet ask for.
+	forgetful bool
+
+	weather weather // between it and the bucket
+	delayed delayedPut
+	record  head.Member // that the bucket has for it
+}
+
+func newNode(w *world, index int) *node {
+	return &node{
+		w: w, index: index, name: string(rune('a' + index)), disk: memfs.New(),
+		clockRate: 1000 + pick(w.dice, -w.drift, 0, w.drift),
+	}
+}
+
+func (n *node) say(format string, args ...any) { n.w.say(n.name, format, args...) }
+
+func (n *node) wall() time.Time { return n.w.wall().Add(n.wallSkew) }
+
+func (w *world) wall() time.Time { return time.Unix(1_800_000_000, 0).Add(w.now) }
+
+func (w *world) node(name string) *node { return w.nodes[name[0]-'a'] }
+
+// processes returns those that have a replica.
+func (w *world) processes() (all []*process) {
+	for _, n := range w.nodes {
+		if n.process != nil && n.process.replica != nil {
+			all = append(all, n.process)
+		}
+	}
+	return all
+}
+
+// holder returns the node that the head names, or any if it names none.
+func (w *world) holder() *node {
+	if w.head.Holder.Name == "" {
+		return pick(w.dice, w.nodes...)
+	}
+	return w.node(w.head.Holder.Name)
+}
+
+func (w *world) others(n *node) (others []*node) {
+	for _, other := range w.nodes {
+		if other != n {
+			others = append(others, other)
+		}
+	}
+	return others
+}
+
+func (n *node) start() {
+	if n.process == nil {
+		n.dark = false
+		n.process = startProcess(n)
+	}
+}
+
+// kill ends the process. What it wrote stays in the page cache, and its peers
+// see their streams close.
+func (n *node) kill() {
+	if p := n.process; p != nil {
+		n.say("KILLED")
+		p.end()
+		n.w.hangUp(p)
+	}
+}
+
+func (n *node) losePower() {
+	n.say("LOSES POWER")
+	if n.process != nil {
+		n.process.end()
+	}
+	n.dark = true
+	n.disk.Crash(n.w.Rand)
+}
+
+// stop asks the process to leave the cluster, and calls then once it has exited.
+func (n *node) stop(then func()) {
+	p, deadline := n.process, n.w.now+leaveTimeout
+	if p == nil || p.replica == nil {
+		n.kill()
+		then()
+		return
+	}
+	n.say("ASKED TO STOP")
+	p.do(fromClient, p.replica.Leave)
+	var poll func()
+	poll = func() {
+		switch {
+		case p.dead:
+		case p.replica.Left() || n.w.now > deadline:
+			n.say("exits; has left: %v", p.replica.Left())
+			n.kill()
+		default:
+			n.w.after(n.w.tick, poll)
+			return
+		}
+		then()
+	}
+	poll()
+}
+
+func (n *node) wipeDisk() {
+	n.say("DISK EMPTIED")
+	n.disk, n.forgetful = memfs.New(), true
+}
+
+func (n *node) rollBackDisk() {
+	if n.backup != nil {
+		n.say("DISK ROLLED BACK")
+		n.disk, n.forgetful, n.damaged = n.backup.Clone(), true, true
+	}
+}
+
+// damageDisk flips a bit. In the last write it passes for a tear, and so for a rollback.
+func (n *node) damageDisk() {
+	n.disk.Inject(nil)
+	names, _ := n.disk.List(dataDir)
+	if len(names) == 0 {
+		return
+	}
+	name := path.Join(dataDir, pick(n.w.dice, names...))
+	if data, _ := n.disk.ReadFile(name); len(data) > 0 {
+		n.say("DISK DAMAGED in %s", name)
+		data[(n.w.IntN(4)<<12+n.w.IntN(64))%len(data)] ^= 1
+		n.disk.WriteFile(name, data)
+		n.forgetful, n.damaged = true, true
+	}
+}
+
+// failDiskAfter lets so many more operations on the disk succeed.
+func (n *node) failDiskAfter(operations int) {
+	n.disk.Inject(func(string, string) error {
+		if operations--; operations < 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+// WriteLog implements protocol.Env.
+func (p *process) WriteLog(write protocol.LogWrite, done func(error)) {
+	w, n := p.w, p.node
+	if p.writing != nil {
+		w.fail("%v has two writes of its log in flight", p.self)
+	}
+	p.writing = &write
+	w.after(max(0, n.diskHangs-w.now)+w.about(w.diskLatency), func() {
+		if p.dead {
+			return
+		}
+		p.writing = nil
+		if n.diskFails {
+			n.failDiskAfter(w.IntN(3))
+		}
+		err := write.ApplyTo(p.log)
+		if w.chance(0.1) {
+			_ = p.log.Prepare() // a log is correct without it
+		}
+		n.disk.Inject(nil)
+		if err != nil && !n.diskFails {
+			w.fail("%v made a write that a sound log refuses: %v", p.self, err)
+		}
+		p.do(fromDisk, func() { done(err) })
+	})
+}
+
+// abandonLog leaves the disk as a process does that dies, perhaps in mid-write.
+func (p *process) abandonLog() {
+	if n := p.node; p.writing != nil {
+		n.failDiskAfter(p.w.IntN(6))
+		_ = p.writing.ApplyTo(p.log)
+		n.disk.Inject(nil)
+	}
+	p.node.disk.Kill()
+}
+
+func describeHead(h *head.Version) string {
+	return fmt.Sprintf("#%d epoch=%d holder=%v released=%v voters=%v tip=%v", h.Counter, h.Epoch, h.Holder, h.Released, []head.Member(h.Voters), h.Tip)
+}

@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/protocol"
+)
+
+const (
+	nodesMax = 7
+	// driftMax is how far a clock's rate may be off, in thousandths. The protocol
+	// allows two clocks to differ by a tenth.
+	driftMax = 45
+)
+
+// A plan is what stays the same throughout a run.
+type plan struct {
+	nodeCount int
+	config    protocol.Config
+	policy    archive.Policy
+
+	tick          time.Duration // between steps without input
+	stepDelay     time.Duration // for which inputs pile up before a step
+	linkLatency   time.Duration
+	diskLatency   time.Duration
+	bucketLatency time.Duration
+	drift         int64 // in thousandths
+
+	// With datagrams, messages overtake each other and vanish without a stream
+	// breaking. Package peer never does that, but the protocol must not care.
+	datagrams bool
+	encoded   bool // messages go through package wire
+
+	requestGap   time.Duration // between clients' requests
+	valueBytes   int
+	grantsLeases bool
+}
+
+// usualPlan is a cluster with the shipped settings, in one region.
+func usualPlan(nodes, replicas int) plan {
+	p := plan{
+		nodeCount: nodes, config: protocol.DefaultConfig(),
+		tick: 10 * ms, linkLatency: ms / 2, diskLatency: ms, bucketLatency: 100 * ms,
+		encoded: true, requestGap: 5 * ms, valueBytes: 100,
+	}
+	p.config.Replicas = replicas
+	return p
+}
+
+// drawPlan varies everything, and makes limits small enough to be reached.
+func drawPlan(d dice) plan {
+	replicas := pick(d, 1, 2, 3, 3, 3, 3, 3, 3, 5, 5)
+	p := usualPlan(max(1, replicas+pick(d, -2, -1, 0, 0, 0, 0, 0, 0, 1, 1, 2)), replicas)
+
+	c := &p.config
+	c.Lease = pick(d, 2*second, 2*second, 4*second, 15*second)
+	c.Patience = pick(d, second, 3*second)
+	c.TakeoverPuts = pick(d, 1, 1, 3)
+	c.FlushInterval = pick(d, 200*ms, second, second, 10*second)
+	c.ChunkBytes = pick(d, 4<<10, 32<<10, c.ChunkBytes)
+	c.BacklogBytes = pick(d, 16<<10, 128<<10, c.BacklogBytes)
+	c.RecentBytes = pick(d, 1<<10, 16<<10, c.RecentBytes)
+	c.WindowBytes = pick(d, 2<<10, 32<<10, c.WindowBytes)
+	p.policy = archive.Policy{
+		Retention:      pick(d, 0, second, 5*second),
+		RestorePeriod:  pick(d, 0, 0, 3*second),
+		DeleteGrace:    pick(d, 0, 0, 2*second),
+		SnapshotChunks: pick(d, 2, 8, 0),
+		FoldChunks:     pick(d, 2, 4, 0),
+	}
+
+	p.tick = pick(d, 30*ms, 45*ms)
+	p.stepDelay = pick(d, 0, 0, ms/10, 2*ms)
+	p.linkLatency = pick(d, ms/10, ms, 10*ms)
+	p.diskLatency = pick(d, ms/10, 2*ms, 30*ms)
+	p.bucketLatency = pick(d, 10*ms, 50*ms, 150*ms)
+	p.drift = pick[int64](d, 0, driftMax)
+	p.datagrams = d.chance(0.5)
+	p.encoded = d.chance(0.2)
+	p.requestGap = pick(d, 25*ms, 80*ms, 250*ms)
+	p.valueBytes = pick(d, 8, 300)
+	p.grantsLeases = d.chance(0.3)
+	return p
+}
+
+func (p *plan) quorum() int { return p.config.Replicas/2 + 1 }
+
+// fullVoters returns how many vote when all is well.
+func (p *plan) fullVoters() int {
+	if n := min(p.nodeCount, p.config.Replicas); n >= max(p.quorum(), 2) {
+		return n
+	}
+	return 0
+}
+
+// longest returns the most true time that a clock can take to count d.
+func (p *plan) longest(d time.Duration) time.Duration { return d*1000/time.Duration(1000-p.drift) + 1 }
+
+// shortest returns the least.
+func (p *plan) shortest(d time.Duration) time.Duration { return d * 1000 / time.Duration(1000+p.drift) }

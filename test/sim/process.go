@@ -1,0 +1,246 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wal"
+)
+
+// A process drives one replica, the way package node does. It is its replica.Env.
+type process struct {
+	w      *world
+	node   *node
+	self   head.Member
+	booted protocol.Instant // its clock's reading at time 0
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	dead   bool
+	paused bool
+	frozen []func() // what a pause holds back
+
+	replica *replica.Replica // nil until it has found the cluster
+	archive *archive.Archive
+	log     *wal.Log
+	writing *protocol.LogWrite
+	tasks   []*task
+
+	inbox     []input
+	stepDue   bool
+	steppedAt time.Duration
+	outboxes  [nodesMax][]protocol.Message
+	links     [nodesMax]link
+	permit    protocol.Permit
+	head      head.Head
+	keeper    keeper
+	calls     []*call
+
+	shown *store.State // what its clients see, or nil
+	conduct
+}
+
+// An input's source is a node's index, or one of these.
+const (
+	fromClient = nodesMax + iota
+	fromDisk
+	fromBucket
+	sources
+)
+
+type input struct {
+	source int
+	run    func()
+}
+
+func startProcess(n *node) *process {
+	w := n.w
+	p := &process{
+		w: w, node: n,
+		self:   head.Member{Name: n.name, Incarnation: entry.Incarnation(w.Uint64() | 1)},
+		booted: 24*time.Hour + w.about(time.Hour),
+	}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.archive = archive.New(remote{p}, archive.Options{
+		Parallelism: 1, BlockBytes: 1 << 10, PartBytes: 1 << 10,
+		Now: n.wall, Sleep: p.sleep, Logger: w.logger(n.name),
+	})
+	n.say("STARTS as %v", p.self)
+	log, local, err := wal.Open(n.disk, dataDir, wal.Options{Node: n.name, Incarnation: p.self.Incarnation, SegmentBytes: segmentBytes})
+	if err != nil || local.Damage != nil && !n.damaged {
+		w.fail("%v cannot open a sound log: %v", p.self, cmp.Or(err, local.Damage))
+	}
+	p.log = log
+	p.spawn(func() { p.join(local) })
+	return p
+}
+
+// join reads the head, or founds the cluster, and starts the replica.
+func (p *process) join(local wal.Contents) {
+	config := p.w.config
+	config.Self = p.self
+	start := protocol.Start{Base: local.Base, Entries: local.Entries, Incarnations: local.Incarnations}
+	for start.Head.Counter == 0 && !p.dead {
+		var err error
+		if start.Head, err = p.archive.CurrentHead(p.ctx); err == nil && start.Head.Counter == 0 {
+			_, _ = p.archive.PutHead(p.ctx, config.Found(p.w.Uint64()|1, p.now().Wall), "") // the next read tells
+		}
+	}
+	if p.dead {
+		return
+	}
+	if err := cmp.Or(p.log.Bind(start.Head.Cluster), start.Check()); err != nil {
+		p.w.fail("%v cannot start: %v", p.self, err)
+	}
+	p.replica = replica.New(config, p, p.w.logger(p.node.name), start, p.now())
+	p.tick()
+}
+
+func (p *process) now() protocol.Now {
+	return protocol.Now{Instant: p.booted + p.w.now*time.Duration(p.node.clockRate)/1000, Wall: p.node.wall().UnixMilli()}
+}
+
+func (p *process) end() {
+	p.dead, p.node.process = true, nil
+	p.cancel()
+	p.abandonLog()
+	for _, t := range slices.Clone(p.tasks) {
+		t.stop()
+	}
+	for _, c := range p.calls {
+		p.w.after(0, func() { c.end(store.Verdict{}, store.ErrUnknown) })
+	}
+}
+
+// awake runs do now, or after the pause, or never if the process dies first.
+func (p *process) awake(do func()) {
+	switch {
+	case p.dead:
+	case p.paused:
+		p.frozen = append(p.frozen, do)
+	default:
+		do()
+	}
+}
+
+func (p *process) after(d time.Duration, do func()) { p.w.after(d, func() { p.awake(do) }) }
+
+func (p *process) pause() {
+	if !p.paused {
+		p.node.say("PAUSED")
+		p.paused, p.pausedAt = true, p.w.now
+	}
+}
+
+// resume wakes the goroutines in any order. Each source's inputs keep theirs.
+func (p *process) resume() {
+	if !p.paused || p.dead {
+		return
+	}
+	p.node.say("RESUMED")
+	p.paused = false
+	p.noteWaking()
+	rank := p.w.Perm(sources)
+	slices.SortStableFunc(p.inbox, func(a, b input) int { return rank[a.source] - rank[b.source] })
+	for _, do := range p.frozen {
+		p.after(p.w.about(ms), do)
+	}
+	p.frozen = nil
+}
+
+// do has run happen in a step.
+func (p *process) do(source int, run func()) {
+	p.inbox = append(p.inbox, input{source, run})
+	p.wantStep()
+}
+
+func (p *process) wantStep() {
+	if !p.stepDue {
+		p.stepDue = true
+		p.after(p.w.about(p.w.stepDelay), p.step)
+	}
+}
+
+func (p *process) tick() {
+	if p.w.now >= p.steppedAt+p.w.tick {
+		p.wantStep()
+		p.steppedAt = p.w.now
+	}
+	p.after(p.steppedAt+p.w.tick-p.w.now, p.tick)
+}
+
+func (p *process) step() {
+	p.stepDue, p.steppedAt = false, p.w.now
+	n := len(p.inbox)
+	if n > 1 && p.w.chance(0.5) {
+		n = p.w.IntN(n) // the rest have not quite arrived
+	}
+	p.replica.Step(p.now(), func() {
+		for _, in := range p.inbox[:n] {
+			in.run()
+		}
+	})
+	if p.inbox = slices.Delete(p.inbox, 0, n); len(p.inbox) > 0 {
+		p.wantStep()
+	}
+	for to, batch := range p.outboxes[:len(p.w.nodes)] {
+		if batch != nil {
+			p.outboxes[to] = nil
+			p.w.send(p.links[to].stream, batch)
+		}
+	}
+	p.permit = p.replica.Permit()
+	p.tendKeeper()
+	p.collectCalls()
+}
+
+// A task is a goroutine of a process, run as a coroutine so that the seed decides
+// when. It gives way only in await.
+type task struct {
+	next  func() (struct{}, bool)
+	stop  func()
+	yield func(struct{}) bool
+	// parallel is how many of its requests a real archive would make at once.
+	parallel int
+}
+
+func (p *process) spawn(body func()) {
+	t := &task{parallel: 1}
+	t.next, t.stop = iter.Pull(func(yield func(struct{}) bool) {
+		t.yield = yield
+		body()
+	})
+	p.tasks = append(p.tasks, t)
+	p.after(p.w.about(ms/10), func() { p.run(t) })
+}
+
+func (p *process) run(t *task) {
+	p.w.running = t
+	if _, more := t.next(); !more {
+		p.tasks = slices.DeleteFunc(p.tasks, func(other *task) bool { return other == t })
+	}
+}
+
+// await blocks the running task until wake has been called, or the process dies.
+func (p *process) await(arm func(wake func())) {
+	if t := p.w.running; !p.dead {
+		arm(func() { p.after(0, func() { p.run(t) }) })
+		t.yield(struct{}{})
+	}
+}
+
+func (p *process) sleep(ctx context.Context, d time.Duration) error {
+	if ctx.Err() == nil {
+		p.await(func(wake func()) { p.w.after(d, wake) })
+	}
+	return ctx.Err()
+}

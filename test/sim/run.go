@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+)
+
+// mendLimit is how long a cluster may take to mend. It allows for a request that
+// hangs, a stop that times out, and a lease or two.
+const mendLimit = 60 * second
+
+// swarm is the script of every seed.
+func swarm(w *world) {
+	w.startClients()
+	for _, n := range w.nodes {
+		w.after(w.between(ms, second), n.start)
+	}
+	w.runFor(pick(w.dice, 0, 2*second, 2*second))
+	w.wreak(pick(w.dice, 5*second, 10*second, 20*second))
+	w.runFor(second)
+	if w.reckless && w.forgetful(nil) >= w.quorum() && w.fullVoters() > 0 {
+		w.runFor(5 * second)
+		return
+	}
+	w.awaitHealth()
+	pick(w.dice, stayCalm, loseOneNode, loseOneNode, stopAll)(w)
+	w.checkBucket()
+}
+
+// awaitHealth requires full voters, and that every node serves.
+func (w *world) awaitHealth() {
+	w.await(mendLimit, w.ailment)
+	w.awaitService(mendLimit, w.nodes...)
+	w.await(mendLimit, w.ailment)
+	w.say("", "HEALTHY")
+}
+
+func (w *world) ailment() string {
+	voting := 0
+	for _, n := range w.nodes {
+		p := n.process
+		if p == nil || p.replica == nil {
+			return n.name + " has not started"
+		}
+		if s := p.replica.Status(); !s.Ready || s.Epoch != w.head.Epoch || s.DiskFailed || w.now < n.diskHangs {
+			return n.name + " is not ready"
+		}
+		if w.head.Voters.Contains(p.self) {
+			voting++
+		}
+	}
+	switch {
+	case voting != w.fullVoters() || voting != len(w.head.Voters):
+		return fmt.Sprintf("%d running processes vote, not %d", voting, w.fullVoters())
+	case w.now < w.strayAt:
+		return "a put is still on its way"
+	}
+	return ""
+}
+
+// awaitService requires each node to confirm a write and answer a read, both
+// sent once and now.
+func (w *world) awaitService(limit time.Duration, nodes ...*node) {
+	served := w.probe(limit, nodes)
+	w.await(limit, func() string {
+		for _, n := range nodes {
+			if !served(n) {
+				return n.name + " does not serve"
+			}
+		}
+		return ""
+	})
+}
+
+func (w *world) probe(limit time.Duration, nodes []*node) (served func(*node) bool) {
+	var (
+		read   [nodesMax]bool
+		writes [nodesMax]*write
+	)
+	for _, n := range nodes {
+		if p := n.process; p != nil && p.replica != nil {
+			writes[n.index] = w.newWrite(p)
+			p.write(writes[n.index], limit)
+			p.read(limit, func() { read[n.index] = true })
+		}
+	}
+	return func(n *node) bool { return read[n.index] && writes[n.index].answered }
+}
+
+// stayCalm requires that a healthy cluster keeps its leader.
+func stayCalm(w *world) {
+	w.runFor(w.config.Patience + second) // what the faults set in motion
+	w.awaitHealth()
+	epoch := w.head.Epoch
+	if w.runFor(3 * second); w.head.Epoch != epoch {
+		w.fail("needless takeover: epoch %d followed %d with no fault", w.head.Epoch, epoch)
+	}
+}
+
+// loseOneNode requires the rest to go on while one node's fault never ends.
+func loseOneNode(w *world) {
+	n := pick(w.dice, w.holder(), w.holder(), pick(w.dice, w.nodes...))
+	rest := w.others(n)
+	if len(rest) == 0 {
+		return
+	}
+	w.say("", "A LASTING FAULT")
+	if len(rest) < max(w.quorum(), 2) {
+		// The rest are too few to outrank a leader that is only cut off from them.
+		pick(w.dice, kill, powerLoss, pause, exile, failingDisk)(w, n)
+	} else {
+		pick(w.dice, kill, powerLoss, pause, exile, failingDisk, isolation, deafness, muteness, bucketCut)(w, n)
+	}
+	w.runFor(w.between(10*ms, 8*second))
+	w.awaitService(mendLimit, rest...)
+}
+
+func deafness(w *world, n *node) func() { return w.cut(w.others(n), []*node{n}) }
+
+func muteness(w *world, n *node) func() { return w.cut([]*node{n}, w.others(n)) }
+
+// stopAll requires that a cluster which is stopped, in any order or all at once,
+// leaves everything in the bucket and the lease free.
+func stopAll(w *world) {
+	spread := pick(w.dice, 0, 200*ms, 3*second)
+	running := len(w.nodes)
+	for _, n := range w.nodes {
+		p := n.process
+		w.after(w.about(spread), func() {
+			n.stop(func() {
+				if running--; !p.replica.Left() {
+					w.fail("%v could not leave%s", p.self, w.describe())
+				}
+			})
+		})
+	}
+	for running > 0 {
+		w.runFor(100 * ms)
+	}
+	if h := &w.head; !h.Released || len(h.Voters) > 0 || h.Tip != w.newest().Position() {
+		w.fail("all have stopped, at %v, and left the head %s", w.newest().Position(), describeHead(h))
+	}
+}

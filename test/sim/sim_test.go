@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"flag"
+	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	oneSeed   = flag.Uint64("seed", 0, "replay this seed alone, with a trace")
+	firstSeed = flag.Uint64("first", 1, "the first seed to run")
+	seedCount = flag.Uint64("seeds", 0, "how many seeds to run (default $CAIRN_SIM_SEEDS, or 10,000, or 200 with -short or -race)")
+	failsMax  = flag.Int64("failures", 5, "stop after this many seeds have failed")
+	messages  = flag.Bool("messages", false, "trace every message too")
+)
+
+// hurried reports whether to do only a little. A run has one goroutine at a time,
+// so the race detector has nothing to find, and makes it ten times slower.
+func hurried() bool {
+	info, ok := debug.ReadBuildInfo()
+	return testing.Short() || ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+func seedsToRun() uint64 {
+	fromEnv, _ := strconv.ParseUint(os.Getenv("CAIRN_SIM_SEEDS"), 10, 64)
+	if hurried() {
+		return cmp.Or(*seedCount, fromEnv, 200)
+	}
+	return cmp.Or(*seedCount, fromEnv, 10_000)
+}
+
+func TestMain(m *testing.M) {
+	// Runs are small and short-lived, so by default the collector would never rest.
+	debug.SetGCPercent(1000)
+	os.Exit(m.Run())
+}
+
+func runSeed(seed uint64, trace io.Writer) (*world, error) {
+	d := newDice(seed)
+	w := newWorld(drawPlan(d), d, trace)
+	w.messages = *messages
+	return w, w.play(swarm)
+}
+
+func TestSeeds(t *testing.T) {
+	if *oneSeed != 0 {
+		if _, err := runSeed(*oneSeed, os.Stdout); err != nil {
+			t.Fatalf("seed %d: %v", *oneSeed, err)
+		}
+		return
+	}
+	var (
+		seeds   = seedsToRun()
+		started atomic.Uint64
+		failed  atomic.Int64
+		workers sync.WaitGroup
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := started.Add(1); n <= seeds && failed.Load() < *failsMax; n = started.Add(1) {
+				seed := *firstSeed + n - 1
+				if _, err := runSeed(seed, nil); err != nil {
+					failed.Add(1)
+					t.Errorf("seed %d: %v\nreplay: go test ./test/sim -run TestSeeds -seed %[1]d", seed, err)
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func TestASeedReplaysIdentically(t *testing.T) {
+	for seed := range uint64(20) {
+		var first, second bytes.Buffer
+		a, _ := runSeed(seed, &first)
+		runSeed(seed, &second)
+		if !bytes.Equal(first.Bytes(), second.Bytes()) {
+			t.Errorf("seed %d gives two traces", seed)
+		}
+		b, _ := runSeed(seed, nil)
+		if a.events.pushed != b.events.pushed || a.newest().Position() != b.newest().Position() || a.Uint64() != b.Uint64() {
+			t.Errorf("seed %d runs differently when it is traced", seed)
+		}
+	}
+}

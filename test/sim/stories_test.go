@@ -1,0 +1,291 @@
+package sim
+
+import (
+	"io"
+	"os"
+	"slices"
+	"testing"
+	"time"
+)
+
+// tellings is how many seeds each story is told with. They vary only latencies
+// and requests. Times here are simulated, and so the same on every machine.
+const tellings = 10
+
+// tell starts a cluster under load, runs the story, and requires health after it.
+func tell(t *testing.T, p plan, story func(w *world)) {
+	t.Parallel()
+	var gaps []time.Duration
+	for seed := uint64(1); seed <= tellings && (seed == 1 || !hurried()); seed++ {
+		var trace io.Writer
+		if seed == *oneSeed {
+			trace = os.Stdout
+		}
+		w := newWorld(p, newDice(seed), trace)
+		w.messages = *messages
+		err := w.play(func(w *world) {
+			w.startClients()
+			for _, n := range w.nodes {
+				n.start()
+			}
+			w.awaitHealth()
+			w.runFor(w.about(2 * second))
+			w.longestGap = 0
+			story(w)
+			gaps = append(gaps, w.longestGap.Round(ms))
+			w.awaitHealth()
+			w.checkBucket()
+		})
+		if err != nil {
+			t.Fatalf("%v\nreplay: go test ./test/sim -run %s -seed %d", err, t.Name(), seed)
+		}
+	}
+	slices.Sort(gaps)
+	t.Logf("longest gap between confirmed writes: median %v, worst %v", gaps[len(gaps)/2], gaps[len(gaps)-1])
+}
+
+// expectGap runs for d, and fails if writes have stopped for longer than limit.
+func (w *world) expectGap(d, limit time.Duration) {
+	w.runFor(d)
+	if gap := max(w.longestGap, w.now-w.confirmedAt); gap > limit {
+		w.fail("no write was confirmed for %v, over %v", gap, limit)
+	}
+}
+
+func (w *world) expect(holds bool, claim string) {
+	if !holds {
+		w.fail("not so: %s%s", claim, w.describe())
+	}
+}
+
+func (w *world) follower() *node { return w.others(w.holder())[0] }
+
+func TestAKilledLeaderIsReplacedInOnePut(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old := w.holder()
+		old.kill()
+		w.expectGap(3*second, 400*ms)
+		old.start()
+	})
+}
+
+func TestAPausedLeaderWakesDeposed(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old := w.holder()
+		old.process.pause()
+		w.expectGap(20*second, second)
+		epoch := w.head.Epoch
+		old.process.resume() // with 20 seconds of requests waiting
+		w.expectGap(3*second, second)
+		w.expect(w.head.Epoch == epoch && w.holder() != old, "the successor stays")
+	})
+}
+
+func TestALeaderCutOffFromEverythingIsReplaced(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		heal := exile(w, w.holder())
+		w.expectGap(5*second, second)
+		heal()
+	})
+}
+
+func TestALeaderCutFromItsFollowersGivesWay(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old := w.holder()
+		heal := w.isolate(old)
+		w.awaitService(2500*ms, w.others(old)...)
+		heal()
+	})
+}
+
+func TestALeaderThatCannotBeHeardGivesWay(t *testing.T) {
+	p := usualPlan(3, 1)
+	p.datagrams, p.bucketLatency, p.diskLatency = true, 10*ms, 100*ms
+	tell(t, p, func(w *world) {
+		old := w.holder()
+		heal := muteness(w, old)
+		w.awaitService(5*second, w.others(old)...)
+		heal()
+	})
+}
+
+func TestALeaderCutFromTheBucketHandsOver(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old := w.holder()
+		heal := old.cutFromBucket()
+		w.expectGap(20*second, 400*ms)
+		w.expect(w.holder() != old, "another node leads")
+		heal()
+	})
+}
+
+func TestAFollowersTroubleCostsNothing(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		epoch := w.head.Epoch
+		for _, strike := range []fault{kill, powerLoss, pause, isolation, deafness, muteness, exile, failingDisk, cleanStop} {
+			end := strike(w, w.follower())
+			w.runFor(2 * second)
+			end()
+			w.awaitHealth()
+		}
+		w.expectGap(0, 150*ms) // the clients alone leave such gaps
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+	})
+}
+
+func TestASlowBucketDelaysNoWrite(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		epoch := w.head.Epoch
+		for _, n := range w.nodes {
+			n.weather.slowWrites = 2 * second
+		}
+		w.expectGap(20*second, 150*ms)
+		w.expect(w.head.Epoch == epoch, "the lease holds")
+
+		old := w.holder()
+		w.expect(w.head.Tip.Index < w.shown, "confirmed writes are not flushed yet")
+		old.losePower()
+		old.wipeDisk()
+		w.expectGap(10*second, 2*3*second+second) // two puts at their slowest
+		for _, n := range w.nodes {
+			n.weather.slowWrites = 0
+		}
+		old.start()
+	})
+}
+
+func TestWithoutTheBucketWritesStopAndReadsGoOn(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		heal := bucketOutage(w, nil)
+		w.runFor(w.config.Lease + second)
+		shown, reads := w.shown, 0
+		for _, p := range w.processes() {
+			p.read(second, func() { reads++ })
+		}
+		w.runFor(2 * second)
+		w.expect(w.shown == shown && reads == 3, "nothing commits, and every node answers a read")
+		heal()
+		w.awaitService(5*second, w.nodes...)
+	})
+}
+
+func TestAHungUploadDoesNotStallFlushing(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.holder().delayed = delayedPut{"chunks/", time.Minute}
+		w.runFor(2 * second)
+		shown := w.shown
+		w.runFor(w.config.Patience + second)
+		w.expect(w.head.Tip.Index >= shown, "flushing has gone on")
+	})
+}
+
+func TestARecordOverwrittenByALatePutIsRepaired(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		n := w.follower()
+		n.kill()
+		n.delayed = delayedPut{"nodes/", 2 * second}
+		n.start()
+		w.runFor(second)
+		n.kill()
+		heal := w.isolate(n)
+		n.start()
+		w.runFor(2 * second)
+		w.expect(n.record != n.process.self, "the record is the dead process's")
+		heal()
+	})
+}
+
+func TestAClusterShrinksToOneNodeAndGrowsBack(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		for _, voters := range []int{2, 0} {
+			w.holder().losePower()
+			w.runFor(10 * second)
+			w.expect(len(w.head.Voters) == voters && w.now-w.confirmedAt < second, "the rest go on")
+		}
+		for _, n := range w.nodes {
+			n.start()
+		}
+	})
+}
+
+func TestAllLosePowerAndNothingIsLost(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		for _, n := range w.nodes {
+			n.losePower()
+		}
+		w.nodes[0].wipeDisk()
+		w.nodes[0].start()
+		w.nodes[1].start()
+		epoch := w.head.Epoch
+		w.runFor(2 * w.config.Lease)
+		w.expect(w.head.Epoch == epoch, "they wait for the last disk")
+		w.nodes[2].start()
+		w.runFor(second)
+		w.awaitService(2*second, w.nodes...)
+	})
+}
+
+// A seal is not durable. So the node that gave one may have come back since, and
+// helped to confirm a write that now only its own disk has.
+func TestAnOldAnswerDoesNotCloseAnEpoch(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.config.FlushInterval = time.Minute
+	tell(t, p, func(w *world) {
+		leader := w.holder()
+		taker, voter := w.others(leader)[0], w.others(leader)[1]
+		leader.backup = leader.disk.Clone()
+		w.idle = true
+		w.runFor(100 * ms)
+		healLeader := w.isolate(leader)
+		taker.kill()
+		taker.start()
+		w.runFor(2 * second) // the voter seals for the taker, which is not enough
+
+		healTaker := w.isolate(taker)
+		voter.kill()
+		healLeader()
+		voter.start()
+		w.await(10*second, func() string {
+			if !w.head.Voters.Contains(voter.process.self) {
+				return "the voter is not back"
+			}
+			return ""
+		})
+		w.idle = false
+		w.runFor(second)
+
+		voter.losePower()
+		leader.losePower()
+		leader.rollBackDisk()
+		leader.start()
+		healTaker()
+		epoch := w.head.Epoch
+		w.runFor(10 * second)
+		w.expect(w.head.Epoch == epoch, "they wait for the voter")
+		voter.start()
+	})
+}
+
+func TestARollingRestartBarelyShows(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		for _, n := range w.nodes {
+			p := n.process
+			n.stop(n.start)
+			w.awaitHealth()
+			w.expect(p.replica.Left(), "it left cleanly")
+		}
+		w.expectGap(0, 400*ms)
+	})
+}
+
+func TestAStoppedClusterRestartsFromTheBucketAlone(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		stopAll(w)
+		for _, n := range w.nodes {
+			n.wipeDisk()
+			n.start()
+		}
+		w.runFor(second)
+		w.awaitService(2*second, w.nodes...)
+	})
+}
