@@ -4,6 +4,9 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
+// owedKeptMax is how many events a member keeps room for between revisions.
+const owedKeptMax = 16
+
 // A group is a set of watchers that move through history together: the live
 // ones, or those of one pass. Only its owner's goroutine touches it.
 type group struct {
@@ -85,7 +88,9 @@ func (g *group) deliver(record entry.Record, compacted int64, offer func(*watche
 			m.stream.park(g.release(m))
 		}
 		clear(m.owed)
-		m.owed = m.owed[:0]
+		if m.owed = m.owed[:0]; cap(m.owed) > owedKeptMax {
+			m.owed = nil
+		}
 	}
 	clear(g.matched)
 	g.next++
