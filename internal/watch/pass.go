@@ -39,7 +39,6 @@ type pass struct {
 	// The rest belongs to the pass's goroutine.
 	*group
 	accounts accounts
-	courtesy *courtesy
 	late     []*watcher // have boarded behind the group, which has to turn back
 	turned   time.Time  // when it set out, or last turned back
 	swept    time.Time
@@ -52,7 +51,6 @@ func newPass(r *replayer, first *watcher, fromMemory bool) *pass {
 		timetable: timetable{position: first.next, fromMemory: fromMemory},
 		group:     newGroup(first.next),
 		accounts:  make(accounts),
-		courtesy:  newCourtesy(),
 		turned:    time.Now(),
 	}
 }
@@ -193,9 +191,7 @@ func (p *pass) readBucket(ctx context.Context) {
 		err     error
 	)
 	visit := func(records []entry.Record) bool {
-		start := time.Now()
 		stopped = !p.deliverAll(ctx, records)
-		p.courtesy.giveWay(time.Since(start))
 		return !stopped
 	}
 	if s, ok := p.selection(ctx); ok {
