@@ -25,5 +25,9 @@ func (f *bucketFlag) open(cmd *cobra.Command) (*archive.Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	return archive.New(b, archive.Options{Logger: slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))}), nil
+	return archive.New(b, archive.Options{Logger: progressLogger(cmd)}), nil
+}
+
+func progressLogger(cmd *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 }

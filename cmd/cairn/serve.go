@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/node"
+	"github.com/cairn-kv/cairn/internal/peer"
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
@@ -65,9 +66,13 @@ func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.StringVar(&cfg.PeerListen, "peer-listen", "127.0.0.1:2380", "address for other nodes")
 	flags.StringVar(&cfg.PeerAdvertise, "peer-advertise", "", "address that other nodes dial (default: --peer-listen)")
 	flags.StringVar(&cfg.HTTPListen, "http-listen", "127.0.0.1:2381", "address for metrics and health checks")
-	flags.StringVar(&cfg.PeerTLS.CA, "peer-trusted-ca-file", "", "CA that peers' certificates must come from (default: trust the bucket alone)")
-	flags.StringVar(&cfg.PeerTLS.Cert, "peer-cert-file", "", "this node's certificate for peers")
-	flags.StringVar(&cfg.PeerTLS.Key, "peer-key-file", "", "key of --peer-cert-file")
+	peerTLSFlags(flags, &cfg.PeerTLS)
+}
+
+func peerTLSFlags(flags *pflag.FlagSet, files *peer.Files) {
+	flags.StringVar(&files.CA, "peer-trusted-ca-file", "", "CA that peers' certificates must come from (default: trust the bucket alone)")
+	flags.StringVar(&files.Cert, "peer-cert-file", "", "certificate to show to peers")
+	flags.StringVar(&files.Key, "peer-key-file", "", "key of --peer-cert-file")
 }
 
 func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {

@@ -143,6 +143,20 @@ func (a *Archive) PutNode(ctx context.Context, n head.Node) error {
 	return a.put(ctx, nodesPrefix+n.Name, n.Encode())
 }
 
+// PublishNode is PutNode with retries.
+func (a *Archive) PublishNode(ctx context.Context, n head.Node) error {
+	return a.retry(ctx, func() error { return a.PutNode(ctx, n) })
+}
+
+// CurrentNodes is ReadNodes with retries.
+func (a *Archive) CurrentNodes(ctx context.Context) (nodes []head.Node, err error) {
+	err = a.retry(ctx, func() error {
+		nodes, err = a.ReadNodes(ctx, nil)
+		return err
+	})
+	return nodes, err
+}
+
 // ReadNodes returns the nodes' records, sorted by name. If known names all of
 // them it takes one round trip. With an error, it returns those that it did read.
 func (a *Archive) ReadNodes(ctx context.Context, known []string) ([]head.Node, error) {

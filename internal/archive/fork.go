@@ -68,23 +68,47 @@ func (a *Archive) Found(ctx context.Context, h head.Head, state *store.State, bo
 		h.Floor, h.Snapshots = at, []head.Snapshot{w.Snapshot}
 	}
 
-	_, record := state.Apply(entry.Next(at, h.Epoch, entry.Stamp{Wall: now, Clock: state.Stamp().Clock}, body))
-	var c head.Chunk
-	if err := a.retry(ctx, func() (err error) {
-		c, err = a.PutChunk(ctx, h.Epoch, at, []entry.Record{record})
-		return err
-	}); err != nil {
+	if err := a.extend(ctx, &h, []entry.Record{lastWord(&h, state, body)}); err != nil {
 		return head.Head{}, err
 	}
-	h.Manifest = h.Extend([]head.Chunk{c})
 	return h, a.putFirstHead(ctx, h)
 }
 
-func (a *Archive) putFirstHead(ctx context.Context, h head.Head) error {
-	err := a.retry(ctx, func() error {
-		_, err := a.PutHead(ctx, h, "")
+// lastWord returns the entry after state, and the only one of h's epoch.
+func lastWord(h *head.Head, state *store.State, body entry.Body) entry.Record {
+	stamp := entry.Stamp{Wall: h.Written, Clock: state.Stamp().Clock}
+	_, record := state.Apply(entry.Next(state.Position(), h.Epoch, stamp, body))
+	return record
+}
+
+// extend uploads the records that follow h's tip, and names them in h.
+func (a *Archive) extend(ctx context.Context, h *head.Head, records []entry.Record) error {
+	for len(records) > 0 {
+		n := 0
+		for bytes := 0; n < len(records) && bytes < a.opts.PartBytes; n++ {
+			bytes += len(records[n].Bytes())
+		}
+		var c head.Chunk
+		if err := a.retry(ctx, func() (err error) {
+			c, err = a.PutChunk(ctx, h.Epoch, h.Tip, records[:n])
+			return err
+		}); err != nil {
+			return err
+		}
+		h.Manifest, records = h.Extend([]head.Chunk{c}), records[n:]
+	}
+	return nil
+}
+
+func (a *Archive) putHeadWithRetries(ctx context.Context, h head.Head, over string) error {
+	return a.retry(ctx, func() error {
+		_, err := a.PutHead(ctx, h, over)
 		return err
 	})
+}
+
+func (a *Archive) putFirstHead(ctx context.Context, h head.Head) error {
+	err := a.putHeadWithRetries(ctx, h, "")
 	if !errors.Is(err, bucket.ErrConditionFailed) {
 		return err
 	}

@@ -60,6 +60,9 @@ type Head struct {
 	// them confirm a write.
 	Replicas int `json:"replicas"`
 	Quorum   int `json:"quorum"`
+	// Recovered is the epoch of the last recovery, or 0. What was committed before
+	// it may not be in the history that follows.
+	Recovered entry.Epoch `json:"recovered,omitempty"`
 	// Written is the holder's Unix time in milliseconds, for operators only.
 	Written int64 `json:"written"`
 	Manifest

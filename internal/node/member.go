@@ -143,6 +143,9 @@ func (m *member) step() (more bool) {
 	m.spare = inputs[:0]
 	m.carryOut()
 	m.refreshView(at.Instant)
+	if m.replica.Superseded() {
+		m.end(errSuperseded)
+	}
 
 	m.inboxMu.Lock()
 	defer m.inboxMu.Unlock()

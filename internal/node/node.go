@@ -47,6 +47,7 @@ type parts struct {
 	clientAddr net.Addr
 	archive    *archive.Archive
 	history    *history.History
+	end        context.CancelCauseFunc // ends the incarnation
 }
 
 // Run serves until ctx ends, and then stops cleanly.
@@ -54,17 +55,32 @@ func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
 	if err := cfg.validate(); err != nil {
 		return err
 	}
-	clients, err := listen("--client-listen", cfg.ClientListen)
-	if err != nil {
-		return err
-	}
-	defer clients.Close()
 	admin, err := startAdmin(cfg)
 	if err != nil {
 		return err
 	}
 	defer admin.close()
-	p := &parts{Config: cfg, logger: logger, clientAddr: clients.Addr()}
+	for {
+		if err := incarnate(ctx, cfg, logger, admin); !errors.Is(err, errSuperseded) {
+			return err
+		}
+		logger.Warn("the cluster has been recovered, perhaps without writes that this node has shown; starting over")
+	}
+}
+
+var errSuperseded = errors.New("superseded by a recovery")
+
+// incarnate runs one incarnation of the node, which shares nothing with the next
+// but the disk.
+func incarnate(ctx context.Context, cfg Config, logger *slog.Logger, admin *admin) error {
+	clients, err := listen("--client-listen", cfg.ClientListen)
+	if err != nil {
+		return err
+	}
+	defer clients.Close()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	p := &parts{Config: cfg, logger: logger, clientAddr: clients.Addr(), end: end}
 	if p.bucket, err = s3.Open(ctx, cfg.Bucket); err != nil {
 		return err
 	}
@@ -123,6 +139,10 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	select {
 	case failure = <-served:
 	case <-ctx.Done():
+	}
+	if cause := context.Cause(ctx); errors.Is(cause, errSuperseded) {
+		api.Stop(ctx) // at once: there is nothing true left to tell a client
+		return cause
 	}
 	p.logger.Info("stopping")
 	draining, cancel := context.WithTimeout(running, drainTimeout)

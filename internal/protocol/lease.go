@@ -139,6 +139,11 @@ func (m *Machine) learnHead(v head.Version) {
 	if v.Counter <= m.head.Counter {
 		return
 	}
+	if m.head.Counter != 0 && v.Recovered != m.head.Recovered {
+		m.superseded = true
+		m.see(v.Epoch)
+		return
+	}
 	p := m.put
 	landed := p != nil && v.Counter == p.head.Counter && v.Epoch == p.head.Epoch && v.Holder == m.Self
 	m.put = nil

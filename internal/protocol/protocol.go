@@ -139,6 +139,8 @@ type Machine struct {
 	successor string  // whom this process, resigning, asked to go first
 	outUntil  Instant // it gave way, and does not stand before then
 	departure departure
+
+	superseded bool
 }
 
 // New returns a machine that will first load its state from the bucket.
@@ -187,6 +189,9 @@ func (m *Machine) Advance(now Now) {
 
 // Settle ends a step by doing all that has become possible.
 func (m *Machine) Settle() {
+	if m.superseded {
+		return
+	}
 	m.writeLog()
 	if m.leader != nil {
 		m.leader.settle()
@@ -200,6 +205,11 @@ func (m *Machine) Settle() {
 	m.load()
 	m.tendDirectory()
 }
+
+// Superseded reports that the cluster was recovered while this process ran. What
+// it has shown may be no part of the history any more, so it takes in nothing of
+// the new one, and its driver must start over with a new process.
+func (m *Machine) Superseded() bool { return m.superseded }
 
 // Receive is the input for a message from another node.
 func (m *Machine) Receive(from head.Member, msg Message) {

@@ -27,7 +27,9 @@ func (m *Machine) load() {
 			r.retryAt = m.now + m.Patience
 			return
 		}
-		m.learnHead(v)
+		if m.learnHead(v); m.superseded {
+			return
+		}
 		if !r.loaded || v.Tip.Index > m.settled {
 			adopt()
 			m.rebase(v)

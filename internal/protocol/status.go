@@ -19,6 +19,8 @@ func (m *Machine) Route() Route {
 	switch {
 	case m.leader != nil:
 		return Route{Leader: m.Self.Name, Epoch: m.epoch, Accepting: m.leader.accepting()}
+	case m.head.Epoch != m.epoch:
+		// Until its head rules out a recovery, the leader may be of another history.
 	case m.source != nil && m.shown >= m.settled && !m.restore.needed && !m.lost():
 		return Route{Leader: m.source.leader.Name, Epoch: m.epoch, Link: m.links, Accepting: m.source.accepting}
 	}

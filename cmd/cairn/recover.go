@@ -1,0 +1,68 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-kv/cairn/internal/recovery"
+)
+
+func recoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "recover",
+		Short: "Go on without voters that are gone for good",
+		Long: "Go on without voters that are gone for good. This may lose the last confirmed writes.\n\n" +
+			"First start every node that you still have, and leave it running. The command takes the\n" +
+			"best log among them, or else the bucket alone, says what may be lost, and asks. It refuses\n" +
+			"if the cluster has a leader. Afterwards the running nodes take over by themselves.",
+		Args: cobra.NoArgs,
+	}
+	location := newBucketFlag(cmd, "bucket", "the cluster's home")
+	var options recovery.Options
+	flags := cmd.Flags()
+	yes := flags.Bool("yes", false, "do not ask")
+	flags.StringVar(&options.Listen, "reply-listen", "", "address for the nodes' replies (default: any port, on the route to them)")
+	flags.StringVar(&options.Advertise, "reply-advertise", "", "address that the nodes dial to reply (default: --reply-listen)")
+	peerTLSFlags(flags, &options.TLS)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		a, err := location.open(cmd)
+		if err != nil {
+			return err
+		}
+		options.Logger = progressLogger(cmd)
+		plan, err := recovery.Survey(cmd.Context(), a, options)
+		if err != nil {
+			return err
+		}
+		fmt.Fprint(cmd.OutOrStdout(), plan)
+		if !*yes && !confirm(cmd) {
+			return errors.New("not confirmed, so nothing was changed")
+		}
+		h, err := plan.Carry(cmd.Context())
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Recovered. The cluster goes on from revision %d, with any node that is running or starts.\n", h.Tip.Revision)
+		return nil
+	}
+	return cmd
+}
+
+func confirm(cmd *cobra.Command) bool {
+	fmt.Fprint(cmd.OutOrStdout(), "Type yes to recover: ")
+	typed := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n') // no input is no
+		typed <- line
+	}()
+	select {
+	case line := <-typed:
+		return strings.TrimSpace(line) == "yes"
+	case <-cmd.Context().Done():
+		return false
+	}
+}

@@ -1,0 +1,57 @@
+package archive
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// recoveryJump is how far a recovery moves the revision on. It must exceed the
+// writes that can have been lost, which the leader's backlog bounds: this many
+// would weigh 5 TB. It is small beside forkJump, so that a recovered cluster
+// does not run into the revisions of its forks.
+const recoveryJump = 10_000_000_000
+
+// ErrHeadMoved says that somebody else has written the head.
+var ErrHeadMoved = errors.New("the cluster is alive, so nothing was changed")
+
+// Recover replaces the head over, whose lease must have lapsed, without closing
+// its epoch. The new head's history is the old one's, then tail, then a jump past
+// every revision that the old leader can have given out. It is released and has
+// no voters, so any node may take it at once.
+func (a *Archive) Recover(ctx context.Context, over head.Version, tail []*entry.Entry) (head.Head, error) {
+	// Chunks hold what each entry replaced, which only the state can tell.
+	state, v, err := a.Restore(ctx, nil)
+	if err != nil {
+		return head.Head{}, err
+	}
+	if v.ETag != over.ETag {
+		return head.Head{}, ErrHeadMoved
+	}
+	records := make([]entry.Record, len(tail), len(tail)+1)
+	for i, e := range tail {
+		state, records[i] = state.Apply(e)
+	}
+
+	h := over.Head
+	h.Counter, h.Epoch, h.Recovered, h.Written = h.Counter+1, h.Epoch+1, h.Epoch+1, a.opts.Now().UnixMilli()
+	h.Holder, h.Voters, h.Released = head.Member{}, nil, true
+	records = append(records, lastWord(&h, state, entry.Body{JumpTo: state.Revision() + recoveryJump}))
+	if err := a.extend(ctx, &h, records); err != nil {
+		return head.Head{}, err
+	}
+
+	err = a.putHeadWithRetries(ctx, h, over.ETag)
+	if !errors.Is(err, bucket.ErrConditionFailed) {
+		return h, err
+	}
+	// What stood in the way may be an earlier attempt whose reply was lost.
+	found, err := a.CurrentHead(ctx)
+	if err == nil && found.Recovered != h.Recovered {
+		err = ErrHeadMoved
+	}
+	return h, err
+}

@@ -1,0 +1,177 @@
+// Package recovery lets a cluster go on when no takeover is possible, because
+// too many voters are gone for good. It is the one operation that may lose a
+// confirmed write, so it comes in two steps with an operator between them:
+// Survey finds what survives, and Plan.Carry commits to it.
+//
+// Neither step can harm a cluster that is alive. Survey changes nothing that a
+// takeover would not, and Carry replaces only the very head that Survey saw
+// standing still for longer than its lease. See docs/recovery.md.
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/peer"
+	"github.com/cairn-kv/cairn/internal/protocol"
+)
+
+// headPollInterval is how often the head is read while its lease runs out.
+const headPollInterval = 500 * time.Millisecond
+
+// ErrUnneeded says that nodes can take over by themselves, and lose nothing.
+var ErrUnneeded = errors.New("there is nothing to recover: every confirmed write is in the bucket, and any node that starts will take over")
+
+// Options say how the surviving nodes are reached. They answer by dialling back.
+type Options struct {
+	// Listen is by default any port, at the address that faces the nodes.
+	Listen string
+	// Advertise is by default the address listened at.
+	Advertise string
+	TLS       peer.Files
+	Logger    *slog.Logger
+}
+
+// A Plan is what survives of a cluster.
+type Plan struct {
+	archive *archive.Archive
+	head    head.Version
+	answers []answer       // sorted by name
+	tail    []*entry.Entry // the best log, after the bucket's tip
+}
+
+type answer struct {
+	name string
+	protocol.Report
+}
+
+// Survey waits until the leader lease has surely lapsed, and then gathers the
+// best log from the nodes that are running. It fails with archive.ErrHeadMoved
+// if the cluster has a leader.
+func Survey(ctx context.Context, a *archive.Archive, o Options) (*Plan, error) {
+	p := &Plan{archive: a}
+	// Waiting comes before asking, since to answer is to seal the leader's epoch.
+	err := p.awaitLapse(ctx, o.Logger)
+	if errors.Is(err, archive.ErrHeadMoved) {
+		// One move may be a dead leader's last put, landing late.
+		err = p.awaitLapse(ctx, o.Logger)
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	o.Logger.Info("asking the nodes for their logs")
+	m, err := joinMesh(ctx, a, p.head.Cluster, o)
+	if err != nil {
+		return nil, err
+	}
+	defer m.leave(ctx)
+	if p.answers, err = m.seal(ctx, &p.head.Head); err != nil {
+		return nil, err
+	}
+	if best, ok := p.best(); ok {
+		if p.tail, err = m.fetch(ctx, best.name, p.head.Tip, best.Last); err != nil {
+			return nil, err
+		}
+	}
+	return p, p.checkHead(ctx)
+}
+
+// awaitLapse reads the head, and watches it until its lease is over.
+func (p *Plan) awaitLapse(ctx context.Context, logger *slog.Logger) (err error) {
+	if p.head, err = p.archive.ExistingHead(ctx); err != nil {
+		return err
+	}
+	if len(p.head.Voters) == 0 {
+		return ErrUnneeded
+	}
+	wait := p.head.Lease + p.head.Lease/10
+	logger.Info("waiting to see that no leader renews the lease", "for", wait)
+	for end := time.Now().Add(wait); time.Now().Before(end); {
+		select {
+		case <-time.After(min(headPollInterval, time.Until(end))):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := p.checkHead(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Plan) checkHead(ctx context.Context) error {
+	v, err := p.archive.ExistingHead(ctx)
+	if err == nil && v.ETag != p.head.ETag {
+		err = fmt.Errorf("%w: %s holds the leader lease in epoch %d", archive.ErrHeadMoved, v.Holder.Name, v.Epoch)
+	}
+	return err
+}
+
+// best picks a log as a takeover does: the one that ends highest, of those that
+// pass through the bucket's tip.
+func (p *Plan) best() (best answer, ok bool) {
+	best.Last = p.head.Tip
+	for _, a := range p.answers {
+		if a.HoldsTip && a.Last.Compare(best.Last) > 0 {
+			best, ok = a, true
+		}
+	}
+	return best, ok
+}
+
+// missing returns the voters whose logs are unaccounted for.
+func (p *Plan) missing() head.Voters {
+	return slices.DeleteFunc(slices.Clone(p.head.Voters), func(v head.Member) bool {
+		return slices.ContainsFunc(p.answers, func(a answer) bool { return a.name == v.Name && a.Remembers })
+	})
+}
+
+// String tells an operator what would be kept, and what may be lost.
+func (p *Plan) String() string {
+	var s strings.Builder
+	h := &p.head
+	fmt.Fprintf(&s, "Cluster %x was led by %s in epoch %d. Any %d of the voters %v confirmed a write.\n",
+		h.Cluster, h.Holder.Name, h.Epoch, h.Quorum, h.Voters)
+	fmt.Fprintf(&s, "  the bucket reaches revision %d, and was last written at %s\n", h.Tip.Revision, timeText(h.Written))
+	for _, a := range p.answers {
+		if a.HoldsTip {
+			fmt.Fprintf(&s, "  %s answered, and its log reaches revision %d\n", a.name, a.Last.Revision)
+		} else {
+			fmt.Fprintf(&s, "  %s answered, and has nothing that the bucket lacks\n", a.name)
+		}
+	}
+	for _, v := range h.Voters {
+		if !slices.ContainsFunc(p.answers, func(a answer) bool { return a.name == v.Name }) {
+			fmt.Fprintf(&s, "  %s did not answer\n", v.Name)
+		}
+	}
+
+	best, ok := p.best()
+	if ok {
+		fmt.Fprintf(&s, "Recovery keeps everything through revision %d, written at %s, from the log of %s.\n",
+			best.Last.Revision, timeText(p.tail[len(p.tail)-1].Wall), best.name)
+	} else {
+		fmt.Fprintf(&s, "Recovery keeps everything through revision %d, from the bucket alone.\n", h.Tip.Revision)
+	}
+	fmt.Fprintf(&s, "Any later write that only the disks of %v hold is LOST, even if it was confirmed.\n", p.missing())
+	s.WriteString("If they can be started or reconnected, do that instead.\n")
+	s.WriteString("The revision jumps far ahead and all history is compacted: watchers must list again.\n")
+	return s.String()
+}
+
+func timeText(unixMillis int64) string { return time.UnixMilli(unixMillis).UTC().Format(time.RFC3339) }
+
+// Carry carries out the plan, and returns the head from which nodes go on. If it
+// is interrupted, either that head is in place or nothing has changed.
+func (p *Plan) Carry(ctx context.Context) (head.Head, error) {
+	return p.archive.Recover(ctx, p.head, p.tail)
+}

@@ -1,0 +1,248 @@
+// Package recovery checks `cairn recover` with real processes.
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/cairn-kv/cairn/client"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+)
+
+// A scene is a cluster whose bucket holds the key "flushed", and will get no
+// other while a quorum lasts.
+type scene struct {
+	*cluster.Cluster
+	t                       *testing.T
+	ctx                     context.Context
+	leader, other, survivor *cluster.Node
+}
+
+func start(t *testing.T) *scene {
+	t.Parallel()
+	s := &scene{t: t, ctx: clustertest.Context(t)}
+	s.Cluster = clustertest.Start(t, cluster.Config{Nodes: 1, Flags: []string{"--lease", "3s", "--flush-interval", "1h", "--leader-timeout", "2s"}})
+	// Alone, a node confirms through the bucket.
+	s.put(s.Nodes()[0], "flushed", "")
+	for range 2 {
+		_, err := s.AddNode()
+		s.must(err)
+	}
+	s.must(s.AwaitReady(s.ctx))
+	var err error
+	s.leader, err = s.Leader(s.ctx)
+	s.must(err)
+	s.other, s.survivor = s.Others(s.leader)[0], s.Others(s.leader)[1]
+	return s
+}
+
+func (s *scene) must(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *scene) put(n *cluster.Node, key, value string) (revision int64) {
+	s.t.Helper()
+	response, err := clustertest.Client(s.t, n.ClientAddress).Put(s.ctx, key, value)
+	s.must(err)
+	return response.Header.Revision
+}
+
+// cairn runs a command on the cluster's bucket, with typed as its input.
+func (s *scene) cairn(typed string, args ...string) (string, error) {
+	binary, err := cluster.Build()
+	s.must(err)
+	cmd := exec.CommandContext(s.ctx, binary, append(args, "--bucket", s.BucketURL())...)
+	cmd.Env, cmd.Stdin = []string{"AWS_ACCESS_KEY_ID=operator", "AWS_SECRET_ACCESS_KEY=none"}, strings.NewReader(typed)
+	said, err := cmd.CombinedOutput()
+	s.t.Logf("cairn %s:\n%s", args, said)
+	return string(said), err
+}
+
+func (s *scene) recover(mentions ...string) {
+	s.t.Helper()
+	said, err := s.cairn("yes\n", "recover")
+	s.must(err)
+	for _, want := range mentions {
+		if !strings.Contains(said, want) {
+			s.t.Errorf("the operator was not told %q", want)
+		}
+	}
+}
+
+func (s *scene) requireRefusal(reason, typed string, flags ...string) {
+	s.t.Helper()
+	said, err := s.cairn(typed, append([]string{"recover"}, flags...)...)
+	if err == nil || !strings.Contains(said, reason) {
+		s.t.Fatalf("recover did not fail with %q: %v", reason, err)
+	}
+	h, err := s.Head(s.ctx)
+	s.must(err)
+	if h.Recovered != 0 {
+		s.t.Fatal("a refused recovery wrote the head")
+	}
+}
+
+func (s *scene) keys(ctx context.Context, c *clientv3.Client) (keys []string, err error) {
+	response, err := c.Get(ctx, "", clientv3.WithPrefix(), clientv3.WithKeysOnly())
+	if err != nil {
+		return nil, err
+	}
+	for _, kv := range response.Kvs {
+		keys = append(keys, string(kv.Key))
+	}
+	return keys, nil
+}
+
+// requireKeys checks the first answer that n gives to a linearizable read.
+func (s *scene) requireKeys(n *cluster.Node, want ...string) {
+	s.t.Helper()
+	var got []string
+	c := clustertest.Client(s.t, n.ClientAddress)
+	s.must(cluster.Await(s.ctx, "a read", func(ctx context.Context) (err error) {
+		got, err = s.keys(ctx, c)
+		return err
+	}))
+	if !slices.Equal(got, want) {
+		s.t.Fatalf("%s has the keys %q, not %q", n, got, want)
+	}
+}
+
+// watch returns a watch of everything on n, once it is established.
+func (s *scene) watch(n *cluster.Node) clientv3.WatchChan {
+	events := clustertest.Client(s.t, n.ClientAddress).Watch(s.ctx, "", clientv3.WithPrefix(), clientv3.WithCreatedNotify())
+	<-events
+	return events
+}
+
+func (s *scene) requireCompacted(events clientv3.WatchChan, lastOld int64) {
+	s.t.Helper()
+	for response := range events {
+		if errors.Is(response.Err(), rpctypes.ErrCompacted) {
+			return
+		}
+		for _, e := range response.Events {
+			if e.Kv.ModRevision > lastOld {
+				s.t.Fatalf("a watch from before the recovery went on to %v", e)
+			}
+		}
+	}
+	s.t.Fatal("a watch from before the recovery was not told of the compaction")
+}
+
+func (s *scene) verify() {
+	s.t.Helper()
+	_, err := s.cairn("", "verify")
+	s.must(err)
+}
+
+func TestTheSurvivorsLogIsKept(t *testing.T) {
+	s := start(t)
+	events := s.watch(s.survivor)
+	// More than one message can fetch.
+	want := []string{"flushed"}
+	var last int64
+	for i := range 12 {
+		want = append(want, fmt.Sprintf("tail-%02d", i))
+		last = s.put(s.survivor, want[i+1], strings.Repeat("x", 1<<20))
+	}
+	s.other.Pause() // lest it take over
+	s.leader.Kill()
+	s.other.Kill()
+
+	s.requireRefusal("not confirmed", "no\n")
+	s.recover("the bucket reaches revision 2,", fmt.Sprintf("through revision %d,", last),
+		s.leader.Name+" did not answer", s.other.Name+" did not answer", s.survivor.Name+" answered")
+	s.requireKeys(s.survivor, want...)
+	if revision := s.put(s.survivor, "new", ""); revision < last+1e9 {
+		t.Errorf("the revision went only from %d to %d", last, revision)
+	}
+	s.requireCompacted(events, last)
+	s.verify()
+
+	// A request from before may have been among the lost.
+	resolver, err := client.New(clientv3.Config{Endpoints: []string{s.survivor.ClientAddress}, Logger: zap.NewNop()})
+	s.must(err)
+	defer resolver.Close()
+	id := client.ID(outcome.FormatID(store.RequestID{Nonce: [16]byte{1}, Since: last}))
+	if _, err := resolver.Resolve(s.ctx, id); !errors.Is(err, client.ErrTooOld) {
+		t.Errorf("resolving a request from before the recovery: %v", err)
+	}
+}
+
+func TestWhatWasGivenUpNeverComesBack(t *testing.T) {
+	s := start(t)
+	mirror, err := s.AddNode("--read-only")
+	s.must(err)
+	s.must(mirror.AwaitReady(s.ctx))
+	watches := []clientv3.WatchChan{s.watch(s.leader), s.watch(s.other), s.watch(mirror)}
+	s.survivor.Kill()
+	s.must(s.survivor.WipeDisk())
+	var last int64
+	for range 20 { // so that the old log is the longer
+		last = s.put(s.other, "lost", "")
+	}
+	s.other.Pause()
+	s.leader.Pause()
+	if h, _ := s.Head(s.ctx); h.Tip.Revision != 2 {
+		t.Fatalf("the bucket has reached %v, so there is nothing to lose", h.Tip)
+	}
+
+	s.recover("from the bucket alone")
+	s.must(s.survivor.Start())
+	s.put(s.survivor, "new", "")
+	// One at a time: together they are a quorum of the old history, which answers
+	// reads until one of them learns better.
+	for _, n := range []*cluster.Node{s.other, s.leader} {
+		n.Resume()
+		s.requireKeys(n, "flushed", "new")
+	}
+	for _, events := range watches {
+		s.requireCompacted(events, last)
+	}
+	_, err = s.AwaitHead(s.ctx, "three voters", func(h head.Head) bool { return len(h.Voters) == 3 })
+	s.must(err)
+	s.verify()
+}
+
+func TestOldDisksAreHarmless(t *testing.T) {
+	s := start(t)
+	s.put(s.leader, "lost", "")
+	s.other.Pause()
+	s.survivor.Pause()
+	for _, n := range []*cluster.Node{s.leader, s.other, s.survivor} {
+		n.Kill()
+	}
+	s.recover("from the bucket alone")
+	if said, err := s.cairn("", "recover", "--yes"); err == nil || !strings.Contains(said, "nothing to recover") {
+		t.Errorf("a second recovery was not refused: %v", err)
+	}
+	for _, n := range s.Nodes() {
+		s.must(n.Start())
+	}
+	for _, n := range s.Nodes() {
+		s.requireKeys(n, "flushed")
+	}
+}
+
+func TestALiveClusterIsLeftAlone(t *testing.T) {
+	s := start(t)
+	s.put(s.leader, "unflushed", "")
+	s.requireRefusal("the cluster is alive", "", "--yes")
+	s.requireKeys(s.survivor, "flushed", "unflushed")
+}
