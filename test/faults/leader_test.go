@@ -81,13 +81,16 @@ func (tr *trial) bucketLog(since time.Time) []emulator.Request {
 
 func TestLeaderPausedWithinItsLeaseCommitsNothingAndServesNoStaleRead(t *testing.T) {
 	tr := begin(t, setup{flags: []string{"--lease", "10m"}})
-	for range 3 {
+	for _, newsQueues := range []bool{true, false, true, false, true} {
 		leader := tr.leader()
 		before := tr.head()
 		leader.Pause()
 		tr.load.Deposed(uint64(before.Epoch), tr.load.Now())
+		if !newsQueues { // in its sockets, to be read as it wakes
+			tr.cluster.Isolate(leader)
+		}
 		tr.awaitSuccessor(leader)
-		// It wakes with a good lease, and no peer or bucket to tell it the news.
+		// It wakes with a good lease, and no peer or bucket to ask.
 		tr.cluster.Isolate(leader)
 		tr.setBucket(func(s *emulator.Settings) { s.Outage = emulator.OutageSilence }, leader)
 		tr.load.Burst(leader.ClientAddress)
