@@ -67,6 +67,7 @@ func (a *Archive) reported(use func(*harm)) {
 
 func (a *Archive) damaged(object string, cause error) error {
 	a.ReportDamage(object)
+	a.opts.Logger.Error("an object in the bucket is damaged", "object", object, "error", cause)
 	return &DamageError{object, cause}
 }
 

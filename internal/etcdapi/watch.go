@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -84,6 +86,11 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 }
 
 func (s watchService) send(conn pb.Watch_WatchServer, r *watch.Response, message *splicedResponse) error {
+	if r.Damage != nil {
+		// The whole stream ends, for no other answer is both true and heard: etcd's
+		// Go client hides why a single watch was canceled, unless it was compacted.
+		return status.Errorf(codes.DataLoss, "cairn: cannot read the history: %v", r.Damage)
+	}
 	message.head = pb.WatchResponse{
 		Header:          s.header(r.Revision),
 		WatchId:         r.ID,

@@ -120,6 +120,7 @@ func (p *parts) openHistory() {
 }
 
 func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
+	p.Watch.Logger = p.logger
 	hub := watch.NewHub(p.history, p.Watch)
 	api := etcdapi.New(r, p.history, hub, p.API)
 

@@ -18,6 +18,8 @@ type Response struct {
 	// CompactRevision or Reason says why the watch was canceled or refused.
 	CompactRevision int64
 	Reason          string
+	// Damage says that history which the watch needs cannot be read.
+	Damage error
 
 	bytes int64
 }

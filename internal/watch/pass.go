@@ -101,7 +101,7 @@ func (p *pass) regroup() bool {
 			p.turnBack()
 		}
 		if oldest := p.hub.history.Oldest(); p.next < oldest {
-			p.endBefore(oldest, oldest, nil)
+			p.endBefore(oldest, Response{CompactRevision: oldest})
 		}
 
 		p.mu.Lock()
@@ -166,13 +166,13 @@ func (p *pass) turnBack() {
 	}
 }
 
-// endBefore ends the members whose cursors are before revision, telling them that
-// they may go on from resume, and skips to the earliest cursor of the rest.
-func (p *pass) endBefore(revision, resume int64, cause error) {
+// endBefore ends the members whose cursors are before revision, each with a last
+// response, and skips to the earliest cursor of the rest.
+func (p *pass) endBefore(revision int64, last Response) {
 	earliest := max(p.next, p.hub.history.Current().Revision()+1)
 	for _, m := range p.members {
 		if cursor := p.cursor(m); cursor < revision {
-			m.stream.compacted(p.release(m), resume, cause)
+			m.stream.dismiss(p.release(m), last)
 		} else {
 			earliest = min(earliest, cursor)
 		}
@@ -208,9 +208,8 @@ func (p *pass) readBucket(ctx context.Context) {
 	case err == nil || ctx.Err() != nil:
 	case errors.Is(err, store.Compacted) && p.next < h.Oldest():
 	case errors.As(err, &damage):
-		// To a client, history that is lost is as good as compacted.
 		p.hub.options.Logger.Error("ending watches that need damaged history", "revision", p.next, "error", err)
-		p.endBefore(p.next+1, h.Current().Revision()+1, err)
+		p.endBefore(p.next+1, Response{Damage: damage})
 	default:
 		p.hub.options.Logger.Warn("replay is waiting for the bucket", "revision", p.next, "error", err)
 		sleep(ctx, patience)

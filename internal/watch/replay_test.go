@@ -180,10 +180,10 @@ func TestALostChunkEndsOnlyTheWatchesThatNeedIt(t *testing.T) {
 		before.watch(Request{Range: prefix("a"), Start: 2})
 		after.watch(Request{Range: prefix("a"), Start: 4})
 		settle()
-		if last := before.got[len(before.got)-1]; !strings.Contains(last.Reason, archive.ChunkName(lost)) {
-			r.t.Errorf("the reason is %q", last.Reason)
+		if last := before.got[len(before.got)-1]; last.Damage == nil || !strings.Contains(last.Damage.Error(), archive.ChunkName(lost)) {
+			r.t.Errorf("the damage is %v", last.Damage)
 		}
-		before.expect("1 created at 41", "1 PUT a@2", "1 compacted to 42")
+		before.expect("1 created at 41", "1 PUT a@2", "1 canceled")
 		after.verify()
 	})
 }

@@ -117,7 +117,7 @@ func (s *Stream) create(r Request, now *store.State) *watcher {
 	s.hub.watchers.Add(1)
 	s.push(Response{ID: w.ID, Revision: now.Revision(), Created: true})
 	if start < now.Compacted() {
-		s.endCompacted(w, now.Compacted(), nil)
+		s.endWith(w, Response{CompactRevision: now.Compacted()})
 	}
 	if r.Progress && s.notices == nil {
 		s.notices = time.AfterFunc(s.noticeInterval(), func() { s.hub.post(task{notify: s}) })
@@ -211,24 +211,20 @@ func (s *Stream) end(w *watcher) {
 	}
 }
 
-// compacted ends w, whose next revision is gone; cause is nil unless that was an
-// accident. As in etcd, its id stays taken until the client cancels it.
-func (s *Stream) compacted(w *watcher, revision int64, cause error) {
+// dismiss ends w, whose next revision is gone, with a response that says why. As
+// in etcd, its id stays taken until the client cancels it.
+func (s *Stream) dismiss(w *watcher, last Response) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.endCompacted(w, revision, cause)
+	s.endWith(w, last)
 }
 
-func (s *Stream) endCompacted(w *watcher, revision int64, cause error) {
-	if w.ended.Load() {
-		return
+func (s *Stream) endWith(w *watcher, last Response) {
+	if !w.ended.Load() {
+		s.end(w)
+		last.ID, last.Canceled = w.ID, true
+		s.push(last)
 	}
-	s.end(w)
-	r := Response{ID: w.ID, Canceled: true, CompactRevision: revision}
-	if cause != nil {
-		r.Reason = cause.Error()
-	}
-	s.push(r)
 }
 
 // The hub's goroutine calls the two methods below between revisions, so a notice
