@@ -36,7 +36,7 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:      true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnvironment(cmd.Flags()) },
 	}
-	root.AddCommand(serveCommand(), devCommand(), emulatorCommand(), resolveCommand(), inspectCommand(), restoreCommand(), recoverCommand(), verifyCommand())
+	root.AddCommand(serveCommand(), devCommand(), emulatorCommand(), resolveCommand(), inspectCommand(), restoreCommand(), recoverCommand(), importCommand(), verifyCommand())
 	return root
 }
 

@@ -18,6 +18,15 @@ const forkJump = 10_000_000_000_000
 // ErrOccupied says that a bucket already holds a cluster.
 var ErrOccupied = errors.New("the bucket already holds a cluster")
 
+// CheckVacant returns ErrOccupied unless a cluster can be founded in the bucket.
+func (a *Archive) CheckVacant(ctx context.Context) error {
+	existing, err := a.CurrentHead(ctx)
+	if err == nil && existing.Counter != 0 {
+		return ErrOccupied
+	}
+	return err
+}
+
 // Fork makes a new cluster, with that id, in the empty archive to, from a's state
 // at a moment. It returns the position that it forked at, and the new head.
 //
@@ -29,11 +38,7 @@ func (a *Archive) Fork(ctx context.Context, to *Archive, at Moment, cluster uint
 	if _, err := a.ExistingHead(ctx); err != nil {
 		return entry.Position{}, head.Head{}, fmt.Errorf("source: %w", err)
 	}
-	existing, err := to.CurrentHead(ctx)
-	if err == nil && existing.Counter != 0 {
-		err = ErrOccupied
-	}
-	if err != nil {
+	if err := to.CheckVacant(ctx); err != nil {
 		return entry.Position{}, head.Head{}, fmt.Errorf("destination: %w", err)
 	}
 	state, source, err := a.RestoreAt(ctx, at)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/etcdsnap"
 )
 
 // Clients choose features by version, so Cairn gives that of the API it speaks.
@@ -117,8 +118,25 @@ func (s maintenanceService) Defragment(context.Context, *pb.DefragmentRequest) (
 	return &pb.DefragmentResponse{Header: s.currentHeader()}, nil
 }
 
-func (maintenanceService) Snapshot(*pb.SnapshotRequest, pb.Maintenance_SnapshotServer) error {
-	return unneeded("the bucket is the backup: copy it, and check the copy with `cairn serve --read-only`")
+// Snapshot sends the store as a file that etcd can be restored from. It holds
+// every write that was confirmed before the call.
+func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
+	if !s.snapshotting.TryLock() {
+		return status.Error(codes.ResourceExhausted, "cairn: this node is already saving a snapshot")
+	}
+	defer s.snapshotting.Unlock()
+	ctx := stream.Context()
+	if err := s.sync(ctx); err != nil {
+		return err
+	}
+	state := s.history.Current()
+	err := etcdsnap.Write(ctx, state, s.options.ScratchDir, func(piece []byte, remaining int64) error {
+		return cmp.Or(ctx.Err(), stream.Send(&pb.SnapshotResponse{Header: s.header(state.Revision()), RemainingBytes: uint64(remaining), Blob: piece}))
+	})
+	if err != nil {
+		return status.Errorf(codes.Internal, "cairn: save a snapshot: %v", err)
+	}
+	return nil
 }
 
 func (maintenanceService) Downgrade(context.Context, *pb.DowngradeRequest) (*pb.DowngradeResponse, error) {

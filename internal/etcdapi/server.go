@@ -53,6 +53,7 @@ type Options struct {
 	MaxRequestBytes int           // of one write
 	WriteTimeout    time.Duration // after which a write is refused, or its outcome unknown
 	ReadTimeout     time.Duration // that a linearizable read waits for the leader
+	ScratchDir      string        // where a snapshot for etcd is built
 }
 
 // A Server serves one node's clients.
@@ -66,6 +67,8 @@ type Server struct {
 	http    *http.Server
 	health  *health.Server
 	renewer renewer
+
+	snapshotting sync.Mutex // bounds ScratchDir to one copy of the store
 
 	running context.Context // ends when Stop begins
 	stop    context.CancelFunc

@@ -122,6 +122,7 @@ func (p *parts) openHistory() {
 func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	p.Watch.Logger = p.logger
 	hub := watch.NewHub(p.history, p.Watch)
+	p.API.ScratchDir = p.DataDir
 	api := etcdapi.New(r, p.history, hub, p.API)
 
 	// All of this outlives ctx: stopping cleanly takes a working node.

@@ -17,7 +17,7 @@ import (
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
-// EtcdTool returns the path of "server" or "etcdctl" as test/etcd pins them,
+// EtcdTool returns the path of "server", "etcdctl" or "etcdutl" as test/etcd pins them,
 // building it if need be.
 func EtcdTool(t *testing.T, name string) string {
 	// Tests run one directory below test/compat.

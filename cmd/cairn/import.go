@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/etcdsnap"
+	"github.com/cairn-kv/cairn/internal/protocol"
+)
+
+func importCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Make a new cluster from an etcd snapshot",
+		Long: "Make a new cluster from a file made by `etcdctl snapshot save`.\n\n" +
+			"Keys keep their revisions and leases, and the cluster goes on from the snapshot's\n" +
+			"revision. Start nodes only afterwards. If interrupted, run it again.",
+		Args: cobra.ExactArgs(1),
+	}
+	location := newBucketFlag(cmd, "bucket", "where the new cluster will live")
+	var options etcdsnap.ReadOptions
+	cmd.Flags().BoolVar(&options.AllowNoHash, "allow-no-hash", false, "accept a database copied from a stopped etcd's data directory")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx := cmd.Context()
+		a, err := location.open(cmd)
+		if err != nil {
+			return err
+		}
+		if err := a.CheckVacant(ctx); err != nil {
+			return err
+		}
+		options.Logger = progressLogger(cmd)
+		state, err := etcdsnap.Read(ctx, args[0], options)
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		defaults := protocol.DefaultConfig()
+		h, err := a.Found(ctx, defaults.Found(max(rand.Uint64(), 1), 0), state, entry.Body{})
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "cluster %x holds %d keys, and goes on from revision %d\n", h.Cluster, state.Keys(), h.Tip.Revision)
+		return nil
+	}
+	return cmd
+}

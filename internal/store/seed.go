@@ -1,0 +1,35 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+// A Seed is the contents of a store that was kept elsewhere.
+type Seed struct {
+	Revision int64
+	Keys     []*entry.KeyValue // the live ones, in any order
+	Leases   []Lease           // of which Expiry is ignored
+	// Checksum starts the chain, and Wall is the time, of a first entry that
+	// stands for all that happened there.
+	Checksum entry.Checksum
+	Wall     int64
+}
+
+// State returns the state after that first entry, which keeps the keys. All
+// before its revision is compacted, and each key lease has its whole time to live.
+func (seed *Seed) State() (*State, error) {
+	s := Empty()
+	s.position = entry.Position{Epoch: 1, Index: 1, Revision: seed.Revision, Checksum: seed.Checksum}
+	s.stamp = entry.Stamp{Wall: seed.Wall}
+	fx := effects{compacts: true, compactTo: seed.Revision}
+	for _, l := range seed.Leases {
+		fx.leases = append(fx.leases, edit[Lease]{item: leaseFrom(s.stamp, l.ID, max(l.TTL, LeaseTTLMin))})
+	}
+	s.applyEffects(&fx)
+	if err := s.loadKeys(slices.SortedFunc(slices.Values(seed.Keys), byKey)); err != nil {
+		return nil, err
+	}
+	return s, nil
+}

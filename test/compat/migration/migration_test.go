@@ -1,0 +1,158 @@
+// Package migration moves a store from real etcd into Cairn, and out again.
+package migration
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/compat/target"
+)
+
+func run(t *testing.T, binary string, args ...string) (string, error) {
+	cmd := exec.CommandContext(clustertest.Context(t), binary, args...)
+	cmd.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID=operator", "AWS_SECRET_ACCESS_KEY=none")
+	said, err := cmd.CombinedOutput()
+	return string(said), err
+}
+
+func mustRun(t *testing.T, binary string, args ...string) string {
+	t.Helper()
+	said, err := run(t, binary, args...)
+	require.NoError(t, err, said)
+	return said
+}
+
+func save(t *testing.T, c *clientv3.Client, flags ...string) (file string) {
+	file = filepath.Join(t.TempDir(), "snapshot.db")
+	mustRun(t, target.EtcdTool(t, "etcdctl"), append(flags, "--endpoints", c.Endpoints()[0], "snapshot", "save", file)...)
+	return file
+}
+
+func intoCairn(t *testing.T, file string) (_ *clientv3.Client, said string) {
+	c := clustertest.Start(t, cluster.Config{})
+	cairn, err := cluster.Build()
+	require.NoError(t, err)
+	said = mustRun(t, cairn, "import", file, "--bucket", c.BucketURL())
+	again, err := run(t, cairn, "import", file, "--bucket", c.BucketURL())
+	require.Error(t, err)
+	require.Contains(t, again, "already holds a cluster")
+	for range 3 {
+		_, err := c.AddNode()
+		require.NoError(t, err)
+	}
+	require.NoError(t, c.AwaitReady(clustertest.Context(t)))
+	mustRun(t, cairn, "verify", "--bucket", c.BucketURL())
+	return clustertest.Client(t, c.Endpoints()[0]), said
+}
+
+func intoEtcd(t *testing.T, file string, flags ...string) *clientv3.Client {
+	etcdutl, dir := target.EtcdTool(t, "etcdutl"), t.TempDir()
+	mustRun(t, etcdutl, "snapshot", "status", file)
+	mustRun(t, etcdutl, append([]string{"snapshot", "restore", file, "--data-dir", dir}, flags...)...)
+	return startEtcd(t, "--data-dir", dir)
+}
+
+func startEtcd(t *testing.T, flags ...string) *clientv3.Client {
+	return clustertest.Client(t, target.StartEtcd(t, 1, flags...).Endpoints()...)
+}
+
+// churn overwrites, deletes, creates anew and leases keys, and ends with a deletion.
+func churn(t *testing.T, c *clientv3.Client) (revision int64) {
+	ctx := clustertest.Context(t)
+	lease, err := c.Grant(ctx, 3600)
+	require.NoError(t, err)
+	key := func(i int) string { return fmt.Sprintf("/k/\xff%02d", i%23) }
+	for i := range 61 {
+		ops := [][]clientv3.Op{
+			{clientv3.OpDelete(key(i), clientv3.WithRange(key(i+2)))},
+			{clientv3.OpPut(key(i), strings.Repeat("v", 1000*i))},
+			{clientv3.OpPut(key(i+1), "", clientv3.WithLease(lease.ID)), clientv3.OpPut(key(i), "together")},
+		}[i%3]
+		response, err := c.Txn(ctx).Then(ops...).Commit()
+		require.NoError(t, err)
+		revision = response.Header.Revision
+	}
+	return revision
+}
+
+// contents returns all that a move keeps.
+func contents(t *testing.T, c *clientv3.Client) map[string]string {
+	ctx := clustertest.Context(t)
+	keys, err := c.Get(ctx, "", clientv3.WithPrefix())
+	require.NoError(t, err)
+	all := map[string]string{"revision": fmt.Sprint(keys.Header.Revision)}
+	for _, kv := range keys.Kvs {
+		all[string(kv.Key)] = fmt.Sprint(kv.CreateRevision, kv.ModRevision, kv.Version, kv.Lease, " ", string(kv.Value))
+	}
+	leases, err := c.Leases(ctx)
+	require.NoError(t, err)
+	for _, l := range leases.Leases {
+		lease, err := c.TimeToLive(ctx, l.ID, clientv3.WithAttachedKeys())
+		require.NoError(t, err)
+		all[fmt.Sprint("lease ", l.ID)] = fmt.Sprint(lease.GrantedTTL, len(lease.Keys))
+	}
+	return all
+}
+
+// requireWatchesGoOn checks that a watcher that had seen revision misses nothing,
+// and that one that had not is told so.
+func requireWatchesGoOn(t *testing.T, c *clientv3.Client, revision, compacted int64) {
+	ctx := clustertest.Context(t)
+	_, err := c.Put(ctx, "next", "")
+	require.NoError(t, err)
+	next := <-c.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(revision+1))
+	require.Len(t, next.Events, 1)
+	require.Equal(t, revision+1, next.Events[0].Kv.ModRevision)
+	for start := compacted - 1; start <= compacted; start++ {
+		behind := <-c.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(start))
+		require.ErrorIs(t, behind.Err(), rpctypes.ErrCompacted, "from revision %d", start)
+	}
+}
+
+func TestTheRoundTripKeepsKeysRevisionsAndLeases(t *testing.T) {
+	t.Parallel()
+	etcd := startEtcd(t)
+	_, err := etcd.Compact(t.Context(), churn(t, etcd))
+	require.NoError(t, err)
+	revision := churn(t, etcd)
+
+	cairn, _ := intoCairn(t, save(t, etcd))
+	require.Equal(t, contents(t, etcd), contents(t, cairn))
+	requireWatchesGoOn(t, cairn, revision, revision)
+	revision = churn(t, cairn)
+
+	back := intoEtcd(t, save(t, cairn))
+	require.Equal(t, contents(t, cairn), contents(t, back))
+	requireWatchesGoOn(t, back, revision, revision-1)
+	require.Equal(t, churn(t, cairn)+1, churn(t, back))
+}
+
+func TestABumpedRevisionIsKept(t *testing.T) {
+	t.Parallel()
+	etcd := startEtcd(t)
+	churn(t, etcd)
+	bumped := intoEtcd(t, save(t, etcd), "--bump-revision", "1000000", "--mark-compacted")
+	cairn, _ := intoCairn(t, save(t, bumped))
+	require.Equal(t, contents(t, bumped), contents(t, cairn))
+}
+
+func TestImportWarnsThatUsersAreLeftBehind(t *testing.T) {
+	t.Parallel()
+	etcd := startEtcd(t)
+	for _, args := range []string{"user add root:secret", "user grant-role root root", "auth enable"} {
+		mustRun(t, target.EtcdTool(t, "etcdctl"), append(strings.Fields(args), "--endpoints", etcd.Endpoints()[0])...)
+	}
+	cairn, said := intoCairn(t, save(t, etcd, "--user", "root:secret"))
+	require.Contains(t, said, "users and roles are not imported")
+	require.Equal(t, map[string]string{"revision": "1"}, contents(t, intoEtcd(t, save(t, cairn))))
+}
