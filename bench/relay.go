@@ -3,9 +3,13 @@ package main
 import (
 	"context"
 	"net"
+	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
+	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/relay"
 )
 
@@ -20,7 +24,16 @@ func relayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			server := relay.NewServer()
+			var requests atomic.Int64
+			server := relay.NewServer(grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+				requests.Add(1)
+				return handle(ctx, request)
+			}))
+			go func() {
+				for load.Sleep(cmd.Context(), time.Second) == nil {
+					load.FitProcessors(float64(requests.Swap(0)))
+				}
+			}()
 			context.AfterFunc(cmd.Context(), server.Stop)
 			return server.Serve(listener)
 		},

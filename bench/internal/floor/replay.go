@@ -11,11 +11,15 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/wire"
 	"github.com/cairn-kv/cairn/internal/bucket"
 )
 
 const (
+	// flatOut is a rate that calls for every processor.
+	flatOut = 1e9
+
 	downloadParallelism = 64
 	downloadRangeBytes  = 8 << 20
 	downloadAttemptsMax = 10
@@ -28,6 +32,7 @@ const (
 // Download returns how long it takes for that many readers, all at once, each to
 // fetch the objects.
 func Download(ctx context.Context, b bucket.Bucket, objects []bucket.Object, readers int) (time.Duration, error) {
+	load.FitProcessors(flatOut)
 	began := time.Now()
 	gets, ctx := errgroup.WithContext(ctx)
 	gets.SetLimit(readers * downloadParallelism)
@@ -75,6 +80,7 @@ func Push(ctx context.Context, bytesByConnection []int64) (time.Duration, error)
 	for _, n := range bytesByConnection {
 		total += float64(n)
 	}
+	load.FitProcessors(flatOut)
 	share := min(1, pushBytesMax/total)
 	began := time.Now()
 	pulls, ctx := errgroup.WithContext(ctx)

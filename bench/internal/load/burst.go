@@ -37,6 +37,7 @@ type quota struct {
 // Burst makes 1,000 contended transactions and 20 lists of a rack a second, for
 // d. It returns the transactions' latency.
 func (g *Generator) Burst(ctx context.Context, d time.Duration) (Latency, error) {
+	FitProcessors(bulkRate)
 	var all [quotas]quota
 	for i := range all {
 		// Outside the fleet's prefix, so that no watcher or list meets them.
@@ -48,7 +49,7 @@ func (g *Generator) Burst(ctx context.Context, d time.Duration) (Latency, error)
 	group.SetLimit(burstInFlightMax)
 	for round := 0; round < len(took)/contenders && ctx.Err() == nil; round++ {
 		due := began + time.Duration(round)*roundInterval
-		SleepPrecisely(due - g.Now())
+		sleepPrecisely(due - g.Now())
 		q := &all[round%quotas]
 		base := q.revision.Load()
 		for i := round * contenders; i < (round+1)*contenders; i++ {

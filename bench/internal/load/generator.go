@@ -148,6 +148,7 @@ func (g *Generator) Flood(n int) error {
 }
 
 func (g *Generator) flood(n int, next func() workload.Key) error {
+	FitProcessors(bulkRate)
 	keys := make(chan workload.Key, floodWriters)
 	var writers sync.WaitGroup
 	for range floodWriters {
@@ -168,6 +169,7 @@ func (g *Generator) flood(n int, next func() workload.Key) error {
 // Run plays the workload, open loop, at rate writes a second for as long as
 // during takes. It returns once every write has reached its timed watchers.
 func (g *Generator) Run(rate float64, during func(context.Context) error) (*Record, error) {
+	FitProcessors(rate)
 	r := &Record{From: g.Now()}
 	first, failures := g.ledger.count.Load()+1, g.failures.Load()
 	var end atomic.Int64
@@ -185,7 +187,7 @@ func (g *Generator) Run(rate float64, during func(context.Context) error) (*Reco
 	}
 	var racers []*write
 	for due := r.From + g.traffic.Gap(rate); g.err() == nil; due += g.traffic.Gap(rate) {
-		SleepPrecisely(due - g.Now())
+		sleepPrecisely(due - g.Now())
 		if r.To = time.Duration(end.Load()); r.To != 0 && due >= r.To {
 			break
 		}

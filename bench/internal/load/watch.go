@@ -86,6 +86,9 @@ func (a *Audience) Join() {
 	g.mu.Lock()
 	g.audiences = append(g.audiences, a)
 	g.mu.Unlock()
+	if len(a.links) > g.Fleet.Connections()/2 {
+		FitProcessors(bulkRate)
+	}
 	a.joined = g.Now()
 	for i := range a.links {
 		g.workers.Go(func() {

@@ -1,0 +1,31 @@
+package load
+
+import (
+	"os"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/cairn-kv/cairn/bench/internal/workload"
+)
+
+// sleepPrecisely sleeps in the kernel. Go's own timers wake from epoll, which
+// counts in whole milliseconds: as long as a whole write should take.
+func sleepPrecisely(d time.Duration) {
+	for left := unix.NsecToTimespec(int64(d)); d > 0 && unix.Nanosleep(&left, &left) == unix.EINTR; {
+	}
+}
+
+// bulkRate is the rate to fit processors to for work that is not paced.
+const bulkRate = 12 * workload.PeakRate
+
+// FitProcessors gives this process about twice the processors that rate writes a
+// second keep busy, unless the environment sets GOMAXPROCS. With many more, Go
+// spends most of its time waking idle ones, and latency doubles (journal/51).
+func FitProcessors(rate float64) {
+	fit := min(4+int(rate/workload.PeakRate), runtime.NumCPU())
+	if now := runtime.GOMAXPROCS(0); os.Getenv("GOMAXPROCS") == "" && (fit < now-1 || fit > now+1) {
+		runtime.GOMAXPROCS(fit)
+	}
+}
