@@ -17,6 +17,11 @@ import (
 // A watcher is current while its events come within this of their confirmation.
 const currentWithin = time.Second
 
+// checkersMax bounds how many of a replaying audience's links check events at
+// once. The rest are parked, so writes and timed watchers never queue behind
+// thousands of them for a processor.
+const checkersMax = 8
+
 type watcher struct {
 	workload.Watch
 	start int64 // the first revision that it is owed
@@ -40,6 +45,7 @@ type Audience struct {
 	timed     bool // a write's latency runs until they all have it
 	watchers  []*watcher
 	links     []link
+	checkers  chan struct{} // a place for each link that is checking events, unless timed
 	joined    time.Duration
 	uncreated atomic.Int64
 }
@@ -65,7 +71,7 @@ func (w *watcher) eachMachine(visit func(workload.Key)) {
 // NewAudience prepares watchers that replay history, each from the revision that
 // start draws for it. They are checked like any others, but not timed.
 func (g *Generator) NewAudience(watches []workload.Watch, connections int, start func() int64) *Audience {
-	a := &Audience{g: g, links: make([]link, min(connections, len(watches)))}
+	a := &Audience{g: g, links: make([]link, min(connections, len(watches))), checkers: make(chan struct{}, checkersMax)}
 	for i, watch := range watches {
 		w := &watcher{Watch: watch, start: start()}
 		w.last.Store(w.start - 1)
@@ -123,6 +129,10 @@ func (a *Audience) follow(l *link, endpoint string) error {
 }
 
 func (a *Audience) receive(l *link, message []byte, r *wire.WatchResponse) error {
+	if !a.timed {
+		a.checkers <- struct{}{}
+		defer func() { <-a.checkers }()
+	}
 	now := a.g.Now()
 	if err := r.Parse(message); err != nil {
 		return err

@@ -40,6 +40,8 @@ type WatchResponse struct {
 	WatchID           int64
 	Created, Canceled bool
 	Events            []Event
+
+	malformed bool
 }
 
 // An Event is one change. Previous is zero unless the server sent it.
@@ -69,8 +71,7 @@ func AppendWatchID(b []byte, id int64) []byte {
 // Parse replaces r with the message in b, reusing its memory.
 func (r *WatchResponse) Parse(b []byte) error {
 	*r = WatchResponse{Events: r.Events[:0]}
-	malformed := false
-	for f := (fields{rest: b, malformed: &malformed}); f.next(); {
+	for f := (fields{rest: b, malformed: &r.malformed}); f.next(); {
 		switch f.number {
 		case responseWatchID:
 			r.WatchID = f.integer
@@ -82,7 +83,7 @@ func (r *WatchResponse) Parse(b []byte) error {
 			r.Events = append(r.Events, parseEvent(f.inner()))
 		}
 	}
-	if malformed {
+	if r.malformed {
 		return errors.New("malformed watch response")
 	}
 	return nil
