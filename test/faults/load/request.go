@@ -83,7 +83,6 @@ func outcomeOf(err error) record.Outcome {
 
 // perform makes the RPC, and fills in the answer.
 func (r *request) perform(ctx context.Context, client *clientv3.Client) error {
-	lease := clientv3.LeaseID(r.Lease)
 	switch r.Kind {
 	case record.Txn:
 		response, err := client.Txn(ctx).If(r.compares()...).Then(r.ops(r.Then)...).Else(r.ops(r.Else)...).Commit()
@@ -106,12 +105,14 @@ func (r *request) perform(ctx context.Context, client *clientv3.Client) error {
 		_, err := clientv3.RetryLeaseClient(client).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: r.Lease, TTL: int64(r.TTL / time.Second)}, waitForReady)
 		return rpctypes.Error(err)
 	case record.Renew:
-		_, err := client.KeepAliveOnce(ctx, lease)
+		_, err := client.KeepAliveOnce(ctx, clientv3.LeaseID(r.Lease))
 		return err
 	case record.Revoke:
-		response, err := client.Revoke(ctx, lease)
+		// The stock client repeats a revocation unseen, and then reports the one
+		// that applied as "lease not found". The bare stub sends it once.
+		response, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: r.Lease}, waitForReady)
 		if err != nil {
-			return err
+			return rpctypes.Error(err)
 		}
 		r.Revision = response.Header.Revision
 	default:
