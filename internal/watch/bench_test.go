@@ -71,7 +71,7 @@ func (f *fleet) write() {
 }
 
 // connect starts n watches on a new stream, which calls got with each response.
-func (f *fleet) connect(n int, request func() Request, got func(*Response)) *Stream {
+func (f *fleet) connect(n int, request func() Request, got func(*Response)) {
 	s := f.hub.NewStream()
 	historytest.Background(f.b, func(ctx context.Context) {
 		defer s.Close()
@@ -86,7 +86,6 @@ func (f *fleet) connect(n int, request func() Request, got func(*Response)) *Str
 			f.b.Error(err)
 		}
 	}
-	return s
 }
 
 // connectAll starts all the watchers at once, and waits until they are live. One
@@ -117,25 +116,29 @@ func (f *fleet) awaitLive() {
 }
 
 // underLoad writes while task runs, and reports how long the writes took from
-// being made to reaching the last watcher that task passes got to, or its own.
-func (f *fleet) underLoad(task func(got func(*Response))) {
+// being made to reaching their last watcher: one of its own, or with everyone, of
+// all the others too.
+func (f *fleet) underLoad(everyone bool, task func()) {
 	const writesMax = 300 * writesPerSecond
-	first, start := f.Revision()+1, time.Now()
+	first, epoch := f.Revision()+1, time.Now()
 	var made []time.Duration
 	arrived := make([]atomic.Int64, writesMax)
 	got := func(r *Response) {
-		for i := range r.Events { // merged events are of consecutive revisions at the least
-			arrived[r.Revision-first-int64(i)].Store(int64(time.Since(start)))
+		for i := range r.Events { // errs on the slow side unless their revisions are consecutive
+			arrived[r.Revision-first-int64(i)].Store(int64(time.Since(epoch)))
 		}
 	}
 	f.connect(1, func() Request { return Request{Range: entry.KeyRange{Start: []byte{0}}} }, got)
-	f.awaitLive()
+	if f.awaitLive(); everyone {
+		f.connectAll(now, got)
+	}
 
+	start := time.Now()
 	var done atomic.Bool
-	go func() { task(got); done.Store(true) }()
+	go func() { task(); done.Store(true) }()
 	for ; !done.Load() && len(made) < writesMax; f.write() {
 		time.Sleep(time.Duration(len(made))*time.Second/writesPerSecond - time.Since(start))
-		made = append(made, time.Since(start))
+		made = append(made, time.Since(epoch))
 	}
 	f.b.ReportMetric(time.Since(start).Seconds(), "s")
 	time.Sleep(time.Second)
@@ -154,15 +157,12 @@ func ignore(*Response) {}
 
 func BenchmarkSteady(b *testing.B) {
 	f := newFleet(b, fleetMachines*keysPerMachine)
-	f.underLoad(func(got func(*Response)) {
-		f.connectAll(now, got)
-		time.Sleep(10 * time.Second)
-	})
+	f.underLoad(true, func() { time.Sleep(10 * time.Second) })
 }
 
 func BenchmarkEveryoneConnectsAtOnce(b *testing.B) {
 	f := newFleet(b, fleetMachines*keysPerMachine)
-	f.underLoad(func(func(*Response)) { f.connectAll(now, ignore) })
+	f.underLoad(false, func() { f.connectAll(now, ignore) })
 }
 
 func BenchmarkStorm(b *testing.B) {
@@ -171,7 +171,7 @@ func BenchmarkStorm(b *testing.B) {
 	for _, c := range f.Chunks() {
 		stored += c.Bytes
 	}
-	f.underLoad(func(func(*Response)) {
+	f.underLoad(false, func() {
 		f.connectAll(func() int64 { return 1 + rand.N(*benchRevisions) }, ignore)
 	})
 	b.ReportMetric(float64(stored>>20), "stored-MiB")
@@ -181,7 +181,7 @@ func BenchmarkStorm(b *testing.B) {
 
 func BenchmarkLoneNarrowWatcher(b *testing.B) {
 	f := newFleet(b, *benchRevisions)
-	f.underLoad(func(func(*Response)) {
+	f.underLoad(false, func() {
 		f.connect(1, func() Request { return Request{Range: prefix(machinePrefix(7)), Start: 1} }, ignore)
 		f.awaitLive()
 	})

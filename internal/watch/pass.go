@@ -184,6 +184,7 @@ func (p *pass) endBefore(revision int64, last Response) {
 
 // readBucket goes on until history is in memory again, or the pass must regroup.
 func (p *pass) readBucket(ctx context.Context) {
+	p.hub.options.Logger.Debug("replaying from the bucket", "from", p.next, "watchers", len(p.members), "pace", p.pace)
 	var (
 		h       = p.hub.history
 		through int64

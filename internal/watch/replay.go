@@ -131,7 +131,9 @@ func (r *replayer) passFor(w *watcher) (best *pass, isNew bool) {
 				best = p
 			}
 		case p.covered <= r.behind(p.position)/youth:
-			young = p
+			if young == nil || p.position < young.position { // it has least far to turn back
+				young = p
+			}
 		default:
 			rivals++
 		}

@@ -70,6 +70,19 @@ func TestAStormReadsHistoryAboutTwiceAtMost(t *testing.T) {
 	})
 }
 
+func TestOfTwoYoungPassesTheOneFurtherBehindTurnsBack(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
+		r.Jump(16_000)
+		replay := newReplayer(r.hub)
+		far, near := newPass(replay, &watcher{next: 200}, false), newPass(replay, &watcher{next: 15_000}, false)
+		for _, replay.passes = range [][]*pass{{far, near}, {near, far}} {
+			if p, _ := replay.passFor(&watcher{next: 100}); p != far {
+				r.t.Error("two passes would read all of history")
+			}
+		}
+	})
+}
+
 func TestALoneNarrowWatcherReadsOnlyItsOwnBlocksAndAllAtOnce(t *testing.T) {
 	withLongHistory(t, func(r rig, stored int64) {
 		c, start := r.connect(), time.Now()
