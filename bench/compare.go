@@ -122,7 +122,10 @@ func (c *comparison) wants(row string) bool { return slices.Contains(c.rows, row
 
 func (c *comparison) measure(ctx context.Context, s *system.System, r *run) error {
 	if c.wants("idle") && s.Cluster != nil {
-		log.Printf("  idle for %v", idleTime)
+		log.Printf("  idle for %v, once as long again has passed for the start's requests to die down", idleTime)
+		if err := load.Sleep(ctx, idleTime); err != nil {
+			return err
+		}
 		usage, err := s.Measure(ctx, func() error { return load.Sleep(ctx, idleTime) })
 		if err != nil {
 			return err
