@@ -95,6 +95,18 @@ func TestALoneNarrowWatcherReadsOnlyItsOwnBlocksAndAllAtOnce(t *testing.T) {
 	})
 }
 
+func TestAWatcherThatBoardsWhileTheIndexLoadsIsNotLeftOutOfTheSelection(t *testing.T) {
+	run(t, historytest.Options{BlockBytes: 1}, Options{}, func(r rig) {
+		r.Away(func() { r.Put("a", ""); r.Put("b", "") })
+		r.Bucket.Disturb(func() error { time.Sleep(10 * time.Millisecond); return nil })
+		c := r.connect()
+		c.watch(Request{Range: prefix("a"), Start: 2})
+		time.Sleep(5 * time.Millisecond)
+		c.watch(Request{Range: prefix("b"), Start: 2})
+		c.expect("1 created at 3", "2 created at 3", "1 PUT a@2", "2 PUT b@3")
+	})
+}
+
 func TestWatchersALittleBehindDoNotWaitForThoseFarBehind(t *testing.T) {
 	withLongHistory(t, func(r rig, _ int64) {
 		far, near, nearer, start := r.connect(), r.connect(), r.connect(), time.Now()
