@@ -94,7 +94,7 @@ func request[T any](r remote, ctx context.Context, writes bool, land func() (T, 
 	if writes && (!answers || there > 2*latency) {
 		w.strayAt = max(w.strayAt, w.now+max(there, took))
 	}
-	if p.sleep(ctx, min(took, requestTimeout)) != nil || !answers || took > requestTimeout {
+	if p.sleep(ctx, min(took, requestTimeout)) != nil || !answers || took > requestTimeout || weather.outages > 0 {
 		return none, errors.Join(errUnavailable, ctx.Err())
 	}
 	return answer, err

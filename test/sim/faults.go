@@ -37,6 +37,7 @@ const (
 type faults struct {
 	kinds    []fault // none while the faults are off
 	lastMax  time.Duration
+	pileUp   float64          // the chance that a fault brings another
 	ambush   [moments]float64 // the chance that a fault strikes at such a moment
 	diskLoss float64          // the chance that a node comes back without all of its log
 	// reckless empties any number of disks. The cluster may then stop for good,
@@ -56,6 +57,7 @@ func (w *world) wreak(d time.Duration) {
 	w.ambush[flushed] /= 8
 	w.lastMax = pick(w.dice, second, 4*second, 10*second)
 	w.diskLoss = pick(w.dice, 0, 0.3, 0.9)
+	w.pileUp = pick(w.dice, 0, 0.3, 0.6)
 	w.reckless = w.chance(0.1)
 
 	gap := pick(w.dice, 300*ms, second, 3*second)
@@ -76,6 +78,9 @@ func (w *world) wreak(d time.Duration) {
 func (w *world) strike(n *node) {
 	if len(w.kinds) == 0 {
 		return
+	}
+	if w.chance(w.pileUp) {
+		w.strike(pick(w.dice, n, n, pick(w.dice, w.nodes...)))
 	}
 	undo := pick(w.dice, w.kinds...)(w, n)
 	var end func()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -23,7 +24,7 @@ func swarm(w *world) {
 		return
 	}
 	w.awaitHealth()
-	pick(w.dice, stayCalm, loseOneNode, loseOneNode, stopAll)(w)
+	pick(w.dice, loseFollower, loseLeader, loseLeader, stopAll)(w)
 	w.checkBucket()
 }
 
@@ -87,31 +88,47 @@ func (w *world) probe(limit time.Duration, nodes []*node) (served func(*node) bo
 	return func(n *node) bool { return read[n.index] && writes[n.index].answered }
 }
 
-// stayCalm requires that a healthy cluster keeps its leader.
-func stayCalm(w *world) {
-	w.runFor(w.config.Patience + second) // what the faults set in motion
+var (
+	// outright faults leave a node no way to lead without the others.
+	outright = []fault{kill, powerLoss, pause, exile, failingDisk, bucketCut}
+	lasting  = append([]fault{isolation, deafness, muteness}, outright...)
+)
+
+// lose strikes n with a fault that never ends, and returns the rest of the nodes.
+func (w *world) lose(n *node, kinds []fault, nodes []*node) []*node {
+	w.say("", "A LASTING FAULT")
+	pick(w.dice, kinds...)(w, n)
+	return slices.DeleteFunc(slices.Clone(nodes), func(other *node) bool { return other == n })
+}
+
+// loseFollower requires that a leader outlasts whatever befalls one other node.
+func loseFollower(w *world) {
+	w.runFor(w.config.Patience + second) // for what the faults set in motion
 	w.awaitHealth()
-	epoch := w.head.Epoch
-	if w.runFor(3 * second); w.head.Epoch != epoch {
-		w.fail("needless takeover: epoch %d followed %d with no fault", w.head.Epoch, epoch)
+	epoch, rest := w.head.Epoch, w.nodes
+	if followers := w.others(w.holder()); len(followers) > 0 {
+		rest = w.lose(pick(w.dice, followers...), lasting, rest)
+	}
+	w.runFor(w.between(second, 8*second))
+	if w.awaitService(mendLimit, rest...); w.head.Epoch != epoch {
+		w.fail("needless takeover: epoch %d followed %d", w.head.Epoch, epoch)
 	}
 }
 
-// loseOneNode requires the rest to go on while one node's fault never ends.
-func loseOneNode(w *world) {
-	n := pick(w.dice, w.holder(), w.holder(), pick(w.dice, w.nodes...))
-	rest := w.others(n)
-	if len(rest) == 0 {
+// loseLeader requires the rest to go on without the leader and, of five voters,
+// one more node.
+func loseLeader(w *world) {
+	if len(w.nodes) == 1 {
 		return
 	}
-	w.say("", "A LASTING FAULT")
-	if len(rest) < max(w.quorum(), 2) {
-		// The rest are too few to outrank a leader that is only cut off from them.
-		pick(w.dice, kill, powerLoss, pause, exile, failingDisk)(w, n)
-	} else {
-		pick(w.dice, kill, powerLoss, pause, exile, failingDisk, isolation, deafness, muteness, bucketCut)(w, n)
+	kinds := lasting
+	if len(w.nodes)-1 < max(w.quorum(), 2) {
+		kinds = outright // the rest are too few to outrank a leader that is only cut off from them
 	}
-	w.runFor(w.between(10*ms, 8*second))
+	rest := w.lose(w.holder(), kinds, w.nodes)
+	if w.runFor(w.between(10*ms, 8*second)); w.fullVoters() == 5 {
+		rest = w.lose(pick(w.dice, rest...), kinds, rest)
+	}
 	w.awaitService(mendLimit, rest...)
 }
 

@@ -147,9 +147,7 @@ func TestASlowBucketDelaysNoWrite(t *testing.T) {
 		old.losePower()
 		old.wipeDisk()
 		w.expectGap(10*second, 2*3*second+second) // two puts at their slowest
-		for _, n := range w.nodes {
-			n.weather.slowWrites = 0
-		}
+		w.clearWeather()
 		old.start()
 	})
 }
@@ -222,47 +220,6 @@ func TestAllLosePowerAndNothingIsLost(t *testing.T) {
 		w.nodes[2].start()
 		w.runFor(second)
 		w.awaitService(2*second, w.nodes...)
-	})
-}
-
-// A seal is not durable. So the node that gave one may have come back since, and
-// helped to confirm a write that now only its own disk has.
-func TestAnOldAnswerDoesNotCloseAnEpoch(t *testing.T) {
-	p := usualPlan(3, 3)
-	p.config.FlushInterval = time.Minute
-	tell(t, p, func(w *world) {
-		leader := w.holder()
-		taker, voter := w.others(leader)[0], w.others(leader)[1]
-		leader.backup = leader.disk.Clone()
-		w.idle = true
-		w.runFor(100 * ms)
-		healLeader := w.isolate(leader)
-		taker.kill()
-		taker.start()
-		w.runFor(2 * second) // the voter seals for the taker, which is not enough
-
-		healTaker := w.isolate(taker)
-		voter.kill()
-		healLeader()
-		voter.start()
-		w.await(10*second, func() string {
-			if !w.head.Voters.Contains(voter.process.self) {
-				return "the voter is not back"
-			}
-			return ""
-		})
-		w.idle = false
-		w.runFor(second)
-
-		voter.losePower()
-		leader.losePower()
-		leader.rollBackDisk()
-		leader.start()
-		healTaker()
-		epoch := w.head.Epoch
-		w.runFor(10 * second)
-		w.expect(w.head.Epoch == epoch, "they wait for the voter")
-		voter.start()
 	})
 }
 

@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// A mistake is a bug that is put into the shipped source on purpose, through the
+// compiler's overlay, to show that the simulation would catch it.
+type mistake struct {
+	name  string
+	edits []edit
+	// The search starts at a seed that once caught it. Any change to the protocol
+	// or the simulation reshuffles the seeds, and the search then just takes longer.
+	seed uint64
+	// story catches it instead, where chance would need too many seeds.
+	story string
+}
+
+// An edit replaces text that occurs once in a file under internal/.
+type edit struct{ file, old, new string }
+
+// searchSeeds bounds the search for one mistake.
+const searchSeeds = 20_000
+
+var mistakes = []mistake{
+	// Those that a model of the protocol caught.
+	{name: "put before sealing", seed: 1, edits: []edit{
+		{"protocol/takeover.go", "m.sealed, m.source = m.epoch, nil", ""}}},
+	{name: "one seal too few", seed: 1, edits: []edit{
+		{"head/head.go", "len(h.Voters) - h.Quorum + 1", "max(1, len(h.Voters)-h.Quorum)"}}},
+	{name: "no incarnations", seed: 1, edits: []edit{
+		{"protocol/takeover.go", "h.Voters.Contains(r.from)", "m.sealFor(r.from.Name, &attempt{}).Voter != 0"}}},
+	{name: "a takeover changes the voters", seed: 1, edits: []edit{
+		{"protocol/takeover.go", "next.Epoch, next.Holder,", `
+			live := head.Voters{m.Self}
+			for _, p := range m.peers {
+				if m.says(p, true) && len(live) < next.Replicas {
+					live = append(live, p.process)
+				}
+			}
+			if len(next.Voters) > 0 && len(live) >= next.Quorum {
+				next.Voters = live
+			}
+			next.Epoch, next.Holder,`}}},
+	{name: "serving before the opening entry is committed", seed: 1, edits: []edit{
+		{"protocol/lead.go", "index < l.opening || ", ""}}},
+	{name: "the bucket does not win", seed: 1, edits: []edit{
+		{"protocol/takeover.go", "if !m.log.contains(m.head.Tip) {", "if m.log.last().Index < m.head.Tip.Index {"},
+		{"protocol/takeover.go", "r.HoldsTip && ", ""}}},
+	{name: "no phase with both voter sets", seed: 1, edits: []edit{
+		{"protocol/lead.go", "held = min(held, l.held(l.change.voters))", ""},
+		{"protocol/vouch.go", " && (l.change == nil || l.vouchedBy(l.change.voters, w))", ""}}},
+	{name: "new voters need not hold the log", seed: 1, edits: []edit{
+		{"protocol/flush.go", " && max(tip, l.held(l.change.voters)) >= l.change.through", ""}}},
+	{name: "rule c with only r answers", seed: 1, edits: []edit{
+		{"protocol/takeover.go", "answered == len(h.Voters) && ", ""}}},
+	{name: "rule c with old answers", story: "TestAnOldAnswerDoesNotCloseAnEpoch", edits: []edit{
+		{"protocol/takeover.go", "a.counter != m.head.Counter || ", ""},
+		{"protocol/takeover.go", "m.restore.needed, v.attempt = true, nil", "m.restore.needed = true"},
+		{"protocol/vacancy.go", "v.agreedAt, v.attempt = 0, nil", "v.agreedAt = 0"}}},
+	{name: "rule b without having led", story: "TestAHolderThatNeverLedDoesNotCloseItsEpochAlone", edits: []edit{
+		{"protocol/takeover.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
+	{name: "a timed read while leaving bucket mode", story: "TestALeaseVouchesForNoReadWhileLeavingBucketMode", edits: []edit{
+		{"protocol/vouch.go", "(l.change == nil || l.vouchedBy(", "(l.change == nil || len(l.head.Voters) == 0 || l.vouchedBy("}}},
+	{name: "a lease timed from a retry", seed: 1, edits: []edit{
+		{"protocol/lease.go", "p.sendAt = m.now + m.Patience", "p.sendAt, p.firstSent = m.now+m.Patience, m.now"}}},
+	{name: "a winner whose reply came late leads anyway", story: "TestAWinnerThatHasSealedItsEpochDoesNotLead", edits: []edit{
+		{"protocol/takeover.go", " || m.sealed >= next.Epoch", ""}}},
+	{name: "an old leader adopts its successor's flushed tip", seed: 1, edits: []edit{
+		{"protocol/lease.go", `m.leader.stepDown("another node has written the head")`, `
+			m.head.Tip.Index = max(m.head.Tip.Index, min(v.Tip.Index, m.log.last().Index))
+			m.leader.commit()
+			m.leader.stepDown("too late")`}}},
+	{name: "a follower shows what it loaded from the bucket", seed: 1, edits: []edit{
+		{"protocol/restore.go", "r.needed, r.loaded = false, true", "r.needed, r.loaded = false, true; m.show(v.Tip.Index)"}}},
+
+	// And some for the checks that those do not call on.
+	{name: "acknowledging before the sync", seed: 1, edits: []edit{
+		{"protocol/follow.go", "min(s.matched, m.disk.synced)", "s.matched"},
+		{"protocol/lead.go", "index = l.disk.synced", "index = l.log.last().Index"}}},
+	{name: "a woken leader uploads before it reads the head", seed: 1, edits: []edit{
+		{"protocol/protocol.go", "m.stalled = m.now", ""}}},
+	{name: "a failed compare does not wait for what it saw", seed: 1, edits: []edit{
+		{"replica/decide.go", "through = r.newest().Position().Index", ""}}},
+	{name: "a repeat takes a new id", seed: 1, edits: []edit{
+		{"replica/origin.go", "if id.IsZero() {", "if id.IsZero() || c.unsettled > 0 {"}}},
+	{name: "an unknown outcome is called a refusal", seed: 1, edits: []edit{
+		{"replica/origin.go", "if c.unsettled == 0 {", `if c.unsettled == 0 || r.Route().Leader == "" {`}}},
+	{name: "a resolved request is not fenced", seed: 1, edits: []edit{
+		{"store/decide.go", "fences := identified && ", "fences := false && "}}},
+	{name: "the key leases' clock runs fast", seed: 1, edits: []edit{
+		{"replica/decide.go", "r.clock += min(elapsed, r.Silence)", "r.clock += min(elapsed, r.Silence) * 9 / 8"}}},
+	{name: "the keeper deletes a chunk that is about to be named", seed: 1, edits: []edit{
+		{"archive/sweep.go", "return l.last <= h.Tip.Index", "return true"}}},
+
+	// And the bugs that the simulation has found, put back.
+	{name: "a record is written once", story: "TestARecordOverwrittenByALatePutIsRepaired", edits: []edit{
+		{"protocol/directory.go", "refresh := ", "refresh := false && "}}},
+	{name: "any acknowledgement withdraws a petition", story: "TestALeaderThatCannotBeHeardGivesWay", edits: []edit{
+		{"protocol/follow.go", "if !m.lost() {", "if true {"}}},
+	{name: "a hung upload is waited for", story: "TestAHungUploadDoesNotStallFlushing", edits: []edit{
+		{"protocol/flush.go", "u.inFlight == 1 && i == 0", "i < 0"}}},
+}
+
+func TestEachMistakeIsCaught(t *testing.T) {
+	if hurried() {
+		t.Skip("it builds the simulation once for each mistake")
+	}
+	verdict := regexp.MustCompile(`(?m)_test\.go:\d+: ((seed \d+: )?at .*)$`)
+	for _, m := range mistakes {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			args := []string{"test", "-vet=off", "-count=1", "-overlay", writeOverlay(t, m.edits), "."}
+			if m.story != "" {
+				args = append(args, "-run", m.story)
+			} else {
+				args = append(args, "-run", "TestSeeds", "-failures=1", fmt.Sprint("-first=", m.seed), fmt.Sprint("-seeds=", searchSeeds))
+			}
+			output, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
+			caught := verdict.FindSubmatch(output)
+			if caught == nil {
+				t.Fatalf("not caught:\n%s", output)
+			}
+			t.Logf("%s", caught[1])
+		})
+	}
+}
+
+// writeOverlay returns the path of a file for go's -overlay flag.
+func writeOverlay(t *testing.T, edits []edit) string {
+	t.Helper()
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir, replace := t.TempDir(), map[string]string{}
+	for _, e := range edits {
+		original, err := filepath.Abs(filepath.Join("..", "..", "internal", e.file))
+		must(err)
+		source, err := os.ReadFile(cmp.Or(replace[original], original))
+		must(err)
+		if n := strings.Count(string(source), e.old); n != 1 {
+			t.Fatalf("%s has %q %d times: bring this mistake up to date", e.file, e.old, n)
+		}
+		replace[original] = filepath.Join(dir, strings.ReplaceAll(e.file, "/", "_"))
+		must(os.WriteFile(replace[original], []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	must(err)
+	path := filepath.Join(dir, "overlay.json")
+	must(os.WriteFile(path, overlay, 0o600))
+	return path
+}

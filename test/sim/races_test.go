@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// These stories take more steps in the right order than seeds come upon often.
+// Each is what catches one of the mistakes.
+
+// ages is longer than any request is waited for.
+const ages = 30 * second
+
+// unflushedPlan leaves confirmed writes on the nodes' disks alone.
+func unflushedPlan() plan {
+	p := usualPlan(3, 3)
+	p.config.FlushInterval, p.requestGap = time.Minute, 20*ms
+	return p
+}
+
+func (w *world) until(what string, holds func() bool) {
+	w.await(ages, func() string {
+		if holds() {
+			return ""
+		}
+		return "waiting until " + what
+	})
+}
+
+// afterRenewal runs to a moment from which the leader leaves the head alone for a while.
+func (w *world) afterRenewal() {
+	counter := w.head.Counter
+	w.until("the lease is renewed", func() bool { return w.head.Counter > counter })
+	w.runFor(300 * ms)
+}
+
+func (w *world) clearWeather() {
+	for _, n := range w.nodes {
+		n.weather = weather{}
+	}
+}
+
+// A seal is not durable. So the node that gave one may have come back since, and
+// helped to confirm a write that now only its own disk has.
+func TestAnOldAnswerDoesNotCloseAnEpoch(t *testing.T) {
+	tell(t, unflushedPlan(), func(w *world) {
+		leader := w.holder()
+		taker, voter := w.others(leader)[0], w.others(leader)[1]
+		leader.backup = leader.disk.Clone()
+		leader.process.pause()
+		taker.kill()
+		taker.start()
+		w.runFor(2 * w.config.Patience) // the voter seals for the taker, which is not enough
+
+		healTaker := w.isolate(taker)
+		voter.kill()
+		leader.process.resume()
+		voter.start()
+		w.runFor(second)
+		w.until("the voter is back", func() bool { return w.head.Voters.Contains(voter.process.self) })
+		w.runFor(second)
+
+		voter.losePower()
+		leader.losePower()
+		leader.rollBackDisk()
+		leader.start()
+		healTaker()
+		epoch := w.head.Epoch
+		w.runFor(10 * second)
+		w.expect(w.head.Epoch == epoch, "they wait for the voter")
+		voter.start()
+	})
+}
+
+// winUnawares pauses the leader, and has the follower with the shorter log win
+// the lease without hearing of it. Its rival then has it seal the epoch that it
+// won, and bids for the next, by a put that is held up.
+func winUnawares(w *world) (old, winner, rival *node) {
+	old = w.holder()
+	winner, rival = w.others(old)[0], w.others(old)[1]
+	w.afterRenewal()
+	heal := w.cut([]*node{old}, []*node{winner})
+	w.runFor(200 * ms)
+	old.process.pause()
+	winner.weather.slowReplies, rival.weather.slowWrites = ages, ages
+	w.runFor(4 * w.config.Patience)
+	heal()
+	w.expect(w.holder() == winner && winner.process.replica.Route().Leader == "", "the winner does not know")
+	return old, winner, rival
+}
+
+func TestAWinnerThatHasSealedItsEpochDoesNotLead(t *testing.T) {
+	tell(t, unflushedPlan(), func(w *world) {
+		old, winner, rival := winUnawares(w)
+		winner.weather = weather{slowWrites: ages}
+		epoch, heal := w.head.Epoch, w.isolate(rival)
+		w.until("the winner knows", func() bool { return winner.process.head.Epoch == epoch })
+		old.process.resume() // a voter that has not sealed the winner's epoch
+		w.runFor(2 * second)
+		rival.weather = weather{}
+		w.until("the rival leads", func() bool { return w.head.Epoch > epoch })
+		w.clearWeather()
+		heal()
+	})
+}
+
+func TestAHolderThatNeverLedDoesNotCloseItsEpochAlone(t *testing.T) {
+	tell(t, unflushedPlan(), func(w *world) {
+		old, winner, _ := winUnawares(w)
+		winner.weather = weather{}
+		w.awaitService(ages, winner)
+		w.clearWeather()
+		old.process.resume()
+	})
+}
+
+// Once a head with voters has landed, they can take over without waiting for the
+// lease, although the leader may never hear that it landed.
+func TestALeaseVouchesForNoReadWhileLeavingBucketMode(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		leader := w.holder()
+		others := w.others(leader)
+		for _, n := range others {
+			n.kill()
+		}
+		w.until("bucket mode", func() bool { return len(w.head.Voters) == 0 })
+		w.idle = true
+		w.runFor(2 * second)
+		w.afterRenewal()
+		leader.weather.slowReplies = ages
+		for _, n := range others {
+			n.start()
+		}
+		w.until("there are voters", func() bool { return len(w.head.Voters) > 0 })
+		heal := w.isolate(leader)
+		w.idle = false
+		w.awaitService(ages, others...)
+		w.runFor(second)
+		w.clearWeather()
+		heal()
+	})
+}
