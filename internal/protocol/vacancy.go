@@ -96,6 +96,9 @@ func (m *Machine) receiveStance(p *peer, s *Stance) {
 	if s.Resigned {
 		p.resigned = max(p.resigned, s.Epoch)
 	}
+	if s.Successor == m.Self.Name && s.Epoch == m.epoch {
+		m.outUntil = 0 // the others will wait for this node
+	}
 	if s.Lost && m.source != nil && !m.lost() {
 		m.env.Send(p.name, m.ownStance())
 	}
@@ -140,7 +143,7 @@ func (m *Machine) headStart() Instant {
 		return 0
 	}
 	var wait Instant
-	if successor != "" {
+	if p := m.find(successor); p != nil && !p.refused && (p.stance.Stands || !m.says(p, true)) {
 		wait = m.Patience
 	}
 	for _, p := range m.peers {

@@ -73,6 +73,8 @@ func (w *world) wreak(d time.Duration) {
 	for _, end := range w.active {
 		(*end)()
 	}
+	w.runFor(second) // for nodes to come back
+	w.diskLoss = 0
 }
 
 func (w *world) strike(n *node) {

@@ -108,6 +108,10 @@ var mistakes = []mistake{
 		{"protocol/follow.go", "if !m.lost() {", "if true {"}}},
 	{name: "a hung upload is waited for", story: "TestAHungUploadDoesNotStallFlushing", edits: []edit{
 		{"protocol/flush.go", "u.inFlight == 1 && i == 0", "i < 0"}}},
+	{name: "a named successor stays out", story: "TestALeaderThatGaveWayCanBeHandedTheLeaseAgain", edits: []edit{
+		{"protocol/vacancy.go", "m.outUntil = 0", ""}}},
+	{name: "a dead successor is waited for", story: "TestNobodyWaitsForASuccessorThatIsDead", edits: []edit{
+		{"protocol/vacancy.go", "p != nil && !p.refused && (p.stance.Stands || !m.says(p, true))", "p != nil"}}},
 }
 
 func TestEachMistakeIsCaught(t *testing.T) {

@@ -18,7 +18,6 @@ func swarm(w *world) {
 	}
 	w.runFor(pick(w.dice, 0, 2*second, 2*second))
 	w.wreak(pick(w.dice, 5*second, 10*second, 20*second))
-	w.runFor(second)
 	if w.reckless && w.forgetful(nil) >= w.quorum() && w.fullVoters() > 0 {
 		w.runFor(5 * second)
 		return

@@ -119,6 +119,30 @@ func TestALeaderCutFromTheBucketHandsOver(t *testing.T) {
 	})
 }
 
+func TestALeaderThatGaveWayCanBeHandedTheLeaseAgain(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old := w.holder()
+		heal := old.cutFromBucket()
+		w.until("it has given way", func() bool { return w.holder() != old })
+		heal()
+		w.runFor(w.config.Patience)
+		w.longestGap = 0
+		handOver(w, old)
+		w.expectGap(2*second, 400*ms)
+		w.expect(w.holder() == old, "it leads again")
+	})
+}
+
+func TestNobodyWaitsForASuccessorThatIsDead(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		successor := w.follower()
+		handOver(w, successor)
+		successor.kill()
+		w.expectGap(4*second, second)
+		successor.start()
+	})
+}
+
 func TestAFollowersTroubleCostsNothing(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		epoch := w.head.Epoch
