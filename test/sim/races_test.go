@@ -46,11 +46,14 @@ func TestAnOldAnswerDoesNotCloseAnEpoch(t *testing.T) {
 	tell(t, unflushedPlan(), func(w *world) {
 		leader := w.holder()
 		taker, voter := w.others(leader)[0], w.others(leader)[1]
+		epoch := w.head.Epoch
 		leader.backup = leader.disk.Clone()
 		leader.process.pause()
 		taker.kill()
 		taker.start()
-		w.runFor(2 * w.config.Patience) // the voter seals for the taker, which is not enough
+		w.runFor(second)
+		healBucket := taker.cutFromBucket() // or it would petition the leader away
+		w.runFor(2 * w.config.Patience)     // the voter seals for the taker, which is not enough
 
 		healTaker := w.isolate(taker)
 		voter.kill()
@@ -65,8 +68,8 @@ func TestAnOldAnswerDoesNotCloseAnEpoch(t *testing.T) {
 		leader.rollBackDisk()
 		leader.start()
 		healTaker()
-		epoch := w.head.Epoch
-		w.runFor(10 * second)
+		healBucket()
+		w.runFor(2 * requestTimeout)
 		w.expect(w.head.Epoch == epoch, "they wait for the voter")
 		voter.start()
 	})
