@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io/fs"
 	mathrand "math/rand/v2"
 	"net"
@@ -15,6 +16,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/head"
@@ -166,6 +170,34 @@ func (tr *trial) serveDamagedCopy(object, how string, expendable bool) {
 		tr.Log("the inspection ended with", err)
 	}
 	tr.must(named)
+}
+
+func TestEmptyNodeGetsPastADamagedChunkWhileOthersHoldTheData(t *testing.T) {
+	// No snapshot is due, and the leader soon forgets what it has flushed.
+	tr := begin(t, setup{flags: []string{"--snapshot-bytes", "1000000000000", "--recent-bytes", "10000"}})
+	h := tr.awaitHead("a chunk with changes", func(h head.Head) bool {
+		return len(h.Chunks) > 0 && h.Tip.Revision > h.Chunks[len(h.Chunks)-1].After.Revision
+	})
+	chunk := archive.ChunkName(h.Chunks[len(h.Chunks)-1])
+	tr.awaitHead("it to be history", func(head.Head) bool { return tr.readerAt.Load() > h.Tip.Revision })
+	tr.must(damage(tr.cluster.ObjectPath(chunk), "corrupt"))
+
+	victim := tr.follower()
+	victim.Kill()
+	tr.must(victim.WipeDisk())
+	tr.mend()
+	if !strings.Contains(victim.Log(), chunk) {
+		t.Errorf("%s did not name %s", victim, chunk)
+	}
+	// Watchers that need the chunk can go on only once it is compacted.
+	client := clustertest.Client(t, victim.ClientAddress)
+	tr.must(cluster.Await(tr.patience(), "compaction to pass the chunk", func(ctx context.Context) error {
+		if _, err := client.Get(ctx, "/", clientv3.WithRev(h.Tip.Revision+1)); !errors.Is(err, rpctypes.ErrCompacted) {
+			return fmt.Errorf("a read just after it gives %v", err)
+		}
+		return nil
+	}))
+	tr.end()
 }
 
 func TestGarbageOnEveryPortDisturbsNoClient(t *testing.T) {

@@ -59,7 +59,8 @@ type trial struct {
 
 	reader     *truth.Reader // not to be touched before settle
 	readerDone func() error
-	readerGoal atomic.Int64
+	// The revision that the reader has reached, and that at which it is to stop.
+	readerAt, readerGoal atomic.Int64
 }
 
 // begin returns once every node has been confirming writes for a while.
@@ -83,6 +84,7 @@ func begin(t *testing.T, s setup) *trial {
 	done := make(chan error, 1)
 	go func() {
 		done <- tr.reader.Follow(t.Context(), func(revision int64) bool {
+			tr.readerAt.Store(revision)
 			goal := tr.readerGoal.Load()
 			return goal != 0 && revision >= goal
 		})
