@@ -201,7 +201,9 @@ func BenchmarkRestore(b *testing.B) {
 	b.ReportMetric(peakHeapGB(func() {
 		timed(b, "s-replaying-chunks", func() {
 			var err error
-			if state, _, err = reader.Restore(w.ctx, state); err != nil {
+			from := state
+			state = nil // or it would pin every value that the chunks replace
+			if state, _, err = reader.Restore(w.ctx, from); err != nil {
 				b.Fatal(err)
 			}
 		})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -257,11 +258,14 @@ func (l *leader) flipByte(name string, offset int64) {
 }
 
 func dump(s *store.State) []byte {
-	b := s.AppendMeta(nil)
+	b := fmt.Append(s.AppendMeta(nil), s.Bytes())
 	_ = s.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
 		b = appendVersion(append(b, kv.Key...), kv)
 		return true
 	})
+	for lease := range s.Leases() {
+		b = fmt.Append(b, slices.Collect(s.LeaseKeys(lease.ID)))
+	}
 	return b
 }
 

@@ -167,24 +167,34 @@ func (r *restorer) replay(ctx context.Context, m head.Manifest) error {
 	if err != nil {
 		return err
 	}
-	err = r.scan(ctx, chunks, "replaying chunks", false, func(record entry.Record) error {
-		switch {
-		case record.Index <= from:
-		case !record.Follows(r.state.Position()):
-			return errDiverged
-		case !r.stop.includes(record.Revision, record.Wall):
-			return errReached
-		default:
-			r.state, _ = r.state.Apply(record.Entry)
-		}
-		return nil
-	})
+	err = r.scan(ctx, chunks, "replaying chunks", false, r.apply)
 	switch {
 	case errors.Is(err, errReached):
 		return nil
 	case err == nil && r.state.Position() != m.Tip:
 		return errDiverged
 	}
+	return err
+}
+
+// apply applies those of one chunk's records that lie between r.state and the moment.
+func (r *restorer) apply(records []entry.Record) (err error) {
+	at := r.state.Position()
+	var entries []*entry.Entry
+	for _, record := range records {
+		if record.Index <= at.Index {
+			continue
+		}
+		if !r.stop.includes(record.Revision, record.Wall) {
+			err = errReached
+			break
+		}
+		entries = append(entries, record.Entry)
+	}
+	if len(entries) > 0 && !entries[0].Follows(at) {
+		return errDiverged
+	}
+	r.state = r.state.ApplyAll(entries...)
 	return err
 }
 
@@ -195,27 +205,27 @@ func (a *Archive) Records(ctx context.Context, m head.Manifest, yield func(entry
 	if err != nil {
 		return err
 	}
-	return a.scan(ctx, chunks, "reading chunks", true, func(r entry.Record) error {
-		if r.Index <= m.Floor.Index {
-			return nil
-		}
-		return yield(r)
-	})
-}
-
-// scan passes yield the chunks' records, in order, reading ahead.
-func (a *Archive) scan(ctx context.Context, chunks []head.Chunk, job string, withPrevious bool, yield func(entry.Record) error) error {
-	progress := a.newProgress(job, len(chunks))
-	return pipeline(ctx, a, chunks, chunkMemory, func(ctx context.Context, c head.Chunk) ([]entry.Record, error) {
-		return a.readChunk(ctx, c, withPrevious)
-	}, func(records []entry.Record) error {
+	return a.scan(ctx, chunks, "reading chunks", true, func(records []entry.Record) error {
 		for _, r := range records {
+			if r.Index <= m.Floor.Index {
+				continue
+			}
 			if err := yield(r); err != nil {
 				return err
 			}
 		}
-		progress.advance()
 		return nil
+	})
+}
+
+// scan passes use each chunk's records, in order, reading ahead.
+func (a *Archive) scan(ctx context.Context, chunks []head.Chunk, job string, withPrevious bool, use func([]entry.Record) error) error {
+	progress := a.newProgress(job, len(chunks))
+	return pipeline(ctx, a, chunks, chunkMemory, func(ctx context.Context, c head.Chunk) ([]entry.Record, error) {
+		return a.readChunk(ctx, c, withPrevious)
+	}, func(records []entry.Record) error {
+		progress.advance()
+		return use(records)
 	})
 }
 

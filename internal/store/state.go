@@ -108,6 +108,40 @@ type keyEdit = edit[*entry.KeyValue]
 // etcd's watches, each change's Previous is then the version before the entry,
 // or nil if the change creates the key.
 func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
+	record := entry.Record{Entry: e}
+	if len(e.Changes) > 0 {
+		record.Previous = make([]*entry.KeyValue, len(e.Changes))
+	}
+	for i := range e.Changes {
+		if kv := &e.Changes[i]; kv.Version != 1 {
+			record.Previous[i] = s.Get(kv.Key)
+		}
+	}
+	return s.ApplyAll(e), record
+}
+
+// ApplyAll returns the state after a run of entries. It is quicker than Apply
+// for each, since it makes no records and no states in between.
+func (s *State) ApplyAll(entries ...*entry.Entry) *State {
+	next := *s
+	edits := slices.Grow(make([]keyEdit, 0, 1), len(entries))
+	for _, e := range entries {
+		next.advance(e)
+		for i := range e.Changes {
+			kv := &e.Changes[i]
+			if len(e.Changes) > 1 && !kv.Deleted() {
+				kv = detached(kv)
+			}
+			edits = append(edits, keyEdit{kv, kv.Deleted()})
+		}
+	}
+	next.editKeys(edits)
+	return &next
+}
+
+// advance applies all of e but its changes, on which the rest never depends.
+// Like editKeys it modifies s, which nobody else has seen yet.
+func (s *State) advance(e *entry.Entry) {
 	if !e.Follows(s.position) {
 		panic(fmt.Sprintf("store: entry %v does not follow %v", e.Position, s.position))
 	}
@@ -115,44 +149,23 @@ func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
 	if err != nil {
 		panic(fmt.Sprintf("store: entry %v: %v", e.Position, err))
 	}
-	next := *s
-	next.position, next.stamp = e.Position, e.Stamp
 	if e.Epoch != s.position.Epoch {
-		next.epochBegan = e.Clock
+		s.epochBegan = e.Clock
 	}
+	s.position, s.stamp = e.Position, e.Stamp
 	if e.JumpTo != 0 {
 		fx.compacts, fx.compactTo, fx.floor = true, e.JumpTo, e.JumpTo
 	}
-	previous := next.applyChanges(e.Changes)
-	next.applyEffects(&fx)
-	return &next, entry.Record{Entry: e, Previous: previous}
+	s.applyEffects(&fx)
 }
 
-// applyChanges modifies s, which nobody else has seen yet.
-func (s *State) applyChanges(changes []entry.KeyValue) (previous []*entry.KeyValue) {
-	if len(changes) == 0 {
-		return nil
-	}
-	previous = make([]*entry.KeyValue, len(changes))
-	edits := slices.Grow(make([]keyEdit, 0, 1), len(changes))
-	for i := range changes {
-		kv := &changes[i]
-		if kv.Version != 1 {
-			previous[i] = s.Get(kv.Key)
-		}
-		if len(changes) > 1 && !kv.Deleted() {
-			kv = detached(kv)
-		}
-		edits = append(edits, keyEdit{kv, kv.Deleted()})
-	}
-
+func (s *State) editKeys(edits []keyEdit) {
 	var attachments []edit[attachment]
 	s.keys = s.keys.with(edits, byKey, func(old, current *entry.KeyValue) {
 		s.bytes += weight(current) - weight(old)
 		attachments = appendReattachment(attachments, old, current)
 	})
 	s.leases.attached = s.leases.attached.with(attachments, byLeaseAndKey, nil)
-	return previous
 }
 
 // detached copies kv out of its entry, so that one long-lived key doesn't keep
