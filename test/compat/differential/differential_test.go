@@ -62,6 +62,7 @@ func TestCairnAnswersAsEtcdDoes(t *testing.T) {
 			} else {
 				cluster := target.StartCairn(t, append(limit, strings.Fields(configuration.flags)...)...)
 				r.cairn, restart = dial(t, cluster.Endpoints()), cluster.RestartFromBucket
+				defer describeBucket(t, cluster)
 			}
 			for life := range restarts + 1 {
 				if life > 0 {
@@ -77,6 +78,15 @@ func TestCairnAnswersAsEtcdDoes(t *testing.T) {
 			}
 		})
 	}
+}
+
+// describeBucket logs how much a configuration made of the bucket.
+func describeBucket(t *testing.T, cluster *target.Cairn) {
+	head, err := cluster.Head(clustertest.Context(t))
+	require.NoError(t, err)
+	counters, err := cluster.Emulator().Counters(clustertest.Context(t))
+	require.NoError(t, err)
+	t.Logf("the bucket has %d snapshots and history from revision %d, after %v", len(head.Snapshots), head.FirstRevision(), counters.Total)
 }
 
 func dial(t *testing.T, urls []string) (conns []*grpc.ClientConn) {
