@@ -143,6 +143,8 @@ func (r *run) round() {
 			request := r.compactRequest()
 			if r.call(request, unary(pb.NewKVClient, pb.KVClient.Compact)) {
 				r.compacted = max(request.Revision, 0)
+				// The compaction revision itself is where stores go wrong.
+				w.create(&pb.WatchCreateRequest{Key: []byte{0}, RangeEnd: []byte{0}, StartRevision: r.compacted, PrevKv: true})
 			}
 		}
 	}
