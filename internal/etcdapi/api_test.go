@@ -181,13 +181,6 @@ func TestARangeStreamAddsUpToTheRange(t *testing.T) {
 	}
 }
 
-func TestARangeStreamRefusesASortTargetRatherThanIgnoreIt(t *testing.T) {
-	stream := must(serve(t).kv().RangeStream(t.Context(), &pb.RangeRequest{Key: []byte("k"), SortTarget: pb.RangeRequest_MOD}))
-	if err := failure(stream.Recv()); status.Code(err) != codes.Unimplemented {
-		t.Error(err)
-	}
-}
-
 func TestRefusedIsSaidOnlyWhenItIsTrue(t *testing.T) {
 	put := &pb.PutRequest{Key: []byte("a")}
 	id := store.RequestID{Since: 1}

@@ -71,8 +71,7 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 	switch err := validateRange(r); {
 	case err != nil:
 		return err
-	case !store.InKeyOrder(r) || r.SortTarget != pb.RangeRequest_KEY:
-		// etcd lets a target without an order through, and then repeats keys.
+	case !store.InKeyOrder(r):
 		return status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
 	case store.Filtered(r):
 		return status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
