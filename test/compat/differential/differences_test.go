@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
@@ -34,7 +35,8 @@ func TestEdgesAreAsDocumented(t *testing.T) {
 		{"a lease with no id and no TTL", grantNothing, "id > 0: true, TTL 2", "id > 0: true, TTL 2"},
 		{"a revision too big for one message", fragment, "3 events, fragmented: true", "3 events, fragmented: true"},
 		{"a replay's header", replayHeader, "1 after its last event", "0 after its last event"},
-		{"a stream with a sort target but no order", streamUnordered, "20 of 12 keys", "Unimplemented"},
+		{"a stream with a sort target but no order", streamUnordered, "20 of 12 keys", "12 of 12 keys"},
+		{"a watch from a compaction revision that changes a key twice", watchTwiceChanged, "[DELETE]", "[PUT DELETE]"},
 		{"a put a few bytes under the size limit", putAtLimit, "InvalidArgument", "OK"},
 		{"a deletion of 270 MiB", deleteMuch, "OK", "InvalidArgument"},
 		{"raising an alarm", invoke("/etcdserverpb.Maintenance/Alarm", &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE}), "OK", "Unimplemented"},
@@ -106,10 +108,20 @@ func streamUnordered(ctx context.Context, t *testing.T, c *clientv3.Client) stri
 		put(ctx, t, c, fmt.Sprintf("s/%02d", keys-i), "")
 	}
 	response, err := rangeStream(ctx, c.ActiveConnection(), &pb.RangeRequest{Key: []byte("s/"), RangeEnd: []byte("s0"), SortTarget: pb.RangeRequest_MOD})
-	if err != nil {
-		return status.Code(err).String()
-	}
+	require.NoError(t, err)
 	return fmt.Sprintf("%d of %d keys", len(response.(*pb.RangeResponse).Kvs), keys)
+}
+
+func watchTwiceChanged(ctx context.Context, t *testing.T, c *clientv3.Client) string {
+	txn, err := c.Txn(ctx).Then(clientv3.OpPut("twice", ""), clientv3.OpDelete("twice", clientv3.WithFromKey())).Commit()
+	require.NoError(t, err)
+	_, err = c.Compact(ctx, txn.Header.Revision, clientv3.WithCompactPhysical())
+	require.NoError(t, err)
+	var types []mvccpb.Event_EventType
+	for _, event := range (<-c.Watch(ctx, "twice", clientv3.WithRev(txn.Header.Revision))).Events {
+		types = append(types, event.Type)
+	}
+	return fmt.Sprint(types)
 }
 
 func putAtLimit(ctx context.Context, t *testing.T, c *clientv3.Client) string {

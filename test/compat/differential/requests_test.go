@@ -120,15 +120,6 @@ func (g *generator) rangeRequest() *pb.RangeRequest {
 	return r
 }
 
-func (g *generator) streamRequest() *pb.RangeRequest {
-	r := g.rangeRequest()
-	if r.SortTarget != pb.RangeRequest_KEY && r.SortOrder == pb.RangeRequest_NONE {
-		// etcd 3.7.4 would sort each message by itself, repeat keys and miscount.
-		r.SortOrder = pb.RangeRequest_ASCEND
-	}
-	return r
-}
-
 func (g *generator) putRequest() *pb.PutRequest {
 	r := &pb.PutRequest{Key: g.key(), PrevKv: g.oneIn(3), IgnoreValue: g.oneIn(15), IgnoreLease: g.oneIn(15)}
 	if !r.IgnoreValue || g.oneIn(8) {

@@ -3,9 +3,12 @@ package differential
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -40,6 +43,37 @@ func tolerate(want, got proto.Message) {
 				response.TTL = response.GrantedTTL
 			}
 		}
+	}
+}
+
+// rangeStreamWhereItWorks asks etcd for a Range instead if a stream has a sort
+// target but no order: it would sort each message by itself, and repeat keys.
+func (r *run) rangeStreamWhereItWorks(ctx context.Context, conn *grpc.ClientConn, request proto.Message) (proto.Message, error) {
+	response, err := rangeStream(ctx, conn, request)
+	if asked := request.(*pb.RangeRequest); err == nil && conn == r.etcd && asked.SortTarget != pb.RangeRequest_KEY {
+		return pb.NewKVClient(conn).Range(ctx, asked)
+	}
+	return response, err
+}
+
+// compactable returns the nearest revision at or below the given one that changes
+// no key twice. Compacted at one that does, etcd loses the first change's event.
+func (r *run) compactable(revision int64) int64 {
+	for r.changesAKeyTwice[revision] {
+		revision--
+	}
+	return revision
+}
+
+// noteRepeats finds those revisions among a response's events.
+func (r *run) noteRepeats(events []*mvccpb.Event) {
+	changedAt := map[string]int64{}
+	for _, event := range events {
+		key, revision := string(event.Kv.Key), event.Kv.ModRevision
+		if changedAt[key] == revision {
+			r.changesAKeyTwice[revision] = true
+		}
+		changedAt[key] = revision
 	}
 }
 

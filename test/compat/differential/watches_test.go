@@ -38,7 +38,7 @@ type stream struct {
 func (r *run) openWatches() *watches {
 	ctx, cancel := context.WithCancel(r.t.Context())
 	w := &watches{run: r, node: r.IntN(len(r.cairn)), close: cancel, open: map[int64]*pb.WatchCreateRequest{}}
-	for i, conn := range []*grpc.ClientConn{r.etcd[0], r.cairn[w.node]} {
+	for i, conn := range []*grpc.ClientConn{r.etcd, r.cairn[w.node]} {
 		client, err := pb.NewWatchClient(conn).Watch(ctx)
 		require.NoError(r.t, err)
 		// With little room, some watches fall behind between settlements.
@@ -183,6 +183,9 @@ func (w *watches) note(server string, s *stream, response *pb.WatchResponse) {
 	}
 	if !response.Fragment {
 		s.whole[id] = last
+	}
+	if s == w.streams[0] {
+		w.noteRepeats(events)
 	}
 	for i := range events {
 		s.received[id] = append(s.received[id], &pb.WatchResponse{Events: events[i : i+1]})
