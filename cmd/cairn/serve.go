@@ -30,6 +30,9 @@ func serveCommand() *cobra.Command {
 		Example: "  cairn serve --name a --bucket s3://my-bucket/prod --data-dir /var/lib/cairn",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !cmd.Flags().Changed("restore-period") && cfg.Policy.Retention > 0 {
+				cfg.Policy.RestorePeriod = min(cfg.Policy.RestorePeriod, cfg.Policy.Retention)
+			}
 			options := &slog.HandlerOptions{Level: level}
 			var handler slog.Handler
 			switch format {
@@ -88,7 +91,7 @@ func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
 func historyFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	p := &cfg.Policy
 	flags.DurationVar(&p.Retention, "retention", archive.DefaultRetention, "how long history is kept unless a client compacts it; 0 is for ever")
-	flags.DurationVar(&p.RestorePeriod, "restore-period", archive.DefaultRestorePeriod, "how far back a restore can go, even past a compaction")
+	flags.DurationVar(&p.RestorePeriod, "restore-period", archive.DefaultRestorePeriod, "how far back a restore can go, even past a compaction; unless given, at most --retention")
 	flags.DurationVar(&p.DeleteGrace, "delete-grace", archive.DefaultDeleteGrace, "how long an object outlives the last head that named it")
 	flags.Int64Var(&p.SnapshotBytes, "snapshot-bytes", archive.DefaultSnapshotBytes, "least writes between two snapshots")
 	flags.Int64Var(&cfg.CacheBytes, "cache-bytes", 8<<30, "local disk for history read from the bucket")

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
@@ -92,7 +93,14 @@ func (e *env) Restore(from *store.State, done func(*store.State, head.Version, e
 		if err == nil && v.Cluster != e.peers.Cluster {
 			err = fmt.Errorf("the bucket now holds cluster %x, not this node's %x", v.Cluster, e.peers.Cluster)
 		}
-		(*member)(e).do(func() { done(state, v, err) })
+		(*member)(e).do(func() {
+			if damage, ok := errors.AsType[*archive.DamageError](err); ok {
+				for name := range e.roster.up {
+					e.Send(name, &wire.Damage{Object: damage.Object})
+				}
+			}
+			done(state, v, err)
+		})
 	})
 }
 

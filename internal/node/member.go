@@ -187,7 +187,11 @@ func (m *member) startTransport() {
 		}
 		m.do(func() {
 			for _, msg := range messages {
-				m.replica.Receive(from, msg)
+				if damage, ok := msg.(*wire.Damage); ok {
+					m.archive.ReportDamage(damage.Object)
+				} else {
+					m.replica.Receive(from, msg)
+				}
 			}
 		})
 	}

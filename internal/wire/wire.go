@@ -13,6 +13,10 @@ import (
 	"github.com/cairn-kv/cairn/internal/replica"
 )
 
+// A Damage names an object in the bucket that its sender needs and cannot read.
+// A leader has all the data in memory, and can write a snapshot that goes round it.
+type Damage struct{ Object string }
+
 // messages makes an empty message of each type. A type's byte is its place here.
 var messages = [...]func() protocol.Message{
 	func() protocol.Message { return new(protocol.Append) },
@@ -26,6 +30,7 @@ var messages = [...]func() protocol.Message{
 	func() protocol.Message { return new(protocol.Farewell) },
 	func() protocol.Message { return new(replica.Request) },
 	func() protocol.Message { return new(replica.Reply) },
+	func() protocol.Message { return new(Damage) },
 }
 
 // Encode returns a message's frames, which must be sent together.
@@ -118,6 +123,9 @@ func (c *coder) message(m protocol.Message) byte {
 		c.flags(&m.Busy)
 		c.verdict(&m.Verdict)
 		return 10
+	case *Damage:
+		c.text(&m.Object)
+		return 11
 	}
 	panic(fmt.Sprintf("wire: %T is not a message", m))
 }
