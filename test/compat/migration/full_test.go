@@ -1,0 +1,86 @@
+package migration
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/etcdsnap"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/compat/target"
+)
+
+var full = flag.Bool("full", false, "also move 4 GB, which takes 15 GB each of disk and memory")
+
+const fullKeys, fullValueBytes = 600_000, 6700
+
+// fullSnapshot returns a file of values that do not compress, and the last of them.
+func fullSnapshot(t *testing.T) (file string, last *entry.KeyValue) {
+	seed, random := store.Seed{Revision: fullKeys + 1}, rand.NewChaCha8([32]byte{})
+	for revision := int64(2); revision <= seed.Revision; revision++ {
+		last = &entry.KeyValue{
+			Key: fmt.Appendf(nil, "/k/%016x", random.Uint64()), Value: make([]byte, fullValueBytes),
+			CreateRevision: revision, ModRevision: revision, Version: 1,
+		}
+		random.Read(last.Value)
+		seed.Keys = append(seed.Keys, last)
+	}
+	state, err := seed.State()
+	require.NoError(t, err)
+	f, err := os.Create(filepath.Join(t.TempDir(), "full.db"))
+	require.NoError(t, err)
+	defer f.Close()
+	require.NoError(t, etcdsnap.Write(t.Context(), state, t.TempDir(), func(piece []byte, _ int64) error {
+		_, err := f.Write(piece)
+		return err
+	}))
+	return f.Name(), last
+}
+
+func TestTheRoundTripAtFullSize(t *testing.T) {
+	if !*full {
+		t.Skip("run with -full")
+	}
+	file, last := fullSnapshot(t)
+	c := clustertest.Start(t, cluster.Config{})
+	cairn, err := cluster.Build()
+	require.NoError(t, err)
+	began := time.Now()
+	t.Logf("%simport took %v", mustRun(t, cairn, "import", file, "--bucket", c.BucketURL()), time.Since(began))
+	require.NoError(t, os.Remove(file))
+
+	n, err := c.AddNode()
+	require.NoError(t, err)
+	require.NoError(t, n.AwaitReady(clustertest.Context(t)))
+	memory := func() []string {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID()))
+		require.NoError(t, err)
+		return regexp.MustCompile(`(VmHWM|RssAnon).*`).FindAllString(string(status), -1)
+	}
+	before, began := memory(), time.Now()
+	file = save(t, clustertest.Client(t, n.ClientAddress))
+	t.Logf("saving took %v; the node's memory went from %v to %v", time.Since(began), before, memory())
+	n.Kill()
+
+	dir := t.TempDir()
+	mustRun(t, target.EtcdTool(t, "etcdutl"), "snapshot", "restore", file, "--data-dir", dir)
+	etcd := startEtcd(t, "--data-dir", dir, "--quota-backend-bytes", "8000000000")
+	count, err := etcd.Get(t.Context(), "", clientv3.WithPrefix(), clientv3.WithCountOnly())
+	require.NoError(t, err)
+	require.EqualValues(t, fullKeys, count.Count)
+	got, err := etcd.Get(t.Context(), string(last.Key))
+	require.NoError(t, err)
+	require.Equal(t, last.Value, got.Kvs[0].Value)
+	require.Equal(t, last.ModRevision, got.Header.Revision)
+}
