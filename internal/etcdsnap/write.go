@@ -28,7 +28,7 @@ const (
 // that remain after it. As with etcd, the hash is a last piece of its own.
 //
 // The database is first built in dir, in a file that has no name and so cannot
-// be left behind. It names no storage version, so any etcd from 3.5 on takes it.
+// be left behind. It names no storage version, which etcd reads as 3.5.
 func Write(ctx context.Context, state *store.State, dir string, send func(piece []byte, remaining int64) error) error {
 	f, err := os.CreateTemp(dir, "snapshot-")
 	if err != nil {
