@@ -120,7 +120,7 @@ func (h *harness) checkStored(ctx context.Context, t *testing.T, key string) {
 	object, err := runtime.Decode(h.codec, stored.Kvs[0].Value[len(valuePrefix):])
 	require.NoError(t, err)
 	require.Empty(t, object.(*example.Pod).ResourceVersion)
-	require.Empty(t, object.(*example.Pod).SelfLink)
+	require.Empty(t, object.(*example.Pod).GetSelfLink())
 }
 
 // checkReads is a suite.CallsValidation. The store doubles its page size for as

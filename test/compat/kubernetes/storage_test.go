@@ -32,7 +32,10 @@ type storageTest struct {
 type gates map[featuregate.Feature]bool
 
 var (
-	setsOwnGates  = gates{}
+	setsOwnGates = gates{}
+	// These have a second or three to do their work in, so they must not queue
+	// behind other tests.
+	timed         = gates{}
 	noRangeStream = gates{features.EtcdRangeStream: false}
 	// This feature's watch on the compaction key adds a read to those counted.
 	noStrayReads = gates{features.ListFromCacheSnapshot: false}
@@ -46,7 +49,7 @@ func plain[T, Store any](run func(context.Context, T, Store)) func(context.Conte
 var storageTests = []storageTest{
 	{"RunTestCreateWithTTL", plain(suite.RunTestCreateWithTTL), nil},
 	{"RunTestCreateWithKeyExist", plain(suite.RunTestCreateWithKeyExist), nil},
-	{"RunTestGet", plain(suite.RunTestGet), nil},
+	{"RunTestGet", plain(suite.RunTestGet), timed},
 	{"RunTestUnconditionalDelete", plain(suite.RunTestUnconditionalDelete), nil},
 	{"RunTestConditionalDelete", plain(suite.RunTestConditionalDelete), nil},
 	{"RunTestDeleteWithSuggestion", plain(suite.RunTestDeleteWithSuggestion), nil},
@@ -160,7 +163,7 @@ var storageTests = []storageTest{
 	{"RunTestOptionalWatchBookmarksWithCorrectResourceVersion", func(ctx context.Context, t *testing.T, h *harness) {
 		// Only the watch cache sends bookmarks.
 		suite.RunTestOptionalWatchBookmarksWithCorrectResourceVersion(ctx, t, h.cached(t))
-	}, nil},
+	}, timed},
 }
 
 func TestStorageSuite(t *testing.T) {
