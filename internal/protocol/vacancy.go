@@ -43,7 +43,9 @@ func (m *Machine) fillVacancy() {
 	}
 	if m.vacancy == nil {
 		m.vacancy = &vacancy{since: m.now, warnAt: m.now + m.Patience}
-		m.logger.Info("no leader", "epoch", m.epoch, "holder", m.head.Holder)
+		if m.source != nil && !m.departure.wanted {
+			m.logger.Info("lost the leader", "leader", m.source.leader, "epoch", m.epoch)
+		}
 	}
 	v := m.vacancy
 	if m.now >= v.gossipAt {
