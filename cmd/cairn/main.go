@@ -36,7 +36,8 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:      true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnvironment(cmd.Flags()) },
 	}
-	root.AddCommand(serveCommand(), devCommand(), emulatorCommand(), resolveCommand(), inspectCommand(), restoreCommand(), recoverCommand(), importCommand(), verifyCommand())
+	root.AddCommand(serveCommand(), devCommand(), emulatorCommand(), statusCommand(), versionCommand(),
+		resolveCommand(), inspectCommand(), restoreCommand(), recoverCommand(), importCommand(), verifyCommand())
 	return root
 }
 

@@ -68,7 +68,7 @@ func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.StringVar(&cfg.ClientAdvertise, "client-advertise", "", "URL that clients are told (default: from --client-listen)")
 	flags.StringVar(&cfg.PeerListen, "peer-listen", "127.0.0.1:2380", "address for other nodes")
 	flags.StringVar(&cfg.PeerAdvertise, "peer-advertise", "", "address that other nodes dial (default: --peer-listen)")
-	flags.StringVar(&cfg.HTTPListen, "http-listen", "127.0.0.1:2381", "address for metrics and health checks")
+	flags.StringVar(&cfg.HTTPListen, "http-listen", "127.0.0.1:2381", "address for the status page, metrics and health checks")
 	peerTLSFlags(flags, &cfg.PeerTLS)
 }
 

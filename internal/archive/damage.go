@@ -45,6 +45,9 @@ type damageReports struct {
 // would need the object the keeper takes a fresh snapshot, and if it is an index
 // the keeper rebuilds them. The archive's own readers report by themselves.
 func (a *Archive) ReportDamage(object string) {
+	if a.opts.Damaged != nil {
+		a.opts.Damaged()
+	}
 	l, _ := parseLabel(object)
 	a.damage.mu.Lock()
 	defer a.damage.mu.Unlock()

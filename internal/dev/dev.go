@@ -156,7 +156,7 @@ func (c *cluster) startNode(ctx context.Context, node *child) error {
 func (c *cluster) announce() {
 	c.say("\n  %-8s  pid %-7d  http://%s", c.bucket.name, c.bucket.cmd.Process.Pid, c.addresses[0])
 	for i, node := range c.nodes {
-		c.say("  %-8s  pid %-7d  %s", node.name, node.cmd.Process.Pid, c.endpoints[i])
+		c.say("  %-8s  pid %-7d  %s  status page %s", node.name, node.cmd.Process.Pid, c.endpoints[i], strings.TrimSuffix(node.readyURL, "readyz"))
 	}
 	c.say("\nReady. Try:\n\n  etcdctl --endpoints %s put greeting hello\n", strings.Join(c.endpoints, ","))
 	c.say("Kill a node to see the others carry on. Ctrl-C stops everything.")

@@ -54,6 +54,8 @@ type Options struct {
 	WriteTimeout    time.Duration // after which a write is refused, or its outcome unknown
 	ReadTimeout     time.Duration // that a linearizable read waits for the leader
 	ScratchDir      string        // where a snapshot for etcd is built
+	// ObserveRead, if not nil, is called as each Range ends.
+	ObserveRead func(began time.Time)
 }
 
 // A Server serves one node's clients.

@@ -13,6 +13,7 @@ type Node struct {
 	Member
 	PeerAddress string `json:"peer_address"`
 	ClientURL   string `json:"client_url"`
+	HTTPAddress string `json:"http_address,omitempty"` // for `cairn status`
 	// PeerKey is the fingerprint of the key by which peers know this process.
 	PeerKey string `json:"peer_key"`
 	// Serial grows with each record that this incarnation writes.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/replica"
@@ -13,8 +14,10 @@ import (
 
 // Submit implements etcdapi.Backend.
 func (m *member) Submit(ctx context.Context, p store.Proposal) (store.Verdict, error) {
-	call := replica.NewWrite(p)
-	if err := m.await(ctx, call); err != nil {
+	began, call := time.Now(), replica.NewWrite(p)
+	err := m.await(ctx, call)
+	m.admin.ObserveWrite(began, err)
+	if err != nil {
 		return store.Verdict{}, err
 	}
 	return call.Verdict, nil

@@ -85,14 +85,19 @@ func (c *Config) peerAddress(bound net.Addr) (string, error) {
 }
 
 // clientURL returns where clients reach a node that listens for them at bound.
-// If that is every address, the one that peers use is the best guess.
 func (c *Config) clientURL(bound net.Addr, peerAddress string) string {
 	if c.ClientAdvertise != "" {
 		return c.ClientAdvertise
 	}
+	return "http://" + reachable(bound, peerAddress)
+}
+
+// reachable returns where others reach a listener. If it listens on every
+// address, the one that peers use is the best guess.
+func reachable(bound net.Addr, peerAddress string) string {
 	host, port, _ := net.SplitHostPort(bound.String())
 	if peerHost, _, err := net.SplitHostPort(peerAddress); err == nil && net.ParseIP(host).IsUnspecified() {
 		host = peerHost
 	}
-	return "http://" + net.JoinHostPort(host, port)
+	return net.JoinHostPort(host, port)
 }

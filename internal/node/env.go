@@ -78,6 +78,7 @@ func (e *env) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.
 
 func (e *env) PutNode(n head.Node, done func(error)) {
 	n.PeerAddress, n.ClientURL, n.PeerKey = e.peers.Self.Address, e.peers.Self.ClientURL, e.peers.Credentials.Fingerprint()
+	n.HTTPAddress = reachable(e.admin.Addr(), n.PeerAddress)
 	ask(e, requestTimeout, func(_ any, err error) { done(err) }, func(ctx context.Context) (any, error) {
 		return nil, e.archive.PutNode(ctx, n)
 	})

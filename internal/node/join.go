@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/peer"
 	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/version"
 	"github.com/cairn-kv/cairn/internal/wal"
 )
 
@@ -43,6 +44,7 @@ func (p *parts) join(ctx context.Context) (_ role, err error) {
 	}
 	defer closeOnError(&err, log.Close)
 	if local.Damage != nil {
+		p.admin.ObserveLogDamage()
 		p.logger.Error("the local log is damaged; this node starts as if its disk were empty", "error", local.Damage)
 	}
 	p.openHistory()
@@ -56,7 +58,7 @@ func (p *parts) join(ctx context.Context) (_ role, err error) {
 	if err := start.Check(); err != nil {
 		return nil, fmt.Errorf("--data-dir %s: %w; to go on from this bucket, start with an empty directory", p.DataDir, err)
 	}
-	p.logger.Info("starting", "process", self.Member, "cluster", fmt.Sprintf("%x", start.Head.Cluster), "peers", self.Address)
+	p.logger.Info("starting", "version", version.String(), "process", self.Member, "cluster", fmt.Sprintf("%x", start.Head.Cluster), "peers", self.Address)
 	return newMember(p, log, start, peer.Config{Self: self, Listener: listener, Credentials: credentials}), nil
 }
 

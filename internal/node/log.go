@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/protocol"
 )
@@ -21,7 +22,9 @@ func (m *member) writeLog(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case w := <-m.logWrites:
+			began := time.Now()
 			err := w.ApplyTo(m.log)
+			m.admin.ObserveLogSync(began)
 			m.do(func() { w.done(err) })
 		}
 	}

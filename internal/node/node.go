@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/admin"
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/bucket/s3"
@@ -43,6 +44,7 @@ type role interface {
 type parts struct {
 	Config
 	logger     *slog.Logger
+	admin      *admin.Server
 	bucket     bucket.Bucket
 	clientAddr net.Addr
 	archive    *archive.Archive
@@ -55,15 +57,17 @@ func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
 	if err := cfg.validate(); err != nil {
 		return err
 	}
-	admin, err := startAdmin(cfg)
+	listener, err := listen("--http-listen", cfg.HTTPListen)
 	if err != nil {
 		return err
 	}
-	defer admin.close()
+	port := admin.Start(listener, admin.Config{Name: cfg.Name, ReadOnly: cfg.ReadOnly, BacklogBytesMax: cfg.Protocol.BacklogBytes, Profiling: cfg.Profiling})
+	defer port.Close()
 	for {
-		if err := incarnate(ctx, cfg, logger, admin); !errors.Is(err, errSuperseded) {
+		if err := incarnate(ctx, cfg, logger, port); !errors.Is(err, errSuperseded) {
 			return err
 		}
+		port.Show(nil)
 		logger.Warn("the cluster has been recovered, perhaps without writes that this node has shown; starting over")
 	}
 }
@@ -72,7 +76,7 @@ var errSuperseded = errors.New("superseded by a recovery")
 
 // incarnate runs one incarnation of the node, which shares nothing with the next
 // but the disk.
-func incarnate(ctx context.Context, cfg Config, logger *slog.Logger, admin *admin) error {
+func incarnate(ctx context.Context, cfg Config, logger *slog.Logger, port *admin.Server) error {
 	clients, err := listen("--client-listen", cfg.ClientListen)
 	if err != nil {
 		return err
@@ -80,10 +84,11 @@ func incarnate(ctx context.Context, cfg Config, logger *slog.Logger, admin *admi
 	defer clients.Close()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	p := &parts{Config: cfg, logger: logger, clientAddr: clients.Addr(), end: end}
+	p := &parts{Config: cfg, logger: logger, admin: port, clientAddr: clients.Addr(), end: end}
 	if p.bucket, err = s3.Open(ctx, cfg.Bucket); err != nil {
 		return err
 	}
+	p.bucket = port.Meter(p.bucket)
 
 	start := p.join
 	if cfg.ReadOnly {
@@ -96,7 +101,6 @@ func incarnate(ctx context.Context, cfg Config, logger *slog.Logger, admin *admi
 		}
 		return err
 	}
-	admin.observe(r)
 	return p.serve(ctx, r, clients)
 }
 
@@ -110,7 +114,7 @@ func listen(flag, address string) (net.Listener, error) {
 
 // openHistory must wait until the data directory is locked: it empties the cache.
 func (p *parts) openHistory() {
-	options := archive.Options{Logger: p.logger}
+	options := archive.Options{Logger: p.logger, Damaged: p.admin.ObserveBucketDamage}
 	if p.DataDir != "" {
 		options.CacheDir, options.CacheBytes = filepath.Join(p.DataDir, "cache"), p.CacheBytes
 	}
@@ -123,6 +127,8 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	p.Watch.Logger = p.logger
 	hub := watch.NewHub(p.history, p.Watch)
 	p.API.ScratchDir = p.DataDir
+	p.API.ObserveRead = p.admin.ObserveRead
+	p.admin.Show(&admin.Sources{Status: r.Status, State: p.history.Current, Watches: hub.Stats, Records: p.archive.ReadNodes})
 	api := etcdapi.New(r, p.history, hub, p.API)
 
 	// All of this outlives ctx: stopping cleanly takes a working node.
@@ -135,7 +141,7 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	}
 	served := make(chan error, 1)
 	tasks.Go(func() { served <- api.Serve(clients) })
-	p.logger.Info("listening", "clients", clients.Addr())
+	p.logger.Info("listening", "clients", clients.Addr(), "http", p.admin.Addr())
 
 	var failure error
 	select {

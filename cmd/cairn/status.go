@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-kv/cairn/internal/status"
+)
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show who leads, who votes, and how far each node and the bucket trail",
+		Long: "Show who leads, who votes, and how far each node and the bucket trail.\n\n" +
+			"It reads the bucket, and then asks each node on its --http-listen address. It works when every node is down.",
+		Args: cobra.NoArgs,
+	}
+	source := newBucketFlag(cmd, "bucket", "the cluster's home")
+	asJSON := cmd.Flags().Bool("json", false, "print JSON instead of a table")
+	timeout := cmd.Flags().Duration("node-timeout", 2*time.Second, "how long to wait for the nodes' answers")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		a, err := source.open(cmd)
+		if err != nil {
+			return err
+		}
+		records, err := a.CurrentNodes(cmd.Context())
+		if err != nil {
+			return err
+		}
+		v, err := a.ExistingHead(cmd.Context())
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+		defer cancel()
+		c := status.Survey(ctx, v.Head, records)
+		if !*asJSON {
+			return c.WriteTable(cmd.OutOrStdout())
+		}
+		encoder := json.NewEncoder(cmd.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(c)
+	}
+	return cmd
+}

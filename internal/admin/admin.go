@@ -1,0 +1,157 @@
+// Package admin is a node's HTTP port for operators: metrics, health checks and
+// the status page. It answers from before the node has reached its bucket until
+// the node has stopped. It changes nothing, takes none of the node's locks, and
+// is never shown a key, a value or a secret.
+package admin
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/status"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/watch"
+)
+
+const (
+	// surveyTimeout keeps a paused node from holding up the page's next second.
+	surveyTimeout = 700 * time.Millisecond
+	// While somebody watches the page, the bucket is asked this often where the
+	// other nodes are, and given this long to say.
+	recordsInterval = 10 * time.Second
+	recordsTimeout  = time.Second
+
+	idleTimeout = 2 * time.Minute
+	// requestTimeout bounds reading a request's headers.
+	requestTimeout = 10 * time.Second
+)
+
+//go:embed page
+var page embed.FS
+
+// Config is what stays the same for as long as a process runs.
+type Config struct {
+	Name            string
+	ReadOnly        bool
+	BacklogBytesMax int64
+	// Profiling serves Go's profiles, which cost CPU time to anyone who asks.
+	Profiling bool
+}
+
+// Sources are what one incarnation of a node lets the port see.
+type Sources struct {
+	Status  func() protocol.Status
+	State   func() *store.State // nil until it is restored
+	Watches func() watch.Stats
+	Records func(ctx context.Context, known []string) ([]head.Node, error)
+}
+
+// A Server is the port, and the Metrics that the node feeds.
+type Server struct {
+	*Metrics
+	config  Config
+	http    *http.Server
+	addr    net.Addr
+	sources atomic.Pointer[Sources]
+
+	recordsMu sync.Mutex // guards the next two
+	records   []head.Node
+	recordsAt time.Time
+}
+
+// Start serves on l until Close.
+func Start(l net.Listener, config Config) *Server {
+	registry := prometheus.NewRegistry()
+	s := &Server{Metrics: newMetrics(registry), config: config, addr: l.Addr()}
+	registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", s.serveReady)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /status", s.serveCluster)
+	mux.HandleFunc("GET "+status.ReportPath, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, s.report(s.look())) })
+	mux.HandleFunc("GET /", servePage)
+	if config.Profiling {
+		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	s.http = &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout, IdleTimeout: idleTimeout}
+	go s.http.Serve(l) // which fails only with its listener
+	return s
+}
+
+// Addr returns where s listens.
+func (s *Server) Addr() net.Addr { return s.addr }
+
+// Show has s describe an incarnation or, given nil, a node that is starting.
+func (s *Server) Show(sources *Sources) { s.sources.Store(sources) }
+
+// Close closes the port and its connections.
+func (s *Server) Close() { s.http.Close() }
+
+func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
+	if why := s.look().notReady(); why != "" {
+		http.Error(w, why, http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ok")
+}
+
+func (s *Server) serveCluster(w http.ResponseWriter, r *http.Request) {
+	records := s.nodeRecords(r.Context())
+	ctx, cancel := context.WithTimeout(r.Context(), surveyTimeout)
+	defer cancel()
+	v := s.look()
+	writeJSON(w, status.Survey(ctx, v.Head, records, s.report(v)))
+}
+
+// nodeRecords makes do with old records while the bucket is in trouble, which is
+// when the page is wanted most.
+func (s *Server) nodeRecords(ctx context.Context) []head.Node {
+	s.recordsMu.Lock()
+	defer s.recordsMu.Unlock()
+	sources := s.sources.Load()
+	if sources == nil || len(s.records) > 0 && time.Since(s.recordsAt) < recordsInterval {
+		return s.records
+	}
+	var known []string
+	for _, n := range s.records {
+		known = append(known, n.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordsTimeout)
+	defer cancel()
+	if records, err := sources.Records(ctx, known); err == nil || len(records) > len(s.records) {
+		s.records = records
+	}
+	s.recordsAt = time.Now()
+	return s.records
+}
+
+func servePage(w http.ResponseWriter, r *http.Request) {
+	files, _ := fs.Sub(page, "page") // fails only on a malformed name
+	w.Header().Set("Content-Security-Policy", "default-src 'self'")
+	http.FileServerFS(files).ServeHTTP(w, r)
+}
+
+func writeJSON(w http.ResponseWriter, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	_ = json.NewEncoder(w).Encode(body) // it fails only if the client has gone
+}

@@ -1,0 +1,97 @@
+package admin
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/cairn-kv/cairn/internal/status"
+	"github.com/cairn-kv/cairn/internal/version"
+)
+
+// gauges are the metrics that cost nothing between scrapes: they are read off a view.
+type gauges struct{ server *Server }
+
+// Describe describes nothing, since which gauges there are depends on the role.
+func (gauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g gauges) Collect(metrics chan<- prometheus.Metric) {
+	v, out := g.server.look(), emitter(metrics)
+	out.labelled("build_info", "Always 1.", 1, "version", version.String())
+	for _, role := range status.Roles {
+		out.labelled("role", "1 for this node's role.", oneIf(role == v.role()), "role", string(role))
+	}
+	out.gauge("ready", "1 while /readyz succeeds.", oneIf(v.notReady() == ""))
+	if !v.started {
+		return // zeroes would look like a cluster that had lost everything
+	}
+	out.store(v)
+	out.bucket(v)
+	if !v.ReadOnly {
+		out.replication(v)
+	}
+}
+
+func (out emitter) replication(v *view) {
+	out.gauge("has_leader", "1 while this node has a leader to send writes to.", oneIf(v.Leader != ""))
+	out.gauge("accepting_writes", "1 while that leader takes writes.", oneIf(v.Leader != "" && v.Accepting))
+	out.gauge("epoch", "The epoch of the newest head that this node has seen.", float64(v.Head.Epoch))
+	out.emit(prometheus.CounterValue, "takeovers_total", "Takeovers in the cluster's life, clean handovers included.", float64(v.Head.Epoch), nil)
+	out.gauge("voters", "Voters that the head names. With none, writes confirm through the bucket.", float64(len(v.Head.Voters)))
+	out.gauge("replicas", "Voters that the cluster should have.", float64(v.Head.Replicas))
+	out.gauge("restoring", "1 while this node loads its state from the bucket.", oneIf(v.Restoring))
+	out.gauge("disk_failed", "1 while the local log cannot be written.", oneIf(v.DiskFailed))
+	out.gauge("backlog_bytes", "Bytes of the log that the bucket lacks.", float64(v.BacklogBytes))
+	out.gauge("backlog_limit_bytes", "The backlog at which writes are delayed.", float64(v.BacklogBytesMax))
+	for _, f := range v.Followers {
+		out.labelled("follower_live", "At the leader, 1 while the follower answers.", oneIf(f.Live), "follower", f.Name)
+		if f.Live {
+			out.labelled("follower_lag_entries", "At the leader, entries that a live follower's disk lacks.", float64(v.lag(f)), "follower", f.Name)
+		}
+	}
+}
+
+func (out emitter) bucket(v *view) {
+	h := &v.Head
+	out.gauge("flushed_revision", "The newest revision in the bucket.", float64(h.Tip.Revision))
+	out.gauge("head_timestamp_seconds", "When the newest head that this node has seen was written.", float64(h.Written)/1e3)
+	if n := len(h.Snapshots); n > 0 {
+		out.gauge("snapshot_revision", "The revision of the newest snapshot.", float64(h.Snapshots[n-1].At.Revision))
+		out.gauge("snapshot_timestamp_seconds", "When that revision was written.", float64(h.Snapshots[n-1].Wall)/1e3)
+	}
+}
+
+func (out emitter) store(v *view) {
+	if !v.Restoring {
+		out.gauge("committed_revision", "The newest revision that this node's clients can see.", float64(v.state.Revision()))
+		out.gauge("compacted_revision", "The revision below which reads and watches are refused.", float64(v.state.Compacted()))
+		out.gauge("keys", "Live keys.", float64(v.state.Keys()))
+		out.gauge("live_bytes", "Bytes of live keys and values.", float64(v.state.Bytes()))
+	}
+	out.gauge("watch_streams", "Open watch streams.", float64(v.watches.Streams))
+	out.gauge("watchers", "Watchers on those streams.", float64(v.watches.Watchers))
+	out.gauge("watchers_lagging", "Watchers that are catching up, or whose client is not reading.", float64(v.watches.Lagging))
+	out.gauge("watch_queued_bytes", "Events that wait for their clients.", float64(v.watches.QueuedBytes))
+}
+
+type emitter chan<- prometheus.Metric
+
+func (out emitter) gauge(name, help string, value float64) {
+	out.emit(prometheus.GaugeValue, name, help, value, nil)
+}
+
+func (out emitter) labelled(name, help string, value float64, label, labelValue string) {
+	out.emit(prometheus.GaugeValue, name, help, value, prometheus.Labels{label: labelValue})
+}
+
+func (out emitter) emit(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
+	// A label that is not UTF-8, which a peer's name could be, costs only its own series.
+	if m, err := prometheus.NewConstMetric(prometheus.NewDesc(prefix+name, help, nil, labels), kind, value); err == nil {
+		out <- m
+	}
+}
+
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
