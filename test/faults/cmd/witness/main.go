@@ -20,8 +20,11 @@ import (
 	"github.com/cairn-kv/cairn/test/faults/truth"
 )
 
-// finishTimeout bounds the wait for a mended cluster to answer all that it owes.
-const finishTimeout = 5 * time.Minute
+// How long a mended cluster has to answer all that it owes, and then to flush.
+const (
+	finishTimeout = 5 * time.Minute
+	flushTimeout  = time.Minute
+)
 
 func main() {
 	root := &cobra.Command{Use: "witness", SilenceUsage: true}
@@ -83,7 +86,7 @@ func checkCommand() *cobra.Command {
 				return err
 			}
 			if bucketURL != "" {
-				if err := saveHistory(cmd.Context(), bucketURL, args[0]+".history"); err != nil {
+				if err := saveHistory(cmd.Context(), bucketURL, rec, args[0]+".history"); err != nil {
 					return err
 				}
 			}
@@ -103,17 +106,22 @@ func checkCommand() *cobra.Command {
 			return nil
 		},
 	}
-	cmd.Flags().StringVar(&bucketURL, "bucket", "", "the cluster's bucket, flushed, and still holding all of its history")
+	cmd.Flags().StringVar(&bucketURL, "bucket", "", "the cluster's bucket, still holding all of its history")
 	return cmd
 }
 
-func saveHistory(ctx context.Context, bucketURL, path string) error {
+func saveHistory(ctx context.Context, bucketURL string, rec record.Record, path string) error {
 	b, err := s3.Open(ctx, bucketURL)
 	if err != nil {
 		return err
 	}
-	reader := truth.NewReader(b)
-	if err := reader.Follow(ctx, func(int64) bool { return true }); err != nil {
+	var seen int64
+	for _, op := range rec.Ops {
+		seen = max(seen, op.Revision)
+	}
+	// What is still missing after that long is for the checks to report as lost.
+	reader, deadline := truth.NewReader(b), time.Now().Add(flushTimeout)
+	if err := reader.Follow(ctx, func(revision int64) bool { return revision >= seen || time.Now().After(deadline) }); err != nil {
 		return err
 	}
 	return record.Save(path, reader.History)
