@@ -32,8 +32,8 @@ const (
 	moments
 )
 
-// faults is one run's mix. Each run leaves most kinds out, since a few kinds in
-// quick succession reach states that all of them together never do.
+// faults is one run's mix: of a few kinds, or of all. Each finds some bugs
+// sooner than the other (journal/63-simulation.md).
 type faults struct {
 	kinds    []fault // none while the faults are off
 	lastMax  time.Duration
@@ -50,6 +50,9 @@ type faults struct {
 func (w *world) wreak(d time.Duration) {
 	for range 2 + w.IntN(6) {
 		w.kinds = append(w.kinds, pick(w.dice, allFaults...))
+	}
+	if w.chance(0.4) {
+		w.kinds = allFaults
 	}
 	for m := range w.ambush {
 		w.ambush[m] = pick(w.dice, 0, 0, 0.3, 0.7)
