@@ -81,7 +81,8 @@ func (m *Machine) acknowledge() {
 		return
 	}
 	synced := min(s.matched, m.disk.synced)
-	if !s.ackDue && synced == s.acked {
+	// Unasked, a node that has lost the leader would pass for one that hears it.
+	if !s.ackDue && (synced == s.acked || m.lost()) {
 		return
 	}
 	s.ackDue, s.acked, s.ackAt = false, synced, m.now+m.Heartbeat/2

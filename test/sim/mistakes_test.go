@@ -105,7 +105,10 @@ var mistakes = []mistake{
 	{name: "a record is written once", story: "TestARecordOverwrittenByALatePutIsRepaired", edits: []edit{
 		{"protocol/directory.go", "refresh := ", "refresh := false && "}}},
 	{name: "any acknowledgement withdraws a petition", story: "TestALeaderThatCannotBeHeardGivesWay", edits: []edit{
-		{"protocol/follow.go", "if !m.lost() {", "if true {"}}},
+		{"protocol/follow.go", "if !m.lost() {", "if true {"},
+		{"protocol/follow.go", " || m.lost()", ""}}},
+	{name: "a follower that has lost the leader speaks unasked", story: "TestAFollowerThatCannotHearDoesNotWinItsVoteBack", edits: []edit{
+		{"protocol/follow.go", " || m.lost()", ""}}},
 	{name: "a hung upload is waited for", story: "TestAHungUploadDoesNotStallFlushing", edits: []edit{
 		{"protocol/flush.go", "u.inFlight == 1 && i == 0", "i < 0"}}},
 	{name: "a named successor stays out", story: "TestALeaderThatGaveWayCanBeHandedTheLeaseAgain", edits: []edit{

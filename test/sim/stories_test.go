@@ -109,6 +109,22 @@ func TestALeaderThatCannotBeHeardGivesWay(t *testing.T) {
 	})
 }
 
+func TestAFollowerThatCannotHearDoesNotWinItsVoteBack(t *testing.T) {
+	p := usualPlan(2, 3)
+	p.datagrams, p.bucketLatency = true, 10*ms
+	tell(t, p, func(w *world) {
+		epoch := w.head.Epoch
+		w.idle = true
+		w.runFor(2 * second)
+		heal := deafness(w, w.follower())
+		w.runFor(3 * w.config.Patience)
+		w.awaitService(second, w.holder())
+		w.runFor(2 * w.config.Patience)
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+		heal()
+	})
+}
+
 func TestALeaderCutFromTheBucketHandsOver(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		old := w.holder()
