@@ -24,7 +24,7 @@ const trimKeysMax = 16384
 // and adding a change twice is harmless, so a load that fails can be repeated.
 type keyIndex struct {
 	mu   sync.RWMutex // guards all below; the write path never takes it
-	keys *btree.BTreeG[*keyChanges]
+	keys *btree.BTreeG[keyChanges]
 	// It has every change from revision from through through, and perhaps others.
 	from, through int64
 	// damage, if not nil, is why from is later than history's start.
@@ -35,13 +35,22 @@ type keyIndex struct {
 	sweepKey   []byte // nil between sweeps
 }
 
+// keyChanges is held by value, and has one allocation, because the collector
+// visits every key's in each cycle.
 type keyChanges struct {
-	key []byte
-	// Each change is a uvarint: its revision less the one before, times two, plus
-	// one if it created the key. The first counts from base.
-	deltas     []byte
-	base, last int64
+	// data is the key, and then a uvarint for each change: its revision less the
+	// one before, times two, plus one if it created the key. The first counts from 0.
+	data     []byte
+	keyBytes int
+	last     int64
 }
+
+// changesOf returns a key with no changes. It shares the key's bytes until one is added.
+func changesOf(key []byte) keyChanges {
+	return keyChanges{data: slices.Clip(key), keyBytes: len(key)}
+}
+
+func (k *keyChanges) key() []byte { return k.data[:k.keyBytes:k.keyBytes] }
 
 // A mark is one change of a key.
 type mark struct {
@@ -52,8 +61,8 @@ type mark struct {
 
 func (k *keyChanges) all() iter.Seq[mark] {
 	return func(yield func(mark) bool) {
-		for m := (mark{revision: k.base}); m.end < len(k.deltas); {
-			v, n := binary.Uvarint(k.deltas[m.end:])
+		for m := (mark{end: k.keyBytes}); m.end < len(k.data); {
+			v, n := binary.Uvarint(k.data[m.end:])
 			m = mark{m.revision + int64(v>>1), v&1 == 1, m.end + n}
 			if !yield(m) {
 				return
@@ -69,39 +78,45 @@ func (k *keyChanges) add(revision int64, created bool) {
 		if created {
 			v |= 1
 		}
-		k.deltas, k.last = binary.AppendUvarint(k.deltas, v), revision
+		k.data, k.last = binary.AppendUvarint(k.data, v), revision
 	}
 }
 
-func (k *keyChanges) dropBefore(revision int64) {
-	var dropped mark
+// since returns the changes from revision on.
+func (k *keyChanges) since(revision int64) keyChanges {
+	kept := changesOf(k.key())
 	for m := range k.all() {
 		if m.revision >= revision {
+			kept.add(m.revision, m.created)
+			kept.data, kept.last = append(kept.data, k.data[m.end:]...), k.last
 			break
 		}
-		dropped = m
 	}
-	if dropped.end > 0 {
-		k.base, k.deltas = dropped.revision, k.deltas[dropped.end:]
-		if dropped.end > len(k.deltas) {
-			k.deltas = bytes.Clone(k.deltas)
-		}
+	return kept
+}
+
+func (k *keyChanges) first() (m mark) {
+	for m = range k.all() {
+		break
 	}
+	return m
 }
 
 func newKeyIndex() keyIndex {
-	less := func(a, b *keyChanges) bool { return bytes.Compare(a.key, b.key) < 0 }
+	less := func(a, b keyChanges) bool { return bytes.Compare(a.key(), b.key()) < 0 }
 	return keyIndex{keys: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})}
 }
 
-// of returns the key's changes, for adding to them. It needs the write lock.
-func (x *keyIndex) of(key []byte) *keyChanges {
-	k, ok := x.keys.Get(&keyChanges{key: key})
+// update lets add add changes to a key. It needs the write lock.
+func (x *keyIndex) update(key []byte, add func(*keyChanges)) {
+	var path btree.PathHint
+	k, ok := x.keys.GetHint(changesOf(key), &path)
 	if !ok {
-		k = &keyChanges{key: bytes.Clone(key)}
-		x.keys.Set(k)
+		k = changesOf(key)
 	}
-	return k
+	if add(&k); k.last != 0 {
+		x.keys.SetHint(k, &path)
+	}
 }
 
 func (x *keyIndex) addRecords(records []entry.Record) {
@@ -109,7 +124,7 @@ func (x *keyIndex) addRecords(records []entry.Record) {
 	defer x.mu.Unlock()
 	for _, record := range records {
 		for i := range record.Changes {
-			x.of(record.Changes[i].Key).add(record.Revision, record.Previous[i] == nil)
+			x.update(record.Changes[i].Key, func(k *keyChanges) { k.add(record.Revision, record.Previous[i] == nil) })
 		}
 		x.through = record.Revision
 	}
@@ -118,10 +133,11 @@ func (x *keyIndex) addRecords(records []entry.Record) {
 func (x *keyIndex) addChanges(key []byte, changes []archive.Change) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	k := x.of(key)
-	for _, c := range changes {
-		k.add(c.Revision, c.Kind == archive.Created)
-	}
+	x.update(key, func(k *keyChanges) {
+		for _, c := range changes {
+			k.add(c.Revision, c.Kind == archive.Created)
+		}
+	})
 }
 
 // cover records that the index is complete through one revision, and need not be
@@ -147,30 +163,34 @@ func (x *keyIndex) trim(oldest int64) {
 	if x.sweepKey == nil {
 		x.sweepBelow = x.from
 	}
-	var emptied []*keyChanges
-	start, visited := &keyChanges{key: x.sweepKey}, 0
+	var trimmed []keyChanges
+	start, visited := changesOf(x.sweepKey), 0
 	x.sweepKey = nil
-	x.keys.Ascend(start, func(k *keyChanges) bool {
+	x.keys.Ascend(start, func(k keyChanges) bool {
 		if visited++; visited > trimKeysMax {
-			x.sweepKey = k.key
+			x.sweepKey = k.key()
 			return false
 		}
-		if k.dropBefore(x.sweepBelow); len(k.deltas) == 0 {
-			emptied = append(emptied, k)
+		if k.first().revision < x.sweepBelow {
+			trimmed = append(trimmed, k.since(x.sweepBelow))
 		}
 		return true
 	})
-	for _, k := range emptied {
-		x.keys.Delete(k)
+	for _, k := range trimmed {
+		if k.last == 0 {
+			x.keys.Delete(k)
+		} else {
+			x.keys.Set(k)
+		}
 	}
 }
 
 // changed yields the keys in r that changed at revision from or later. It needs
 // the read lock.
-func (x *keyIndex) changed(r entry.KeyRange, from int64) iter.Seq[*keyChanges] {
-	return func(yield func(*keyChanges) bool) {
-		x.keys.Ascend(&keyChanges{key: r.Start}, func(k *keyChanges) bool {
-			return r.Contains(k.key) && (k.last < from || yield(k))
+func (x *keyIndex) changed(r entry.KeyRange, from int64) iter.Seq[keyChanges] {
+	return func(yield func(keyChanges) bool) {
+		x.keys.Ascend(changesOf(r.Start), func(k keyChanges) bool {
+			return r.Contains(k.key()) && (k.last < from || yield(k))
 		})
 	}
 }

@@ -223,11 +223,11 @@ func (v pastView) subtract(r entry.KeyRange) (*difference, error) {
 		if first.revision > v.base.Revision() {
 			continue
 		}
-		c := changedKey{key: k.key, at: first.revision, existed: !first.created, before: surplus}
+		c := changedKey{key: k.key(), at: first.revision, existed: !first.created, before: surplus}
 		if c.existed {
 			surplus++
 		}
-		if v.base.Get(k.key) != nil {
+		if v.base.Get(k.key()) != nil {
 			surplus--
 		}
 		c.through = surplus
