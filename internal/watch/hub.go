@@ -21,6 +21,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,6 +55,10 @@ const (
 	// joinChangesMax is how many missed changes the hub looks through itself for
 	// a watcher that joins. One that has missed more goes to replay.
 	joinChangesMax = 512
+	// promptMax is how many of a revision's watchers the hub wakes itself. The rest
+	// join the crowd, unless crowdMax streams are in it already.
+	promptMax = 32
+	crowdMax  = 1 << 16
 )
 
 // A task is work for the hub's goroutine. One field is set.
@@ -70,6 +75,7 @@ type Hub struct {
 	replay  *replayer
 	live    *group // belongs to Run's goroutine
 	tasks   chan task
+	crowd   chan *Stream  // have events, and wait to be woken
 	started chan struct{} // closed once history has a state
 	stopped chan struct{}
 
@@ -83,7 +89,7 @@ func NewHub(h *history.History, o Options) *Hub {
 	o.QueuedBytes = cmp.Or(o.QueuedBytes, 256<<20)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	hub := &Hub{
-		history: h, options: o, tasks: make(chan task, tasksMax),
+		history: h, options: o, tasks: make(chan task, tasksMax), crowd: make(chan *Stream, crowdMax),
 		started: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	hub.replay = newReplayer(hub)
@@ -106,8 +112,9 @@ func (h *Hub) Stats() Stats {
 
 // Run serves watches until ctx ends.
 func (h *Hub) Run(ctx context.Context) {
-	var replay sync.WaitGroup
-	defer replay.Wait()
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	defer close(h.crowd)
 	defer close(h.stopped)
 	for h.history.Current() == nil {
 		select {
@@ -118,7 +125,8 @@ func (h *Hub) Run(ctx context.Context) {
 	}
 	h.live = newGroup(h.history.Current().Revision() + 1)
 	close(h.started)
-	replay.Go(func() { h.replay.run(ctx) })
+	helpers.Go(func() { h.replay.run(ctx) })
+	helpers.Go(h.rouseCrowd)
 
 	turn := make([]task, 0, turnTasksMax)
 	for {
@@ -166,10 +174,33 @@ func (h *Hub) catchUp() {
 			return
 		}
 		for _, record := range records {
-			h.live.deliver(record, 0, func(w *watcher, events []Event) bool {
-				return w.stream.offer(w, record.Revision, events, liveShare)
-			})
+			h.deliver(record)
 		}
+	}
+}
+
+func (h *Hub) deliver(record entry.Record) {
+	offered := 0
+	h.live.deliver(record, 0, func(w *watcher, events []Event) bool {
+		if offered++; offered <= promptMax || len(h.crowd) == cap(h.crowd) {
+			return w.stream.offer(w, record.Revision, events, liveShare)
+		}
+		queued := w.stream.queueEvents(w, record.Revision, events, liveShare)
+		if queued && !w.stream.inCrowd.Swap(true) {
+			h.crowd <- w.stream
+		}
+		return queued
+	})
+}
+
+// rouseCrowd wakes the streams of widely watched changes, one for each turn that
+// the scheduler gives it. Go polls the network only when nothing else can run, so
+// waking thousands at once would hold up replication until all had been served.
+func (h *Hub) rouseCrowd() {
+	for s := range h.crowd {
+		s.inCrowd.Store(false)
+		rouse(s.wake)
+		runtime.Gosched()
 	}
 }
 

@@ -112,23 +112,30 @@ func (s *Stream) finish(r *Response, more bool) {
 	}
 }
 
-// offer queues w's events of one revision, unless the outbox is full for a
-// sender with that share.
+// offer queues w's events of one revision and has them sent, unless the outbox is
+// full for a sender with that share.
 func (s *Stream) offer(w *watcher, revision int64, events []Event, share share) bool {
+	queued := s.queueEvents(w, revision, events, share)
+	if queued {
+		rouse(s.wake)
+	}
+	return queued
+}
+
+// queueEvents is offer for a caller that will rouse the stream itself.
+func (s *Stream) queueEvents(w *watcher, revision int64, events []Event, share share) bool {
 	var size int64
 	for _, e := range events {
 		size += int64(len(e)) + overheadBytes
 	}
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	if w.ended.Load() {
-		s.mu.Unlock()
 		return true
 	}
 	if s.full(share) {
-		s.mu.Unlock()
 		return false
 	}
-	idle := len(s.queue) == 0
 	if w.last < s.open || s.queue[w.last-s.first].bytes+size > s.hub.options.StreamBytes/4 {
 		w.last = s.first + uint64(len(s.queue))
 		s.queue = append(s.queue, Response{ID: w.ID, MayFragment: w.Fragment})
@@ -137,10 +144,6 @@ func (s *Stream) offer(w *watcher, revision int64, events []Event, share share) 
 	r.Revision, r.Events = revision, append(r.Events, events...)
 	s.charge(r, size)
 	w.quiet = false
-	s.mu.Unlock()
-	if idle {
-		rouse(s.wake)
-	}
 	return true
 }
 

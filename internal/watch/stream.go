@@ -69,6 +69,7 @@ type Stream struct {
 	hub *Hub
 	// progressAsked belongs to the hub's goroutine.
 	progressAsked bool
+	inCrowd       atomic.Bool
 
 	mu       sync.Mutex // guards all below
 	watchers map[int64]*watcher
