@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/bucket/s3"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/governor"
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/watch"
@@ -136,7 +137,7 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stop()
-	for _, run := range []func(context.Context){r.run, p.history.Run, hub.Run, paceCollector} {
+	for _, run := range []func(context.Context){r.run, p.history.Run, hub.Run, governor.Run} {
 		tasks.Go(func() { run(running) })
 	}
 	served := make(chan error, 1)

@@ -1,0 +1,103 @@
+// Package governor fits Go's runtime to a node: a heap of gigabytes that is mostly
+// values, and a load that usually needs a core or two but sometimes all of them.
+// GOGC or GOMAXPROCS in the environment turns the matching half off.
+package governor
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"syscall"
+	"time"
+)
+
+const interval = 100 * time.Millisecond
+
+// Run governs the whole process until ctx ends.
+func Run(ctx context.Context) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	percent := 100
+	procs := processors{most: runtime.GOMAXPROCS(0)}
+	procs.now = procs.most
+	_, fixedGC := os.LookupEnv("GOGC")
+	if _, fixed := os.LookupEnv("GOMAXPROCS"); fixed {
+		procs.most = 0
+	} else {
+		defer runtime.SetDefaultGOMAXPROCS()
+	}
+
+	ticks := time.NewTicker(interval)
+	defer ticks.Stop()
+	for at, used := time.Now(), cpuTime(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks.C:
+		}
+		// Either setting stops the world, so small changes are not worth making.
+		metrics.Read(live)
+		if next := garbagePercent(live[0].Value.Uint64()); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
+			debug.SetGCPercent(next)
+			percent = next
+		}
+		before, usedBefore := at, used
+		at, used = time.Now(), cpuTime()
+		if procs.most > processorsMin && procs.adjust(float64(used-usedBefore)/float64(at.Sub(before))) {
+			runtime.GOMAXPROCS(procs.now)
+		}
+	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+const (
+	garbageBytes      = 1280 << 20
+	garbagePercentMin = 25
+	garbagePercentMax = 400
+)
+
+// garbagePercent keeps garbage near a fixed amount rather than, as Go would, to as
+// much again as the live data.
+func garbagePercent(liveBytes uint64) int {
+	return int(min(max(100*garbageBytes/(liveBytes+1), garbagePercentMin), garbagePercentMax))
+}
+
+const (
+	processorsMin = 8
+	// busyIntervals is longer than a collection, which fills every processor.
+	busyIntervals = 4
+	idleIntervals = 20
+)
+
+// processors keeps GOMAXPROCS near what the load needs. The collector marks on
+// every processor that is idle, and the more there are, the longer requests wait
+// while it does: see journal/03-the-slowest-writes.md.
+type processors struct {
+	most, now  int
+	busy, idle int // intervals in a row
+}
+
+// adjust takes the cores used in the last interval, and reports whether now has changed.
+func (p *processors) adjust(cores float64) bool {
+	before := p.now
+	p.busy, p.idle = p.busy+1, p.idle+1
+	if cores < 0.7*float64(p.now) {
+		p.busy = 0
+	}
+	if cores > 0.25*float64(p.now) {
+		p.idle = 0
+	}
+	switch {
+	case p.busy >= busyIntervals:
+		p.now, p.busy = min(2*p.now, p.most), 0
+	case p.idle >= idleIntervals:
+		p.now, p.idle = max(p.now/2, processorsMin), 0
+	}
+	return p.now != before
+}
