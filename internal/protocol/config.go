@@ -24,9 +24,9 @@ type Config struct {
 	Patience time.Duration
 	// Stagger is the head start that a candidate gives each better one.
 	Stagger time.Duration
-	// TakeoverPuts is how many copies of the put that wins the lease are sent at
-	// once. Clients wait for the fastest.
-	TakeoverPuts int
+	// Hedge is how many copies of a takeover's put, and of its reads of the head,
+	// are in flight at once. Clients wait only for the fastest.
+	Hedge int
 	// FlushInterval is how long an entry that a quorum holds waits to be uploaded.
 	FlushInterval time.Duration
 
@@ -51,7 +51,7 @@ func DefaultConfig() Config {
 		Silence:       500 * time.Millisecond,
 		Patience:      3 * time.Second,
 		Stagger:       300 * time.Millisecond,
-		TakeoverPuts:  1,
+		Hedge:         1,
 		FlushInterval: time.Second,
 		ChunkBytes:    16 << 20,
 		BacklogBytes:  768 << 20,

@@ -98,7 +98,8 @@ func (m *Machine) putAnswered(p *headPut, etag string, err error) {
 	}
 }
 
-// headReads keeps to one read at a time, unless that one seems to hang.
+// headReads keeps to one read at a time, or Config.Hedge while there is no leader,
+// unless they seem to hang.
 type headReads struct {
 	inFlight int
 	sent     Instant
@@ -108,7 +109,7 @@ type headReads struct {
 // readHead reads the head, unless a read was sent within spacing.
 func (m *Machine) readHead(spacing time.Duration) {
 	r := &m.headReads
-	if r.inFlight > 0 {
+	if r.inFlight >= m.Hedge || r.inFlight > 0 && m.vacancy == nil {
 		spacing = max(spacing, m.Patience)
 	}
 	if m.now < r.sent+spacing {

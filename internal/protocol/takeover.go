@@ -215,7 +215,7 @@ func (m *Machine) bid(a *attempt) {
 	}
 	next.Epoch, next.Holder, next.Lease, next.Released = m.epoch+1, m.Self, m.Lease, false
 	m.logger.Info("bidding for the lease", "closed_epoch", m.epoch, "because", a.closedBy, "tip", a.tip, "fetched", len(a.fetched))
-	m.putHead(next, m.TakeoverPuts, func(p *headPut, landed bool) {
+	m.putHead(next, m.Hedge, func(p *headPut, landed bool) {
 		// The news of a win can come so late that the epoch won is already over.
 		if !landed || m.epoch != next.Epoch || m.sealed >= next.Epoch {
 			return

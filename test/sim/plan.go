@@ -56,7 +56,7 @@ func drawPlan(d dice) plan {
 	c := &p.config
 	c.Lease = pick(d, 2*second, 2*second, 4*second, 15*second)
 	c.Patience = pick(d, second, 3*second)
-	c.TakeoverPuts = pick(d, 1, 1, 3)
+	c.Hedge = pick(d, 1, 1, 3)
 	c.FlushInterval = pick(d, 200*ms, second, second, 10*second)
 	c.ChunkBytes = pick(d, 4<<10, 32<<10, c.ChunkBytes)
 	c.BacklogBytes = pick(d, 16<<10, 128<<10, c.BacklogBytes)
