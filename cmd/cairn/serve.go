@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/node"
 	"github.com/cairn-kv/cairn/internal/peer"
 	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
@@ -49,6 +50,7 @@ func serveCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	placeFlags(flags, &cfg)
+	clientSecurityFlags(flags, &cfg)
 	replicationFlags(flags, &cfg.Protocol)
 	historyFlags(flags, &cfg)
 	limitFlags(flags, &cfg)
@@ -78,6 +80,17 @@ func peerTLSFlags(flags *pflag.FlagSet, files *peer.Files) {
 	flags.StringVar(&files.Key, "peer-key-file", "", "key of --peer-cert-file")
 }
 
+func clientSecurityFlags(flags *pflag.FlagSet, cfg *node.Config) {
+	tls := &cfg.ClientTLS
+	flags.StringVar(&tls.CertFile, "cert-file", "", "certificate to show to clients; like the next three files, reloaded when it changes")
+	flags.StringVar(&tls.KeyFile, "key-file", "", "key of --cert-file")
+	flags.StringVar(&tls.TrustedCAFile, "trusted-ca-file", "", "CA that every client must show a certificate from")
+	flags.StringVar(&tls.ClientCRLFile, "client-crl-file", "", "list of revoked client certificates")
+	flags.StringVar(&tls.MinVersion, "tls-min-version", "TLS1.2", "TLS1.2 or TLS1.3, for clients")
+	flags.BoolVar(&cfg.API.ClientCertAuth, "client-cert-auth", false, "take a client certificate's common name as its user")
+	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "allow a --client-listen beyond loopback without TLS")
+}
+
 func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
 	flags.IntVar(&p.Replicas, "replicas", p.Replicas, "most nodes that vote; the rest follow as learners")
 	flags.DurationVar(&p.Lease, "lease", p.Lease, "length of the leader lease")
@@ -100,5 +113,9 @@ func historyFlags(flags *pflag.FlagSet, cfg *node.Config) {
 func limitFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.IntVar(&cfg.API.MaxTxnOps, "max-txn-ops", etcdapi.DefaultMaxTxnOps, "most operations in a transaction")
 	flags.IntVar(&cfg.API.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "largest request")
+	for r, limit := range quota.Defaults {
+		resource := quota.Resource(r)
+		flags.Int64Var(&cfg.API.Limits[r], resource.Flag(), limit, fmt.Sprintf("most %v; one address may have three quarters", resource))
+	}
 	flags.DurationVar(&cfg.Watch.ProgressInterval, "watch-progress-notify-interval", watch.DefaultProgressInterval, "time between progress notices to idle watchers")
 }

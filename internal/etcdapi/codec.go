@@ -24,6 +24,9 @@ type splicingCodec struct{ encoding.CodecV2 }
 func newSplicingCodec() splicingCodec { return splicingCodec{encoding.GetCodecV2(grpcproto.Name)} }
 
 func (c splicingCodec) Marshal(v any) (mem.BufferSlice, error) {
+	if r, ok := v.(*chargedResponse); ok {
+		return r.encode()
+	}
 	r, ok := v.(*splicedResponse)
 	if !ok {
 		return c.CodecV2.Marshal(v)

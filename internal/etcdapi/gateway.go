@@ -57,7 +57,23 @@ func (s *Server) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGatewa
 		writeJSON(w, http.StatusOK, version.Versions{Server: version.Version, Cluster: minorVersion, Storage: minorVersion})
 	})
 	mux.HandleFunc("GET /health", s.serveHealth)
-	return mux, conn.Close, nil
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if refusal, ok := r.Context().Value(refusalKey{}).(error); ok {
+			runtime.HTTPError(r.Context(), api, &runtime.JSONPb{}, w, r, refusal)
+		} else {
+			mux.ServeHTTP(w, r)
+		}
+	}), conn.Close, nil
+}
+
+type refusalKey struct{}
+
+// noteRefusal puts a connection's refusal, if any, in the context of its requests.
+func (s *Server) noteRefusal(ctx context.Context, conn net.Conn) context.Context {
+	if c := s.connections.find(conn); c != nil && c.refusal != nil {
+		return context.WithValue(ctx, refusalKey{}, c.refusal)
+	}
+	return ctx
 }
 
 // serveHealth says whether the node can serve a linearizable read or, if asked

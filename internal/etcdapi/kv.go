@@ -84,16 +84,24 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 	if err != nil {
 		return err
 	}
-	last, err := streamRange(view, r, stream)
+	account, _ := s.connections.accountOf(stream.Context()) // it has been let in
+	send := func(part *pb.RangeResponse) error {
+		message, err := charge(account, &pb.RangeStreamResponse{RangeResponse: part}, r)
+		if err != nil {
+			return err
+		}
+		return stream.SendMsg(message)
+	}
+	last, err := streamRange(view, r, send)
 	if err != nil {
 		return err
 	}
 	last.Header = s.header(state.Revision())
-	return stream.Send(&pb.RangeStreamResponse{RangeResponse: last})
+	return send(last)
 }
 
 // streamRange sends all but the last part of the answer to r, and returns that.
-func streamRange(view store.View, r *pb.RangeRequest, stream pb.KV_RangeStreamServer) (*pb.RangeResponse, error) {
+func streamRange(view store.View, r *pb.RangeRequest, send func(*pb.RangeResponse) error) (*pb.RangeResponse, error) {
 	// A sort target without an order slips past etcd's check, and is sorted there.
 	if r.CountOnly || r.SortTarget != pb.RangeRequest_KEY {
 		whole, err := store.Range(view, r)
@@ -121,7 +129,7 @@ func streamRange(view store.View, r *pb.RangeRequest, stream pb.KV_RangeStreamSe
 		}
 		part.Kvs, partBytes, left = append(part.Kvs, message), partBytes+proto.Size(message), left-1
 		if left > 0 && partBytes >= rangeStreamBytes {
-			sendErr = stream.Send(&pb.RangeStreamResponse{RangeResponse: part})
+			sendErr = send(part)
 			part, partBytes = new(pb.RangeResponse), 0
 		}
 		return left > 0 && sendErr == nil

@@ -2,7 +2,9 @@ package etcdapi
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -16,11 +18,16 @@ const (
 	greetingTimeout = 20 * time.Second
 	// acceptPause is the wait after a failed accept, for want of descriptors say.
 	acceptPause = 50 * time.Millisecond
+	// patrolInterval is how long a closed connection may still count as open.
+	patrolInterval = time.Second
+	// complaintInterval is the least time between log lines about connections.
+	complaintInterval = 10 * time.Second
 	// gatewayPipeBytes is buffered each way between the gateway and gRPC.
 	gatewayPipeBytes = 256 << 10
 )
 
-// Serve serves gRPC and HTTP/1 on l, which it closes, until Stop. Call it once.
+// Serve serves gRPC and HTTP/1 on l, a TCP listener that it closes, until Stop.
+// Call it once.
 //
 // Each connection goes whole to one server or the other, so gRPC keeps its own
 // transport and the bare socket.
@@ -43,11 +50,13 @@ func (s *Server) Serve(l net.Listener) error {
 		_ = s.grpc.Serve(pipe)
 	}()
 
+	go s.patrol()
+
 	for {
 		conn, err := l.Accept()
 		switch {
 		case err == nil:
-			go s.route(conn, toGRPC, toHTTP)
+			go s.route(conn.(*net.TCPConn), toGRPC, toHTTP)
 		case s.running.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -58,29 +67,64 @@ func (s *Server) Serve(l net.Listener) error {
 	}
 }
 
-func (s *Server) route(conn net.Conn, toGRPC, toHTTP *handoff) {
-	defer context.AfterFunc(s.running, func() { conn.Close() })()
-	switch http2, err := speaksHTTP2(conn); {
-	case err != nil:
-		conn.Close()
-	case http2:
-		toGRPC.give(conn)
-	default:
-		toHTTP.give(conn)
+func (s *Server) patrol() {
+	for {
+		select {
+		case <-time.After(patrolInterval):
+		case <-s.running.Done():
+			return
+		}
+		s.connections.sweep()
 	}
 }
 
-// speaksHTTP2 looks at a connection's first bytes without taking them. One that
-// is not a socket is taken to speak it.
-func speaksHTTP2(conn net.Conn) (bool, error) {
-	const preface = "PRI "
-	socket, ok := conn.(syscall.Conn)
-	if !ok {
-		return true, nil
+func (s *Server) route(socket *net.TCPConn, toGRPC, toHTTP *handoff) {
+	defer context.AfterFunc(s.running, func() { socket.Close() })()
+	c, err := s.connections.add(socket)
+	if err != nil {
+		s.complain(socket, err)
 	}
+	if c == nil {
+		return
+	}
+	switch http2, err := s.greet(c); {
+	case err != nil:
+		socket.Close()
+	case http2:
+		toGRPC.give(socket)
+	case c.tls != nil:
+		toHTTP.give(c.tls)
+	default:
+		toHTTP.give(socket)
+	}
+}
+
+// greet makes the TLS handshake, if one is due, and learns what the client speaks.
+func (s *Server) greet(c *connection) (http2 bool, err error) {
+	if s.options.TLS == nil {
+		return speaksHTTP2(c.socket)
+	}
+	ctx, cancel := context.WithTimeout(s.running, greetingTimeout)
+	defer cancel()
+	c.tls = tls.Server(c.socket, s.options.TLS)
+	if err = c.tls.HandshakeContext(ctx); err != nil && !errors.Is(err, io.EOF) { // EOF: a probe of the port
+		s.complain(c.socket, err)
+	}
+	return c.tls.ConnectionState().NegotiatedProtocol == "h2", err
+}
+
+func (s *Server) complain(conn net.Conn, err error) {
+	s.complaints.Do(func() {
+		s.options.Logger.Warn("refusing a client's connection", "from", conn.RemoteAddr(), "error", err)
+	})
+}
+
+// speaksHTTP2 looks at a socket's first bytes without taking them.
+func speaksHTTP2(socket *net.TCPConn) (bool, error) {
+	const preface = "PRI "
 	raw, err := socket.SyscallConn()
 	if err == nil {
-		err = conn.SetReadDeadline(time.Now().Add(greetingTimeout))
+		err = socket.SetReadDeadline(time.Now().Add(greetingTimeout))
 	}
 	if err != nil {
 		return false, err
@@ -90,7 +134,7 @@ func speaksHTTP2(conn net.Conn) (bool, error) {
 		n, _, err := syscall.Recvfrom(int(fd), first[:], syscall.MSG_PEEK)
 		return err != syscall.EAGAIN && (n <= 0 || n == len(first))
 	})
-	return string(first[:]) == preface, errors.Join(err, conn.SetReadDeadline(time.Time{}))
+	return string(first[:]) == preface, errors.Join(err, socket.SetReadDeadline(time.Time{}))
 }
 
 // A handoff is a listener whose connections were accepted elsewhere.

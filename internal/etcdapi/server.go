@@ -6,6 +6,8 @@ package etcdapi
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"log/slog"
 	"math"
 	"net/http"
 	"slices"
@@ -15,13 +17,16 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/cairn-kv/cairn/internal/history"
+	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
@@ -54,6 +59,11 @@ type Options struct {
 	WriteTimeout    time.Duration // after which a write is refused, or its outcome unknown
 	ReadTimeout     time.Duration // that a linearizable read waits for the leader
 	ScratchDir      string        // where a snapshot for etcd is built
+	Limits          quota.Limits
+	TLS             *tls.Config // nil for plain text
+	// ClientCertAuth takes the common name in a client's certificate as its user.
+	ClientCertAuth bool
+	Logger         *slog.Logger
 	// ObserveRead, if not nil, is called as each Range ends.
 	ObserveRead func(began time.Time)
 }
@@ -70,6 +80,9 @@ type Server struct {
 	health  *health.Server
 	renewer renewer
 
+	connections connections
+	complaints  rate.Sometimes // keeps strangers from filling the log
+
 	snapshotting sync.Mutex // bounds ScratchDir to one copy of the store
 
 	running context.Context // ends when Stop begins
@@ -83,10 +96,16 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	o.MaxRequestBytes = cmp.Or(o.MaxRequestBytes, DefaultMaxRequestBytes)
 	o.WriteTimeout = cmp.Or(o.WriteTimeout, DefaultWriteTimeout)
 	o.ReadTimeout = cmp.Or(o.ReadTimeout, DefaultReadTimeout)
+	o.Limits[quota.Connections] = min(cmp.Or(o.Limits[quota.Connections], quota.Defaults[quota.Connections]), connectionsPossible())
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{backend: backend, history: h, hub: hub, options: o, health: health.NewServer()}
 	s.running, s.stop = context.WithCancel(context.Background())
-	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout}
+	s.connections = connections{TransportCredentials: insecure.NewCredentials(), ledger: quota.NewLedger(o.Limits)}
+	s.complaints.Interval = complaintInterval
+	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: headerBytesMax, ConnContext: s.noteRefusal}
 	s.grpc = grpc.NewServer(
+		grpc.Creds(&s.connections),
+		grpc.MaxHeaderListSize(headerBytesMax),
 		grpc.ForceServerCodecV2(newSplicingCodec()),
 		grpc.UnaryInterceptor(s.interceptUnary),
 		grpc.StreamInterceptor(s.interceptStream),
@@ -132,15 +151,25 @@ func (s *Server) currentHeader() *pb.ResponseHeader {
 }
 
 func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	account, err := s.openStream(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer account.Release(quota.Streams, 1)
 	if err := s.admit(ctx, info.FullMethod, s.leaderlessFor(ctx)); err != nil {
 		return nil, err
 	}
-	return handler(ctx, request)
+	return meter(ctx, account, request, handler)
 }
 
 // interceptStream ends a stream's context, and supplies its error, when the
 // server stops or a leader that the client requires is lost.
 func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	account, err := s.openStream(stream.Context())
+	if err != nil {
+		return err
+	}
+	defer account.Release(quota.Streams, 1)
 	leaderless := s.leaderlessFor(stream.Context())
 	if err := s.admit(stream.Context(), info.FullMethod, leaderless); err != nil {
 		return err
@@ -157,7 +186,7 @@ func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *gr
 			}
 		})
 	}
-	err := handler(service, streamIn{stream, ctx})
+	err = handler(service, streamIn{stream, ctx})
 	if ctx.Err() != nil && stream.Context().Err() == nil {
 		return context.Cause(ctx)
 	}

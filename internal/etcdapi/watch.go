@@ -28,7 +28,8 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	defer cancel(nil)
 	stream := s.hub.NewStream()
 	defer stream.Close()
-	go func() { // ends with the stream, just after this call
+	stream.Account, _ = s.connections.accountOf(ctx) // it has been let in
+	go func() {                                      // ends with the stream, just after this call
 		if err := s.receive(ctx, conn, stream); !errors.Is(err, io.EOF) {
 			cancel(err)
 		}

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/certs"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/peer"
@@ -25,6 +27,8 @@ type Config struct {
 
 	ClientListen    string
 	ClientAdvertise string // a URL; by default made from ClientListen
+	ClientTLS       certs.Options
+	InsecureListen  bool // lets clients come from other machines without TLS
 	PeerListen      string
 	PeerAdvertise   string // by default PeerListen
 	HTTPListen      string
@@ -62,10 +66,24 @@ func (c *Config) validate() error {
 		return errors.New("--chunk-bytes, --backlog-bytes and --recent-bytes must be positive")
 	case c.CacheBytes < 0 || c.API.MaxTxnOps < 0 || c.API.MaxRequestBytes < 0:
 		return errors.New("--cache-bytes, --max-txn-ops and --max-request-bytes must not be negative")
+	case c.API.ClientCertAuth && c.ClientTLS.TrustedCAFile == "":
+		return errors.New("--client-cert-auth needs --trusted-ca-file")
+	case slices.Min(c.API.Limits[:]) < 0:
+		return errors.New("--max-connections, --max-streams, --max-watches and --max-inflight-bytes must not be negative")
 	case c.Policy.Retention < 0 || c.Policy.RestorePeriod < 0 || c.Policy.DeleteGrace < 0:
 		return errors.New("--retention, --restore-period and --delete-grace must not be negative")
 	}
 	return nil
+}
+
+// listenForClients opens the client port, unless that would expose it by oversight.
+func (c *Config) listenForClients() (net.Listener, error) {
+	listener, err := listen("--client-listen", c.ClientListen)
+	if err != nil || c.API.TLS != nil || c.InsecureListen || listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		return listener, err
+	}
+	listener.Close()
+	return nil, fmt.Errorf("--client-listen %s is open to other machines, without TLS: give --cert-file and --key-file, or --insecure-listen", c.ClientListen)
 }
 
 // peerAddress returns where other nodes reach a node that listens at bound.
@@ -88,6 +106,9 @@ func (c *Config) peerAddress(bound net.Addr) (string, error) {
 func (c *Config) clientURL(bound net.Addr, peerAddress string) string {
 	if c.ClientAdvertise != "" {
 		return c.ClientAdvertise
+	}
+	if c.API.TLS != nil {
+		return "https://" + reachable(bound, peerAddress)
 	}
 	return "http://" + reachable(bound, peerAddress)
 }

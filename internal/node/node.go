@@ -16,6 +16,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/certs"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/governor"
 	"github.com/cairn-kv/cairn/internal/history"
@@ -58,6 +59,11 @@ func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
 	if err := cfg.validate(); err != nil {
 		return err
 	}
+	clientTLS, err := certs.ServerConfig(cfg.ClientTLS, logger)
+	if err != nil {
+		return err
+	}
+	cfg.API.TLS, cfg.API.Logger = clientTLS, logger
 	listener, err := listen("--http-listen", cfg.HTTPListen)
 	if err != nil {
 		return err
@@ -78,7 +84,7 @@ var errSuperseded = errors.New("superseded by a recovery")
 // incarnate runs one incarnation of the node, which shares nothing with the next
 // but the disk.
 func incarnate(ctx context.Context, cfg Config, logger *slog.Logger, port *admin.Server) error {
-	clients, err := listen("--client-listen", cfg.ClientListen)
+	clients, err := cfg.listenForClients()
 	if err != nil {
 		return err
 	}

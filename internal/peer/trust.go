@@ -9,12 +9,12 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/cairn-kv/cairn/internal/certs"
 	"github.com/cairn-kv/cairn/internal/head"
 )
 
@@ -86,13 +86,9 @@ func (f Files) load() (cert tls.Certificate, verify func(tls.ConnectionState) er
 	if f.CA == "" || f.Cert == "" || f.Key == "" {
 		return cert, nil, errors.New("give a CA, a certificate and a key, or none of them")
 	}
-	pem, err := os.ReadFile(f.CA)
+	roots, err := certs.ReadPool(f.CA)
 	if err != nil {
 		return cert, nil, err
-	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(pem) {
-		return cert, nil, fmt.Errorf("no certificate in %s", f.CA)
 	}
 	cert, err = tls.LoadX509KeyPair(f.Cert, f.Key)
 	return cert, func(state tls.ConnectionState) error {

@@ -5,12 +5,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -39,6 +41,9 @@ type Request struct {
 	Progress bool
 }
 
+// cost is how many watches r counts as: its keys may be far larger than the rest.
+func (r *Request) cost() int64 { return 1 + int64(len(r.Range.Start)+len(r.Range.End))/1024 }
+
 func (r *Request) filters(kv *entry.KeyValue) bool {
 	if kv.Deleted() {
 		return r.NoDelete
@@ -66,6 +71,9 @@ type watcher struct {
 // A Stream is one client's watches and the responses that wait to be sent to
 // it. One goroutine makes the client's requests, and another runs Send.
 type Stream struct {
+	// Account, if set before the first request, is charged for the watches.
+	Account *quota.Account
+
 	hub *Hub
 	// progressAsked belongs to the hub's goroutine.
 	progressAsked bool
@@ -112,6 +120,12 @@ func (s *Stream) create(r Request, now *store.State) *watcher {
 		s.push(refusal(now, errDuplicateID))
 		return nil
 	}
+	if s.Account != nil {
+		if err := s.Account.Take(quota.Watches, r.cost()); err != nil {
+			s.push(refusal(now, fmt.Errorf("cairn: %w", err)))
+			return nil
+		}
+	}
 	start := cmp.Or(r.Start, now.Revision()+1)
 	w := &watcher{Request: r, stream: s, next: max(start, entry.Origin.Revision+1), quiet: true}
 	s.watchers[w.ID] = w
@@ -141,7 +155,7 @@ func (s *Stream) Cancel(ctx context.Context, id int64) error {
 	err := s.request(ctx, func(now *store.State) {
 		if w = s.watchers[id]; w != nil {
 			delete(s.watchers, id)
-			s.end(w)
+			s.release(w)
 			s.push(Response{ID: id, Revision: now.Revision(), Canceled: true})
 		}
 	})
@@ -191,7 +205,7 @@ func (s *Stream) Close() {
 	s.mu.Lock()
 	watchers := s.watchers
 	for _, w := range watchers {
-		s.end(w)
+		s.release(w)
 	}
 	if s.notices != nil {
 		s.notices.Stop()
@@ -203,6 +217,14 @@ func (s *Stream) Close() {
 	s.hub.streams.Add(-1)
 	for _, w := range watchers {
 		s.hub.post(task{place: w})
+	}
+}
+
+// release ends a watch that is leaving the stream's table.
+func (s *Stream) release(w *watcher) {
+	s.end(w)
+	if s.Account != nil {
+		s.Account.Release(quota.Watches, w.cost())
 	}
 }
 

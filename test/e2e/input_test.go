@@ -125,6 +125,8 @@ func TestBadFlagsAreRefusedBeforeAnythingIsWritten(t *testing.T) {
 		{"--bucket", "", "bucket"},
 		{"--bucket", "ftp://cairn/x", "s3://"},
 		{"--client-listen", "nowhere", "nowhere"},
+		{"--client-listen", "0.0.0.0:0", "--insecure-listen"},
+		{"--cert-file", "nowhere", "--key-file"},
 		{"--peer-advertise", "nowhere", "nowhere"},
 		{"--peer-listen", strings.TrimPrefix(c.EmulatorURL(), "http://"), "in use"},
 	} {
