@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
@@ -211,6 +212,24 @@ func TestRefusedIsSaidOnlyWhenItIsTrue(t *testing.T) {
 	} {
 		if !errors.Is(err, rpctypes.ErrGRPCTimeout) {
 			t.Errorf("unknown outcome %d: %v", i, err)
+		}
+	}
+}
+
+func TestAnOverloadedNodeSaysNothingOfEarlierCopies(t *testing.T) {
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t), OnSubmit: func(context.Context, store.Proposal) (store.Verdict, error) {
+		return store.Verdict{Refusal: store.Overloaded}, nil
+	}}, etcdapi.Options{})
+	ctx, id, put := t.Context(), store.RequestID{Since: 1}, &pb.PutRequest{Key: []byte("a")}
+	if err := failure(f.kv().Put(outcome.Attach(ctx, id, false), put)); !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+		t.Errorf("a first copy: %v", err)
+	}
+	for name, err := range map[string]error{
+		"a repeat": failure(f.kv().Put(outcome.Attach(ctx, id, true), put)),
+		"Resolve":  f.ActiveConnection().Invoke(ctx, outcome.ResolvePath, wrapperspb.String(outcome.FormatID(id)), new(wrapperspb.Int64Value)),
+	} {
+		if !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

@@ -58,6 +58,8 @@ func (s *Server) submit(ctx context.Context, p store.Proposal) (store.Verdict, e
 	switch {
 	case err == nil && v.Refusal == store.TooOld && p.ID.IsZero():
 		return v, errUnknown // the id was the node's own
+	case err == nil && v.Refusal == store.Overloaded && mayBeRepeat(p):
+		return store.Verdict{}, errUnknown // it is no verdict on the request, only on this copy
 	case err == nil:
 		return v, refusalErrors[v.Refusal]
 	case errors.Is(err, store.ErrReadOnly) && !p.Repeat:

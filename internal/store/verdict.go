@@ -20,7 +20,8 @@ var (
 // A Refusal is why the store did not carry out a command. Its values are stored.
 type Refusal uint8
 
-// The refusals. All but the last two mean that the request was never applied.
+// The refusals. Overloaded, TooOld and SinceAhead speak only of one copy of a
+// request. The rest mean that it was never applied.
 const (
 	Accepted Refusal = iota // not a refusal
 	Compacted
