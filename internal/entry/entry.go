@@ -105,3 +105,14 @@ type Record struct {
 	// Previous[i] is the version that Changes[i] replaced, or nil.
 	Previous []*KeyValue
 }
+
+// ReplacedBytes returns the size of the previous values. Deletions make it vastly
+// more than the entry's own.
+func (r Record) ReplacedBytes() (bytes int64) {
+	for _, previous := range r.Previous {
+		if previous != nil {
+			bytes += int64(len(previous.Value))
+		}
+	}
+	return bytes
+}

@@ -100,14 +100,26 @@ func (l *leader) cutChunks(urgent bool) {
 		if l.log.bytesAfter(l.cut.Index) < l.ChunkBytes && l.waited(l.cut.Index) < l.FlushInterval && (!urgent || l.now < l.cutAt+l.Heartbeat) {
 			return
 		}
-		items := l.log.after(l.cut.Index, l.ChunkBytes)
-		u := &upload{after: l.cut, records: make([]entry.Record, len(items)), started: l.now}
-		for i := range items {
-			u.records[i] = items[i].Record
-		}
-		l.uploads = append(l.uploads, u)
-		l.cut, l.cutAt = items[len(items)-1].Position, l.now
+		records := l.nextChunk()
+		l.uploads = append(l.uploads, &upload{after: l.cut, records: records, started: l.now})
+		l.cut, l.cutAt = records[len(records)-1].Position, l.now
 	}
+}
+
+// nextChunk returns at least one record. A chunk also holds the values that its
+// entries replaced, and a second of deletions could make one that is too large
+// ever to be uploaded, so those are bounded too.
+func (l *leader) nextChunk() []entry.Record {
+	items := l.log.after(l.cut.Index, l.ChunkBytes)
+	records := make([]entry.Record, 0, len(items))
+	var replaced int64
+	for i := range items {
+		if replaced += items[i].ReplacedBytes(); i > 0 && replaced > l.ChunkBytes {
+			break
+		}
+		records = append(records, items[i].Record)
+	}
+	return records
 }
 
 func (l *leader) send(u *upload) {

@@ -57,6 +57,13 @@ func (p *process) guardData(epoch entry.Epoch) context.Context {
 }
 
 func (p *process) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, done func(head.Chunk, error)) {
+	var replaced int64
+	for _, r := range records {
+		replaced += r.ReplacedBytes()
+	}
+	if len(records) > 1 && replaced > p.w.config.ChunkBytes {
+		p.w.fail("the chunk after %v holds %d bytes of replaced values, and could have been cut shorter", after, replaced)
+	}
 	ask(p, done, func() (head.Chunk, error) { return p.archive.PutChunk(p.guardData(epoch), epoch, after, records) })
 }
 

@@ -286,3 +286,15 @@ func TestAStoppedClusterRestartsFromTheBucketAlone(t *testing.T) {
 		w.awaitService(2*second, w.nodes...)
 	})
 }
+
+// A chunk that is too large to upload in time would stop the flush for good.
+func TestSmallWritesOverLargeValuesMakeNoHugeChunk(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.config.ChunkBytes, p.requestGap = 32<<10, 25*ms
+	tell(t, p, func(w *world) {
+		w.valueBytes = 24 << 10
+		w.runFor(2 * second)
+		w.valueBytes = 8
+		w.runFor(2 * second)
+	})
+}
