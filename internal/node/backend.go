@@ -31,27 +31,27 @@ func (m *member) Sync(ctx context.Context) error {
 	return nil
 }
 
-func (m *member) await(ctx context.Context, call *replica.Call) (err error) {
+func (m *member) await(ctx context.Context, call *replica.Call) error {
 	m.do(func() { m.replica.Submit(call) })
 	select {
 	case <-call.Done:
 		return nil
 	case <-ctx.Done():
 	}
-	if m.doAndWait(func() { err = m.replica.Cancel(call) }); err != nil {
+	if err := m.doAndWait(func() error { return m.replica.Cancel(call) }); err != nil {
 		return fmt.Errorf("%w: %w", err, ctx.Err())
 	}
 	return nil
 }
 
 // MoveLeader implements etcdapi.Backend.
-func (m *member) MoveLeader(ctx context.Context, id uint64) (err error) {
+func (m *member) MoveLeader(ctx context.Context, id uint64) error {
 	before := m.Cluster()
 	i := slices.IndexFunc(before.Members, func(member etcdapi.Member) bool { return member.ID == id })
 	if i < 0 {
 		return errors.New("no such member")
 	}
-	if m.doAndWait(func() { err = m.replica.HandOver(before.Members[i].Name) }); err != nil {
+	if err := m.doAndWait(func() error { return m.replica.HandOver(before.Members[i].Name) }); err != nil {
 		return err
 	}
 	for pause(ctx, tickInterval) {

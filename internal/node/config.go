@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/peer"
 	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
@@ -70,6 +71,8 @@ func (c *Config) validate() error {
 		return errors.New("--client-cert-auth needs --trusted-ca-file")
 	case slices.Min(c.API.Limits[:]) < 0:
 		return errors.New("--max-connections, --max-streams, --max-watches and --max-inflight-bytes must not be negative")
+	case c.API.MaxRequestBytes > store.ChangeBytesMax:
+		return fmt.Errorf("--max-request-bytes %d: one revision can write at most %d", c.API.MaxRequestBytes, store.ChangeBytesMax)
 	case c.Policy.Retention < 0 || c.Policy.RestorePeriod < 0 || c.Policy.DeleteGrace < 0:
 		return errors.New("--retention, --restore-period and --delete-grace must not be negative")
 	}

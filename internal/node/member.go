@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/peer"
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/internal/wal"
 	"github.com/cairn-kv/cairn/internal/wire"
 )
@@ -36,6 +37,7 @@ type member struct {
 	inbox    []func()
 	stepping bool
 	backlog  chan struct{} // hands the turn to step to run's goroutine
+	stopped  chan struct{} // closed once no step will ever run again
 
 	// Only a step touches these.
 	replica  *replica.Replica
@@ -57,6 +59,7 @@ func newMember(p *parts, log *wal.Log, start protocol.Start, peers peer.Config) 
 		parts: p, peers: peers, log: log,
 		logWrites: make(chan logWrite, 1),
 		backlog:   make(chan struct{}, 1),
+		stopped:   make(chan struct{}),
 		stepping:  true, // until run begins
 		outboxes:  map[string][][]byte{},
 		roster:    newRoster(peers.Self),
@@ -89,6 +92,7 @@ func (m *member) run(ctx context.Context) {
 			}
 		}
 	}
+	close(m.stopped)
 	m.transport.Close()
 	m.tasks.Wait()
 	if err := m.log.Close(); err != nil {
@@ -115,14 +119,18 @@ func (m *member) do(input func()) {
 	}
 }
 
-// doAndWait is do, returning once input has run. It needs run to be running.
-func (m *member) doAndWait(input func()) {
-	done := make(chan struct{})
-	m.do(func() {
-		input()
-		close(done)
-	})
-	<-done
+var errStopped = fmt.Errorf("%w: this node has stopped", store.ErrUnknown)
+
+// doAndWait is do, returning input's error once it has run, or errStopped.
+func (m *member) doAndWait(input func() error) error {
+	done := make(chan error, 1)
+	m.do(func() { done <- input() })
+	select {
+	case err := <-done:
+		return err
+	case <-m.stopped:
+		return errStopped
+	}
 }
 
 // step runs the inputs that wait. It keeps the turn if more came meanwhile.
@@ -201,7 +209,7 @@ func (m *member) startTransport() {
 func (m *member) leave(ctx context.Context) error {
 	m.do(m.replica.Leave)
 	for left := false; pause(ctx, tickInterval); {
-		if m.doAndWait(func() { left = m.replica.Left() }); left {
+		if m.doAndWait(func() error { left = m.replica.Left(); return nil }) == nil && left {
 			m.logger.Info("left the cluster")
 			return nil
 		}
