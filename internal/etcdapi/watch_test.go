@@ -15,8 +15,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -125,5 +128,21 @@ func TestAWatchThatRequiresALeaderEndsWithoutOne(t *testing.T) {
 	f.node.LoseLeader()
 	if r := <-events; !errors.Is(r.Err(), rpctypes.ErrNoLeader) {
 		t.Errorf("got %v", r.Err())
+	}
+}
+
+func TestTheStockClientIsToldWhichObjectItsWatchLacks(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	must(f.Put(ctx, "a", ""))
+	state := f.node.History.Current()
+	lost := head.Chunk{Epoch: 1, After: entry.Origin, Last: state.Position(), Footer: 50, Bytes: 100}
+	h := head.Head{Counter: 1, Quorum: 1, Lease: 1, Manifest: head.Manifest{Tip: entry.Origin}.Extend([]head.Chunk{lost})}
+	must(f.node.Archive.PutHead(ctx, h, ""))
+	f.node.History.SetHead(h)
+	f.node.History.Reset(state)
+
+	r := <-f.Watch(ctx, "a", clientv3.WithRev(2))
+	if r.CompactRevision != 0 || r.Err() == nil || !strings.Contains(r.Err().Error(), archive.ChunkName(lost)) {
+		t.Errorf("compacted to %d, with the error %v", r.CompactRevision, r.Err())
 	}
 }

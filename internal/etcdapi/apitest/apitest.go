@@ -20,6 +20,7 @@ import (
 
 // A Node is a cluster of one, whose clock moves only by Pass.
 type Node struct {
+	Archive    *archive.Archive // of an empty bucket
 	History    *history.History
 	hub        *watch.Hub
 	leaderless chan struct{}
@@ -30,9 +31,10 @@ type Node struct {
 
 // NewNode returns an empty Node that lasts as long as the test.
 func NewNode(t testing.TB) *Node {
-	h := history.New(archive.New(memory.New(time.Now), archive.Options{}), history.Options{})
+	a := archive.New(memory.New(time.Now), archive.Options{})
+	h := history.New(a, history.Options{})
 	h.Reset(store.Empty())
-	n := &Node{History: h, hub: watch.NewHub(h, watch.Options{}), leaderless: make(chan struct{})}
+	n := &Node{Archive: a, History: h, hub: watch.NewHub(h, watch.Options{}), leaderless: make(chan struct{})}
 	var hub sync.WaitGroup
 	ctx := t.Context()
 	hub.Go(func() { n.hub.Run(ctx) })
