@@ -255,7 +255,7 @@ func together(nodes []*cluster.Node, do func(*cluster.Node)) {
 func (tr *trial) requireNoFailures(rec record.Record, excused func(*record.Op) bool) {
 	tr.Helper()
 	failed := slices.DeleteFunc(slices.Clone(rec.Ops), func(op *record.Op) bool {
-		failed := op.Outcome == record.Unknown || op.Outcome == record.Refused && !op.Impatient
+		failed := op.Outcome == record.Unknown || op.Outcome == record.Refused && !op.CalledOff
 		return !failed || excused(op)
 	})
 	if len(failed) > 0 {

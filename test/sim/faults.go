@@ -77,7 +77,9 @@ func (w *world) wreak(d time.Duration) {
 		(*end)()
 	}
 	w.runFor(second) // for nodes to come back
-	w.diskLoss = 0
+	if w.reckless {
+		w.diskLoss = 0 // the script is about to count the disks that are left
+	}
 }
 
 func (w *world) strike(n *node) {

@@ -6,7 +6,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/cairn-kv/cairn/client"
+	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/test/faults/record"
 )
 
@@ -17,19 +21,23 @@ const retryTimeout = 2 * time.Second
 // the write is in flight. It then learns the outcome from any node, by repeating
 // the write or by Resolve. The record shows one operation, with its last answer.
 func (l *Load) sendImpatiently(e *endpoint, r *request) {
-	r.Endpoint, r.Call, r.Impatient = e.address, l.Now(), true
-	ctx, cancel := context.WithTimeout(l.ctx, 100*time.Microsecond<<rand.N(15))
+	r.Endpoint, r.Call = e.address, l.Now()
+	ctx, cancel := context.WithTimeout(l.ctx, 100*time.Microsecond<<rand.N(12))
 	err := r.perform(ctx, e.once.Client)
-	cancel()
 	unknown, inDoubt := errors.AsType[*client.UnknownError](err)
+	r.CalledOff = !inDoubt && err != nil && errors.Is(err, ctx.Err())
+	cancel()
+	fenceSent := false
 	for inDoubt && !errors.Is(err, client.ErrTooOld) && sleep(l.ctx, rand.N(retryInterval)>>rand.N(8)) {
 		ctx, cancel := context.WithTimeout(l.ctx, retryTimeout)
 		if once := l.anyEndpoint().once; rand.N(2) == 0 {
 			err = r.perform(client.WithID(ctx, unknown.ID), once.Client)
 			_, inDoubt = errors.AsType[*client.UnknownError](err)
+			r.CalledOff = fenceSent && outcome.IsRefused(err) && status.Code(err) == codes.Aborted
 		} else {
 			r.Revision, err = once.Resolve(ctx, unknown.ID)
 			r.Resolved, inDoubt = err == nil, err != nil
+			r.CalledOff, fenceSent = r.Resolved && r.Revision == 0, true
 		}
 		cancel()
 	}

@@ -127,7 +127,7 @@ type Op struct {
 	Stale      bool  // the Get need not be linearizable
 	Lease      int64 // the key lease that it names, if any
 	TTL        time.Duration
-	Impatient  bool // its client may itself have called it off
+	CalledOff  bool // it failed by its client's own deadline, or own Resolve
 
 	Outcome   Outcome
 	Error     string
