@@ -71,12 +71,6 @@ func (r *Reader) Uvarint() uint64 {
 	return v
 }
 
-// Varint reads what binary.AppendVarint wrote.
-func (r *Reader) Varint() int64 {
-	u := r.Uvarint()
-	return int64(u>>1) ^ -int64(u&1)
-}
-
 // Uint64 reads eight little-endian bytes.
 func (r *Reader) Uint64() uint64 {
 	if b := r.Take(8); b != nil {
