@@ -3,6 +3,8 @@
 Our own tests share our misunderstandings, so `test/compat` runs Kubernetes' and etcd's. Each harness was first made to
 pass against three real etcd processes, and `COMPAT_TARGET=etcd` still does that. Cairn then passed the storage suite,
 the API server's tests (83, as etcd did, in 451 s against 449 s), the robustness checks and the clients at the first try.
+Only the comparison of the JSON gateways failed, on the revision in a replay's header, which differs on purpose
+([44](44-where-watches-differ.md)). Its watch now reaches the newest revision, where the two must agree.
 
 ## A suite can pass without having looked
 
