@@ -31,43 +31,117 @@ func newStretch(record *load.Record, from, to time.Duration) *stretch {
 
 func milliseconds(d time.Duration) float64 { return d.Seconds() * 1000 }
 
-func loadCommand() *cobra.Command {
-	var o options
-	var endpoints []string
-	var duration time.Duration
-	cmd := o.command("load", "Play the workload against servers that are already running", func(ctx context.Context) error {
-		for i := range endpoints {
-			endpoints[i] = strings.TrimPrefix(endpoints[i], "http://")
-		}
-		r := &run{System: "given"}
-		if err := o.withGenerator(ctx, endpoints, func(g *load.Generator, loading time.Duration) error {
-			r.LoadSeconds = loading.Seconds()
-			if err := o.attach(g, g.Fleet.Watches(), g.Fleet.Connections()); err != nil {
-				return err
-			}
-			log.Printf("  measuring %.0f writes a second for %v", o.rate, duration)
-			cores := system.MeterCores(os.Getpid())
-			record, err := g.Run(o.rate, load.For(duration))
-			if err == nil {
-				r.Usage.GeneratorCores = cores()
-				r.Steady = newStretch(record, record.From, record.To)
-			}
-			return err
-		}); err != nil {
-			return err
-		}
-		o.report.Runs = []*run{r}
+// A visit plays the workload against servers that someone else runs, and breaks.
+type visit struct {
+	options
+	endpoints  []string
+	duration   time.Duration
+	rates      []float64
+	takeover   bool
+	generators int64
 
-		var t table
-		t.addf("loading", "%.1f s", r.LoadSeconds)
-		t.addSummary("", r.Steady.Summary)
-		t.addf("longest gap", "%.1f ms between confirmed writes", r.Steady.LongestGap)
-		t.addf("generator's CPU", "%.1f cores", r.Usage.GeneratorCores)
-		t.print()
-		fmt.Printf("headline: p99_ms=%.2f writes_per_second=%.0f\n", r.Steady.LastWatcher.P99, r.Steady.Rate)
+	result run
+	table  table
+}
+
+func loadCommand() *cobra.Command {
+	v := &visit{result: run{System: "given"}}
+	cmd := v.command("load", "Play the workload against servers that are already running", func(ctx context.Context) error {
+		for i := range v.endpoints {
+			v.endpoints[i] = strings.TrimPrefix(v.endpoints[i], "http://")
+		}
+		v.report.Runs = []*run{&v.result}
+		if err := v.withGenerator(ctx, v.endpoints, v.play); err != nil {
+			return err
+		}
+		v.table.print()
+		fmt.Printf("headline: p99_ms=%.2f writes_per_second=%.0f\n", v.result.Steady.LastWatcher.P99, v.result.Steady.Rate)
 		return nil
 	})
-	cmd.Flags().StringSliceVar(&endpoints, "endpoints", []string{"127.0.0.1:2379"}, "the servers, as host:port")
-	cmd.Flags().DurationVar(&duration, "duration", time.Minute, "how long to measure")
+	f := cmd.Flags()
+	f.StringSliceVar(&v.endpoints, "endpoints", []string{"127.0.0.1:2379"}, "the servers, as host:port")
+	f.StringSliceVar(&v.load.WatchEndpoints, "watch-endpoints", nil, "the servers for watchers (default: --endpoints)")
+	f.DurationVar(&v.duration, "duration", time.Minute, "how long to measure each rate")
+	f.Float64SliceVar(&v.rates, "then", nil, "more rates to measure, after --rate")
+	f.BoolVar(&v.takeover, "takeover", false, "at the end, keep up --rate until you have struck the leader, and measure that")
+	f.Int64Var(&v.generators, "generators", 1, "how many generators move in step: each with its own --prefix, all with one new --seed")
 	return cmd
+}
+
+func (v *visit) play(g *load.Generator, loading time.Duration) error {
+	v.result.LoadSeconds = loading.Seconds()
+	v.table.addf("loading", "%.1f s", loading.Seconds())
+	if err := v.meet(g, "loaded"); err != nil {
+		return err
+	}
+	if err := v.attach(g, g.Fleet.Watches(), g.Fleet.Connections()); err != nil {
+		return err
+	}
+	for i, rate := range append([]float64{v.rate}, v.rates...) {
+		if err := v.meet(g, fmt.Sprint("rate", i)); err != nil {
+			return err
+		}
+		if err := v.measure(g, rate); err != nil {
+			return err
+		}
+	}
+	if v.takeover {
+		return v.measureTakeover(g)
+	}
+	return nil
+}
+
+func (v *visit) meet(g *load.Generator, stage string) error {
+	if v.generators <= 1 {
+		return nil
+	}
+	return g.Meet(fmt.Sprint(v.load.Seed, "-", stage), v.generators)
+}
+
+func (v *visit) measure(g *load.Generator, rate float64) error {
+	log.Printf("  measuring %.0f writes a second for %v", rate, v.duration)
+	cores := system.MeterCores(os.Getpid())
+	record, err := g.Run(rate, load.For(v.duration))
+	if err != nil {
+		return err
+	}
+	s, usage := newStretch(record, record.From, record.To), system.Usage{GeneratorCores: cores()}
+	if v.result.Steady == nil {
+		v.result.Steady, v.result.Usage = s, usage
+	}
+	v.result.Ramp = append(v.result.Ramp, rampStep{rate, s.Summary, usage})
+	log.Printf("  offered %.0f, confirmed %.0f a second; last watcher %v", rate, s.Rate, s.LastWatcher)
+	v.addStretch(fmt.Sprintf("at %.0f: ", rate), s)
+	v.table.addf(fmt.Sprintf("at %.0f: generator's CPU", rate), "%.1f cores", usage.GeneratorCores)
+	return nil
+}
+
+// measureTakeover dates the fault by the start of the longest gap between confirmations.
+func (v *visit) measureTakeover(g *load.Generator) error {
+	if err := v.meet(g, "takeover"); err != nil {
+		return err
+	}
+	term := g.Term()
+	record, err := g.Run(v.rate, func(ctx context.Context) error {
+		if err := load.Sleep(ctx, killLeadIn); err != nil {
+			return err
+		}
+		log.Printf("  strike the leader now")
+		if err := g.AwaitTermAfter(term); err != nil {
+			return err
+		}
+		return load.Sleep(ctx, killWindow)
+	})
+	if err != nil {
+		return err
+	}
+	struck, _ := record.LongestSilence()
+	v.result.Kill = newStretch(record, struck, min(struck+killWindow, record.To))
+	v.addStretch("takeover: ", v.result.Kill)
+	return nil
+}
+
+func (v *visit) addStretch(when string, s *stretch) {
+	v.table.addSummary(when, s.Summary)
+	v.table.addf(when+"longest gap", "%.1f ms between confirmed writes", s.LongestGap)
 }

@@ -20,6 +20,7 @@ import (
 // options are what every benchmark takes, and what it builds from them.
 type options struct {
 	scale, rate float64
+	tasks       int
 	warmUp      time.Duration
 	prefix      string
 	jsonPath    string
@@ -35,14 +36,18 @@ func (o *options) command(name, short string, run func(context.Context) error) *
 		if !(o.scale > 0) || !(o.rate >= 0) {
 			return errors.New("--scale and --rate must be positive")
 		}
+		if o.tasks < 1 || o.tasks > workload.Tasks {
+			return fmt.Errorf("--tasks must be from 1 to %d", workload.Tasks)
+		}
 		if o.rate == 0 {
 			o.rate = workload.PeakRate * o.scale
 		}
-		o.load.Fleet, o.report = workload.New(o.prefix, o.scale), newReport()
+		o.load.Fleet, o.report = workload.NewWithTasks(o.prefix, o.scale, o.tasks), newReport()
 		return errors.Join(run(cmd.Context()), o.report.save(o.jsonPath))
 	}}
 	f := cmd.Flags()
 	f.Float64Var(&o.scale, "scale", 1, "size of the fleet; 1 is 600,000 keys, 4 GB and 50,000 watchers")
+	f.IntVar(&o.tasks, "tasks", workload.Tasks, "keys of each machine beside its heartbeat; fewer need less memory")
 	f.Float64Var(&o.rate, "rate", 0, "writes a second (default 3,000 times the scale)")
 	f.Uint64Var(&o.load.Seed, "seed", 1, "fixes which keys are written, and when")
 	f.DurationVar(&o.warmUp, "warm-up", 5*time.Second, "load that is played before anything is measured")

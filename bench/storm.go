@@ -284,7 +284,7 @@ func (s *storm) stampede(ctx context.Context, crowd *load.Audience) (err error) 
 		return err
 	}
 	var watches []workload.Watch
-	for _, machine := range g.Fleet.Machines()[:min(latecomers, g.Fleet.Keys()/workload.KeysPerMachine)] {
+	for _, machine := range g.Fleet.Machines()[:min(latecomers, len(g.Fleet.Machines()))] {
 		watches = append(watches, workload.Watch{Span: machine})
 	}
 	start := max(s.oldest+1, g.Revision()-int64(s.rate*latecomersBehind.Seconds()))

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,8 +40,10 @@ const (
 // Config says what to play, and against whom.
 type Config struct {
 	Endpoints []string // host:port
-	Fleet     *workload.Fleet
-	Seed      uint64
+	// WatchEndpoints serve the watchers, if Endpoints are not to.
+	WatchEndpoints []string
+	Fleet          *workload.Fleet
+	Seed           uint64
 	// AttemptTimeout is how long a write or a read waits before it tries the next endpoint.
 	AttemptTimeout time.Duration
 	// Patience is how long to wait with nothing at all arriving before calling the rest lost.
@@ -80,9 +83,12 @@ func New(ctx context.Context, c Config) (*Generator, error) {
 	if len(c.Endpoints) == 0 {
 		return nil, errors.New("no endpoints")
 	}
+	if len(c.WatchEndpoints) == 0 {
+		c.WatchEndpoints = c.Endpoints
+	}
 	g := &Generator{
 		Config: c, began: time.Now(), ledger: newLedger(c.Fleet), traffic: c.Fleet.Traffic(c.Seed),
-		fanOut: make([]int32, c.Fleet.Keys()/workload.KeysPerMachine+1),
+		fanOut: make([]int32, len(c.Fleet.Machines())+1),
 	}
 	g.ctx, g.fail = context.WithCancelCause(ctx)
 	for i := range connectionsPerEndpoint * len(c.Endpoints) {
@@ -119,6 +125,19 @@ func (g *Generator) Term() int64 { return g.term.Load() }
 // AwaitTermAfter waits until a write is confirmed in a later term than the given one.
 func (g *Generator) AwaitTermAfter(term int64) error {
 	return g.await("takeover never came", func() int64 { return max(0, term+1-g.Term()) })
+}
+
+// Meet waits until that many generators, each with a fleet of its own, have come
+// to the meeting of this name. They meet in the store, so no clocks need agree.
+func (g *Generator) Meet(name string, generators int64) error {
+	place := workload.Span{Prefix: []byte("/bench-meetings/" + name + "/")}
+	arrival := &pb.TxnRequest{Success: []*pb.RequestOp{put(slices.Concat(place.Prefix, g.Fleet.All().Prefix), nil)}}
+	g.check(g.call(pb.KV_Txn_FullMethodName, arrival, new(pb.TxnResponse), g.AttemptTimeout))
+	return g.await("generators never came", func() int64 {
+		present, err := g.list(&pb.RangeRequest{Key: place.Prefix, RangeEnd: place.RangeEnd(), CountOnly: true})
+		g.check(err)
+		return max(0, generators-present.Count)
+	})
 }
 
 func (g *Generator) err() error { return context.Cause(g.ctx) }

@@ -109,14 +109,22 @@ func (r *Record) Timeline(origin, step time.Duration) (timeline []Moment) {
 }
 
 // LongestGap returns the longest time between two confirmations.
-func (r *Record) LongestGap() (gap time.Duration) {
-	var times []int64
+func (r *Record) LongestGap() time.Duration {
+	from, to := r.LongestSilence()
+	return to - from
+}
+
+// LongestSilence returns when the longest gap began and ended.
+func (r *Record) LongestSilence() (from, to time.Duration) {
+	var times []time.Duration
 	for _, w := range r.writes {
-		times = append(times, w.confirmed.Load())
+		times = append(times, time.Duration(w.confirmed.Load()))
 	}
 	slices.Sort(times)
 	for i := 1; i < len(times); i++ {
-		gap = max(gap, time.Duration(times[i]-times[i-1]))
+		if times[i]-times[i-1] > to-from {
+			from, to = times[i-1], times[i]
+		}
 	}
-	return gap
+	return from, to
 }

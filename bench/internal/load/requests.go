@@ -71,7 +71,7 @@ func (g *Generator) retrying(err error, attempt int) {
 }
 
 func (g *Generator) begin(k workload.Key, due time.Duration) *write {
-	watchers := g.fanOut[k/workload.KeysPerMachine]
+	watchers := g.fanOut[g.Fleet.MachineOf(k)]
 	g.unconfirmed.Add(1)
 	if watchers > 0 {
 		g.undelivered.Add(1)

@@ -56,15 +56,15 @@ func (g *Generator) Watch(watches []workload.Watch, connections int) error {
 	a := g.NewAudience(watches, connections, func() int64 { return g.Revision() + 1 })
 	a.timed = true
 	for _, w := range a.watchers {
-		w.eachMachine(func(m workload.Key) { g.fanOut[m]++ })
+		g.eachMachine(w, func(m int) { g.fanOut[m]++ })
 	}
 	a.Join()
 	return g.await("watches were never created", a.uncreated.Load)
 }
 
-func (w *watcher) eachMachine(visit func(workload.Key)) {
-	for k := w.First; k < w.End; k += workload.KeysPerMachine {
-		visit(k / workload.KeysPerMachine)
+func (g *Generator) eachMachine(w *watcher, visit func(int)) {
+	for m := g.Fleet.MachineOf(w.First); m <= g.Fleet.MachineOf(w.End-1); m++ {
+		visit(m)
 	}
 }
 
@@ -99,10 +99,10 @@ func (a *Audience) Join() {
 	for i := range a.links {
 		g.workers.Go(func() {
 			// The step differs between links, so that a dead node's spread over the rest.
-			n := len(g.Endpoints)
+			n := len(g.WatchEndpoints)
 			endpoint, step := i%n, 1+i/n%max(1, n-1)
 			for attempt := 1; g.err() == nil; attempt++ {
-				g.retrying(a.follow(&a.links[i], g.Endpoints[endpoint]), attempt)
+				g.retrying(a.follow(&a.links[i], g.WatchEndpoints[endpoint]), attempt)
 				endpoint, step = (endpoint+step)%n, 1
 			}
 		})
@@ -217,13 +217,13 @@ func (g *Generator) auditWatchers() error {
 		for _, w := range a.watchers {
 			account := &account{watcher: w}
 			accounts = append(accounts, account)
-			w.eachMachine(func(m workload.Key) { byMachine[m] = append(byMachine[m], account) })
+			g.eachMachine(w, func(m int) { byMachine[m] = append(byMachine[m], account) })
 		}
 	}
 	g.mu.Unlock()
 	for id := range g.ledger.count.Load() {
 		w := g.ledger.at(id + 1)
-		for _, account := range byMachine[w.key/workload.KeysPerMachine] {
+		for _, account := range byMachine[g.Fleet.MachineOf(w.key)] {
 			if w.revision.Load() >= account.start {
 				account.owed++
 			}

@@ -23,8 +23,8 @@ const (
 const WriteBytesMean = 4200
 
 const (
-	// KeysPerMachine counts a heartbeat and the tasks.
-	KeysPerMachine        = 50
+	// Tasks is how many a machine has, beside its heartbeat, unless memory is short.
+	Tasks                 = 49
 	machinesPerRack       = 40
 	machinesPerCollection = 30 * machinesPerRack
 
@@ -62,6 +62,7 @@ type Fleet struct {
 	prefix   string
 	scale    float64
 	machines int
+	tasks    int    // of each machine
 	names    []byte // of equal length, end to end: nothing for the collector to scan
 	sizes    []int32
 	bytes    int64
@@ -69,14 +70,18 @@ type Fleet struct {
 }
 
 // New returns the fleet at the given scale, with all its keys under prefix.
-func New(prefix string, scale float64) *Fleet {
-	f := &Fleet{prefix: prefix, scale: scale}
+func New(prefix string, scale float64) *Fleet { return NewWithTasks(prefix, scale, Tasks) }
+
+// NewWithTasks is New with from 1 to Tasks tasks on each machine. Fewer make the
+// data smaller, and leave the values, the watchers and the deliveries as they were.
+func NewWithTasks(prefix string, scale float64, tasks int) *Fleet {
+	f := &Fleet{prefix: prefix, scale: scale, tasks: tasks}
 	f.machines = f.scaled(machines)
 	random := rand.New(rand.NewPCG(1, 1))
 	for m := range f.machines {
 		f.names = append(f.appendMachinePrefix(f.names, m), "health"...)
 		f.sizes = append(f.sizes, heartbeatBytes)
-		for task := 1; task < KeysPerMachine; task++ {
+		for task := 1; task <= tasks; task++ {
 			f.names = fmt.Appendf(f.appendMachinePrefix(f.names, m), "task%02d", task)
 			size := taskBytesMedian * math.Exp(taskBytesSigma*random.NormFloat64())
 			f.sizes = append(f.sizes, int32(min(max(size, taskBytesMin), taskBytesMax)))
@@ -106,7 +111,13 @@ func (f *Fleet) Bytes() int64 { return f.bytes }
 // Connections returns how many connections the watchers share.
 func (f *Fleet) Connections() int { return f.scaled(connections) }
 
-func (f *Fleet) settings() Key { return Key(f.machines * KeysPerMachine) }
+// MachineOf numbers the machine that k belongs to. The settings key counts as one more, the last.
+func (f *Fleet) MachineOf(k Key) int { return int(k) / (1 + f.tasks) }
+
+// heartbeat returns a machine's first key.
+func (f *Fleet) heartbeat(machine int) Key { return Key(machine * (1 + f.tasks)) }
+
+func (f *Fleet) settings() Key { return f.heartbeat(f.machines) }
 
 // Name returns k's name. The caller must not change it.
 func (f *Fleet) Name(k Key) []byte {
@@ -133,7 +144,7 @@ func (f *Fleet) spans(size int, below string) (spans []Span) {
 	for m := 0; m < f.machines; m += size {
 		prefix := f.appendMachinePrefix(nil, m)
 		end := min(m+size, f.machines)
-		spans = append(spans, Span{prefix[:len(prefix)-len(below)], Key(m * KeysPerMachine), Key(end * KeysPerMachine)})
+		spans = append(spans, Span{prefix[:len(prefix)-len(below)], f.heartbeat(m), f.heartbeat(end)})
 	}
 	return spans
 }

@@ -56,7 +56,7 @@ func (t *Traffic) Next() Op {
 	switch n := t.random.IntN(arrivals); {
 	case n < heartbeats:
 		t.beats++
-		return Op{Key(scatter(t.beats, t.fleet.machines) * KeysPerMachine), 1}
+		return Op{t.fleet.heartbeat(scatter(t.beats, t.fleet.machines)), 1}
 	case n < heartbeats+updates:
 		return Op{t.task(), 1}
 	case n < heartbeats+updates+races:
@@ -67,11 +67,11 @@ func (t *Traffic) Next() Op {
 }
 
 func (t *Traffic) task() Key {
-	const each = KeysPerMachine - 1
+	each := t.fleet.tasks
 	tasks := t.fleet.machines * each
 	rank := zipfOffset*math.Pow(1+float64(tasks)/zipfOffset, t.random.Float64()) - zipfOffset
 	task := scatter(int(rank), tasks)
-	return Key(task/each*KeysPerMachine + 1 + task%each)
+	return t.fleet.heartbeat(task/each) + Key(1+task%each)
 }
 
 // scatter permutes the numbers below n, so that neighbours land far apart.
