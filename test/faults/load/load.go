@@ -8,6 +8,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,14 @@ const (
 )
 
 var waitForReady = grpc.WaitForReady(true)
+
+// withTCPKeepalive dials with Go's probes, which come within seconds where gRPC
+// leaves them at two hours. A client that only listens has no other way to learn
+// that a machine lost power. The kernel answers them for a paused node, so unlike
+// gRPC's pings they let requests stay queued there.
+var withTCPKeepalive = grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+})
 
 // A Load is a running set of clients.
 type Load struct {
@@ -130,7 +139,7 @@ func config(addresses ...string) clientv3.Config {
 	prompt.BaseDelay, prompt.MaxDelay = retryInterval, 5*retryInterval
 	return clientv3.Config{
 		Endpoints: addresses, Logger: zap.NewNop(),
-		DialOptions: []grpc.DialOption{grpc.WithConnectParams(grpc.ConnectParams{Backoff: prompt, MinConnectTimeout: requestTimeout})},
+		DialOptions: []grpc.DialOption{withTCPKeepalive, grpc.WithConnectParams(grpc.ConnectParams{Backoff: prompt, MinConnectTimeout: requestTimeout})},
 	}
 }
 

@@ -150,7 +150,7 @@ func (l *Load) replay(e *endpoint) {
 // watchSlowly stops reading now and then. The stock client would read on into
 // its own memory, so this is bare gRPC. A Start of 0 watches from the present.
 func (l *Load) watchSlowly(w *record.Watch) {
-	conn, err := grpc.NewClient(w.Endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()),
+	conn, err := grpc.NewClient(w.Endpoint, withTCPKeepalive, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithInitialWindowSize(slowWindowBytes), grpc.WithInitialConnWindowSize(slowWindowBytes))
 	if err != nil {
 		return
