@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,9 @@ var waitForReady = grpc.WaitForReady(true)
 // that a machine lost power. The kernel answers them for a paused node, so unlike
 // gRPC's pings they let requests stay queued there.
 var withTCPKeepalive = grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+	if path, ok := strings.CutPrefix(address, "unix://"); ok {
+		return new(net.Dialer).DialContext(ctx, "unix", path)
+	}
 	return new(net.Dialer).DialContext(ctx, "tcp", address)
 })
 
