@@ -53,10 +53,11 @@ func (out emitter) bucket(v *view) {
 	h := &v.Head
 	out.gauge("flushed_revision", "The newest revision in the bucket.", float64(h.Tip.Revision))
 	out.gauge("head_timestamp_seconds", "When the newest head that this node has seen was written.", float64(h.Written)/1e3)
+	var snapshot int64
 	if n := len(h.Snapshots); n > 0 {
-		out.gauge("snapshot_revision", "The revision of the newest snapshot.", float64(h.Snapshots[n-1].At.Revision))
-		out.gauge("snapshot_timestamp_seconds", "When that revision was written.", float64(h.Snapshots[n-1].Wall)/1e3)
+		snapshot = h.Snapshots[n-1].At.Revision
 	}
+	out.gauge("snapshot_revision", "The revision of the newest snapshot, or 0.", float64(snapshot))
 }
 
 func (out emitter) store(v *view) {

@@ -1,5 +1,5 @@
-// Package e2e checks, with real processes, that bad input gets a clear error
-// and changes nothing.
+// Package e2e checks, with real processes, what an operator meets: the commands,
+// the HTTP port, and a clear error for bad input, which must change nothing.
 package e2e
 
 import (

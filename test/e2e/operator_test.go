@@ -1,0 +1,164 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/status"
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+)
+
+// cairn runs a command to its end, and returns what it printed.
+func cairn(t *testing.T, args ...string) string {
+	t.Helper()
+	binary, err := cluster.Build()
+	must(t, err)
+	cmd := exec.CommandContext(clustertest.Context(t), binary, args...)
+	cmd.Stderr = os.Stderr
+	output, err := cmd.Output()
+	must(t, err)
+	return string(output)
+}
+
+func awaitStatus(t *testing.T, bucket, what string, wanted func(status.Cluster) bool) (s status.Cluster) {
+	t.Helper()
+	must(t, cluster.Await(clustertest.Context(t), what, func(context.Context) error {
+		printed := cairn(t, "status", "--json", "--bucket", bucket)
+		s = status.Cluster{}
+		if must(t, json.Unmarshal([]byte(printed), &s)); !wanted(s) {
+			return fmt.Errorf("the status is %s", printed)
+		}
+		return nil
+	}))
+	return s
+}
+
+// whole reports whether three nodes answer, vote and have caught up.
+func whole(s status.Cluster) bool {
+	return s.Leader != "" && len(s.Voters) == 3 && !slices.ContainsFunc(s.Nodes, func(n status.Node) bool {
+		return n.Report == nil || n.Report.NotReady != "" || n.Lag == nil
+	})
+}
+
+func requireMatches(t *testing.T, text string, patterns ...string) {
+	t.Helper()
+	for _, pattern := range patterns {
+		if !regexp.MustCompile("(?m)" + pattern).MatchString(text) {
+			t.Errorf("nothing matches %q in:\n%s", pattern, text)
+		}
+	}
+}
+
+func awaitMetric(t *testing.T, n *cluster.Node, pattern string) {
+	t.Helper()
+	must(t, cluster.Await(clustertest.Context(t), pattern, func(ctx context.Context) error {
+		metrics, err := n.Get(ctx, "/metrics")
+		if err == nil && !regexp.MustCompile("(?m)^"+pattern+"$").Match(metrics) {
+			err = fmt.Errorf("the metrics are:\n%s", metrics)
+		}
+		return err
+	}))
+}
+
+func TestStatusWorksUntilAndAfterTheLastNodeIsGone(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Nodes: 3})
+	_, err := clustertest.Client(t, c.Endpoints()...).Put(clustertest.Context(t), "key", "value")
+	must(t, err)
+	s := awaitStatus(t, c.BucketURL(), "a flushed write", func(s status.Cluster) bool { return whole(s) && s.Flushed == 2 })
+	table := func() string { return cairn(t, "status", "--bucket", c.BucketURL()) }
+	requireMatches(t, table(), `^leader +`+s.Leader, `^lease +held by `+s.Leader, `^voters +n0 n1 n2 `, `^`+s.Leader+` +leader +2 +0 `, `^n\d +voter +2 +\d`)
+
+	must(t, c.Nodes()[0].Stop(clustertest.Context(t)))
+	for _, n := range c.Nodes() {
+		n.Kill()
+	}
+	requireMatches(t, table(), `^leader +none`, `^bucket +at revision 2; later writes may be`, `^n0 +stopped`, `^n1 +no answer`, `^n2 +no answer`)
+}
+
+func TestMetricsFollowWritesWatchersAndTheBucketAndShowNoData(t *testing.T) {
+	t.Parallel()
+	const secret = "hunter2"
+	c := clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1, Flags: []string{"--log-level", "debug"}, Env: []string{"AWS_SECRET_ACCESS_KEY=" + secret}})
+	n, client, ctx := c.Nodes()[0], clustertest.Client(t, c.Endpoints()...), clustertest.Context(t)
+	<-client.Watch(ctx, secret, clientv3.WithCreatedNotify())
+	_, err := client.Put(ctx, secret, secret)
+	must(t, err)
+	_, err = client.Get(ctx, secret)
+	must(t, err)
+	for _, metric := range []string{
+		`cairn_role{role="leader"} 1`, `cairn_committed_revision 2`, `cairn_flushed_revision 2`, `cairn_keys 1`, `cairn_watchers 1`,
+		`cairn_write_duration_seconds_count 1`, `cairn_read_duration_seconds_count 1`, `cairn_log_sync_duration_seconds_count [1-9]\d*`,
+		`cairn_bucket_bytes_total{operation="put"} [1-9]\d*`,
+	} {
+		awaitMetric(t, n, metric)
+	}
+	must(t, c.Emulator().Set(ctx, emulator.Settings{FailureRate: 1}))
+	awaitMetric(t, n, `cairn_bucket_errors_total{operation="put"} [1-9]\d+`)
+
+	shown := n.Log()
+	for _, path := range []string{"/", "/metrics", "/status", status.ReportPath} {
+		body, err := n.Get(ctx, path)
+		must(t, err)
+		shown += string(body)
+	}
+	if strings.Contains(shown, secret) {
+		t.Errorf("a key, a value or a credential is shown:\n%s", shown)
+	}
+}
+
+func TestReadinessSaysWhatIsMissing(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Nodes: 3})
+	awaitAnswer := func(n *cluster.Node, want string) {
+		t.Helper()
+		must(t, cluster.Await(clustertest.Context(t), want, func(ctx context.Context) error {
+			if body, err := n.Get(ctx, "/readyz"); err == nil || !strings.Contains(string(body), want) {
+				return fmt.Errorf("/readyz gave %q, %v", body, err)
+			}
+			_, err := n.Get(ctx, "/livez")
+			return err
+		}))
+	}
+	leader, err := c.Leader(clustertest.Context(t))
+	must(t, err)
+	survivor, other := c.Others(leader)[0], c.Others(leader)[1]
+	leader.Pause()
+	other.Pause()
+	awaitAnswer(survivor, "waiting for voters")
+
+	must(t, c.Emulator().Set(clustertest.Context(t), emulator.Settings{FailureRate: 1}))
+	newcomer, err := c.AddNode()
+	must(t, err)
+	awaitAnswer(newcomer, "waiting for the bucket")
+}
+
+func TestProfilesAreServedOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	c := startWithKey(t)
+	profiled, err := c.AddNode("--enable-pprof")
+	must(t, err)
+	must(t, profiled.AwaitReady(clustertest.Context(t)))
+	_, err = profiled.Get(clustertest.Context(t), "/debug/pprof/heap")
+	must(t, err)
+	if _, err := c.Nodes()[0].Get(clustertest.Context(t), "/debug/pprof/heap"); err == nil {
+		t.Error("a node served a profile by default")
+	}
+}
+
+func TestVersionAndCompletion(t *testing.T) {
+	requireMatches(t, cairn(t, "version"), `^cairn \S+ \(etcd API 3\.`)
+	requireMatches(t, cairn(t, "completion", "bash"), `complete .* cairn$`)
+	requireMatches(t, cairn(t, "__complete", "status", "--bu"), `^--bucket\b`)
+}
