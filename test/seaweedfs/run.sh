@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# Runs the bucket's contract suite against SeaweedFS, an S3 server that we did
-# not write. The first run builds it, which takes about ten minutes of CPU.
+# Runs the bucket's contract suite, and failovers under load, against SeaweedFS:
+# an S3 server that we did not write. The first run builds it, which takes about
+# ten minutes of CPU.
 #
-#   test/seaweedfs/run.sh              the contract suite
+#   test/seaweedfs/run.sh              those tests
 #   test/seaweedfs/run.sh COMMAND...   anything else, with the bucket's URL in CAIRN_TEST_BUCKET
 #
 # It listens on loopback, on ports PORT to PORT+3 and 10000 above each.
@@ -50,6 +51,6 @@ until put cairn '' || true; put cairn/ready yes; do
 done
 
 if (($# == 0)); then
-	set -- go test -count=1 -v -run OnARealStore ./internal/bucket/s3
+	set -- go test -count=1 -v -run OnARealStore ./internal/bucket/s3 ./test/e2e
 fi
 "$@"
