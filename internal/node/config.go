@@ -95,14 +95,14 @@ func (c *Config) peerAddress(bound net.Addr) (string, error) {
 	if address == "" {
 		address = bound.String()
 	}
-	host, _, err := net.SplitHostPort(address)
+	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return "", fmt.Errorf("--peer-advertise: %w", err)
 	}
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		return "", fmt.Errorf("other nodes cannot dial %s: give --peer-advertise an address that they can", address)
 	}
-	return address, nil
+	return net.JoinHostPort(host, port), nil // without the brackets that only IPv6 needs
 }
 
 // clientURL returns where clients reach a node that listens for them at bound.

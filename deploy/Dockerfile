@@ -1,0 +1,25 @@
+# From the repository's root:
+#
+#   docker build -f deploy/Dockerfile --build-arg VERSION="$(git describe --always --tags)" -t cairn .
+FROM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY cmd cmd
+COPY client client
+COPY internal internal
+ARG VERSION
+RUN CGO_ENABLED=0 go build -trimpath -o /out/cairn \
+        -ldflags "-X github.com/cairn-kv/cairn/internal/version.release=$VERSION" ./cmd/cairn \
+    && mkdir /out/data
+
+FROM scratch
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /out/cairn /usr/local/bin/cairn
+COPY --from=build --chown=65532:65532 /out/data /var/lib/cairn
+COPY LICENSE /
+USER 65532:65532
+ENV CAIRN_DATA_DIR=/var/lib/cairn
+VOLUME /var/lib/cairn
+EXPOSE 2379 2380 2381
+ENTRYPOINT ["/usr/local/bin/cairn"]

@@ -1,0 +1,125 @@
+# Three nodes. Set the image and the bucket, give the service account access to
+# the bucket, and provide the secret cairn-tls (tls.crt, tls.key, ca.crt), whose
+# certificate must be good for cairn.NAMESPACE.svc and *.cairn.NAMESPACE.svc.
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: cairn
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: cairn
+spec:
+  # Headless, so that a client can hold a connection to each node.
+  clusterIP: None
+  # Ready means "safe to restart the next node". During a failover no node is, yet
+  # all of them hold their clients' requests until there is a leader.
+  publishNotReadyAddresses: true
+  selector: {app.kubernetes.io/name: cairn}
+  ports:
+    - {name: client, port: 2379}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: cairn
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app.kubernetes.io/name: cairn}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: cairn
+spec:
+  replicas: 3
+  serviceName: cairn
+  # After a crash of all nodes, none is ready until the others are running too.
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {app.kubernetes.io/name: cairn}
+  template:
+    metadata:
+      labels: {app.kubernetes.io/name: cairn}
+    spec:
+      serviceAccountName: cairn
+      # Cairn reads its flags from CAIRN_* too, which is how links to this service are named.
+      enableServiceLinks: false
+      # A clean stop takes 25 seconds at worst.
+      terminationGracePeriodSeconds: 40
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 65532
+        seccompProfile: {type: RuntimeDefault}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {app.kubernetes.io/name: cairn}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app.kubernetes.io/name: cairn}
+      containers:
+        - name: cairn
+          image: cairn:latest
+          env:
+            - name: POD_IP
+              valueFrom:
+                fieldRef: {fieldPath: status.podIP}
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+            - name: POD_NAMESPACE
+              valueFrom:
+                fieldRef: {fieldPath: metadata.namespace}
+          args:
+            - serve
+            - --bucket=s3://my-bucket/prod?region=us-east-1
+            - --data-dir=/var/lib/cairn
+            - --client-listen=:2379
+            - --client-advertise=https://$(POD_NAME).cairn.$(POD_NAMESPACE).svc:2379
+            - --peer-listen=:2380
+            - --peer-advertise=[$(POD_IP)]:2380
+            - --http-listen=:2381
+            - --cert-file=/etc/cairn/tls.crt
+            - --key-file=/etc/cairn/tls.key
+            - --trusted-ca-file=/etc/cairn/ca.crt
+            - --client-cert-auth
+            - --log-format=json
+          ports:
+            - {name: client, containerPort: 2379}
+            - {name: peer, containerPort: 2380}
+            - {name: http, containerPort: 2381}
+          livenessProbe:
+            httpGet: {path: /livez, port: http}
+            timeoutSeconds: 5
+          readinessProbe:
+            httpGet: {path: /readyz, port: http}
+            periodSeconds: 2
+          # For 4 GB of live data: see docs/operations.md. A CPU limit would add stalls.
+          resources:
+            requests: {cpu: "4", memory: 12Gi}
+            limits: {memory: 12Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/cairn}
+            - {name: tls, mountPath: /etc/cairn, readOnly: true}
+      volumes:
+        - name: tls
+          secret: {secretName: cairn-tls}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 20Gi}

@@ -1,0 +1,88 @@
+# Alerts for Cairn. Scrape each cluster's --http-listen addresses as a job of its
+# own whose name starts with "cairn". docs/operations.md says what to do at each.
+groups:
+  - name: cairn
+    rules:
+      - alert: CairnWritesStopped
+        expr: max by (job) (cairn_accepting_writes) == 0 or max by (job) (up{job=~"cairn.*"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} takes no writes"
+
+      - alert: CairnBacklogHigh
+        expr: max by (job) (cairn_backlog_bytes / cairn_backlog_limit_bytes) > 0.25
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} writes faster than it flushes; its backlog is at {{ $value | humanizePercentage }} of the limit"
+
+      - alert: CairnDamage
+        # A local log is found damaged at start, before the counter is first scraped.
+        expr: >-
+          increase(cairn_damage_total{where="bucket"}[1h]) > 0
+          or cairn_damage_total > 0 and on (job, instance) time() - process_start_time_seconds < 3600
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found damage ({{ $labels.where }})"
+
+      - alert: CairnVotersMissing
+        # A cluster of one has no voters by design.
+        expr: max by (job) ((cairn_replicas > 1) - cairn_voters and on (job, instance) cairn_role{role="leader"} == 1) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} lacks {{ $value }} of its voters"
+
+      - alert: CairnNodeNotReady
+        expr: cairn_ready == 0 or up{job=~"cairn.*"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready"
+
+      - alert: CairnDiskFailed
+        expr: cairn_disk_failed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its local log"
+
+      - alert: CairnFrequentTakeovers
+        # A node that starts may report an older count, which increase() would take for a reset.
+        expr: max by (job) (cairn_takeovers_total) - max by (job) (cairn_takeovers_total offset 15m) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} changed leader {{ $value }} times in 15 minutes"
+
+      - alert: CairnBucketFailing
+        expr: >-
+          sum by (job, instance) (rate(cairn_bucket_errors_total[5m]))
+          / sum by (job, instance) (rate(cairn_bucket_request_duration_seconds_count[5m])) > 0.1
+        for: 6m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of {{ $labels.instance }}'s requests to the bucket fail"
+
+      - alert: CairnReadOnlyNodeStale
+        expr: time() - cairn_head_timestamp_seconds > 120 and on (job, instance) cairn_role{role="read-only"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} serves a head that is {{ $value | humanizeDuration }} old"
+
+      - alert: CairnSlowWrites
+        expr: >-
+          histogram_quantile(0.99, sum by (job, le) (rate(cairn_write_duration_seconds_bucket[5m]))) > 0.125
+          and on (job) cairn_voters > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "one write in a hundred to {{ $labels.job }} takes over {{ $value | humanizeDuration }}"
+
+      - alert: CairnWatchersLagging
+        expr: cairn_watchers_lagging / cairn_watchers > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the watchers on {{ $labels.instance }} are behind"

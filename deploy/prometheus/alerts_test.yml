@@ -1,0 +1,44 @@
+# promtool test rules deploy/prometheus/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: one node without a leader is not an outage, but all of them are
+    interval: 1m
+    input_series:
+      - {series: 'cairn_accepting_writes{job="cairn", instance="a"}', values: 0x10}
+      - {series: 'cairn_accepting_writes{job="cairn", instance="b"}', values: 1x4 0x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: CairnWritesStopped}
+      - eval_time: 7m
+        alertname: CairnWritesStopped
+        exp_alerts:
+          - {exp_labels: {job: cairn, severity: critical}, exp_annotations: {summary: cairn takes no writes}}
+
+  - name: the leader's count of voters decides, and a cluster of one needs none
+    interval: 1m
+    input_series:
+      - {series: 'cairn_role{job="cairn", instance="a", role="leader"}', values: 1x10}
+      - {series: 'cairn_replicas{job="cairn", instance="a"}', values: 3x10}
+      - {series: 'cairn_voters{job="cairn", instance="a"}', values: 2x10}
+      - {series: 'cairn_replicas{job="cairn", instance="b"}', values: 3x10}
+      - {series: 'cairn_voters{job="cairn", instance="b"}', values: 0x10}
+      - {series: 'cairn_role{job="cairn-solo", instance="c", role="leader"}', values: 1x10}
+      - {series: 'cairn_replicas{job="cairn-solo", instance="c"}', values: 1x10}
+      - {series: 'cairn_voters{job="cairn-solo", instance="c"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: CairnVotersMissing
+        exp_alerts:
+          - {exp_labels: {job: cairn, severity: warning}, exp_annotations: {summary: cairn lacks 1 of its voters}}
+
+  - name: damage that was found before the first scrape alerts, for an hour
+    interval: 1m
+    input_series:
+      - {series: 'cairn_damage_total{job="cairn", instance="a", where="local_log"}', values: 1x90}
+      - {series: 'process_start_time_seconds{job="cairn", instance="a"}', values: 0x90}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: CairnDamage
+        exp_alerts:
+          - exp_labels: {job: cairn, instance: a, where: local_log, severity: critical}
+            exp_annotations: {summary: a found damage (local_log)}
+      - {eval_time: 70m, alertname: CairnDamage}
