@@ -34,7 +34,7 @@ func serveCommand() *cobra.Command {
 			if !cmd.Flags().Changed("restore-period") && cfg.Policy.Retention > 0 {
 				cfg.Policy.RestorePeriod = min(cfg.Policy.RestorePeriod, cfg.Policy.Retention)
 			}
-			options := &slog.HandlerOptions{Level: level}
+			options := &slog.HandlerOptions{Level: level, ReplaceAttr: asText}
 			var handler slog.Handler
 			switch format {
 			case "text":
@@ -58,6 +58,14 @@ func serveCommand() *cobra.Command {
 	flags.StringVar(&format, "log-format", "text", "text or json")
 	flags.BoolVar(&cfg.Profiling, "enable-pprof", false, "serve Go's profiles at /debug/pprof/ on --http-listen")
 	return cmd
+}
+
+// asText has JSON logs name addresses, processes and positions as text logs do.
+func asText(_ []string, a slog.Attr) slog.Attr {
+	if value, ok := a.Value.Any().(fmt.Stringer); ok && a.Value.Kind() == slog.KindAny {
+		return slog.String(a.Key, value.String())
+	}
+	return a
 }
 
 func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
