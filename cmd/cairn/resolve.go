@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,7 +19,7 @@ import (
 )
 
 func resolveCommand() *cobra.Command {
-	config := clientv3.Config{Logger: zap.NewNop()}
+	spec := clientv3.ConfigSpec{Secure: &clientv3.SecureConfig{InsecureTransport: true}, Auth: new(clientv3.AuthConfig)}
 	var timeout time.Duration
 	cmd := &cobra.Command{
 		Use:   "resolve REQUEST-ID",
@@ -28,14 +31,24 @@ func resolveCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 			defer cancel()
-			answer, err := resolve(ctx, config, args[0])
+			spec.Auth.Username, spec.Auth.Password, _ = strings.Cut(cmp.Or(spec.Auth.Username, os.Getenv("ETCDCTL_USER")), ":")
+			config, err := clientv3.NewClientConfig(&spec, zap.NewNop())
+			if err != nil {
+				return err
+			}
+			config.Logger, config.Context = zap.NewNop(), ctx
+			answer, err := resolve(ctx, *config, args[0])
 			if err == nil {
 				_, err = fmt.Fprintln(cmd.OutOrStdout(), answer)
 			}
 			return err
 		},
 	}
-	cmd.Flags().StringSliceVar(&config.Endpoints, "endpoints", []string{"127.0.0.1:2379"}, "client addresses of the cluster's nodes")
+	cmd.Flags().StringSliceVar(&spec.Endpoints, "endpoints", []string{"127.0.0.1:2379"}, "client addresses of the cluster's nodes")
+	cmd.Flags().StringVar(&spec.Secure.Cacert, "cacert", "", "CA of the nodes' certificates")
+	cmd.Flags().StringVar(&spec.Secure.Cert, "cert", "", "certificate to show")
+	cmd.Flags().StringVar(&spec.Secure.Key, "key", "", "key of --cert")
+	cmd.Flags().StringVar(&spec.Auth.Username, "user", "", "NAME:PASSWORD of the user who sent the write (default: $ETCDCTL_USER)")
 	cmd.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "how long to keep trying")
 	return cmd
 }

@@ -96,6 +96,7 @@ func clientSecurityFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.StringVar(&tls.ClientCRLFile, "client-crl-file", "", "list of revoked client certificates")
 	flags.StringVar(&tls.MinVersion, "tls-min-version", "TLS1.2", "TLS1.2 or TLS1.3, for clients")
 	flags.BoolVar(&cfg.API.ClientCertAuth, "client-cert-auth", false, "take a client certificate's common name as its user")
+	flags.IntVar(&cfg.TokenSeconds, "auth-token-ttl", int(etcdapi.DefaultTokenTTL.Seconds()), "`seconds` that a token from this node is good for")
 	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "allow a --client-listen beyond loopback without TLS")
 }
 

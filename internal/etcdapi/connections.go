@@ -27,9 +27,12 @@ const (
 // call on that socket, as its AuthInfo.
 type connection struct {
 	socket  *net.TCPConn
-	tls     *tls.Conn // nil without TLS; set before any call can see it
 	account *quota.Account
 	refusal error // answers every call, if there was no room for the connection
+
+	// These are set before any call can see them.
+	tls  *tls.Conn // nil without TLS
+	user string    // that its certificate names, if that counts
 }
 
 func (*connection) AuthType() string { return "cairn" }

@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -21,7 +22,7 @@ const (
 // LeaseKeepAlive renews together all that a client has asked for since the last
 // answers: one stream may carry thousands of leases, and a commit may be slow.
 func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
-	ctx := stream.Context()
+	ctx := s.rememberCaller(stream.Context())
 	in := &keepAlives{arrived: make(chan struct{}, 1), unanswered: make(chan struct{}, unansweredMax)}
 	go in.receive(stream) // ends with the stream, just after this call
 	for {
@@ -31,7 +32,7 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 			return ctx.Err()
 		}
 		ids, end := in.take()
-		if err := s.keepAlive(stream, ids); err != nil {
+		if err := s.keepAlive(ctx, stream, ids); err != nil {
 			return err
 		}
 		for range ids {
@@ -45,11 +46,24 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 	}
 }
 
-func (s leaseService) keepAlive(stream pb.Lease_LeaseKeepAliveServer, ids []int64) error {
+func (s leaseService) keepAlive(ctx context.Context, stream pb.Lease_LeaseKeepAliveServer, ids []int64) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	if err := s.renew(stream.Context(), ids); err != nil {
+	// The leader gets many callers' renewals as one, so each is checked here, and
+	// against a linearizable state if there is anything to check.
+	_, _, err := s.read(ctx, 0, !s.history.Current().Policy().Enabled(), func(state *store.State, c auth.Caller) auth.Refusal {
+		for _, id := range ids {
+			if refusal := state.PermitLease(c, auth.Write, id); refusal != auth.Allowed {
+				return refusal
+			}
+		}
+		return auth.Allowed
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.renew(ctx, ids); err != nil {
 		return err
 	}
 	// A lease that is alive now was renewed, or granted later still.
@@ -143,7 +157,7 @@ func (s *Server) renew(ctx context.Context, ids []int64) error {
 
 func (s *Server) submitRenewals() {
 	for next := s.renewer.next(); next != nil; next = s.renewer.next() {
-		_, next.err = s.submit(s.running, store.Proposal{Command: store.Command{Kind: store.KindRenew, Leases: next.ids}})
+		_, next.err = s.submit(s.running, store.Proposal{Command: store.Command{Kind: store.KindRenew, Leases: next.ids}, Caller: auth.Node})
 		close(next.done)
 	}
 }

@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/store"
 )
@@ -30,7 +32,7 @@ func (s kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	if err := validateRange(r); err != nil {
 		return nil, err
 	}
-	state, view, err := s.read(ctx, r.Revision, r.Serializable)
+	state, view, err := s.read(ctx, r.Revision, r.Serializable, mayRead(r.Key, r.RangeEnd))
 	if err != nil {
 		return nil, err
 	}
@@ -42,15 +44,19 @@ func (s kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	return response, nil
 }
 
-// read returns the current state, and the keys at revision if that is positive.
-func (s *Server) read(ctx context.Context, revision int64, serializable bool) (*store.State, store.View, error) {
+// read returns a current state that allows the call, and the keys at revision if
+// that is positive.
+func (s *Server) read(ctx context.Context, revision int64, serializable bool, may rule) (*store.State, store.View, error) {
 	// A revision is in the future only if it is the leader's future too.
 	if !serializable || revision > s.history.Current().Revision() {
 		if err := s.sync(ctx); err != nil {
 			return nil, nil, err
 		}
 	}
-	state := s.history.Current()
+	state, _, err := s.authorize(ctx, may)
+	if err != nil {
+		return nil, nil, err
+	}
 	if revision <= 0 {
 		return state, state, nil
 	}
@@ -80,11 +86,11 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 	case store.Filtered(r):
 		return status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
 	}
-	state, view, err := s.read(stream.Context(), r.Revision, r.Serializable)
+	state, view, err := s.read(stream.Context(), r.Revision, r.Serializable, mayRead(r.Key, r.RangeEnd))
 	if err != nil {
 		return err
 	}
-	account, _ := s.connections.accountOf(stream.Context()) // it has been let in
+	account := s.account(stream.Context())
 	send := func(part *pb.RangeResponse) error {
 		message, err := charge(account, &pb.RangeStreamResponse{RangeResponse: part}, r)
 		if err != nil {
@@ -172,7 +178,8 @@ func (s kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 		return nil, err
 	}
 	if proto.Size(r) > s.options.MaxRequestBytes {
-		return nil, rpctypes.ErrGRPCRequestTooLarge
+		_, _, badToken := s.authorize(ctx, anyone) // which etcd finds first
+		return nil, cmp.Or(badToken, rpctypes.ErrGRPCRequestTooLarge)
 	}
 	before := s.history.Current()
 	v, err := s.write(ctx, store.Command{Kind: store.KindTxn, Txn: r})
@@ -192,11 +199,12 @@ func (s kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 
 // query answers a transaction that cannot write, from this node's own state.
 func (s *Server) query(ctx context.Context, r *pb.TxnRequest, serializable bool) (*pb.TxnResponse, error) {
-	state, _, err := s.read(ctx, 0, serializable)
+	command := store.Command{Kind: store.KindTxn, Txn: r}
+	state, _, err := s.read(ctx, 0, serializable, func(state *store.State, c auth.Caller) auth.Refusal { return state.Permit(c, &command) })
 	if err != nil {
 		return nil, err
 	}
-	v, _ := state.Decide(store.Proposal{Command: store.Command{Kind: store.KindTxn, Txn: r}}, state.Stamp())
+	v, _ := state.Decide(store.Proposal{Command: command, Caller: auth.Node}, state.Stamp())
 	if serializable && errors.Is(v.Err(), store.FutureRevision) {
 		return s.query(ctx, r, false)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -25,7 +26,7 @@ func (s leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (
 	if r.ID == 0 {
 		p.Command.Lease = chooseLeaseID(p.ID)
 	}
-	v, err := s.submit(ctx, p)
+	v, err := s.submitFor(ctx, p)
 	if err != nil {
 		return nil, err
 	}
@@ -51,11 +52,19 @@ func (s leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest)
 
 func (s leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
 	// A read-only node has no leader to ask, and answers as of its last entry.
-	v, err := s.submit(ctx, store.Proposal{Command: store.Command{Kind: store.KindClock}})
+	v, err := s.submit(ctx, store.Proposal{Command: store.Command{Kind: store.KindClock}, Caller: auth.Node})
 	if err != nil && !errors.Is(err, errReadOnly) {
 		return nil, err
 	}
-	state := s.history.Current()
+	state, _, err := s.authorize(ctx, func(state *store.State, c auth.Caller) auth.Refusal {
+		if r.Keys {
+			return state.PermitLease(c, auth.Read, r.ID)
+		}
+		return anyUser(state, c)
+	})
+	if err != nil {
+		return nil, err
+	}
 	response := &pb.LeaseTimeToLiveResponse{Header: s.header(state.Revision()), ID: r.ID, TTL: -1}
 	if lease, alive := state.Lease(r.ID); alive {
 		response.GrantedTTL = lease.TTL
@@ -68,10 +77,17 @@ func (s leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLive
 }
 
 func (s leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
-	if err := s.sync(ctx); err != nil {
+	state, _, err := s.read(ctx, 0, false, func(state *store.State, c auth.Caller) auth.Refusal {
+		for lease := range state.Leases() {
+			if refusal := state.PermitLease(c, auth.Read, lease.ID); refusal != auth.Allowed {
+				return refusal
+			}
+		}
+		return anyUser(state, c)
+	})
+	if err != nil {
 		return nil, err
 	}
-	state := s.history.Current()
 	response := &pb.LeaseLeasesResponse{Header: s.header(state.Revision())}
 	for lease := range state.Leases() {
 		response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID})

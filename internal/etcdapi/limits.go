@@ -53,6 +53,12 @@ func (s *Server) openStream(ctx context.Context) (*quota.Account, error) {
 	return account, nil
 }
 
+// account returns the account of a call that has been let in.
+func (s *Server) account(ctx context.Context) *quota.Account {
+	account, _ := s.connections.accountOf(ctx)
+	return account
+}
+
 // meter serves a request with its bytes, and then its response's, charged to account.
 func meter(ctx context.Context, account *quota.Account, request any, handler grpc.UnaryHandler) (any, error) {
 	size := int64(proto.Size(request.(proto.Message)))

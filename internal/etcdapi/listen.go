@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/cairn-kv/cairn/internal/auth"
 )
 
 const (
@@ -18,7 +20,8 @@ const (
 	greetingTimeout = 20 * time.Second
 	// acceptPause is the wait after a failed accept, for want of descriptors say.
 	acceptPause = 50 * time.Millisecond
-	// patrolInterval is how long a closed connection may still count as open.
+	// patrolInterval is how long a closed connection may still count as open, and
+	// an idle watch outlive its permission.
 	patrolInterval = time.Second
 	// complaintInterval is the least time between log lines about connections.
 	complaintInterval = 10 * time.Second
@@ -68,13 +71,17 @@ func (s *Server) Serve(l net.Listener) error {
 }
 
 func (s *Server) patrol() {
-	for {
+	for checked := auth.Initial(); ; {
 		select {
 		case <-time.After(patrolInterval):
 		case <-s.running.Done():
 			return
 		}
 		s.connections.sweep()
+		if state := s.history.Current(); state != nil && state.Policy() != checked {
+			checked = state.Policy()
+			s.checkAllWatches()
+		}
 	}
 }
 
@@ -110,7 +117,11 @@ func (s *Server) greet(c *connection) (http2 bool, err error) {
 	if err = c.tls.HandshakeContext(ctx); err != nil && !errors.Is(err, io.EOF) { // EOF: a probe of the port
 		s.complain(c.socket, err)
 	}
-	return c.tls.ConnectionState().NegotiatedProtocol == "h2", err
+	state := c.tls.ConnectionState()
+	if s.options.ClientCertAuth && len(state.VerifiedChains) > 0 {
+		c.user = state.VerifiedChains[0][0].Subject.CommonName
+	}
+	return state.NegotiatedProtocol == "h2", err
 }
 
 func (s *Server) complain(conn net.Conn, err error) {

@@ -54,7 +54,7 @@ func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 // HashKV hashes the keys that are live at a revision. Nodes agree on the result,
 // but etcd, which hashes its history too, gives another.
 func (s maintenanceService) HashKV(ctx context.Context, r *pb.HashKVRequest) (*pb.HashKVResponse, error) {
-	state, view, err := s.read(ctx, r.Revision, true)
+	state, view, err := s.read(ctx, r.Revision, true, rootOnly)
 	if err != nil {
 		return nil, err
 	}
@@ -106,7 +106,12 @@ func (s maintenanceService) MoveLeader(ctx context.Context, r *pb.MoveLeaderRequ
 	return &pb.MoveLeaderResponse{}, nil
 }
 
-func (s maintenanceService) Alarm(_ context.Context, r *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+func (s maintenanceService) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+	if r.Action != pb.AlarmRequest_GET {
+		if _, _, err := s.authorize(ctx, rootOnly); err != nil {
+			return nil, err
+		}
+	}
 	if r.Action == pb.AlarmRequest_ACTIVATE {
 		return nil, unneeded("there are no alarms to raise: there is no quota, and a damaged node rebuilds itself; alert on /metrics")
 	}
@@ -126,11 +131,11 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	}
 	defer s.snapshotting.Unlock()
 	ctx := stream.Context()
-	if err := s.sync(ctx); err != nil {
+	state, _, err := s.read(ctx, 0, false, rootOnly)
+	if err != nil {
 		return err
 	}
-	state := s.history.Current()
-	err := etcdsnap.Write(ctx, state, s.options.ScratchDir, func(piece []byte, remaining int64) error {
+	err = etcdsnap.Write(ctx, state, s.options.ScratchDir, func(piece []byte, remaining int64) error {
 		return cmp.Or(ctx.Err(), stream.Send(&pb.SnapshotResponse{Header: s.header(state.Revision()), RemainingBytes: uint64(remaining), Blob: piece}))
 	})
 	if err != nil {

@@ -59,6 +59,7 @@ type Options struct {
 	WriteTimeout    time.Duration // after which a write is refused, or its outcome unknown
 	ReadTimeout     time.Duration // that a linearizable read waits for the leader
 	ScratchDir      string        // where a snapshot for etcd is built
+	TokenTTL        time.Duration
 	Limits          quota.Limits
 	TLS             *tls.Config // nil for plain text
 	// ClientCertAuth takes the common name in a client's certificate as its user.
@@ -82,6 +83,8 @@ type Server struct {
 
 	connections connections
 	complaints  rate.Sometimes // keeps strangers from filling the log
+	guards      sync.Map       // the set of each watch stream's *guard
+	passwords   sync.Map       // by user, a digest of the password that last let them in
 
 	snapshotting sync.Mutex // bounds ScratchDir to one copy of the store
 
@@ -97,6 +100,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	o.WriteTimeout = cmp.Or(o.WriteTimeout, DefaultWriteTimeout)
 	o.ReadTimeout = cmp.Or(o.ReadTimeout, DefaultReadTimeout)
 	o.Limits[quota.Connections] = min(cmp.Or(o.Limits[quota.Connections], quota.Defaults[quota.Connections]), connectionsPossible())
+	o.TokenTTL = cmp.Or(o.TokenTTL, DefaultTokenTTL)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{backend: backend, history: h, hub: hub, options: o, health: health.NewServer()}
 	s.running, s.stop = context.WithCancel(context.Background())
@@ -122,6 +126,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	pb.RegisterLeaseServer(s.grpc, leaseService{Server: s})
 	pb.RegisterClusterServer(s.grpc, clusterService{Server: s})
 	pb.RegisterMaintenanceServer(s.grpc, maintenanceService{Server: s})
+	pb.RegisterAuthServer(s.grpc, authService{Server: s})
 	healthpb.RegisterHealthServer(s.grpc, s.health)
 	s.grpc.RegisterService(&outcomeService, s)
 	return s
@@ -217,8 +222,17 @@ func (s *Server) admit(ctx context.Context, method string, leaderless <-chan str
 		return rpctypes.ErrGRPCNoLeader
 	default:
 	}
-	if s.history.Current() == nil && !strings.HasPrefix(method, "/"+healthpb.Health_ServiceDesc.ServiceName) {
-		return s.sync(ctx)
+	if s.history.Current() == nil {
+		if strings.HasPrefix(method, "/"+healthpb.Health_ServiceDesc.ServiceName) {
+			return nil
+		}
+		if err := s.sync(ctx); err != nil {
+			return err
+		}
+	}
+	if s.history.Current().Policy().Enabled() && gate(method) != nil {
+		_, _, err := s.authorize(ctx, gate(method))
+		return err
 	}
 	return nil
 }

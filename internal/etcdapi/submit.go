@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
 )
@@ -47,7 +49,30 @@ func (s *Server) write(ctx context.Context, c store.Command) (store.Verdict, err
 	if err != nil {
 		return store.Verdict{}, err
 	}
-	return s.submit(ctx, p)
+	return s.submitFor(ctx, p)
+}
+
+// submitFor submits p on behalf of the caller. The leader has the last word on
+// whether they may. They are checked here too, since a request with a known id
+// gets its verdict unexamined, and its response is built from the copy at hand.
+func (s *Server) submitFor(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	may := func(state *store.State, c auth.Caller) auth.Refusal { return state.Permit(c, &p.Command) }
+	before, caller, err := s.authorize(ctx, may)
+	if err != nil {
+		return store.Verdict{}, err
+	}
+	p.Caller, p.ID.Owner = caller, caller.Tag()
+	v, err := s.submit(ctx, p)
+	switch after := s.history.Current(); {
+	case after.Policy() == before.Policy():
+	case v.Refusal.Denial() == auth.UserEmpty && !before.Policy().Enabled() && !p.Repeat:
+		return s.submitFor(ctx, p) // this node had not heard that callers need names
+	case v.Refusal.Denial() == auth.Allowed && !p.ID.IsZero():
+		if _, refusal := s.judge(ctx, after, may); refusal != auth.Allowed {
+			return store.Verdict{}, errUnknown // it may have been applied, but is not to be shown
+		}
+	}
+	return v, err
 }
 
 // submit returns the verdict on p, and the error for the client if p failed.
@@ -61,7 +86,7 @@ func (s *Server) submit(ctx context.Context, p store.Proposal) (store.Verdict, e
 	case err == nil && v.Refusal == store.Overloaded && mayBeRepeat(p):
 		return store.Verdict{}, errUnknown // it is no verdict on the request, only on this copy
 	case err == nil:
-		return v, refusalErrors[v.Refusal]
+		return v, cmp.Or(refusalErrors[v.Refusal], v.Refusal.Denial().Err())
 	case errors.Is(err, store.ErrReadOnly) && !p.Repeat:
 		return v, errReadOnly
 	case errors.Is(err, store.ErrRefused) && !mayBeRepeat(p):
@@ -121,9 +146,9 @@ func (s *Server) resolve(ctx context.Context, text string) (*wrapperspb.Int64Val
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "cairn: %v", err)
 	}
-	v, err := s.submit(ctx, store.Proposal{Command: store.Command{Kind: store.KindFence}, ID: id, Repeat: true})
+	v, err := s.submitFor(ctx, store.Proposal{Command: store.Command{Kind: store.KindFence}, ID: id, Repeat: true})
 	switch {
-	case err != nil && (v.Refusal == store.Accepted || v.Refusal == store.TooOld || v.Refusal == store.SinceAhead):
+	case err != nil && (v.Refusal == store.Accepted || v.Refusal == store.TooOld || v.Refusal == store.SinceAhead || v.Refusal.Denial() != auth.Allowed):
 		return nil, err
 	case v.Wrote || v.Succeeded:
 		return wrapperspb.Int64(v.Result()), nil

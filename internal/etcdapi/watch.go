@@ -24,19 +24,29 @@ type watchService struct {
 // Watch goes on sending after the client has closed its side, as etcd does: the
 // JSON gateway depends on that.
 func (s watchService) Watch(conn pb.Watch_WatchServer) error {
-	ctx, cancel := context.WithCancelCause(conn.Context())
+	ctx, cancel := context.WithCancelCause(s.rememberCaller(conn.Context()))
 	defer cancel(nil)
 	stream := s.hub.NewStream()
 	defer stream.Close()
-	stream.Account, _ = s.connections.accountOf(ctx) // it has been let in
-	go func() {                                      // ends with the stream, just after this call
+	stream.Account = s.account(ctx)
+	g := &guard{ctx, cancel, stream}
+	s.guards.Store(g, nil)
+	defer s.guards.Delete(g)
+	go func() { // ends with the stream, just after this call
 		if err := s.receive(ctx, conn, stream); !errors.Is(err, io.EOF) {
 			cancel(err)
 		}
 	}()
 
 	var message splicedResponse // is done with when SendMsg returns
-	err := stream.Send(ctx, func(r *watch.Response) error { return s.send(conn, r, &message) })
+	err := stream.Send(ctx, func(r *watch.Response) error {
+		if r.Range != nil && s.history.Current().Policy().Enabled() {
+			if err := s.checkWatch(ctx, *r.Range); err != nil {
+				return err
+			}
+		}
+		return s.send(conn, r, &message)
+	})
 	if errors.Is(err, context.Canceled) {
 		return rpctypes.ErrGRPCWatchCanceled
 	}
@@ -73,6 +83,9 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 	}
 	if len(r.Key) == 0 {
 		r.Key = []byte{0}
+	}
+	if _, _, err := s.authorize(ctx, mayRead(r.Key, r.RangeEnd)); err != nil {
+		return stream.Refuse(ctx, err)
 	}
 	return stream.Watch(ctx, watch.Request{
 		ID:       r.WatchId,

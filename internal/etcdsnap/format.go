@@ -1,13 +1,16 @@
 // Package etcdsnap reads and writes etcd's snapshot files, which are the way
-// into Cairn and out again. Both carry the live keys with their revisions, and
-// the key leases. Neither carries history. See docs/migration.md.
+// into Cairn and out again. Both carry the live keys with their revisions, the
+// key leases, and the users and roles. Neither carries history. See
+// docs/migration.md.
 //
 // A file is a bbolt database followed by its SHA-256. These buckets matter:
 //
-//	key    revision key -> mvccpb.KeyValue, for each version that is kept
-//	lease  id, 8 bytes big-endian -> protobuf with the id (1) and the TTL (2)
-//	meta   the two compaction marks -> revision key
-//	auth   whether authentication is on
+//	key        revision key -> mvccpb.KeyValue, for each version that is kept
+//	lease      id, 8 bytes big-endian -> protobuf with the id (1) and the TTL (2)
+//	meta       the two compaction marks -> revision key
+//	auth       whether authentication is on, and its revision
+//	authUsers  name -> authpb.User
+//	authRoles  name -> authpb.Role
 //
 // A revision key is the revision, '_', and the change's place within the
 // revision, both 8 bytes big-endian. A deletion has a 't' after them.
@@ -27,10 +30,8 @@ var (
 	keyBucket   = []byte("key")
 	leaseBucket = []byte("lease")
 	metaBucket  = []byte("meta")
-	authBucket  = []byte("auth")
 
 	compactionMarks = [][]byte{[]byte("scheduledCompactRev"), []byte("finishedCompactRev")}
-	authEnabledKey  = []byte("authEnabled")
 )
 
 const (

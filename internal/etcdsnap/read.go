@@ -41,13 +41,14 @@ var ErrNoHash = errors.New("it does not end in a hash: it is cut short, is no sn
 type ReadOptions struct {
 	// AllowNoHash accepts a database that was copied from etcd's data directory.
 	AllowNoHash bool
-	// Logger gets progress, and warnings about what is left behind.
+	// Logger gets progress.
 	Logger *slog.Logger
 }
 
 type reader struct {
 	ReadOptions
 	progress rate.Sometimes
+	fileHash []byte
 	seed     store.Seed
 }
 
@@ -60,6 +61,7 @@ func Read(ctx context.Context, path string, o ReadOptions) (*store.State, error)
 	}
 	// Objects are named after the chain's checksum, so no two files share names.
 	r.seed = store.Seed{Checksum: entry.Checksum(binary.BigEndian.Uint64(hash)), Wall: time.Now().UnixMilli(), Revision: entry.Origin.Revision}
+	r.fileHash = hash
 	if err := r.readDatabase(ctx, path); err != nil {
 		return nil, err
 	}
@@ -115,10 +117,7 @@ func (r *reader) readDatabase(ctx context.Context, path string) (err error) {
 		if keys == nil || leases == nil || meta == nil {
 			return errors.New("it is not etcd's database")
 		}
-		if auth := tx.Bucket(authBucket); auth != nil && bytes.Equal(auth.Get(authEnabledKey), []byte{1}) {
-			r.Logger.Warn("the snapshot has authentication on, but users and roles are not imported: the new cluster starts with it off")
-		}
-		return errors.Join(r.readCompaction(meta), r.readLeases(leases), r.readKeys(ctx, keys))
+		return errors.Join(r.readCompaction(meta), r.readLeases(leases), r.readPolicy(tx), r.readKeys(ctx, keys))
 	})
 }
 

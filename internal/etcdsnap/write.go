@@ -109,7 +109,7 @@ func putAllButKeys(tx *bbolt.Tx, state *store.State) error {
 			return err
 		}
 	}
-	return nil
+	return putPolicy(tx, state.Policy())
 }
 
 type keyWriter struct {

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"regexp"
 	"slices"
@@ -30,6 +31,7 @@ type Config struct {
 	ClientAdvertise string // a URL; by default made from ClientListen
 	ClientTLS       certs.Options
 	InsecureListen  bool // lets clients come from other machines without TLS
+	TokenSeconds    int
 	PeerListen      string
 	PeerAdvertise   string // by default PeerListen
 	HTTPListen      string
@@ -69,6 +71,8 @@ func (c *Config) validate() error {
 		return errors.New("--cache-bytes, --max-txn-ops and --max-request-bytes must not be negative")
 	case c.API.ClientCertAuth && c.ClientTLS.TrustedCAFile == "":
 		return errors.New("--client-cert-auth needs --trusted-ca-file")
+	case c.TokenSeconds < 0 || c.TokenSeconds > math.MaxInt32:
+		return fmt.Errorf("--auth-token-ttl %d: give a number of seconds", c.TokenSeconds)
 	case slices.Min(c.API.Limits[:]) < 0:
 		return errors.New("--max-connections, --max-streams, --max-watches and --max-inflight-bytes must not be negative")
 	case c.API.MaxRequestBytes > store.ChangeBytesMax:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -76,7 +77,7 @@ func (h *holder) Amend(ctx context.Context, a head.Amendment) error {
 }
 
 func (h *holder) Compact(ctx context.Context, revision int64) error {
-	verdict, err := h.m.Submit(ctx, store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: revision}})
+	verdict, err := h.m.Submit(ctx, store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: revision}, Caller: auth.Node})
 	if verdict.Refusal == store.Compacted {
 		return nil // a client got there first
 	}

@@ -5,7 +5,9 @@ package quota
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -44,6 +46,7 @@ func (r Resource) String() string { return words[r].noun }
 type Ledger struct {
 	limits Limits
 	held   [resources]atomic.Int64
+	cores  chan struct{} // a token for each call to Compute that is running
 
 	mu       sync.Mutex // guards accounts, and their references
 	accounts map[string]*Account
@@ -55,6 +58,7 @@ type Account struct {
 	address    string
 	references int
 	held       [resources]atomic.Int64
+	turns      chan struct{} // a token for each that is running, or in line for a core
 }
 
 // NewLedger returns a ledger in which nothing is held.
@@ -62,7 +66,7 @@ func NewLedger(limits Limits) *Ledger {
 	for r := range limits {
 		limits[r] = cmp.Or(limits[r], Defaults[r])
 	}
-	return &Ledger{limits: limits, accounts: map[string]*Account{}}
+	return &Ledger{limits: limits, cores: make(chan struct{}, max(1, runtime.NumCPU()/2)), accounts: map[string]*Account{}}
 }
 
 // Open returns the account of an address. The caller must Close it.
@@ -71,7 +75,7 @@ func (l *Ledger) Open(address string) *Account {
 	defer l.mu.Unlock()
 	a := l.accounts[address]
 	if a == nil {
-		a = &Account{ledger: l, address: address}
+		a = &Account{ledger: l, address: address, turns: make(chan struct{}, cap(l.cores))}
 		l.accounts[address] = a
 	}
 	a.references++
@@ -107,6 +111,20 @@ func (a *Account) Take(r Resource, n int64) error {
 func (a *Account) Force(r Resource, n int64) {
 	a.held[r].Add(n)
 	a.ledger.held[r].Add(n)
+}
+
+// Compute runs f, which keeps a core busy for long. Such work gets half the cores,
+// and a client with much of it waits behind its own before it waits behind others'.
+func (a *Account) Compute(ctx context.Context, f func() error) error {
+	for _, line := range [...]chan struct{}{a.turns, a.ledger.cores} {
+		select {
+		case line <- struct{}{}:
+			defer func() { <-line }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return f()
 }
 
 // Release gives back what was taken.

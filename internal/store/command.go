@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/codec"
 )
 
@@ -22,6 +23,7 @@ const (
 	KindRenew                   // Leases
 	KindClock                   // tell the leader's clock
 	KindFence                   // give the verdict on the proposal's id, or see that there never is another
+	KindAuth                    // Auth
 	kindEnd
 )
 
@@ -33,6 +35,7 @@ type Command struct {
 	Lease    int64
 	TTL      int64 // seconds
 	Leases   []int64
+	Auth     *auth.Change
 }
 
 // Put returns the transaction that makes only this put.
@@ -54,6 +57,9 @@ func (c Command) Idempotent() bool { return c.Kind == KindRenew || c.Kind == Kin
 
 // Size returns a close upper bound on the length of c's encoding.
 func (c Command) Size() int {
+	if c.Kind == KindAuth {
+		return len(c.Append(nil))
+	}
 	return 1 + (4+len(c.Leases))*binary.MaxVarintLen64 + proto.Size(c.Txn)
 }
 
@@ -66,6 +72,9 @@ func (c Command) Append(b []byte) []byte {
 			panic(fmt.Sprintf("store: cannot encode a transaction: %v", err))
 		}
 		return b
+	}
+	if c.Kind == KindAuth {
+		return c.Auth.Append(b)
 	}
 	for _, v := range [...]int64{c.Revision, c.Lease, c.TTL, int64(len(c.Leases))} {
 		b = appendInt(b, v)
@@ -86,6 +95,8 @@ func DecodeCommand(b []byte) (Command, error) {
 		if proto.Unmarshal(r.Take(r.Len()), c.Txn) != nil {
 			r.Fail("bad transaction")
 		}
+	case c.Kind == KindAuth:
+		c.Auth = auth.ReadChange(&r)
 	case KindTxn < c.Kind && c.Kind < kindEnd:
 		c.Revision, c.Lease, c.TTL = readInt(&r), readInt(&r), readInt(&r)
 		for range r.Count() {
@@ -107,10 +118,13 @@ type RequestID struct {
 	// While the store remembers all that it decided since then, it can tell a
 	// request that was never applied from one that it has forgotten.
 	Since int64
+	// Owner is the Tag of the user who sent it. One user's ids mean nothing to
+	// another. Those from when there were no users, which have 0, are everyone's.
+	Owner uint32
 }
 
 // IsZero reports whether id is none.
-func (id RequestID) IsZero() bool { return id == RequestID{} }
+func (id RequestID) IsZero() bool { return id == RequestID{Owner: id.Owner} }
 
 func (id RequestID) append(b []byte) []byte { return appendInt(append(b, id.Nonce[:]...), id.Since) }
 
@@ -126,24 +140,36 @@ type Proposal struct {
 	ID      RequestID
 	// Repeat says that an earlier copy may still be on its way.
 	Repeat bool
+	Caller auth.Caller
 }
 
 // A proposal starts with flags, so that optional parts can be added to it.
-const proposalRepeat = 1
+const (
+	proposalRepeat = 1 << iota
+	proposalHasCaller
+)
 
 // Append appends p's encoding, which runs to the end of whatever contains it.
 func (p Proposal) Append(b []byte) []byte {
-	return p.Command.Append(p.ID.append(append(b, flag(p.Repeat, proposalRepeat))))
+	hasCaller := p.Caller != auth.Caller{}
+	b = p.ID.append(append(b, flag(p.Repeat, proposalRepeat)|flag(hasCaller, proposalHasCaller)))
+	if hasCaller {
+		b = p.Caller.Append(appendInt(b, int64(p.ID.Owner)))
+	}
+	return p.Command.Append(b)
 }
 
 // DecodeProposal decodes what Append wrote. The result does not alias b.
 func DecodeProposal(b []byte) (p Proposal, err error) {
 	r := codec.NewReader(b)
 	flags := r.Byte()
-	if flags&^proposalRepeat != 0 {
+	if flags&^(proposalRepeat|proposalHasCaller) != 0 {
 		r.Fail("unknown flags")
 	}
 	p.Repeat, p.ID = flags&proposalRepeat != 0, readRequestID(&r)
+	if flags&proposalHasCaller != 0 {
+		p.ID.Owner, p.Caller = uint32(readInt(&r)), auth.ReadCaller(&r)
+	}
 	if r.Err() != nil {
 		return Proposal{}, fmt.Errorf("proposal: %w", r.Err())
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
@@ -35,9 +36,9 @@ func (s *entrySize) add(change, previous *entry.KeyValue) bool {
 // one s itself, is committed.
 //
 // A request with an id is carried out at most once, and a remembered one gets
-// its first verdict again. The first copy of a request that changes nothing
-// leaves no trace. A repeat must, or a first copy that arrived after it could
-// contradict its answer.
+// its first verdict again, even if its caller has since lost the right to make
+// it. The first copy of a request that changes nothing leaves no trace. A repeat
+// must, or a first copy that arrived after it could contradict its answer.
 func (s *State) Decide(p Proposal, now entry.Stamp) (Verdict, *entry.Body) {
 	var fx effects
 	if !p.Command.Idempotent() {
@@ -50,9 +51,9 @@ func (s *State) Decide(p Proposal, now entry.Stamp) (Verdict, *entry.Body) {
 		}
 	}
 
-	v, changes := s.evaluate(&p.Command, now, &fx)
+	v, changes := s.evaluate(p.Caller, &p.Command, now, &fx)
 	fences := identified && (p.Repeat || p.Command.Kind == KindFence)
-	if !v.Wrote && !fx.compacts && len(fx.leases) == 0 && !fences {
+	if !v.Wrote && !fx.compacts && len(fx.leases) == 0 && fx.policy == nil && !fences {
 		return v, nil
 	}
 	if identified && !v.Wrote && s.requests.full() {
@@ -82,8 +83,11 @@ func (s *State) recall(id RequestID) (v Verdict, settled bool) {
 }
 
 // evaluate returns c's verdict and changes, and adds its other effects to fx.
-func (s *State) evaluate(c *Command, now entry.Stamp, fx *effects) (v Verdict, changes []entry.KeyValue) {
+func (s *State) evaluate(caller auth.Caller, c *Command, now entry.Stamp, fx *effects) (v Verdict, changes []entry.KeyValue) {
 	v.Revision = s.Revision()
+	if v.Refusal = denial(s.Permit(caller, c)); v.Refusal != Accepted {
+		return v, nil
+	}
 	switch c.Kind {
 	case KindTxn:
 		changes, v.Succeeded, v.Refusal = s.transact(c.Txn)
@@ -99,6 +103,8 @@ func (s *State) evaluate(c *Command, now entry.Stamp, fx *effects) (v Verdict, c
 		v.Clock = now.Clock
 	case KindFence:
 		v.Refusal = Fenced
+	case KindAuth:
+		v.Refusal = s.administer(c.Auth, fx)
 	default:
 		panic("store: a command without a kind")
 	}

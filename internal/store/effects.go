@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
 )
@@ -16,6 +17,7 @@ type effects struct {
 	compactTo int64
 	floor     int64 // 0 if it stays
 	leases    []edit[Lease]
+	policy    *auth.Edit
 }
 
 const (
@@ -24,14 +26,20 @@ const (
 	tagFloor
 	tagLease
 	tagLeaseEnd
+	tagOwnedReceipt
+	tagPolicy
 )
 
 // receiptBytes is room enough for a receipt, unless revisions are vast.
 const receiptBytes = 32
 
 func (fx *effects) append(b []byte) []byte {
-	if !fx.id.IsZero() {
+	switch {
+	case fx.id.IsZero():
+	case fx.id.Owner == 0:
 		b = fx.verdict.Append(fx.id.append(append(b, tagReceipt)))
+	default:
+		b = appendInt(fx.verdict.Append(fx.id.append(append(b, tagOwnedReceipt))), int64(fx.id.Owner))
 	}
 	if fx.compacts {
 		b = appendInt(append(b, tagCompaction), fx.compactTo)
@@ -46,15 +54,26 @@ func (fx *effects) append(b []byte) []byte {
 			b = appendInt(appendInt(appendInt(append(b, tagLease), e.item.ID), e.item.TTL), e.item.Expiry)
 		}
 	}
+	if fx.policy != nil {
+		b = fx.policy.Append(append(b, tagPolicy))
+	}
 	return b
+}
+
+func readReceipt(r *codec.Reader, tag byte) (RequestID, Verdict) {
+	id, v := readRequestID(r), ReadVerdict(r)
+	if tag == tagOwnedReceipt {
+		id.Owner = uint32(readInt(r))
+	}
+	return id, v
 }
 
 func decodeEffects(b []byte) (fx effects, err error) {
 	r := codec.NewReader(b)
 	for r.Len() > 0 {
 		switch tag := r.Byte(); tag {
-		case tagReceipt:
-			fx.id, fx.verdict = readRequestID(&r), ReadVerdict(&r)
+		case tagReceipt, tagOwnedReceipt:
+			fx.id, fx.verdict = readReceipt(&r, tag)
 		case tagCompaction:
 			fx.compacts, fx.compactTo = true, readInt(&r)
 		case tagFloor:
@@ -63,6 +82,8 @@ func decodeEffects(b []byte) (fx effects, err error) {
 			fx.leases = append(fx.leases, edit[Lease]{item: Lease{readInt(&r), readInt(&r), readInt(&r)}})
 		case tagLeaseEnd:
 			fx.leases = append(fx.leases, edit[Lease]{item: Lease{ID: readInt(&r)}, remove: true})
+		case tagPolicy:
+			fx.policy = auth.ReadEdit(&r)
 		default:
 			return effects{}, fmt.Errorf("%w: effect %d", codec.ErrUnknownVersion, tag)
 		}
@@ -73,7 +94,7 @@ func decodeEffects(b []byte) (fx effects, err error) {
 // applyEffects modifies s, which nobody else has seen yet.
 func (s *State) applyEffects(fx *effects) {
 	if !fx.id.IsZero() {
-		s.requests.add(newReceipt(fx.id.Nonce, fx.verdict, s.stamp.Clock))
+		s.requests.add(newReceipt(fx.id, fx.verdict, s.stamp.Clock))
 	}
 	if fx.compacts {
 		s.compacted = fx.compactTo
@@ -81,15 +102,18 @@ func (s *State) applyEffects(fx *effects) {
 	if fx.floor != 0 {
 		s.requests.raiseFloor(fx.floor)
 	}
+	if fx.policy != nil {
+		s.policy = s.policy.Apply(fx.policy)
+	}
 	s.leases.apply(fx.leases)
 }
 
 // Receipt returns the request that e recorded, if any, and the verdict on it.
 func Receipt(e *entry.Entry) (RequestID, Verdict, bool) {
-	r := codec.NewReader(e.Effects)
-	if r.Len() == 0 || r.Byte() != tagReceipt {
+	if len(e.Effects) == 0 || e.Effects[0] != tagReceipt && e.Effects[0] != tagOwnedReceipt {
 		return RequestID{}, Verdict{}, false
 	}
-	id, v := readRequestID(&r), ReadVerdict(&r)
+	r := codec.NewReader(e.Effects)
+	id, v := readReceipt(&r, r.Byte())
 	return id, v, r.Err() == nil
 }

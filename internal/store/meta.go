@@ -6,12 +6,13 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
 // metaVersion numbers the format in docs/formats/store-meta.md.
-const metaVersion = 1
+const metaVersion = 2
 
 // AppendMeta appends all of s but its keys. Equal states give equal bytes.
 func (s *State) AppendMeta(b []byte) []byte {
@@ -24,6 +25,7 @@ func (s *State) AppendMeta(b []byte) []byte {
 		v := r.verdict()
 		v.Revision -= last.revision
 		b = appendInt(v.Append(append(b, r.nonce[:]...)), r.clock-last.clock)
+		b = appendInt(b, int64(r.owner))
 		last = *r
 	}
 
@@ -31,6 +33,9 @@ func (s *State) AppendMeta(b []byte) []byte {
 	fx := effects{compacts: s.compacted != neverCompacted, compactTo: s.compacted, floor: s.requests.floor}
 	for l := range s.Leases() {
 		fx.leases = append(fx.leases, edit[Lease]{item: l})
+	}
+	if s.policy != auth.Initial() {
+		fx.policy = s.policy.Whole()
 	}
 	return fx.append(b)
 }
@@ -50,7 +55,8 @@ func Load(meta []byte, parts [][]*entry.KeyValue) (*State, error) {
 
 func decodeMeta(meta []byte) (*State, error) {
 	r := codec.NewReader(meta)
-	if version := r.Byte(); r.Err() == nil && version != metaVersion {
+	version := r.Byte()
+	if r.Err() == nil && (version < 1 || version > metaVersion) {
 		return nil, fmt.Errorf("%w: %d", codec.ErrUnknownVersion, version)
 	}
 	s := Empty()
@@ -59,11 +65,14 @@ func decodeMeta(meta []byte) (*State, error) {
 	s.epochBegan = readInt(&r)
 	var last receipt
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		var nonce [16]byte
-		copy(nonce[:], r.Take(len(nonce)))
+		var id RequestID
+		copy(id.Nonce[:], r.Take(len(id.Nonce)))
 		v := ReadVerdict(&r)
 		v.Revision += last.revision
-		last = newReceipt(nonce, v, last.clock+readInt(&r))
+		last = newReceipt(id, v, last.clock+readInt(&r))
+		if version > 1 {
+			last.owner = uint32(readInt(&r))
+		}
 		s.requests.add(last)
 	}
 	if r.Err() != nil {

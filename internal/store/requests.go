@@ -26,13 +26,18 @@ type receipt struct {
 	nonce     [16]byte
 	revision  int64
 	clock     int64
+	owner     uint32
 	wrote     bool
 	succeeded bool
 	refusal   Refusal
 }
 
-func newReceipt(nonce [16]byte, v Verdict, clock int64) receipt {
-	return receipt{nonce, v.Revision, clock, v.Wrote, v.Succeeded, v.Refusal}
+func newReceipt(id RequestID, v Verdict, clock int64) receipt {
+	return receipt{id.Nonce, v.Revision, clock, id.Owner, v.Wrote, v.Succeeded, v.Refusal}
+}
+
+func (r *receipt) isFor(id RequestID) bool {
+	return r.nonce == id.Nonce && r.revision >= id.Since && (r.owner == id.Owner || r.owner == 0 || id.Owner == 0)
 }
 
 func (r *receipt) verdict() Verdict {
@@ -89,7 +94,7 @@ func (r run) find(id RequestID, hash uint64) *receipt {
 		if i < 0 {
 			return nil
 		}
-		if r.from <= i && i < r.to && r.receipts[i].nonce == id.Nonce && r.receipts[i].revision >= id.Since {
+		if r.from <= i && i < r.to && r.receipts[i].isFor(id) {
 			return &r.receipts[i]
 		}
 	}

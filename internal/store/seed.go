@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
@@ -11,6 +12,7 @@ type Seed struct {
 	Revision int64
 	Keys     []*entry.KeyValue // the live ones, in any order
 	Leases   []Lease           // of which Expiry is ignored
+	Policy   *auth.Edit        // nil if there are no users or roles
 	// Checksum starts the chain, and Wall is the time, of a first entry that
 	// stands for all that happened there.
 	Checksum entry.Checksum
@@ -23,7 +25,7 @@ func (seed *Seed) State() (*State, error) {
 	s := Empty()
 	s.position = entry.Position{Epoch: 1, Index: 1, Revision: seed.Revision, Checksum: seed.Checksum}
 	s.stamp = entry.Stamp{Wall: seed.Wall}
-	fx := effects{compacts: true, compactTo: seed.Revision}
+	fx := effects{compacts: true, compactTo: seed.Revision, policy: seed.Policy}
 	for _, l := range seed.Leases {
 		fx.leases = append(fx.leases, edit[Lease]{item: leaseFrom(s.stamp, l.ID, max(l.TTL, LeaseTTLMin))})
 	}

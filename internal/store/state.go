@@ -1,5 +1,5 @@
 // Package store is the replicated state: keys and their revisions, key leases,
-// the compaction point and the requests that are remembered by id.
+// the compaction point, the requests that are remembered by id, and the users.
 //
 // A write has three steps. The leader turns a Command into a Verdict and the
 // body of an entry (Decide). Every node applies the entry (Apply). The node that
@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
@@ -37,6 +38,7 @@ type State struct {
 	bytes      int64
 	leases     leaseTable
 	requests   requestTable
+	policy     *auth.Policy
 }
 
 // neverCompacted is below 0 because etcd accepts one compaction at revision 0.
@@ -44,7 +46,7 @@ const neverCompacted = -1
 
 // Empty returns the state before the first entry.
 func Empty() *State {
-	return &State{position: entry.Origin, compacted: neverCompacted}
+	return &State{position: entry.Origin, compacted: neverCompacted, policy: auth.Initial()}
 }
 
 // Position returns the position of the last entry applied.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/codec"
 )
 
@@ -35,7 +36,19 @@ const (
 	Fenced
 	TooOld
 	SinceAhead
+	// The rest are package auth's, in its order.
+	refusalEnd = SinceAhead + Refusal(auth.Refusals)
 )
+
+func denial(r auth.Refusal) Refusal {
+	if r == auth.Allowed {
+		return Accepted
+	}
+	return SinceAhead + Refusal(r)
+}
+
+// Denial returns the refusal of package auth that r stands for, if any.
+func (r Refusal) Denial() auth.Refusal { return auth.Refusal(max(r, SinceAhead) - SinceAhead) }
 
 var refusalTexts = [...]string{
 	Accepted:         "accepted",
@@ -52,7 +65,12 @@ var refusalTexts = [...]string{
 	SinceAhead:       "the request's id names a revision that the cluster has not reached",
 }
 
-func (r Refusal) Error() string { return refusalTexts[r] }
+func (r Refusal) Error() string {
+	if err := r.Denial().Err(); err != nil {
+		return err.Error()
+	}
+	return refusalTexts[r]
+}
 
 // A Verdict is the leader's decision on a command. With the keys at Revision it
 // determines the whole response.
@@ -110,7 +128,7 @@ func ReadVerdict(r *codec.Reader) Verdict {
 	if flags&verdictHasClock != 0 {
 		v.Clock = readInt(r)
 	}
-	if int(v.Refusal) >= len(refusalTexts) {
+	if v.Refusal >= refusalEnd {
 		r.Fail("unknown refusal")
 		return Verdict{}
 	}

@@ -3,6 +3,8 @@ package watch
 import (
 	"context"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/entry"
 )
 
 // A Response is etcd's WatchResponse, less what the transport adds. One that has
@@ -12,6 +14,8 @@ type Response struct {
 	Revision int64
 	// Events are all that the watch gets of one or more revisions.
 	Events []Event
+	// Range is the watch's, if there are events.
+	Range *entry.KeyRange
 	// MayFragment says that the watch asked for large responses in parts.
 	MayFragment       bool
 	Created, Canceled bool
@@ -138,7 +142,7 @@ func (s *Stream) queueEvents(w *watcher, revision int64, events []Event, share s
 	}
 	if w.last < s.open || s.queue[w.last-s.first].bytes+size > s.hub.options.StreamBytes/4 {
 		w.last = s.first + uint64(len(s.queue))
-		s.queue = append(s.queue, Response{ID: w.ID, MayFragment: w.Fragment})
+		s.queue = append(s.queue, Response{ID: w.ID, Range: &w.Range, MayFragment: w.Fragment})
 	}
 	r := &s.queue[w.last-s.first]
 	r.Revision, r.Events = revision, append(r.Events, events...)

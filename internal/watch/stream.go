@@ -175,6 +175,18 @@ func (s *Stream) RequestProgress(ctx context.Context) error {
 	return err
 }
 
+// Ranges returns the keys of the watches that have not ended.
+func (s *Stream) Ranges() (ranges []entry.KeyRange) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, w := range s.watchers {
+		if !w.ended.Load() {
+			ranges = append(ranges, w.Range)
+		}
+	}
+	return ranges
+}
+
 // request calls answer under the stream's lock, once there is room for a response.
 func (s *Stream) request(ctx context.Context, answer func(now *store.State)) error {
 	ready := s.hub.started

@@ -51,28 +51,38 @@ func TestCairnAnswersAsEtcdDoes(t *testing.T) {
 	for i, configuration := range configurations {
 		t.Run(configuration.name, func(t *testing.T) {
 			t.Parallel()
-			limit := []string{"--max-txn-ops", fmt.Sprint(txnOpsMax)}
-			etcd := target.StartEtcd(t, 1, append(limit, "--unsafe-no-fsync")...)
-			cairn := target.StartCairn(t, append(limit, strings.Fields(configuration.flags)...)...)
-			defer describeBucket(t, cairn)
-			r := &run{
-				generator: generator{Rand: rand.New(rand.NewPCG(*seed, uint64(i))), revision: 1},
-				t:         t, etcd: dial(t, etcd.Endpoints())[0], cairn: dial(t, cairn.Endpoints()),
-				changesAKeyTwice: map[int64]bool{}, outcomes: map[string]int{},
-			}
-			for life := range restarts + 1 {
-				if life > 0 {
-					cairn.RestartFromBucket()
-				}
-				for r.sent < *requests*(life+1)/(restarts+1) {
-					r.round()
-				}
-			}
-			t.Logf("%d requests and %d events agreed, up to revision %d", r.sent, r.events, r.revision)
-			for _, outcome := range slices.Sorted(maps.Keys(r.outcomes)) {
-				t.Logf("%6d %s", r.outcomes[outcome], outcome)
-			}
+			r := start(t, rand.NewPCG(*seed, uint64(i)), configuration.flags)
+			r.live(*requests, r.round)
 		})
+	}
+}
+
+// start starts both servers with the shared flags, and Cairn with its own too.
+func start(t *testing.T, source rand.Source, own string, shared ...string) *run {
+	shared = append(shared, "--max-txn-ops", fmt.Sprint(txnOpsMax))
+	etcd := target.StartEtcd(t, 1, append(shared, "--unsafe-no-fsync")...)
+	cairn := target.StartCairn(t, append(shared, strings.Fields(own)...)...)
+	return &run{
+		generator: generator{Rand: rand.New(source), revision: 1},
+		t:         t, cluster: cairn, etcd: dial(t, etcd.Endpoints())[0], cairn: dial(t, cairn.Endpoints()),
+		changesAKeyTwice: map[int64]bool{}, outcomes: map[string]int{},
+	}
+}
+
+// live takes steps until it has sent so many requests, with the restarts between.
+func (r *run) live(requests int, step func()) {
+	defer describeBucket(r.t, r.cluster)
+	for life := range restarts + 1 {
+		if life > 0 {
+			r.cluster.RestartFromBucket()
+		}
+		for r.sent < requests*(life+1)/(restarts+1) {
+			step()
+		}
+	}
+	r.t.Logf("%d requests and %d events agreed, up to revision %d", r.sent, r.events, r.revision)
+	for _, outcome := range slices.Sorted(maps.Keys(r.outcomes)) {
+		r.t.Logf("%6d %s", r.outcomes[outcome], outcome)
 	}
 }
 
@@ -101,9 +111,11 @@ func dial(t *testing.T, urls []string) (conns []*grpc.ClientConn) {
 // A run sends requests one at a time, each to etcd and to some node of Cairn.
 type run struct {
 	generator
-	t     *testing.T
-	etcd  *grpc.ClientConn
-	cairn []*grpc.ClientConn
+	t       *testing.T
+	etcd    *grpc.ClientConn
+	cairn   []*grpc.ClientConn
+	cluster *target.Cairn
+	as      tokens
 	// current is a node of Cairn that is known to have every write, and so the
 	// only one that must get a serializable read right.
 	current          int
@@ -180,8 +192,8 @@ func (r *run) callAt(node int, request proto.Message, method rpc) bool {
 	var want proto.Message
 	var wantErr error
 	var asking sync.WaitGroup
-	asking.Go(func() { want, wantErr = method(ctx, r.etcd, request) })
-	got, gotErr := method(ctx, r.cairn[node], request)
+	asking.Go(func() { want, wantErr = method(withToken(ctx, r.as.etcd), r.etcd, request) })
+	got, gotErr := method(withToken(ctx, r.as.cairn), r.cairn[node], request)
 	asking.Wait()
 
 	r.sent++

@@ -26,6 +26,7 @@ type generator struct {
 	*rand.Rand
 	revision, compacted int64
 	deleting            bool // the transaction being drawn has a delete so far
+	upright             bool // draw no range that ends before it starts
 }
 
 func (g *generator) oneIn(n int) bool { return g.IntN(n) == 0 }
@@ -61,7 +62,10 @@ func (g *generator) span(wide int) (key, end []byte) {
 	case 2, 3:
 		return []byte{prefix, '/'}, []byte{prefix, '/' + 1}
 	}
-	return key, g.key()
+	if end = g.key(); g.upright && len(end) > 0 && bytes.Compare(key, end) > 0 {
+		return end, key
+	}
+	return key, end
 }
 
 func (g *generator) value() []byte {

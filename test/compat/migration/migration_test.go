@@ -38,11 +38,11 @@ func save(t *testing.T, c *clientv3.Client, flags ...string) (file string) {
 	return file
 }
 
-func intoCairn(t *testing.T, file string) (_ *clientv3.Client, said string) {
+func intoCairn(t *testing.T, file string) *clientv3.Client {
 	c := clustertest.Start(t, cluster.Config{})
 	cairn, err := cluster.Build()
 	require.NoError(t, err)
-	said = mustRun(t, cairn, "import", file, "--bucket", c.BucketURL())
+	mustRun(t, cairn, "import", file, "--bucket", c.BucketURL())
 	again, err := run(t, cairn, "import", file, "--bucket", c.BucketURL())
 	require.Error(t, err)
 	require.Contains(t, again, "already holds a cluster")
@@ -52,7 +52,7 @@ func intoCairn(t *testing.T, file string) (_ *clientv3.Client, said string) {
 	}
 	require.NoError(t, c.AwaitReady(clustertest.Context(t)))
 	mustRun(t, cairn, "verify", "--bucket", c.BucketURL())
-	return clustertest.Client(t, c.Endpoints()[0]), said
+	return clustertest.Client(t, c.Endpoints()[0])
 }
 
 func intoEtcd(t *testing.T, file string, flags ...string) *clientv3.Client {
@@ -126,7 +126,7 @@ func TestTheRoundTripKeepsKeysRevisionsAndLeases(t *testing.T) {
 	require.NoError(t, err)
 	revision := churn(t, etcd)
 
-	cairn, _ := intoCairn(t, save(t, etcd))
+	cairn := intoCairn(t, save(t, etcd))
 	require.Equal(t, contents(t, etcd), contents(t, cairn))
 	requireWatchesGoOn(t, cairn, revision, revision)
 	revision = churn(t, cairn)
@@ -142,17 +142,36 @@ func TestABumpedRevisionIsKept(t *testing.T) {
 	etcd := startEtcd(t)
 	churn(t, etcd)
 	bumped := intoEtcd(t, save(t, etcd), "--bump-revision", "1000000", "--mark-compacted")
-	cairn, _ := intoCairn(t, save(t, bumped))
+	cairn := intoCairn(t, save(t, bumped))
 	require.Equal(t, contents(t, bumped), contents(t, cairn))
 }
 
-func TestImportWarnsThatUsersAreLeftBehind(t *testing.T) {
+func TestTheRoundTripKeepsUsersAndRoles(t *testing.T) {
 	t.Parallel()
-	etcd := startEtcd(t)
-	for _, args := range []string{"user add root:secret", "user grant-role root root", "auth enable"} {
-		mustRun(t, target.EtcdTool(t, "etcdctl"), append(strings.Fields(args), "--endpoints", etcd.Endpoints()[0])...)
+	etcdctl := func(c *clientv3.Client, args string) string {
+		said, err := run(t, target.EtcdTool(t, "etcdctl"), append(strings.Fields(args), "--endpoints", c.Endpoints()[0])...)
+		return fmt.Sprint(err, said[max(0, strings.Index(said, "Error:")):])
 	}
-	cairn, said := intoCairn(t, save(t, etcd, "--user", "root:secret"))
-	require.Contains(t, said, "users and roles are not imported")
-	require.Equal(t, map[string]string{"revision": "1"}, contents(t, intoEtcd(t, save(t, cairn))))
+	answers := func(c *clientv3.Client) (all []string) {
+		for _, args := range []string{
+			"get /a/key", "--user alice:wrong get /a/key", "--user alice:hers put /a/key value", "--user alice:hers put /b/key value",
+			"--user root:secret auth status", "--user root:secret user list", "--user root:secret user get alice --detail",
+		} {
+			all = append(all, etcdctl(c, args))
+		}
+		return all
+	}
+	etcd := startEtcd(t)
+	for _, args := range []string{
+		"user add root:secret", "user grant-role root root", "user add alice:hers", "user add machine --no-password",
+		"role add a", "role grant-permission a --prefix readwrite /a/", "user grant-role alice a", "auth enable",
+	} {
+		require.Contains(t, etcdctl(etcd, args), "<nil>")
+	}
+	want := answers(etcd)
+	require.Contains(t, want[3], "permission denied")
+	cairn := intoCairn(t, save(t, etcd, "--user", "root:secret"))
+	require.Equal(t, want, answers(cairn))
+	file := save(t, cairn, "--user", "root:secret")
+	require.Equal(t, want, answers(intoEtcd(t, file)))
 }

@@ -2,6 +2,7 @@ package target
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
@@ -113,7 +115,7 @@ func (n *etcdNode) await(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err := n.client.Get(ctx, "ready")
-		return err == nil
+		return err == nil || errors.Is(err, rpctypes.ErrUserEmpty)
 	}, clustertest.Patience, 10*time.Millisecond, "etcd at %s never served", n.url)
 }
 

@@ -1,0 +1,113 @@
+package etcdapi
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/cairn-kv/cairn/internal/auth"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// A rule says whether a state allows a caller something. It is asked only while
+// authentication is on.
+type rule func(*store.State, auth.Caller) auth.Refusal
+
+func anyone(*store.State, auth.Caller) auth.Refusal { return auth.Allowed }
+
+func anyUser(s *store.State, c auth.Caller) auth.Refusal { return s.Policy().MayEnter(c) }
+
+func rootOnly(s *store.State, c auth.Caller) auth.Refusal { return s.Policy().MayAdminister(c) }
+
+func mayRead(key, rangeEnd []byte) rule {
+	return func(s *store.State, c auth.Caller) auth.Refusal {
+		return s.Policy().May(c, auth.Read, entry.RangeOf(key, rangeEnd))
+	}
+}
+
+// gate returns the rule that a call must pass before its handler runs, or nil if
+// the handler applies its own. A method that is not named here takes root.
+func gate(method string) rule {
+	switch method {
+	case pb.KV_Range_FullMethodName, pb.KV_RangeStream_FullMethodName, pb.KV_Put_FullMethodName,
+		pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.Watch_Watch_FullMethodName,
+		pb.Lease_LeaseKeepAlive_FullMethodName, pb.Auth_Authenticate_FullMethodName, pb.Auth_AuthStatus_FullMethodName,
+		pb.Auth_UserGet_FullMethodName, pb.Auth_RoleGet_FullMethodName,
+		healthpb.Health_Check_FullMethodName, healthpb.Health_Watch_FullMethodName, healthpb.Health_List_FullMethodName:
+		return nil
+	case pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName, pb.Lease_LeaseTimeToLive_FullMethodName,
+		pb.Lease_LeaseLeases_FullMethodName, pb.Cluster_MemberList_FullMethodName, pb.Maintenance_Status_FullMethodName,
+		pb.Maintenance_Alarm_FullMethodName, outcome.ResolvePath:
+		return anyUser
+	}
+	return rootOnly
+}
+
+// authorize returns a current state that allows the call, and who made it. A node
+// that lags may not have heard of a user or a grant, so it catches up before it refuses.
+func (s *Server) authorize(ctx context.Context, may rule) (*store.State, auth.Caller, error) {
+	state := s.history.Current()
+	caller, refusal := s.judge(ctx, state, may)
+	if refusal != auth.Allowed {
+		if err := s.sync(ctx); err != nil {
+			return nil, auth.Caller{}, err
+		}
+		state = s.history.Current()
+		caller, refusal = s.judge(ctx, state, may)
+	}
+	return state, caller, refusal.Err()
+}
+
+func (s *Server) judge(ctx context.Context, state *store.State, may rule) (auth.Caller, auth.Refusal) {
+	if !state.Policy().Enabled() {
+		return auth.Caller{}, auth.Allowed
+	}
+	caller, refusal := s.identify(ctx, state.Policy())
+	if refusal != auth.Allowed {
+		return caller, refusal
+	}
+	return caller, may(state, caller)
+}
+
+// identify goes by a call's token, or else by its connection's certificate. As
+// with etcd, a certificate counts for nothing at the gateway.
+func (s *Server) identify(ctx context.Context, policy *auth.Policy) (caller auth.Caller, refusal auth.Refusal) {
+	stream, isStream := ctx.Value(streamCallerKey{}).(*streamCaller)
+	if isStream && stream.Load() != nil {
+		return *stream.Load(), auth.Allowed
+	}
+	tokens := metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)
+	if len(tokens) == 0 {
+		tokens = metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameSwagger)
+	}
+	if len(tokens) > 0 {
+		caller, refusal = policy.Bearer(strings.TrimPrefix(tokens[0], "Bearer "), time.Now())
+	} else if c := connectionOf(ctx); c != nil {
+		caller.Name = c.user
+	}
+	if isStream && refusal == auth.Allowed {
+		known := caller
+		stream.Store(&known)
+	}
+	return caller, refusal
+}
+
+// A streamCaller remembers who opened a stream, which outlives its token's expiry.
+type streamCaller = atomic.Pointer[auth.Caller]
+
+type streamCallerKey struct{}
+
+// rememberCaller returns the context for a long-lived stream.
+func (s *Server) rememberCaller(ctx context.Context) context.Context {
+	ctx = context.WithValue(ctx, streamCallerKey{}, new(streamCaller))
+	s.judge(ctx, s.history.Current(), anyone)
+	return ctx
+}

@@ -1,0 +1,49 @@
+package etcdapi
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/auth"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/watch"
+)
+
+// A guard ends a watch stream once any of its watches is no longer permitted.
+// Events are checked as they are sent, so none from after a revocation gets out,
+// and the patrol looks at the watches that have none.
+//
+// The whole stream ends, as Unavailable. Clients then resume it, as after a
+// failover and with a new token, and the watch at fault is refused with its
+// reason. etcd's Go client would hide why a single watch was canceled.
+type guard struct {
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	stream *watch.Stream
+}
+
+// checkWatch returns the error that ends a stream that may not watch these keys.
+func (s *Server) checkWatch(ctx context.Context, keys entry.KeyRange) error {
+	_, refusal := s.judge(ctx, s.history.Current(), func(state *store.State, c auth.Caller) auth.Refusal {
+		return state.Policy().May(c, auth.Read, keys)
+	})
+	if refusal == auth.Allowed {
+		return nil
+	}
+	return status.Error(codes.Unavailable, "cairn: a watch on this stream is no longer permitted: "+status.Convert(refusal.Err()).Message())
+}
+
+func (s *Server) checkAllWatches() {
+	for g := range s.guards.Range {
+		g := g.(*guard)
+		for _, keys := range g.stream.Ranges() {
+			if err := s.checkWatch(g.ctx, keys); err != nil {
+				g.end(err)
+				break
+			}
+		}
+	}
+}
