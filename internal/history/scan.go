@@ -135,10 +135,18 @@ func (h *History) withManifest(ctx context.Context, from, through int64, use fun
 
 func (h *History) readHead(ctx context.Context) error {
 	v, err := h.archive.CurrentHead(ctx)
-	if err == nil && v.Counter != 0 {
-		h.SetHead(v.Head)
+	if err != nil {
+		return err
 	}
-	return err
+	h.mu.Lock()
+	known := h.head
+	h.mu.Unlock()
+	// After a recovery the bucket may hold another history than the one shown here.
+	if v.Cluster != known.Cluster || v.Recovered != known.Recovered {
+		return errors.New("the bucket's history is no longer this node's")
+	}
+	h.SetHead(v.Head)
+	return nil
 }
 
 // A fetch is one request to the bucket.
