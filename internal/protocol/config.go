@@ -51,7 +51,7 @@ func DefaultConfig() Config {
 		Silence:       500 * time.Millisecond,
 		Patience:      3 * time.Second,
 		Stagger:       300 * time.Millisecond,
-		Hedge:         1,
+		Hedge:         3,
 		FlushInterval: time.Second,
 		ChunkBytes:    16 << 20,
 		BacklogBytes:  768 << 20,
