@@ -75,29 +75,31 @@ const (
 	idleIntervals = 20
 )
 
-// processors keeps GOMAXPROCS near what the load needs. The collector marks on
-// every processor that is idle, and the more there are, the longer requests wait
-// while it does: see journal/03-the-slowest-writes.md.
+// processors keeps GOMAXPROCS at a few times what the load needs. The collector
+// marks on every processor that is idle, and the more there are, the longer
+// requests wait while it does: see journal/03-the-slowest-writes.md.
 type processors struct {
-	most, now  int
-	busy, idle int // intervals in a row
+	most, now int
+	busy      int     // intervals in a row
+	intervals int     // since the last look at the mean
+	cores     float64 // their sum
 }
 
 // adjust takes the cores used in the last interval, and reports whether now has changed.
 func (p *processors) adjust(cores float64) bool {
 	before := p.now
-	p.busy, p.idle = p.busy+1, p.idle+1
-	if cores < 0.7*float64(p.now) {
+	p.busy, p.intervals, p.cores = p.busy+1, p.intervals+1, p.cores+cores
+	if cores < 0.42*float64(p.now) {
 		p.busy = 0
-	}
-	if cores > 0.25*float64(p.now) {
-		p.idle = 0
 	}
 	switch {
 	case p.busy >= busyIntervals:
-		p.now, p.busy = min(2*p.now, p.most), 0
-	case p.idle >= idleIntervals:
-		p.now, p.idle = max(p.now/2, processorsMin), 0
+		*p = processors{most: p.most, now: min(2*p.now, p.most)}
+	case p.intervals < idleIntervals:
+	case p.cores/idleIntervals < 0.17*float64(p.now):
+		*p = processors{most: p.most, now: max(p.now/2, processorsMin)}
+	default:
+		p.intervals, p.cores = 0, 0
 	}
 	return p.now != before
 }

@@ -14,7 +14,7 @@ func TestProcessorsFollowTheLoadButNotACollection(t *testing.T) {
 		{"a collection", processorsMin, busyIntervals - 1, processorsMin},
 		{"a light load", 2, 1, processorsMin},
 		{"another collection", processorsMin, busyIntervals - 1, processorsMin},
-		{"a load of 10 cores", 10, 5 * idleIntervals, 16},
+		{"a load of 5 cores", 5, 5 * idleIntervals, 16},
 		{"a storm", 48, 3 * busyIntervals, 48},
 	} {
 		for range phase.intervals {
