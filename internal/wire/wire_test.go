@@ -27,7 +27,8 @@ func fill(m protocol.Message, i int) protocol.Message {
 	}
 	v := reflect.ValueOf(m).Elem()
 	for f := range v.NumField() {
-		if field := v.Field(f); i < 0 || i == f {
+		// Previous means nothing without entries that have changes.
+		if field := v.Field(f); (i < 0 || i == f) && v.Type().Field(f).Name != "Previous" {
 			if s := slices.IndexFunc(samples, func(s any) bool { return reflect.TypeOf(s) == field.Type() }); s >= 0 {
 				field.Set(reflect.ValueOf(samples[s]))
 			} else {
