@@ -2,7 +2,7 @@
 
 ## The problem
 
-A full-size story records up to 500,000 operations and 5 million watch events. Requests are sent on a
+A full-size story records up to about 500,000 operations and 5 million watch events. Requests are sent on a
 timer, so thousands are in flight at a stalled node, and hundreds end unknown. The promises cover
 multi-key transactions, ranges, past revisions, watches and key leases. Someone has to say whether all
 of that was right.

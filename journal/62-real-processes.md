@@ -18,3 +18,13 @@ These choices were reasoned, not measured against each other.
 
 What this can't do: lose unsynced data (the simulation does), skew clocks, or drop single packets.
 `cmd/witness` runs the same clients and checks against machines where those can be done for real.
+
+## How many stories at once
+
+At first as many as there are cores. With 32 at once under `-race`, nine stories failed on a shared
+32-core machine: eight because the history's reader, which only reads local files, fell so far behind
+that chunks were deleted before it, and one because no answer was seen before the leader lease lapsed.
+In that one's record the timer that sends requests had itself stopped for seconds, and serializable reads,
+which wait for nothing, took 9 to 40 s. So the test process was starving. We suspect the race detector's
+cost with so many goroutines, but have not profiled it at that size. The default is now 8 at once; no
+story's load, timing or limits changed.

@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,6 +27,17 @@ import (
 )
 
 var full = flag.Bool("full", false, "run at 3,000 writes a second, for longer, one story at a time")
+
+// storiesAtOnce is the default -parallel on a big machine. All their clients
+// share this process, which under the race detector starves with many more.
+const storiesAtOnce = 8
+
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), storiesAtOnce))); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 // sized picks by the size of the run.
 func sized[T any](small, large T) T {
