@@ -37,6 +37,6 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(loadCommand(), compareCommand(), failoverCommand(), stormCommand(), plotCommand(), relayCommand())
+	root.AddCommand(loadCommand(), compareCommand(), failoverCommand(), stormCommand(), retentionCommand(), plotCommand(), relayCommand())
 	return root
 }

@@ -22,10 +22,11 @@ type report struct {
 	Started time.Time `json:"started"`
 	Machine string    `json:"machine"`
 
-	Floors   *diskFloors     `json:"floors,omitempty"`
-	Runs     []*run          `json:"runs,omitempty"`
-	Failover *failoverResult `json:"failover,omitempty"`
-	Storm    *stormResult    `json:"storm,omitempty"`
+	Floors    *diskFloors      `json:"floors,omitempty"`
+	Runs      []*run           `json:"runs,omitempty"`
+	Failover  *failoverResult  `json:"failover,omitempty"`
+	Storm     *stormResult     `json:"storm,omitempty"`
+	Retention *retentionResult `json:"retention,omitempty"`
 }
 
 func newReport() report {

@@ -67,6 +67,13 @@ func (r *Record) Between(from, to time.Duration) *Record {
 	return &Record{from, to, r.writes[index(from):index(to)], r.reads, r.failures}
 }
 
+// Where returns the record with only those writes whose due times pass a test.
+func (r *Record) Where(keep func(due time.Duration) bool) *Record {
+	kept := *r
+	kept.writes = slices.DeleteFunc(slices.Clone(r.writes), func(w *write) bool { return !keep(w.due) })
+	return &kept
+}
+
 // Summary returns the record's figures.
 func (r *Record) Summary() Summary {
 	s := Summary{Seconds: (r.To - r.From).Seconds(), Failures: r.failures}
