@@ -148,7 +148,7 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 		tasks.Go(func() { run(running) })
 	}
 	served := make(chan error, 1)
-	tasks.Go(func() { served <- api.Serve(clients) })
+	tasks.Go(func() { served <- api.Serve(door{clients, r, p.history}) })
 	p.logger.Info("listening", "clients", clients.Addr(), "http", p.admin.Addr())
 
 	var failure error

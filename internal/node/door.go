@@ -1,0 +1,36 @@
+package node
+
+import (
+	"net"
+
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/history"
+)
+
+// A door is the clients' listener. Until the node has a state it hangs up on
+// them, so that they go to a node that has, rather than wait out a rebuild. When
+// there is no leader nobody can do better, and it lets them in to hear that.
+type door struct {
+	net.Listener
+	backend etcdapi.Backend
+	history *history.History
+}
+
+func (d door) Accept() (net.Conn, error) {
+	for {
+		conn, err := d.Listener.Accept()
+		if err != nil || d.isOpen() {
+			return conn, err
+		}
+		conn.Close()
+	}
+}
+
+func (d door) isOpen() bool {
+	select {
+	case <-d.backend.Leaderless():
+		return true
+	default:
+		return d.history.Current() != nil
+	}
+}
