@@ -54,3 +54,23 @@ func TestASmallStormIsExactAndReadsHistoryAboutOnce(t *testing.T) {
 		t.Errorf("the chart has %d lines, want 1", len(chart.Lines))
 	}
 }
+
+func TestUnderRetentionTheBucketLevelsOff(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a cluster")
+	}
+	dir := t.TempDir()
+	results := filepath.Join(dir, "retention.json")
+	execute(t, "retention", "--scale=0.001", "--rate=400", "--retention=1s", "--duration=40s", "--warm-up=0s", "--dir", dir, "--json", results,
+		"--emulator-flag=--latency=0", "--cairn-flag=--delete-grace=1s", "--cairn-flag=--snapshot-bytes=1")
+	var r report
+	decodeFile(t, results, json.Unmarshal, &r)
+	var put float64
+	for _, s := range r.Retention.Samples {
+		put += s.Bucket.PutBytesPerSecond * 40 / retentionSamples
+	}
+	last := r.Retention.Samples[retentionSamples-1]
+	if last.Bucket.StoredBytes > put/2 || last.HeadBytes > 8<<10 {
+		t.Errorf("of %.0f bytes put, the bucket still holds %.0f, and its head has %d", put, last.Bucket.StoredBytes, last.HeadBytes)
+	}
+}

@@ -34,6 +34,8 @@ const (
 	latecomersJoin   = 2 * time.Second
 	latecomersBehind = 5 * time.Second
 	listPageKeys     = 500
+	// Every watcher of a rack or more stalls, on this many connections.
+	stalledConnections = 100
 )
 
 type stormResult struct {
@@ -50,6 +52,10 @@ type stormResult struct {
 	ListSeconds        float64      `json:"list_seconds"`
 	DuringList         load.Summary `json:"during_list"`
 
+	DuringStall  load.Summary `json:"during_stall"`
+	StallUsage   system.Usage `json:"stall_usage"`
+	StallCatchUp load.Latency `json:"stall_catch_up"`
+
 	Storm            *stretch     `json:"storm,omitempty"`
 	CatchUp          load.Latency `json:"catch_up"`
 	LatecomerCatchUp load.Latency `json:"latecomer_catch_up"`
@@ -65,7 +71,7 @@ type stormResult struct {
 	DuringRebuild       load.Summary `json:"during_rebuild"`
 }
 
-var stormParts = []string{"lone", "list", "storm", "rebuild"}
+var stormParts = []string{"lone", "list", "stall", "storm", "rebuild"}
 
 type storm struct {
 	options
@@ -88,7 +94,7 @@ func stormCommand() *cobra.Command {
 	cmd.Flags().StringVar(&s.name, "system", system.Cairn, "cairn or etcd, which is not rebuilt")
 	cmd.Flags().StringSliceVar(&s.parts, "parts", stormParts, "what to measure")
 	cmd.Flags().DurationVar(&s.history, "history", time.Hour, "how much history to write first, counted at --rate")
-	cmd.Flags().DurationVar(&s.calm, "calm", 20*time.Second, "length of the calm measurement")
+	cmd.Flags().DurationVar(&s.calm, "calm", 20*time.Second, "length of the calm measurement, and half that of the stall")
 	return cmd
 }
 
@@ -134,7 +140,7 @@ func (s *storm) measure(ctx context.Context) error {
 		return err
 	}
 	s.result.Calm = calm.Summary()
-	for i, part := range []func(context.Context) error{s.goBackAlone, s.list, s.replay, s.rebuild} {
+	for i, part := range []func(context.Context) error{s.goBackAlone, s.list, s.stall, s.replay, s.rebuild} {
 		if name := stormParts[i]; slices.Contains(s.parts, name) {
 			if err := part(ctx); err != nil {
 				return fmt.Errorf("%s: %w", name, err)
@@ -226,6 +232,32 @@ func (s *storm) list(context.Context) (err error) {
 		return g.List(ctx, g.Fleet.All(), 0, listPageKeys)
 	})
 	return err
+}
+
+// stall has a second set of wide watchers stop reading, and then catch up. They
+// leave afterwards, so as not to weigh on the storm.
+func (s *storm) stall(ctx context.Context) (err error) {
+	g, r := s.generator, &s.result
+	wide := slices.DeleteFunc(slices.Clone(g.Fleet.Watches()), func(w workload.Watch) bool { return w.End-w.First <= workload.KeysPerMachine })
+	log.Printf("  %d wide watchers stop reading for %v", len(wide), 2*s.calm)
+	start := g.Revision() + 1
+	stalled := g.NewAudience(wide, stalledConnections, func() int64 { return start })
+	resume := stalled.Stall()
+	stalled.Join()
+	r.StallUsage, err = s.servers.Measure(ctx, func() (err error) {
+		r.DuringStall, _, err = s.timed(load.For(2 * s.calm))
+		return err
+	})
+	if resume(); err != nil {
+		return err
+	}
+	if _, err = g.Run(s.rate, func(context.Context) (err error) {
+		r.StallCatchUp, err = stalled.CatchUp()
+		return err
+	}); err != nil {
+		return err
+	}
+	return stalled.Leave()
 }
 
 func (s *storm) replay(ctx context.Context) error {
@@ -373,6 +405,10 @@ func (r *stormResult) print() {
 	}
 	if r.ListSeconds > 0 {
 		t.addf("paged list of every key", "%.1f s, with confirm %v", r.ListSeconds, r.DuringList.Confirm)
+	}
+	if r.DuringStall.Seconds > 0 {
+		t.addf("stalled readers", "confirm %v; %.2f GB of memory; current %.1f s after they read again",
+			r.DuringStall.Confirm, r.StallUsage.MemoryBytes/1e9, r.StallCatchUp.Max/1000)
 	}
 	if r.Storm != nil {
 		t.addSummary("storm: ", r.Storm.Summary)

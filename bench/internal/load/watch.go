@@ -1,8 +1,10 @@
 package load
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +44,8 @@ type link struct {
 // An Audience is a set of watchers that connect together.
 type Audience struct {
 	g         *Generator
+	ctx       context.Context // ends when it leaves
+	leave     context.CancelFunc
 	timed     bool // a write's latency runs until they all have it
 	watchers  []*watcher
 	links     []link
@@ -72,6 +76,7 @@ func (g *Generator) eachMachine(w *watcher, visit func(int)) {
 // start draws for it. They are checked like any others, but not timed.
 func (g *Generator) NewAudience(watches []workload.Watch, connections int, start func() int64) *Audience {
 	a := &Audience{g: g, links: make([]link, min(connections, len(watches))), checkers: make(chan struct{}, checkersMax)}
+	a.ctx, a.leave = context.WithCancel(g.ctx)
 	for i, watch := range watches {
 		w := &watcher{Watch: watch, start: start()}
 		w.last.Store(w.start - 1)
@@ -86,7 +91,7 @@ func (g *Generator) NewAudience(watches []workload.Watch, connections int, start
 	return a
 }
 
-// Join connects the watchers, all at once. They stay until the generator closes.
+// Join connects the watchers, all at once. They stay until Leave, or the end.
 func (a *Audience) Join() {
 	g := a.g
 	g.mu.Lock()
@@ -101,8 +106,10 @@ func (a *Audience) Join() {
 			// The step differs between links, so that a dead node's spread over the rest.
 			n := len(g.WatchEndpoints)
 			endpoint, step := i%n, 1+i/n%max(1, n-1)
-			for attempt := 1; g.err() == nil; attempt++ {
-				g.retrying(a.follow(&a.links[i], g.WatchEndpoints[endpoint]), attempt)
+			for attempt := 1; a.ctx.Err() == nil; attempt++ {
+				if err := a.follow(&a.links[i], g.WatchEndpoints[endpoint]); a.ctx.Err() == nil {
+					g.retrying(err, attempt)
+				}
 				endpoint, step = (endpoint+step)%n, 1
 			}
 		})
@@ -117,7 +124,7 @@ func (a *Audience) follow(l *link, endpoint string) error {
 		call.Requests = append(call.Requests, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 	}
 	var response wire.WatchResponse
-	err := call.Stream(a.g.ctx, endpoint, func(message []byte) {
+	err := call.Stream(a.ctx, endpoint, func(message []byte) {
 		if err := a.receive(l, message, &response); err != nil {
 			a.g.fail(fmt.Errorf("watching on %s: %w", endpoint, err))
 		}
@@ -190,6 +197,31 @@ func (a *Audience) CatchUp() (Latency, error) {
 		return remaining
 	})
 	return Summarize(behindAt), err
+}
+
+// Stall has an audience that is not timed read nothing until resume is called.
+// Catching up then counts from there.
+func (a *Audience) Stall() (resume func()) {
+	for range checkersMax {
+		a.checkers <- struct{}{}
+	}
+	return func() {
+		a.joined = a.g.Now()
+		for range checkersMax {
+			<-a.checkers
+		}
+	}
+}
+
+// Leave audits the watchers, while no load is played, and disconnects these.
+func (a *Audience) Leave() error {
+	g := a.g
+	err := g.auditWatchers()
+	a.leave()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.audiences = slices.DeleteFunc(g.audiences, func(other *Audience) bool { return other == a })
+	return err
 }
 
 // Joined returns when the watchers began to connect.
