@@ -24,15 +24,15 @@ type object struct {
 	namedBy func(context.Context, head.Manifest) bool
 }
 
-// download reads and checks a range of o, with retries.
-func (a *Archive) download(ctx context.Context, o object, offset, bytes int64) (data []byte, sections []section, err error) {
+// download reads and checks a range of o, with retries, perhaps into buffer.
+func (a *Archive) download(ctx context.Context, o object, offset, bytes int64, buffer []byte) (data []byte, sections []section, err error) {
 	// Bytes can also go bad on the way, so corruption gets a second look.
 	for range 2 {
 		err = a.retry(ctx, func() (err error) {
 			if bytes == 0 {
 				data, _, err = a.bucket.Get(ctx, o.name)
 			} else {
-				data, err = a.bucket.GetRange(ctx, o.name, offset, bytes)
+				data, err = a.bucket.GetRange(bucket.WithBuffer(ctx, buffer), o.name, offset, bytes)
 			}
 			return err
 		})
@@ -107,7 +107,7 @@ func (a *Archive) share(ctx context.Context, e extent, download func() ([]sectio
 // fetch is download for concurrent readers, who share the request.
 func (a *Archive) fetch(ctx context.Context, o object, offset, bytes int64) ([]section, error) {
 	return a.share(ctx, extent{o.name, offset, bytes}, func() ([]section, error) {
-		_, sections, err := a.download(ctx, o, offset, bytes)
+		_, sections, err := a.download(ctx, o, offset, bytes, nil)
 		return sections, err
 	})
 }
@@ -119,7 +119,7 @@ func (a *Archive) fetchCached(ctx context.Context, o object, offset, bytes int64
 		if sections := a.cached(e, e); sections != nil {
 			return sections, nil
 		}
-		data, sections, err := a.download(ctx, o, offset, bytes)
+		data, sections, err := a.download(ctx, o, offset, bytes, nil)
 		if err == nil {
 			a.cache.write(e, data)
 		}

@@ -90,6 +90,19 @@ func (a *Archive) FetchChunk(ctx context.Context, c head.Chunk) ([]Packed, error
 	return a.packedBlocks(c, sections)
 }
 
+// DownloadChunk is FetchChunk without the cache. The blocks may use the memory of
+// buffer, if that has room for the chunk.
+func (a *Archive) DownloadChunk(ctx context.Context, c head.Chunk, buffer []byte) ([]Packed, error) {
+	_, sections, err := a.download(ctx, chunkObject(c), 0, c.Bytes-trailerBytes, buffer)
+	if err != nil {
+		return nil, err
+	}
+	return a.packedBlocks(c, sections)
+}
+
+// CacheBytes returns how much the disk cache may hold.
+func (a *Archive) CacheBytes() int64 { return a.opts.CacheBytes }
+
 func (a *Archive) packedBlocks(c head.Chunk, sections []section) ([]Packed, error) {
 	blocks, footer := sections[:len(sections)-1], sections[len(sections)-1]
 	t, err := source{chunk: c}.decodeTable(footer)

@@ -234,11 +234,7 @@ func chunkMemory(c head.Chunk) int64 { return c.Bytes + c.Weight }
 // readChunk returns c's records, checked to lead from its After to its Last. It
 // goes round the cache, and its entries are fit for a state to keep.
 func (a *Archive) readChunk(ctx context.Context, c head.Chunk, withPrevious bool) ([]entry.Record, error) {
-	_, sections, err := a.download(ctx, chunkObject(c), 0, c.Bytes-trailerBytes)
-	if err != nil {
-		return nil, err
-	}
-	blocks, err := a.packedBlocks(c, sections)
+	blocks, err := a.DownloadChunk(ctx, c, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -146,7 +146,7 @@ func (a *Archive) readSnapshot(ctx context.Context, s head.Snapshot, use func([]
 	names := snapshotObjects(s)
 	weigh := func(string) int64 { return s.Weight / int64(len(names)) }
 	err = pipeline(ctx, a, names, weigh, func(ctx context.Context, name string) (keys []*entry.KeyValue, err error) {
-		_, sections, err := a.download(ctx, snapshotObject(s, name), 0, 0)
+		_, sections, err := a.download(ctx, snapshotObject(s, name), 0, 0, nil)
 		if err != nil {
 			return nil, err
 		}

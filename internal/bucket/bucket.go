@@ -70,3 +70,19 @@ func CheckGuard(ctx context.Context) error {
 	}
 	return nil
 }
+
+type bufferKey struct{}
+
+// WithBuffer returns a context under which GetRange may use buffer's memory for
+// its result. It spares a reader of gigabytes the garbage.
+func WithBuffer(ctx context.Context, buffer []byte) context.Context {
+	return context.WithValue(ctx, bufferKey{}, buffer)
+}
+
+// Buffer returns n bytes: of ctx's buffer if it has one that large, or else new ones.
+func Buffer(ctx context.Context, n int64) []byte {
+	if buffer, _ := ctx.Value(bufferKey{}).([]byte); n > 0 && int64(cap(buffer)) >= n {
+		return buffer[:n]
+	}
+	return make([]byte, n)
+}

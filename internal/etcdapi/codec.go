@@ -35,9 +35,6 @@ func (c splicingCodec) Marshal(v any) (mem.BufferSlice, error) {
 	if err != nil {
 		return nil, err
 	}
-	parts := append(make(mem.BufferSlice, 0, 1+len(r.events)), mem.SliceBuffer(head))
-	for _, event := range r.events {
-		parts = append(parts, mem.SliceBuffer(event))
-	}
-	return parts, nil
+	mem.BufferSlice(r.events).Ref() // gRPC frees them once they are written
+	return append(append(make(mem.BufferSlice, 0, 1+len(r.events)), mem.SliceBuffer(head)), r.events...), nil
 }

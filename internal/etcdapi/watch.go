@@ -131,7 +131,7 @@ func (s watchService) send(conn pb.Watch_WatchServer, r *watch.Response, message
 // fitting returns how many events take less than room, but at least one.
 func fitting(events []watch.Event, room int) int {
 	for i, event := range events {
-		if room -= len(event); room <= 0 {
+		if room -= event.Len(); room <= 0 {
 			return max(1, i)
 		}
 	}

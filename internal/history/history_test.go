@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -229,6 +230,45 @@ func TestTheIndexIsRightAfterLoadsThatFailHalfway(t *testing.T) {
 		}
 		if !ok || !slices.Equal(s.Revisions, want) || s.Through != n.Revision() {
 			t.Fatalf("selected %v (%v)", s, ok)
+		}
+	})
+}
+
+func TestAScanReadsABoundedWayAheadOfItsReader(t *testing.T) {
+	// A chunk holds a value and the one that it replaced.
+	const chunks, valueBytes, chunkBytes, aheadBytesMax = 200, 1 << 20, 2 << 20, 300 << 20
+	if testing.Short() {
+		t.Skip("it writes 400 MB")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Forgetful: true})
+		noise := make([]byte, valueBytes+chunks)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+		first := n.Revision() + 1
+		for i := range chunks {
+			n.Put("a", string(noise[i:][:valueBytes]))
+			n.Flush()
+		}
+		// A slow bucket makes the scan read as far ahead as it ever will.
+		n.Bucket.Disturb(func() error { time.Sleep(time.Second); return nil })
+		n.Bucket.BytesRead.Store(0)
+		var visited int64
+		_, err := n.History.Scan(t.Context(), first, func(records []entry.Record) func() bool {
+			return func() bool {
+				if r := records[0]; r.Revision != first+visited || !bytes.Equal(r.Changes[0].Value, noise[visited:][:valueBytes]) {
+					t.Fatalf("record %d is wrong", visited)
+				}
+				if visited++; visited == chunks/5 {
+					time.Sleep(time.Hour)
+					if read := n.Bucket.BytesRead.Load(); read > visited*chunkBytes+aheadBytesMax {
+						t.Fatalf("%d bytes were read for a reader that has had %d", read, visited*chunkBytes)
+					}
+				}
+				return true
+			}
+		})
+		if err != nil || visited < chunks-1 {
+			t.Fatalf("visited %d records: %v", visited, err)
 		}
 	})
 }

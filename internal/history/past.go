@@ -287,25 +287,32 @@ func (b *batch) flush() {
 
 func (b *batch) fetch() error {
 	slices.Sort(b.revisions)
-	err := b.view.history.Fetch(b.view.ctx, slices.Compact(b.revisions), func(records []entry.Record) bool {
-		for _, record := range records {
-			for _, previous := range record.Previous {
-				if previous == nil {
-					continue
-				}
-				version := missingVersion{string(previous.Key), record.Revision}
-				if i, ok := b.missing[version]; ok {
-					own := *previous
-					own.Key, own.Value = bytes.Clone(own.Key), bytes.Clone(own.Value)
-					b.kvs[i] = &own
-					delete(b.missing, version)
-				}
-			}
+	err := b.view.history.Fetch(b.view.ctx, slices.Compact(b.revisions), func(records []entry.Record) func() bool {
+		return func() bool {
+			b.fill(records)
+			return true
 		}
-		return true
 	})
 	if err == nil && len(b.missing) > 0 {
 		return fmt.Errorf("%w: the chunks lack versions at revision %d that their index lists", codec.ErrCorrupt, b.view.revision)
 	}
 	return err
+}
+
+// fill takes the missing versions that the records replaced.
+func (b *batch) fill(records []entry.Record) {
+	for _, record := range records {
+		for _, previous := range record.Previous {
+			if previous == nil {
+				continue
+			}
+			version := missingVersion{string(previous.Key), record.Revision}
+			if i, ok := b.missing[version]; ok {
+				own := *previous
+				own.Key, own.Value = bytes.Clone(own.Key), bytes.Clone(own.Value)
+				b.kvs[i] = &own
+				delete(b.missing, version)
+			}
+		}
+	}
 }

@@ -15,20 +15,24 @@ import (
 
 const (
 	// A reader may always fetch ownReadAheadBytes ahead of itself. While the bucket
-	// keeps it waiting that grows up to readAheadBytesMax, which is about 500 MB/s
+	// keeps it waiting that grows up to readAheadBytesMax, which is about 800 MB/s
 	// at S3's latency, out of sharedReadAheadBytes for all readers.
 	ownReadAheadBytes    = 16 << 20
-	readAheadBytesMax    = 192 << 20
+	readAheadBytesMax    = 256 << 20
 	sharedReadAheadBytes = 384 << 20
+	// cachedScanBytesMax is the longest scan whose chunks go into the disk cache.
+	cachedScanBytesMax = 1 << 30
 	// fetchesMax bounds one reader's requests in flight.
 	fetchesMax = 192
 	// decodeAheadMax bounds the blocks that one reader holds decompressed.
 	decodeAheadMax = 16
 )
 
-// A Visitor is given records that have changes, in order, and returns false to
-// stop. It must copy what it keeps, because their memory is used again.
-type Visitor func([]entry.Record) bool
+// A Visitor is given runs of records that have changes, several at once and in
+// any order, to do what can be done in parallel. The functions that it returns are
+// called in order, until one returns false. The records' memory is used again
+// after that call.
+type Visitor func([]entry.Record) (inOrder func() bool)
 
 // errStopped ends a read whose Visitor has had enough.
 var errStopped = errors.New("stopped")
@@ -50,9 +54,20 @@ func (h *History) Scan(ctx context.Context, from int64, visit Visitor) (through 
 	if err != nil {
 		return 0, err
 	}
+	// A scan that the cache cannot hold would only flush it, and load the log's disk.
+	var bytes int64
+	for _, c := range chunks {
+		bytes += c.Bytes
+	}
+	streamed := bytes > min(cachedScanBytesMax, h.archive.CacheBytes())
 	fetches := make([]fetch, len(chunks))
 	for i, c := range chunks {
-		fetches[i] = fetch{c.Bytes, func(ctx context.Context) ([]archive.Packed, error) { return h.archive.FetchChunk(ctx, c) }}
+		fetches[i] = fetch{c.Bytes, streamed, func(ctx context.Context, buffer []byte) ([]archive.Packed, error) {
+			if streamed {
+				return h.archive.DownloadChunk(ctx, c, buffer)
+			}
+			return h.archive.FetchChunk(ctx, c)
+		}}
 	}
 	return through, ignoreStop(h.read(ctx, fetches, from, through, visit))
 }
@@ -62,7 +77,7 @@ func (h *History) Scan(ctx context.Context, from int64, visit Visitor) (through 
 func (h *History) Fetch(ctx context.Context, revisions []int64, visit Visitor) error {
 	for len(revisions) > 0 {
 		if records, ok := h.Recent(revisions[0]); ok {
-			if !visit(records[:1]) {
+			if !visit(records[:1])() {
 				return nil
 			}
 			revisions = revisions[1:]
@@ -90,12 +105,12 @@ func (h *History) fetchBlocks(ctx context.Context, revisions []int64, visit Visi
 	}
 	fetches := make([]fetch, len(blocks))
 	for i, b := range blocks {
-		fetches[i] = fetch{b.Bytes, func(ctx context.Context) ([]archive.Packed, error) {
+		fetches[i] = fetch{b.Bytes, false, func(ctx context.Context, _ []byte) ([]archive.Packed, error) {
 			packed, err := h.archive.FetchBlock(ctx, b)
 			return []archive.Packed{packed}, err
 		}}
 	}
-	return h.read(ctx, fetches, from, through, func(records []entry.Record) bool {
+	return h.read(ctx, fetches, from, through, func(records []entry.Record) func() bool {
 		return visit(slices.DeleteFunc(records, func(r entry.Record) bool {
 			_, wanted := slices.BinarySearch(revisions, r.Revision)
 			return !wanted
@@ -151,42 +166,77 @@ func (h *History) readHead(ctx context.Context) error {
 
 // A fetch is one request to the bucket.
 type fetch struct {
-	bytes int64
-	do    func(context.Context) ([]archive.Packed, error)
+	bytes    int64
+	buffered bool // do can use a buffer of that size
+	do       func(ctx context.Context, buffer []byte) ([]archive.Packed, error)
+}
+
+// A block is one that has been downloaded. The last of a fetch comes with its buffer.
+type block struct {
+	archive.Packed
+	buffer []byte
+}
+
+func (f fetch) run(ctx context.Context, buffer []byte) ([]block, error) {
+	packed, err := f.do(ctx, buffer)
+	blocks := make([]block, len(packed))
+	for i, p := range packed {
+		if blocks[i].Packed = p; i == len(packed)-1 {
+			blocks[i].buffer = buffer
+		}
+	}
+	return blocks, err
 }
 
 type decoded struct {
-	records []entry.Record
+	visit   func() bool
 	scratch *[]byte
+	buffer  []byte
+}
+
+// spares are the buffers that a reader has done with.
+type spares [][]byte
+
+// take returns a buffer that has room for n bytes, and not much more.
+func (s *spares) take(n int64) []byte {
+	for len(*s) > 0 {
+		buffer := (*s)[0]
+		(*s)[0], *s = nil, (*s)[1:]
+		if size := int64(cap(buffer)); n <= size && size <= 2*n {
+			return buffer
+		}
+	}
+	return make([]byte, n+n/8) // chunks vary, and the next may need more
 }
 
 // read visits the revisions from from through through that the fetches bring.
 // Downloads run far ahead, since they are slow and compressed; decoding runs only
-// a little ahead, into buffers that are used again.
+// a little ahead. Both use their buffers again, since each collection that their
+// garbage caused would slow the writes.
 func (h *History) read(ctx context.Context, fetches []fetch, from, through int64, visit Visitor) error {
 	var (
-		decoding inOrder[decoded]
-		spare    []*[]byte
+		decoding  inOrder[decoded]
+		scratches []*[]byte
+		buffers   spares
 	)
 	defer decoding.abandon()
 	drainTo := func(n int) error {
 		for decoding.len() > n {
-			block, _, err := decoding.next()
+			d, _, err := decoding.next()
 			if err != nil {
 				return err
 			}
-			records := slices.DeleteFunc(block.records, func(r entry.Record) bool {
-				return len(r.Changes) == 0 || r.Revision < from || r.Revision > through
-			})
-			if len(records) > 0 && !visit(records) {
+			if d.visit != nil && !d.visit() {
 				return errStopped
 			}
-			spare = append(spare, block.scratch)
+			if scratches = append(scratches, d.scratch); d.buffer != nil {
+				buffers = append(buffers, d.buffer)
+			}
 		}
 		return nil
 	}
 
-	for packed, err := range h.download(ctx, fetches) {
+	for b, err := range h.download(ctx, fetches, &buffers) {
 		if err != nil {
 			// The reader gets all that came before, so that it knows where it stopped.
 			if earlier := drainTo(0); earlier != nil {
@@ -194,20 +244,26 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 			}
 			return h.explain(ctx, err)
 		}
-		if packed.Last < from || packed.After >= through {
+		if b.Last < from || b.After >= through {
 			continue
 		}
-		scratch := new([]byte)
-		if n := len(spare); n > 0 {
-			scratch, spare = spare[n-1], spare[:n-1]
+		d := decoded{scratch: new([]byte), buffer: b.buffer}
+		if n := len(scratches); n > 0 {
+			d.scratch, scratches = scratches[n-1], scratches[:n-1]
 		}
 		decoding.start(func() (decoded, error) {
 			if err := h.decoders.Acquire(ctx, 1); err != nil {
-				return decoded{}, err
+				return d, err
 			}
 			defer h.decoders.Release(1)
-			records, err := packed.Records(scratch)
-			return decoded{records, scratch}, err
+			records, err := b.Records(d.scratch)
+			records = slices.DeleteFunc(records, func(r entry.Record) bool {
+				return len(r.Changes) == 0 || r.Revision < from || r.Revision > through
+			})
+			if len(records) > 0 {
+				d.visit = visit(records)
+			}
+			return d, err
 		})
 		if err := drainTo(decodeAheadMax); err != nil {
 			return err
@@ -225,10 +281,10 @@ func (h *History) explain(ctx context.Context, err error) error {
 }
 
 // download yields the blocks that the fetches bring, in order.
-func (h *History) download(ctx context.Context, fetches []fetch) iter.Seq2[archive.Packed, error] {
-	return func(yield func(archive.Packed, error) bool) {
+func (h *History) download(ctx context.Context, fetches []fetch, buffers *spares) iter.Seq2[block, error] {
+	return func(yield func(block, error) bool) {
 		var (
-			running         inOrder[[]archive.Packed]
+			running         inOrder[[]block]
 			ahead, borrowed int64
 		)
 		ctx, cancel := context.WithCancel(ctx)
@@ -243,20 +299,24 @@ func (h *History) download(ctx context.Context, fetches []fetch) iter.Seq2[archi
 					break
 				}
 				ahead += next.bytes
-				running.start(func() ([]archive.Packed, error) { return next.do(ctx) })
+				var buffer []byte
+				if next.buffered {
+					buffer = buffers.take(next.bytes)
+				}
+				running.start(func() ([]block, error) { return next.run(ctx, buffer) })
 			}
 			blocks, waited, err := running.next()
 			if err != nil {
-				yield(archive.Packed{}, err)
+				yield(block{}, err)
 				return
 			}
-			more := min(ownReadAheadBytes+borrowed, readAheadBytesMax-ownReadAheadBytes-borrowed)
+			more := min(3*(ownReadAheadBytes+borrowed), readAheadBytesMax-ownReadAheadBytes-borrowed)
 			if waited && ahead >= ownReadAheadBytes+borrowed && h.readAhead.TryAcquire(more) {
 				borrowed += more
 			}
 			ahead -= f.bytes
-			for _, block := range blocks {
-				if !yield(block, nil) {
+			for _, b := range blocks {
+				if !yield(b, nil) {
 					return
 				}
 			}

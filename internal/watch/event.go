@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -11,8 +12,25 @@ import (
 // change shares the same bytes, which must not be modified.
 //
 // An Event is a copy, so that one which waits for a slow client keeps alive only
-// what it is charged for, and not the block of history that it came from.
-type Event []byte
+// what it is charged for, and not the block of history that it came from. Its
+// holders are counted, gRPC among them, so that its memory can be used again: a
+// storm would otherwise make gigabytes of garbage a second. A holder that never
+// calls Free only leaves it to the collector.
+type Event = mem.Buffer
+
+// pooledBytesMax is the size of the largest events whose memory is used again.
+const pooledBytesMax = 256 << 10
+
+// eventPool's sizes are a quarter apart, which is the most that an event wastes.
+var eventPool = func() mem.BufferPool {
+	var sizes []int
+	for size := pooledBytesMax; !mem.IsBelowBufferPoolingThreshold(size); size -= size / 5 {
+		sizes = append(sizes, size)
+	}
+	return mem.NewTieredBufferPool(sizes...)
+}()
+
+func free(events []Event) { mem.BufferSlice(events).Free() }
 
 // Field numbers of etcdserverpb.WatchResponse, mvccpb.Event and mvccpb.KeyValue.
 const (
@@ -39,13 +57,21 @@ func encodeEvent(kv, previous *entry.KeyValue) Event {
 	kvSize, previousSize := sizeKeyValue(kv), sizeKeyValue(previous)
 	size := sizeInt(deleted) + sizeBytes(kvSize) + sizeBytes(previousSize)
 
-	b := appendLength(make([]byte, 0, sizeBytes(size)), responseEvents, size)
-	b = appendInt(b, eventType, deleted)
-	b = appendKeyValue(appendLength(b, eventKV, kvSize), kv)
-	if previous != nil {
-		b = appendKeyValue(appendLength(b, eventPrevKV, previousSize), previous)
+	encode := func(b []byte) []byte {
+		b = appendInt(appendLength(b, responseEvents, size), eventType, deleted)
+		b = appendKeyValue(appendLength(b, eventKV, kvSize), kv)
+		if previous != nil {
+			b = appendKeyValue(appendLength(b, eventPrevKV, previousSize), previous)
+		}
+		return b
 	}
-	return b
+	total := sizeBytes(size)
+	if mem.IsBelowBufferPoolingThreshold(total) || total > pooledBytesMax {
+		return mem.SliceBuffer(encode(make([]byte, 0, total)))
+	}
+	buffer := eventPool.Get(total)
+	*buffer = encode((*buffer)[:0])
+	return mem.NewBuffer(buffer, eventPool)
 }
 
 func sizeKeyValue(kv *entry.KeyValue) int {

@@ -1,22 +1,31 @@
 package watch
 
 import (
+	"sync"
+
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
-// owedKeptMax is how many events a member keeps room for between revisions.
-const owedKeptMax = 16
+// A member keeps room for owedKeptMax events between revisions, and a plan for
+// debtsKeptMax debts between uses.
+const (
+	owedKeptMax  = 16
+	debtsKeptMax = 1 << 16
+)
 
 // A group is a set of watchers that move through history together: the live
-// ones, or those of one pass. Only its owner's goroutine touches it.
+// ones, or those of one pass. Only its owner's goroutine touches it, but for plan.
 type group struct {
 	// next is the first revision that has not been offered to the members.
 	next    int64
 	members map[*watcher]*member
-	ranges  *interval
 
-	// Scratch space for match.
-	hits    []*interval
+	planning sync.RWMutex // guards the next two, and the intervals, against plan
+	ranges   *interval
+	added    int // counts the members that it has ever had
+
+	// Scratch space.
+	own     plan
 	matched []*member
 }
 
@@ -26,7 +35,7 @@ type member struct {
 	// from is the first revision that this group owes it.
 	from     int64
 	interval *interval
-	slot     int     // in interval.members
+	slot     int     // in interval.members, or -1 once released
 	owed     []Event // of the revision being delivered
 }
 
@@ -39,6 +48,9 @@ func (g *group) add(w *watcher) {
 	if w.next < g.next {
 		panic("watch: a watcher joins a group that has passed it")
 	}
+	g.planning.Lock()
+	defer g.planning.Unlock()
+	g.added++
 	in := g.ranges.find(w.Range)
 	if in == nil {
 		in = newInterval(w.Range)
@@ -51,6 +63,8 @@ func (g *group) add(w *watcher) {
 
 // release gives up m, with its cursor at the first revision it is still owed.
 func (g *group) release(m *member) *watcher {
+	g.planning.Lock()
+	defer g.planning.Unlock()
 	in := m.interval
 	last := len(in.members) - 1
 	in.members[m.slot] = in.members[last]
@@ -60,61 +74,114 @@ func (g *group) release(m *member) *watcher {
 		g.ranges = g.ranges.remove(in)
 	}
 	delete(g.members, m.watcher)
-	m.next = g.cursor(m)
+	m.slot, m.next = -1, g.cursor(m)
 	return m.watcher
 }
 
-// releaseAll empties the group.
+// releaseAll empties the group, for which no plan may be under way.
 func (g *group) releaseAll() []*watcher {
 	released := make([]*watcher, 0, len(g.members))
 	for w, m := range g.members {
 		w.next = g.cursor(m)
 		released = append(released, w)
 	}
-	*g = *newGroup(g.next)
+	g.members, g.ranges = make(map[*watcher]*member), nil
 	return released
 }
 
 // cursor returns the first revision that m is still owed.
 func (g *group) cursor(m *member) int64 { return max(m.from, g.next) }
 
-// deliver offers each member its events of the record, which must be the
-// group's next one that concerns any. A member whose offer is turned down leaves
-// the group, and is parked on its stream until the client has read what it has.
-func (g *group) deliver(record entry.Record, compacted int64, offer func(*watcher, []Event) bool) {
-	g.next = record.Revision
-	for _, m := range g.match(record, compacted) {
-		if !offer(m.watcher, m.owed) {
-			m.stream.park(g.release(m))
-		}
-		clear(m.owed)
-		if m.owed = m.owed[:0]; cap(m.owed) > owedKeptMax {
-			m.owed = nil
-		}
-	}
-	clear(g.matched)
-	g.next++
+// A plan says which members are owed what of some records. Making one is most of
+// the work of delivering, so a pass has many made at once, ahead of itself.
+type plan struct {
+	records []entry.Record
+	added   int // the group's count then: a plan knows nothing of later members
+	debts   []debt
+	events  []Event // that it holds
+	hits    []*interval
 }
 
-// match returns the members that are owed something of the record.
-func (g *group) match(record entry.Record, compacted int64) []*member {
-	g.matched = g.matched[:0]
-	for i := range record.Changes {
-		c := changeOf(record, i, compacted)
-		g.hits = g.ranges.containing(c.kv.Key, g.hits[:0])
-		for _, in := range g.hits {
-			for _, m := range in.members {
-				if record.Revision < m.from || m.filters(c.kv) {
-					continue
+type debt struct {
+	to       *member
+	revision int64
+	event    Event
+}
+
+// plan makes p the plan for records. Any goroutine may call it.
+func (g *group) plan(p *plan, records []entry.Record, compacted int64) {
+	g.planning.RLock()
+	defer g.planning.RUnlock()
+	p.records, p.added = records, g.added
+	for _, record := range records {
+		for i := range record.Changes {
+			c := changeOf(record, i, compacted)
+			p.hits = g.ranges.containing(c.kv.Key, p.hits[:0])
+			for _, in := range p.hits {
+				for _, m := range in.members {
+					if record.Revision >= m.from && !m.filters(c.kv) {
+						p.debts = append(p.debts, debt{m, record.Revision, c.event(m.PrevKV)})
+					}
 				}
-				if len(m.owed) == 0 {
-					g.matched = append(g.matched, m)
+			}
+			for _, e := range [...]Event{c.bare, c.withPrevious} {
+				if e != nil {
+					p.events = append(p.events, e)
 				}
-				m.owed = append(m.owed, c.event(m.PrevKV))
 			}
 		}
 	}
-	return g.matched
+}
+
+// discard empties p for another use.
+func (p *plan) discard() {
+	free(p.events)
+	clear(p.events)
+	clear(p.debts)
+	if p.records, p.events, p.debts = nil, p.events[:0], p.debts[:0]; cap(p.debts) > debtsKeptMax {
+		*p = plan{}
+	}
+}
+
+// An offer queues a watcher's events of one revision, or turns them down.
+type offer func(w *watcher, revision int64, events []Event) bool
+
+// deliver plans and carries out the delivery of records.
+func (g *group) deliver(records []entry.Record, compacted int64, offer offer) {
+	g.plan(&g.own, records, compacted)
+	g.carryOut(&g.own, offer)
+}
+
+// carryOut offers each member its events, and discards the plan, whose records
+// must be the group's next ones that concern any. A member whose offer is turned
+// down leaves the group, and is parked on its stream until the client has read
+// what it has.
+func (g *group) carryOut(p *plan, offer offer) {
+	if p.added != g.added {
+		panic("watch: a plan leaves out a member")
+	}
+	for debts := p.debts; len(debts) > 0; {
+		for g.next = debts[0].revision; len(debts) > 0 && debts[0].revision == g.next; debts = debts[1:] {
+			if m := debts[0].to; m.slot >= 0 {
+				if m.owed = append(m.owed, debts[0].event); len(m.owed) == 1 {
+					g.matched = append(g.matched, m)
+				}
+			}
+		}
+		for _, m := range g.matched {
+			if !offer(m.watcher, g.next, m.owed) {
+				m.stream.park(g.release(m))
+			}
+			clear(m.owed)
+			if m.owed = m.owed[:0]; cap(m.owed) > owedKeptMax {
+				m.owed = nil
+			}
+		}
+		clear(g.matched)
+		g.matched = g.matched[:0]
+	}
+	g.next = p.records[len(p.records)-1].Revision + 1
+	p.discard()
 }
 
 // A change is encoded when the first watcher needs it, and only once.

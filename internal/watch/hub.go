@@ -173,19 +173,19 @@ func (h *Hub) catchUp() {
 			}
 			return
 		}
-		for _, record := range records {
-			h.deliver(record)
+		for i := range records {
+			h.deliver(records[i : i+1])
 		}
 	}
 }
 
-func (h *Hub) deliver(record entry.Record) {
+func (h *Hub) deliver(record []entry.Record) {
 	offered := 0
-	h.live.deliver(record, 0, func(w *watcher, events []Event) bool {
+	h.live.deliver(record, 0, func(w *watcher, revision int64, events []Event) bool {
 		if offered++; offered <= promptMax || len(h.crowd) == cap(h.crowd) {
-			return w.stream.offer(w, record.Revision, events, liveShare)
+			return w.stream.offer(w, revision, events, liveShare)
 		}
-		queued := w.stream.queueEvents(w, record.Revision, events, liveShare)
+		queued := w.stream.queueEvents(w, revision, events, liveShare)
 		if queued && !w.stream.inCrowd.Swap(true) {
 			h.crowd <- w.stream
 		}

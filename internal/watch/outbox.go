@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/mem"
+
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
@@ -12,7 +14,8 @@ import (
 type Response struct {
 	ID       int64
 	Revision int64
-	// Events are all that the watch gets of one or more revisions.
+	// Events are all that the watch gets of one or more revisions. Whoever
+	// keeps one after its response is sent must call Ref.
 	Events []Event
 	// Range is the watch's, if there are events.
 	Range *entry.KeyRange
@@ -30,6 +33,9 @@ type Response struct {
 
 // overheadBytes is charged for each response and event, beside its encoding.
 const overheadBytes = 64
+
+// lingerMax is how long replayed events wait for more to be sent with.
+const lingerMax = patience / 8
 
 // A share is how many times Options.StreamBytes a sender may fill an outbox to.
 // Faster senders have larger shares, so that a slower one cannot shut them out.
@@ -49,6 +55,8 @@ type outbox struct {
 	queued, sent int64
 	// sendingSince is when the response being sent was begun; zero if none is.
 	sendingSince time.Time
+	// lingering says that a timer will have the queue sent.
+	lingering bool
 	// parked are watchers that found the outbox full. They cost no buffer.
 	parked []*watcher
 
@@ -86,7 +94,7 @@ func (s *Stream) take(spent []Response) []Response {
 	batch := s.queue
 	s.queue = spent[:0]
 	s.first += uint64(len(batch))
-	s.open = s.first
+	s.open, s.lingering = s.first, false
 	if len(batch) > 0 {
 		s.sendingSince = time.Now()
 	}
@@ -104,6 +112,7 @@ func (s *Stream) take(spent []Response) []Response {
 
 // finish accounts for a response that has been sent, and frees it.
 func (s *Stream) finish(r *Response, more bool) {
+	free(r.Events)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.credit(r.bytes)
@@ -130,7 +139,7 @@ func (s *Stream) offer(w *watcher, revision int64, events []Event, share share) 
 func (s *Stream) queueEvents(w *watcher, revision int64, events []Event, share share) bool {
 	var size int64
 	for _, e := range events {
-		size += int64(len(e)) + overheadBytes
+		size += int64(e.Len()) + overheadBytes
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -146,9 +155,26 @@ func (s *Stream) queueEvents(w *watcher, revision int64, events []Event, share s
 	}
 	r := &s.queue[w.last-s.first]
 	r.Revision, r.Events = revision, append(r.Events, events...)
+	mem.BufferSlice(events).Ref()
 	s.charge(r, size)
 	w.quiet = false
 	return true
+}
+
+// rouseSoon has what is queued sent once it is worth a write to the socket, or
+// has waited lingerMax. Replay gives each of thousands of streams a little at a
+// time, and a wake-up and a system call cost more than an event does.
+func (s *Stream) rouseSoon() {
+	s.mu.Lock()
+	enough := s.queued > s.hub.options.StreamBytes/16
+	if !enough && !s.lingering {
+		s.lingering = true
+		time.AfterFunc(lingerMax, func() { rouse(s.wake) })
+	}
+	s.mu.Unlock()
+	if enough {
+		rouse(s.wake)
+	}
 }
 
 // park sets w aside until the client has read what it has. Having been too slow

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/archive"
@@ -66,7 +67,7 @@ func (p *pass) run(ctx context.Context) {
 			p.readBucket(ctx)
 			continue
 		}
-		if p.deliverAll(ctx, records); p.next > now {
+		if p.deliverAll(ctx, records, nil); p.next > now {
 			p.handOver()
 		}
 	}
@@ -182,6 +183,8 @@ func (p *pass) endBefore(revision int64, last Response) {
 	}
 }
 
+var plans = sync.Pool{New: func() any { return new(plan) }}
+
 // readBucket goes on until history is in memory again, or the pass must regroup.
 func (p *pass) readBucket(ctx context.Context) {
 	p.hub.options.Logger.Debug("replaying from the bucket", "from", p.next, "watchers", len(p.members), "pace", p.pace)
@@ -191,9 +194,14 @@ func (p *pass) readBucket(ctx context.Context) {
 		stopped bool
 		err     error
 	)
-	visit := func(records []entry.Record) bool {
-		stopped = !p.deliverAll(ctx, records)
-		return !stopped
+	visit := func(records []entry.Record) func() bool {
+		ahead := plans.Get().(*plan)
+		p.plan(ahead, records, h.Current().Compacted())
+		return func() bool {
+			defer plans.Put(ahead)
+			stopped = !p.deliverAll(ctx, records, ahead)
+			return !stopped
+		}
 	}
 	if s, ok := p.selection(ctx); ok {
 		through, err = s.Through, h.Fetch(ctx, s.Revisions, visit)
@@ -240,8 +248,12 @@ func (p *pass) selection(ctx context.Context) (history.Selection, bool) {
 	return s, p.selective
 }
 
-// deliverAll delivers some records, and reports whether to go on without regrouping.
-func (p *pass) deliverAll(ctx context.Context, records []entry.Record) bool {
+// deliverAll delivers some records, by a plan made ahead if there is one and it
+// still holds. It reports whether to go on without regrouping.
+func (p *pass) deliverAll(ctx context.Context, records []entry.Record, ahead *plan) bool {
+	if ahead != nil {
+		defer ahead.discard()
+	}
 	if len(records) == 0 {
 		return true
 	}
@@ -250,15 +262,19 @@ func (p *pass) deliverAll(ctx context.Context, records []entry.Record) bool {
 	if p.next < compacted {
 		return false
 	}
-	for _, record := range records {
-		p.deliver(record, compacted, func(w *watcher, events []Event) bool {
-			for !w.stream.offer(w, record.Revision, events, p.pace.share()) {
-				if !p.accounts.await(ctx, w.stream, p.pace) {
-					return false
-				}
+	offer := func(w *watcher, revision int64, events []Event) bool {
+		for !w.stream.queueEvents(w, revision, events, p.pace.share()) {
+			if rouse(w.stream.wake); !p.accounts.await(ctx, w.stream, p.pace) {
+				return false
 			}
-			return true
-		})
+		}
+		w.stream.rouseSoon()
+		return true
+	}
+	if ahead != nil && ahead.added == p.added {
+		p.carryOut(ahead, offer)
+	} else {
+		p.deliver(records, compacted, offer)
 	}
 	// Turning back wastes what was read ahead, so latecomers are left to add up.
 	turn := len(p.late) > 0 && time.Since(p.turned) > 2*patience

@@ -58,7 +58,9 @@ func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int64
 	}
 	o, err := b.find(ctx, name)
 	rest := o.data[min(offset, int64(len(o.data))):]
-	return slices.Clone(rest[:min(length, int64(len(rest)))]), err
+	data := bucket.Buffer(ctx, min(length, int64(len(rest))))
+	copy(data, rest)
+	return data, err
 }
 
 func (b *Bucket) find(ctx context.Context, name string) (object, error) {

@@ -115,7 +115,7 @@ func (s *store) get(ctx context.Context, name string, byteRange *string) (*s3.Ge
 	if out.ContentLength == nil || *out.ContentLength < 0 || *out.ContentLength > objectBytesMax {
 		return nil, nil, errors.New("the answer has no plausible Content-Length")
 	}
-	data := make([]byte, *out.ContentLength)
+	data := bucket.Buffer(ctx, *out.ContentLength)
 	_, err = io.ReadFull(out.Body, data)
 	return out, data, err
 }
