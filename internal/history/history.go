@@ -74,7 +74,7 @@ func New(a *archive.Archive, o Options) *History {
 		advanced:  make(chan struct{}, 1),
 		index:     newKeyIndex(),
 		indexing:  semaphore.NewWeighted(1),
-		decoders:  semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
+		decoders:  semaphore.NewWeighted(int64(min(max(1, runtime.GOMAXPROCS(0)/4), decodersMax))),
 		readAhead: semaphore.NewWeighted(sharedReadAheadBytes),
 	}
 }

@@ -24,6 +24,9 @@ const (
 	cachedScanBytesMax = 1 << 30
 	// fetchesMax bounds one reader's requests in flight.
 	fetchesMax = 192
+	// decodersMax bounds the cores that decompress for all readers: with more, a
+	// burst of blocks leaves none for the writes.
+	decodersMax = 3
 	// decodeAheadMax bounds the blocks that one reader holds decompressed.
 	decodeAheadMax = 16
 )

@@ -3,16 +3,15 @@ package node
 import (
 	"net"
 
-	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/history"
 )
 
 // A door is the clients' listener. Until the node has a state it hangs up on
 // them, so that they go to a node that has, rather than wait out a rebuild. When
-// there is no leader nobody can do better, and it lets them in to hear that.
+// a takeover is held up nobody can do better, and it lets them in to hear that.
 type door struct {
 	net.Listener
-	backend etcdapi.Backend
+	role    role
 	history *history.History
 }
 
@@ -27,10 +26,13 @@ func (d door) Accept() (net.Conn, error) {
 }
 
 func (d door) isOpen() bool {
-	select {
-	case <-d.backend.Leaderless():
+	if d.history.Current() != nil {
 		return true
+	}
+	select {
+	case <-d.role.Leaderless(): // as it also is while the node restores
+		return d.role.Status().WaitingFor != ""
 	default:
-		return d.history.Current() != nil
+		return false
 	}
 }

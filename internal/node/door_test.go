@@ -3,30 +3,38 @@ package node
 import (
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 
-	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/history"
+	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
-type leaderlessBackend struct {
-	etcdapi.Backend
-	leaderless chan struct{}
+type leaderlessRole struct {
+	role
+	status atomic.Value
 }
 
-func (b leaderlessBackend) Leaderless() <-chan struct{} { return b.leaderless }
+func (r *leaderlessRole) Status() protocol.Status { return r.status.Load().(protocol.Status) }
 
-func TestClientsAreTurnedAwayUntilThereIsAStateOrNoLeader(t *testing.T) {
+func (r *leaderlessRole) Leaderless() <-chan struct{} {
+	closed := make(chan struct{})
+	close(closed)
+	return closed
+}
+
+func TestClientsAreTurnedAwayUntilThereIsAStateOrATakeoverIsHeldUp(t *testing.T) {
 	for _, hasState := range []bool{true, false} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer listener.Close()
-		backend, h := leaderlessBackend{leaderless: make(chan struct{})}, history.New(nil, history.Options{})
+		r, h := new(leaderlessRole), history.New(nil, history.Options{})
+		r.status.Store(protocol.Status{Restoring: true})
 		go func() {
-			if conn, err := (door{listener, backend, h}).Accept(); err == nil {
+			if conn, err := (door{listener, r, h}).Accept(); err == nil {
 				_, _ = io.WriteString(conn, "welcome")
 				conn.Close()
 			}
@@ -44,7 +52,7 @@ func TestClientsAreTurnedAwayUntilThereIsAStateOrNoLeader(t *testing.T) {
 		if expect(""); hasState {
 			h.Reset(store.Empty())
 		} else {
-			close(backend.leaderless)
+			r.status.Store(protocol.Status{WaitingFor: "a quorum"})
 		}
 		expect("welcome")
 	}

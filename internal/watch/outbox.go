@@ -34,9 +34,6 @@ type Response struct {
 // overheadBytes is charged for each response and event, beside its encoding.
 const overheadBytes = 64
 
-// lingerMax is how long replayed events wait for more to be sent with.
-const lingerMax = patience / 8
-
 // A share is how many times Options.StreamBytes a sender may fill an outbox to.
 // Faster senders have larger shares, so that a slower one cannot shut them out.
 type share int64
@@ -55,8 +52,6 @@ type outbox struct {
 	queued, sent int64
 	// sendingSince is when the response being sent was begun; zero if none is.
 	sendingSince time.Time
-	// lingering says that a timer will have the queue sent.
-	lingering bool
 	// parked are watchers that found the outbox full. They cost no buffer.
 	parked []*watcher
 
@@ -94,7 +89,7 @@ func (s *Stream) take(spent []Response) []Response {
 	batch := s.queue
 	s.queue = spent[:0]
 	s.first += uint64(len(batch))
-	s.open, s.lingering = s.first, false
+	s.open = s.first
 	if len(batch) > 0 {
 		s.sendingSince = time.Now()
 	}
@@ -161,18 +156,13 @@ func (s *Stream) queueEvents(w *watcher, revision int64, events []Event, share s
 	return true
 }
 
-// rouseSoon has what is queued sent once it is worth a write to the socket, or
-// has waited lingerMax. Replay gives each of thousands of streams a little at a
-// time, and a wake-up and a system call cost more than an event does.
+// rouseSoon has what is queued sent at the stream's next turn, or at once if it
+// fills a response.
 func (s *Stream) rouseSoon() {
 	s.mu.Lock()
-	enough := s.queued > s.hub.options.StreamBytes/16
-	if !enough && !s.lingering {
-		s.lingering = true
-		time.AfterFunc(lingerMax, func() { rouse(s.wake) })
-	}
+	enough := s.queued > s.hub.options.StreamBytes/4
 	s.mu.Unlock()
-	if enough {
+	if enough || !s.hub.replay.turns.join(s) {
 		rouse(s.wake)
 	}
 }

@@ -31,8 +31,9 @@ const (
 // behind, and a fast client for a slow one. So a watcher shares only with those
 // that are at most spread times as far behind, and that keep the same pace.
 type replayer struct {
-	hub  *Hub
-	wake chan struct{}
+	hub   *Hub
+	wake  chan struct{}
+	turns turns
 
 	arrivedMu sync.Mutex // guards arrived; the hub takes it
 	arrived   []*watcher
@@ -56,7 +57,9 @@ type timetable struct {
 	boarding   []*watcher
 }
 
-func newReplayer(hub *Hub) *replayer { return &replayer{hub: hub, wake: make(chan struct{}, 1)} }
+func newReplayer(hub *Hub) *replayer {
+	return &replayer{hub: hub, wake: make(chan struct{}, 1), turns: make(turns, turnsMax)}
+}
 
 // submit takes over watchers that are behind. It never waits.
 func (r *replayer) submit(watchers ...*watcher) {
@@ -72,6 +75,7 @@ func (r *replayer) run(ctx context.Context) {
 		waiting []*watcher // for a vacancy
 	)
 	defer running.Wait()
+	running.Go(func() { r.turns.run(ctx) })
 	for {
 		// Passes drift apart as they go, which can also make room.
 		var retry <-chan time.Time

@@ -77,6 +77,7 @@ type Stream struct {
 	hub *Hub
 	// progressAsked belongs to the hub's goroutine.
 	progressAsked bool
+	awaitsTurn    atomic.Bool
 	inCrowd       atomic.Bool
 
 	mu       sync.Mutex // guards all below
