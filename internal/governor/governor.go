@@ -70,6 +70,9 @@ func garbagePercent(liveBytes uint64) int {
 
 const (
 	processorsMin = 8
+	// headroom is how many processors should be idle, so that a write never waits
+	// behind replay for one: see journal/45-the-storm.md.
+	headroom = 4.5
 	// busyIntervals is longer than a collection, which fills every processor.
 	busyIntervals = 4
 	idleIntervals = 20
@@ -89,7 +92,7 @@ type processors struct {
 func (p *processors) adjust(cores float64) bool {
 	before := p.now
 	p.busy, p.intervals, p.cores = p.busy+1, p.intervals+1, p.cores+cores
-	if cores < 0.42*float64(p.now) {
+	if cores < min(0.7*float64(p.now), float64(p.now)-headroom) {
 		p.busy = 0
 	}
 	switch {
