@@ -24,6 +24,7 @@ type options struct {
 	warmUp      time.Duration
 	prefix      string
 	jsonPath    string
+	anyDisk     bool
 	load        load.Config
 	system      system.Config
 
@@ -62,6 +63,7 @@ func (o *options) command(name, short string, run func(context.Context) error) *
 func (o *options) addSystemFlags(cmd *cobra.Command) {
 	f, s := cmd.Flags(), &o.system
 	f.StringVar(&s.Dir, "dir", os.TempDir(), "where the servers keep their data, which is deleted afterwards")
+	f.BoolVar(&o.anyDisk, "no-disk-check", false, "run even if, with the servers' defaults, the data would not fit")
 	f.IntVar(&s.Nodes, "nodes", 3, "how many nodes to run")
 	f.IntVar(&s.Cairn.Replicas, "replicas", 3, "Cairn's --replicas")
 	f.StringVar(&s.Cairn.Binary, "cairn-binary", "", "the cairn command (default: built from this source)")
@@ -74,6 +76,9 @@ func (o *options) addSystemFlags(cmd *cobra.Command) {
 // checkDisk refuses to load that many bytes, and then make that many writes, if
 // the named system would fill the disk.
 func (o *options) checkDisk(name string, live, writes float64) error {
+	if o.anyDisk {
+		return nil
+	}
 	history, nodes := writes*workload.WriteBytesMean, float64(o.system.Nodes)
 	var diskBytes float64
 	switch name {

@@ -238,7 +238,8 @@ func (s *storm) list(context.Context) (err error) {
 // leave afterwards, so as not to weigh on the storm.
 func (s *storm) stall(ctx context.Context) (err error) {
 	g, r := s.generator, &s.result
-	wide := slices.DeleteFunc(slices.Clone(g.Fleet.Watches()), func(w workload.Watch) bool { return w.End-w.First <= workload.KeysPerMachine })
+	machine := g.Fleet.Machines()[0]
+	wide := slices.DeleteFunc(slices.Clone(g.Fleet.Watches()), func(w workload.Watch) bool { return w.End-w.First <= machine.End-machine.First })
 	log.Printf("  %d wide watchers stop reading for %v", len(wide), 2*s.calm)
 	start := g.Revision() + 1
 	stalled := g.NewAudience(wide, stalledConnections, func() int64 { return start })

@@ -34,7 +34,7 @@ const (
 	prefixBytes     = 5 // before each gRPC message: a compression flag, and its length
 	readBufferBytes = 32 << 10
 	// A stream lets go of a larger buffer once it is done with it.
-	keptBufferBytes = 256 << 10
+	keptBufferBytes = 512 << 10
 	dialTimeout     = 5 * time.Second
 )
 
