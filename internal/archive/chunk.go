@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -89,13 +90,14 @@ func appendVersion(b []byte, kv *entry.KeyValue) []byte {
 	return binary.AppendUvarint(b, uint64(kv.Lease))
 }
 
-// readVersion reads what appendVersion wrote, or the 0 that stands for nil.
-func readVersion(r *codec.Reader, key []byte) *entry.KeyValue {
+// readVersion reads what appendVersion wrote into kv and returns that, or nil for
+// the 0 that stands for it.
+func readVersion(r *codec.Reader, key []byte, kv *entry.KeyValue) *entry.KeyValue {
 	version := int64(r.Uvarint())
 	if version == 0 {
 		return nil
 	}
-	return &entry.KeyValue{
+	*kv = entry.KeyValue{
 		Key:            key,
 		Version:        version,
 		Value:          r.Bytes(),
@@ -103,32 +105,47 @@ func readVersion(r *codec.Reader, key []byte) *entry.KeyValue {
 		ModRevision:    int64(r.Uvarint()),
 		Lease:          int64(r.Uvarint()),
 	}
+	return kv
 }
 
-// decodeRecords decodes a block. The records alias raw, except that with
-// ownEntries each entry gets an allocation of its own.
-func decodeRecords(raw []byte, ownEntries bool) ([]entry.Record, error) {
-	var records []entry.Record
-	r := codec.NewReader(raw)
+// A Scratch is the memory of one decoded block, which the next can use again.
+type Scratch struct {
+	raw      []byte
+	records  []entry.Record
+	entries  []*entry.Entry
+	versions []entry.KeyValue
+	previous []*entry.KeyValue
+}
+
+// decodeRecords decodes the block in s.raw. With ownEntries each entry gets memory
+// of its own; all else is s's.
+func (s *Scratch) decodeRecords(ownEntries bool) ([]entry.Record, error) {
+	s.records, s.versions, s.previous = s.records[:0], s.versions[:0], s.previous[:0]
+	r := codec.NewReader(s.raw)
 	for r.Len() > 0 {
-		encoded := r.Bytes()
-		if ownEntries {
-			encoded = bytes.Clone(encoded)
-		}
-		e, err := entry.Decode(encoded)
+		e, err := s.decodeEntry(r.Bytes(), ownEntries)
 		if err != nil {
 			return nil, err
 		}
-		record := entry.Record{Entry: e}
-		if len(e.Changes) > 0 {
-			record.Previous = make([]*entry.KeyValue, len(e.Changes))
-		}
+		record, first := entry.Record{Entry: e}, len(s.previous)
 		for i := range e.Changes {
-			record.Previous[i] = readVersion(&r, e.Changes[i].Key)
+			s.versions = append(s.versions, entry.KeyValue{})
+			s.previous = append(s.previous, readVersion(&r, e.Changes[i].Key, &s.versions[len(s.versions)-1]))
+			record.Previous = slices.Clip(s.previous[first:])
 		}
-		records = append(records, record)
+		s.records = append(s.records, record)
 	}
-	return records, r.Err()
+	return s.records, r.Err()
+}
+
+func (s *Scratch) decodeEntry(encoded []byte, own bool) (*entry.Entry, error) {
+	if own {
+		return entry.Decode(bytes.Clone(encoded))
+	}
+	if len(s.entries) == len(s.records) {
+		s.entries = append(s.entries, new(entry.Entry))
+	}
+	return s.entries[len(s.records)].Decode(encoded)
 }
 
 // A Block is the part of a chunk that holds the revisions after After, through
@@ -146,19 +163,18 @@ type Packed struct {
 	section section
 }
 
-// Records decodes the block. The records alias one buffer: a new one or, if
-// scratch is not nil, that one, which grows to fit and can be used again once
-// the records are done with.
-func (p Packed) Records(scratch *[]byte) ([]entry.Record, error) {
+// Records decodes the block into new memory or, if scratch is not nil, into that,
+// which can be used again once the records are done with.
+func (p Packed) Records(scratch *Scratch) ([]entry.Record, error) {
 	if scratch == nil {
-		scratch = new([]byte)
+		scratch = new(Scratch)
 	}
 	return p.decode(scratch, false)
 }
 
-func (p Packed) decode(scratch *[]byte, ownEntries bool) (records []entry.Record, err error) {
-	if *scratch, err = p.section.unpack(*scratch); err == nil {
-		records, err = decodeRecords(*scratch, ownEntries)
+func (p Packed) decode(s *Scratch, ownEntries bool) (records []entry.Record, err error) {
+	if s.raw, err = p.section.unpack(s.raw); err == nil {
+		records, err = s.decodeRecords(ownEntries)
 	}
 	if err != nil {
 		return nil, &DamageError{ChunkName(p.Chunk), err}

@@ -182,7 +182,7 @@ func FuzzBlock(f *testing.F) {
 	for _, r := range busy(f).records[50:60] {
 		f.Add(appendRecord(nil, r))
 	}
-	f.Fuzz(func(_ *testing.T, raw []byte) { _, _ = decodeRecords(raw, true) })
+	f.Fuzz(func(_ *testing.T, raw []byte) { _, _ = (&Scratch{raw: raw}).decodeRecords(true) })
 }
 
 func FuzzPart(f *testing.F) {

@@ -317,7 +317,7 @@ func (l *leader) readHistory(a *Archive, m head.Manifest, from, to int64) error 
 			return err
 		}
 		var got []int64
-		var scratch []byte
+		var scratch Scratch
 		for _, b := range blocks {
 			for _, r := range must(b.Records(&scratch)) {
 				if l.wantRecord(r); len(r.Changes) > 0 && from <= r.Revision && r.Revision <= to {

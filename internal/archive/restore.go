@@ -240,13 +240,13 @@ func (a *Archive) readChunk(ctx context.Context, c head.Chunk, withPrevious bool
 	}
 	var (
 		all     []entry.Record
-		scratch []byte
+		scratch Scratch
 		at      = c.After
 		chained = true
 	)
 	for _, b := range blocks {
 		if withPrevious {
-			scratch = nil // they alias it
+			scratch = Scratch{} // they alias it
 		}
 		records, err := b.decode(&scratch, true)
 		if err != nil {

@@ -122,7 +122,7 @@ func decodePart(sections []section) (keys []*entry.KeyValue, err error) {
 func appendKeys(keys []*entry.KeyValue, raw []byte) ([]*entry.KeyValue, error) {
 	r := codec.NewReader(raw)
 	for r.Len() > 0 {
-		kv := readVersion(&r, r.Bytes())
+		kv := readVersion(&r, r.Bytes(), new(entry.KeyValue))
 		if kv == nil {
 			r.Fail("a key has no version")
 			break

@@ -60,7 +60,7 @@ func Next(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
 	b = codec.AppendBytes(b, body.Effects)
 	binary.LittleEndian.PutUint64(b, xxhash.Sum64(b[checksumBytes:]))
 
-	e, err := parse(b)
+	e, err := new(Entry).parse(b)
 	if err != nil {
 		panic(fmt.Sprintf("entry: cannot read back a new entry: %v", err))
 	}
@@ -69,15 +69,21 @@ func Next(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
 
 // Decode checks and decodes one entry. The entry keeps b.
 func Decode(b []byte) (*Entry, error) {
+	return new(Entry).Decode(b)
+}
+
+// Decode is the function Decode, into the memory of an entry that nobody uses any more.
+func (e *Entry) Decode(b []byte) (*Entry, error) {
 	if len(b) < checksumBytes || binary.LittleEndian.Uint64(b) != xxhash.Sum64(b[checksumBytes:]) {
 		return nil, fmt.Errorf("%w: entry does not match its checksum", codec.ErrCorrupt)
 	}
-	return parse(b)
+	return e.parse(b)
 }
 
-func parse(b []byte) (*Entry, error) {
+func (e *Entry) parse(b []byte) (*Entry, error) {
 	r := codec.NewReader(b)
-	e := &Entry{encoded: b}
+	spare := e.Changes
+	*e = Entry{encoded: b}
 	e.Checksum = Checksum(r.Uint64())
 	e.parent = Checksum(r.Uint64())
 	e.Epoch = Epoch(r.Uvarint())
@@ -88,8 +94,10 @@ func parse(b []byte) (*Entry, error) {
 	if r.Bool() {
 		e.JumpTo = e.Revision
 	}
-	if n := r.Count(); n > 0 {
+	if n := r.Count(); n > cap(spare) {
 		e.Changes = make([]KeyValue, n)
+	} else if n > 0 {
+		e.Changes = spare[:n]
 	}
 	for i := range e.Changes {
 		e.Changes[i] = KeyValue{

@@ -82,7 +82,7 @@ func TestRangesFollowEtcd(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(sample(Origin).Bytes())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if _, err := parse(b); err != nil && !errors.Is(err, codec.ErrCorrupt) {
+		if _, err := new(Entry).parse(b); err != nil && !errors.Is(err, codec.ErrCorrupt) {
 			t.Fatal(err)
 		}
 	})

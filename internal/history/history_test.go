@@ -236,7 +236,7 @@ func TestTheIndexIsRightAfterLoadsThatFailHalfway(t *testing.T) {
 
 func TestAScanReadsABoundedWayAheadOfItsReader(t *testing.T) {
 	// A chunk holds a value and the one that it replaced.
-	const chunks, valueBytes, chunkBytes, aheadBytesMax = 200, 1 << 20, 2 << 20, 300 << 20
+	const chunks, valueBytes, chunkBytes, aheadBytesMax = 200, 1 << 20, 2 << 20, 240 << 20
 	if testing.Short() {
 		t.Skip("it writes 400 MB")
 	}

@@ -15,10 +15,10 @@ import (
 
 const (
 	// A reader may always fetch ownReadAheadBytes ahead of itself. While the bucket
-	// keeps it waiting that grows up to readAheadBytesMax, which is about 800 MB/s
+	// keeps it waiting that grows up to readAheadBytesMax, which is about 600 MB/s
 	// at S3's latency, out of sharedReadAheadBytes for all readers.
 	ownReadAheadBytes    = 16 << 20
-	readAheadBytesMax    = 256 << 20
+	readAheadBytesMax    = 192 << 20
 	sharedReadAheadBytes = 384 << 20
 	// cachedScanBytesMax is the longest scan whose chunks go into the disk cache.
 	cachedScanBytesMax = 1 << 30
@@ -193,7 +193,7 @@ func (f fetch) run(ctx context.Context, buffer []byte) ([]block, error) {
 
 type decoded struct {
 	visit   func() bool
-	scratch *[]byte
+	scratch *archive.Scratch
 	buffer  []byte
 }
 
@@ -219,7 +219,7 @@ func (s *spares) take(n int64) []byte {
 func (h *History) read(ctx context.Context, fetches []fetch, from, through int64, visit Visitor) error {
 	var (
 		decoding  inOrder[decoded]
-		scratches []*[]byte
+		scratches []*archive.Scratch
 		buffers   spares
 	)
 	defer decoding.abandon()
@@ -250,7 +250,7 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 		if b.Last < from || b.After >= through {
 			continue
 		}
-		d := decoded{scratch: new([]byte), buffer: b.buffer}
+		d := decoded{scratch: new(archive.Scratch), buffer: b.buffer}
 		if n := len(scratches); n > 0 {
 			d.scratch, scratches = scratches[n-1], scratches[:n-1]
 		}

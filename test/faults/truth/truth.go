@@ -81,7 +81,7 @@ func (r *Reader) read(ctx context.Context, chunk head.Chunk) error {
 	if err != nil {
 		return err
 	}
-	var scratch []byte
+	var scratch archive.Scratch
 	for _, block := range blocks {
 		records, err := block.Records(&scratch)
 		if err != nil {
