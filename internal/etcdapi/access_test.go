@@ -48,7 +48,7 @@ func administer(node *apitest.Node, changes ...auth.Change) {
 
 // populated returns a node with root, alice and bob, whose passwords are their
 // names. The last two may use the keys under their names. Authentication is off.
-func populated(t *testing.T) *apitest.Node {
+func populated(t testing.TB) *apitest.Node {
 	node := apitest.NewNode(t)
 	for _, name := range []string{auth.Root, "alice", "bob"} {
 		own := &authpb.Permission{PermType: authpb.Permission_READWRITE, Key: []byte(name + "/"), RangeEnd: []byte(name + "0")}
@@ -61,7 +61,7 @@ func populated(t *testing.T) *apitest.Node {
 	return node
 }
 
-func serveUsers(t *testing.T) fixture {
+func serveUsers(t testing.TB) fixture {
 	node := populated(t)
 	administer(node, enable)
 	return serveFaulty(t, apitest.Faulty{Node: node}, etcdapi.Options{})

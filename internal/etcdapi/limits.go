@@ -24,7 +24,7 @@ const (
 	headerBytesMax = 64 << 10
 	// descriptorsKept are not for clients: the log, the cache, peers and the bucket
 	// must never go without. Under a low limit on open files, half are.
-	descriptorsKept = 2048
+	descriptorsKept = 1024
 )
 
 func limitError(err error) error {
