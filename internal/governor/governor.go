@@ -9,11 +9,18 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"syscall"
 	"time"
 )
 
-const interval = 100 * time.Millisecond
+const (
+	interval = 100 * time.Millisecond
+	// largeHeapBytes is where huge pages begin to be worth their cost.
+	largeHeapBytes = 64 << 20
+)
+
+var hugePages sync.Once
 
 // Run governs the whole process until ctx ends.
 func Run(ctx context.Context) {
@@ -36,8 +43,11 @@ func Run(ctx context.Context) {
 			return
 		case <-ticks.C:
 		}
-		// Either setting stops the world, so small changes are not worth making.
 		metrics.Read(live)
+		if live[0].Value.Uint64() > largeHeapBytes {
+			hugePages.Do(useHugePages)
+		}
+		// Either setting stops the world, so small changes are not worth making.
 		if next := garbagePercent(live[0].Value.Uint64()); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
 			debug.SetGCPercent(next)
 			percent = next

@@ -1,0 +1,59 @@
+//go:build !race
+
+package governor
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	reserveBytesMax = 64 << 30
+	// pieceBytes bounds the memory that is touched if a piece lands on pages that
+	// were in use before, which the runtime then clears.
+	pieceBytes = 64 << 20
+)
+
+// useHugePages has the heap grow into huge pages from now on, on a system that
+// gives them only to those who ask, as Go does not.
+//
+// It is for failover. Linux closes a killed process's sockets only after it has
+// freed its memory, so with gigabytes in small pages, followers and clients go
+// on waiting for a dead leader for 400 ms. See journal/04-a-leaders-death.md.
+//
+// Go cannot be told where to put its heap. So this allocates address space that
+// it never touches, marks it, and hands it back for the runtime to use again.
+func useHugePages() {
+	var system unix.Sysinfo_t
+	if !setting("/sys/kernel/mm/transparent_hugepage/enabled", "[madvise]") ||
+		setting("/proc/sys/vm/overcommit_memory", "2") || limited(unix.RLIMIT_AS) || limited(unix.RLIMIT_DATA) ||
+		strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") || unix.Sysinfo(&system) != nil {
+		return
+	}
+	size := min(int64(system.Totalram)*int64(system.Unit), debug.SetMemoryLimit(-1), reserveBytesMax)
+
+	percent := debug.SetGCPercent(-1)
+	pieces := make([][]byte, size/pieceBytes)
+	for i := range pieces {
+		pieces[i] = make([]byte, pieceBytes)
+		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE) // a refusal leaves small pages
+	}
+	clear(pieces)
+	runtime.KeepAlive(pieces)
+	debug.FreeOSMemory()
+	debug.SetGCPercent(percent)
+}
+
+func setting(path, value string) bool {
+	b, _ := os.ReadFile(path)
+	return strings.Contains(string(b), value)
+}
+
+func limited(resource int) bool {
+	var limit unix.Rlimit
+	return unix.Getrlimit(resource, &limit) != nil || limit.Cur != unix.RLIM_INFINITY
+}
