@@ -48,7 +48,7 @@ and one goroutine wakes the rest, yielding after each (02d7455). The queues stay
 | | p50 of writes during a broadcast | p99 of all |
 |---|---|---|
 | all at once | 7.7 ms | 9.1 ms |
-| a few at a time | 4.5-5.9 ms | 6.5, 6.7, 6.8, 7.3 ms, and 15.4 ms in the machine's first run |
+| a few at a time | 4.5-5.9 ms | 6.8 ms, and 15.4 ms in the machine's first run; 6.5-7.3 ms with the patches below |
 
 ## Wrong guesses
 
