@@ -135,8 +135,10 @@ func (v *visit) measureTakeover(g *load.Generator) error {
 	if err != nil {
 		return err
 	}
-	struck, _ := record.LongestSilence()
-	v.result.Kill = newStretch(record, struck, min(struck+killWindow, record.To))
+	// Later gaps are only those between the last stragglers.
+	struck, served := record.LongestSilence(record.To - killWindow)
+	v.result.Kill = newStretch(record, struck, struck+killWindow)
+	v.result.Kill.LongestGap = milliseconds(served - struck)
 	v.addStretch("takeover: ", v.result.Kill)
 	return nil
 }

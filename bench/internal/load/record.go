@@ -117,18 +117,18 @@ func (r *Record) Timeline(origin, step time.Duration) (timeline []Moment) {
 
 // LongestGap returns the longest time between two confirmations.
 func (r *Record) LongestGap() time.Duration {
-	from, to := r.LongestSilence()
+	from, to := r.LongestSilence(math.MaxInt64)
 	return to - from
 }
 
-// LongestSilence returns when the longest gap began and ended.
-func (r *Record) LongestSilence() (from, to time.Duration) {
+// LongestSilence returns the start and the end of the longest gap that began before a time.
+func (r *Record) LongestSilence(before time.Duration) (from, to time.Duration) {
 	var times []time.Duration
 	for _, w := range r.writes {
 		times = append(times, time.Duration(w.confirmed.Load()))
 	}
 	slices.Sort(times)
-	for i := 1; i < len(times); i++ {
+	for i := 1; i < len(times) && times[i-1] < before; i++ {
 		if times[i]-times[i-1] > to-from {
 			from, to = times[i-1], times[i]
 		}
