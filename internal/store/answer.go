@@ -72,6 +72,8 @@ func (a *answerer) answerAll(ops []*pb.RequestOp) (responses []*pb.ResponseOp, e
 func (a *answerer) answerRange(r *pb.RangeRequest) (_ *pb.ResponseOp, err error) {
 	view := a.base
 	switch {
+	case r.Revision > view.Revision(): // only in a request that has borrowed another's id
+		return nil, FutureRevision
 	case r.Revision > 0 && r.Revision != view.Revision():
 		if view, err = a.at(r.Revision); err != nil {
 			return nil, err

@@ -15,6 +15,7 @@ type draft struct {
 	base    View
 	changes []entry.KeyValue
 	size    entrySize
+	walked  int // the keys that its ranges have passed over, deleted ones too
 	// own is changes[:indexed] by key, deletions too. It is brought up to date
 	// only when it is read, which a transaction with one write never does.
 	own     tree[*entry.KeyValue]
@@ -58,9 +59,11 @@ func (d *draft) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) error
 		own = append(own, change)
 		return true
 	})
+	d.walked += len(own)
 	more := true
 	emit := func(kv *entry.KeyValue) { more = more && (kv.Deleted() || yield(kv)) }
 	err := d.base.Ascend(r, func(kv *entry.KeyValue) bool {
+		d.walked++
 		for ; len(own) > 0 && byKey(own[0], kv) < 0; own = own[1:] {
 			emit(own[0])
 		}

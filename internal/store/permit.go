@@ -19,7 +19,7 @@ func (s *State) Permit(caller auth.Caller, c *Command) auth.Refusal {
 	}
 	switch c.Kind {
 	case KindTxn:
-		return s.permitTxn(caller, c.Txn)
+		return s.permitTxn(caller, c.Txn, map[int64]bool{})
 	case KindGrant, KindFence:
 		return s.policy.MayEnter(caller)
 	case KindRevoke:
@@ -41,8 +41,9 @@ func (s *State) PermitLease(caller auth.Caller, access auth.Access, id int64) au
 	return s.policy.MayEnter(caller)
 }
 
-// permitTxn checks every branch, taken or not.
-func (s *State) permitTxn(caller auth.Caller, txn *pb.TxnRequest) auth.Refusal {
+// permitTxn checks every branch, taken or not. It notes the key leases that it has
+// seen, since each costs a look at all its keys.
+func (s *State) permitTxn(caller auth.Caller, txn *pb.TxnRequest, seen map[int64]bool) auth.Refusal {
 	for _, c := range txn.GetCompare() {
 		if refusal := s.policy.May(caller, auth.Read, entry.RangeOf(c.Key, c.RangeEnd)); refusal != auth.Allowed {
 			return refusal
@@ -50,7 +51,7 @@ func (s *State) permitTxn(caller auth.Caller, txn *pb.TxnRequest) auth.Refusal {
 	}
 	for _, succeeded := range [...]bool{true, false} {
 		for _, op := range branch(txn, succeeded) {
-			if refusal := s.permitOp(caller, op); refusal != auth.Allowed {
+			if refusal := s.permitOp(caller, op, seen); refusal != auth.Allowed {
 				return refusal
 			}
 		}
@@ -58,14 +59,15 @@ func (s *State) permitTxn(caller auth.Caller, txn *pb.TxnRequest) auth.Refusal {
 	return auth.Allowed
 }
 
-func (s *State) permitOp(caller auth.Caller, op *pb.RequestOp) auth.Refusal {
+func (s *State) permitOp(caller auth.Caller, op *pb.RequestOp, seen map[int64]bool) auth.Refusal {
 	switch op := op.GetRequest().(type) {
 	case *pb.RequestOp_RequestRange:
 		return s.policy.May(caller, auth.Read, entry.RangeOf(op.RequestRange.Key, op.RequestRange.RangeEnd))
 	case *pb.RequestOp_RequestPut:
 		r := op.RequestPut
 		refusal := s.permitWrite(caller, entry.RangeOf(r.Key, nil), r.PrevKv)
-		if refusal == auth.Allowed && r.Lease != 0 {
+		if refusal == auth.Allowed && r.Lease != 0 && !seen[r.Lease] {
+			seen[r.Lease] = true
 			// Or anyone could add a key to a lease, and so deny it to its owner.
 			return s.PermitLease(caller, auth.Write, r.Lease)
 		}
@@ -74,7 +76,7 @@ func (s *State) permitOp(caller auth.Caller, op *pb.RequestOp) auth.Refusal {
 		r := op.RequestDeleteRange
 		return s.permitWrite(caller, entry.RangeOf(r.Key, r.RangeEnd), r.PrevKv)
 	case *pb.RequestOp_RequestTxn:
-		return s.permitTxn(caller, op.RequestTxn)
+		return s.permitTxn(caller, op.RequestTxn, seen)
 	}
 	return auth.Allowed
 }

@@ -21,6 +21,15 @@ func (s *State) transact(txn *pb.TxnRequest) (changes []entry.KeyValue, succeede
 }
 
 func (s *State) run(d *draft, txn *pb.TxnRequest) (succeeded bool, err error) {
+	for _, c := range txn.GetCompare() {
+		if len(c.RangeEnd) > 0 {
+			keys, _ := s.Count(entry.RangeOf(c.Key, c.RangeEnd))
+			d.walked += keys
+		}
+	}
+	if d.walked > s.walkMax() {
+		return false, TooLarge
+	}
 	// As in etcd, nested compares too see none of the transaction's own writes.
 	succeeded, err = allHold(s, txn.GetCompare())
 	for _, op := range branch(txn, succeeded) {
@@ -40,13 +49,20 @@ func (s *State) run(d *draft, txn *pb.TxnRequest) (succeeded bool, err error) {
 			}
 			_, err = d.put(op.RequestPut)
 		case *pb.RequestOp_RequestDeleteRange:
-			_, err = d.deleteRange(op.RequestDeleteRange)
+			if _, err = d.deleteRange(op.RequestDeleteRange); d.walked > s.walkMax() {
+				return false, TooLarge
+			}
 		case *pb.RequestOp_RequestTxn:
 			_, err = s.run(d, op.RequestTxn)
 		}
 	}
 	return succeeded, err
 }
+
+// walkMax bounds the keys that one transaction's compares and deletions pass over.
+// It lets any range be compared and then deleted. But nesting fits a hundred
+// thousand ranges in a request, which would hold up each leader in turn for hours.
+func (s *State) walkMax() int { return 2*s.Keys() + 1<<20 }
 
 // CheckReadable returns FutureRevision, Compacted or nil.
 func (s *State) CheckReadable(revision int64) error {

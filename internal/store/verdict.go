@@ -58,7 +58,7 @@ var refusalTexts = [...]string{
 	LeaseNotFound:    "key lease not found",
 	LeaseExists:      "the key lease already exists",
 	LeaseTTLTooLarge: "the key lease's TTL is too large",
-	TooLarge:         "too much to change at one revision: delete the keys in smaller ranges",
+	TooLarge:         "too much to change or compare at one revision: use fewer or smaller ranges",
 	Overloaded:       "too many requests that change no key",
 	Fenced:           "the request was resolved as never applied",
 	TooOld:           "the request is too old to know whether it was applied",

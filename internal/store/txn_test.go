@@ -1,0 +1,73 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/auth"
+)
+
+func times(n int, c Command) Command {
+	return Command{Kind: KindTxn, Txn: &pb.TxnRequest{Success: slices.Repeat(c.Txn.Success, n)}}
+}
+
+// While the leader decides one request it can do nothing else, and when it is
+// deposed for that, the request is carried to its successor.
+func TestATransactionCannotWalkTheKeysOverAndOver(t *testing.T) {
+	const keys = 20_000
+	l := newLeader()
+	l.load(manyKeys(keys, nil, 0))
+	all := []byte{0}
+	compare := only(&pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: all, RangeEnd: all, Result: pb.Compare_GREATER}},
+	}}})
+	for name, c := range map[string]Command{"compares": compare, "deletions": DeleteRange(&pb.DeleteRangeRequest{Key: all, RangeEnd: all})} {
+		for n, want := range map[int]Refusal{10: Accepted, 100: TooLarge} {
+			if v, _ := l.Decide(Proposal{Command: times(n, c)}, l.now); v.Refusal != want {
+				t.Errorf("%d %s of every key: %v", n, name, v.Refusal)
+			}
+		}
+	}
+}
+
+func TestATransactionsLeaseIsCheckedOnceHoweverManyPutsNameIt(t *testing.T) {
+	const keys, puts = 1000, 100
+	l := newLeader()
+	l.do(grant(1, 10))
+	l.load(manyKeys(keys, nil, 1))
+	everything := &authpb.Permission{PermType: authpb.Permission_WRITE, Key: []byte{0}, RangeEnd: []byte{0}}
+	for _, c := range []auth.Change{
+		{Op: auth.AddUser, User: auth.Root}, {Op: auth.GrantRole, User: auth.Root, Role: auth.Root},
+		{Op: auth.AddRole, Role: "r"}, {Op: auth.GrantPermission, Role: "r", Permission: everything},
+		{Op: auth.AddUser, User: "alice"}, {Op: auth.GrantRole, User: "alice", Role: "r"},
+		{Op: auth.Enable, Secret: []byte("secret")},
+	} {
+		l.do(Command{Kind: KindAuth, Auth: &c})
+	}
+	work := func(c Command) float64 {
+		return testing.AllocsPerRun(1, func() {
+			if refusal := l.Permit(auth.Caller{Name: "alice"}, &c); refusal != auth.Allowed {
+				t.Fatal(refusal.Err())
+			}
+		})
+	}
+	if one, many := work(putLeased("k", "", 1)), work(times(puts, putLeased("k", "", 1))); many >= 2*one {
+		t.Errorf("%v allocations for one put, and %v for %d", one, many, puts)
+	}
+}
+
+// A request with a known id is answered without being decided. By the time that
+// its last read is reached, the caller may have lost the right to the newest keys.
+func TestAnAnswerReadsNothingNewerThanItsVerdict(t *testing.T) {
+	l := newLeader()
+	v := l.do(put("own", ""))
+	later := l.do(put("secret", "")).Result()
+	peek := only(&pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("secret"), Revision: later}}})
+	if response, err := Answer(peek.Txn, v, l.at); !errors.Is(err, FutureRevision) {
+		t.Error(response, err)
+	}
+}
