@@ -85,7 +85,7 @@ func TestATokenLastsUntilItsReasonEnds(t *testing.T) {
 		"a new password":   {[]auth.Change{{Op: auth.ChangePassword, User: "alice", Secret: []byte("new")}}, 0, false, false},
 		"deletion":         {[]auth.Change{{Op: auth.DeleteUser, User: "alice"}}, 0, false, false},
 		"a namesake":       {[]auth.Change{{Op: auth.DeleteUser, User: "alice"}, {Op: auth.AddUser, User: "alice"}}, 0, false, false},
-		"off and on":       {[]auth.Change{{Op: auth.Disable}, {Op: auth.Enable, Secret: []byte("new")}}, 0, false, true},
+		"off and on":       {[]auth.Change{{Op: auth.Disable}, {Op: auth.Enable, Secret: []byte("new")}}, 0, false, false},
 	} {
 		p := after(enabled, c.changes...)
 		if _, got := p.Bearer(token, now.Add(c.later)); (got == auth.Allowed) != c.token || (p.MayEnter(caller) == auth.Allowed) != c.bound {

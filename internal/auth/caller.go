@@ -20,8 +20,8 @@ const SecretBytes = sha256.Size
 // anonymous, and one with only a Name has shown a certificate.
 type Caller struct {
 	Name string
-	// password tells which password earned the caller's token, so that a leader or
-	// a long-lived stream notices when it has been replaced.
+	// password tells which password earned the caller's token, and which secret signed
+	// it, so that a leader or a long-lived stream notices when either is replaced.
 	password uint64
 }
 
@@ -29,11 +29,11 @@ type Caller struct {
 // checked. No token or certificate stands for it.
 var Node = Caller{password: 1}
 
-func fingerprint(u *authpb.User) uint64 {
+func (p *Policy) fingerprint(u *authpb.User) uint64 {
 	if u == nil {
 		return 0
 	}
-	return max(xxhash.Sum64(u.Password), 1)
+	return max(xxhash.Sum64(u.Password)^xxhash.Sum64(p.settings.Secret), 1)
 }
 
 // Tag returns a number that is 0 if c is anonymous, and seldom shared by two users.
@@ -70,7 +70,7 @@ func (p *Policy) Bearer(token string, now time.Time) (Caller, Refusal) {
 		!hmac.Equal(signature, p.sign(b[:len(b)-len(signature)], u)) {
 		return Caller{}, InvalidToken
 	}
-	return Caller{name, fingerprint(u)}, Allowed
+	return Caller{name, p.fingerprint(u)}, Allowed
 }
 
 func (p *Policy) sign(claim []byte, u *authpb.User) []byte {

@@ -125,7 +125,7 @@ func (p *Policy) MayEnter(c Caller) Refusal {
 		return Allowed
 	case c.Name == "":
 		return UserEmpty
-	case c.password != 0 && c.password != fingerprint(p.User(c.Name)):
+	case c.password != 0 && c.password != p.fingerprint(p.User(c.Name)):
 		return InvalidToken
 	}
 	return Allowed

@@ -286,3 +286,30 @@ func TestTheStockClientLosesOnlyTheWatchesThatItMust(t *testing.T) {
 		t.Errorf("a replay: %v, %v", r.Events, r.Err())
 	}
 }
+
+func TestANewSecretEndsTheStreamsThatOldTokensOpened(t *testing.T) {
+	f := serveUsers(t)
+	stream, _, _ := openWatch(f.as("alice"), f.ActiveConnection(), "alice/a")
+	administer(f.node, auth.Change{Op: auth.Disable}, auth.Change{Op: auth.Enable, Secret: []byte("another")})
+	must(f.kv().Put(f.as("root"), putOf("alice/a")))
+	if r, err := stream.Recv(); status.Code(err) != codes.Unavailable {
+		t.Error(r, err)
+	}
+}
+
+// etcd is no oracle for these: whether it permits one depends on the shape of its tree.
+func TestARangeThatEndsBeforeItStartsReachesNoKey(t *testing.T) {
+	f := serveUsers(t)
+	bob, alice := f.as("bob"), f.as("alice")
+	must(f.kv().Put(alice, putOf("alice/a")))
+	must(f.kv().Put(bob, putOf("bob/a")))
+	own, others := []byte("bob/z"), []byte("alice/")
+	read := must(f.kv().Range(bob, &pb.RangeRequest{Key: own, RangeEnd: others}))
+	deletion := must(f.kv().DeleteRange(bob, &pb.DeleteRangeRequest{Key: own, RangeEnd: others, PrevKv: true}))
+	if read.Count != 0 || len(read.Kvs) != 0 || deletion.Deleted != 0 {
+		t.Error(read, deletion)
+	}
+	if err := failure(f.kv().Range(alice, &pb.RangeRequest{Key: own, RangeEnd: others})); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+		t.Error("from another's key:", err)
+	}
+}
