@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,8 @@ const (
 	idleTimeout = 2 * time.Minute
 	// requestTimeout bounds reading a request's headers.
 	requestTimeout = 10 * time.Second
+	// connectionsMax keeps strangers from using up the descriptors that the log needs.
+	connectionsMax = 256
 )
 
 //go:embed page
@@ -69,6 +72,9 @@ type Server struct {
 	addr    net.Addr
 	sources atomic.Pointer[Sources]
 
+	connsMu sync.Mutex
+	conns   []net.Conn // that are open, oldest first
+
 	recordsMu sync.Mutex // guards the next two
 	records   []head.Node
 	recordsAt time.Time
@@ -92,9 +98,25 @@ func Start(l net.Listener, config Config) *Server {
 		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	}
-	s.http = &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout, IdleTimeout: idleTimeout}
+	s.http = &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout, IdleTimeout: idleTimeout, ConnState: s.track}
 	go s.http.Serve(l) // which fails only with its listener
 	return s
+}
+
+// track makes room for a new connection by closing the oldest. Refusing the new one
+// would let a few idle sockets fail the node's health checks.
+func (s *Server) track(conn net.Conn, state http.ConnState) {
+	s.connsMu.Lock()
+	defer s.connsMu.Unlock()
+	switch state {
+	case http.StateNew:
+		if s.conns = append(s.conns, conn); len(s.conns) > connectionsMax {
+			s.conns[0].Close()
+			s.conns = slices.Delete(s.conns, 0, 1)
+		}
+	case http.StateClosed:
+		s.conns = slices.DeleteFunc(s.conns, func(other net.Conn) bool { return other == conn })
+	}
 }
 
 // Addr returns where s listens.

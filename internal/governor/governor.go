@@ -25,7 +25,7 @@ var hugePages sync.Once
 // Run governs the whole process until ctx ends.
 func Run(ctx context.Context) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	percent := 100
+	percent := 0 // unknown: an earlier Run may have set it
 	procs := processors{most: runtime.GOMAXPROCS(0)}
 	procs.now = procs.most
 	_, fixedGC := os.LookupEnv("GOGC")

@@ -66,7 +66,7 @@ func NewLedger(limits Limits) *Ledger {
 	for r := range limits {
 		limits[r] = cmp.Or(limits[r], Defaults[r])
 	}
-	return &Ledger{limits: limits, cores: make(chan struct{}, max(1, runtime.NumCPU()/2)), accounts: map[string]*Account{}}
+	return &Ledger{limits: limits, cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), accounts: map[string]*Account{}}
 }
 
 // Open returns the account of an address. The caller must Close it.
