@@ -170,7 +170,7 @@ func TestAReadIsRightOnlyWhileItsValueWasCurrent(t *testing.T) {
 }
 
 func TestLatencyRunsToTheLastWatcher(t *testing.T) {
-	g := &Generator{ledger: newLedger(fleet), fanOut: []int32{3}}
+	g := &Generator{Config: Config{Fleet: fleet}, ledger: newLedger(fleet), fanOut: []int32{3}}
 	w := g.begin(0, time.Second)
 	for _, at := range []time.Duration{1002, 1009, 1005} {
 		if g.undelivered.Load() != 1 {
