@@ -18,3 +18,17 @@ func monotonic() protocol.Instant {
 	// The protocol takes 0 to be long ago, which just after boot it is not.
 	return 24*time.Hour + time.Duration(t.Nano())
 }
+
+// unhurried returns the wall clock, except that it never gets further from now
+// than time has really passed. Retention goes by it, so that a clock which jumps
+// ahead does not take the history with it.
+func unhurried(wall func() time.Time, elapsed func() time.Duration) func() time.Time {
+	start := wall().Round(0).Add(-elapsed())
+	return func() time.Time {
+		now, latest := wall(), start.Add(elapsed())
+		if now.After(latest) {
+			return latest
+		}
+		return now
+	}
+}

@@ -122,7 +122,7 @@ func listen(flag, address string) (net.Listener, error) {
 
 // openHistory must wait until the data directory is locked: it empties the cache.
 func (p *parts) openHistory() {
-	options := archive.Options{Logger: p.logger, Damaged: p.admin.ObserveBucketDamage}
+	options := archive.Options{Now: unhurried(time.Now, monotonic), Logger: p.logger, Damaged: p.admin.ObserveBucketDamage}
 	if p.DataDir != "" {
 		options.CacheDir, options.CacheBytes = filepath.Join(p.DataDir, "cache"), p.CacheBytes
 	}
