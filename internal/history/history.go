@@ -40,6 +40,8 @@ const (
 	upkeepInterval = 100 * time.Millisecond
 	// retryInterval is its pause after the bucket has failed it.
 	retryInterval = time.Second
+	// mendInterval is how often it looks whether damage to the bucket has gone.
+	mendInterval = time.Minute
 )
 
 // A History is safe for concurrent use, except that Publish and Reset have one
@@ -178,7 +180,12 @@ func (h *History) Run(ctx context.Context) {
 			return upkeepInterval
 		})
 	})
+	mendAt := time.Now().Add(mendInterval)
 	h.repeat(ctx, func() time.Duration {
+		if time.Now().After(mendAt) {
+			h.mendIndex(ctx)
+			mendAt = time.Now().Add(mendInterval)
+		}
 		if err := h.extendIndex(ctx); err != nil && ctx.Err() == nil {
 			h.options.Logger.Warn("cannot load the index of history", "error", err)
 			return retryInterval

@@ -15,6 +15,7 @@ import (
 	"weak"
 
 	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -205,6 +206,41 @@ func TestALostChunkIsAnErrorThatNamesIt(t *testing.T) {
 			t.Errorf("restart %v: got %v", restart, err)
 		}
 	}
+}
+
+func TestOldRevisionsCanBeReadAgainOnceTheDamageIsMended(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+		r := rand.New(rand.NewPCG(1, 0))
+		scribble := func() {
+			for range 10 {
+				for range 20 {
+					n.Scribble(r)
+				}
+				n.Flush()
+			}
+		}
+		scribble()
+		lost := n.Chunks()[5]
+		object, _, err := n.Bucket.Get(t.Context(), archive.ChunkName(lost))
+		if err != nil {
+			t.Fatal(err)
+		}
+		n.Lose(lost)
+		n.Restart()
+		if err := read(t, n, 2, everything, 10); !errors.As(err, new(*archive.DamageError)) {
+			t.Fatal(err)
+		}
+		scribble()
+		time.Sleep(5 * time.Minute)
+		if _, err := n.Bucket.Put(t.Context(), archive.ChunkName(lost), object, bucket.Condition{}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * time.Minute)
+		for revision := range n.Revision() {
+			mustRead(t, n, revision+1, everything, 50)
+		}
+	})
 }
 
 func TestTheIndexIsRightAfterLoadsThatFailHalfway(t *testing.T) {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -20,8 +21,8 @@ import (
 // trimKeysMax is how many keys one call of trim visits.
 const trimKeysMax = 16384
 
-// A keyIndex knows which revisions changed each key. It grows only at its end,
-// and adding a change twice is harmless, so a load that fails can be repeated.
+// A keyIndex knows which revisions changed each key. Adding a change twice is
+// harmless, so a load that fails can be repeated.
 type keyIndex struct {
 	mu   sync.RWMutex // guards all below; the write path never takes it
 	keys *btree.BTreeG[keyChanges]
@@ -136,6 +137,24 @@ func (x *keyIndex) addChanges(key []byte, changes []archive.Change) {
 	x.update(key, func(k *keyChanges) {
 		for _, c := range changes {
 			k.add(c.Revision, c.Kind == archive.Created)
+		}
+	})
+}
+
+// insertChanges is addChanges for changes that may be older than those it has.
+func (x *keyIndex) insertChanges(key []byte, changes []archive.Change) {
+	var marks []mark
+	for _, c := range changes {
+		marks = append(marks, mark{revision: c.Revision, created: c.Kind == archive.Created})
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.update(key, func(k *keyChanges) {
+		marks = slices.AppendSeq(marks, k.all())
+		slices.SortStableFunc(marks, func(a, b mark) int { return cmp.Compare(a.revision, b.revision) })
+		*k = changesOf(k.key())
+		for _, m := range marks {
+			k.add(m.revision, m.created)
 		}
 	})
 }
@@ -266,4 +285,27 @@ func (h *History) loadIndex(ctx context.Context, from int64) error {
 		h.index.cover(0, inMemory-1, nil)
 	}
 	return err
+}
+
+// mendIndex tries again to load the revisions that damage kept out of the index,
+// since the leader rebuilds the bucket's indexes. It must not run beside trim.
+func (h *History) mendIndex(ctx context.Context) {
+	x, oldest := &h.index, h.Oldest()
+	x.mu.RLock()
+	from, damage := x.from, x.damage
+	x.mu.RUnlock()
+	if damage == nil || oldest >= from {
+		return
+	}
+	if h.withManifest(ctx, oldest, from-1, func(m head.Manifest) error {
+		return h.archive.Keys(ctx, m, oldest, from-1, x.insertChanges)
+	}) != nil {
+		return
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.from == from { // else there is newer damage, or compaction has passed this
+		x.from, x.damage, x.sweepKey = oldest, nil, nil
+		h.options.Logger.Info("older revisions can be read again", "from", oldest)
+	}
 }
