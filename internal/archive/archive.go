@@ -50,8 +50,8 @@ type Options struct {
 	Now    func() time.Time
 	Sleep  func(context.Context, time.Duration) error
 	Logger *slog.Logger
-	// Damaged, if not nil, is called at each report of a damaged object.
-	Damaged func()
+	// Damaged, if not nil, is called each time that this archive finds a damaged object.
+	Damaged func(object string)
 }
 
 const (

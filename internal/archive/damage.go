@@ -45,9 +45,6 @@ type damageReports struct {
 // would need the object the keeper takes a fresh snapshot, and if it is an index
 // the keeper rebuilds them. The archive's own readers report by themselves.
 func (a *Archive) ReportDamage(object string) {
-	if a.opts.Damaged != nil {
-		a.opts.Damaged()
-	}
 	l, _ := parseLabel(object)
 	a.damage.mu.Lock()
 	defer a.damage.mu.Unlock()
@@ -70,6 +67,9 @@ func (a *Archive) reported(use func(*harm)) {
 
 func (a *Archive) damaged(object string, cause error) error {
 	a.ReportDamage(object)
+	if a.opts.Damaged != nil {
+		a.opts.Damaged(object)
+	}
 	a.opts.Logger.Error("an object in the bucket is damaged", "object", object, "error", cause)
 	return &DamageError{object, cause}
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -81,8 +82,7 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 	// The listing doubles as a check on what was named all through it.
 	for _, name := range slices.Sorted(maps.Keys(before)) {
 		if _, live := named[name]; live {
-			k.archive.opts.Logger.Error("a bucket object is missing or has the wrong size", "object", name)
-			k.archive.ReportDamage(name)
+			_ = k.archive.damaged(name, errors.New("it is missing or has the wrong size"))
 		}
 	}
 	return nil

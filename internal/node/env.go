@@ -96,13 +96,18 @@ func (e *env) Restore(from *store.State, done func(*store.State, head.Version, e
 		}
 		(*member)(e).do(func() {
 			if damage, ok := errors.AsType[*archive.DamageError](err); ok {
-				for name := range e.roster.up {
-					e.Send(name, &wire.Damage{Object: damage.Object})
-				}
+				e.sendDamage(damage.Object)
 			}
 			done(state, v, err)
 		})
 	})
+}
+
+// sendDamage tells all nodes, since one that is restoring may not know which leads.
+func (e *env) sendDamage(object string) {
+	for name := range e.roster.up {
+		e.Send(name, &wire.Damage{Object: object})
+	}
 }
 
 var errNoPermit = errors.New("this node cannot be sure that it holds the leader lease")

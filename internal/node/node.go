@@ -52,6 +52,8 @@ type parts struct {
 	archive    *archive.Archive
 	history    *history.History
 	end        context.CancelCauseFunc // ends the incarnation
+	// tellOfDamage tells the other nodes of a damaged object. A mirror knows none.
+	tellOfDamage func(object string)
 }
 
 // Run serves until ctx ends, and then stops cleanly.
@@ -122,13 +124,20 @@ func listen(flag, address string) (net.Listener, error) {
 
 // openHistory must wait until the data directory is locked: it empties the cache.
 func (p *parts) openHistory() {
-	options := archive.Options{Now: unhurried(time.Now, monotonic), Logger: p.logger, Damaged: p.admin.ObserveBucketDamage}
+	options := archive.Options{Now: unhurried(time.Now, monotonic), Logger: p.logger, Damaged: p.noteDamage}
 	if p.DataDir != "" {
 		options.CacheDir, options.CacheBytes = filepath.Join(p.DataDir, "cache"), p.CacheBytes
 	}
 	p.archive = archive.New(p.bucket, options)
 	// History's records are the log's entries and, as large again, what they replaced.
 	p.history = history.New(p.archive, history.Options{RecentBytes: 2 * p.Protocol.RecentBytes, Logger: p.logger})
+}
+
+func (p *parts) noteDamage(object string) {
+	p.admin.ObserveBucketDamage()
+	if p.tellOfDamage != nil {
+		p.tellOfDamage(object)
+	}
 }
 
 func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {

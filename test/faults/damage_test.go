@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -198,6 +199,31 @@ func TestEmptyNodeGetsPastADamagedChunkWhileOthersHoldTheData(t *testing.T) {
 		return nil
 	}))
 	tr.end()
+}
+
+// It has no load, whose watchers would lead the leader to the damage too.
+func TestLeaderHearsOfDamageThatOnlyAFollowersReadMeets(t *testing.T) {
+	parallel(t)
+	tr := &trial{T: t, cluster: clustertest.Start(t, cluster.Config{Nodes: 3, Flags: []string{"--recent-bytes", "1000"}})}
+	client := clustertest.Client(t, tr.follower().ClientAddress)
+	putAndFlush := func(key string) (revision int64, chunk string) {
+		put, err := client.Put(tr.patience(), key, strings.Repeat("v", 10_000))
+		tr.must(err)
+		revision = put.Header.Revision
+		h := tr.awaitHead("a flush", func(h head.Head) bool { return h.Tip.Revision >= revision })
+		return revision, archive.ChunkName(h.Chunks[slices.IndexFunc(h.Chunks, func(c head.Chunk) bool { return c.Last.Revision >= revision })])
+	}
+	first, _ := putAndFlush("a")
+	_, chunk := putAndFlush("a") // holds the value that it replaced
+	tr.must(damage(tr.cluster.ObjectPath(chunk), "corrupt"))
+	putAndFlush("b")
+	if len(tr.head().Snapshots) > 0 {
+		t.Fatal("a snapshot was due anyway")
+	}
+	if _, err := client.Get(tr.patience(), "a", clientv3.WithRev(first)); !strings.Contains(fmt.Sprint(err), chunk) {
+		t.Fatal("a read of the damaged chunk:", err)
+	}
+	tr.awaitHead("a snapshot past the damage", func(h head.Head) bool { return len(h.Snapshots) > 0 })
 }
 
 func TestGarbageOnEveryPortDisturbsNoClient(t *testing.T) {
