@@ -71,3 +71,16 @@ func TestAnAnswerReadsNothingNewerThanItsVerdict(t *testing.T) {
 		t.Error(response, err)
 	}
 }
+
+// etcd crashes on this, so it is no oracle.
+func TestAPutCannotKeepWhatItsTransactionHasJustDeleted(t *testing.T) {
+	l := newLeader()
+	l.do(put("b", "old"))
+	for _, keep := range []*pb.PutRequest{{Key: []byte("b"), IgnoreValue: true}, {Key: []byte("b"), IgnoreLease: true}} {
+		c := DeleteRange(&pb.DeleteRangeRequest{Key: []byte("a"), RangeEnd: []byte{0}})
+		c.Txn.Success = append(c.Txn.Success, Put(keep).Txn.Success...)
+		if v := l.do(c); v.Refusal != KeyNotFound || l.Keys() != 1 {
+			t.Errorf("%v: %+v, and %d keys are left", keep, v, l.Keys())
+		}
+	}
+}

@@ -48,7 +48,7 @@ func TestJSONGatewayAnswersAsEtcdsDoes(t *testing.T) {
 		require.JSONEq(t, want(), got(), request)
 	}
 
-	const watch = `{"create_request": {"key": "YQ==", "range_end": "AA==", "start_revision": 3, "prev_kv": true}}`
+	const watch = `{"create_request": {"key": "YQ==", "range_end": "AA==", "start_revision": 2, "prev_kv": true}}`
 	_, want := post(t, etcd+"/v3/watch", watch)
 	_, got := post(t, cairn+"/v3/watch", watch)
 	require.JSONEq(t, want(), got(), "the watch's creation")
