@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -165,7 +166,12 @@ func (m *member) step() (more bool) {
 // carryOut sends what a step left in the outboxes, and starts its requests.
 func (m *member) carryOut() {
 	for name, frames := range m.outboxes {
-		m.transport.Send(name, frames...)
+		// Writing to a dozen learners would take half of a leader's steps, and no commit waits for them.
+		if len(m.outboxes) > 1 && !m.votes(name) {
+			m.transport.Queue(name, frames...)
+		} else {
+			m.transport.Send(name, frames...)
+		}
 	}
 	clear(m.outboxes)
 	m.permit.set(m.replica.Permit())
@@ -173,6 +179,11 @@ func (m *member) carryOut() {
 		m.tasks.Go(func() { request(m.running) })
 	}
 	m.requests = nil
+}
+
+func (m *member) votes(name string) bool {
+	h := m.head.Load()
+	return h != nil && slices.ContainsFunc(h.Voters, func(v head.Member) bool { return v.Name == name })
 }
 
 func (m *member) startTransport() {

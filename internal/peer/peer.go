@@ -131,7 +131,12 @@ func (t *Transport) Forget(name string) {
 // Send sends the frames as one batch, and never blocks. The frames must not be
 // modified afterwards. With no stream to the peer the batch is dropped. One that
 // exceeds FrameBytesMax or QueueBytesMax breaks the stream.
-func (t *Transport) Send(to string, frames ...[]byte) {
+func (t *Transport) Send(to string, frames ...[]byte) { t.send(to, frames, true) }
+
+// Queue is Send, but never spends the caller's time on encrypting and writing.
+func (t *Transport) Queue(to string, frames ...[]byte) { t.send(to, frames, false) }
+
+func (t *Transport) send(to string, frames [][]byte, inline bool) {
 	var s *sender
 	t.mu.Lock()
 	if l := t.links[to]; l != nil {
@@ -139,7 +144,7 @@ func (t *Transport) Send(to string, frames ...[]byte) {
 	}
 	t.mu.Unlock()
 	if s != nil && len(frames) > 0 {
-		s.send(frames)
+		s.send(frames, inline)
 	}
 }
 

@@ -211,7 +211,8 @@ func TestBatchesArriveWholeAndInOrder(t *testing.T) {
 	connect(a, b)
 	for sent, got := uint64(0), uint64(0); sent < 500; {
 		for range 1 + rand.IntN(20) {
-			a.Send("b", numbered(sent)...)
+			send := []func(string, ...[]byte){a.Send, a.Queue}[rand.IntN(2)]
+			send("b", numbered(sent)...)
 			sent++
 		}
 		for got < sent {

@@ -45,7 +45,7 @@ func newSender(s *socket, secure flushWriter, abort context.CancelCauseFunc) *se
 	return &sender{socket: s, plain: bufio.NewWriterSize(secure, recordBytes), packed: secure, abort: abort, wake: make(chan struct{}, 1)}
 }
 
-func (s *sender) send(frames [][]byte) {
+func (s *sender) send(frames [][]byte, inline bool) {
 	cost, largest := 0, 0
 	for _, frame := range frames {
 		cost, largest = cost+frameCostBytes+len(frame), max(largest, len(frame))
@@ -61,7 +61,7 @@ func (s *sender) send(frames [][]byte) {
 	case s.queuedBytes+cost > QueueBytesMax:
 		s.refuse(errQueueFull)
 		return
-	case s.busy || cost > inlineBytesMax || now.Before(s.inlineAfter):
+	case !inline || s.busy || cost > inlineBytesMax || now.Before(s.inlineAfter):
 		s.queue, s.queuedBytes = append(s.queue, slices.Clone(frames)), s.queuedBytes+cost
 	default:
 		writeBatch(s.plain, frames)
@@ -92,7 +92,7 @@ func (s *sender) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-heartbeat.C:
-			s.send(nil)
+			s.send(nil, true)
 		case <-s.wake:
 			if err := s.drain(); err != nil {
 				s.abort(err)
