@@ -80,7 +80,7 @@ func (p *process) ReadNodes(known []string, done func([]head.Node, error)) {
 
 func (p *process) Restore(from *store.State, done func(*store.State, head.Version, error)) {
 	p.spawn(func() {
-		p.w.running.parallel = pick(p.w.dice, 8, 64)
+		p.w.running.parallel = pick(p.w.dice, 2, 8, 16, 64)
 		state, v, err := p.archive.Restore(p.ctx, from)
 		if p.dead {
 			return
