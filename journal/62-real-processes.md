@@ -24,7 +24,6 @@ What this can't do: lose unsynced data (the simulation does), skew clocks, or dr
 At first as many as there are cores. With 32 at once under `-race`, nine stories failed on a shared
 32-core machine: eight because the history's reader, which only reads local files, fell so far behind
 that chunks were deleted before it, and one because no answer was seen before the leader lease lapsed.
-In that one's record the timer that sends requests had itself stopped for seconds, and serializable reads,
-which wait for nothing, took 9 to 40 s. So the test process was starving. We suspect the race detector's
-cost with so many goroutines, but have not profiled it at that size. The default is now 8 at once; no
+In that one's record serializable reads, which wait for nothing, took 9 to 40 s. The test process was
+starving, as [a later experiment](69-corrected-tests.md) showed. The default is now 8 at once; no
 story's load, timing or limits changed.

@@ -27,7 +27,8 @@ every bug was among those or in flushing. None lost a write or served a stale re
 - "The faults have ended" was declared while requests from before still hung, and while timers could still restart a node
   or empty its disk. The run now waits for the first two, and does no more of the last.
 - Restores ran as if 2 or 16 requests were in flight, where the archive has 64, and with tiny chunks a node could hardly
-  gain on the leader. They now run as if 8 or 64 were.
+  gain on the leader. They then ran as if 8 or 64 were, which
+  [proved needless](69-corrected-tests.md): all four are drawn now.
 
 ## Left as it is
 

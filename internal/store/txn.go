@@ -61,7 +61,7 @@ func (s *State) run(d *draft, txn *pb.TxnRequest) (succeeded bool, err error) {
 
 // walkMax bounds the keys that one transaction's compares and deletions pass over.
 // It lets any range be compared and then deleted. But nesting fits a hundred
-// thousand ranges in a request, which would hold up each leader in turn for hours.
+// thousand ranges in a request, which would hold up each leader in turn for minutes.
 func (s *State) walkMax() int { return 2*s.Keys() + 1<<20 }
 
 // CheckReadable returns FutureRevision, Compacted or nil.

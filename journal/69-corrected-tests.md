@@ -1,0 +1,69 @@
+# Tests that were corrected after they failed
+
+When a fault test fails, the system is fixed. If the test itself was wrong, its replacement must be as strict, and be read
+by someone who did not write it. These are all such changes. Four replacements were weaker than they had to be, and
+have been tightened.
+
+## The fault stories
+
+| what failed | the change | verdict |
+|---|---|---|
+| "Resolved as never applied" counted as a node's failure, though the client's own `Resolve` had brought it about. | Excuse the impatient writers' refusals (a409b49). | **Weaker, twice.** It excused a live node's own refusals too, and the writers gave up after up to 1.6 s, not 0.2 s. 56ed04f excuses only the client's own deadline and own `Resolve`, and restores the times. A third reader found that as strict as the original. |
+| A revocation applied as its node died. The stock client repeated it unseen, and "lease not found" was recorded as "not applied". | Send each revocation once (dc73531). | As strict. A lost reply is now unknown, which is the truth. |
+| `TestALostChunkEndsOnlyTheWatchesThatNeedIt`, once damage was no longer reported as compaction. | Expect the new error. | As strict. Nothing tested what the stock client sees, so 87f703d does. |
+| Watchers never noticed that a machine had lost power behind a partition. The servers' kernels no longer had their connections. | The clients use TCP keepalive (7974add). | As strict: no server can reach such a client. Real clients have the same need, so [the guide](../docs/operations.md) now says so. |
+| The witness checked before the last flush. | It waits for that, within a bound (088a013). | As strict. |
+| Nine stories, with 32 running at once under `-race`. | Eight at once (da4dbbc). | Stricter, as measured below. |
+
+### Was the test process really starving?
+
+That had been inferred, and the record left room for doubt: one connection to a node stalled for 22 s while another to the
+same node answered in a tenth of a second, which could as well have been the node's doing. And the "stopped timer" may have been only
+the sender's own bound on unanswered requests.
+
+So we ran copies of a story's load with no faults for 20 s, under `-race` with `GOMAXPROCS=32` on eight cores of a busy machine.
+Beside each, `curl` made serializable reads of the same nodes from another process. Each range is over the copies.
+
+| at once | slowest serializable read, in the test process | by `curl` | operations in each copy |
+|---|---|---|---|
+| 2 | 7 to 12 ms | 10 to 16 ms | 6,209 to 6,264 |
+| 12 | 4.8 to 9.7 s | 38 to 79 ms | 2,432 to 3,624 |
+
+The nodes were well. In a like run, answers lay unread in the test process's sockets, and hundreds of its goroutines were
+waiting inside the allocator. With its collector held off, the slowest reads fell from 3.7-9.9 s to 1.0-2.9 s. A starving
+client also sends half its load, so fewer stories at once press each cluster harder. The run of 32 was not repeated.
+
+## The simulation
+
+| what failed | the change | verdict |
+|---|---|---|
+| "No late entry of a deposed leader is ever committed." | Only that leader may not commit it. | Right: a successor may inherit it. The new check is the one that catches the mistake "put before sealing". |
+| Mending was timed while requests from the faults still hung. | Wait for them. | As strict: the wait counts against the same limit of a minute. |
+| Disks were emptied after the faults had "ended". | None are (8bef8a8). | **Weaker.** Only a reckless run needs that, since it counts the disks that are left. 56ed04f narrows it to those. A third reader agrees. |
+| A node that restored with 2 or 16 requests in flight could hardly gain on the leader. | 8 or 64. | **Weaker**: a change of timing that left slow restores untested. With 2 or 16, seeds 1 to 40,000 now pass, so all four are drawn. |
+
+Also read, and found to weaken nothing: 387e50d, 5e34683 and 82d8a94, which add faults; a689564, a logged figure; 4fc0675
+and ae2f5ee, where the searches for planted mistakes start, and one story retimed to a longer check.
+
+## The comparison with etcd
+
+| what failed | the change | verdict |
+|---|---|---|
+| etcd repeats keys in a `RangeStream` with a sort target but no order. | Compare with etcd's `Range`. | As strict, and both answers are pinned. |
+| etcd loses an event at a compaction revision that changes a key twice. | Never compact at one. | As strict, and both answers are pinned. |
+| etcd crashes on a put that keeps what its transaction has deleted. | Draw none. | Unavoidable. `TestAPutCannotKeepWhatItsTransactionHasJustDeleted` now pins Cairn's answer. |
+| Whether etcd permits a reversed range depends on the shape of its tree. | Draw none while there are users. | Unavoidable. `TestARangeThatEndsBeforeItStartsReachesNoKey` now pins Cairn's answer. |
+| The header of a replay at the gateway, which differs on purpose. | Watch all keys, from revision 3. | **Weaker** in one way: it no longer began at the compaction revision. It does again. |
+| Two of Kubernetes' tests, which have one second and three. | Run them alone (ed0ccd8). | As strict: their limits stand, and Kubernetes runs them alone too. Why one made only 59 writes in 3 s at a load of over 100 was never shown. |
+
+## What an attack on the new access rules found
+
+Each has a test that failed first.
+
+| hole | guarded by |
+|---|---|
+| One request could nest some 100,000 compares or deletions of every key. It would hold up the leader for minutes, and then be carried to its successor. | `TestATransactionCannotWalkTheKeysOverAndOver` |
+| So could many puts that name one large key lease, whose keys were checked again for each. | `TestATransactionsLeaseIsCheckedOnceHoweverManyPutsNameIt` |
+| A request with a known id could read a revision from after its verdict, and so from after its sender lost the right. | `TestAnAnswerReadsNothingNewerThanItsVerdict` |
+| A stream that a forged token had opened outlived the drawing of a new secret. `TestATokenLastsUntilItsReasonEnds` had expected that, and now forbids it. | `TestANewSecretEndsTheStreamsThatOldTokensOpened` |
+| The HTTP port took any number of connections, and so the descriptors that the log needs. | `TestIdleConnectionsNeitherPileUpNorKeepAProbeOut` |
