@@ -145,7 +145,7 @@ func (a *Archive) withoutIndexes(ctx context.Context, m head.Manifest, since ent
 // identifyChunk returns what a chunk's footer says of it, or the zero Chunk if
 // it is damaged or gone.
 func (a *Archive) identifyChunk(ctx context.Context, o bucket.Object) (head.Chunk, error) {
-	c, _, err := a.readFooter(ctx, o.Name, o.Bytes)
+	c, _, err := a.readFooter(ctx, object{name: o.Name}, o.Bytes)
 	if errors.Is(err, codec.ErrCorrupt) || errors.Is(err, bucket.ErrNotFound) {
 		return head.Chunk{}, nil
 	}
@@ -153,10 +153,10 @@ func (a *Archive) identifyChunk(ctx context.Context, o bucket.Object) (head.Chun
 }
 
 // readFooter finds a chunk's footer by its trailer, without help from the head.
-func (a *Archive) readFooter(ctx context.Context, name string, objectBytes int64) (c head.Chunk, keys keyList, err error) {
+func (a *Archive) readFooter(ctx context.Context, o object, objectBytes int64) (c head.Chunk, keys keyList, err error) {
 	end := max(objectBytes-trailerBytes, 0)
 	err = a.retry(ctx, func() error {
-		trailer, err := a.bucket.GetRange(ctx, name, end, trailerBytes)
+		trailer, err := a.read(ctx, o, end, trailerBytes)
 		if err != nil {
 			return err
 		}
@@ -164,11 +164,11 @@ func (a *Archive) readFooter(ctx context.Context, name string, objectBytes int64
 			return codec.ErrCorrupt
 		}
 		offset := int64(binary.LittleEndian.Uint64(trailer))
-		data, err := a.bucket.GetRange(ctx, name, offset, end-offset)
+		data, err := a.read(ctx, o, offset, end-offset)
 		if err != nil {
 			return err
 		}
-		sections, err := splitSections(name, offset, data)
+		sections, err := splitSections(o.name, offset, data)
 		if err != nil {
 			return err
 		}

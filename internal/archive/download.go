@@ -17,9 +17,10 @@ type extent struct {
 	offset, bytes int64
 }
 
-// An object is what a failed download needs to know of its source.
+// An object is what a download needs to know of its source.
 type object struct {
-	name string
+	name   string
+	inline head.Inline // its bytes, if the head carries them
 	// namedBy reports whether a newer manifest still needs it.
 	namedBy func(context.Context, head.Manifest) bool
 }
@@ -29,11 +30,7 @@ func (a *Archive) download(ctx context.Context, o object, offset, bytes int64, b
 	// Bytes can also go bad on the way, so corruption gets a second look.
 	for range 2 {
 		err = a.retry(ctx, func() (err error) {
-			if bytes == 0 {
-				data, _, err = a.bucket.Get(ctx, o.name)
-			} else {
-				data, err = a.bucket.GetRange(bucket.WithBuffer(ctx, buffer), o.name, offset, bytes)
-			}
+			data, err = a.read(bucket.WithBuffer(ctx, buffer), o, offset, bytes)
 			return err
 		})
 		switch {

@@ -107,6 +107,7 @@ type leader struct {
 	head      head.Version
 	states    []*store.State // by index
 	records   []entry.Record // by index - 1
+	inline    bool           // flush leaves chunks inside the head
 	failAmend error          // if set, Amend lands and then returns it
 }
 
@@ -190,8 +191,8 @@ func (l *leader) flush() {
 	if len(pending) == 0 {
 		return
 	}
-	var c head.Chunk
-	for err := errFlaky; err != nil; {
+	c := l.archive.InlineChunk(l.head.Epoch, l.head.Tip, pending)
+	for err := errFlaky; err != nil && !l.inline; {
 		c, err = l.archive.PutChunk(l.ctx, l.head.Epoch, l.head.Tip, pending)
 	}
 	l.head.Manifest = l.head.Extend([]head.Chunk{c})

@@ -29,11 +29,13 @@ const (
 )
 
 func (k *Keeper) fold(ctx context.Context) error {
-	m := k.holder.Head().Manifest
-	if len(m.Chunks) < k.policy.FoldChunks {
+	h := k.holder.Head()
+	// Folding early leaves room for more inline chunks, or spares voters the last ones.
+	inline := h.InlineBytes()
+	if heavy := inline > head.InlineBytesMax/4 || inline > 0 && len(h.Voters) > 0; !heavy && len(h.Chunks) < k.policy.FoldChunks {
 		return nil
 	}
-	x, err := k.writeIndex(ctx, m)
+	x, err := k.writeIndex(ctx, h.Manifest)
 	if err != nil {
 		return err
 	}
@@ -77,7 +79,11 @@ func (k *Keeper) writeIndex(ctx context.Context, m head.Manifest) (head.Index, e
 	for _, x := range indexes[kept:] {
 		sources = append(sources, source{index: x})
 	}
-	for _, c := range m.Chunks[:min(len(m.Chunks), foldChunksMax)] {
+	folded := m.Chunks[:min(len(m.Chunks), foldChunksMax)]
+	if err := a.uploadInline(ctx, folded); err != nil {
+		return head.Index{}, err
+	}
+	for _, c := range folded {
 		sources = append(sources, source{chunk: c})
 	}
 	chunks, keys, err := a.merge(ctx, sources)
@@ -122,7 +128,7 @@ func (a *Archive) merge(ctx context.Context, sources []source) (chunks []layout,
 		if !s.isIndex() && isDamage(err) {
 			// Waiting for this chunk would let the head grow without bound.
 			a.opts.Logger.Error("indexing a chunk as unreadable", "error", err)
-			return table{chunks: []layout{{Chunk: s.chunk}}}, nil
+			return table{chunks: []layout{{Chunk: uploaded(s.chunk)}}}, nil
 		}
 		if err != nil {
 			return table{}, err

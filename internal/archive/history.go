@@ -69,14 +69,16 @@ func (a *Archive) Blocks(ctx context.Context, m head.Manifest, revisions []int64
 			continue
 		}
 		for revision > tables[0].chunks[len(tables[0].chunks)-1].Last.Revision {
-			tables = tables[1:]
+			tables, sources = tables[1:], sources[1:]
 		}
 		chunks := tables[0].chunks
 		l := &chunks[sort.Search(len(chunks), func(i int) bool { return chunks[i].Last.Revision >= revision })]
 		if err := l.check(); err != nil {
 			return nil, err
 		}
-		blocks = append(blocks, l.block(sort.Search(len(l.blocks), func(i int) bool { return l.blocks[i].revision >= revision })))
+		b := l.block(sort.Search(len(l.blocks), func(i int) bool { return l.blocks[i].revision >= revision }))
+		b.Chunk.Inline = sources[0].chunk.Inline // which no table knows
+		blocks = append(blocks, b)
 	}
 	return blocks, nil
 }

@@ -121,7 +121,7 @@ func (s source) decodeTable(packed section) (*table, error) {
 	mismatch := fmt.Errorf("%w: it covers other entries than it should", codec.ErrCorrupt)
 	if !s.isIndex() {
 		t, err := decodeFooter(packed, s.chunk.Bytes)
-		if err == nil && t.chunks[0].Chunk != s.chunk {
+		if err == nil && t.chunks[0].Chunk != uploaded(s.chunk) {
 			return nil, mismatch
 		}
 		return t, err
@@ -158,13 +158,13 @@ func (a *Archive) keys(ctx context.Context, s source) (keyList, error) {
 }
 
 func chunkObject(c head.Chunk) object {
-	return object{ChunkName(c), func(_ context.Context, m head.Manifest) bool {
+	return object{name: ChunkName(c), inline: c.Inline, namedBy: func(_ context.Context, m head.Manifest) bool {
 		return c.Last.Index > m.Floor.Index
 	}}
 }
 
 func (a *Archive) indexObject(x head.Index) object {
-	return object{IndexName(x), func(ctx context.Context, m head.Manifest) bool {
+	return object{name: IndexName(x), namedBy: func(ctx context.Context, m head.Manifest) bool {
 		if m.Index == x {
 			return true
 		}

@@ -138,7 +138,7 @@ func appendKeys(keys []*entry.KeyValue, raw []byte) ([]*entry.KeyValue, error) {
 }
 
 func snapshotObject(s head.Snapshot, name string) object {
-	return object{name, func(_ context.Context, m head.Manifest) bool { return slices.Contains(m.Snapshots, s) }}
+	return object{name: name, namedBy: func(_ context.Context, m head.Manifest) bool { return slices.Contains(m.Snapshots, s) }}
 }
 
 // readSnapshot passes s's parts to use, in order, and returns its meta.

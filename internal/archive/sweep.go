@@ -17,7 +17,7 @@ import (
 // keeper deletes only what no head can ever name again. That is an object which
 // the last head it wrote does not name, and which is
 //
-//   - of an earlier epoch: a leader adds to the head only what it uploaded itself;
+//   - of an earlier epoch: a leader adds to the head only what it made itself;
 //   - its own epoch's chunk, ending at or before the tip: chunks are added only at the tip;
 //   - its own index or snapshot, other than the one it is working on: it never
 //     uses a name twice.
@@ -57,9 +57,15 @@ func (k *Keeper) sweep(ctx context.Context) error {
 }
 
 func (k *Keeper) findGarbage(ctx context.Context) error {
-	before, err := k.archive.named(ctx, k.holder.Head().Manifest)
+	m := k.holder.Head().Manifest
+	before, err := k.archive.named(ctx, m)
 	if err != nil {
 		return err
+	}
+	for _, c := range m.Chunks {
+		if c.Inline != "" { // it need not be there yet, but must be spared if it is
+			delete(before, ChunkName(c))
+		}
 	}
 	listed, err := k.listWhileFolding(ctx)
 	if err != nil {

@@ -165,9 +165,9 @@ func (v *verifier) readAndCheckChunk(ctx context.Context, c head.Chunk) ([]entry
 	if err != nil {
 		return nil, err
 	}
-	described, keys, err := v.readFooter(ctx, ChunkName(c), c.Bytes)
+	described, keys, err := v.readFooter(ctx, chunkObject(c), c.Bytes)
 	switch {
-	case errors.Is(err, codec.ErrCorrupt), err == nil && (described != c || !bytes.Equal(keys, keysOf(records))):
+	case errors.Is(err, codec.ErrCorrupt), err == nil && (described != uploaded(c) || !bytes.Equal(keys, keysOf(records))):
 		return nil, disagrees(ChunkName(c), "its own footer")
 	case errors.Is(err, bucket.ErrNotFound):
 		return nil, v.explainMissing(ctx, chunkObject(c))

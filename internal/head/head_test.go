@@ -25,6 +25,15 @@ func TestAHeadDecodesToItself(t *testing.T) {
 	}
 }
 
+func TestAHeadWithAnInlineChunkKeepsItsBytesAndShutsOutOlderBuilds(t *testing.T) {
+	h := sampleHead()
+	h.Chunks = []Chunk{{Inline: "\xff\x00 no text"}}
+	stored := h.Encode()
+	if got, err := Decode(stored); err != nil || !reflect.DeepEqual(got, h) || !bytes.HasPrefix(stored, []byte(`{"format":2,`)) {
+		t.Fatalf("%s decodes to %+v, %v", stored, got, err)
+	}
+}
+
 func TestAnAlteredHeadIsRefused(t *testing.T) {
 	h := sampleHead()
 	for _, c := range []struct {
@@ -32,7 +41,7 @@ func TestAnAlteredHeadIsRefused(t *testing.T) {
 		want     error
 	}{
 		{`"epoch":2`, `"epoch":3`, codec.ErrCorrupt},
-		{`"format":1`, `"format":2`, codec.ErrUnknownVersion},
+		{`"format":1`, `"format":3`, codec.ErrUnknownVersion},
 		{`}}`, ``, codec.ErrCorrupt},
 	} {
 		if _, err := Decode(bytes.Replace(h.Encode(), []byte(c.from), []byte(c.to), 1)); !errors.Is(err, c.want) {

@@ -1,6 +1,7 @@
 package head
 
 import (
+	"encoding/base64"
 	"fmt"
 	"slices"
 
@@ -36,6 +37,25 @@ type Chunk struct {
 	Weight int64          `json:"weight"` // bytes of entries, uncompressed and without previous values
 	Footer int64          `json:"footer"` // the offset at which its blocks end
 	Bytes  int64          `json:"bytes"`
+	// Inline, if not empty, is the whole object, which the bucket may lack until
+	// the chunk moves to an index. One put thus both stores and names a few writes.
+	Inline Inline `json:"inline,omitempty"`
+}
+
+// InlineBytesMax is about the most that a head carries of its chunks' objects.
+const InlineBytesMax = 128 << 10
+
+// Inline is immutable bytes, which are stored as base64.
+type Inline string
+
+func (i Inline) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, []byte(i)), nil
+}
+
+func (i *Inline) UnmarshalText(text []byte) error {
+	b, err := base64.StdEncoding.AppendDecode(nil, text)
+	*i = Inline(b)
+	return err
 }
 
 // An Index names an object that lists a gapless run of chunks, and the keys
@@ -63,6 +83,14 @@ type Snapshot struct {
 
 // FirstRevision returns the oldest revision whose changes are sure to be retained.
 func (m Manifest) FirstRevision() int64 { return m.Floor.Revision + 1 }
+
+// InlineBytes returns the size of the objects that m itself carries.
+func (m Manifest) InlineBytes() (bytes int64) {
+	for _, c := range m.Chunks {
+		bytes += int64(len(c.Inline))
+	}
+	return bytes
+}
 
 // Extend returns m with a gapless run of chunks added at its tip.
 func (m Manifest) Extend(run []Chunk) Manifest {

@@ -25,7 +25,7 @@ type Node struct {
 }
 
 // Encode returns the record's stored form.
-func (n *Node) Encode() []byte { return wrap(n) }
+func (n *Node) Encode() []byte { return wrap(format, n) }
 
 // DecodeNode checks and decodes a stored record.
 func DecodeNode(b []byte) (Node, error) {

@@ -31,11 +31,18 @@ func New(ctx context.Context, a *archive.Archive, out io.Writer, values bool) (*
 	return &Inspector{a, v.Head, out, values}, err
 }
 
-// Head prints the head as JSON.
+// Head prints the head as JSON. Inline chunks hold values, and are left out with them.
 func (in *Inspector) Head() error {
+	h := in.head
+	if !in.values {
+		h.Chunks = slices.Clone(h.Chunks)
+		for i := range h.Chunks {
+			h.Chunks[i].Inline = ""
+		}
+	}
 	encoder := json.NewEncoder(in.out)
 	encoder.SetIndent("", "  ")
-	return encoder.Encode(in.head)
+	return encoder.Encode(h)
 }
 
 // Objects prints a line for each live snapshot and chunk.
@@ -125,8 +132,12 @@ func (in *Inspector) Key(ctx context.Context, key string) error {
 }
 
 func (in *Inspector) printChunk(c head.Chunk) {
-	fmt.Fprintf(in.out, "%s: after revision %d through %d, %s, %d bytes\n",
-		archive.ChunkName(c), c.After.Revision, c.Last.Revision, timestamp(c.Wall), c.Bytes)
+	var where string
+	if c.Inline != "" {
+		where = ", inside the head"
+	}
+	fmt.Fprintf(in.out, "%s: after revision %d through %d, %s, %d bytes%s\n",
+		archive.ChunkName(c), c.After.Revision, c.Last.Revision, timestamp(c.Wall), c.Bytes, where)
 }
 
 func (in *Inspector) printSnapshot(s head.Snapshot) {

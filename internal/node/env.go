@@ -76,6 +76,10 @@ func (e *env) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.
 	})
 }
 
+func (e *env) InlineChunk(epoch entry.Epoch, after entry.Position, records []entry.Record) head.Chunk {
+	return e.archive.InlineChunk(epoch, after, records)
+}
+
 func (e *env) PutNode(n head.Node, done func(error)) {
 	n.PeerAddress, n.ClientURL, n.PeerKey = e.peers.Self.Address, e.peers.Self.ClientURL, e.peers.Credentials.Fingerprint()
 	n.HTTPAddress = reachable(e.admin.Addr(), n.PeerAddress)

@@ -78,7 +78,11 @@ func (l *leader) ailing() bool {
 func (l *leader) flush() {
 	urgent := l.urgent()
 	if l.mayUpload() {
-		l.cutChunks(urgent)
+		if urgent && l.fitsInHead() {
+			l.cutInline()
+		} else {
+			l.cutChunks(urgent)
+		}
 		// One request that hangs would hold up all the chunks behind it, so the
 		// oldest gets a second beside it.
 		for i, u := range l.uploads {
@@ -93,6 +97,31 @@ func (l *leader) flush() {
 	case l.put == nil && l.exit == nil:
 		l.nameInHead(urgent)
 	}
+}
+
+// fitsInHead reports whether, in bucket mode, what is not yet cut can ride in the
+// head itself, and so be confirmed by one put rather than two. A node that is
+// stopping leaves objects behind instead.
+func (l *leader) fitsInHead() bool {
+	if len(l.head.Voters) > 0 || l.departure.wanted || l.cut == l.log.last() {
+		return false
+	}
+	room := min(head.InlineBytesMax, l.ChunkBytes) - l.head.InlineBytes() - l.log.bytesAfter(l.cut.Index)
+	for i := l.cut.Index + 1; i <= l.log.last().Index && room >= 0; i++ {
+		room -= l.log.item(i).ReplacedBytes()
+	}
+	return room >= 0
+}
+
+// cutInline waits until the head is about to be put with all earlier chunks, so
+// that it takes along every entry that it can.
+func (l *leader) cutInline() {
+	if l.put != nil || l.exit != nil || slices.ContainsFunc(l.uploads, func(u *upload) bool { return u.chunk == nil }) {
+		return
+	}
+	c := l.env.InlineChunk(l.epoch, l.cut, l.nextChunk())
+	l.uploads = append(l.uploads, &upload{chunk: &c})
+	l.cut = c.Last
 }
 
 func (l *leader) cutChunks(urgent bool) {

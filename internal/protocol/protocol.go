@@ -53,6 +53,9 @@ type Env interface {
 	PutNode(n head.Node, done func(error))
 	ReadNodes(known []string, done func([]head.Node, error)) // some, even with an error
 
+	// InlineChunk makes a chunk for the head to carry, at once and without I/O.
+	InlineChunk(epoch entry.Epoch, after entry.Position, records []entry.Record) head.Chunk
+
 	// HeadChanged reports each newer head that this node learns of.
 	HeadChanged(h head.Head)
 }

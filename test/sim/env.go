@@ -67,6 +67,10 @@ func (p *process) PutChunk(epoch entry.Epoch, after entry.Position, records []en
 	ask(p, done, func() (head.Chunk, error) { return p.archive.PutChunk(p.guardData(epoch), epoch, after, records) })
 }
 
+func (p *process) InlineChunk(epoch entry.Epoch, after entry.Position, records []entry.Record) head.Chunk {
+	return p.archive.InlineChunk(epoch, after, records)
+}
+
 func (p *process) PutNode(n head.Node, done func(error)) {
 	ask(p, func(_ any, err error) { done(err) }, func() (any, error) { return nil, p.archive.PutNode(p.ctx, n) })
 }
