@@ -217,6 +217,20 @@ func TestAHungUploadDoesNotStallFlushing(t *testing.T) {
 	})
 }
 
+func TestWritesConfirmedInsideTheHeadOutliveTheOnlyNode(t *testing.T) {
+	p := usualPlan(1, 1)
+	p.requestGap = 100 * ms
+	tell(t, p, func(w *world) {
+		for deadline := w.now + 5*second; w.head.InlineBytes() == 0; w.runFor(10 * ms) {
+			w.expect(w.now < deadline, "the head carries a chunk")
+		}
+		n := w.holder()
+		n.kill()
+		n.wipeDisk()
+		n.start()
+	})
+}
+
 func TestARecordOverwrittenByALatePutIsRepaired(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		n := w.follower()
