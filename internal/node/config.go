@@ -36,7 +36,6 @@ type Config struct {
 	PeerAdvertise   string // by default PeerListen
 	HTTPListen      string
 	PeerTLS         peer.Files
-	PeerCompression string
 	Profiling       bool
 
 	CacheBytes int64

@@ -38,12 +38,7 @@ func (p *parts) join(ctx context.Context) (_ role, err error) {
 	self.ClientURL = p.clientURL(p.clientAddr, self.Address)
 	p.Protocol.Self = self.Member
 
-	remember := self.Incarnation
-	if p.Protocol.Unlogged {
-		// The disk will lack what this process acknowledges, so it must never speak for it.
-		remember = entry.Incarnation(randomID())
-	}
-	log, local, err := wal.Open(wal.OS, p.DataDir, wal.Options{Node: p.Name, Incarnation: remember})
+	log, local, err := wal.Open(wal.OS, p.DataDir, wal.Options{Node: p.Name, Incarnation: self.Incarnation})
 	if err != nil {
 		return nil, fmt.Errorf("--data-dir %s: %w", p.DataDir, err)
 	}
@@ -64,7 +59,7 @@ func (p *parts) join(ctx context.Context) (_ role, err error) {
 		return nil, fmt.Errorf("--data-dir %s: %w; to go on from this bucket, start with an empty directory", p.DataDir, err)
 	}
 	p.logger.Info("starting", "version", version.String(), "process", self.Member, "cluster", fmt.Sprintf("%x", start.Head.Cluster), "peers", self.Address)
-	return newMember(p, log, start, peer.Config{Self: self, Listener: listener, Credentials: credentials, Compression: peer.Compression(p.PeerCompression)}), nil
+	return newMember(p, log, start, peer.Config{Self: self, Listener: listener, Credentials: credentials}), nil
 }
 
 func closeOnError(err *error, close func() error) {

@@ -75,7 +75,7 @@ func (t *Transport) serve(conn net.Conn, order uint64, handshakes <-chan struct{
 			ready = nil
 		}
 	})
-	err = readBatches(t.config.Compression.reader(secure), func(frames [][]byte) { ready = append(ready, frames...) })
+	err = readBatches(secure, func(frames [][]byte) { ready = append(ready, frames...) })
 	stop()
 	if t.ctx.Err() == nil {
 		t.config.Logger.Debug("lost the stream from a peer", "peer", peer.Name, "error", err)

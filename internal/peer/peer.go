@@ -48,8 +48,6 @@ type Identity struct {
 // The callbacks run on the transport's goroutines with none of its locks held,
 // and may call any of its methods but Close.
 type Config struct {
-	Compression Compression
-
 	Self     Identity
 	Listener net.Listener // the transport closes it
 	Cluster  uint64

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -29,7 +30,6 @@ var errQueueFull = errors.New("the peer is too slow: its queue is full")
 type sender struct {
 	socket *socket
 	plain  *bufio.Writer // into TLS, into socket
-	packed flushWriter   // between the two
 	abort  context.CancelCauseFunc
 	wake   chan struct{}
 
@@ -41,8 +41,8 @@ type sender struct {
 	inlineAfter time.Time
 }
 
-func newSender(s *socket, secure flushWriter, abort context.CancelCauseFunc) *sender {
-	return &sender{socket: s, plain: bufio.NewWriterSize(secure, recordBytes), packed: secure, abort: abort, wake: make(chan struct{}, 1)}
+func newSender(s *socket, secure io.Writer, abort context.CancelCauseFunc) *sender {
+	return &sender{socket: s, plain: bufio.NewWriterSize(secure, recordBytes), abort: abort, wake: make(chan struct{}, 1)}
 }
 
 func (s *sender) send(frames [][]byte, inline bool) {
@@ -65,7 +65,7 @@ func (s *sender) send(frames [][]byte, inline bool) {
 		s.queue, s.queuedBytes = append(s.queue, slices.Clone(frames)), s.queuedBytes+cost
 	default:
 		writeBatch(s.plain, frames)
-		done := s.plain.Flush() == nil && s.packed.Flush() == nil && s.socket.tryFlush()
+		done := s.plain.Flush() == nil && s.socket.tryFlush()
 		s.inlineAfter = now.Add(inlineShare * time.Since(now))
 		if done {
 			return
@@ -111,7 +111,7 @@ func (s *sender) drain() error {
 		for _, frames := range batches {
 			writeBatch(s.plain, frames)
 		}
-		if err := errors.Join(s.plain.Flush(), s.packed.Flush(), s.socket.flush()); err != nil {
+		if err := errors.Join(s.plain.Flush(), s.socket.flush()); err != nil {
 			return err
 		}
 		s.mu.Lock()

@@ -40,11 +40,6 @@ type Config struct {
 	RecentBytes int64
 	// WindowBytes bounds the entries on their way to one follower.
 	WindowBytes int64
-
-	// Unlogged acknowledges entries from memory, and writes no local log.
-	Unlogged bool
-	// StreamPrevious sends with each entry the versions that it replaced.
-	StreamPrevious bool
 }
 
 // DefaultConfig returns everything but Self.

@@ -51,10 +51,6 @@ type disk struct {
 
 func (m *Machine) writeLog() {
 	d := &m.disk
-	if m.Unlogged {
-		d.synced, d.replace = m.log.last().Index, false
-		return
-	}
 	w := LogWrite{Replace: d.replace || d.synced < m.log.base.Index}
 	if d.writing || m.now < d.retryAt || !w.Replace && d.synced == m.log.last().Index {
 		return

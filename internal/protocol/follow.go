@@ -54,9 +54,6 @@ func (m *Machine) receiveAppend(from head.Member, a *Append) {
 	switch {
 	case !gap:
 		m.accept(a.Entries)
-		for i, previous := range a.Previous {
-			m.log.item(a.Entries[i].Index).Previous = previous
-		}
 		s.matched = max(s.matched, a.After.Index+entry.Index(len(a.Entries)))
 		m.show(min(a.Committed, s.matched))
 	case a.Oldest && a.After.Index > m.settled && !m.restore.needed:

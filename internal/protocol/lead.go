@@ -178,11 +178,6 @@ func (l *leader) streamTo(p *peer, news Append, heartbeat bool) {
 		a.Oldest = p.sent == l.log.base.Index
 		if room {
 			a.Entries = l.log.entriesAfter(p.sent, l.batchBytes())
-			if l.StreamPrevious {
-				for _, item := range l.log.after(p.sent, l.batchBytes()) {
-					a.Previous = append(a.Previous, item.Previous)
-				}
-			}
 			p.sent += entry.Index(len(a.Entries))
 		}
 		if p.headSent != l.head.Counter {

@@ -18,8 +18,6 @@ type Append struct {
 	Round   uint64
 	After   entry.Position
 	Entries []*entry.Entry
-	// Previous, under Config.StreamPrevious, is what each entry replaced.
-	Previous [][]*entry.KeyValue
 	// Oldest says that the leader holds nothing before After: a follower that
 	// lacks it must go to the bucket.
 	Oldest    bool

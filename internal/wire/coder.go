@@ -142,30 +142,3 @@ func (c *coder) entries(entries *[]*entry.Entry) {
 	}
 	c.frames = c.frames[n:]
 }
-
-// previous gives each replaced value a frame, so that it too is not copied.
-func (c *coder) previous(a *protocol.Append) {
-	for i, e := range a.Entries {
-		if c.decoding {
-			a.Previous = append(a.Previous, make([]*entry.KeyValue, len(e.Changes)))
-		}
-		for j, kv := range a.Previous[i] {
-			switch {
-			case !c.present(kv != nil):
-			case !c.decoding:
-				for _, n := range [...]int64{kv.Version, kv.CreateRevision, kv.ModRevision, kv.Lease} {
-					c.out = binary.AppendUvarint(c.out, uint64(n))
-				}
-				c.frames = append(c.frames, kv.Value)
-			case len(c.frames) == 0:
-				c.in.Fail("previous values are missing")
-			default:
-				kv = &entry.KeyValue{Key: e.Changes[j].Key, Value: c.frames[0]}
-				for _, n := range [...]*int64{&kv.Version, &kv.CreateRevision, &kv.ModRevision, &kv.Lease} {
-					*n = int64(c.in.Uvarint())
-				}
-				a.Previous[i][j], c.frames = kv, c.frames[1:]
-			}
-		}
-	}
-}

@@ -69,14 +69,10 @@ func (c *coder) message(m protocol.Message) byte {
 		numbers(c, &m.Round, &m.Probe)
 		numbers(c, &m.Committed)
 		c.position(&m.After)
-		withPrevious := m.Previous != nil
-		c.flags(&m.Oldest, &m.HearsYou, &m.Accepting, &m.Ailing, &withPrevious)
+		c.flags(&m.Oldest, &m.HearsYou, &m.Accepting, &m.Ailing)
 		c.standing(&m.Standing)
 		c.head(&m.Head)
 		c.entries(&m.Entries)
-		if withPrevious {
-			c.previous(m)
-		}
 		return 0
 	case *protocol.Ack:
 		numbers(c, &m.Epoch)

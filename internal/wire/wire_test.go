@@ -27,8 +27,7 @@ func fill(m protocol.Message, i int) protocol.Message {
 	}
 	v := reflect.ValueOf(m).Elem()
 	for f := range v.NumField() {
-		// Previous means nothing without entries that have changes.
-		if field := v.Field(f); (i < 0 || i == f) && v.Type().Field(f).Name != "Previous" {
+		if field := v.Field(f); i < 0 || i == f {
 			if s := slices.IndexFunc(samples, func(s any) bool { return reflect.TypeOf(s) == field.Type() }); s >= 0 {
 				field.Set(reflect.ValueOf(samples[s]))
 			} else {
