@@ -78,6 +78,7 @@ func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.StringVar(&cfg.ClientAdvertise, "client-advertise", "", "URL that clients are told (default: from --client-listen)")
 	flags.StringVar(&cfg.PeerListen, "peer-listen", "127.0.0.1:2380", "address for other nodes")
 	flags.StringVar(&cfg.PeerAdvertise, "peer-advertise", "", "address that other nodes dial (default: --peer-listen)")
+	flags.BoolVar(&cfg.PeerCompression, "peer-compression", true, "compress what this node sends to the others, since traffic between zones is billed")
 	flags.StringVar(&cfg.HTTPListen, "http-listen", "127.0.0.1:2381", "address for the status page, metrics and health checks")
 	peerTLSFlags(flags, &cfg.PeerTLS)
 }

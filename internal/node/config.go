@@ -36,6 +36,7 @@ type Config struct {
 	PeerAdvertise   string // by default PeerListen
 	HTTPListen      string
 	PeerTLS         peer.Files
+	PeerCompression bool
 	Profiling       bool
 
 	CacheBytes int64

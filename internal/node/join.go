@@ -59,7 +59,7 @@ func (p *parts) join(ctx context.Context) (_ role, err error) {
 		return nil, fmt.Errorf("--data-dir %s: %w; to go on from this bucket, start with an empty directory", p.DataDir, err)
 	}
 	p.logger.Info("starting", "version", version.String(), "process", self.Member, "cluster", fmt.Sprintf("%x", start.Head.Cluster), "peers", self.Address)
-	return newMember(p, log, start, peer.Config{Self: self, Listener: listener, Credentials: credentials}), nil
+	return newMember(p, log, start, peer.Config{Self: self, Listener: listener, Credentials: credentials, Compress: p.PeerCompression}), nil
 }
 
 func closeOnError(err *error, close func() error) {

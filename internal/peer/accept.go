@@ -44,7 +44,7 @@ func (t *Transport) serve(conn net.Conn, order uint64, handshakes <-chan struct{
 	defer stop()
 	closeWhenDone(ctx, conn)
 	sock := &socket{Conn: conn}
-	secure := tls.Server(sock, t.config.Credentials.tls)
+	secure := tls.Server(sock, t.secureConfig(true))
 	peer, err := t.identify(ctx, secure)
 	<-handshakes
 	if err != nil {
@@ -75,7 +75,7 @@ func (t *Transport) serve(conn net.Conn, order uint64, handshakes <-chan struct{
 			ready = nil
 		}
 	})
-	err = readBatches(secure, func(frames [][]byte) { ready = append(ready, frames...) })
+	err = readBatches(unpack(secure), func(frames [][]byte) { ready = append(ready, frames...) })
 	stop()
 	if t.ctx.Err() == nil {
 		t.config.Logger.Debug("lost the stream from a peer", "peer", peer.Name, "error", err)

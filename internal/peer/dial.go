@@ -125,7 +125,7 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 	}
 	closeWhenDone(ctx, conn)
 	sock := &socket{Conn: conn}
-	secure := tls.Client(sock, t.config.Credentials.tls)
+	secure := tls.Client(sock, t.secureConfig(t.config.Compress))
 	incarnation, err := t.greet(ctx, secure, l.name)
 	if err == nil {
 		err = sock.holdWrites()
@@ -134,7 +134,7 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 		return false, fmt.Errorf("greet %s: %w", address, err)
 	}
 
-	s := newSender(sock, secure, abort)
+	s := newSender(sock, pack(secure), abort)
 	var stream sync.WaitGroup
 	stream.Go(func() { s.run(ctx) })
 	stream.Go(func() {

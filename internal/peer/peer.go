@@ -51,6 +51,8 @@ type Config struct {
 	Self     Identity
 	Listener net.Listener // the transport closes it
 	Cluster  uint64
+	// Compress applies to what this node sends. It reads either kind of stream.
+	Compress bool
 	// Credentials' fingerprint must be the PeerKey of this node's record. Peers
 	// refuse the node until they can read it there.
 	Credentials *Credentials

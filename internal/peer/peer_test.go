@@ -144,6 +144,7 @@ func exchange(a, b *node) {
 type proxy struct {
 	era      atomic.Int64 // bytes of connections from an earlier era vanish
 	severing atomic.Bool  // connections break after a random number of bytes
+	relayed  atomic.Int64 // bytes
 }
 
 func (p *proxy) front(t testing.TB) func(*Config) {
@@ -172,6 +173,7 @@ func (p *proxy) relay(ctx context.Context, from, to net.Conn, era int64) {
 	}
 	for buffer := make([]byte, 32<<10); ; {
 		n, err := r.Read(buffer)
+		p.relayed.Add(int64(n))
 		if era != p.era.Load() {
 			<-ctx.Done()
 			return
@@ -205,14 +207,36 @@ func numbers(t *testing.T, frames [][]byte) (batches []uint64) {
 	return batches
 }
 
+func compressing(c *Config) { c.Compress = true }
+
 func TestBatchesArriveWholeAndInOrder(t *testing.T) {
 	var d directory
-	a, b := d.start(t, "a"), d.start(t, "b")
+	a, b := d.start(t, "a"), d.start(t, "b", compressing)
 	connect(a, b)
+	sendNumbered(t, a, b)
+	sendNumbered(t, b, a)
+}
+
+func TestOnlyANodeThatIsToldToCompressesWhatItSends(t *testing.T) {
+	var d directory
+	var toA, toB proxy
+	a, b := d.start(t, "a", toA.front(t), compressing), d.start(t, "b", toB.front(t))
+	connect(a, b)
+	const size = 1 << 20
+	for from, to := range map[*node]*node{a: b, b: a} {
+		from.Send(to.Name, make([]byte, size))
+		to.next()
+	}
+	if packed, plain := toB.relayed.Load(), toA.relayed.Load(); packed > size/10 || plain < size {
+		t.Fatalf("%d zeros took %d bytes compressed, and %d not", size, packed, plain)
+	}
+}
+
+func sendNumbered(t *testing.T, a, b *node) {
 	for sent, got := uint64(0), uint64(0); sent < 500; {
 		for range 1 + rand.IntN(20) {
 			send := []func(string, ...[]byte){a.Send, a.Queue}[rand.IntN(2)]
-			send("b", numbered(sent)...)
+			send(b.Name, numbered(sent)...)
 			sent++
 		}
 		for got < sent {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -29,11 +28,12 @@ var errQueueFull = errors.New("the peer is too slow: its queue is full")
 // queue up, and run writes many at once.
 type sender struct {
 	socket *socket
-	plain  *bufio.Writer // into TLS, into socket
+	plain  *bufio.Writer // into packer, into TLS, into socket
+	packer packer
 	abort  context.CancelCauseFunc
 	wake   chan struct{}
 
-	mu          sync.Mutex // guards what follows, and plain unless busy
+	mu          sync.Mutex // guards what follows, and the writers unless busy
 	busy        bool       // run has work, and alone may write
 	broken      bool       // a batch was refused, so no later one may follow
 	queue       [][][]byte
@@ -41,8 +41,8 @@ type sender struct {
 	inlineAfter time.Time
 }
 
-func newSender(s *socket, secure io.Writer, abort context.CancelCauseFunc) *sender {
-	return &sender{socket: s, plain: bufio.NewWriterSize(secure, recordBytes), abort: abort, wake: make(chan struct{}, 1)}
+func newSender(s *socket, p packer, abort context.CancelCauseFunc) *sender {
+	return &sender{socket: s, plain: bufio.NewWriterSize(p, recordBytes), packer: p, abort: abort, wake: make(chan struct{}, 1)}
 }
 
 func (s *sender) send(frames [][]byte, inline bool) {
@@ -65,7 +65,7 @@ func (s *sender) send(frames [][]byte, inline bool) {
 		s.queue, s.queuedBytes = append(s.queue, slices.Clone(frames)), s.queuedBytes+cost
 	default:
 		writeBatch(s.plain, frames)
-		done := s.plain.Flush() == nil && s.socket.tryFlush()
+		done := s.plain.Flush() == nil && s.packer.Flush() == nil && s.socket.tryFlush()
 		s.inlineAfter = now.Add(inlineShare * time.Since(now))
 		if done {
 			return
@@ -111,7 +111,7 @@ func (s *sender) drain() error {
 		for _, frames := range batches {
 			writeBatch(s.plain, frames)
 		}
-		if err := errors.Join(s.plain.Flush(), s.socket.flush()); err != nil {
+		if err := errors.Join(s.plain.Flush(), s.packer.Flush(), s.socket.flush()); err != nil {
 			return err
 		}
 		s.mu.Lock()
