@@ -80,7 +80,7 @@ func (k *Keeper) writeIndex(ctx context.Context, m head.Manifest) (head.Index, e
 		sources = append(sources, source{index: x})
 	}
 	folded := m.Chunks[:min(len(m.Chunks), foldChunksMax)]
-	if err := a.uploadInline(ctx, folded); err != nil {
+	if err := a.UploadInline(ctx, folded); err != nil {
 		return head.Index{}, err
 	}
 	for _, c := range folded {
@@ -128,7 +128,7 @@ func (a *Archive) merge(ctx context.Context, sources []source) (chunks []layout,
 		if !s.isIndex() && isDamage(err) {
 			// Waiting for this chunk would let the head grow without bound.
 			a.opts.Logger.Error("indexing a chunk as unreadable", "error", err)
-			return table{chunks: []layout{{Chunk: uploaded(s.chunk)}}}, nil
+			return table{chunks: []layout{{Chunk: s.chunk.Uploaded()}}}, nil
 		}
 		if err != nil {
 			return table{}, err

@@ -11,7 +11,7 @@ import (
 // A small chunk can be inline: the head carries its object, byte for byte. It is
 // a chunk like any other to every reader, since all of them get their bytes from
 // read. The keeper uploads the object before it folds the chunk into an index,
-// which is when the head stops carrying it.
+// which is when the head stops carrying it. So does the last node as it stops.
 
 // InlineChunk returns the records that follow after as a chunk that needs no
 // upload. It does no I/O.
@@ -36,19 +36,13 @@ func (a *Archive) read(ctx context.Context, o object, offset, bytes int64) (data
 	return a.bucket.GetRange(ctx, o.name, offset, bytes)
 }
 
-// uploadInline gives each inline one of chunks its object. The name bears the
+// UploadInline gives each inline one of chunks its object. The name bears the
 // epoch that made the chunk, which may be an earlier one. No sweep can have
 // condemned that name, for every head since then has named it.
-func (a *Archive) uploadInline(ctx context.Context, chunks []head.Chunk) error {
+func (a *Archive) UploadInline(ctx context.Context, chunks []head.Chunk) error {
 	inline := slices.DeleteFunc(slices.Clone(chunks), func(c head.Chunk) bool { return c.Inline == "" })
 	_, err := collect(ctx, a, inline, func(ctx context.Context, c head.Chunk) (struct{}, error) {
 		return struct{}{}, a.putWithRetries(ctx, ChunkName(c), []byte(c.Inline))
 	})
 	return err
-}
-
-// uploaded returns c as its own footer, or an index, describes it.
-func uploaded(c head.Chunk) head.Chunk {
-	c.Inline = ""
-	return c
 }

@@ -30,12 +30,12 @@ func TestEveryReaderFindsChunksInsideTheHeadAndOnceTheyHaveLeftIt(t *testing.T) 
 
 func TestASweepSparesAnInlineChunksObjectAndDoesNotMissIt(t *testing.T) {
 	options := small
-	options.Damaged = func() { t.Error("damage was reported") }
+	options.Damaged = func(object string) { t.Error(object, "was reported as damaged") }
 	l := newLeader(t, options, Policy{FoldChunks: 100})
 	l.inline = true
 	l.run(2, 5)
 	// As a leader would that died in the middle of a fold.
-	if err := l.archive.uploadInline(l.ctx, l.head.Chunks[:1]); err != nil {
+	if err := l.archive.UploadInline(l.ctx, l.head.Chunks[:1]); err != nil {
 		t.Fatal(err)
 	}
 	l.takeOver()

@@ -121,7 +121,7 @@ func (s source) decodeTable(packed section) (*table, error) {
 	mismatch := fmt.Errorf("%w: it covers other entries than it should", codec.ErrCorrupt)
 	if !s.isIndex() {
 		t, err := decodeFooter(packed, s.chunk.Bytes)
-		if err == nil && t.chunks[0].Chunk != uploaded(s.chunk) {
+		if err == nil && t.chunks[0].Chunk != s.chunk.Uploaded() {
 			return nil, mismatch
 		}
 		return t, err

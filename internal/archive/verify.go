@@ -167,7 +167,7 @@ func (v *verifier) readAndCheckChunk(ctx context.Context, c head.Chunk) ([]entry
 	}
 	described, keys, err := v.readFooter(ctx, chunkObject(c), c.Bytes)
 	switch {
-	case errors.Is(err, codec.ErrCorrupt), err == nil && (described != uploaded(c) || !bytes.Equal(keys, keysOf(records))):
+	case errors.Is(err, codec.ErrCorrupt), err == nil && (described != c.Uploaded() || !bytes.Equal(keys, keysOf(records))):
 		return nil, disagrees(ChunkName(c), "its own footer")
 	case errors.Is(err, bucket.ErrNotFound):
 		return nil, v.explainMissing(ctx, chunkObject(c))

@@ -42,6 +42,12 @@ type Chunk struct {
 	Inline Inline `json:"inline,omitempty"`
 }
 
+// Uploaded returns c as it is named once the bucket has its object.
+func (c Chunk) Uploaded() Chunk {
+	c.Inline = ""
+	return c
+}
+
 // InlineBytesMax is about the most that a head carries of its chunks' objects.
 const InlineBytesMax = 128 << 10
 
@@ -90,6 +96,15 @@ func (m Manifest) InlineBytes() (bytes int64) {
 		bytes += int64(len(c.Inline))
 	}
 	return bytes
+}
+
+// WithoutInline returns m as it is once the bucket has all its chunks' objects.
+func (m Manifest) WithoutInline() Manifest {
+	m.Chunks = slices.Clone(m.Chunks)
+	for i, c := range m.Chunks {
+		m.Chunks[i] = c.Uploaded()
+	}
+	return m
 }
 
 // Extend returns m with a gapless run of chunks added at its tip.

@@ -35,10 +35,7 @@ func New(ctx context.Context, a *archive.Archive, out io.Writer, values bool) (*
 func (in *Inspector) Head() error {
 	h := in.head
 	if !in.values {
-		h.Chunks = slices.Clone(h.Chunks)
-		for i := range h.Chunks {
-			h.Chunks[i].Inline = ""
-		}
+		h.Manifest = h.WithoutInline()
 	}
 	encoder := json.NewEncoder(in.out)
 	encoder.SetIndent("", "  ")

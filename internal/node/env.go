@@ -80,6 +80,12 @@ func (e *env) InlineChunk(epoch entry.Epoch, after entry.Position, records []ent
 	return e.archive.InlineChunk(epoch, after, records)
 }
 
+func (e *env) UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func(error)) {
+	ask(e, requestTimeout, func(_ any, err error) { done(err) }, func(ctx context.Context) (any, error) {
+		return nil, e.archive.UploadInline(e.permit.guardData(ctx, epoch), chunks)
+	})
+}
+
 func (e *env) PutNode(n head.Node, done func(error)) {
 	n.PeerAddress, n.ClientURL, n.PeerKey = e.peers.Self.Address, e.peers.Self.ClientURL, e.peers.Credentials.Fingerprint()
 	n.HTTPAddress = reachable(e.admin.Addr(), n.PeerAddress)

@@ -22,6 +22,9 @@ type flusher struct {
 	uploads    []*upload // in order, from the flushed tip to cut
 	amendments []amendment
 	lastPut    Instant
+
+	shed   bool    // the inline chunks have their objects, and no more will be cut
+	shedAt Instant // not before
 }
 
 type upload struct {
@@ -101,7 +104,7 @@ func (l *leader) flush() {
 
 // fitsInHead reports whether, in bucket mode, what is not yet cut can ride in the
 // head itself, and so be confirmed by one put rather than two. A node that is
-// stopping leaves objects behind instead.
+// stopping cuts no such chunks: see shedInline.
 func (l *leader) fitsInHead() bool {
 	if len(l.head.Voters) > 0 || l.departure.wanted || l.cut == l.log.last() {
 		return false
@@ -122,6 +125,20 @@ func (l *leader) cutInline() {
 	c := l.env.InlineChunk(l.epoch, l.cut, l.nextChunk())
 	l.uploads = append(l.uploads, &upload{chunk: &c})
 	l.cut = c.Last
+}
+
+// shedInline sets out to upload the inline chunks of a cluster that is stopping,
+// with all flushed, and reports whether that is done. A bucket at rest is then
+// plain objects, which an older build can read too.
+func (l *leader) shedInline() bool {
+	if l.shed || l.head.InlineBytes() == 0 {
+		return true
+	}
+	if l.now >= l.shedAt && l.mayUpload() {
+		l.shedAt = l.now + l.Patience
+		l.env.UploadInline(l.epoch, l.head.Chunks, func(err error) { l.shed = l.shed || err == nil })
+	}
+	return false
 }
 
 func (l *leader) cutChunks(urgent bool) {

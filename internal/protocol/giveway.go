@@ -68,6 +68,9 @@ func (l *leader) giveWay() {
 			l.stopped = true
 			next := l.head.Head
 			next.Released = true
+			if l.shed {
+				next.Manifest = next.WithoutInline()
+			}
 			l.renew(next, func() {})
 			return
 		}
@@ -83,7 +86,7 @@ func (l *leader) reasonToGo() *exit {
 		if p != nil {
 			return &exit{reason: "stopping", successor: p.name, deadline: l.now + l.Patience}
 		}
-		if last := l.log.last(); len(l.head.Voters) == 0 && l.change == nil && l.head.Tip == last && l.committed == last.Index {
+		if last := l.log.last(); len(l.head.Voters) == 0 && l.change == nil && l.head.Tip == last && l.committed == last.Index && l.shedInline() {
 			return &exit{reason: "stopping, as the last node", release: true, deadline: l.now + l.Lease}
 		}
 	}

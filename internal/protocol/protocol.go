@@ -55,6 +55,8 @@ type Env interface {
 
 	// InlineChunk makes a chunk for the head to carry, at once and without I/O.
 	InlineChunk(epoch entry.Epoch, after entry.Position, records []entry.Record) head.Chunk
+	// UploadInline puts the objects of the inline ones among chunks, under the Permit.
+	UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func(error))
 
 	// HeadChanged reports each newer head that this node learns of.
 	HeadChanged(h head.Head)

@@ -71,6 +71,13 @@ func (p *process) InlineChunk(epoch entry.Epoch, after entry.Position, records [
 	return p.archive.InlineChunk(epoch, after, records)
 }
 
+func (p *process) UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func(error)) {
+	ask(p, func(_ any, err error) { done(err) }, func() (any, error) {
+		p.w.running.parallel = len(chunks)
+		return nil, p.archive.UploadInline(p.guardData(epoch), chunks)
+	})
+}
+
 func (p *process) PutNode(n head.Node, done func(error)) {
 	ask(p, func(_ any, err error) { done(err) }, func() (any, error) { return nil, p.archive.PutNode(p.ctx, n) })
 }

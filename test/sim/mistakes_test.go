@@ -101,7 +101,7 @@ var mistakes = []mistake{
 	{name: "the keeper deletes a chunk that is about to be named", seed: 8, edits: []edit{
 		{"archive/sweep.go", "return l.last <= h.Tip.Index", "return true"}}},
 	{name: "an inline chunk is folded without being uploaded", seed: 1, edits: []edit{
-		{"archive/fold.go", "a.uploadInline(ctx, folded)", "a.uploadInline(ctx, nil)"}}},
+		{"archive/fold.go", "a.UploadInline(ctx, folded)", "a.UploadInline(ctx, nil)"}}},
 
 	// And the bugs that the simulation has found, put back.
 	{name: "a record is written once", story: "TestARecordOverwrittenByALatePutIsRepaired", edits: []edit{
