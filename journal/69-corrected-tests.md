@@ -56,6 +56,20 @@ and ae2f5ee, where the searches for planted mistakes start, and one story retime
 | The header of a replay at the gateway, which differs on purpose. | Watch all keys, from revision 3. | **Weaker** in one way: it no longer began at the compaction revision. It does again. |
 | Two of Kubernetes' tests, which have one second and three. | Run them alone (ed0ccd8). | As strict: their limits stand, and Kubernetes runs them alone too. Why one made only 59 writes in 3 s at a load of over 100 was never shown. |
 
+### The checker caught etcd
+
+`TestEtcdKeepsEveryPromiseThatIsChecked` failed once on a busy machine: two watches from the past were told of progress
+before their replay. The checker was right. etcd 3.7.4 queues "created" apart from events and notices, and its `sendLoop`
+takes from either queue at random. So the answer to a progress request can arrive after a later watch was created, and the
+stock client gives it to that watch too, which would skip its replay if it resumed from there.
+`TestEtcdLetsANewWatchOvertakeAProgressNotice` shows this on a bare stream, at the first attempt in ten runs of ten. Cairn has
+one queue, which `TestANewWatchDoesNotOvertakeAQueuedProgressNotice` now pins.
+
+For etcd alone, the test now drops a notice that precedes all else that a watch got, if another watch heard of the same
+revision. That is slightly more than the flaw, since the stock client hides whom a notice was for. Every event is still
+owed, and the checker, the load and Cairn's stories are unchanged. In 48 runs under `-race`, twelve at once on four cores, four
+records failed without the excuse and none with it.
+
 ## What an attack on the new access rules found
 
 Each has a test that failed first.
@@ -65,5 +79,5 @@ Each has a test that failed first.
 | One request could nest some 100,000 compares or deletions of every key. It would hold up the leader for minutes, and then be carried to its successor. | `TestATransactionCannotWalkTheKeysOverAndOver` |
 | So could many puts that name one large key lease, whose keys were checked again for each. | `TestATransactionsLeaseIsCheckedOnceHoweverManyPutsNameIt` |
 | A request with a known id could read a revision from after its verdict, and so from after its sender lost the right. | `TestAnAnswerReadsNothingNewerThanItsVerdict` |
-| A stream that a forged token had opened outlived the drawing of a new secret. `TestATokenLastsUntilItsReasonEnds` had expected that, and now forbids it. | `TestANewSecretEndsTheStreamsThatOldTokensOpened` |
+| A stream that a forged token had opened outlived the drawing of a new secret. `TestATokenLastsUntilItsReasonEnds` had expected that, and now forbids it, which a second reader found only stricter. | `TestANewSecretEndsTheStreamsThatOldTokensOpened` |
 | The HTTP port took any number of connections, and so the descriptors that the log needs. | `TestIdleConnectionsNeitherPileUpNorKeepAProbeOut` |

@@ -188,6 +188,23 @@ func TestLaterEventsDoNotOvertakeAQueuedProgressNotice(t *testing.T) {
 	})
 }
 
+// The client gives a stream's notice to every watch that it knows of by then.
+func TestANewWatchDoesNotOvertakeAQueuedProgressNotice(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
+		c := r.connect()
+		c.setReading(false)
+		c.watch(Request{Range: prefix("a")})
+		synctest.Wait()
+		r.Put("a", "")
+		c.must(c.RequestProgress(r.t.Context()))
+		synctest.Wait()
+		c.watch(Request{Range: prefix("a"), Start: 1})
+		synctest.Wait()
+		c.setReading(true)
+		c.expect("1 created at 1", "1 PUT a@2", "-1 progress 2", "2 created at 2", "2 PUT a@2")
+	})
+}
+
 // etcd's #15271 and #20221: the client has seen revision 4 on another node.
 func TestAWatchThatResumesOnANodeThatIsBehindNeverGoesBackInTime(t *testing.T) {
 	run(t, historytest.Options{}, Options{ProgressInterval: time.Second}, func(r rig) {

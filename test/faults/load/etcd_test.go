@@ -1,13 +1,17 @@
 package load
 
 import (
+	"fmt"
 	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/faults/check"
@@ -32,9 +36,80 @@ func TestEtcdKeepsEveryPromiseThatIsChecked(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	dropOvertakenNotices(rec.Watches)
 	for _, violation := range check.Run(rec, historyOf(t, events, l.Revision())) {
 		t.Error(violation)
 	}
+}
+
+// dropOvertakenNotices excuses the flaw that the next test shows. Such a notice
+// comes before all of a watch's own responses, which queue behind it, and other
+// watches of the stream hear it too. Every event is still owed.
+func dropOvertakenNotices(watches []*record.Watch) {
+	hearers := map[int64]int{}
+	for _, w := range watches {
+		var last int64
+		for _, d := range w.Deliveries {
+			if d.Progress > last {
+				last = d.Progress
+				hearers[last]++
+			}
+		}
+	}
+	for _, w := range watches {
+		for len(w.Deliveries) > 0 && hearers[w.Deliveries[0].Progress] > 1 {
+			w.Deliveries = w.Deliveries[1:]
+		}
+	}
+}
+
+// Etcd queues "created" apart from events and notices. So a notice for a whole
+// stream can reach a watch that was created after it, and still has all its
+// replay to come. When etcd mends that, this fails, and the excuse above can go.
+func TestEtcdLetsANewWatchOvertakeAProgressNotice(t *testing.T) {
+	const attempts, backlog = 20, 50
+	address, ctx := startEtcd(t), clustertest.Context(t)
+	client := clustertest.Client(t, address)
+	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(slowWindowBytes))
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(err)
+	defer conn.Close()
+	for attempt := range attempts {
+		stream, err := pb.NewWatchClient(conn).Watch(ctx, waitForReady)
+		must(err)
+		key := fmt.Sprint(attempt)
+		create := func(start int64) {
+			request := &pb.WatchCreateRequest{Key: []byte(key), StartRevision: start}
+			must(stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}))
+		}
+		create(0)
+		_, err = stream.Recv()
+		must(err)
+		for range backlog {
+			_, err := client.Put(ctx, key, strings.Repeat("x", slowWindowBytes))
+			must(err)
+		}
+		must(stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}))
+		create(1)
+		for created := false; ; {
+			response, err := stream.Recv()
+			must(err)
+			created = created || response.Created
+			if response.WatchId == clientv3.InvalidWatchID && created {
+				t.Logf("attempt %d: a watch from revision 1 that has had no event is told of revision %d", attempt+1, response.Header.Revision)
+				return
+			}
+			if response.WatchId == 1 && len(response.Events) > 0 {
+				break
+			}
+		}
+	}
+	t.Error("every notice came in order")
 }
 
 func startEtcd(t *testing.T) (address string) {
