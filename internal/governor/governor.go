@@ -22,8 +22,9 @@ const (
 
 var hugePages sync.Once
 
-// Run governs the whole process until ctx ends.
-func Run(ctx context.Context) {
+// Run governs the whole process until ctx ends. dataBytes tells the size of the
+// live keys and values.
+func Run(ctx context.Context, dataBytes func() int64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	percent := 0 // unknown: an earlier Run may have set it
 	procs := processors{most: runtime.GOMAXPROCS(0)}
@@ -48,7 +49,7 @@ func Run(ctx context.Context) {
 			hugePages.Do(useHugePages)
 		}
 		// Either setting stops the world, so small changes are not worth making.
-		if next := garbagePercent(live[0].Value.Uint64()); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
+		if next := garbagePercent(int64(live[0].Value.Uint64()), dataBytes()); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
 			debug.SetGCPercent(next)
 			percent = next
 		}
@@ -67,15 +68,19 @@ func cpuTime() time.Duration {
 }
 
 const (
-	garbageBytes      = 1280 << 20
-	garbagePercentMin = 25
+	// Garbage gets what all else that is not data leaves of spareBytes, within limits.
+	spareBytes        = 2560 << 20
+	garbageBytesMin   = 640 << 20
+	garbageBytesMax   = 1280 << 20
+	garbagePercentMin = 10
 	garbagePercentMax = 400
 )
 
 // garbagePercent keeps garbage near a fixed amount rather than, as Go would, to as
-// much again as the live data.
-func garbagePercent(liveBytes uint64) int {
-	return int(min(max(100*garbageBytes/(liveBytes+1), garbagePercentMin), garbagePercentMax))
+// much again as the live heap. It gives way to the buffers of a storm or a snapshot.
+func garbagePercent(liveBytes, dataBytes int64) int {
+	garbage := min(max(spareBytes-(liveBytes-dataBytes), garbageBytesMin), garbageBytesMax)
+	return int(min(max(100*garbage/(liveBytes+1), garbagePercentMin), garbagePercentMax))
 }
 
 const (

@@ -19,7 +19,7 @@ const (
 	// at S3's latency, out of sharedReadAheadBytes for all readers.
 	ownReadAheadBytes    = 16 << 20
 	readAheadBytesMax    = 192 << 20
-	sharedReadAheadBytes = 384 << 20
+	sharedReadAheadBytes = 288 << 20
 	// cachedScanBytesMax is the longest scan whose chunks go into the disk cache.
 	cachedScanBytesMax = 1 << 30
 	// fetchesMax bounds one reader's requests in flight.

@@ -153,7 +153,7 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stop()
-	for _, run := range []func(context.Context){r.run, p.history.Run, hub.Run, governor.Run} {
+	for _, run := range []func(context.Context){r.run, p.history.Run, hub.Run, p.govern} {
 		tasks.Go(func() { run(running) })
 	}
 	served := make(chan error, 1)
@@ -176,6 +176,15 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	leaving, cancel := context.WithTimeout(running, leaveTimeout)
 	defer cancel()
 	return errors.Join(failure, r.leave(leaving))
+}
+
+func (p *parts) govern(ctx context.Context) {
+	governor.Run(ctx, func() int64 {
+		if state := p.history.Current(); state != nil {
+			return state.Bytes()
+		}
+		return 0
+	})
 }
 
 // pause waits for d, and reports false if ctx ended first.
