@@ -83,6 +83,7 @@ type storm struct {
 	generator *load.Generator
 	result    stormResult
 	oldest    int64           // the revision just before the history
+	loaded    []bucket.Object // the chunks from before it
 	chunks    []bucket.Object // that hold the history
 	bucket    bucket.Bucket   // nil unless it is Cairn
 }
@@ -157,8 +158,7 @@ func (s *storm) writeHistory(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	before, err := s.flushedChunks(ctx)
-	if err != nil {
+	if s.loaded, err = s.flushedChunks(ctx); err != nil {
 		return err
 	}
 	log.Printf("  writing %v of history: %d writes", s.history, s.result.HistoryWrites)
@@ -168,12 +168,18 @@ func (s *storm) writeHistory(ctx context.Context) (err error) {
 		return err
 	}
 	s.result.HistorySeconds = (g.Now() - began).Seconds()
-	after, err := s.flushedChunks(ctx)
+	return nil
+}
+
+// findHistory notes the chunks that a storm will need: all since the keys were
+// loaded, the calm and the other parts included.
+func (s *storm) findHistory(ctx context.Context) error {
+	all, err := s.flushedChunks(ctx)
 	loaded := map[string]bool{}
-	for _, o := range before {
+	for _, o := range s.loaded {
 		loaded[o.Name] = true
 	}
-	s.chunks = slices.DeleteFunc(after, func(o bucket.Object) bool { return loaded[o.Name] })
+	s.chunks = slices.DeleteFunc(all, func(o bucket.Object) bool { return loaded[o.Name] })
 	return err
 }
 
@@ -265,7 +271,7 @@ func (s *storm) replay(ctx context.Context) error {
 	g, r := s.generator, &s.result
 	random := rand.New(rand.NewPCG(g.Seed, 1))
 	crowd := g.NewAudience(g.Fleet.Watches(), g.Fleet.Connections(), func() int64 { return s.oldest + 1 + random.Int64N(int64(r.HistoryWrites)) })
-	if err := s.emptyCaches(); err != nil {
+	if err := errors.Join(s.findHistory(ctx), s.emptyCaches()); err != nil {
 		return err
 	}
 	log.Printf("  storm: killing the leader after %v", killLeadIn)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -113,6 +114,7 @@ func (a *Audience) Join() {
 				endpoint, step = (endpoint+step)%n, 1
 			}
 		})
+		runtime.Gosched() // or answers to writes would queue here behind every dial
 	}
 }
 
