@@ -2,6 +2,7 @@ package faults
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -77,6 +78,32 @@ func TestCleanlyStoppedClusterReturnsFromTheBucketAlone(t *testing.T) {
 			tr.end()
 		})
 	}
+}
+
+func TestReplicasChangeAfterACleanStopAndNotBefore(t *testing.T) {
+	tr := begin(t, setup{nodes: 5})
+	for _, replicas := range []int{5, 3} {
+		for _, n := range tr.cluster.Nodes() {
+			n.Flags = append(n.Flags, "--replicas", strconv.Itoa(replicas))
+		}
+		before := tr.head()
+		for _, n := range tr.cluster.Nodes() {
+			tr.must(n.Stop(tr.patience()))
+			tr.mend()
+		}
+		if h := tr.head(); h.Replicas != before.Replicas {
+			t.Fatalf("a rolling restart changed %d replicas to %d", before.Replicas, h.Replicas)
+		}
+		together(tr.cluster.Nodes(), func(n *cluster.Node) {
+			if err := n.Stop(tr.patience()); err != nil {
+				t.Error(err)
+			}
+		})
+		tr.mend()
+		tr.awaitHead("the new number of voters", func(h head.Head) bool { return len(h.Voters) == replicas && h.Quorum == replicas/2+1 })
+		tr.awaitWrites(tr.cluster.Nodes()...)
+	}
+	tr.end()
 }
 
 func TestAllNodesKilledAtOnceReturnWithTheirDisks(t *testing.T) {
