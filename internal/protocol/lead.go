@@ -169,7 +169,9 @@ func (l *leader) streamTo(p *peer, news Append, heartbeat bool) {
 	news.Round, news.HearsYou, news.Standing = p.round, live, p.standing
 	due := heartbeat || p.told.Epoch == 0 || live && (p.headSent != l.head.Counter || !news.sameNews(&p.told))
 	for {
-		room := live && p.streaming && p.sent < last && l.log.offset(p.sent)-l.log.offset(p.received) < l.WindowBytes
+		// What is on its way can no longer be weighed once some of it has been trimmed.
+		room := live && p.streaming && p.sent < last &&
+			p.received >= l.log.base.Index && l.log.offset(p.sent)-l.log.offset(p.received) < l.WindowBytes
 		if !room && !due {
 			return
 		}
