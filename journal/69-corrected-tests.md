@@ -68,7 +68,7 @@ one queue, which `TestANewWatchDoesNotOvertakeAQueuedProgressNotice` now pins.
 For etcd alone, the test now drops a notice that precedes all else that a watch got, if another watch heard of the same
 revision. That is slightly more than the flaw, since the stock client hides whom a notice was for. Every event is still
 owed, and the checker, the load and Cairn's stories are unchanged. In 48 runs under `-race`, twelve at once on four cores, four
-records failed without the excuse and none with it.
+records failed without the excuse and none with it. A second reader accepted it: it touches only the run against etcd.
 
 ## What an attack on the new access rules found
 

@@ -40,6 +40,11 @@ type Voters []Member
 // Contains reports whether that very process votes.
 func (v Voters) Contains(m Member) bool { return slices.Contains(v, m) }
 
+// Names reports whether some process of that node votes.
+func (v Voters) Names(node string) bool {
+	return slices.ContainsFunc(v, func(m Member) bool { return m.Name == node })
+}
+
 // String lists the voters' names.
 func (v Voters) String() string {
 	names := make([]string, len(v))

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -183,7 +182,7 @@ func (m *member) carryOut() {
 
 func (m *member) votes(name string) bool {
 	h := m.head.Load()
-	return h != nil && slices.ContainsFunc(h.Voters, func(v head.Member) bool { return v.Name == name })
+	return h != nil && h.Voters.Names(name)
 }
 
 func (m *member) startTransport() {

@@ -3,9 +3,6 @@ package protocol
 import (
 	"errors"
 	"fmt"
-	"slices"
-
-	"github.com/cairn-kv/cairn/internal/head"
 )
 
 // tenure is what a leader weighs in deciding to stop leading. None of it bears
@@ -175,7 +172,7 @@ func (m *Machine) Left() bool { return m.departure.done }
 // needed reports whether a takeover may have to hear from this node.
 func (m *Machine) needed() bool {
 	return m.head.Holder == m.Self && !m.head.Released ||
-		slices.ContainsFunc(m.head.Voters, func(v head.Member) bool { return v.Name == m.Self.Name })
+		m.head.Voters.Names(m.Self.Name)
 }
 
 func (m *Machine) depart() {

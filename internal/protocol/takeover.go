@@ -141,7 +141,7 @@ func (m *Machine) closedBy(reports []report) rule {
 		if h.Voters.Contains(r.from) {
 			sealed++
 		}
-		if slices.ContainsFunc(h.Voters, func(v head.Member) bool { return v.Name == r.from.Name }) {
+		if h.Voters.Names(r.from.Name) {
 			answered++
 			if r.Remembers {
 				remembered++

@@ -149,18 +149,27 @@ func (m *Machine) headStart() Instant {
 		wait = m.Patience
 	}
 	for _, p := range m.peers {
-		if !m.says(p, true) || !p.stance.Stands {
-			continue
-		}
-		better := m.departure.wanted
-		if p.stance.Leaving == m.departure.wanted {
-			better = cmp.Or(p.stance.Last.Compare(m.log.last()), cmp.Compare(m.Self.Name, p.name)) > 0
-		}
-		if better {
+		if m.says(p, true) && p.stance.Stands && cmp.Or(
+			cmp.Compare(m.reluctance(p.name, p.stance.Leaving), m.reluctance(m.Self.Name, m.departure.wanted)),
+			m.log.last().Compare(p.stance.Last),
+			cmp.Compare(p.name, m.Self.Name),
+		) < 0 {
 			wait += m.Stagger
 		}
 	}
 	return wait
+}
+
+// reluctance puts voters before learners, which are there to be busy with
+// watchers, and both before a node that is stopping.
+func (m *Machine) reluctance(name string, leaving bool) int {
+	switch {
+	case leaving:
+		return 2
+	case !m.head.Voters.Names(name):
+		return 1
+	}
+	return 0
 }
 
 // petition asks a holder that may be alive, but cannot hear, to give way.

@@ -119,7 +119,7 @@ func (l *leader) standingOf(m head.Member, fit, leaving bool) Standing {
 		return Joining
 	case leaving:
 		return Dismissed
-	case fit && l.change == nil && !slices.ContainsFunc(l.head.Voters, func(v head.Member) bool { return v.Name == m.Name }):
+	case fit && l.change == nil && !l.head.Voters.Names(m.Name):
 		return Spare
 	}
 	return Joining

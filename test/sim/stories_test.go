@@ -69,6 +69,18 @@ func TestAKilledLeaderIsReplacedInOnePut(t *testing.T) {
 	})
 }
 
+func TestAVoterTakesOverRatherThanALearner(t *testing.T) {
+	tell(t, usualPlan(7, 3), func(w *world) {
+		w.afterRenewal()
+		old := w.holder()
+		voters := w.head.Voters
+		old.kill()
+		w.expectGap(3*second, 400*ms)
+		w.expect(voters.Names(w.holder().name), "one of the voters leads")
+		old.start()
+	})
+}
+
 func TestAPausedLeaderWakesDeposed(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		old := w.holder()
