@@ -54,4 +54,4 @@ watchers' starts are random). The first guess may hold too: a storm of one minut
 
 A pass matches and encodes on one goroutine, with a quarter of the cores decompressing for it. In a profile of the
 benchmark, encoding (an allocation and a copy) was 43% of that goroutine, the rest of matching 29%, and queueing 23%. If
-sockets ever stop being the limit, encode on the decompressing goroutines first.
+sockets ever stop being the limit, encode on the decompressing goroutines first. That [came to pass](45-the-storm.md).

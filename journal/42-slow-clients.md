@@ -39,6 +39,6 @@ Three real nodes, alternating runs, on a machine that other work was using too, 
 Giving way made replay four times slower, and p99 better once and worse once. Letting events wait saved 5% of the CPU
 in its one undisturbed run, and no time; it was ten lines, and was not committed. Neither stayed.
 
-**This is not solved.** The aim is a storm p99 within three times the calm one, and these runs are at six to ten. The
+**This was not solved here** (see [45](45-the-storm.md)). The aim is a storm p99 within three times the calm one, and these runs are at six to ten. The
 cause was not isolated: runs with 16 cores, and with the collector off, were swamped by the machine's other work. The
 suspects are collections (every replayed event is a new allocation), the burst of reconnections, and full cores.

@@ -1,0 +1,57 @@
+# Making the storm fast, and gentle
+
+The first storm at full size took 12.6 s for three minutes of history, against a floor of 1.1 s, and confirm p99 was
+223 ms. [42](42-slow-clients.md) had three suspects. All were guilty, and there were more.
+
+    go run ./bench storm --history 6m --parts storm --cairn-flag=--enable-pprof --cairn-env GODEBUG=gctrace=1
+
+One run of each, on 32 cores that other work was using, and with lengths that differ, so only large steps mean
+anything. "Typical" is read by eye from the p99s of quarter seconds in mid-storm.
+
+| | history | load average | caught up, s | p99, ms | typical, ms |
+|---|---|---|---|---|---|
+| before | 3 min | 42 | 12.6 | 223 | 15 to 70 |
+| plans, buffers used again, a timer for each stream (9f96af1) | 3 min | 40 | 7.4 | 91 | 15 to 35 |
+| the same, under the governor | 6 min | 46 | 10.3 | 82 | 15 to 35 |
+| turns in place of timers, three decoders (72f5aaf) | 6 min | 19 | 9.4 | 111 | 12 to 50 |
+| the same, with `GOMAXPROCS=20` | 6 min | 22 | 9.3 | 66 | 6 to 13 |
+| the governor doubles sooner | 14 min | 41 | 14.4 | 58 | 4 to 10 |
+| decoding into old memory (94baedc), 16 processors (5d108fe) | 1 hour | 40 | 58.8 | 18 | 7 to 15 |
+
+**A pass was one goroutine**, and most of its time went on finding a record's watchers and encoding its event. Neither
+changes anything, so the goroutines that decompress a block now do both, while it is in their cache, and hand the pass
+a *plan*. A plan that was made before a watcher boarded is made again.
+
+**Garbage.** Each revision left behind its download, its decoded form and its event. A collection of a 5 GB heap takes
+a second of CPU, so its frequency is what counts. Events are now counted references that gRPC frees once written, and
+a scan uses its buffers again. With the first two, a node made 230 MB of garbage a second; a third of that was decoded
+records, which went next.
+
+**The cache.** A long scan wrote every chunk through a cache far too small for it, on the log's disk. In the first run
+confirms were four times slower than reads, which suggests that syncs were waiting. Long scans now go round it.
+
+**Waking streams.** A stream woken for each event pays a system call for each. The first cure was a timer of 62 ms for
+each stream. A trace showed 28 s of waiting for a processor in 2 s, two thirds of it after those wake-ups. The
+likely reason is a key that thousands watch, which sets all their timers at the same instant. With one queue, served
+at an even rate, the same trace showed 5.6 s.
+
+**A wrong guess** was that this would be enough. p99 did not move until the node had processors to spare: the governor
+let eight be 70% busy. And more is not better: in one run, p99 during a collection reached 18 ms with 16 processors and
+29 ms with 32. Hence a fixed headroom.
+
+**Another** was that the generator was to blame. A second one, in a process of its own, saw a p99 of 35 ms in the run
+with `GOMAXPROCS=20`, and 12 ms in the next. Its own lag, 3 to 4 ms, is the kernel's queue on a machine that is three quarters busy.
+
+**Memory.** The hour peaked at 8.15 GB. The storm's buffers are some 600 MB, and the collector added a quarter to
+everything. Garbage now gets what the buffers leave of a fixed allowance (f30cc7f). The next hour, on a machine
+that was swamped, peaked at 8.13 GB, so this is not shown to help.
+
+**The first quarter second.** Even once a takeover was quick, the writes just after it had a p99 of 199 ms, while 3,000
+connections were opened. A node now lets in four a millisecond (f37a111), and the generator yields between its dials.
+With both, that quarter had 44 and 48 ms, and a storm of one minute went from 133 ms to 30. Their shares were not separated.
+
+## What is left
+
+The floor pushes 16 GB/s with every core, from one buffer, to clients that look at nothing. Twice that time means 3 µs
+a revision, and we take 5.4, with two nodes and the clients on 20 of the 32 cores. A node's CPU is a third decoding and
+planning, and a third gRPC and the kernel. Using the rest of the machine would cost the writes what was just won.
