@@ -27,6 +27,13 @@ One run each, with 12 learners, as median / p99 in ms to the last watcher:
 Sending fell to 5% of the step's time. The limit didn't move, because the leader's machine was by then out of cores,
 and on this network the differences in p99 may be luck.
 
+## Mended afterwards, and not measured again at this size
+
+- At 30,000 a learner with 83,000 watchers won the lease over two idle voters, and was deposed 9 s later. Voters now go first (be2a8d9).
+- The leader measured a follower's window from the oldest entry that it still held. One that was further behind than
+  `--recent-bytes` was thus fed on until the transport's queue was full, and only then went to the bucket. Three learners
+  on bad links did that again and again during one loading (231f12f).
+
 ## Not built
 
 - **Compressing once.** At 30,000 offered, s2 for the streams was 37% of the leader's CPU, on much the same bytes fourteen times.
@@ -35,7 +42,3 @@ and on this network the differences in p99 may be luck.
 - **Bounded steps, with acknowledgements first.** A step takes its whole inbox. Under overload that took 500-860 ms,
   beyond `--leader-timeout`, and healthy leaders were deposed. A bound alone wouldn't do: acknowledgements would still
   wait behind requests.
-- **Voters first at a takeover.** At 30,000 a learner with 83,000 watchers won over two idle voters, and was deposed 9 s later.
-- **A window that stays shut.** The leader measures a follower's window from the oldest entry that it still holds. One that
-  is further behind than `--recent-bytes` is thus fed on until the transport's queue is full, and only then goes to the
-  bucket. Three learners on bad links did that again and again during one loading.
