@@ -40,6 +40,16 @@ reordered; a machine destroyed and replaced.
 860,665 operations, 591,683 confirmed writes, 1,121 watches and 8,373,064 events. Every promise held, and the longest
 gap between writes, 4.7 s, was when all had lost power.
 
+## Five voters again (bfd5216, then 3a5f33f; two minutes each)
+
+With the mended witness, which finished by itself, and one plan for both: two against three; two unable to send; the
+leader paused for 18 s while the clocks jumped; power lost by all with slow disks, by two silently, and by all during a
+three-way partition; the leader killed and its disk emptied; lossy links. Every promise held, over 386,935 and 333,878 writes.
+
+The longest gaps were 7.4 and 19.6 s. In the second run the partition had left the leader without a quorum, so it had
+dropped its voters and gone on through the bucket when the power failed. With no voters to close that epoch, the
+restarted nodes had to wait out its 15 s lease, and their logs said so. That is the design, and its price.
+
 ## What planning the runs found
 
 Choosing how far the clocks could jump showed that retention went by the leader's wall clock alone, so that a jump
