@@ -35,8 +35,8 @@ for 50 ms one node occupied all 32 cores, and the other nodes and its own networ
 
 Eight is best at this load and too few for a storm or for 20,000 writes a second, so package `governor` moves the
 number with the load (36a68da). Its first thresholds were too tight: at 15,000 writes a second p99 was 76-133 ms,
-against 37 ms with 32 fixed. It now doubles when 42% of the processors have been busy for 400 ms, which is longer
-than a cycle.
+against 37 ms with 32 fixed. It now doubles when too few have been idle for 400 ms, which is longer than a
+cycle: [the storm](45-the-storm.md) settled how few.
 
 ## The broadcast
 

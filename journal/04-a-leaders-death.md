@@ -63,6 +63,13 @@ first answer. Forty kills each, with a small data set:
 Three it is. The emulator draws each request's latency independently, and evenly. A real bucket's is more skewed and
 may be correlated, so the gain there will differ; the cost is two puts for each takeover.
 
+## No needless takeovers
+
+We kept the timeout at 500 ms. Thirty minutes at 3,000 writes a second (a tenth of the keys), on a machine whose load
+average went from 17 to 160 on 32 cores, had no takeover, though one gap between confirmations reached 475 ms:
+
+    go run ./bench failover --calm 30m --faults kill --rounds 1 --scale 0.1 --rate 3000
+
 ## Left alone
 
 With only two voters, a leader that goes silent (rather than having its port refuse) is replaced after about 7 s. One
