@@ -70,6 +70,14 @@ revision. That is slightly more than the flaw, since the stock client hides whom
 owed, and the checker, the load and Cairn's stories are unchanged. In 48 runs under `-race`, twelve at once on four cores, four
 records failed without the excuse and none with it. A second reader accepted it: it touches only the run against etcd.
 
+### A generator that starved
+
+`TestAWriteWhoseReplyIsLostTakesEffectOnce`, which tests the load generator against the relay and runs no Cairn, failed once
+under `-race` at a load average near 100. Its open loop fell behind, 18,000 compare-and-sets piled up on a few keys, and each
+success made all the others on that key try again. The test is unchanged. CI now runs four packages at a time under the
+detector rather than all at once. The real cure, a bound on the contenders for one key, would change what the benchmarks
+measure, and is not made. This has had no second reader.
+
 ## What an attack on the new access rules found
 
 Each has a test that failed first.
