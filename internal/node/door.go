@@ -2,16 +2,8 @@ package node
 
 import (
 	"net"
-	"time"
 
 	"github.com/cairn-kv/cairn/internal/history"
-)
-
-// A door lets in doorBatch clients in each doorTick at most. After a failover
-// thousands come at once, and writes would queue behind all their greetings.
-const (
-	doorBatch = 4
-	doorTick  = time.Millisecond
 )
 
 // A door is the clients' listener. Until the node has a state it hangs up on
@@ -21,16 +13,9 @@ type door struct {
 	net.Listener
 	role    role
 	history *history.History
-
-	batchBegan time.Time
-	batched    int
 }
 
-func (d *door) Accept() (net.Conn, error) {
-	if d.batched++; d.batched > doorBatch {
-		time.Sleep(doorTick - time.Since(d.batchBegan))
-		d.batchBegan, d.batched = time.Now(), 1
-	}
+func (d door) Accept() (net.Conn, error) {
 	for {
 		conn, err := d.Listener.Accept()
 		if err != nil || d.isOpen() {
@@ -40,7 +25,7 @@ func (d *door) Accept() (net.Conn, error) {
 	}
 }
 
-func (d *door) isOpen() bool {
+func (d door) isOpen() bool {
 	if d.history.Current() != nil {
 		return true
 	}

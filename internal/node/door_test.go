@@ -34,7 +34,7 @@ func TestClientsAreTurnedAwayUntilThereIsAStateOrATakeoverIsHeldUp(t *testing.T)
 		r, h := new(leaderlessRole), history.New(nil, history.Options{})
 		r.status.Store(protocol.Status{Restoring: true})
 		go func() {
-			if conn, err := (&door{Listener: listener, role: r, history: h}).Accept(); err == nil {
+			if conn, err := (door{listener, r, h}).Accept(); err == nil {
 				_, _ = io.WriteString(conn, "welcome")
 				conn.Close()
 			}

@@ -157,7 +157,7 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 		tasks.Go(func() { run(running) })
 	}
 	served := make(chan error, 1)
-	tasks.Go(func() { served <- api.Serve(&door{Listener: clients, role: r, history: p.history}) })
+	tasks.Go(func() { served <- api.Serve(door{clients, r, p.history}) })
 	p.logger.Info("listening", "clients", clients.Addr(), "http", p.admin.Addr())
 
 	var failure error
