@@ -135,12 +135,16 @@ func Survey(ctx context.Context, h head.Head, records []head.Node, given ...*Rep
 		n.ClientURL, n.Stopped = record.ClientURL, record.Left
 	}
 	var asking sync.WaitGroup
-	for _, record := range records {
-		if n := c.node(record.Name); n.Report == nil && !record.Left {
-			asking.Go(func() { n.Report = ask(ctx, record, c.ID) })
+	reports := make([]*Report, len(records))
+	for i, record := range records {
+		if reports[i] = c.node(record.Name).Report; reports[i] == nil && !record.Left {
+			asking.Go(func() { reports[i] = ask(ctx, record, c.ID) })
 		}
 	}
 	asking.Wait()
+	for i, record := range records {
+		c.node(record.Name).Report = reports[i]
+	}
 	c.At = time.Now()
 	c.addReports()
 	return c
