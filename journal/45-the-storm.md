@@ -47,8 +47,13 @@ everything. Garbage now gets what the buffers leave of a fixed allowance (f30cc7
 that was swamped, peaked at 8.13 GB, so this is not shown to help.
 
 **The first quarter second.** Even once a takeover was quick, the writes just after it had a p99 of 199 ms, while 3,000
-connections were opened. A node now lets in four a millisecond (f37a111), and the generator yields between its dials.
+connections were opened. We had a node let in four a millisecond (f37a111), and the generator yields between its dials.
 With both, that quarter had 44 and 48 ms, and a storm of one minute went from 133 ms to 30. Their shares were not separated.
+
+The pacing was then taken out again (5a53e83), because the dead leader's watchers wait at the same door, and they are the
+main job. At full size, in alternating runs, the p99 across a kill was 159, 245 and 255 ms with it, and 125, 116 and 185 ms
+without; the takeovers happened to be quicker in those too, by 17 to 130 ms. With more connections it would cost more. The
+storm has not been measured since.
 
 ## What is left
 
