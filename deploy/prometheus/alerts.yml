@@ -86,3 +86,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the watchers on {{ $labels.instance }} are behind"
+
+      - alert: CairnClientsRefused
+        expr: increase(cairn_limit_refusals_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses clients at --{{ $labels.flag }}"

@@ -24,6 +24,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/status"
 	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/internal/watch"
@@ -61,6 +62,7 @@ type Sources struct {
 	Status  func() protocol.Status
 	State   func() *store.State // nil until it is restored
 	Watches func() watch.Stats
+	Usage   func() []quota.Usage
 	Records func(ctx context.Context, known []string) ([]head.Node, error)
 }
 

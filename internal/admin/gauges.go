@@ -3,6 +3,7 @@ package admin
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/status"
 	"github.com/cairn-kv/cairn/internal/version"
 )
@@ -25,6 +26,7 @@ func (g gauges) Collect(metrics chan<- prometheus.Metric) {
 	}
 	out.store(v)
 	out.bucket(v)
+	out.limits(v)
 	if !v.ReadOnly {
 		out.replication(v)
 	}
@@ -58,6 +60,15 @@ func (out emitter) bucket(v *view) {
 		snapshot = h.Snapshots[n-1].At.Revision
 	}
 	out.gauge("snapshot_revision", "The revision of the newest snapshot, or 0.", float64(snapshot))
+}
+
+func (out emitter) limits(v *view) {
+	for r, u := range v.usage {
+		flag := quota.Resource(r).Flag()
+		out.labelled("limit", "The limits on clients, by flag. One address may have three quarters.", float64(u.Limit), "flag", flag)
+		out.labelled("limit_used", "What clients hold of each limit.", float64(u.Held), "flag", flag)
+		out.emit(prometheus.CounterValue, "limit_refusals_total", "Refusals for want of room under each limit.", float64(u.Refusals), prometheus.Labels{"flag": flag})
+	}
 }
 
 func (out emitter) store(v *view) {

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/status"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -26,6 +27,7 @@ type Metrics struct {
 	refused, unknown        prometheus.Counter
 	bucketDamage, logDamage prometheus.Counter
 	get, put, list, delete  operation
+	denials                 map[auth.Denial]prometheus.Counter
 }
 
 // An operation is one kind of request to the bucket.
@@ -50,7 +52,12 @@ func newMetrics(registry *prometheus.Registry) *Metrics {
 		requests := durations("bucket_request", "Requests to the bucket, each attempt by itself.", prometheus.Labels{"operation": name})
 		return operation{requests, bucketErrors(name), bucketBytes(name)}
 	}
+	denials, denied := map[auth.Denial]prometheus.Counter{}, counters("auth_denials", "Callers turned away, by what was wrong.", "reason")
+	for _, d := range auth.Denials {
+		denials[d] = denied(string(d))
+	}
 	return &Metrics{
+		denials:  denials,
 		writes:   durations("write", "Writes by this node's clients, until they are confirmed or fail.", nil),
 		reads:    durations("read", "Range requests, with the wait that makes them linearizable.", nil),
 		logSyncs: durations("log_sync", "Writes to the local log, with their syncs.", nil),
@@ -72,6 +79,9 @@ func (m *Metrics) ObserveWrite(began time.Time, err error) {
 
 // ObserveRead counts a read that has just ended.
 func (m *Metrics) ObserveRead(began time.Time) { m.reads.Observe(time.Since(began).Seconds()) }
+
+// ObserveDenial counts a caller that was turned away.
+func (m *Metrics) ObserveDenial(d auth.Denial) { m.denials[d].Inc() }
 
 // ObserveLogSync counts a write to the local log that has just ended.
 func (m *Metrics) ObserveLogSync(began time.Time) { m.logSyncs.Observe(time.Since(began).Seconds()) }

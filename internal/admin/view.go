@@ -5,6 +5,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/status"
 	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/internal/version"
@@ -18,12 +19,14 @@ type view struct {
 	started bool
 	state   *store.State
 	watches watch.Stats
+	usage   []quota.Usage
 }
 
 func (s *Server) look() *view {
 	v := &view{Config: s.config}
 	if sources := s.sources.Load(); sources != nil {
-		v.started, v.Status, v.state, v.watches = true, sources.Status(), sources.State(), sources.Watches()
+		v.started, v.Status, v.state = true, sources.Status(), sources.State()
+		v.watches, v.usage = sources.Watches(), sources.Usage()
 	}
 	v.state = cmp.Or(v.state, store.Empty())
 	return v

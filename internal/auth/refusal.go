@@ -50,3 +50,25 @@ var refusalErrors = [Refusals]error{
 
 // Err returns the error that etcd gives its client, or nil if r is Allowed.
 func (r Refusal) Err() error { return refusalErrors[r] }
+
+// A Denial is the stage at which a caller was turned away, for an operator's count.
+type Denial string
+
+// The denials.
+const (
+	DeniedHandshake  Denial = "handshake" // TLS failed, or the certificate would not do
+	DeniedPassword   Denial = "password"
+	DeniedIdentity   Denial = "identity" // no user was named, or the token is no good
+	DeniedPermission Denial = "permission"
+)
+
+// Denials lists them all.
+var Denials = []Denial{DeniedHandshake, DeniedPassword, DeniedIdentity, DeniedPermission}
+
+// Stage returns the Denial that a caller's refusal counts as.
+func (r Refusal) Stage() Denial {
+	if r == UserEmpty || r == InvalidToken {
+		return DeniedIdentity
+	}
+	return DeniedPermission
+}

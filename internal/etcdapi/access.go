@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 
@@ -41,6 +43,9 @@ func gate(method string) rule {
 		pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.Watch_Watch_FullMethodName,
 		pb.Lease_LeaseKeepAlive_FullMethodName, pb.Auth_Authenticate_FullMethodName, pb.Auth_AuthStatus_FullMethodName,
 		pb.Auth_UserGet_FullMethodName, pb.Auth_RoleGet_FullMethodName,
+		v3lockpb.Lock_Lock_FullMethodName, v3lockpb.Lock_Unlock_FullMethodName, v3electionpb.Election_Campaign_FullMethodName,
+		v3electionpb.Election_Proclaim_FullMethodName, v3electionpb.Election_Resign_FullMethodName,
+		v3electionpb.Election_Leader_FullMethodName, v3electionpb.Election_Observe_FullMethodName,
 		healthpb.Health_Check_FullMethodName, healthpb.Health_Watch_FullMethodName, healthpb.Health_List_FullMethodName:
 		return nil
 	case pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName, pb.Lease_LeaseTimeToLive_FullMethodName,
@@ -62,6 +67,9 @@ func (s *Server) authorize(ctx context.Context, may rule) (*store.State, auth.Ca
 		}
 		state = s.history.Current()
 		caller, refusal = s.judge(ctx, state, may)
+	}
+	if refusal != auth.Allowed {
+		s.options.ObserveDenial(refusal.Stage())
 	}
 	return state, caller, refusal.Err()
 }

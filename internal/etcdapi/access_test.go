@@ -13,6 +13,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"go.uber.org/zap"
 	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc"
@@ -86,13 +88,16 @@ func putOf(key string) *pb.PutRequest { return &pb.PutRequest{Key: []byte(key)} 
 func TestEveryMethodTurnsAStrangerAway(t *testing.T) {
 	f := serveUsers(t)
 	conn := dialFrom(t, 1, f.address)
+	won := &v3electionpb.LeaderKey{Key: []byte("a")}
 	requests := map[string]any{
 		"Range": &pb.RangeRequest{Key: []byte("a")}, "RangeStream": &pb.RangeRequest{Key: []byte("a")},
 		"Put": putOf("a"), "DeleteRange": &pb.DeleteRangeRequest{Key: []byte("a")}, "Txn": store.Put(putOf("a")).Txn,
 		"UserGet": &pb.AuthUserGetRequest{Name: "alice"},
+		"Unlock":  &v3lockpb.UnlockRequest{Key: []byte("a")}, "Proclaim": &v3electionpb.ProclaimRequest{Leader: won}, "Resign": &v3electionpb.ResignRequest{Leader: won},
 	}
 	paths := []string{outcome.ResolvePath}
-	for _, service := range []grpc.ServiceDesc{pb.KV_ServiceDesc, pb.Lease_ServiceDesc, pb.Cluster_ServiceDesc, pb.Maintenance_ServiceDesc, pb.Auth_ServiceDesc} {
+	for _, service := range []grpc.ServiceDesc{pb.KV_ServiceDesc, pb.Lease_ServiceDesc, pb.Cluster_ServiceDesc, pb.Maintenance_ServiceDesc, pb.Auth_ServiceDesc,
+		v3lockpb.Lock_ServiceDesc, v3electionpb.Election_ServiceDesc} {
 		for _, m := range service.Methods {
 			paths = append(paths, "/"+service.ServiceName+"/"+m.MethodName)
 		}

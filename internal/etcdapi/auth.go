@@ -35,8 +35,10 @@ func (s authService) Authenticate(ctx context.Context, r *pb.AuthenticateRequest
 	case !policy.Enabled():
 		return nil, rpctypes.ErrGRPCAuthNotEnabled
 	case user == nil:
+		s.options.ObserveDenial(auth.DeniedPassword)
 		return nil, rpctypes.ErrGRPCAuthFailed
 	case user.Options.GetNoPassword():
+		s.options.ObserveDenial(auth.DeniedPassword)
 		return nil, auth.NoPassword.Err()
 	}
 	// Even a remembered password waits its turn, or guesses could be tried without one.
@@ -55,6 +57,7 @@ func (s *Server) checkPassword(u *authpb.User, password string) error {
 		return nil
 	}
 	if bcrypt.CompareHashAndPassword(u.Password, []byte(password)) != nil {
+		s.options.ObserveDenial(auth.DeniedPassword)
 		return rpctypes.ErrGRPCAuthFailed
 	}
 	s.passwords.Store(string(u.Name), digest)

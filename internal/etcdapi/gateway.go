@@ -12,15 +12,25 @@ import (
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
 	"go.etcd.io/etcd/api/v3/version"
+	electiongw "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb/gw"
+	lockgw "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb/gw"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/quota"
 )
 
-const httpIdleTimeout = 5 * time.Minute
+const (
+	httpIdleTimeout = 5 * time.Minute
+	// jsonFactor is about how many times over the gateway holds a response.
+	jsonFactor = 3
+)
 
 // newGateway returns what etcd serves over HTTP/1. The JSON API is a gRPC client
 // of this server, through pipe, so it can do nothing that gRPC wouldn't allow.
@@ -32,13 +42,14 @@ func (s *Server) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGatewa
 	if err != nil {
 		return nil, nil, fmt.Errorf("JSON gateway: %w", err)
 	}
-	api := runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{
+	api := runtime.NewServeMux(runtime.WithForwardResponseOption(chargeJSON), runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{
 		MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
 		UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
 	}))
 	for _, register := range []func(context.Context, *runtime.ServeMux, *grpc.ClientConn) error{
 		gw.RegisterKVHandler, gw.RegisterWatchHandler, gw.RegisterLeaseHandler,
 		gw.RegisterClusterHandler, gw.RegisterMaintenanceHandler, gw.RegisterAuthHandler,
+		lockgw.RegisterLockHandler, electiongw.RegisterElectionHandler,
 	} {
 		if err := register(s.running, api, conn); err != nil {
 			return nil, nil, fmt.Errorf("JSON gateway: %w", errors.Join(err, conn.Close()))
@@ -58,22 +69,38 @@ func (s *Server) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGatewa
 	})
 	mux.HandleFunc("GET /health", s.serveHealth)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if refusal, ok := r.Context().Value(refusalKey{}).(error); ok {
-			runtime.HTTPError(r.Context(), api, &runtime.JSONPb{}, w, r, refusal)
+		if c := gatewayClient(r.Context()); c != nil && c.refusal != nil {
+			runtime.HTTPError(r.Context(), api, &runtime.JSONPb{}, w, r, c.refusal)
 		} else {
 			mux.ServeHTTP(w, r)
 		}
 	}), conn.Close, nil
 }
 
-type refusalKey struct{}
+type gatewayClientKey struct{}
 
-// noteRefusal puts a connection's refusal, if any, in the context of its requests.
-func (s *Server) noteRefusal(ctx context.Context, conn net.Conn) context.Context {
-	if c := s.connections.find(conn); c != nil && c.refusal != nil {
-		return context.WithValue(ctx, refusalKey{}, c.refusal)
+// noteConnection puts a connection in the context of its HTTP requests.
+func (s *Server) noteConnection(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, gatewayClientKey{}, s.connections.find(conn))
+}
+
+// gatewayClient returns nil if the connection has closed.
+func gatewayClient(ctx context.Context) *connection {
+	c, _ := ctx.Value(gatewayClientKey{}).(*connection)
+	return c
+}
+
+// chargeJSON counts a response that may be large, and the JSON made of it, as bytes
+// in flight until the request ends. gRPC's count ended when the gateway had read it.
+func chargeJSON(ctx context.Context, _ http.ResponseWriter, response proto.Message) error {
+	switch response.(type) {
+	case *pb.RangeResponse, *pb.TxnResponse, *pb.DeleteRangeResponse:
+		if c, size := gatewayClient(ctx), int64(proto.Size(response)); c != nil && size >= largeResponseBytes {
+			c.account.Force(quota.Bytes, jsonFactor*size)
+			context.AfterFunc(ctx, func() { c.account.Release(quota.Bytes, jsonFactor*size) })
+		}
 	}
-	return ctx
+	return nil
 }
 
 // serveHealth says whether the node can serve a linearizable read or, if asked

@@ -36,7 +36,9 @@ func (s kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	if err != nil {
 		return nil, err
 	}
-	response, err := store.Range(view, r)
+	scale := s.scale(ctx)
+	defer scale.clear()
+	response, err := store.Range(view, r, scale)
 	if err != nil {
 		return nil, readError(err)
 	}
@@ -98,7 +100,9 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 		}
 		return stream.SendMsg(message)
 	}
-	last, err := streamRange(view, r, send)
+	scale := s.scale(stream.Context())
+	last, err := streamRange(view, r, scale, send)
+	scale.clear()
 	if err != nil {
 		return err
 	}
@@ -107,10 +111,10 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 }
 
 // streamRange sends all but the last part of the answer to r, and returns that.
-func streamRange(view store.View, r *pb.RangeRequest, send func(*pb.RangeResponse) error) (*pb.RangeResponse, error) {
+func streamRange(view store.View, r *pb.RangeRequest, scale store.Scale, send func(*pb.RangeResponse) error) (*pb.RangeResponse, error) {
 	// A sort target without an order slips past etcd's check, and is sorted there.
 	if r.CountOnly || r.SortTarget != pb.RangeRequest_KEY {
-		whole, err := store.Range(view, r)
+		whole, err := store.Range(view, r, scale)
 		if err != nil {
 			return nil, readError(err)
 		}
@@ -221,7 +225,12 @@ func (s *Server) query(ctx context.Context, r *pb.TxnRequest, serializable bool)
 // answer builds a transaction's response. It saves a visit to the history if
 // known is the state that the transaction saw.
 func (s *Server) answer(ctx context.Context, r *pb.TxnRequest, v store.Verdict, known *store.State) (*pb.TxnResponse, error) {
-	response, err := store.Answer(r, v, func(revision int64) (store.View, error) { return s.viewAt(ctx, known, revision) })
+	scale := s.scale(ctx)
+	defer scale.clear()
+	if writes(r) { // whose outcome a refusal would hide: leave it room for a key or two
+		scale.free = 2 * int64(s.options.MaxRequestBytes)
+	}
+	response, err := store.Answer(r, v, func(revision int64) (store.View, error) { return s.viewAt(ctx, known, revision) }, scale)
 	if err != nil {
 		return nil, err
 	}

@@ -89,7 +89,7 @@ func charge(account *quota.Account, response proto.Message, request any) (any, e
 	_, isRange := request.(*pb.RangeRequest)
 	if txn, isTxn := request.(*pb.TxnRequest); !isRange && (!isTxn || writes(txn)) {
 		account.Force(quota.Bytes, size) // an error would say that nothing was written
-	} else if err := account.Take(quota.Bytes, size); err != nil {
+	} else if err := account.Reserve(quota.Bytes, size); err != nil {
 		return nil, limitError(err)
 	}
 	r := &chargedResponse{response, sync.OnceFunc(func() { account.Release(quota.Bytes, size) })}

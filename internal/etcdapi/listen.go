@@ -115,6 +115,7 @@ func (s *Server) greet(c *connection) (http2 bool, err error) {
 	defer cancel()
 	c.tls = tls.Server(c.socket, s.options.TLS)
 	if err = c.tls.HandshakeContext(ctx); err != nil && !errors.Is(err, io.EOF) { // EOF: a probe of the port
+		s.options.ObserveDenial(auth.DeniedHandshake)
 		s.complain(c.socket, err)
 	}
 	state := c.tls.ConnectionState()

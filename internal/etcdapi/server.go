@@ -17,6 +17,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -25,6 +27,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/watch"
@@ -67,6 +70,8 @@ type Options struct {
 	Logger         *slog.Logger
 	// ObserveRead, if not nil, is called as each Range ends.
 	ObserveRead func(began time.Time)
+	// ObserveDenial, if not nil, is called for each caller that is turned away.
+	ObserveDenial func(auth.Denial)
 }
 
 // A Server serves one node's clients.
@@ -102,11 +107,14 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	o.Limits[quota.Connections] = min(cmp.Or(o.Limits[quota.Connections], quota.Defaults[quota.Connections]), connectionsPossible())
 	o.TokenTTL = cmp.Or(o.TokenTTL, DefaultTokenTTL)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.ObserveDenial == nil {
+		o.ObserveDenial = func(auth.Denial) {}
+	}
 	s := &Server{backend: backend, history: h, hub: hub, options: o, health: health.NewServer()}
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.connections = connections{TransportCredentials: insecure.NewCredentials(), ledger: quota.NewLedger(o.Limits)}
 	s.complaints.Interval = complaintInterval
-	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: headerBytesMax, ConnContext: s.noteRefusal}
+	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: headerBytesMax, ConnContext: s.noteConnection}
 	s.grpc = grpc.NewServer(
 		grpc.Creds(&s.connections),
 		grpc.MaxHeaderListSize(headerBytesMax),
@@ -127,6 +135,8 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	pb.RegisterClusterServer(s.grpc, clusterService{Server: s})
 	pb.RegisterMaintenanceServer(s.grpc, maintenanceService{Server: s})
 	pb.RegisterAuthServer(s.grpc, authService{Server: s})
+	v3lockpb.RegisterLockServer(s.grpc, lockService{Server: s})
+	v3electionpb.RegisterElectionServer(s.grpc, electionService{Server: s})
 	healthpb.RegisterHealthServer(s.grpc, s.health)
 	s.grpc.RegisterService(&outcomeService, s)
 	return s
@@ -145,6 +155,9 @@ func (s *Server) Stop(ctx context.Context) {
 	servers.Wait()
 	s.tasks.Wait()
 }
+
+// Usage returns what clients hold, and how often they have been refused more.
+func (s *Server) Usage() []quota.Usage { return s.connections.ledger.Usage() }
 
 func (s *Server) header(revision int64) *pb.ResponseHeader {
 	c := s.backend.Cluster()

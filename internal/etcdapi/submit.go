@@ -119,6 +119,9 @@ func readError(err error) error {
 	if refusal, ok := errors.AsType[store.Refusal](err); ok {
 		return refusalErrors[refusal]
 	}
+	if _, ok := errors.AsType[oversize](err); ok {
+		return limitError(err)
+	}
 	return status.Errorf(codes.Unavailable, "cairn: cannot read the history: %v", err)
 }
 

@@ -144,9 +144,9 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	p.Watch.Logger = p.logger
 	hub := watch.NewHub(p.history, p.Watch)
 	p.API.ScratchDir = p.DataDir
-	p.API.ObserveRead = p.admin.ObserveRead
-	p.admin.Show(&admin.Sources{Status: r.Status, State: p.history.Current, Watches: hub.Stats, Records: p.archive.ReadNodes})
+	p.API.ObserveRead, p.API.ObserveDenial = p.admin.ObserveRead, p.admin.ObserveDenial
 	api := etcdapi.New(r, p.history, hub, p.API)
+	p.admin.Show(&admin.Sources{Status: r.Status, State: p.history.Current, Watches: hub.Stats, Usage: api.Usage, Records: p.archive.ReadNodes})
 
 	// All of this outlives ctx: stopping cleanly takes a working node.
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))

@@ -44,9 +44,10 @@ func (r Resource) String() string { return words[r].noun }
 
 // A Ledger is the accounts of one node. It is safe for concurrent use.
 type Ledger struct {
-	limits Limits
-	held   [resources]atomic.Int64
-	cores  chan struct{} // a token for each call to Compute that is running
+	limits  Limits
+	held    [resources]atomic.Int64
+	refused [resources]atomic.Int64
+	cores   chan struct{} // a token for each call to Compute that is running
 
 	mu       sync.Mutex // guards accounts, and their references
 	accounts map[string]*Account
@@ -67,6 +68,18 @@ func NewLedger(limits Limits) *Ledger {
 		limits[r] = cmp.Or(limits[r], Defaults[r])
 	}
 	return &Ledger{limits: limits, cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), accounts: map[string]*Account{}}
+}
+
+// A Usage is the state of one limit.
+type Usage struct{ Held, Limit, Refusals int64 }
+
+// Usage returns the state of each limit, by Resource.
+func (l *Ledger) Usage() []Usage {
+	all := make([]Usage, resources)
+	for r := range all {
+		all[r] = Usage{l.held[r].Load(), l.limits[r], l.refused[r].Load()}
+	}
+	return all
 }
 
 // Open returns the account of an address. The caller must Close it.
@@ -93,14 +106,20 @@ func (a *Account) Close() {
 
 // Take adds n to what a holds, unless a limit has been reached. The last to be
 // let in may overshoot it, so nothing is too large ever to be let in.
-func (a *Account) Take(r Resource, n int64) error {
-	own, all := a.held[r].Add(n)-n, a.ledger.held[r].Add(n)-n
+func (a *Account) Take(r Resource, n int64) error { return a.take(r, n, n) }
+
+// Reserve is Take for amounts that have no bound of their own: all of n must fit.
+func (a *Account) Reserve(r Resource, n int64) error { return a.take(r, n, 1) }
+
+func (a *Account) take(r Resource, n, leeway int64) error {
+	own, all := a.held[r].Add(n)-leeway, a.ledger.held[r].Add(n)-leeway
 	limit := a.ledger.limits[r]
 	share := limit - limit/4
 	if own < share && all < limit {
 		return nil
 	}
 	a.Release(r, n)
+	a.ledger.refused[r].Add(1)
 	if own >= share {
 		return fmt.Errorf("too many %v: one address may have %d on this node, three quarters of --%s", r, share, r.Flag())
 	}

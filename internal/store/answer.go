@@ -9,8 +9,9 @@ import (
 
 // Answer builds the response to a transaction that was accepted with verdict v.
 // It asks at for the keys that the transaction saw, unless it needs none, and
-// for any older revision that it reads. Headers carry only revisions.
-func Answer(txn *pb.TxnRequest, v Verdict, at func(revision int64) (View, error)) (*pb.TxnResponse, error) {
+// for any older revision that it reads. Headers carry only revisions. Only ranges
+// are weighed: the rest is bounded by what one revision may replace.
+func Answer(txn *pb.TxnRequest, v Verdict, at func(revision int64) (View, error), scale Scale) (*pb.TxnResponse, error) {
 	ops := branch(txn, v.Succeeded)
 	response := &pb.TxnResponse{Header: header(v.Result()), Succeeded: v.Succeeded}
 	if !slices.ContainsFunc(ops, readsKeys) {
@@ -24,7 +25,7 @@ func Answer(txn *pb.TxnRequest, v Verdict, at func(revision int64) (View, error)
 	if err != nil {
 		return nil, err
 	}
-	a := answerer{draft: draft{base: base}, at: at}
+	a := answerer{draft: draft{base: base}, at: at, scale: scale}
 	if response.Responses, err = a.answerAll(ops); err != nil {
 		return nil, err
 	}
@@ -46,7 +47,8 @@ func putResponse(revision int64, previous *mvccpb.KeyValue) *pb.ResponseOp {
 // An answerer runs a transaction again, this time for its responses.
 type answerer struct {
 	draft
-	at func(revision int64) (View, error)
+	at    func(revision int64) (View, error)
+	scale Scale
 }
 
 func (a *answerer) answerAll(ops []*pb.RequestOp) (responses []*pb.ResponseOp, err error) {
@@ -81,7 +83,7 @@ func (a *answerer) answerRange(r *pb.RangeRequest) (_ *pb.ResponseOp, err error)
 	case r.Revision <= 0 && len(a.changes) > 0:
 		view = &a.draft
 	}
-	response, err := Range(view, r)
+	response, err := Range(view, r, a.scale)
 	if err != nil {
 		return nil, err
 	}

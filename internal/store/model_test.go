@@ -268,7 +268,7 @@ func TestStoreAgreesWithANaiveModel(t *testing.T) {
 				t.Fatalf("%v: verdict %+v, want %v at %d", p, v, want.refusal, m.revision())
 			}
 			if wantResponse != nil {
-				if response, err := Answer(p.Command.Txn, v, l.at); err != nil || !proto.Equal(response, wantResponse) {
+				if response, err := Answer(p.Command.Txn, v, l.at, weightless{}); err != nil || !proto.Equal(response, wantResponse) {
 					t.Fatalf("%v:\n got %v, %v\nwant %v", p.Command.Txn, response, err, wantResponse)
 				}
 			}

@@ -11,10 +11,23 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
+// A Scale is told of the memory that a response is about to take, and may refuse
+// it. Its error is returned as it is.
+type Scale interface {
+	Weigh(bytes int64) error
+}
+
+// What a key takes of a response, beside its own bytes: while the range is walked,
+// and as a message.
+const (
+	walkedKeyBytes = 16
+	messageBytes   = 160
+)
+
 // Range answers r from v, whatever revision r names. The response has no header,
 // and shares the bytes of its keys and values with v.
-func Range(v View, r *pb.RangeRequest) (*pb.RangeResponse, error) {
-	kvs, count, err := selectKeys(v, r)
+func Range(v View, r *pb.RangeRequest, scale Scale) (*pb.RangeResponse, error) {
+	kvs, count, err := selectKeys(v, r, scale)
 	if err != nil {
 		return nil, err
 	}
@@ -22,6 +35,15 @@ func Range(v View, r *pb.RangeRequest) (*pb.RangeResponse, error) {
 	response := &pb.RangeResponse{Count: int64(count)}
 	if r.Limit > 0 && int64(len(kvs)) > r.Limit {
 		kvs, response.More = kvs[:r.Limit], true
+	}
+	size := int64(messageBytes)
+	for _, kv := range kvs {
+		if size += int64(messageBytes + len(kv.Key)); !r.KeysOnly {
+			size += int64(len(kv.Value))
+		}
+	}
+	if err := scale.Weigh(size); err != nil {
+		return nil, err
 	}
 	response.Kvs = messages(kvs)
 	if r.KeysOnly {
@@ -43,7 +65,7 @@ func StripValue(kv *mvccpb.KeyValue, r *pb.RangeRequest) {
 
 // selectKeys returns the keys that r may answer with, one more than its limit if
 // there are more, and the count of the whole range before any filter.
-func selectKeys(v View, r *pb.RangeRequest) ([]*entry.KeyValue, int, error) {
+func selectKeys(v View, r *pb.RangeRequest, scale Scale) ([]*entry.KeyValue, int, error) {
 	keys := entry.RangeOf(r.Key, r.RangeEnd)
 	if r.CountOnly {
 		count, err := v.Count(keys)
@@ -53,20 +75,37 @@ func selectKeys(v View, r *pb.RangeRequest) ([]*entry.KeyValue, int, error) {
 	// limit first and sorts only what is left.
 	limited := r.Limit > 0 && InKeyOrder(r) && (r.SortTarget == pb.RangeRequest_KEY || !Filtered(r))
 	var kvs []*entry.KeyValue
+	var refusal error
 	count, all := 0, true
+	_, resident := v.(*State) // any other view may fetch the values that it yields
 	err := v.Ascend(keys, func(kv *entry.KeyValue) bool {
 		count++
+		size := int64(walkedKeyBytes)
 		if within(kv.ModRevision, r.MinModRevision, r.MaxModRevision) &&
 			within(kv.CreateRevision, r.MinCreateRevision, r.MaxCreateRevision) {
+			if !resident {
+				kv = needed(kv, r)
+				size += weight(kv)
+			}
 			kvs = append(kvs, kv)
 		}
-		all = !limited || int64(len(kvs)) <= r.Limit
-		return all
+		all, refusal = !limited || int64(len(kvs)) <= r.Limit, scale.Weigh(size)
+		return all && refusal == nil
 	})
-	if err == nil && !all {
+	if err = cmp.Or(err, refusal); err == nil && !all {
 		count, err = v.Count(keys)
 	}
 	return kvs, count, err
+}
+
+// needed returns kv without its value, if r has no use for that.
+func needed(kv *entry.KeyValue, r *pb.RangeRequest) *entry.KeyValue {
+	if !r.KeysOnly || r.SortTarget == pb.RangeRequest_VALUE {
+		return kv
+	}
+	bare := *kv
+	bare.Value = nil
+	return &bare
 }
 
 // InKeyOrder reports whether r asks for no order but that of the keys.

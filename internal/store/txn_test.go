@@ -67,7 +67,7 @@ func TestAnAnswerReadsNothingNewerThanItsVerdict(t *testing.T) {
 	v := l.do(put("own", ""))
 	later := l.do(put("secret", "")).Result()
 	peek := only(&pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("secret"), Revision: later}}})
-	if response, err := Answer(peek.Txn, v, l.at); !errors.Is(err, FutureRevision) {
+	if response, err := Answer(peek.Txn, v, l.at, weightless{}); !errors.Is(err, FutureRevision) {
 		t.Error(response, err)
 	}
 }
@@ -84,3 +84,7 @@ func TestAPutCannotKeepWhatItsTransactionHasJustDeleted(t *testing.T) {
 		}
 	}
 }
+
+type weightless struct{}
+
+func (weightless) Weigh(int64) error { return nil }

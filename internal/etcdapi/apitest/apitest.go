@@ -87,6 +87,9 @@ func (n *Node) commit(body *entry.Body) bool {
 	return body != nil
 }
 
+// Watchers returns how many watches there are.
+func (n *Node) Watchers() int { return int(n.hub.Stats().Watchers) }
+
 // Sync implements etcdapi.Backend.
 func (n *Node) Sync(context.Context) error { return nil }
 

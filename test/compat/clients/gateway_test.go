@@ -39,6 +39,18 @@ func TestJSONGatewayAnswersAsEtcdsDoes(t *testing.T) {
 		{"/v3/lease/timetolive", `{"ID": 7}`},
 		{"/v3/kv/deleterange", `{"key": "YQ==", "prev_kv": true}`},
 		{"/v3/kv/compaction", `{"revision": 2}`},
+		{"/v3/lease/grant", `{"ID": 26, "TTL": 600}`},
+		{"/v3/lock/lock", `{"name": "bA==", "lease": 26}`},
+		{"/v3/lock/unlock", `{"key": "bC8xYQ=="}`}, // l/1a
+		{"/v3/election/leader", `{"name": "ZQ=="}`},
+		{"/v3/election/campaign", `{"name": "ZQ==", "lease": 26, "value": "MQ=="}`},
+		{"/v3/election/proclaim", `{"value": "Mg=="}`},
+		{"/v3/election/proclaim", `{"leader": {"name": "ZQ==", "key": "ZS8xYQ==", "rev": 8, "lease": 26}, "value": "Mg=="}`},
+		{"/v3/election/proclaim", `{"leader": {"name": "ZQ==", "key": "ZS8xYQ==", "rev": 9, "lease": 26}, "value": "Mg=="}`},
+		{"/v3/election/leader", `{"name": "ZQ=="}`},
+		{"/v3/election/observe", `{"name": "ZQ=="}`},
+		{"/v3/election/resign", `{"leader": {"name": "ZQ==", "key": "ZS8xYQ==", "rev": 8, "lease": 26}}`},
+		{"/v3/election/resign", `{"leader": {"name": "ZQ==", "key": "ZS8xYQ==", "rev": 9, "lease": 26}}`},
 		{"/v3/maintenance/alarm", `{}`},
 		{"/v3/no/such/path", `{}`},
 	} {

@@ -12,6 +12,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -142,6 +144,7 @@ func TestEveryRPCHasARowInTheDocumentation(t *testing.T) {
 	var names []string
 	for _, service := range []grpc.ServiceDesc{
 		pb.KV_ServiceDesc, pb.Watch_ServiceDesc, pb.Lease_ServiceDesc, pb.Cluster_ServiceDesc, pb.Maintenance_ServiceDesc, pb.Auth_ServiceDesc,
+		v3lockpb.Lock_ServiceDesc, v3electionpb.Election_ServiceDesc,
 	} {
 		for _, method := range service.Methods {
 			names = append(names, method.MethodName)
@@ -150,7 +153,7 @@ func TestEveryRPCHasARowInTheDocumentation(t *testing.T) {
 			names = append(names, stream.StreamName)
 		}
 	}
-	require.Len(t, names, 42)
+	require.Len(t, names, 49)
 	for _, name := range names {
 		assert.True(t, strings.Contains(string(document), "| `"+name+"` |"), name)
 	}

@@ -1,0 +1,170 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/watch"
+)
+
+const (
+	// queueLeaseSeconds is the TTL of the lease that a caller without one is given.
+	queueLeaseSeconds = 60
+	// withdrawTimeout bounds the attempt to leave a queue for a caller that gave up.
+	withdrawTimeout = 3 * time.Second
+)
+
+var errPlaceLost = errors.New("mutex: session is expired") // as etcd has it
+
+// A queue is a lock or an election: the keys under its name, in the order of their
+// creation, of which the first holds it. etcd's clients lay out theirs in the same
+// way, so the two kinds exclude each other. All is done with the caller's rights.
+type queue struct {
+	*Server
+	keys entry.KeyRange
+}
+
+func (s *Server) queue(name []byte) queue {
+	return queue{s, entry.KeyRange{Start: fmt.Appendf(nil, "%s/", name), End: fmt.Appendf(nil, "%s0", name)}}
+}
+
+// A place is one caller's key in a queue.
+type place struct {
+	key     []byte
+	lease   int64
+	created int64
+}
+
+// take joins the queue, or finds the place that the lease already has, and returns
+// once that is the first.
+func (q queue) take(ctx context.Context, lease int64, value []byte) (place, *pb.ResponseHeader, error) {
+	ctx = q.rememberCaller(ctx)
+	if _, _, err := q.authorize(ctx, mayRead(q.keys.Start, q.keys.End)); err != nil {
+		return place{}, nil, err
+	}
+	if lease == 0 {
+		granted, err := leaseService{Server: q.Server}.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: queueLeaseSeconds})
+		if err != nil {
+			return place{}, nil, err
+		}
+		lease = granted.ID
+	}
+	p := place{key: fmt.Appendf(nil, "%s%x", q.keys.Start, lease), lease: lease}
+	// The put outlasts the caller, so that there is no place that we don't know of.
+	kv, regardless := kvService{Server: q.Server}, context.WithoutCancel(ctx)
+	put, err := kv.Put(regardless, &pb.PutRequest{Key: p.key, Value: value, Lease: lease, PrevKv: true})
+	if err != nil {
+		return place{}, nil, err
+	}
+	if p.created = put.Header.Revision; put.PrevKv != nil {
+		p.created = put.PrevKv.CreateRevision
+	}
+
+	header, waited, err := q.await(ctx, p)
+	if err != nil && (waited || put.PrevKv == nil) { // else an earlier call may hold the lock
+		// If the caller has tried again, here or elsewhere, the key has been put again, and stays.
+		withdrawing, cancel := context.WithTimeout(regardless, withdrawTimeout)
+		defer cancel()
+		unchanged := &pb.Compare{Key: p.key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: put.Header.Revision}}
+		_, _ = kv.Txn(withdrawing, provided(unchanged, store.DeleteRange(&pb.DeleteRangeRequest{Key: p.key}))) // or it goes with its lease
+	}
+	return p, header, err
+}
+
+// provided returns c's transaction with a condition.
+func provided(condition *pb.Compare, c store.Command) *pb.TxnRequest {
+	c.Txn.Compare = []*pb.Compare{condition}
+	return c.Txn
+}
+
+// await returns once nobody is ahead of p, and says whether anybody was.
+func (q queue) await(ctx context.Context, p place) (_ *pb.ResponseHeader, waited bool, _ error) {
+	for ; ; waited = true {
+		state, err := q.current(ctx)
+		if err != nil {
+			return nil, waited, err
+		}
+		if own := state.Get(p.key); own == nil || own.CreateRevision != p.created {
+			return nil, waited, errPlaceLost
+		}
+		ahead := q.best(state, func(kv, best *entry.KeyValue) bool {
+			return kv.CreateRevision < p.created && (best == nil || kv.CreateRevision > best.CreateRevision)
+		})
+		if ahead == nil {
+			return q.header(state.Revision()), waited, nil
+		}
+		gone := watch.Request{Range: entry.RangeOf(ahead.Key, nil), Start: state.Revision() + 1, NoPut: true}
+		if err := q.follow(ctx, gone, func(*mvccpb.Event) error { return errLookAgain }); err != nil {
+			return nil, true, err
+		}
+	}
+}
+
+func (q queue) current(ctx context.Context) (*store.State, error) {
+	state, _, err := q.read(ctx, 0, false, mayRead(q.keys.Start, q.keys.End))
+	return state, err
+}
+
+// first returns nil if the queue is empty.
+func (q queue) first(state *store.State) *entry.KeyValue {
+	return q.best(state, func(kv, best *entry.KeyValue) bool { return best == nil || kv.CreateRevision < best.CreateRevision })
+}
+
+func (q queue) best(state *store.State, beats func(kv, best *entry.KeyValue) bool) (best *entry.KeyValue) {
+	_ = state.Ascend(q.keys, func(kv *entry.KeyValue) bool { // a State never fails
+		if beats(kv, best) {
+			best = kv
+		}
+		return true
+	})
+	return best
+}
+
+var errLookAgain = errors.New("the queue must be read again")
+
+// follow hands each event of a watch to f. It returns nil once f says errLookAgain,
+// or compaction overtakes the watch.
+func (q queue) follow(ctx context.Context, r watch.Request, f func(*mvccpb.Event) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(q.running, func() { cancel(rpctypes.ErrGRPCStopped) })()
+	stream := q.hub.NewStream()
+	defer stream.Close()
+	stream.Account = q.account(ctx)
+	if err := stream.Watch(ctx, r); err != nil {
+		return err
+	}
+	err := stream.Send(ctx, func(r *watch.Response) error {
+		switch {
+		case r.Reason != "":
+			return status.Error(codes.ResourceExhausted, r.Reason)
+		case r.Canceled:
+			return errLookAgain
+		}
+		if err := q.checkWatch(ctx, q.keys); err != nil {
+			return err
+		}
+		var decoded pb.WatchResponse
+		err := proto.Unmarshal(mem.BufferSlice(r.Events).Materialize(), &decoded)
+		for i := 0; i < len(decoded.Events) && err == nil; i++ {
+			err = f(decoded.Events[i])
+		}
+		return err
+	})
+	if errors.Is(err, errLookAgain) {
+		return nil
+	}
+	return err
+}
