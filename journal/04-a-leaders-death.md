@@ -74,4 +74,4 @@ average went from 17 to 160 on 32 cores, had no takeover, though one gap between
 
 With only two voters, a leader that goes silent (rather than having its port refuse) is replaced after about 7 s. One
 seal is then enough, so the survivor cannot tell a dead leader from its own isolation, and waits long enough for a live
-one to drop it.
+one to drop it. ([Since cut to 4 s](87-a-node-that-is-cut-off.md).)

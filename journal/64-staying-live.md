@@ -35,4 +35,5 @@ every bug was among those or in flushing. None lost a write or served a stale re
 With only two voters one seal closes an epoch, so a follower that hears nothing waits six seconds in case it is the one
 cut off. Losing the leader's *machine* in that state stops writes for 7 s of simulated time
 (`go test ./test/sim -v -run Shrinks`). A killed process is noticed at once. With three voters the gaps are 0.13 s for a
-kill and 0.6 s for a pause or a cut (medians of ten, with requests to the bucket taking 100 ms).
+kill and 0.6 s for a pause or a cut (medians of ten, with requests to the bucket taking 100 ms). The 7 s have
+[since become 4](87-a-node-that-is-cut-off.md).

@@ -132,7 +132,11 @@ func (m *Machine) agreed(v *vacancy) bool {
 	}
 	// One seal is enough, so this node may only be cut off. If it is, a live
 	// leader drops it from the voters in the time that it waits here.
-	return !m.anyoneSays(false) && (m.holderGone() || m.anyoneSays(true) || m.now >= v.since+2*m.Patience)
+	dropped := v.since + 2*m.Patience
+	if len(m.head.Voters) == 2 {
+		dropped -= m.Patience // see wantedVoters
+	}
+	return !m.anyoneSays(false) && (m.holderGone() || m.anyoneSays(true) || m.now >= dropped)
 }
 
 // headStart returns how long this node leaves the field to better candidates.

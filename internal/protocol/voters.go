@@ -104,8 +104,9 @@ func (l *leader) wantedVoters() head.Voters {
 	}
 	// Writes confirm through the bucket either way, so there is no hurry to empty
 	// the voters. While they stand, a majority that is only cut off can take over
-	// by sealing, which is much quicker than waiting out the lease.
-	if !leaving && l.now < max(l.quorateAt, l.since)+l.Patience {
+	// by sealing, which is much quicker than waiting out the lease. Two voters have
+	// no such majority, and the other one counts on being dropped promptly.
+	if !leaving && len(l.head.Voters) != 2 && l.now < max(l.quorateAt, l.since)+l.Patience {
 		return l.head.Voters
 	}
 	return nil

@@ -272,6 +272,21 @@ func TestAClusterShrinksToOneNodeAndGrowsBack(t *testing.T) {
 	})
 }
 
+func TestOfTwoVotersAFollowerWaitsJustLongEnoughToLearnThatItIsTheOneCutOff(t *testing.T) {
+	tell(t, usualPlan(2, 3), func(w *world) {
+		epoch, heal := w.head.Epoch, w.isolate(w.follower())
+		w.runFor(10 * second)
+		w.expect(w.head.Epoch == epoch, "a live leader stays")
+		heal()
+		w.awaitHealth()
+		old := w.holder()
+		w.longestGap = 0
+		old.losePower()
+		w.expectGap(6*second, 4500*ms)
+		old.start()
+	})
+}
+
 func TestAllLosePowerAndNothingIsLost(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		for _, n := range w.nodes {
