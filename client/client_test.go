@@ -163,6 +163,23 @@ func TestARefusalIsEtcdsOwnErrorEvenAfterALostReply(t *testing.T) {
 	}
 }
 
+func TestAWriteThatIsTurnedAwayIsTriedAgainWithNoDoubt(t *testing.T) {
+	node := apitest.NewNode(t)
+	var calls atomic.Int32
+	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		if p.Repeat {
+			t.Error("the write was taken to be in doubt")
+		}
+		if calls.Add(1) < 3 {
+			return store.Verdict{Refusal: store.Overloaded}, nil
+		}
+		return node.Submit(ctx, p)
+	})
+	if _, err := c.Put(t.Context(), "key", ""); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestAWriteMovesOnFromANodeThatHangs(t *testing.T) {
 	node := apitest.NewNode(t)
 	var calls atomic.Int32

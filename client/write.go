@@ -110,7 +110,7 @@ func persist(ctx context.Context, attempt func(context.Context) (again bool, err
 // transient reports whether another attempt, or another node, may do better.
 func transient(err error) bool {
 	code := status.Code(err)
-	return code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Internal
+	return code == codes.Unavailable || code == codes.DeadlineExceeded || code == codes.Internal || overloaded(err)
 }
 
 // refused reports whether err shows that the copy it answers was not applied.
@@ -120,5 +120,7 @@ func refused(err error) bool {
 		codes.PermissionDenied, codes.Unauthenticated, codes.Unimplemented:
 		return true
 	}
-	return err != nil && outcome.IsRefused(err)
+	return err != nil && (outcome.IsRefused(err) || overloaded(err))
 }
+
+func overloaded(err error) bool { return errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) }

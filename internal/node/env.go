@@ -50,6 +50,8 @@ func (e *env) Publish(state *store.State, record entry.Record) { e.history.Publi
 
 func (e *env) Reset(state *store.State) { e.history.Reset(state) }
 
+func (e *env) Elapsed() time.Duration { return time.Since(e.began) }
+
 // ask makes a request on a goroutine of its own, and feeds the answer back as an input.
 func ask[T any](e *env, timeout time.Duration, done func(T, error), request func(context.Context) (T, error)) {
 	e.requests = append(e.requests, func(ctx context.Context) {

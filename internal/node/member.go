@@ -25,7 +25,8 @@ const tickInterval = 10 * time.Millisecond
 // Steps run one at a time, on whichever goroutine brings an input while none is
 // running. So a write at low load reaches the followers' sockets without being
 // handed to another goroutine, and under load inputs pile up behind a step and
-// share the next, with one write to each socket for all of them.
+// share the next, with one write to each socket for all of them. Writes only join
+// a line there, of which the replica takes a bounded share in each step.
 type member struct {
 	*parts
 	peers     peer.Config
@@ -41,6 +42,7 @@ type member struct {
 
 	// Only a step touches these.
 	replica  *replica.Replica
+	began    time.Time // the present step
 	spare    []func()
 	outboxes map[string][][]byte
 	requests []func(context.Context) // to the bucket, to start when the step ends
@@ -134,7 +136,7 @@ func (m *member) doAndWait(input func() error) error {
 	}
 }
 
-// step runs the inputs that wait. It keeps the turn if more came meanwhile.
+// step runs the inputs that wait. It keeps the turn if there is more to do.
 func (m *member) step() (more bool) {
 	m.inboxMu.Lock()
 	inputs := m.inbox
@@ -143,7 +145,8 @@ func (m *member) step() (more bool) {
 
 	// The clock is read after the inputs have arrived, as a lease read needs.
 	at := now()
-	m.replica.Step(at, func() {
+	m.began = time.Now()
+	more = m.replica.Step(at, func() {
 		for _, input := range inputs {
 			input()
 		}
@@ -158,7 +161,7 @@ func (m *member) step() (more bool) {
 
 	m.inboxMu.Lock()
 	defer m.inboxMu.Unlock()
-	m.stepping = len(m.inbox) > 0
+	m.stepping = more || len(m.inbox) > 0
 	return m.stepping
 }
 

@@ -5,12 +5,20 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
-// housekeepingBurst bounds the entries that time alone adds in one go, so that
-// thousands of key leases expiring together do not hold up clients' writes.
-const housekeepingBurst = 32
+const (
+	// housekeepingBurst bounds the entries that time alone adds in one go, so that
+	// thousands of key leases expiring together do not hold up clients' writes.
+	housekeepingBurst = 32
+	// stint bounds the time that a step spends on writes that wait, and so how
+	// long they can hold up an acknowledgement, a heartbeat or a read.
+	stint = time.Millisecond
+	// waitingMax bounds those writes. More are turned away.
+	waitingMax = 1 << 17
+)
 
 // A Request asks the leader of Epoch to decide a proposal or, without one, to
 // say what a linearizable read must wait for.
@@ -36,6 +44,13 @@ type decider struct {
 	clock       time.Duration // entry.Stamp's
 	clockEpoch  entry.Epoch
 	housekeepAt time.Duration
+	waiting     line[arrival]
+}
+
+type arrival struct {
+	*Request
+	from head.Member
+	at   protocol.Instant
 }
 
 func (r *Replica) accepting() bool {
@@ -64,10 +79,68 @@ func (r *Replica) keepTime(elapsed time.Duration) {
 	}
 }
 
-func (r *Replica) decide(from head.Member, req *Request, reply func(*Reply)) {
+// urgent reports whether p goes before the writes that wait. A read is cheap, and
+// key leases must not expire for want of room to renew them.
+func urgent(p *store.Proposal) bool { return p == nil || p.Command.Idempotent() }
+
+func (r *Replica) admit(from head.Member, req *Request) {
+	switch a := (arrival{req, from, r.now.Instant}); {
+	case urgent(req.Proposal):
+		r.decide(from, req)
+	case r.waiting.len() >= waitingMax:
+		r.turnAway(a)
+	default:
+		r.waiting.push(a)
+	}
+}
+
+// decideWaiting works through the line for one stint. It turns a write away well
+// before its sender would give up on it and send another.
+func (r *Replica) decideWaiting() {
+	for r.waited() >= r.Patience/2 {
+		r.turnAway(r.waiting.pop(false))
+	}
+	if r.waiting.len() == 0 {
+		return
+	}
+	for end := r.env.Elapsed() + stint; ; {
+		a := r.waiting.pop(r.waited() >= r.Heartbeat/2)
+		if r.decide(a.from, a.Request); r.waiting.len() == 0 || r.env.Elapsed() >= end {
+			return
+		}
+	}
+}
+
+// waited returns how long the oldest write has been in line.
+func (r *Replica) waited() time.Duration {
+	if r.waiting.len() == 0 {
+		return 0
+	}
+	return r.now.Instant - r.waiting.items[0].at
+}
+
+// turnAway refuses a first copy. To refuse a repeat would tell its client
+// nothing, so that one's sender goes on holding it.
+func (r *Replica) turnAway(a arrival) {
+	if a.Proposal.Repeat {
+		r.reply(a.from, &Reply{Serial: a.Serial, Busy: true})
+	} else {
+		r.reply(a.from, &Reply{Serial: a.Serial, Verdict: store.Verdict{Refusal: store.Overloaded}})
+	}
+}
+
+func (r *Replica) reply(to head.Member, reply *Reply) {
+	if to == r.Self {
+		r.receiveReply(reply)
+	} else {
+		r.env.Send(to.Name, reply)
+	}
+}
+
+func (r *Replica) decide(from head.Member, req *Request) {
 	route := r.Route()
 	if route.Leader != r.Self.Name || route.Epoch != req.Epoch || req.Proposal != nil && !route.Accepting {
-		reply(&Reply{Serial: req.Serial, Busy: true})
+		r.reply(from, &Reply{Serial: req.Serial, Busy: true})
 		return
 	}
 	var (
@@ -87,9 +160,9 @@ func (r *Replica) decide(from head.Member, req *Request, reply func(*Reply)) {
 	}
 	serial := req.Serial
 	waiting := r.Vouch(from, through, func(committed entry.Index) {
-		reply(&Reply{Serial: serial, Committed: committed, Verdict: verdict})
+		r.reply(from, &Reply{Serial: serial, Committed: committed, Verdict: verdict})
 	})
 	if !waiting && body == nil {
-		reply(&Reply{Serial: serial, Busy: true})
+		r.reply(from, &Reply{Serial: serial, Busy: true})
 	}
 }

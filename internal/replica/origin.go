@@ -42,16 +42,17 @@ type origin struct {
 	serial uint64
 	route  protocol.Route
 
-	held      []*Call
-	heldReads []*Call // a new read joins one of these
-	sent      map[uint64]*Call
-	sentBytes int64
-	barriers  int
-	answered  []*Call
-	byID      map[store.RequestID]*Call
+	held       line[*Call]
+	heldUrgent []*Call
+	heldReads  []*Call // a new read joins one of these
+	sent       map[uint64]*Call
+	sentBytes  int64
+	barriers   int
+	answered   []*Call
+	byID       map[store.RequestID]*Call
 
-	resumeAt protocol.Instant // after a busy leader
-	sweepAt  protocol.Instant
+	readsAt, writesAt protocol.Instant // when to try a busy leader again
+	sweepAt           protocol.Instant
 }
 
 func newOrigin(self head.Member) origin {
@@ -77,7 +78,7 @@ func (r *Replica) Submit(c *Call) {
 			r.hold(NewRead())
 		}
 		r.heldReads[0].riders = append(r.heldReads[0].riders, c)
-	case len(r.held) >= heldMax:
+	case r.held.len() >= heldMax && !urgent(c.proposal) || len(r.heldUrgent) >= heldMax:
 		c.Verdict.Refusal = store.Overloaded
 		r.finish(c)
 	default:
@@ -134,7 +135,7 @@ func (o *origin) recall(c *Call) {
 func (r *Replica) dispatch() (sent bool) {
 	route, now := r.Route(), r.now.Instant
 	if route.Leader != "" && (route.Epoch != r.route.Epoch || route.Link != r.route.Link) {
-		r.route, r.resumeAt = route, 0
+		r.route, r.readsAt, r.writesAt = route, 0, 0
 		r.sweep(now)
 	} else if now >= r.sweepAt {
 		r.sweep(now - r.Patience)
@@ -142,24 +143,27 @@ func (r *Replica) dispatch() (sent bool) {
 	if route.Leader == "" {
 		return false
 	}
-	for len(r.heldReads) > 0 && r.barriers < barriersMax && now >= r.resumeAt {
+	for len(r.heldReads) > 0 && r.barriers < barriersMax && now >= r.readsAt {
 		r.send(pop(&r.heldReads))
 		sent = true
 	}
 	local := route.Leader == r.Self.Name
-	for len(r.held) > 0 && (local || r.sentBytes < r.WindowBytes) && now >= r.resumeAt && r.Route().Accepting {
-		if c := pop(&r.held); !c.over {
+	for now >= r.writesAt && r.Route().Accepting {
+		var c *Call
+		switch {
+		case len(r.heldUrgent) > 0:
+			c = pop(&r.heldUrgent)
+		case r.held.len() > 0 && (local || r.sentBytes < r.WindowBytes):
+			c = r.held.pop(!local && r.sentBytes > r.WindowBytes/2)
+		default:
+			return sent
+		}
+		if !c.over {
 			r.send(c)
 			sent = true
 		}
 	}
 	return sent
-}
-
-func pop(queue *[]*Call) *Call {
-	c := (*queue)[0]
-	(*queue)[0], *queue = nil, (*queue)[1:]
-	return c
 }
 
 // sweep takes back the calls that were sent no later than a given time.
@@ -176,20 +180,24 @@ func (r *Replica) sweep(sentBy protocol.Instant) {
 	for _, c := range r.heldReads {
 		c.riders = slices.DeleteFunc(c.riders, cancelled)
 	}
-	newer := slices.DeleteFunc(r.held, cancelled)
-	r.held = nil
+	r.heldUrgent = slices.DeleteFunc(r.heldUrgent, cancelled)
+	newer := slices.DeleteFunc(r.held.items, cancelled)
+	r.held.items = nil
 	for _, c := range late {
 		r.hold(c)
 	}
-	r.held = append(r.held, newer...)
+	r.held.items = append(r.held.items, newer...)
 }
 
 func (o *origin) hold(c *Call) {
 	o.recall(c)
-	if c.proposal == nil {
+	switch {
+	case c.proposal == nil:
 		o.heldReads = append(o.heldReads, c)
-	} else {
-		o.held = append(o.held, c)
+	case urgent(c.proposal):
+		o.heldUrgent = append(o.heldUrgent, c)
+	default:
+		o.held.push(c)
 	}
 }
 
@@ -209,7 +217,7 @@ func (r *Replica) send(c *Call) {
 	}
 	c.unsettled++
 	if r.route.Leader == r.Self.Name {
-		r.decide(r.Self, req, r.receiveReply)
+		r.admit(r.Self, req)
 	} else {
 		r.env.Send(r.route.Leader, req)
 	}
@@ -236,8 +244,11 @@ func (r *Replica) receiveReply(reply *Reply) {
 	case c == nil:
 	case reply.Busy:
 		c.unsettled--
-		r.hold(c)
-		r.resumeAt = r.now.Instant + r.Heartbeat
+		if r.hold(c); c.proposal == nil {
+			r.readsAt = r.now.Instant + r.Heartbeat
+		} else {
+			r.writesAt = r.now.Instant + r.Heartbeat
+		}
 	default:
 		r.recall(c)
 		c.Verdict, c.waitsFor = reply.Verdict, reply.Committed

@@ -28,6 +28,8 @@ type Env interface {
 	Publish(state *store.State, record entry.Record)
 	// Reset shows clients a restored state. It comes before the first Publish.
 	Reset(state *store.State)
+	// Elapsed returns how long the present step has taken so far.
+	Elapsed() time.Duration
 }
 
 // A Replica takes its inputs, and those of its Machine, only inside Step. It is
@@ -59,8 +61,9 @@ func New(cfg protocol.Config, env Env, logger *slog.Logger, start protocol.Start
 }
 
 // Step runs input, which may be nil, and then does all that has become possible.
-// It must be called at least every Config.Heartbeat.
-func (r *Replica) Step(now protocol.Now, input func()) {
+// It must be called at least every Config.Heartbeat, and again at once if it
+// reports that writes still wait to be decided.
+func (r *Replica) Step(now protocol.Now, input func()) (more bool) {
 	elapsed := now.Instant - r.now.Instant
 	r.now = now
 	r.Advance(now)
@@ -69,17 +72,19 @@ func (r *Replica) Step(now protocol.Now, input func()) {
 		input()
 	}
 	r.dispatch()
+	r.decideWaiting()
 	r.Settle()
 	for r.dispatch() {
 		r.Settle()
 	}
+	return r.waiting.len() > 0
 }
 
 // Receive is the input for a message from another node.
 func (r *Replica) Receive(from head.Member, msg protocol.Message) {
 	switch msg := msg.(type) {
 	case *Request:
-		r.decide(from, msg, func(reply *Reply) { r.env.Send(from.Name, reply) })
+		r.admit(from, msg)
 	case *Reply:
 		r.receiveReply(msg)
 	default:

@@ -59,7 +59,7 @@ var refusalTexts = [...]string{
 	LeaseExists:      "the key lease already exists",
 	LeaseTTLTooLarge: "the key lease's TTL is too large",
 	TooLarge:         "too much to change or compare at one revision: use fewer or smaller ranges",
-	Overloaded:       "too many requests that change no key",
+	Overloaded:       "too many requests",
 	Fenced:           "the request was resolved as never applied",
 	TooOld:           "the request is too old to know whether it was applied",
 	SinceAhead:       "the request's id names a revision that the cluster has not reached",

@@ -181,6 +181,10 @@ func (p *process) checkVerdict(x *write, v store.Verdict) {
 		w.fail("%v answers write %d with %+v before it shows that revision", p.self, x.number, v)
 	case v.Refusal == store.Fenced:
 		w.deny(x, "resolved as never applied")
+	case v.Refusal == store.Overloaded:
+		if !x.inDoubt {
+			w.deny(x, "turned away")
+		}
 	case v.Revision < x.seen:
 		w.fail("stale read: %v answers write %d with %+v, but revision %d was shown before it began", p.self, x.number, v, x.seen)
 	case v.Refusal != store.Accepted:

@@ -98,6 +98,12 @@ var mistakes = []mistake{
 		{"store/decide.go", "fences := identified && ", "fences := false && "}}},
 	{name: "the key leases' clock runs fast", seed: 5, edits: []edit{
 		{"replica/decide.go", "r.clock += min(elapsed, r.Silence)", "r.clock += min(elapsed, r.Silence) * 9 / 8"}}},
+	{name: "a step decides all that waits", story: "TestOverloadLevelsOff", edits: []edit{
+		{"replica/decide.go", "stint = time.Millisecond", "stint = time.Hour"}}},
+	{name: "a crowded line is served in order", story: "TestOverloadLevelsOff", edits: []edit{
+		{"replica/line.go", "crowded && ", "false && "}}},
+	{name: "a repeat is turned away", story: "TestOverloadTurnsAwayNoWriteThatALeaderMayHaveTaken", edits: []edit{
+		{"replica/decide.go", "if a.Proposal.Repeat {", "if false {"}}},
 	{name: "the keeper deletes a chunk that is about to be named", seed: 8, edits: []edit{
 		{"archive/sweep.go", "return l.last <= h.Tip.Index", "return true"}}},
 	{name: "an inline chunk is folded without being uploaded", seed: 1, edits: []edit{

@@ -22,6 +22,7 @@ type plan struct {
 
 	tick          time.Duration // between steps without input
 	stepDelay     time.Duration // for which inputs pile up before a step
+	decisionTime  time.Duration // that a leader takes for each write
 	linkLatency   time.Duration
 	diskLatency   time.Duration
 	bucketLatency time.Duration
@@ -72,6 +73,7 @@ func drawPlan(d dice) plan {
 
 	p.tick = pick(d, 30*ms, 45*ms)
 	p.stepDelay = pick(d, 0, 0, ms/10, 2*ms)
+	p.decisionTime = p.stepDelay
 	p.linkLatency = pick(d, ms/10, ms, 10*ms)
 	p.diskLatency = pick(d, ms/10, 2*ms, 30*ms)
 	p.bucketLatency = pick(d, 10*ms, 50*ms, 150*ms)

@@ -38,6 +38,7 @@ type process struct {
 	inbox     []input
 	stepDue   bool
 	steppedAt time.Duration
+	busyUntil time.Duration // with the last step
 	outboxes  [nodesMax][]protocol.Message
 	links     [nodesMax]link
 	permit    protocol.Permit
@@ -166,7 +167,7 @@ func (p *process) do(source int, run func()) {
 func (p *process) wantStep() {
 	if !p.stepDue {
 		p.stepDue = true
-		p.after(p.w.about(p.w.stepDelay), p.step)
+		p.after(max(p.w.about(p.w.stepDelay), p.busyUntil-p.w.now), p.step)
 	}
 }
 
@@ -178,18 +179,24 @@ func (p *process) tick() {
 	p.after(p.steppedAt+p.w.tick-p.w.now, p.tick)
 }
 
+// Elapsed is asked once for each write that is decided.
+func (p *process) Elapsed() time.Duration {
+	p.busyUntil += p.w.decisionTime
+	return p.busyUntil - p.w.now
+}
+
 func (p *process) step() {
-	p.stepDue, p.steppedAt = false, p.w.now
+	p.stepDue, p.steppedAt, p.busyUntil = false, p.w.now, p.w.now
 	n := len(p.inbox)
 	if n > 1 && p.w.chance(0.5) {
 		n = p.w.IntN(n) // the rest have not quite arrived
 	}
-	p.replica.Step(p.now(), func() {
+	more := p.replica.Step(p.now(), func() {
 		for _, in := range p.inbox[:n] {
 			in.run()
 		}
 	})
-	if p.inbox = slices.Delete(p.inbox, 0, n); len(p.inbox) > 0 {
+	if p.inbox = slices.Delete(p.inbox, 0, n); more || len(p.inbox) > 0 {
 		p.wantStep()
 	}
 	for to, batch := range p.outboxes[:len(p.w.nodes)] {

@@ -1,0 +1,3 @@
+# Overload
+
+Being measured.
