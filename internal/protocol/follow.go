@@ -19,9 +19,9 @@ type source struct {
 	accepting bool
 	standing  Standing
 
-	ackDue bool
-	acked  entry.Index // the last Synced sent
-	ackAt  Instant     // the next Append is answered even if nothing is new
+	ackDue  bool
+	acked   entry.Index // the last Synced sent
+	spokeAt Instant     // when it was sent
 
 	trialAt      Instant
 	trialsBefore uint64 // directory.landedInARow when the leader began to ail
@@ -46,7 +46,7 @@ func (m *Machine) receiveAppend(from head.Member, a *Append) {
 		m.lostAt = m.now + m.Silence
 	}
 	gap := m.restore.needed || !m.log.contains(a.After)
-	s.ackDue = s.ackDue || m.now >= s.ackAt || a.Probe > s.probe || a.Round != s.round || gap != s.gap
+	s.ackDue = s.ackDue || m.now >= s.spokeAt+m.Heartbeat/2 || a.Probe > s.probe || a.Round != s.round || gap != s.gap
 	s.round, s.probe, s.gap = a.Round, max(s.probe, a.Probe), gap
 	s.accepting, s.standing = a.Accepting, a.Standing
 	m.tryBucket(s, a.Ailing)
@@ -81,11 +81,13 @@ func (m *Machine) acknowledge() {
 		return
 	}
 	synced := min(s.matched, m.disk.synced)
+	// Nothing waits for a spare node, and there may be dozens.
+	spare := s.standing == Spare && m.now < s.spokeAt+m.Heartbeat/10
 	// Unasked, a node that has lost the leader would pass for one that hears it.
-	if !s.ackDue && (synced == s.acked || m.lost()) {
+	if !s.ackDue && (synced == s.acked || spare || m.lost()) {
 		return
 	}
-	s.ackDue, s.acked, s.ackAt = false, synced, m.now+m.Heartbeat/2
+	s.ackDue, s.acked, s.spokeAt = false, synced, m.now
 	var withdrawn uint64
 	if !m.lost() {
 		withdrawn = m.record.Serial

@@ -167,6 +167,9 @@ func (l *leader) streamTo(p *peer, news Append, heartbeat bool) {
 		p.sent, p.streaming = l.log.base.Index, false
 	}
 	news.Round, news.HearsYou, news.Standing = p.round, live, p.standing
+	if p.standing == Spare {
+		news.Probe = p.told.Probe // its answer would vouch for nothing
+	}
 	due := heartbeat || p.told.Epoch == 0 || live && (p.headSent != l.head.Counter || !news.sameNews(&p.told))
 	for {
 		// What is on its way can no longer be weighed once some of it has been trimmed.
