@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/peer"
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/internal/wire"
@@ -26,11 +27,27 @@ const (
 type env member
 
 func (e *env) Send(to string, msg protocol.Message) {
-	frames := wire.Encode(msg)
-	if earlier := e.outboxes[to]; earlier != nil {
-		frames = append(earlier, frames...)
+	batch := e.outboxes[to]
+	if batch == nil {
+		batch = new(peer.Batch)
+		e.outboxes[to] = batch
 	}
-	e.outboxes[to] = frames
+	frames := wire.Encode(msg)
+	batch.Add(frames[0])
+	if entries := frames[1:]; len(entries) > 0 {
+		r := run{&entries[len(entries)-1][0], len(entries)}
+		if e.parcels[r] == nil {
+			e.parcels[r] = peer.NewParcel(entries)
+		}
+		batch.AddParcel(e.parcels[r])
+	}
+}
+
+// A run names consecutive entries, by the last one's encoding and their number.
+// Followers that are current all get the same ones in a step.
+type run struct {
+	last   *byte
+	length int
 }
 
 func (e *env) Meet(n head.Node) { e.transport.Meet(n.Name, n.PeerAddress) }

@@ -44,7 +44,8 @@ type member struct {
 	replica  *replica.Replica
 	began    time.Time // the present step
 	spare    []func()
-	outboxes map[string][][]byte
+	outboxes map[string]*peer.Batch
+	parcels  map[run]*peer.Parcel
 	requests []func(context.Context) // to the bucket, to start when the step ends
 	roster   roster
 	keeper   keeper
@@ -63,7 +64,8 @@ func newMember(p *parts, log *wal.Log, start protocol.Start, peers peer.Config) 
 		backlog:   make(chan struct{}, 1),
 		stopped:   make(chan struct{}),
 		stepping:  true, // until run begins
-		outboxes:  map[string][][]byte{},
+		outboxes:  map[string]*peer.Batch{},
+		parcels:   map[run]*peer.Parcel{},
 		roster:    newRoster(peers.Self),
 	}
 	m.peers.Cluster, m.peers.Logger = start.Head.Cluster, p.logger
@@ -167,15 +169,16 @@ func (m *member) step() (more bool) {
 
 // carryOut sends what a step left in the outboxes, and starts its requests.
 func (m *member) carryOut() {
-	for name, frames := range m.outboxes {
+	for name, batch := range m.outboxes {
 		// Writing to a dozen learners would take half of a leader's steps, and no commit waits for them.
 		if len(m.outboxes) > 1 && !m.votes(name) {
-			m.transport.Queue(name, frames...)
+			m.transport.Queue(name, batch)
 		} else {
-			m.transport.Send(name, frames...)
+			m.transport.Send(name, batch)
 		}
 	}
 	clear(m.outboxes)
+	clear(m.parcels)
 	m.permit.set(m.replica.Permit())
 	for _, request := range m.requests {
 		m.tasks.Go(func() { request(m.running) })

@@ -134,7 +134,7 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 		return false, fmt.Errorf("greet %s: %w", address, err)
 	}
 
-	s := newSender(sock, pack(secure), abort)
+	s := newSender(sock, newFrameWriter(secure, compressed(secure)), abort)
 	var stream sync.WaitGroup
 	stream.Go(func() { s.run(ctx) })
 	stream.Go(func() {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/cairn-kv/cairn/internal/codec"
 )
 
@@ -14,17 +16,66 @@ import (
 // is a heartbeat.
 const endOfBatch = 1<<32 - 1
 
-// frameCostBytes is what a frame counts for beyond its length, so that a bound
-// on bytes also bounds tiny frames.
-const frameCostBytes = 32
+// A frameWriter writes batches to a stream. It leaves errors for flush to report.
+type frameWriter struct {
+	out    *bufio.Writer
+	packer *s2.Writer // into out, or nil if the stream is not compressed
+	word   [4]byte
+}
 
-// writeBatch leaves errors for w.Flush to report.
-func writeBatch(w *bufio.Writer, frames [][]byte) {
-	for _, frame := range frames {
-		w.Write(binary.LittleEndian.AppendUint32(w.AvailableBuffer(), uint32(len(frame))))
-		w.Write(frame)
+func newFrameWriter(w io.Writer, compress bool) *frameWriter {
+	f := &frameWriter{out: bufio.NewWriterSize(w, recordBytes)}
+	if compress {
+		f.packer = newPacker(f.out)
 	}
-	w.Write(binary.LittleEndian.AppendUint32(w.AvailableBuffer(), endOfBatch))
+	return f
+}
+
+func (f *frameWriter) write(b []byte) {
+	if f.packer != nil {
+		f.packer.Write(b)
+	} else {
+		f.out.Write(b)
+	}
+}
+
+func (f *frameWriter) writeWord(word uint32) {
+	f.write(binary.LittleEndian.AppendUint32(f.word[:0], word))
+}
+
+func (f *frameWriter) writeFrames(frames ...[]byte) {
+	for _, frame := range frames {
+		f.writeWord(uint32(len(frame)))
+		f.write(frame)
+	}
+}
+
+func (f *frameWriter) writeBatch(b *Batch) {
+	for _, part := range b.parts {
+		switch p := part.parcel; {
+		case p == nil:
+			f.writeFrames(part.frame)
+		case f.packer == nil || p.cost < sharedBytesMin:
+			f.writeFrames(p.frames...)
+		default:
+			f.endPacking()
+			f.out.Write(p.pack())
+		}
+	}
+	f.writeWord(endOfBatch)
+}
+
+// endPacking ends an s2 stream. A reader takes several in a row for one.
+func (f *frameWriter) endPacking() {
+	if f.packer != nil {
+		f.packer.Flush()
+		f.packer.Reset(f.out)
+	}
+}
+
+func (f *frameWriter) flush() error {
+	f.endPacking()
+	return f.out.Flush()
 }
 
 // readBatches calls yield with each whole batch, which it may not keep, until r fails.

@@ -128,23 +128,22 @@ func (t *Transport) Forget(name string) {
 	t.keys.forget(name)
 }
 
-// Send sends the frames as one batch, and never blocks. The frames must not be
-// modified afterwards. With no stream to the peer the batch is dropped. One that
-// exceeds FrameBytesMax or QueueBytesMax breaks the stream.
-func (t *Transport) Send(to string, frames ...[]byte) { t.send(to, frames, true) }
+// Send sends a batch, and never waits for the network. With no stream to the peer
+// the batch is dropped. One that exceeds FrameBytesMax or QueueBytesMax breaks the stream.
+func (t *Transport) Send(to string, b *Batch) { t.send(to, b, true) }
 
 // Queue is Send, but never spends the caller's time on encrypting and writing.
-func (t *Transport) Queue(to string, frames ...[]byte) { t.send(to, frames, false) }
+func (t *Transport) Queue(to string, b *Batch) { t.send(to, b, false) }
 
-func (t *Transport) send(to string, frames [][]byte, inline bool) {
+func (t *Transport) send(to string, b *Batch, inline bool) {
 	var s *sender
 	t.mu.Lock()
 	if l := t.links[to]; l != nil {
 		s = l.sender
 	}
 	t.mu.Unlock()
-	if s != nil && len(frames) > 0 {
-		s.send(frames, inline)
+	if s != nil {
+		s.send(b, inline)
 	}
 }
 

@@ -78,6 +78,14 @@ func (d *directory) start(t testing.TB, name string, changes ...func(*Config)) *
 	return n
 }
 
+func batchOf(frames ...[]byte) *Batch {
+	b := new(Batch)
+	b.Add(frames...)
+	return b
+}
+
+func (n *node) Send(to string, frames ...[]byte) { n.Transport.Send(to, batchOf(frames...)) }
+
 func (n *node) note(event ...any) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -232,11 +240,31 @@ func TestOnlyANodeThatIsToldToCompressesWhatItSends(t *testing.T) {
 	}
 }
 
+func TestAParcelIsCompressedOnceForAllPeers(t *testing.T) {
+	var d directory
+	a, frame := d.start(t, "a", compressing), make([]byte, 100_000)
+	var batch Batch
+	batch.AddParcel(NewParcel([][]byte{frame}))
+	for _, name := range []string{"b", "c"} {
+		to := d.start(t, name)
+		connect(a, to)
+		a.Queue(name, &batch)
+		if got := to.next(); len(got) != 1 || len(got[0]) != len(frame) || got[0][0] != 0 {
+			t.Fatalf("%s did not get the frame as it first was", name)
+		}
+		frame[0]++ // which would show if it were compressed again
+	}
+}
+
 func sendNumbered(t *testing.T, a, b *node) {
 	for sent, got := uint64(0), uint64(0); sent < 500; {
 		for range 1 + rand.IntN(20) {
-			send := []func(string, ...[]byte){a.Send, a.Queue}[rand.IntN(2)]
-			send(b.Name, numbered(sent)...)
+			frames := numbered(sent)
+			loose := rand.IntN(len(frames) + 1)
+			batch := batchOf(frames[:loose]...)
+			batch.AddParcel(NewParcel(frames[loose:]))
+			send := []func(string, *Batch){a.Transport.Send, a.Queue}[rand.IntN(2)]
+			send(b.Name, batch)
 			sent++
 		}
 		for got < sent {

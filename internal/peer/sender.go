@@ -1,11 +1,9 @@
 package peer
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 )
@@ -28,44 +26,39 @@ var errQueueFull = errors.New("the peer is too slow: its queue is full")
 // queue up, and run writes many at once.
 type sender struct {
 	socket *socket
-	plain  *bufio.Writer // into packer, into TLS, into socket
-	packer packer
+	frames *frameWriter // into TLS, into socket
 	abort  context.CancelCauseFunc
 	wake   chan struct{}
 
 	mu          sync.Mutex // guards what follows, and the writers unless busy
 	busy        bool       // run has work, and alone may write
 	broken      bool       // a batch was refused, so no later one may follow
-	queue       [][][]byte
+	queue       []*Batch
 	queuedBytes int // includes what run is writing
 	inlineAfter time.Time
 }
 
-func newSender(s *socket, p packer, abort context.CancelCauseFunc) *sender {
-	return &sender{socket: s, plain: bufio.NewWriterSize(p, recordBytes), packer: p, abort: abort, wake: make(chan struct{}, 1)}
+func newSender(s *socket, frames *frameWriter, abort context.CancelCauseFunc) *sender {
+	return &sender{socket: s, frames: frames, abort: abort, wake: make(chan struct{}, 1)}
 }
 
-func (s *sender) send(frames [][]byte, inline bool) {
-	cost, largest := 0, 0
-	for _, frame := range frames {
-		cost, largest = cost+frameCostBytes+len(frame), max(largest, len(frame))
-	}
+func (s *sender) send(b *Batch, inline bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch now := time.Now(); {
 	case s.broken:
 		return
-	case largest > FrameBytesMax:
-		s.refuse(fmt.Errorf("a frame of %d bytes is too large to send", largest))
+	case b.largest > FrameBytesMax:
+		s.refuse(fmt.Errorf("a frame of %d bytes is too large to send", b.largest))
 		return
-	case s.queuedBytes+cost > QueueBytesMax:
+	case s.queuedBytes+b.cost > QueueBytesMax:
 		s.refuse(errQueueFull)
 		return
-	case !inline || s.busy || cost > inlineBytesMax || now.Before(s.inlineAfter):
-		s.queue, s.queuedBytes = append(s.queue, slices.Clone(frames)), s.queuedBytes+cost
+	case !inline || s.busy || b.cost > inlineBytesMax || now.Before(s.inlineAfter):
+		s.queue, s.queuedBytes = append(s.queue, b), s.queuedBytes+b.cost
 	default:
-		writeBatch(s.plain, frames)
-		done := s.plain.Flush() == nil && s.packer.Flush() == nil && s.socket.tryFlush()
+		s.frames.writeBatch(b)
+		done := s.frames.flush() == nil && s.socket.tryFlush()
 		s.inlineAfter = now.Add(inlineShare * time.Since(now))
 		if done {
 			return
@@ -92,7 +85,7 @@ func (s *sender) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-heartbeat.C:
-			s.send(nil, true)
+			s.send(new(Batch), true)
 		case <-s.wake:
 			if err := s.drain(); err != nil {
 				s.abort(err)
@@ -108,10 +101,10 @@ func (s *sender) drain() error {
 		batches, cost := s.queue, s.queuedBytes
 		s.queue = nil
 		s.mu.Unlock()
-		for _, frames := range batches {
-			writeBatch(s.plain, frames)
+		for _, b := range batches {
+			s.frames.writeBatch(b)
 		}
-		if err := errors.Join(s.plain.Flush(), s.packer.Flush(), s.socket.flush()); err != nil {
+		if err := errors.Join(s.frames.flush(), s.socket.flush()); err != nil {
 			return err
 		}
 		s.mu.Lock()

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -24,9 +23,9 @@ import (
 
 func encodeBatch(frames ...[]byte) []byte {
 	var b bytes.Buffer
-	w := bufio.NewWriter(&b)
-	writeBatch(w, frames)
-	w.Flush()
+	w := newFrameWriter(&b, false)
+	w.writeBatch(batchOf(frames...))
+	w.flush()
 	return b.Bytes()
 }
 

@@ -104,7 +104,9 @@ func (m *mesh) leave(ctx context.Context) {
 }
 
 func (m *mesh) send(to string, message protocol.Message) {
-	m.transport.Send(to, wire.Encode(message)...)
+	var batch peer.Batch
+	batch.Add(wire.Encode(message)...)
+	m.transport.Send(to, &batch)
 }
 
 func (m *mesh) receive(from head.Member, frames [][]byte) {
