@@ -1,0 +1,248 @@
+package rpc
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// HTTP/2's own values. We never change the first two.
+	frameBytesMax      = 16 << 10
+	headerTableBytes   = 4096
+	initialWindowBytes = 65535
+	windowBytesMax     = math.MaxInt32
+
+	// connWindowBytes is given back as data arrives: calls are bounded one by one.
+	connWindowBytes = 16 << 20
+	// prefaceTimeout is how long a client may take over its first frame.
+	prefaceTimeout = 20 * time.Second
+	// lingerTimeout is how long a dismissed client has to hang up first. Closing
+	// with its bytes unread would reset the connection, and lose our last answers.
+	lingerTimeout = 500 * time.Millisecond
+)
+
+// A conn is one HTTP/2 connection. One goroutine reads it, and anyone writes.
+type conn struct {
+	server *Server
+	ctx    context.Context // is never canceled, which spares each call a lock
+	socket *Socket
+	stream io.ReadWriter
+
+	handlers sync.WaitGroup
+	received int // bytes not yet given back to the window; the reader's
+
+	mu        sync.Mutex // guards what follows, and the same of its calls
+	calls     map[uint32]*Call
+	lastID    uint32
+	dismissed bool // GOAWAY is written
+
+	// These are for sending: see write.go.
+	out        *buffer // frames that wait for a flush
+	flushing   bool
+	flushed    sync.Cond // is signaled when out has been taken
+	window     int
+	callWindow int       // what a new call starts with
+	line       list.List // of the calls that wait for room
+	encoder    *hpack.Encoder
+	block      headerBlock
+	probed     bool // a bandwidth probe awaits its answer
+}
+
+func newConn(ctx context.Context, s *Server, socket *Socket, stream io.ReadWriter) *conn {
+	socket.neverBlock()
+	c := &conn{
+		server: s, ctx: context.WithoutCancel(ctx), socket: socket, stream: stream,
+		calls: map[uint32]*Call{}, window: initialWindowBytes, callWindow: initialWindowBytes,
+	}
+	c.flushed.L, c.encoder = &c.mu, hpack.NewEncoder(&c.block)
+	c.writeSettings(
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(s.callWindowBytes())},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(s.options.HeaderBytesMax)})
+	c.writeUint32s(http2.FrameWindowUpdate, 0, connWindowBytes-initialWindowBytes)
+	return c
+}
+
+// callWindowBytes has room for a whole message beside the quarter that may be owed.
+func (s *Server) callWindowBytes() int {
+	return min(max(2*(prefixBytes+s.options.MessageBytesMax), initialWindowBytes), windowBytesMax)
+}
+
+func (c *conn) serve() {
+	err := c.read()
+
+	c.mu.Lock()
+	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
+		c.writeUint32s(http2.FrameGoAway, 0, c.lastID, uint32(code))
+		c.flush()
+	}
+	for _, call := range c.calls {
+		call.end()
+	}
+	c.mu.Unlock()
+	c.socket.Close()
+	c.handlers.Wait()
+}
+
+// read handles frames until the connection fails.
+func (c *conn) read() error {
+	c.mu.Lock()
+	c.flush()
+	c.mu.Unlock()
+
+	late := time.AfterFunc(prefaceTimeout, func() { c.socket.Close() })
+	defer late.Stop()
+	reader := &growingReader{from: c.stream}
+	preface := make([]byte, len(http2.ClientPreface))
+	if _, err := io.ReadFull(reader, preface); err != nil || string(preface) != http2.ClientPreface {
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	framer := http2.NewFramer(nil, reader)
+	framer.SetReuseFrames()
+	framer.SetMaxReadFrameSize(frameBytesMax)
+	framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
+	framer.MaxHeaderListSize = uint32(c.server.options.HeaderBytesMax)
+	frame, err := framer.ReadFrame()
+	if _, ok := frame.(*http2.SettingsFrame); !ok {
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	late.Stop()
+	for ; ; frame, err = framer.ReadFrame() {
+		if err := c.handle(frame, err); err != nil {
+			return err
+		}
+	}
+}
+
+// handle acts on what the framer returned, and returns an error that ends the connection.
+func (c *conn) handle(frame http2.Frame, err error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	before := c.out.len()
+	if err == nil {
+		err = c.handleFrame(frame)
+	}
+	if broken, ok := errors.AsType[http2.StreamError](err); ok {
+		c.lastID, err = max(c.lastID, broken.StreamID), nil
+		c.reset(broken.StreamID, broken.Code)
+	} else if errors.Is(err, http2.ErrFrameTooLarge) {
+		err = http2.ConnectionError(http2.ErrCodeFrameSize)
+	}
+	if c.out.len() > before {
+		c.flush()
+	}
+	// Flow control holds back data, but not the answers to other frames.
+	for c.flushing && c.out.len() > 2*backlogBytesMax {
+		c.flushed.Wait()
+	}
+	return err
+}
+
+func (c *conn) handleFrame(frame http2.Frame) error {
+	switch f := frame.(type) {
+	case *http2.MetaHeadersFrame:
+		return c.open(f)
+	case *http2.DataFrame:
+		if c.received += int(f.Length); c.received >= connWindowBytes/4 {
+			c.writeUint32s(http2.FrameWindowUpdate, 0, uint32(c.received))
+			c.received = 0
+		}
+		if call := c.calls[f.StreamID]; call != nil {
+			return call.receive(f)
+		}
+	case *http2.WindowUpdateFrame:
+		return c.widen(f.StreamID, int(f.Increment))
+	case *http2.RSTStreamFrame:
+		if call := c.calls[f.StreamID]; call != nil {
+			call.end()
+		}
+	case *http2.PingFrame:
+		if !f.IsAck() {
+			c.answerPing(f.Data)
+		}
+	case *http2.SettingsFrame:
+		if !f.IsAck() {
+			err := f.ForeachSetting(c.apply)
+			c.writeFrame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
+			return err
+		}
+	case *http2.PushPromiseFrame:
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	return nil
+}
+
+func (c *conn) apply(s http2.Setting) error {
+	if err := s.Valid(); err != nil {
+		return err
+	}
+	switch s.ID {
+	case http2.SettingHeaderTableSize:
+		c.encoder.SetMaxDynamicTableSize(s.Val)
+	case http2.SettingInitialWindowSize:
+		change := int(s.Val) - c.callWindow
+		c.callWindow = int(s.Val)
+		for id := range c.calls {
+			if c.widen(id, change) != nil {
+				return http2.ConnectionError(http2.ErrCodeFlowControl)
+			}
+		}
+	}
+	return nil
+}
+
+// widen adds to what may be sent on a stream, or with id 0 on the connection.
+func (c *conn) widen(id uint32, n int) error {
+	if id == 0 {
+		if c.window += n; c.window > windowBytesMax {
+			return http2.ConnectionError(http2.ErrCodeFlowControl)
+		}
+		c.wakeLine()
+	} else if call := c.calls[id]; call != nil {
+		if call.window += n; call.window > windowBytesMax {
+			return http2.StreamError{StreamID: id, Code: http2.ErrCodeFlowControl}
+		}
+		rouse(call.writable)
+	}
+	return nil
+}
+
+// reset ends a stream without a status.
+func (c *conn) reset(id uint32, code http2.ErrCode) {
+	c.writeUint32s(http2.FrameRSTStream, id, uint32(code))
+	if call := c.calls[id]; call != nil {
+		call.end()
+	}
+}
+
+// dismiss tells the client that its newer calls were not looked at, so that it may
+// make them elsewhere, and has the connection end after the older ones.
+func (c *conn) dismiss() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.dismissed = true
+	c.writeUint32s(http2.FrameGoAway, 0, c.lastID, uint32(http2.ErrCodeNo))
+	c.flush()
+}
+
+// closeIfDone is called whenever the last call may have ended, or its last bytes left.
+func (c *conn) closeIfDone() {
+	if c.dismissed && len(c.calls) == 0 && !c.flushing && c.out.len() == 0 {
+		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)) // fails only if it is closed
+	}
+}
+
+// rouse wakes the goroutine, if any, that waits on a channel with room for one.
+func rouse(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,149 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"math"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// outgoing is what is left to write of a message.
+type outgoing struct {
+	prefix  [prefixBytes]byte
+	written int // bytes of prefix
+	piece   []byte
+	rest    [][]byte
+	left    int
+}
+
+func newOutgoing(pieces [][]byte) (m outgoing) {
+	for _, piece := range pieces {
+		m.left += len(piece)
+	}
+	binary.BigEndian.PutUint32(m.prefix[1:], uint32(m.left))
+	m.rest, m.left = pieces, prefixBytes+m.left
+	return m
+}
+
+// appendTo moves n of its bytes to b.
+func (m *outgoing) appendTo(b []byte, n int) []byte {
+	m.left -= n
+	part := m.prefix[m.written:min(prefixBytes, m.written+n)]
+	b, m.written = append(b, part...), m.written+len(part)
+	for n -= len(part); n > 0; n -= len(part) {
+		if len(m.piece) == 0 {
+			m.piece, m.rest = m.rest[0], m.rest[1:]
+		}
+		part = m.piece[:min(n, len(m.piece))]
+		b, m.piece = append(b, part...), m.piece[len(part):]
+	}
+	return b
+}
+
+// SendMsg returns once the connection has taken all of m.
+func (c *Call) SendMsg(m any) error {
+	defer c.Flush()
+	return c.queue(m)
+}
+
+func (c *Call) queue(m any) (err error) {
+	message := m.(proto.Message)
+	b := borrow(proto.Size(message))
+	defer b.giveBack()
+	if b.bytes, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(b.bytes, message); err != nil {
+		return status.Errorf(codes.Internal, "cannot encode the response: %v", err)
+	}
+	return c.Write(b.bytes)
+}
+
+// Write copies a message that is encoded already, in pieces, waiting for room as it
+// goes. Its end stays behind until a Flush.
+func (c *Call) Write(pieces ...[]byte) error {
+	m := newOutgoing(pieces)
+	if m.left > math.MaxInt32 {
+		return status.Errorf(codes.ResourceExhausted, "a response of %d bytes is too large to send", m.left)
+	}
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	for m.left > 0 {
+		if err := c.awaitRoom(); err != nil {
+			return err
+		}
+		c.writeData(&m, min(m.left, c.window, c.conn.room()))
+	}
+	return nil
+}
+
+// TryWrite is Write if that would not wait. Otherwise it writes nothing, and reports false.
+func (c *Call) TryWrite(pieces ...[]byte) bool {
+	m := newOutgoing(pieces)
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	if c.ended || c.conn.line.Len() > 0 || m.left > min(c.window, c.conn.room()) {
+		return false
+	}
+	c.writeData(&m, m.left)
+	return true
+}
+
+// Flush sends what has been written on the call's connection. It never waits for the client.
+func (c *Call) Flush() {
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	c.conn.flush()
+}
+
+// awaitRoom waits until some data may be written. Calls that wait for the
+// connection, and not for a window of their own, are served in order.
+func (c *Call) awaitRoom() error {
+	conn := c.conn
+	defer c.leaveLine()
+	for flushed := false; ; flushed = !flushed {
+		if err := c.over(); err != nil {
+			return err
+		}
+		if c.window <= 0 {
+			c.leaveLine()
+		} else if conn.room() > 0 && conn.line.Front() == c.place {
+			return nil
+		} else if c.place == nil {
+			c.place = conn.line.PushBack(c)
+		}
+		if c.writable == nil {
+			c.writable = make(chan struct{}, 1)
+		}
+		// Nothing will make room while the client has yet to see what took it.
+		if flushed {
+			c.await(c.writable)
+		} else {
+			conn.flush()
+		}
+	}
+}
+
+func (c *Call) leaveLine() {
+	if c.place != nil {
+		c.conn.line.Remove(c.place)
+		c.place = nil
+		c.conn.wakeLine()
+	}
+}
+
+func (c *Call) writeData(m *outgoing, n int) {
+	conn := c.conn
+	if !c.begun {
+		c.begun = true
+		conn.writeHeaders(c.id, 0, ":status", "200", "content-type", contentType)
+	}
+	c.window, conn.window = c.window-n, conn.window-n
+	conn.out = conn.out.withRoom(n + (1+n/frameBytesMax)*frameHeaderBytes)
+	for ; n > 0; n -= frameBytesMax {
+		length := min(n, frameBytesMax)
+		conn.beginFrame(http2.FrameData, 0, c.id, length)
+		conn.out.bytes = m.appendTo(conn.out.bytes, length)
+	}
+	c.torn = m.left > 0
+}
