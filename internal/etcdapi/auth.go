@@ -42,7 +42,7 @@ func (s authService) Authenticate(ctx context.Context, r *pb.AuthenticateRequest
 		return nil, auth.NoPassword.Err()
 	}
 	// Even a remembered password waits its turn, or guesses could be tried without one.
-	if err := s.account(ctx).Compute(ctx, func() error { return s.checkPassword(user, r.Password) }); err != nil {
+	if err := accountOf(ctx).Compute(ctx, func() error { return s.checkPassword(user, r.Password) }); err != nil {
 		return nil, err
 	}
 	// If the password has changed meanwhile, the token is worth nothing.
@@ -72,7 +72,7 @@ func (s *Server) hash(ctx context.Context, password, hashed string) (hash []byte
 		}
 		return hash, nil
 	}
-	err = s.account(ctx).Compute(ctx, func() (err error) {
+	err = accountOf(ctx).Compute(ctx, func() (err error) {
 		hash, err = bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
 		return err
 	})

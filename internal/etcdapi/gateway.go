@@ -69,7 +69,7 @@ func (s *Server) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGatewa
 	})
 	mux.HandleFunc("GET /health", s.serveHealth)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if c := gatewayClient(r.Context()); c != nil && c.refusal != nil {
+		if c := connectionOf(r.Context()); c.refusal != nil {
 			runtime.HTTPError(r.Context(), api, &runtime.JSONPb{}, w, r, c.refusal)
 		} else {
 			mux.ServeHTTP(w, r)
@@ -77,25 +77,12 @@ func (s *Server) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGatewa
 	}), conn.Close, nil
 }
 
-type gatewayClientKey struct{}
-
-// noteConnection puts a connection in the context of its HTTP requests.
-func (s *Server) noteConnection(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, gatewayClientKey{}, s.connections.find(conn))
-}
-
-// gatewayClient returns nil if the connection has closed.
-func gatewayClient(ctx context.Context) *connection {
-	c, _ := ctx.Value(gatewayClientKey{}).(*connection)
-	return c
-}
-
 // chargeJSON counts a response that may be large, and the JSON made of it, as bytes
 // in flight until the request ends. gRPC's count ended when the gateway had read it.
 func chargeJSON(ctx context.Context, _ http.ResponseWriter, response proto.Message) error {
 	switch response.(type) {
 	case *pb.RangeResponse, *pb.TxnResponse, *pb.DeleteRangeResponse:
-		if c, size := gatewayClient(ctx), int64(proto.Size(response)); c != nil && size >= largeResponseBytes {
+		if c, size := connectionOf(ctx), int64(proto.Size(response)); size >= largeResponseBytes {
 			c.account.Force(quota.Bytes, jsonFactor*size)
 			context.AfterFunc(ctx, func() { c.account.Release(quota.Bytes, jsonFactor*size) })
 		}

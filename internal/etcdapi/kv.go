@@ -36,7 +36,7 @@ func (s kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	if err != nil {
 		return nil, err
 	}
-	scale := s.scale(ctx)
+	scale := newScale(ctx)
 	defer scale.clear()
 	response, err := store.Range(view, r, scale)
 	if err != nil {
@@ -92,15 +92,16 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 	if err != nil {
 		return err
 	}
-	account := s.account(stream.Context())
 	send := func(part *pb.RangeResponse) error {
-		message, err := charge(account, &pb.RangeStreamResponse{RangeResponse: part}, r)
-		if err != nil {
+		message := &pb.RangeStreamResponse{RangeResponse: part}
+		if release, err := charge(accountOf(stream.Context()), message, r); err != nil {
 			return err
+		} else if release != nil {
+			defer release()
 		}
-		return stream.SendMsg(message)
+		return stream.Send(message)
 	}
-	scale := s.scale(stream.Context())
+	scale := newScale(stream.Context())
 	last, err := streamRange(view, r, scale, send)
 	scale.clear()
 	if err != nil {
@@ -225,7 +226,7 @@ func (s *Server) query(ctx context.Context, r *pb.TxnRequest, serializable bool)
 // answer builds a transaction's response. It saves a visit to the history if
 // known is the state that the transaction saw.
 func (s *Server) answer(ctx context.Context, r *pb.TxnRequest, v store.Verdict, known *store.State) (*pb.TxnResponse, error) {
-	scale := s.scale(ctx)
+	scale := newScale(ctx)
 	defer scale.clear()
 	if writes(r) { // whose outcome a refusal would hide: leave it room for a key or two
 		scale.free = 2 * int64(s.options.MaxRequestBytes)

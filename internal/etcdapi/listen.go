@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/cairn-kv/cairn/internal/auth"
+	"github.com/cairn-kv/cairn/internal/rpc"
 )
 
 const (
@@ -20,8 +21,7 @@ const (
 	greetingTimeout = 20 * time.Second
 	// acceptPause is the wait after a failed accept, for want of descriptors say.
 	acceptPause = 50 * time.Millisecond
-	// patrolInterval is how long a closed connection may still count as open, and
-	// an idle watch outlive its permission.
+	// patrolInterval is how long an idle watch may outlive its permission.
 	patrolInterval = time.Second
 	// complaintInterval is the least time between log lines about connections.
 	complaintInterval = 10 * time.Second
@@ -31,35 +31,27 @@ const (
 
 // Serve serves gRPC and HTTP/1 on l, a TCP listener that it closes, until Stop.
 // Call it once.
-//
-// Each connection goes whole to one server or the other, so gRPC keeps its own
-// transport and the bare socket.
 func (s *Server) Serve(l net.Listener) error {
 	defer l.Close()
 	defer context.AfterFunc(s.running, func() { l.Close() })()
 
 	pipe := bufconn.Listen(gatewayPipeBytes)
+	context.AfterFunc(s.running, func() { pipe.Close() })
 	gateway, closeGateway, err := s.newGateway(pipe)
 	if err != nil {
 		return err
 	}
 	s.http.Handler = gateway
-	toGRPC, toHTTP := newHandoff(l.Addr()), newHandoff(l.Addr())
-	// A server fails only with its listener, and these end only by Stop.
-	go s.grpc.Serve(toGRPC)
-	go s.http.Serve(toHTTP)
-	go func() {
-		defer closeGateway()
-		_ = s.grpc.Serve(pipe)
-	}()
-
+	toHTTP := newHandoff(l.Addr())
+	go s.http.Serve(toHTTP) // fails only with its listener, which ends only by Stop
+	go s.servePipe(pipe, closeGateway)
 	go s.patrol()
 
 	for {
 		conn, err := l.Accept()
 		switch {
 		case err == nil:
-			go s.route(conn.(*net.TCPConn), toGRPC, toHTTP)
+			go s.route(conn.(*net.TCPConn), toHTTP)
 		case s.running.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -70,6 +62,17 @@ func (s *Server) Serve(l net.Listener) error {
 	}
 }
 
+// servePipe serves the gateway's calls until Stop, and then closes its end.
+func (s *Server) servePipe(pipe net.Listener, closeGateway func() error) {
+	var serving sync.WaitGroup
+	for conn, err := pipe.Accept(); err == nil; conn, err = pipe.Accept() {
+		socket := &rpc.Socket{Conn: conn}
+		serving.Go(func() { s.grpc.ServeConn(s.running, socket, socket) })
+	}
+	serving.Wait()
+	_ = closeGateway()
+}
+
 func (s *Server) patrol() {
 	for checked := auth.Initial(); ; {
 		select {
@@ -77,7 +80,6 @@ func (s *Server) patrol() {
 		case <-s.running.Done():
 			return
 		}
-		s.connections.sweep()
 		if state := s.history.Current(); state != nil && state.Policy() != checked {
 			checked = state.Policy()
 			s.checkAllWatches()
@@ -85,8 +87,8 @@ func (s *Server) patrol() {
 	}
 }
 
-func (s *Server) route(socket *net.TCPConn, toGRPC, toHTTP *handoff) {
-	defer context.AfterFunc(s.running, func() { socket.Close() })()
+// route gives a connection whole to gRPC or to the gateway.
+func (s *Server) route(socket *net.TCPConn, toHTTP *handoff) {
 	c, err := s.connections.add(socket)
 	if err != nil {
 		s.complain(socket, err)
@@ -94,35 +96,37 @@ func (s *Server) route(socket *net.TCPConn, toGRPC, toHTTP *handoff) {
 	if c == nil {
 		return
 	}
-	switch http2, err := s.greet(c); {
+	greeted := context.AfterFunc(s.running, func() { socket.Close() })
+	stream, http2, err := s.greet(c, socket)
+	switch greeted(); {
 	case err != nil:
-		socket.Close()
+		c.Close()
 	case http2:
-		toGRPC.give(socket)
-	case c.tls != nil:
-		toHTTP.give(c.tls)
+		s.grpc.ServeConn(noteConnection(s.running, c), &c.Socket, stream)
+		c.Close()
 	default:
-		toHTTP.give(socket)
+		toHTTP.give(stream)
 	}
 }
 
 // greet makes the TLS handshake, if one is due, and learns what the client speaks.
-func (s *Server) greet(c *connection) (http2 bool, err error) {
+func (s *Server) greet(c *connection, socket *net.TCPConn) (stream net.Conn, http2 bool, err error) {
 	if s.options.TLS == nil {
-		return speaksHTTP2(c.socket)
+		http2, err = speaksHTTP2(socket)
+		return c, http2, err
 	}
 	ctx, cancel := context.WithTimeout(s.running, greetingTimeout)
 	defer cancel()
-	c.tls = tls.Server(c.socket, s.options.TLS)
-	if err = c.tls.HandshakeContext(ctx); err != nil && !errors.Is(err, io.EOF) { // EOF: a probe of the port
+	secure := tls.Server(c, s.options.TLS)
+	if err = secure.HandshakeContext(ctx); err != nil && !errors.Is(err, io.EOF) { // EOF: a probe of the port
 		s.options.ObserveDenial(auth.DeniedHandshake)
-		s.complain(c.socket, err)
+		s.complain(c, err)
 	}
-	state := c.tls.ConnectionState()
+	state := secure.ConnectionState()
 	if s.options.ClientCertAuth && len(state.VerifiedChains) > 0 {
 		c.user = state.VerifiedChains[0][0].Subject.CommonName
 	}
-	return state.NegotiatedProtocol == "h2", err
+	return secure, state.NegotiatedProtocol == "h2", err
 }
 
 func (s *Server) complain(conn net.Conn, err error) {

@@ -142,7 +142,7 @@ func (q queue) follow(ctx context.Context, r watch.Request, f func(*mvccpb.Event
 	defer context.AfterFunc(q.running, func() { cancel(rpctypes.ErrGRPCStopped) })()
 	stream := q.hub.NewStream()
 	defer stream.Close()
-	stream.Account = q.account(ctx)
+	stream.Account = accountOf(ctx)
 	if err := stream.Watch(ctx, r); err != nil {
 		return err
 	}

@@ -9,16 +9,15 @@ import (
 // A scale charges a response to its client while it is being built, so that one
 // which is too large is refused before it takes the memory.
 type scale struct {
-	server *Server
-	ctx    context.Context
+	ctx context.Context
 	// Up to free bytes are never refused, and cost no atomic operation.
 	free, weight, charged int64
 	account               *quota.Account
 }
 
-// scale returns a scale for a call's response. The caller must clear it.
-func (s *Server) scale(ctx context.Context) *scale {
-	return &scale{server: s, ctx: ctx, free: largeResponseBytes}
+// newScale returns a scale for a call's response. The caller must clear it.
+func newScale(ctx context.Context) *scale {
+	return &scale{ctx: ctx, free: largeResponseBytes}
 }
 
 // Weigh implements store.Scale.
@@ -27,7 +26,7 @@ func (sc *scale) Weigh(bytes int64) error {
 		return nil
 	}
 	if sc.account == nil {
-		sc.account = sc.server.account(sc.ctx)
+		sc.account = accountOf(sc.ctx)
 	}
 	if err := sc.account.Reserve(quota.Bytes, sc.weight-sc.charged); err != nil {
 		return oversize{err}

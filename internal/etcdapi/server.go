@@ -8,7 +8,6 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
-	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -21,15 +20,15 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
@@ -47,12 +46,6 @@ const (
 const (
 	// A message up to this much over the limit gets etcd's error, not gRPC's.
 	messageOverheadBytes = 512 << 10
-	// Fixed windows hold a whole request, and spare each burst of calls the ping
-	// with which gRPC would measure the link.
-	streamWindowBytes     = 2 << 20
-	connectionWindowBytes = 16 << 20
-	// pingIntervalMin is how often etcd lets a client ping.
-	pingIntervalMin = 5 * time.Second
 )
 
 // Options configures a Server. A zero field means its default.
@@ -81,7 +74,7 @@ type Server struct {
 	hub     *watch.Hub
 	options Options
 
-	grpc    *grpc.Server
+	grpc    *rpc.Server
 	http    *http.Server
 	health  *health.Server
 	renewer renewer
@@ -112,23 +105,14 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	}
 	s := &Server{backend: backend, history: h, hub: hub, options: o, health: health.NewServer()}
 	s.running, s.stop = context.WithCancel(context.Background())
-	s.connections = connections{TransportCredentials: insecure.NewCredentials(), ledger: quota.NewLedger(o.Limits)}
+	s.connections = connections{ledger: quota.NewLedger(o.Limits)}
 	s.complaints.Interval = complaintInterval
-	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: headerBytesMax, ConnContext: s.noteConnection}
-	s.grpc = grpc.NewServer(
-		grpc.Creds(&s.connections),
-		grpc.MaxHeaderListSize(headerBytesMax),
-		grpc.ForceServerCodecV2(newSplicingCodec()),
-		grpc.UnaryInterceptor(s.interceptUnary),
-		grpc.StreamInterceptor(s.interceptStream),
-		grpc.MaxRecvMsgSize(o.MaxRequestBytes+messageOverheadBytes),
-		grpc.MaxSendMsgSize(math.MaxInt32),
-		grpc.StaticStreamWindowSize(streamWindowBytes),
-		grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingIntervalMin, PermitWithoutStream: true}),
-		grpc.ConnectionTimeout(greetingTimeout),
-		grpc.WaitForHandlers(true),
-	)
+	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: headerBytesMax, ConnContext: noteConnection}
+	s.grpc = rpc.NewServer(rpc.Options{
+		Account: s.connections.accountFor, OverLimit: limitError,
+		Unary: s.interceptUnary, Stream: s.interceptStream,
+		MessageBytesMax: o.MaxRequestBytes + messageOverheadBytes, HeaderBytesMax: headerBytesMax,
+	})
 	pb.RegisterKVServer(s.grpc, kvService{Server: s})
 	pb.RegisterWatchServer(s.grpc, watchService{Server: s})
 	pb.RegisterLeaseServer(s.grpc, leaseService{Server: s})
@@ -147,8 +131,7 @@ func (s *Server) Stop(ctx context.Context) {
 	s.health.Shutdown()
 	s.stop()
 	var servers sync.WaitGroup
-	servers.Go(s.grpc.GracefulStop)
-	defer context.AfterFunc(ctx, s.grpc.Stop)()
+	servers.Go(func() { s.grpc.Shutdown(ctx) })
 	if s.http.Shutdown(ctx) != nil {
 		s.http.Close()
 	}
@@ -160,8 +143,13 @@ func (s *Server) Stop(ctx context.Context) {
 func (s *Server) Usage() []quota.Usage { return s.connections.ledger.Usage() }
 
 func (s *Server) header(revision int64) *pb.ResponseHeader {
+	return s.fillHeader(new(pb.ResponseHeader), revision)
+}
+
+func (s *Server) fillHeader(h *pb.ResponseHeader, revision int64) *pb.ResponseHeader {
 	c := s.backend.Cluster()
-	return &pb.ResponseHeader{ClusterId: c.ID, MemberId: c.Self, Revision: revision, RaftTerm: uint64(c.Epoch)}
+	h.ClusterId, h.MemberId, h.Revision, h.RaftTerm = c.ID, c.Self, revision, uint64(c.Epoch)
+	return h
 }
 
 func (s *Server) currentHeader() *pb.ResponseHeader {
@@ -169,25 +157,23 @@ func (s *Server) currentHeader() *pb.ResponseHeader {
 }
 
 func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	account, err := s.openStream(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer account.Release(quota.Streams, 1)
 	if err := s.admit(ctx, info.FullMethod, s.leaderlessFor(ctx)); err != nil {
 		return nil, err
 	}
-	return meter(ctx, account, request, handler)
+	response, err := handler(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	release, err := charge(accountOf(ctx), response.(proto.Message), request)
+	if release != nil {
+		context.AfterFunc(ctx, release)
+	}
+	return response, err
 }
 
 // interceptStream ends a stream's context, and supplies its error, when the
 // server stops or a leader that the client requires is lost.
 func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	account, err := s.openStream(stream.Context())
-	if err != nil {
-		return err
-	}
-	defer account.Release(quota.Streams, 1)
 	leaderless := s.leaderlessFor(stream.Context())
 	if err := s.admit(stream.Context(), info.FullMethod, leaderless); err != nil {
 		return err
@@ -204,7 +190,7 @@ func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *gr
 			}
 		})
 	}
-	err = handler(service, streamIn{stream, ctx})
+	err := handler(service, streamIn{stream, ctx})
 	if ctx.Err() != nil && stream.Context().Err() == nil {
 		return context.Cause(ctx)
 	}

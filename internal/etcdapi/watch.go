@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
@@ -28,7 +29,8 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	defer cancel(nil)
 	stream := s.hub.NewStream()
 	defer stream.Close()
-	stream.Account = s.account(ctx)
+	out := &watchSender{Server: s.Server, ctx: ctx, Call: rpc.CallOf(ctx)}
+	stream.Account, stream.Shortcut = accountOf(ctx), out
 	g := &guard{ctx, cancel, stream}
 	s.guards.Store(g, nil)
 	defer s.guards.Delete(g)
@@ -38,15 +40,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 		}
 	}()
 
-	var message splicedResponse // is done with when SendMsg returns
-	err := stream.Send(ctx, func(r *watch.Response) error {
-		if r.Range != nil && s.history.Current().Policy().Enabled() {
-			if err := s.checkWatch(ctx, *r.Range); err != nil {
-				return err
-			}
-		}
-		return s.send(conn, r, &message)
-	})
+	err := stream.Send(ctx, out.send)
 	if errors.Is(err, context.Canceled) {
 		return rpctypes.ErrGRPCWatchCanceled
 	}
@@ -99,37 +93,86 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 	})
 }
 
-func (s watchService) send(conn pb.Watch_WatchServer, r *watch.Response, message *splicedResponse) error {
+// A watchSender puts a stream's responses on its call. A protobuf message is its
+// fields end to end, so the events follow the rest as they are.
+type watchSender struct {
+	*Server
+	*rpc.Call
+	ctx context.Context
+
+	// These are kept only so that a response makes no garbage.
+	head    pb.WatchResponse // all but the events
+	header  pb.ResponseHeader
+	encoded []byte
+	pieces  [][]byte
+}
+
+// piecesKeptMax bounds the memory that an idle stream keeps from a large response.
+const piecesKeptMax = 64
+
+// TrySend implements watch.Shortcut. It leaves all that is unusual to send.
+func (w *watchSender) TrySend(r *watch.Response) bool {
+	if w.begin(r) != nil || w.fitting(r, r.Events) < len(r.Events) {
+		return false
+	}
+	defer w.forget()
+	return w.TryWrite(w.splice(r.Events)...)
+}
+
+func (w *watchSender) send(r *watch.Response) error {
+	err := w.begin(r)
+	for events, more := r.Events, true; more && err == nil; {
+		n := w.fitting(r, events)
+		more = n < len(events)
+		w.head.Fragment = more
+		err, events = w.Write(w.splice(events[:n])...), events[n:]
+		w.forget()
+	}
+	return err
+}
+
+// begin fills in the head, or returns the error that ends the stream.
+func (w *watchSender) begin(r *watch.Response) error {
 	if r.Damage != nil {
 		// The whole stream ends, for no other answer is both true and heard: etcd's
 		// Go client hides why a single watch was canceled, unless it was compacted.
 		return status.Errorf(codes.DataLoss, "cairn: cannot read the history: %v", r.Damage)
 	}
-	message.head = pb.WatchResponse{
-		Header:          s.header(r.Revision),
-		WatchId:         r.ID,
-		Created:         r.Created,
-		Canceled:        r.Canceled,
-		CompactRevision: r.CompactRevision,
-		CancelReason:    r.Reason,
-	}
-	for events := r.Events; ; {
-		n := len(events)
-		if r.MayFragment && n > 1 {
-			message.head.Fragment = true
-			n = fitting(events, s.options.MaxRequestBytes+messageOverheadBytes-proto.Size(&message.head))
-		}
-		message.events, events = events[:n], events[n:]
-		message.head.Fragment = len(events) > 0
-		err := conn.SendMsg(message)
-		if message.events = nil; err != nil || len(events) == 0 {
+	if r.Range != nil && w.history.Current().Policy().Enabled() {
+		if err := w.checkWatch(w.ctx, *r.Range); err != nil {
 			return err
 		}
 	}
+	h := &w.head
+	h.Header, h.WatchId, h.Fragment = w.fillHeader(&w.header, r.Revision), r.ID, false
+	h.Created, h.Canceled, h.CompactRevision, h.CancelReason = r.Created, r.Canceled, r.CompactRevision, r.Reason
+	return nil
 }
 
-// fitting returns how many events take less than room, but at least one.
-func fitting(events []watch.Event, room int) int {
+func (w *watchSender) splice(events []watch.Event) [][]byte {
+	w.encoded, _ = proto.MarshalOptions{}.MarshalAppend(w.encoded[:0], &w.head) // its one string is ours
+	w.pieces = append(w.pieces, w.encoded)
+	for _, event := range events {
+		w.pieces = append(w.pieces, event.ReadOnlyData())
+	}
+	return w.pieces
+}
+
+func (w *watchSender) forget() {
+	clear(w.pieces)
+	if w.pieces = w.pieces[:0]; cap(w.pieces) > piecesKeptMax {
+		w.pieces = nil
+	}
+}
+
+// fitting returns how many of r's remaining events go in its next message.
+func (w *watchSender) fitting(r *watch.Response, events []watch.Event) int {
+	if !r.MayFragment || len(events) < 2 {
+		return len(events)
+	}
+	const fragmentFlagBytes = 2
+	w.head.Fragment = false
+	room := w.options.MaxRequestBytes + messageOverheadBytes - proto.Size(&w.head) - fragmentFlagBytes
 	for i, event := range events {
 		if room -= event.Len(); room <= 0 {
 			return max(1, i)

@@ -5,8 +5,8 @@
 // has no buffer of its own, and is always in one of three places:
 //
 //   - Live. The hub's goroutine matches each new revision against an interval
-//     tree, encodes each event once, and queues it on the watchers' streams. It
-//     never waits for a client, and shares no lock with replay that either holds
+//     tree, encodes each event once, and queues it on the watchers' streams. It or
+//     a courier then writes it to each socket that has room. It never waits for a client, and shares no lock with replay that either holds
 //     for longer than an append.
 //   - Parked. Its stream's outbox was full, so it waits there, at no cost, until
 //     the client reads again.
@@ -21,7 +21,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,10 +54,6 @@ const (
 	// joinChangesMax is how many missed changes the hub looks through itself for
 	// a watcher that joins. One that has missed more goes to replay.
 	joinChangesMax = 512
-	// promptMax is how many of a revision's watchers the hub wakes itself. The rest
-	// join the crowd, unless crowdMax streams are in it already.
-	promptMax = 32
-	crowdMax  = 1 << 16
 )
 
 // A task is work for the hub's goroutine. One field is set.
@@ -70,14 +65,15 @@ type task struct {
 
 // A Hub serves all the watches of one node.
 type Hub struct {
-	history *history.History
-	options Options
-	replay  *replayer
-	live    *group // belongs to Run's goroutine
-	tasks   chan task
-	crowd   chan *Stream  // have events, and wait to be woken
-	started chan struct{} // closed once history has a state
-	stopped chan struct{}
+	history       *history.History
+	options       Options
+	replay        *replayer
+	live          *group // belongs to Run's goroutine
+	tasks         chan task
+	due           []*Stream // have new events; belongs to Run's goroutine
+	prompt, crowd route
+	started       chan struct{} // closed once history has a state
+	stopped       chan struct{}
 
 	streams, watchers, current, queued atomic.Int64
 }
@@ -89,7 +85,9 @@ func NewHub(h *history.History, o Options) *Hub {
 	o.QueuedBytes = cmp.Or(o.QueuedBytes, 256<<20)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	hub := &Hub{
-		history: h, options: o, tasks: make(chan task, tasksMax), crowd: make(chan *Stream, crowdMax),
+		history: h, options: o, tasks: make(chan task, tasksMax),
+		prompt:  newRoute(func(s *Stream) *atomic.Bool { return &s.inPrompt }),
+		crowd:   newRoute(func(s *Stream) *atomic.Bool { return &s.inCrowd }),
 		started: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	hub.replay = newReplayer(hub)
@@ -114,7 +112,8 @@ func (h *Hub) Stats() Stats {
 func (h *Hub) Run(ctx context.Context) {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
-	defer close(h.crowd)
+	defer close(h.crowd.streams)
+	defer close(h.prompt.streams)
 	defer close(h.stopped)
 	for h.history.Current() == nil {
 		select {
@@ -126,7 +125,8 @@ func (h *Hub) Run(ctx context.Context) {
 	h.live = newGroup(h.history.Current().Revision() + 1)
 	close(h.started)
 	helpers.Go(func() { h.replay.run(ctx) })
-	helpers.Go(h.rouseCrowd)
+	h.prompt.staff(&helpers, promptCouriers)
+	h.crowd.staff(&helpers, crowdCouriers)
 
 	turn := make([]task, 0, turnTasksMax)
 	for {
@@ -176,32 +176,31 @@ func (h *Hub) catchUp() {
 		for i := range records {
 			h.deliver(records[i : i+1])
 		}
+		for _, s := range h.due {
+			s.due = false
+		}
+		h.due = carry(h.due)
 	}
 }
 
 func (h *Hub) deliver(record []entry.Record) {
 	offered := 0
 	h.live.deliver(record, 0, func(w *watcher, revision int64, events []Event) bool {
-		if offered++; offered <= promptMax || len(h.crowd) == cap(h.crowd) {
-			return w.stream.offer(w, revision, events, liveShare)
+		s := w.stream
+		if !s.queueEvents(w, revision, events, liveShare) {
+			return false
 		}
-		queued := w.stream.queueEvents(w, revision, events, liveShare)
-		if queued && !w.stream.inCrowd.Swap(true) {
-			h.crowd <- w.stream
+		switch offered++; {
+		case s.due:
+		case offered > promptMax:
+			h.crowd.join(s)
+		case len(h.due) == ownMax:
+			h.prompt.join(s)
+		default:
+			h.due, s.due = append(h.due, s), true
 		}
-		return queued
+		return true
 	})
-}
-
-// rouseCrowd wakes the streams of widely watched changes, one for each turn that
-// the scheduler gives it. Go polls the network only when nothing else can run, so
-// waking thousands at once would hold up replication until all had been served.
-func (h *Hub) rouseCrowd() {
-	for s := range h.crowd {
-		s.inCrowd.Store(false)
-		rouse(s.wake)
-		runtime.Gosched()
-	}
 }
 
 func (h *Hub) do(t task) {

@@ -66,54 +66,75 @@ func newOutbox() outbox { return outbox{first: 1, open: 1, wake: make(chan struc
 func (s *Stream) Send(ctx context.Context, send func(*Response) error) error {
 	// Waiting on one channel is cheaper than a select, and happens for each write.
 	defer context.AfterFunc(ctx, func() { rouse(s.wake) })()
-	var batch []Response
 	for {
 		<-s.wake
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
+		s.sending.Lock()
+		err := s.sendAll(ctx, send)
+		s.over = err != nil
+		s.sending.Unlock()
+		if s.Shortcut != nil {
+			s.Shortcut.Flush()
 		}
-		batch = s.take(batch)
-		for i := range batch {
-			if err := send(&batch[i]); err != nil {
-				return err
-			}
-			s.finish(&batch[i], i+1 < len(batch))
+		if err != nil {
+			return err
 		}
 	}
 }
 
-// take swaps the queue for a spent one. It also sends parked watchers on their
-// way again, if the client has read most of what it had.
-func (s *Stream) take(spent []Response) []Response {
-	s.mu.Lock()
-	batch := s.queue
-	s.queue = spent[:0]
-	s.first += uint64(len(batch))
-	s.open = s.first
-	if len(batch) > 0 {
-		s.sendingSince = time.Now()
+// sendAll sends what the shortcut had no room for, and then what is queued.
+func (s *Stream) sendAll(ctx context.Context, send func(*Response) error) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
+	s.resumeParked()
+	for taken := false; s.done < len(s.batch) || !taken; {
+		if s.done == len(s.batch) {
+			s.take()
+			taken = true
+		} else if err := send(&s.batch[s.done]); err != nil {
+			return err
+		} else {
+			s.finish()
+		}
+	}
+	return nil
+}
+
+// resumeParked sends parked watchers on their way again, if the client has read most of what it had.
+func (s *Stream) resumeParked() {
 	var resumed []*watcher
+	s.mu.Lock()
 	if !s.full(1) {
 		resumed, s.parked = s.parked, nil
 	}
 	s.mu.Unlock()
-
 	for _, w := range resumed {
 		s.hub.post(task{place: w})
 	}
-	return batch
 }
 
-// finish accounts for a response that has been sent, and frees it.
-func (s *Stream) finish(r *Response, more bool) {
+// take swaps the queue for the batch, which is spent.
+func (s *Stream) take() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.batch, s.queue, s.done = s.queue, s.batch[:0], 0
+	s.first += uint64(len(s.batch))
+	s.open = s.first
+	if len(s.batch) > 0 {
+		s.sendingSince = time.Now()
+	}
+}
+
+// finish accounts for the batch's next response, which has been sent, and frees it.
+func (s *Stream) finish() {
+	r := &s.batch[s.done]
 	free(r.Events)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.credit(r.bytes)
 	*r = Response{}
 	s.sendingSince = time.Time{}
-	if more {
+	if s.done++; s.done < len(s.batch) {
 		s.sendingSince = time.Now()
 	} else if len(s.parked) > 0 {
 		rouse(s.wake)

@@ -73,12 +73,20 @@ type watcher struct {
 type Stream struct {
 	// Account, if set before the first request, is charged for the watches.
 	Account *quota.Account
+	// Shortcut, if set before the first request, carries live events when it can.
+	Shortcut Shortcut
 
 	hub *Hub
-	// progressAsked belongs to the hub's goroutine.
-	progressAsked bool
-	awaitsTurn    atomic.Bool
-	inCrowd       atomic.Bool
+	// These two belong to the hub's goroutine.
+	progressAsked     bool
+	due               bool // it is among the hub's
+	awaitsTurn        atomic.Bool
+	inPrompt, inCrowd atomic.Bool
+
+	sending sync.Mutex // is held by whoever sends, and guards the next three
+	batch   []Response // that have left the queue
+	done    int        // how many of them are sent
+	over    bool       // Send has returned
 
 	mu       sync.Mutex // guards all below
 	watchers map[int64]*watcher
@@ -215,6 +223,10 @@ func (s *Stream) request(ctx context.Context, answer func(now *store.State)) err
 // Close ends the stream's watches and frees what waits to be sent. Send must not
 // be running.
 func (s *Stream) Close() {
+	s.sending.Lock()
+	s.over, s.batch, s.done = true, nil, 0
+	s.sending.Unlock()
+
 	s.mu.Lock()
 	watchers := s.watchers
 	for _, w := range watchers {
