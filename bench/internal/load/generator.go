@@ -48,6 +48,9 @@ type Config struct {
 	AttemptTimeout time.Duration
 	// Patience is how long to wait with nothing at all arriving before calling the rest lost.
 	Patience time.Duration
+	// StockClient uses gRPC's client for everything, with its own flow control, as
+	// etcd's Go client does. That costs the generator and the servers more.
+	StockClient bool
 }
 
 // A Generator's first call is Fill and its last two are Audit and Close. Between
@@ -91,8 +94,12 @@ func New(ctx context.Context, c Config) (*Generator, error) {
 		fanOut: make([]int32, len(c.Fleet.Machines())+1),
 	}
 	g.ctx, g.fail = context.WithCancelCause(ctx)
+	options := fixedWindows
+	if c.StockClient {
+		options = nil
+	}
 	for i := range connectionsPerEndpoint * len(c.Endpoints) {
-		conn, err := Dial(c.Endpoints[i%len(c.Endpoints)])
+		conn, err := Dial(c.Endpoints[i%len(c.Endpoints)], options...)
 		if err != nil {
 			g.Close()
 			return nil, err

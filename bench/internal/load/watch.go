@@ -11,6 +11,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/bench/internal/wire"
@@ -126,13 +128,34 @@ func (a *Audience) follow(l *link, endpoint string) error {
 		call.Requests = append(call.Requests, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 	}
 	var response wire.WatchResponse
-	err := call.Stream(a.ctx, endpoint, func(message []byte) {
+	stream := wire.Call.Stream
+	if a.g.StockClient {
+		stream = streamByStockClient
+	}
+	err := stream(call, a.ctx, endpoint, func(message []byte) {
 		if err := a.receive(l, message, &response); err != nil {
 			a.g.fail(fmt.Errorf("watching on %s: %w", endpoint, err))
 		}
 	})
 	if errors.Is(err, wire.ErrCallTooLarge) {
 		a.g.fail(err)
+	}
+	return err
+}
+
+func streamByStockClient(call wire.Call, ctx context.Context, endpoint string, sink wire.Sink) error {
+	conn, err := Dial(endpoint)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	ctx = metadata.NewOutgoingContext(ctx, metadata.New(call.Metadata))
+	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, call.Method, grpc.ForceCodecV2(wire.Codec))
+	for i := 0; i < len(call.Requests) && err == nil; i++ {
+		err = stream.SendMsg(call.Requests[i])
+	}
+	for err == nil {
+		err = stream.RecvMsg(sink)
 	}
 	return err
 }

@@ -17,7 +17,7 @@ type Encoded [][]byte
 // A Sink receives a message's bytes, which are valid only during the call.
 type Sink func(message []byte)
 
-// Codec is gRPC's protobuf codec, except that it also sends Encoded.
+// Codec is gRPC's protobuf codec, except that it also sends Encoded and receives into a Sink.
 var Codec encoding.CodecV2 = codec{encoding.GetCodecV2(proto.Name)}
 
 type codec struct{ encoding.CodecV2 }
@@ -32,6 +32,17 @@ func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 		out[i] = mem.SliceBuffer(piece)
 	}
 	return out, nil
+}
+
+func (c codec) Unmarshal(data mem.BufferSlice, v any) error {
+	sink, ok := v.(Sink)
+	if !ok {
+		return c.CodecV2.Unmarshal(data, v)
+	}
+	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer whole.Free()
+	sink(whole.ReadOnlyData())
+	return nil
 }
 
 // A WatchResponse holds the parts of etcd's message that the checker needs.
