@@ -91,7 +91,7 @@ func (c *Call) RecvMsg(m any) error {
 	}
 	defer message.giveBack()
 	if err := proto.Unmarshal(message.bytes, m.(proto.Message)); err != nil {
-		return status.Errorf(codes.Internal, "cannot decode the request: %v", err)
+		return status.Errorf(codes.Internal, "cannot unmarshal the request: %v", err)
 	}
 	return nil
 }
