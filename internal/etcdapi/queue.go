@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -156,12 +155,16 @@ func (q queue) follow(ctx context.Context, r watch.Request, f func(*mvccpb.Event
 		if err := q.checkWatch(ctx, q.keys); err != nil {
 			return err
 		}
-		var decoded pb.WatchResponse
-		err := proto.Unmarshal(mem.BufferSlice(r.Events).Materialize(), &decoded)
-		for i := 0; i < len(decoded.Events) && err == nil; i++ {
-			err = f(decoded.Events[i])
+		for _, event := range r.Events {
+			var decoded pb.WatchResponse
+			if err := proto.Unmarshal(event.Bytes(), &decoded); err != nil {
+				return err
+			}
+			if err := f(decoded.Events[0]); err != nil {
+				return err
+			}
 		}
-		return err
+		return nil
 	})
 	if errors.Is(err, errLookAgain) {
 		return nil

@@ -1,7 +1,11 @@
 package watch
 
 import (
-	"google.golang.org/grpc/mem"
+	"encoding/binary"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -9,28 +13,71 @@ import (
 
 // An Event is one change as it goes on the wire: an element of the events field
 // of etcd's WatchResponse, with its tag and length. Every watcher that gets the
-// change shares the same bytes, which must not be modified.
+// change shares the same bytes.
 //
 // An Event is a copy, so that one which waits for a slow client keeps alive only
 // what it is charged for, and not the block of history that it came from. Its
-// holders are counted, gRPC among them, so that its memory can be used again: a
-// storm would otherwise make gigabytes of garbage a second. A holder that never
-// calls Free only leaves it to the collector.
-type Event = mem.Buffer
+// holders are counted, so that its memory can be used again: a storm would
+// otherwise make gigabytes of garbage a second. A holder that never frees it only
+// leaves it to the collector.
+type Event = *event
 
-// pooledBytesMax is the size of the largest events whose memory is used again.
-const pooledBytesMax = 256 << 10
+type event struct {
+	bytes   []byte
+	holders atomic.Int32
+}
 
-// eventPool's sizes are a quarter apart, which is the most that an event wastes.
-var eventPool = func() mem.BufferPool {
-	var sizes []int
-	for size := pooledBytesMax; !mem.IsBelowBufferPoolingThreshold(size); size -= size / 5 {
-		sizes = append(sizes, size)
+// Bytes returns the encoding, which must not be modified.
+func (e *event) Bytes() []byte { return e.bytes }
+
+// Events of up to 1<<pooledShiftMax bytes are used again, in four sizes to each
+// power of two, so that less than a quarter is wasted.
+const pooledShiftMax = 18
+
+var eventPools [4 * pooledShiftMax]sync.Pool
+
+// poolFor returns the pool for events of n bytes, if any, and their capacity.
+func poolFor(n int) (*sync.Pool, int) {
+	if n > 1<<pooledShiftMax {
+		return nil, n
 	}
-	return mem.NewTieredBufferPool(sizes...)
-}()
+	shift := max(0, bits.Len(uint(n-1))-3)
+	steps := (n-1)>>shift + 1
+	return &eventPools[4*shift+steps], steps << shift
+}
 
-func free(events []Event) { mem.BufferSlice(events).Free() }
+// newEvent returns an empty event with room for n bytes, and one holder.
+func newEvent(n int) (e Event) {
+	pool, capacity := poolFor(n)
+	if pool != nil {
+		e, _ = pool.Get().(Event)
+	}
+	if e == nil {
+		e = &event{bytes: make([]byte, 0, capacity)}
+	}
+	e.holders.Store(1)
+	return e
+}
+
+func hold(events []Event) {
+	for _, e := range events {
+		e.holders.Add(1)
+	}
+}
+
+func free(events []Event) {
+	for _, e := range events {
+		switch left := e.holders.Add(-1); {
+		case left < 0:
+			panic("watch: an event is freed too often")
+		case left == 0:
+			if pool, _ := poolFor(cap(e.bytes)); pool != nil {
+				e.bytes = e.bytes[:0]
+				pool.Put(e)
+			}
+		}
+	}
+}
 
 // Field numbers of etcdserverpb.WatchResponse, mvccpb.Event and mvccpb.KeyValue.
 const (
@@ -57,21 +104,14 @@ func encodeEvent(kv, previous *entry.KeyValue) Event {
 	kvSize, previousSize := sizeKeyValue(kv), sizeKeyValue(previous)
 	size := sizeInt(deleted) + sizeBytes(kvSize) + sizeBytes(previousSize)
 
-	encode := func(b []byte) []byte {
-		b = appendInt(appendLength(b, responseEvents, size), eventType, deleted)
-		b = appendKeyValue(appendLength(b, eventKV, kvSize), kv)
-		if previous != nil {
-			b = appendKeyValue(appendLength(b, eventPrevKV, previousSize), previous)
-		}
-		return b
+	e := newEvent(sizeBytes(size))
+	b := appendInt(appendLength(e.bytes, responseEvents, size), eventType, deleted)
+	b = appendKeyValue(appendLength(b, eventKV, kvSize), kv)
+	if previous != nil {
+		b = appendKeyValue(appendLength(b, eventPrevKV, previousSize), previous)
 	}
-	total := sizeBytes(size)
-	if mem.IsBelowBufferPoolingThreshold(total) || total > pooledBytesMax {
-		return mem.SliceBuffer(encode(make([]byte, 0, total)))
-	}
-	buffer := eventPool.Get(total)
-	*buffer = encode((*buffer)[:0])
-	return mem.NewBuffer(buffer, eventPool)
+	e.bytes = b
+	return e
 }
 
 func sizeKeyValue(kv *entry.KeyValue) int {
@@ -105,7 +145,7 @@ func appendInt(b []byte, field protowire.Number, v int64) []byte {
 	if v == 0 {
 		return b
 	}
-	return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.VarintType), uint64(v))
+	return binary.AppendUvarint(append(b, byte(protowire.EncodeTag(field, protowire.VarintType))), uint64(v))
 }
 
 func sizeBytes(n int) int { return sizeInt(int64(n)) + n }
@@ -114,5 +154,5 @@ func appendLength(b []byte, field protowire.Number, n int) []byte {
 	if n == 0 {
 		return b
 	}
-	return protowire.AppendVarint(protowire.AppendTag(b, field, protowire.BytesType), uint64(n))
+	return binary.AppendUvarint(append(b, byte(protowire.EncodeTag(field, protowire.BytesType))), uint64(n))
 }

@@ -11,7 +11,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -79,7 +78,7 @@ func (c *client) read(ctx context.Context, r *Response) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	mem.BufferSlice(r.Events).Ref()
+	hold(r.Events)
 	c.got, c.lastAt = append(c.got, *r), time.Now()
 	return ctx.Err()
 }
@@ -122,8 +121,10 @@ func prefix(p string) entry.KeyRange {
 
 func decode(t testing.TB, events []Event) []*mvccpb.Event {
 	var r pb.WatchResponse
-	if err := proto.Unmarshal(mem.BufferSlice(events).Materialize(), &r); err != nil {
-		t.Fatal(err)
+	for _, e := range events {
+		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(e.Bytes(), &r); err != nil {
+			t.Fatal(err)
+		}
 	}
 	return r.Events
 }

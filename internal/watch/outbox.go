@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc/mem"
-
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
@@ -14,8 +12,8 @@ import (
 type Response struct {
 	ID       int64
 	Revision int64
-	// Events are all that the watch gets of one or more revisions. Whoever
-	// keeps one after its response is sent must call Ref.
+	// Events are all that the watch gets of one or more revisions. Their
+	// memory is used again once the response is sent.
 	Events []Event
 	// Range is the watch's, if there are events.
 	Range *entry.KeyRange
@@ -155,7 +153,7 @@ func (s *Stream) offer(w *watcher, revision int64, events []Event, share share) 
 func (s *Stream) queueEvents(w *watcher, revision int64, events []Event, share share) bool {
 	var size int64
 	for _, e := range events {
-		size += int64(e.Len()) + overheadBytes
+		size += int64(len(e.bytes)) + overheadBytes
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -171,7 +169,7 @@ func (s *Stream) queueEvents(w *watcher, revision int64, events []Event, share s
 	}
 	r := &s.queue[w.last-s.first]
 	r.Revision, r.Events = revision, append(r.Events, events...)
-	mem.BufferSlice(events).Ref()
+	hold(events)
 	s.charge(r, size)
 	w.quiet = false
 	return true
