@@ -3,8 +3,10 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -29,7 +31,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	defer cancel(nil)
 	stream := s.hub.NewStream()
 	defer stream.Close()
-	out := &watchSender{Server: s.Server, ctx: ctx, Call: rpc.CallOf(ctx)}
+	out := &watchSender{Server: s.Server, ctx: ctx, stream: stream, Call: rpc.CallOf(ctx)}
 	stream.Account, stream.Shortcut = accountOf(ctx), out
 	g := &guard{ctx, cancel, stream}
 	s.guards.Store(g, nil)
@@ -98,7 +100,8 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 type watchSender struct {
 	*Server
 	*rpc.Call
-	ctx context.Context
+	ctx    context.Context
+	stream *watch.Stream
 
 	// These are kept only so that a response makes no garbage.
 	head    pb.WatchResponse // all but the events
@@ -134,9 +137,11 @@ func (w *watchSender) send(r *watch.Response) error {
 // begin fills in the head, or returns the error that ends the stream.
 func (w *watchSender) begin(r *watch.Response) error {
 	if r.Damage != nil {
-		// The whole stream ends, for no other answer is both true and heard: etcd's
-		// Go client hides why a single watch was canceled, unless it was compacted.
-		return status.Errorf(codes.DataLoss, "cairn: cannot read the history: %v", r.Damage)
+		r.Reason = strings.ToValidUTF8(fmt.Sprint("cairn: cannot read the history: ", r.Damage), "?")
+		// etcd's Go client hides why a single watch was canceled, but tells why a stream ended.
+		if len(w.stream.Ranges()) == 0 {
+			return status.Error(codes.DataLoss, r.Reason)
+		}
 	}
 	if r.Range != nil && w.history.Current().Policy().Enabled() {
 		if err := w.checkWatch(w.ctx, *r.Range); err != nil {

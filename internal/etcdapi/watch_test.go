@@ -13,6 +13,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/archive"
@@ -20,6 +22,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -144,5 +147,37 @@ func TestTheStockClientIsToldWhichObjectItsWatchLacks(t *testing.T) {
 	r := <-f.Watch(ctx, "a", clientv3.WithRev(2))
 	if r.CompactRevision != 0 || r.Err() == nil || !strings.Contains(r.Err().Error(), archive.ChunkName(lost)) {
 		t.Errorf("compacted to %d, with the error %v", r.CompactRevision, r.Err())
+	}
+}
+
+func TestDamageEndsOneWatchOrElseTheStreamThatHasNoOther(t *testing.T) {
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+	for range 4 {
+		n.Put("a", "")
+		n.Flush()
+	}
+	lost := n.Chunks()[1]
+	n.Lose(lost)
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, archive.New(n.Bucket, archive.Options{}), n.History)}, etcdapi.Options{})
+	doomed := &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: lost.Last.Revision, WatchId: 9}
+
+	alone := f.watch(t.Context(), doomed)
+	must(alone.Recv())
+	if _, err := alone.Recv(); status.Code(err) != codes.DataLoss || !strings.Contains(err.Error(), archive.ChunkName(lost)) {
+		t.Errorf("a stream with no other watch ends with %v", err)
+	}
+
+	shared := f.watch(t.Context(), &pb.WatchCreateRequest{Key: []byte("b")})
+	must(shared.Recv())
+	if err := shared.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: doomed}}); err != nil {
+		t.Fatal(err)
+	}
+	must(shared.Recv())
+	if r := must(shared.Recv()); r.WatchId != 9 || !r.Canceled || !strings.Contains(r.CancelReason, archive.ChunkName(lost)) {
+		t.Errorf("the watch that needs the chunk gets %v", r)
+	}
+	revision := n.Put("b", "")
+	if r := must(shared.Recv()); len(r.Events) != 1 || r.Events[0].Kv.ModRevision != revision {
+		t.Errorf("the other gets %v", r)
 	}
 }

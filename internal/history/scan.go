@@ -37,6 +37,39 @@ const (
 // after that call.
 type Visitor func([]entry.Record) (inOrder func() bool)
 
+// A Gap is damage that a Scan or a Fetch has met. It visited all before the damage,
+// and history may be sound again after Through.
+type Gap struct {
+	Through int64
+	error
+}
+
+func (g *Gap) Unwrap() error { return g.error }
+
+// gapThrough returns err, as a *Gap if it is damage.
+func gapThrough(revision int64, err error) error {
+	if errors.As(err, new(*archive.DamageError)) {
+		return &Gap{revision, err}
+	}
+	return err
+}
+
+// Unchanged reports whether the index is sure that no revision from from through
+// through changed a key in r.
+func (h *History) Unchanged(r entry.KeyRange, from, through int64) bool {
+	x := &h.index
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	for k := range x.changed(r, from) {
+		for m := range k.all() {
+			if m.revision >= from && m.revision <= through {
+				return false
+			}
+		}
+	}
+	return x.from <= from && through <= x.through
+}
+
 // errStopped ends a read whose Visitor has had enough.
 var errStopped = errors.New("stopped")
 
@@ -65,7 +98,7 @@ func (h *History) Scan(ctx context.Context, from int64, visit Visitor) (through 
 	streamed := bytes > min(cachedScanBytesMax, h.archive.CacheBytes())
 	fetches := make([]fetch, len(chunks))
 	for i, c := range chunks {
-		fetches[i] = fetch{c.Bytes, streamed, func(ctx context.Context, buffer []byte) ([]archive.Packed, error) {
+		fetches[i] = fetch{min(c.Last.Revision, through), c.Bytes, streamed, func(ctx context.Context, buffer []byte) ([]archive.Packed, error) {
 			if streamed {
 				return h.archive.DownloadChunk(ctx, c, buffer)
 			}
@@ -108,7 +141,7 @@ func (h *History) fetchBlocks(ctx context.Context, revisions []int64, visit Visi
 	}
 	fetches := make([]fetch, len(blocks))
 	for i, b := range blocks {
-		fetches[i] = fetch{b.Bytes, false, func(ctx context.Context, _ []byte) ([]archive.Packed, error) {
+		fetches[i] = fetch{min(b.Last, through), b.Bytes, false, func(ctx context.Context, _ []byte) ([]archive.Packed, error) {
 			packed, err := h.archive.FetchBlock(ctx, b)
 			return []archive.Packed{packed}, err
 		}}
@@ -169,6 +202,7 @@ func (h *History) readHead(ctx context.Context) error {
 
 // A fetch is one request to the bucket.
 type fetch struct {
+	last     int64 // the last revision that is wanted of it
 	bytes    int64
 	buffered bool // do can use a buffer of that size
 	do       func(ctx context.Context, buffer []byte) ([]archive.Packed, error)
@@ -188,7 +222,7 @@ func (f fetch) run(ctx context.Context, buffer []byte) ([]block, error) {
 			blocks[i].buffer = buffer
 		}
 	}
-	return blocks, err
+	return blocks, gapThrough(f.last, err)
 }
 
 type decoded struct {
@@ -266,7 +300,7 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 			if len(records) > 0 {
 				d.visit = visit(records)
 			}
-			return d, err
+			return d, gapThrough(min(b.Last, through), err)
 		})
 		if err := drainTo(decodeAheadMax); err != nil {
 			return err

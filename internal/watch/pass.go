@@ -183,6 +183,22 @@ func (p *pass) endBefore(revision int64, last Response) {
 	}
 }
 
+// cross takes the pass over the damage that err reports, without the members that
+// may need any of it.
+func (p *pass) cross(err error, last Response) {
+	gap, ok := errors.AsType[*history.Gap](err)
+	if !ok || gap.Through < p.next {
+		p.endBefore(p.next+1, last)
+		return
+	}
+	for _, m := range p.members {
+		if cursor := p.cursor(m); cursor <= gap.Through && !p.hub.history.Unchanged(m.Range, cursor, gap.Through) {
+			m.stream.dismiss(p.release(m), last)
+		}
+	}
+	p.next = gap.Through + 1
+}
+
 var plans = sync.Pool{New: func() any { return new(plan) }}
 
 // readBucket goes on until history is in memory again, or the pass must regroup.
@@ -218,7 +234,7 @@ func (p *pass) readBucket(ctx context.Context) {
 	case errors.Is(err, store.Compacted) && p.next < h.Oldest():
 	case errors.As(err, &damage):
 		p.hub.options.Logger.Error("ending watches that need damaged history", "revision", p.next, "error", err)
-		p.endBefore(p.next+1, Response{Damage: damage})
+		p.cross(err, Response{Damage: damage})
 	default:
 		p.hub.options.Logger.Warn("replay is waiting for the bucket", "revision", p.next, "error", err)
 		sleep(ctx, patience)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -199,16 +200,24 @@ func TestALostChunkEndsOnlyTheWatchesThatNeedIt(t *testing.T) {
 			r.Put("a", "")
 			r.Flush()
 		}
+		r.Put("b", "")
+		r.Flush()
+		r.History.Select(r.t.Context(), nil, 0, 0) // brings the index up to date
 		lost := r.Chunks()[1]
 		r.Lose(lost)
 		before, after := r.connect(), r.connect()
+		for range selectiveMembersMax { // so that their pass reads every chunk
+			after.watch(Request{Range: prefix("b"), Start: 2})
+		}
 		before.watch(Request{Range: prefix("a"), Start: 2})
 		after.watch(Request{Range: prefix("a"), Start: 4})
 		settle()
 		if last := before.got[len(before.got)-1]; last.Damage == nil || !strings.Contains(last.Damage.Error(), archive.ChunkName(lost)) {
 			r.t.Errorf("the damage is %v", last.Damage)
 		}
-		before.expect("1 created at 41", "1 PUT a@2", "1 canceled")
-		after.verify()
+		before.expect("1 created at 42", "1 PUT a@2", "1 canceled")
+		if after.verify(); slices.ContainsFunc(after.got, func(r Response) bool { return r.Canceled }) {
+			r.t.Error("a watch was ended that needs nothing of the chunk")
+		}
 	})
 }

@@ -20,7 +20,7 @@ import (
 
 // A Node is a cluster of one, whose clock moves only by Pass.
 type Node struct {
-	Archive    *archive.Archive // of an empty bucket
+	Archive    *archive.Archive
 	History    *history.History
 	hub        *watch.Hub
 	leaderless chan struct{}
@@ -34,6 +34,11 @@ func NewNode(t testing.TB) *Node {
 	a := archive.New(memory.New(time.Now), archive.Options{})
 	h := history.New(a, history.Options{})
 	h.Reset(store.Empty())
+	return NewNodeOver(t, a, h)
+}
+
+// NewNodeOver is NewNode with a history that has a state already.
+func NewNodeOver(t testing.TB, a *archive.Archive, h *history.History) *Node {
 	n := &Node{Archive: a, History: h, hub: watch.NewHub(h, watch.Options{}), leaderless: make(chan struct{})}
 	var hub sync.WaitGroup
 	ctx := t.Context()
