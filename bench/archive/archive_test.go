@@ -117,13 +117,17 @@ func newWriter(b *testing.B) *writer {
 	return w
 }
 
-func (w *writer) put(key, value []byte) {
-	kv := entry.KeyValue{Key: key, Value: value, CreateRevision: w.state.Revision() + 1, Version: 1}
-	if old := w.state.Get(key); old != nil {
+func put(s *store.State, key, value []byte) (*store.State, entry.Record) {
+	kv := entry.KeyValue{Key: key, Value: value, CreateRevision: s.Revision() + 1, Version: 1}
+	if old := s.Get(key); old != nil {
 		kv.CreateRevision, kv.Version = old.CreateRevision, old.Version+1
 	}
+	return s.Apply(entry.Next(s.Position(), 1, entry.Stamp{}, entry.Body{Changes: []entry.KeyValue{kv}}))
+}
+
+func (w *writer) put(key, value []byte) {
 	var record entry.Record
-	w.state, record = w.state.Apply(entry.Next(w.state.Position(), 1, entry.Stamp{}, entry.Body{Changes: []entry.KeyValue{kv}}))
+	w.state, record = put(w.state, key, value)
 	if w.pending = append(w.pending, record); len(w.pending) == workload.PeakRate {
 		w.flush()
 	}

@@ -1,6 +1,7 @@
-// Package archive holds the benchmarks behind the bucket's formats. They run
-// package internal/archive alone, on the fleet's data at full size:
+// Package archive holds the benchmarks of the bucket's formats and of a node's heap.
+// They run with no cluster, on the fleet's data at full size:
 //
 //	go test ./bench/archive -run - -bench Codec
 //	go test ./bench/archive -run - -bench 'Restore|Hour' -benchtime 1x
+//	GOGC=30 GOMAXPROCS=1 go test ./bench/archive -run - -bench Collection -benchtime 20x
 package archive

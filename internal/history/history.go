@@ -74,7 +74,6 @@ func New(a *archive.Archive, o Options) *History {
 		archive:   a,
 		options:   o,
 		advanced:  make(chan struct{}, 1),
-		index:     newKeyIndex(),
 		indexing:  semaphore.NewWeighted(1),
 		decoders:  semaphore.NewWeighted(int64(min(max(1, runtime.GOMAXPROCS(0)/4), decodersMax))),
 		readAhead: semaphore.NewWeighted(sharedReadAheadBytes),

@@ -1,16 +1,11 @@
 package history
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"iter"
 	"slices"
 	"sync"
-
-	"github.com/tidwall/btree"
 
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -18,14 +13,14 @@ import (
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
-// trimKeysMax is how many keys one call of trim visits.
-const trimKeysMax = 16384
+// trimBlocksMax is how many blocks of keys one call of trim visits.
+const trimBlocksMax = 256
 
 // A keyIndex knows which revisions changed each key. Adding a change twice is
 // harmless, so a load that fails can be repeated.
 type keyIndex struct {
 	mu   sync.RWMutex // guards all below; the write path never takes it
-	keys *btree.BTreeG[keyChanges]
+	keys packedKeys
 	// It has every change from revision from through through, and perhaps others.
 	from, through int64
 	// damage, if not nil, is why from is later than history's start.
@@ -36,96 +31,12 @@ type keyIndex struct {
 	sweepKey   []byte // nil between sweeps
 }
 
-// keyChanges is held by value, and has one allocation, because the collector
-// visits every key's in each cycle.
-type keyChanges struct {
-	// data is the key, and then a uvarint for each change: its revision less the
-	// one before, times two, plus one if it created the key. The first counts from 0.
-	data     []byte
-	keyBytes int
-	last     int64
-}
-
-// changesOf returns a key with no changes. It shares the key's bytes until one is added.
-func changesOf(key []byte) keyChanges {
-	return keyChanges{data: slices.Clip(key), keyBytes: len(key)}
-}
-
-func (k *keyChanges) key() []byte { return k.data[:k.keyBytes:k.keyBytes] }
-
-// A mark is one change of a key.
-type mark struct {
-	revision int64
-	created  bool
-	end      int // of its encoding
-}
-
-func (k *keyChanges) all() iter.Seq[mark] {
-	return func(yield func(mark) bool) {
-		for m := (mark{end: k.keyBytes}); m.end < len(k.data); {
-			v, n := binary.Uvarint(k.data[m.end:])
-			m = mark{m.revision + int64(v>>1), v&1 == 1, m.end + n}
-			if !yield(m) {
-				return
-			}
-		}
-	}
-}
-
-// add keeps only the first change of a revision, which is the one to undo.
-func (k *keyChanges) add(revision int64, created bool) {
-	if revision > k.last {
-		v := uint64(revision-k.last) << 1
-		if created {
-			v |= 1
-		}
-		k.data, k.last = binary.AppendUvarint(k.data, v), revision
-	}
-}
-
-// since returns the changes from revision on.
-func (k *keyChanges) since(revision int64) keyChanges {
-	kept := changesOf(k.key())
-	for m := range k.all() {
-		if m.revision >= revision {
-			kept.add(m.revision, m.created)
-			kept.data, kept.last = append(kept.data, k.data[m.end:]...), k.last
-			break
-		}
-	}
-	return kept
-}
-
-func (k *keyChanges) first() (m mark) {
-	for m = range k.all() {
-		break
-	}
-	return m
-}
-
-func newKeyIndex() keyIndex {
-	less := func(a, b keyChanges) bool { return bytes.Compare(a.key(), b.key()) < 0 }
-	return keyIndex{keys: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})}
-}
-
-// update lets add add changes to a key. It needs the write lock.
-func (x *keyIndex) update(key []byte, add func(*keyChanges)) {
-	var path btree.PathHint
-	k, ok := x.keys.GetHint(changesOf(key), &path)
-	if !ok {
-		k = changesOf(key)
-	}
-	if add(&k); k.last != 0 {
-		x.keys.SetHint(k, &path)
-	}
-}
-
 func (x *keyIndex) addRecords(records []entry.Record) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, record := range records {
 		for i := range record.Changes {
-			x.update(record.Changes[i].Key, func(k *keyChanges) { k.add(record.Revision, record.Previous[i] == nil) })
+			x.keys.add(record.Changes[i].Key, mark{record.Revision, record.Previous[i] == nil})
 		}
 		x.through = record.Revision
 	}
@@ -134,29 +45,21 @@ func (x *keyIndex) addRecords(records []entry.Record) {
 func (x *keyIndex) addChanges(key []byte, changes []archive.Change) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.update(key, func(k *keyChanges) {
-		for _, c := range changes {
-			k.add(c.Revision, c.Kind == archive.Created)
-		}
-	})
+	x.keys.add(key, appendMarks(make([]mark, 0, 16), changes)...)
 }
 
 // insertChanges is addChanges for changes that may be older than those it has.
 func (x *keyIndex) insertChanges(key []byte, changes []archive.Change) {
-	var marks []mark
-	for _, c := range changes {
-		marks = append(marks, mark{revision: c.Revision, created: c.Kind == archive.Created})
-	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.update(key, func(k *keyChanges) {
-		marks = slices.AppendSeq(marks, k.all())
-		slices.SortStableFunc(marks, func(a, b mark) int { return cmp.Compare(a.revision, b.revision) })
-		*k = changesOf(k.key())
-		for _, m := range marks {
-			k.add(m.revision, m.created)
-		}
-	})
+	x.keys.merge(key, appendMarks(nil, changes)...)
+}
+
+func appendMarks(marks []mark, changes []archive.Change) []mark {
+	for _, c := range changes {
+		marks = append(marks, mark{c.Revision, c.Kind == archive.Created})
+	}
+	return marks
 }
 
 // cover records that the index is complete through one revision, and need not be
@@ -182,35 +85,18 @@ func (x *keyIndex) trim(oldest int64) {
 	if x.sweepKey == nil {
 		x.sweepBelow = x.from
 	}
-	var trimmed []keyChanges
-	start, visited := changesOf(x.sweepKey), 0
-	x.sweepKey = nil
-	x.keys.Ascend(start, func(k keyChanges) bool {
-		if visited++; visited > trimKeysMax {
-			x.sweepKey = k.key()
-			return false
-		}
-		if k.first().revision < x.sweepBelow {
-			trimmed = append(trimmed, k.since(x.sweepBelow))
-		}
-		return true
-	})
-	for _, k := range trimmed {
-		if k.last == 0 {
-			x.keys.Delete(k)
-		} else {
-			x.keys.Set(k)
-		}
-	}
+	x.sweepKey = x.keys.trim(x.sweepBelow, x.sweepKey, trimBlocksMax)
 }
 
-// changed yields the keys in r that changed at revision from or later. It needs
-// the read lock.
+// changed yields the keys in r that changed at revision from or later. They are
+// good only while the caller holds the read lock.
 func (x *keyIndex) changed(r entry.KeyRange, from int64) iter.Seq[keyChanges] {
 	return func(yield func(keyChanges) bool) {
-		x.keys.Ascend(changesOf(r.Start), func(k keyChanges) bool {
-			return r.Contains(k.key()) && (k.last < from || yield(k))
-		})
+		for k := range x.keys.from(r.Start) {
+			if !r.Contains(k.key) || k.last >= from && !yield(k) {
+				return
+			}
+		}
 	}
 }
 

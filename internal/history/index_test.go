@@ -1,24 +1,79 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"runtime"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/archive"
 )
 
 func TestCompactionEmptiesTheIndexAFewKeysAtATime(t *testing.T) {
-	const keys = 2*trimKeysMax + 1
-	x := newKeyIndex()
+	const keys = 100_000
+	var x keyIndex
 	for i := range int64(keys) {
 		x.addChanges(fmt.Append(nil, i), []archive.Change{{Revision: 2 + i}})
 	}
 	x.addChanges([]byte("0"), []archive.Change{{Revision: 2 + keys}})
-	for _, want := range []int{keys - trimKeysMax + 1, 2, 1, 1} {
-		if x.trim(2 + keys); x.keys.Len() != want {
-			t.Fatalf("%d keys are left, want %d", x.keys.Len(), want)
+	for left := len(x.keys.blocks); left > 1; left = len(x.keys.blocks) {
+		if x.trim(2 + keys); len(x.keys.blocks) == left || len(x.keys.blocks) < left-trimBlocksMax {
+			t.Fatalf("one trim left %d blocks of %d", len(x.keys.blocks), left)
+		}
+	}
+	if left := slices.Collect(x.keys.from(nil)); len(left) != 1 || left[0].after(0).revision != 2+keys {
+		t.Fatalf("left with %v", left)
+	}
+}
+
+func TestPackedKeysHoldWhatAMapWould(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var p packedKeys
+	want := map[string][]mark{}
+	for revision := int64(2); revision < 60_000; revision++ {
+		// Some keys outgrow a block by their changes, and some by their names.
+		n := random.IntN(1 + random.IntN(1+random.IntN(3000))*random.IntN(2))
+		key := fmt.Sprint(n * 7919 % 3001)
+		if n%200 == 199 {
+			key += strings.Repeat("x", keyBlockBytesMax)
+		}
+		m := mark{revision << 6, random.IntN(2) == 0}
+		switch {
+		case revision%100 == 0:
+			m.revision = random.Int64N(revision)<<6 | 1
+			if !slices.ContainsFunc(want[key], func(o mark) bool { return o.revision == m.revision }) {
+				p.merge([]byte(key), m)
+				want[key] = append(want[key], m)
+				slices.SortFunc(want[key], func(a, b mark) int { return cmp.Compare(a.revision, b.revision) })
+			}
+		default:
+			p.add([]byte(key), m, mark{m.revision, !m.created})
+			want[key] = append(want[key], m)
+		}
+		if revision%5000 != 0 {
+			continue
+		}
+		oldest := random.Int64N(revision << 6)
+		for next := p.trim(oldest, nil, 3); next != nil; next = p.trim(oldest, next, 3) {
+		}
+		for key, marks := range want {
+			if want[key] = slices.DeleteFunc(marks, func(m mark) bool { return m.revision < oldest }); len(want[key]) == 0 {
+				delete(want, key)
+			}
+		}
+		keys := slices.DeleteFunc(slices.Sorted(maps.Keys(want)), func(k string) bool { return k < key })
+		for k := range p.from([]byte(key)) {
+			if got := slices.Collect(k.all()); len(keys) == 0 || string(k.key) != keys[0] || !slices.Equal(got, want[keys[0]]) || k.last != got[len(got)-1].revision {
+				t.Fatalf("at %d, key %.10s has %v", revision, k.key, got)
+			}
+			keys = keys[1:]
+		}
+		if len(keys) > 0 {
+			t.Fatalf("at %d, %d keys are missing", revision, len(keys))
 		}
 	}
 }
@@ -32,7 +87,7 @@ func BenchmarkIndexOfAnHour(b *testing.B) {
 		runtime.ReadMemStats(&m)
 		return float64(m.HeapAlloc)
 	}
-	x, empty := newKeyIndex(), heap()
+	x, empty := new(keyIndex), heap()
 	add := func(key int, revision int64) {
 		x.addChanges(fmt.Appendf(nil, "/machines/%05d/tasks/%08d", key%12_000, key), []archive.Change{{Revision: revision}})
 	}
@@ -45,5 +100,5 @@ func BenchmarkIndexOfAnHour(b *testing.B) {
 	}
 	b.ReportMetric((heap()-ofKeys)/revisions, "B/revision")
 	b.ReportMetric((ofKeys-empty)/keys, "B/key")
-	runtime.KeepAlive(x.keys)
+	runtime.KeepAlive(x)
 }

@@ -214,20 +214,15 @@ func (v pastView) subtract(r entry.KeyRange) (*difference, error) {
 	d := &difference{KeyRange: entry.KeyRange{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}}
 	var surplus int32
 	for k := range x.changed(r, v.revision+1) {
-		var first mark
-		for first = range k.all() {
-			if first.revision > v.revision {
-				break
-			}
-		}
+		first := k.after(v.revision)
 		if first.revision > v.base.Revision() {
 			continue
 		}
-		c := changedKey{key: k.key(), at: first.revision, existed: !first.created, before: surplus}
+		c := changedKey{key: bytes.Clone(k.key), at: first.revision, existed: !first.created, before: surplus}
 		if c.existed {
 			surplus++
 		}
-		if v.base.Get(k.key()) != nil {
+		if v.base.Get(k.key) != nil {
 			surplus--
 		}
 		c.through = surplus
