@@ -62,6 +62,8 @@ const (
 	// tablesBytesMax bounds the decoded indexes and footers kept in memory. Two
 	// hours at 20 MB/s need about a third of it.
 	tablesBytesMax = 64 << 20
+	// chunkPackers is how many chunks can be on their way up without making garbage.
+	chunkPackers = 4
 )
 
 // An Archive is one cluster's bucket. It is safe for concurrent use.
@@ -71,6 +73,7 @@ type Archive struct {
 	cache  *diskCache
 	tables *lru[string, *table] // by object name
 
+	packers   sparePackers // of chunks
 	downloads downloads
 	damage    damageReports
 }
@@ -92,6 +95,8 @@ func New(b bucket.Bucket, o Options) *Archive {
 		opts:   o,
 		cache:  newDiskCache(o.CacheDir, o.CacheBytes),
 		tables: newLRU[string, *table](tablesBytesMax),
+
+		packers: make(sparePackers, chunkPackers),
 	}
 }
 
@@ -221,11 +226,13 @@ func (a *Archive) ReadNode(ctx context.Context, name string) (head.Node, error) 
 // PutChunk makes one attempt to upload the records that follow after, of which
 // there must be some. Repeating it writes the same bytes to the same name.
 func (a *Archive) PutChunk(ctx context.Context, epoch entry.Epoch, after entry.Position, records []entry.Record) (head.Chunk, error) {
-	data, footer := encodeChunk(epoch, after, records, a.opts.BlockBytes)
+	p := a.packers.take()
+	footer := p.packChunk(epoch, after, records, a.opts.BlockBytes)
 	c := footer.chunks[0].Chunk
-	if err := a.put(ctx, ChunkName(c), data); err != nil {
+	if err := a.put(ctx, p.name, p.object); err != nil {
 		return head.Chunk{}, err
 	}
+	a.packers.keep(p)
 	// The keeper will soon fold this footer into an index.
 	a.tables.add(ChunkName(c), footer, footer.size())
 	return c, nil

@@ -26,8 +26,8 @@ import (
 
 const trailerBytes = 8
 
-// encodeChunk returns a chunk's object and its footer, decoded.
-func encodeChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, blockBytes int) ([]byte, *table) {
+// packChunk builds a chunk's object, and returns its footer, decoded.
+func (p *packer) packChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, blockBytes int) *table {
 	last := records[len(records)-1]
 	l := layout{Chunk: head.Chunk{Epoch: epoch, After: after, Last: last.Position, Wall: last.Wall}}
 	for _, r := range records {
@@ -38,23 +38,22 @@ func encodeChunk(epoch entry.Epoch, after entry.Position, records []entry.Record
 		l.Weight += int64(len(r.Bytes()))
 	}
 
-	name := ChunkName(l.Chunk)
-	object := make([]byte, 0, l.Weight/2)
-	var raw []byte
+	p.begin(ChunkName(l.Chunk), l.Weight)
 	for i, r := range records {
-		raw = appendRecord(raw, r)
-		if len(raw) >= blockBytes || i == len(records)-1 {
-			object, raw = appendSection(object, name, raw), raw[:0]
-			l.blocks = append(l.blocks, blockEnd{revision: r.Revision, offset: int64(len(object))})
+		p.block = appendRecord(p.block, r)
+		if len(p.block) >= blockBytes || i == len(records)-1 {
+			p.endBlock()
+			l.blocks = append(l.blocks, blockEnd{revision: r.Revision, offset: int64(len(p.object))})
 		}
 	}
 
-	l.Footer = int64(len(object))
+	l.Footer = int64(len(p.object))
 	keys := keysOf(records)
-	raw = append(l.append(entry.AppendPosition(raw, l.After)), keys...)
-	object = binary.LittleEndian.AppendUint64(appendSection(object, name, raw), uint64(l.Footer))
-	l.Bytes = int64(len(object))
-	return object, &table{chunks: []layout{l}, keys: keys}
+	p.block = append(l.append(entry.AppendPosition(p.block, l.After)), keys...)
+	p.endBlock()
+	p.object = binary.LittleEndian.AppendUint64(p.object, uint64(l.Footer))
+	l.Bytes = int64(len(p.object))
+	return &table{chunks: []layout{l}, keys: keys}
 }
 
 // decodeFooter decodes the footer of a chunk whose object has that many bytes.

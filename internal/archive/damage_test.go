@@ -133,7 +133,9 @@ func TestVerifyCatchesObjectsThatDisagreeWithHistory(t *testing.T) {
 			name := partName(s, 0)
 			keys := must(decodePart(must(splitSections(name, 0, l.contents(name)))))
 			keys[0].ModRevision--
-			l.replace(name, part{name: name, keys: keys}.encode(100))
+			var p packer
+			p.packPart(part{name: name, keys: keys}, 100)
+			l.replace(name, p.object)
 			return SnapshotName(s)
 		},
 		"index": func(l *leader) string {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -241,4 +242,29 @@ func TestKeeperDeletesNothingByAHeadThatLacksItsAmendment(t *testing.T) {
 		holder.shown = l.Head()
 	}
 	l.wantSound()
+}
+
+// A fickle bucket fails every third put of data, and holds on to its bytes.
+type fickle struct {
+	bucket.Bucket
+	puts       int
+	held, were [][]byte
+}
+
+func (f *fickle) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
+	if f.puts++; f.puts%3 > 0 {
+		return f.Bucket.Put(ctx, name, data, cond)
+	}
+	f.held, f.were = append(f.held, data), append(f.were, slices.Clone(data))
+	return "", errFlaky
+}
+
+func TestTheBytesOfAFailedPutAreNeverUsedAgain(t *testing.T) {
+	l := newLeader(t, Options{BlockBytes: 100, PartBytes: 100, Parallelism: 1}, Policy{SnapshotChunks: 4})
+	f := &fickle{Bucket: l.bucket}
+	l.archive.bucket = f
+	l.run(30, 10)
+	if len(l.head.Snapshots) == 0 || !reflect.DeepEqual(f.held, f.were) {
+		t.Fatalf("with %d snapshots, a put that landed late could have stored other bytes", len(l.head.Snapshots))
+	}
 }

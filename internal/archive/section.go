@@ -40,6 +40,48 @@ func appendSection(object []byte, name string, raw []byte) []byte {
 	return binary.LittleEndian.AppendUint64(object, sectionChecksum(name, int64(start), object[start:]))
 }
 
+// A packer builds an object from blocks, in memory that the next can use again.
+type packer struct {
+	name   string
+	object []byte
+	block  []byte // the next section, before compression
+}
+
+// begin starts an object whose blocks will come to about so many bytes.
+func (p *packer) begin(name string, bytes int64) {
+	p.name, p.object, p.block = name, slices.Grow(p.object[:0], int(bytes/2)), p.block[:0]
+}
+
+func (p *packer) endBlock() {
+	p.object, p.block = appendSection(p.object, p.name, p.block), p.block[:0]
+}
+
+// sparePackers keeps a leader's uploads from becoming its garbage.
+type sparePackers chan *packer
+
+// spareBytesMax is the largest packer that is kept.
+const spareBytesMax = defaultPartBytes * 3 / 2
+
+func (s sparePackers) take() *packer {
+	select {
+	case p := <-s:
+		return p
+	default:
+		return new(packer)
+	}
+}
+
+// keep takes back p, if no put of its object has failed. One that has may still
+// be reading it, and may yet land.
+func (s sparePackers) keep(p *packer) {
+	if cap(p.object)+cap(p.block) <= spareBytesMax {
+		select {
+		case s <- p:
+		default:
+		}
+	}
+}
+
 func sectionChecksum(name string, offset int64, data []byte) uint64 {
 	h := xxhash.New()
 	_, _ = h.Write(binary.LittleEndian.AppendUint64([]byte(name), uint64(offset)))

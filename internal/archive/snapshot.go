@@ -27,6 +27,7 @@ const partsInFlight = 4
 type snapshotWriter struct {
 	archive *Archive
 	state   *store.State
+	packers sparePackers
 	// Parts counts those written so far.
 	head.Snapshot
 	next    []byte // the first key that no part holds yet
@@ -34,7 +35,7 @@ type snapshotWriter struct {
 }
 
 func (a *Archive) newSnapshotWriter(state *store.State, epoch entry.Epoch, serial uint64) *snapshotWriter {
-	return &snapshotWriter{archive: a, state: state, Snapshot: head.Snapshot{
+	return &snapshotWriter{archive: a, state: state, packers: make(sparePackers, partsInFlight), Snapshot: head.Snapshot{
 		Epoch: epoch, Serial: serial, At: state.Position(), Wall: state.Stamp().Wall, Weight: state.Bytes(),
 	}}
 }
@@ -48,10 +49,15 @@ func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err
 		// Parts upload together but compress in turn, which keeps this to one core.
 		var compressing sync.Mutex
 		_, err := collect(ctx, a, parts, func(ctx context.Context, p part) (struct{}, error) {
+			packer, attempts := w.packers.take(), 0
 			compressing.Lock()
-			data := p.encode(a.opts.BlockBytes)
+			packer.packPart(p, a.opts.BlockBytes)
 			compressing.Unlock()
-			return struct{}{}, a.putWithRetries(ctx, p.name, data)
+			err := a.retry(ctx, func() error { attempts++; return a.put(ctx, p.name, packer.object) })
+			if err == nil && attempts == 1 {
+				w.packers.keep(packer)
+			}
+			return struct{}{}, err
 		})
 		if err == nil && next == nil {
 			name := metaName(w.Snapshot)
@@ -90,16 +96,15 @@ func (w *snapshotWriter) cut() (parts []part, weight int64, next []byte) {
 	return parts, weight, next
 }
 
-func (p part) encode(blockBytes int) []byte {
-	object := make([]byte, 0, p.weight/2)
-	var raw []byte
-	for i, kv := range p.keys {
-		raw = appendVersion(codec.AppendBytes(raw, kv.Key), kv)
-		if len(raw) >= blockBytes || i == len(p.keys)-1 {
-			object, raw = appendSection(object, p.name, raw), raw[:0]
+func (p *packer) packPart(of part, blockBytes int) {
+	p.begin(of.name, int64(of.weight))
+	for i, kv := range of.keys {
+		p.block = appendVersion(codec.AppendBytes(p.block, kv.Key), kv)
+		if len(p.block) >= blockBytes || i == len(of.keys)-1 {
+			p.endBlock()
 		}
 	}
-	return appendSection(object, p.name, nil)
+	p.endBlock()
 }
 
 func decodePart(sections []section) (keys []*entry.KeyValue, err error) {

@@ -26,7 +26,8 @@ type Bucket interface {
 	// GetRange returns length bytes from offset, or fewer (even none) if the
 	// object ends first. The length must be positive.
 	GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error)
-	// Put stores an object if cond holds, and returns its ETag.
+	// Put stores an object if cond holds, and returns its ETag. After a failure
+	// it may go on reading data.
 	Put(ctx context.Context, name string, data []byte, cond Condition) (etag string, err error)
 	// List returns every object whose name has the prefix, sorted by name.
 	List(ctx context.Context, prefix string) ([]Object, error)
