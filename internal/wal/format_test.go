@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -23,6 +24,22 @@ func TestANewerFormatIsRefusedAndLeftAlone(t *testing.T) {
 	for range 2 {
 		if _, _, err := Open(OS, dir, Options{Incarnation: 1}); !errors.Is(err, codec.ErrUnknownVersion) {
 			t.Fatalf("Open = %v", err)
+		}
+	}
+}
+
+func TestABatchOfAnySizeReadsBack(t *testing.T) {
+	var c encoder
+	random := rand.NewChaCha8([32]byte{})
+	for size := 1; size < 2*batchBytesMax; size = size*3/2 + 1 {
+		for _, noisy := range []int{size / 3, size} {
+			value := make([]byte, size)
+			_, _ = random.Read(value[:noisy])
+			e := entry.Next(entry.Origin, 1, entry.Stamp{}, entry.Body{Effects: value})
+			b, _ := c.encode([]*entry.Entry{e})
+			if got, err := b.entries(); err != nil || !b.whole() || len(got) != 1 || got[0].Position != e.Position {
+				t.Fatalf("%d bytes, %d of them noise: %v", size, noisy, err)
+			}
 		}
 	}
 }

@@ -8,8 +8,8 @@
 //
 // An append is one write and one sync, into a file whose blocks exist already.
 // To keep it so, the manifest names segments before they are needed, and Prepare
-// does all that touches file metadata, beside the appends. The package starts no
-// goroutines, and given the same calls it writes the same bytes.
+// does all that touches file metadata, beside the appends. No goroutine outlives
+// a call, and given the same calls the package writes the same bytes.
 package wal
 
 import (
