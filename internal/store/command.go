@@ -3,8 +3,10 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/auth"
@@ -85,14 +87,14 @@ func (c Command) Append(b []byte) []byte {
 	return b
 }
 
-// DecodeCommand decodes what Append wrote. The result does not alias b.
+// DecodeCommand decodes what Append wrote. The result may alias b.
 func DecodeCommand(b []byte) (Command, error) {
 	r := codec.NewReader(b)
 	c := Command{Kind: Kind(r.Byte())}
 	switch {
 	case c.Kind == KindTxn:
 		c.Txn = new(pb.TxnRequest)
-		if proto.Unmarshal(r.Take(r.Len()), c.Txn) != nil {
+		if decodeTxn(r.Take(r.Len()), c.Txn) != nil {
 			r.Fail("bad transaction")
 		}
 	case c.Kind == KindAuth:
@@ -109,6 +111,46 @@ func DecodeCommand(b []byte) (Command, error) {
 		return Command{}, fmt.Errorf("command: %w", err)
 	}
 	return c, nil
+}
+
+// decodeTxn is proto.Unmarshal, except that the usual puts keep their keys and
+// values in b. The entry will copy them, and another copy would be a fifth of a
+// leader's garbage.
+func decodeTxn(b []byte, txn *pb.TxnRequest) error {
+	const txnSuccess, opPut, putKey, putValue = 2, 2, 1, 2
+	for len(b) > 0 {
+		_, _, n := protowire.ConsumeField(b)
+		if n < 0 {
+			return protowire.ParseError(n)
+		}
+		field, into := b[:n], proto.Message(txn)
+		op, _ := cutField(field, txnSuccess)
+		put, afterPut := cutField(op, opPut)
+		key, afterKey := cutField(put, putKey)
+		if value, rest := cutField(afterKey, putValue); len(value) > 0 && len(afterPut) == 0 {
+			r := &pb.PutRequest{Key: key, Value: value}
+			txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: r}})
+			field, into = rest, r
+		}
+		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(field, into); err != nil {
+			return err
+		}
+		b = b[n:]
+	}
+	return nil
+}
+
+// cutField returns the bytes of message's first field, and what follows it, or
+// nothing if that field has another number.
+func cutField(message []byte, number protowire.Number) (contents, rest []byte) {
+	if len(message) == 0 || uint64(message[0]) != protowire.EncodeTag(number, protowire.BytesType) {
+		return nil, nil
+	}
+	contents, n := protowire.ConsumeBytes(message[1:])
+	if n < 0 {
+		return nil, nil
+	}
+	return slices.Clip(contents), message[1+n:]
 }
 
 // A RequestID makes a request safe to repeat. The zero RequestID is none.
@@ -159,7 +201,7 @@ func (p Proposal) Append(b []byte) []byte {
 	return p.Command.Append(b)
 }
 
-// DecodeProposal decodes what Append wrote. The result does not alias b.
+// DecodeProposal decodes what Append wrote. The result may alias b.
 func DecodeProposal(b []byte) (p Proposal, err error) {
 	r := codec.NewReader(b)
 	flags := r.Byte()

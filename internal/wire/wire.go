@@ -41,7 +41,7 @@ func Encode(m protocol.Message) [][]byte {
 	return c.frames
 }
 
-// Decode returns the messages in a run of frames. Their entries keep the frames.
+// Decode returns the messages in a run of frames. They keep the frames.
 func Decode(frames [][]byte) ([]protocol.Message, error) {
 	var decoded []protocol.Message
 	for len(frames) > 0 {
