@@ -12,6 +12,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"github.com/cairn-kv/cairn/internal/auth"
@@ -69,8 +70,40 @@ func (s *State) Keys() int { return s.keys.len() }
 
 // Get returns the key's live version, or nil.
 func (s *State) Get(key []byte) *entry.KeyValue {
-	kv, _ := s.keys.get(seekKey(key))
-	return kv
+	n, probe := s.keys.root, seekKey(key)
+	if n == nil {
+		return nil
+	}
+	for n.children != nil {
+		fetchKeys(n)
+		n = n.children[n.childFor(probe)]
+	}
+	fetchKeys(n)
+	if i, found := search(n.items, probe); found {
+		return n.items[i]
+	}
+	return nil
+}
+
+// fetchKeys brings the keys that a search of n may compare into the processor's
+// cache. Each is three pointers away, and the search would wait for memory a dozen
+// times in a row. These loads do not depend on each other, so they overlap.
+func fetchKeys(n *node[*entry.KeyValue]) {
+	if n.size > 1<<14 {
+		return // it is near the root, and in the cache already
+	}
+	var sum byte
+	for _, child := range n.children {
+		if key := child.first.Key; len(key) > 0 {
+			sum += key[len(key)-1]
+		}
+	}
+	for _, kv := range n.items {
+		if key := kv.Key; len(key) > 0 {
+			sum += key[len(key)-1]
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // Count implements View, without visiting the keys. It never fails.
