@@ -34,20 +34,7 @@ func (e *env) Send(to string, msg protocol.Message) {
 	}
 	frames := wire.Encode(msg)
 	batch.Add(frames[0])
-	if entries := frames[1:]; len(entries) > 0 {
-		r := run{&entries[len(entries)-1][0], len(entries)}
-		if e.parcels[r] == nil {
-			e.parcels[r] = peer.NewParcel(entries)
-		}
-		batch.AddParcel(e.parcels[r])
-	}
-}
-
-// A run names consecutive entries, by the last one's encoding and their number.
-// Followers that are current all get the same ones in a step.
-type run struct {
-	last   *byte
-	length int
+	e.parcels.add(batch, frames[1:])
 }
 
 func (e *env) Meet(n head.Node) { e.transport.Meet(n.Name, n.PeerAddress) }

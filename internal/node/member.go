@@ -45,7 +45,7 @@ type member struct {
 	began    time.Time // the present step
 	spare    []func()
 	outboxes map[string]*peer.Batch
-	parcels  map[run]*peer.Parcel
+	parcels  parcels
 	requests []func(context.Context) // to the bucket, to start when the step ends
 	roster   roster
 	keeper   keeper
@@ -65,7 +65,6 @@ func newMember(p *parts, log *wal.Log, start protocol.Start, peers peer.Config) 
 		stopped:   make(chan struct{}),
 		stepping:  true, // until run begins
 		outboxes:  map[string]*peer.Batch{},
-		parcels:   map[run]*peer.Parcel{},
 		roster:    newRoster(peers.Self),
 	}
 	m.peers.Cluster, m.peers.Logger = start.Head.Cluster, p.logger
@@ -178,7 +177,6 @@ func (m *member) carryOut() {
 		}
 	}
 	clear(m.outboxes)
-	clear(m.parcels)
 	m.permit.set(m.replica.Permit())
 	for _, request := range m.requests {
 		m.tasks.Go(func() { request(m.running) })
