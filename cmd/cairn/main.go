@@ -36,6 +36,9 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:      true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnvironment(cmd.Flags()) },
 	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
+	})
 	root.AddCommand(serveCommand(), devCommand(), emulatorCommand(), statusCommand(), versionCommand(),
 		resolveCommand(), inspectCommand(), restoreCommand(), recoverCommand(), importCommand(), verifyCommand())
 	return root

@@ -106,9 +106,9 @@ func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
 	flags.DurationVar(&p.Lease, "lease", p.Lease, "length of the leader lease")
 	flags.DurationVar(&p.Silence, "leader-timeout", p.Silence, "silence after which a leader counts as lost")
 	flags.DurationVar(&p.FlushInterval, "flush-interval", p.FlushInterval, "how long a write that a quorum holds waits to be uploaded")
-	flags.Int64Var(&p.BacklogBytes, "backlog-bytes", p.BacklogBytes, "writes that the bucket may lack before more are delayed")
-	flags.Int64Var(&p.ChunkBytes, "chunk-bytes", p.ChunkBytes, "size at which a chunk is uploaded without waiting")
-	flags.Int64Var(&p.RecentBytes, "recent-bytes", p.RecentBytes, "newest writes kept in memory for followers and watchers")
+	sizeFlag(flags, &p.BacklogBytes, "backlog-bytes", p.BacklogBytes, "writes that the bucket may lack before more are delayed")
+	sizeFlag(flags, &p.ChunkBytes, "chunk-bytes", p.ChunkBytes, "size at which a chunk is uploaded without waiting")
+	sizeFlag(flags, &p.RecentBytes, "recent-bytes", p.RecentBytes, "newest writes kept in memory for followers and watchers")
 }
 
 func historyFlags(flags *pflag.FlagSet, cfg *node.Config) {
@@ -116,16 +116,21 @@ func historyFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.DurationVar(&p.Retention, "retention", archive.DefaultRetention, "how long history is kept unless a client compacts it; 0 is for ever")
 	flags.DurationVar(&p.RestorePeriod, "restore-period", archive.DefaultRestorePeriod, "how far back a restore can go, even past a compaction; unless given, at most --retention")
 	flags.DurationVar(&p.DeleteGrace, "delete-grace", archive.DefaultDeleteGrace, "how long an object outlives the last head that named it")
-	flags.Int64Var(&p.SnapshotBytes, "snapshot-bytes", archive.DefaultSnapshotBytes, "least writes between two snapshots")
-	flags.Int64Var(&cfg.CacheBytes, "cache-bytes", 8<<30, "local disk for history read from the bucket")
+	sizeFlag(flags, &p.SnapshotBytes, "snapshot-bytes", archive.DefaultSnapshotBytes, "least writes between two snapshots")
+	sizeFlag(flags, &cfg.CacheBytes, "cache-bytes", 8<<30, "local disk for history read from the bucket")
 }
 
 func limitFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.IntVar(&cfg.API.MaxTxnOps, "max-txn-ops", etcdapi.DefaultMaxTxnOps, "most operations in a transaction")
-	flags.IntVar(&cfg.API.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "largest request")
+	sizeFlag(flags, &cfg.API.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "largest request")
 	for r, limit := range quota.Defaults {
 		resource := quota.Resource(r)
-		flags.Int64Var(&cfg.API.Limits[r], resource.Flag(), limit, fmt.Sprintf("most %v; one address may have three quarters", resource))
+		usage := fmt.Sprintf("most %v; one address may have three quarters", resource)
+		if resource == quota.Bytes {
+			sizeFlag(flags, &cfg.API.Limits[r], resource.Flag(), limit, usage)
+		} else {
+			flags.Int64Var(&cfg.API.Limits[r], resource.Flag(), limit, usage)
+		}
 	}
 	flags.DurationVar(&cfg.Watch.ProgressInterval, "watch-progress-notify-interval", watch.DefaultProgressInterval, "time between progress notices to idle watchers")
 }
