@@ -66,7 +66,7 @@ func Write(ctx context.Context, state *store.State, dir string, send func(piece 
 
 // build fills an empty database, and returns its size.
 func build(ctx context.Context, db *bbolt.DB, state *store.State) (size int64, err error) {
-	keys := make([]*entry.KeyValue, 0, state.Keys())
+	keys := make([]*entry.KeyValue, 0, state.Keys()+1)
 	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool { // a State never fails
 		keys = append(keys, kv)
 		return true
@@ -76,6 +76,11 @@ func build(ctx context.Context, db *bbolt.DB, state *store.State) (size int64, e
 	})
 
 	err = db.Update(func(tx *bbolt.Tx) error { return putAllButKeys(tx, state) })
+	// etcdutl takes the newest version's revision for the store's, and would bump too
+	// little. So it is given a version with no key, such as it makes itself.
+	if newest := state.Revision(); newest > entry.Origin.Revision && (len(keys) == 0 || keys[len(keys)-1].ModRevision < newest) {
+		keys = append(keys, &entry.KeyValue{ModRevision: newest})
+	}
 	w := keyWriter{keys: keys}
 	for err == nil && len(w.keys) > 0 {
 		err = errors.Join(ctx.Err(), db.Update(w.putSome))
@@ -97,7 +102,6 @@ func putAllButKeys(tx *bbolt.Tx, state *store.State) error {
 			return err
 		}
 	}
-	// The marks also carry the revision, if the last change was a deletion.
 	for _, mark := range compactionMarks {
 		if err := tx.Bucket(metaBucket).Put(mark, revisionKey(state.Revision(), 0)); err != nil {
 			return err

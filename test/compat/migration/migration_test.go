@@ -146,6 +146,18 @@ func TestABumpedRevisionIsKept(t *testing.T) {
 	require.Equal(t, contents(t, bumped), contents(t, cairn))
 }
 
+func TestABumpOnTheWayOutCountsFromTheStoresRevision(t *testing.T) {
+	t.Parallel()
+	cairn := clustertest.Client(t, target.StartCairn(t).Endpoints()...)
+	revision := churn(t, cairn)
+	etcd := intoEtcd(t, save(t, cairn), "--bump-revision", "1000", "--mark-compacted")
+	want := contents(t, cairn)
+	want["revision"] = fmt.Sprint(revision + 1000)
+	require.Equal(t, want, contents(t, etcd))
+	_, err := etcd.Compact(t.Context(), churn(t, etcd), clientv3.WithCompactPhysical())
+	require.NoError(t, err)
+}
+
 func TestTheRoundTripKeepsUsersAndRoles(t *testing.T) {
 	t.Parallel()
 	etcdctl := func(c *clientv3.Client, args string) string {
