@@ -23,6 +23,7 @@ type directory struct {
 	landedInARow uint64
 	changedAt    Instant // when the bucket first had that Serial
 	refreshAt    Instant
+	reclaimAt    Instant // not before
 
 	listed   bool // since the record was first written
 	listing  bool
@@ -145,15 +146,25 @@ func (m *Machine) readNodes(spacing time.Duration) {
 		m.listing = false
 		m.listed = m.listed || announced && err == nil
 		for _, n := range nodes {
-			m.learnNode(n)
+			if n.Name != m.Self.Name {
+				m.learnNode(n)
+			} else if announced && n.Member != m.Self {
+				m.reclaimName(n)
+			}
 		}
 	})
 }
 
-func (m *Machine) learnNode(n head.Node) {
-	if n.Name == m.Self.Name {
-		return
+// reclaimName writes this node's record over another process's without waiting
+// for the next refresh, which in an old process may be weeks away.
+func (m *Machine) reclaimName(other head.Node) {
+	if m.now >= m.reclaimAt {
+		m.refreshAt, m.reclaimAt = m.now, m.now+m.Lease
+		m.logger.Warn("another process has published itself under this node's name; no two may share a --name", "process", other.Member, "address", other.PeerAddress)
 	}
+}
+
+func (m *Machine) learnNode(n head.Node) {
 	// A record may be older than what the node itself has said since.
 	p := m.find(n.Name)
 	speaking := p != nil && p.heard != 0 && m.now < p.heard+m.Patience

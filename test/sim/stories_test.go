@@ -259,6 +259,28 @@ func TestARecordOverwrittenByALatePutIsRepaired(t *testing.T) {
 	})
 }
 
+func TestARecordOverwrittenLongAfterTheStartIsRepairedToo(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		n := w.follower()
+		w.idle = true
+		n.kill()
+		n.delayed = delayedPut{"nodes/", 105 * second} // as when a second process is given the name
+		n.start()
+		w.runFor(second)
+		n.kill()
+		n.start()
+		w.runFor(106 * second)
+		w.expect(n.record != n.process.self, "the record is another process's")
+		for _, other := range w.others(n) { // so that they have to read it
+			other.kill()
+			other.start()
+		}
+		w.idle = false
+		w.runFor(second) // only a process that has started can be asked
+		w.awaitService(w.config.Lease+4*second, w.nodes...)
+	})
+}
+
 func TestAClusterShrinksToOneNodeAndGrowsBack(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		for _, voters := range []int{2, 0} {
