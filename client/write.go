@@ -14,6 +14,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // A paused node never answers, so each attempt has a time limit. Both it and the
@@ -99,10 +100,8 @@ func persist(ctx context.Context, attempt func(context.Context) (again bool, err
 		case !again || time.Since(start) > patience:
 			return err
 		}
-		select {
-		case <-time.After(pause/2 + rand.N(pause/2)):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := wait.Sleep(ctx, pause/2+rand.N(pause/2)); err != nil {
+			return err
 		}
 	}
 }

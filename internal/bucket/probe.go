@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // ErrUnsafe says that a store's conditional puts cannot be trusted to choose one
@@ -58,9 +60,7 @@ func persist(ctx context.Context, try func() error) error {
 		if err == nil || errors.Is(err, ErrUnsafe) || errors.Is(err, ErrNoBucket) {
 			return err
 		}
-		select {
-		case <-time.After(probeRetryPause << attempt):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, probeRetryPause<<attempt) != nil {
 			return err
 		}
 	}

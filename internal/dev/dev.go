@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // Config describes a cluster.
@@ -175,9 +176,7 @@ func (c *cluster) keepRunning(ctx context.Context, node *child) error {
 		}
 		c.say("%s ended with %v. It returns in %v.", node.name, node.cmd.ProcessState, restartDelay)
 		node.tether.Close()
-		select {
-		case <-time.After(restartDelay):
-		case <-ctx.Done():
+		if wait.Sleep(ctx, restartDelay) != nil {
 			return nil
 		}
 		if err := node.start(c.Config, c.bucket.tether); err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/peer"
 	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // headPollInterval is how often the head is read while its lease runs out.
@@ -93,13 +94,11 @@ func (p *Plan) awaitLapse(ctx context.Context, logger *slog.Logger) (err error) 
 	if len(p.head.Voters) == 0 {
 		return ErrUnneeded
 	}
-	wait := p.head.Lease + p.head.Lease/10
-	logger.Info("waiting to see that no leader renews the lease", "for", wait)
-	for end := time.Now().Add(wait); time.Now().Before(end); {
-		select {
-		case <-time.After(min(headPollInterval, time.Until(end))):
-		case <-ctx.Done():
-			return ctx.Err()
+	lapse := p.head.Lease + p.head.Lease/10
+	logger.Info("waiting to see that no leader renews the lease", "for", lapse)
+	for end := time.Now().Add(lapse); time.Now().Before(end); {
+		if err := wait.Sleep(ctx, min(headPollInterval, time.Until(end))); err != nil {
+			return err
 		}
 		if err := p.checkHead(ctx); err != nil {
 			return err

@@ -18,6 +18,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // Config describes a cluster. The zero Config is an emulator with no nodes.
@@ -228,10 +230,8 @@ func Await(ctx context.Context, what string, attempt func(context.Context) error
 		if last == nil || ctx.Err() == nil {
 			last = err
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("waiting for %s: %w: %w", what, ctx.Err(), last)
-		case <-time.After(pollInterval):
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return fmt.Errorf("waiting for %s: %w: %w", what, err, last)
 		}
 	}
 }
