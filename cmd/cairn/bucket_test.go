@@ -77,6 +77,7 @@ func TestCommandsThatNeedOnlyTheBucket(t *testing.T) {
 	expect("restore --bucket OLD --to NEW --revision 6", "not in the retained history", true)
 	expect("restore --bucket OLD --to NEW --revision 3", "as of revision 3", false)
 	expect("restore --bucket OLD --to NEW", "already holds a cluster", true)
+	expect("restore --bucket OLD --to THEN --time 1970-01-01T00:00:01Z", "had not begun", true)
 	expect("restore --bucket OLD --to THEN --time 1970-01-01T00:00:04.5Z", "as of revision 4", false)
 	expect("verify --bucket NEW", "1 snapshots are sound", false)
 	expect("inspect snapshot 3 --bucket NEW --values", `"secret-3"`, false)

@@ -43,7 +43,8 @@ func restoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "cluster %x holds the keys as of revision %d, and starts at revision %d\n", h.Cluster, forked.Revision, h.Tip.Revision)
+		fmt.Fprintf(cmd.OutOrStdout(), "cluster %x holds %d keys as of revision %d, written at %s, and starts at revision %d\n",
+			h.Cluster, forked.Keys(), forked.Revision(), forked.Stamp().Time().UTC().Format(time.RFC3339), h.Tip.Revision)
 		return nil
 	}
 	return cmd

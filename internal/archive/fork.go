@@ -28,26 +28,26 @@ func (a *Archive) CheckVacant(ctx context.Context) error {
 }
 
 // Fork makes a new cluster, with that id, in the empty archive to, from a's state
-// at a moment. It returns the position that it forked at, and the new head.
+// at a moment. It returns the state that it forked, and the new head.
 //
 // The new cluster's revision is far beyond any that the old one has used, and
 // all before it is compacted, so a client that strays across is told to start
 // afresh. Fork only reads a. It writes the head last, so if it is interrupted no
 // cluster exists yet, and it can be run again.
-func (a *Archive) Fork(ctx context.Context, to *Archive, at Moment, cluster uint64) (entry.Position, head.Head, error) {
+func (a *Archive) Fork(ctx context.Context, to *Archive, at Moment, cluster uint64) (*store.State, head.Head, error) {
 	if _, err := a.ExistingHead(ctx); err != nil {
-		return entry.Position{}, head.Head{}, fmt.Errorf("source: %w", err)
+		return nil, head.Head{}, fmt.Errorf("source: %w", err)
 	}
 	if err := to.CheckVacant(ctx); err != nil {
-		return entry.Position{}, head.Head{}, fmt.Errorf("destination: %w", err)
+		return nil, head.Head{}, fmt.Errorf("destination: %w", err)
 	}
 	state, source, err := a.RestoreAt(ctx, at)
 	if err != nil {
-		return entry.Position{}, head.Head{}, err
+		return nil, head.Head{}, err
 	}
 	h := head.Head{Cluster: cluster, Lease: source.Lease, Replicas: source.Replicas, Quorum: source.Quorum}
 	h, err = to.Found(ctx, h, state, entry.Body{JumpTo: source.Tip.Revision + forkJump})
-	return state.Position(), h, err
+	return state, h, err
 }
 
 // Found makes a cluster in an empty archive: its history is state, followed by

@@ -58,6 +58,9 @@ func (a *Archive) RestoreAt(ctx context.Context, at Moment) (*store.State, head.
 	if err == nil && at.Time.IsZero() && at.Revision != 0 && state.Revision() != at.Revision {
 		return nil, v, fmt.Errorf("revision %d is %w: the nearest before it is %d", at.Revision, ErrNotRetained, state.Revision())
 	}
+	if err == nil && !at.Time.IsZero() && state.Position() == entry.Origin {
+		return nil, v, fmt.Errorf("%s is %w: the cluster had not begun", at.Time.Format(time.RFC3339), ErrNotRetained)
+	}
 	return state, v, err
 }
 

@@ -144,7 +144,7 @@ func TestForkIsANewClusterHoweverOftenItIsInterrupted(t *testing.T) {
 	target := &spy{Bucket: memory.New(time.Now), requests: map[string]int{}}
 	to := New(target, l.opts)
 	var (
-		forked entry.Position
+		forked *store.State
 		h      head.Head
 	)
 	requests := l.bucket.count(func() {
@@ -166,11 +166,11 @@ func TestForkIsANewClusterHoweverOftenItIsInterrupted(t *testing.T) {
 	if requests["put"]+requests["delete"] > 0 {
 		t.Errorf("the source got %v", requests)
 	}
-	if forked.Revision != at.Revision || h.Cluster != 99 || !h.Released || len(h.Voters) > 0 || h.Tip.Revision < l.head.Tip.Revision+forkJump {
-		t.Errorf("forked at %v: %+v", forked, h)
+	if forked.Revision() != at.Revision || h.Cluster != 99 || !h.Released || len(h.Voters) > 0 || h.Tip.Revision < l.head.Tip.Revision+forkJump {
+		t.Errorf("forked at %v: %+v", forked.Position(), h)
 	}
 	state, _, err := to.Restore(l.ctx, nil)
-	if err != nil || state.Compacted() != h.Tip.Revision || state.Bytes() != l.states[forked.Index].Bytes() {
+	if err != nil || state.Compacted() != h.Tip.Revision || state.Bytes() != l.states[forked.Position().Index].Bytes() {
 		t.Fatal(state, err)
 	}
 	if report := must(to.Verify(l.ctx)); len(report.Damaged) > 0 {

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -80,6 +81,8 @@ type Node struct {
 	Stopped bool `json:"stopped"`
 	// Lag is nil unless the leader answered, and hears this node.
 	Lag *entry.Index `json:"lag"`
+	// LocalOnly says that its HTTP port is on loopback, though its peers' is not.
+	LocalOnly bool `json:"local_only"`
 	// Report is nil if the node did not answer.
 	Report *Report `json:"report"`
 }
@@ -124,6 +127,8 @@ func ID(h *head.Head) string { return fmt.Sprintf("%x", h.Cluster) }
 // those whose reports are given.
 func Survey(ctx context.Context, h head.Head, records []head.Node, given ...*Report) Cluster {
 	c := fromHead(&h)
+	// `cairn recover` leaves a record, and never served clients.
+	records = slices.DeleteFunc(slices.Clone(records), func(r head.Node) bool { return r.Left && r.ClientURL == "" })
 	for _, r := range given {
 		c.node(r.Name).Report = r
 	}
@@ -133,6 +138,7 @@ func Survey(ctx context.Context, h head.Head, records []head.Node, given ...*Rep
 	for _, record := range records {
 		n := c.node(record.Name)
 		n.ClientURL, n.Stopped = record.ClientURL, record.Left
+		n.LocalOnly = isLoopback(record.HTTPAddress) && !isLoopback(record.PeerAddress)
 	}
 	var asking sync.WaitGroup
 	reports := make([]*Report, len(records))
@@ -148,6 +154,11 @@ func Survey(ctx context.Context, h head.Head, records []head.Node, given ...*Rep
 	c.At = time.Now()
 	c.addReports()
 	return c
+}
+
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 func fromHead(h *head.Head) Cluster {

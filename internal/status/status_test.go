@@ -64,3 +64,14 @@ func TestASilentNodeDoesNotHoldUpTheTable(t *testing.T) {
 		t.Errorf("%v\n%s", err, &table)
 	}
 }
+
+func TestTheTableExplainsAPortOnLoopbackAndLeavesOutAPastRecovery(t *testing.T) {
+	c := Survey(t.Context(), head.Head{}, []head.Node{
+		{Member: head.Member{Name: "a"}, PeerAddress: "a.internal:2380", HTTPAddress: "127.0.0.1:0"},
+		{Member: head.Member{Name: "_recovery"}, Left: true},
+	})
+	var table strings.Builder
+	if err := c.WriteTable(&table); err != nil || !strings.Contains(table.String(), "--http-listen") || len(c.Nodes) != 1 {
+		t.Errorf("%v\n%s", err, &table)
+	}
+}

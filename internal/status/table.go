@@ -35,6 +35,9 @@ func (c *Cluster) WriteTable(w io.Writer) error {
 			fmt.Fprintf(t, "%s\tno answer\t-\t%s\t-\t%s\t-\t-\n", n.Name, lag, n.ClientURL)
 		}
 	}
+	if slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.LocalOnly && n.Report == nil && !n.Stopped }) {
+		fmt.Fprintln(t, "\nSome nodes may be well, but can be asked only from their own machines: their --http-listen is on loopback.")
+	}
 	return t.Flush()
 }
 
