@@ -34,7 +34,7 @@ func borrow(n int) *buffer {
 }
 
 func (b *buffer) giveBack() {
-	if size := cap(b.bytes); size <= 1<<pooledShiftMax {
+	if size := cap(b.bytes); size >= 1<<pooledShiftMin && size <= 1<<pooledShiftMax {
 		b.bytes = b.bytes[:0]
 		pools[bits.Len(uint(size))-1].Put(b)
 	}
@@ -48,7 +48,7 @@ func (b *buffer) withRoom(n int) *buffer {
 	if cap(b.bytes)-len(b.bytes) >= n {
 		return b
 	}
-	larger := borrow(len(b.bytes) + n)
+	larger := borrow(len(b.bytes) + max(n, len(b.bytes)))
 	larger.bytes = append(larger.bytes, b.bytes...)
 	b.giveBack()
 	return larger

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -24,9 +25,12 @@ const (
 	connWindowBytes = 16 << 20
 	// prefaceTimeout is how long a client may take over its first frame.
 	prefaceTimeout = 20 * time.Second
-	// lingerTimeout is how long a dismissed client has to hang up first. Closing
+	// lingerTimeout is how long a client that was sent GOAWAY has to hang up first. Closing
 	// with its bytes unread would reset the connection, and lose our last answers.
 	lingerTimeout = 500 * time.Millisecond
+	// crowdedCalls at once make a connection crowded. Its client can then keep its
+	// lock busy for long, by changing all their windows or by having them all end.
+	crowdedCalls = 1024
 )
 
 // A conn is one HTTP/2 connection. One goroutine reads it, and anyone writes.
@@ -38,6 +42,9 @@ type conn struct {
 
 	handlers sync.WaitGroup
 	received int // bytes not yet given back to the window; the reader's
+
+	crowded     atomic.Bool // is never cleared: calls that have ended still want the lock
+	flushIsOwed atomic.Bool // a goroutine waits for the lock, to flush
 
 	mu        sync.Mutex // guards what follows, and the same of its calls
 	calls     map[uint32]*Call
@@ -54,6 +61,7 @@ type conn struct {
 	encoder    *hpack.Encoder
 	block      headerBlock
 	probed     bool // a bandwidth probe awaits its answer
+	prompt     int  // how many more are answered at once
 }
 
 func newConn(ctx context.Context, s *Server, socket *Socket, stream io.ReadWriter) *conn {
@@ -79,14 +87,15 @@ func (c *conn) serve() {
 	err := c.read()
 
 	c.mu.Lock()
-	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
-		c.writeUint32s(http2.FrameGoAway, 0, c.lastID, uint32(code))
-		c.flush()
-	}
 	for _, call := range c.calls {
 		call.end()
 	}
 	c.mu.Unlock()
+	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
+		c.dismiss(http2.ErrCode(code))
+		c.linger()
+		_, _ = io.Copy(io.Discard, c.stream) // ends with an error or without: both will do
+	}
 	c.socket.Close()
 	c.handlers.Wait()
 }
@@ -130,8 +139,10 @@ func (c *conn) handle(frame http2.Frame, err error) error {
 		err = c.handleFrame(frame)
 	}
 	if broken, ok := errors.AsType[http2.StreamError](err); ok {
-		c.lastID, err = max(c.lastID, broken.StreamID), nil
-		c.reset(broken.StreamID, broken.Code)
+		var heeded bool
+		if heeded, err = c.noteStream(broken.StreamID); heeded {
+			c.reset(broken.StreamID, broken.Code)
+		}
 	} else if errors.Is(err, http2.ErrFrameTooLarge) {
 		err = http2.ConnectionError(http2.ErrCodeFrameSize)
 	}
@@ -145,6 +156,20 @@ func (c *conn) handle(frame http2.Frame, err error) error {
 	return err
 }
 
+// noteStream reports whether a stream, which may be new, is to be looked at.
+func (c *conn) noteStream(id uint32) (heeded bool, _ error) {
+	switch {
+	case id%2 == 0:
+		return false, http2.ConnectionError(http2.ErrCodeProtocol)
+	case c.dismissed && id > c.lastID:
+		return false, nil
+	}
+	c.lastID = max(c.lastID, id)
+	return true, nil
+}
+
+// handleFrame ignores a frame for a stream that is not open, even if it never was,
+// as gRPC's own server does.
 func (c *conn) handleFrame(frame http2.Frame) error {
 	switch f := frame.(type) {
 	case *http2.MetaHeadersFrame:
@@ -169,9 +194,7 @@ func (c *conn) handleFrame(frame http2.Frame) error {
 		}
 	case *http2.SettingsFrame:
 		if !f.IsAck() {
-			err := f.ForeachSetting(c.apply)
-			c.writeFrame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
-			return err
+			return c.settle(f)
 		}
 	case *http2.PushPromiseFrame:
 		return http2.ConnectionError(http2.ErrCodeProtocol)
@@ -179,23 +202,32 @@ func (c *conn) handleFrame(frame http2.Frame) error {
 	return nil
 }
 
-func (c *conn) apply(s http2.Setting) error {
-	if err := s.Valid(); err != nil {
+// settle applies the client's settings. It visits each call once, though one frame
+// can set their windows thousands of times.
+func (c *conn) settle(f *http2.SettingsFrame) error {
+	before := c.callWindow
+	if err := f.ForeachSetting(c.apply); err != nil {
 		return err
 	}
-	switch s.ID {
-	case http2.SettingHeaderTableSize:
-		c.encoder.SetMaxDynamicTableSize(s.Val)
-	case http2.SettingInitialWindowSize:
-		change := int(s.Val) - c.callWindow
-		c.callWindow = int(s.Val)
+	if change := c.callWindow - before; change != 0 {
 		for id := range c.calls {
 			if c.widen(id, change) != nil {
 				return http2.ConnectionError(http2.ErrCodeFlowControl)
 			}
 		}
 	}
+	c.writeFrame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
 	return nil
+}
+
+func (c *conn) apply(s http2.Setting) error {
+	switch s.ID {
+	case http2.SettingHeaderTableSize:
+		c.encoder.SetMaxDynamicTableSize(s.Val)
+	case http2.SettingInitialWindowSize:
+		c.callWindow = int(s.Val)
+	}
+	return s.Valid()
 }
 
 // widen adds to what may be sent on a stream, or with id 0 on the connection.
@@ -224,19 +256,32 @@ func (c *conn) reset(id uint32, code http2.ErrCode) {
 
 // dismiss tells the client that its newer calls were not looked at, so that it may
 // make them elsewhere, and has the connection end after the older ones.
-func (c *conn) dismiss() {
+func (c *conn) dismiss(code http2.ErrCode) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.dismissed = true
-	c.writeUint32s(http2.FrameGoAway, 0, c.lastID, uint32(http2.ErrCodeNo))
+	c.writeUint32s(http2.FrameGoAway, 0, c.lastID, uint32(code))
 	c.flush()
 }
 
 // closeIfDone is called whenever the last call may have ended, or its last bytes left.
 func (c *conn) closeIfDone() {
 	if c.dismissed && len(c.calls) == 0 && !c.flushing && c.out.len() == 0 {
-		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)) // fails only if it is closed
+		c.linger()
 	}
+}
+
+func (c *conn) linger() {
+	_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout)) // fails only if it is closed
+}
+
+// lockSoon takes the lock, unless that might take long.
+func (c *conn) lockSoon() bool {
+	if c.crowded.Load() {
+		return c.mu.TryLock()
+	}
+	c.mu.Lock()
+	return true
 }
 
 // rouse wakes the goroutine, if any, that waits on a channel with room for one.

@@ -22,6 +22,8 @@ const (
 	contentType = "application/grpc"
 	// statusMessageBytesMax keeps trailers, escaped, within one frame.
 	statusMessageBytesMax = 4096
+	// metadataBytesFree are not worth charging for, beside a call's goroutine.
+	metadataBytesFree = 4096
 )
 
 // A request is what a call's headers say.
@@ -30,6 +32,7 @@ type request struct {
 	isGRPC   bool
 	timeout  time.Duration // negative if there is none
 	metadata metadata.MD
+	cost     int64 // of the metadata
 }
 
 func parseRequest(f *http2.MetaHeadersFrame) (r request, err error) {
@@ -39,7 +42,8 @@ func parseRequest(f *http2.MetaHeadersFrame) (r request, err error) {
 		case "te", "user-agent", "grpc-accept-encoding":
 		case "grpc-encoding": // is refused with the first message that uses it
 		case "content-type":
-			r.isGRPC = strings.HasPrefix(h.Value, contentType) && f.PseudoValue("method") == "POST"
+			rest, ok := strings.CutPrefix(h.Value, contentType)
+			r.isGRPC = ok && (rest == "" || rest[0] == '+' || rest[0] == ';') && f.PseudoValue("method") == "POST"
 		case "grpc-timeout":
 			r.timeout, err = parseTimeout(h.Value)
 		default:
@@ -52,6 +56,7 @@ func parseRequest(f *http2.MetaHeadersFrame) (r request, err error) {
 				h.Value = string(value)
 			}
 			r.metadata[h.Name] = append(r.metadata[h.Name], h.Value)
+			r.cost += cost(len(h.Name) + len(h.Value))
 		}
 		if err != nil {
 			return r, status.Errorf(codes.Internal, "malformed header %s: %v", h.Name, err)
@@ -78,15 +83,12 @@ func parseTimeout(text string) (time.Duration, error) {
 
 // open starts a call, or refuses it.
 func (c *conn) open(f *http2.MetaHeadersFrame) error {
-	switch {
-	case f.StreamID%2 == 0:
-		return http2.ConnectionError(http2.ErrCodeProtocol)
-	case c.dismissed && f.StreamID > c.lastID:
-		return nil
-	case f.StreamID <= c.lastID: // gRPC's clients send no trailers
+	if f.StreamID <= c.lastID { // gRPC's clients send no trailers
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
-	c.lastID = f.StreamID
+	if heeded, err := c.noteStream(f.StreamID); !heeded {
+		return err
+	}
 	call := &Call{conn: c, id: f.StreamID, window: c.callWindow, credit: c.server.callWindowBytes(), halfClosed: f.StreamEnded()}
 	r, err := parseRequest(f)
 	if !r.isGRPC && err == nil {
@@ -101,7 +103,9 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 		call.writeStatus(err)
 		return nil
 	}
-	c.calls[call.id] = call
+	if c.calls[call.id] = call; len(c.calls) == crowdedCalls {
+		c.crowded.Store(true)
+	}
 	c.handlers.Add(1)
 	c.server.start(call)
 	return nil
@@ -122,6 +126,12 @@ func (c *Call) admit(r request) (err error) {
 	}
 	if err := c.account.Take(quota.Streams, 1); err != nil {
 		return s.options.OverLimit(err)
+	}
+	if r.cost > metadataBytesFree {
+		if err := c.charge(r.cost); err != nil {
+			c.account.Release(quota.Streams, 1)
+			return err
+		}
 	}
 	if r.timeout < 0 {
 		c.ctx, c.cancel = context.WithCancel(ctx)

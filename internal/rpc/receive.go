@@ -12,6 +12,14 @@ import (
 	"github.com/cairn-kv/cairn/internal/quota"
 )
 
+const (
+	// overheadBytes are charged for each message or header, beside its length.
+	overheadBytes = 64
+	// streamBytesSure are never refused to a stream that has been let in. Its watches
+	// and leases must not end because other calls hold all that their client may.
+	streamBytesSure = 16 << 10
+)
+
 // receive gathers a frame into messages. It needs the connection's lock.
 func (c *Call) receive(f *http2.DataFrame) error {
 	if c.halfClosed {
@@ -59,16 +67,29 @@ func (c *Call) beginMessage() error {
 	case size > o.MessageBytesMax: // clients know this error by gRPC's words
 		return status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", size, o.MessageBytesMax)
 	}
-	if err := c.account.Take(quota.Bytes, cost(size)); err != nil {
-		return o.OverLimit(err)
+	if err := c.charge(cost(size)); err != nil {
+		return err
 	}
-	c.charged += cost(size)
-	c.partial, c.missing = borrow(size), size
+	if c.missing = size; len(c.inbox) > 0 && size < 1<<pooledShiftMin {
+		c.partial = &buffer{make([]byte, 0, size)} // a window has room for very many
+	} else {
+		c.partial = borrow(size)
+	}
 	return nil
 }
 
-// cost is at least half the memory that a message takes.
-func cost(size int) int64 { return int64(max(size, 1<<pooledShiftMin)) }
+func cost(size int) int64 { return int64(size + overheadBytes) }
+
+// charge counts n bytes against the client, until the call ends at the latest.
+func (c *Call) charge(n int64) error {
+	if c.method.streams && c.charged+n <= streamBytesSure {
+		c.account.Force(quota.Bytes, n)
+	} else if err := c.account.Take(quota.Bytes, n); err != nil {
+		return c.conn.server.options.OverLimit(err)
+	}
+	c.charged += n
+	return nil
+}
 
 // giveCredit lets the client send n more bytes, sooner or later. It reports whether it wrote a frame.
 func (c *Call) giveCredit(n int) bool {

@@ -60,6 +60,20 @@ func echoStream(call *rpc.Call) error {
 	}
 }
 
+func (s service) describe() *grpc.ServiceDesc {
+	return &grpc.ServiceDesc{
+		ServiceName: "test",
+		Methods: []grpc.MethodDesc{{MethodName: "Unary", Handler: func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			var m message
+			if err := decode(&m); err != nil {
+				return nil, err
+			}
+			return s.unary(ctx, &m)
+		}}},
+		Streams: []grpc.StreamDesc{{StreamName: "Stream", Handler: func(_ any, stream grpc.ServerStream) error { return s.stream(stream.(*rpc.Call)) }}},
+	}
+}
+
 // newFixture's cleanup checks that nothing stays charged.
 func newFixture(t testing.TB, s service) fixture {
 	if s.unary == nil {
@@ -78,17 +92,7 @@ func newFixture(t testing.TB, s service) fixture {
 		},
 		MessageBytesMax: messageBytesMax, HeaderBytesMax: 8 << 10,
 	})
-	f.RegisterService(&grpc.ServiceDesc{
-		ServiceName: "test",
-		Methods: []grpc.MethodDesc{{MethodName: "Unary", Handler: func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-			var m message
-			if err := decode(&m); err != nil {
-				return nil, err
-			}
-			return s.unary(ctx, &m)
-		}}},
-		Streams: []grpc.StreamDesc{{StreamName: "Stream", Handler: func(_ any, stream grpc.ServerStream) error { return s.stream(stream.(*rpc.Call)) }}},
-	}, nil)
+	f.RegisterService(s.describe(), nil)
 	t.Cleanup(func() {
 		now, cancel := context.WithCancel(context.Background())
 		cancel()

@@ -80,9 +80,11 @@ func (c *Call) Write(pieces ...[]byte) error {
 // TryWrite is Write if that would not wait. Otherwise it writes nothing, and reports false.
 func (c *Call) TryWrite(pieces ...[]byte) bool {
 	m := newOutgoing(pieces)
-	c.conn.mu.Lock()
+	if !c.conn.lockSoon() {
+		return false
+	}
 	defer c.conn.mu.Unlock()
-	if c.ended || c.conn.line.Len() > 0 || m.left > min(c.window, c.conn.room()) {
+	if c.ended || c.torn || c.conn.line.Len() > 0 || m.left > min(c.window, c.conn.room()) {
 		return false
 	}
 	c.writeData(&m, m.left)
@@ -91,9 +93,19 @@ func (c *Call) TryWrite(pieces ...[]byte) bool {
 
 // Flush sends what has been written on the call's connection. It never waits for the client.
 func (c *Call) Flush() {
-	c.conn.mu.Lock()
-	defer c.conn.mu.Unlock()
-	c.conn.flush()
+	if conn := c.conn; conn.lockSoon() {
+		conn.flush()
+		conn.mu.Unlock()
+	} else if !conn.flushIsOwed.Swap(true) {
+		go conn.flushLate()
+	}
+}
+
+func (c *conn) flushLate() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.flushIsOwed.Store(false)
+	c.flush()
 }
 
 // awaitRoom waits until some data may be written. Calls that wait for the

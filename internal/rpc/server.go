@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 
 	"github.com/cairn-kv/cairn/internal/quota"
@@ -111,7 +112,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 		return
 	}
 	for c := range conns {
-		c.dismiss()
+		c.dismiss(http2.ErrCodeNo)
 	}
 	defer context.AfterFunc(ctx, func() {
 		for c := range conns {

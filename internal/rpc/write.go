@@ -11,6 +11,10 @@ const (
 	// backlogBytesMax is how much may wait for a flush before data is held back. It
 	// is also the most of a large message that goes ahead of another call's turn.
 	backlogBytesMax = 128 << 10
+	// After a write that is large enough to make a client's window grow, this many
+	// bandwidth probes are answered at once.
+	largeWriteBytes = 32 << 10
+	promptProbes    = 16
 )
 
 // bandwidthProbe is the ping that gRPC's Go client sends on receiving data, unless
@@ -46,13 +50,16 @@ func (c *conn) writeSettings(settings ...http2.Setting) {
 	c.writeFrame(http2.FrameSettings, 0, 0, payload)
 }
 
-// answerPing leaves a bandwidth probe's answer for the next flush. Answering at
-// once would double the packets that a trickle of events takes, and a client that
-// is short of window has that flush at once.
+// answerPing leaves a bandwidth probe's answer for the next flush, since answering
+// at once would double the packets that a trickle of events takes. But the client
+// takes that wait for the link's latency, which keeps its windows from growing, so
+// one that has lately been sent much does not wait.
 func (c *conn) answerPing(data [8]byte) {
 	if data == bandwidthProbe && !c.probed {
-		c.probed = true
-		return
+		if c.probed = c.prompt == 0; c.probed {
+			return
+		}
+		c.prompt--
 	}
 	c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, data[:])
 }
@@ -95,6 +102,9 @@ func (c *conn) writeOnce() (more bool) {
 		if c.probed {
 			c.probed = false
 			c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, bandwidthProbe[:])
+		}
+		if c.out.len() >= largeWriteBytes {
+			c.prompt = promptProbes
 		}
 		out := c.out
 		c.out = nil
