@@ -78,6 +78,14 @@ success made all the others on that key try again. The test is unchanged. CI now
 detector rather than all at once. The real cure, a bound on the contenders for one key, would change what the benchmarks
 measure, and is not made. This has had no second reader.
 
+### A new story that was wrong twice
+
+`TestARecordOverwrittenLongAfterTheStartIsRepairedToo` failed twice through faults of its own while it was being written.
+It asked for service from two processes in the instant that they started, when the simulation sends them nothing; it now
+waits a second, and allows a second less. And on seed 3 its premise did not hold, since the overwriting put was timed so
+near to a refresh that the record was mended before the story looked; the put now lands midway between two. Without
+`reclaimName` it fails as before. This has had no second reader.
+
 ## What an attack on the new access rules found
 
 Each has a test that failed first.

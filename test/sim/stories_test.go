@@ -264,12 +264,14 @@ func TestARecordOverwrittenLongAfterTheStartIsRepairedToo(t *testing.T) {
 		n := w.follower()
 		w.idle = true
 		n.kill()
-		n.delayed = delayedPut{"nodes/", 105 * second} // as when a second process is given the name
+		// As when a second process is given the name, well between two of the
+		// first one's refreshes: they come after about 100 and 200 seconds.
+		n.delayed = delayedPut{"nodes/", 140 * second}
 		n.start()
 		w.runFor(second)
 		n.kill()
 		n.start()
-		w.runFor(106 * second)
+		w.runFor(141 * second)
 		w.expect(n.record != n.process.self, "the record is another process's")
 		for _, other := range w.others(n) { // so that they have to read it
 			other.kill()
