@@ -73,7 +73,7 @@ type Archive struct {
 	cache  *diskCache
 	tables *lru[string, *table] // by object name
 
-	packers   sparePackers // of chunks
+	packers   spares[packer] // of chunks
 	downloads downloads
 	damage    damageReports
 }
@@ -96,7 +96,7 @@ func New(b bucket.Bucket, o Options) *Archive {
 		cache:  newDiskCache(o.CacheDir, o.CacheBytes),
 		tables: newLRU[string, *table](tablesBytesMax),
 
-		packers: make(sparePackers, chunkPackers),
+		packers: make(spares[packer], chunkPackers),
 	}
 }
 
@@ -232,7 +232,7 @@ func (a *Archive) PutChunk(ctx context.Context, epoch entry.Epoch, after entry.P
 	if err := a.put(ctx, p.name, p.object); err != nil {
 		return head.Chunk{}, err
 	}
-	a.packers.keep(p)
+	p.retire(a.packers)
 	// The keeper will soon fold this footer into an index.
 	a.tables.add(ChunkName(c), footer, footer.size())
 	return c, nil

@@ -125,10 +125,9 @@ func (r *restorer) reach(ctx context.Context, m head.Manifest) error {
 			break
 		}
 		r.opts.Logger.Info("loading a snapshot", "revision", s.At.Revision, "bytes", s.Weight, "parts", s.Parts)
-		state, err := r.LoadSnapshot(ctx, s)
+		err, replayErr := r.loadAndReplay(ctx, m, s)
 		if err == nil {
-			r.state = state
-			return r.replay(ctx, m)
+			return replayErr
 		}
 		if !isDamage(err) {
 			return err
@@ -161,110 +160,4 @@ func (r *restorer) isNear(ctx context.Context, m head.Manifest, s head.Snapshot)
 		cost += c.Weight + requestWeight
 	}
 	return err == nil && cost <= s.Weight+int64(1+s.Parts)*requestWeight
-}
-
-// replay applies the entries after r.state, up to the moment.
-func (r *restorer) replay(ctx context.Context, m head.Manifest) error {
-	from := r.state.Position().Index
-	chunks, err := r.chunksAfter(ctx, m, from)
-	if err != nil {
-		return err
-	}
-	err = r.scan(ctx, chunks, "replaying chunks", false, r.apply)
-	switch {
-	case errors.Is(err, errReached):
-		return nil
-	case err == nil && r.state.Position() != m.Tip:
-		return errDiverged
-	}
-	return err
-}
-
-// apply applies those of one chunk's records that lie between r.state and the moment.
-func (r *restorer) apply(records []entry.Record) (err error) {
-	at := r.state.Position()
-	var entries []*entry.Entry
-	for _, record := range records {
-		if record.Index <= at.Index {
-			continue
-		}
-		if !r.stop.includes(record.Revision, record.Wall) {
-			err = errReached
-			break
-		}
-		entries = append(entries, record.Entry)
-	}
-	if len(entries) > 0 && !entries[0].Follows(at) {
-		return errDiverged
-	}
-	r.state = r.state.ApplyAll(entries...)
-	return err
-}
-
-// Records passes yield every retained record, from the one after m's floor
-// through its tip, until yield fails. yield may keep them.
-func (a *Archive) Records(ctx context.Context, m head.Manifest, yield func(entry.Record) error) error {
-	chunks, err := a.AllChunks(ctx, m)
-	if err != nil {
-		return err
-	}
-	return a.scan(ctx, chunks, "reading chunks", true, func(records []entry.Record) error {
-		for _, r := range records {
-			if r.Index <= m.Floor.Index {
-				continue
-			}
-			if err := yield(r); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// scan passes use each chunk's records, in order, reading ahead.
-func (a *Archive) scan(ctx context.Context, chunks []head.Chunk, job string, withPrevious bool, use func([]entry.Record) error) error {
-	progress := a.newProgress(job, len(chunks))
-	return pipeline(ctx, a, chunks, chunkMemory, func(ctx context.Context, c head.Chunk) ([]entry.Record, error) {
-		return a.readChunk(ctx, c, withPrevious)
-	}, func(records []entry.Record) error {
-		progress.advance()
-		return use(records)
-	})
-}
-
-func chunkMemory(c head.Chunk) int64 { return c.Bytes + c.Weight }
-
-// readChunk returns c's records, checked to lead from its After to its Last. It
-// goes round the cache, and its entries are fit for a state to keep.
-func (a *Archive) readChunk(ctx context.Context, c head.Chunk, withPrevious bool) ([]entry.Record, error) {
-	blocks, err := a.DownloadChunk(ctx, c, nil)
-	if err != nil {
-		return nil, err
-	}
-	var (
-		all     []entry.Record
-		scratch Scratch
-		at      = c.After
-		chained = true
-	)
-	for _, b := range blocks {
-		if withPrevious {
-			scratch = Scratch{} // they alias it
-		}
-		records, err := b.decode(&scratch, true)
-		if err != nil {
-			return nil, err
-		}
-		for _, r := range records {
-			if !withPrevious {
-				r.Previous = nil
-			}
-			all, at, chained = append(all, r), r.Position, chained && r.Follows(at)
-		}
-		chained = chained && at.Revision == b.Last
-	}
-	if !chained || at != c.Last {
-		return nil, a.damaged(ChunkName(c), fmt.Errorf("%w: its entries do not lead from %v to %v", codec.ErrCorrupt, c.After, c.Last))
-	}
-	return all, nil
 }

@@ -56,29 +56,14 @@ func (p *packer) endBlock() {
 	p.object, p.block = appendSection(p.object, p.name, p.block), p.block[:0]
 }
 
-// sparePackers keeps a leader's uploads from becoming its garbage.
-type sparePackers chan *packer
+// packerBytesMax is the largest packer that is kept.
+const packerBytesMax = defaultPartBytes * 3 / 2
 
-// spareBytesMax is the largest packer that is kept.
-const spareBytesMax = defaultPartBytes * 3 / 2
-
-func (s sparePackers) take() *packer {
-	select {
-	case p := <-s:
-		return p
-	default:
-		return new(packer)
-	}
-}
-
-// keep takes back p, if no put of its object has failed. One that has may still
-// be reading it, and may yet land.
-func (s sparePackers) keep(p *packer) {
-	if cap(p.object)+cap(p.block) <= spareBytesMax {
-		select {
-		case s <- p:
-		default:
-		}
+// retire leaves p for another object. No put of this one may have failed: that
+// could still be reading it, and could yet land.
+func (p *packer) retire(to spares[packer]) {
+	if cap(p.object)+cap(p.block) <= packerBytesMax {
+		to.keep(*p)
 	}
 }
 

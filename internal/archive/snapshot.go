@@ -27,7 +27,7 @@ const partsInFlight = 4
 type snapshotWriter struct {
 	archive *Archive
 	state   *store.State
-	packers sparePackers
+	packers spares[packer]
 	// Parts counts those written so far.
 	head.Snapshot
 	next    []byte // the first key that no part holds yet
@@ -35,7 +35,7 @@ type snapshotWriter struct {
 }
 
 func (a *Archive) newSnapshotWriter(state *store.State, epoch entry.Epoch, serial uint64) *snapshotWriter {
-	return &snapshotWriter{archive: a, state: state, packers: make(sparePackers, partsInFlight), Snapshot: head.Snapshot{
+	return &snapshotWriter{archive: a, state: state, packers: make(spares[packer], partsInFlight), Snapshot: head.Snapshot{
 		Epoch: epoch, Serial: serial, At: state.Position(), Wall: state.Stamp().Wall, Weight: state.Bytes(),
 	}}
 }
@@ -55,7 +55,7 @@ func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err
 			compressing.Unlock()
 			err := a.retry(ctx, func() error { attempts++; return a.put(ctx, p.name, packer.object) })
 			if err == nil && attempts == 1 {
-				w.packers.keep(packer)
+				packer.retire(w.packers)
 			}
 			return struct{}{}, err
 		})
@@ -149,12 +149,16 @@ func snapshotObject(s head.Snapshot, name string) object {
 // readSnapshot passes s's parts to use, in order, and returns its meta.
 func (a *Archive) readSnapshot(ctx context.Context, s head.Snapshot, use func([]*entry.KeyValue) error) (meta []byte, err error) {
 	names := snapshotObjects(s)
-	weigh := func(string) int64 { return s.Weight / int64(len(names)) }
+	// Only a part's download is weighed, at a guess: its keys are there to stay.
+	weigh := func(string) int64 { return s.Weight / int64(len(names)) / 2 }
+	buffers := make(spares[[]byte], a.opts.Parallelism)
 	err = pipeline(ctx, a, names, weigh, func(ctx context.Context, name string) (keys []*entry.KeyValue, err error) {
-		_, sections, err := a.download(ctx, snapshotObject(s, name), 0, 0, nil)
+		buffer := roomFor(buffers.take(), weigh(name))
+		data, sections, err := a.download(ctx, snapshotObject(s, name), 0, 0, buffer)
 		if err != nil {
 			return nil, err
 		}
+		defer buffers.keep(data)
 		if name == names[0] {
 			meta, err = sections[0].unpack(nil)
 		} else {

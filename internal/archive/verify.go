@@ -161,7 +161,7 @@ func (v *verifier) checkHistory(ctx context.Context, chunks []head.Chunk) error 
 }
 
 func (v *verifier) readAndCheckChunk(ctx context.Context, c head.Chunk) ([]entry.Record, error) {
-	records, err := v.readChunk(ctx, c, true)
+	records, err := v.readChunk(ctx, c)
 	if err != nil {
 		return nil, err
 	}

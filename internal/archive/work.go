@@ -16,7 +16,7 @@ const (
 	firstBackoff = 40 * time.Millisecond
 
 	// pipelineBytesMax bounds the weight of the work that one call has under way.
-	pipelineBytesMax = 512 << 20
+	pipelineBytesMax = 1 << 30
 
 	progressInterval = 2 * time.Second
 )
@@ -122,6 +122,34 @@ func collect[I, R any](ctx context.Context, a *Archive, items []I, work func(con
 
 func (a *Archive) putWithRetries(ctx context.Context, name string, data []byte) error {
 	return a.retry(ctx, func() error { return a.put(ctx, name, data) })
+}
+
+// spares holds memory that is done with, so that gigabytes can pass through it
+// and leave no garbage.
+type spares[T any] chan T
+
+// take returns a spare, or the zero T.
+func (s spares[T]) take() (spare T) {
+	select {
+	case spare = <-s:
+	default:
+	}
+	return spare
+}
+
+func (s spares[T]) keep(spare T) {
+	select {
+	case s <- spare:
+	default:
+	}
+}
+
+// roomFor returns buffer if it has room for so many bytes, or else one with some to spare.
+func roomFor(buffer []byte, bytes int64) []byte {
+	if int64(cap(buffer)) >= bytes {
+		return buffer
+	}
+	return make([]byte, bytes+bytes/8)
 }
 
 // progress logs how far a long job has come, every couple of seconds.

@@ -74,7 +74,7 @@ func CheckGuard(ctx context.Context) error {
 
 type bufferKey struct{}
 
-// WithBuffer returns a context under which GetRange may use buffer's memory for
+// WithBuffer returns a context under which a get may use buffer's memory for
 // its result. It spares a reader of gigabytes the garbage.
 func WithBuffer(ctx context.Context, buffer []byte) context.Context {
 	return context.WithValue(ctx, bufferKey{}, buffer)

@@ -25,7 +25,8 @@ func TestUsersAndTheOwnersOfRequestsSurviveTheWireAndASnapshot(t *testing.T) {
 			if recorded, _, _ := store.Receipt(e); recorded != id {
 				t.Errorf("the receipt is for %v, not %v", recorded, id)
 			}
-			meta := state.ApplyAll(e).AppendMeta(nil)
+			after, _ := state.Apply(e)
+			meta := after.AppendMeta(nil)
 			if state, err = store.Load(meta, nil); err != nil || !bytes.Equal(meta, state.AppendMeta(nil)) {
 				t.Fatal("the snapshot differs:", err)
 			}

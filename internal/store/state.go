@@ -143,44 +143,30 @@ type keyEdit = edit[*entry.KeyValue]
 // etcd's watches, each change's Previous is then the version before the entry,
 // or nil if the change creates the key.
 func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
-	record := entry.Record{Entry: e}
+	mustFollow(e, s.position)
+	next, record := *s, entry.Record{Entry: e}
+	next.advance(step{e.Position, e.Stamp, e.JumpTo, e.Effects})
 	if len(e.Changes) > 0 {
 		record.Previous = make([]*entry.KeyValue, len(e.Changes))
 	}
+	edits := slices.Grow(make([]keyEdit, 0, 1), len(e.Changes))
 	for i := range e.Changes {
-		if kv := &e.Changes[i]; kv.Version != 1 {
+		kv := &e.Changes[i]
+		if kv.Version != 1 {
 			record.Previous[i] = s.Get(kv.Key)
 		}
-	}
-	return s.ApplyAll(e), record
-}
-
-// ApplyAll returns the state after a run of entries. It is quicker than Apply
-// for each, since it makes no records and no states in between.
-func (s *State) ApplyAll(entries ...*entry.Entry) *State {
-	next := *s
-	edits := slices.Grow(make([]keyEdit, 0, 1), len(entries))
-	for _, e := range entries {
-		next.advance(e)
-		for i := range e.Changes {
-			kv := &e.Changes[i]
-			if len(e.Changes) > 1 && !kv.Deleted() {
-				kv = detached(kv)
-			}
-			edits = append(edits, keyEdit{kv, kv.Deleted()})
+		if len(e.Changes) > 1 && !kv.Deleted() {
+			kv = detached(kv)
 		}
+		edits = append(edits, keyEdit{kv, kv.Deleted()})
 	}
 	next.editKeys(edits)
-	return &next
+	return &next, record
 }
 
-// advance applies all of e but its changes, on which the rest never depends.
-// Like editKeys it modifies s, which nobody else has seen yet.
-func (s *State) advance(e *entry.Entry) {
-	if !e.Follows(s.position) {
-		panic(fmt.Sprintf("store: entry %v does not follow %v", e.Position, s.position))
-	}
-	fx, err := decodeEffects(e.Effects)
+// advance, like editKeys, modifies s, which nobody else has seen yet.
+func (s *State) advance(e step) {
+	fx, err := decodeEffects(e.effects)
 	if err != nil {
 		panic(fmt.Sprintf("store: entry %v: %v", e.Position, err))
 	}
@@ -188,8 +174,8 @@ func (s *State) advance(e *entry.Entry) {
 		s.epochBegan = e.Clock
 	}
 	s.position, s.stamp = e.Position, e.Stamp
-	if e.JumpTo != 0 {
-		fx.compacts, fx.compactTo, fx.floor = true, e.JumpTo, e.JumpTo
+	if e.jumpTo != 0 {
+		fx.compacts, fx.compactTo, fx.floor = true, e.jumpTo, e.jumpTo
 	}
 	s.applyEffects(&fx)
 }

@@ -1,0 +1,164 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cairn-kv/cairn/internal/codec"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// A run is applied once it weighs a part in runShare of the state, and at least
+// runBytesMin. Until then the values that it replaces stay in memory too.
+const (
+	runShare    = 4
+	runBytesMin = 16 << 20
+)
+
+// replay applies the entries after r.state, up to the moment.
+func (r *restorer) replay(ctx context.Context, m head.Manifest) error {
+	return r.replayOnto(ctx, m, r.state.Position(), r.state.Bytes(), func() bool { return true })
+}
+
+// loadAndReplay makes s the state, and replays. The chunks are read while s loads.
+// If it fails to, r.state stays as it was.
+func (r *restorer) loadAndReplay(ctx context.Context, m head.Manifest, s head.Snapshot) (loadErr, replayErr error) {
+	loaded := make(chan struct{})
+	jobs := []func(context.Context) error{
+		func(ctx context.Context) error {
+			defer close(loaded)
+			var state *store.State
+			if state, loadErr = r.LoadSnapshot(ctx, s); loadErr == nil {
+				r.state = state
+			}
+			return loadErr
+		},
+		func(ctx context.Context) error {
+			return r.replayOnto(ctx, m, s.At, s.Weight, func() bool { <-loaded; return loadErr == nil })
+		},
+	}
+	_, replayErr = collect(ctx, r.Archive, jobs, func(ctx context.Context, job func(context.Context) error) (any, error) { return nil, job(ctx) })
+	return loadErr, replayErr
+}
+
+// replayOnto is replay for a state that is known so far by its position and
+// weight. ready waits for r.state to be that state, and is false if it never will.
+func (r *restorer) replayOnto(ctx context.Context, m head.Manifest, from entry.Position, weight int64, ready func() bool) error {
+	chunks, err := r.chunksAfter(ctx, m, from.Index)
+	if err != nil {
+		return err
+	}
+	run := store.NewRun(from)
+	apply := func() {
+		if ready() {
+			r.state = r.state.ApplyRun(run)
+			weight = r.state.Bytes()
+		}
+		run = store.NewRun(run.Last())
+	}
+	progress, buffers := r.newProgress("replaying chunks", len(chunks)), make(spares[[]byte], r.opts.Parallelism)
+	err = pipeline(ctx, r.Archive, chunks, chunkMemory, func(ctx context.Context, c head.Chunk) (excerpt, error) {
+		return r.readExcerpt(ctx, c, from.Index, buffers)
+	}, func(x excerpt) error {
+		if x.After() != run.Last() {
+			return errDiverged
+		}
+		if run.Extend(x.Run); x.reached {
+			return errReached
+		}
+		if progress.advance(); run.Bytes() > max(weight/runShare, runBytesMin) {
+			apply()
+		}
+		return nil
+	})
+	switch apply(); {
+	case errors.Is(err, errReached):
+		return nil
+	case err == nil && run.Last() != m.Tip:
+		return errDiverged
+	}
+	return err
+}
+
+// An excerpt is the entries of one chunk that a replay needs.
+type excerpt struct {
+	*store.Run
+	reached bool // the next is past the moment
+}
+
+func (r *restorer) readExcerpt(ctx context.Context, c head.Chunk, after entry.Index, buffers spares[[]byte]) (excerpt, error) {
+	buffer := roomFor(buffers.take(), c.Bytes)
+	defer buffers.keep(buffer)
+	x := excerpt{Run: store.NewRun(c.After)}
+	var scratch Scratch
+	err := r.walkChunk(ctx, c, buffer, func(b Packed) ([]entry.Record, error) { return b.Records(&scratch) }, func(record entry.Record) {
+		if record.Index <= after {
+			x.Run = store.NewRun(record.Position)
+		} else if x.reached = x.reached || !r.stop.includes(record.Revision, record.Wall); !x.reached {
+			x.Add(record.Entry)
+		}
+	})
+	return x, err
+}
+
+// Records passes yield every retained record, from the one after m's floor
+// through its tip, until yield fails. yield may keep them.
+func (a *Archive) Records(ctx context.Context, m head.Manifest, yield func(entry.Record) error) error {
+	chunks, err := a.AllChunks(ctx, m)
+	if err != nil {
+		return err
+	}
+	progress := a.newProgress("reading chunks", len(chunks))
+	return pipeline(ctx, a, chunks, chunkMemory, a.readChunk, func(records []entry.Record) error {
+		progress.advance()
+		for _, r := range records {
+			if r.Index <= m.Floor.Index {
+				continue
+			}
+			if err := yield(r); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func chunkMemory(c head.Chunk) int64 { return c.Bytes + c.Weight }
+
+// readChunk returns c's records. Their entries are fit for a state to keep.
+func (a *Archive) readChunk(ctx context.Context, c head.Chunk) (all []entry.Record, err error) {
+	decode := func(b Packed) ([]entry.Record, error) { return b.decode(new(Scratch), true) }
+	if err := a.walkChunk(ctx, c, nil, decode, func(r entry.Record) { all = append(all, r) }); err != nil {
+		return nil, err
+	}
+	return all, nil
+}
+
+// walkChunk passes yield c's records, and checks that they lead from its After to
+// its Last. It goes round the cache.
+func (a *Archive) walkChunk(ctx context.Context, c head.Chunk, buffer []byte, decode func(Packed) ([]entry.Record, error), yield func(entry.Record)) error {
+	blocks, err := a.DownloadChunk(ctx, c, buffer)
+	if err != nil {
+		return err
+	}
+	at, chained := c.After, true
+	for _, b := range blocks {
+		records, err := decode(b)
+		if err != nil {
+			return err
+		}
+		for _, r := range records {
+			if at, chained = r.Position, chained && r.Follows(at); chained {
+				yield(r)
+			}
+		}
+		chained = chained && at.Revision == b.Last
+	}
+	if !chained || at != c.Last {
+		return a.damaged(ChunkName(c), fmt.Errorf("%w: its entries do not lead from %v to %v", codec.ErrCorrupt, c.After, c.Last))
+	}
+	return nil
+}
