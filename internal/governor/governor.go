@@ -20,7 +20,7 @@ const (
 	largeHeapBytes = 64 << 20
 )
 
-var hugePages sync.Once
+var reserveOnce = sync.OnceValue(reserveHugePages)
 
 // Run governs the whole process until ctx ends. dataBytes tells the size of the
 // live keys and values.
@@ -36,6 +36,9 @@ func Run(ctx context.Context, dataBytes func() int64) {
 		defer runtime.SetDefaultGOMAXPROCS()
 	}
 
+	var growth sync.WaitGroup
+	defer growth.Wait()
+	large := false
 	ticks := time.NewTicker(interval)
 	defer ticks.Stop()
 	for at, used := time.Now(), cpuTime(); ; {
@@ -45,8 +48,10 @@ func Run(ctx context.Context, dataBytes func() int64) {
 		case <-ticks.C:
 		}
 		metrics.Read(live)
-		if live[0].Value.Uint64() > largeHeapBytes {
-			hugePages.Do(useHugePages)
+		if !large && live[0].Value.Uint64() > largeHeapBytes {
+			large = true
+			r := reserveOnce()
+			growth.Go(func() { r.prefault(ctx) })
 		}
 		// Either setting stops the world, so small changes are not worth making.
 		if next := garbagePercent(int64(live[0].Value.Uint64()), dataBytes()); !fixedGC && (next < percent*9/10 || next > percent*11/10) {

@@ -3,23 +3,26 @@
 package governor
 
 import (
+	"cmp"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"strings"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	reserveBytesMax = 64 << 30
+	hugePagesSetting = "/sys/kernel/mm/transparent_hugepage/enabled"
+	reserveBytesMax  = 64 << 30
 	// pieceBytes bounds the memory that is touched if a piece lands on pages that
 	// were in use before, which the runtime then clears.
 	pieceBytes = 64 << 20
 )
 
-// useHugePages has the heap grow into huge pages from now on, on a system that
-// gives them only to those who ask, as Go does not.
+// reserveHugePages has the heap grow into huge pages from now on. Most systems give
+// them only to those who ask, as Go does not.
 //
 // It is for failover. Linux closes a killed process's sockets only after it has
 // freed its memory, so with gigabytes in small pages, followers and clients go
@@ -27,12 +30,12 @@ const (
 //
 // Go cannot be told where to put its heap. So this allocates address space that
 // it never touches, marks it, and hands it back for the runtime to use again.
-func useHugePages() {
+func reserveHugePages() (r reserve) {
 	var system unix.Sysinfo_t
-	if !setting("/sys/kernel/mm/transparent_hugepage/enabled", "[madvise]") ||
+	if !setting(hugePagesSetting, "[madvise]") && !setting(hugePagesSetting, "[always]") ||
 		setting("/proc/sys/vm/overcommit_memory", "2") || limited(unix.RLIMIT_AS) || limited(unix.RLIMIT_DATA) ||
 		strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") || unix.Sysinfo(&system) != nil {
-		return
+		return r
 	}
 	size := min(int64(system.Totalram)*int64(system.Unit), debug.SetMemoryLimit(-1), reserveBytesMax)
 
@@ -41,11 +44,16 @@ func useHugePages() {
 	for i := range pieces {
 		pieces[i] = make([]byte, pieceBytes)
 		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE) // a refusal leaves small pages
+		start := uintptr(unsafe.Pointer(&pieces[i][0]))
+		r.start, r.end = min(cmp.Or(r.start, start), start), max(r.end, start+pieceBytes)
 	}
+	backed, released := heapBytes()
+	r.heap = r.end - backed - released
 	clear(pieces)
 	runtime.KeepAlive(pieces)
 	debug.FreeOSMemory()
 	debug.SetGCPercent(percent)
+	return r
 }
 
 func setting(path, value string) bool {
