@@ -3,6 +3,8 @@ package watch
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -24,15 +26,22 @@ type rig struct {
 	*historytest.Node
 	t   *testing.T
 	hub *Hub
+
+	shortcuts bool // its clients have them
 }
 
+// run runs a test twice: the second time, clients have shortcuts.
 func run(t *testing.T, sizes historytest.Options, o Options, test func(rig)) {
-	synctest.Test(t, func(t *testing.T) {
-		r := rig{Node: historytest.Start(t, sizes), t: t}
-		r.hub = NewHub(r.History, o)
-		historytest.Background(t, r.hub.Run)
-		test(r)
-	})
+	for _, shortcuts := range []bool{false, true} {
+		t.Run(fmt.Sprint("shortcuts=", shortcuts), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := rig{Node: historytest.Start(t, sizes), t: t, shortcuts: shortcuts}
+				r.hub = NewHub(r.History, o)
+				historytest.Background(t, r.hub.Run)
+				test(r)
+			})
+		})
+	}
 }
 
 // settle lets all that is under way finish.
@@ -48,6 +57,7 @@ type client struct {
 
 	mu       sync.Mutex // guards all below
 	got      []Response
+	unsent   []Response // wait for a Flush, if it has a shortcut
 	lastAt   time.Time
 	requests map[int64]Request
 	delay    time.Duration // before it reads each response
@@ -56,6 +66,9 @@ type client struct {
 
 func (r rig) connect() *client {
 	c := &client{Stream: r.hub.NewStream(), rig: r, requests: make(map[int64]Request)}
+	if r.shortcuts {
+		c.Shortcut = c
+	}
 	historytest.Background(r.t, func(ctx context.Context) {
 		defer c.Close()
 		_ = c.Send(ctx, func(response *Response) error { return c.read(ctx, response) })
@@ -67,6 +80,9 @@ func (c *client) read(ctx context.Context, r *Response) error {
 	c.mu.Lock()
 	delay, resume := c.delay, c.resume
 	c.mu.Unlock()
+	if resume != nil || delay > 0 {
+		c.Flush() // as a transport does before it waits
+	}
 	if resume != nil {
 		select {
 		case <-resume:
@@ -79,8 +95,35 @@ func (c *client) read(ctx context.Context, r *Response) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	hold(r.Events)
-	c.got, c.lastAt = append(c.got, *r), time.Now()
+	if c.unsent = append(c.unsent, *r); c.Shortcut == nil {
+		c.flush()
+	}
 	return ctx.Err()
+}
+
+// TrySend has room only sometimes, and never for a client that is slow.
+func (c *client) TrySend(r *Response) bool {
+	runtime.Gosched()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.resume != nil || c.delay > 0 || rand.N(4) == 0 {
+		return false
+	}
+	hold(r.Events)
+	c.unsent = append(c.unsent, *r)
+	return true
+}
+
+func (c *client) Flush() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.flush()
+}
+
+func (c *client) flush() {
+	if len(c.unsent) > 0 {
+		c.got, c.unsent, c.lastAt = append(c.got, c.unsent...), nil, time.Now()
+	}
 }
 
 // setReading stops or resumes the client's reading.

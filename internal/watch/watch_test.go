@@ -96,6 +96,32 @@ func torment(r rig, random *rand.Rand) {
 	}
 }
 
+// No later event may be needed to push out an earlier one, whoever was to carry it.
+func TestAWholeCrowdHasEachBurstBeforeTheNext(t *testing.T) {
+	run(t, historytest.Options{}, Options{StreamBytes: 256}, func(r rig) {
+		random := rand.New(rand.NewPCG(1, 2))
+		clients := make([]*client, 2*promptMax)
+		for i := range clients {
+			clients[i] = r.connect()
+			clients[i].watch(Request{Range: prefix("a")})
+			clients[i].watch(Request{Range: prefix("ab"), PrevKV: true})
+		}
+		for range 20 {
+			stalled := clients[random.IntN(len(clients))]
+			stalled.setReading(false)
+			for range 1 + random.IntN(1<<random.IntN(5)) {
+				r.Put([]string{"aa", "ab"}[random.IntN(2)], "some value")
+			}
+			synctest.Wait()
+			stalled.setReading(true)
+			settle()
+			for _, c := range clients {
+				c.verify()
+			}
+		}
+	})
+}
+
 func TestEventsAreEncodedAsProtobufWould(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	number := func() int64 { return int64(random.Uint64()) >> random.IntN(64) }
