@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -345,10 +346,15 @@ func FuzzFrames(f *testing.F) {
 		onWire(t, service{limits: quota.Limits{quota.Bytes: 4 << 20}}, func(w *wire) {
 			cut := shutdownAt % uint(len(frames)+1)
 			w.conn.Write(frames[:cut])
-			go w.Shutdown(w.t.Context())
-			synctest.Wait()
-			w.conn.Write(frames[cut:])
-			time.Sleep(time.Minute)
+			var client sync.WaitGroup
+			defer client.Wait()
+			client.Go(func() {
+				time.Sleep(time.Millisecond)
+				w.conn.Write(frames[cut:])
+			})
+			ctx, cancel := context.WithTimeout(w.t.Context(), time.Minute)
+			defer cancel()
+			w.Shutdown(ctx)
 		})
 	})
 }
