@@ -102,6 +102,7 @@ func (s *Server) route(socket *net.TCPConn, toHTTP *handoff) {
 	case err != nil:
 		c.Close()
 	case http2:
+		dropWhenSilent(socket)
 		s.grpc.ServeConn(noteConnection(s.running, c), &c.Socket, stream)
 		c.Close()
 	default:

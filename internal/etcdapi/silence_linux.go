@@ -1,0 +1,22 @@
+package etcdapi
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// silenceMax is how long a client's machine may leave what it is sent unacknowledged.
+// By default Linux tries for a quarter of an hour, and all that time the client's
+// responses would count as bytes in flight.
+const silenceMax = 20 * time.Second
+
+// dropWhenSilent fails only on a socket that is closed, which its reader will find.
+func dropWhenSilent(socket *net.TCPConn) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceMax.Milliseconds()))
+		})
+	}
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package etcdapi
+
+import "net"
+
+func dropWhenSilent(*net.TCPConn) {}
