@@ -42,8 +42,8 @@ func TestEdgesAreAsDocumented(t *testing.T) {
 		{"a put a few bytes under the size limit", putAtLimit, "InvalidArgument", "OK"},
 		{"a deletion of 270 MiB", deleteMuch, "OK", "InvalidArgument"},
 		{"raising an alarm", invoke("/etcdserverpb.Maintenance/Alarm", &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE}), "OK", "Unimplemented"},
-		{"the server's own Lock service", invoke("/v3lockpb.Lock/Unlock", &pb.PutRequest{Key: []byte("k")}), "OK", "Unimplemented"},
-		{"the server's own Election service", invoke("/v3electionpb.Election/Leader", &pb.PutRequest{Key: []byte("k")}), "Unknown", "Unimplemented"},
+		{"the server's own Lock service", invoke("/v3lockpb.Lock/Unlock", &pb.PutRequest{Key: []byte("k")}), "OK", "OK"},
+		{"the server's own Election service", invoke("/v3electionpb.Election/Leader", &pb.PutRequest{Key: []byte("k")}), "Unknown", "Unknown"},
 	} {
 		assert.Equal(t, edge.etcd, edge.probe(ctx, t, etcd), "etcd: %s", edge.name)
 		assert.Equal(t, edge.cairn, edge.probe(ctx, t, cairn), "cairn: %s", edge.name)
