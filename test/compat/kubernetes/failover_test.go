@@ -70,6 +70,7 @@ func TestAPIServerRidesThroughLeaderKillsWithoutListingAgain(t *testing.T) {
 			}
 			finish.Store(true)
 			followers.Wait()
+			writers.Wait() // an update may reach every watch before its writer has the answer
 			t.Logf("%d watches each saw %d updates through %d leader kills", watchers, updates.Load(), kills)
 		})
 	}
