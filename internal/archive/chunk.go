@@ -162,6 +162,9 @@ type Packed struct {
 	section section
 }
 
+// DecodedBytes returns about how much memory the block's records take.
+func (p Packed) DecodedBytes() int { return p.section.rawBytes() }
+
 // Records decodes the block into new memory or, if scratch is not nil, into that,
 // which can be used again once the records are done with.
 func (p Packed) Records(scratch *Scratch) ([]entry.Record, error) {

@@ -98,8 +98,17 @@ func splitSections(name string, offset int64, data []byte) ([]section, error) {
 	return sections, nil
 }
 
+// rawBytes returns the size of s unpacked, or 0 if unpack will fail.
+func (s section) rawBytes() int {
+	n, _ := s2.DecodedLen(s)
+	return n
+}
+
 // unpack decompresses s, into buf's memory if it fits.
 func (s section) unpack(buf []byte) ([]byte, error) {
+	if n := s.rawBytes(); buf != nil && n > cap(buf) {
+		buf = make([]byte, n+n/8) // it is being used again, and the next may be larger still
+	}
 	raw, err := s2.Decode(buf[:cap(buf)], s)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", codec.ErrCorrupt, err)

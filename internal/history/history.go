@@ -31,7 +31,11 @@ type Options struct {
 	// RecentBytes is the budget for records in memory, beyond those that no head
 	// covers yet. The default is 512 MiB.
 	RecentBytes int64
-	Logger      *slog.Logger
+	// ReadAheadBytes is what all readers of the bucket together may fetch ahead,
+	// beyond a little each. One may have three quarters. The default is 480 MiB,
+	// which lets it read about 800 MB/s from S3.
+	ReadAheadBytes int64
+	Logger         *slog.Logger
 }
 
 const (
@@ -69,6 +73,7 @@ type History struct {
 // New returns a History over a. It has no state until the first Reset.
 func New(a *archive.Archive, o Options) *History {
 	o.RecentBytes = cmp.Or(o.RecentBytes, 512<<20)
+	o.ReadAheadBytes = cmp.Or(o.ReadAheadBytes, 480<<20)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	return &History{
 		archive:   a,
@@ -76,7 +81,7 @@ func New(a *archive.Archive, o Options) *History {
 		advanced:  make(chan struct{}, 1),
 		indexing:  semaphore.NewWeighted(1),
 		decoders:  semaphore.NewWeighted(int64(min(max(1, runtime.GOMAXPROCS(0)/4), decodersMax))),
-		readAhead: semaphore.NewWeighted(sharedReadAheadBytes),
+		readAhead: semaphore.NewWeighted(o.ReadAheadBytes),
 	}
 }
 

@@ -277,7 +277,7 @@ func TestAScanReadsABoundedWayAheadOfItsReader(t *testing.T) {
 		t.Skip("it writes 400 MB")
 	}
 	synctest.Test(t, func(t *testing.T) {
-		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Forgetful: true})
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, ReadAheadBytes: 224 << 20, Forgetful: true})
 		noise := make([]byte, valueBytes+chunks)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 		first := n.Revision() + 1

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/background"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -15,20 +16,20 @@ import (
 
 const (
 	// A reader may always fetch ownReadAheadBytes ahead of itself. While the bucket
-	// keeps it waiting that grows up to readAheadBytesMax, which is about 600 MB/s
-	// at S3's latency, out of sharedReadAheadBytes for all readers.
-	ownReadAheadBytes    = 16 << 20
-	readAheadBytesMax    = 192 << 20
-	sharedReadAheadBytes = 288 << 20
+	// keeps it waiting that grows, out of Options.ReadAheadBytes for all readers.
+	ownReadAheadBytes = 16 << 20
+	// slabBytesMin is the least memory that a long scan takes at a time for its downloads.
+	slabBytesMin = 16 << 20
 	// cachedScanBytesMax is the longest scan whose chunks go into the disk cache.
 	cachedScanBytesMax = 1 << 30
 	// fetchesMax bounds one reader's requests in flight.
-	fetchesMax = 192
+	fetchesMax = 256
 	// decodersMax bounds the cores that decompress for all readers: with more, a
 	// burst of blocks leaves none for the writes.
-	decodersMax = 3
-	// decodeAheadMax bounds the blocks that one reader holds decompressed.
-	decodeAheadMax = 16
+	decodersMax = 4
+	// A reader holds so many blocks decompressed at most, and so many bytes and a block.
+	decodeAheadMax      = 32
+	decodeAheadBytesMax = 12 << 20
 )
 
 // A Visitor is given runs of records that have changes, several at once and in
@@ -208,18 +209,19 @@ type fetch struct {
 	do       func(ctx context.Context, buffer []byte) ([]archive.Packed, error)
 }
 
-// A block is one that has been downloaded. The last of a fetch comes with its buffer.
+// A block is one that has been downloaded. Its reader has done with the slab
+// that comes with it, if any.
 type block struct {
 	archive.Packed
-	buffer []byte
+	slab []byte
 }
 
-func (f fetch) run(ctx context.Context, buffer []byte) ([]block, error) {
+func (f fetch) run(ctx context.Context, buffer, slab []byte) ([]block, error) {
 	packed, err := f.do(ctx, buffer)
 	blocks := make([]block, len(packed))
 	for i, p := range packed {
-		if blocks[i].Packed = p; i == len(packed)-1 {
-			blocks[i].buffer = buffer
+		if blocks[i].Packed = p; i == 0 {
+			blocks[i].slab = slab
 		}
 	}
 	return blocks, gapThrough(f.last, err)
@@ -228,22 +230,39 @@ func (f fetch) run(ctx context.Context, buffer []byte) ([]block, error) {
 type decoded struct {
 	visit   func() bool
 	scratch *archive.Scratch
-	buffer  []byte
+	bytes   int
+	slab    []byte
 }
 
-// spares are the buffers that a reader has done with.
-type spares [][]byte
+// An arena cuts the buffers of one reader's downloads from slabs, in order, so
+// that a slab can be used again when the reader has got past it.
+type arena struct {
+	slabBytes  int64
+	slab, left []byte
+	spare      [][]byte
+}
 
-// take returns a buffer that has room for n bytes, and not much more.
-func (s *spares) take(n int64) []byte {
-	for len(*s) > 0 {
-		buffer := (*s)[0]
-		(*s)[0], *s = nil, (*s)[1:]
-		if size := int64(cap(buffer)); n <= size && size <= 2*n {
-			return buffer
-		}
+func newArena(fetches []fetch) *arena {
+	var largest, total int64
+	for _, f := range fetches {
+		largest, total = max(largest, f.bytes), total+f.bytes
 	}
-	return make([]byte, n+n/8) // chunks vary, and the next may need more
+	return &arena{slabBytes: min(max(slabBytesMin, 2*largest), total)}
+}
+
+// cut returns a buffer of n bytes, and the slab before it if that had no room.
+func (a *arena) cut(n int64) (buffer, full []byte) {
+	if int64(len(a.left)) < n {
+		full = a.slab
+		if last := len(a.spare) - 1; last >= 0 {
+			a.slab, a.spare = a.spare[last], a.spare[:last]
+		} else {
+			a.slab = make([]byte, a.slabBytes)
+		}
+		a.left = a.slab
+	}
+	buffer, a.left = a.left[:n:n], a.left[n:]
+	return buffer, full
 }
 
 // read visits the revisions from from through through that the fetches bring.
@@ -253,12 +272,13 @@ func (s *spares) take(n int64) []byte {
 func (h *History) read(ctx context.Context, fetches []fetch, from, through int64, visit Visitor) error {
 	var (
 		decoding  inOrder[decoded]
+		held      int // bytes, of those
 		scratches []*archive.Scratch
-		buffers   spares
+		buffers   = newArena(fetches)
 	)
 	defer decoding.abandon()
 	drainTo := func(n int) error {
-		for decoding.len() > n {
+		for decoding.len() > n || held > decodeAheadBytesMax {
 			d, _, err := decoding.next()
 			if err != nil {
 				return err
@@ -266,14 +286,18 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 			if d.visit != nil && !d.visit() {
 				return errStopped
 			}
-			if scratches = append(scratches, d.scratch); d.buffer != nil {
-				buffers = append(buffers, d.buffer)
+			background.Yield()
+			if held -= d.bytes; d.bytes <= decodeAheadBytesMax/4 { // or in time all would be that large
+				scratches = append(scratches, d.scratch)
+			}
+			if d.slab != nil {
+				buffers.spare = append(buffers.spare, d.slab)
 			}
 		}
 		return nil
 	}
 
-	for b, err := range h.download(ctx, fetches, &buffers) {
+	for b, err := range h.download(ctx, fetches, buffers) {
 		if err != nil {
 			// The reader gets all that came before, so that it knows where it stopped.
 			if earlier := drainTo(0); earlier != nil {
@@ -284,7 +308,8 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 		if b.Last < from || b.After >= through {
 			continue
 		}
-		d := decoded{scratch: new(archive.Scratch), buffer: b.buffer}
+		d := decoded{scratch: new(archive.Scratch), bytes: b.DecodedBytes(), slab: b.slab}
+		held += d.bytes
 		if n := len(scratches); n > 0 {
 			d.scratch, scratches = scratches[n-1], scratches[:n-1]
 		}
@@ -293,6 +318,7 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 				return d, err
 			}
 			defer h.decoders.Release(1)
+			background.Yield()
 			records, err := b.Records(d.scratch)
 			records = slices.DeleteFunc(records, func(r entry.Record) bool {
 				return len(r.Changes) == 0 || r.Revision < from || r.Revision > through
@@ -318,7 +344,7 @@ func (h *History) explain(ctx context.Context, err error) error {
 }
 
 // download yields the blocks that the fetches bring, in order.
-func (h *History) download(ctx context.Context, fetches []fetch, buffers *spares) iter.Seq2[block, error] {
+func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena) iter.Seq2[block, error] {
 	return func(yield func(block, error) bool) {
 		var (
 			running         inOrder[[]block]
@@ -336,18 +362,18 @@ func (h *History) download(ctx context.Context, fetches []fetch, buffers *spares
 					break
 				}
 				ahead += next.bytes
-				var buffer []byte
+				var buffer, slab []byte
 				if next.buffered {
-					buffer = buffers.take(next.bytes)
+					buffer, slab = buffers.cut(next.bytes)
 				}
-				running.start(func() ([]block, error) { return next.run(ctx, buffer) })
+				running.start(func() ([]block, error) { return next.run(ctx, buffer, slab) })
 			}
 			blocks, waited, err := running.next()
 			if err != nil {
 				yield(block{}, err)
 				return
 			}
-			more := min(3*(ownReadAheadBytes+borrowed), readAheadBytesMax-ownReadAheadBytes-borrowed)
+			more := min(3*(ownReadAheadBytes+borrowed), h.options.ReadAheadBytes*3/4-borrowed)
 			if waited && ahead >= ownReadAheadBytes+borrowed && h.readAhead.TryAcquire(more) {
 				borrowed += more
 			}

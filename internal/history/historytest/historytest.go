@@ -26,8 +26,9 @@ import (
 
 // Options say how a Node is built. Zero sizes are the packages' defaults.
 type Options struct {
-	RecentBytes int64
-	BlockBytes  int
+	ReadAheadBytes int64
+	RecentBytes    int64
+	BlockBytes     int
 	// Forgetful nodes keep nothing for States and Records, as a benchmark needs.
 	Forgetful bool
 }
@@ -64,7 +65,7 @@ func Start(t testing.TB, o Options) *Node {
 
 // Restart flushes, and replaces History with one that has only the bucket.
 func (n *Node) Restart() {
-	n.History = history.New(archive.New(n.Bucket, archive.Options{}), history.Options{RecentBytes: n.options.RecentBytes})
+	n.History = history.New(archive.New(n.Bucket, archive.Options{}), history.Options{RecentBytes: n.options.RecentBytes, ReadAheadBytes: n.options.ReadAheadBytes})
 	n.Flush()
 	n.History.Reset(n.state)
 	Background(n.t, n.History.Run)
