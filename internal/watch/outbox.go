@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/background"
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
@@ -31,6 +32,9 @@ type Response struct {
 
 // overheadBytes is charged for each response and event, beside its encoding.
 const overheadBytes = 64
+
+// bulkBytes is how much a stream sends between offers of its core.
+const bulkBytes = 96 << 10
 
 // A share is how many times Options.StreamBytes a sender may fill an outbox to.
 // Faster senders have larger shares, so that a slower one cannot shut them out.
@@ -85,14 +89,20 @@ func (s *Stream) sendAll(ctx context.Context, send func(*Response) error) error 
 		return context.Cause(ctx)
 	}
 	s.resumeParked()
-	for taken := false; s.done < len(s.batch) || !taken; {
+	for taken, bytes := false, int64(0); s.done < len(s.batch) || !taken; {
 		if s.done == len(s.batch) {
 			s.take()
 			taken = true
 		} else if err := send(&s.batch[s.done]); err != nil {
 			return err
 		} else {
+			bytes += s.batch[s.done].bytes
 			s.finish()
+		}
+		if bytes > bulkBytes && s.Shortcut != nil {
+			bytes = 0
+			s.Shortcut.Flush()
+			background.Yield()
 		}
 	}
 	return nil

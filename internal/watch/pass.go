@@ -204,6 +204,8 @@ var plans = sync.Pool{New: func() any { return new(plan) }}
 // readBucket goes on until history is in memory again, or the pass must regroup.
 func (p *pass) readBucket(ctx context.Context) {
 	p.hub.options.Logger.Debug("replaying from the bucket", "from", p.next, "watchers", len(p.members), "pace", p.pace)
+	p.turns.scans.Add(1)
+	defer p.turns.scans.Add(-1)
 	var (
 		h       = p.hub.history
 		through int64

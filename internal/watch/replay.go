@@ -58,7 +58,7 @@ type timetable struct {
 }
 
 func newReplayer(hub *Hub) *replayer {
-	return &replayer{hub: hub, wake: make(chan struct{}, 1), turns: make(turns, turnsMax)}
+	return &replayer{hub: hub, wake: make(chan struct{}, 1), turns: turns{streams: make(chan *Stream, turnsMax)}}
 }
 
 // submit takes over watchers that are behind. It never waits.
@@ -75,7 +75,9 @@ func (r *replayer) run(ctx context.Context) {
 		waiting []*watcher // for a vacancy
 	)
 	defer running.Wait()
-	running.Go(func() { r.turns.run(ctx) })
+	for range turnsCouriers {
+		running.Go(func() { r.turns.serve(ctx) })
+	}
 	for {
 		// Passes drift apart as they go, which can also make room.
 		var retry <-chan time.Time

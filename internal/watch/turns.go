@@ -3,33 +3,42 @@ package watch
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/background"
 )
 
 const (
-	// Each tick gives a turn to one in turnsRound of the streams that wait, and to
-	// at least turnsPerTickMin.
+	turnsCouriers = 3
+	// Each tick gives a turn to one in turnsRound of the streams that wait, and each
+	// courier gives at least turnsPerTickMin.
 	turnsTick       = time.Millisecond
 	turnsRound      = 64
-	turnsPerTickMin = 8
+	turnsPerTickMin = 3
 	// turnsMax bounds the streams that wait. Any more are woken at once.
 	turnsMax = 1 << 16
 )
 
 // turns is the queue of streams that have replayed events to send.
 //
-// A pass gives each of thousands of streams a little at a time. Waking one for
-// each event costs more than the event does, and waking them together makes
-// writes queue behind them all. So they take turns, at an even rate.
-type turns chan *Stream
+// A pass gives each of thousands of streams a little at a time. Writing each event
+// by itself costs more than the event does, and waking the streams together makes
+// writes queue behind them all. So a few couriers serve them in turn.
+type turns struct {
+	streams chan *Stream
+	// scans counts the passes that read the bucket. While there are any, turns come
+	// at an even rate, so that events add up between them.
+	scans atomic.Int32
+}
 
 // join reports false if there is no room.
-func (t turns) join(s *Stream) bool {
+func (t *turns) join(s *Stream) bool {
 	if s.awaitsTurn.Load() || s.awaitsTurn.Swap(true) {
 		return true
 	}
 	select {
-	case t <- s:
+	case t.streams <- s:
 		return true
 	default:
 		s.awaitsTurn.Store(false)
@@ -37,18 +46,26 @@ func (t turns) join(s *Stream) bool {
 	}
 }
 
-func (t turns) run(ctx context.Context) {
-	for {
-		for range max(turnsPerTickMin, len(t)/turnsRound) {
+// serve is one courier.
+func (t *turns) serve(ctx context.Context) {
+	for next := time.Now(); ; {
+		scanning := t.scans.Load() > 0
+		for range max(turnsPerTickMin, len(t.streams)/(turnsRound*turnsCouriers)) {
 			select {
-			case s := <-t:
+			case s := <-t.streams:
 				s.awaitsTurn.Store(false)
-				rouse(s.wake)
-				runtime.Gosched()
+				if carry([]*Stream{s}); scanning {
+					background.Yield()
+				}
 			case <-ctx.Done():
 				return
 			}
 		}
-		time.Sleep(turnsTick)
+		if !scanning {
+			runtime.Gosched()
+			continue
+		}
+		time.Sleep(time.Until(next))
+		next = time.Now().Add(turnsTick)
 	}
 }
