@@ -17,15 +17,27 @@ import (
 
 	"github.com/cairn-kv/cairn/bench/internal/wire"
 	"github.com/cairn-kv/cairn/bench/internal/workload"
+	"github.com/cairn-kv/cairn/internal/background"
 )
 
 // A watcher is current while its events come within this of their confirmation.
 const currentWithin = time.Second
 
-// checkersMax bounds how many of a replaying audience's links check events at
-// once. The rest are parked, so writes and timed watchers never queue behind
-// thousands of them for a processor.
-const checkersMax = 8
+// checkersMax bounds how many of a replaying audience's links connect, or check
+// events, at once. The rest are parked, so writes and timed watchers never queue
+// behind thousands of them for a processor.
+const checkersMax = 10
+
+// checkers has a place for each link that is at work. They stand for other
+// machines, so they give way in this one's kernel too.
+type checkers chan struct{}
+
+func (c checkers) Lock() { c <- struct{}{} }
+
+func (c checkers) Unlock() {
+	<-c
+	background.Yield()
+}
 
 type watcher struct {
 	workload.Watch
@@ -52,7 +64,8 @@ type Audience struct {
 	timed     bool // a write's latency runs until they all have it
 	watchers  []*watcher
 	links     []link
-	checkers  chan struct{} // a place for each link that is checking events, unless timed
+	checkers  checkers      // unless it is timed, or stalls
+	resumed   chan struct{} // nil unless it stalls
 	joined    time.Duration
 	uncreated atomic.Int64
 }
@@ -78,7 +91,7 @@ func (g *Generator) eachMachine(w *watcher, visit func(int)) {
 // NewAudience prepares watchers that replay history, each from the revision that
 // start draws for it. They are checked like any others, but not timed.
 func (g *Generator) NewAudience(watches []workload.Watch, connections int, start func() int64) *Audience {
-	a := &Audience{g: g, links: make([]link, min(connections, len(watches))), checkers: make(chan struct{}, checkersMax)}
+	a := &Audience{g: g, links: make([]link, min(connections, len(watches))), checkers: make(checkers, checkersMax)}
 	a.ctx, a.leave = context.WithCancel(g.ctx)
 	for i, watch := range watches {
 		w := &watcher{Watch: watch, start: start()}
@@ -127,6 +140,9 @@ func (a *Audience) follow(l *link, endpoint string) error {
 		create := &pb.WatchCreateRequest{WatchId: int64(i + 1), Key: w.Prefix, RangeEnd: w.RangeEnd(), PrevKv: w.PrevKV, StartRevision: w.last.Load() + 1}
 		call.Requests = append(call.Requests, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 	}
+	if !a.timed && a.resumed == nil {
+		call.Place = a.checkers
+	}
 	var response wire.WatchResponse
 	stream := wire.Call.Stream
 	if a.g.StockClient {
@@ -154,16 +170,22 @@ func streamByStockClient(call wire.Call, ctx context.Context, endpoint string, s
 	for i := 0; i < len(call.Requests) && err == nil; i++ {
 		err = stream.SendMsg(call.Requests[i])
 	}
+	var placed wire.Sink = func(message []byte) {
+		if call.Place != nil {
+			call.Place.Lock()
+			defer call.Place.Unlock()
+		}
+		sink(message)
+	}
 	for err == nil {
-		err = stream.RecvMsg(sink)
+		err = stream.RecvMsg(placed)
 	}
 	return err
 }
 
 func (a *Audience) receive(l *link, message []byte, r *wire.WatchResponse) error {
-	if !a.timed {
-		a.checkers <- struct{}{}
-		defer func() { <-a.checkers }()
+	if a.resumed != nil {
+		<-a.resumed
 	}
 	now := a.g.Now()
 	if err := r.Parse(message); err != nil {
@@ -224,17 +246,13 @@ func (a *Audience) CatchUp() (Latency, error) {
 	return Summarize(behindAt), err
 }
 
-// Stall has an audience that is not timed read nothing until resume is called.
+// Stall has an audience that has yet to join read nothing until resume is called.
 // Catching up then counts from there.
 func (a *Audience) Stall() (resume func()) {
-	for range checkersMax {
-		a.checkers <- struct{}{}
-	}
+	a.resumed = make(chan struct{})
 	return func() {
 		a.joined = a.g.Now()
-		for range checkersMax {
-			<-a.checkers
-		}
+		close(a.resumed)
 	}
 }
 
