@@ -24,7 +24,7 @@ func (c *Cluster) startEmulator(ctx context.Context) (err error) {
 		return err
 	}
 	args := append([]string{"emulator", "--listen", c.emulatorAddress, "--dir", c.BucketDir()}, c.config.EmulatorFlags...)
-	if c.emulator, err = c.spawn("emulator", args, nil); err != nil {
+	if c.emulator, err = c.spawn("emulator", c.config.Binary, args, nil); err != nil {
 		return err
 	}
 	return c.emulator.await(ctx, func(ctx context.Context) error { return listening(ctx, c.emulatorAddress) })

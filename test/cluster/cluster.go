@@ -97,7 +97,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 func (c *Cluster) NewNode(flags ...string) (*Node, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	n := &Node{Name: "n" + strconv.Itoa(len(c.nodes)), cluster: c}
+	n := &Node{Name: "n" + strconv.Itoa(len(c.nodes)), Binary: c.config.Binary, cluster: c}
 	n.DataDir = filepath.Join(c.config.Dir, n.Name)
 	if err := c.ports.reserve(&n.ClientAddress, &n.PeerAddress, &n.HTTPAddress, &n.proxyAddress); err != nil {
 		return nil, err

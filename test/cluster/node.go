@@ -24,7 +24,8 @@ type Node struct {
 	DataDir string
 	// The addresses that it listens on, as host:port.
 	ClientAddress, PeerAddress, HTTPAddress string
-	// Flags and Env may be changed before a Start.
+	// Binary, Flags and Env may be changed before a Start.
+	Binary     string
 	Flags, Env []string
 
 	cluster      *Cluster
@@ -59,7 +60,7 @@ func (n *Node) Start() error {
 		}
 		closeProxy = func() { listener.Close() }
 	}
-	p, err := n.cluster.spawn(n.Name, append([]string{"serve"}, n.Flags...), n.Env, closeProxy)
+	p, err := n.cluster.spawn(n.Name, n.Binary, append([]string{"serve"}, n.Flags...), n.Env, closeProxy)
 	if err != nil {
 		closeProxy()
 		return err

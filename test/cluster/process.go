@@ -34,12 +34,12 @@ type process struct {
 
 // spawn starts cairn, appending its output to name's log. The cleanups run
 // before anyone is told of its exit.
-func (c *Cluster) spawn(name string, args, env []string, cleanups ...func()) (*process, error) {
+func (c *Cluster) spawn(name, binary string, args, env []string, cleanups ...func()) (*process, error) {
 	log, err := os.OpenFile(filepath.Join(c.LogDir(), name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
 	}
-	p := &process{name: name, cmd: exec.Command(c.config.Binary, args...), log: log, exited: make(chan struct{})}
+	p := &process{name: name, cmd: exec.Command(binary, args...), log: log, exited: make(chan struct{})}
 	p.cmd.Env = append(os.Environ(), env...)
 	// Hiding the file makes exec use a pipe, which SetDiskFull leaves working.
 	p.cmd.Stdout = &pipeTo{log}

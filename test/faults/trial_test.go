@@ -61,7 +61,8 @@ const shortLease = 5 * time.Second
 type setup struct {
 	nodes, replicas int // 0 means 3
 	flags           []string
-	keepHistory     bool // no client compacts
+	keepHistory     bool   // no client compacts
+	binary          string // if not this build
 }
 
 // A trial is a cluster under load, on the record.
@@ -83,7 +84,7 @@ func begin(t *testing.T, s setup) *trial {
 	flags := slices.Concat(
 		[]string{"--restore-period", "5s", "--delete-grace", "2s", "--watch-progress-notify-interval", "1s"},
 		sized([]string{"--snapshot-bytes", "100000", "--recent-bytes", "100000"}, nil), s.flags)
-	c := clustertest.Start(t, cluster.Config{Nodes: max(s.nodes, 3), Replicas: s.replicas, Flags: flags, Proxies: true})
+	c := clustertest.Start(t, cluster.Config{Nodes: max(s.nodes, 3), Replicas: s.replicas, Flags: flags, Proxies: true, Binary: s.binary})
 	tr := &trial{T: t, cluster: c, reader: truth.NewReader(emulatorDisk{cluster: c})}
 	tr.awaitAllVote()
 
