@@ -25,6 +25,14 @@ choose HTTP/2 and reach the gRPC server. Preferring `http/1.1` in ALPN sends it 
 **Not solved.** gRPC reads a whole request before any of our code can weigh it, so half-sent requests are bounded only by
 2 MiB for each stream. Reserving that much for each call would refuse an ordinary burst of a thousand.
 
+**A response is weighed before it is built.** At first it was weighed afterwards, and one small transaction could nest thousands of
+ranges over all the keys. Now a range tells a scale of each key that it walks and of its messages before it makes them, and the scale
+reserves that from the account, 32 KiB or more at a time. All of it must fit, where a request may overshoot the limit: a request has
+a bound of its own, and one overshooting response would shut everyone else out. Refusing two transactions of 3.6 million keys each
+allocates under 64 MiB (`TestAHugeResponseIsRefusedBeforeItIsBuilt`). A fixed cap on one response was the other way, but a thousand
+just under it do the same harm. The gateway had a hole of its own: it reads a response at once, and then holds its JSON for a
+client that does not read. That is charged too.
+
 In a profile of a compare-and-set over loopback, client included, the counting has about 0.2 s of 21, and allocates nothing:
 
     go test ./internal/etcdapi -run - -bench CompareAndSet/anon -cpu 1 -benchtime 15s -cpuprofile cpu.prof

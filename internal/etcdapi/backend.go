@@ -34,6 +34,8 @@ type Cluster struct {
 	Leader  uint64 // 0 if none is known
 	Epoch   entry.Epoch
 	Members []Member
+	// LeftBehind says that this node has no leader, though the bucket shows that others have.
+	LeftBehind bool
 }
 
 // A Member is one node of a Cluster.

@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -9,8 +10,16 @@ import (
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
+
+// patrolInterval is how long an idle watch may outlive its permission, or stay on
+// a node that has been left behind.
+const patrolInterval = 100 * time.Millisecond
+
+// errLeftBehind has clients resume their watches, on the next of their endpoints.
+var errLeftBehind = status.Error(codes.Unavailable, "cairn: the cluster is going on without this node: watch on another")
 
 // A guard ends a watch stream once any of its watches is no longer permitted.
 // Events are checked as they are sent, so none from after a revocation gets out,
@@ -34,6 +43,19 @@ func (s *Server) checkWatch(ctx context.Context, keys entry.KeyRange) error {
 		return nil
 	}
 	return status.Error(codes.Unavailable, "cairn: a watch on this stream is no longer permitted: "+status.Convert(refusal.Err()).Message())
+}
+
+func (s *Server) patrol() {
+	for checked := auth.Initial(); wait.Sleep(s.running, patrolInterval) == nil; {
+		if s.backend.Cluster().LeftBehind {
+			for g := range s.guards.Range {
+				g.(*guard).end(errLeftBehind)
+			}
+		} else if state := s.history.Current(); state != nil && state.Policy() != checked {
+			checked = state.Policy()
+			s.checkAllWatches()
+		}
+	}
 }
 
 func (s *Server) checkAllWatches() {

@@ -21,8 +21,6 @@ const (
 	greetingTimeout = 20 * time.Second
 	// acceptPause is the wait after a failed accept, for want of descriptors say.
 	acceptPause = 50 * time.Millisecond
-	// patrolInterval is how long an idle watch may outlive its permission.
-	patrolInterval = time.Second
 	// complaintInterval is the least time between log lines about connections.
 	complaintInterval = 10 * time.Second
 	// gatewayPipeBytes is buffered each way between the gateway and gRPC.
@@ -71,20 +69,6 @@ func (s *Server) servePipe(pipe net.Listener, closeGateway func() error) {
 	}
 	serving.Wait()
 	_ = closeGateway()
-}
-
-func (s *Server) patrol() {
-	for checked := auth.Initial(); ; {
-		select {
-		case <-time.After(patrolInterval):
-		case <-s.running.Done():
-			return
-		}
-		if state := s.history.Current(); state != nil && state.Policy() != checked {
-			checked = state.Policy()
-			s.checkAllWatches()
-		}
-	}
 }
 
 // route gives a connection whole to gRPC or to the gateway.

@@ -27,6 +27,9 @@ type watchService struct {
 // Watch goes on sending after the client has closed its side, as etcd does: the
 // JSON gateway depends on that.
 func (s watchService) Watch(conn pb.Watch_WatchServer) error {
+	if s.backend.Cluster().LeftBehind {
+		return errLeftBehind
+	}
 	ctx, cancel := context.WithCancelCause(s.rememberCaller(conn.Context()))
 	defer cancel(nil)
 	stream := s.hub.NewStream()

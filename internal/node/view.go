@@ -17,6 +17,9 @@ const (
 	// leaderlessAfter is long enough that a failover does not end the streams
 	// that require a leader.
 	leaderlessAfter = 3 * time.Second
+	// leftBehindAfter is long enough for a new leader, whom a node may first see in
+	// the head, to have spoken to it.
+	leftBehindAfter = 300 * time.Millisecond
 )
 
 // A view is what the rest of the node may know of the replica without a step.
@@ -26,6 +29,7 @@ type view struct {
 	status     protocol.Status
 	cluster    etcdapi.Cluster
 	ledAt      protocol.Instant // when there last was a leader
+	abreastAt  protocol.Instant // when it last had one, or the head showed no progress without it
 	leaderless chan struct{}
 	isClosed   bool
 }
@@ -76,7 +80,11 @@ func (m *member) publishView() {
 	if s.Leader != "" {
 		v.cluster.Leader = etcdapi.MemberID(s.Leader)
 	}
-	switch old := m.view.Load(); {
+	old := m.view.Load()
+	if v.abreastAt = v.at; old != nil && s.Leader == "" && (s.Head.Epoch > s.Last.Epoch || s.Head.Tip.Compare(s.Last) > 0) {
+		v.abreastAt, v.cluster.LeftBehind = old.abreastAt, v.at >= old.abreastAt+leftBehindAfter
+	}
+	switch {
 	case old == nil || s.Leader != "" && old.isClosed:
 		v.ledAt, v.leaderless = v.at, make(chan struct{})
 	case s.Leader != "":
