@@ -200,18 +200,13 @@ func BenchmarkRestore(b *testing.B) {
 	var state *store.State
 	reader := archive.New(w.bucket, archive.Options{})
 	b.ReportMetric(peakHeapGB(func() {
-		timed(b, "s-loading-snapshot", func() { state = must(reader.LoadSnapshot(w.ctx, snapshot)) })
-	}), "GB-peak-loading")
-	b.ReportMetric(peakHeapGB(func() {
-		timed(b, "s-replaying-chunks", func() {
+		timed(b, "s-restoring", func() {
 			var err error
-			from := state
-			state = nil // or it would pin every value that the chunks replace
-			if state, _, err = reader.Restore(w.ctx, from); err != nil {
+			if state, _, err = reader.Restore(w.ctx, nil); err != nil {
 				b.Fatal(err)
 			}
 		})
-	}), "GB-peak-replaying")
+	}), "GB-peak")
 	runtime.GC()
 	b.ReportMetric(heapGB(), "GB-at-rest")
 	b.ReportMetric(float64(state.Bytes())/1e9, "GB-of-data")

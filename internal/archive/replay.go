@@ -11,11 +11,14 @@ import (
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
-// A run is applied once it weighs a part in runShare of the state, and at least
-// runBytesMin. Until then the values that it replaces stay in memory too.
 const (
-	runShare    = 4
+	// A run is applied once it weighs a part in runShare of the state, and at least
+	// runBytesMin. Until then the values that it replaces stay in memory too.
+	runShare    = 8
 	runBytesMin = 16 << 20
+	// decodeAhead is how many chunks are being decoded, or have been and wait for
+	// those before them. Many more are being downloaded.
+	decodeAhead = 12
 )
 
 // replay applies the entries after r.state, up to the moment.
@@ -60,9 +63,20 @@ func (r *restorer) replayOnto(ctx context.Context, m head.Manifest, from entry.P
 		run = store.NewRun(run.Last())
 	}
 	progress, buffers := r.newProgress("replaying chunks", len(chunks)), make(spares[[]byte], r.opts.Parallelism)
-	err = pipeline(ctx, r.Archive, chunks, chunkMemory, func(ctx context.Context, c head.Chunk) (excerpt, error) {
+	queue := make([]queuedChunk, len(chunks))
+	for i, c := range chunks {
+		if queue[i] = (queuedChunk{c, make(chan struct{})}); i < decodeAhead {
+			close(queue[i].turn)
+		}
+	}
+	held := queue[min(decodeAhead, len(queue)):]
+	err = pipeline(ctx, r.Archive, queue, func(c queuedChunk) int64 { return c.Bytes }, func(ctx context.Context, c queuedChunk) (excerpt, error) {
 		return r.readExcerpt(ctx, c, from.Index, buffers)
 	}, func(x excerpt) error {
+		if len(held) > 0 {
+			close(held[0].turn)
+			held = held[1:]
+		}
 		if x.After() != run.Last() {
 			return errDiverged
 		}
@@ -83,18 +97,32 @@ func (r *restorer) replayOnto(ctx context.Context, m head.Manifest, from entry.P
 	return err
 }
 
+type queuedChunk struct {
+	head.Chunk
+	turn chan struct{} // closed once it may be decoded
+}
+
 // An excerpt is the entries of one chunk that a replay needs.
 type excerpt struct {
 	*store.Run
 	reached bool // the next is past the moment
 }
 
-func (r *restorer) readExcerpt(ctx context.Context, c head.Chunk, after entry.Index, buffers spares[[]byte]) (excerpt, error) {
+func (r *restorer) readExcerpt(ctx context.Context, c queuedChunk, after entry.Index, buffers spares[[]byte]) (excerpt, error) {
 	buffer := roomFor(buffers.take(), c.Bytes)
 	defer buffers.keep(buffer)
+	blocks, err := r.DownloadChunk(ctx, c.Chunk, buffer)
+	if err != nil {
+		return excerpt{}, err
+	}
+	select {
+	case <-c.turn:
+	case <-ctx.Done():
+		return excerpt{}, ctx.Err()
+	}
 	x := excerpt{Run: store.NewRun(c.After)}
 	var scratch Scratch
-	err := r.walkChunk(ctx, c, buffer, func(b Packed) ([]entry.Record, error) { return b.Records(&scratch) }, func(record entry.Record) {
+	err = r.walkChunk(c.Chunk, blocks, func(b Packed) ([]entry.Record, error) { return b.Records(&scratch) }, func(record entry.Record) {
 		if record.Index <= after {
 			x.Run = store.NewRun(record.Position)
 		} else if x.reached = x.reached || !r.stop.includes(record.Revision, record.Wall); !x.reached {
@@ -130,20 +158,20 @@ func chunkMemory(c head.Chunk) int64 { return c.Bytes + c.Weight }
 
 // readChunk returns c's records. Their entries are fit for a state to keep.
 func (a *Archive) readChunk(ctx context.Context, c head.Chunk) (all []entry.Record, err error) {
+	blocks, err := a.DownloadChunk(ctx, c, nil)
+	if err != nil {
+		return nil, err
+	}
 	decode := func(b Packed) ([]entry.Record, error) { return b.decode(new(Scratch), true) }
-	if err := a.walkChunk(ctx, c, nil, decode, func(r entry.Record) { all = append(all, r) }); err != nil {
+	if err := a.walkChunk(c, blocks, decode, func(r entry.Record) { all = append(all, r) }); err != nil {
 		return nil, err
 	}
 	return all, nil
 }
 
 // walkChunk passes yield c's records, and checks that they lead from its After to
-// its Last. It goes round the cache.
-func (a *Archive) walkChunk(ctx context.Context, c head.Chunk, buffer []byte, decode func(Packed) ([]entry.Record, error), yield func(entry.Record)) error {
-	blocks, err := a.DownloadChunk(ctx, c, buffer)
-	if err != nil {
-		return err
-	}
+// its Last.
+func (a *Archive) walkChunk(c head.Chunk, blocks []Packed, decode func(Packed) ([]entry.Record, error), yield func(entry.Record)) error {
 	at, chained := c.After, true
 	for _, b := range blocks {
 		records, err := decode(b)

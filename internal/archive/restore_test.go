@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -8,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/bucket/memory"
@@ -203,4 +206,13 @@ func TestFoundingSurvivesALostReply(t *testing.T) {
 	if err := found(target, 2); !errors.Is(err, ErrOccupied) {
 		t.Error(err)
 	}
+}
+
+func TestALongReplayIsAppliedInSeveralRuns(t *testing.T) {
+	l := newLeader(t, Options{}, Policy{SnapshotBytes: 1 << 40})
+	for i := range 3 * decodeAhead {
+		l.do(store.Put(&pb.PutRequest{Key: key(100 + i%25), Value: bytes.Repeat([]byte{byte(i)}, runBytesMin/10)}))
+		l.run(1, 20)
+	}
+	l.wantRestorable(nil)
 }

@@ -16,7 +16,7 @@ const (
 	firstBackoff = 40 * time.Millisecond
 
 	// pipelineBytesMax bounds the weight of the work that one call has under way.
-	pipelineBytesMax = 1 << 30
+	pipelineBytesMax = 512 << 20
 
 	progressInterval = 2 * time.Second
 )
