@@ -1,6 +1,7 @@
 package clients
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -12,8 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/compat/target"
 )
@@ -129,4 +132,49 @@ func atomically(ctx context.Context, client *clientv3.Client, steps ...func(conc
 		}
 	}
 	return nil
+}
+
+func TestTheServersLockAdmitsOneHolderAtATimeThroughFailovers(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := target.StartCairn(t), clustertest.Context(t)
+	var (
+		group          errgroup.Group
+		holders, turns atomic.Int32
+		done           atomic.Bool
+	)
+	for range 6 {
+		s := session(t, cluster.Endpoints()...)
+		locks := v3lockpb.NewLockClient(s.Client().ActiveConnection())
+		group.Go(func() error {
+			for !done.Load() && ctx.Err() == nil {
+				// Giving up and trying again at once races with the first call's withdrawal.
+				impatient, cancel := context.WithTimeout(ctx, rand.N(40*time.Millisecond))
+				held, err := locks.Lock(impatient, &v3lockpb.LockRequest{Name: []byte("/lock"), Lease: int64(s.Lease())})
+				if cancel(); err != nil {
+					continue
+				}
+				n := holders.Add(1)
+				first, err := s.Client().Get(ctx, "/lock/", clientv3.WithFirstCreate()...)
+				if holders.Add(-1); n != 1 || err == nil && (len(first.Kvs) == 0 || !bytes.Equal(first.Kvs[0].Key, held.Key)) {
+					return fmt.Errorf("%s is one of %d holders, and the queue begins with %v", held.Key, n, first)
+				}
+				turns.Add(1)
+				// Unlock could land late, on the key of this lease's next turn.
+				for err == nil {
+					ours := clientv3.Compare(clientv3.ModRevision(string(held.Key)), "=", first.Kvs[0].ModRevision)
+					if _, err := s.Client().Txn(ctx).If(ours).Then(clientv3.OpDelete(string(held.Key))).Commit(); err == nil || ctx.Err() != nil {
+						break
+					}
+				}
+			}
+			return s.Close()
+		})
+	}
+	for range 3 {
+		for goal := turns.Load() + 50; turns.Load() < goal && wait.Sleep(ctx, time.Millisecond) == nil; {
+		}
+		cluster.Restart(cluster.KillLeader())
+	}
+	done.Store(true)
+	require.NoError(t, group.Wait())
 }
