@@ -1,4 +1,4 @@
-# 80. How `cairn recover` gets the surviving logs, and what running nodes do about it
+# How `cairn recover` gets the surviving logs, and what running nodes do about it
 
 **The problem.** With the leader and another of three voters gone, the survivor's log holds about a second of confirmed
 writes that the bucket lacks. The command has to get at them, and afterwards no process may blend what it showed before

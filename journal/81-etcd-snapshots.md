@@ -1,4 +1,4 @@
-# 81. etcd's snapshot files: live keys only, built by bbolt on disk
+# etcd's snapshot files: live keys only, built by bbolt on disk
 
 **The problem.** People adopt a store only if they can bring their data and leave with it, revisions intact.
 

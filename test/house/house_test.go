@@ -151,6 +151,15 @@ func TestNoFileIsTooLong(t *testing.T) {
 	}
 }
 
+func TestTheJournalsIndexNamesEveryPage(t *testing.T) {
+	const index = "journal/README.md"
+	for _, name := range files(t, ".md") {
+		if within(name, "journal") && name != index && !strings.Contains(read(t, index), "("+path.Base(name)+")") {
+			t.Errorf("%s does not list %s", index, name)
+		}
+	}
+}
+
 var (
 	code        = regexp.MustCompile("(?s)```.*?```|`[^`\n]*`")
 	link        = regexp.MustCompile(`\]\(([^)\s]+)\)|\b(?:src|srcset|href)="([^"]+)"`)

@@ -1,0 +1,87 @@
+# The journal
+
+A page for each key decision: the problem and how we knew, the options with their numbers and the commands that measure
+them, the choice, and our wrong guesses. A page tells of its own day, and is not rewritten when the code moves on: for how
+things are now, see [the architecture](../docs/architecture.md). To read only a few, take
+[the leader lease](01-leader-lease.md), [a leader's death](04-a-leaders-death.md), [replay](41-replay.md) and
+[the tests that were corrected](69-corrected-tests.md).
+
+## The main job, and the protocol
+
+- [01](01-leader-lease.md) The leader lease: sealing first, one put in doubt, and a permit that expires by itself
+- [02](02-first-version.md) v0.1.0: the first whole system
+- [03](03-the-slowest-writes.md) The slowest 1% of writes: the collector, and the key that thousands watch
+- [04](04-a-leaders-death.md) A leader's death: the kernel was hiding it for 400 ms
+- [05](05-tails-in-the-head.md) Small tails inside the head
+- [06](06-synced-or-in-memory.md) A synced log, or a quorum in memory
+- [07](07-bytes-between-nodes.md) What goes between nodes
+
+## The bucket, the disk and the network
+
+- [10](10-emulator.md) The emulator: a handler of our own over a directory with no index
+- [11](11-s3-client.md) The S3 client: one attempt, a guard at the socket, and a probe
+- [12](12-dev-processes.md) `cairn dev`: children tied by pipes
+- [13](13-log-writes.md) How the local log writes
+- [14](14-torn-or-damaged.md) Telling a torn log from a damaged one
+- [15](15-peer-streams.md) Streams between nodes
+
+## The store
+
+- [20](20-why-the-etcd-api.md) Why the etcd API
+- [21](21-key-lease-expiry.md) Key leases expire by a replicated clock
+- [22](22-verdicts-and-request-ids.md) Verdicts and request ids
+- [23](23-the-tree.md) A tree of our own for the keys
+
+## The archive, and memory
+
+- [30](30-chunk-and-snapshot-layout.md) The layout of chunks and snapshots
+- [31](31-a-small-head.md) Keeping the head small
+- [32](32-restore-speed.md) How fast a node is rebuilt
+- [33](33-deleting-and-damage.md) Deleting, and living with damage
+- [34](34-what-the-collector-marks.md) What the collector marks
+- [35](35-loading.md) Loading, and the first touch of memory
+
+## Watches and history
+
+- [40](40-fan-out.md) From a commit to its last watcher
+- [41](41-replay.md) Replay: shared passes, not runs sorted by key
+- [42](42-slow-clients.md) Slow clients, and replay's share of the machine
+- [43](43-reading-the-past.md) Reading the past
+- [44](44-where-watches-differ.md) Where watches differ from etcd's, and why
+- [45](45-the-storm.md) Making the storm fast, and gentle
+- [46](46-a-rebuild-that-nobody-waits-for.md) A rebuild that nobody waits for
+- [47](47-giving-way.md) Giving way: a write in the storm waits for the kernel
+
+## Measuring, and scale
+
+- [50](50-checking-every-delivery.md) Checking every delivery while measuring it
+- [51](51-a-generator-that-keeps-up.md) A generator and a floor that keep up
+- [52](52-what-the-benchmark-assumes.md) What the benchmark assumes
+- [55](55-several-generators.md) Measuring on other people's machines
+- [56](56-what-gives-way.md) What gives way at ten times the load
+- [57](57-overload.md) Overload
+
+## Faults
+
+- [60](60-judging-a-run.md) Judging a fault run by the bucket's history
+- [61](61-do-the-stories-have-teeth.md) Do the fault stories have teeth?
+- [62](62-real-processes.md) Faults for real processes, without root
+- [63](63-simulation.md) Making the simulation find things
+- [64](64-staying-live.md) What the simulation found: safe, but not always live
+- [66](66-faults-on-separate-machines.md) Faults on separate machines
+- [69](69-corrected-tests.md) Tests that were corrected after they failed
+
+## Compatibility
+
+- [70](70-etcd-as-the-oracle.md) etcd as the oracle
+- [71](71-other-peoples-suites.md) Other people's suites
+
+## Running it
+
+- [80](80-recovery.md) How `cairn recover` gets the surviving logs, and what running nodes do about it
+- [81](81-etcd-snapshots.md) etcd's snapshot files: live keys only, built by bbolt on disk
+- [85](85-who-is-calling.md) Knowing who is calling
+- [86](86-what-a-client-may-hold.md) What a client may hold
+- [87](87-a-node-that-is-cut-off.md) A node that is cut off
+- [88](88-seeing-what-it-does.md) Seeing what it does
+- [89](89-an-operators-afternoon.md) An operator's afternoon
