@@ -19,7 +19,8 @@ same keys as the clients' recipes, and only the generated messages are etcd's.
 
 One thing is different on purpose. A waiter that gives up deletes its key. If its client has meanwhile tried again on another
 node, with the same lease, and got the lock, that deletion would free a lock that somebody believes they hold. So every call
-puts the key, and deletes it only if nobody has put it since. We read this race in etcd's code, and did not try to provoke it there.
+puts the key, and deletes it only if nobody has put it since. That first rule was not enough, since the stale call's put may be the later one: a
+call that did not create the key also leaves it if it is first in the queue. We read this race in etcd's code, and did not try to provoke it there.
 
 ## What was run for the first time
 

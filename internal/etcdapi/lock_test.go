@@ -13,6 +13,10 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 )
 
 func (f fixture) locks() v3lockpb.LockClient { return v3lockpb.NewLockClient(f.ActiveConnection()) }
@@ -122,5 +126,35 @@ func TestAnObserverHearsEachWinnerAndNoOtherCandidate(t *testing.T) {
 	}
 	if failure(elections.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: first})) == nil {
 		t.Error("one who had resigned could proclaim")
+	}
+}
+
+func TestACallThatGivesUpDoesNotFreeALockThatAnotherWithItsLeaseHolds(t *testing.T) {
+	stall, stalled := make(chan struct{}, 1), make(chan struct{})
+	backend := apitest.Faulty{Node: apitest.NewNode(t)}
+	backend.OnSync = func(ctx context.Context) error {
+		if len(metadata.ValueFromIncomingContext(ctx, "late")) == 0 || len(stall) == 0 {
+			return nil
+		}
+		close(stalled)
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	f := serveFaulty(t, backend, etcdapi.Options{})
+	first, shared := must(f.locks().Lock(t.Context(), f.lockRequest())), f.lockRequest()
+	won := f.contend(t.Context(), shared)
+	late, giveUp := context.WithCancel(metadata.AppendToOutgoingContext(t.Context(), "late", ""))
+	defer giveUp()
+	f.contend(late, shared)
+	eventually(t, "both wait", func() bool { return f.node.Watchers() == 4 })
+
+	stall <- struct{}{}
+	must(f.locks().Unlock(t.Context(), &v3lockpb.UnlockRequest{Key: first.Key}))
+	must(0, <-won)
+	<-stalled
+	giveUp()
+	f.server.Stop(context.Background()) // waits for the withdrawal
+	if f.node.History.Current().Keys() != 1 {
+		t.Error("the holder's key is gone")
 	}
 }

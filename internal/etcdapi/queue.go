@@ -71,15 +71,30 @@ func (q queue) take(ctx context.Context, lease int64, value []byte) (place, *pb.
 		p.created = put.PrevKv.CreateRevision
 	}
 
-	header, waited, err := q.await(ctx, p)
-	if err != nil && (waited || put.PrevKv == nil) { // else an earlier call may hold the lock
-		// If the caller has tried again, here or elsewhere, the key has been put again, and stays.
+	header, err := q.await(ctx, p)
+	if err != nil {
 		withdrawing, cancel := context.WithTimeout(regardless, withdrawTimeout)
 		defer cancel()
-		unchanged := &pb.Compare{Key: p.key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: put.Header.Revision}}
-		_, _ = kv.Txn(withdrawing, provided(unchanged, store.DeleteRange(&pb.DeleteRangeRequest{Key: p.key}))) // or it goes with its lease
+		_, _ = kv.Txn(withdrawing, q.withdrawal(p, put.Header.Revision)) // or the key goes with its lease
 	}
 	return p, header, err
+}
+
+// withdrawal returns the transaction for a call that put p's key at some revision,
+// and has given up. Other calls with that lease, on any node, may have been told that
+// they hold the lock. So the key stays if one of them has put it since or, unless this
+// call made it, if it is the first.
+func (q queue) withdrawal(p place, put int64) *pb.TxnRequest {
+	leave := store.DeleteRange(&pb.DeleteRangeRequest{Key: p.key})
+	if p.created != put {
+		noneAhead := &pb.Compare{
+			Key: q.keys.Start, RangeEnd: q.keys.End,
+			Target: pb.Compare_CREATE, Result: pb.Compare_GREATER, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: p.created - 1},
+		}
+		unlessFirst := &pb.TxnRequest{Compare: []*pb.Compare{noneAhead}, Failure: leave.Txn.Success}
+		leave.Txn.Success = []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: unlessFirst}}}
+	}
+	return provided(&pb.Compare{Key: p.key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: put}}, leave)
 }
 
 // provided returns c's transaction with a condition.
@@ -88,25 +103,25 @@ func provided(condition *pb.Compare, c store.Command) *pb.TxnRequest {
 	return c.Txn
 }
 
-// await returns once nobody is ahead of p, and says whether anybody was.
-func (q queue) await(ctx context.Context, p place) (_ *pb.ResponseHeader, waited bool, _ error) {
-	for ; ; waited = true {
+// await returns once nobody is ahead of p.
+func (q queue) await(ctx context.Context, p place) (*pb.ResponseHeader, error) {
+	for {
 		state, err := q.current(ctx)
 		if err != nil {
-			return nil, waited, err
+			return nil, err
 		}
 		if own := state.Get(p.key); own == nil || own.CreateRevision != p.created {
-			return nil, waited, errPlaceLost
+			return nil, errPlaceLost
 		}
 		ahead := q.best(state, func(kv, best *entry.KeyValue) bool {
 			return kv.CreateRevision < p.created && (best == nil || kv.CreateRevision > best.CreateRevision)
 		})
 		if ahead == nil {
-			return q.header(state.Revision()), waited, nil
+			return q.header(state.Revision()), nil
 		}
 		gone := watch.Request{Range: entry.RangeOf(ahead.Key, nil), Start: state.Revision() + 1, NoPut: true}
 		if err := q.follow(ctx, gone, func(*mvccpb.Event) error { return errLookAgain }); err != nil {
-			return nil, true, err
+			return nil, err
 		}
 	}
 }
