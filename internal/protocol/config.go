@@ -40,6 +40,9 @@ type Config struct {
 	RecentBytes int64
 	// WindowBytes bounds the entries on their way to one follower.
 	WindowBytes int64
+	// DirectBytes bounds the entries that a leader sends its learners in a second,
+	// all together. Beyond it the voters relay them, which takes a hop longer.
+	DirectBytes int64
 }
 
 // DefaultConfig returns everything but Self.
@@ -57,6 +60,7 @@ func DefaultConfig() Config {
 		BacklogBytes:  768 << 20,
 		RecentBytes:   256 << 20,
 		WindowBytes:   16 << 20,
+		DirectBytes:   256 << 20,
 	}
 }
 

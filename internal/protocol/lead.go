@@ -23,6 +23,7 @@ type leader struct {
 	vouching
 	membership
 	tenure
+	relaying
 }
 
 // progress is what a leader knows of one follower, in this epoch only.
@@ -41,6 +42,7 @@ type progress struct {
 	received  entry.Index
 	told      Append // the last one sent, without entries or head
 	headSent  uint64
+	path
 }
 
 // lead begins the epoch that a put first sent at leaseStart has won.
@@ -65,6 +67,7 @@ func (m *Machine) Propose(body entry.Body) *entry.Entry {
 func (l *leader) settle() {
 	l.commit()
 	l.planVoters()
+	l.assignRelays()
 	l.replicate()
 	l.answerVouched()
 	l.flush()
@@ -155,14 +158,21 @@ func (l *leader) replicate() {
 		if heartbeat && p.ack.HeadCounter < l.head.Counter {
 			p.headSent = 0
 		}
-		l.streamTo(p, news, heartbeat)
+		if p.via == nil {
+			l.streamTo(p, news, heartbeat)
+		}
+	}
+	for _, p := range l.peers {
+		if p.via != nil {
+			l.streamTo(p, news, heartbeat)
+		}
 	}
 }
 
 // streamTo sends p the entries that its window has room for, or else a bare
 // Append if there is anything new to say.
 func (l *leader) streamTo(p *peer, news Append, heartbeat bool) {
-	live, last := l.live(p), l.log.last().Index
+	live, last := l.live(p), l.reach(p)
 	if p.sent < l.log.base.Index {
 		p.sent, p.streaming = l.log.base.Index, false
 	}
@@ -182,14 +192,13 @@ func (l *leader) streamTo(p *peer, news Append, heartbeat bool) {
 		a.After = l.log.position(p.sent)
 		a.Oldest = p.sent == l.log.base.Index
 		if room {
-			a.Entries = l.log.entriesAfter(p.sent, l.batchBytes())
-			p.sent += entry.Index(len(a.Entries))
+			p.sent = min(last, p.sent+entry.Index(len(l.log.after(p.sent, l.batchBytes()))))
 		}
 		if p.headSent != l.head.Counter {
 			h := l.head
 			a.Head, p.headSent = &h, h.Counter
 		}
-		l.env.Send(p.name, &a)
+		l.sendAppend(p, &a)
 		p.told, due = news, false
 	}
 }
@@ -202,6 +211,9 @@ func (a *Append) sameNews(b *Append) bool {
 func (l *leader) receiveAck(p *peer, a *Ack) {
 	if p.member != p.process {
 		p.progress = progress{member: p.process, round: p.round, sent: p.sent}
+	}
+	if a.Matched > p.ack.Matched || a.Matched == l.log.last().Index {
+		p.movedAt = l.now
 	}
 	p.ack, p.liveUntil, p.heardAt = *a, l.now+l.Silence, l.now
 	p.synced = max(p.synced, min(a.Synced, l.log.last().Index))

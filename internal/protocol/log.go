@@ -59,12 +59,21 @@ func (l *log) after(index entry.Index, bytesMax int64) []logItem {
 }
 
 func (l *log) entriesAfter(index entry.Index, bytesMax int64) []*entry.Entry {
-	items := l.after(index, bytesMax)
-	entries := make([]*entry.Entry, len(items))
-	for i := range items {
-		entries[i] = items[i].Entry
+	return l.entries(index, index+entry.Index(len(l.after(index, bytesMax))))
+}
+
+func (l *log) entries(after, through entry.Index) []*entry.Entry {
+	entries := make([]*entry.Entry, 0, through-after)
+	for index := after + 1; index <= through; index++ {
+		entries = append(entries, l.item(index).Entry)
 	}
 	return entries
+}
+
+// bytesSince returns the weight of the entries in memory that came after a time.
+func (l *log) bytesSince(at Instant) int64 {
+	older := sort.Search(len(l.items), func(i int) bool { return l.items[i].at > at })
+	return l.bytesAfter(l.base.Index + entry.Index(older))
 }
 
 func (l *log) append(r entry.Record, now Instant) {

@@ -31,6 +31,19 @@ type Append struct {
 	Standing  Standing
 }
 
+// A Relay asks a voter to pass an Append on, with its entries through a position.
+type Relay struct {
+	To string
+	Append
+	Through entry.Position
+}
+
+// Relayed is an Append from a leader, passed on by another node.
+type Relayed struct {
+	Leader head.Member
+	Append
+}
+
 // A Standing is a node's place among the voters, as the leader sees it.
 type Standing uint8
 
@@ -68,6 +81,7 @@ type Ack struct {
 	Restoring     bool
 	Leaving       bool
 	ReachesBucket bool // it can, though the leader is ailing
+	Relays        bool // it knows Relay and Relayed, as older builds do not
 }
 
 // A Refusal answers an Append of an epoch that its sender has sealed or passed.

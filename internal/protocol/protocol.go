@@ -3,7 +3,8 @@
 // Env for whatever touches the world. docs/protocol.md has the rules and the
 // reasons for them; each file here holds one section.
 //
-// One leader orders entries and streams them to followers (lead.go, follow.go).
+// One leader orders entries and streams them to followers (lead.go, follow.go,
+// relay.go).
 // The head, in the bucket, alone decides who leads and who votes (lease.go,
 // voters.go). Followers elect no one. They can only seal an epoch, and sealing
 // comes before the put that wins the lease, so that a takeover costs one put
@@ -223,6 +224,10 @@ func (m *Machine) Receive(from head.Member, msg Message) {
 	switch msg := msg.(type) {
 	case *Append:
 		m.receiveAppend(from, msg)
+	case *Relay:
+		m.receiveRelay(from, msg)
+	case *Relayed:
+		m.receiveAppend(msg.Leader, &msg.Append)
 	case *Ack:
 		if l := m.leader; l != nil && msg.Epoch == m.epoch {
 			l.receiveAck(p, msg)

@@ -31,6 +31,8 @@ var messages = [...]func() protocol.Message{
 	func() protocol.Message { return new(replica.Request) },
 	func() protocol.Message { return new(replica.Reply) },
 	func() protocol.Message { return new(Damage) },
+	func() protocol.Message { return new(protocol.Relay) },
+	func() protocol.Message { return new(protocol.Relayed) },
 }
 
 // Encode returns a message's frames, which must be sent together.
@@ -79,7 +81,7 @@ func (c *coder) message(m protocol.Message) byte {
 		numbers(c, &m.Round, &m.Probe, &m.HeadCounter, &m.RecordSerial)
 		numbers(c, &m.Matched, &m.Synced, &m.Settled)
 		c.position(&m.Last)
-		c.flags(&m.Gap, &m.Restoring, &m.Leaving, &m.ReachesBucket)
+		c.flags(&m.Gap, &m.Restoring, &m.Leaving, &m.ReachesBucket, &m.Relays)
 		return 1
 	case *protocol.Refusal:
 		numbers(c, &m.Epoch)
@@ -126,6 +128,16 @@ func (c *coder) message(m protocol.Message) byte {
 	case *Damage:
 		c.text(&m.Object)
 		return 11
+	case *protocol.Relay:
+		c.text(&m.To)
+		c.position(&m.Through)
+		c.message(&m.Append)
+		return 12
+	case *protocol.Relayed:
+		c.text(&m.Leader.Name)
+		numbers(c, &m.Leader.Incarnation)
+		c.message(&m.Append)
+		return 13
 	}
 	panic(fmt.Sprintf("wire: %T is not a message", m))
 }

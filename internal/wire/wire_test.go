@@ -24,6 +24,8 @@ func fill(m protocol.Message, i int) protocol.Message {
 		&head.Version{Head: h, ETag: "tag"},
 		&store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: 5}, ID: store.RequestID{Nonce: [16]byte{1}, Since: 2}, Repeat: true},
 		store.Verdict{Revision: 7, Wrote: true},
+		head.Member{Name: "leader", Incarnation: 3},
+		protocol.Append{Epoch: 2, Entries: []*entry.Entry{first}},
 	}
 	v := reflect.ValueOf(m).Elem()
 	for f := range v.NumField() {

@@ -35,6 +35,8 @@ type link struct {
 	dialing bool
 	stream  *stream  // or nil
 	trusted *process // whose key it has read from the bucket
+
+	entriesSent int // as a leader, directly
 }
 
 type stream struct {
@@ -76,6 +78,9 @@ func (p *process) Send(to string, m protocol.Message) {
 		p.w.moment(sealing, p.node)
 	}
 	i := p.w.node(to).index
+	if a, ok := m.(*protocol.Append); ok {
+		p.links[i].entriesSent += len(a.Entries)
+	}
 	p.outboxes[i] = append(p.outboxes[i], m)
 }
 
@@ -241,6 +246,10 @@ func describeMessage(m protocol.Message) string {
 	case *protocol.Append:
 		return fmt.Sprintf("Append epoch=%d round=%d after=%v entries=%d committed=%d probe=%d oldest=%v hears=%v %v",
 			m.Epoch, m.Round, m.After, len(m.Entries), m.Committed, m.Probe, m.Oldest, m.HearsYou, m.Standing)
+	case *protocol.Relay:
+		return fmt.Sprintf("Relay to=%s through=%v %s", m.To, m.Through, describeMessage(&m.Append))
+	case *protocol.Relayed:
+		return fmt.Sprintf("Relayed from=%s %s", m.Leader.Name, describeMessage(&m.Append))
 	case *protocol.Fetched:
 		return fmt.Sprintf("Fetched entries=%d", len(m.Entries))
 	case *replica.Request:

@@ -83,6 +83,7 @@ func drawPlan(d dice) plan {
 	p.requestGap = pick(d, 25*ms, 80*ms, 250*ms)
 	p.valueBytes = pick(d, 8, 300)
 	p.grantsLeases = d.chance(0.3)
+	c.DirectBytes = pick(d, 0, 0, 8<<10, c.DirectBytes)
 	return p
 }
 

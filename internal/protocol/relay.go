@@ -1,0 +1,104 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// When copies of its entries for every learner would fill a leader's link, its
+// voters send them instead. The leader still makes each Append and gets each Ack:
+// a voter only fills in the entries, from its own log, and passes the Append on.
+// Equal positions mean equal logs, so what arrives is what the leader would have
+// sent. To the rules for safety a relay is just a network, which may lose messages
+// or change their order.
+
+// relaying is a leader's part.
+type relaying struct {
+	assignAt   Instant
+	heavyUntil Instant
+}
+
+// A path is how Appends reach one follower.
+type path struct {
+	via     *peer   // or nil
+	movedAt Instant // when it last got further, or had everything
+	// After a relay has failed it, it is served directly for a while.
+	directFor   time.Duration
+	directUntil Instant
+}
+
+// assignRelays deals the learners out among the voters that keep up.
+func (l *leader) assignRelays() {
+	if l.now < l.assignAt {
+		return
+	}
+	l.assignAt = l.now + l.Heartbeat/5
+	var voters, learners []*peer
+	for _, p := range l.peers {
+		if p.via != nil && l.stuck(p) {
+			l.bypass(p)
+		}
+		switch p.via = nil; {
+		case !p.ack.Relays || p.refused:
+		case !l.inForce(p.member):
+			learners = append(learners, p)
+		case l.live(p) && p.streaming && l.waited(p.received) < l.Silence:
+			voters = append(voters, p)
+		}
+	}
+	if l.log.bytesSince(l.now-time.Second/2)*2*int64(len(learners)) > l.DirectBytes {
+		l.heavyUntil = l.now + l.Patience
+	}
+	if l.now >= l.heavyUntil || len(voters) == 0 {
+		return
+	}
+	for i, p := range learners {
+		if l.live(p) && p.streaming && !l.stuck(p) && l.now >= p.directUntil {
+			p.via = voters[i%len(voters)]
+		}
+	}
+}
+
+// stuck notices a failed relay well before its learner would lose the leader.
+func (l *leader) stuck(p *peer) bool { return l.now >= p.movedAt+2*l.Silence/5 }
+
+// bypass serves p directly, and for twice as long if relaying failed again at once.
+func (l *leader) bypass(p *peer) {
+	if l.now >= p.directUntil+l.Patience {
+		p.directFor = 0
+	}
+	p.directFor = min(max(2*p.directFor, l.Silence), 20*l.Patience)
+	p.directUntil = l.now + p.directFor
+}
+
+// reach returns the last entry that can be sent to p: a voter can pass on only
+// what it has been sent itself.
+func (l *leader) reach(p *peer) entry.Index {
+	if p.via != nil {
+		return p.via.sent
+	}
+	return l.log.last().Index
+}
+
+// sendAppend sends p an Append with the entries after a.After, through p.sent.
+func (l *leader) sendAppend(p *peer, a *Append) {
+	if p.via != nil {
+		l.env.Send(p.via.name, &Relay{To: p.name, Append: *a, Through: l.log.position(p.sent)})
+		return
+	}
+	a.Entries = l.log.entries(a.After.Index, p.sent)
+	l.env.Send(p.name, a)
+}
+
+func (m *Machine) receiveRelay(leader head.Member, r *Relay) {
+	passed := &Relayed{Leader: leader, Append: r.Append}
+	if r.Through.Index > r.After.Index {
+		if !m.log.contains(r.After) || !m.log.contains(r.Through) {
+			return
+		}
+		passed.Entries = m.log.entries(r.After.Index, r.Through.Index)
+	}
+	m.env.Send(r.To, passed)
+}

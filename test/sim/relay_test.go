@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func relayingPlan() plan {
+	p := usualPlan(7, 3)
+	p.config.DirectBytes = 0
+	return p
+}
+
+func (w *world) learners() []*node {
+	return slices.DeleteFunc(w.others(w.holder()), func(n *node) bool { return w.head.Voters.Names(n.name) })
+}
+
+func (w *world) votingFollower() *node {
+	return w.others(w.holder())[slices.IndexFunc(w.others(w.holder()), func(n *node) bool { return w.head.Voters.Names(n.name) })]
+}
+
+// sentToLearners runs for d, and counts the entries that the leader itself sent them.
+func (w *world) sentToLearners(d time.Duration) (entries int) {
+	links, learners := &w.holder().process.links, w.learners()
+	before := *links
+	w.runFor(d)
+	for _, n := range learners {
+		entries += links[n.index].entriesSent - before[n.index].entriesSent
+	}
+	return entries
+}
+
+// expectCurrent runs for d, and fails if one of nodes falls more than limit behind.
+func (w *world) expectCurrent(nodes []*node, d, limit time.Duration) {
+	for end := w.now + d; w.now < end; {
+		shown := w.shown
+		w.runFor(limit)
+		for _, n := range nodes {
+			w.expect(n.process.shown.Position().Index >= shown, n.name+" keeps up")
+		}
+	}
+}
+
+func TestABusyLeaderSendsItsLearnersNoEntries(t *testing.T) {
+	tell(t, relayingPlan(), func(w *world) {
+		w.expect(w.sentToLearners(2*second) == 0, "the voters relay them")
+		w.expectCurrent(w.learners(), second, 10*ms)
+	})
+}
+
+func TestALeaderWithRoomToSpareServesItsLearnersItself(t *testing.T) {
+	tell(t, usualPlan(7, 3), func(w *world) {
+		w.expect(w.sentToLearners(second) > 100, "nothing takes a hop more")
+	})
+}
+
+func TestALearnerOutlastsItsRelay(t *testing.T) {
+	tell(t, relayingPlan(), func(w *world) {
+		epoch, voter, learners := w.head.Epoch, w.votingFollower(), w.learners()
+		heal := w.cut([]*node{voter}, learners)
+		w.expectCurrent(learners, 12*second, 300*ms)
+		heal()
+		w.runFor(20 * second)
+		w.expect(w.sentToLearners(second) == 0, "relaying is taken up again")
+
+		voter.process.pause()
+		w.expectCurrent(learners, 2*second, 300*ms)
+		voter.process.resume()
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+	})
+}
