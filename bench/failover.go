@@ -21,7 +21,10 @@ const (
 	faultLeadIn = 3 * time.Second
 	// A fault lasts at least faultTime, and until writes have flowed for a second.
 	faultTime = 3 * time.Second
-	slowPut   = 2 * time.Second
+	// afterMending keeps the load up while what the victim held is confirmed. With
+	// no load, the time between two of those stragglers would count as a gap.
+	afterMending = time.Second
+	slowPut      = 2 * time.Second
 )
 
 // A fault strikes the leader, or a follower. Mending is the same for all.
@@ -148,13 +151,15 @@ func (f *failover) stayCalm(g *load.Generator) error {
 }
 
 // try does one fault under load, and mends it. Writes go on until the victim is
-// mended, but not while it catches up, which would only fill the disk.
+// mended and a little longer, but not for all its catching up, which would only fill the disk.
 func (f *failover) try(ctx context.Context, s *system.System, g *load.Generator, c fault) error {
 	term := g.Term()
 	var struck, mended time.Duration
 	record, err := g.Run(f.rate, func(ctx context.Context) (err error) {
-		struck, mended, err = c.inflict(ctx, s, g)
-		return err
+		if struck, mended, err = c.inflict(ctx, s, g); err != nil {
+			return err
+		}
+		return load.Sleep(ctx, afterMending)
 	})
 	if err == nil {
 		err = s.AwaitReady(ctx)
@@ -166,6 +171,7 @@ func (f *failover) try(ctx context.Context, s *system.System, g *load.Generator,
 		return fmt.Errorf("%s: %w", c.name, err)
 	}
 	trial := &faultTrial{c.name, newStretch(record, struck, mended), g.Term() - term}
+	trial.Load.LongestGap = milliseconds(record.Between(struck, record.To).LongestGap())
 	if !c.follower {
 		trial.Needless = max(0, trial.Needless-1)
 	}
