@@ -82,9 +82,9 @@ func (m *Machine) acknowledge() {
 	}
 	synced := min(s.matched, m.disk.synced)
 	// Nothing waits for a spare node, and there may be dozens.
-	spare := s.standing == Spare && m.now < s.spokeAt+m.Heartbeat/10
+	news := synced != s.acked && (s.standing != Spare || m.now >= s.spokeAt+m.Heartbeat/10)
 	// Unasked, a node that has lost the leader would pass for one that hears it.
-	if !s.ackDue && (synced == s.acked || spare || m.lost()) {
+	if !s.ackDue && (!news && !m.starved(s) || m.lost()) {
 		return
 	}
 	s.ackDue, s.acked, s.spokeAt = false, synced, m.now

@@ -212,7 +212,7 @@ func (l *leader) receiveAck(p *peer, a *Ack) {
 	if p.member != p.process {
 		p.progress = progress{member: p.process, round: p.round, sent: p.sent}
 	}
-	if a.Matched > p.ack.Matched || a.Matched == l.log.last().Index {
+	if a.Matched > p.ack.Matched {
 		p.movedAt = l.now
 	}
 	p.ack, p.liveUntil, p.heardAt = *a, l.now+l.Silence, l.now

@@ -184,7 +184,7 @@ func (m *Machine) Advance(now Now) {
 	}
 	for _, p := range m.peers {
 		if before < p.liveUntil {
-			p.liveUntil = m.now + m.Silence
+			p.liveUntil, p.movedAt = m.now+m.Silence, m.now
 		}
 	}
 	if gap >= m.Silence {

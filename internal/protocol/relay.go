@@ -23,7 +23,7 @@ type relaying struct {
 // A path is how Appends reach one follower.
 type path struct {
 	via     *peer   // or nil
-	movedAt Instant // when it last got further, or had everything
+	movedAt Instant // when it last got further
 	// After a relay has failed it, it is served directly for a while.
 	directFor   time.Duration
 	directUntil Instant
@@ -37,7 +37,7 @@ func (l *leader) assignRelays() {
 	l.assignAt = l.now + l.Heartbeat/5
 	var voters, learners []*peer
 	for _, p := range l.peers {
-		if p.via != nil && l.stuck(p) {
+		if p.via != nil && l.stuck(p) && p.ack.Matched < p.sent {
 			l.bypass(p)
 		}
 		switch p.via = nil; {
@@ -61,8 +61,15 @@ func (l *leader) assignRelays() {
 	}
 }
 
-// stuck notices a failed relay well before its learner would lose the leader.
-func (l *leader) stuck(p *peer) bool { return l.now >= p.movedAt+2*l.Silence/5 }
+// stuck reports whether p speaks, and yet gets no further. One that is silent is
+// slow itself, and to serve it directly would only burden the leader.
+func (l *leader) stuck(p *peer) bool { return p.heardAt >= p.movedAt+5*l.Heartbeat/2 }
+
+// starved reports whether this learner must speak unasked, so that the leader sees
+// its relay fail well before it would lose the leader.
+func (m *Machine) starved(s *source) bool {
+	return s.standing != Voting && m.now >= s.spokeAt+3*m.Heartbeat
+}
 
 // bypass serves p directly, and for twice as long if relaying failed again at once.
 func (l *leader) bypass(p *peer) {

@@ -104,10 +104,10 @@ var mistakes = []mistake{
 		{"replica/line.go", "crowded && ", "false && "}}},
 	{name: "a repeat is turned away", story: "TestOverloadTurnsAwayNoWriteThatALeaderMayHaveTaken", edits: []edit{
 		{"replica/decide.go", "if a.Proposal.Repeat {", "if false {"}}},
-	{name: "a voter relays from a log that is not the leader's", seed: 1, edits: []edit{
+	{name: "a voter relays from a log that is not the leader's", seed: 9267, edits: []edit{
 		{"protocol/relay.go", "!m.log.contains(r.Through)", "r.Through.Index > m.log.last().Index"}}},
 	{name: "a failed relay is kept", story: "TestALearnerOutlastsItsRelay", edits: []edit{
-		{"protocol/relay.go", "p.movedAt+2*l.Silence/5", "p.movedAt+time.Hour"}}},
+		{"protocol/relay.go", "p.movedAt+5*l.Heartbeat/2", "p.movedAt+time.Hour"}}},
 	{name: "the keeper deletes a chunk that is about to be named", seed: 8, edits: []edit{
 		{"archive/sweep.go", "return l.last <= h.Tip.Index", "return true"}}},
 	{name: "an inline chunk is folded without being uploaded", seed: 1, edits: []edit{

@@ -55,6 +55,15 @@ func TestALeaderWithRoomToSpareServesItsLearnersItself(t *testing.T) {
 	})
 }
 
+func TestALearnerThatStallsKeepsItsRelay(t *testing.T) {
+	tell(t, relayingPlan(), func(w *world) {
+		learner := w.learners()[0].process
+		learner.pause()
+		w.after(400*ms, learner.resume)
+		w.expect(w.sentToLearners(second) == 0, "the leader is spared")
+	})
+}
+
 func TestALearnerOutlastsItsRelay(t *testing.T) {
 	tell(t, relayingPlan(), func(w *world) {
 		epoch, voter, learners := w.head.Epoch, w.votingFollower(), w.learners()
