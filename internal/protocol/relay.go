@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -22,8 +23,9 @@ type relaying struct {
 
 // A path is how Appends reach one follower.
 type path struct {
-	via     *peer   // or nil
-	movedAt Instant // when it last got further
+	via      *peer   // or nil
+	changing bool    // it gets no entries until it has those that were sent
+	movedAt  Instant // when it last got further
 	// After a relay has failed it, it is served directly for a while.
 	directFor   time.Duration
 	directUntil Instant
@@ -37,26 +39,33 @@ func (l *leader) assignRelays() {
 	l.assignAt = l.now + l.Heartbeat/5
 	var voters, learners []*peer
 	for _, p := range l.peers {
-		if p.via != nil && l.stuck(p) && p.ack.Matched < p.sent {
-			l.bypass(p)
-		}
-		switch p.via = nil; {
+		switch {
 		case !p.ack.Relays || p.refused:
+			p.via, p.changing = nil, false
 		case !l.inForce(p.member):
 			learners = append(learners, p)
-		case l.live(p) && p.streaming && l.waited(p.received) < l.Silence:
-			voters = append(voters, p)
+		default:
+			if p.via, p.changing = nil, false; l.live(p) && p.streaming && l.waited(p.received) < l.Silence {
+				voters = append(voters, p)
+			}
 		}
 	}
 	if l.log.bytesSince(l.now-time.Second/2)*2*int64(len(learners)) > l.DirectBytes {
 		l.heavyUntil = l.now + l.Patience
 	}
-	if l.now >= l.heavyUntil || len(voters) == 0 {
-		return
-	}
 	for i, p := range learners {
-		if l.live(p) && p.streaming && !l.stuck(p) && l.now >= p.directUntil {
-			p.via = voters[i%len(voters)]
+		if p.via != nil && l.stuck(p) && p.ack.Matched < p.sent {
+			l.bypass(p)
+		}
+		var via *peer
+		sound := l.live(p) && p.streaming && !l.stuck(p)
+		if sound && l.now < l.heavyUntil && l.now >= p.directUntil && len(voters) > 0 {
+			via = voters[i%len(voters)]
+		}
+		// What is on its way by a working path must arrive first, or it would be sent twice.
+		working := sound && (p.via == nil || slices.Contains(voters, p.via))
+		if p.changing = via != p.via && working && p.received < p.sent; !p.changing {
+			p.via = via
 		}
 	}
 }
@@ -83,7 +92,10 @@ func (l *leader) bypass(p *peer) {
 // reach returns the last entry that can be sent to p: a voter can pass on only
 // what it has been sent itself.
 func (l *leader) reach(p *peer) entry.Index {
-	if p.via != nil {
+	switch {
+	case p.changing:
+		return p.sent
+	case p.via != nil:
 		return p.via.sent
 	}
 	return l.log.last().Index
