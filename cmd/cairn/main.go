@@ -13,10 +13,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/cairn-kv/cairn/internal/deathwatch"
 	"github.com/cairn-kv/cairn/internal/dev"
 )
 
 func main() {
+	deathwatch.RunIfWatcher()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// Once the first signal has begun a clean stop, a second one kills.
 	context.AfterFunc(ctx, stop)

@@ -56,6 +56,7 @@ func serveCommand() *cobra.Command {
 	limitFlags(flags, &cfg)
 	flags.TextVar(&level, "log-level", level, "`level`: debug, info, warn or error")
 	flags.StringVar(&format, "log-format", "text", "text or json")
+	flags.BoolVar(&cfg.Deathwatch, "deathwatch", true, "on Linux, keep a small second process that hangs up on everyone at once if this one is killed")
 	flags.BoolVar(&cfg.Profiling, "enable-pprof", false, "serve Go's profiles at /debug/pprof/ on --http-listen")
 	return cmd
 }

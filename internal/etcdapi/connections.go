@@ -60,7 +60,7 @@ type connections struct {
 }
 
 // add returns nil if it has closed the socket, and an error if that is over a limit.
-func (all *connections) add(socket *net.TCPConn) (*connection, error) {
+func (all *connections) add(socket tcpConn) (*connection, error) {
 	c := &connection{Socket: rpc.Socket{Conn: socket}, account: all.ledger.Open(socket.RemoteAddr().(*net.TCPAddr).IP.String())}
 	c.release = sync.OnceFunc(func() {
 		if c.refusal == nil {

@@ -27,6 +27,12 @@ const (
 	gatewayPipeBytes = 256 << 10
 )
 
+// A tcpConn is a *net.TCPConn, or one that is wrapped.
+type tcpConn interface {
+	net.Conn
+	syscall.Conn
+}
+
 // Serve serves gRPC and HTTP/1 on l, a TCP listener that it closes, until Stop.
 // Call it once.
 func (s *Server) Serve(l net.Listener) error {
@@ -49,7 +55,7 @@ func (s *Server) Serve(l net.Listener) error {
 		conn, err := l.Accept()
 		switch {
 		case err == nil:
-			go s.route(conn.(*net.TCPConn), toHTTP)
+			go s.route(conn.(tcpConn), toHTTP)
 		case s.running.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -72,7 +78,7 @@ func (s *Server) servePipe(pipe net.Listener, closeGateway func() error) {
 }
 
 // route gives a connection whole to gRPC or to the gateway.
-func (s *Server) route(socket *net.TCPConn, toHTTP *handoff) {
+func (s *Server) route(socket tcpConn, toHTTP *handoff) {
 	c, err := s.connections.add(socket)
 	if err != nil {
 		s.complain(socket, err)
@@ -95,7 +101,7 @@ func (s *Server) route(socket *net.TCPConn, toHTTP *handoff) {
 }
 
 // greet makes the TLS handshake, if one is due, and learns what the client speaks.
-func (s *Server) greet(c *connection, socket *net.TCPConn) (stream net.Conn, http2 bool, err error) {
+func (s *Server) greet(c *connection, socket tcpConn) (stream net.Conn, http2 bool, err error) {
 	if s.options.TLS == nil {
 		http2, err = speaksHTTP2(socket)
 		return c, http2, err
@@ -121,7 +127,7 @@ func (s *Server) complain(conn net.Conn, err error) {
 }
 
 // speaksHTTP2 looks at a socket's first bytes without taking them.
-func speaksHTTP2(socket *net.TCPConn) (bool, error) {
+func speaksHTTP2(socket tcpConn) (bool, error) {
 	const preface = "PRI "
 	raw, err := socket.SyscallConn()
 	if err == nil {

@@ -1,7 +1,6 @@
 package etcdapi
 
 import (
-	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,7 +12,7 @@ import (
 const silenceMax = 20 * time.Second
 
 // dropWhenSilent fails only on a socket that is closed, which its reader will find.
-func dropWhenSilent(socket *net.TCPConn) {
+func dropWhenSilent(socket tcpConn) {
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceMax.Milliseconds()))

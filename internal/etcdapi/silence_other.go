@@ -2,6 +2,4 @@
 
 package etcdapi
 
-import "net"
-
-func dropWhenSilent(*net.TCPConn) {}
+func dropWhenSilent(tcpConn) {}

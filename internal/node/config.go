@@ -11,6 +11,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/certs"
+	"github.com/cairn-kv/cairn/internal/deathwatch"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/peer"
@@ -38,6 +39,9 @@ type Config struct {
 	PeerTLS         peer.Files
 	PeerCompression bool
 	Profiling       bool
+	// Deathwatch needs a main function that calls deathwatch.RunIfWatcher.
+	Deathwatch bool
+	deathwatch *deathwatch.Watch
 
 	CacheBytes int64
 	Protocol   protocol.Config // Self is filled in at start
@@ -87,8 +91,11 @@ func (c *Config) validate() error {
 // listenForClients opens the client port, unless that would expose it by oversight.
 func (c *Config) listenForClients() (net.Listener, error) {
 	listener, err := listen("--client-listen", c.ClientListen)
-	if err != nil || c.API.TLS != nil || c.InsecureListen || listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		return listener, err
+	if err != nil {
+		return nil, err
+	}
+	if c.API.TLS != nil || c.InsecureListen || listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		return c.deathwatch.Cover(listener, deathwatch.Clients), nil
 	}
 	listener.Close()
 	return nil, fmt.Errorf("--client-listen %s is open to other machines, without TLS: give --cert-file and --key-file, or --insecure-listen", c.ClientListen)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/codec"
+	"github.com/cairn-kv/cairn/internal/deathwatch"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/peer"
@@ -26,10 +27,11 @@ func (p *parts) join(ctx context.Context) (_ role, err error) {
 	if err != nil {
 		return nil, err
 	}
-	listener, err := listen("--peer-listen", p.PeerListen)
+	port, err := listen("--peer-listen", p.PeerListen)
 	if err != nil {
 		return nil, err
 	}
+	listener := p.deathwatch.Cover(port, deathwatch.Peers)
 	defer closeOnError(&err, listener.Close)
 	self := peer.Identity{Member: head.Member{Name: p.Name, Incarnation: entry.Incarnation(randomID())}}
 	if self.Address, err = p.peerAddress(listener.Addr()); err != nil {

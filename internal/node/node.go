@@ -10,6 +10,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/admin"
@@ -17,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/bucket/s3"
 	"github.com/cairn-kv/cairn/internal/certs"
+	"github.com/cairn-kv/cairn/internal/deathwatch"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/governor"
 	"github.com/cairn-kv/cairn/internal/history"
@@ -29,6 +31,7 @@ const (
 	drainTimeout = 5 * time.Second
 	// leaveTimeout is how long it then tries to leave the cluster cleanly.
 	leaveTimeout = 20 * time.Second
+	portTimeout  = time.Second
 )
 
 // A role is how a node comes by its history: as a member of the cluster, or from
@@ -73,6 +76,11 @@ func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
 	}
 	port := admin.Start(listener, admin.Config{Name: cfg.Name, ReadOnly: cfg.ReadOnly, BacklogBytesMax: cfg.Protocol.BacklogBytes, Profiling: cfg.Profiling})
 	defer port.Close()
+	if cfg.Deathwatch {
+		running, stop := context.WithCancel(context.WithoutCancel(ctx))
+		defer stop()
+		cfg.deathwatch = deathwatch.Start(running, logger)
+	}
 	for {
 		if err := incarnate(ctx, cfg, logger, port); !errors.Is(err, errSuperseded) {
 			return err
@@ -114,12 +122,18 @@ func incarnate(ctx context.Context, cfg Config, logger *slog.Logger, port *admin
 	return p.serve(ctx, r, clients)
 }
 
-func listen(flag, address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", flag, err)
+// listen waits a moment for a port that is taken: the deathwatch of a node that was
+// killed may not have let go of it yet.
+func listen(flag, address string) (*net.TCPListener, error) {
+	for began := time.Now(); ; time.Sleep(tickInterval) {
+		listener, err := net.Listen("tcp", address)
+		if err == nil {
+			return listener.(*net.TCPListener), nil
+		}
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Since(began) > portTimeout {
+			return nil, fmt.Errorf("%s: %w", flag, err)
+		}
 	}
-	return listener, nil
 }
 
 // openHistory must wait until the data directory is locked: it empties the cache.

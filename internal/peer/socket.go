@@ -45,7 +45,7 @@ func (s *socket) Read(p []byte) (int, error) {
 
 // holdWrites makes writes wait for a flush, until socketBytes have gathered.
 func (s *socket) holdWrites() (err error) {
-	s.raw, err = s.Conn.(*net.TCPConn).SyscallConn()
+	s.raw, err = s.Conn.(syscall.Conn).SyscallConn()
 	return err
 }
 
