@@ -2,8 +2,8 @@ package watch
 
 import (
 	"runtime"
-	"sync"
-	"sync/atomic"
+
+	"github.com/cairn-kv/cairn/internal/background"
 )
 
 // A Shortcut is a way to a client that never waits. Live events take it whenever it
@@ -18,13 +18,10 @@ type Shortcut interface {
 const (
 	// ownMax is how many streams the hub serves itself before it looks for newer revisions.
 	ownMax = 8
-	// promptMax is how many of a revision's watchers are served before the crowd.
+	// promptMax is how many of a revision's watchers are served before the rest, its crowd.
 	promptMax = 32
-
-	promptCouriers = 8
-	// crowdCouriers leave processors idle. Go polls the network only on an idle one,
-	// so serving thousands at full speed would hold up replication until it was done.
-	crowdCouriers = 2
+	// A crowd is rare if this many revisions have gone by without one.
+	rareAfter = 200
 
 	// satchelMax is how many streams a courier serves between flushes.
 	satchelMax = 8
@@ -32,41 +29,46 @@ const (
 	routeMax = 1 << 16
 )
 
+// A lane is a kind of route. See journal/03-the-slowest-writes.md.
+type lane int
+
+const (
+	promptLane lane = iota
+	// A rare crowd goes gently: served at full speed, it would hold up the dozens of
+	// writes that come meanwhile. Where crowds are common, they are the work.
+	rareCrowdLane
+	crowdLane
+	lanes
+)
+
+// couriers leave processors idle for a crowd, since Go polls the network only on an idle one.
+var couriers = [lanes]int{promptLane: 8, rareCrowdLane: 1, crowdLane: 4}
+
 // A route is the streams that have live events, and wait for one of some couriers
 // to send them. What a stream gets meanwhile shares that one write.
 type route struct {
+	lane    lane
 	streams chan *Stream
-	waiting func(*Stream) *atomic.Bool
-}
-
-func newRoute(waiting func(*Stream) *atomic.Bool) route {
-	return route{make(chan *Stream, routeMax), waiting}
 }
 
 func (r route) join(s *Stream) {
-	if r.waiting(s).Swap(true) {
+	if s.waitsIn[r.lane].Swap(true) {
 		return
 	}
 	select {
 	case r.streams <- s:
 	default:
-		r.waiting(s).Store(false)
+		s.waitsIn[r.lane].Store(false)
 		rouse(s.wake)
 	}
 }
 
-// staff starts couriers, who work until the route's channel is closed.
-func (r route) staff(couriers *sync.WaitGroup, n int) {
-	for range n {
-		couriers.Go(r.serve)
-	}
-}
-
+// serve is one courier, who works until the route's channel is closed.
 func (r route) serve() {
 	satchel := make([]*Stream, 0, satchelMax)
 	for first := range r.streams {
 		for s := first; s != nil; {
-			r.waiting(s).Store(false)
+			s.waitsIn[r.lane].Store(false)
 			if satchel, s = append(satchel, s), nil; len(satchel) < satchelMax {
 				select {
 				case s = <-r.streams:
@@ -74,7 +76,11 @@ func (r route) serve() {
 				}
 			}
 		}
-		if satchel = carry(satchel); len(r.streams) > 0 {
+		switch satchel = carry(satchel); {
+		case len(r.streams) == 0:
+		case r.lane == rareCrowdLane:
+			background.Yield()
+		default:
 			runtime.Gosched()
 		}
 	}

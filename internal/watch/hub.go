@@ -65,15 +65,16 @@ type task struct {
 
 // A Hub serves all the watches of one node.
 type Hub struct {
-	history       *history.History
-	options       Options
-	replay        *replayer
-	live          *group // belongs to Run's goroutine
-	tasks         chan task
-	due           []*Stream // have new events; belongs to Run's goroutine
-	prompt, crowd route
-	started       chan struct{} // closed once history has a state
-	stopped       chan struct{}
+	history *history.History
+	options Options
+	replay  *replayer
+	live    *group // belongs to Run's goroutine
+	tasks   chan task
+	due     []*Stream // have new events; belongs to Run's goroutine
+	crowdAt int64     // the last revision that had a crowd; so does this
+	routes  [lanes]route
+	started chan struct{} // closed once history has a state
+	stopped chan struct{}
 
 	streams, watchers, current, queued atomic.Int64
 }
@@ -86,8 +87,6 @@ func NewHub(h *history.History, o Options) *Hub {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	hub := &Hub{
 		history: h, options: o, tasks: make(chan task, tasksMax),
-		prompt:  newRoute(func(s *Stream) *atomic.Bool { return &s.inPrompt }),
-		crowd:   newRoute(func(s *Stream) *atomic.Bool { return &s.inCrowd }),
 		started: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	hub.replay = newReplayer(hub)
@@ -112,8 +111,6 @@ func (h *Hub) Stats() Stats {
 func (h *Hub) Run(ctx context.Context) {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
-	defer close(h.crowd.streams)
-	defer close(h.prompt.streams)
 	defer close(h.stopped)
 	for h.history.Current() == nil {
 		select {
@@ -125,8 +122,13 @@ func (h *Hub) Run(ctx context.Context) {
 	h.live = newGroup(h.history.Current().Revision() + 1)
 	close(h.started)
 	helpers.Go(func() { h.replay.run(ctx) })
-	h.prompt.staff(&helpers, promptCouriers)
-	h.crowd.staff(&helpers, crowdCouriers)
+	for lane := range lanes {
+		h.routes[lane] = route{lane, make(chan *Stream, routeMax)}
+		defer close(h.routes[lane].streams)
+		for range couriers[lane] {
+			helpers.Go(h.routes[lane].serve)
+		}
+	}
 
 	turn := make([]task, 0, turnTasksMax)
 	for {
@@ -184,7 +186,10 @@ func (h *Hub) catchUp() {
 }
 
 func (h *Hub) deliver(record []entry.Record) {
-	offered := 0
+	offered, crowd := 0, crowdLane
+	if record[0].Revision-h.crowdAt > rareAfter {
+		crowd = rareCrowdLane
+	}
 	h.live.deliver(record, 0, func(w *watcher, revision int64, events []Event) bool {
 		s := w.stream
 		if !s.queueEvents(w, revision, events, liveShare) {
@@ -193,9 +198,10 @@ func (h *Hub) deliver(record []entry.Record) {
 		switch offered++; {
 		case s.due:
 		case offered > promptMax:
-			h.crowd.join(s)
+			h.crowdAt = revision
+			h.routes[crowd].join(s)
 		case len(h.due) == ownMax:
-			h.prompt.join(s)
+			h.routes[promptLane].join(s)
 		default:
 			h.due, s.due = append(h.due, s), true
 		}

@@ -78,10 +78,10 @@ type Stream struct {
 
 	hub *Hub
 	// These two belong to the hub's goroutine.
-	progressAsked     bool
-	due               bool // it is among the hub's
-	awaitsTurn        atomic.Bool
-	inPrompt, inCrowd atomic.Bool
+	progressAsked bool
+	due           bool // it is among the hub's
+	awaitsTurn    atomic.Bool
+	waitsIn       [lanes]atomic.Bool
 
 	sending sync.Mutex // is held by whoever sends, and guards the next three
 	batch   []Response // that have left the queue
