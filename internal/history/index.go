@@ -137,6 +137,40 @@ func (h *History) Select(ctx context.Context, ranges []entry.KeyRange, from int6
 	return s, true
 }
 
+// NextChange returns a revision, from or later, before which none since from changed
+// a key in r. It is the first that did, if the index knows and r has at most keysMax
+// keys in it. It never waits for the bucket.
+func (h *History) NextChange(r entry.KeyRange, from int64, keysMax int) int64 {
+	x := &h.index
+	if h.indexing.TryAcquire(1) {
+		x.mu.RLock()
+		through := x.through
+		x.mu.RUnlock()
+		if records, _ := h.Recent(through + 1); len(records) > 0 {
+			x.addRecords(records)
+		}
+		h.indexing.Release(1)
+	}
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if from < x.from || from > x.through {
+		return from
+	}
+	next := x.through + 1
+	for k := range x.keys.from(r.Start) {
+		if !r.Contains(k.key) {
+			break
+		}
+		if keysMax--; keysMax < 0 {
+			return from
+		}
+		if k.last >= from {
+			next = min(next, k.after(from-1).revision)
+		}
+	}
+	return next
+}
+
 // extendIndex indexes all that has been published.
 func (h *History) extendIndex(ctx context.Context) error {
 	if err := h.indexing.Acquire(ctx, 1); err != nil {

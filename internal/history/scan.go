@@ -55,22 +55,6 @@ func gapThrough(revision int64, err error) error {
 	return err
 }
 
-// Unchanged reports whether the index is sure that no revision from from through
-// through changed a key in r.
-func (h *History) Unchanged(r entry.KeyRange, from, through int64) bool {
-	x := &h.index
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	for k := range x.changed(r, from) {
-		for m := range k.all() {
-			if m.revision >= from && m.revision <= through {
-				return false
-			}
-		}
-	}
-	return x.from <= from && through <= x.through
-}
-
 // errStopped ends a read whose Visitor has had enough.
 var errStopped = errors.New("stopped")
 

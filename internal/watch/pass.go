@@ -192,7 +192,7 @@ func (p *pass) cross(err error, last Response) {
 		return
 	}
 	for _, m := range p.members {
-		if cursor := p.cursor(m); cursor <= gap.Through && !p.hub.history.Unchanged(m.Range, cursor, gap.Through) {
+		if cursor := p.cursor(m); cursor <= gap.Through && p.hub.history.NextChange(m.Range, cursor, math.MaxInt) <= gap.Through {
 			m.stream.dismiss(p.release(m), last)
 		}
 	}

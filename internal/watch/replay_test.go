@@ -96,6 +96,27 @@ func TestALoneNarrowWatcherReadsOnlyItsOwnBlocksAndAllAtOnce(t *testing.T) {
 	})
 }
 
+func TestACrowdThatResumesFromLongAgoAndMissedNothingReadsNothing(t *testing.T) {
+	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
+		start := r.Put("quiet", "") + 1
+		for range 2 * joinChangesMax {
+			r.Put("busy", "")
+		}
+		r.Flush()
+		settle()
+		r.Put("quiet", "")
+		r.Bucket.Reads.Store(0)
+		c := r.connect()
+		for range 2 * selectiveMembersMax {
+			c.watch(Request{Range: prefix("quiet"), Start: start})
+		}
+		settle()
+		if c.verify(); r.Bucket.Reads.Load() != 0 {
+			r.t.Fatalf("%d reads", r.Bucket.Reads.Load())
+		}
+	})
+}
+
 func TestAWatcherThatBoardsWhileTheIndexLoadsIsNotLeftOutOfTheSelection(t *testing.T) {
 	run(t, historytest.Options{BlockBytes: 1}, Options{}, func(r rig) {
 		r.Away(func() { r.Put("a", ""); r.Put("b", "") })

@@ -19,6 +19,9 @@ import (
 // NoID is the id in a response that concerns no single watch.
 const NoID = -1
 
+// skipKeysMax is how many keys a new watch looks up in the index, to skip a quiet past.
+const skipKeysMax = 4096
+
 // Clients know these reasons for refusing a watch by etcd's words for them.
 var (
 	errEmptyRange  = errors.New("mvcc: watcher range is empty")
@@ -112,6 +115,8 @@ func (s *Stream) Watch(ctx context.Context, r Request) error {
 	var w *watcher
 	err := s.request(ctx, func(now *store.State) { w = s.create(r, now) })
 	if w != nil {
+		// A client resumes from its last event, however long ago. Most have missed nothing.
+		w.next = s.hub.history.NextChange(w.Range, w.next, skipKeysMax)
 		s.hub.post(task{place: w})
 	}
 	return err
