@@ -114,7 +114,7 @@ type watchSender struct {
 }
 
 // piecesKeptMax bounds the memory that an idle stream keeps from a large response.
-const piecesKeptMax = 64
+const piecesKeptMax = 128
 
 // TrySend implements watch.Shortcut. It leaves all that is unusual to send.
 func (w *watchSender) TrySend(r *watch.Response) bool {
@@ -159,7 +159,7 @@ func (w *watchSender) begin(r *watch.Response) error {
 
 func (w *watchSender) splice(events []watch.Event) [][]byte {
 	w.encoded, _ = proto.MarshalOptions{}.MarshalAppend(w.encoded[:0], &w.head) // its one string is ours
-	w.pieces = append(w.pieces, w.encoded)
+	w.pieces = append(slices.Grow(w.pieces, 1+len(events)), w.encoded)
 	for _, event := range events {
 		w.pieces = append(w.pieces, event.Bytes())
 	}
