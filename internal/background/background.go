@@ -5,7 +5,10 @@
 // milliseconds. A write meets that chance at each of a dozen wake-ups. Giving bulk
 // work a low priority would be unsafe in Go: a starved thread holds up its locks,
 // and every collection. So the work offers its core, at points where it holds
-// nothing. See journal/47-giving-way.md.
+// nothing that a request needs.
+//
+// Go has the same fault in its own way: it looks at the network only when a
+// processor is idle, or else every 10 ms. See journal/47-giving-way.md.
 package background
 
 import (
@@ -26,16 +29,23 @@ var (
 	mean, resume atomic.Int64
 )
 
-// Yield lets a thread that is waiting for this core run first. Call it after each
-// fraction of a millisecond of work. On a crowded machine it does nothing for as
-// long as it last waited, so that work which never yields cannot starve this.
+// Yield lets whatever waits for this processor or core run first. Call it after
+// each fraction of a millisecond of work. Work that never yields cannot starve it:
+// where it has had to wait long, it does nothing for as long again.
 func Yield() {
-	before := int64(time.Since(began))
+	yieldProcessor()
+	yieldCore()
+}
+
+func now() int64 { return int64(time.Since(began)) }
+
+func yieldCore() {
+	before := now()
 	if before < resume.Load() {
 		return
 	}
 	yield()
-	took := int64(time.Since(began)) - before
+	took := now() - before
 	if mean.Add((took-mean.Load())/memory) > int64(crowded) {
 		resume.Store(before + 2*took)
 	}
