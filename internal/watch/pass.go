@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/background"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -26,6 +27,9 @@ const (
 	// A revision takes about revisionCost to replay from the bucket. A pass spends
 	// a small part of that waiting for company, or for the index to load.
 	revisionCost = 5 * time.Microsecond
+
+	// pieceRecordsMax is how many records in memory a long pass delivers between yields.
+	pieceRecordsMax = 32
 
 	// handOverMax is how many members go live before the pass catches up again.
 	handOverMax = 128
@@ -60,12 +64,22 @@ func (p *pass) run(ctx context.Context) {
 	if !p.fromMemory {
 		p.gather(ctx)
 	}
+	long := false // it has been to the bucket, so it is bulk work until it ends
 	for ctx.Err() == nil && p.regroup() {
 		now := p.hub.history.Current().Revision()
 		records, inMemory := p.hub.history.Recent(p.next)
 		if !inMemory {
+			if !long {
+				long = true
+				p.turns.longPasses.Add(1)
+				defer p.turns.longPasses.Add(-1)
+			}
 			p.readBucket(ctx)
 			continue
+		}
+		if long {
+			records = records[:min(len(records), pieceRecordsMax)]
+			background.Yield()
 		}
 		if p.deliverAll(ctx, records, nil); p.next > now {
 			p.handOver()
@@ -204,8 +218,6 @@ var plans = sync.Pool{New: func() any { return new(plan) }}
 // readBucket goes on until history is in memory again, or the pass must regroup.
 func (p *pass) readBucket(ctx context.Context) {
 	p.hub.options.Logger.Debug("replaying from the bucket", "from", p.next, "watchers", len(p.members), "pace", p.pace)
-	p.turns.scans.Add(1)
-	defer p.turns.scans.Add(-1)
 	var (
 		h       = p.hub.history
 		through int64

@@ -27,9 +27,9 @@ const (
 // writes queue behind them all. So a few couriers serve them in turn.
 type turns struct {
 	streams chan *Stream
-	// scans counts the passes that read the bucket. While there are any, turns come
-	// at an even rate, so that events add up between them.
-	scans atomic.Int32
+	// longPasses counts those that have read the bucket. While there are any, turns
+	// come at an even rate, so that events add up between them.
+	longPasses atomic.Int32
 }
 
 // join reports false if there is no room.
@@ -49,19 +49,19 @@ func (t *turns) join(s *Stream) bool {
 // serve is one courier.
 func (t *turns) serve(ctx context.Context) {
 	for next := time.Now(); ; {
-		scanning := t.scans.Load() > 0
+		paced := t.longPasses.Load() > 0
 		for range max(turnsPerTickMin, len(t.streams)/(turnsRound*turnsCouriers)) {
 			select {
 			case s := <-t.streams:
 				s.awaitsTurn.Store(false)
-				if carry([]*Stream{s}); scanning {
+				if carry([]*Stream{s}); paced {
 					background.Yield()
 				}
 			case <-ctx.Done():
 				return
 			}
 		}
-		if !scanning {
+		if !paced {
 			runtime.Gosched()
 			continue
 		}
