@@ -23,8 +23,8 @@ const (
 var reserveOnce = sync.OnceValue(reserveHugePages)
 
 // Run governs the whole process until ctx ends. dataBytes tells the size of the
-// live keys and values.
-func Run(ctx context.Context, dataBytes func() int64) {
+// live keys and values, and mappedBytes that of buffers outside the heap.
+func Run(ctx context.Context, dataBytes, mappedBytes func() int64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	percent := 0 // unknown: an earlier Run may have set it
 	procs := processors{most: runtime.GOMAXPROCS(0)}
@@ -38,6 +38,7 @@ func Run(ctx context.Context, dataBytes func() int64) {
 
 	var growth sync.WaitGroup
 	defer growth.Wait()
+	var liveBytes, mapped int64
 	large := false
 	ticks := time.NewTicker(interval)
 	defer ticks.Stop()
@@ -48,13 +49,17 @@ func Run(ctx context.Context, dataBytes func() int64) {
 		case <-ticks.C:
 		}
 		metrics.Read(live)
-		if !large && live[0].Value.Uint64() > largeHeapBytes {
+		// Only just after a collection can garbage be given less room without a rush.
+		if now := int64(live[0].Value.Uint64()); now != liveBytes {
+			liveBytes, mapped = now, mappedBytes()
+		}
+		if !large && liveBytes > largeHeapBytes {
 			large = true
 			r := reserveOnce()
 			growth.Go(func() { r.prefault(ctx) })
 		}
 		// Either setting stops the world, so small changes are not worth making.
-		if next := garbagePercent(int64(live[0].Value.Uint64()), dataBytes()); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
+		if next := garbagePercent(liveBytes, dataBytes()-mapped); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
 			debug.SetGCPercent(next)
 			percent = next
 		}

@@ -68,6 +68,7 @@ type History struct {
 	indexing  *semaphore.Weighted // is held by whoever extends the index
 	decoders  *semaphore.Weighted // bounds the cores that decompress history
 	readAhead *semaphore.Weighted // bounds the bytes fetched ahead of all readers
+	mapped    atomic.Int64        // the bytes in their arenas
 }
 
 // New returns a History over a. It has no state until the first Reset.

@@ -18,8 +18,6 @@ const (
 	// A reader may always fetch ownReadAheadBytes ahead of itself. While the bucket
 	// keeps it waiting that grows, out of Options.ReadAheadBytes for all readers.
 	ownReadAheadBytes = 16 << 20
-	// slabBytesMin is the least memory that a long scan takes at a time for its downloads.
-	slabBytesMin = 16 << 20
 	// cachedScanBytesMax is the longest scan whose chunks go into the disk cache.
 	cachedScanBytesMax = 1 << 30
 	// fetchesMax bounds one reader's requests in flight.
@@ -218,37 +216,6 @@ type decoded struct {
 	slab    []byte
 }
 
-// An arena cuts the buffers of one reader's downloads from slabs, in order, so
-// that a slab can be used again when the reader has got past it.
-type arena struct {
-	slabBytes  int64
-	slab, left []byte
-	spare      [][]byte
-}
-
-func newArena(fetches []fetch) *arena {
-	var largest, total int64
-	for _, f := range fetches {
-		largest, total = max(largest, f.bytes), total+f.bytes
-	}
-	return &arena{slabBytes: min(max(slabBytesMin, 2*largest), total)}
-}
-
-// cut returns a buffer of n bytes, and the slab before it if that had no room.
-func (a *arena) cut(n int64) (buffer, full []byte) {
-	if int64(len(a.left)) < n {
-		full = a.slab
-		if last := len(a.spare) - 1; last >= 0 {
-			a.slab, a.spare = a.spare[last], a.spare[:last]
-		} else {
-			a.slab = make([]byte, a.slabBytes)
-		}
-		a.left = a.slab
-	}
-	buffer, a.left = a.left[:n:n], a.left[n:]
-	return buffer, full
-}
-
 // read visits the revisions from from through through that the fetches bring.
 // Downloads run far ahead, since they are slow and compressed; decoding runs only
 // a little ahead. Both use their buffers again, since each collection that their
@@ -258,8 +225,9 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 		decoding  inOrder[decoded]
 		held      int // bytes, of those
 		scratches []*archive.Scratch
-		buffers   = newArena(fetches)
+		buffers   = h.newArena(fetches)
 	)
+	defer buffers.close()
 	defer decoding.abandon()
 	drainTo := func(n int) error {
 		for decoding.len() > n || held > decodeAheadBytesMax {

@@ -198,7 +198,7 @@ func (p *parts) govern(ctx context.Context) {
 			return state.Bytes()
 		}
 		return 0
-	})
+	}, p.history.MappedBytes)
 }
 
 // pause waits for d, and reports false if ctx ended first.
