@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -212,4 +213,17 @@ func FuzzKeys(f *testing.F) {
 	records := busy(f).records
 	f.Add([]byte(keysOf(records[:20])), []byte(keysOf(records[20:40])))
 	f.Fuzz(func(_ *testing.T, older, newer []byte) { _, _ = mergeKeys([]keyList{older, newer}) })
+}
+
+func TestASectionOfAnySizeReadsBack(t *testing.T) {
+	for _, size := range []int{0, 1, defaultBlockBytes, wholeBytesMax, wholeBytesMax + 1} {
+		var raw []byte
+		for len(raw) < size {
+			raw = fmt.Append(raw, len(raw)/100)
+		}
+		sections := must(splitSections("name", 0, appendSection(nil, "name", raw[:size])))
+		if !bytes.Equal(must(sections[0].unpack(nil)), raw[:size]) {
+			t.Errorf("%d bytes came back changed", size)
+		}
+	}
 }

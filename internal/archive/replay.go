@@ -122,7 +122,11 @@ func (r *restorer) readExcerpt(ctx context.Context, c queuedChunk, after entry.I
 	}
 	x := excerpt{Run: store.NewRun(c.After)}
 	var scratch Scratch
-	err = r.walkChunk(c.Chunk, blocks, func(b Packed) ([]entry.Record, error) { return b.Records(&scratch) }, func(record entry.Record) {
+	decode := func(b Packed) ([]entry.Record, error) {
+		giveWay(len(scratch.raw))
+		return b.Records(&scratch)
+	}
+	err = r.walkChunk(c.Chunk, blocks, decode, func(record entry.Record) {
 		if record.Index <= after {
 			x.Run = store.NewRun(record.Position)
 		} else if x.reached = x.reached || !r.stop.includes(record.Revision, record.Wall); !x.reached {

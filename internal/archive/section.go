@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/s2"
 
+	"github.com/cairn-kv/cairn/internal/background"
 	"github.com/cairn-kv/cairn/internal/codec"
 )
 
@@ -25,6 +26,8 @@ import (
 const (
 	formatVersion      = 1
 	sectionHeaderBytes = 5
+	// wholeBytesMax has room for the largest value beside the one that it replaced.
+	wholeBytesMax = 4 << 20
 )
 
 // A section is the payload of one whose checksum has passed.
@@ -33,11 +36,36 @@ type section []byte
 // appendSection appends raw as a section to the object that is being built.
 func appendSection(object []byte, name string, raw []byte) []byte {
 	start := len(object)
-	object = slices.Grow(object, sectionHeaderBytes+s2.MaxEncodedLen(len(raw)))
-	payload := s2.Encode(object[start+sectionHeaderBytes:cap(object)], raw)
-	object = binary.LittleEndian.AppendUint32(append(object, formatVersion), uint32(len(payload)))
-	object = object[:len(object)+len(payload)]
+	object = appendCompressed(append(object, formatVersion, 0, 0, 0, 0), raw)
+	binary.LittleEndian.PutUint32(object[start+1:], uint32(len(object)-start-sectionHeaderBytes))
 	return binary.LittleEndian.AppendUint64(object, sectionChecksum(name, int64(start), object[start:]))
+}
+
+// appendCompressed appends raw as one s2 block. Nothing can interrupt the encoder,
+// and a collection that starts meanwhile stops the world until it is done. So a
+// long block is made in pieces, which join up once their own lengths are cut off.
+func appendCompressed(b, raw []byte) []byte {
+	pieceBytes := wholeBytesMax
+	if len(raw) > wholeBytesMax {
+		pieceBytes = defaultBlockBytes
+	}
+	b = binary.AppendUvarint(b, uint64(len(raw)))
+	for piece := range slices.Chunk(raw, pieceBytes) {
+		b = slices.Grow(b, s2.MaxEncodedLen(len(piece)))
+		packed := s2.Encode(b[len(b):cap(b)], piece)
+		_, n := binary.Uvarint(packed)
+		b = append(b, packed[n:]...)
+		giveWay(len(piece))
+	}
+	return b
+}
+
+// giveWay follows the packing or unpacking of so many bytes. Fewer than a block's
+// are soon done, and may be on a write's own path.
+func giveWay(bytes int) {
+	if bytes >= defaultBlockBytes {
+		background.Yield()
+	}
 }
 
 // A packer builds an object from blocks, in memory that the next can use again.

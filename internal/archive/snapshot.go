@@ -116,6 +116,7 @@ func decodePart(sections []section) (keys []*entry.KeyValue, err error) {
 		if keys, err = appendKeys(keys, raw); err != nil {
 			return nil, err
 		}
+		giveWay(len(raw))
 	}
 	if len(raw) > 0 {
 		return nil, fmt.Errorf("%w: truncated", codec.ErrCorrupt)
