@@ -57,8 +57,8 @@ const (
 	defaultFoldChunks     = 16
 
 	// snapshotSteps is how many steps a large snapshot is spread over. More
-	// would be gentler, but the state being written pins every value that is
-	// replaced meanwhile.
+	// would be gentler, but a value that is replaced before it has been written
+	// stays in memory until then.
 	snapshotSteps = 32
 	// snapshotsMax bounds those that the head names.
 	snapshotsMax = 8

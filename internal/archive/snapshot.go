@@ -26,18 +26,27 @@ const partsInFlight = 4
 // can pace it and do other work between.
 type snapshotWriter struct {
 	archive *Archive
-	state   *store.State
 	packers spares[packer]
 	// Parts counts those written so far.
 	head.Snapshot
-	next    []byte // the first key that no part holds yet
-	written int64  // of Weight
+	written int64 // of Weight
+	// What is left to write. The state itself would keep alive every value that is
+	// replaced meanwhile, and a second tree for the collector to mark.
+	keys []*entry.KeyValue
+	meta []byte // its object
 }
 
 func (a *Archive) newSnapshotWriter(state *store.State, epoch entry.Epoch, serial uint64) *snapshotWriter {
-	return &snapshotWriter{archive: a, state: state, packers: make(spares[packer], partsInFlight), Snapshot: head.Snapshot{
-		Epoch: epoch, Serial: serial, At: state.Position(), Wall: state.Stamp().Wall, Weight: state.Bytes(),
-	}}
+	s := head.Snapshot{Epoch: epoch, Serial: serial, At: state.Position(), Wall: state.Stamp().Wall, Weight: state.Bytes()}
+	keys := make([]*entry.KeyValue, 0, state.Keys())
+	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
+		keys = append(keys, kv)
+		return true
+	})
+	return &snapshotWriter{
+		archive: a, packers: make(spares[packer], partsInFlight), Snapshot: s,
+		keys: keys, meta: appendSection(nil, metaName(s), state.AppendMeta(nil)),
+	}
 }
 
 // write uploads at least bytes more of the state, or else all that is left, and
@@ -45,7 +54,7 @@ func (a *Archive) newSnapshotWriter(state *store.State, epoch entry.Epoch, seria
 func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err error) {
 	a := w.archive
 	for goal := w.written + bytes; ; {
-		parts, weight, next := w.cut()
+		parts, weight, rest := w.cut()
 		// Parts upload together but compress in turn, which keeps this to one core.
 		var compressing sync.Mutex
 		_, err := collect(ctx, a, parts, func(ctx context.Context, p part) (struct{}, error) {
@@ -59,16 +68,16 @@ func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err
 			}
 			return struct{}{}, err
 		})
-		if err == nil && next == nil {
-			name := metaName(w.Snapshot)
-			err = a.putWithRetries(ctx, name, appendSection(nil, name, w.state.AppendMeta(nil)))
+		if done = len(rest) == 0; done && err == nil {
+			err = a.putWithRetries(ctx, metaName(w.Snapshot), w.meta)
 		}
 		if err != nil {
 			return false, err
 		}
-		w.Parts, w.written, w.next = w.Parts+len(parts), w.written+weight, next
-		if next == nil || w.written >= goal {
-			return next == nil, nil
+		clear(w.keys[:len(w.keys)-len(rest)])
+		w.Parts, w.written, w.keys = w.Parts+len(parts), w.written+weight, rest
+		if done || w.written >= goal {
+			return done, nil
 		}
 	}
 }
@@ -79,21 +88,17 @@ type part struct {
 	weight int
 }
 
-// cut returns the next few parts, their weight, and the key after them or nil.
-func (w *snapshotWriter) cut() (parts []part, weight int64, next []byte) {
-	_ = w.state.Ascend(entry.KeyRange{Start: w.next}, func(kv *entry.KeyValue) bool {
-		if len(parts) == 0 || parts[len(parts)-1].weight >= w.archive.opts.PartBytes {
-			if len(parts) == partsInFlight {
-				next = kv.Key
-				return false
-			}
-			parts = append(parts, part{name: partName(w.Snapshot, w.Parts+len(parts))})
+// cut returns the next few parts, their weight, and the keys after them.
+func (w *snapshotWriter) cut() (parts []part, weight int64, rest []*entry.KeyValue) {
+	for rest = w.keys; len(rest) > 0 && len(parts) < partsInFlight; {
+		p, n := part{name: partName(w.Snapshot, w.Parts+len(parts))}, 0
+		for ; n < len(rest) && p.weight < w.archive.opts.PartBytes; n++ {
+			p.weight += len(rest[n].Key) + len(rest[n].Value)
 		}
-		p, size := &parts[len(parts)-1], len(kv.Key)+len(kv.Value)
-		p.keys, p.weight, weight = append(p.keys, kv), p.weight+size, weight+int64(size)
-		return true
-	})
-	return parts, weight, next
+		p.keys, rest = rest[:n], rest[n:]
+		parts, weight = append(parts, p), weight+int64(p.weight)
+	}
+	return parts, weight, rest
 }
 
 func (p *packer) packPart(of part, blockBytes int) {
