@@ -16,6 +16,7 @@ const metaVersion = 2
 
 // AppendMeta appends all of s but its keys. Equal states give equal bytes.
 func (s *State) AppendMeta(b []byte) []byte {
+	b = slices.Grow(b, (1+s.requests.count)*receiptBytes)
 	b = entry.AppendPosition(append(b, metaVersion), s.position)
 	for _, v := range [...]int64{s.stamp.Wall, s.stamp.Clock, s.epochBegan, int64(s.requests.count)} {
 		b = appendInt(b, v)
