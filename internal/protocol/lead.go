@@ -212,8 +212,8 @@ func (l *leader) receiveAck(p *peer, a *Ack) {
 	if p.member != p.process {
 		p.progress = progress{member: p.process, round: p.round, sent: p.sent}
 	}
-	if a.Matched > p.ack.Matched {
-		p.movedAt = l.now
+	if a.Matched > p.ack.Matched || a.Matched == l.log.last().Index || !p.streaming {
+		p.movedAt, p.failures = l.now, 0
 	}
 	p.ack, p.liveUntil, p.heardAt = *a, l.now+l.Silence, l.now
 	p.synced = max(p.synced, min(a.Synced, l.log.last().Index))

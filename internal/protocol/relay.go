@@ -24,9 +24,11 @@ type relaying struct {
 // A path is how Appends reach one follower.
 type path struct {
 	via      *peer   // or nil
-	changing bool    // it gets no entries until it has those that were sent
-	movedAt  Instant // when it last got further
-	// After a relay has failed it, it is served directly for a while.
+	changing bool    // it gets no entries until it has its next path
+	movedAt  Instant // when it last got further, or could not have
+	detours  int     // how many voters along it is from the one that it was dealt to
+	failures int     // relays in a row that got it no further
+	// After every voter has failed it, it is served directly for a while.
 	directFor   time.Duration
 	directUntil Instant
 }
@@ -39,45 +41,47 @@ func (l *leader) assignRelays() {
 	l.assignAt = l.now + l.Heartbeat/5
 	var voters, learners []*peer
 	for _, p := range l.peers {
-		switch {
-		case !p.ack.Relays || p.refused:
-			p.via, p.changing = nil, false
-		case !l.inForce(p.member):
+		able := p.ack.Relays && !p.refused
+		if able && !l.inForce(p.member) {
 			learners = append(learners, p)
-		default:
-			if p.via, p.changing = nil, false; l.live(p) && p.streaming && l.waited(p.received) < l.Silence {
-				voters = append(voters, p)
-			}
+			continue
+		}
+		p.via, p.changing = nil, false
+		if able && l.live(p) && p.streaming && l.waited(p.received) < l.Silence {
+			voters = append(voters, p)
 		}
 	}
 	if l.log.bytesSince(l.now-time.Second/2)*2*int64(len(learners)) > l.DirectBytes {
 		l.heavyUntil = l.now + l.Patience
 	}
 	for i, p := range learners {
-		if p.via != nil && l.stuck(p) && p.ack.Matched < p.sent {
-			l.bypass(p)
-		}
-		var via *peer
-		sound := l.live(p) && p.streaming && !l.stuck(p)
-		if sound && l.now < l.heavyUntil && l.now >= p.directUntil && len(voters) > 0 {
-			via = voters[i%len(voters)]
-		}
-		// What is on its way by a working path must arrive first, or it would be sent twice.
-		working := sound && (p.via == nil || slices.Contains(voters, p.via))
-		if p.changing = via != p.via && working && p.received < p.sent; !p.changing {
-			p.via = via
-		}
+		l.assignRelay(p, voters, i)
 	}
 }
 
-// stuck reports whether p speaks, and yet gets no further. One that is silent is
-// slow itself, and to serve it directly would only burden the leader.
-func (l *leader) stuck(p *peer) bool { return p.heardAt >= p.movedAt+5*l.Heartbeat/2 }
-
-// starved reports whether this learner must speak unasked, so that the leader sees
-// its relay fail well before it would lose the leader.
-func (m *Machine) starved(s *source) bool {
-	return s.standing != Voting && m.now >= s.spokeAt+3*m.Heartbeat
+func (l *leader) assignRelay(p *peer, voters []*peer, place int) {
+	// A learner that is silent is slow itself. One that speaks, and gets no further, is not being fed.
+	failed := p.via != nil && p.heardAt >= p.movedAt+5*l.Heartbeat/2
+	if failed {
+		p.detours, p.failures, p.movedAt = p.detours+1, p.failures+1, l.now
+		if p.failures >= min(len(voters), 2) {
+			l.bypass(p)
+		}
+	}
+	var via *peer
+	if l.now < l.heavyUntil && l.now >= p.directUntil && len(voters) > 0 {
+		via = voters[(place+p.detours)%len(voters)]
+	}
+	switch {
+	case !l.live(p):
+		p.via, p.changing = nil, via != nil
+	case via == p.via:
+		p.changing = false
+	case p.streaming && p.received < p.sent && !failed && (p.via == nil || slices.Contains(voters, p.via)):
+		p.changing = true // what is on its way must arrive first, or it would be sent twice
+	default:
+		p.via, p.changing, p.movedAt = via, false, l.now
+	}
 }
 
 // bypass serves p directly, and for twice as long if relaying failed again at once.
@@ -86,7 +90,13 @@ func (l *leader) bypass(p *peer) {
 		p.directFor = 0
 	}
 	p.directFor = min(max(2*p.directFor, l.Silence), 20*l.Patience)
-	p.directUntil = l.now + p.directFor
+	p.directUntil, p.failures = l.now+p.directFor, 0
+}
+
+// starved reports whether this learner must speak unasked, so that the leader sees
+// its relay fail well before it would lose the leader.
+func (m *Machine) starved(s *source) bool {
+	return s.standing != Voting && m.now >= s.spokeAt+3*m.Heartbeat
 }
 
 // reach returns the last entry that can be sent to p: a voter can pass on only

@@ -64,6 +64,25 @@ func TestALearnerThatStallsKeepsItsRelay(t *testing.T) {
 	})
 }
 
+func TestAnotherVoterStandsInForARelayThatFails(t *testing.T) {
+	tell(t, relayingPlan(), func(w *world) {
+		heal := w.cut([]*node{w.votingFollower()}, w.learners())
+		w.expect(w.sentToLearners(2*second) == 0, "the leader is spared")
+		w.expectCurrent(w.learners(), second, 10*ms)
+		heal()
+	})
+}
+
+func TestALearnerOutlastsAllItsRelays(t *testing.T) {
+	tell(t, relayingPlan(), func(w *world) {
+		learners := w.learners()
+		voters := slices.DeleteFunc(w.others(w.holder()), func(n *node) bool { return slices.Contains(learners, n) })
+		heal := w.cut(voters, learners)
+		w.expectCurrent(learners, 12*second, w.config.Silence)
+		heal()
+	})
+}
+
 func TestALearnerOutlastsItsRelay(t *testing.T) {
 	tell(t, relayingPlan(), func(w *world) {
 		epoch, voter, learners := w.head.Epoch, w.votingFollower(), w.learners()
