@@ -104,7 +104,7 @@ func (r *Replica) decideWaiting() {
 		return
 	}
 	for end := r.env.Elapsed() + stint; ; {
-		a := r.waiting.pop(r.waited() >= r.Heartbeat/2)
+		a := r.waiting.pop(r.waited() >= r.Heartbeat/10)
 		if r.decide(a.from, a.Request); r.waiting.len() == 0 || r.env.Elapsed() >= end {
 			return
 		}
