@@ -104,7 +104,7 @@ var mistakes = []mistake{
 		{"replica/line.go", "crowded && ", "false && "}}},
 	{name: "a repeat is turned away", story: "TestOverloadTurnsAwayNoWriteThatALeaderMayHaveTaken", edits: []edit{
 		{"replica/decide.go", "if a.Proposal.Repeat {", "if false {"}}},
-	{name: "a voter relays from a log that is not the leader's", seed: 9267, edits: []edit{
+	{name: "a voter relays from a log that is not the leader's", story: "TestAVoterRelaysOnlyTheLeadersEntries", edits: []edit{
 		{"protocol/relay.go", "!m.log.contains(r.Through)", "r.Through.Index > m.log.last().Index"}}},
 	{name: "a failed relay is kept", story: "TestALearnerOutlastsItsRelay", edits: []edit{
 		{"protocol/relay.go", "p.movedAt+5*l.Heartbeat/2", "p.movedAt+time.Hour"}}},

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/protocol"
 )
 
 func relayingPlan() plan {
@@ -96,5 +99,23 @@ func TestALearnerOutlastsItsRelay(t *testing.T) {
 		w.expectCurrent(learners, 2*second, 300*ms)
 		voter.process.resume()
 		w.expect(w.head.Epoch == epoch, "the leader stays")
+	})
+}
+
+// A voter that missed an Append may still have an earlier epoch's entries in its place.
+func TestAVoterRelaysOnlyTheLeadersEntries(t *testing.T) {
+	tell(t, relayingPlan(), func(w *world) {
+		voter, learner := w.votingFollower().process, w.learners()[0]
+		last := voter.shown.Position()
+		other := last
+		other.Checksum++
+		for _, through := range []entry.Position{last, other} {
+			voter.do(fromClient, func() {
+				before := len(voter.outboxes[learner.index])
+				a := protocol.Append{Epoch: last.Epoch, After: w.states[last.Index-1].Position()}
+				voter.replica.Receive(w.holder().process.self, &protocol.Relay{To: learner.name, Append: a, Through: through})
+				w.expect(len(voter.outboxes[learner.index]) > before == (through == last), "it passes on its entry only if that is the leader's")
+			})
+		}
 	})
 }
