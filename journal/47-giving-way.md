@@ -49,3 +49,20 @@ Work that always yields loses to work that never does. Beside one busy loop on o
 **A wrong guess** was to stop yielding after any one wait of 2 ms. Storms have enough of those to lose half the gain:
 in one series typical p99 was 14 to 20 ms without yields, 10 to 15 with that rule, and 7 to 10 without it. So the
 rule goes by the mean of the last few hundred waits.
+
+## Go's turn
+
+With nodes held to four processors (`--history 2m --cairn-env GOMAXPROCS=4`) the kernel has room, and it is Go that keeps
+writes waiting: it polls the network only on an idle processor, or every 10 ms. `Gosched` is no help, since a goroutine
+that calls it is runnable again before the poll. So once a millisecond `Yield` sends itself a byte through a pipe, and all
+bulk work waits until the poller has delivered it. In alternating storms, on a very noisy machine:
+
+| | p99 without, ms | with, ms | caught up without, s | with, s |
+|---|---|---|---|---|
+| four processors | 39, 65 | 34, 25 | 5.7, 6.7 | 6.4, 8.3 |
+| the same, once a pass also gave way in memory | 114, 83, 25 | 52, 20, 14 | 9.0, 10.7, 14.6 | 10.0, 12.1, 15.3 |
+| sixteen | 10, 60, 22 | 10, 17, 12 | 3.2, 4.3, 6.8 | 3.4, 5.5, 4.8 |
+
+It costs a small node about a tenth of its replay's speed. The first row's worst second was its last, when the pass had
+reached recent history and went flat out; a pass that has been to the bucket now gives way until it ends. One that has
+not, as after an ordinary failover, does not. The second row's worst second was mostly its first: see [48](48-reading-ahead.md).

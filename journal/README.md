@@ -51,6 +51,8 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [45](45-the-storm.md) Making the storm fast, and gentle
 - [46](46-a-rebuild-that-nobody-waits-for.md) A rebuild that nobody waits for
 - [47](47-giving-way.md) Giving way: a write in the storm waits for the kernel
+- [48](48-reading-ahead.md) Reading ahead: how far, and into what
+- [49](49-damage-and-watches.md) Which watches a damaged chunk ends
 
 ## Measuring, and scale
 
