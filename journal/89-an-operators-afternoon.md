@@ -25,3 +25,12 @@ call that did not create the key also leaves it if it is first in the queue. We 
 ## What was run for the first time
 
 [deploy/](../deploy) says how far the unit, the image and the manifests were run. None needed a change.
+
+A rolling upgrade and downgrade under load passed at the first try, even from v0.1.0. That was too good, since users had been added
+to the wire format since then, and it was luck. A follower signed its renewals of key leases as the node itself, which a leader of v0.1.0
+cannot read; it dropped them, they were repeated until the lead passed to a newer node, and in a quick upgrade no lease ran out. A
+story that holds the leader still failed at once. A node now signs only when authentication is on. Likewise every snapshot had a
+version that v0.1.0 refuses, though only users need it; and `cairn verify` compared snapshots byte for byte with what it would have
+written itself, so it called another build's damaged. The rule now: write the oldest version that can say it.
+
+    go test ./test/faults -run 'Upgrade|Build' -older PATH

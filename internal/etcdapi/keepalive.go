@@ -157,7 +157,7 @@ func (s *Server) renew(ctx context.Context, ids []int64) error {
 
 func (s *Server) submitRenewals() {
 	for next := s.renewer.next(); next != nil; next = s.renewer.next() {
-		_, next.err = s.submit(s.running, store.Proposal{Command: store.Command{Kind: store.KindRenew, Leases: next.ids}, Caller: auth.Node})
+		_, next.err = s.submitOwn(s.running, store.Command{Kind: store.KindRenew, Leases: next.ids})
 		close(next.done)
 	}
 }

@@ -52,7 +52,7 @@ func (s leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest)
 
 func (s leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
 	// A read-only node has no leader to ask, and answers as of its last entry.
-	v, err := s.submit(ctx, store.Proposal{Command: store.Command{Kind: store.KindClock}, Caller: auth.Node})
+	v, err := s.submitOwn(ctx, store.Command{Kind: store.KindClock})
 	if err != nil && !errors.Is(err, errReadOnly) {
 		return nil, err
 	}

@@ -17,7 +17,11 @@ const metaVersion = 2
 // AppendMeta appends all of s but its keys. Equal states give equal bytes.
 func (s *State) AppendMeta(b []byte) []byte {
 	b = slices.Grow(b, (1+s.requests.count)*receiptBytes)
-	b = entry.AppendPosition(append(b, metaVersion), s.position)
+	version := byte(metaVersion)
+	if s.policy == auth.Initial() { // so no request has an owner, and older builds can read it
+		version = 1
+	}
+	b = entry.AppendPosition(append(b, version), s.position)
 	for _, v := range [...]int64{s.stamp.Wall, s.stamp.Clock, s.epochBegan, int64(s.requests.count)} {
 		b = appendInt(b, v)
 	}
@@ -26,7 +30,9 @@ func (s *State) AppendMeta(b []byte) []byte {
 		v := r.verdict()
 		v.Revision -= last.revision
 		b = appendInt(v.Append(append(b, r.nonce[:]...)), r.clock-last.clock)
-		b = appendInt(b, int64(r.owner))
+		if version > 1 {
+			b = appendInt(b, int64(r.owner))
+		}
 		last = *r
 	}
 
@@ -39,6 +45,12 @@ func (s *State) AppendMeta(b []byte) []byte {
 		fx.policy = s.policy.Whole()
 	}
 	return fx.append(b)
+}
+
+// HasMeta reports whether meta, which may be of any version, is that of s.
+func (s *State) HasMeta(meta []byte) bool {
+	other, err := decodeMeta(meta)
+	return err == nil && bytes.Equal(other.AppendMeta(nil), s.AppendMeta(nil))
 }
 
 // Load returns the state that has this meta and these keys, which it keeps. The

@@ -1,11 +1,19 @@
 package faults
 
 import (
+	"context"
+	"errors"
 	"flag"
+	"os/exec"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/faults/record"
 )
 
@@ -61,6 +69,48 @@ func TestEachBuildTakesOverFromTheOther(t *testing.T) {
 		tr.mend()
 		tr.awaitAllVote()
 		tr.carryOn()
+	}
+	tr.end()
+}
+
+// A message that the other build cannot read would be repeated until the leader
+// changes, which in the stories above is too soon for any client to notice.
+func TestEachBuildServesEveryKindOfRequestUnderTheOther(t *testing.T) {
+	tr, newer := beginUpgrade(t)
+	follower := tr.follower()
+	tr.must(follower.Stop(tr.patience()))
+	follower.Binary = newer
+	tr.mend()
+	tr.awaitAllVote()
+	for range 2 {
+		leader := tr.leader()
+		c := clustertest.Client(t, follower.ClientAddress)
+		lease, err := c.Grant(tr.patience(), 60)
+		tr.must(err)
+		soon, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		_, renewErr := c.KeepAliveOnce(soon, lease.ID)
+		_, askErr := c.TimeToLive(soon, lease.ID)
+		cancel()
+		tr.must(errors.Join(renewErr, askErr))
+		tr.carryOn()
+
+		_, err = clustertest.Client(t, leader.ClientAddress).MoveLeader(tr.patience(), etcdapi.MemberID(follower.Name))
+		tr.must(err)
+		follower = leader
+	}
+	tr.end()
+	for _, n := range tr.cluster.Nodes() {
+		if strings.Contains(n.Log(), "cannot be read") {
+			t.Errorf("%s could not read a message", n)
+		}
+	}
+}
+
+func TestThisBuildFindsTheOlderBuildsBucketSound(t *testing.T) {
+	tr, newer := beginUpgrade(t)
+	tr.awaitHead("a snapshot", func(h head.Head) bool { return len(h.Snapshots) > 0 })
+	if said, err := exec.CommandContext(tr.patience(), newer, "verify", "--bucket", tr.cluster.BucketURL()).CombinedOutput(); err != nil {
+		t.Errorf("cairn verify: %v\n%s", err, said)
 	}
 	tr.end()
 }
