@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/bench/internal/floor"
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/system"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
@@ -123,10 +124,10 @@ func (c *comparison) wants(row string) bool { return slices.Contains(c.rows, row
 func (c *comparison) measure(ctx context.Context, s *system.System, r *run) error {
 	if c.wants("idle") && s.Cluster != nil {
 		log.Printf("  idle for %v, once as long again has passed for the start's requests to die down", idleTime)
-		if err := load.Sleep(ctx, idleTime); err != nil {
+		if err := wait.Sleep(ctx, idleTime); err != nil {
 			return err
 		}
-		usage, err := s.Measure(ctx, func() error { return load.Sleep(ctx, idleTime) })
+		usage, err := s.Measure(ctx, func() error { return wait.Sleep(ctx, idleTime) })
 		if err != nil {
 			return err
 		}
@@ -226,7 +227,7 @@ func (t trial) kill() error {
 	log.Printf("  kill: the leader, after %v", killLeadIn)
 	var killed time.Duration
 	record, err := t.generator.Run(t.rate, func(ctx context.Context) error {
-		if err := load.Sleep(ctx, killLeadIn); err != nil {
+		if err := wait.Sleep(ctx, killLeadIn); err != nil {
 			return err
 		}
 		leader, err := t.servers.Leader(ctx)
@@ -235,7 +236,7 @@ func (t trial) kill() error {
 		}
 		killed = t.generator.Now()
 		t.servers.Processes[leader].Kill()
-		return load.Sleep(ctx, killed+killWindow-t.generator.Now())
+		return wait.Sleep(ctx, killed+killWindow-t.generator.Now())
 	})
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/system"
 	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
@@ -159,7 +160,7 @@ func (f *failover) try(ctx context.Context, s *system.System, g *load.Generator,
 		if struck, mended, err = c.inflict(ctx, s, g); err != nil {
 			return err
 		}
-		return load.Sleep(ctx, afterMending)
+		return wait.Sleep(ctx, afterMending)
 	})
 	if err == nil {
 		err = s.AwaitReady(ctx)
@@ -194,7 +195,7 @@ func (c fault) inflict(ctx context.Context, s *system.System, g *load.Generator)
 		defer func() { _ = s.Cluster.Emulator().Set(ctx, usual) }() // a dead emulator fails the run anyway
 	}
 	// The jitter keeps the fault from always meeting the same phase of flushes and heartbeats.
-	if err := load.Sleep(ctx, faultLeadIn+time.Duration(g.Revision()%1000)*slowPut/1000); err != nil {
+	if err := wait.Sleep(ctx, faultLeadIn+time.Duration(g.Revision()%1000)*slowPut/1000); err != nil {
 		return 0, 0, err
 	}
 	victim, err := s.Leader(ctx)
@@ -213,7 +214,7 @@ func (c fault) inflict(ctx context.Context, s *system.System, g *load.Generator)
 			return 0, 0, err
 		}
 	}
-	if err := load.Sleep(ctx, max(time.Second, struck+faultTime-g.Now())); err != nil {
+	if err := wait.Sleep(ctx, max(time.Second, struck+faultTime-g.Now())); err != nil {
 		return 0, 0, err
 	}
 	return struck, g.Now(), mend(ctx, s, victim)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/system"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // timelineStep is the resolution of latency over time.
@@ -123,14 +124,14 @@ func (v *visit) measureTakeover(g *load.Generator) error {
 	}
 	term := g.Term()
 	record, err := g.Run(v.rate, func(ctx context.Context) error {
-		if err := load.Sleep(ctx, killLeadIn); err != nil {
+		if err := wait.Sleep(ctx, killLeadIn); err != nil {
 			return err
 		}
 		log.Printf("  strike the leader now")
 		if err := g.AwaitTermAfter(term); err != nil {
 			return err
 		}
-		return load.Sleep(ctx, killWindow)
+		return wait.Sleep(ctx, killWindow)
 	})
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/relay"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 func relayCommand() *cobra.Command {
@@ -30,7 +31,7 @@ func relayCommand() *cobra.Command {
 				return handle(ctx, request)
 			}))
 			go func() {
-				for load.Sleep(cmd.Context(), time.Second) == nil {
+				for wait.Sleep(cmd.Context(), time.Second) == nil {
 					load.FitProcessors(float64(requests.Swap(0)))
 				}
 			}()

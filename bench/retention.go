@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/system"
 	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/test/cluster"
 )
 
@@ -83,7 +84,7 @@ func (r *retention) sample(ctx context.Context) error {
 	for since := time.Now(); len(r.result.Samples) < retentionSamples; {
 		s := retentionSample{from: r.generator.Now()}
 		var err error
-		if s.Usage, err = r.servers.Measure(ctx, func() error { return load.Sleep(ctx, r.duration/retentionSamples) }); err != nil {
+		if s.Usage, err = r.servers.Measure(ctx, func() error { return wait.Sleep(ctx, r.duration/retentionSamples) }); err != nil {
 			return err
 		}
 		head, err := os.Stat(c.ObjectPath("head"))

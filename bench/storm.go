@@ -21,6 +21,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/bucket/s3"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/test/cluster"
 )
 
@@ -277,7 +278,7 @@ func (s *storm) replay(ctx context.Context) error {
 	log.Printf("  storm: killing the leader after %v", killLeadIn)
 	var term int64
 	record, err := g.Run(s.rate, func(ctx context.Context) error {
-		if err := load.Sleep(ctx, killLeadIn); err != nil {
+		if err := wait.Sleep(ctx, killLeadIn); err != nil {
 			return err
 		}
 		leader, err := s.servers.Leader(ctx)
@@ -319,7 +320,7 @@ func (s *storm) emptyCaches() (err error) {
 func (s *storm) stampede(ctx context.Context, crowd *load.Audience) (err error) {
 	g := s.generator
 	crowd.Join()
-	if err := load.Sleep(ctx, latecomersJoin); err != nil {
+	if err := wait.Sleep(ctx, latecomersJoin); err != nil {
 		return err
 	}
 	var watches []workload.Watch

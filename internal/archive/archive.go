@@ -24,6 +24,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 var (
@@ -88,7 +89,7 @@ func New(b bucket.Bucket, o Options) *Archive {
 		o.Now = time.Now
 	}
 	if o.Sleep == nil {
-		o.Sleep = sleep
+		o.Sleep = wait.Sleep
 	}
 	return &Archive{
 		bucket: b,

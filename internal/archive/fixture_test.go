@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 var errFlaky = errors.New("injected failure")
@@ -117,7 +118,7 @@ func newLeader(t testing.TB, o Options, p Policy) *leader {
 		policy: p, states: []*store.State{store.Empty()},
 	}
 	o.Now = func() time.Time { return l.now }
-	o.Sleep = func(ctx context.Context, _ time.Duration) error { return sleep(ctx, 0) }
+	o.Sleep = func(ctx context.Context, _ time.Duration) error { return wait.Sleep(ctx, 0) }
 	l.opts = o
 	l.bucket = &spy{Bucket: memory.New(o.Now), requests: map[string]int{}}
 	l.head.Head = head.Head{Cluster: 7, Lease: time.Second, Replicas: 1, Quorum: 1, Manifest: head.Manifest{Tip: entry.Origin}}

@@ -51,15 +51,6 @@ func (a *Archive) retry(ctx context.Context, attempt func() error) error {
 	}
 }
 
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // pipeline runs work on the items in parallel, and passes the results to use in
 // order, on the caller's goroutine, until either fails. It runs ahead of use by
 // at most Parallelism items and, if weigh is not nil, pipelineBytesMax.

@@ -24,6 +24,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // Options bound a History. None changes an answer; a zero field takes its default.
@@ -202,12 +203,7 @@ func (h *History) Run(ctx context.Context) {
 
 // repeat calls step, once there is a state, with the pauses that it asks for.
 func (h *History) repeat(ctx context.Context, step func() time.Duration) {
-	for pause := upkeepInterval; ; {
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return
-		}
+	for pause := upkeepInterval; wait.Sleep(ctx, pause) == nil; {
 		if h.Current() != nil {
 			pause = step()
 		}

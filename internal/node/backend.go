@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/replica"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // Submit implements etcdapi.Backend.
@@ -54,7 +55,7 @@ func (m *member) MoveLeader(ctx context.Context, id uint64) error {
 	if err := m.doAndWait(func() error { return m.replica.HandOver(before.Members[i].Name) }); err != nil {
 		return err
 	}
-	for pause(ctx, tickInterval) {
+	for wait.Sleep(ctx, tickInterval) == nil {
 		switch c := m.Cluster(); {
 		case c.Leader == id:
 			return m.Sync(ctx)

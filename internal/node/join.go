@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/peer"
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/version"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/internal/wal"
 )
 
@@ -112,17 +113,17 @@ func (p *parts) awaitHead(ctx context.Context) (v head.Version, err error) {
 
 // persist tries until the bucket answers, or says something that will not change.
 func (p *parts) persist(ctx context.Context, try func() error) error {
-	for wait := 50 * time.Millisecond; ; wait = min(2*wait, 2*time.Second) {
+	for delay := 50 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
 		err := try()
 		for _, final := range []error{nil, bucket.ErrNoBucket, bucket.ErrUnsafe, codec.ErrCorrupt, codec.ErrUnknownVersion} {
 			if errors.Is(err, final) {
 				return err
 			}
 		}
-		if wait > time.Second {
+		if delay > time.Second {
 			p.logger.Warn("waiting for the bucket", "error", err)
 		}
-		if !pause(ctx, wait) {
+		if wait.Sleep(ctx, delay) != nil {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/replica"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/internal/wal"
 	"github.com/cairn-kv/cairn/internal/wire"
 )
@@ -223,7 +224,7 @@ func (m *member) startTransport() {
 
 func (m *member) leave(ctx context.Context) error {
 	m.do(m.replica.Leave)
-	for left := false; pause(ctx, tickInterval); {
+	for left := false; wait.Sleep(ctx, tickInterval) == nil; {
 		if m.doAndWait(func() error { left = m.replica.Left(); return nil }) == nil && left {
 			m.logger.Info("left the cluster")
 			return nil

@@ -23,6 +23,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/governor"
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
@@ -201,19 +202,9 @@ func (p *parts) govern(ctx context.Context) {
 	}, p.history.MappedBytes)
 }
 
-// pause waits for d, and reports false if ctx ended first.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
-
 // every calls f at each interval until ctx ends.
 func every(ctx context.Context, interval time.Duration, f func()) {
-	for pause(ctx, interval) {
+	for wait.Sleep(ctx, interval) == nil {
 		f()
 	}
 }

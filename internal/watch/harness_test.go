@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // A rig is a hub on a node. Its tests run in a synctest bubble, so the times that
@@ -90,7 +91,7 @@ func (c *client) read(ctx context.Context, r *Response) error {
 		}
 	}
 	if delay > 0 {
-		sleep(ctx, delay)
+		_ = wait.Sleep(ctx, delay)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
@@ -91,7 +92,7 @@ func (p *pass) run(ctx context.Context) {
 func (p *pass) gather(ctx context.Context) {
 	longest := min(2*patience, p.cost()/4)
 	for boarded, start := 0, time.Now(); time.Since(start) < longest; {
-		sleep(ctx, longest/16)
+		_ = wait.Sleep(ctx, longest/16)
 		p.mu.Lock()
 		before := boarded
 		boarded = len(p.boarding)
@@ -251,7 +252,7 @@ func (p *pass) readBucket(ctx context.Context) {
 		p.cross(err, Response{Damage: damage})
 	default:
 		p.hub.options.Logger.Warn("replay is waiting for the bucket", "revision", p.next, "error", err)
-		sleep(ctx, patience)
+		_ = wait.Sleep(ctx, patience)
 	}
 }
 
@@ -320,12 +321,5 @@ func (p *pass) handOver() {
 		if n++; n == handOverMax {
 			return
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }

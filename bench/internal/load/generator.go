@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cairn-kv/cairn/bench/internal/workload"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
@@ -249,23 +250,13 @@ func (g *Generator) Run(rate float64, during func(context.Context) error) (*Reco
 
 // For returns a during, for Run, that only waits.
 func For(d time.Duration) func(context.Context) error {
-	return func(ctx context.Context) error { return Sleep(ctx, d) }
-}
-
-// Sleep waits for d, or until ctx ends.
-func Sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	return func(ctx context.Context) error { return wait.Sleep(ctx, d) }
 }
 
 // await returns when remaining does 0, and gives up if it stops changing.
 func (g *Generator) await(complaint string, remaining func() int64) error {
 	last, changed := int64(0), g.Now()
-	for n := remaining(); n != 0 && Sleep(g.ctx, pollInterval) == nil; n = remaining() {
+	for n := remaining(); n != 0 && wait.Sleep(g.ctx, pollInterval) == nil; n = remaining() {
 		if n != last {
 			last, changed = n, g.Now()
 		} else if g.Now()-changed > g.Patience {
@@ -305,7 +296,7 @@ func (g *Generator) auditKeys(span workload.Span) error {
 }
 
 func (g *Generator) reportProgress() {
-	for before := int64(0); Sleep(g.ctx, progressInterval) == nil; {
+	for before := int64(0); wait.Sleep(g.ctx, progressInterval) == nil; {
 		now := g.confirmed.Load()
 		line := fmt.Sprintf("    %d writes, %.0f a second; %d unconfirmed, %d undelivered",
 			now, float64(now-before)/progressInterval.Seconds(), g.unconfirmed.Load(), g.undelivered.Load())

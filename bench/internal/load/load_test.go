@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-kv/cairn/bench/internal/relay"
 	"github.com/cairn-kv/cairn/bench/internal/wire"
 	"github.com/cairn-kv/cairn/bench/internal/workload"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 var fleet = workload.New("/bench/", 0.001)
@@ -52,7 +53,7 @@ func play(t *testing.T, endpoint string, patience time.Duration) error {
 	record, err := g.Run(1000, func(ctx context.Context) error {
 		_, err := g.Burst(ctx, 100*time.Millisecond)
 		for enough := int64(fleet.Keys() + 300); err == nil && g.confirmed.Load() < enough; {
-			err = Sleep(ctx, pollInterval)
+			err = wait.Sleep(ctx, pollInterval)
 		}
 		return err
 	})
