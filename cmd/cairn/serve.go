@@ -110,6 +110,7 @@ func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
 	sizeFlag(flags, &p.BacklogBytes, "backlog-bytes", p.BacklogBytes, "writes that the bucket may lack before more are delayed")
 	sizeFlag(flags, &p.ChunkBytes, "chunk-bytes", p.ChunkBytes, "size at which a chunk is uploaded without waiting")
 	sizeFlag(flags, &p.RecentBytes, "recent-bytes", p.RecentBytes, "newest writes kept in memory for followers and watchers")
+	sizeFlag(flags, &p.DirectBytes, "direct-bytes", p.DirectBytes, "most that a leader sends its learners in a second; beyond it the voters relay")
 }
 
 func historyFlags(flags *pflag.FlagSet, cfg *node.Config) {
