@@ -19,9 +19,13 @@ func TestRandomMixOfFaults(t *testing.T) {
 	for stream, shape := range []struct {
 		name            string
 		nodes, replicas int
-	}{{"3 nodes", 3, 3}, {"5 nodes", 5, 5}, {"3 voters and 2 learners", 5, 3}, {"bucket mode", 3, 1}} {
+		flags           []string
+	}{
+		{"3 nodes", 3, 3, nil}, {"5 nodes", 5, 5, nil}, {"3 voters and 2 learners", 5, 3, nil}, {"bucket mode", 3, 1, nil},
+		{"relayed learners", 5, 3, []string{"--direct-bytes", "0"}},
+	} {
 		t.Run(shape.name, func(t *testing.T) {
-			tr := begin(t, setup{nodes: shape.nodes, replicas: shape.replicas, flags: []string{"--lease", shortLease.String()}})
+			tr := begin(t, setup{nodes: shape.nodes, replicas: shape.replicas, flags: append(shape.flags, "--lease", shortLease.String())})
 			m := mix{tr, rand.New(rand.NewPCG(*seed, uint64(stream)))}
 			for _, n := range tr.cluster.Nodes() {
 				tr.must(n.BackUpDisk())

@@ -16,6 +16,7 @@ const (
 	leasedKeys = "/leased/"
 	hotKeys    = 3  // which everyone fights over
 	groups     = 16 // of task keys, each with a prefix to watch
+	quietKeys  = 12 // of which one changes about every second
 	registers  = 2
 	pageKeys   = 20
 	leaseTTL   = 3 * time.Second
@@ -29,6 +30,7 @@ var everything = prefix("/")
 func prefix(p string) record.Range { return record.Range{Key: p, End: clientv3.GetPrefixRangeEnd(p)} }
 func group(g int) record.Range     { return prefix(fmt.Sprintf("/task/%02d/", g)) }
 func hotKey(i int) string          { return fmt.Sprint("/hot/", i) }
+func quietKey(i int) string        { return fmt.Sprintf("/quiet/%02d", i) }
 func taskKey(i int) string         { return fmt.Sprintf("%s%06d", group(i%groups).Key, i) }
 
 // uneven draws a task's number, low ones far more often.
@@ -176,6 +178,18 @@ func (l *Load) addPut(r *request, key string) {
 	}
 	r.values[digest] = string(value)
 	r.Then = append(r.Then, record.Step{Kind: record.Put, Range: record.Range{Key: key}, Value: digest, Lease: r.Lease})
+}
+
+// stirQuietKeys now and then puts or deletes one of them.
+func (l *Load) stirQuietKeys() {
+	for sleep(l.finishing, rand.N(2*time.Second)) {
+		key := quietKey(rand.N(quietKeys))
+		r := l.put(key, 0)
+		if rand.N(3) == 0 {
+			r = single(record.Step{Kind: record.Delete, Range: record.Range{Key: key}})
+		}
+		l.senders.Go(func() { l.send(l.anyEndpoint(), r) })
+	}
 }
 
 // useRegister reads and writes one key, a request at a time.

@@ -30,6 +30,9 @@ func (l *Load) sendWithin(ctx context.Context, e *endpoint, r *request) *record.
 	r.Endpoint, r.Call = e.address, l.Now()
 	err := r.perform(ctx, e.client)
 	r.conclude(l.Now(), err)
+	if errors.Is(err, rpctypes.ErrTooManyRequests) {
+		l.overloads.Add(1)
+	}
 	if r.Wrote() {
 		raise(&e.lastWrite, int64(r.Call))
 	}

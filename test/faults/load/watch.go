@@ -20,6 +20,7 @@ const (
 	progressInterval = 700 * time.Millisecond
 	stallMax         = 5 * time.Second // of a slow watcher
 	visitMax         = 3 * time.Second // of a watcher that moves on
+	returners        = 3               // watchers of quiet keys, on each endpoint
 	// slowWindowBytes is gRPC's least window. Setting one stops it from growing.
 	slowWindowBytes  = 64 << 10
 	responseBytesMax = 1 << 30
@@ -42,6 +43,9 @@ func (l *Load) startWatchers(e *endpoint) {
 	l.follow(record.Watch{Range: group(0), Start: 1, Previous: true}, func(w *record.Watch) { l.visit(l.anyEndpoint(), w) })
 	l.follow(record.Watch{Endpoint: e.address, Range: everything}, l.watchSlowly)
 	l.senders.Go(func() { l.replay(e) })
+	for range returners {
+		l.senders.Go(func() { l.returnToQuietKeys(e) })
+	}
 	l.senders.Go(func() {
 		for sleep(l.finishing, progressInterval) {
 			_ = e.client.RequestProgress(l.finishing) // a notice is never owed
@@ -142,6 +146,23 @@ func (l *Load) replay(e *endpoint) {
 			w.Start = l.Revision() + rand.Int64N(int64(l.size.Writes)) + 1
 		case 1:
 			w.Range = everything
+		}
+		l.visit(e, l.open(w))
+	}
+}
+
+// returnToQuietKeys opens watches that have little or nothing to replay, and so
+// may skip. Many start at a key's last change or just after it, where a skip that
+// is one out would show. The next event or progress notice reveals what was missed.
+func (l *Load) returnToQuietKeys(e *endpoint) {
+	for sleep(l.finishing, retryInterval) {
+		i := rand.N(quietKeys)
+		w := record.Watch{Range: record.Range{Key: quietKey(i)}, Start: l.pastRevision(), Previous: rand.N(2) == 0}
+		if mod, ok := l.lastMods.Load(w.Key); ok && rand.N(2) == 0 {
+			w.Start = mod.(int64) + rand.Int64N(2)
+		}
+		if rand.N(2) == 0 {
+			w.End = quietKey(i + 1 + rand.N(quietKeys))
 		}
 		l.visit(e, l.open(w))
 	}

@@ -1,0 +1,71 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+)
+
+// A leader turns away the writes that have waited 1.5 s in its line. A crowd keeps
+// the line from emptying, and stalls too short for a takeover age it on any machine.
+func TestWritesThatAnOverloadedLeaderTurnsAwayNeverApplyThoughItDies(t *testing.T) {
+	const stall = 1600 * time.Millisecond
+	tr := begin(t, setup{flags: []string{"--leader-timeout", "3s"}})
+	disperse := tr.crowd()
+	for range 3 {
+		leader, before := tr.leader(), tr.load.Overloads()
+		tr.must(cluster.Await(tr.patience(), "a write to be turned away", func(context.Context) error {
+			if tr.load.Overloads() > before {
+				return nil
+			}
+			for _, address := range tr.cluster.Endpoints() {
+				tr.load.Burst(address)
+			}
+			time.Sleep(5 * time.Millisecond) // for some of those to get in line
+			leader.Pause()
+			time.Sleep(stall)
+			leader.Resume()
+			time.Sleep(stall / 4)
+			return errors.New("none has been")
+		}))
+		leader.Kill()
+		tr.awaitSuccessor(leader)
+		tr.mend()
+		tr.awaitAllVote()
+	}
+	disperse()
+	tr.end()
+}
+
+// crowd keeps each node sending the leader transactions that are slow to decide.
+// They write nothing, and so need not be on the record.
+func (tr *trial) crowd() (disperse func()) {
+	const callersEach = 100
+	holds := clientv3.Compare(clientv3.Version("/"), ">", 0).WithPrefix()
+	fails := clientv3.Compare(clientv3.Version("never"), ">", 0)
+	ctx, cancel := context.WithCancel(tr.Context())
+	var callers sync.WaitGroup
+	for _, address := range tr.cluster.Endpoints() {
+		client := clustertest.Client(tr.T, address)
+		for range callersEach {
+			callers.Go(func() {
+				for ctx.Err() == nil {
+					_, _ = client.Txn(ctx).If(holds, holds, fails).Then(clientv3.OpPut("never", "")).Commit()
+				}
+			})
+		}
+	}
+	disperse = func() {
+		cancel()
+		callers.Wait()
+	}
+	tr.Cleanup(disperse)
+	return disperse
+}
