@@ -76,7 +76,11 @@ records failed without the excuse and none with it. A second reader accepted it:
 under `-race` at a load average near 100. Its open loop fell behind, 18,000 compare-and-sets piled up on a few keys, and each
 success made all the others on that key try again. The test is unchanged. CI now runs four packages at a time under the
 detector rather than all at once. The real cure, a bound on the contenders for one key, would change what the benchmarks
-measure, and is not made. This has had no second reader.
+measure, and is not made.
+
+A second reader accepted that, but not as a fix. No assertion, limit or seed changed, every package still runs under the
+detector, and nothing of Cairn runs in this test. But it lightens the machine instead of mending the generator, which
+can still collapse when it is starved.
 
 ### A new story that was wrong twice
 
@@ -84,7 +88,25 @@ measure, and is not made. This has had no second reader.
 It asked for service from two processes in the instant that they started, when the simulation sends them nothing; it now
 waits a second, and allows a second less. And on seed 3 its premise did not hold, since the overwriting put was timed so
 near to a refresh that the record was mended before the story looked; the put now lands midway between two. Without
-`reclaimName` it fails as before. This has had no second reader.
+`reclaimName` it fails as before.
+
+A second reader found it as strict (9889963). Only the moment of the fault moved, to where the repair can't come by luck, and
+the deadline for service stands. Taking out `reclaimName` is now one of the planted mistakes, so the story has to stay that strict.
+
+## Since 8aa8927
+
+A second reader went through each commit from 8aa8927 to f496253 that took lines out of a test. Those not listed here or above only follow
+a renamed function or add to a check.
+
+| what failed | the change | verdict |
+|---|---|---|
+| Kubernetes' failover test canceled a writer whose last update had reached every watch, but not yet its own answer. | Wait for the writers (e90a412). | As strict. Each writer must still succeed within the same deadline, and the watches' checks are untouched. |
+| The table of differences from etcd said that Lock and Election are unimplemented. | Expect etcd's answers (3838921). | Stricter: the two must now agree. |
+| `TestOverloadLevelsOff` demanded answers for writes whose clients give up after 50 ms. | Demand them for its own writes, which wait 10 s. | Right. The other writes still meet the simulation's general checks. |
+| The same story saw a gap of 317 ms while nobody wrote. | Keep writing, under the same bound of 300 ms. | As strict. Both edits came before its first commit, so they were judged from [their author's account](57-overload.md) and the result. It catches both mistakes that are planted for it. |
+| The search for a planted mistake in relaying, whose seed each change to the protocol reshuffles. | Another seed (ffd260e), and then a scripted story (c5956b9). | The first was luck renewed. The story needs none. |
+| The test that bounds a scan's read-ahead at 240 MiB, when the default was raised past that. | Set the option to 224 MiB (a2e8145). | As strict about obeying the option. The default itself is larger on purpose, and this test no longer pins it. |
+| `FuzzFrames` ended before `Shutdown` had. | Wait for it, for the same simulated minute (8f5d62a). | As strict. |
 
 ## What an attack on the new access rules found
 

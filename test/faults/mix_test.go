@@ -22,7 +22,8 @@ func TestRandomMixOfFaults(t *testing.T) {
 		flags           []string
 	}{
 		{"3 nodes", 3, 3, nil}, {"5 nodes", 5, 5, nil}, {"3 voters and 2 learners", 5, 3, nil}, {"bucket mode", 3, 1, nil},
-		{"relayed learners", 5, 3, []string{"--direct-bytes", "0"}},
+		// What otherwise takes hundreds of megabytes: voters relay, and replay bypasses the cache.
+		{"relayed learners", 5, 3, []string{"--direct-bytes", "0", "--cache-bytes", "0"}},
 	} {
 		t.Run(shape.name, func(t *testing.T) {
 			tr := begin(t, setup{nodes: shape.nodes, replicas: shape.replicas, flags: append(shape.flags, "--lease", shortLease.String())})
