@@ -72,3 +72,39 @@ that: it gains a tenth, and gives up the rule that a follower shows only what a 
 
 Every run on that machine, the relay's too, has a maximum near 210 ms, which looks like TCP's retransmission timer. We
 did not track it down.
+
+## Later: stage by stage
+
+With [less to mark](34-what-the-collector-marks.md) and [a transport of our own](08-our-own-transport.md), collections
+were 3-20% of the slowest writes, and broadcasts 47-77%. Another throwaway patch stamped each revision on each node.
+Medians, in ms, of a write that took 2.56 in all:
+
+| generator | to a node | to the leader | to a follower | waits for the log | sync | acknowledgement | commit notice | hub | to the client |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.19 | 0.25 | 0.19 | 0.22 | 0.13 | 0.33 | 0.18 | 0.31 | 0.24 | 0.09 |
+
+No stage stands out: each is mostly the waking of an idle virtual core. And 2% of writes lose a race and go round twice,
+so the p99 cannot be much under twice the median. That leaves the broadcast.
+
+**A rare crowd is served gently** (76acc79): by one courier, who [offers its core](47-giving-way.md) after every eight
+streams. That broadcast then takes 32 ms rather than 15, and the hundred writes due meanwhile hardly notice it.
+
+| alternating, 20 s each | p99 | p99.9 |
+|---|---|---|
+| four couriers | 14.1 (the machine's first run), 8.39, 7.59 | 20.0, 14.4, 13.3 |
+| one, giving way | 5.36, 6.49, 5.45 | 9.82, 11.4, 8.01 |
+
+Part of that gain is surely the generator's, which has all 3,000 watchers in one process. And it would be a loss where
+crowds are more than 1% of writes. So a crowd counts as rare only after 200 revisions without one; otherwise it has
+four couriers.
+
+Tried as patches, and dropped:
+
+- **Sending to followers before waking the log and the hub**, with more inline writes, moved 0.1 ms out of two stages and
+  0.07 into two others.
+- **Followers committing for themselves** was only thought through again. A client could be answered by a follower before the
+  leader knew of the commit, so reads would have to wait for more than the leader's committed index. That is a change to
+  the checked protocol, for about 0.25 ms.
+
+The maximum near 210 ms is one connection stalling at a broadcast, about once a run. It comes with our generator's own
+client on Linux 6.18, and not with `--stock-client`, nor in our few runs on a later kernel. We still don't know why.

@@ -24,7 +24,7 @@ So at full size the broken stream came no sooner than the 500 ms timeout.
 | | |
 |---|---|
 | A shorter timeout | Helps followers, but not the clients attached to the dead node, and invites needless takeovers. |
-| A second process that shares the file table and shuts the sockets when the first dies | Would gain the last 30 ms too. It needs a raw `clone` under Go's runtime, and fails if both are killed. Not built. |
+| A second process that shares the file table and shuts the sockets when the first dies | Would gain the last 30 ms too. It needs a raw `clone` under Go's runtime, and fails if both are killed. Not built; but see [the deathwatch](09-the-deathwatch.md). |
 | Huge pages for the heap | Chosen (cdb92bb). |
 
 Many systems give huge pages to everyone. Others, this one among them, give them only on request, and Go neither asks

@@ -10,6 +10,7 @@ bytes to gRPC, whose codec splices them in as they are. That is three hand-offs,
 ## Options, none of them built
 
 - **Send from the hub**, saving a hand-off. gRPC's send blocks on a slow client, and has no way to ask first.
+  ([Since built](08-our-own-transport.md).)
 - **A lock around the tree**, so that streams add their own watchers. After a failover thousands would queue for it, and
   the hub behind them. Instead the hub owns the tree, and takes at most 32 such tasks between looks at history. The same
   queue puts progress notices between revisions, which is all that keeps them in order.

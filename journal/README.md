@@ -15,6 +15,8 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [05](05-tails-in-the-head.md) Small tails inside the head
 - [06](06-synced-or-in-memory.md) A synced log, or a quorum in memory
 - [07](07-bytes-between-nodes.md) What goes between nodes
+- [08](08-our-own-transport.md) gRPC's server side, written again
+- [09](09-the-deathwatch.md) Half of a failover was still the kernel
 
 ## The bucket, the disk and the network
 
