@@ -63,7 +63,8 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [52](52-what-the-benchmark-assumes.md) What the benchmark assumes
 - [55](55-several-generators.md) Measuring on other people's machines
 - [56](56-what-gives-way.md) What gives way at ten times the load
-- [57](57-overload.md) Overload
+- [57](57-overload.md) Overload that levels off
+- [59](59-a-paused-follower.md) Why a paused follower cost more than a killed one
 
 ## Faults
 
