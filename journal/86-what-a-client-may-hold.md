@@ -23,7 +23,9 @@ whether it is closed, which takes no system call.
 choose HTTP/2 and reach the gRPC server. Preferring `http/1.1` in ALPN sends it to the gateway, and gRPC clients offer only `h2`.
 
 **Not solved.** gRPC reads a whole request before any of our code can weigh it, so half-sent requests are bounded only by
-2 MiB for each stream. Reserving that much for each call would refuse an ordinary burst of a thousand.
+2 MiB for each stream. Reserving that much for each call would refuse an ordinary burst of a thousand. (Solved since, by a
+transport of our own that charges for a message as soon as its length is known. That also did away with the two tricks above, of the
+buffer and the bare sockets.)
 
 **A response is weighed before it is built.** At first it was weighed afterwards, and one small transaction could nest thousands of
 ranges over all the keys. Now a range tells a scale of each key that it walks and of its messages before it makes them, and the scale
