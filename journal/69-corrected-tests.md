@@ -108,6 +108,15 @@ a renamed function or add to a check.
 | The test that bounds a scan's read-ahead at 240 MiB, when the default was raised past that. | Set the option to 224 MiB (a2e8145). | As strict about obeying the option. The default itself is larger on purpose, and this test no longer pins it. |
 | `FuzzFrames` ended before `Shutdown` had. | Wait for it, for the same simulated minute (8f5d62a). | As strict. |
 
+### A new mix that ran out of time
+
+The mix with relayed learners and `--cache-bytes 0` failed its first run with `-full` (83d91cd, seed 8100). Every check passed
+on its record of 320,229 writes, but the closing inspection overran its two minutes. Without a cache, each page of a list at the
+oldest revision fetches its blocks again: 20 pages took 57 s on each node, and the five nodes were inspected in turn. No
+document promises better, so the story was wrong to make the limit depend on the number of nodes. They are now inspected
+at once. The load, the flags, the reads and the two minutes are unchanged, though each node now has all that is left of them.
+This has had no second reader.
+
 ## What an attack on the new access rules found
 
 Each has a test that failed first.

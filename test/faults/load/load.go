@@ -17,6 +17,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
@@ -184,7 +185,7 @@ func (l *Load) AwaitWrites(ctx context.Context, addresses ...string) error {
 
 // Finish needs every endpoint to be up. It stops the load and waits for all
 // answers, for the key leases to expire, and for every watcher to catch up. It
-// then inspects each endpoint.
+// then inspects them all at once.
 func (l *Load) Finish(ctx context.Context) error {
 	defer context.AfterFunc(ctx, l.cancel)()
 	l.finish()
@@ -201,12 +202,14 @@ func (l *Load) Finish(ctx context.Context) error {
 	if err := l.stalledWatches(); err != nil {
 		return err
 	}
+	var inspections errgroup.Group
 	for _, e := range l.endpoints {
-		if _, err := l.Inspect(ctx, e.address, false); err != nil {
+		inspections.Go(func() error {
+			_, err := l.Inspect(ctx, e.address, false)
 			return err
-		}
+		})
 	}
-	return nil
+	return inspections.Wait()
 }
 
 func (l *Load) awaitExpiry() error {
