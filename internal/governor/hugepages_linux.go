@@ -40,6 +40,8 @@ func reserveHugePages() (r reserve) {
 	size := min(int64(system.Totalram)*int64(system.Unit), debug.SetMemoryLimit(-1), reserveBytesMax)
 
 	percent := debug.SetGCPercent(-1)
+	backed, released := heapBytes()
+	before := backed + released
 	pieces := make([][]byte, size/pieceBytes)
 	for i := range pieces {
 		pieces[i] = make([]byte, pieceBytes)
@@ -47,8 +49,12 @@ func reserveHugePages() (r reserve) {
 		start := uintptr(unsafe.Pointer(&pieces[i][0]))
 		r.start, r.end = min(cmp.Or(r.start, start), start), max(r.end, start+pieceBytes)
 	}
-	backed, released := heapBytes()
-	r.heap = r.end - backed - released
+	// What a restore allocated meanwhile lies among the pieces, far above where the
+	// heap will go on from.
+	backed, released = heapBytes()
+	after := backed + released
+	stranded := after - min(after, before+uintptr(len(pieces))*pieceBytes)
+	r.heap = r.end - after - stranded
 	clear(pieces)
 	runtime.KeepAlive(pieces)
 	debug.FreeOSMemory()

@@ -22,7 +22,7 @@ const (
 
 // A reserve is address space that the heap will grow into, from the bottom up.
 type reserve struct {
-	heap       uintptr // where the whole heap starts
+	heap       uintptr // plus the heap's size, is where it grows next
 	start, end uintptr
 }
 
