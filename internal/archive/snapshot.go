@@ -19,8 +19,12 @@ import (
 //	key       behind its length
 //	the rest  as for a previous value in a chunk
 
-// partsInFlight bounds the memory that writing a snapshot takes.
-const partsInFlight = 4
+const (
+	// partsInFlight bounds the memory that writing a snapshot takes.
+	partsInFlight = 4
+	// partDecoders bounds the cores that reading one takes.
+	partDecoders = 8
+)
 
 // A snapshotWriter uploads a state a few parts at a time, so that its caller
 // can pace it and do other work between.
@@ -158,6 +162,7 @@ func (a *Archive) readSnapshot(ctx context.Context, s head.Snapshot, use func([]
 	// Only a part's download is weighed, at a guess: its keys are there to stay.
 	weigh := func(string) int64 { return s.Weight / int64(len(names)) / 2 }
 	buffers := make(spares[[]byte], a.opts.Parallelism)
+	decoding := make(chan struct{}, partDecoders)
 	err = pipeline(ctx, a, names, weigh, func(ctx context.Context, name string) (keys []*entry.KeyValue, err error) {
 		buffer := roomFor(buffers.take(), weigh(name))
 		data, sections, err := a.download(ctx, snapshotObject(s, name), 0, 0, buffer)
@@ -165,6 +170,8 @@ func (a *Archive) readSnapshot(ctx context.Context, s head.Snapshot, use func([]
 			return nil, err
 		}
 		defer buffers.keep(data)
+		decoding <- struct{}{}
+		defer func() { <-decoding }()
 		if name == names[0] {
 			meta, err = sections[0].unpack(nil)
 		} else {

@@ -10,8 +10,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/codec"
 )
 
-// packedKeys holds the changes of each key, in key order. The collector's work
-// goes by objects, so dozens of keys share each: see journal/34-what-the-collector-marks.md.
+// packedKeys holds the changes of each key, in key order. Dozens of keys share
+// an allocation, which more than halves their memory: see journal/34-what-the-collector-marks.md.
 //
 // A block is never empty, and is a run of these:
 //
