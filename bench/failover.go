@@ -172,7 +172,6 @@ func (f *failover) try(ctx context.Context, s *system.System, g *load.Generator,
 		return fmt.Errorf("%s: %w", c.name, err)
 	}
 	trial := &faultTrial{c.name, newStretch(record, struck, mended), g.Term() - term}
-	trial.Load.LongestGap = milliseconds(record.Between(struck, record.To).LongestGap())
 	if !c.follower {
 		trial.Needless = max(0, trial.Needless-1)
 	}
