@@ -63,6 +63,9 @@ var withTCPKeepalive = grpc.WithContextDialer(func(ctx context.Context, address 
 
 // A Load is a running set of clients.
 type Load struct {
+	// InspectAtOnce is for nodes without a cache, which take most of a minute each.
+	InspectAtOnce bool
+
 	size      Size
 	began     time.Time
 	endpoints []*endpoint
@@ -185,7 +188,7 @@ func (l *Load) AwaitWrites(ctx context.Context, addresses ...string) error {
 
 // Finish needs every endpoint to be up. It stops the load and waits for all
 // answers, for the key leases to expire, and for every watcher to catch up. It
-// then inspects them all at once.
+// then inspects each endpoint.
 func (l *Load) Finish(ctx context.Context) error {
 	defer context.AfterFunc(ctx, l.cancel)()
 	l.finish()
@@ -203,6 +206,9 @@ func (l *Load) Finish(ctx context.Context) error {
 		return err
 	}
 	var inspections errgroup.Group
+	if !l.InspectAtOnce {
+		inspections.SetLimit(1)
+	}
 	for _, e := range l.endpoints {
 		inspections.Go(func() error {
 			_, err := l.Inspect(ctx, e.address, false)
