@@ -40,8 +40,9 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [31](31-a-small-head.md) Keeping the head small
 - [32](32-restore-speed.md) How fast a node is rebuilt
 - [33](33-deleting-and-damage.md) Deleting, and living with damage
-- [34](34-what-the-collector-marks.md) What the collector marks
+- [34](34-what-the-collector-marks.md) What the collector marks, and how often
 - [35](35-loading.md) Loading, and the first touch of memory
+- [36](36-snapshots-beside-writes.md) Do snapshots show in the writes' p99?
 
 ## Watches and history
 
