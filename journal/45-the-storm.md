@@ -52,11 +52,31 @@ With both, that quarter had 44 and 48 ms, and a storm of one minute went from 13
 
 The pacing was then taken out again (5a53e83), because the dead leader's watchers wait at the same door, and they are the
 main job. At full size, in alternating runs, the p99 across a kill was 159, 245 and 255 ms with it, and 125, 116 and 185 ms
-without; the takeovers happened to be quicker in those too, by 17 to 130 ms. With more connections it would cost more. The
-storm has not been measured since.
+without; the takeovers happened to be quicker in those too, by 17 to 130 ms. With more connections it would cost more.
+
+## The second round
+
+Measured again, fifteen minutes of history took 16.2 s, 3.7 times the floor, with a p99 of 24.6 ms against 2.6. The guesses
+were collector assists and decoding values that nobody wants; but with 50,000 watchers somebody wants nearly every value.
+The causes were [the kernel's run queue](47-giving-way.md), and [the read-ahead's window and garbage](48-reading-ahead.md).
+The slow first quarter second went without any pacing in the node: it was 7 to 11 ms in two storms of a minute.
+
+| an hour | cores | caught up, s | times the floor | calm p99, ms | p99, ms | peak memory, GB |
+|---|---|---|---|---|---|---|
+| above | 32, busy | 58.8 | 3.9 | 8.4 | 18.3 | 8.15 |
+| a new transport, yields, a wider window (6f91a48) | 24, the rest busy | 43.4 | 3.1 | 4.8 | 11.2 | 7.90 |
+| downloads outside the heap (ca14c06), twice | 24, idle | 44.3, 46.6 | 2.8, 2.6 | 2.7, 2.8 | 788, 477 | 7.52, 7.49 |
+
+**The last row's p99 is the disk's.** The emulator does not sync, so writing an hour in four minutes leaves dirty pages to pile
+up. In the second run `/proc/meminfo` showed 10 GB of them written at 2 GB/s in the storm's first five seconds, and for those
+seconds the logs' syncs waited while reads did not. Afterwards nine quarter seconds in ten had a p99 under 11 ms. The
+benchmark should sync before it measures the calm, and does not yet.
+
+With etcd's own kind of client (`--stock-client --history 10m`, before the last changes, on a busy machine) catching up took
+11.0 s and p99 was 33 ms against 2.6; the generator itself lagged by 13 ms, for gRPC's goroutines do not give way.
 
 ## What is left
 
-The floor pushes 16 GB/s with every core, from one buffer, to clients that look at nothing. Twice that time means 3 µs
-a revision, and we take 5.4, with two nodes and the clients on 20 of the 32 cores. A node's CPU is a third decoding and
-planning, and a third gRPC and the kernel. Using the rest of the machine would cost the writes what was just won.
+An hour takes 20 cores for 45 s, and twice the floor would need more than all 24. Of that CPU the clients take over a third,
+and the nodes' writes to sockets, their copies and their decompressing a quarter. Finding a key's watchers in the interval
+tree is a twentieth, nearly all cache misses, and a flat array for each pass would probably save most of it; it was not built.

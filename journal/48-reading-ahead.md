@@ -1,6 +1,6 @@
 # Reading ahead: how far, and into what
 
-## The window was the limit
+## The window was one limit
 
 Fifteen minutes of history, 6.28 GB, took 16.2 s to replay. That is
 390 MB/s, where we had reckoned on 600 from 192 MB of read-ahead and the emulator's 300 ms. But chunks are used in order,
@@ -17,7 +17,7 @@ A reader now has up to 376 MB. Retries still pause, since a failure may be the s
 early but leaving them unread would only move the memory into the kernel, and was not built.
 
 **A wrong guess** was that this alone would speed things up. Ten minutes still took 12 s: the benchmark's own clients were
-the next limit, queueing for a place at every message. With a place taken for each read of the socket it was 9.8 s.
+the next limit, queueing for a place at every message. With a place taken for each read of the socket, and the slabs below, it was 9.8 s.
 
 ## Garbage
 
