@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -169,6 +170,8 @@ func (s *storm) writeHistory(ctx context.Context) (err error) {
 		return err
 	}
 	s.result.HistorySeconds = (g.Now() - began).Seconds()
+	// A real bucket is elsewhere. The emulator's gigabytes of dirty pages would go to the logs' disk in mid-storm.
+	syscall.Sync()
 	return nil
 }
 
