@@ -118,7 +118,13 @@ at once. The load, the flags, the reads and the two minutes are unchanged, thoug
 
 A second reader found d9ba809 as strict about answers, but **not about time**, and it had loosened every story, not only the new one.
 The others inspect in turn again, as they always did. For the new mix the looser form stands: it says nothing of how fast a node
-without a cache lists the past, which is 3 s a page.
+without a cache lists the past, which is 3 s a page. The mix's author read that correction (5ce740a) and agrees.
+
+### The slow bucket on a shared machine
+
+The slow bucket's story failed its comparison of latencies at d9ba809, beside five other stories at a load of 70 to 110. Its record
+passed every check. The story says that only a machine of its own can be held to its figures, so the run was at fault, and the test
+is unchanged. It was run once more, with its timed part alone, as part of the last check. [Both results](../docs/guarantees.md#the-check-after-the-last-fixes) are reported.
 
 ## What an attack on the new access rules found
 
