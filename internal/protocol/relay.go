@@ -112,8 +112,10 @@ func (l *leader) reach(p *peer) entry.Index {
 }
 
 // sendAppend sends p an Append with the entries after a.After, through p.sent.
+// One without entries goes directly if it can overtake none: while nothing is written
+// a failed relay can't be told from a sound one, and p would lose its leader.
 func (l *leader) sendAppend(p *peer, a *Append) {
-	if p.via != nil {
+	if p.via != nil && (a.After.Index < p.sent || p.received < p.sent) {
 		l.env.Send(p.via.name, &Relay{To: p.name, Append: *a, Through: l.log.position(p.sent)})
 		return
 	}

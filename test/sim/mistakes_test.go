@@ -108,6 +108,8 @@ var mistakes = []mistake{
 		{"protocol/relay.go", "!m.log.contains(r.Through)", "r.Through.Index > m.log.last().Index"}}},
 	{name: "a name that another process has used is not taken back", story: "TestARecordOverwrittenLongAfterTheStartIsRepairedToo", edits: []edit{
 		{"protocol/directory.go", "if m.now >= m.reclaimAt {", "if false {"}}},
+	{name: "an idle leader's heartbeats are relayed", story: "TestARelayThatFailsWhileNothingIsWrittenDeposesNobody", edits: []edit{
+		{"protocol/relay.go", " && (a.After.Index < p.sent || p.received < p.sent)", ""}}},
 	{name: "a failed relay is kept", story: "TestALearnerOutlastsItsRelay", edits: []edit{
 		{"protocol/relay.go", "p.movedAt+5*l.Heartbeat/2", "p.movedAt+time.Hour"}}},
 	{name: "the keeper deletes a chunk that is about to be named", seed: 8, edits: []edit{

@@ -119,3 +119,20 @@ func TestAVoterRelaysOnlyTheLeadersEntries(t *testing.T) {
 		}
 	})
 }
+
+// Learners that lost the leader would pass for witnesses of its death, and with two
+// voters the other one needs no more.
+func TestARelayThatFailsWhileNothingIsWrittenDeposesNobody(t *testing.T) {
+	p := usualPlan(4, 2)
+	p.config.DirectBytes = 0
+	tell(t, p, func(w *world) {
+		w.runFor(second)
+		epoch := w.head.Epoch
+		w.idle = true
+		w.runFor(second)
+		heal := muteness(w, w.votingFollower())
+		w.runFor(10 * second)
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+		heal()
+	})
+}
