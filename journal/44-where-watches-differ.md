@@ -26,3 +26,10 @@ progress notice overtakes the notice, which then takes the client back in time; 
 compactions, skips, a failing bucket and clients that stop; 1,500 seeds passed (`-seeds 1500`). Of nine mistakes put
 into the watch and history packages on purpose, the tests caught eight. The ninth let a pass read only its members'
 blocks although another watcher had boarded while it consulted the index: a silent gap. It now has a test of its own.
+
+## A short past in one response
+
+The test that compares the JSON gateway with etcd's failed once: a watch from ten revisions back got its first event in a
+response of its own. The hub had queued them one at a time, and the stream's goroutine happened to be awake. Nothing was
+lost, and no client may count on batches; but it also cost writes after a failover. So the test stayed as it was, and the hub
+now queues all that a joining watch has missed under one lock.

@@ -232,27 +232,42 @@ func (h *Hub) place(w *watcher) {
 		}
 		return
 	}
-	compacted := h.history.Current().Compacted()
+	switch full := h.queueMissed(w); {
+	case full:
+		w.stream.park(w)
+	case w.next < h.live.next:
+		h.replay.submit(w)
+	default:
+		w.pace = brisk
+		h.live.add(w)
+	}
+}
+
+// queueMissed takes w up to the live group, unless that is far or its outbox fills.
+// It keeps the stream's lock, so that what w missed goes in one response, as with etcd.
+func (h *Hub) queueMissed(w *watcher) (full bool) {
+	s, compacted := w.stream, h.history.Current().Compacted()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for budget := joinChangesMax; w.next < h.live.next; {
 		records, ok := h.history.Recent(w.next)
 		if !ok || h.live.next-w.next > joinChangesMax {
-			h.replay.submit(w)
-			return
+			return false
 		}
 		for _, record := range records[:min(int64(len(records)), h.live.next-w.next)] {
 			if budget -= len(record.Changes); budget < 0 {
-				h.replay.submit(w)
-				return
+				return false
 			}
-			if events := eventsFor(w, record, compacted); len(events) > 0 && !w.stream.offer(w, record.Revision, events, liveShare) {
-				w.stream.park(w)
-				return
+			if events := eventsFor(w, record, compacted); len(events) > 0 {
+				if !s.pushEvents(w, record.Revision, events, liveShare) {
+					return true
+				}
+				rouse(s.wake)
 			}
 			w.next++
 		}
 	}
-	w.pace = brisk
-	h.live.add(w)
+	return false
 }
 
 // eventsFor returns what w is owed of the record.

@@ -149,24 +149,20 @@ func (s *Stream) finish() {
 	}
 }
 
-// offer queues w's events of one revision and has them sent, unless the outbox is
-// full for a sender with that share.
-func (s *Stream) offer(w *watcher, revision int64, events []Event, share share) bool {
-	queued := s.queueEvents(w, revision, events, share)
-	if queued {
-		rouse(s.wake)
-	}
-	return queued
+// queueEvents queues w's events of one revision, unless the outbox is full for a
+// sender with that share. The caller must see that they are sent.
+func (s *Stream) queueEvents(w *watcher, revision int64, events []Event, share share) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pushEvents(w, revision, events, share)
 }
 
-// queueEvents is offer for a caller that will rouse the stream itself.
-func (s *Stream) queueEvents(w *watcher, revision int64, events []Event, share share) bool {
+// pushEvents is queueEvents for a caller that has the stream's lock.
+func (s *Stream) pushEvents(w *watcher, revision int64, events []Event, share share) bool {
 	var size int64
 	for _, e := range events {
 		size += int64(len(e.bytes)) + overheadBytes
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if w.ended.Load() {
 		return true
 	}
