@@ -126,6 +126,9 @@ The slow bucket's story failed its comparison of latencies at d9ba809, beside fi
 passed every check. The story says that only a machine of its own can be held to its figures, so the run was at fault, and the test
 is unchanged. It was run once more, with its timed part alone, as part of the last check. [Both results](../docs/guarantees.md#the-check-after-the-last-fixes) are reported.
 
+That exception has since been taken out too, since a replacement must be as strict. The mix is as it was first written, and
+**with `-full` it is expected to overrun again** until a node without a cache lists the past faster. That is not yet done.
+
 ## What an attack on the new access rules found
 
 Each has a test that failed first.

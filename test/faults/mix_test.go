@@ -27,7 +27,6 @@ func TestRandomMixOfFaults(t *testing.T) {
 	} {
 		t.Run(shape.name, func(t *testing.T) {
 			tr := begin(t, setup{nodes: shape.nodes, replicas: shape.replicas, flags: append(shape.flags, "--lease", shortLease.String())})
-			tr.load.InspectAtOnce = slices.Contains(shape.flags, "--cache-bytes")
 			m := mix{tr, rand.New(rand.NewPCG(*seed, uint64(stream)))}
 			for _, n := range tr.cluster.Nodes() {
 				tr.must(n.BackUpDisk())

@@ -17,7 +17,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
@@ -63,9 +62,6 @@ var withTCPKeepalive = grpc.WithContextDialer(func(ctx context.Context, address 
 
 // A Load is a running set of clients.
 type Load struct {
-	// InspectAtOnce is for nodes without a cache, which take most of a minute each.
-	InspectAtOnce bool
-
 	size      Size
 	began     time.Time
 	endpoints []*endpoint
@@ -205,17 +201,12 @@ func (l *Load) Finish(ctx context.Context) error {
 	if err := l.stalledWatches(); err != nil {
 		return err
 	}
-	var inspections errgroup.Group
-	if !l.InspectAtOnce {
-		inspections.SetLimit(1)
-	}
 	for _, e := range l.endpoints {
-		inspections.Go(func() error {
-			_, err := l.Inspect(ctx, e.address, false)
+		if _, err := l.Inspect(ctx, e.address, false); err != nil {
 			return err
-		})
+		}
 	}
-	return inspections.Wait()
+	return nil
 }
 
 func (l *Load) awaitExpiry() error {
