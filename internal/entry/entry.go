@@ -106,6 +106,28 @@ type Record struct {
 	Previous []*KeyValue
 }
 
+// What the structures around the bytes cost in memory. Counting them makes a limit
+// in bytes hold for tiny entries and tiny keys too.
+const (
+	// OverheadBytes is an Entry and the places that refer to it.
+	OverheadBytes = 512
+	// versionOverheadBytes is a KeyValue and a pointer to it.
+	versionOverheadBytes = 96
+)
+
+// Size estimates the memory that r keeps alive: the entry, and the keys and values
+// that it replaced. Every limit on records in memory counts this size. It takes
+// time in proportion to the number of changes.
+func (r Record) Size() int64 {
+	size := OverheadBytes + len(r.encoded) + len(r.Changes)*versionOverheadBytes
+	for _, previous := range r.Previous {
+		if previous != nil {
+			size += versionOverheadBytes + len(previous.Key) + len(previous.Value)
+		}
+	}
+	return int64(size)
+}
+
 // ReplacedBytes returns the size of the previous values. Deletions make it vastly
 // more than the entry's own.
 func (r Record) ReplacedBytes() (bytes int64) {

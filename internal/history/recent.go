@@ -12,11 +12,9 @@ const (
 	pageRecordsMax = 256
 	// pagesMin is into how many pages a full budget is cut, at least.
 	pagesMin = 32
-	// recordOverheadBytes is charged for a record's structures, and for its share
-	// of the tree nodes that its page's state keeps alive.
-	recordOverheadBytes = 1024
-	// changeOverheadBytes is charged for each change and previous version.
-	changeOverheadBytes = 96
+	// pageShareBytes is charged to a record for its share of the tree nodes that
+	// its page's state keeps alive.
+	pageShareBytes = 512
 )
 
 // recent holds the records of the newest revisions, without a gap. They come in
@@ -69,16 +67,7 @@ func (r *recent) since(revision int64) ([]entry.Record, *store.State) {
 
 // weigh estimates the memory that a record keeps alive. A value is counted again
 // by the record that replaces it, so the estimate errs on the high side.
-func weigh(record entry.Record) int64 {
-	size := recordOverheadBytes + len(record.Bytes())
-	for _, previous := range record.Previous {
-		size += changeOverheadBytes
-		if previous != nil {
-			size += changeOverheadBytes + len(previous.Key) + len(previous.Value)
-		}
-	}
-	return int64(size)
-}
+func weigh(record entry.Record) int64 { return record.Size() + pageShareBytes }
 
 // statesMax is how many of the newest revisions have their states at hand: about
 // a second's worth, which is ample for answering the writes that made them.

@@ -144,8 +144,8 @@ func (p *parts) openHistory() {
 		options.CacheDir, options.CacheBytes = filepath.Join(p.DataDir, "cache"), p.CacheBytes
 	}
 	p.archive = archive.New(p.bucket, options)
-	// History's records are the log's entries and, as large again, what they replaced.
-	p.history = history.New(p.archive, history.Options{RecentBytes: 2 * p.Protocol.RecentBytes, Logger: p.logger})
+	// History and the log hold the same records, so one limit does for both.
+	p.history = history.New(p.archive, history.Options{RecentBytes: p.Protocol.RecentBytes, Logger: p.logger})
 }
 
 func (p *parts) noteDamage(object string) {

@@ -32,11 +32,11 @@ type Config struct {
 
 	// ChunkBytes is the size at which a chunk is uploaded without waiting.
 	ChunkBytes int64
-	// BacklogBytes bounds the entries that the bucket lacks. At the bound the
-	// leader takes no writes.
+	// BacklogBytes bounds the entries that the bucket lacks, with the values that
+	// they replaced. At the bound the leader takes no writes.
 	BacklogBytes int64
-	// RecentBytes bounds the log in memory, apart from the backlog. A follower
-	// that is further behind catches up from the bucket.
+	// RecentBytes bounds the log in memory, counted in the same way, unless the
+	// backlog is larger. A follower that is further behind catches up from the bucket.
 	RecentBytes int64
 	// WindowBytes bounds the entries on their way to one follower.
 	WindowBytes int64
@@ -57,8 +57,8 @@ func DefaultConfig() Config {
 		Hedge:         3,
 		FlushInterval: time.Second,
 		ChunkBytes:    16 << 20,
-		BacklogBytes:  768 << 20,
-		RecentBytes:   256 << 20,
+		BacklogBytes:  1536 << 20,
+		RecentBytes:   512 << 20,
 		WindowBytes:   16 << 20,
 		DirectBytes:   256 << 20,
 	}

@@ -52,7 +52,7 @@ func (m *Machine) Amend(epoch entry.Epoch, a head.Amendment, done func(error)) {
 	m.leader.amendments = append(m.leader.amendments, amendment{a, done})
 }
 
-func (l *leader) backlogBytes() int64 { return l.log.bytesAfter(l.head.Tip.Index) }
+func (l *leader) backlogBytes() int64 { return l.log.sizeAfter(l.head.Tip.Index) }
 
 // mayUpload is false with a lapsed lease, and after a stall long enough to have
 // cost the lease, until the head has been read.

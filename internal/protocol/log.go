@@ -7,15 +7,16 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
-// entryOverheadBytes is what an entry costs in memory beyond its encoding, so
-// that byte limits hold for tiny entries too.
-const entryOverheadBytes = 512
-
 // A log is the newest entries, in memory. It always reaches back to the flushed
 // tip, or else ends before it.
+//
+// It keeps two running sums. Offsets count the entries' own bytes, which is what
+// a peer or the disk is sent. Sizes count entry.Record's Size, which is what they
+// hold in memory and put in the bucket. For a deletion that is vastly more.
 type log struct {
 	base       entry.Position // what the first item follows
 	baseOffset int64
+	baseSize   int64
 	items      []logItem
 }
 
@@ -23,6 +24,7 @@ type logItem struct {
 	entry.Record
 	at     Instant // when it was appended
 	offset int64   // the bytes of all entries up to and including it
+	size   int64   // the size of all records up to and including it
 }
 
 func (l *log) last() entry.Position { return l.position(l.base.Index + entry.Index(len(l.items))) }
@@ -48,7 +50,17 @@ func (l *log) offset(index entry.Index) int64 {
 	return l.item(index).offset
 }
 
-// bytesAfter returns the weight of the entries in memory after index.
+func (l *log) size(index entry.Index) int64 {
+	if index <= l.base.Index {
+		return l.baseSize
+	}
+	return l.item(index).size
+}
+
+// sizeAfter returns the size of the records in memory after index.
+func (l *log) sizeAfter(index entry.Index) int64 { return l.size(l.last().Index) - l.size(index) }
+
+// bytesAfter returns the bytes of the entries in memory after index.
 func (l *log) bytesAfter(index entry.Index) int64 { return l.offset(l.last().Index) - l.offset(index) }
 
 // after returns the items after index: at least one, if there is one, and then
@@ -81,7 +93,19 @@ func (l *log) append(r entry.Record, now Instant) {
 	if !r.Follows(last) {
 		panic(fmt.Sprintf("protocol: entry %v does not follow %v", r.Position, last))
 	}
-	l.items = append(l.items, logItem{r, now, l.offset(last.Index) + int64(len(r.Bytes())) + entryOverheadBytes})
+	offset := l.offset(last.Index) + int64(len(r.Bytes())) + entry.OverheadBytes
+	l.items = append(l.items, logItem{r, now, offset, l.size(last.Index) + r.Size()})
+}
+
+// restage gives each entry the record that stage makes of it.
+func (l *log) restage(stage func(*entry.Entry) entry.Record) {
+	size := l.baseSize
+	for i := range l.items {
+		item := &l.items[i]
+		item.Record = stage(item.Entry)
+		size += item.Size()
+		item.size = size
+	}
 }
 
 func (l *log) dropAfter(index entry.Index) {
@@ -90,10 +114,10 @@ func (l *log) dropAfter(index entry.Index) {
 	l.items = l.items[:n]
 }
 
-// trimTo drops the oldest entries, none past limit, until at most bytes remain.
-func (l *log) trimTo(bytes int64, limit entry.Index) {
-	for l.base.Index < limit && l.bytesAfter(l.base.Index) > bytes {
-		l.base, l.baseOffset = l.items[0].Position, l.items[0].offset
+// trimTo drops the oldest entries, none past limit, until the rest are within size.
+func (l *log) trimTo(size int64, limit entry.Index) {
+	for l.base.Index < limit && l.sizeAfter(l.base.Index) > size {
+		l.base, l.baseOffset, l.baseSize = l.items[0].Position, l.items[0].offset, l.items[0].size
 		l.items[0] = logItem{}
 		l.items = l.items[1:]
 	}

@@ -44,9 +44,7 @@ func (m *Machine) rebase(v head.Version) {
 	m.settled = v.Tip.Index
 	if m.log.contains(v.Tip) {
 		m.log.trimTo(0, v.Tip.Index)
-		for i := range m.log.items {
-			m.log.items[i].Record = m.app.Stage(m.log.items[i].Entry)
-		}
+		m.log.restage(m.app.Stage)
 	} else {
 		m.log = log{base: v.Tip}
 		m.disk.synced, m.disk.replace = 0, true

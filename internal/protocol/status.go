@@ -61,7 +61,7 @@ func (m *Machine) Status() Status {
 		Last: m.log.last(), Committed: m.shown,
 	}
 	if m.head.Tip.Index < s.Last.Index {
-		s.BacklogBytes = m.log.bytesAfter(m.head.Tip.Index)
+		s.BacklogBytes = m.log.sizeAfter(m.head.Tip.Index)
 	}
 	switch l := m.leader; {
 	case l != nil:
