@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/cairn-kv/cairn/internal/wal"
 )
@@ -18,15 +19,19 @@ import (
 // sectorBytes is how much a disk writes atomically.
 const sectorBytes = 512
 
+// blockBytes is how much space a file system gives out at a time.
+const blockBytes = 4096
+
 // An FS is a wal.FS. Make one with New.
 type FS struct {
-	mu      sync.Mutex       // guards everything, the files included
-	names   map[string]*file // as a running process sees them
-	durable map[string]*file // as of the last SyncDir
-	changes []change         // to the names since then
-	locked  map[string]bool
-	process int // counts Kill and Crash; what an earlier process opened is dead
-	inject  func(op, path string) error
+	mu       sync.Mutex       // guards everything, the files included
+	names    map[string]*file // as a running process sees them
+	durable  map[string]*file // as of the last SyncDir
+	changes  []change         // to the names since then
+	locked   map[string]bool
+	process  int // counts Kill and Crash; what an earlier process opened is dead
+	inject   func(op, path string) error
+	capacity int // in blocks; 0 is no limit
 }
 
 // A change atomically removes one name and adds another. Either may be empty.
@@ -46,7 +51,10 @@ type file struct {
 	content          // as of the last Sync
 	pending  []write // since then
 	liveSize int
+	blocks   int // that it occupies: all up to the last byte written, and none for a sparse end
 }
+
+func blocksFor(bytes int) int { return (bytes + blockBytes - 1) / blockBytes }
 
 // Content is data followed by zeros up to size, so that sparse files are cheap.
 type content struct {
@@ -74,6 +82,7 @@ func (f *file) sync() {
 	}
 	f.pending = nil
 	f.resize(f.liveSize)
+	f.blocks = blocksFor(len(f.data))
 }
 
 func (f *file) read() []byte {
@@ -114,6 +123,28 @@ func (m *FS) Inject(fault func(op, path string) error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.inject = fault
+}
+
+// SetCapacity bounds the space that all files take together. A write that needs
+// more takes what is left, and fails with ENOSPC. Zero removes the bound.
+func (m *FS) SetCapacity(bytes int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.capacity = blocksFor(int(bytes))
+}
+
+// UsedBytes returns the space that all files take.
+func (m *FS) UsedBytes() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return int64(m.usedBlocks()) * blockBytes
+}
+
+func (m *FS) usedBlocks() (blocks int) {
+	for _, f := range m.names {
+		blocks += f.blocks
+	}
+	return blocks
 }
 
 // Kill ends the process: locks and open files are gone, but unsynced data stays
@@ -157,7 +188,7 @@ func (m *FS) Clone() *FS {
 func (m *FS) WriteFile(path string, data []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	f := &file{content: content{bytes.Clone(data), len(data)}, liveSize: len(data)}
+	f := &file{content: content{bytes.Clone(data), len(data)}, liveSize: len(data), blocks: blocksFor(len(data))}
 	m.names[path], m.durable[path] = f, f
 }
 
@@ -297,13 +328,25 @@ func (h handle) WriteAt(b []byte, at int64) (int, error) {
 	if h.process != h.fs.process {
 		return 0, err
 	}
+	if h.fs.capacity > 0 {
+		limit := (h.file.blocks + max(0, h.fs.capacity-h.fs.usedBlocks())) * blockBytes
+		if room := max(0, limit-int(at)); len(b) > room {
+			b, err = b[:room], &fs.PathError{Op: "WriteAt", Path: h.path, Err: syscall.ENOSPC}
+		}
+	}
+	if len(b) == 0 {
+		return 0, err
+	}
+	h.file.blocks = max(h.file.blocks, blocksFor(int(at)+len(b)))
 	h.file.pending = append(h.file.pending, write{int(at), bytes.Clone(b)})
 	h.file.liveSize = max(h.file.liveSize, int(at)+len(b))
 	return len(b), err
 }
 
 func (h handle) Truncate(size int64) error {
-	return h.do("Truncate", func() { h.file.liveSize = int(size) })
+	return h.do("Truncate", func() {
+		h.file.liveSize, h.file.blocks = int(size), min(h.file.blocks, blocksFor(int(size)))
+	})
 }
 
 func (h handle) Sync() error { return h.do("Sync", h.file.sync) }
