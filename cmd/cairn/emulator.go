@@ -37,5 +37,6 @@ func emulatorCommand() *cobra.Command {
 	flags.StringVar(&dir, "dir", ".cairn/emulator", "directory that holds the buckets")
 	flags.TextVar(&settings.Latency, "latency", settings.Latency, "`span` of time added to each request, or 0")
 	flags.Float64Var(&settings.FailureRate, "failure-rate", settings.FailureRate, "share of requests that are answered 500")
+	flags.IntVar(&settings.BytesPerSecond, "bytes-per-second", 0, "speed of a link that all requests share, in each direction, or 0 for no limit")
 	return cmd
 }

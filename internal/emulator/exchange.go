@@ -18,6 +18,7 @@ type exchange struct {
 	ledger   *ledger
 	w        http.ResponseWriter
 	r        *http.Request
+	body     io.Reader // r's, at the speed of the link
 	bucket   string
 	key      string   // empty if the request is about the bucket
 	upload   *upload  // a put's body, once received
@@ -123,7 +124,7 @@ func (x *exchange) supported() bool {
 
 func (x *exchange) receivePut(conditions Conditions) (action, error) {
 	var err error
-	if x.upload, err = x.disk.receive(x.r.Body); err != nil {
+	if x.upload, err = x.disk.receive(x.body); err != nil {
 		return nil, err
 	}
 	x.ledger.transferred(x.Request, x.upload.bytes)

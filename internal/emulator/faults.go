@@ -13,11 +13,17 @@ import (
 type profile struct {
 	Settings
 	reads, writes *rate.Limiter
+	up, down      *rate.Limiter // of bytes
 	replaced      chan struct{} // closed when it no longer is in force
 }
 
 func newProfile(s Settings) *profile {
-	return &profile{s, newLimiter(s.ReadsPerSecond), newLimiter(s.WritesPerSecond), make(chan struct{})}
+	return &profile{
+		Settings: s,
+		reads:    newLimiter(s.ReadsPerSecond), writes: newLimiter(s.WritesPerSecond),
+		up: newLink(s.BytesPerSecond), down: newLink(s.BytesPerSecond),
+		replaced: make(chan struct{}),
+	}
 }
 
 func newLimiter(perSecond int) *rate.Limiter {
@@ -78,9 +84,10 @@ func (s *Server) serveS3(w http.ResponseWriter, r *http.Request) {
 	defer x.finish()
 	p := s.profileOf(x.Client)
 	fate, half := p.drawFate(x.Operation), p.drawLatency(x.Operation)/2
+	x.body = &linkReader{s, r.Body, func() *rate.Limiter { return s.profileOf(x.Client).up }}
 	apply := x.prepare(p.Conditions)
 	// Answering a client that is still sending could reset its connection.
-	io.Copy(io.Discard, r.Body)
+	io.Copy(io.Discard, x.body)
 
 	if fate == ignored {
 		select {
@@ -104,6 +111,9 @@ func (s *Server) serveS3(w http.ResponseWriter, r *http.Request) {
 		fallthrough
 	case failedBefore, landsLate:
 		answer = errInternal.reply()
+	}
+	if p.BytesPerSecond > 0 { // or else a file can go straight to the socket
+		answer.body = &linkReader{s, answer.body, func() *rate.Limiter { return s.profileOf(x.Client).down }}
 	}
 	s.sleep(half)
 	switch fate {

@@ -31,6 +31,9 @@ type Settings struct {
 	// Requests beyond these limits are answered 503 SlowDown. Zero is no limit.
 	ReadsPerSecond  int `json:"readsPerSecond"`
 	WritesPerSecond int `json:"writesPerSecond"`
+	// BytesPerSecond is the speed of a link that all requests under these settings
+	// share, in each direction. Zero is no limit.
+	BytesPerSecond int `json:"bytesPerSecond"`
 
 	Outage     Outage     `json:"outage"`
 	Conditions Conditions `json:"conditions"`
@@ -79,8 +82,8 @@ func (s Settings) validate() error {
 		}
 	}
 	switch {
-	case s.ReadsPerSecond < 0 || s.WritesPerSecond < 0:
-		return errors.New("a limit on requests per second is negative")
+	case s.ReadsPerSecond < 0 || s.WritesPerSecond < 0 || s.BytesPerSecond < 0:
+		return errors.New("a limit on requests or bytes per second is negative")
 	case s.Outage != NoOutage && s.Outage != OutageErrors && s.Outage != OutageSilence:
 		return fmt.Errorf("outage %q is none of %q, %q and %q", s.Outage, NoOutage, OutageErrors, OutageSilence)
 	case s.Conditions != ConditionsAtomic && s.Conditions != ConditionsIgnored && s.Conditions != ConditionsRacy:
