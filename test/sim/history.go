@@ -30,13 +30,30 @@ func (w *world) atRevision(revision int64) *store.State {
 	return w.states[i]
 }
 
-func (w *world) agree(who string, e *entry.Entry) {
-	if int(e.Index) < len(w.states) {
-		if have := w.states[e.Index].Position(); have != e.Position {
-			w.fail("two histories: %s has %v where %v was shown or flushed", who, e.Position, have)
-		}
-		return
+// agree checks a record against the history, which it may extend.
+func (w *world) agree(who string, r entry.Record) {
+	if int(r.Index) >= len(w.states) {
+		w.extend(who, r.Entry)
 	}
+	if have := w.states[r.Index].Position(); have != r.Position {
+		w.fail("two histories: %s has %v where %v was shown or flushed", who, r.Position, have)
+	}
+	for i := range r.Changes {
+		if key := r.Changes[i].Key; !sameVersion(r.Previous[i], w.states[r.Index-1].Get(key)) {
+			w.fail("%s has the wrong previous value of %s at %v", who, key, r.Position)
+		}
+	}
+}
+
+func sameVersion(a, b *entry.KeyValue) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && a.Lease == b.Lease &&
+		a.CreateRevision == b.CreateRevision && a.ModRevision == b.ModRevision && a.Version == b.Version
+}
+
+func (w *world) extend(who string, e *entry.Entry) {
 	before := w.newest()
 	if !e.Follows(before.Position()) {
 		w.fail("two histories: %s has %v, which does not follow %v", who, e.Position, before.Position())
@@ -44,7 +61,6 @@ func (w *world) agree(who string, e *entry.Entry) {
 	after, _ := before.Apply(e)
 	w.states = append(w.states, after)
 	w.checkEntry(before, e)
-	w.checkKeyLeases()
 }
 
 // checkRestored checks a state that came from the bucket, down to its contents.
@@ -56,10 +72,12 @@ func (w *world) checkRestored(who string, s *store.State) {
 	want := w.states[at.Index]
 	same := bytes.Equal(s.AppendMeta(nil), want.AppendMeta(nil)) && s.Keys() == want.Keys()
 	_ = s.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
-		other := want.Get(kv.Key)
-		same = same && other != nil && other.ModRevision == kv.ModRevision && other.Version == kv.Version && bytes.Equal(other.Value, kv.Value)
+		same = same && sameVersion(kv, want.Get(kv.Key))
 		return same
 	})
+	for l := range want.Leases() {
+		same = same && slices.EqualFunc(slices.Collect(s.LeaseKeys(l.ID)), slices.Collect(want.LeaseKeys(l.ID)), bytes.Equal)
+	}
 	if !same {
 		w.fail("%s restored a state at %v that the history does not lead to", who, at)
 	}
@@ -70,7 +88,7 @@ func (p *process) Publish(state *store.State, record entry.Record) {
 	if p.shown == nil || !record.Follows(p.shown.Position()) || state.Position() != record.Position {
 		p.w.fail("%v shows %v out of order", p.self, record.Position)
 	}
-	p.w.agree(p.node.name, record.Entry)
+	p.w.agree(p.node.name, record)
 	p.checkMayCommit(record.Entry)
 	p.shown, p.w.shown = state, max(p.w.shown, record.Index)
 }
@@ -88,7 +106,10 @@ func (p *process) Reset(state *store.State) {
 // headLanded checks that the bucket stays an exact prefix of the history.
 func (p *process) headLanded(h head.Version) {
 	w, old := p.w, p.w.head
-	w.head, p.leaseEnd = h, p.headPuts[headKey{h.Counter, h.Epoch}]+w.longest(h.Lease)
+	if old.Counter != 0 && h.Epoch != old.Epoch {
+		w.checkLeaseOver(&old)
+	}
+	w.head, p.leaseEnd = h, p.headPuts[headKey{h.Counter, h.Epoch}]+p.node.trueTime(h.Lease)
 	if h.Epoch != old.Epoch || h.Released != old.Released || !slices.Equal(h.Voters, old.Voters) || w.messages {
 		p.node.say("HEAD %s", describeHead(&h))
 	}
@@ -111,7 +132,7 @@ func (p *process) headLanded(h head.Version) {
 		added.Index = head.Index{}
 	}
 	err := w.auditor().Records(context.Background(), added, func(r entry.Record) error {
-		w.agree("the bucket", r.Entry)
+		w.agree("the bucket", r)
 		return nil
 	})
 	if err != nil {
@@ -172,17 +193,37 @@ func (p *process) checkNotDeposedAsleep(epoch entry.Epoch) {
 	}
 }
 
-// checkMayCommit fails if the leader of e's epoch commits a write that began
-// after that epoch had ended. A later leader may still inherit and commit it.
+// checkMayCommit fails if a leader commits after its lease has ended, or commits
+// a write that began after its epoch had ended. A later leader may still inherit
+// and commit that write.
 func (p *process) checkMayCommit(e *entry.Entry) {
 	w, route, next := p.w, p.replica.Route(), int(e.Epoch)+1
-	if route.Leader != p.self.Name || route.Epoch != e.Epoch || next >= len(w.epochBegan) {
+	if route.Leader != p.self.Name {
 		return
 	}
-	for _, kv := range e.Changes {
-		if x := w.writeOf(&kv); x.began > w.epochBegan[next] {
-			w.fail("%v, deposed, commits write %d as %v", p.self, x.number, e.Position)
-		}
+	if w.now > p.leaseEnd {
+		w.fail("%v commits %v, %v after its lease ended", p.self, e.Position, w.now-p.leaseEnd)
+	}
+	if route.Epoch != e.Epoch || next >= len(w.epochBegan) {
+		return
+	}
+	if x := w.writeIn(e); x != nil && len(e.Changes) > 0 && x.began > w.epochBegan[next] {
+		w.fail("%v, deposed, commits write %d as %v", p.self, x.number, e.Position)
+	}
+}
+
+// checkLeaseOver fails if a leader without voters has been replaced while its own
+// clock still lets it answer reads. It has no seals to tell it of its successor.
+func (w *world) checkLeaseOver(replaced *head.Version) {
+	if len(replaced.Voters) > 0 || replaced.Released {
+		return
+	}
+	p := w.node(replaced.Holder.Name).process
+	if p == nil || p.self != replaced.Holder {
+		return
+	}
+	if route := p.replica.Route(); route.Leader == p.self.Name && route.Epoch == replaced.Epoch && w.now < p.leaseEnd {
+		w.fail("%v has been replaced %v before its lease ends", p.self, p.leaseEnd-w.now)
 	}
 }
 

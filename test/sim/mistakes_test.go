@@ -83,6 +83,18 @@ var mistakes = []mistake{
 		{"protocol/restore.go", "r.needed, r.loaded = false, true", "r.needed, r.loaded = false, true; m.show(v.Tip.Index)"}}},
 
 	// And some for the checks that those do not call on.
+	{name: "rule d without its margin", story: "TestASlowClockDoesNotOutlastATakeoverWithoutVoters", edits: []edit{
+		{"protocol/takeover.go", "h.Lease+h.Lease/10", "h.Lease"}}},
+	{name: "committing on a lapsed lease", story: "TestAnAcknowledgementAfterTheLeaseCommitsNothing", edits: []edit{
+		{"protocol/lead.go", "if l.stopped || !l.leased() {", "if l.stopped {"}}},
+	{name: "an expiry leaves its keys", seed: 1, edits: []edit{
+		{"store/lease.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
+	{name: "a key stays attached to a lease that it has left", seed: 1, edits: []edit{
+		{"store/lease.go", "if old != nil && old.Lease != 0 {", "if old != nil && old.Lease != 0 && current == nil {"}}},
+	{name: "a key is attached to a lease that is gone", seed: 1, edits: []edit{
+		{"store/txn.go", "s.Lease(id); !alive {", "s.Lease(id); !alive && false {"}}},
+	{name: "a repeat that deletes nothing is not fenced", seed: 1, edits: []edit{
+		{"store/decide.go", "fences := identified && ", "fences := identified && !v.Succeeded && "}}},
 	{name: "acknowledging before the sync", seed: 82, edits: []edit{
 		{"protocol/follow.go", "min(s.matched, m.disk.synced)", "s.matched"},
 		{"protocol/lead.go", "index = l.disk.synced", "index = l.log.last().Index"}}},

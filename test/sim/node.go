@@ -51,6 +51,9 @@ func newNode(w *world, index int) *node {
 
 func (n *node) say(format string, args ...any) { n.w.say(n.name, format, args...) }
 
+// trueTime returns how long the node's clock takes to count d, rounded up.
+func (n *node) trueTime(d time.Duration) time.Duration { return d*1000/time.Duration(n.clockRate) + 1 }
+
 func (n *node) wall() time.Time { return n.w.wall().Add(n.wallSkew) }
 
 func (w *world) wall() time.Time { return time.Unix(1_800_000_000, 0).Add(w.now) }

@@ -34,8 +34,10 @@ type plan struct {
 	encoded   bool // messages go through package wire
 
 	requestGap   time.Duration // between clients' requests
+	keyCount     int
 	valueBytes   int
-	grantsLeases bool
+	deleteShare  float64 // of the writes
+	grantsLeases bool    // and attaches keys to them, and revokes some
 }
 
 // usualPlan is a cluster with the shipped settings, in one region.
@@ -43,7 +45,7 @@ func usualPlan(nodes, replicas int) plan {
 	p := plan{
 		nodeCount: nodes, config: protocol.DefaultConfig(),
 		tick: 10 * ms, linkLatency: ms / 2, diskLatency: ms, bucketLatency: 100 * ms,
-		encoded: true, requestGap: 5 * ms, valueBytes: 100,
+		encoded: true, requestGap: 5 * ms, keyCount: 6, valueBytes: 100,
 	}
 	p.config.Replicas = replicas
 	return p
@@ -82,7 +84,9 @@ func drawPlan(d dice) plan {
 	p.encoded = d.chance(0.2)
 	p.requestGap = pick(d, 25*ms, 80*ms, 250*ms)
 	p.valueBytes = pick(d, 8, 300)
-	p.grantsLeases = d.chance(0.3)
+	p.keyCount = pick(d, 6, 6, 24)
+	p.deleteShare = pick(d, 0, 0.1, 0.4)
+	p.grantsLeases = d.chance(0.4)
 	c.DirectBytes = pick(d, 0, 0, 8<<10, c.DirectBytes)
 	return p
 }

@@ -143,3 +143,42 @@ func TestALeaseVouchesForNoReadWhileLeavingBucketMode(t *testing.T) {
 		heal()
 	})
 }
+
+// Without voters a leader answers reads by its own clock alone, so its successor
+// must allow for that clock being slower than its own.
+func TestASlowClockDoesNotOutlastATakeoverWithoutVoters(t *testing.T) {
+	p := usualPlan(2, 1)
+	p.drift = driftMax
+	tell(t, p, func(w *world) {
+		leader, taker := w.holder(), w.follower()
+		// A clock's rate is fixed for as long as a process reads it.
+		stopAll(w)
+		leader.clockRate, taker.clockRate = 1000-driftMax, 1000+driftMax
+		leader.start()
+		w.until("it leads again", func() bool { return w.head.Holder == leader.process.self })
+		taker.start()
+		w.awaitHealth()
+
+		heal := exile(w, leader)
+		w.awaitService(ages, taker)
+		w.runFor(2 * second) // while clients read from both
+		heal()
+	})
+}
+
+// The leader takes no writes once its lease has lapsed, but some that it took
+// before may only then reach a quorum of disks.
+func TestAnAcknowledgementAfterTheLeaseCommitsNothing(t *testing.T) {
+	tell(t, unflushedPlan(), func(w *world) {
+		w.afterRenewal()
+		leader, heal := w.holder().process, bucketOutage(w, nil)
+		w.runFor(leader.leaseEnd - w.now - 200*ms)
+		for _, n := range w.nodes {
+			n.diskHangs = leader.leaseEnd + 200*ms
+		}
+		w.runFor(2 * second)
+		status := leader.replica.Status()
+		w.expect(status.Leading && status.Committed < status.Last.Index, "the leader holds writes that it has not committed")
+		heal()
+	})
+}

@@ -23,6 +23,7 @@ func swarm(w *world) {
 		return
 	}
 	w.awaitHealth()
+	w.awaitExpiry()
 	pick(w.dice, loseFollower, loseLeader, loseLeader, stopAll)(w)
 	w.checkBucket()
 }

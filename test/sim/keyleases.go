@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// A keyLease must last for its time to live from when its last renewal was sent,
+// unless it is revoked. Its keys go with it. Ids count from 1.
+type keyLease struct {
+	id       int64
+	alive    bool // in the newest state of the history
+	granted  bool
+	promised time.Duration
+	expired  time.Duration // when it did, or 0
+}
+
+// drawKeyLease returns none, or one of the newest few, which may be gone already
+// or not granted yet.
+func (w *world) drawKeyLease() int64 {
+	if len(w.keyLeases) == 0 || w.chance(0.5) {
+		return 0
+	}
+	return int64(max(1, len(w.keyLeases)-pick(w.dice, 0, 0, 1, 2)))
+}
+
+// tendKeyLease renews the newest key lease. Now and then it leaves that one to
+// expire and asks for another, or revokes one.
+func (p *process) tendKeyLease() {
+	w, began := p.w, p.w.now
+	if id := w.drawKeyLease(); id != 0 && w.chance(0.2) {
+		p.write(w.begin(&write{revokes: id, expects: -1}, true), w.patience())
+		return
+	}
+	command := store.Command{Kind: store.KindRenew, Leases: []int64{int64(len(w.keyLeases))}}
+	if len(w.keyLeases) == 0 || w.chance(0.2) {
+		w.keyLeases = append(w.keyLeases, &keyLease{id: int64(len(w.keyLeases) + 1)})
+		command = store.Command{Kind: store.KindGrant, Lease: int64(len(w.keyLeases)), TTL: store.LeaseTTLMin}
+	}
+	l := w.keyLeases[len(w.keyLeases)-1]
+	grantedBefore := l.granted || command.Kind == store.KindGrant
+	p.submit(replica.NewWrite(store.Proposal{Command: command}), w.patience(), func(_ store.Verdict, err error) {
+		if err != nil || !grantedBefore {
+			return
+		}
+		if _, alive := p.shown.Lease(l.id); alive || command.Kind == store.KindGrant {
+			l.promised = max(l.promised, began+w.shortest(store.LeaseTTLMin*second))
+			w.checkNotEarly(l)
+		}
+	})
+}
+
+// endedKeyLease follows the key leases through e, the newest entry of the
+// history, and returns the one that it ends, if any.
+func (w *world) endedKeyLease(e *entry.Entry) (ended *keyLease) {
+	for _, l := range w.keyLeases {
+		_, alive := w.newest().Lease(l.id)
+		switch {
+		case alive && !l.alive && l.granted:
+			w.fail("%v brings key lease %d back", e.Position, l.id)
+		case !alive && l.alive && ended != nil:
+			w.fail("%v ends key leases %d and %d at one revision", e.Position, ended.id, l.id)
+		case !alive && l.alive:
+			ended = l
+		}
+		l.alive, l.granted = alive, l.granted || alive
+	}
+	return ended
+}
+
+func (w *world) checkNotEarly(l *keyLease) {
+	if l.expired != 0 && l.expired < l.promised {
+		w.fail("key lease %d expired %v early", l.id, l.promised-l.expired)
+	}
+}
+
+// checkLeaseWasMissing requires a moment, since x began, at which the store was
+// at revision and lacked the key lease that x needs.
+func (w *world) checkLeaseWasMissing(x *write, revision int64) {
+	for _, s := range w.states[x.seen.Index:] {
+		if _, alive := s.Lease(x.needsLease()); !alive && s.Revision() == revision && x.needsLease() != 0 && x.compareHolds(s) {
+			return
+		}
+	}
+	w.fail("write %d was told that key lease %d was gone at revision %d, and it was not", x.number, x.needsLease(), revision)
+}
+
+// awaitExpiry requires the key leases that nobody renews any more to expire.
+func (w *world) awaitExpiry() {
+	abandoned := w.keyLeases[:max(0, len(w.keyLeases)-1)]
+	w.await(mendLimit, func() string {
+		for _, l := range abandoned {
+			if l.alive {
+				return fmt.Sprintf("key lease %d does not expire", l.id)
+			}
+		}
+		return ""
+	})
+}

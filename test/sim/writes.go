@@ -1,0 +1,271 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// A write is a transaction that deletes, puts or does both, perhaps only if a
+// compare holds; or else it is the revocation of a key lease.
+//
+// The checks must find it again in the history. A value that it puts starts with
+// its number. A write that puts nothing has that number in its request id.
+type write struct {
+	number   int
+	proposal store.Proposal
+
+	key     []byte // that it compares
+	expects int64  // the key's mod revision, or -1
+	deletes *pb.DeleteRangeRequest
+	puts    *pb.PutRequest
+	revokes int64 // a key lease, or 0
+
+	began time.Duration
+	seen  entry.Position // the highest that was shown by then
+
+	revision int64  // at which it is in the history, or 0
+	denied   string // how its client was told that it never will be
+	inDoubt  bool   // an attempt ended with no answer
+	answered bool
+}
+
+func keyName(i int) []byte { return fmt.Appendf(nil, "k%05d", i) }
+
+// newWrite draws a transaction, as a client of p might make it.
+func (w *world) newWrite(p *process) *write {
+	i := w.IntN(w.keyCount)
+	x := &write{key: keyName(i), expects: -1}
+	if w.chance(w.deleteShare) {
+		x.deletes = w.drawDeletion(i + 1)
+	}
+	if x.deletes == nil || w.chance(0.3) {
+		x.puts = &pb.PutRequest{Key: x.key, Lease: w.drawKeyLease()}
+	}
+	if p.shown != nil && w.chance(0.5) {
+		x.expects = modRevision(pick(w.dice, p.shown, w.states[w.shown]), x.key)
+	}
+	return w.begin(x, w.chance(0.3))
+}
+
+// drawDeletion returns one that starts at a key, or just before it. Many find nothing.
+func (w *world) drawDeletion(from int) *pb.DeleteRangeRequest {
+	first := keyName(from)
+	return pick(w.dice,
+		&pb.DeleteRangeRequest{Key: first},
+		&pb.DeleteRangeRequest{Key: first, RangeEnd: keyName(from + w.IntN(w.keyCount))},
+		&pb.DeleteRangeRequest{Key: append(keyName(from-1), 0), RangeEnd: []byte{0}},
+	)
+}
+
+// begin numbers x and makes its proposal.
+func (w *world) begin(x *write, withID bool) *write {
+	x.number, x.began, x.seen = len(w.writes), w.now, w.states[w.shown].Position()
+	w.writes = append(w.writes, x)
+	if withID || x.puts == nil {
+		x.proposal.ID.Since = x.seen.Revision
+		binary.LittleEndian.PutUint64(x.proposal.ID.Nonce[8:], uint64(x.number)+1)
+	}
+	if x.revokes != 0 {
+		x.proposal.Command = store.Command{Kind: store.KindRevoke, Lease: x.revokes}
+		return x
+	}
+	txn := new(pb.TxnRequest)
+	if x.expects >= 0 {
+		txn.Compare = []*pb.Compare{{Key: x.key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: x.expects}}}
+	}
+	if x.deletes != nil {
+		txn.Success = store.DeleteRange(x.deletes).Txn.Success
+	}
+	if x.puts != nil {
+		x.puts.Value = numberedValue(x.number, w.valueBytes)
+		txn.Success = append(txn.Success, store.Put(x.puts).Txn.Success...)
+	}
+	x.proposal.Command = store.Command{Kind: store.KindTxn, Txn: txn}
+	return x
+}
+
+// numberedValue returns a value that does not compress, so that it takes up a link.
+func numberedValue(number, size int) []byte {
+	value := binary.LittleEndian.AppendUint64(make([]byte, 0, size+8), uint64(number))
+	for noise := rand.NewPCG(uint64(number), 0); len(value) < size; {
+		value = binary.LittleEndian.AppendUint64(value, noise.Uint64())
+	}
+	return value[:max(8, size)]
+}
+
+// writeIn returns the write that e records the outcome of, if any.
+func (w *world) writeIn(e *entry.Entry) *write {
+	// The ids that nodes give start with their incarnations, which are never 0.
+	if id, _, ok := store.Receipt(e); ok && binary.LittleEndian.Uint64(id.Nonce[:8]) == 0 {
+		return w.writes[binary.LittleEndian.Uint64(id.Nonce[8:])-1]
+	}
+	if n := len(e.Changes); n > 0 && !e.Changes[n-1].Deleted() {
+		return w.writes[binary.LittleEndian.Uint64(e.Changes[n-1].Value)]
+	}
+	return nil
+}
+
+func modRevision(s *store.State, key []byte) int64 {
+	if kv := s.Get(key); kv != nil {
+		return kv.ModRevision
+	}
+	return 0
+}
+
+func (x *write) compareHolds(s *store.State) bool {
+	return x.expects < 0 || x.expects == modRevision(s, x.key)
+}
+
+// needsLease returns the key lease without which x must be refused, or 0.
+func (x *write) needsLease() int64 { return max(x.revokes, x.puts.GetLease()) }
+
+// changes returns what x does to s if it is carried out.
+func (x *write) changes(s *store.State) (changes []entry.KeyValue) {
+	if x.revokes != 0 {
+		return deletions(s, func(kv *entry.KeyValue) bool { return kv.Lease == x.revokes })
+	}
+	if d := x.deletes; d != nil {
+		doomed := entry.RangeOf(d.Key, d.RangeEnd)
+		changes = deletions(s, func(kv *entry.KeyValue) bool { return doomed.Contains(kv.Key) })
+	}
+	if p := x.puts; p != nil {
+		kv := entry.KeyValue{Key: p.Key, Value: p.Value, Lease: p.Lease, CreateRevision: s.Revision() + 1, ModRevision: s.Revision() + 1, Version: 1}
+		if previous := s.Get(p.Key); previous != nil {
+			kv.CreateRevision, kv.Version = previous.CreateRevision, previous.Version+1
+		}
+		changes = append(changes, kv)
+	}
+	return changes
+}
+
+// deletions looks at every key, so as not to rely on how the store finds a range
+// or the keys of a lease.
+func deletions(s *store.State, doomed func(*entry.KeyValue) bool) (changes []entry.KeyValue) {
+	_ = s.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
+		if doomed(kv) {
+			changes = append(changes, entry.KeyValue{Key: kv.Key, ModRevision: s.Revision() + 1})
+		}
+		return true
+	})
+	return changes
+}
+
+// write makes one attempt. A client with an id of its own follows up an unknown
+// outcome at any node, by repeating the request or by resolving it.
+func (p *process) write(x *write, timeout time.Duration) {
+	w, proposal := p.w, x.proposal
+	proposal.Repeat = x.inDoubt
+	if x.inDoubt && w.chance(0.5) {
+		proposal.Command = store.Command{Kind: store.KindFence}
+	}
+	p.submit(replica.NewWrite(proposal), timeout, func(v store.Verdict, err error) {
+		switch {
+		case err == nil:
+			x.answered = true
+			p.checkVerdict(x, v)
+		case errors.Is(err, store.ErrRefused) && !x.inDoubt:
+			w.deny(x, "refused")
+		case !proposal.ID.IsZero() && w.chance(0.8):
+			x.inDoubt = true
+			if q := pick(w.dice, w.nodes...).process; q != nil && q.replica != nil {
+				q.write(x, w.patience())
+			}
+		}
+	})
+}
+
+func (p *process) checkVerdict(x *write, v store.Verdict) {
+	w := p.w
+	switch {
+	case p.shown == nil || p.shown.Revision() < v.Result():
+		w.fail("%v answers write %d with %+v before it shows that revision", p.self, x.number, v)
+	case v.Refusal == store.Fenced:
+		w.deny(x, "resolved as never applied")
+	case v.Refusal == store.Overloaded:
+		if !x.inDoubt {
+			w.deny(x, "turned away")
+		}
+	case v.Revision < x.seen.Revision:
+		w.fail("stale read: %v answers write %d with %+v, but %v was shown before it began", p.self, x.number, v, x.seen)
+	case v.Refusal == store.LeaseNotFound:
+		w.checkLeaseWasMissing(x, v.Revision)
+		w.deny(x, "told that its key lease is gone")
+	case v.Refusal != store.Accepted:
+		w.fail("%v refuses write %d: %v", p.self, x.number, v.Refusal)
+	case v.Succeeded != x.compareHolds(w.atRevision(v.Revision)):
+		w.fail("write %d was answered with %+v, which is not what its compare gives at that revision", x.number, v)
+	case !v.Succeeded:
+		w.deny(x, "told that its compare failed")
+	case !v.Wrote && len(x.changes(w.atRevision(v.Revision))) > 0:
+		w.fail("write %d was told that it found nothing to delete at revision %d, where there was something", x.number, v.Revision)
+	case !v.Wrote && x.revokes == 0:
+		w.deny(x, "told that it deleted nothing")
+	case x.revision != v.Result():
+		w.fail("lost write: %d was confirmed at revision %d, and the history has it at %d", x.number, v.Result(), x.revision)
+	default:
+		w.confirmedAt, w.longestGap = w.now, max(w.longestGap, w.now-w.confirmedAt)
+	}
+}
+
+func (w *world) deny(x *write, how string) {
+	x.denied = how
+	if x.revision != 0 {
+		w.fail("write %d was %s, yet it was applied at revision %d", x.number, how, x.revision)
+	}
+}
+
+// checkEntry checks an entry that has just joined the history. It must change the
+// keys exactly as one write does, or one key lease's expiry, or not at all.
+func (w *world) checkEntry(before *store.State, e *entry.Entry) {
+	var want []entry.KeyValue
+	x, ended := w.writeIn(e), w.endedKeyLease(e)
+	switch {
+	case x != nil && (len(e.Changes) > 0 || ended != nil):
+		w.checkApplied(x, before, e, ended)
+		want = x.changes(before)
+	case ended != nil:
+		ended.expired = w.now
+		w.checkNotEarly(ended)
+		want = deletions(before, func(kv *entry.KeyValue) bool { return kv.Lease == ended.id })
+	}
+	if !slices.EqualFunc(e.Changes, want, func(a, b entry.KeyValue) bool { return sameVersion(&a, &b) }) {
+		w.fail("%v makes the changes %s, and should make %s", e.Position, describeChanges(e.Changes), describeChanges(want))
+	}
+}
+
+// checkApplied checks that x may take effect in e, which ends a key lease or none.
+func (w *world) checkApplied(x *write, before *store.State, e *entry.Entry, ended *keyLease) {
+	_, leased := before.Lease(x.needsLease())
+	switch {
+	case x.revision != 0:
+		w.fail("write %d was applied twice, at revisions %d and %d", x.number, x.revision, e.Revision)
+	case !x.compareHolds(before):
+		w.fail("write %d took revision %d although its compare failed", x.number, e.Revision)
+	case x.needsLease() != 0 && !leased:
+		w.fail("write %d took revision %d although key lease %d was gone", x.number, e.Revision, x.needsLease())
+	case ended == nil && x.revokes != 0 || ended != nil && ended.id != x.revokes:
+		w.fail("write %d, at %v, does not end the key lease that it revokes, or ends another", x.number, e.Position)
+	}
+	x.revision = e.Revision
+	if x.denied != "" {
+		w.deny(x, x.denied)
+	}
+}
+
+func describeChanges(changes []entry.KeyValue) string {
+	var words []string
+	for _, kv := range changes {
+		words = append(words, fmt.Sprintf("%s(version %d, lease %d)", kv.Key, kv.Version, kv.Lease))
+	}
+	return fmt.Sprint(words)
+}
