@@ -34,7 +34,7 @@ const (
 
 // newGateway returns what etcd serves over HTTP/1. The JSON API is a gRPC client
 // of this server, through pipe, so it can do nothing that gRPC wouldn't allow.
-func (s *Server) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGateway func() error, _ error) {
+func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGateway func() error, _ error) {
 	conn, err := grpc.NewClient("passthrough:gateway",
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return pipe.DialContext(ctx) }),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
@@ -58,7 +58,7 @@ func (s *Server) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGatewa
 
 	// Base64 and field names make JSON longer than the request that it stands for.
 	bounded := http.MaxBytesHandler(api, 2*int64(s.options.MaxRequestBytes+messageOverheadBytes))
-	mux := http.NewServeMux()
+	mux := s.mux
 	mux.Handle("/v3/", bounded)
 	mux.HandleFunc("/v3beta/", func(w http.ResponseWriter, r *http.Request) {
 		r.URL.Path = strings.Replace(r.URL.Path, "/v3beta/", "/v3/", 1)
@@ -67,7 +67,6 @@ func (s *Server) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGatewa
 	mux.HandleFunc("GET /version", func(w http.ResponseWriter, _ *http.Request) {
 		writeJSON(w, http.StatusOK, version.Versions{Server: version.Version, Cluster: minorVersion, Storage: minorVersion})
 	})
-	mux.HandleFunc("GET /health", s.serveHealth)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if c := connectionOf(r.Context()); c.refusal != nil {
 			runtime.HTTPError(r.Context(), api, &runtime.JSONPb{}, w, r, c.refusal)

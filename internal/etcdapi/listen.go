@@ -35,7 +35,7 @@ type tcpConn interface {
 
 // Serve serves gRPC and HTTP/1 on l, a TCP listener that it closes, until Stop.
 // Call it once.
-func (s *Server) Serve(l net.Listener) error {
+func (s *Frontend) Serve(l net.Listener) error {
 	defer l.Close()
 	defer context.AfterFunc(s.running, func() { l.Close() })()
 
@@ -49,7 +49,6 @@ func (s *Server) Serve(l net.Listener) error {
 	toHTTP := newHandoff(l.Addr())
 	go s.http.Serve(toHTTP) // fails only with its listener, which ends only by Stop
 	go s.servePipe(pipe, closeGateway)
-	go s.patrol()
 
 	for {
 		conn, err := l.Accept()
@@ -67,7 +66,7 @@ func (s *Server) Serve(l net.Listener) error {
 }
 
 // servePipe serves the gateway's calls until Stop, and then closes its end.
-func (s *Server) servePipe(pipe net.Listener, closeGateway func() error) {
+func (s *Frontend) servePipe(pipe net.Listener, closeGateway func() error) {
 	var serving sync.WaitGroup
 	for conn, err := pipe.Accept(); err == nil; conn, err = pipe.Accept() {
 		socket := &rpc.Socket{Conn: conn}
@@ -78,7 +77,7 @@ func (s *Server) servePipe(pipe net.Listener, closeGateway func() error) {
 }
 
 // route gives a connection whole to gRPC or to the gateway.
-func (s *Server) route(socket tcpConn, toHTTP *handoff) {
+func (s *Frontend) route(socket tcpConn, toHTTP *handoff) {
 	c, err := s.connections.add(socket)
 	if err != nil {
 		s.complain(socket, err)
@@ -101,7 +100,7 @@ func (s *Server) route(socket tcpConn, toHTTP *handoff) {
 }
 
 // greet makes the TLS handshake, if one is due, and learns what the client speaks.
-func (s *Server) greet(c *connection, socket tcpConn) (stream net.Conn, http2 bool, err error) {
+func (s *Frontend) greet(c *connection, socket tcpConn) (stream net.Conn, http2 bool, err error) {
 	if s.options.TLS == nil {
 		http2, err = speaksHTTP2(socket)
 		return c, http2, err
@@ -120,7 +119,7 @@ func (s *Server) greet(c *connection, socket tcpConn) (stream net.Conn, http2 bo
 	return secure, state.NegotiatedProtocol == "h2", err
 }
 
-func (s *Server) complain(conn net.Conn, err error) {
+func (s *Frontend) complain(conn net.Conn, err error) {
 	s.complaints.Do(func() {
 		s.options.Logger.Warn("refusing a client's connection", "from", conn.RemoteAddr(), "error", err)
 	})

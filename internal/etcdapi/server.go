@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -18,7 +19,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
@@ -28,7 +28,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/quota"
-	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
@@ -69,50 +68,31 @@ type Options struct {
 
 // A Server serves one node's clients.
 type Server struct {
+	*Frontend
 	backend Backend
 	history *history.History
 	hub     *watch.Hub
-	options Options
 
-	grpc    *rpc.Server
-	http    *http.Server
 	health  *health.Server
 	renewer renewer
 
-	connections connections
-	complaints  rate.Sometimes // keeps strangers from filling the log
-	guards      sync.Map       // the set of each watch stream's *guard
-	passwords   sync.Map       // by user, a digest of the password that last let them in
+	guards    sync.Map // the set of each watch stream's *guard
+	passwords sync.Map // by user, a digest of the password that last let them in
 
 	snapshotting sync.Mutex // bounds ScratchDir to one copy of the store
 
-	running context.Context // ends when Stop begins
-	stop    context.CancelFunc
-	tasks   sync.WaitGroup // goroutines that outlive the call that started them
+	tasks sync.WaitGroup // goroutines that outlive the call that started them
 }
 
 // New returns a Server that is not yet serving.
 func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server {
 	o.MaxTxnOps = cmp.Or(o.MaxTxnOps, DefaultMaxTxnOps)
-	o.MaxRequestBytes = cmp.Or(o.MaxRequestBytes, DefaultMaxRequestBytes)
 	o.WriteTimeout = cmp.Or(o.WriteTimeout, DefaultWriteTimeout)
 	o.ReadTimeout = cmp.Or(o.ReadTimeout, DefaultReadTimeout)
-	o.Limits[quota.Connections] = min(cmp.Or(o.Limits[quota.Connections], quota.Defaults[quota.Connections]), connectionsPossible())
 	o.TokenTTL = cmp.Or(o.TokenTTL, DefaultTokenTTL)
-	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	if o.ObserveDenial == nil {
-		o.ObserveDenial = func(auth.Denial) {}
-	}
-	s := &Server{backend: backend, history: h, hub: hub, options: o, health: health.NewServer()}
-	s.running, s.stop = context.WithCancel(context.Background())
-	s.connections = connections{ledger: quota.NewLedger(o.Limits)}
-	s.complaints.Interval = complaintInterval
-	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: headerBytesMax, ConnContext: noteConnection}
-	s.grpc = rpc.NewServer(rpc.Options{
-		Account: s.connections.accountFor, OverLimit: limitError,
-		Unary: s.interceptUnary, Stream: s.interceptStream,
-		MessageBytesMax: o.MaxRequestBytes + messageOverheadBytes, HeaderBytesMax: headerBytesMax,
-	})
+	s := &Server{backend: backend, history: h, hub: hub, health: health.NewServer()}
+	s.Frontend = NewFrontend(o, s.interceptUnary, s.interceptStream)
+	s.Handle("GET /health", http.HandlerFunc(s.serveHealth))
 	pb.RegisterKVServer(s.grpc, kvService{Server: s})
 	pb.RegisterWatchServer(s.grpc, watchService{Server: s})
 	pb.RegisterLeaseServer(s.grpc, leaseService{Server: s})
@@ -126,21 +106,19 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	return s
 }
 
+// Serve serves gRPC and HTTP/1 on l, a TCP listener that it closes, until Stop.
+// Call it once.
+func (s *Server) Serve(l net.Listener) error {
+	go s.patrol()
+	return s.Frontend.Serve(l)
+}
+
 // Stop ends all streams at once, and gives other calls until ctx ends to finish.
 func (s *Server) Stop(ctx context.Context) {
 	s.health.Shutdown()
-	s.stop()
-	var servers sync.WaitGroup
-	servers.Go(func() { s.grpc.Shutdown(ctx) })
-	if s.http.Shutdown(ctx) != nil {
-		s.http.Close()
-	}
-	servers.Wait()
+	s.Frontend.Stop(ctx)
 	s.tasks.Wait()
 }
-
-// Usage returns what clients hold, and how often they have been refused more.
-func (s *Server) Usage() []quota.Usage { return s.connections.ledger.Usage() }
 
 func (s *Server) header(revision int64) *pb.ResponseHeader {
 	return s.fillHeader(new(pb.ResponseHeader), revision)
