@@ -10,8 +10,10 @@
 package deathwatch
 
 import (
+	"context"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
 )
@@ -32,6 +34,16 @@ const (
 // A Watch is the watched process's end. A nil one watches nothing.
 type Watch struct {
 	waiting chan ward
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Stop ends the watcher, and returns once its process has been reaped. It hangs up on nobody.
+func (w *Watch) Stop() {
+	if w != nil {
+		w.cancel()
+		w.running.Wait()
+	}
 }
 
 type ward struct {

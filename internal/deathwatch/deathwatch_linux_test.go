@@ -2,7 +2,6 @@ package deathwatch
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -30,7 +29,7 @@ func TestMain(m *testing.M) {
 // echo serves the listener that it inherits, and hangs up after a client's first line.
 func echo() {
 	syscall.CloseOnExec(3)
-	l := Start(context.Background(), slog.Default()).Cover(must(net.FileListener(os.NewFile(3, ""))).(*net.TCPListener), Clients)
+	l := Start(slog.Default()).Cover(must(net.FileListener(os.NewFile(3, ""))).(*net.TCPListener), Clients)
 	for {
 		conn := must(l.Accept())
 		go func() {
@@ -133,4 +132,48 @@ func TestTheWatchersOwnDeathBreaksNothing(t *testing.T) {
 	syscall.Kill(s.watcher, syscall.SIGKILL)
 	eventually(t, "the watcher ends", func() bool { return s.held() == 0 })
 	s.wantEchoAndHangUp()
+}
+
+// Linux closes a small process's end of the line at about the time that it sends the
+// signal. Either may be all that the watcher has heard, with sockets still on their way.
+func TestEitherSignOfADeathIsEnoughEvenForASocketOnItsWay(t *testing.T) {
+	for name, die := range map[string]func(watcher *os.Process, line int){
+		"the line ends":    func(_ *os.Process, line int) { syscall.Shutdown(line, syscall.SHUT_WR) },
+		"the signal comes": func(watcher *os.Process, _ int) { watcher.Signal(knell) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			ends := must(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_SEQPACKET|syscall.SOCK_CLOEXEC, 0))
+			line, theirs := ends[0], os.NewFile(uintptr(ends[1]), "line")
+			defer syscall.Close(line)
+			watcher := exec.CommandContext(t.Context(), "/proc/self/exe")
+			watcher.Args, watcher.Stdin = []string{processName}, theirs
+			if err := errors.Join(watcher.Start(), theirs.Close()); err != nil {
+				t.Fatal(err)
+			}
+			must(syscall.Read(line, make([]byte, 1)))
+
+			// The port comes last, behind many messages that the paused watcher has yet to read.
+			watcher.Process.Signal(syscall.SIGSTOP)
+			w := &Watch{waiting: make(chan ward, 1)}
+			var last net.Listener
+			for range 100 {
+				last = w.Cover(must(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})), Clients)
+				defer last.Close()
+				if err := w.handOver(line); err != nil {
+					t.Fatal(err)
+				}
+			}
+			die(watcher.Process, line)
+			watcher.Process.Signal(syscall.SIGCONT)
+			if err := watcher.Wait(); err != nil {
+				t.Fatal(err)
+			}
+			// Dialing would not tell, since any process may have been given the port by now.
+			fd := must(duplicate(last.(syscall.Conn)))
+			defer syscall.Close(fd)
+			if must(syscall.GetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_ACCEPTCONN)) != 0 {
+				t.Error("the watcher ended, and left the socket listening")
+			}
+		})
+	}
 }

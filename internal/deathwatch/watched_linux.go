@@ -27,18 +27,19 @@ const (
 	batchMax         = 128
 )
 
-// Start runs this program again as a watcher, until ctx ends. Its main function
+// Start runs this program again as a watcher, until Stop. Its main function
 // must begin with RunIfWatcher. Failures are only logged.
-func Start(ctx context.Context, logger *slog.Logger) *Watch {
-	w := &Watch{waiting: make(chan ward, waitingMax)}
-	go func() {
+func Start(logger *slog.Logger) *Watch {
+	ctx, cancel := context.WithCancel(context.Background())
+	w := &Watch{waiting: make(chan ward, waitingMax), cancel: cancel}
+	w.running.Go(func() {
 		// The watcher is signaled when the thread that started it ends.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		if err := w.run(ctx); ctx.Err() == nil {
 			logger.Warn("going on without the deathwatch: others will be slower to notice if this process is killed", "error", err)
 		}
-	}()
+	})
 	return w
 }
 
@@ -57,6 +58,7 @@ func (w *Watch) run(ctx context.Context) error {
 	if theirs.Close(); err != nil {
 		return err
 	}
+	// These run before the line is closed, which the watcher would take for a death.
 	defer watcher.Wait()
 	defer watcher.Process.Kill()
 

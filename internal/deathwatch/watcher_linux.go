@@ -32,16 +32,18 @@ func RunIfWatcher() {
 	w := &watcher{poll: poll, sockets: map[int]Rank{}}
 	go w.dropEnded()
 	go func() {
-		// Only the knell is sure news of a death. Otherwise it is enough to let go.
-		w.receive()
-		w.mu.Lock()
-		os.Exit(0)
+		<-died
+		w.hangUp()
+		// That makes receive take the sockets that are still on the line, and then see its end.
+		_ = unix.Shutdown(line, unix.SHUT_RD)
 	}()
-	<-died
-	w.mu.Lock()
-	for _, fd := range slices.SortedFunc(maps.Keys(w.sockets), func(a, b int) int { return int(w.sockets[a]) - int(w.sockets[b]) }) {
-		_ = unix.Shutdown(fd, unix.SHUT_RDWR)
+	// A parent that lives kills the watcher before it closes the line. So the line's end
+	// means a death too, and a small parent's can come before the signal. After any other
+	// failure the parent may be well, and it is enough to let go.
+	if err := w.receive(); err != nil {
+		os.Exit(1)
 	}
+	w.hangUp()
 	os.Exit(0)
 }
 
@@ -51,16 +53,26 @@ type watcher struct {
 	sockets map[int]Rank
 }
 
-// receive takes sockets until the line breaks.
-func (w *watcher) receive() {
+// hangUp shuts down every socket that is held, in the order of their ranks.
+func (w *watcher) hangUp() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, fd := range slices.SortedFunc(maps.Keys(w.sockets), func(a, b int) int { return int(w.sockets[a]) - int(w.sockets[b]) }) {
+		_ = unix.Shutdown(fd, unix.SHUT_RDWR)
+	}
+	clear(w.sockets)
+}
+
+// receive takes sockets until the line ends, and then returns nil.
+func (w *watcher) receive() error {
 	ranks, control := make([]byte, batchMax), make([]byte, unix.CmsgSpace(4*batchMax))
 	if _, err := unix.Write(line, []byte{1}); err != nil {
-		return
+		return err
 	}
 	for {
 		n, controlBytes, _, _, err := unix.Recvmsg(line, ranks, control, 0)
 		if err != nil || n == 0 {
-			return
+			return err
 		}
 		messages, _ := unix.ParseSocketControlMessage(control[:controlBytes]) // none, if there are no descriptors left
 		for _, m := range messages {

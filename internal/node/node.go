@@ -78,9 +78,8 @@ func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
 	port := admin.Start(listener, admin.Config{Name: cfg.Name, ReadOnly: cfg.ReadOnly, BacklogBytesMax: cfg.Protocol.BacklogBytes, Profiling: cfg.Profiling})
 	defer port.Close()
 	if cfg.Deathwatch {
-		running, stop := context.WithCancel(context.WithoutCancel(ctx))
-		defer stop()
-		cfg.deathwatch = deathwatch.Start(running, logger)
+		cfg.deathwatch = deathwatch.Start(logger)
+		defer cfg.deathwatch.Stop()
 	}
 	for {
 		if err := incarnate(ctx, cfg, logger, port); !errors.Is(err, errSuperseded) {
