@@ -81,10 +81,29 @@ func TestStatusWorksUntilAndAfterTheLastNodeIsGone(t *testing.T) {
 	requireMatches(t, table(), `^leader +`+s.Leader, `^lease +held by `+s.Leader, `^voters +n0 n1 n2 `, `^`+s.Leader+` +leader +2 +0 `, `^n\d +voter +2 +\d`)
 
 	must(t, c.Nodes()[0].Stop(clustertest.Context(t)))
+	// The two that are left die as at one instant. A leader that outlived the other by a
+	// few milliseconds would tell the bucket, which from then on would confirm the writes.
+	for _, n := range c.Nodes() {
+		must(t, c.Emulator().SetClient(clustertest.Context(t), n.Name, emulator.Settings{Outage: emulator.OutageErrors}))
+	}
 	for _, n := range c.Nodes() {
 		n.Kill()
 	}
 	requireMatches(t, table(), `^leader +none`, `^bucket +at revision 2; later writes may be`, `^n0 +stopped`, `^n1 +no answer`, `^n2 +no answer`)
+}
+
+func TestStatusSaysThatTheBucketHasEveryWriteIfTheLastNodeOutlivedTheOtherVoter(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Nodes: 2})
+	awaitStatus(t, c.BucketURL(), "two voters", func(s status.Cluster) bool { return len(s.Voters) == 2 })
+	leader, err := c.Leader(clustertest.Context(t))
+	must(t, err)
+	c.Others(leader)[0].Kill()
+	_, err = clustertest.Client(t, leader.ClientAddress).Put(clustertest.Context(t), "key", "value")
+	must(t, err)
+	awaitStatus(t, c.BucketURL(), "no voters", func(s status.Cluster) bool { return len(s.Voters) == 0 })
+	leader.Kill()
+	requireMatches(t, cairn(t, "status", "--bucket", c.BucketURL()), `^leader +none`, `^bucket +at revision 2, with every confirmed write`)
 }
 
 func TestMetricsFollowWritesWatchersAndTheBucketAndShowNoData(t *testing.T) {
