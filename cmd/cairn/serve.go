@@ -105,7 +105,7 @@ func clientSecurityFlags(flags *pflag.FlagSet, cfg *node.Config) {
 func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
 	flags.IntVar(&p.Replicas, "replicas", p.Replicas, "most nodes that vote; the rest follow as learners")
 	flags.DurationVar(&p.Lease, "lease", p.Lease, "length of the leader lease")
-	flags.DurationVar(&p.Silence, "leader-timeout", p.Silence, "silence after which a leader counts as lost")
+	flags.DurationVar(&p.LeaderTimeout, "leader-timeout", p.LeaderTimeout, "how long a node may give no sign of life before it counts as dead; a leader is then replaced")
 	flags.DurationVar(&p.FlushInterval, "flush-interval", p.FlushInterval, "how long a write that a quorum holds waits to be uploaded")
 	sizeFlag(flags, &p.BacklogBytes, "backlog-bytes", p.BacklogBytes, "writes that the bucket may lack before more are delayed")
 	sizeFlag(flags, &p.ChunkBytes, "chunk-bytes", p.ChunkBytes, "size at which a chunk is uploaded without waiting")

@@ -195,6 +195,7 @@ func (m *member) startTransport() {
 	c.Lookup = m.archive.ReadNode
 	c.Hello = func(id peer.Identity) { m.do(func() { m.roster.others[id.Name] = id }) }
 	c.Up = func(name string) { m.do(func() { m.roster.up[name] = true; m.replica.PeerUp(name) }) }
+	c.Alive = func(name string) { m.do(func() { m.replica.PeerAlive(name) }) }
 	c.Down = func(name string, refused bool) {
 		m.do(func() {
 			if refused {

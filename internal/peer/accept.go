@@ -134,7 +134,7 @@ func (t *Transport) vet(ctx context.Context, conn *tls.Conn, h hello) (refusal s
 // does the stream's reader.
 func (t *Transport) reassure(ctx context.Context, conn net.Conn) {
 	conn.Write(welcome{incarnation: t.config.Self.Incarnation}.encode())
-	for tick := time.Tick(heartbeatInterval); ; {
+	for tick := time.Tick(listenerHeartbeat); ; {
 		select {
 		case <-tick:
 			conn.Write([]byte{0})

@@ -139,8 +139,7 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 	stream.Go(func() { s.run(ctx) })
 	stream.Go(func() {
 		sock.watchReads(0, func() {})
-		_, err := io.CopyN(io.Discard, secure, 1<<62) // only heartbeats come this way
-		abort(err)
+		abort(t.readHeartbeats(secure, l.name))
 	})
 	t.mu.Lock()
 	l.sender, l.incarnation = s, incarnation
@@ -151,6 +150,17 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 	l.sender = nil
 	t.mu.Unlock()
 	return true, context.Cause(ctx)
+}
+
+// readHeartbeats reads all that a listener sends after its welcome, until the stream breaks.
+func (t *Transport) readHeartbeats(conn io.Reader, name string) error {
+	var heartbeats [64]byte
+	for {
+		if _, err := conn.Read(heartbeats[:]); err != nil {
+			return err
+		}
+		t.config.Alive(name)
+	}
 }
 
 // greet is the dialler's side of the handshake. It says hello before it checks

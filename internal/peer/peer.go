@@ -30,9 +30,11 @@ const (
 	// QueueBytesMax bounds what waits to be sent to one peer, and so a batch.
 	QueueBytesMax = 256 << 20
 
-	// Both ends of a stream send a heartbeat at this interval, and give the
-	// stream up after silenceMax without a byte from the other.
-	heartbeatInterval = 250 * time.Millisecond
+	// Both ends of a stream send heartbeats, and give the stream up after
+	// silenceMax without a byte from the other. The listener's are the more
+	// frequent, because several must fit in the shortest leader timeout.
+	diallerHeartbeat  = 250 * time.Millisecond
+	listenerHeartbeat = 40 * time.Millisecond
 	silenceMax        = 2 * time.Second
 )
 
@@ -72,6 +74,9 @@ type Config struct {
 	Down func(name string, refused bool)
 	// Up says that there is a new stream to a peer. What was sent earlier may be lost.
 	Up func(name string)
+	// Alive reports a heartbeat from a peer. Heartbeats travel against the direction
+	// of the stream to that peer, so neither its batches nor its callbacks delay them.
+	Alive func(name string)
 }
 
 // A Transport is one node's streams. It is safe for concurrent use.

@@ -68,6 +68,7 @@ func (d *directory) start(t testing.TB, name string, changes ...func(*Config)) *
 		Receive:     func(_ head.Member, frames [][]byte) { n.received <- frames },
 		Down:        func(name string, refused bool) { n.note("down", name, refused) },
 		Up:          func(name string) { n.note("up", name) },
+		Alive:       func(string) {},
 	}
 	for _, change := range changes {
 		change(&c)

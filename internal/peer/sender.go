@@ -78,7 +78,7 @@ func (s *sender) refuse(cause error) {
 
 // run writes what is queued, and heartbeats, until the stream breaks.
 func (s *sender) run(ctx context.Context) {
-	heartbeat := time.NewTicker(heartbeatInterval)
+	heartbeat := time.NewTicker(diallerHeartbeat)
 	defer heartbeat.Stop()
 	for {
 		select {

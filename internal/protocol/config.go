@@ -18,7 +18,11 @@ type Config struct {
 	Lease time.Duration
 	// Heartbeat is how often a leader speaks when it has nothing to say.
 	Heartbeat time.Duration
-	// Silence is how long a node may go unheard before it counts as lost.
+	// LeaderTimeout is how long a node may give no sign of life before it counts
+	// as dead. See liveness.go.
+	LeaderTimeout time.Duration
+	// Silence is how long a node that is alive may leave the protocol unanswered
+	// before it counts as lost all the same. New raises it to LeaderTimeout.
 	Silence time.Duration
 	// Patience is longer than a request to the bucket takes on a bad day.
 	Patience time.Duration
@@ -51,6 +55,7 @@ func DefaultConfig() Config {
 		Replicas:      3,
 		Lease:         15 * time.Second,
 		Heartbeat:     50 * time.Millisecond,
+		LeaderTimeout: 250 * time.Millisecond,
 		Silence:       500 * time.Millisecond,
 		Patience:      3 * time.Second,
 		Stagger:       300 * time.Millisecond,

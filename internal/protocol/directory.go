@@ -38,6 +38,8 @@ type peer struct {
 	refused bool // nobody listens at its address
 	record  head.Node
 
+	aliveUntil Instant // 0 until it has given a sign of life
+
 	stance      Stance
 	stanceUntil Instant
 	resigned    entry.Epoch

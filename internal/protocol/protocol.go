@@ -151,6 +151,7 @@ type Machine struct {
 
 // New returns a machine that will first load its state from the bucket.
 func New(cfg Config, env Env, app App, logger *slog.Logger, start Start, now Now) *Machine {
+	cfg.Silence = max(cfg.Silence, cfg.LeaderTimeout)
 	m := &Machine{
 		Config: cfg, env: env, app: app, logger: logger,
 		now: now.Instant, wall: now.Wall,
@@ -175,6 +176,7 @@ func (m *Machine) Advance(now Now) {
 	before := m.now
 	m.now, m.wall = now.Instant, now.Wall
 	gap := m.now - before
+	m.excusePeers(before, gap)
 	if gap < m.Silence/3 {
 		return
 	}
@@ -221,6 +223,7 @@ func (m *Machine) Superseded() bool { return m.superseded }
 func (m *Machine) Receive(from head.Member, msg Message) {
 	p := m.peer(from.Name)
 	p.process, p.heard, p.refused = from, m.now, false
+	m.noteAlive(p)
 	switch msg := msg.(type) {
 	case *Append:
 		m.receiveAppend(from, msg)

@@ -43,6 +43,9 @@ type Status struct {
 	Committed    entry.Index
 	BacklogBytes int64
 	Followers    []FollowerStatus // only at the leader
+	// Silent names the nodes that this one has heard before, but not within the
+	// leader timeout. They are dead, paused, or cut off from this node.
+	Silent []string
 }
 
 // FollowerStatus is a follower as its leader sees it.
@@ -63,6 +66,11 @@ func (m *Machine) Status() Status {
 	if m.head.Tip.Index < s.Last.Index {
 		s.BacklogBytes = m.log.sizeAfter(m.head.Tip.Index)
 	}
+	for _, p := range m.peers {
+		if m.silent(p) {
+			s.Silent = append(s.Silent, p.name)
+		}
+	}
 	switch l := m.leader; {
 	case l != nil:
 		s.Leading, s.Standing = l.serving(), l.standing
@@ -70,7 +78,7 @@ func (m *Machine) Status() Status {
 			s.Leader, s.WaitingFor = "", "the bucket or a quorum: this node may have been deposed"
 		}
 		for _, p := range m.peers {
-			s.Followers = append(s.Followers, FollowerStatus{p.name, l.live(p), p.standing, p.synced})
+			s.Followers = append(s.Followers, FollowerStatus{p.name, l.live(p) && !m.silent(p), p.standing, p.synced})
 		}
 	case m.vacancy != nil:
 		s.WaitingFor = m.waitingFor()

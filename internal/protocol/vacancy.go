@@ -20,7 +20,7 @@ type vacancy struct {
 }
 
 func (m *Machine) lost() bool {
-	return m.leader == nil && (m.sealed >= m.epoch || m.now >= m.lostAt || m.holderGone())
+	return m.leader == nil && (m.sealed >= m.epoch || m.now >= m.lostAt || m.leaderSilent() || m.holderGone())
 }
 
 // holderGone reports whether the current epoch's holder is plainly not leading.
