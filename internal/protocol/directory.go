@@ -38,10 +38,7 @@ type peer struct {
 	refused bool // nobody listens at its address
 	record  head.Node
 
-	aliveUntil Instant       // 0 until it has given a sign of life
-	aliveAt    Instant       // the last sign, moved on by this process's own stalls
-	worstGap   time.Duration // between two signs; it halves every gapHalfLife
-	halvedAt   Instant
+	aliveUntil Instant // 0 until it has given a sign of life
 
 	stance      Stance
 	stanceUntil Instant

@@ -18,7 +18,6 @@ type source struct {
 	gap       bool
 	accepting bool
 	standing  Standing
-	appendAt  Instant // the last Append, moved on by this process's own stalls
 
 	ackDue  bool
 	acked   entry.Index // the last Synced sent
@@ -39,14 +38,10 @@ func (m *Machine) receiveAppend(from head.Member, a *Append) {
 		return
 	}
 	if m.source == nil {
-		m.source = &source{leader: from, appendAt: m.now}
+		m.source = &source{leader: from}
 		m.logger.Info("following", "leader", from, "epoch", a.Epoch)
 	}
 	s := m.source
-	if gap := m.now - s.appendAt; gap >= gapWorthLogging {
-		m.logger.Info("gap", "in", "appends", "peer", from.Name, "ms", gap.Milliseconds(), "leads", true)
-	}
-	s.appendAt = m.now
 	if a.HearsYou {
 		m.lostAt = m.now + m.Silence
 	}

@@ -20,31 +20,7 @@ func (m *Machine) PeerAlive(name string) {
 	}
 }
 
-// The timeout adapts to each peer: it is gapFactor times the worst recent gap
-// between its signs of life, from three heartbeats up to Silence.
-const (
-	gapFactor   = 3
-	gapHalfLife = time.Minute
-	// Gaps from gapWorthLogging up are logged, so that one run can judge many timeouts.
-	gapWorthLogging = 70 * time.Millisecond
-)
-
-func (m *Machine) noteAlive(p *peer) {
-	if m.now >= p.halvedAt+gapHalfLife {
-		p.worstGap, p.halvedAt = p.worstGap/2, m.now
-	}
-	if gap := m.now - p.aliveAt; p.aliveAt != 0 && gap < m.Silence {
-		p.worstGap = max(p.worstGap, gap)
-		if gap >= gapWorthLogging {
-			m.logger.Info("gap", "in", "signs-of-life", "peer", p.name, "ms", gap.Milliseconds(), "leads", m.head.Holder.Name == p.name)
-		}
-	}
-	p.aliveAt = m.now
-	p.aliveUntil = m.now + min(max(gapFactor*p.worstGap, 3*m.Heartbeat), m.Silence)
-	if m.LeaderTimeout >= m.Silence { // an operator has asked for a long one
-		p.aliveUntil = m.now + m.LeaderTimeout
-	}
-}
+func (m *Machine) noteAlive(p *peer) { p.aliveUntil = m.now + m.LeaderTimeout }
 
 // silent reports whether p has stopped giving signs of life.
 func (m *Machine) silent(p *peer) bool { return p != nil && p.aliveUntil != 0 && m.now >= p.aliveUntil }
@@ -60,13 +36,7 @@ func (m *Machine) excusePeers(since Instant, gap time.Duration) {
 	if gap <= m.Heartbeat {
 		return
 	}
-	if m.source != nil {
-		m.source.appendAt += gap
-	}
 	for _, p := range m.peers {
-		if p.aliveAt != 0 {
-			p.aliveAt += gap
-		}
 		if since < p.aliveUntil {
 			p.aliveUntil += gap
 		}
