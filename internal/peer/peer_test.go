@@ -381,6 +381,34 @@ func TestSendNeverBlocksAndLosesNothingToAStalledReceiver(t *testing.T) {
 	}
 }
 
+func TestHeartbeatsComeFromAPeerWhoseReceiverIsStuck(t *testing.T) {
+	var d directory
+	heartbeats, stuck, release := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	a := d.start(t, "a", func(c *Config) {
+		c.Alive = func(string) {
+			select {
+			case heartbeats <- struct{}{}:
+			default:
+			}
+		}
+	})
+	b := d.start(t, "b", func(c *Config) {
+		c.Receive = func(head.Member, [][]byte) { close(stuck); <-release }
+	})
+	defer close(release)
+	a.Meet("b", b.Address)
+	a.await("up", "b")
+	a.Send("b", []byte("x"))
+	<-stuck
+	for range 3 {
+		select {
+		case <-heartbeats:
+		case <-time.After(patience):
+			t.Fatal("the heartbeats stopped")
+		}
+	}
+}
+
 func TestTooMuchBreaksTheStreamRatherThanLeaveAGap(t *testing.T) {
 	huge := make([]byte, FrameBytesMax+1)
 	for _, batch := range [][][]byte{{huge}, slices.Repeat([][]byte{huge[1:]}, QueueBytesMax/FrameBytesMax)} {

@@ -25,9 +25,11 @@ func (m *Machine) noteAlive(p *peer) { p.aliveUntil = m.now + m.LeaderTimeout }
 // silent reports whether p has stopped giving signs of life.
 func (m *Machine) silent(p *peer) bool { return p != nil && p.aliveUntil != 0 && m.now >= p.aliveUntil }
 
-// leaderSilent reports whether the leader that this node follows is silent.
+// leaderSilent reports whether this node votes, and its leader is silent. No
+// takeover waits for a learner. One whose relays have failed must go on telling
+// the leader so, which a node that has lost the leader does not do.
 func (m *Machine) leaderSilent() bool {
-	return m.source != nil && m.silent(m.find(m.source.leader.Name))
+	return m.source != nil && m.source.standing == Voting && m.silent(m.find(m.source.leader.Name))
 }
 
 // excusePeers takes a gap between this process's own steps, in which it was not

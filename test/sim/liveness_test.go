@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+)
+
+// The simulated network has no heartbeats of its own, so every other test sees
+// the worst case, in which only messages are signs of life. These add them.
+
+// sendHeartbeats tells the other nodes every 40 ms that n's process lives, for
+// as long as alive says so.
+func (w *world) sendHeartbeats(n *node, alive func() bool) {
+	w.every(40*ms, func() {
+		for _, other := range w.others(n) {
+			if p := other.process; p != nil && alive() {
+				p.do(n.index, func() { p.replica.PeerAlive(n.name) })
+			}
+		}
+	})
+}
+
+func TestASilentLeaderIsReplacedAfterTheLeaderTimeout(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.afterRenewal()
+		old := w.holder()
+		old.process.pause()
+		w.expectGap(3*second, 490*ms)
+		old.process.resume()
+	})
+}
+
+func TestALeaderThatIsOnlyBusyIsGivenLonger(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old, epoch := w.holder(), w.head.Epoch
+		w.sendHeartbeats(old, func() bool { return true })
+		old.process.pause() // one long step
+		w.runFor(400 * ms)
+		old.process.resume()
+		w.runFor(3 * second)
+		w.expect(w.head.Epoch == epoch, "a step of 400 ms deposes nobody")
+
+		old.process.pause() // one that never ends
+		w.expectGap(3*second, second)
+		old.process.resume()
+	})
+}
+
+func TestEveryNodeSeesThatAFollowerIsSilent(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		victim := w.follower()
+		w.sendHeartbeats(victim, func() bool { return !victim.process.paused })
+		expectSilent := func(silent bool, claim string) {
+			for _, n := range w.others(victim) {
+				w.expect(slices.Contains(n.process.replica.Status().Silent, victim.name) == silent, n.name+claim)
+			}
+		}
+		w.runFor(second)
+		expectSilent(false, " hears the follower")
+		victim.process.pause()
+		w.runFor(w.config.LeaderTimeout + 30*ms)
+		expectSilent(true, " finds the follower silent")
+		victim.process.resume()
+		w.runFor(100 * ms)
+		expectSilent(false, " hears the follower again")
+	})
+}
+
+func TestAPauseOfEveryNodeDeposesNobody(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		leader, epoch := w.holder(), w.head.Epoch
+		for _, n := range w.nodes {
+			n.process.pause()
+		}
+		w.runFor(second)
+		for _, n := range w.others(leader) {
+			n.process.resume()
+		}
+		w.runFor(100 * ms)
+		leader.process.resume()
+		w.runFor(3 * second)
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+	})
+}
