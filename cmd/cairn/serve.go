@@ -19,6 +19,7 @@ import (
 
 func serveCommand() *cobra.Command {
 	cfg := node.Config{Protocol: protocol.DefaultConfig()}
+	cfg.Protocol.LeaderTimeout = cfg.Protocol.Silence // for as long as the permit lasts Silence
 	var (
 		level  slog.Level
 		format string
@@ -34,6 +35,7 @@ func serveCommand() *cobra.Command {
 			if !cmd.Flags().Changed("restore-period") && cfg.Policy.Retention > 0 {
 				cfg.Policy.RestorePeriod = min(cfg.Policy.RestorePeriod, cfg.Policy.Retention)
 			}
+			cfg.Protocol.Silence = cfg.Protocol.LeaderTimeout
 			options := &slog.HandlerOptions{Level: level, ReplaceAttr: asText}
 			var handler slog.Handler
 			switch format {
