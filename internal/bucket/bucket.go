@@ -19,7 +19,8 @@ var (
 )
 
 // A Bucket holds objects under slash-separated names. Each call is one attempt:
-// retrying is the caller's decision. It is safe for concurrent use.
+// retrying is the caller's decision. A call that stops making progress fails by
+// itself, so it needs no deadline. A Bucket is safe for concurrent use.
 type Bucket interface {
 	// Get returns a whole object and its ETag.
 	Get(ctx context.Context, name string) (data []byte, etag string, err error)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -51,8 +52,10 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bucket URL: %w", err)
 	}
+	// The SDK fetches credentials with this client too, and does not pass through our transport.
+	pool := newPool().WithTimeout(stallTimeout)
 	shared, err := config.LoadDefaultConfig(ctx, config.WithRegion(l.region),
-		config.WithDefaultRegion(defaultRegion), config.WithHTTPClient(newPool()))
+		config.WithDefaultRegion(defaultRegion), config.WithHTTPClient(pool))
 	if err != nil {
 		return nil, fmt.Errorf("load AWS configuration: %w", err)
 	}
@@ -61,6 +64,9 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 
 func (l location) configure(o *s3.Options) {
 	o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0
+	if pool, ok := o.HTTPClient.(*awshttp.BuildableClient); ok {
+		o.HTTPClient = pool.WithTimeout(0) // an object may take any time, as long as it moves
+	}
 	o.HTTPClient = transport{o.HTTPClient, stallTimeout}
 	// What we store carries its own checksums, so the body is read only to send it.
 	o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired

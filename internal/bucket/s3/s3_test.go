@@ -212,6 +212,35 @@ func TestAStalledRequestEnds(t *testing.T) {
 	}
 }
 
+// The bytes take several times the stall timeout, and would fit in the kernel's buffers.
+func TestASlowPutIsNotTakenForAStalledOne(t *testing.T) {
+	const timeout, pieces, pieceBytes = 500 * time.Millisecond, 100, 32 << 10
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		for range pieces {
+			time.Sleep(4 * timeout / pieces)
+			io.CopyN(io.Discard, r.Body, pieceBytes)
+		}
+	}))
+	defer server.Close()
+	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, server.URL, strings.NewReader(strings.Repeat("x", pieces*pieceBytes)))
+	response, err := transport{newPool(), timeout}.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+}
+
+func TestNoRequestForAnObjectHasALimitOnItsWholeLength(t *testing.T) {
+	b, err := Open(t.Context(), "s3://name?endpoint=http://127.0.0.1:1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	pool := b.(*store).client.Options().HTTPClient.(transport).next.(interface{ GetTimeout() time.Duration })
+	if limit := pool.GetTimeout(); limit != 0 {
+		t.Errorf("a request may take only %v", limit)
+	}
+}
+
 func TestBadURLsAreRefusedWithoutRepeatingSecrets(t *testing.T) {
 	for _, url := range []string{
 		"", "name/prefix", "gs://name", "s3:///prefix", "s3://host:9000/name", "s3://id:hunter2@name", "s3://name/a#b",

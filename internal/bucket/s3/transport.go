@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"time"
@@ -24,12 +25,19 @@ const (
 	// stallTimeout ends a request that has moved no byte for this long, however
 	// large it is and whatever its caller's deadline.
 	stallTimeout = 15 * time.Second
+	// What we have written may still be crossing a slow link, in the buffers of the
+	// kernel or of a proxy, where we cannot see it move. So a put may be silent for
+	// one more stallTimeout for each bufferedBytes that it has written, up to
+	// bufferedTimeoutsMax of them.
+	bufferedBytes       = 256 << 10
+	bufferedTimeoutsMax = 3
 )
 
 var errStalled = errors.New("the connection stalled")
 
 func newPool() *awshttp.BuildableClient {
-	return awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
+	limited := awshttp.NewBuildableClient().WithDialerOptions(func(d *net.Dialer) { d.Control = limitUnsent })
+	return limited.WithTransportOptions(func(t *http.Transport) {
 		t.MaxIdleConns, t.MaxIdleConnsPerHost, t.IdleConnTimeout = idleConnectionsMax, idleConnectionsMax, idleTimeout
 		// With a connection to each request, one that stalls or is closed by the
 		// guard takes no other with it.
@@ -48,9 +56,8 @@ type transport struct {
 func (t transport) Do(request *http.Request) (*http.Response, error) {
 	ctx, abandon := context.WithCancelCause(request.Context())
 	watchdog := time.AfterFunc(t.stallTimeout, func() { abandon(errStalled) })
-	progress := func() error {
-		watchdog.Reset(t.stallTimeout)
-		return nil
+	wrote := func(bytes int64) {
+		watchdog.Reset(t.stallTimeout + t.stallTimeout*time.Duration(min(bytes/bufferedBytes, bufferedTimeoutsMax)))
 	}
 	finish := func() {
 		watchdog.Stop()
@@ -59,7 +66,7 @@ func (t transport) Do(request *http.Request) (*http.Response, error) {
 
 	request = request.WithContext(ctx)
 	if request.Method == http.MethodPut || request.Method == http.MethodDelete {
-		request = guarded(request, abandon, progress)
+		request = guarded(request, abandon, wrote)
 	}
 	response, err := t.next.Do(request)
 	if err != nil {
@@ -69,19 +76,24 @@ func (t transport) Do(request *http.Request) (*http.Response, error) {
 		finish()
 		return nil, err
 	}
-	response.Body = watchedBody{response.Body, progress, finish}
+	watchdog.Reset(t.stallTimeout)
+	response.Body = &watchedBody{
+		body: response.Body, afterClose: finish,
+		beforeRead: func() error { return nil },
+		afterRead:  func(int64) { watchdog.Reset(t.stallTimeout) },
+	}
 	return response, nil
 }
 
 // guarded returns a copy of request that is abandoned once its guard objects.
-func guarded(request *http.Request, abandon func(error), progress func() error) *http.Request {
+func guarded(request *http.Request, abandon func(error), wrote func(bytes int64)) *http.Request {
 	ctx := request.Context()
 	check := func() error {
-		if err := bucket.CheckGuard(ctx); err != nil {
+		err := bucket.CheckGuard(ctx)
+		if err != nil {
 			abandon(err)
-			return err
 		}
-		return progress()
+		return err
 	}
 	// Checking before Do would be too soon: dialling can take seconds, and
 	// net/http tries again by itself if a kept connection turns out to be dead.
@@ -92,10 +104,11 @@ func guarded(request *http.Request, abandon func(error), progress func() error) 
 			if check() != nil {
 				got.Conn.Close()
 			}
+			wrote(0)
 		},
 	}))
 	if request.Body != nil && request.Body != http.NoBody {
-		request.Body, request.GetBody = watchedBody{request.Body, check, func() {}}, nil
+		request.Body, request.GetBody = &watchedBody{body: request.Body, beforeRead: check, afterRead: wrote, afterClose: func() {}}, nil
 	}
 	return request
 }
@@ -103,18 +116,23 @@ func guarded(request *http.Request, abandon func(error), progress func() error) 
 // A watchedBody reports each use of a request's or a response's body.
 type watchedBody struct {
 	body       io.ReadCloser
+	bytes      int64 // read so far
 	beforeRead func() error
+	afterRead  func(bytes int64)
 	afterClose func()
 }
 
-func (b watchedBody) Read(p []byte) (int, error) {
+func (b *watchedBody) Read(p []byte) (int, error) {
 	if err := b.beforeRead(); err != nil {
 		return 0, err
 	}
-	return b.body.Read(p)
+	n, err := b.body.Read(p)
+	b.bytes += int64(n)
+	b.afterRead(b.bytes)
+	return n, err
 }
 
-func (b watchedBody) Close() error {
+func (b *watchedBody) Close() error {
 	defer b.afterClose()
 	return b.body.Close()
 }
