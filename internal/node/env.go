@@ -17,12 +17,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/wire"
 )
 
-const (
-	// A request to the bucket that takes longer than this has hung.
-	requestTimeout = 10 * time.Second
-	chunkTimeout   = 30 * time.Second
-)
-
 // env is the member as its replica sees it. Its methods run inside a step.
 type env member
 
@@ -57,29 +51,31 @@ func (e *env) Reset(state *store.State) { e.history.Reset(state) }
 func (e *env) Elapsed() time.Duration { return time.Since(e.began) }
 
 // ask makes a request on a goroutine of its own, and feeds the answer back as an input.
-func ask[T any](e *env, timeout time.Duration, done func(T, error), request func(context.Context) (T, error)) {
+// It sets no deadline, which a slow link could never meet: the bucket ends a request that stops moving.
+func ask[T any](e *env, done func(T, error), request func(context.Context) (T, error)) {
 	e.requests = append(e.requests, func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
 		answer, err := request(ctx)
 		(*member)(e).do(func() { done(answer, err) })
 	})
 }
 
 func (e *env) ReadHead(done func(head.Version, error)) {
-	ask(e, requestTimeout, done, e.archive.ReadHead)
+	ask(e, done, e.archive.ReadHead)
 }
 
 func (e *env) PutHead(h head.Head, over string, done func(string, error)) {
-	ask(e, requestTimeout, done, func(ctx context.Context) (string, error) {
+	ask(e, done, func(ctx context.Context) (string, error) {
 		return e.archive.PutHead(bucket.WithGuard(ctx, e.permit.checkHead), h, over)
 	})
 }
 
-func (e *env) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, done func(head.Chunk, error)) {
-	ask(e, chunkTimeout, done, func(ctx context.Context) (head.Chunk, error) {
-		return e.archive.PutChunk(e.permit.guardData(ctx, epoch), epoch, after, records)
+func (e *env) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, done func(head.Chunk, error)) func() {
+	ctx, cancel := context.WithCancel(e.permit.guardData(e.running, epoch))
+	ask(e, done, func(context.Context) (head.Chunk, error) {
+		defer cancel()
+		return e.archive.PutChunk(ctx, epoch, after, records)
 	})
+	return cancel
 }
 
 func (e *env) InlineChunk(epoch entry.Epoch, after entry.Position, records []entry.Record) head.Chunk {
@@ -87,7 +83,7 @@ func (e *env) InlineChunk(epoch entry.Epoch, after entry.Position, records []ent
 }
 
 func (e *env) UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func(error)) {
-	ask(e, requestTimeout, func(_ any, err error) { done(err) }, func(ctx context.Context) (any, error) {
+	ask(e, func(_ any, err error) { done(err) }, func(ctx context.Context) (any, error) {
 		return nil, e.archive.UploadInline(e.permit.guardData(ctx, epoch), chunks)
 	})
 }
@@ -95,13 +91,13 @@ func (e *env) UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func(err
 func (e *env) PutNode(n head.Node, done func(error)) {
 	n.PeerAddress, n.ClientURL, n.PeerKey = e.peers.Self.Address, e.peers.Self.ClientURL, e.peers.Credentials.Fingerprint()
 	n.HTTPAddress = reachable(e.admin.Addr(), n.PeerAddress)
-	ask(e, requestTimeout, func(_ any, err error) { done(err) }, func(ctx context.Context) (any, error) {
+	ask(e, func(_ any, err error) { done(err) }, func(ctx context.Context) (any, error) {
 		return nil, e.archive.PutNode(ctx, n)
 	})
 }
 
 func (e *env) ReadNodes(known []string, done func([]head.Node, error)) {
-	ask(e, requestTimeout, done, func(ctx context.Context) ([]head.Node, error) { return e.archive.ReadNodes(ctx, known) })
+	ask(e, done, func(ctx context.Context) ([]head.Node, error) { return e.archive.ReadNodes(ctx, known) })
 }
 
 func (e *env) Restore(from *store.State, done func(*store.State, head.Version, error)) {

@@ -36,6 +36,9 @@ type Config struct {
 
 	// ChunkBytes is the size at which a chunk is uploaded without waiting.
 	ChunkBytes int64
+	// UploadBytes bounds the chunks that are being built or sent, with the values
+	// that their entries replaced. An entry that is larger goes alone.
+	UploadBytes int64
 	// BacklogBytes bounds the entries that the bucket lacks, with the values that
 	// they replaced. At the bound the leader takes no writes.
 	BacklogBytes int64
@@ -62,6 +65,7 @@ func DefaultConfig() Config {
 		Hedge:         3,
 		FlushInterval: time.Second,
 		ChunkBytes:    16 << 20,
+		UploadBytes:   256 << 20,
 		BacklogBytes:  1536 << 20,
 		RecentBytes:   512 << 20,
 		WindowBytes:   16 << 20,

@@ -8,33 +8,18 @@ import (
 	"github.com/cairn-kv/cairn/internal/head"
 )
 
-// uploadsMax bounds the chunks that are cut but not yet named by the head.
-const uploadsMax = 48
-
 // ErrDeposed says that this node no longer leads the epoch that a request was for.
 var ErrDeposed = errors.New("this node no longer leads that epoch")
 
 // A flusher moves the log into the bucket: chunks go up in parallel, and each
 // put of the head names a gapless run of them and renews the lease.
 type flusher struct {
-	cut        entry.Position // where the next chunk starts
-	cutAt      Instant
-	uploads    []*upload // in order, from the flushed tip to cut
+	uploader
 	amendments []amendment
 	lastPut    Instant
 
 	shed   bool    // the inline chunks have their objects, and no more will be cut
 	shedAt Instant // not before
-}
-
-type upload struct {
-	after    entry.Position
-	records  []entry.Record
-	started  Instant
-	inFlight int
-	failures int
-	retryAt  Instant
-	chunk    *head.Chunk // once it is up
 }
 
 type amendment struct {
@@ -71,27 +56,22 @@ func (l *leader) urgent() bool {
 	return len(l.head.Voters) == 0 || l.waited(committed) >= l.Silence/2 || !l.quorate() && l.now >= l.since+l.Heartbeat
 }
 
-// ailing reports whether the bucket has been out of reach for long.
+// ailing reports whether the bucket has been out of reach for long. One failure
+// does not show that: on a slow link the next attempt takes long too.
 func (l *leader) ailing() bool {
 	limit := l.head.Lease / 3
 	return !l.leased() || l.put != nil && l.now > l.put.firstSent+limit ||
-		len(l.uploads) > 0 && l.uploads[0].failures > 0 && l.uploads[0].chunk == nil && l.now > l.uploads[0].started+limit
+		len(l.uploads) > 0 && l.uploads[0].failures > 1 && l.uploads[0].chunk == nil && l.now > l.uploads[0].started+limit
 }
 
 func (l *leader) flush() {
 	urgent := l.urgent()
 	if l.mayUpload() {
+		allSent := l.resend()
 		if urgent && l.fitsInHead() {
 			l.cutInline()
-		} else {
+		} else if allSent {
 			l.cutChunks(urgent)
-		}
-		// One request that hangs would hold up all the chunks behind it, so the
-		// oldest gets a second beside it.
-		for i, u := range l.uploads {
-			if u.chunk == nil && l.now >= u.retryAt && (u.inFlight == 0 || u.inFlight == 1 && i == 0) {
-				l.send(u)
-			}
 		}
 	}
 	switch {
@@ -122,7 +102,7 @@ func (l *leader) cutInline() {
 	if l.put != nil || l.exit != nil || slices.ContainsFunc(l.uploads, func(u *upload) bool { return u.chunk == nil }) {
 		return
 	}
-	c := l.env.InlineChunk(l.epoch, l.cut, l.nextChunk())
+	c := l.env.InlineChunk(l.epoch, l.cut, l.log.records(l.cut.Index, l.log.last().Index))
 	l.uploads = append(l.uploads, &upload{chunk: &c})
 	l.cut = c.Last
 }
@@ -139,48 +119,6 @@ func (l *leader) shedInline() bool {
 		l.env.UploadInline(l.epoch, l.head.Chunks, func(err error) { l.shed = l.shed || err == nil })
 	}
 	return false
-}
-
-func (l *leader) cutChunks(urgent bool) {
-	for l.cut != l.log.last() && len(l.uploads) < uploadsMax {
-		if l.log.bytesAfter(l.cut.Index) < l.ChunkBytes && l.waited(l.cut.Index) < l.FlushInterval && (!urgent || l.now < l.cutAt+l.Heartbeat) {
-			return
-		}
-		records := l.nextChunk()
-		l.uploads = append(l.uploads, &upload{after: l.cut, records: records, started: l.now})
-		l.cut, l.cutAt = records[len(records)-1].Position, l.now
-	}
-}
-
-// nextChunk returns at least one record. A chunk also holds the values that its
-// entries replaced, and a second of deletions could make one that is too large
-// ever to be uploaded, so those are bounded too.
-func (l *leader) nextChunk() []entry.Record {
-	items := l.log.after(l.cut.Index, l.ChunkBytes)
-	records := make([]entry.Record, 0, len(items))
-	var replaced int64
-	for i := range items {
-		if replaced += items[i].ReplacedBytes(); i > 0 && replaced > l.ChunkBytes {
-			break
-		}
-		records = append(records, items[i].Record)
-	}
-	return records
-}
-
-func (l *leader) send(u *upload) {
-	u.inFlight++
-	u.retryAt = l.now + l.Patience
-	l.env.PutChunk(l.epoch, u.after, u.records, func(c head.Chunk, err error) {
-		u.inFlight--
-		if err != nil {
-			u.failures++
-			u.retryAt = l.now + l.backoff(u.failures)
-			l.logger.Debug("an upload failed", "after", u.after, "error", err)
-			return
-		}
-		u.chunk, u.records = &c, nil
-	})
 }
 
 // nameInHead puts the head if it has something to say, or the lease needs it.
@@ -232,6 +170,7 @@ func (l *leader) renew(next head.Head, landed func()) {
 		if ok && l == l.leader {
 			l.leaseEnd = p.firstSent + next.Lease
 			l.headVouches(probe)
+			l.noteRenewal(l.now - p.firstSent)
 			landed()
 		}
 	})

@@ -48,7 +48,8 @@ type progress struct {
 // lead begins the epoch that a put first sent at leaseStart has won.
 func (m *Machine) lead(leaseStart Instant) {
 	l := &leader{Machine: m, since: m.now, leaseEnd: leaseStart + m.head.Lease}
-	l.flusher = flusher{cut: m.head.Tip, lastPut: leaseStart}
+	l.flusher = flusher{uploader: uploader{cut: m.head.Tip, headTook: m.now - leaseStart}, lastPut: leaseStart}
+	l.setWindow(m.ChunkBytes)
 	m.leader, m.led = l, m.epoch
 	l.opening = m.Propose(entry.Body{}).Index
 	for _, p := range m.peers {

@@ -82,6 +82,14 @@ func (l *log) entries(after, through entry.Index) []*entry.Entry {
 	return entries
 }
 
+func (l *log) records(after, through entry.Index) []entry.Record {
+	records := make([]entry.Record, 0, through-after)
+	for index := after + 1; index <= through; index++ {
+		records = append(records, l.item(index).Record)
+	}
+	return records
+}
+
 // bytesSince returns the weight of the entries in memory that came after a time.
 func (l *log) bytesSince(at Instant) int64 {
 	older := sort.Search(len(l.items), func(i int) bool { return l.items[i].at > at })

@@ -47,10 +47,11 @@ type Env interface {
 	WriteLog(w LogWrite, done func(error))
 
 	// Each of these is one attempt. Puts of the head and of chunks must stop as
-	// soon as the machine's Permit no longer covers them.
+	// soon as the machine's Permit no longer covers them. An attempt must end if it
+	// stops moving, and must not end only because it is slow.
 	ReadHead(done func(head.Version, error))
 	PutHead(h head.Head, over string, done func(etag string, err error))
-	PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, done func(head.Chunk, error))
+	PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, done func(head.Chunk, error)) (cancel func())
 	PutNode(n head.Node, done func(error))
 	ReadNodes(known []string, done func([]head.Node, error)) // some, even with an error
 

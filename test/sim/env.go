@@ -56,7 +56,7 @@ func (p *process) guardData(epoch entry.Epoch) context.Context {
 	})
 }
 
-func (p *process) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, done func(head.Chunk, error)) {
+func (p *process) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, done func(head.Chunk, error)) func() {
 	var replaced int64
 	for _, r := range records {
 		replaced += r.ReplacedBytes()
@@ -64,7 +64,12 @@ func (p *process) PutChunk(epoch entry.Epoch, after entry.Position, records []en
 	if len(records) > 1 && replaced > p.w.config.ChunkBytes {
 		p.w.fail("the chunk after %v holds %d bytes of replaced values, and could have been cut shorter", after, replaced)
 	}
-	ask(p, done, func() (head.Chunk, error) { return p.archive.PutChunk(p.guardData(epoch), epoch, after, records) })
+	ctx, cancel := context.WithCancel(p.guardData(epoch))
+	ask(p, done, func() (head.Chunk, error) {
+		defer cancel()
+		return p.archive.PutChunk(ctx, epoch, after, records)
+	})
+	return cancel
 }
 
 func (p *process) InlineChunk(epoch entry.Epoch, after entry.Position, records []entry.Record) head.Chunk {

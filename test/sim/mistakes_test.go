@@ -138,7 +138,7 @@ var mistakes = []mistake{
 	{name: "a follower that has lost the leader speaks unasked", story: "TestAFollowerThatCannotHearDoesNotWinItsVoteBack", edits: []edit{
 		{"protocol/follow.go", " || m.lost()", ""}}},
 	{name: "a hung upload is waited for", story: "TestAHungUploadDoesNotStallFlushing", edits: []edit{
-		{"protocol/flush.go", "u.inFlight == 1 && i == 0", "i < 0"}}},
+		{"protocol/upload.go", "u.inFlight == 1 && oldest", "u.inFlight < 0"}}},
 	{name: "a named successor stays out", story: "TestALeaderThatGaveWayCanBeHandedTheLeaseAgain", edits: []edit{
 		{"protocol/vacancy.go", "m.outUntil = 0", ""}}},
 	{name: "a dead successor is waited for", story: "TestNobodyWaitsForASuccessorThatIsDead", edits: []edit{
