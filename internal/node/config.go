@@ -66,8 +66,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--replicas %d: must be from 1 to %d", p.Replicas, head.ReplicasMax)
 	case p.Lease < time.Second:
 		return fmt.Errorf("--lease %v: must be at least 1s, and several times what a put to the bucket takes", p.Lease)
-	case p.LeaderTimeout < 4*p.Heartbeat:
-		return fmt.Errorf("--leader-timeout %v: must be at least %v", p.LeaderTimeout, 4*p.Heartbeat)
+	case p.LeaderTimeout < p.LeaderTimeoutMin():
+		return fmt.Errorf("--leader-timeout %v: must be at least %v", p.LeaderTimeout, p.LeaderTimeoutMin())
 	case p.FlushInterval <= 0:
 		return fmt.Errorf("--flush-interval %v: must be positive", p.FlushInterval)
 	case p.ChunkBytes <= 0 || p.BacklogBytes <= 0 || p.RecentBytes <= 0:

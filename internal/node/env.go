@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/peer"
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/internal/wire"
 )
 
@@ -144,12 +145,21 @@ func (p *permit) checkHead() error {
 }
 
 // guardData returns a context under which puts and deletes leave the process
-// only while it leads epoch.
+// only while it leads epoch. After a stall they wait until that is known again,
+// since an upload that failed at every stall might never finish.
 func (p *permit) guardData(ctx context.Context, epoch entry.Epoch) context.Context {
 	return bucket.WithGuard(ctx, func() error {
-		if int64(monotonic()) >= p.data.Load() || p.epoch.Load() != uint64(epoch) {
-			return errNoPermit
+		for {
+			valid := int64(monotonic()) < p.data.Load()
+			if p.epoch.Load() != uint64(epoch) {
+				return errNoPermit
+			}
+			if valid {
+				return nil
+			}
+			if wait.Sleep(ctx, tickInterval) != nil {
+				return errNoPermit
+			}
 		}
-		return nil
 	})
 }

@@ -73,6 +73,11 @@ func DefaultConfig() Config {
 	}
 }
 
+// LeaderTimeoutMin is the least that a node may wait for a silent leader. It may
+// have last heard the leader a heartbeat before a pause, and clocks' rates differ.
+// The rest is the leader's permit, which must have run out before it is replaced.
+func (c *Config) LeaderTimeoutMin() time.Duration { return 2*c.Heartbeat + permitLength }
+
 // batchBytes bounds the entries in one message, unless a single one is larger.
 func (c *Config) batchBytes() int64 { return c.WindowBytes / 16 }
 

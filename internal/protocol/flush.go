@@ -40,7 +40,7 @@ func (m *Machine) Amend(epoch entry.Epoch, a head.Amendment, done func(error)) {
 func (l *leader) backlogBytes() int64 { return l.log.sizeAfter(l.head.Tip.Index) }
 
 // mayUpload is false with a lapsed lease, and after a stall long enough to have
-// cost the lease, until the head has been read.
+// cost the lease, until it is known not to have.
 func (l *leader) mayUpload() bool { return l.leased() && !l.stopped && l.mayPutHead() }
 
 // urgent reports whether someone is waiting for the bucket.

@@ -66,6 +66,7 @@ func (m *Machine) Propose(body entry.Body) *entry.Entry {
 }
 
 func (l *leader) settle() {
+	l.clearStall()
 	l.commit()
 	l.planVoters()
 	l.assignRelays()

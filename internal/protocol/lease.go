@@ -9,30 +9,62 @@ import (
 	"github.com/cairn-kv/cairn/internal/head"
 )
 
+// permitLength is how far ahead a Permit reaches. A leader cannot know how long
+// the other nodes wait before they replace it, so this is no setting: it is below
+// the least that any node may wait (see Config.LeaderTimeoutMin).
+const permitLength = 100 * time.Millisecond
+
 // A Permit says until when this process may change the bucket. The driver takes
 // a new one after each step and checks it below its retries. It never reaches
-// further ahead than Config.Silence, so it has run out by the time a paused
-// process wakes, whichever of its goroutines wakes first.
+// further ahead than permitLength, so it has run out by the time a process wakes
+// from a pause that could cost it the lease, whichever goroutine wakes first.
 type Permit struct {
-	Head  Instant     // for puts of the head
-	Data  Instant     // for all other puts and deletes as the holder
-	Epoch entry.Epoch // that Data is for
+	Head Instant // for puts of the head
+	Data Instant // for all other puts and deletes as the holder
+	// Epoch is the one that Data is for. It stays set while the leader finds out
+	// whether a stall has cost it the lease, so an upload can wait for the answer.
+	Epoch entry.Epoch
 }
 
 // Permit returns what this process may now do to the bucket.
 func (m *Machine) Permit() Permit {
 	var p Permit
 	if m.mayPutHead() {
-		p.Head = m.now + m.Silence
+		p.Head = m.now + permitLength
 	}
-	if l := m.leader; l != nil && l.mayUpload() {
-		p.Data, p.Epoch = min(m.now+m.Silence, l.leaseEnd), m.epoch
+	if l := m.leader; l != nil && l.leased() && !l.stopped {
+		p.Epoch = m.epoch
+		if l.mayUpload() {
+			p.Data = min(m.now+permitLength, l.leaseEnd)
+		}
 	}
 	return p
 }
 
+// noteStall withholds the Permit after a gap between steps in which this process
+// may have been replaced, as the leader or as the winner of the put in doubt.
+func (m *Machine) noteStall(gap time.Duration) {
+	mayHoldLease := m.leader != nil || m.put != nil
+	if gap < permitLength || !mayHoldLease && gap < m.Silence {
+		return
+	}
+	m.stalled = m.now
+	if l := m.leader; l != nil {
+		l.stallProbe, l.probeWanted = l.probe+1, true
+	}
+}
+
+// clearStall gives the Permit back on the evidence that a linearizable read needs.
+// That takes a round trip to the followers, so a leader on a busy machine keeps
+// flushing even if it stalls more often than the bucket can answer a read.
+func (l *leader) clearStall() {
+	if l.stallProbe != 0 && l.vouched(&waiter{probe: l.stallProbe}) {
+		l.stalled, l.stallProbe = 0, 0
+	}
+}
+
 // mayPutHead is false from a stall or a lapse of the lease until a later read
-// has shown what became of the head.
+// has shown what became of the head, or until clearStall.
 func (m *Machine) mayPutHead() bool {
 	doubted := m.stalled
 	if l := m.leader; l != nil && !l.leased() {

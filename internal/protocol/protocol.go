@@ -178,6 +178,7 @@ func (m *Machine) Advance(now Now) {
 	m.now, m.wall = now.Instant, now.Wall
 	gap := m.now - before
 	m.excusePeers(before, gap)
+	m.noteStall(gap)
 	if gap < m.Silence/3 {
 		return
 	}
@@ -191,7 +192,6 @@ func (m *Machine) Advance(now Now) {
 		}
 	}
 	if gap >= m.Silence {
-		m.stalled = m.now
 		m.logger.Warn("this process was stalled", "for", gap)
 	}
 }

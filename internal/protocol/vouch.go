@@ -17,6 +17,7 @@ type vouching struct {
 	probeShared uint64 // the newest that followers are asked to answer
 	probeWanted bool
 	headProbe   uint64 // the newest for which the head showed this epoch
+	stallProbe  uint64 // the first since a stall that is not yet cleared, or 0
 	waiters     []waiter
 	recheck     bool
 }

@@ -99,7 +99,7 @@ var mistakes = []mistake{
 		{"protocol/follow.go", "min(s.matched, m.disk.synced)", "s.matched"},
 		{"protocol/lead.go", "index = l.disk.synced", "index = l.log.last().Index"}}},
 	{name: "a woken leader uploads before it reads the head", seed: 48, edits: []edit{
-		{"protocol/protocol.go", "m.stalled = m.now", ""}}},
+		{"protocol/lease.go", "m.stalled = m.now", ""}}},
 	{name: "a failed compare does not wait for what it saw", seed: 1, edits: []edit{
 		{"replica/decide.go", "through = r.newest().Position().Index", ""}}},
 	{name: "a repeat takes a new id", seed: 6, edits: []edit{
