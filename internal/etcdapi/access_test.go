@@ -191,7 +191,7 @@ func TestARequestIDIsItsSendersAlone(t *testing.T) {
 	}
 	// A known id is not decided again, and so must not smuggle another request in.
 	peek := &pb.PutRequest{Key: []byte("bob/a"), PrevKv: true}
-	if err := failure(f.kv().Put(outcome.Attach(alice, id, true), peek)); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+	if err := failure(f.kv().Put(outcome.Attach(alice, id, true), peek)); !errors.Is(err, outcome.Applied(written, rpctypes.ErrGRPCPermissionDenied)) {
 		t.Error(err)
 	}
 }
@@ -207,7 +207,7 @@ func TestTheLeaderHasTheLastWord(t *testing.T) {
 	}{
 		"a revoked role":          {revokeAlice, false, rpctypes.ErrGRPCPermissionDenied},
 		"a new password":          {newPassword, false, rpctypes.ErrGRPCInvalidAuthToken},
-		"a repeat is not shown":   {revokeAlice, true, rpctypes.ErrGRPCTimeout},
+		"a repeat is not shown":   {revokeAlice, true, outcome.Applied(2, rpctypes.ErrGRPCPermissionDenied)},
 		"authentication comes on": {enable, false, nil},
 	} {
 		node := populated(t)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -414,5 +415,20 @@ func TestASortTargetAloneSortsAscending(t *testing.T) {
 	}
 	if order != "bca" {
 		t.Errorf("the keys came as %s", order)
+	}
+}
+
+// etcd 3.7 leaves the lease out, and 3.6 does not. Vitess's TryLock depends on it.
+func TestAKeysOnlyRangeShowsLeases(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	lease := must(f.Grant(ctx, 60)).ID
+	leased := must(f.Put(ctx, "a", "1", clientv3.WithLease(lease))).Header.Revision
+	now := must(f.Get(ctx, "a", clientv3.WithKeysOnly())).Kvs
+	inTxn := must(f.Txn(ctx).Then(clientv3.OpGet("a", clientv3.WithKeysOnly()), clientv3.OpPut("a", "2")).Commit()).Responses[0].GetResponseRange().Kvs
+	stream := must(f.kv().RangeStream(ctx, &pb.RangeRequest{Key: []byte("a"), KeysOnly: true, Revision: leased}))
+	for i, kv := range slices.Concat(now, inTxn, must(stream.Recv()).RangeResponse.Kvs) {
+		if kv.Lease != int64(lease) || kv.Value != nil {
+			t.Errorf("read %d: %v", i, kv)
+		}
 	}
 }

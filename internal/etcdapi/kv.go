@@ -14,6 +14,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -136,7 +137,7 @@ func streamRange(view store.View, r *pb.RangeRequest, scale store.Scale, send fu
 	err = view.Ascend(keys, func(kv *entry.KeyValue) bool {
 		message := store.Message(kv)
 		if r.KeysOnly {
-			store.StripValue(message, r)
+			message.Value = nil
 		}
 		part.Kvs, partBytes, left = append(part.Kvs, message), partBytes+proto.Size(message), left-1
 		if left > 0 && partBytes >= rangeStreamBytes {
@@ -195,9 +196,14 @@ func (s kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 		return nil, status.Error(codes.InvalidArgument, "cairn: the request's id belongs to another request")
 	}
 	response, err := s.answer(ctx, r, v, before)
-	if err != nil {
-		// Any other error would say that the transaction was not applied.
-		return nil, errUnknown
+	if errors.Is(err, store.Compacted) && store.OnlyWrites(r, v) {
+		response, err = s.answerFromRecord(ctx, r, v)
+	}
+	switch {
+	case err != nil && v.Wrote:
+		return nil, outcome.Applied(v.Result(), readError(err))
+	case err != nil:
+		return nil, readError(err)
 	}
 	return response, nil
 }
@@ -237,6 +243,27 @@ func (s *Server) answer(ctx context.Context, r *pb.TxnRequest, v store.Verdict, 
 	}
 	response.Header = s.header(v.Result())
 	return response, nil
+}
+
+// answerFromRecord builds the response to a repeat whose revision has been compacted.
+// The keys at that revision are gone, but the write's own record has all that it
+// replaced, and stays in the bucket for as long as it could be restored.
+func (s *Server) answerFromRecord(ctx context.Context, r *pb.TxnRequest, v store.Verdict) (*pb.TxnResponse, error) {
+	replaced := store.Replaced(v, nil)
+	if v.Wrote {
+		err := s.history.Fetch(ctx, []int64{v.Result()}, func(records []entry.Record) func() bool {
+			return func() bool {
+				for _, record := range records {
+					replaced = store.Replaced(v, record.Previous)
+				}
+				return true
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return s.answer(ctx, r, v, replaced)
 }
 
 // writes reports whether any branch of r has a put or a deletion.

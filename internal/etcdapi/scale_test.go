@@ -1,18 +1,17 @@
 package etcdapi_test
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"runtime"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/quota"
 )
 
@@ -41,7 +40,8 @@ func TestAHugeResponseIsRefusedBeforeItIsBuilt(t *testing.T) {
 	if err := failure(f.Txn(t.Context()).Then(everything...).Commit()); !limited(err, "--max-inflight-bytes") {
 		t.Error("a read:", err)
 	}
-	if err := failure(f.Txn(t.Context()).Then(append(everything, clientv3.OpPut("a", ""))...).Commit()); !errors.Is(err, rpctypes.ErrTimeout) {
+	err := failure(f.Txn(t.Context()).Then(append(everything, clientv3.OpPut("a", ""))...).Commit())
+	if revision, _ := outcome.AppliedAt(err); revision != f.node.History.Current().Revision() {
 		t.Error("a write, which has been applied:", err)
 	}
 	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 64<<20 {

@@ -136,11 +136,11 @@ func (s *Server) currentHeader() *pb.ResponseHeader {
 
 func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	if err := s.admit(ctx, info.FullMethod, s.leaderlessFor(ctx)); err != nil {
-		return nil, err
+		return nil, s.errorForAllCopies(ctx, request, err)
 	}
 	response, err := handler(ctx, request)
 	if err != nil {
-		return nil, err
+		return nil, s.errorForAllCopies(ctx, request, err)
 	}
 	release, err := charge(accountOf(ctx), response.(proto.Message), request)
 	if release != nil {

@@ -6,10 +6,8 @@ import (
 	"errors"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/outcome"
@@ -69,7 +67,7 @@ func (s *Server) submitFor(ctx context.Context, p store.Proposal) (store.Verdict
 		return s.submitFor(ctx, p) // this node had not heard that callers need names
 	case v.Refusal.Denial() == auth.Allowed && !p.ID.IsZero():
 		if _, refusal := s.judge(ctx, after, may); refusal != auth.Allowed {
-			return store.Verdict{}, errUnknown // it may have been applied, but is not to be shown
+			return v, cmp.Or(err, withoutResponse(v, refusal.Err()))
 		}
 	}
 	return v, err
@@ -134,38 +132,4 @@ func readError(err error) error {
 		return limitError(err)
 	}
 	return status.Errorf(codes.Unavailable, "cairn: cannot read the history: %v", err)
-}
-
-// outcomeService is written by hand: its one call needs no messages of its own.
-var outcomeService = grpc.ServiceDesc{
-	ServiceName: outcome.Service,
-	HandlerType: (*any)(nil),
-	Methods: []grpc.MethodDesc{{
-		MethodName: outcome.ResolveMethod,
-		Handler: func(server any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
-			request := new(wrapperspb.StringValue)
-			if err := decode(request); err != nil {
-				return nil, err
-			}
-			info := &grpc.UnaryServerInfo{Server: server, FullMethod: outcome.ResolvePath}
-			return intercept(ctx, request, info, func(ctx context.Context, _ any) (any, error) {
-				return server.(*Server).resolve(ctx, request.Value)
-			})
-		},
-	}},
-}
-
-func (s *Server) resolve(ctx context.Context, text string) (*wrapperspb.Int64Value, error) {
-	id, err := outcome.ParseID(text)
-	if err != nil {
-		return nil, status.Errorf(codes.InvalidArgument, "cairn: %v", err)
-	}
-	v, err := s.submitFor(ctx, store.Proposal{Command: store.Command{Kind: store.KindFence}, ID: id, Repeat: true})
-	switch {
-	case err != nil && (v.Refusal == store.Accepted || v.Refusal == store.TooOld || v.Refusal == store.SinceAhead || v.Refusal.Denial() != auth.Allowed):
-		return nil, err
-	case v.Wrote || v.Succeeded:
-		return wrapperspb.Int64(v.Result()), nil
-	}
-	return wrapperspb.Int64(0), nil
 }

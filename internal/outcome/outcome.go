@@ -31,7 +31,10 @@ const (
 	ResolvePath   = "/" + Service + "/" + ResolveMethod
 )
 
-const refusedPrefix = "cairn: refused, not applied: "
+const (
+	refusedPrefix = "cairn: refused, not applied: "
+	appliedFormat = "cairn: applied at revision %d, but its response is not available: "
+)
 
 // ErrTooOld answers an id that the cluster could have forgotten. This copy of
 // the request was not applied; an earlier one may have been.
@@ -45,6 +48,25 @@ func Refused(code codes.Code, reason error) error {
 // IsRefused reports whether err came from Refused.
 func IsRefused(err error) bool {
 	return strings.HasPrefix(status.Convert(err).Message(), refusedPrefix)
+}
+
+// Applied returns the error for a request that was applied, but whose response
+// cannot be given. Its code is Unavailable if another copy may yet get the response,
+// as the reason's code says, and otherwise AlreadyExists.
+func Applied(revision int64, reason error) error {
+	code, why := codes.AlreadyExists, status.Convert(reason)
+	if why.Code() == codes.Unavailable {
+		code = codes.Unavailable
+	}
+	// Some clients know etcd's errors by their words, and must not find one in this.
+	text := strings.TrimPrefix(strings.TrimPrefix(why.Message(), "etcdserver: "), "cairn: ")
+	return status.Errorf(code, appliedFormat+"%s", revision, text)
+}
+
+// AppliedAt returns the revision in an error that came from Applied.
+func AppliedAt(err error) (revision int64, ok bool) {
+	_, mismatch := fmt.Sscanf(status.Convert(err).Message(), appliedFormat, &revision)
+	return revision, mismatch == nil
 }
 
 // FormatID writes an id as its nonce in hexadecimal, a dash, and its revision.

@@ -5,6 +5,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/cairn-kv/cairn/internal/entry"
 )
 
 // Answer builds the response to a transaction that was accepted with verdict v.
@@ -30,6 +32,28 @@ func Answer(txn *pb.TxnRequest, v Verdict, at func(revision int64) (View, error)
 		return nil, err
 	}
 	return response, nil
+}
+
+// OnlyWrites reports whether the branch of txn that ran has nothing but puts and
+// deletions. Its response then depends only on the keys that it replaced.
+func OnlyWrites(txn *pb.TxnRequest, v Verdict) bool {
+	return !slices.ContainsFunc(branch(txn, v.Succeeded), func(op *pb.RequestOp) bool {
+		return op.GetRequestPut() == nil && op.GetRequestDeleteRange() == nil
+	})
+}
+
+// Replaced returns the keys that a transaction saw, as far as it replaced them, given
+// its record's Previous, which it copies. The result is good only as a View.
+func Replaced(v Verdict, previous []*entry.KeyValue) *State {
+	var edits []keyEdit
+	for _, kv := range previous {
+		if kv != nil {
+			edits = append(edits, keyEdit{item: detached(kv)})
+		}
+	}
+	s := &State{position: entry.Position{Revision: v.Revision}}
+	s.keys = s.keys.with(edits, byKey, nil)
+	return s
 }
 
 func readsKeys(op *pb.RequestOp) bool {

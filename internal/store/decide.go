@@ -53,9 +53,11 @@ func (s *State) Decide(p Proposal, now entry.Stamp) (Verdict, *entry.Body) {
 
 	v, changes := s.evaluate(p.Caller, &p.Command, now, &fx)
 	fences := identified && (p.Repeat || p.Command.Kind == KindFence)
-	if !v.Wrote && !fx.compacts && len(fx.leases) == 0 && fx.policy == nil && !fences {
+	unchanged := !v.Wrote && !fx.compacts && len(fx.leases) == 0 && fx.policy == nil
+	if unchanged && !fences {
 		return v, nil
 	}
+	v.NoOp = unchanged && v.Succeeded
 	if identified && !v.Wrote && s.requests.full() {
 		if fences {
 			return Verdict{Revision: v.Revision, Refusal: TooOld}, nil
@@ -66,12 +68,26 @@ func (s *State) Decide(p Proposal, now entry.Stamp) (Verdict, *entry.Body) {
 	return v, &entry.Body{Changes: changes, Effects: fx.append(make([]byte, 0, receiptBytes))}
 }
 
+// Remembered returns the verdict that was logged for a request, if s still has it.
+func (s *State) Remembered(id RequestID) (v Verdict, found bool) {
+	first := s.requests.find(id)
+	if first == nil {
+		return v, false
+	}
+	v = first.verdict()
+	if v.Refusal.Denial().Stage() == auth.DeniedIdentity {
+		v.Refusal = Fenced // or its sender would sign in and repeat it for ever
+	}
+	return v, true
+}
+
 // recall returns the verdict that a request gets for its id alone, if any.
 func (s *State) recall(id RequestID) (v Verdict, settled bool) {
+	if first, found := s.Remembered(id); found {
+		return first, true
+	}
 	v.Revision = s.Revision()
-	switch first := s.requests.find(id); {
-	case first != nil:
-		v = first.verdict()
+	switch {
 	case id.Since < s.requests.floor:
 		v.Refusal = TooOld
 	case id.Since > s.Revision():

@@ -15,7 +15,11 @@ import (
 const metaVersion = 2
 
 // AppendMeta appends all of s but its keys. Equal states give equal bytes.
-func (s *State) AppendMeta(b []byte) []byte {
+func (s *State) AppendMeta(b []byte) []byte { return s.appendMeta(b, true) }
+
+// appendMeta leaves out, unless whole is set, what an older build drops when it applies
+// a newer one's entries.
+func (s *State) appendMeta(b []byte, whole bool) []byte {
 	b = slices.Grow(b, (1+s.requests.count)*receiptBytes)
 	version := byte(metaVersion)
 	if s.policy == auth.Initial() { // so no request has an owner, and older builds can read it
@@ -29,6 +33,7 @@ func (s *State) AppendMeta(b []byte) []byte {
 	for r := range s.requests.all() {
 		v := r.verdict()
 		v.Revision -= last.revision
+		v.NoOp = v.NoOp && whole
 		b = appendInt(v.Append(append(b, r.nonce[:]...)), r.clock-last.clock)
 		if version > 1 {
 			b = appendInt(b, int64(r.owner))
@@ -50,7 +55,7 @@ func (s *State) AppendMeta(b []byte) []byte {
 // HasMeta reports whether meta, which may be of any version, is that of s.
 func (s *State) HasMeta(meta []byte) bool {
 	other, err := decodeMeta(meta)
-	return err == nil && bytes.Equal(other.AppendMeta(nil), s.AppendMeta(nil))
+	return err == nil && bytes.Equal(other.appendMeta(nil, false), s.appendMeta(nil, false))
 }
 
 // Load returns the state that has this meta and these keys, which it keeps. The

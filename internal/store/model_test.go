@@ -111,7 +111,7 @@ func (t *modelTxn) read(r *pb.RangeRequest) *pb.RangeResponse {
 	}
 	for _, kv := range kvs {
 		if r.KeysOnly {
-			kv.Value, kv.Lease = nil, 0
+			kv.Value = nil
 		}
 	}
 	response.Kvs = kvs

@@ -48,19 +48,10 @@ func Range(v View, r *pb.RangeRequest, scale Scale) (*pb.RangeResponse, error) {
 	response.Kvs = messages(kvs)
 	if r.KeysOnly {
 		for _, kv := range response.Kvs {
-			StripValue(kv, r)
+			kv.Value = nil
 		}
 	}
 	return response, nil
-}
-
-// StripValue removes from kv what a keys-only request doesn't get. etcd answers
-// those from an index that lacks leases, unless it must sort by value.
-func StripValue(kv *mvccpb.KeyValue, r *pb.RangeRequest) {
-	kv.Value = nil
-	if r.SortTarget != pb.RangeRequest_VALUE {
-		kv.Lease = 0
-	}
 }
 
 // selectKeys returns the keys that r may answer with, one more than its limit if

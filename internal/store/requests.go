@@ -29,11 +29,12 @@ type receipt struct {
 	owner     uint32
 	wrote     bool
 	succeeded bool
+	noOp      bool
 	refusal   Refusal
 }
 
 func newReceipt(id RequestID, v Verdict, clock int64) receipt {
-	return receipt{id.Nonce, v.Revision, clock, id.Owner, v.Wrote, v.Succeeded, v.Refusal}
+	return receipt{id.Nonce, v.Revision, clock, id.Owner, v.Wrote, v.Succeeded, v.NoOp, v.Refusal}
 }
 
 func (r *receipt) isFor(id RequestID) bool {
@@ -41,7 +42,7 @@ func (r *receipt) isFor(id RequestID) bool {
 }
 
 func (r *receipt) verdict() Verdict {
-	return Verdict{Revision: r.revision, Wrote: r.wrote, Succeeded: r.succeeded, Refusal: r.refusal}
+	return Verdict{Revision: r.revision, Wrote: r.wrote, Succeeded: r.succeeded, NoOp: r.noOp, Refusal: r.refusal}
 }
 
 // A requestTable is the receipts at or above the floor, oldest first.

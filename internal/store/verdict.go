@@ -79,7 +79,19 @@ type Verdict struct {
 	Clock     int64 // the leader's clock; only for KindClock
 	Wrote     bool  // it changed keys, at Revision+1
 	Succeeded bool  // it was accepted, and its compares, if any, held
-	Refusal   Refusal
+	// NoOp says that it succeeded but changed nothing at all, which tells a deletion
+	// of nothing from a grant or a compaction. It is set only if the verdict is logged.
+	NoOp    bool
+	Refusal Refusal
+}
+
+// AppliedAt returns what Resolve answers for a logged verdict: the revision in the
+// command's response, or 0 if the command changed nothing.
+func (v Verdict) AppliedAt() int64 {
+	if v.Wrote || v.Succeeded && !v.NoOp && v.Refusal == Accepted {
+		return v.Result()
+	}
+	return 0
 }
 
 // Result returns the store's revision after the command.
@@ -107,10 +119,12 @@ const (
 
 // Append appends v's encoding.
 func (v Verdict) Append(b []byte) []byte {
+	// The flags have no bit left. NoOp is written as a clock of 0, which older builds ignore.
+	hasClock := v.Clock != 0 || v.NoOp
 	flags := byte(v.Refusal)<<verdictRefusalShift |
-		flag(v.Wrote, verdictWrote) | flag(v.Succeeded, verdictSucceeded) | flag(v.Clock != 0, verdictHasClock)
+		flag(v.Wrote, verdictWrote) | flag(v.Succeeded, verdictSucceeded) | flag(hasClock, verdictHasClock)
 	b = appendInt(append(b, flags), v.Revision)
-	if v.Clock != 0 {
+	if hasClock {
 		b = appendInt(b, v.Clock)
 	}
 	return b
@@ -127,6 +141,7 @@ func ReadVerdict(r *codec.Reader) Verdict {
 	}
 	if flags&verdictHasClock != 0 {
 		v.Clock = readInt(r)
+		v.NoOp = v.Clock == 0
 	}
 	if v.Refusal >= refusalEnd {
 		r.Fail("unknown refusal")

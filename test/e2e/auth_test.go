@@ -72,15 +72,7 @@ func TestAnAgentIsHeldToItsPrefixWhateverBecomesOfTheNodes(t *testing.T) {
 			check("after a failover", c.Others(n))
 		}
 	}
-	for _, n := range c.Nodes() {
-		if n.Running() {
-			must(t, n.Stop(ctx))
-		}
-	}
-	for _, n := range c.Nodes() {
-		must(t, errors.Join(n.WipeDisk(), n.Start()))
-	}
-	must(t, c.AwaitReady(ctx))
+	restartFromBucket(ctx, t, c)
 	check("from the bucket alone", c.Nodes())
 
 	for _, n := range c.Nodes() {

@@ -90,14 +90,19 @@ func (n *Node) Records() []entry.Record {
 
 // Do commits a command, and returns the revision after it.
 func (n *Node) Do(c store.Command) int64 {
-	verdict, body := n.state.Decide(store.Proposal{Command: c}, entry.Stamp{})
+	return n.Propose(store.Proposal{Command: c}).Result()
+}
+
+// Propose is Do for a command that may have an id.
+func (n *Node) Propose(p store.Proposal) store.Verdict {
+	verdict, body := n.state.Decide(p, entry.Stamp{})
 	if err := verdict.Err(); err != nil {
 		n.t.Fatalf("command refused: %v", err)
 	}
 	if body != nil {
 		n.commit(*body)
 	}
-	return n.Revision()
+	return verdict
 }
 
 func (n *Node) commit(body entry.Body) {

@@ -39,6 +39,7 @@ func TestEdgesAreAsDocumented(t *testing.T) {
 		{"a replay's header", replayHeader, "1 after its last event", "0 after its last event"},
 		{"a stream with a sort target but no order", streamUnordered, "20 of 12 keys", "12 of 12 keys"},
 		{"a watch from a compaction revision that changes a key twice", watchTwiceChanged, "[DELETE]", "[PUT DELETE]"},
+		{"a keys-only range over a key with a lease", leaseOfKeyOnly, "has a lease: false", "has a lease: true"},
 		{"a put a few bytes under the size limit", putAtLimit, "InvalidArgument", "OK"},
 		{"a deletion of 270 MiB", deleteMuch, "OK", "InvalidArgument"},
 		{"raising an alarm", invoke("/etcdserverpb.Maintenance/Alarm", &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE}), "OK", "Unimplemented"},
@@ -124,6 +125,16 @@ func watchTwiceChanged(ctx context.Context, t *testing.T, c *clientv3.Client) st
 		types = append(types, event.Type)
 	}
 	return fmt.Sprint(types)
+}
+
+func leaseOfKeyOnly(ctx context.Context, t *testing.T, c *clientv3.Client) string {
+	lease, err := c.Grant(ctx, 3600)
+	require.NoError(t, err)
+	_, err = c.Put(ctx, "leased", "", clientv3.WithLease(lease.ID))
+	require.NoError(t, err)
+	response, err := c.Get(ctx, "leased", clientv3.WithKeysOnly())
+	require.NoError(t, err)
+	return fmt.Sprint("has a lease: ", response.Kvs[0].Lease == int64(lease.ID))
 }
 
 func putAtLimit(ctx context.Context, t *testing.T, c *clientv3.Client) string {

@@ -192,7 +192,7 @@ func (r *run) callAt(node int, request proto.Message, method rpc) bool {
 	var want proto.Message
 	var wantErr error
 	var asking sync.WaitGroup
-	asking.Go(func() { want, wantErr = method(withToken(ctx, r.as.etcd), r.etcd, request) })
+	asking.Go(func() { want, wantErr = withLeases(withToken(ctx, r.as.etcd), r.etcd, request, method) })
 	got, gotErr := method(withToken(ctx, r.as.cairn), r.cairn[node], request)
 	asking.Wait()
 

@@ -46,6 +46,56 @@ func tolerate(want, got proto.Message) {
 	}
 }
 
+// withLeases sends etcd a request, and answers its keys-only ranges as 3.6 does: with
+// all that a full read gives but the values. 3.7 leaves out the leases too.
+func withLeases(ctx context.Context, conn *grpc.ClientConn, request proto.Message, method rpc) (proto.Message, error) {
+	const messageBytesMax = requestBytesMax + 512<<10
+	if proto.Size(request) > messageBytesMax { // the error has the exact size in it
+		return method(ctx, conn, request)
+	}
+	full := proto.Clone(request)
+	askForValues(full)
+	response, err := method(ctx, conn, full)
+	if err == nil {
+		dropValues(request, response)
+	}
+	return response, err
+}
+
+func askForValues(request proto.Message) {
+	switch request := request.(type) {
+	case *pb.RangeRequest:
+		if request != nil {
+			request.KeysOnly = false
+		}
+	case *pb.TxnRequest:
+		for _, op := range slices.Concat(request.GetSuccess(), request.GetFailure()) {
+			askForValues(op.GetRequestRange())
+			askForValues(op.GetRequestTxn())
+		}
+	}
+}
+
+func dropValues(request, response proto.Message) {
+	switch request := request.(type) {
+	case *pb.RangeRequest:
+		if request.GetKeysOnly() {
+			for _, kv := range response.(*pb.RangeResponse).Kvs {
+				kv.Value = nil
+			}
+		}
+	case *pb.TxnRequest:
+		txn, ops := response.(*pb.TxnResponse), request.GetFailure()
+		if txn.GetSucceeded() {
+			ops = request.Success
+		}
+		for i, op := range ops {
+			dropValues(op.GetRequestRange(), txn.Responses[i].GetResponseRange())
+			dropValues(op.GetRequestTxn(), txn.Responses[i].GetResponseTxn())
+		}
+	}
+}
+
 // rangeStreamWhereItWorks asks etcd for a Range instead if a stream has a sort
 // target but no order: it would sort each message by itself, and repeat keys.
 func (r *run) rangeStreamWhereItWorks(ctx context.Context, conn *grpc.ClientConn, request proto.Message) (proto.Message, error) {
