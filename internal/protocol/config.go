@@ -81,6 +81,10 @@ func (c *Config) LeaderTimeoutMin() time.Duration { return 2*c.Heartbeat + permi
 // batchBytes bounds the entries in one message, unless a single one is larger.
 func (c *Config) batchBytes() int64 { return c.WindowBytes / 16 }
 
+// keyLeaseReserveBytes is how far renewals and expiries of key leases may take the
+// backlog past its limit. A renewal is small, so this lasts for many flushes.
+func (c *Config) keyLeaseReserveBytes() int64 { return c.BacklogBytes / 8 }
+
 // backoff returns how long to wait after so many failures in a row.
 func (c *Config) backoff(failures int) time.Duration {
 	return min(c.Heartbeat/4<<min(failures, 8), c.Silence)

@@ -16,7 +16,8 @@ type leader struct {
 	opening   entry.Index // the epoch's first entry
 	committed entry.Index // 0 until that is committed
 	leaseEnd  Instant
-	stopped   bool // for good: it is releasing the lease
+	stopped   bool        // for good: it is releasing the lease
+	admitted  entry.Index // the last entry that the backlog had room for
 
 	heartbeatAt Instant
 	flusher
@@ -58,9 +59,12 @@ func (m *Machine) lead(leaseStart Instant) {
 }
 
 // Propose appends an entry. The caller must have found the Route to be this
-// node, and accepting.
+// node, and accepting or, for the upkeep of key leases, tending them.
 func (m *Machine) Propose(body entry.Body) *entry.Entry {
 	e := entry.Next(m.log.last(), m.epoch, m.app.Stamp(), body)
+	if m.leader.backlogBytes() < m.BacklogBytes {
+		m.leader.admitted = e.Index
+	}
 	m.log.append(m.app.Stage(e), m.now)
 	return e
 }
@@ -83,6 +87,14 @@ func (l *leader) serving() bool { return l.committed != 0 && !l.stopped }
 // accepting reports whether a write may take a revision now.
 func (l *leader) accepting() bool {
 	return l.serving() && l.leased() && !l.draining && l.backlogBytes() < l.BacklogBytes
+}
+
+// tendsKeyLeases reports whether key leases may be renewed and expire now. They go
+// on in a reserve beyond the backlog's limit. Writes that outrun the bucket keep
+// the backlog full for as long as they last, and a dead client must still lose its keys.
+func (l *leader) tendsKeyLeases() bool {
+	reserved := l.log.sizeAfter(max(l.admitted, l.head.Tip.Index))
+	return l.serving() && l.leased() && !l.draining && (reserved < l.keyLeaseReserveBytes() || l.accepting())
 }
 
 func (l *leader) live(p *peer) bool { return l.now < p.liveUntil }

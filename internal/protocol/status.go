@@ -12,13 +12,16 @@ type Route struct {
 	Epoch     entry.Epoch
 	Link      uint64
 	Accepting bool // writes are being taken, and not only reads
+	// TendsKeyLeases says that this node leads, and may renew and expire key leases.
+	// It can while the backlog is too full for writes.
+	TendsKeyLeases bool
 }
 
 // Route returns where requests go now.
 func (m *Machine) Route() Route {
 	switch {
 	case m.leader != nil:
-		return Route{Leader: m.Self.Name, Epoch: m.epoch, Accepting: m.leader.accepting()}
+		return Route{Leader: m.Self.Name, Epoch: m.epoch, Accepting: m.leader.accepting(), TendsKeyLeases: m.leader.tendsKeyLeases()}
 	case m.head.Epoch != m.epoch:
 		// Until its head rules out a recovery, the leader may be of another history.
 	case m.source != nil && m.shown >= m.settled && !m.restore.needed && !m.lost():

@@ -53,16 +53,11 @@ type arrival struct {
 	at   protocol.Instant
 }
 
-func (r *Replica) accepting() bool {
-	route := r.Route()
-	return route.Leader == r.Self.Name && route.Accepting
-}
-
 func (r *Replica) stamp() entry.Stamp { return (*app)(r).Stamp() }
 
 // keepTime runs the key leases' clock, but only while they could be renewed.
 func (r *Replica) keepTime(elapsed time.Duration) {
-	if !r.accepting() {
+	if !r.Route().TendsKeyLeases {
 		return
 	}
 	r.clock += min(elapsed, r.Silence)
@@ -70,7 +65,7 @@ func (r *Replica) keepTime(elapsed time.Duration) {
 		return
 	}
 	r.housekeepAt = r.now.Instant + r.Heartbeat/5
-	for i := 0; i < housekeepingBurst && r.accepting(); i++ {
+	for i := 0; i < housekeepingBurst && r.Route().TendsKeyLeases; i++ {
 		body := r.newest().Housekeep(r.stamp())
 		if body == nil {
 			return
@@ -82,6 +77,11 @@ func (r *Replica) keepTime(elapsed time.Duration) {
 // urgent reports whether p goes before the writes that wait. A read is cheap, and
 // key leases must not expire for want of room to renew them.
 func urgent(p *store.Proposal) bool { return p == nil || p.Command.Idempotent() }
+
+// hasRoomFor reports whether a leader on route may decide p, which is nil for a read.
+func hasRoomFor(route protocol.Route, p *store.Proposal) bool {
+	return p == nil || route.Accepting || urgent(p) && route.TendsKeyLeases
+}
 
 func (r *Replica) admit(from head.Member, req *Request) {
 	switch a := (arrival{req, from, r.now.Instant}); {
@@ -139,7 +139,7 @@ func (r *Replica) reply(to head.Member, reply *Reply) {
 
 func (r *Replica) decide(from head.Member, req *Request) {
 	route := r.Route()
-	if route.Leader != r.Self.Name || route.Epoch != req.Epoch || req.Proposal != nil && !route.Accepting {
+	if route.Leader != r.Self.Name || route.Epoch != req.Epoch || !hasRoomFor(route, req.Proposal) {
 		r.reply(from, &Reply{Serial: req.Serial, Busy: true})
 		return
 	}

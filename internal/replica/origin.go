@@ -51,8 +51,8 @@ type origin struct {
 	answered   []*Call
 	byID       map[store.RequestID]*Call
 
-	readsAt, writesAt protocol.Instant // when to try a busy leader again
-	sweepAt           protocol.Instant
+	readsAt, urgentAt, writesAt protocol.Instant // when to try a busy leader again
+	sweepAt                     protocol.Instant
 }
 
 func newOrigin(self head.Member) origin {
@@ -135,7 +135,7 @@ func (o *origin) recall(c *Call) {
 func (r *Replica) dispatch() (sent bool) {
 	route, now := r.Route(), r.now.Instant
 	if route.Leader != "" && (route.Epoch != r.route.Epoch || route.Link != r.route.Link) {
-		r.route, r.readsAt, r.writesAt = route, 0, 0
+		r.route, r.readsAt, r.urgentAt, r.writesAt = route, 0, 0, 0
 		r.sweep(now)
 	} else if now >= r.sweepAt {
 		r.sweep(now - r.Patience)
@@ -148,11 +148,13 @@ func (r *Replica) dispatch() (sent bool) {
 		sent = true
 	}
 	local := route.Leader == r.Self.Name
-	for now >= r.writesAt && r.Route().Accepting {
+	for {
 		var c *Call
 		switch {
-		case len(r.heldUrgent) > 0:
-			c = pop(&r.heldUrgent)
+		case len(r.heldUrgent) > 0 && now >= r.urgentAt:
+			c = pop(&r.heldUrgent) // a leader may take these while it takes no writes
+		case now < r.writesAt || !r.Route().Accepting:
+			return sent
 		case r.held.len() > 0 && (local || r.sentBytes < r.WindowBytes):
 			c = r.held.pop(!local && r.sentBytes > r.WindowBytes/2)
 		default:
@@ -163,7 +165,6 @@ func (r *Replica) dispatch() (sent bool) {
 			sent = true
 		}
 	}
-	return sent
 }
 
 // sweep takes back the calls that were sent no later than a given time.
@@ -244,10 +245,14 @@ func (r *Replica) receiveReply(reply *Reply) {
 	case c == nil:
 	case reply.Busy:
 		c.unsettled--
-		if r.hold(c); c.proposal == nil {
-			r.readsAt = r.now.Instant + r.Heartbeat
-		} else {
-			r.writesAt = r.now.Instant + r.Heartbeat
+		r.hold(c)
+		switch retryAt := r.now.Instant + r.Heartbeat; {
+		case c.proposal == nil:
+			r.readsAt = retryAt
+		case urgent(c.proposal):
+			r.urgentAt = retryAt
+		default:
+			r.writesAt = retryAt
 		}
 	default:
 		r.recall(c)
