@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -13,16 +14,17 @@ import (
 	"github.com/cairn-kv/cairn/internal/head"
 )
 
-// requestTimeout is when a process gives up on a request, as in package node.
+// requestTimeout is when a process gives up on a request that moves no bytes.
 const requestTimeout = 10 * second
 
 var errUnavailable = errors.New("the bucket did not answer")
 
 // storage is the bucket itself.
 type storage struct {
-	objects *memory.Bucket
-	head    head.Version  // as stored
-	strayAt time.Duration // when the last put that is late or hung will be over
+	objects   *memory.Bucket
+	head      head.Version // as stored
+	headBytes int
+	strayAt   time.Duration // when the last put that is late or hung will be over
 }
 
 func (w *world) openStorage() { w.objects = memory.New(w.wall) }
@@ -57,6 +59,34 @@ type delayedPut struct {
 
 // remote is the bucket as a process's tasks reach it.
 type remote struct{ p *process }
+
+// transfer returns once a body has passed through one direction of the node's
+// link. As in package s3, a put's guard is asked again for each part.
+func (r remote) transfer(ctx context.Context, link *bandwidth, bytes int, guarded bool) error {
+	p := r.p
+	for left := int64(bytes); left > 0 && link.bytesPerSecond > 0 && p.node.weather.outages == 0; {
+		if guarded {
+			if err := bucket.CheckGuard(ctx); err != nil {
+				return err
+			}
+		}
+		part, wait := link.takeTurn(p.w.now, left, p.w.running.parallel)
+		if err := p.sleep(ctx, wait); err != nil {
+			return err
+		}
+		left -= part
+	}
+	return nil
+}
+
+func (r remote) download(ctx context.Context, bytes int) error {
+	return r.transfer(ctx, &r.p.node.downlink, bytes, false)
+}
+
+// limitBucketLink sets the speed of each direction of the node's link.
+func (n *node) limitBucketLink(bytesPerSecond int64) {
+	n.uplink.bytesPerSecond, n.downlink.bytesPerSecond = bytesPerSecond, bytesPerSecond
+}
 
 // request has land happen at the bucket once or never, and not necessarily
 // before it returns.
@@ -106,11 +136,12 @@ func (r remote) Get(ctx context.Context, name string) ([]byte, string, error) {
 		data, etag, err = r.p.w.objects.Get(context.Background(), name)
 		return data, err
 	})
-	return data, etag, err
+	return data, etag, cmp.Or(err, r.download(ctx, len(data)))
 }
 
 func (r remote) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	return request(r, ctx, false, func() ([]byte, error) { return r.p.w.objects.GetRange(context.Background(), name, offset, length) })
+	data, err := request(r, ctx, false, func() ([]byte, error) { return r.p.w.objects.GetRange(context.Background(), name, offset, length) })
+	return data, cmp.Or(err, r.download(ctx, len(data)))
 }
 
 func (r remote) List(ctx context.Context, prefix string) ([]bucket.Object, error) {
@@ -119,6 +150,13 @@ func (r remote) List(ctx context.Context, prefix string) ([]bucket.Object, error
 
 func (r remote) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
 	data = bytes.Clone(data)
+	if strings.HasPrefix(name, "chunks/") {
+		r.p.uploadingBytes += int64(len(data))
+		defer func() { r.p.uploadingBytes -= int64(len(data)) }()
+	}
+	if err := r.transfer(ctx, &r.p.node.uplink, len(data), true); err != nil {
+		return "", err
+	}
 	if n := r.p.node; n.delayed.prefix != "" && strings.HasPrefix(name, n.delayed.prefix) && bucket.CheckGuard(ctx) == nil {
 		r.p.w.after(n.delayed.by, func() { _, _ = r.p.landPut(name, data, cond) })
 		n.delayed.prefix = ""
@@ -150,6 +188,7 @@ func (p *process) landPut(name string, data []byte, cond bucket.Condition) (stri
 		if err != nil {
 			w.fail("%v wrote a head that cannot be read: %v", p.self, err)
 		}
+		w.headBytes = len(data)
 		p.headLanded(head.Version{Head: h, ETag: etag})
 	case strings.HasPrefix(name, "nodes/"):
 		p.node.record = p.self

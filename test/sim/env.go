@@ -30,7 +30,11 @@ func (p *process) HeadChanged(h head.Head) { p.head = h }
 func (p *process) ReadHead(done func(head.Version, error)) {
 	// This goes round the archive, whose decoding of heads would take a third of a run.
 	ask(p, done, func() (head.Version, error) {
-		return request(remote{p}, p.ctx, false, func() (head.Version, error) { return p.w.head, nil })
+		v, err := request(remote{p}, p.ctx, false, func() (head.Version, error) { return p.w.head, nil })
+		if err != nil {
+			return v, err
+		}
+		return v, remote{p}.download(p.ctx, p.w.headBytes)
 	})
 }
 

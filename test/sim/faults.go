@@ -12,8 +12,8 @@ type fault func(w *world, n *node) (end func())
 
 var allFaults = []fault{
 	kill, kill, powerLoss, powerLoss, blackout, cleanStop, handOver, pause, pause,
-	isolation, isolation, exile, exile, split, oneWayCut, brokenLink, badLinks,
-	bucketCut, bucketOutage, slowBucket, slowBucket, flakyBucket, flakyBucket,
+	isolation, isolation, exile, exile, split, oneWayCut, brokenLink, badLinks, narrowLinks,
+	bucketCut, bucketOutage, slowBucket, slowBucket, flakyBucket, flakyBucket, narrowBucket,
 	failingDisk, hangingDisk, wallJump,
 }
 
@@ -233,6 +233,31 @@ func badLinks(w *world, n *node) func() {
 	}
 	set(w.between(10*ms, 3*second), pick(w.dice, 0, 0.05, 0.4))
 	return func() { set(0, 0) }
+}
+
+// drawBandwidth returns from too little for heartbeats to about enough for the load.
+func (w *world) drawBandwidth() int64 { return pick[int64](w.dice, 1<<10, 4<<10, 16<<10, 64<<10) }
+
+func narrowLinks(w *world, n *node) func() {
+	speed := w.drawBandwidth()
+	n.say("LINKS carry %d bytes a second", speed)
+	n.limitPeerLinks(speed)
+	return func() {
+		n.say("LINKS are fast")
+		n.limitPeerLinks(0)
+	}
+}
+
+func narrowBucket(w *world, n *node) func() {
+	struck, speed := pick(w.dice, []*node{n}, w.nodes), w.drawBandwidth()
+	set := func(speed int64) {
+		for _, n := range struck {
+			n.say("BUCKET's link carries %d bytes a second", speed)
+			n.limitBucketLink(speed)
+		}
+	}
+	set(speed)
+	return func() { set(w.bucketBytesPerSecond) }
 }
 
 func bucketCut(_ *world, n *node) func() { return n.cutFromBucket() }

@@ -31,27 +31,47 @@ func (w *world) drawKeyLease() int64 {
 // tendKeyLease renews the newest key lease. Now and then it leaves that one to
 // expire and asks for another, or revokes one.
 func (p *process) tendKeyLease() {
-	w, began := p.w, p.w.now
-	if id := w.drawKeyLease(); id != 0 && w.chance(0.2) {
+	w := p.w
+	switch id := w.drawKeyLease(); {
+	case id != 0 && w.chance(0.2):
 		p.write(w.begin(&write{revokes: id, expects: -1}, true), w.patience())
-		return
+	case len(w.keyLeases) == 0 || w.chance(0.2):
+		p.grantKeyLease(w.patience())
+	default:
+		p.renewKeyLease(w.keyLeases[len(w.keyLeases)-1], w.patience())
 	}
-	command := store.Command{Kind: store.KindRenew, Leases: []int64{int64(len(w.keyLeases))}}
-	if len(w.keyLeases) == 0 || w.chance(0.2) {
-		w.keyLeases = append(w.keyLeases, &keyLease{id: int64(len(w.keyLeases) + 1)})
-		command = store.Command{Kind: store.KindGrant, Lease: int64(len(w.keyLeases)), TTL: store.LeaseTTLMin}
-	}
-	l := w.keyLeases[len(w.keyLeases)-1]
-	grantedBefore := l.granted || command.Kind == store.KindGrant
-	p.submit(replica.NewWrite(store.Proposal{Command: command}), w.patience(), func(_ store.Verdict, err error) {
+}
+
+func (p *process) grantKeyLease(timeout time.Duration) *keyLease {
+	w, began := p.w, p.w.now
+	l := &keyLease{id: int64(len(w.keyLeases) + 1)}
+	w.keyLeases = append(w.keyLeases, l)
+	grant := store.Command{Kind: store.KindGrant, Lease: l.id, TTL: store.LeaseTTLMin}
+	p.submit(replica.NewWrite(store.Proposal{Command: grant}), timeout, func(_ store.Verdict, err error) {
+		if err == nil {
+			w.promise(l, began)
+		}
+	})
+	return l
+}
+
+func (p *process) renewKeyLease(l *keyLease, timeout time.Duration) {
+	began, grantedBefore := p.w.now, l.granted
+	renew := store.Command{Kind: store.KindRenew, Leases: []int64{l.id}}
+	p.submit(replica.NewWrite(store.Proposal{Command: renew}), timeout, func(_ store.Verdict, err error) {
 		if err != nil || !grantedBefore {
 			return
 		}
-		if _, alive := p.shown.Lease(l.id); alive || command.Kind == store.KindGrant {
-			l.promised = max(l.promised, began+w.shortest(store.LeaseTTLMin*second))
-			w.checkNotEarly(l)
+		if _, alive := p.shown.Lease(l.id); alive {
+			p.w.promise(l, began)
 		}
 	})
+}
+
+// promise notes that a grant or renewal, sent at some time, has been confirmed.
+func (w *world) promise(l *keyLease, sent time.Duration) {
+	l.promised = max(l.promised, sent+w.shortest(store.LeaseTTLMin*second))
+	w.checkNotEarly(l)
 }
 
 // endedKeyLease follows the key leases through e, the newest entry of the

@@ -129,7 +129,22 @@ var mistakes = []mistake{
 	{name: "an inline chunk is folded without being uploaded", seed: 1, edits: []edit{
 		{"archive/fold.go", "a.UploadInline(ctx, folded)", "a.UploadInline(ctx, nil)"}}},
 
+	// Those that wedged real clusters before the simulation had limits on bytes.
+	{name: "the backlog ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory", edits: []edit{
+		{"protocol/flush.go", "l.log.sizeAfter(l.head.Tip.Index)", "l.log.bytesAfter(l.head.Tip.Index)"}}},
+	{name: "the recent log ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory", edits: []edit{
+		{"protocol/log.go", "l.sizeAfter(l.base.Index) > size", "l.bytesAfter(l.base.Index) > size"}}},
+	{name: "all chunks are built at once", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory", edits: []edit{
+		{"protocol/upload.go", "return uploading == 0 || ", "return true || "}}},
+	{name: "all uploads share the link at once", story: "TestWritesThatOutrunTheLinkToTheBucketAreStillFlushed", edits: []edit{
+		{"protocol/upload.go", "return uploading == 0 || ", "return true || "},
+		{"protocol/upload.go", "min(max(size, l.ChunkBytes/windowMinShare), l.UploadBytes)", "l.UploadBytes"}}},
+
 	// And the bugs that the simulation has found, put back.
+	{name: "key leases stand still while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{
+		{"protocol/config.go", "return c.BacklogBytes / 8", "return 0"}}},
+	{name: "a follower holds renewals back while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{
+		{"replica/origin.go", "now >= r.urgentAt:", "now >= r.urgentAt && route.Accepting:"}}},
 	{name: "a record is written once", story: "TestARecordOverwrittenByALatePutIsRepaired", edits: []edit{
 		{"protocol/directory.go", "refresh := ", "refresh := false && "}}},
 	{name: "any acknowledgement withdraws a petition", story: "TestALeaderThatCannotBeHeardGivesWay", edits: []edit{

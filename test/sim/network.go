@@ -27,6 +27,7 @@ type route struct {
 	cuts  int // the faults that cut it
 	delay time.Duration
 	loss  float64
+	bandwidth
 }
 
 // A link is what a process has of one other node.
@@ -45,6 +46,12 @@ type stream struct {
 	soundAt  time.Duration
 	arrival  time.Duration // of the last batch
 	stalled  [][]protocol.Message
+	queue    []queuedMessage // what the path has had no room for yet
+}
+
+type queuedMessage struct {
+	message protocol.Message
+	left    int64 // bytes
 }
 
 func (w *world) path(from, to *node) *route { return &w.paths[from.index][to.index] }
@@ -137,6 +144,51 @@ func (w *world) send(s *stream, batch []protocol.Message) {
 	if s == nil {
 		return
 	}
+	idle := len(s.queue) == 0
+	if idle && s.path().bytesPerSecond == 0 {
+		w.transmit(s, batch)
+		return
+	}
+	for _, m := range batch {
+		queued := queuedMessage{message: m}
+		for _, frame := range wire.Encode(m) {
+			queued.left += int64(len(frame))
+		}
+		s.queue = append(s.queue, queued)
+	}
+	if idle {
+		s.drain()
+	}
+}
+
+// drain passes the queue through a path of limited bandwidth, in order.
+func (s *stream) drain() {
+	w := s.from.w
+	part, wait := s.path().takeTurn(w.now, s.queue[0].left, 1)
+	s.from.after(wait, func() {
+		if s.broken {
+			return
+		}
+		s.queue[0].left -= part
+		if s.queue[0].left == 0 {
+			w.transmit(s, []protocol.Message{s.queue[0].message})
+			s.queue = s.queue[1:]
+		}
+		if len(s.queue) > 0 {
+			s.drain()
+		}
+	})
+}
+
+// limitPeerLinks sets the speed of the paths between n and every other node.
+func (n *node) limitPeerLinks(bytesPerSecond int64) {
+	for _, other := range n.w.others(n) {
+		n.w.path(n, other).bytesPerSecond, n.w.path(other, n).bytesPerSecond = bytesPerSecond, bytesPerSecond
+	}
+}
+
+// transmit has a batch that has left its sender arrive after a while, or be lost.
+func (w *world) transmit(s *stream, batch []protocol.Message) {
 	path := s.path()
 	if w.chance(path.loss) {
 		if !w.datagrams {

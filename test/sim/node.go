@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"syscall"
@@ -37,16 +38,20 @@ type node struct {
 	// forgetful says that the disk lost entries which a takeover may yet ask for.
 	forgetful bool
 
+	uplink, downlink bandwidth // to and from the bucket
+
 	weather weather // between it and the bucket
 	delayed delayedPut
 	record  head.Member // that the bucket has for it
 }
 
 func newNode(w *world, index int) *node {
-	return &node{
+	n := &node{
 		w: w, index: index, name: string(rune('a' + index)), disk: memfs.New(),
 		clockRate: 1000 + pick(w.dice, -w.drift, 0, w.drift),
 	}
+	n.limitBucketLink(w.bucketBytesPerSecond)
+	return n
 }
 
 func (n *node) say(format string, args ...any) { n.w.say(n.name, format, args...) }
@@ -197,7 +202,8 @@ func (p *process) WriteLog(write protocol.LogWrite, done func(error)) {
 			_ = p.log.Prepare() // a log is correct without it
 		}
 		n.disk.Inject(nil)
-		if err != nil && !n.diskFails {
+		full := w.diskBytes > 0 && errors.Is(err, syscall.ENOSPC)
+		if err != nil && !n.diskFails && !full {
 			w.fail("%v made a write that a sound log refuses: %v", p.self, err)
 		}
 		p.do(fromDisk, func() { done(err) })

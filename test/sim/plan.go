@@ -28,6 +28,11 @@ type plan struct {
 	bucketLatency time.Duration
 	drift         int64 // in thousandths
 
+	// What each node has room for. Zero means no limit.
+	bucketBytesPerSecond int64 // each way, for all of its requests together
+	diskBytes            int64
+	memoryBytes          int64 // beside its live keys
+
 	// With datagrams, messages overtake each other and vanish without a stream
 	// breaking. Package peer never does that, but the protocol must not care.
 	datagrams bool
@@ -83,12 +88,23 @@ func drawPlan(d dice) plan {
 	p.datagrams = d.chance(0.5)
 	p.encoded = d.chance(0.2)
 	p.requestGap = pick(d, 25*ms, 80*ms, 250*ms)
-	p.valueBytes = pick(d, 8, 300)
+	p.valueBytes = pick(d, 8, 8, 300, 300, 3<<10)
 	p.keyCount = pick(d, 6, 6, 24)
 	p.deleteShare = pick(d, 0, 0.1, 0.4)
 	p.grantsLeases = d.chance(0.4)
 	c.DirectBytes = pick(d, 0, 0, 8<<10, c.DirectBytes)
+	if c.BacklogBytes+c.RecentBytes < 1<<20 {
+		p.memoryBytes = p.memoryNeeded()
+	}
 	return p
+}
+
+// memoryNeeded returns what the limits let a process hold beside its live keys. The
+// backlog counts twice, as records and as the chunks made of them, and so does the
+// one record by which it may overshoot, which may replace every key.
+func (p *plan) memoryNeeded() int64 {
+	largestRecord := int64((p.keyCount + 1) * (p.valueBytes + 64))
+	return p.config.RecentBytes + 2*(p.config.BacklogBytes+largestRecord)
 }
 
 func (p *plan) quorum() int { return p.config.Replicas/2 + 1 }

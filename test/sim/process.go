@@ -35,6 +35,8 @@ type process struct {
 	writing *protocol.LogWrite
 	tasks   []*task
 
+	uploadingBytes int64 // of the chunks that it is putting
+
 	inbox     []input
 	stepDue   bool
 	steppedAt time.Duration
@@ -76,6 +78,7 @@ func startProcess(n *node) *process {
 		Now: n.wall, Sleep: p.sleep, Logger: w.logger(n.name),
 	})
 	n.say("STARTS as %v", p.self)
+	n.disk.SetCapacity(w.diskBytes)
 	log, local, err := wal.Open(n.disk, dataDir, wal.Options{Node: n.name, Incarnation: p.self.Incarnation, SegmentBytes: segmentBytes})
 	if err != nil || local.Damage != nil && !n.damaged {
 		w.fail("%v cannot open a sound log: %v", p.self, cmp.Or(err, local.Damage))

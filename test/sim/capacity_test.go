@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// These stories run out of bandwidth, memory or disk. They keep the shipped times,
+// and divide the shipped sizes by a scale, so that a run handles megabytes where a
+// cluster would handle gigabytes.
+
+func scaledPlan(scale int64) plan {
+	p := usualPlan(3, 3)
+	c := &p.config
+	for _, limit := range []*int64{&c.ChunkBytes, &c.UploadBytes, &c.BacklogBytes, &c.RecentBytes, &c.WindowBytes} {
+		*limit /= scale
+	}
+	p.requestGap, p.encoded = 100*ms, false
+	return p
+}
+
+// expectFlushing runs until done, and fails if the bucket's tip stands still for
+// longer than limit while there is something to flush.
+func (w *world) expectFlushing(limit time.Duration, done func() bool) {
+	for tip, since := w.head.Tip, w.now; !done(); w.runFor(100 * ms) {
+		if w.head.Tip != tip || tip.Index >= w.shown {
+			tip, since = w.head.Tip, w.now
+		}
+		if w.now-since > limit {
+			w.fail("the bucket's tip has stood still for %v%s", limit, w.describe())
+		}
+	}
+}
+
+func (w *world) allFlushed() bool { return w.head.Tip.Index >= w.shown }
+
+// Clients write twice as much as the link can carry. Uploads that all start at
+// once would each get so little of it that none ends for over a minute.
+func TestWritesThatOutrunTheLinkToTheBucketAreStillFlushed(t *testing.T) {
+	const scale = 128
+	p := scaledPlan(scale)
+	p.bucketBytesPerSecond, p.keyCount = 10e6/scale, 100
+	tell(t, p, func(w *world) {
+		epoch, end := w.head.Epoch, w.now+time.Minute
+		w.valueBytes, w.requestGap = 8<<10, 25*ms
+		w.expectFlushing(15*second, func() bool { return w.now > end })
+		w.expect(w.holder().process.replica.Status().BacklogBytes > w.config.BacklogBytes/2, "the link is too slow for the load")
+		w.idle = true
+		w.expectFlushing(15*second, w.allFlushed)
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+		w.idle, w.valueBytes = false, 100
+	})
+}
+
+// The backlog is full for as long as the load lasts, and has room only for a moment
+// after each flush. Time must pass for key leases all the same.
+func TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull(t *testing.T) {
+	const scale = 1024
+	p := scaledPlan(scale)
+	p.bucketBytesPerSecond = 100_000_000 / scale
+	tell(t, p, func(w *world) {
+		follower := w.follower().process
+		w.valueBytes, w.requestGap = 8<<10, 25*ms
+		kept := follower.grantKeyLease(ages)
+		w.until("it is granted", func() bool { return kept.alive })
+		keepAlive := func(d time.Duration) {
+			for end := w.now + d; w.now < end; w.runFor(store.LeaseTTLMin * second / 3) {
+				follower.renewKeyLease(kept, ages)
+			}
+		}
+		for end := w.now + ages; w.holder().process.replica.Route().Accepting; keepAlive(second) {
+			w.expect(w.now < end, "the backlog fills")
+		}
+		keepAlive(5 * second)
+		w.expect(kept.alive, "the lease that is renewed lives")
+		w.runFor(store.LeaseTTLMin*second + second)
+		w.expect(!kept.alive, "it expires once it is not")
+		w.valueBytes, w.requestGap = 100, 100*ms
+	})
+}
+
+// carryOut makes all the writes at once, and runs until they have been applied.
+func (w *world) carryOut(writes []*write) {
+	for _, x := range writes {
+		pick(w.dice, w.nodes...).process.write(w.begin(x, true), time.Hour)
+	}
+	for _, x := range writes {
+		w.until("a write is answered", func() bool { return x.answered })
+		w.expect(x.revision != 0, "it was applied")
+	}
+}
+
+// A range deletion is a small request and a small entry, but the values that it
+// replaces stay in memory until they have gone up in a chunk.
+func TestDeletingMostOfTheDataAtOnceFitsInMemory(t *testing.T) {
+	const (
+		scale      = 512
+		ranges     = 20
+		rangeKeys  = 36_000 / scale
+		valueBytes = 6700
+	)
+	p := scaledPlan(scale)
+	p.bucketBytesPerSecond = 200e6 / scale
+	// One deletion may overshoot the backlog's limit, and one the limit on uploads.
+	p.memoryBytes = p.config.BacklogBytes + p.config.UploadBytes + 2*rangeKeys*valueBytes
+	tell(t, p, func(w *world) {
+		w.idle, w.valueBytes = true, valueBytes
+		var deletions []*write
+		for first := 0; first < ranges*rangeKeys; first += rangeKeys {
+			var puts []*write
+			for i := range rangeKeys {
+				puts = append(puts, &write{expects: -1, puts: &pb.PutRequest{Key: keyName(first + i)}})
+			}
+			w.carryOut(puts)
+			deletions = append(deletions, &write{expects: -1, deletes: &pb.DeleteRangeRequest{Key: keyName(first), RangeEnd: keyName(first + rangeKeys)}})
+		}
+		w.expectFlushing(15*second, w.allFlushed)
+		w.carryOut(deletions)
+		w.expectFlushing(15*second, w.allFlushed)
+		w.idle, w.valueBytes = false, 100
+	})
+}
