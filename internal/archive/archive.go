@@ -44,6 +44,9 @@ type Options struct {
 	// Without both there is no cache.
 	CacheDir   string
 	CacheBytes int64
+	// DiskFreeBytes, if not nil, measures the free space on the cache's disk. The
+	// cache then leaves some of it to others: see TrimCache.
+	DiskFreeBytes func() (int64, error)
 	// BlockBytes and PartBytes are the sizes, before compression, at which a
 	// chunk's block and a snapshot's part end.
 	BlockBytes, PartBytes int
@@ -94,7 +97,7 @@ func New(b bucket.Bucket, o Options) *Archive {
 	return &Archive{
 		bucket: b,
 		opts:   o,
-		cache:  newDiskCache(o.CacheDir, o.CacheBytes),
+		cache:  newDiskCache(o.CacheDir, o.CacheBytes, o.DiskFreeBytes),
 		tables: newLRU[string, *table](tablesBytesMax),
 
 		packers: make(spares[packer], chunkPackers),

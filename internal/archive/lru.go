@@ -41,18 +41,31 @@ func (c *lru[K, V]) get(key K) (value V, ok bool) {
 func (c *lru[K, V]) add(key K, value V, bytes int64) (dropped []V) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	drop := func(e *list.Element) {
-		item := c.order.Remove(e).(lruItem[K, V])
-		delete(c.items, item.key)
-		c.bytes -= item.bytes
-		dropped = append(dropped, item.value)
-	}
 	if e, ok := c.items[key]; ok {
-		drop(e)
+		dropped = append(dropped, c.drop(e).value)
 	}
 	c.items[key] = c.order.PushFront(lruItem[K, V]{key, value, bytes})
 	for c.bytes += bytes; c.bytes > c.bytesMax; {
-		drop(c.order.Back())
+		dropped = append(dropped, c.drop(c.order.Back()).value)
 	}
 	return dropped
+}
+
+// dropOldest removes and returns the value that was used longest ago, if there is any.
+func (c *lru[K, V]) dropOldest() (value V, bytes int64, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.order.Len() == 0 {
+		return value, 0, false
+	}
+	item := c.drop(c.order.Back())
+	return item.value, item.bytes, true
+}
+
+// drop needs mu to be held.
+func (c *lru[K, V]) drop(e *list.Element) lruItem[K, V] {
+	item := c.order.Remove(e).(lruItem[K, V])
+	delete(c.items, item.key)
+	c.bytes -= item.bytes
+	return item
 }

@@ -31,6 +31,7 @@ func (m *member) writeLog(ctx context.Context) {
 }
 
 func (m *member) prepareLog() {
+	m.archive.TrimCache()
 	// A disk that is really failing is reported by the writes.
 	if err := m.log.Prepare(); err != nil {
 		m.logger.Debug("cannot prepare space for the local log", "error", err)

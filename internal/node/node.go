@@ -24,6 +24,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/wal"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
@@ -141,6 +142,7 @@ func (p *parts) openHistory() {
 	options := archive.Options{Now: unhurried(time.Now, monotonic), Logger: p.logger, Damaged: p.noteDamage}
 	if p.DataDir != "" {
 		options.CacheDir, options.CacheBytes = filepath.Join(p.DataDir, "cache"), p.CacheBytes
+		options.DiskFreeBytes = func() (int64, error) { return wal.OS.FreeBytes(p.DataDir) }
 	}
 	p.archive = archive.New(p.bucket, options)
 	// History and the log hold the same records, so one limit does for both.
