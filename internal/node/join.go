@@ -50,8 +50,11 @@ func (p *parts) join(ctx context.Context) (_ role, err error) {
 		p.admin.ObserveLogDamage()
 		p.logger.Error("the local log is damaged; this node starts as if its disk were empty", "error", local.Damage)
 	}
+	if local.Full != nil {
+		p.logger.Error("the local log cannot be written; this node acknowledges nothing until it can", "error", local.Full)
+	}
 	p.openHistory()
-	start := protocol.Start{Base: local.Base, Entries: local.Entries, Incarnations: local.Incarnations}
+	start := protocol.Start{Base: local.Base, Entries: local.Entries, Incarnations: local.Incarnations, DiskFailed: local.Full != nil}
 	if start.Head, err = p.findCluster(ctx, local.Cluster != 0); err != nil {
 		return nil, fmt.Errorf("--bucket %s: %w", p.Bucket, err)
 	}

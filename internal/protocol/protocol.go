@@ -88,6 +88,8 @@ type Start struct {
 	Entries []*entry.Entry
 	// Incarnations are those that the disk remembers.
 	Incarnations []entry.Incarnation
+	// DiskFailed says that the local log takes no appends until it is replaced.
+	DiskFailed bool
 }
 
 // Check returns an error if the bucket is older than the local log, as a copy of
@@ -166,7 +168,11 @@ func New(cfg Config, env Env, app App, logger *slog.Logger, start Start, now Now
 	for _, e := range start.Entries {
 		m.log.append(entry.Record{Entry: e}, m.now)
 	}
-	m.disk.synced = m.log.last().Index
+	m.disk = disk{synced: m.log.last().Index}
+	if start.DiskFailed {
+		// The disk may not remember this process, which must not vote before it does.
+		m.disk = disk{failed: true, replace: true}
+	}
 	m.see(m.log.last().Epoch)
 	m.learnHead(start.Head)
 	return m

@@ -54,7 +54,9 @@ type trial struct {
 	log          *wal.Log
 	outcomes     []chain // just one, unless a call failed half way
 	trimmed      entry.Index
+	found        wal.Contents        // by the last Open
 	incarnations []entry.Incarnation // whose Open succeeded
+	unremembered []entry.Incarnation // the present one, if it found the disk full, until its first Replace
 }
 
 func newTrial(t *testing.T, seed uint64) *trial {
@@ -82,9 +84,19 @@ func (t *trial) open() error {
 		return err
 	}
 	t.log = log
-	t.incarnations = append(t.incarnations, o.Incarnation)
+	t.unremembered = []entry.Incarnation{o.Incarnation}
+	if c.Full == nil {
+		t.remember()
+	} else if log.Append(run(rand.New(rand.NewPCG(0, 0)), chain{c.Base}.then(c.Entries).last(), 1)) == nil {
+		t.Fatal("an append succeeded though the incarnation is not remembered")
+	}
 	t.check(c)
+	t.found = c
 	return nil
+}
+
+func (t *trial) remember() {
+	t.incarnations, t.unremembered = append(t.incarnations, t.unremembered...), nil
 }
 
 func (t *trial) check(c wal.Contents) {
@@ -122,6 +134,7 @@ func (t *trial) replace() error {
 	err := t.settle(t.log.Replace(base, entries))
 	if err == nil {
 		t.trimmed = base.Index
+		t.remember()
 	}
 	return err
 }

@@ -25,6 +25,8 @@ type FS interface {
 	Remove(path string) error
 	// SyncDir makes earlier changes to the names in dir durable.
 	SyncDir(dir string) error
+	// FreeBytes returns how much more can be written in dir.
+	FreeBytes(dir string) (int64, error)
 }
 
 // A File is open for writing.
@@ -102,6 +104,14 @@ func (osFS) SyncDir(dir string) error {
 	}
 	defer f.Close()
 	return f.Sync()
+}
+
+func (osFS) FreeBytes(dir string) (int64, error) {
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(dir, &stat); err != nil {
+		return 0, os.NewSyscallError("statfs "+dir, err)
+	}
+	return int64(stat.Bavail) * int64(stat.Bsize), nil
 }
 
 func (osFS) ReadFile(path string) ([]byte, error) { return os.ReadFile(path) }

@@ -39,10 +39,13 @@ type Contents struct {
 	// Damage, if not nil, is why the log was emptied and earlier incarnations
 	// were forgotten.
 	Damage error
+	// Full, if not nil, is the lack of space that kept the incarnation from being
+	// remembered. Append is refused until a Replace has succeeded, which remembers it.
+	Full error
 }
 
 // Open locks dir, reads the log in it, and durably remembers the incarnation.
-// A damaged log is not an error: see Contents.Damage.
+// Neither a damaged log nor a full disk is an error: see Contents.
 func Open(fs FS, dir string, o Options) (*Log, Contents, error) {
 	l := &Log{
 		fs:           fs,
@@ -64,16 +67,22 @@ func Open(fs FS, dir string, o Options) (*Log, Contents, error) {
 
 func (l *Log) open(o Options) (Contents, error) {
 	var c Contents
+	l.base = entry.Origin
 	names, err := l.fs.List(l.dir)
 	if err != nil {
 		return c, err
 	}
-	if slices.ContainsFunc(names, func(name string) bool { return name == manifestName || isSegment(name) }) {
-		c.Entries, err = l.read(o)
+	if slices.ContainsFunc(names, func(name string) bool { return name == manifestName || name == emptiedName || isSegment(name) }) {
+		if slices.Contains(names, emptiedName) && !slices.Contains(names, manifestName) {
+			err = l.readManifest(emptiedName, o)
+			l.segments = nil
+		} else {
+			c.Entries, err = l.read(o)
+		}
 		// An error that says nothing of the data, such as a lack of permission, must not destroy it.
 		if errors.Is(err, codec.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
 			c.Damage = l.describe(err)
-			l.incarnations, l.segments = nil, nil
+			l.base, l.incarnations, l.segments = entry.Origin, nil, nil
 		} else if err != nil {
 			return c, err
 		}
@@ -81,25 +90,34 @@ func (l *Log) open(o Options) (Contents, error) {
 	l.node, l.cluster = o.Node, cmp.Or(l.cluster, o.Cluster)
 	l.incarnations = append(l.incarnations[max(0, len(l.incarnations)+1-incarnationsMax):], o.Incarnation)
 	if len(l.segments) == 0 {
-		err = l.startAfresh()
+		err = l.discard()
 	} else {
 		err = l.resume()
+	}
+	if err != nil {
+		return c, err
+	}
+	// What a killed process was writing may be what fills the disk.
+	l.sweep()
+	_ = l.remove(spareName) // if it stays, it is only overwritten
+	if len(l.segments) == 0 {
+		err = l.replace(l.base, nil)
+	} else {
+		err = l.commit(l.draft())
+	}
+	if isFull(err) {
+		c.Full, err = l.fail(l.describe(err)), nil
 	}
 	c.Cluster, c.Base, c.Incarnations = l.cluster, l.base, slices.Clone(l.incarnations)
 	return c, err
 }
 
-// startAfresh discards whatever the directory holds of a log.
-func (l *Log) startAfresh() error {
-	// A new segment must not pass for one that an old manifest names.
-	if err := l.fs.Remove(l.path(manifestName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+// discard durably removes the manifest, so that a new segment cannot pass for one that it names.
+func (l *Log) discard() error {
+	if err := l.remove(manifestName); err != nil {
 		return err
 	}
-	if err := l.fs.SyncDir(l.dir); err != nil {
-		return err
-	}
-	l.sweep()
-	return l.replace(entry.Origin, nil)
+	return l.fs.SyncDir(l.dir)
 }
 
 // resume readies the log that was read for appending.
@@ -107,31 +125,38 @@ func (l *Log) resume() error {
 	if err := l.use(l.current); err != nil {
 		return err
 	}
-	// A process that was killed may have left its last batch in the page cache only.
+	// A process that was killed may have left its last batch, or its last manifest, in
+	// the page cache only.
 	if err := l.file.Sync(); err != nil {
 		return err
 	}
-	return l.commit(l.draft())
+	if err := l.fs.SyncDir(l.dir); err != nil {
+		return err
+	}
+	return l.forgetEmptied()
+}
+
+func (l *Log) readManifest(name string, o Options) error {
+	b, err := l.fs.ReadFile(l.path(name))
+	if err != nil {
+		return err
+	}
+	if l.manifest, err = decodeManifest(b); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	if l.node != o.Node {
+		return fmt.Errorf("%w: it belongs to node %q, not %q", ErrForeign, l.node, o.Node)
+	}
+	return l.checkCluster(o.Cluster)
 }
 
 // read loads the manifest and the entries in its segments.
-func (l *Log) read(o Options) ([]*entry.Entry, error) {
-	b, err := l.fs.ReadFile(l.path(manifestName))
-	if err != nil {
-		return nil, err
-	}
-	if l.manifest, err = decodeManifest(b); err != nil {
-		return nil, fmt.Errorf("%s: %w", manifestName, err)
-	}
-	if l.node != o.Node {
-		return nil, fmt.Errorf("%w: it belongs to node %q, not %q", ErrForeign, l.node, o.Node)
-	}
-	if err := l.checkCluster(o.Cluster); err != nil {
+func (l *Log) read(o Options) (entries []*entry.Entry, err error) {
+	if err := l.readManifest(manifestName, o); err != nil {
 		return nil, err
 	}
 	witnessed := l.next
 	l.next, l.current = l.first, l.segments[0]
-	var entries []*entry.Entry
 	for _, s := range l.segments {
 		if entries, err = l.readSegment(s, entries); err != nil {
 			return nil, fmt.Errorf("segment %s: %w", s.name(), err)

@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"errors"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -13,6 +14,7 @@ import (
 
 const (
 	manifestName  = "manifest"
+	emptiedName   = "manifest.emptied"
 	draftName     = "manifest.tmp"
 	spareName     = "spare.tmp"
 	segmentSuffix = ".log"
@@ -47,6 +49,10 @@ func (l *Log) Prepare() error {
 		}
 		fresh := trimmed == 0
 		if fresh {
+			// Filling a spare must not take the last of the disk from an append.
+			if free, err := l.fs.FreeBytes(l.dir); err == nil && free < 2*int64(l.segmentBytes) {
+				break
+			}
 			if err := l.create(spareName, l.fill); err != nil {
 				return l.describe(err)
 			}
@@ -73,6 +79,9 @@ func (l *Log) fill(f File) error {
 func (l *Log) addSpares(fresh bool) error {
 	l.layout.Lock()
 	defer l.layout.Unlock()
+	if len(l.segments) == 0 { // the log was emptied meanwhile
+		return l.remove(spareName)
+	}
 	m := l.draft()
 	if fresh {
 		s := l.newSegment()
@@ -273,6 +282,14 @@ func (l *Log) create(name string, write func(File) error) error {
 		_ = l.fs.Remove(l.path(name))
 	}
 	return err
+}
+
+// remove deletes a file, if it exists.
+func (l *Log) remove(name string) error {
+	if err := l.fs.Remove(l.path(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func writeAndSync(f File, b []byte, at int) error {

@@ -49,7 +49,7 @@ type Log struct {
 }
 
 // Bind records the cluster's id, or fails with ErrForeign if the directory is
-// another cluster's.
+// another cluster's. If the disk is full, the next Replace records it.
 func (l *Log) Bind(cluster uint64) error {
 	l.layout.Lock()
 	defer l.layout.Unlock()
@@ -59,9 +59,19 @@ func (l *Log) Bind(cluster uint64) error {
 	if err := l.checkCluster(cluster); err != nil || l.cluster != 0 {
 		return l.describe(err)
 	}
+	if l.failed != nil {
+		l.cluster = cluster
+		return nil
+	}
 	m := l.draft()
 	m.cluster = cluster
-	return l.describe(l.commit(m))
+	err := l.describe(l.commit(m))
+	if isFull(err) {
+		l.cluster = cluster
+		l.fail(err)
+		return nil
+	}
+	return err
 }
 
 func (l *Log) checkCluster(cluster uint64) error {
@@ -115,6 +125,10 @@ func (l *Log) write(b batch, entries []*entry.Entry) error {
 
 // Replace atomically makes the log be the given entries after base. If it
 // fails, the disk holds the old log or the new, and Append is refused.
+//
+// The caller must have no more need of anything up to base. If the disk has no
+// room for both logs, and the old one ends no later than base, it is emptied
+// first. A failure may then leave it empty.
 func (l *Log) Replace(base entry.Position, entries []*entry.Entry) error {
 	if l.failed == ErrClosed {
 		return ErrClosed
@@ -124,7 +138,13 @@ func (l *Log) Replace(base entry.Position, entries []*entry.Entry) error {
 	}
 	l.layout.Lock()
 	defer l.layout.Unlock()
-	return l.fail(l.describe(l.replace(base, entries)))
+	err := l.replace(base, entries)
+	if isFull(err) && l.position(len(l.positions)).Compare(base) <= 0 {
+		if err = l.empty(); err == nil {
+			err = l.replace(base, entries)
+		}
+	}
+	return l.fail(l.describe(err))
 }
 
 func (l *Log) replace(base entry.Position, entries []*entry.Entry) error {
@@ -138,6 +158,9 @@ func (l *Log) replace(base entry.Position, entries []*entry.Entry) error {
 		l.recycle(&m, l.segments)
 	}
 	if err := l.commit(m); err != nil {
+		return err
+	}
+	if err := l.forgetEmptied(); err != nil {
 		return err
 	}
 	l.mu.Lock()

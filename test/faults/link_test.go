@@ -2,6 +2,7 @@ package faults
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"sync"
@@ -59,14 +60,9 @@ func (b *bulk) write(totalBytes, bytesPerSecond int, through ...*cluster.Node) {
 }
 
 func (b *bulk) put(client *clientv3.Client) {
-	key, value := "/bulk/"+rand.Text(), make([]byte, bulkValueBytes)
-	rand.Read(value)
 	for ctx := b.patience(); ; time.Sleep(100 * time.Millisecond) {
-		put, err := client.Put(ctx, key, string(value))
+		err := b.putOnce(ctx, client)
 		if err == nil {
-			b.mu.Lock()
-			defer b.mu.Unlock()
-			b.confirmed[key], b.revision = value, max(b.revision, put.Header.Revision)
 			return
 		}
 		if ctx.Err() != nil {
@@ -74,6 +70,19 @@ func (b *bulk) put(client *clientv3.Client) {
 			return
 		}
 	}
+}
+
+func (b *bulk) putOnce(ctx context.Context, client *clientv3.Client) error {
+	key, value := "/bulk/"+rand.Text(), make([]byte, bulkValueBytes)
+	rand.Read(value)
+	put, err := client.Put(ctx, key, string(value))
+	if err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.confirmed[key], b.revision = value, max(b.revision, put.Header.Revision)
+	return nil
 }
 
 func (b *bulk) awaitFlush(revision int64) head.Head {

@@ -92,7 +92,7 @@ func startProcess(n *node) *process {
 func (p *process) join(local wal.Contents) {
 	config := p.w.config
 	config.Self = p.self
-	start := protocol.Start{Base: local.Base, Entries: local.Entries, Incarnations: local.Incarnations}
+	start := protocol.Start{Base: local.Base, Entries: local.Entries, Incarnations: local.Incarnations, DiskFailed: local.Full != nil}
 	for start.Head.Counter == 0 && !p.dead {
 		var err error
 		if start.Head, err = p.archive.CurrentHead(p.ctx); err == nil && start.Head.Counter == 0 {

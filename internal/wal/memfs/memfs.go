@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -299,6 +300,16 @@ func (m *FS) SyncDir(dir string) error {
 		m.durable, m.changes = maps.Clone(m.names), nil
 		return nil
 	})
+}
+
+// FreeBytes implements wal.FS.
+func (m *FS) FreeBytes(string) (int64, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.capacity == 0 {
+		return math.MaxInt64, nil
+	}
+	return int64(max(0, m.capacity-m.usedBlocks())) * blockBytes, nil
 }
 
 type handle struct {
