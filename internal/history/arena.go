@@ -22,11 +22,11 @@ type arena struct {
 }
 
 func (h *History) newArena(fetches []fetch) *arena {
-	var largest, total int64
+	var largest int64
 	for _, f := range fetches {
-		largest, total = max(largest, f.bytes), total+f.bytes
+		largest = max(largest, f.bytes)
 	}
-	return &arena{slabBytes: min(max(slabBytesMin, 2*largest), total), mapped: &h.mapped}
+	return &arena{slabBytes: min(max(slabBytesMin, 2*largest), totalBytes(fetches)), mapped: &h.mapped}
 }
 
 // MappedBytes returns the memory that readers hold outside Go's heap.

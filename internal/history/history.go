@@ -33,8 +33,8 @@ type Options struct {
 	// covers yet. The default is 512 MiB.
 	RecentBytes int64
 	// ReadAheadBytes is what all readers of the bucket together may fetch ahead,
-	// beyond a little each. One may have three quarters. The default is 480 MiB,
-	// which lets it read about 800 MB/s from S3.
+	// beyond a little each. One may have three quarters, and lists of the past may keep
+	// a quarter. The default is 480 MiB, which lets one read about 800 MB/s from S3.
 	ReadAheadBytes int64
 	Logger         *slog.Logger
 }
@@ -70,6 +70,8 @@ type History struct {
 	decoders  *semaphore.Weighted // bounds the cores that decompress history
 	readAhead *semaphore.Weighted // bounds the bytes fetched ahead of all readers
 	mapped    atomic.Int64        // the bytes in their arenas
+
+	prefetched prefetched
 }
 
 // New returns a History over a. It has no state until the first Reset.
@@ -77,13 +79,16 @@ func New(a *archive.Archive, o Options) *History {
 	o.RecentBytes = cmp.Or(o.RecentBytes, 512<<20)
 	o.ReadAheadBytes = cmp.Or(o.ReadAheadBytes, 480<<20)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	readAhead := semaphore.NewWeighted(o.ReadAheadBytes)
 	return &History{
 		archive:   a,
 		options:   o,
 		advanced:  make(chan struct{}, 1),
 		indexing:  semaphore.NewWeighted(1),
 		decoders:  semaphore.NewWeighted(int64(min(max(1, runtime.GOMAXPROCS(0)/4), decodersMax))),
-		readAhead: semaphore.NewWeighted(o.ReadAheadBytes),
+		readAhead: readAhead,
+
+		prefetched: prefetched{budget: readAhead, bytesMax: o.ReadAheadBytes / 4},
 	}
 }
 
@@ -183,6 +188,7 @@ func (h *History) Run(ctx context.Context) {
 	loops.Go(func() {
 		h.repeat(ctx, func() time.Duration {
 			h.expireViews(time.Now())
+			h.prefetched.expire(time.Now())
 			return upkeepInterval
 		})
 	})

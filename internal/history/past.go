@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,8 +29,8 @@ const (
 )
 
 // At returns the keys at revision. It costs nothing for the newest revisions, a
-// little for those still in memory, and for older ones a request to the bucket
-// for each key that is read and has changed since; ctx bounds those too.
+// little for those still in memory, and for older ones at most a request to the
+// bucket for each key that is read and has changed since; ctx bounds those too.
 //
 // It fails with store.FutureRevision, or store.Compacted once the data has gone.
 // That may be later than the compaction, which callers check for themselves.
@@ -76,6 +77,8 @@ type past struct {
 	// changed is the last difference worked out. The pages of a list each read a
 	// part of the range before, so the first one's serves them all.
 	changed atomic.Pointer[difference]
+	// readKeys and readBytes count the old versions read since the last prefetch.
+	readKeys, readBytes atomic.Int64
 
 	published int64     // History's, when base was taken
 	used      time.Time // guarded by History's lock
@@ -127,6 +130,8 @@ type changedKey struct {
 	before, through int32
 }
 
+func (c changedKey) version() missingVersion { return missingVersion{string(c.key), c.at} }
+
 // A pastView is a past as one request reads it.
 type pastView struct {
 	*past
@@ -153,23 +158,15 @@ func (v pastView) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) err
 	if err != nil {
 		return err
 	}
-	b := batch{view: v, yield: yield, size: firstBatchKeys}
-	// addChanged adds the changed keys up to and including key; nil means all.
-	addChanged := func(key []byte) {
-		for !b.done && len(changed) > 0 && (key == nil || bytes.Compare(changed[0].key, key) <= 0) {
-			if changed[0].existed {
-				b.addMissing(changed[0])
-			}
-			changed = changed[1:]
-		}
-	}
+	b := batch{view: v, yield: yield, size: firstBatchKeys, changed: changed}
 	err = v.base.Ascend(r, func(kv *entry.KeyValue) bool {
-		if addChanged(kv.Key); !b.done && kv.ModRevision <= v.revision {
+		b.addChanged(kv.Key)
+		if !b.done && kv.ModRevision <= v.revision {
 			b.add(kv)
 		}
 		return !b.done
 	})
-	addChanged(nil)
+	b.addChanged(nil)
 	b.flush()
 	return cmp.Or(err, b.err)
 }
@@ -240,9 +237,9 @@ type batch struct {
 	done  bool // the reader has had enough, or err is set
 	err   error
 
-	kvs       []*entry.KeyValue // nil where the version is missing
-	missing   map[missingVersion]int
-	revisions []int64
+	changed []changedKey      // those that have yet to be added
+	kvs     []*entry.KeyValue // nil where the version is missing
+	missing map[missingVersion]int
 }
 
 type missingVersion struct {
@@ -250,13 +247,33 @@ type missingVersion struct {
 	replacedAt int64
 }
 
-func (b *batch) addMissing(c changedKey) {
-	if b.missing == nil {
-		b.missing = make(map[missingVersion]int)
+// addChanged adds the changed keys up to and including key; nil means all.
+func (b *batch) addChanged(key []byte) {
+	for !b.done && len(b.changed) > 0 && (key == nil || bytes.Compare(b.changed[0].key, key) <= 0) {
+		c := b.changed[0]
+		b.changed = b.changed[1:]
+		if c.existed {
+			b.addOld(c.version())
+		}
 	}
-	b.missing[missingVersion{string(c.key), c.at}] = len(b.kvs)
-	b.revisions = append(b.revisions, c.at)
-	b.add(nil)
+}
+
+func (b *batch) addOld(version missingVersion) {
+	kv := b.view.history.prefetched.take(version)
+	if kv != nil {
+		b.view.countRead(kv)
+	} else {
+		if b.missing == nil {
+			b.missing = make(map[missingVersion]int)
+		}
+		b.missing[version] = len(b.kvs)
+	}
+	b.add(kv)
+}
+
+func (p *past) countRead(kv *entry.KeyValue) {
+	p.readBytes.Add(versionBytes(kv))
+	p.readKeys.Add(1)
 }
 
 func (b *batch) add(kv *entry.KeyValue) {
@@ -277,37 +294,57 @@ func (b *batch) flush() {
 	for _, kv := range b.kvs {
 		b.done = b.done || !b.yield(kv)
 	}
-	b.kvs, b.revisions = b.kvs[:0], b.revisions[:0]
+	b.kvs = b.kvs[:0]
+}
+
+// revisions returns those that replaced the missing versions, in order.
+func (b *batch) revisions() []int64 {
+	revisions := make([]int64, 0, len(b.missing))
+	for version := range b.missing {
+		revisions = append(revisions, version.replacedAt)
+	}
+	slices.Sort(revisions)
+	return slices.Compact(revisions)
 }
 
 func (b *batch) fetch() error {
-	slices.Sort(b.revisions)
-	err := b.view.history.Fetch(b.view.ctx, slices.Compact(b.revisions), func(records []entry.Record) func() bool {
-		return func() bool {
-			b.fill(records)
-			return true
+	b.prefetch()
+	err := b.view.history.Fetch(b.view.ctx, b.revisions(), inOrderVisitor(func(records []entry.Record) {
+		for version, kv := range replaced(records) {
+			b.fill(version, kv)
 		}
-	})
+	}))
 	if err == nil && len(b.missing) > 0 {
 		return fmt.Errorf("%w: the chunks lack versions at revision %d that their index lists", codec.ErrCorrupt, b.view.revision)
 	}
 	return err
 }
 
-// fill takes the missing versions that the records replaced.
-func (b *batch) fill(records []entry.Record) {
-	for _, record := range records {
-		for _, previous := range record.Previous {
-			if previous == nil {
-				continue
-			}
-			version := missingVersion{string(previous.Key), record.Revision}
-			if i, ok := b.missing[version]; ok {
-				own := *previous
-				own.Key, own.Value = bytes.Clone(own.Key), bytes.Clone(own.Value)
-				b.kvs[i] = &own
-				delete(b.missing, version)
+// fill takes a copy of kv if that version is missing.
+func (b *batch) fill(version missingVersion, kv *entry.KeyValue) {
+	if i, ok := b.missing[version]; ok {
+		b.kvs[i] = detach(kv)
+		b.view.countRead(kv)
+		delete(b.missing, version)
+	}
+}
+
+// replaced yields the versions that the records replaced.
+func replaced(records []entry.Record) iter.Seq2[missingVersion, *entry.KeyValue] {
+	return func(yield func(missingVersion, *entry.KeyValue) bool) {
+		for _, record := range records {
+			for _, previous := range record.Previous {
+				if previous != nil && !yield(missingVersion{string(previous.Key), record.Revision}, previous) {
+					return
+				}
 			}
 		}
 	}
+}
+
+// detach returns a copy of kv that shares no memory with the block that it came in.
+func detach(kv *entry.KeyValue) *entry.KeyValue {
+	own := *kv
+	own.Key, own.Value = bytes.Clone(own.Key), bytes.Clone(own.Value)
+	return &own
 }

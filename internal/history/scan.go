@@ -36,6 +36,16 @@ const (
 // after that call.
 type Visitor func([]entry.Record) (inOrder func() bool)
 
+// inOrderVisitor returns a Visitor that does nothing in parallel, and never stops early.
+func inOrderVisitor(visit func([]entry.Record)) Visitor {
+	return func(records []entry.Record) func() bool {
+		return func() bool {
+			visit(records)
+			return true
+		}
+	}
+}
+
 // A Gap is damage that a Scan or a Fetch has met. It visited all before the damage,
 // and history may be sound again after Through.
 type Gap struct {
@@ -73,22 +83,37 @@ func (h *History) Scan(ctx context.Context, from int64, visit Visitor) (through 
 	if err != nil {
 		return 0, err
 	}
-	// A scan that the cache cannot hold would only flush it, and load the log's disk.
 	var bytes int64
 	for _, c := range chunks {
 		bytes += c.Bytes
 	}
-	streamed := bytes > min(cachedScanBytesMax, h.archive.CacheBytes())
 	fetches := make([]fetch, len(chunks))
 	for i, c := range chunks {
-		fetches[i] = fetch{min(c.Last.Revision, through), c.Bytes, streamed, func(ctx context.Context, buffer []byte) ([]archive.Packed, error) {
-			if streamed {
-				return h.archive.DownloadChunk(ctx, c, buffer)
-			}
-			return h.archive.FetchChunk(ctx, c)
-		}}
+		fetches[i] = h.fetchOfChunk(c, through, h.tooLongToCache(bytes))
 	}
 	return through, ignoreStop(h.read(ctx, fetches, from, through, visit))
+}
+
+// tooLongToCache reports whether a read of so many bytes would only flush the disk
+// cache, and load the log's disk.
+func (h *History) tooLongToCache(bytes int64) bool {
+	return bytes > min(cachedScanBytesMax, h.archive.CacheBytes())
+}
+
+func (h *History) fetchOfChunk(c head.Chunk, through int64, streamed bool) fetch {
+	return fetch{min(c.Last.Revision, through), c.Bytes, streamed, func(ctx context.Context, buffer []byte) ([]archive.Packed, error) {
+		if streamed {
+			return h.archive.DownloadChunk(ctx, c, buffer)
+		}
+		return h.archive.FetchChunk(ctx, c)
+	}}
+}
+
+func (h *History) fetchOfBlock(b archive.Block, through int64) fetch {
+	return fetch{min(b.Last, through), b.Bytes, false, func(ctx context.Context, _ []byte) ([]archive.Packed, error) {
+		packed, err := h.archive.FetchBlock(ctx, b)
+		return []archive.Packed{packed}, err
+	}}
 }
 
 // Fetch visits the records of some ascending revisions, reading from the bucket
@@ -112,22 +137,24 @@ func (h *History) Fetch(ctx context.Context, revisions []int64, visit Visitor) e
 	return nil
 }
 
-func (h *History) fetchBlocks(ctx context.Context, revisions []int64, visit Visitor) error {
-	from, through := revisions[0], revisions[len(revisions)-1]
-	var blocks []archive.Block
-	err := h.withManifest(ctx, from, through, func(m head.Manifest) (err error) {
+// blocks returns the bucket's blocks that hold some ascending revisions.
+func (h *History) blocks(ctx context.Context, revisions []int64) (blocks []archive.Block, err error) {
+	err = h.withManifest(ctx, revisions[0], revisions[len(revisions)-1], func(m head.Manifest) (err error) {
 		blocks, err = h.archive.Blocks(ctx, m, revisions)
 		return err
 	})
+	return blocks, err
+}
+
+func (h *History) fetchBlocks(ctx context.Context, revisions []int64, visit Visitor) error {
+	from, through := revisions[0], revisions[len(revisions)-1]
+	blocks, err := h.blocks(ctx, revisions)
 	if err != nil {
 		return err
 	}
 	fetches := make([]fetch, len(blocks))
 	for i, b := range blocks {
-		fetches[i] = fetch{min(b.Last, through), b.Bytes, false, func(ctx context.Context, _ []byte) ([]archive.Packed, error) {
-			packed, err := h.archive.FetchBlock(ctx, b)
-			return []archive.Packed{packed}, err
-		}}
+		fetches[i] = h.fetchOfBlock(b, through)
 	}
 	return h.read(ctx, fetches, from, through, func(records []entry.Record) func() bool {
 		return visit(slices.DeleteFunc(records, func(r entry.Record) bool {

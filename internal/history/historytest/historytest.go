@@ -22,6 +22,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // Options say how a Node is built. Zero sizes are the packages' defaults.
@@ -239,15 +240,24 @@ type Bucket struct {
 	bucket.Bucket
 	Reads, BytesRead atomic.Int64
 	before           atomic.Pointer[func() error]
+	duration         atomic.Pointer[func(bytes int64) time.Duration]
 }
 
 // Disturb has each ranged read call before first, and fail if that does.
 func (b *Bucket) Disturb(before func() error) { b.before.Store(&before) }
 
+// Throttle makes each ranged read take as long as duration says for its size.
+func (b *Bucket) Throttle(duration func(bytes int64) time.Duration) { b.duration.Store(&duration) }
+
 // GetRange implements bucket.Bucket.
 func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	if before := b.before.Load(); before != nil {
 		if err := (*before)(); err != nil {
+			return nil, err
+		}
+	}
+	if duration := b.duration.Load(); duration != nil {
+		if err := wait.Sleep(ctx, (*duration)(length)); err != nil {
 			return nil, err
 		}
 	}
