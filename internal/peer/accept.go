@@ -69,7 +69,7 @@ func (t *Transport) serve(conn net.Conn, order uint64, handshakes <-chan struct{
 	t.config.Hello(peer)
 
 	var ready [][]byte
-	sock.watchReads(socketBytes, func() {
+	sock.watchReads(socketBytes, t.config.streamTimeout(), func() {
 		if len(ready) > 0 {
 			t.config.Receive(peer.Member, ready)
 			ready = nil

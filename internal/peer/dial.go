@@ -138,7 +138,7 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 	var stream sync.WaitGroup
 	stream.Go(func() { s.run(ctx) })
 	stream.Go(func() {
-		sock.watchReads(0, func() {})
+		sock.watchReads(0, t.config.streamTimeout(), func() {})
 		abort(t.readHeartbeats(secure, l.name))
 	})
 	t.mu.Lock()

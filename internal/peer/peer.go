@@ -31,8 +31,9 @@ const (
 	QueueBytesMax = 256 << 20
 
 	// Both ends of a stream send heartbeats, and give the stream up after
-	// silenceMax without a byte from the other. The listener's are the more
-	// frequent, because several must fit in the shortest leader timeout.
+	// silenceMax without a byte from the other, unless Config.PauseMax asks for
+	// longer. The listener's are the more frequent, because several must fit in the
+	// shortest leader timeout.
 	diallerHeartbeat  = 250 * time.Millisecond
 	listenerHeartbeat = 40 * time.Millisecond
 	silenceMax        = 2 * time.Second
@@ -45,7 +46,7 @@ type Identity struct {
 	ClientURL string
 }
 
-// Config describes a Transport. Only Logger is optional.
+// Config describes a Transport. Only Logger and PauseMax are optional.
 //
 // The callbacks run on the transport's goroutines with none of its locks held,
 // and may call any of its methods but Close.
@@ -55,6 +56,9 @@ type Config struct {
 	Cluster  uint64
 	// Compress applies to what this node sends. It reads either kind of stream.
 	Compress bool
+	// PauseMax is the longest pause of a peer that its streams must outlast. A broken
+	// stream counts as a lost leader, so it must be no less than the leader timeout.
+	PauseMax time.Duration
 	// Credentials' fingerprint must be the PeerKey of this node's record. Peers
 	// refuse the node until they can read it there.
 	Credentials *Credentials
@@ -77,6 +81,12 @@ type Config struct {
 	// Alive reports a heartbeat from a peer. Heartbeats travel against the direction
 	// of the stream to that peer, so neither its batches nor its callbacks delay them.
 	Alive func(name string)
+}
+
+// streamTimeout is how long a stream may be silent. It leaves room for heartbeats
+// that were late before and after a pause.
+func (c *Config) streamTimeout() time.Duration {
+	return max(silenceMax, c.PauseMax+4*diallerHeartbeat)
 }
 
 // A Transport is one node's streams. It is safe for concurrent use.

@@ -18,6 +18,7 @@ type socket struct {
 	net.Conn
 
 	reader   *bufio.Reader
+	timeout  time.Duration
 	beforeIO func() // runs when a Read has used up what had arrived
 
 	raw     syscall.RawConn // set once writes are held back
@@ -25,9 +26,9 @@ type socket struct {
 	pending []byte
 }
 
-// watchReads buffers reads, and makes them fail after silenceMax without a byte.
-func (s *socket) watchReads(bufferBytes int, beforeIO func()) {
-	s.reader, s.beforeIO = bufio.NewReaderSize(s.Conn, bufferBytes), beforeIO
+// watchReads buffers reads, and makes them fail after timeout without a byte.
+func (s *socket) watchReads(bufferBytes int, timeout time.Duration, beforeIO func()) {
+	s.reader, s.timeout, s.beforeIO = bufio.NewReaderSize(s.Conn, bufferBytes), timeout, beforeIO
 }
 
 func (s *socket) Read(p []byte) (int, error) {
@@ -36,7 +37,7 @@ func (s *socket) Read(p []byte) (int, error) {
 	}
 	if s.reader.Buffered() == 0 {
 		s.beforeIO()
-		if err := s.SetReadDeadline(time.Now().Add(silenceMax)); err != nil {
+		if err := s.SetReadDeadline(time.Now().Add(s.timeout)); err != nil {
 			return 0, err
 		}
 	}
