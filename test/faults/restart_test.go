@@ -131,9 +131,10 @@ func TestAllNodesKilledAtOnceSurviveOneRolledBackDisk(t *testing.T) {
 	tr := begin(t, setup{})
 	// With a follower paused, the newest writes are on two disks only.
 	leader, behind := tr.leader(), tr.follower()
-	tr.must(leader.BackUpDisk())
 	tr.setBucket(func(s *emulator.Settings) { s.Outage = emulator.OutageErrors })
 	behind.Pause()
+	// The copy pauses the leader, perhaps for long. One follower alone cannot depose it.
+	tr.must(leader.BackUpDisk())
 	tr.awaitWrites(tr.cluster.Others(behind)...)
 	together(tr.cluster.Nodes(), (*cluster.Node).Kill)
 	tr.must(leader.RollBackDisk())
