@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -21,6 +22,7 @@ func TestWritesThatAnOverloadedLeaderTurnsAwayNeverApplyThoughItDies(t *testing.
 	disperse := tr.crowd()
 	for range 3 {
 		leader, before := tr.leader(), tr.load.Overloads()
+		stalls := 0
 		tr.must(cluster.Await(tr.patience(), "a write to be turned away", func(context.Context) error {
 			if tr.load.Overloads() > before {
 				return nil
@@ -30,11 +32,13 @@ func TestWritesThatAnOverloadedLeaderTurnsAwayNeverApplyThoughItDies(t *testing.
 			}
 			time.Sleep(5 * time.Millisecond) // for some of those to get in line
 			leader.Pause()
+			stalls++
 			time.Sleep(stall)
 			leader.Resume()
 			time.Sleep(stall / 4)
 			return errors.New("none has been")
 		}))
+		t.Logf("%s turned a write away after %d stalls", leader, stalls)
 		leader.Kill()
 		tr.awaitSuccessor(leader)
 		tr.mend()
@@ -46,18 +50,22 @@ func TestWritesThatAnOverloadedLeaderTurnsAwayNeverApplyThoughItDies(t *testing.
 
 // crowd keeps each node sending the leader transactions that are slow to decide.
 // They write nothing, and so need not be on the record.
+//
+// Each walks tens of thousands of keys, so that deciding it takes far longer than
+// sending it. Otherwise, on a few cores, the leader outruns the callers and its line is empty.
 func (tr *trial) crowd() (disperse func()) {
 	const callersEach = 100
 	holds := clientv3.Compare(clientv3.Version("/"), ">", 0).WithPrefix()
 	fails := clientv3.Compare(clientv3.Version("never"), ">", 0)
 	ctx, cancel := context.WithCancel(tr.Context())
+	compares := append(slices.Repeat([]clientv3.Cmp{holds}, sized(120, 2)), fails)
 	var callers sync.WaitGroup
 	for _, address := range tr.cluster.Endpoints() {
 		client := clustertest.Client(tr.T, address)
 		for range callersEach {
 			callers.Go(func() {
 				for ctx.Err() == nil {
-					_, _ = client.Txn(ctx).If(holds, holds, fails).Then(clientv3.OpPut("never", "")).Commit()
+					_, _ = client.Txn(ctx).If(compares...).Then(clientv3.OpPut("never", "")).Commit()
 				}
 			})
 		}
