@@ -40,6 +40,9 @@ var (
 type Options struct {
 	// Parallelism bounds the requests that one call has in flight.
 	Parallelism int
+	// TransferBytes bounds the memory of the downloads that one call has under way.
+	// All else that the archive holds is bounded by a share of it: see budget.go.
+	TransferBytes int64
 	// CacheDir holds up to CacheBytes of history that was read from the bucket.
 	// Without both there is no cache.
 	CacheDir   string
@@ -48,7 +51,7 @@ type Options struct {
 	// cache then leaves some of it to others: see TrimCache.
 	DiskFreeBytes func() (int64, error)
 	// BlockBytes and PartBytes are the sizes, before compression, at which a
-	// chunk's block and a snapshot's part end.
+	// chunk's block and a snapshot's part end. BlockBytes is at most 4 MiB.
 	BlockBytes, PartBytes int
 
 	Now    func() time.Time
@@ -61,11 +64,7 @@ type Options struct {
 const (
 	defaultParallelism = 64
 	defaultBlockBytes  = 256 << 10
-	defaultPartBytes   = 32 << 20
 
-	// tablesBytesMax bounds the decoded indexes and footers kept in memory. Two
-	// hours at 20 MB/s need about a third of it.
-	tablesBytesMax = 64 << 20
 	// chunkPackers is how many chunks can be on their way up without making garbage.
 	chunkPackers = 4
 )
@@ -78,6 +77,8 @@ type Archive struct {
 	tables *lru[string, *table] // by object name
 
 	packers   spares[packer] // of chunks
+	fetching  budget         // for the downloads of history, by all callers together
+	decoding  budget         // for large blocks
 	downloads downloads
 	damage    damageReports
 }
@@ -85,8 +86,9 @@ type Archive struct {
 // New returns the archive in b. It empties the cache, and makes no request.
 func New(b bucket.Bucket, o Options) *Archive {
 	o.Parallelism = cmp.Or(o.Parallelism, defaultParallelism)
-	o.BlockBytes = cmp.Or(o.BlockBytes, defaultBlockBytes)
-	o.PartBytes = cmp.Or(o.PartBytes, defaultPartBytes)
+	o.TransferBytes = cmp.Or(o.TransferBytes, DefaultTransferBytes)
+	o.BlockBytes = min(cmp.Or(o.BlockBytes, defaultBlockBytes), wholeBytesMax)
+	o.PartBytes = cmp.Or(o.PartBytes, o.partBytes())
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.Now == nil {
 		o.Now = time.Now
@@ -98,9 +100,11 @@ func New(b bucket.Bucket, o Options) *Archive {
 		bucket: b,
 		opts:   o,
 		cache:  newDiskCache(o.CacheDir, o.CacheBytes, o.DiskFreeBytes),
-		tables: newLRU[string, *table](tablesBytesMax),
+		tables: newLRU[string, *table](o.tablesBytes()),
 
-		packers: make(spares[packer], chunkPackers),
+		packers:  make(spares[packer], chunkPackers),
+		fetching: newBudget(o, o.TransferBytes),
+		decoding: newBudget(o, o.TransferBytes/2),
 	}
 }
 
@@ -236,7 +240,7 @@ func (a *Archive) PutChunk(ctx context.Context, epoch entry.Epoch, after entry.P
 	if err := a.put(ctx, p.name, p.object); err != nil {
 		return head.Chunk{}, err
 	}
-	p.retire(a.packers)
+	p.retire(a.packers, a.opts.packerBytes())
 	// The keeper will soon fold this footer into an index.
 	a.tables.add(ChunkName(c), footer, footer.size())
 	return c, nil

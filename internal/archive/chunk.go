@@ -39,16 +39,21 @@ func (p *packer) packChunk(epoch entry.Epoch, after entry.Position, records []en
 	}
 
 	p.begin(ChunkName(l.Chunk), l.Weight)
+	keys := keysOf(records)
 	for i, r := range records {
-		p.block = appendRecord(p.block, r)
-		if len(p.block) >= blockBytes || i == len(records)-1 {
+		if int64(len(r.Bytes()))+r.ReplacedBytes() > wholeBytesMax {
+			p.endLargeBlock(r, len(keys)+len(keys)/4)
+		} else {
+			p.block = appendRecord(p.block, r)
+			if len(p.block) < blockBytes && i < len(records)-1 {
+				continue
+			}
 			p.endBlock()
-			l.blocks = append(l.blocks, blockEnd{revision: r.Revision, offset: int64(len(p.object))})
 		}
+		l.blocks = append(l.blocks, blockEnd{revision: r.Revision, offset: int64(len(p.object))})
 	}
 
 	l.Footer = int64(len(p.object))
-	keys := keysOf(records)
 	p.block = append(l.append(entry.AppendPosition(p.block, l.After)), keys...)
 	p.endBlock()
 	p.object = binary.LittleEndian.AppendUint64(p.object, uint64(l.Footer))
@@ -71,13 +76,16 @@ func decodeFooter(s section, objectBytes int64) (*table, error) {
 func appendRecord(b []byte, r entry.Record) []byte {
 	b = codec.AppendBytes(b, r.Bytes())
 	for i := range r.Changes {
-		if previous := r.Previous[i]; previous != nil {
-			b = appendVersion(b, previous)
-		} else {
-			b = append(b, 0)
-		}
+		b = appendPrevious(b, r.Previous[i])
 	}
 	return b
+}
+
+func appendPrevious(b []byte, previous *entry.KeyValue) []byte {
+	if previous == nil {
+		return append(b, 0)
+	}
+	return appendVersion(b, previous)
 }
 
 // appendVersion appends all of a live key's version but the key.
@@ -127,6 +135,8 @@ func (s *Scratch) decodeRecords(ownEntries bool) ([]entry.Record, error) {
 			return nil, err
 		}
 		record, first := entry.Record{Entry: e}, len(s.previous)
+		// Growing by steps would leave each step's array in use, for a deletion of many keys.
+		s.versions, s.previous = slices.Grow(s.versions, len(e.Changes)), slices.Grow(s.previous, len(e.Changes))
 		for i := range e.Changes {
 			s.versions = append(s.versions, entry.KeyValue{})
 			s.previous = append(s.previous, readVersion(&r, e.Changes[i].Key, &s.versions[len(s.versions)-1]))

@@ -82,7 +82,12 @@ func (a *Archive) share(ctx context.Context, e extent, download func() ([]sectio
 		all.mu.Unlock()
 
 		if !joined {
-			d.sections, d.err = download()
+			var release func()
+			release, d.err = a.fetching.acquire(ctx, e.bytes)
+			if d.err == nil {
+				d.sections, d.err = download()
+				release()
+			}
 			d.abandoned = d.err != nil && ctx.Err() != nil
 			all.mu.Lock()
 			delete(all.inFlight, e)

@@ -18,9 +18,6 @@ import (
 
 const (
 	fanIn = 8
-	// mergeBytesMax ends the merging, and so bounds what one fold takes in time
-	// and memory.
-	mergeBytesMax = 32 << 20
 	// foldChunksMax bounds one fold when the head has run ahead.
 	foldChunksMax = 256
 	// rebuildPause separates attempts to rebuild the indexes, each of which reads
@@ -74,12 +71,12 @@ func (k *Keeper) writeIndex(ctx context.Context, m head.Manifest) (head.Index, e
 	if err != nil {
 		return head.Index{}, err
 	}
-	kept, level := planMerge(indexes)
+	kept, level := planMerge(indexes, a.opts.mergeBytes())
 	var sources []source
 	for _, x := range indexes[kept:] {
 		sources = append(sources, source{index: x})
 	}
-	folded := m.Chunks[:min(len(m.Chunks), foldChunksMax)]
+	folded := planFold(m.Chunks, a.opts.mergeBytes())
 	if err := a.UploadInline(ctx, folded); err != nil {
 		return head.Index{}, err
 	}
@@ -105,8 +102,21 @@ func (k *Keeper) writeIndex(ctx context.Context, m head.Manifest) (head.Index, e
 	return x, nil
 }
 
+// planFold returns the chunks that one index takes in: at least one, and no more
+// than have bytesMax of footers.
+func planFold(chunks []head.Chunk, bytesMax int64) []head.Chunk {
+	var bytes int64
+	for i, c := range chunks {
+		bytes += c.Bytes - c.Footer
+		if i == foldChunksMax || i > 0 && bytes > bytesMax {
+			return chunks[:i]
+		}
+	}
+	return chunks
+}
+
 // planMerge returns how many of the indexes a new one leaves alone, and its level.
-func planMerge(indexes []head.Index) (kept, level int) {
+func planMerge(indexes []head.Index, mergeBytesMax int64) (kept, level int) {
 	var bytes int64
 	for kept = len(indexes); kept >= fanIn-1; kept, level = kept-(fanIn-1), level+1 {
 		peers := indexes[kept-(fanIn-1) : kept]

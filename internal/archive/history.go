@@ -108,7 +108,7 @@ func (a *Archive) CacheBytes() int64 { return a.opts.CacheBytes }
 func (a *Archive) packedBlocks(c head.Chunk, sections []section) ([]Packed, error) {
 	blocks, footer := sections[:len(sections)-1], sections[len(sections)-1]
 	t, err := source{chunk: c}.decodeTable(footer)
-	if err == nil && len(t.chunks[0].blocks) != len(blocks) {
+	if err == nil && (len(blocks) == 0 || len(t.chunks[0].blocks) != len(blocks)) {
 		err = fmt.Errorf("%w: the footer miscounts the blocks", codec.ErrCorrupt)
 	}
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/store"
 )
@@ -60,6 +61,11 @@ const (
 	// would be gentler, but a value that is replaced before it has been written
 	// stays in memory until then.
 	snapshotSteps = 32
+	// The flush is behind when an entry takes longer than flushLagMax to reach the
+	// bucket, several times what it should. A snapshot then takes a step only once
+	// in snapshotRest, and leaves the link to the chunks.
+	flushLagMax  = 10 * time.Second
+	snapshotRest = time.Minute
 	// snapshotsMax bounds those that the head names.
 	snapshotsMax = 8
 	// compactionsPerRetention bounds how often retention compacts.
@@ -82,6 +88,8 @@ type Keeper struct {
 	snapshot *snapshotWriter // in progress, or nil
 
 	compactAt, rebuildAt time.Time // not before
+	snapshotAt           time.Time // not before, while the flush is behind
+	flush                flushLag
 	sweeper
 }
 
@@ -132,7 +140,12 @@ func (k *Keeper) nextSerial() uint64 {
 
 // takeSnapshot starts one if it is due, and writes the next share of it.
 func (k *Keeper) takeSnapshot(ctx context.Context) error {
-	h := k.holder.Head()
+	h, now := k.holder.Head(), k.archive.opts.Now
+	k.flush.note(h.Tip.Index, k.holder.State().Position().Index, now())
+	if k.flush.behind && now().Before(k.snapshotAt) {
+		return nil
+	}
+	defer func() { k.snapshotAt = now().Add(snapshotRest) }()
 	if k.snapshot == nil {
 		state := k.holder.State()
 		if due, err := k.snapshotDue(ctx, h.Manifest, state); !due {
@@ -153,6 +166,22 @@ func (k *Keeper) takeSnapshot(ctx context.Context) error {
 	k.archive.reported(func(h *harm) { h.snapshot = 0 })
 	k.archive.opts.Logger.Info("took a snapshot", "revision", s.At.Revision, "bytes", s.Weight, "parts", s.Parts)
 	return nil
+}
+
+// A flushLag times one committed entry after another on its way to the bucket.
+type flushLag struct {
+	index  entry.Index
+	since  time.Time
+	behind bool
+}
+
+func (f *flushLag) note(flushed, committed entry.Index, now time.Time) {
+	late := f.index > 0 && now.Sub(f.since) > flushLagMax
+	if flushed < f.index {
+		f.behind = f.behind || late
+		return
+	}
+	*f = flushLag{index: committed, since: now, behind: late && flushed < committed}
 }
 
 func (k *Keeper) snapshotDue(ctx context.Context, m head.Manifest, state *store.State) (bool, error) {

@@ -16,9 +16,6 @@ const (
 	// runBytesMin. Until then the values that it replaces stay in memory too.
 	runShare    = 8
 	runBytesMin = 16 << 20
-	// decodeAhead is how many chunks are being decoded, or have been and wait for
-	// those before them. Many more are being downloaded.
-	decodeAhead = 12
 )
 
 // replay applies the entries after r.state, up to the moment.
@@ -62,7 +59,8 @@ func (r *restorer) replayOnto(ctx context.Context, m head.Manifest, from entry.P
 		}
 		run = store.NewRun(run.Last())
 	}
-	progress, buffers := r.newProgress("replaying chunks", len(chunks)), make(spares[[]byte], r.opts.Parallelism)
+	progress, buffers := r.newProgress("replaying chunks", len(chunks)), r.newBuffers()
+	decodeAhead := r.opts.decodeAhead()
 	queue := make([]queuedChunk, len(chunks))
 	for i, c := range chunks {
 		if queue[i] = (queuedChunk{c, make(chan struct{})}); i < decodeAhead {
@@ -108,8 +106,8 @@ type excerpt struct {
 	reached bool // the next is past the moment
 }
 
-func (r *restorer) readExcerpt(ctx context.Context, c queuedChunk, after entry.Index, buffers spares[[]byte]) (excerpt, error) {
-	buffer := roomFor(buffers.take(), c.Bytes)
+func (r *restorer) readExcerpt(ctx context.Context, c queuedChunk, after entry.Index, buffers buffers) (excerpt, error) {
+	buffer := buffers.take(c.Bytes)
 	defer buffers.keep(buffer)
 	blocks, err := r.DownloadChunk(ctx, c.Chunk, buffer)
 	if err != nil {
@@ -124,7 +122,7 @@ func (r *restorer) readExcerpt(ctx context.Context, c queuedChunk, after entry.I
 	var scratch Scratch
 	decode := func(b Packed) ([]entry.Record, error) {
 		giveWay(len(scratch.raw))
-		return b.Records(&scratch)
+		return b.entries(&scratch)
 	}
 	err = r.walkChunk(c.Chunk, blocks, decode, func(record entry.Record) {
 		if record.Index <= after {
@@ -144,7 +142,12 @@ func (a *Archive) Records(ctx context.Context, m head.Manifest, yield func(entry
 		return err
 	}
 	progress := a.newProgress("reading chunks", len(chunks))
-	return pipeline(ctx, a, chunks, chunkMemory, a.readChunk, func(records []entry.Record) error {
+	download := func(ctx context.Context, c head.Chunk) ([]Packed, error) { return a.DownloadChunk(ctx, c, nil) }
+	return pipeline(ctx, a, chunks, chunkBytes, download, func(blocks []Packed) error {
+		records, err := a.decodeChunk(blocks[0].Chunk, blocks)
+		if err != nil {
+			return err
+		}
 		progress.advance()
 		for _, r := range records {
 			if r.Index <= m.Floor.Index {
@@ -158,14 +161,11 @@ func (a *Archive) Records(ctx context.Context, m head.Manifest, yield func(entry
 	})
 }
 
-func chunkMemory(c head.Chunk) int64 { return c.Bytes + c.Weight }
+func chunkBytes(c head.Chunk) int64 { return c.Bytes }
 
-// readChunk returns c's records. Their entries are fit for a state to keep.
-func (a *Archive) readChunk(ctx context.Context, c head.Chunk) (all []entry.Record, err error) {
-	blocks, err := a.DownloadChunk(ctx, c, nil)
-	if err != nil {
-		return nil, err
-	}
+// decodeChunk returns c's records. Their entries are fit for a state to keep. Only
+// the blocks tell how much memory that takes, so chunks are decoded one at a time.
+func (a *Archive) decodeChunk(c head.Chunk, blocks []Packed) (all []entry.Record, err error) {
 	decode := func(b Packed) ([]entry.Record, error) { return b.decode(new(Scratch), true) }
 	if err := a.walkChunk(c, blocks, decode, func(r entry.Record) { all = append(all, r) }); err != nil {
 		return nil, err

@@ -71,6 +71,7 @@ type restorer struct {
 }
 
 func (r *restorer) run(ctx context.Context) (*store.State, head.Version, error) {
+	ctx = withRestoreRetries(ctx)
 	for {
 		v, err := r.CurrentHead(ctx)
 		if err == nil && v.Counter == 0 {

@@ -210,7 +210,7 @@ func TestFoundingSurvivesALostReply(t *testing.T) {
 
 func TestALongReplayIsAppliedInSeveralRuns(t *testing.T) {
 	l := newLeader(t, Options{}, Policy{SnapshotBytes: 1 << 40})
-	for i := range 3 * decodeAhead {
+	for i := range 3 * l.archive.opts.decodeAhead() {
 		l.do(store.Put(&pb.PutRequest{Key: key(100 + i%25), Value: bytes.Repeat([]byte{byte(i)}, runBytesMin/10)}))
 		l.run(1, 20)
 	}

@@ -34,30 +34,37 @@ const (
 type section []byte
 
 // appendSection appends raw as a section to the object that is being built.
+// Nothing can interrupt the encoder, and a collection that starts meanwhile stops
+// the world until it is done. So a long section is compressed in pieces.
 func appendSection(object []byte, name string, raw []byte) []byte {
-	start := len(object)
-	object = appendCompressed(append(object, formatVersion, 0, 0, 0, 0), raw)
-	binary.LittleEndian.PutUint32(object[start+1:], uint32(len(object)-start-sectionHeaderBytes))
-	return binary.LittleEndian.AppendUint64(object, sectionChecksum(name, int64(start), object[start:]))
+	start, atOnce := len(object), wholeBytesMax
+	if len(raw) > wholeBytesMax {
+		atOnce = pieceBytes
+	}
+	object = beginSection(object, len(raw))
+	for piece := range slices.Chunk(raw, atOnce) {
+		object = appendPiece(object, piece)
+	}
+	return endSection(object, name, start)
 }
 
-// appendCompressed appends raw as one s2 block. Nothing can interrupt the encoder,
-// and a collection that starts meanwhile stops the world until it is done. So a
-// long block is made in pieces, which join up once their own lengths are cut off.
-func appendCompressed(b, raw []byte) []byte {
-	pieceBytes := wholeBytesMax
-	if len(raw) > wholeBytesMax {
-		pieceBytes = defaultBlockBytes
-	}
-	b = binary.AppendUvarint(b, uint64(len(raw)))
-	for piece := range slices.Chunk(raw, pieceBytes) {
-		b = slices.Grow(b, s2.MaxEncodedLen(len(piece)))
-		packed := s2.Encode(b[len(b):cap(b)], piece)
-		_, n := binary.Uvarint(packed)
-		b = append(b, packed[n:]...)
-		giveWay(len(piece))
-	}
-	return b
+func beginSection(object []byte, rawBytes int) []byte {
+	return binary.AppendUvarint(append(object, formatVersion, 0, 0, 0, 0), uint64(rawBytes))
+}
+
+// appendPiece compresses a piece of an s2 block. Pieces join up once their own lengths are cut off.
+func appendPiece(b, piece []byte) []byte {
+	b = slices.Grow(b, s2.MaxEncodedLen(len(piece)))
+	packed := s2.Encode(b[len(b):cap(b)], piece)
+	_, n := binary.Uvarint(packed)
+	giveWay(len(piece))
+	return append(b, packed[n:]...)
+}
+
+// endSection completes the section that begins at start.
+func endSection(object []byte, name string, start int) []byte {
+	binary.LittleEndian.PutUint32(object[start+1:], uint32(len(object)-start-sectionHeaderBytes))
+	return binary.LittleEndian.AppendUint64(object, sectionChecksum(name, int64(start), object[start:]))
 }
 
 // giveWay follows the packing or unpacking of so many bytes. Fewer than a block's
@@ -84,13 +91,10 @@ func (p *packer) endBlock() {
 	p.object, p.block = appendSection(p.object, p.name, p.block), p.block[:0]
 }
 
-// packerBytesMax is the largest packer that is kept.
-const packerBytesMax = defaultPartBytes * 3 / 2
-
 // retire leaves p for another object. No put of this one may have failed: that
 // could still be reading it, and could yet land.
-func (p *packer) retire(to spares[packer]) {
-	if cap(p.object)+cap(p.block) <= packerBytesMax {
+func (p *packer) retire(to spares[packer], bytesMax int64) {
+	if int64(cap(p.object)+cap(p.block)) <= bytesMax {
 		to.keep(*p)
 	}
 }
@@ -134,7 +138,7 @@ func (s section) rawBytes() int {
 
 // unpack decompresses s, into buf's memory if it fits.
 func (s section) unpack(buf []byte) ([]byte, error) {
-	if n := s.rawBytes(); buf != nil && n > cap(buf) {
+	if n := s.rawBytes(); buf != nil && n > cap(buf) && n <= wholeBytesMax {
 		buf = make([]byte, n+n/8) // it is being used again, and the next may be larger still
 	}
 	raw, err := s2.Decode(buf[:cap(buf)], s)

@@ -20,7 +20,7 @@ import (
 //	the rest  as for a previous value in a chunk
 
 const (
-	// partsInFlight bounds the memory that writing a snapshot takes.
+	// partsInFlight is how many parts are uploaded together.
 	partsInFlight = 4
 	// partDecoders bounds the cores that reading one takes.
 	partDecoders = 8
@@ -58,30 +58,32 @@ func (a *Archive) newSnapshotWriter(state *store.State, epoch entry.Epoch, seria
 func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err error) {
 	a := w.archive
 	for goal := w.written + bytes; ; {
-		parts, weight, rest := w.cut()
 		// Parts upload together but compress in turn, which keeps this to one core.
 		var compressing sync.Mutex
-		_, err := collect(ctx, a, parts, func(ctx context.Context, p part) (struct{}, error) {
+		err := pipeline(ctx, a, w.cut(), nil, func(ctx context.Context, p part) (part, error) {
 			packer, attempts := w.packers.take(), 0
 			compressing.Lock()
 			packer.packPart(p, a.opts.BlockBytes)
 			compressing.Unlock()
 			err := a.retry(ctx, func() error { attempts++; return a.put(ctx, p.name, packer.object) })
 			if err == nil && attempts == 1 {
-				packer.retire(w.packers)
+				packer.retire(w.packers, a.opts.packerBytes())
 			}
-			return struct{}{}, err
+			return p, err
+		}, func(p part) error {
+			clear(p.keys)
+			w.Parts, w.written, w.keys = w.Parts+1, w.written+int64(p.weight), w.keys[len(p.keys):]
+			return nil
 		})
-		if done = len(rest) == 0; done && err == nil {
-			err = a.putWithRetries(ctx, metaName(w.Snapshot), w.meta)
-		}
 		if err != nil {
 			return false, err
 		}
-		clear(w.keys[:len(w.keys)-len(rest)])
-		w.Parts, w.written, w.keys = w.Parts+len(parts), w.written+weight, rest
-		if done || w.written >= goal {
-			return done, nil
+		if len(w.keys) == 0 {
+			err := a.putWithRetries(ctx, metaName(w.Snapshot), w.meta)
+			return err == nil, err
+		}
+		if w.written >= goal {
+			return false, nil
 		}
 	}
 }
@@ -92,17 +94,17 @@ type part struct {
 	weight int
 }
 
-// cut returns the next few parts, their weight, and the keys after them.
-func (w *snapshotWriter) cut() (parts []part, weight int64, rest []*entry.KeyValue) {
-	for rest = w.keys; len(rest) > 0 && len(parts) < partsInFlight; {
+// cut returns the next few parts.
+func (w *snapshotWriter) cut() (parts []part) {
+	for rest := w.keys; len(rest) > 0 && len(parts) < partsInFlight; {
 		p, n := part{name: partName(w.Snapshot, w.Parts+len(parts))}, 0
 		for ; n < len(rest) && p.weight < w.archive.opts.PartBytes; n++ {
 			p.weight += len(rest[n].Key) + len(rest[n].Value)
 		}
 		p.keys, rest = rest[:n], rest[n:]
-		parts, weight = append(parts, p), weight+int64(p.weight)
+		parts = append(parts, p)
 	}
-	return parts, weight, rest
+	return parts
 }
 
 func (p *packer) packPart(of part, blockBytes int) {
@@ -159,12 +161,12 @@ func snapshotObject(s head.Snapshot, name string) object {
 // readSnapshot passes s's parts to use, in order, and returns its meta.
 func (a *Archive) readSnapshot(ctx context.Context, s head.Snapshot, use func([]*entry.KeyValue) error) (meta []byte, err error) {
 	names := snapshotObjects(s)
-	// Only a part's download is weighed, at a guess: its keys are there to stay.
-	weigh := func(string) int64 { return s.Weight / int64(len(names)) / 2 }
-	buffers := make(spares[[]byte], a.opts.Parallelism)
+	// Only a part's download is weighed, as if it did not compress: its keys are there to stay.
+	weigh := func(string) int64 { return s.Weight / int64(max(1, s.Parts)) }
+	buffers := a.newBuffers()
 	decoding := make(chan struct{}, partDecoders)
 	err = pipeline(ctx, a, names, weigh, func(ctx context.Context, name string) (keys []*entry.KeyValue, err error) {
-		buffer := roomFor(buffers.take(), weigh(name))
+		buffer := buffers.take(weigh(name) / 2) // most do compress
 		data, sections, err := a.download(ctx, snapshotObject(s, name), 0, 0, buffer)
 		if err != nil {
 			return nil, err

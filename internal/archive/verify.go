@@ -127,23 +127,26 @@ func (v *verifier) checkHistory(ctx context.Context, chunks []head.Chunk) error 
 	if v.report.Head.Floor.Index == 0 {
 		v.state = store.Empty()
 	}
-	type outcome struct {
-		head.Chunk
-		records []entry.Record
-		err     error
-	}
 	progress := v.newProgress("verifying chunks", len(chunks))
-	err := pipeline(ctx, v.Archive, chunks, chunkMemory, func(ctx context.Context, c head.Chunk) (outcome, error) {
-		records, err := v.readAndCheckChunk(ctx, c)
-		return outcome{c, records, err}, nil
-	}, func(o outcome) error {
+	err := pipeline(ctx, v.Archive, chunks, chunkBytes, func(ctx context.Context, c head.Chunk) (downloadedChunk, error) {
+		o := downloadedChunk{Chunk: c}
+		o.blocks, o.keys, o.err = v.downloadAndCheckChunk(ctx, c)
+		return o, nil
+	}, func(o downloadedChunk) error {
+		var records []entry.Record
+		if o.err == nil {
+			records, o.err = v.decodeChunk(o.Chunk, o.blocks)
+		}
+		if o.err == nil && !bytes.Equal(o.keys, keysOf(records)) {
+			records, o.err = nil, disagrees(ChunkName(o.Chunk), "its own footer")
+		}
 		if o.err != nil {
 			if err := v.checkSnapshots(ctx, o.After.Index); err != nil {
 				return err
 			}
 			v.state = nil
 		}
-		for _, r := range o.records {
+		for _, r := range records {
 			if err := v.checkSnapshots(ctx, r.Index-1); err != nil {
 				return err
 			}
@@ -160,21 +163,26 @@ func (v *verifier) checkHistory(ctx context.Context, chunks []head.Chunk) error 
 	return v.checkSnapshots(ctx, v.report.Head.Tip.Index)
 }
 
-func (v *verifier) readAndCheckChunk(ctx context.Context, c head.Chunk) ([]entry.Record, error) {
-	records, err := v.readChunk(ctx, c)
+type downloadedChunk struct {
+	head.Chunk
+	blocks []Packed
+	keys   keyList // as its footer has them
+	err    error
+}
+
+func (v *verifier) downloadAndCheckChunk(ctx context.Context, c head.Chunk) ([]Packed, keyList, error) {
+	blocks, err := v.DownloadChunk(ctx, c, nil)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	described, keys, err := v.readFooter(ctx, chunkObject(c), c.Bytes)
 	switch {
-	case errors.Is(err, codec.ErrCorrupt), err == nil && (described != c.Uploaded() || !bytes.Equal(keys, keysOf(records))):
-		return nil, disagrees(ChunkName(c), "its own footer")
+	case errors.Is(err, codec.ErrCorrupt), err == nil && described != c.Uploaded():
+		return nil, nil, disagrees(ChunkName(c), "its own footer")
 	case errors.Is(err, bucket.ErrNotFound):
-		return nil, v.explainMissing(ctx, chunkObject(c))
-	case err != nil:
-		return nil, err
+		return nil, nil, v.explainMissing(ctx, chunkObject(c))
 	}
-	return records, nil
+	return blocks, keys, err
 }
 
 // apply advances the state, if there is one, and reports whether r fits it.

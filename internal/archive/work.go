@@ -14,9 +14,9 @@ const (
 	// With these a request is given up after about five seconds of waiting.
 	attemptsMax  = 8
 	firstBackoff = 40 * time.Millisecond
-
-	// pipelineBytesMax bounds the weight of the work that one call has under way.
-	pipelineBytesMax = 512 << 20
+	backoffMax   = firstBackoff << (attemptsMax - 2)
+	// A restore waits about five minutes, and then starts over from a newer head.
+	restoreAttemptsMax = 15 * attemptsMax
 
 	progressInterval = 2 * time.Second
 )
@@ -38,22 +38,37 @@ func transient(err error) bool {
 }
 
 // retry calls attempt until it succeeds, fails for good or has had its chances.
-// It gives up early if ctx carries a guard that has closed.
+// Under a context from withRestoreRetries it has many more. It gives up early if ctx carries a guard that has closed.
 func (a *Archive) retry(ctx context.Context, attempt func() error) error {
 	for n := 1; ; n++ {
 		err := attempt()
-		if err == nil || !transient(err) || n == attemptsMax || ctx.Err() != nil || bucket.CheckGuard(ctx) != nil {
+		if err == nil || !transient(err) || ctx.Err() != nil || bucket.CheckGuard(ctx) != nil {
 			return err
 		}
-		if err := a.opts.Sleep(ctx, firstBackoff<<(n-1)); err != nil {
+		if n%attemptsMax == 0 {
+			if ctx.Value(restoreRetriesKey{}) == nil || n == restoreAttemptsMax {
+				return err
+			}
+			a.opts.Logger.Warn("restore is held up", "error", err)
+		}
+		if err := a.opts.Sleep(ctx, min(firstBackoff<<min(n-1, attemptsMax), backoffMax)); err != nil {
 			return err
 		}
 	}
 }
 
+type restoreRetriesKey struct{}
+
+// withRestoreRetries is for a restore. If one request gave up, all that the others had
+// downloaded would be lost, and on a slow link that may have taken many minutes.
+func withRestoreRetries(ctx context.Context) context.Context {
+	return context.WithValue(ctx, restoreRetriesKey{}, true)
+}
+
 // pipeline runs work on the items in parallel, and passes the results to use in
 // order, on the caller's goroutine, until either fails. It runs ahead of use by
-// at most Parallelism items and, if weigh is not nil, pipelineBytesMax.
+// at most Parallelism items and, if weigh is not nil, TransferBytes. An item that
+// weighs more than that runs alone.
 func pipeline[I, R any](ctx context.Context, a *Archive, items []I, weigh func(I) int64,
 	work func(context.Context, I) (R, error), use func(R) error) error {
 	type task struct {
@@ -72,10 +87,13 @@ func pipeline[I, R any](ctx context.Context, a *Archive, items []I, weigh func(I
 	defer cancel()
 
 	for len(items) > 0 || len(tasks) > 0 {
-		for len(items) > 0 && len(tasks) < a.opts.Parallelism && weight < pipelineBytesMax {
+		for len(items) > 0 && len(tasks) < a.opts.Parallelism {
 			item, t := items[0], &task{done: make(chan struct{})}
 			if weigh != nil {
 				t.weight = weigh(item)
+			}
+			if len(tasks) > 0 && weight+t.weight > a.opts.TransferBytes {
+				break
 			}
 			items, tasks, weight = items[1:], append(tasks, t), weight+t.weight
 			run := func() {
@@ -135,13 +153,28 @@ func (s spares[T]) keep(spare T) {
 	}
 }
 
-// roomFor returns buffer if it has room for so many bytes, or else one with some to spare.
-func roomFor(buffer []byte, bytes int64) []byte {
-	if int64(cap(buffer)) >= bytes {
-		return buffer
-	}
-	return make([]byte, bytes+bytes/8)
+// buffers are the memory that one call downloads into.
+type buffers struct {
+	spares spares[[]byte]
+	// A spare of up to shareBytes may be used for anything. If a larger one were used
+	// for something small, all of them would in time be as large as the largest object.
+	shareBytes int64
 }
+
+func (a *Archive) newBuffers() buffers {
+	return buffers{make(spares[[]byte], a.opts.Parallelism), a.opts.TransferBytes / int64(a.opts.Parallelism)}
+}
+
+// take returns a buffer with room for so many bytes.
+func (b buffers) take(bytes int64) []byte {
+	spare := b.spares.take()
+	if room := int64(cap(spare)); bytes <= room && room <= max(b.shareBytes, 2*bytes) {
+		return spare
+	}
+	return make([]byte, bytes+min(bytes/8, b.shareBytes)) // the next may be a little larger
+}
+
+func (b buffers) keep(buffer []byte) { b.spares.keep(buffer) }
 
 // progress logs how far a long job has come, every couple of seconds.
 type progress struct {

@@ -287,6 +287,10 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 		if b.Last < from || b.After >= through {
 			continue
 		}
+		release, err := h.archive.Admit(ctx, b.Packed)
+		if err != nil {
+			return err
+		}
 		d := decoded{scratch: new(archive.Scratch), bytes: b.DecodedBytes(), slab: b.slab}
 		held += d.bytes
 		if n := len(scratches); n > 0 {
@@ -307,7 +311,10 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 			}
 			return d, gapThrough(min(b.Last, through), err)
 		})
-		if err := drainTo(decodeAheadMax); err != nil {
+		// A block that had to be admitted is far more than a reader may hold, so this visits it.
+		err = drainTo(decodeAheadMax)
+		release()
+		if err != nil {
 			return err
 		}
 	}
