@@ -15,6 +15,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
 )
@@ -46,7 +47,8 @@ func gate(method string) rule {
 		v3lockpb.Lock_Lock_FullMethodName, v3lockpb.Lock_Unlock_FullMethodName, v3electionpb.Election_Campaign_FullMethodName,
 		v3electionpb.Election_Proclaim_FullMethodName, v3electionpb.Election_Resign_FullMethodName,
 		v3electionpb.Election_Leader_FullMethodName, v3electionpb.Election_Observe_FullMethodName,
-		healthpb.Health_Check_FullMethodName, healthpb.Health_Watch_FullMethodName, healthpb.Health_List_FullMethodName:
+		healthpb.Health_Check_FullMethodName, healthpb.Health_Watch_FullMethodName, healthpb.Health_List_FullMethodName,
+		extension.FollowPath:
 		return nil
 	case pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName, pb.Lease_LeaseTimeToLive_FullMethodName,
 		pb.Lease_LeaseLeases_FullMethodName, pb.Cluster_MemberList_FullMethodName, pb.Maintenance_Status_FullMethodName,
@@ -96,10 +98,11 @@ func (s *Server) identify(ctx context.Context, policy *auth.Policy) (caller auth
 	if len(tokens) == 0 {
 		tokens = metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameSwagger)
 	}
-	if len(tokens) > 0 {
-		caller, refusal = policy.Bearer(strings.TrimPrefix(tokens[0], "Bearer "), time.Now())
-	} else if c := connectionOf(ctx); c != nil {
+	switch c := connectionOf(ctx); {
+	case len(tokens) == 0 && c != nil:
 		caller.Name = c.user
+	case len(tokens) > 0 && tokens[0] != extension.AnonymousToken:
+		caller, refusal = policy.Bearer(strings.TrimPrefix(tokens[0], "Bearer "), time.Now())
 	}
 	if isStream && refusal == auth.Allowed {
 		known := caller

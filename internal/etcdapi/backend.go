@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -36,6 +37,10 @@ type Cluster struct {
 	Members []Member
 	// LeftBehind says that this node has no leader, though the bucket shows that others have.
 	LeftBehind bool
+	// Ready says that this node has caught up, and is not stopping.
+	Ready bool
+	// Changed is closed once there is a Cluster that Differs. It is nil if there never will be.
+	Changed chan struct{}
 }
 
 // A Member is one node of a Cluster.
@@ -45,6 +50,12 @@ type Member struct {
 	PeerURL   string
 	ClientURL string
 	Learner   bool
+	Silent    bool // this node has stopped hearing from it
+}
+
+// Differs reports whether the clients that follow c must be told of next.
+func (c Cluster) Differs(next Cluster) bool {
+	return c.Leader != next.Leader || c.Epoch != next.Epoch || c.Ready != next.Ready || !slices.Equal(c.Members, next.Members)
 }
 
 // MemberID returns the id, never 0, that clients know the named node by.

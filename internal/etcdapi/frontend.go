@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync"
 
@@ -40,6 +41,9 @@ func NewFrontend(o Options, unary grpc.UnaryServerInterceptor, stream grpc.Strea
 	if o.ObserveDenial == nil {
 		o.ObserveDenial = func(auth.Denial) {}
 	}
+	if o.ConnContext == nil {
+		o.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { return ctx }
+	}
 	s := &Frontend{options: o, mux: http.NewServeMux()}
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.connections = connections{ledger: quota.NewLedger(o.Limits)}
@@ -47,7 +51,7 @@ func NewFrontend(o Options, unary grpc.UnaryServerInterceptor, stream grpc.Strea
 	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: headerBytesMax, ConnContext: noteConnection}
 	s.grpc = rpc.NewServer(rpc.Options{
 		Account: s.connections.accountFor, OverLimit: limitError,
-		Unary: unary, Stream: stream,
+		Unary: chargingResponses(unary), Stream: stream,
 		MessageBytesMax: o.MaxRequestBytes + messageOverheadBytes, HeaderBytesMax: headerBytesMax,
 	})
 	return s

@@ -92,11 +92,15 @@ func chargeJSON(ctx context.Context, _ http.ResponseWriter, response proto.Messa
 // serveHealth says whether the node can serve a linearizable read or, if asked
 // with ?serializable=true, any read.
 func (s *Server) serveHealth(w http.ResponseWriter, r *http.Request) {
-	if r.URL.Query().Get("serializable") != "true" || s.history.Current() == nil {
-		if err := s.sync(r.Context()); err != nil {
-			writeJSON(w, http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": "RAFT NO LEADER"})
-			return
-		}
+	servesStale := r.URL.Query().Get("serializable") == "true" && s.history.Current() != nil
+	WriteHealth(w, servesStale || s.sync(r.Context()) == nil)
+}
+
+// WriteHealth answers /health as etcd does.
+func WriteHealth(w http.ResponseWriter, healthy bool) {
+	if !healthy {
+		writeJSON(w, http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": "RAFT NO LEADER"})
+		return
 	}
 	writeJSON(w, http.StatusOK, map[string]string{"health": "true", "reason": ""})
 }

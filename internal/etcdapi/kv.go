@@ -14,6 +14,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
 )
@@ -93,7 +94,11 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 	if err != nil {
 		return err
 	}
+	resumable := extension.IsResumable(stream.Context())
 	send := func(part *pb.RangeResponse) error {
+		if resumable {
+			part.Header = s.header(state.Revision())
+		}
 		message := &pb.RangeStreamResponse{RangeResponse: part}
 		if release, err := charge(accountOf(stream.Context()), message, r); err != nil {
 			return err

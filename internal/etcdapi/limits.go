@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -40,6 +41,21 @@ func connectionsPossible() int64 {
 
 // accountOf returns the account of a call that has been let in.
 func accountOf(ctx context.Context) *quota.Account { return rpc.CallOf(ctx).Account() }
+
+// chargingResponses returns an interceptor that charges for each response of another's.
+func chargingResponses(next grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		response, err := next(ctx, request, info, handler)
+		if err != nil {
+			return nil, err
+		}
+		release, err := charge(accountOf(ctx), response.(proto.Message), request)
+		if release != nil {
+			context.AfterFunc(ctx, release)
+		}
+		return response, err
+	}
+}
 
 // charge counts a large response against its client, and returns what to call once
 // it is written, which for a client that does not read may be never. It returns nil

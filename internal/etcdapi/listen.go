@@ -92,7 +92,7 @@ func (s *Frontend) route(socket tcpConn, toHTTP *handoff) {
 		c.Close()
 	case http2:
 		dropWhenSilent(socket)
-		s.grpc.ServeConn(noteConnection(s.running, c), &c.Socket, stream)
+		s.grpc.ServeConn(s.options.ConnContext(noteConnection(s.running, c), c), &c.Socket, stream)
 		c.Close()
 	default:
 		toHTTP.give(stream)

@@ -23,9 +23,9 @@ import (
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/auth"
+	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/watch"
@@ -60,6 +60,8 @@ type Options struct {
 	// ClientCertAuth takes the common name in a client's certificate as its user.
 	ClientCertAuth bool
 	Logger         *slog.Logger
+	// ConnContext, if not nil, adds values to the context of all the calls on one gRPC connection.
+	ConnContext func(context.Context, net.Conn) context.Context
 	// ObserveRead, if not nil, is called as each Range ends.
 	ObserveRead func(began time.Time)
 	// ObserveDenial, if not nil, is called for each caller that is turned away.
@@ -103,6 +105,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	v3electionpb.RegisterElectionServer(s.grpc, electionService{Server: s})
 	healthpb.RegisterHealthServer(s.grpc, s.health)
 	s.grpc.RegisterService(&outcomeService, s)
+	s.grpc.RegisterService(&followService, s)
 	return s
 }
 
@@ -142,11 +145,7 @@ func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 	if err != nil {
 		return nil, s.errorForAllCopies(ctx, request, err)
 	}
-	release, err := charge(accountOf(ctx), response.(proto.Message), request)
-	if release != nil {
-		context.AfterFunc(ctx, release)
-	}
-	return response, err
+	return response, nil
 }
 
 // interceptStream ends a stream's context, and supplies its error, when the
@@ -200,7 +199,7 @@ func (s *Server) admit(ctx context.Context, method string, leaderless <-chan str
 	default:
 	}
 	if s.history.Current() == nil {
-		if strings.HasPrefix(method, "/"+healthpb.Health_ServiceDesc.ServiceName) {
+		if strings.HasPrefix(method, "/"+healthpb.Health_ServiceDesc.ServiceName) || method == extension.FollowPath {
 			return nil
 		}
 		if err := s.sync(ctx); err != nil {

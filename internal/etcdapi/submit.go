@@ -29,7 +29,7 @@ var refusalErrors = map[store.Refusal]error{
 	store.TooLarge:         outcome.Refused(codes.InvalidArgument, store.TooLarge),
 	store.Fenced:           outcome.Refused(codes.Aborted, store.Fenced),
 	store.TooOld:           outcome.ErrTooOld,
-	store.SinceAhead:       status.Error(codes.InvalidArgument, "cairn: "+store.SinceAhead.Error()),
+	store.SinceAhead:       outcome.ErrSinceAhead,
 }
 
 // proposal returns c with the id that its client gave it, if any.

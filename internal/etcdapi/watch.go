@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
@@ -36,6 +37,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	defer stream.Close()
 	out := &watchSender{Server: s.Server, ctx: ctx, stream: stream, Call: rpc.CallOf(ctx)}
 	stream.Account, stream.Shortcut = accountOf(ctx), out
+	stream.Resumable = extension.IsResumable(ctx)
 	g := &guard{ctx, cancel, stream}
 	s.guards.Store(g, nil)
 	defer s.guards.Delete(g)
@@ -53,15 +55,20 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 }
 
 func (s watchService) receive(ctx context.Context, conn pb.Watch_WatchServer, stream *watch.Stream) error {
+	var seen int64 // the latest revision that a resumed watch may have seen on another node
 	for {
 		request, err := conn.Recv()
 		switch {
 		case err != nil:
 		case request.GetCreateRequest() != nil:
+			seen = max(seen, request.GetCreateRequest().StartRevision-1)
 			err = s.create(ctx, stream, request.GetCreateRequest())
 		case request.GetCancelRequest() != nil:
 			err = stream.Cancel(ctx, request.GetCancelRequest().WatchId)
 		case request.GetProgressRequest() != nil:
+			if stream.Resumable && seen > s.history.Current().Revision() {
+				_ = s.sync(ctx) // a node that is still behind does not answer, and the client asks again
+			}
 			err = stream.RequestProgress(ctx)
 		}
 		if err != nil {
@@ -153,6 +160,9 @@ func (w *watchSender) begin(r *watch.Response) error {
 	}
 	h := &w.head
 	h.Header, h.WatchId, h.Fragment = w.fillHeader(&w.header, r.Revision), r.ID, false
+	if r.Checkpoint {
+		h.WatchId = extension.CheckpointID
+	}
 	h.Created, h.Canceled, h.CompactRevision, h.CancelReason = r.Created, r.Canceled, r.CompactRevision, r.Reason
 	return nil
 }

@@ -92,7 +92,7 @@ func (m *mirror) Sync(context.Context) error { return nil }
 func (m *mirror) Cluster() etcdapi.Cluster {
 	h, id := m.head.Load(), etcdapi.MemberID(m.Name)
 	self := etcdapi.Member{ID: id, Name: m.Name, ClientURL: m.clientURL(m.clientAddr, "")}
-	return etcdapi.Cluster{ID: h.Cluster, Self: id, Leader: id, Epoch: h.Epoch, Members: []etcdapi.Member{self}}
+	return etcdapi.Cluster{ID: h.Cluster, Self: id, Leader: id, Epoch: h.Epoch, Members: []etcdapi.Member{self}, Ready: true}
 }
 
 func (m *mirror) Leaderless() <-chan struct{} { return nil }

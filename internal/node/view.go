@@ -45,7 +45,7 @@ func newRoster(self peer.Identity) roster {
 	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}}
 }
 
-func (r *roster) members(h *head.Head) []etcdapi.Member {
+func (r *roster) members(h *head.Head, silent []string) []etcdapi.Member {
 	listed := map[string]peer.Identity{r.self.Name: r.self}
 	voting := map[string]bool{h.Holder.Name: true}
 	for _, v := range h.Voters {
@@ -61,6 +61,7 @@ func (r *roster) members(h *head.Head) []etcdapi.Member {
 		id := listed[name]
 		members = append(members, etcdapi.Member{
 			ID: etcdapi.MemberID(name), Name: name, PeerURL: "https://" + id.Address, ClientURL: id.ClientURL, Learner: !voting[name],
+			Silent: slices.Contains(silent, name),
 		})
 	}
 	return members
@@ -76,7 +77,7 @@ func (m *member) refreshView(at protocol.Instant) {
 func (m *member) publishView() {
 	s := m.replica.Status()
 	v := &view{at: monotonic(), route: m.replica.Route(), status: s}
-	v.cluster = etcdapi.Cluster{ID: s.Head.Cluster, Self: etcdapi.MemberID(m.Name), Epoch: s.Head.Epoch, Members: m.roster.members(&s.Head)}
+	v.cluster = etcdapi.Cluster{ID: s.Head.Cluster, Self: etcdapi.MemberID(m.Name), Epoch: s.Head.Epoch, Members: m.roster.members(&s.Head, s.Silent), Ready: s.Ready}
 	if s.Leader != "" {
 		v.cluster.Leader = etcdapi.MemberID(s.Leader)
 	}
@@ -95,7 +96,16 @@ func (m *member) publishView() {
 			close(v.leaderless)
 		}
 	}
+	if old != nil && !old.cluster.Differs(v.cluster) {
+		v.cluster.Changed = old.cluster.Changed
+		m.view.Store(v)
+		return
+	}
+	v.cluster.Changed = make(chan struct{})
 	m.view.Store(v)
+	if old != nil {
+		go close(old.cluster.Changed) // waking thousands of clients' streams is too slow for a step
+	}
 }
 
 // Status returns the replica's status of a moment ago.

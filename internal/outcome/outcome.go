@@ -40,6 +40,9 @@ const (
 // the request was not applied; an earlier one may have been.
 var ErrTooOld = status.Error(codes.OutOfRange, "cairn: "+store.TooOld.Error())
 
+// ErrSinceAhead answers an id whose revision the cluster has not reached. No copy was applied.
+var ErrSinceAhead = status.Error(codes.InvalidArgument, "cairn: "+store.SinceAhead.Error())
+
 // Refused returns the error for a request that was not applied and won't be.
 func Refused(code codes.Code, reason error) error {
 	return status.Error(code, refusedPrefix+strings.TrimPrefix(reason.Error(), store.ErrRefused.Error()+": "))
@@ -98,7 +101,9 @@ func Attached(ctx context.Context) (id store.RequestID, repeat bool, err error) 
 		return id, false, nil
 	}
 	id, err = ParseID(ids[0])
-	// Taking a first copy for a repeat is harmless, and the reverse is not.
-	flags := metadata.ValueFromIncomingContext(ctx, RepeatKey)
-	return id, len(flags) != 1 || flags[0] != "false", err
+	return id, IsRepeat(metadata.ValueFromIncomingContext(ctx, RepeatKey)), err
 }
+
+// IsRepeat reads the values of RepeatKey. Taking a first copy for a repeat is
+// harmless, and the reverse is not.
+func IsRepeat(values []string) bool { return len(values) != 1 || values[0] != "false" }

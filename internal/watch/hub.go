@@ -58,23 +58,25 @@ const (
 
 // A task is work for the hub's goroutine. One field is set.
 type task struct {
-	place    *watcher // is new, has caught up, is no longer parked, or has ended
-	progress *Stream  // asked for a progress notice
-	notify   *Stream  // is due its periodic notices
+	place      *watcher // is new, has caught up, is no longer parked, or has ended
+	progress   *Stream  // asked for a progress notice
+	notify     *Stream  // is due its periodic notices
+	checkpoint *Stream  // is due a checkpoint
 }
 
 // A Hub serves all the watches of one node.
 type Hub struct {
-	history *history.History
-	options Options
-	replay  *replayer
-	live    *group // belongs to Run's goroutine
-	tasks   chan task
-	due     []*Stream // have new events; belongs to Run's goroutine
-	crowdAt int64     // the last revision that had a crowd; so does this
-	routes  [lanes]route
-	started chan struct{} // closed once history has a state
-	stopped chan struct{}
+	history     *history.History
+	options     Options
+	replay      *replayer
+	live        *group // belongs to Run's goroutine
+	tasks       chan task
+	due         []*Stream // have new events; belongs to Run's goroutine
+	crowdAt     int64     // the last revision that had a crowd; so does this
+	routes      [lanes]route
+	checkpoints checkpoints
+	started     chan struct{} // closed once history has a state
+	stopped     chan struct{}
 
 	streams, watchers, current, queued atomic.Int64
 }
@@ -90,6 +92,7 @@ func NewHub(h *history.History, o Options) *Hub {
 		started: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	hub.replay = newReplayer(hub)
+	hub.checkpoints = checkpoints{hub: hub, streams: map[*Stream]*checkpointState{}}
 	return hub
 }
 
@@ -144,7 +147,9 @@ func (h *Hub) Run(ctx context.Context) {
 		}
 		// Catching up after taking the tasks means that none of them has seen a
 		// revision which the live group has not.
+		compacted := h.history.Current().Compacted()
 		h.catchUp()
+		h.checkpoints.noteCompaction(compacted)
 		for _, t := range turn {
 			h.do(t)
 		}
@@ -216,6 +221,11 @@ func (h *Hub) do(t task) {
 		if s := t.place.stream; s.progressAsked {
 			s.answerProgress(h.live)
 		}
+		if s := t.place.stream; s.Resumable {
+			h.checkpoints.placed(s)
+		}
+	case t.checkpoint != nil:
+		h.checkpoints.due(t.checkpoint)
 	case t.progress != nil:
 		t.progress.progressAsked = true
 		t.progress.answerProgress(h.live)

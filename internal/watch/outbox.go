@@ -21,6 +21,8 @@ type Response struct {
 	// MayFragment says that the watch asked for large responses in parts.
 	MayFragment       bool
 	Created, Canceled bool
+	// Checkpoint says that every watch of the stream has had its events through Revision.
+	Checkpoint bool
 	// CompactRevision or Reason says why the watch was canceled or refused.
 	CompactRevision int64
 	Reason          string

@@ -78,6 +78,8 @@ type Stream struct {
 	Account *quota.Account
 	// Shortcut, if set before the first request, carries live events when it can.
 	Shortcut Shortcut
+	// Resumable, if set before the first request, gives the stream checkpoints.
+	Resumable bool
 
 	hub *Hub
 	// These two belong to the hub's goroutine.
@@ -285,13 +287,22 @@ func (s *Stream) endWith(w *watcher, last Response) {
 // speaks for a watch that starts in the future: its client may have seen that
 // future on another node, and a notice would take it back in time.
 
+// startsAfter reports whether w starts in the future. A resumed watch starts just
+// after what its client has seen, so a notice of that revision is still in order.
+func (w *watcher) startsAfter(revision int64) bool {
+	if w.stream.Resumable {
+		return w.Start > revision+1
+	}
+	return w.Start > revision
+}
+
 // answerProgress answers the client's request, unless some watch still lags.
 func (s *Stream) answerProgress(live *group) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	revision := live.next - 1
 	for _, w := range s.watchers {
-		if w.ended.Load() || w.Start > revision {
+		if w.ended.Load() || w.startsAfter(revision) {
 			s.progressAsked = false
 			return
 		}
@@ -315,7 +326,7 @@ func (s *Stream) notify(live *group) {
 	revision := live.next - 1
 	room := !s.full(liveShare)
 	for _, w := range s.watchers {
-		if room && w.Progress && w.quiet && w.Start <= revision && !w.ended.Load() && live.members[w] != nil {
+		if room && w.Progress && w.quiet && !w.startsAfter(revision) && !w.ended.Load() && live.members[w] != nil {
 			s.push(Response{ID: w.ID, Revision: revision})
 		}
 		w.quiet = true

@@ -102,7 +102,7 @@ var members = []etcdapi.Member{{ID: 1, Name: "only", PeerURL: "https://peer", Cl
 
 // Cluster implements etcdapi.Backend.
 func (n *Node) Cluster() etcdapi.Cluster {
-	return etcdapi.Cluster{ID: 7, Self: 1, Leader: 1, Epoch: 1, Members: members}
+	return etcdapi.Cluster{ID: 7, Self: 1, Leader: 1, Epoch: 1, Members: members, Ready: true}
 }
 
 // Leaderless implements etcdapi.Backend.

@@ -1,0 +1,83 @@
+package watch
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// checkpointInterval is the average time between a resumable stream's checkpoints.
+// It is short enough that a watch which resumes from one finds what it has missed
+// in memory, and long enough to cost an idle fleet nothing.
+const checkpointInterval = 5 * time.Second
+
+// checkpoints tell the client of a resumable stream how far its watches have come,
+// so that a quiet watch does not have to resume from its last event. One is also
+// sent after each compaction, which would otherwise leave such a watch nowhere to
+// resume from. All of this belongs to the hub's goroutine.
+type checkpoints struct {
+	hub       *Hub
+	streams   map[*Stream]*checkpointState
+	compacted int64
+}
+
+type checkpointState struct {
+	timer *time.Timer
+	sent  int64 // the revision of the last one
+	owed  bool  // one is due, and waits for a watch that lags
+}
+
+// placed is called when one of a resumable stream's watchers has been placed.
+func (c *checkpoints) placed(s *Stream) {
+	switch state := c.streams[s]; {
+	case state == nil:
+		c.streams[s] = &checkpointState{timer: time.AfterFunc(nextCheckpoint(), func() { c.hub.post(task{checkpoint: s}) })}
+	case state.owed:
+		c.send(s, state)
+	}
+}
+
+// due is called when a stream's timer has fired.
+func (c *checkpoints) due(s *Stream) {
+	s.mu.Lock()
+	closed := s.closed
+	s.mu.Unlock()
+	if closed {
+		delete(c.streams, s)
+		return
+	}
+	state := c.streams[s]
+	if state.owed || state.sent < c.hub.live.next-1 {
+		c.send(s, state)
+	}
+	state.timer.Reset(nextCheckpoint())
+}
+
+// noteCompaction is called when the live group has passed a state's revision.
+func (c *checkpoints) noteCompaction(compacted int64) {
+	if compacted == c.compacted {
+		return
+	}
+	c.compacted = compacted
+	for s, state := range c.streams {
+		c.send(s, state)
+	}
+}
+
+func (c *checkpoints) send(s *Stream, state *checkpointState) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	state.owed = true
+	if s.closed || s.full(liveShare) {
+		return
+	}
+	for _, w := range s.watchers {
+		if !w.ended.Load() && c.hub.live.members[w] == nil {
+			return
+		}
+	}
+	state.owed, state.sent = false, c.hub.live.next-1
+	s.push(Response{Checkpoint: true, Revision: state.sent})
+}
+
+// nextCheckpoint has jitter, since streams tend to be opened all at once.
+func nextCheckpoint() time.Duration { return checkpointInterval/2 + rand.N(checkpointInterval) }
