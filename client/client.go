@@ -1,42 +1,39 @@
-// Package client is etcd's Go client with what it lacks: writes that are applied
-// exactly once, however often they must be sent, and whose outcome can be learnt
-// afterwards.
+// Package client is etcd's Go client with what it lacks. It leaves a dead node as
+// soon as the cluster knows of it, and its writes are applied exactly once, however
+// often they must be sent.
 //
-// A Client is used as a clientv3.Client is, recipes included. Its Put, Delete,
-// Txn, Compact, Grant and Revoke go on trying the endpoints until they have an
-// answer or their context ends. If the error is an *UnknownError, Resolve says
-// what happened. After any other error the write was not applied.
+// A Client is used as a clientv3.Client is, recipes included. Reads, writes, watches
+// and key leases all go on at another node, and the caller sees only a delay. A call
+// goes on trying until it has an answer or its context ends. If a write's error is an
+// *UnknownError, Resolve says what happened. After any other error it was not applied.
+//
+// A program that can only pass options to clientv3.New gets the same from DialOptions.
 package client
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
-	"slices"
-	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/outcome"
-	"github.com/cairn-kv/cairn/internal/store"
 )
 
-// sightingAgeMax is how long a revision that the client saw serves for new ids.
-// The cluster remembers ids from that revision on, and only for so long.
-const sightingAgeMax = 10 * time.Second
+// patience bounds a call whose context doesn't, well within an id's lifetime.
+const patience = 5 * time.Minute
 
 var (
 	// ErrTooOld means that the cluster no longer remembers that far back.
 	ErrTooOld = outcome.ErrTooOld
 	// ErrNotCairn means that the server would ignore ids, and apply each repeat.
-	ErrNotCairn = errors.New("the server is not Cairn")
+	ErrNotCairn = failover.ErrNotCairn
 )
 
 // An ID names one write. It is text, and can be stored or given to `cairn resolve`.
@@ -57,91 +54,60 @@ func (e *UnknownError) Unwrap() error { return e.Cause }
 // GRPCStatus hides the cause's code, on which clientv3 might retry the write.
 func (e *UnknownError) GRPCStatus() *status.Status { return status.New(codes.Unknown, e.Error()) }
 
-// A Client is a clientv3.Client whose writes are applied at most once.
+// A Client is a clientv3.Client that fails over, and whose writes are applied at most once.
 type Client struct {
 	*clientv3.Client
-	seen    atomic.Pointer[sighting]
-	isCairn atomic.Bool
+	retrier *failover.Retrier
 }
 
-type sighting struct {
-	revision int64
-	at       time.Time
-}
-
-// New is clientv3.New for a Cairn cluster.
+// New is clientv3.New for a Cairn cluster. Give it the addresses of at least two nodes.
 func New(config clientv3.Config) (*Client, error) {
-	c := new(Client)
-	config.DialOptions = append(slices.Clip(config.DialOptions), grpc.WithChainUnaryInterceptor(c.intercept))
-	var err error
-	if c.Client, err = clientv3.New(config); err != nil {
+	retrier := newRetrier()
+	config.DialOptions = retrier.DialOptions(config.DialOptions...)
+	etcd, err := clientv3.New(config)
+	if err != nil {
 		return nil, err
 	}
-	return c, nil
+	return &Client{etcd, retrier}, nil
+}
+
+// DialOptions, in a clientv3.Config, give that client all that a Client does but
+// for its methods NewID and Resolve. They serve one cluster. They replace the
+// connection's balancer, and leave its credentials, dialer and interceptors in force.
+func DialOptions() []grpc.DialOption { return newRetrier().DialOptions() }
+
+func newRetrier() *failover.Retrier {
+	return &failover.Retrier{
+		Patience: patience, RetryOverload: true,
+		Unknown: func(id string, cause error) error { return &UnknownError{ID(id), cause} },
+	}
 }
 
 // NewID returns an id for WithID. Writes need none: it is for a caller that must
 // store the id first, to learn the outcome even after its own crash.
 func (c *Client) NewID(ctx context.Context) (ID, error) {
-	id, err := c.newID(ctx)
-	if err != nil {
-		return "", err
-	}
-	return ID(outcome.FormatID(id)), nil
+	id, err := c.retrier.NewID(ctx, c.invoke)
+	return ID(id), err
 }
-
-type idKey struct{}
 
 // WithID returns the context for the one write that id names. Making the same
 // write in it again, from any client, gives the first response again.
-func WithID(ctx context.Context, id ID) context.Context { return context.WithValue(ctx, idKey{}, id) }
+func WithID(ctx context.Context, id ID) context.Context {
+	md, _ := metadata.FromOutgoingContext(ctx)
+	md = metadata.Join(md) // which is never nil
+	md.Set(outcome.IDKey, string(id))
+	return metadata.NewOutgoingContext(ctx, md)
+}
 
 // Resolve returns the revision at which a write was committed. It returns 0 if
 // the write changed nothing, and then it never will. It fails with ErrTooOld once
 // the cluster may have forgotten: after ten minutes, or a million writes.
 func (c *Client) Resolve(ctx context.Context, id ID) (revision int64, err error) {
 	answer := new(wrapperspb.Int64Value)
-	err = c.ask(ctx, outcome.ResolvePath, wrapperspb.String(string(id)), answer)
+	err = c.invoke(ctx, outcome.ResolvePath, wrapperspb.String(string(id)), answer)
 	return answer.Value, err
 }
 
-// ask makes a call that is safe to repeat, until some endpoint answers it.
-func (c *Client) ask(ctx context.Context, method string, request, reply any) error {
-	return persist(ctx, func(ctx context.Context) (bool, error) {
-		err := c.ActiveConnection().Invoke(ctx, method, request, reply, grpc.WaitForReady(true))
-		return transient(err), err
-	})
-}
-
-func (c *Client) newID(ctx context.Context) (id store.RequestID, err error) {
-	if err := c.checkServer(ctx); err != nil {
-		return id, err
-	}
-	if seen := c.seen.Load(); seen != nil && time.Since(seen.at) < sightingAgeMax {
-		id.Since = seen.revision
-	} else {
-		response := new(pb.StatusResponse)
-		if err := c.ask(ctx, pb.Maintenance_Status_FullMethodName, &pb.StatusRequest{}, response); err != nil {
-			return id, err
-		}
-		id.Since = response.GetHeader().GetRevision()
-	}
-	rand.Read(id.Nonce[:])
-	return id, nil
-}
-
-// checkServer resolves an empty id, once. Only Cairn knows to reject it as such.
-func (c *Client) checkServer(ctx context.Context) error {
-	if c.isCairn.Load() {
-		return nil
-	}
-	switch _, err := c.Resolve(ctx, ""); status.Code(err) {
-	case codes.InvalidArgument:
-		c.isCairn.Store(true)
-		return nil
-	case codes.OK, codes.Unimplemented:
-		return ErrNotCairn
-	default:
-		return err
-	}
+func (c *Client) invoke(ctx context.Context, method string, request, reply any) error {
+	return c.ActiveConnection().Invoke(ctx, method, request, reply)
 }

@@ -1,0 +1,26 @@
+// Package failover makes a gRPC connection to a cluster outlive any of its nodes.
+// Package client and the proxy are its two faces. It has two halves, which share
+// only an attempt: the note that a call leaves in its context for the picker.
+//
+// The lower half is a gRPC balancer, the pool. It keeps a connection to every
+// node, and on each a quiet stream on which the node reports changes in the
+// cluster. It closes the socket of a node that it gives up on, which fails every
+// call there at once. It gives up on a node in three cases:
+//
+//  1. Another node reports it silent, and it does not answer a probe at once.
+//  2. It has been quiet for a few seconds, and does not answer a probe either.
+//  3. It answers, but the cluster is going on without it.
+//
+// The upper half is a pair of interceptors that send a failed call again. They
+// keep these invariants, which make a mistake of the pool's harmless:
+//
+//  1. Every copy of a write has the same request id, so at most one is applied.
+//  2. A write fails with an ordinary error only if no copy was or will be applied.
+//  3. A watch resumes at the first revision that its caller has not been given,
+//     and the caller is given a revision only once all of it has arrived.
+//  4. Every request on a stream is either answered or sent again, in order.
+//
+// A pool has one lock, a timer, and a goroutine for each connection that reads
+// its node's reports. Calls take none of them. A stream has a lock of its own, and
+// a goroutine only while it sends its requests again.
+package failover

@@ -1,0 +1,127 @@
+package failover
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/attributes"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/resolver"
+	"google.golang.org/grpc/resolver/manual"
+)
+
+// reconnect replaces gRPC's pauses between attempts to connect, which grow to two
+// minutes. A node that has come back must be ready to take the next one's calls.
+var reconnect = grpc.ConnectParams{
+	Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 2 * time.Second},
+	MinConnectTimeout: 5 * time.Second,
+}
+
+// A Retrier sends calls again. It is safe for concurrent use, and must not be copied.
+type Retrier struct {
+	// Patience is how long a call may go on failing before its caller is told. It
+	// must be well within the time for which a cluster remembers a request id.
+	Patience time.Duration
+	// RetryOverload sends a write again that the leader was too busy to take.
+	RetryOverload bool
+	// Unknown returns the error for a write that may have been applied.
+	Unknown func(id string, cause error) error
+	// OnRetry, if not nil, is called whenever a call is sent again.
+	OnRetry func(method string)
+
+	seen    atomic.Pointer[sighting]
+	isCairn atomic.Bool
+}
+
+// DialOptions give a connection the pool, and r's interceptors. Among the caller's
+// own options, an interceptor sees each call once, and connection parameters win.
+func (r *Retrier) DialOptions(own ...grpc.DialOption) []grpc.DialOption {
+	return slices.Concat([]grpc.DialOption{grpc.WithConnectParams(reconnect)}, own, []grpc.DialOption{
+		grpc.WithDisableServiceConfig(), // etcd's resolver asks for round robin
+		grpc.WithDefaultServiceConfig(fmt.Sprintf(`{"loadBalancingConfig": [{%q: {}}]}`, balancerName)),
+		grpc.WithChainUnaryInterceptor(r.interceptUnary),
+		grpc.WithChainStreamInterceptor(r.interceptStream),
+	})
+}
+
+// An Observer is told what a pool does. It is called under the pool's lock.
+type Observer interface {
+	// Nodes is called whenever the state of any node changes.
+	Nodes([]NodeState)
+	// Left is called when the pool gives up on a node.
+	Left(address string, why Reason)
+}
+
+// A NodeState is what a pool knows of one node.
+type NodeState struct {
+	Address string
+	// Usable says that the node takes calls, and Ready that it also has a leader.
+	Usable, Ready bool
+	// Error says why the last attempt to connect failed, until one succeeds.
+	Error string
+}
+
+// A Reason is why a pool gave up on a node.
+type Reason string
+
+// The reasons.
+const (
+	Reported     Reason = "reported"     // another node reported it silent
+	Quiet        Reason = "quiet"        // only this pool found it silent
+	LeftBehind   Reason = "left_behind"  // the cluster is going on without it
+	Disconnected Reason = "disconnected" // it closed the connection
+)
+
+type observerKey struct{}
+
+// Dial returns a connection that starts from endpoints, and also finds the nodes
+// that are not among them. The options must include transport credentials.
+func (r *Retrier) Dial(endpoints []string, o Observer, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	state := resolver.State{Attributes: attributes.New(observerKey{}, o)}
+	for _, endpoint := range endpoints {
+		address, err := parseEndpoint(endpoint)
+		if err != nil {
+			return nil, err
+		}
+		state.Addresses = append(state.Addresses, address)
+	}
+	source := manual.NewBuilderWithScheme(balancerName)
+	source.InitialState(state)
+	options = append(r.DialOptions(options...), grpc.WithResolvers(source), grpc.WithIdleTimeout(0))
+	conn, err := grpc.NewClient(balancerName+":///cluster", options...)
+	if err == nil {
+		conn.Connect()
+	}
+	return conn, err
+}
+
+// parseEndpoint reads HOST:PORT, with or without http:// or https:// before it.
+func parseEndpoint(endpoint string) (resolver.Address, error) {
+	full := endpoint
+	if !strings.Contains(endpoint, "://") {
+		full = "http://" + endpoint
+	}
+	u, err := url.Parse(full)
+	if err != nil || u.Port() == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return resolver.Address{}, fmt.Errorf("endpoint %q is not HOST:PORT", endpoint)
+	}
+	return resolver.Address{Addr: u.Host, ServerName: u.Host}, nil
+}
+
+// An Affinity keeps a group of calls on one node for as long as that is usable,
+// so that they see what a client of a single node would. The calls of a connection
+// that name no Affinity share one.
+type Affinity struct{ node atomic.Pointer[node] }
+
+type affinityKey struct{}
+
+// WithAffinity returns the context for a call of a's group.
+func WithAffinity(ctx context.Context, a *Affinity) context.Context {
+	return context.WithValue(ctx, affinityKey{}, a)
+}

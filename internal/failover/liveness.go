@@ -1,0 +1,147 @@
+package failover
+
+import (
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/extension"
+)
+
+const (
+	// suspectTimeout is how long a node that another reports silent has to answer.
+	// It ends about when a takeover does, so it adds nothing to a leader's death.
+	suspectTimeout = 100 * time.Millisecond
+	// A node with calls in progress is probed after busyProbeAfter without a word, and
+	// any other after idleProbeAfter. These set what an idle fleet costs the cluster.
+	busyProbeAfter = 2 * time.Second
+	idleProbeAfter = 30 * time.Second
+	// quietTimeoutMin lets TCP send such a probe three times.
+	quietTimeoutMin = 1500 * time.Millisecond
+	quietTimeoutMax = 24 * time.Second
+	// checkInterval is how soon the pool notices that an idle node has become busy.
+	checkInterval = time.Second
+	// behindTimeout is long enough for every survivor to have heard of a new leader.
+	behindTimeout = 200 * time.Millisecond
+)
+
+// A quietLimit is how long a quiet node has to answer. It doubles while one node
+// after another misses it: the fault is then this machine's own slow link, and a
+// large request would never get through if each attempt were cut short.
+type quietLimit struct {
+	raised time.Duration
+	until  time.Time
+}
+
+func (q *quietLimit) at(now time.Time) time.Duration {
+	if now.Before(q.until) {
+		return q.raised
+	}
+	return quietTimeoutMin
+}
+
+// missed raises the limit for the probes of the calls that now move on.
+func (q *quietLimit) missed(now time.Time, limit time.Duration) {
+	q.raised, q.until = min(2*limit, quietTimeoutMax), now.Add(busyProbeAfter+checkInterval)
+}
+
+// suspect gives a node a moment to show that the report of its silence is wrong.
+// The node that made the report may itself be the one that is cut off.
+func (p *pool) suspect(l *link) {
+	if !l.suspected {
+		l.suspected = true
+		p.startProbe(l, time.Now(), suspectTimeout)
+	}
+}
+
+func (p *pool) startProbe(l *link, now time.Time, timeout time.Duration) {
+	l.probedAt, l.probeDeadline = now, now.Add(timeout)
+	go func() {
+		l.probe()
+		p.update(func() {})
+	}()
+}
+
+// checkProbes starts and judges probes. It returns when it must be called again.
+func (p *pool) checkProbes(now time.Time) (next time.Time) {
+	for _, n := range p.nodes {
+		l := n.link
+		if l == nil {
+			continue
+		}
+		heardAt, busy := l.socket.heardAt(), n.calls.Load() > 0
+		if heardAt.After(l.probedAt) {
+			l.probedAt, l.suspected = time.Time{}, false
+		}
+		due := heardAt.Add(idleProbeAfter)
+		if busy || !l.greeted {
+			due = heardAt.Add(busyProbeAfter)
+		}
+		switch probing := !l.probedAt.IsZero(); {
+		case !probing && now.Before(due):
+			next = earliest(next, due)
+		case !probing:
+			p.startProbe(l, now, p.quiet.at(now))
+			next = earliest(next, l.probeDeadline)
+		case now.Before(l.probeDeadline):
+			next = earliest(next, l.probeDeadline)
+		case l.suspected:
+			p.leave(n, Reported)
+		default:
+			if busy {
+				p.quiet.missed(now, l.probeDeadline.Sub(l.probedAt))
+			}
+			p.leave(n, Quiet)
+		}
+	}
+	return next
+}
+
+// checkBehind moves calls off the nodes that the cluster is going on without. It
+// returns when it must be called again.
+func (p *pool) checkBehind(now time.Time) (next time.Time) {
+	newest := p.newestView()
+	for _, n := range p.nodes {
+		view := n.view()
+		if view == nil {
+			continue
+		}
+		l := n.link
+		if newest == nil || !isBehind(view, newest) {
+			l.behindSince = time.Time{}
+			continue
+		}
+		if l.behindSince.IsZero() {
+			l.behindSince = now
+		}
+		if !l.abandoned(now) {
+			next = earliest(next, l.behindSince.Add(behindTimeout))
+		} else if n.calls.Load() > 0 {
+			p.leave(n, LeftBehind)
+		}
+	}
+	return next
+}
+
+// abandoned reports whether the node has been behind for too long to take calls.
+func (l *link) abandoned(now time.Time) bool {
+	return !l.behindSince.IsZero() && now.Sub(l.behindSince) >= behindTimeout
+}
+
+// newestView returns the view of a working node in the latest epoch, the leader's
+// own if possible. It returns nil if no node has a leader.
+func (p *pool) newestView() (newest *extension.View) {
+	for _, n := range p.nodes {
+		view := n.view()
+		if view == nil || view.Leader == 0 || !view.Ready || n.link.suspected {
+			continue
+		}
+		if newest == nil || view.Epoch > newest.Epoch || view.Epoch == newest.Epoch && view.Self == view.Leader {
+			newest = view
+		}
+	}
+	return newest
+}
+
+func isBehind(view, newest *extension.View) bool {
+	dropped := newest.Self == newest.Leader && newest.Silent(view.Self)
+	return view.Cluster == newest.Cluster && (view.Leader == 0 || view.Epoch < newest.Epoch || dropped)
+}

@@ -1,0 +1,144 @@
+package failover
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/balancer"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// startTimeout is how long the first call waits for every node to connect. Without
+	// that wait a whole fleet would settle on whichever node is nearest.
+	startTimeout = 100 * time.Millisecond
+	// unreachableAfter is how long calls wait for a node before they fail. It is
+	// also how long a node without a leader keeps the streams that require one.
+	unreachableAfter = 3 * time.Second
+)
+
+// An attempt is what one copy of a call and the picker tell each other.
+type attempt struct {
+	avoid  *node                // failed the copy before
+	picked atomic.Pointer[node] // stays nil if the copy was never sent
+}
+
+type attemptKey struct{}
+
+// A picker is the pool's nodes at one moment.
+type picker struct {
+	pool          *pool
+	usable, ready []*node
+	leader        *node
+	unreachable   string // why, once no node has been usable for a while
+}
+
+// publish gives gRPC a new picker if the last one is out of date. It returns when
+// it must be called again.
+func (p *pool) publish(now time.Time) (next time.Time) {
+	k, newest := &picker{pool: p}, p.newestView()
+	for _, n := range p.nodes {
+		if !n.usable() || n.link.abandoned(now) {
+			continue
+		}
+		k.usable = append(k.usable, n)
+		if n.ready() {
+			k.ready = append(k.ready, n)
+		}
+		if newest != nil && n.member == newest.Leader {
+			k.leader = n
+		}
+	}
+	state := connectivity.Ready
+	switch settled := p.started.Add(startTimeout); {
+	case now.Before(settled) && slices.ContainsFunc(p.nodes, func(n *node) bool { return !n.tried && !n.discovered }):
+		return settled
+	case len(k.usable) > 0:
+		p.reachedAt = time.Time{}
+	case p.reachedAt.IsZero():
+		p.reachedAt = now
+		fallthrough
+	case now.Before(p.reachedAt.Add(unreachableAfter)):
+		state, next = connectivity.Connecting, p.reachedAt.Add(unreachableAfter)
+	default:
+		state, k.unreachable = connectivity.TransientFailure, p.whyUnreachable()
+	}
+	if old := p.picker; old == nil || !slices.Equal(old.usable, k.usable) || !slices.Equal(old.ready, k.ready) ||
+		old.leader != k.leader || old.unreachable != k.unreachable {
+		p.picker = k
+		p.cc.UpdateState(balancer.State{ConnectivityState: state, Picker: k})
+	}
+	return next
+}
+
+func (p *pool) whyUnreachable() string {
+	why := "cairn: no node can be reached"
+	for _, n := range p.nodes {
+		if n.err != nil {
+			return why + ": " + n.address.Addr + ": " + n.err.Error()
+		}
+	}
+	return why
+}
+
+func (k *picker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
+	switch {
+	case k.unreachable != "" && requiresLeader(info.Ctx):
+		return balancer.PickResult{}, rpctypes.ErrGRPCNoLeader
+	case k.unreachable != "":
+		return balancer.PickResult{}, status.Error(codes.Unavailable, k.unreachable)
+	case len(k.usable) == 0:
+		return balancer.PickResult{}, balancer.ErrNoSubConnAvailable
+	}
+	a, ok := info.Ctx.Value(attemptKey{}).(*attempt)
+	if !ok {
+		a = new(attempt)
+	}
+	n := k.leader
+	if n == nil || info.FullMethodName != pb.Maintenance_MoveLeader_FullMethodName {
+		n = k.nodeFor(info.Ctx, a.avoid)
+	}
+	a.picked.Store(n)
+	n.calls.Add(1)
+	return balancer.PickResult{SubConn: n.sub, Done: n.done}, nil
+}
+
+// nodeFor returns the node of the call's Affinity, which it first moves if it must.
+func (k *picker) nodeFor(ctx context.Context, avoid *node) *node {
+	affinity, ok := ctx.Value(affinityKey{}).(*Affinity)
+	if !ok {
+		affinity = &k.pool.affinity
+	}
+	for {
+		n := affinity.node.Load()
+		if n != avoid && slices.Contains(k.usable, n) {
+			return n
+		}
+		if other := k.choose(avoid); affinity.node.CompareAndSwap(n, other) {
+			return other
+		}
+	}
+}
+
+// choose deals out the best nodes in turn.
+func (k *picker) choose(avoid *node) *node {
+	turn := k.pool.turn.Add(1)
+	for _, nodes := range [][]*node{k.ready, k.usable} {
+		if others := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n == avoid }); len(others) > 0 {
+			return others[turn%uint32(len(others))]
+		}
+	}
+	return avoid
+}
+
+func requiresLeader(ctx context.Context) bool {
+	md, _ := metadata.FromOutgoingContext(ctx)
+	return slices.Contains(md[rpctypes.MetadataRequireLeaderKey], rpctypes.MetadataHasLeader)
+}

@@ -1,0 +1,104 @@
+package failover
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/wait"
+)
+
+const (
+	// The first repeat goes at once. The pause before each later one doubles.
+	pauseMin = 10 * time.Millisecond
+	pauseMax = 500 * time.Millisecond
+	// An attempt that lasted healthyAfter, which is longer than a node lets a read or a
+	// write wait, was a stream or a lock that worked. Its failure starts a new count.
+	healthyAfter = 25 * time.Second
+	// internalErrorsMax bounds the repeats after the code Internal. A balancer that
+	// resets a stream gives it, but so does a request that will never work.
+	internalErrorsMax = 3
+)
+
+// A retryLoop paces the attempts of one call.
+type retryLoop struct {
+	retrier *Retrier
+	method  string
+
+	last      *attempt
+	lastBegan time.Time
+
+	failingSince   time.Time
+	pause          time.Duration
+	internalErrors int
+}
+
+// begin returns the context for the next attempt, which goes to another node if there is one.
+func (l *retryLoop) begin(ctx context.Context) context.Context {
+	next := new(attempt)
+	if l.last != nil {
+		next.avoid = l.last.picked.Load()
+	}
+	l.last, l.lastBegan = next, time.Now()
+	return context.WithValue(ctx, attemptKey{}, next)
+}
+
+// sent reports whether the last attempt may have reached a node.
+func (l *retryLoop) sent() bool { return l.last.picked.Load() != nil }
+
+// stay keeps the next attempt on the same node, which was not at fault.
+func (l *retryLoop) stay() { l.last = nil }
+
+// progressed starts a new count of failures.
+func (l *retryLoop) progressed() { l.failingSince, l.pause, l.internalErrors = time.Time{}, 0, 0 }
+
+// backOff waits until the call may be sent again after a failure. If it may not,
+// it returns the error for the caller.
+func (l *retryLoop) backOff(ctx context.Context, failure error) error {
+	now := time.Now()
+	if now.Sub(l.lastBegan) > healthyAfter {
+		l.progressed()
+	}
+	if l.failingSince.IsZero() {
+		l.failingSince = now
+	}
+	if status.Code(failure) == codes.Internal {
+		l.internalErrors++
+	}
+	if now.Sub(l.failingSince) > l.retrier.Patience || l.internalErrors > internalErrorsMax {
+		return failure
+	}
+	if l.pause > 0 {
+		_ = wait.Sleep(ctx, l.pause/2+rand.N(l.pause/2)) // the context is looked at next
+	}
+	if err := ctx.Err(); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	l.pause = min(max(2*l.pause, pauseMin), pauseMax)
+	if l.retrier.OnRetry != nil {
+		l.retrier.OnRetry(l.method)
+	}
+	return nil
+}
+
+// again is backOff for a call that is always safe to repeat, after any failure.
+func (l *retryLoop) again(ctx context.Context, failure error) error {
+	if !transient(failure) || isNoLeader(failure) {
+		return failure
+	}
+	return l.backOff(ctx, failure)
+}
+
+// transient reports whether another attempt, or another node, may do better.
+func transient(err error) bool {
+	code := status.Code(err)
+	return code == codes.Unavailable || code == codes.Internal
+}
+
+// isNoLeader reports whether err answers a caller that asked not to wait for a leader.
+func isNoLeader(err error) bool { return errors.Is(err, rpctypes.ErrGRPCNoLeader) }

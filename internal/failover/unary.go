@@ -1,0 +1,234 @@
+package failover
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+const (
+	// A node may answer probes and yet sit on a write, so each copy has a time limit.
+	// It doubles, since the cluster as a whole may be slow.
+	copyTimeoutMin = 2 * time.Second
+	copyTimeoutMax = 16 * time.Second
+	// sightingAgeMax is how long a revision that a response showed serves for new ids.
+	// The cluster remembers ids from that revision on, and only for so long.
+	sightingAgeMax = 10 * time.Second
+)
+
+// ErrNotCairn means that the server would ignore ids, and apply each repeat.
+var ErrNotCairn = errors.New("the server is not Cairn")
+
+// isWrite reports whether a method needs a request id to be sent again. Lock and
+// Campaign do not: a repeat takes the place in the queue that its lease already has.
+func isWrite(method string) bool {
+	switch method {
+	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName,
+		pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName,
+		"/v3lockpb.Lock/Unlock", "/v3electionpb.Election/Proclaim", "/v3electionpb.Election/Resign":
+		return true
+	case pb.Auth_Authenticate_FullMethodName, pb.Auth_AuthStatus_FullMethodName, pb.Auth_UserGet_FullMethodName,
+		pb.Auth_UserList_FullMethodName, pb.Auth_RoleGet_FullMethodName, pb.Auth_RoleList_FullMethodName:
+		return false
+	}
+	return strings.HasPrefix(method, "/etcdserverpb.Auth/")
+}
+
+// Writes reports whether any branch of a transaction has a put or a deletion.
+func writes(txn *pb.TxnRequest) bool {
+	for _, ops := range [...][]*pb.RequestOp{txn.GetSuccess(), txn.GetFailure()} {
+		for _, op := range ops {
+			if op.GetRequestPut() != nil || op.GetRequestDeleteRange() != nil || writes(op.GetRequestTxn()) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// An Invoker makes a unary call.
+type Invoker func(ctx context.Context, method string, request, reply any) error
+
+func (r *Retrier) interceptUnary(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoker grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	once := func(ctx context.Context, method string, request, reply any) error {
+		return invoker(ctx, method, request, reply, conn, options...)
+	}
+	call := r.repeating(once)
+	if txn, isTxn := request.(*pb.TxnRequest); isWrite(method) && (!isTxn || writes(txn)) {
+		call = r.exactlyOnce(once)
+	}
+	if err := call(ctx, method, request, reply); err != nil {
+		return err
+	}
+	if response, ok := reply.(interface{ GetHeader() *pb.ResponseHeader }); ok && response.GetHeader().GetRevision() > 0 {
+		r.seen.Store(&sighting{response.GetHeader().Revision, time.Now()})
+	}
+	return nil
+}
+
+// repeating returns an Invoker for calls that are safe to repeat.
+func (r *Retrier) repeating(once Invoker) Invoker {
+	return func(ctx context.Context, method string, request, reply any) error {
+		for loop := (retryLoop{retrier: r, method: method}); ; {
+			err := once(loop.begin(ctx), method, request, reply)
+			if err == nil {
+				return nil
+			}
+			if err := loop.again(ctx, err); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// exactlyOnce returns an Invoker for writes.
+func (r *Retrier) exactlyOnce(once Invoker) Invoker {
+	return func(ctx context.Context, method string, request, reply any) error {
+		w := write{loop: retryLoop{retrier: r, method: method}, ask: r.repeating(once)}
+		err := w.run(ctx, func(ctx context.Context) error { return once(ctx, method, request, reply) })
+		if err == nil || !w.inDoubt {
+			return err
+		}
+		return w.settle(ctx, err)
+	}
+}
+
+// A write is the copies of one request.
+type write struct {
+	loop retryLoop
+	ask  Invoker
+
+	id      string
+	given   bool // the id is the caller's own
+	inDoubt bool // some copy may have been applied
+}
+
+// run sends copies until it has an answer, or gives up.
+func (w *write) run(ctx context.Context, send func(context.Context) error) (err error) {
+	r := w.loop.retrier
+	md, _ := metadata.FromOutgoingContext(ctx)
+	if ids := md[outcome.IDKey]; len(ids) > 0 {
+		if _, err := outcome.ParseID(ids[0]); err != nil {
+			return outcome.Refused(codes.InvalidArgument, err)
+		}
+		w.id, w.given, w.inDoubt = ids[0], true, outcome.IsRepeat(md[outcome.RepeatKey])
+		if err := r.checkServer(ctx, w.ask); err != nil {
+			return err
+		}
+	}
+	for timeout := copyTimeoutMin; ; timeout = min(2*timeout, copyTimeoutMax) {
+		if !w.inDoubt && !w.given {
+			if w.id, err = r.NewID(ctx, w.ask); err != nil {
+				return err
+			}
+		}
+		labeled := metadata.Join(md)
+		labeled[outcome.IDKey], labeled[outcome.RepeatKey] = []string{w.id}, []string{strconv.FormatBool(w.inDoubt)}
+		limited, cancel := context.WithTimeout(metadata.NewOutgoingContext(w.loop.begin(ctx), labeled), timeout)
+		err = send(limited)
+		cancel()
+		if err == nil || !w.mayRepeatAfter(err) {
+			return err
+		}
+		if err := w.loop.backOff(ctx, err); err != nil {
+			return err
+		}
+	}
+}
+
+// mayRepeatAfter notes what a copy's failure says, and reports whether to send another.
+func (w *write) mayRepeatAfter(err error) bool {
+	r := w.loop.retrier
+	w.inDoubt = w.inDoubt || w.loop.sent() && !refused(err)
+	switch {
+	case !w.inDoubt && !w.given && (errors.Is(err, outcome.ErrTooOld) || errors.Is(err, outcome.ErrSinceAhead)):
+		r.seen.Store(nil) // it was from before a recovery or a restore
+		w.loop.stay()
+		return true
+	case !w.inDoubt && isNoLeader(err):
+		return false
+	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
+		w.loop.stay()
+		return w.inDoubt || r.RetryOverload
+	}
+	return transient(err) || status.Code(err) == codes.DeadlineExceeded
+}
+
+// settle returns the error for a write that is in doubt. That one copy was turned
+// down may say nothing of the others, so it asks the cluster.
+func (w *write) settle(ctx context.Context, failure error) error {
+	asking, cancel := context.WithTimeout(ctx, copyTimeoutMin)
+	defer cancel()
+	revision := new(wrapperspb.Int64Value)
+	if w.ask(asking, outcome.ResolvePath, wrapperspb.String(w.id), revision) == nil && revision.Value == 0 {
+		return failure
+	}
+	return w.loop.retrier.Unknown(w.id, cmp.Or(ctx.Err(), failure))
+}
+
+// refused reports whether err shows that the copy it answers was not applied.
+func refused(err error) bool {
+	switch status.Code(err) {
+	case codes.InvalidArgument, codes.NotFound, codes.FailedPrecondition, codes.OutOfRange,
+		codes.PermissionDenied, codes.Unauthenticated, codes.Unimplemented:
+		return true
+	}
+	return outcome.IsRefused(err) || isNoLeader(err) ||
+		errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCNoSpace)
+}
+
+// A sighting is a revision that a response showed, and when.
+type sighting struct {
+	revision int64
+	at       time.Time
+}
+
+// NewID returns a fresh request id. If it must ask the cluster for a revision, it uses ask.
+func (r *Retrier) NewID(ctx context.Context, ask Invoker) (string, error) {
+	if err := r.checkServer(ctx, ask); err != nil {
+		return "", err
+	}
+	var id store.RequestID
+	if seen := r.seen.Load(); seen != nil && time.Since(seen.at) < sightingAgeMax {
+		id.Since = seen.revision
+	} else {
+		response := new(pb.StatusResponse)
+		if err := ask(ctx, pb.Maintenance_Status_FullMethodName, &pb.StatusRequest{}, response); err != nil {
+			return "", err
+		}
+		id.Since = response.GetHeader().GetRevision()
+	}
+	rand.Read(id.Nonce[:])
+	return outcome.FormatID(id), nil
+}
+
+// checkServer resolves an empty id, once. Only Cairn knows to reject it as such.
+func (r *Retrier) checkServer(ctx context.Context, ask Invoker) error {
+	if r.isCairn.Load() {
+		return nil
+	}
+	switch err := ask(ctx, outcome.ResolvePath, wrapperspb.String(""), new(wrapperspb.Int64Value)); {
+	case status.Code(err) == codes.InvalidArgument && strings.HasPrefix(status.Convert(err).Message(), "cairn: "):
+		r.isCairn.Store(true)
+		return nil
+	case err == nil || status.Code(err) == codes.Unimplemented:
+		return ErrNotCairn
+	default:
+		return err
+	}
+}

@@ -1,0 +1,233 @@
+package failover
+
+import (
+	"cmp"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/extension"
+)
+
+// allWatches is the watch id of the answer to a progress request.
+const allWatches = -1
+
+// A watchPosition is the watches of one stream, and how far each has come.
+//
+// A node answers requests for watches in the order in which they were sent, and
+// that is how an answer is matched to its request. A new leg gets a request for
+// every watch that the caller still knows of, even one that has ended or is being
+// canceled. So the node gives every answer that the caller is owed, and none has
+// to be made up here.
+type watchPosition struct {
+	callerResumes bool
+
+	watches   map[int64]*watch // that the caller has been told are created, by id
+	restoring []*watch         // those that the present leg has yet to confirm, in order
+	creating  []*creation      // the caller's own requests, which come after those
+	progress  int              // requests for a notice that have not been answered
+
+	// A node numbers the watches of each leg from 0. So once the caller has been
+	// given an id, later legs are told which ids to use.
+	nextID    int64
+	assignIDs bool
+	requested map[int64]bool // the ids in creating
+
+	fragments []*pb.WatchResponse // of one response, which is held until it is whole
+	whole     bool
+}
+
+type watch struct {
+	request  *pb.WatchCreateRequest // with its id
+	next     int64                  // the first revision that the caller is owed
+	restored bool                   // the present leg has it
+	ended    bool                   // the caller has been told so, but its id is still taken
+	canceled bool                   // the caller has asked for that
+}
+
+type creation struct {
+	request *pb.WatchCreateRequest
+	cancels []int64 // that were sent after it, and may concern it
+}
+
+func newWatchPosition(callerResumes bool) *watchPosition {
+	return &watchPosition{callerResumes: callerResumes, watches: map[int64]*watch{}, requested: map[int64]bool{}}
+}
+
+func (p *watchPosition) send(m proto.Message) {
+	switch request, _ := m.(*pb.WatchRequest); {
+	case request.GetCreateRequest() != nil:
+		p.chooseID(request.GetCreateRequest())
+		p.creating = append(p.creating, &creation{request: request.GetCreateRequest()})
+	case request.GetCancelRequest() != nil && len(p.creating) > 0:
+		last := p.creating[len(p.creating)-1]
+		last.cancels = append(last.cancels, request.GetCancelRequest().WatchId)
+	case request.GetCancelRequest() != nil:
+		p.markCanceled(request.GetCancelRequest().WatchId)
+	case request.GetProgressRequest() != nil:
+		p.progress++
+	}
+}
+
+func (p *watchPosition) chooseID(r *pb.WatchCreateRequest) {
+	if r.WatchId == 0 && p.assignIDs {
+		for p.watches[p.nextID] != nil || p.requested[p.nextID] {
+			p.nextID++
+		}
+		r.WatchId = p.nextID
+		p.nextID++
+	}
+	if r.WatchId != 0 {
+		p.requested[r.WatchId] = true
+	}
+}
+
+func (p *watchPosition) markCanceled(id int64) {
+	if w := p.watches[id]; w != nil {
+		w.canceled = true
+	}
+}
+
+func (p *watchPosition) receive(m any) (bool, error) {
+	r, ok := m.(*pb.WatchResponse)
+	if !ok {
+		return false, errMessageType
+	}
+	w := p.watches[r.WatchId]
+	switch {
+	case r.Created && len(p.restoring) > 0:
+		return false, p.restored(r)
+	case r.Created:
+		p.created(r)
+		return true, nil
+	case w == nil && r.WatchId == extension.CheckpointID:
+		p.advanceAll(r.Header.GetRevision())
+		return p.callerResumes && len(p.restoring) == 0, nil
+	case w == nil && r.WatchId == allWatches:
+		p.progress = max(0, p.progress-1)
+		return p.advanceAll(r.Header.GetRevision()) || p.callerResumes, nil
+	case w == nil:
+		return true, nil
+	case r.Canceled && r.CompactRevision == 0 && r.CancelReason == "":
+		delete(p.watches, r.WatchId)
+		return true, nil
+	case w.ended:
+		return false, nil
+	case r.Canceled:
+		w.ended = true
+		return true, nil
+	case len(r.Events) == 0:
+		return w.advance(r.Header.GetRevision()) || p.callerResumes, nil
+	}
+	if !r.Fragment {
+		w.advance(r.Events[len(r.Events)-1].Kv.GetModRevision())
+	}
+	if !r.Fragment && len(p.fragments) == 0 {
+		return true, nil
+	}
+	p.fragments = append(p.fragments, &pb.WatchResponse{Header: r.Header, WatchId: r.WatchId, Fragment: r.Fragment, Events: r.Events})
+	p.whole = !r.Fragment
+	return false, nil
+}
+
+func (p *watchPosition) release(m any) bool {
+	if !p.whole {
+		return false
+	}
+	held, r := p.fragments[0], m.(*pb.WatchResponse)
+	p.fragments[0], p.fragments = nil, p.fragments[1:]
+	p.whole = len(p.fragments) > 0
+	r.Reset()
+	r.Header, r.WatchId, r.Fragment, r.Events = held.Header, held.WatchId, held.Fragment, held.Events
+	return true
+}
+
+// restored takes the answer to a request that resume made. If the node refuses, the
+// caller's token has expired or its rights have changed. Ending the whole stream has
+// it sign in again and resume by itself, as it would without us.
+func (p *watchPosition) restored(r *pb.WatchResponse) error {
+	if r.Canceled {
+		return status.Error(codes.Unavailable, "cairn: a watch on this stream cannot go on at another node: "+r.CancelReason)
+	}
+	p.restoring[0].restored = true
+	p.restoring = p.restoring[1:]
+	return nil
+}
+
+func (p *watchPosition) created(r *pb.WatchResponse) {
+	if len(p.creating) == 0 {
+		return
+	}
+	c := p.creating[0]
+	p.creating[0], p.creating = nil, p.creating[1:]
+	delete(p.requested, c.request.WatchId)
+	if !r.Canceled {
+		if c.request.WatchId == 0 {
+			p.nextID = r.WatchId + 1
+		}
+		request := proto.CloneOf(c.request) // the sender may still be reading it
+		request.WatchId = r.WatchId
+		p.watches[r.WatchId] = &watch{request: request, next: cmp.Or(request.StartRevision, r.Header.GetRevision()+1), restored: true}
+	}
+	for _, id := range c.cancels {
+		p.markCanceled(id)
+	}
+}
+
+// advance notes that w has had its events through a revision. It reports whether
+// etcd would say so, which it does not for a watch that starts after that revision.
+func (w *watch) advance(revision int64) bool {
+	w.next = max(w.next, revision+1)
+	return w.request.StartRevision <= revision
+}
+
+// advanceAll is advance for all the watches that the present leg has.
+func (p *watchPosition) advanceAll(revision int64) bool {
+	started := true
+	for _, w := range p.watches {
+		if w.restored && !w.ended && !w.advance(revision) {
+			started = false
+		}
+	}
+	return started
+}
+
+func (p *watchPosition) interrupt(error) error {
+	p.fragments = nil
+	return nil
+}
+
+func (p *watchPosition) resume() (requests []proto.Message) {
+	create := func(r *pb.WatchCreateRequest) {
+		requests = append(requests, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: r}})
+	}
+	cancel := func(id int64) {
+		requests = append(requests, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: id}}})
+	}
+	p.restoring, p.assignIDs = nil, p.nextID > 0
+	for id, w := range p.watches {
+		// A request cannot ask for the id 0, but it is the first that a node chooses.
+		from := proto.CloneOf(w.request)
+		from.StartRevision, w.restored = w.next, false
+		p.restoring = append(p.restoring, w)
+		create(from)
+		if w.canceled {
+			cancel(id)
+		}
+	}
+	for _, c := range p.creating {
+		c.request = proto.CloneOf(c.request) // an earlier leg's sender may still be reading it
+		p.chooseID(c.request)
+		create(c.request)
+		for _, id := range c.cancels {
+			cancel(id)
+		}
+	}
+	if p.progress > 0 {
+		p.progress = 1
+		requests = append(requests, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+	}
+	return requests
+}
