@@ -2,13 +2,13 @@ package main
 
 import (
 	"fmt"
-	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/certs"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/node"
 	"github.com/cairn-kv/cairn/internal/peer"
@@ -20,10 +20,7 @@ import (
 func serveCommand() *cobra.Command {
 	cfg := node.Config{Protocol: protocol.DefaultConfig()}
 	cfg.Protocol.LeaderTimeout = cfg.Protocol.Silence // for as long as the permit lasts Silence
-	var (
-		level  slog.Level
-		format string
-	)
+	var logs logOptions
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",
@@ -36,17 +33,11 @@ func serveCommand() *cobra.Command {
 				cfg.Policy.RestorePeriod = min(cfg.Policy.RestorePeriod, cfg.Policy.Retention)
 			}
 			cfg.Protocol.Silence = cfg.Protocol.LeaderTimeout
-			options := &slog.HandlerOptions{Level: level, ReplaceAttr: asText}
-			var handler slog.Handler
-			switch format {
-			case "text":
-				handler = slog.NewTextHandler(cmd.ErrOrStderr(), options)
-			case "json":
-				handler = slog.NewJSONHandler(cmd.ErrOrStderr(), options)
-			default:
-				return fmt.Errorf("--log-format %q: use text or json", format)
+			logger, err := logs.logger(cmd)
+			if err != nil {
+				return err
 			}
-			return node.Run(cmd.Context(), cfg, slog.New(handler).With("node", cfg.Name))
+			return node.Run(cmd.Context(), cfg, logger.With("node", cfg.Name))
 		},
 	}
 	flags := cmd.Flags()
@@ -56,19 +47,10 @@ func serveCommand() *cobra.Command {
 	replicationFlags(flags, &cfg.Protocol)
 	historyFlags(flags, &cfg)
 	limitFlags(flags, &cfg)
-	flags.TextVar(&level, "log-level", level, "`level`: debug, info, warn or error")
-	flags.StringVar(&format, "log-format", "text", "text or json")
+	logs.flags(flags)
 	flags.BoolVar(&cfg.Deathwatch, "deathwatch", true, "on Linux, keep a small second process that hangs up on everyone at once if this one is killed")
 	flags.BoolVar(&cfg.Profiling, "enable-pprof", false, "serve Go's profiles at /debug/pprof/ on --http-listen")
 	return cmd
-}
-
-// asText has JSON logs name addresses, processes and positions as text logs do.
-func asText(_ []string, a slog.Attr) slog.Attr {
-	if value, ok := a.Value.Any().(fmt.Stringer); ok && a.Value.Kind() == slog.KindAny {
-		return slog.String(a.Key, value.String())
-	}
-	return a
 }
 
 func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
@@ -92,13 +74,16 @@ func peerTLSFlags(flags *pflag.FlagSet, files *peer.Files) {
 	flags.StringVar(&files.Key, "peer-key-file", "", "key of --peer-cert-file")
 }
 
-func clientSecurityFlags(flags *pflag.FlagSet, cfg *node.Config) {
-	tls := &cfg.ClientTLS
+func clientTLSFlags(flags *pflag.FlagSet, tls *certs.Options) {
 	flags.StringVar(&tls.CertFile, "cert-file", "", "certificate to show to clients; like the next three files, reloaded when it changes")
 	flags.StringVar(&tls.KeyFile, "key-file", "", "key of --cert-file")
 	flags.StringVar(&tls.TrustedCAFile, "trusted-ca-file", "", "CA that every client must show a certificate from")
 	flags.StringVar(&tls.ClientCRLFile, "client-crl-file", "", "list of revoked client certificates")
 	flags.StringVar(&tls.MinVersion, "tls-min-version", "TLS1.2", "TLS1.2 or TLS1.3, for clients")
+}
+
+func clientSecurityFlags(flags *pflag.FlagSet, cfg *node.Config) {
+	clientTLSFlags(flags, &cfg.ClientTLS)
 	flags.BoolVar(&cfg.API.ClientCertAuth, "client-cert-auth", false, "take a client certificate's common name as its user")
 	flags.IntVar(&cfg.TokenSeconds, "auth-token-ttl", int(etcdapi.DefaultTokenTTL.Seconds()), "`seconds` that a token from this node is good for")
 	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "allow a --client-listen beyond loopback without TLS")

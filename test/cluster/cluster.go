@@ -52,8 +52,9 @@ type Cluster struct {
 	emulator        *process
 	emulatorAddress string
 
-	mu    sync.Mutex // guards nodes
-	nodes []*Node
+	mu            sync.Mutex // guards what follows
+	nodes         []*Node
+	clientProxies []*ClientProxy
 }
 
 // Start launches the emulator and the nodes, and returns when all are ready.
@@ -189,7 +190,7 @@ func (c *Cluster) LogDir() string { return filepath.Join(c.config.Dir, "logs") }
 // Close kills every process. It reports those that panicked, had a data race,
 // or exited when nobody had asked or expected them to.
 func (c *Cluster) Close() error {
-	var errs []error
+	errs := c.closeClientProxies()
 	for _, n := range c.Nodes() {
 		n.Kill()
 	}

@@ -100,16 +100,7 @@ func (n *Node) MayExit() { n.process().doomed.Store(true) }
 // unless its status was 0.
 func (n *Node) AwaitExit(ctx context.Context) error {
 	n.MayExit()
-	p := n.process()
-	select {
-	case <-p.exited:
-		if p.exitErr != nil {
-			return p.exitError()
-		}
-		return nil
-	case <-ctx.Done():
-		return fmt.Errorf("waiting for %s to exit: %w", n, ctx.Err())
-	}
+	return n.process().awaitExit(ctx)
 }
 
 // Pause is SIGSTOP, and returns when every thread has stopped.
@@ -131,7 +122,10 @@ func (n *Node) AwaitReady(ctx context.Context) error {
 
 // Get fetches a path, such as /metrics, from the node's HTTP address.
 func (n *Node) Get(ctx context.Context, path string) ([]byte, error) {
-	url := "http://" + n.HTTPAddress + path
+	return get(ctx, "http://"+n.HTTPAddress+path)
+}
+
+func get(ctx context.Context, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err

@@ -146,6 +146,19 @@ func (p *process) await(ctx context.Context, ready func(context.Context) error) 
 	})
 }
 
+// awaitExit returns an error unless the process exits with status 0.
+func (p *process) awaitExit(ctx context.Context) error {
+	select {
+	case <-p.exited:
+		if p.exitErr != nil {
+			return p.exitError()
+		}
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("waiting for %s to exit: %w", p.name, ctx.Err())
+	}
+}
+
 // output returns what a process that has exited printed.
 func (p *process) output() []byte {
 	log, err := os.ReadFile(p.log.Name())
