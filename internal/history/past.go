@@ -162,7 +162,7 @@ func (v pastView) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) err
 	err = v.base.Ascend(r, func(kv *entry.KeyValue) bool {
 		b.addChanged(kv.Key)
 		if !b.done && kv.ModRevision <= v.revision {
-			b.add(kv)
+			b.add(heldKey{kv: kv})
 		}
 		return !b.done
 	})
@@ -237,9 +237,15 @@ type batch struct {
 	done  bool // the reader has had enough, or err is set
 	err   error
 
-	changed []changedKey      // those that have yet to be added
-	kvs     []*entry.KeyValue // nil where the version is missing
-	missing map[missingVersion]int
+	changed []changedKey // those that have yet to be added
+	held    []heldKey
+	missing map[missingVersion]int // to places in held
+}
+
+type heldKey struct {
+	kv *entry.KeyValue // nil while the version is missing
+	// replacedAt is 0 unless this is an old version.
+	replacedAt int64
 }
 
 type missingVersion struct {
@@ -260,27 +266,20 @@ func (b *batch) addChanged(key []byte) {
 
 func (b *batch) addOld(version missingVersion) {
 	kv := b.view.history.prefetched.take(version)
-	if kv != nil {
-		b.view.countRead(kv)
-	} else {
+	if kv == nil {
 		if b.missing == nil {
 			b.missing = make(map[missingVersion]int)
 		}
-		b.missing[version] = len(b.kvs)
+		b.missing[version] = len(b.held)
 	}
-	b.add(kv)
+	b.add(heldKey{kv, version.replacedAt})
 }
 
-func (p *past) countRead(kv *entry.KeyValue) {
-	p.readBytes.Add(versionBytes(kv))
-	p.readKeys.Add(1)
-}
-
-func (b *batch) add(kv *entry.KeyValue) {
-	b.kvs = append(b.kvs, kv)
+func (b *batch) add(k heldKey) {
+	b.held = append(b.held, k)
 	if len(b.missing) == 0 {
 		b.flush()
-	} else if len(b.kvs) == b.size {
+	} else if len(b.held) == b.size {
 		b.flush()
 		b.size = min(4*b.size, batchKeysMax)
 	}
@@ -291,10 +290,19 @@ func (b *batch) flush() {
 		b.err = b.fetch()
 		b.done = b.err != nil
 	}
-	for _, kv := range b.kvs {
-		b.done = b.done || !b.yield(kv)
+	for _, k := range b.held {
+		b.done = b.done || !b.yield(k.kv)
+		switch {
+		case k.replacedAt == 0 || k.kv == nil:
+		case b.done:
+			// The next page starts with the key at which this one stopped.
+			b.view.history.prefetched.put(missingVersion{string(k.kv.Key), k.replacedAt}, k.kv)
+		default:
+			b.view.readBytes.Add(versionBytes(k.kv))
+			b.view.readKeys.Add(1)
+		}
 	}
-	b.kvs = b.kvs[:0]
+	b.held = b.held[:0]
 }
 
 // revisions returns those that replaced the missing versions, in order.
@@ -323,8 +331,7 @@ func (b *batch) fetch() error {
 // fill takes a copy of kv if that version is missing.
 func (b *batch) fill(version missingVersion, kv *entry.KeyValue) {
 	if i, ok := b.missing[version]; ok {
-		b.kvs[i] = detach(kv)
-		b.view.countRead(kv)
+		b.held[i].kv = detach(kv)
 		delete(b.missing, version)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -48,15 +49,16 @@ func rewrite(t testing.TB, o historytest.Options, keys, valueBytes, chunkKeys in
 	return n
 }
 
-// page reads some keys from the given one on, and checks them.
+// page reads some keys from the given one on, and checks them. Like a range with a
+// limit, it reads one more to see whether there are any.
 func (n rewritten) page(ctx context.Context, first, keys int) error {
 	view, err := n.History.At(ctx, n.revision)
 	if err != nil {
 		return err
 	}
 	r := entry.KeyRange{Start: []byte(rewrittenKey(first))}
-	got, _, err := list(view, r, keys)
-	if want, _, _ := list(n.States[n.revision], r, keys); err == nil && !reflect.DeepEqual(got, want) {
+	got, _, err := list(view, r, keys+1)
+	if want, _, _ := list(n.States[n.revision], r, keys+1); err == nil && !reflect.DeepEqual(got, want) {
 		return fmt.Errorf("the page from key %d is wrong", first)
 	}
 	return err
@@ -79,6 +81,39 @@ func TestTheLaterPagesOfAListOfThePastDoNotFetchItsBlocksAgain(t *testing.T) {
 		// There are about 500 blocks, of which a page needs half.
 		if reads := n.Bucket.Reads.Load(); reads > 500 {
 			t.Errorf("20 pages took %d reads of the bucket", reads)
+		}
+	})
+}
+
+func TestAPageOfThePastLeavesWhatItReadBeyondItsEndToTheNext(t *testing.T) {
+	const keys, pageKeys = 6000, 200
+	synctest.Test(t, func(t *testing.T) {
+		n := rewritten{Node: historytest.Start(t, historytest.Options{RecentBytes: 64 << 20, BlockBytes: 4096})}
+		fill := func(remainders ...int) {
+			for _, key := range rand.New(rand.NewPCG(1, 0)).Perm(keys) {
+				if slices.Contains(remainders, key%2) {
+					n.Put(rewrittenKey(key), fmt.Sprint(n.Revision()))
+				}
+			}
+		}
+		fill(0, 1)
+		n.revision = n.Revision()
+		// Half of the old versions are in the bucket, and the others in memory.
+		fill(0)
+		n.Restart()
+		fill(1)
+		waited := 0
+		for first := 0; first < keys; first += pageKeys {
+			before := n.Bucket.Reads.Load()
+			if err := n.page(t.Context(), first, pageKeys); err != nil {
+				t.Fatal(err)
+			}
+			if n.Bucket.Reads.Load() > before {
+				waited++
+			}
+		}
+		if waited > 4 {
+			t.Errorf("%d of %d pages waited for the bucket", waited, keys/pageKeys)
 		}
 	})
 }
