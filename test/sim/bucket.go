@@ -14,8 +14,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/head"
 )
 
-// requestTimeout is when a process gives up on a request that moves no bytes.
-const requestTimeout = 10 * second
+// requestTimeout is when a process gives up on a request that moves no bytes, as in package s3.
+const requestTimeout = 15 * second
 
 var errUnavailable = errors.New("the bucket did not answer")
 

@@ -50,9 +50,16 @@ func (p *process) PutHead(h head.Head, over string, done func(string, error)) {
 	ask(p, done, func() (string, error) { return p.archive.PutHead(ctx, h, over) })
 }
 
+// guardData holds a put or delete back after a stall, as package node does, until
+// the replica knows whether it still leads.
 func (p *process) guardData(epoch entry.Epoch) context.Context {
 	return bucket.WithGuard(p.ctx, func() error {
-		if p.now().Instant >= p.permit.Data || p.permit.Epoch != epoch {
+		for p.permit.Epoch == epoch && p.now().Instant >= p.permit.Data {
+			if err := p.sleep(p.ctx, p.w.tick); err != nil {
+				return err
+			}
+		}
+		if p.permit.Epoch != epoch {
 			return errNoPermit
 		}
 		p.checkMayUpload(epoch)

@@ -181,8 +181,14 @@ func (p *process) noteHeadPut(h *head.Head) {
 	}
 }
 
+// noteWaking counts as long any pause that could have cost the process its lease,
+// whatever its own leader timeout is. One that was not leading has longer.
 func (p *process) noteWaking() {
-	if p.w.now-p.pausedAt >= p.w.longest(p.w.config.Silence) {
+	long := p.w.longest(max(p.w.config.Silence, p.node.leaderTimeout))
+	if p.replica != nil && p.replica.Route().Leader == p.self.Name {
+		long = p.w.shortest(p.w.config.LeaderTimeoutMin() - p.w.config.Heartbeat)
+	}
+	if p.w.now-p.pausedAt >= long {
 		p.wokeIn = p.w.head.Epoch
 	}
 }

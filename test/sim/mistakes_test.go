@@ -129,7 +129,12 @@ var mistakes = []mistake{
 	{name: "an inline chunk is folded without being uploaded", seed: 1, edits: []edit{
 		{"archive/fold.go", "a.UploadInline(ctx, folded)", "a.UploadInline(ctx, nil)"}}},
 
-	// Those that wedged real clusters before the simulation had limits on bytes.
+	// Those that review found in real clusters, and that the simulation could not then see.
+	{name: "a deletion of nothing is resolved as applied", seed: 1, edits: []edit{
+		{"store/verdict.go", "v.Succeeded && !v.NoOp && ", "v.Succeeded && "}}},
+	{name: "the permit lasts the node's own leader timeout", seed: 1, edits: []edit{
+		{"protocol/lease.go", "min(m.now+permitLength, l.leaseEnd)", "min(m.now+m.LeaderTimeout, l.leaseEnd)"},
+		{"protocol/lease.go", "gap < permitLength || ", "gap < m.LeaderTimeout || "}}},
 	{name: "the backlog ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory", edits: []edit{
 		{"protocol/flush.go", "l.log.sizeAfter(l.head.Tip.Index)", "l.log.bytesAfter(l.head.Tip.Index)"}}},
 	{name: "the recent log ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory", edits: []edit{

@@ -13,8 +13,9 @@ import (
 // As in package peer, a process dials every node that it has met, sends only on
 // what it dialled, and gives up a stream that has been silent for long.
 const (
-	watchdogInterval = 250 * ms
-	streamSilenceMax = 2 * second
+	watchdogInterval  = 250 * ms
+	streamSilenceMax  = 2 * second
+	heartbeatInterval = 40 * ms
 )
 
 // A network is the paths between nodes, by sender and receiver.
@@ -288,6 +289,18 @@ func (w *world) watchStreams() {
 				s.flow()
 			case w.now >= s.soundAt+streamSilenceMax:
 				w.breakStream(s)
+			}
+		}
+	}
+}
+
+// passHeartbeats sends one back along each stream, where no message delays it.
+func (w *world) passHeartbeats() {
+	for _, p := range w.processes() {
+		for i, n := range w.nodes {
+			s, back := p.links[i].stream, w.path(n, p.node)
+			if s != nil && !s.to.dead && !s.to.paused && back.cuts == 0 {
+				p.after(w.linkLatency+back.delay, func() { p.do(i, func() { p.replica.PeerAlive(n.name) }) })
 			}
 		}
 	}

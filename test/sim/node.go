@@ -30,6 +30,8 @@ type node struct {
 	clockRate int64 // in thousandths
 	wallSkew  time.Duration
 
+	leaderTimeout time.Duration // for its next process
+
 	disk      *memfs.FS
 	backup    *memfs.FS
 	diskFails bool
@@ -49,6 +51,10 @@ func newNode(w *world, index int) *node {
 	n := &node{
 		w: w, index: index, name: string(rune('a' + index)), disk: memfs.New(),
 		clockRate: 1000 + pick(w.dice, -w.drift, 0, w.drift),
+	}
+	n.leaderTimeout = w.config.LeaderTimeout
+	if len(w.leaderTimeouts) > 0 {
+		n.leaderTimeout = pick(w.dice, w.leaderTimeouts...)
 	}
 	n.limitBucketLink(w.bucketBytesPerSecond)
 	return n

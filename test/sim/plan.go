@@ -37,6 +37,11 @@ type plan struct {
 	// breaking. Package peer never does that, but the protocol must not care.
 	datagrams bool
 	encoded   bool // messages go through package wire
+	// With heartbeats, streams carry signs of life as package peer's do. Without,
+	// only messages are such signs, which is the worst case.
+	heartbeats bool
+	// leaderTimeouts are those that a node may be started with, instead of config's.
+	leaderTimeouts []time.Duration
 
 	requestGap   time.Duration // between clients' requests
 	keyCount     int
@@ -93,6 +98,10 @@ func drawPlan(d dice) plan {
 	p.deleteShare = pick(d, 0, 0.1, 0.4)
 	p.grantsLeases = d.chance(0.4)
 	c.DirectBytes = pick(d, 0, 0, 8<<10, c.DirectBytes)
+	p.heartbeats = d.chance(0.25)
+	if d.chance(0.3) {
+		p.leaderTimeouts = []time.Duration{c.LeaderTimeoutMin(), c.LeaderTimeout, second, 5 * second}
+	}
 	if c.BacklogBytes+c.RecentBytes < 1<<20 {
 		p.memoryBytes = p.memoryNeeded()
 	}

@@ -91,7 +91,7 @@ func startProcess(n *node) *process {
 // join reads the head, or founds the cluster, and starts the replica.
 func (p *process) join(local wal.Contents) {
 	config := p.w.config
-	config.Self = p.self
+	config.Self, config.LeaderTimeout = p.self, p.node.leaderTimeout
 	start := protocol.Start{Base: local.Base, Entries: local.Entries, Incarnations: local.Incarnations, DiskFailed: local.Full != nil}
 	for start.Head.Counter == 0 && !p.dead {
 		var err error

@@ -55,6 +55,9 @@ func newWorld(p plan, d dice, trace io.Writer) *world {
 		w.nodes = append(w.nodes, newNode(w, i))
 	}
 	w.every(watchdogInterval, w.watchStreams)
+	if p.heartbeats {
+		w.every(heartbeatInterval, w.passHeartbeats)
+	}
 	if p.memoryBytes > 0 {
 		w.every(memoryInterval, w.checkMemory)
 	}

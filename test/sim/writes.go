@@ -173,6 +173,9 @@ func (p *process) write(x *write, timeout time.Duration) {
 		case err == nil:
 			x.answered = true
 			p.checkVerdict(x, v)
+			if proposal.Command.Kind == store.KindFence && v.Refusal != store.Overloaded && v.AppliedAt() != x.revision {
+				w.fail("write %d is resolved as applied at revision %d, and the history has it at %d", x.number, v.AppliedAt(), x.revision)
+			}
 		case errors.Is(err, store.ErrRefused) && !x.inDoubt:
 			w.deny(x, "refused")
 		case !proposal.ID.IsZero() && w.chance(0.8):
