@@ -132,11 +132,18 @@ func (m *Machine) agreed(v *vacancy) bool {
 	}
 	// One seal is enough, so this node may only be cut off. If it is, a live
 	// leader drops it from the voters in the time that it waits here.
-	dropped := v.since + 2*m.Patience
-	if len(m.head.Voters) == 2 {
-		dropped -= m.Patience // see wantedVoters
-	}
+	dropped := v.since - m.LeaderTimeout + m.timeToDropVoter()
 	return !m.anyoneSays(false) && (m.holderGone() || m.anyoneSays(true) || m.now >= dropped)
+}
+
+// timeToDropVoter returns how long a leader with this node's settings may take to
+// leave a silent voter out of the head: see fit and wantedVoters.
+func (m *Machine) timeToDropVoter() Instant {
+	puts := m.Patience * 5 / 6 // of a chunk and then the head; with the defaults, 2.5 s
+	if len(m.head.Voters) == 2 {
+		return 2*m.Silence + puts
+	}
+	return 2*m.Silence + m.Patience + puts
 }
 
 // headStart returns how long this node leaves the field to better candidates.

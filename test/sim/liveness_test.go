@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"testing"
+	"time"
 )
 
 // The simulated network has no heartbeats of its own, so every other test sees
@@ -80,5 +81,21 @@ func TestAPauseOfEveryNodeDeposesNobody(t *testing.T) {
 		leader.process.resume()
 		w.runFor(3 * second)
 		w.expect(w.head.Epoch == epoch, "the leader stays")
+	})
+}
+
+// The leader keeps a silent voter for twice its Silence, which a long leader timeout
+// raises. A follower that waited less would depose it.
+func TestOfTwoVotersWithALongLeaderTimeoutTheOneCutOffStillWaitsToBeDropped(t *testing.T) {
+	p := usualPlan(2, 3)
+	p.leaderTimeouts, p.requestGap = []time.Duration{5 * second}, 50*ms
+	tell(t, p, func(w *world) {
+		w.idle = true // or the leader's puts would beat the follower's
+		w.runFor(2 * second)
+		epoch, heal := w.head.Epoch, w.isolate(w.follower())
+		w.runFor(20 * second)
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+		w.idle = false
+		heal()
 	})
 }

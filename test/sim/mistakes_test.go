@@ -150,6 +150,8 @@ var mistakes = []mistake{
 		{"protocol/config.go", "return c.BacklogBytes / 8", "return 0"}}},
 	{name: "a follower holds renewals back while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{
 		{"replica/origin.go", "now >= r.urgentAt:", "now >= r.urgentAt && route.Accepting:"}}},
+	{name: "a voter that is cut off does not allow for the leader timeout", story: "TestOfTwoVotersWithALongLeaderTimeout", edits: []edit{
+		{"protocol/vacancy.go", "return 2*m.Silence + puts", "return m.Silence + m.Patience"}}},
 	{name: "a record is written once", story: "TestARecordOverwrittenByALatePutIsRepaired", edits: []edit{
 		{"protocol/directory.go", "refresh := ", "refresh := false && "}}},
 	{name: "any acknowledgement withdraws a petition", story: "TestALeaderThatCannotBeHeardGivesWay", edits: []edit{
