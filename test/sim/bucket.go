@@ -151,8 +151,9 @@ func (r remote) List(ctx context.Context, prefix string) ([]bucket.Object, error
 func (r remote) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
 	data = bytes.Clone(data)
 	if strings.HasPrefix(name, "chunks/") {
-		r.p.uploadingBytes += int64(len(data))
-		defer func() { r.p.uploadingBytes -= int64(len(data)) }()
+		u := &upload{ctx, int64(len(data))}
+		r.p.uploads[u] = true
+		defer delete(r.p.uploads, u)
 	}
 	if err := r.transfer(ctx, &r.p.node.uplink, len(data), true); err != nil {
 		return "", err

@@ -124,3 +124,43 @@ func TestDeletingMostOfTheDataAtOnceFitsInMemory(t *testing.T) {
 		w.idle, w.valueBytes = false, 100
 	})
 }
+
+// fillDisks cuts every node from the bucket until its log has filled its disk.
+func (w *world) fillDisks() (heal func()) {
+	heal = bucketOutage(w, nil)
+	w.until("the disks are full", func() bool {
+		for _, p := range w.processes() {
+			if !p.replica.Status().DiskFailed {
+				return false
+			}
+		}
+		return true
+	})
+	return heal
+}
+
+// smallDiskPlan has room for a few seconds of the log.
+func smallDiskPlan() plan {
+	p := usualPlan(3, 3)
+	p.diskBytes, p.requestGap, p.valueBytes = 20*segmentBytes, 25*ms, 3<<10
+	return p
+}
+
+func TestADiskThatTheLogFilledMends(t *testing.T) {
+	tell(t, smallDiskPlan(), func(w *world) {
+		heal := w.fillDisks()
+		w.runFor(2 * w.config.Patience) // in which they try to write their logs afresh
+		heal()
+	})
+}
+
+func TestNodesRestartOnDisksThatTheLogFilled(t *testing.T) {
+	tell(t, smallDiskPlan(), func(w *world) {
+		heal := w.fillDisks()
+		for _, n := range w.nodes {
+			n.losePower()
+			n.start()
+		}
+		heal()
+	})
+}

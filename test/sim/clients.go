@@ -57,11 +57,14 @@ func (p *process) collectCalls() {
 	}
 }
 
+// burstRequests is how many requests now and then come at once.
+const burstRequests = 20
+
 func (w *world) startClients() {
 	w.after(w.about(w.requestGap), w.startClients)
 	burst := 1
 	if w.chance(0.02) {
-		burst = 20
+		burst = burstRequests
 	}
 	for range burst {
 		w.makeRequest()

@@ -14,7 +14,7 @@ var allFaults = []fault{
 	kill, kill, powerLoss, powerLoss, blackout, cleanStop, handOver, pause, pause,
 	isolation, isolation, exile, exile, split, oneWayCut, brokenLink, badLinks, narrowLinks,
 	bucketCut, bucketOutage, slowBucket, slowBucket, flakyBucket, flakyBucket, narrowBucket,
-	failingDisk, hangingDisk, wallJump,
+	failingDisk, hangingDisk, fullDisk, wallJump,
 }
 
 // A moment is a step of the protocol that is over too soon for faults at random
@@ -304,6 +304,19 @@ func failingDisk(_ *world, n *node) func() {
 	return func() {
 		n.say("DISK WORKS")
 		n.diskFails = false
+	}
+}
+
+// fullDisk leaves the log little or no room to grow, on one node or on all.
+func fullDisk(w *world, n *node) func() {
+	struck := pick(w.dice, []*node{n}, w.nodes)
+	for _, n := range struck {
+		n.resizeDisk(pick(w.dice, n.disk.UsedBytes(), n.disk.UsedBytes()/2) + pick[int64](w.dice, 1, 8<<10, segmentBytes))
+	}
+	return func() {
+		for _, n := range struck {
+			n.resizeDisk(w.diskBytes)
+		}
 	}
 }
 

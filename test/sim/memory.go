@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"reflect"
 	"slices"
@@ -18,12 +19,29 @@ const memoryInterval = 500 * ms
 // keys: entries, the values that they replaced, and chunks on their way up.
 func (w *world) checkMemory() {
 	for _, p := range w.processes() {
-		held := reachableBytes(p.replica)
-		if held+p.uploadingBytes > w.memoryBytes {
+		held, uploading := reachableBytes(p.replica), p.uploadingBytes()
+		if held+uploading > w.memoryBytes {
 			w.fail("out of memory: beside its live keys %v holds %d bytes of records and %d of uploads, and has room for %d",
-				p.self, held, p.uploadingBytes, w.memoryBytes)
+				p.self, held, uploading, w.memoryBytes)
 		}
 	}
+}
+
+// An upload is a chunk's object that a process is putting.
+type upload struct {
+	ctx   context.Context
+	bytes int64
+}
+
+// uploadingBytes leaves out the uploads that were cancelled. A real one would have
+// returned at once, but a task does not wake early from its sleep.
+func (p *process) uploadingBytes() (bytes int64) {
+	for u := range p.uploads {
+		if u.ctx.Err() == nil {
+			bytes += u.bytes
+		}
+	}
+	return bytes
 }
 
 // uncounted is what a replica points to that has other bounds: the live keys, its

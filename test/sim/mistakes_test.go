@@ -144,6 +144,12 @@ var mistakes = []mistake{
 	{name: "all uploads share the link at once", story: "TestWritesThatOutrunTheLinkToTheBucketAreStillFlushed", edits: []edit{
 		{"protocol/upload.go", "return uploading == 0 || ", "return true || "},
 		{"protocol/upload.go", "min(max(size, l.ChunkBytes/windowMinShare), l.UploadBytes)", "l.UploadBytes"}}},
+	{name: "a full log writes before it frees", story: "TestADiskThatTheLogFilledMends", edits: []edit{
+		{"wal/wal.go", "if isFull(err) && l.position(", "if false && l.position("}}},
+	{name: "a log does not open on a full disk", story: "TestNodesRestartOnDisksThatTheLogFilled", edits: []edit{
+		{"wal/open.go", "if isFull(err) {", "if false {"}}},
+	{name: "a full log is emptied before it is flushed", seed: 1, edits: []edit{
+		{"wal/wal.go", " && l.position(len(l.positions)).Compare(base) <= 0", ""}}},
 
 	// And the bugs that the simulation has found, put back.
 	{name: "key leases stand still while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{

@@ -11,7 +11,8 @@ import (
 )
 
 // As in package peer, a process dials every node that it has met, sends only on
-// what it dialled, and gives up a stream that has been silent for long.
+// what it dialled, and gives up a stream that has been silent for long: a second
+// more than either end's leader timeout, if that is longer.
 const (
 	watchdogInterval  = 250 * ms
 	streamSilenceMax  = 2 * second
@@ -287,7 +288,7 @@ func (w *world) watchStreams() {
 			case !p.paused && !s.to.paused && !s.to.dead && (w.datagrams || s.path().cuts == 0):
 				s.soundAt = w.now
 				s.flow()
-			case w.now >= s.soundAt+streamSilenceMax:
+			case w.now >= s.soundAt+max(streamSilenceMax, min(p.node.leaderTimeout, n.leaderTimeout)+second):
 				w.breakStream(s)
 			}
 		}

@@ -30,13 +30,15 @@ type node struct {
 	clockRate int64 // in thousandths
 	wallSkew  time.Duration
 
-	leaderTimeout time.Duration // for its next process
+	leaderTimeout time.Duration
 
-	disk      *memfs.FS
-	backup    *memfs.FS
-	diskFails bool
-	diskHangs time.Duration // until then
-	damaged   bool
+	disk         *memfs.FS
+	backup       *memfs.FS
+	diskCapacity int64 // 0 means no limit
+	diskResized  bool  // so its log may refuse a write for want of space, even once there is room
+	diskFails    bool
+	diskHangs    time.Duration // until then
+	damaged      bool
 	// forgetful says that the disk lost entries which a takeover may yet ask for.
 	forgetful bool
 
@@ -52,7 +54,7 @@ func newNode(w *world, index int) *node {
 		w: w, index: index, name: string(rune('a' + index)), disk: memfs.New(),
 		clockRate: 1000 + pick(w.dice, -w.drift, 0, w.drift),
 	}
-	n.leaderTimeout = w.config.LeaderTimeout
+	n.leaderTimeout, n.diskCapacity = w.config.LeaderTimeout, w.diskBytes
 	if len(w.leaderTimeouts) > 0 {
 		n.leaderTimeout = pick(w.dice, w.leaderTimeouts...)
 	}
@@ -150,6 +152,12 @@ func (n *node) stop(then func()) {
 	poll()
 }
 
+func (n *node) resizeDisk(bytes int64) {
+	n.say("DISK holds %d bytes, and has %d", bytes, n.disk.UsedBytes())
+	n.diskCapacity, n.diskResized = bytes, true
+	n.disk.SetCapacity(bytes)
+}
+
 func (n *node) wipeDisk() {
 	n.say("DISK EMPTIED")
 	n.disk, n.forgetful = memfs.New(), true
@@ -208,7 +216,7 @@ func (p *process) WriteLog(write protocol.LogWrite, done func(error)) {
 			_ = p.log.Prepare() // a log is correct without it
 		}
 		n.disk.Inject(nil)
-		full := w.diskBytes > 0 && errors.Is(err, syscall.ENOSPC)
+		full := (w.diskBytes > 0 || n.diskResized) && errors.Is(err, syscall.ENOSPC)
 		if err != nil && !n.diskFails && !full {
 			w.fail("%v made a write that a sound log refuses: %v", p.self, err)
 		}

@@ -102,6 +102,9 @@ func drawPlan(d dice) plan {
 	if d.chance(0.3) {
 		p.leaderTimeouts = []time.Duration{c.LeaderTimeoutMin(), c.LeaderTimeout, second, 5 * second}
 	}
+	if c.FlushInterval <= second && d.chance(0.3) {
+		p.diskBytes = p.diskNeeded()
+	}
 	if c.BacklogBytes+c.RecentBytes < 1<<20 {
 		p.memoryBytes = p.memoryNeeded()
 	}
@@ -110,10 +113,21 @@ func drawPlan(d dice) plan {
 
 // memoryNeeded returns what the limits let a process hold beside its live keys. The
 // backlog counts twice, as records and as the chunks made of them, and so does the
-// one record by which it may overshoot, which may replace every key.
+// one record by which it may overshoot, which may replace every key. A chunk that
+// hangs is built a second time.
 func (p *plan) memoryNeeded() int64 {
 	largestRecord := int64((p.keyCount + 1) * (p.valueBytes + 64))
-	return p.config.RecentBytes + 2*(p.config.BacklogBytes+largestRecord)
+	backlog := p.config.BacklogBytes + largestRecord
+	return p.config.RecentBytes + 2*backlog + min(backlog, 2*p.config.ChunkBytes)
+}
+
+// diskNeeded returns enough for the log while all is well, and for little more.
+// Each write takes a block, and waits to be cut, uploaded and named. The log also
+// has a segment to trim, two spares, and room to be replaced.
+func (p *plan) diskNeeded() int64 {
+	const blockBytes = 4 << 10
+	unflushed := 2*p.config.FlushInterval + 4*p.bucketLatency
+	return int64(unflushed/p.requestGap+burstRequests)*blockBytes + 5*segmentBytes
 }
 
 func (p *plan) quorum() int { return p.config.Replicas/2 + 1 }

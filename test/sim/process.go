@@ -34,8 +34,7 @@ type process struct {
 	log     *wal.Log
 	writing *protocol.LogWrite
 	tasks   []*task
-
-	uploadingBytes int64 // of the chunks that it is putting
+	uploads map[*upload]bool
 
 	inbox     []input
 	stepDue   bool
@@ -68,7 +67,7 @@ type input struct {
 func startProcess(n *node) *process {
 	w := n.w
 	p := &process{
-		w: w, node: n,
+		w: w, node: n, uploads: map[*upload]bool{},
 		self:   head.Member{Name: n.name, Incarnation: entry.Incarnation(w.Uint64() | 1)},
 		booted: 24*time.Hour + w.about(time.Hour),
 	}
@@ -78,7 +77,7 @@ func startProcess(n *node) *process {
 		Now: n.wall, Sleep: p.sleep, Logger: w.logger(n.name),
 	})
 	n.say("STARTS as %v", p.self)
-	n.disk.SetCapacity(w.diskBytes)
+	n.disk.SetCapacity(n.diskCapacity)
 	log, local, err := wal.Open(n.disk, dataDir, wal.Options{Node: n.name, Incarnation: p.self.Incarnation, SegmentBytes: segmentBytes})
 	if err != nil || local.Damage != nil && !n.damaged {
 		w.fail("%v cannot open a sound log: %v", p.self, cmp.Or(err, local.Damage))
