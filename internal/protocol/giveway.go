@@ -107,11 +107,22 @@ func (l *leader) reasonToGo() *exit {
 
 func (l *leader) bestSuccessor(mustReachBucket bool) (best *peer) {
 	for _, p := range l.peers {
-		if l.live(p) && l.fit(p) && (p.ack.ReachesBucket || !mustReachBucket) && (best == nil || p.synced > best.synced) {
+		able := l.fit(p)
+		if mustReachBucket {
+			// Its disk may be full only because this leader cannot flush.
+			able = p.ack.ReachesBucket && (l.fit(p) || l.keepsUp(p))
+		}
+		if l.live(p) && able && (best == nil || p.synced > best.synced) {
 			best = p
 		}
 	}
 	return best
+}
+
+// keepsUp reports whether p has the log in memory, and so could lead and flush it
+// even without a disk.
+func (l *leader) keepsUp(p *peer) bool {
+	return !p.ack.Leaving && !p.ack.Restoring && l.waited(p.ack.Matched) < l.Silence
 }
 
 // petitioned reports whether more nodes ask, through the bucket, for this leader

@@ -57,8 +57,9 @@ func (m *Machine) noteStall(gap time.Duration) {
 // clearStall gives the Permit back on the evidence that a linearizable read needs.
 // That takes a round trip to the followers, so a leader on a busy machine keeps
 // flushing even if it stalls more often than the bucket can answer a read.
+// A lease that is being released is no such evidence: anyone may take it at once.
 func (l *leader) clearStall() {
-	if l.stallProbe != 0 && l.vouched(&waiter{probe: l.stallProbe}) {
+	if l.stallProbe != 0 && !l.stopped && l.vouched(&waiter{probe: l.stallProbe}) {
 		l.stalled, l.stallProbe = 0, 0
 	}
 }
