@@ -164,3 +164,15 @@ func TestNodesRestartOnDisksThatTheLogFilled(t *testing.T) {
 		heal()
 	})
 }
+
+// No disk has room until something is flushed, and only a follower could flush.
+func TestALeaderCutFromTheBucketHandsOverThoughEveryDiskIsFull(t *testing.T) {
+	tell(t, smallDiskPlan(), func(w *world) {
+		leader := w.holder()
+		healAll, healLeader := w.fillDisks(), leader.cutFromBucket()
+		w.runFor(2 * w.config.Patience) // after which a follower that syncs nothing is unfit to vote
+		healAll()
+		w.awaitService(ages, w.others(leader)...)
+		healLeader()
+	})
+}

@@ -158,6 +158,10 @@ var mistakes = []mistake{
 		{"replica/origin.go", "now >= r.urgentAt:", "now >= r.urgentAt && route.Accepting:"}}},
 	{name: "a voter that is cut off does not allow for the leader timeout", story: "TestOfTwoVotersWithALongLeaderTimeout", edits: []edit{
 		{"protocol/vacancy.go", "return 2*m.Silence + puts", "return m.Silence + m.Patience"}}},
+	{name: "a leader without the bucket hands over only to a disk with room", story: "TestALeaderCutFromTheBucketHandsOverThoughEveryDiskIsFull", edits: []edit{
+		{"protocol/giveway.go", "(l.fit(p) || l.keepsUp(p))", "l.fit(p)"}}},
+	{name: "a released lease vouches for a leader that stalled", story: "TestALeaderThatWakesAfterReleasingItsLease", edits: []edit{
+		{"protocol/lease.go", "l.stallProbe != 0 && !l.stopped && ", "l.stallProbe != 0 && "}}},
 	{name: "a record is written once", story: "TestARecordOverwrittenByALatePutIsRepaired", edits: []edit{
 		{"protocol/directory.go", "refresh := ", "refresh := false && "}}},
 	{name: "any acknowledgement withdraws a petition", story: "TestALeaderThatCannotBeHeardGivesWay", edits: []edit{

@@ -182,3 +182,25 @@ func TestAnAcknowledgementAfterTheLeaseCommitsNothing(t *testing.T) {
 		heal()
 	})
 }
+
+// Anyone may take over at once from a head that is released. So the lease no longer
+// tells a leader that has sent one, and then stalled, that it has no successor.
+func TestALeaderThatWakesAfterReleasingItsLeaseDoesNotPutTheHeadAgain(t *testing.T) {
+	tell(t, usualPlan(2, 1), func(w *world) {
+		leader, next := w.holder(), w.follower()
+		next.stop(func() {})
+		w.until("the leader is alone", func() bool { return next.process == nil })
+		leader.stop(leader.start)
+		for !w.head.Released {
+			w.runFor(ms)
+		}
+		heal := leader.cutFromBucket() // so that it does not learn that its put landed
+		leader.process.pause()
+		next.start()
+		w.runFor(w.config.Patience + second)
+		w.expect(w.holder() == next, "the other node has taken over")
+		leader.process.resume()
+		w.runFor(second)
+		heal()
+	})
+}
