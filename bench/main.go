@@ -37,6 +37,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(loadCommand(), compareCommand(), failoverCommand(), stormCommand(), retentionCommand(), plotCommand(), relayCommand())
+	root.AddCommand(loadCommand(), compareCommand(), failoverCommand(), deadCommand(), idleCommand(), idleClientsCommand(),
+		stormCommand(), retentionCommand(), plotCommand(), relayCommand())
 	return root
 }

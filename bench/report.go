@@ -25,6 +25,8 @@ type report struct {
 	Floors    *diskFloors      `json:"floors,omitempty"`
 	Runs      []*run           `json:"runs,omitempty"`
 	Failover  *failoverResult  `json:"failover,omitempty"`
+	Dead      []*deadRun       `json:"dead,omitempty"`
+	Idle      *idleResult      `json:"idle,omitempty"`
 	Storm     *stormResult     `json:"storm,omitempty"`
 	Retention *retentionResult `json:"retention,omitempty"`
 }

@@ -94,6 +94,8 @@ func stormCommand() *cobra.Command {
 	var s storm
 	cmd := s.command("storm", "Kill the leader, and have every watcher replay history at once", s.run)
 	s.addSystemFlags(cmd)
+	// The replaying watchers stand for thousands of machines. With gRPC's client they would starve the servers.
+	s.load.StockClient, cmd.Flag("stock-client").DefValue = false, "false"
 	cmd.Flags().StringVar(&s.name, "system", system.Cairn, "cairn or etcd, which is not rebuilt")
 	cmd.Flags().StringSliceVar(&s.parts, "parts", stormParts, "what to measure")
 	cmd.Flags().DurationVar(&s.history, "history", time.Hour, "how much history to write first, counted at --rate")

@@ -64,6 +64,8 @@ type Sources struct {
 	Watches func() watch.Stats
 	Usage   func() []quota.Usage
 	Records func(ctx context.Context, known []string) ([]head.Node, error)
+	// Stranded says that the node has been without a leader for longer than a takeover explains.
+	Stranded func() bool
 }
 
 // A Server is the port, and the Metrics that the node feeds.
@@ -91,6 +93,7 @@ func Start(l net.Listener, config Config) *Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.serveReady)
+	mux.HandleFunc("GET /serving", s.serveServing)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /status", s.serveCluster)
 	mux.HandleFunc("GET "+status.ReportPath, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, s.report(s.look())) })
@@ -136,6 +139,19 @@ func (s *Server) serveReady(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	fmt.Fprintln(w, "ok")
+}
+
+// serveServing tells a load balancer whether to keep clients on this node. Unlike
+// /readyz it does not fail during a takeover, through which the node holds their requests.
+func (s *Server) serveServing(w http.ResponseWriter, _ *http.Request) {
+	switch sources := s.sources.Load(); {
+	case sources == nil || sources.State() == nil:
+		http.Error(w, "starting", http.StatusServiceUnavailable)
+	case sources.Stranded():
+		http.Error(w, "without a leader", http.StatusServiceUnavailable)
+	default:
+		fmt.Fprintln(w, "ok")
+	}
 }
 
 func (s *Server) serveCluster(w http.ResponseWriter, r *http.Request) {

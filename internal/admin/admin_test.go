@@ -4,8 +4,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 func TestIdleConnectionsNeitherPileUpNorKeepAProbeOut(t *testing.T) {
@@ -30,4 +34,31 @@ func TestIdleConnectionsNeitherPileUpNorKeepAProbeOut(t *testing.T) {
 	if _, err := idle[0].Read(make([]byte, 1)); err != io.EOF {
 		t.Error("the oldest connection is still open:", err)
 	}
+}
+
+func TestANodeServesThroughATakeoverButNotBeforeItHasAState(t *testing.T) {
+	var (
+		s        Server
+		state    *store.State
+		stranded bool
+	)
+	expect := func(want int, when string) {
+		t.Helper()
+		answer := httptest.NewRecorder()
+		s.serveServing(answer, nil)
+		if answer.Code != want {
+			t.Errorf("%s, /serving gives %d, want %d", when, answer.Code, want)
+		}
+	}
+	expect(http.StatusServiceUnavailable, "before the start")
+	s.Show(&Sources{
+		Status:   func() protocol.Status { return protocol.Status{WaitingFor: "a takeover"} },
+		State:    func() *store.State { return state },
+		Stranded: func() bool { return stranded },
+	})
+	expect(http.StatusServiceUnavailable, "during a restore")
+	state = store.Empty()
+	expect(http.StatusOK, "during a takeover")
+	stranded = true
+	expect(http.StatusServiceUnavailable, "once stranded")
 }

@@ -162,7 +162,10 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	p.API.ScratchDir = p.DataDir
 	p.API.ObserveRead, p.API.ObserveDenial = p.admin.ObserveRead, p.admin.ObserveDenial
 	api := etcdapi.New(r, p.history, hub, p.API)
-	p.admin.Show(&admin.Sources{Status: r.Status, State: p.history.Current, Watches: hub.Stats, Usage: api.Usage, Records: p.archive.ReadNodes})
+	p.admin.Show(&admin.Sources{
+		Status: r.Status, State: p.history.Current, Watches: hub.Stats, Usage: api.Usage, Records: p.archive.ReadNodes,
+		Stranded: func() bool { return stranded(r) },
+	})
 
 	// All of this outlives ctx: stopping cleanly takes a working node.
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -207,5 +210,15 @@ func (p *parts) govern(ctx context.Context) {
 func every(ctx context.Context, interval time.Duration, f func()) {
 	for wait.Sleep(ctx, interval) == nil {
 		f()
+	}
+}
+
+// stranded reports whether the cluster goes on without this node, or it has had no leader for seconds.
+func stranded(r role) bool {
+	select {
+	case <-r.Leaderless():
+		return true
+	default:
+		return r.Cluster().LeftBehind
 	}
 }

@@ -20,8 +20,11 @@ func (c *Cluster) startEmulator(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := c.ports.reserve(&c.emulatorAddress); err != nil {
-		return err
+	c.emulatorAddress = c.config.EmulatorAddress
+	if c.emulatorAddress == "" {
+		if err := c.ports.reserve(&c.emulatorAddress); err != nil {
+			return err
+		}
 	}
 	args := append([]string{"emulator", "--listen", c.emulatorAddress, "--dir", c.BucketDir()}, c.config.EmulatorFlags...)
 	if c.emulator, err = c.spawn("emulator", c.config.Binary, args, nil); err != nil {

@@ -17,12 +17,20 @@ import (
 // process, and returns its path. It has the race detector if the caller has.
 func Build() (string, error) { return buildOnce() }
 
-var buildOnce = sync.OnceValues(func() (string, error) {
+// SourceDir returns the root of Cairn's module.
+func SourceDir() (string, error) {
 	listed, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/cairn-kv/cairn").Output()
 	if err != nil {
 		return "", fmt.Errorf("find Cairn's source from this directory: %w", err)
 	}
-	root := strings.TrimSpace(string(listed))
+	return strings.TrimSpace(string(listed)), nil
+}
+
+var buildOnce = sync.OnceValues(func() (string, error) {
+	root, err := SourceDir()
+	if err != nil {
+		return "", err
+	}
 	dependOnSources(root)
 
 	bin := filepath.Join(root, "bin")

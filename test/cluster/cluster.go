@@ -39,6 +39,8 @@ type Config struct {
 	BucketFrom string
 	// EmulatorFlags are more flags for `cairn emulator`.
 	EmulatorFlags []string
+	// EmulatorAddress is where the emulator listens, if not on a free port of loopback.
+	EmulatorAddress string
 }
 
 // A Cluster is one emulator and the nodes that live in its bucket. It is safe
@@ -51,6 +53,7 @@ type Cluster struct {
 
 	emulator        *process
 	emulatorAddress string
+	haproxy         *process // or nil
 
 	mu            sync.Mutex // guards what follows
 	nodes         []*Node
@@ -197,9 +200,11 @@ func (c *Cluster) Close() error {
 	for _, n := range c.Nodes() {
 		errs = append(errs, n.misbehaviour())
 	}
-	if c.emulator != nil {
-		c.emulator.kill()
-		errs = append(errs, c.emulator.misbehaviour())
+	for _, p := range []*process{c.haproxy, c.emulator} {
+		if p != nil {
+			p.kill()
+			errs = append(errs, p.misbehaviour())
+		}
 	}
 	c.network.close()
 	c.ports.release()

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -27,6 +28,8 @@ type Node struct {
 	// Binary, Flags and Env may be changed before a Start.
 	Binary     string
 	Flags, Env []string
+	// Launcher, if not empty, is a command such as nsenter that executes Binary in its own place.
+	Launcher []string
 
 	cluster      *Cluster
 	proxyAddress string
@@ -60,7 +63,8 @@ func (n *Node) Start() error {
 		}
 		closeProxy = func() { listener.Close() }
 	}
-	p, err := n.cluster.spawn(n.Name, n.Binary, append([]string{"serve"}, n.Flags...), n.Env, closeProxy)
+	command := slices.Concat(n.Launcher, []string{n.Binary, "serve"}, n.Flags)
+	p, err := n.cluster.spawn(n.Name, command[0], command[1:], n.Env, closeProxy)
 	if err != nil {
 		closeProxy()
 		return err

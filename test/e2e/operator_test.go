@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -135,6 +136,38 @@ func TestMetricsFollowWritesWatchersAndTheBucketAndShowNoData(t *testing.T) {
 	if strings.Contains(shown, secret) {
 		t.Errorf("a key, a value or a credential is shown:\n%s", shown)
 	}
+}
+
+func TestANodeStopsServingWhileItIsStranded(t *testing.T) {
+	t.Parallel()
+	ctx := clustertest.Context(t)
+	c := clustertest.Start(t, cluster.Config{Nodes: 3})
+	leader, err := c.Leader(ctx)
+	must(t, err)
+	survivor := c.Others(leader)[0]
+	leader.Pause() // so that it cannot drop the third node from the voters
+	for _, n := range c.Others(survivor) {
+		n.Kill()
+	}
+	await := func(what string, holds func(ctx context.Context) bool) {
+		t.Helper()
+		must(t, cluster.Await(ctx, what, func(ctx context.Context) error {
+			if !holds(ctx) {
+				return errors.New("not yet")
+			}
+			return nil
+		}))
+	}
+	answers := func(ctx context.Context, path string) bool {
+		_, err := survivor.Get(ctx, path)
+		return err == nil
+	}
+	await("it to stop serving", func(ctx context.Context) bool { return !answers(ctx, "/serving") && answers(ctx, "/livez") })
+
+	for _, n := range c.Others(survivor) {
+		must(t, n.Start())
+	}
+	await("it to serve again", func(ctx context.Context) bool { return answers(ctx, "/serving") })
 }
 
 func TestReadinessSaysWhatIsMissing(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"slices"
 	"sync"
@@ -52,6 +53,15 @@ type Config struct {
 	// StockClient uses gRPC's client for everything, with its own flow control, as
 	// etcd's Go client does. That costs the generator and the servers more.
 	StockClient bool
+	// Connect, if it is set, makes every connection, and each then finds its own way
+	// to the Endpoints. Watch responses are decoded in full, as a client library has them.
+	Connect func() (Conn, error)
+}
+
+// A Conn is a gRPC connection.
+type Conn interface {
+	grpc.ClientConnInterface
+	io.Closer
 }
 
 // A Generator's first call is Fill and its last two are Audit and Close. Between
@@ -63,9 +73,9 @@ type Generator struct {
 	began   time.Time
 	ledger  *ledger
 	traffic *workload.Traffic
-	conns   []*grpc.ClientConn // neighbours go to different endpoints
-	turn    atomic.Uint32      // spreads requests over conns
-	workers sync.WaitGroup     // everything that ends with ctx
+	conns   []Conn         // neighbours go to different endpoints
+	turn    atomic.Uint32  // spreads requests over conns
+	workers sync.WaitGroup // everything that ends with ctx
 
 	revision    atomic.Int64 // the highest confirmed
 	term        atomic.Int64 // the highest raft term, or epoch, in a confirmation
@@ -95,21 +105,33 @@ func New(ctx context.Context, c Config) (*Generator, error) {
 		fanOut: make([]int32, len(c.Fleet.Machines())+1),
 	}
 	g.ctx, g.fail = context.WithCancelCause(ctx)
-	options := fixedWindows
-	if c.StockClient {
-		options = nil
-	}
 	for i := range connectionsPerEndpoint * len(c.Endpoints) {
-		conn, err := Dial(c.Endpoints[i%len(c.Endpoints)], options...)
+		conn, err := g.connect(c.Endpoints[i%len(c.Endpoints)])
 		if err != nil {
 			g.Close()
 			return nil, err
 		}
-		conn.Connect()
 		g.conns = append(g.conns, conn)
 	}
 	g.workers.Go(g.reportProgress)
 	return g, nil
+}
+
+// connect returns a connection for writes and reads.
+func (g *Generator) connect(endpoint string) (Conn, error) {
+	if g.Connect != nil {
+		return g.Connect()
+	}
+	options := fixedWindows
+	if g.StockClient {
+		options = nil
+	}
+	conn, err := Dial(endpoint, options...)
+	if err != nil {
+		return nil, err
+	}
+	conn.Connect()
+	return conn, nil
 }
 
 // Close disconnects from the servers.
@@ -129,6 +151,9 @@ func (g *Generator) Revision() int64 { return g.revision.Load() }
 
 // Term returns the highest term (for Cairn, epoch) in which a write was confirmed.
 func (g *Generator) Term() int64 { return g.term.Load() }
+
+// Failures returns how many calls have failed and streams have broken so far.
+func (g *Generator) Failures() int64 { return g.failures.Load() }
 
 // AwaitTermAfter waits until a write is confirmed in a later term than the given one.
 func (g *Generator) AwaitTermAfter(term int64) error {

@@ -42,14 +42,20 @@ func Dial(endpoint string, options ...grpc.DialOption) (*grpc.ClientConn, error)
 
 // call repeats a request on one endpoint after another until it is answered.
 func (g *Generator) call(method string, request, response any, timeout time.Duration) error {
+	return g.callNoting(method, request, response, timeout, new(bool))
+}
+
+// callNoting is call, and sets failed if any attempt ended in an error.
+func (g *Generator) callNoting(method string, request, response any, timeout time.Duration, failed *bool) error {
 	turn, began := int(g.turn.Add(1)), g.Now()
 	for attempt := 1; ; attempt++ {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(g.ctx), timeout)
-		err := g.conns[(turn+attempt)%len(g.conns)].Invoke(ctx, method, request, response)
+		err := g.conns[(turn+attempt)%len(g.conns)].Invoke(ctx, method, request, response, g.callOptions()...)
 		cancel()
 		if err == nil {
 			return g.err()
 		}
+		*failed = true
 		switch status.Code(err) {
 		case codes.InvalidArgument, codes.OutOfRange, codes.Unimplemented:
 			return fmt.Errorf("%s: %w", method, err)
@@ -62,6 +68,16 @@ func (g *Generator) call(method string, request, response any, timeout time.Dura
 			return g.err()
 		}
 	}
+}
+
+// etcdCallOptions are those that etcd's Go client adds to every call.
+var etcdCallOptions = []grpc.CallOption{grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32)}
+
+func (g *Generator) callOptions() []grpc.CallOption {
+	if g.Connect != nil {
+		return etcdCallOptions
+	}
+	return nil
 }
 
 // retrying counts a failed attempt, and pauses if every endpoint has had its turn.
@@ -97,11 +113,11 @@ func (g *Generator) compareAndSet(w *write) error {
 	name, before := g.Fleet.Name(w.key), g.Revision()
 	base := g.ledger.at(w.previous.Load()).revision.Load()
 	w.sent = g.Now()
-	for {
+	for repeated := false; ; {
 		w.attempts++
 		var r pb.TxnResponse
 		request := &pb.TxnRequest{Compare: []*pb.Compare{isAt(name, base)}, Success: []*pb.RequestOp{put(name, *value)}, Failure: []*pb.RequestOp{get(name, nil)}}
-		if err := g.call(pb.KV_Txn_FullMethodName, request, &r, g.AttemptTimeout); err != nil {
+		if err := g.callNoting(pb.KV_Txn_FullMethodName, request, &r, g.AttemptTimeout, &repeated); err != nil {
 			return err
 		}
 		if r.Succeeded {
@@ -122,6 +138,9 @@ func (g *Generator) compareAndSet(w *write) error {
 		current, err := g.ledger.checkRead(w.key, keyValue(found[0]), before, r.Header.GetRevision())
 		if err != nil {
 			return err
+		}
+		if w.revision.Load() != 0 && !repeated {
+			return fmt.Errorf("a compare-and-set of %q was sent once and took effect, but was answered as failed", name)
 		}
 		if w.revision.Load() != 0 {
 			break

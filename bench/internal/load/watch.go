@@ -54,6 +54,8 @@ type watcher struct {
 type link struct {
 	watchers  []*watcher // a watch's id is its index plus 1
 	lateBytes atomic.Int64
+	conn      Conn   // only with Config.Connect, whose connections outlast their streams
+	created   []bool // by watcher, on the present stream
 }
 
 // An Audience is a set of watchers that connect together.
@@ -128,6 +130,9 @@ func (a *Audience) Join() {
 				}
 				endpoint, step = (endpoint+step)%n, 1
 			}
+			if conn := a.links[i].conn; conn != nil {
+				conn.Close()
+			}
 		})
 		runtime.Gosched() // or answers to writes would queue here behind every dial
 	}
@@ -139,6 +144,10 @@ func (a *Audience) follow(l *link, endpoint string) error {
 	for i, w := range l.watchers {
 		create := &pb.WatchCreateRequest{WatchId: int64(i + 1), Key: w.Prefix, RangeEnd: w.RangeEnd(), PrevKv: w.PrevKV, StartRevision: w.last.Load() + 1}
 		call.Requests = append(call.Requests, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
+	}
+	l.created = make([]bool, len(l.watchers))
+	if a.g.Connect != nil {
+		return a.followDecoded(l, call)
 	}
 	if !a.timed && a.resumed == nil {
 		call.Place = a.checkers
@@ -155,6 +164,32 @@ func (a *Audience) follow(l *link, endpoint string) error {
 	})
 	if errors.Is(err, wire.ErrCallTooLarge) {
 		a.g.fail(err)
+	}
+	return err
+}
+
+// followDecoded is follow on a connection from Config.Connect.
+func (a *Audience) followDecoded(l *link, call wire.Call) error {
+	if l.conn == nil {
+		conn, err := a.g.Connect()
+		if err != nil {
+			return err
+		}
+		l.conn = conn
+	}
+	ctx, cancel := context.WithCancel(metadata.NewOutgoingContext(a.ctx, metadata.New(call.Metadata)))
+	defer cancel()
+	stream, err := pb.NewWatchClient(l.conn).Watch(ctx, etcdCallOptions...)
+	for i := 0; i < len(call.Requests) && err == nil; i++ {
+		err = stream.SendMsg(call.Requests[i])
+	}
+	var response wire.WatchResponse
+	for err == nil {
+		var whole *pb.WatchResponse
+		if whole, err = stream.Recv(); err == nil {
+			response.Fill(whole)
+			a.g.check(a.accept(l, &response, func() *pb.WatchResponse { return whole }))
+		}
 	}
 	return err
 }
@@ -187,17 +222,26 @@ func (a *Audience) receive(l *link, message []byte, r *wire.WatchResponse) error
 	if a.resumed != nil {
 		<-a.resumed
 	}
-	now := a.g.Now()
 	if err := r.Parse(message); err != nil {
 		return err
 	}
-	if r.Canceled || r.WatchID < 1 || r.WatchID > int64(len(l.watchers)) {
-		var whole pb.WatchResponse
-		err := proto.Unmarshal(message, &whole)
+	return a.accept(l, r, func() *pb.WatchResponse {
+		whole := new(pb.WatchResponse)
+		_ = proto.Unmarshal(message, whole) // it is only for a complaint
+		return whole
+	})
+}
+
+// accept checks and counts one response. It calls decode only to complain of it.
+func (a *Audience) accept(l *link, r *wire.WatchResponse, decode func() *pb.WatchResponse) error {
+	now := a.g.Now()
+	if r.Canceled || r.WatchID < 1 || r.WatchID > int64(len(l.watchers)) || r.Created && l.created[r.WatchID-1] {
+		whole := decode()
 		whole.Events = nil
-		return errors.Join(fmt.Errorf("unexpected response: %v", &whole), err)
+		return fmt.Errorf("unexpected response: %v", whole)
 	}
 	w := l.watchers[r.WatchID-1]
+	l.created[r.WatchID-1] = l.created[r.WatchID-1] || r.Created
 	if r.Created && w.behindAt.CompareAndSwap(0, int64(now)) {
 		a.uncreated.Add(-1)
 	}

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"github.com/cairn-kv/cairn/test/cluster"
 )
 
 // etcdQuotaBytes is far above anything that a run writes.
@@ -24,6 +26,9 @@ func (s *System) startEtcd(c Config) (err error) {
 	if err != nil {
 		return err
 	}
+	for i, m := range s.Machines {
+		addresses[i], addresses[c.Nodes+i] = m.clientAddress(), m.peerAddress()
+	}
 	s.Endpoints = addresses[:c.Nodes]
 	var members []string
 	for i, peer := range addresses[c.Nodes:] {
@@ -33,11 +38,15 @@ func (s *System) startEtcd(c Config) (err error) {
 		name, peer, _ := strings.Cut(member, "=")
 		client, dir := "http://"+s.Endpoints[i], filepath.Join(s.dir, name)
 		s.dataDirs = append(s.dataDirs, dir)
-		if err := s.spawn(name, c.EtcdBinary, "--name", name, "--data-dir", dir,
+		var launcher []string
+		if c.Machines {
+			launcher = s.Machines[i].launcher()
+		}
+		if err := s.spawnNode(name, append(launcher, c.EtcdBinary, "--name", name, "--data-dir", dir,
 			"--listen-client-urls", client, "--advertise-client-urls", client,
 			"--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer,
 			"--initial-cluster", strings.Join(members, ","),
-			"--quota-backend-bytes", fmt.Sprint(etcdQuotaBytes), "--log-level", "error"); err != nil {
+			"--quota-backend-bytes", fmt.Sprint(etcdQuotaBytes), "--log-level", "error")...); err != nil {
 			return err
 		}
 	}
@@ -45,12 +54,12 @@ func (s *System) startEtcd(c Config) (err error) {
 }
 
 func buildEtcd() (string, error) {
-	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/cairn-kv/cairn").Output()
+	root, err := cluster.SourceDir()
 	if err != nil {
-		return "", fmt.Errorf("find Cairn's source from this directory: %w", err)
+		return "", err
 	}
 	build := exec.Command("go", "tool", "-n", "server")
-	build.Dir, build.Stderr = filepath.Join(strings.TrimSpace(string(root)), "test", "etcd"), os.Stderr
+	build.Dir, build.Stderr = filepath.Join(root, "test", "etcd"), os.Stderr
 	path, err := build.Output()
 	if err != nil {
 		return "", fmt.Errorf("build etcd: %w", err)
@@ -67,7 +76,7 @@ func (s *System) startRelay() error {
 	if s.Endpoints, err = freeAddresses(1); err != nil {
 		return err
 	}
-	return s.spawn("relay", self, "relay", "--listen", s.Endpoints[0])
+	return s.spawnNode("relay", self, "relay", "--listen", s.Endpoints[0])
 }
 
 func freeAddresses(n int) (addresses []string, err error) {
@@ -82,19 +91,26 @@ func freeAddresses(n int) (addresses []string, err error) {
 	return addresses, nil
 }
 
-func (s *System) spawn(name string, command ...string) error {
+func (s *System) spawnNode(name string, command ...string) error {
+	p, err := s.spawn(name, command...)
+	if err == nil {
+		s.Processes = append(s.Processes, p)
+	}
+	return err
+}
+
+func (s *System) spawn(name string, command ...string) (*process, error) {
 	if err := os.MkdirAll(s.logDir(), 0o755); err != nil {
-		return err
+		return nil, err
 	}
 	p := &process{command: command, log: filepath.Join(s.logDir(), name+".log")}
 	if err := p.Start(); err != nil {
-		return err
+		return nil, err
 	}
-	s.Processes = append(s.Processes, p)
-	return nil
+	return p, nil
 }
 
-// A process is a node of etcd, or the relay. It dies with this program.
+// A process is any child but Cairn's nodes and the emulator. It dies with this program.
 type process struct {
 	command []string
 	log     string

@@ -3,12 +3,14 @@
 package system
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -34,6 +36,8 @@ type Config struct {
 	Nodes      int
 	Cairn      cluster.Config // all but Dir and Nodes
 	EtcdBinary string         // if empty, the one that test/etcd pins is built
+	// Machines gives each node a network namespace. It needs EnterNamespace.
+	Machines bool
 }
 
 // A Process is one node of a system.
@@ -52,9 +56,12 @@ type System struct {
 	Processes []Process
 	Endpoints []string
 	Cluster   *cluster.Cluster // nil unless it is Cairn
+	Machines  []*Machine       // nil without Config.Machines
 
+	config   Config
 	dir      string
 	dataDirs []string
+	proxy    *process // or nil
 }
 
 // Start returns once every node serves.
@@ -63,7 +70,12 @@ func Start(ctx context.Context, name string, c Config) (*System, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &System{Name: name, dir: dir}
+	s := &System{Name: name, config: c, dir: dir}
+	if c.Machines {
+		if err := s.startMachines(ctx); err != nil {
+			return nil, s.Close(err)
+		}
+	}
 	switch name {
 	case Cairn:
 		err = s.startCairn(ctx, c)
@@ -86,15 +98,64 @@ func Start(ctx context.Context, name string, c Config) (*System, error) {
 func (s *System) startCairn(ctx context.Context, c Config) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
-	c.Cairn.Dir, c.Cairn.Nodes = s.dir, c.Nodes
+	c.Cairn.Dir = s.dir
+	if c.Machines {
+		c.Cairn.EmulatorAddress = clusterNetwork.address(outside, 9000)
+	}
 	if s.Cluster, err = cluster.Start(ctx, c.Cairn); err != nil {
 		return err
 	}
-	s.Endpoints = s.Cluster.Endpoints()
-	for _, n := range s.Cluster.Nodes() {
+	for i := range c.Nodes {
+		n, err := s.Cluster.NewNode()
+		if err != nil {
+			return err
+		}
+		if c.Machines {
+			m := s.Machines[i]
+			n.Launcher, n.ClientAddress, n.PeerAddress, n.HTTPAddress = m.launcher(), m.clientAddress(), m.peerAddress(), m.httpAddress()
+			n.Flags = append(n.Flags, "--insecure-listen", "--client-listen", n.ClientAddress, "--http-listen", n.HTTPAddress,
+				"--peer-listen", n.PeerAddress, "--peer-advertise", n.PeerAddress)
+		}
+		if err := n.Start(); err != nil {
+			return err
+		}
 		s.Processes, s.dataDirs = append(s.Processes, n), append(s.dataDirs, n.DataDir)
 	}
+	s.Endpoints = s.Cluster.Endpoints()
 	return nil
+}
+
+// StartProxy runs `cairn proxy` in front of the endpoints, until the system is closed.
+func (s *System) StartProxy(ctx context.Context) (address string, pid int, err error) {
+	binary := s.config.Cairn.Binary
+	if binary == "" {
+		if binary, err = cluster.Build(); err != nil {
+			return "", 0, err
+		}
+	}
+	addresses, err := freeAddresses(2)
+	if err != nil {
+		return "", 0, err
+	}
+	s.proxy, err = s.spawn("proxy", binary, "proxy", "--endpoints", strings.Join(s.Endpoints, ","), "--client-listen", addresses[0], "--http-listen", addresses[1])
+	if err != nil {
+		return "", 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	return addresses[0], s.proxy.PID(), awaitServing(ctx, addresses[0])
+}
+
+func awaitServing(ctx context.Context, endpoint string) error {
+	return cluster.Await(ctx, endpoint+" to serve", func(ctx context.Context) error {
+		return ask(ctx, endpoint, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("ready")}, new(pb.RangeResponse))
+	})
+}
+
+// Given returns a system that someone else runs. It can only be asked things, and given a proxy.
+func Given(endpoints []string, c Config) (*System, error) {
+	dir, err := os.MkdirTemp(c.Dir, "bench-given-")
+	return &System{Name: "given", Endpoints: endpoints, config: c, dir: dir}, err
 }
 
 // AwaitReady waits until every node answers a linearizable read and, in Cairn,
@@ -113,12 +174,10 @@ func (s *System) AwaitReady(ctx context.Context) error {
 		}
 	}
 	for i, endpoint := range s.Endpoints {
-		if !s.Processes[i].Running() {
+		if i < len(s.Processes) && !s.Processes[i].Running() {
 			return fmt.Errorf("the node at %s has exited", endpoint)
 		}
-		if err := cluster.Await(ctx, endpoint+" to serve", func(ctx context.Context) error {
-			return ask(ctx, endpoint, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("ready")}, new(pb.RangeResponse))
-		}); err != nil {
+		if err := awaitServing(ctx, endpoint); err != nil {
 			return err
 		}
 	}
@@ -142,6 +201,29 @@ func (s *System) Leader(ctx context.Context) (leader int, err error) {
 	return leader, err
 }
 
+// MoveLeader returns once the node of that index leads, and all are ready.
+func (s *System) MoveLeader(ctx context.Context, to int) error {
+	moving, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	err := cluster.Await(moving, "the leader to move", func(ctx context.Context) error {
+		leader, err := s.Leader(ctx)
+		if err != nil || leader == to {
+			return err
+		}
+		var target pb.StatusResponse
+		if err := ask(ctx, s.Endpoints[to], pb.Maintenance_Status_FullMethodName, new(pb.StatusRequest), &target); err != nil {
+			return err
+		}
+		request := &pb.MoveLeaderRequest{TargetID: target.Header.GetMemberId()}
+		err = ask(ctx, s.Endpoints[leader], pb.Maintenance_MoveLeader_FullMethodName, request, new(pb.MoveLeaderResponse))
+		return cmp.Or(err, errors.New("it has only been asked"))
+	})
+	if err != nil {
+		return err
+	}
+	return s.AwaitReady(ctx)
+}
+
 func ask(ctx context.Context, endpoint, method string, request, response any) error {
 	conn, err := load.Dial(endpoint)
 	if err != nil {
@@ -159,9 +241,13 @@ func (s *System) Close(outcome error) error {
 	for _, p := range s.Processes {
 		p.Kill()
 	}
+	if s.proxy != nil {
+		s.proxy.Kill()
+	}
 	if s.Cluster != nil {
 		outcome = errors.Join(outcome, s.Cluster.Close())
 	}
+	outcome = errors.Join(outcome, s.stopMachines())
 	if outcome != nil && os.Rename(s.logDir(), s.dir+"-logs") == nil {
 		outcome = fmt.Errorf("%w\nthe logs are in %s-logs", outcome, s.dir)
 	}

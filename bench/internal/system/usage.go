@@ -96,6 +96,16 @@ func (s *System) Measure(ctx context.Context, work func() error) (u Usage, err e
 	return u, err
 }
 
+// ResidentBytes returns a process's resident memory, or 0 if it is gone.
+func ResidentBytes(pid int) float64 {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	status, _ := process.NewStatus()
+	return float64(status.VmRSS)
+}
+
 // MeterCores returns a function that tells how many cores the processes have
 // kept busy, on average, since now.
 func MeterCores(pids ...int) func() float64 {

@@ -5,6 +5,8 @@ package wire
 import (
 	"errors"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
@@ -65,6 +67,15 @@ type Event struct {
 type KeyValue struct {
 	Key, Value []byte
 	Revision   int64
+}
+
+// Fill makes r the same as a response that is decoded already.
+func (r *WatchResponse) Fill(whole *pb.WatchResponse) {
+	keyValue := func(kv *mvccpb.KeyValue) KeyValue { return KeyValue{kv.GetKey(), kv.GetValue(), kv.GetModRevision()} }
+	*r = WatchResponse{WatchID: whole.WatchId, Created: whole.Created, Canceled: whole.Canceled, Events: r.Events[:0]}
+	for _, e := range whole.Events {
+		r.Events = append(r.Events, Event{e.Type == mvccpb.DELETE, keyValue(e.Kv), keyValue(e.PrevKv)})
+	}
 }
 
 // Field numbers in etcd's rpc.proto and kv.proto.
