@@ -19,7 +19,6 @@ import (
 
 func serveCommand() *cobra.Command {
 	cfg := node.Config{Protocol: protocol.DefaultConfig()}
-	cfg.Protocol.LeaderTimeout = cfg.Protocol.Silence // for as long as the permit lasts Silence
 	var logs logOptions
 	cmd := &cobra.Command{
 		Use:   "serve",
@@ -32,7 +31,6 @@ func serveCommand() *cobra.Command {
 			if !cmd.Flags().Changed("restore-period") && cfg.Policy.Retention > 0 {
 				cfg.Policy.RestorePeriod = min(cfg.Policy.RestorePeriod, cfg.Policy.Retention)
 			}
-			cfg.Protocol.Silence = cfg.Protocol.LeaderTimeout
 			logger, err := logs.logger(cmd)
 			if err != nil {
 				return err
