@@ -152,23 +152,27 @@ func (p *Policy) HasRole(user, role string) bool {
 
 // May refuses a caller whose roles, taken together, do not cover all the keys.
 func (p *Policy) May(c Caller, access Access, keys entry.KeyRange) Refusal {
-	if refusal := p.MayEnter(c); refusal != Allowed || !p.Enabled() || p.HasRole(c.Name, Root) {
-		return refusal
+	for from := keys.Start; ; {
+		end, refusal := p.Reach(c, access, from)
+		if refusal != Allowed || reaches(end, keys.End) {
+			return refusal
+		}
+		from = end
 	}
-	for from, advanced := keys.Start, true; advanced; {
-		advanced = false
-		for _, name := range p.User(c.Name).GetRoles() {
-			r := p.roles.get(name)
-			if r == nil {
-				continue
-			}
-			if covered, ok := r.covers[access].around(from); ok {
-				if reaches(covered.End, keys.End) {
-					return Allowed
-				}
-				from, advanced = covered.End, true
+}
+
+// Reach is May for one key. It also returns the end of a range from that key on, in all
+// of which the caller has that access. A nil end is past every key.
+func (p *Policy) Reach(c Caller, access Access, key []byte) (end []byte, _ Refusal) {
+	if refusal := p.MayEnter(c); refusal != Allowed || !p.Enabled() || p.HasRole(c.Name, Root) {
+		return nil, refusal
+	}
+	for _, name := range p.User(c.Name).GetRoles() {
+		if r := p.roles.get(name); r != nil {
+			if covered, ok := r.covers[access].around(key); ok {
+				return covered.End, Allowed
 			}
 		}
 	}
-	return PermissionDenied
+	return nil, PermissionDenied
 }

@@ -16,6 +16,7 @@ type draft struct {
 	changes []entry.KeyValue
 	size    entrySize
 	walked  int // the keys that its ranges have passed over, deleted ones too
+	kept    int // the bytes of the values that it has put again, for ignore_value
 	// own is changes[:indexed] by key, deletions too. It is brought up to date
 	// only when it is read, which a transaction with one write never does.
 	own     tree[*entry.KeyValue]

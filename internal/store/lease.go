@@ -109,6 +109,16 @@ func (s *State) LeaseKeys(id int64) iter.Seq[[]byte] {
 	}
 }
 
+// leaseKeyFrom returns the first of a lease's keys that is not before start.
+func (s *State) leaseKeyFrom(id int64, start []byte) (key []byte, found bool) {
+	first := attachment{id, string(start)}
+	s.leases.attached.ascend(func(a attachment) int { return byLeaseAndKey(a, first) }, func(a attachment) bool {
+		key, found = []byte(a.key), a.lease == id
+		return false
+	})
+	return key, found
+}
+
 func (s *State) grant(id, ttl int64, now entry.Stamp, fx *effects) Refusal {
 	switch _, exists := s.leases.get(id); {
 	case id == 0:

@@ -33,16 +33,19 @@ func (s *State) PermitLease(caller auth.Caller, access auth.Access, id int64) au
 	if s.policy.MayAdminister(caller) == auth.Allowed {
 		return auth.Allowed
 	}
-	for key := range s.LeaseKeys(id) {
-		if refusal := s.policy.May(caller, access, entry.RangeOf(key, nil)); refusal != auth.Allowed {
+	// One look settles all the keys in a permitted range, of which there may be millions.
+	for key, more := s.leaseKeyFrom(id, nil); more; {
+		end, refusal := s.policy.Reach(caller, access, key)
+		if refusal != auth.Allowed || end == nil {
 			return refusal
 		}
+		key, more = s.leaseKeyFrom(id, end)
 	}
 	return s.policy.MayEnter(caller)
 }
 
 // permitTxn checks every branch, taken or not. It notes the key leases that it has
-// seen, since each costs a look at all its keys.
+// seen, since each costs a look at its keys.
 func (s *State) permitTxn(caller auth.Caller, txn *pb.TxnRequest, seen map[int64]bool) auth.Refusal {
 	for _, c := range txn.GetCompare() {
 		if refusal := s.policy.May(caller, auth.Read, entry.RangeOf(c.Key, c.RangeEnd)); refusal != auth.Allowed {

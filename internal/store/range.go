@@ -62,9 +62,7 @@ func selectKeys(v View, r *pb.RangeRequest, scale Scale) ([]*entry.KeyValue, int
 		count, err := v.Count(keys)
 		return nil, count, err
 	}
-	// Given a sort target but neither an order nor a filter, etcd applies the
-	// limit first and sorts only what is left.
-	limited := r.Limit > 0 && InKeyOrder(r) && (r.SortTarget == pb.RangeRequest_KEY || !Filtered(r))
+	limited := StopsAtLimit(r)
 	var kvs []*entry.KeyValue
 	var refusal error
 	count, all := 0, true
@@ -97,6 +95,12 @@ func needed(kv *entry.KeyValue, r *pb.RangeRequest) *entry.KeyValue {
 	bare := *kv
 	bare.Value = nil
 	return &bare
+}
+
+// StopsAtLimit reports whether r's limit ends the walk over its keys. Given a sort target
+// but neither an order nor a filter, etcd applies the limit first and sorts only what is left.
+func StopsAtLimit(r *pb.RangeRequest) bool {
+	return r.Limit > 0 && InKeyOrder(r) && (r.SortTarget == pb.RangeRequest_KEY || !Filtered(r))
 }
 
 // InKeyOrder reports whether r asks for no order but that of the keys.

@@ -24,7 +24,7 @@ func (s *State) run(d *draft, txn *pb.TxnRequest) (succeeded bool, err error) {
 	for _, c := range txn.GetCompare() {
 		if len(c.RangeEnd) > 0 {
 			keys, _ := s.Count(entry.RangeOf(c.Key, c.RangeEnd))
-			d.walked += keys
+			d.walked += keys * CompareWeight(c)
 		}
 	}
 	if d.walked > s.walkMax() {
@@ -47,7 +47,11 @@ func (s *State) run(d *draft, txn *pb.TxnRequest) (succeeded bool, err error) {
 					return false, LeaseNotFound
 				}
 			}
-			_, err = d.put(op.RequestPut)
+			var previous *entry.KeyValue
+			previous, err = d.put(op.RequestPut)
+			if err == nil && op.RequestPut.IgnoreValue {
+				err = d.keep(previous.Value)
+			}
 		case *pb.RequestOp_RequestDeleteRange:
 			if _, err = d.deleteRange(op.RequestDeleteRange); d.walked > s.walkMax() {
 				return false, TooLarge
@@ -58,6 +62,23 @@ func (s *State) run(d *draft, txn *pb.TxnRequest) (succeeded bool, err error) {
 	}
 	return succeeded, err
 }
+
+// KeptBytesMax bounds the values that one transaction puts again for ignore_value,
+// unless there is only one. They go into its entry, so a request of 2 KB could
+// otherwise have every node copy, send and log 47 MiB in one step.
+const KeptBytesMax = 8 << 20
+
+func (d *draft) keep(value []byte) error {
+	d.kept += len(value)
+	if d.kept > max(KeptBytesMax, len(value)) {
+		return TooLarge
+	}
+	return nil
+}
+
+// CompareWeight returns how many keys c counts as for each that it passes over.
+// Comparing 256 bytes of value takes about as long as getting to the next key.
+func CompareWeight(c *pb.Compare) int { return 1 + len(c.GetValue())/256 }
 
 // walkMax bounds the keys that one transaction's compares and deletions pass over.
 // It lets any range be compared and then deleted. But nesting fits a hundred

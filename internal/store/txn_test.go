@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/auth"
+	"github.com/cairn-kv/cairn/internal/entry"
 )
 
 func times(n int, c Command) Command {
@@ -34,7 +35,7 @@ func TestATransactionCannotWalkTheKeysOverAndOver(t *testing.T) {
 	}
 }
 
-func TestATransactionsLeaseIsCheckedOnceHoweverManyPutsNameIt(t *testing.T) {
+func TestALeaseIsCheckedOnceHoweverManyKeysItHasAndPutsNameIt(t *testing.T) {
 	const keys, puts = 1000, 100
 	l := newLeader()
 	l.do(grant(1, 10))
@@ -55,8 +56,9 @@ func TestATransactionsLeaseIsCheckedOnceHoweverManyPutsNameIt(t *testing.T) {
 			}
 		})
 	}
-	if one, many := work(putLeased("k", "", 1)), work(times(puts, putLeased("k", "", 1))); many >= 2*one {
-		t.Errorf("%v allocations for one put, and %v for %d", one, many, puts)
+	// Each range that is checked makes one allocation, and so does each of a lease's keys that is looked at.
+	if leased, plain := work(times(puts, putLeased("k", "", 1))), work(times(puts, putLeased("k", "", 0))); leased > plain+5 {
+		t.Errorf("%v allocations for %d puts on a lease of %d keys, and %v without it", leased, puts, keys, plain)
 	}
 }
 
@@ -88,3 +90,60 @@ func TestAPutCannotKeepWhatItsTransactionHasJustDeleted(t *testing.T) {
 type weightless struct{}
 
 func (weightless) Weigh(int64) error { return nil }
+
+func TestATransactionCannotCopyOrCompareLargeValuesOverAndOver(t *testing.T) {
+	l, value := newLeader(), make([]byte, KeptBytesMax+1)
+	keys := manyKeys(128, value[:KeptBytesMax/16], 0)
+	l.load(keys)
+	l.do(Put(&pb.PutRequest{Key: []byte("huge"), Value: value}))
+	keep := func(keys ...*entry.KeyValue) Command {
+		txn := new(pb.TxnRequest)
+		for _, kv := range keys {
+			txn.Success = append(txn.Success, Put(&pb.PutRequest{Key: kv.Key, IgnoreValue: true}).Txn.Success...)
+		}
+		return Command{Kind: KindTxn, Txn: txn}
+	}
+	compare := func(n int) Command {
+		all := &pb.Compare{Key: []byte{0}, RangeEnd: []byte{0}, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: keys[0].Value}}
+		return Command{Kind: KindTxn, Txn: &pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{all}, n)}}
+	}
+	for i, c := range []struct {
+		Command
+		want Refusal
+	}{
+		{keep(keys[:16]...), Accepted}, {keep(keys[:17]...), TooLarge}, {keep(l.Get([]byte("huge"))), Accepted},
+		{compare(1), Accepted}, {compare(8), TooLarge},
+	} {
+		if v, _ := l.Decide(Proposal{Command: c.Command}, l.now); v.Refusal != c.want {
+			t.Errorf("case %d: %v", i, v.Refusal)
+		}
+	}
+}
+
+func TestEveryRangeOfALeasesKeysNeedsPermission(t *testing.T) {
+	l := newLeader()
+	l.do(grant(1, 10))
+	l.do(grant(2, 10))
+	permit := func(prefix, end string) auth.Change {
+		return auth.Change{Op: auth.GrantPermission, Role: "r", Permission: &authpb.Permission{PermType: authpb.Permission_WRITE, Key: []byte(prefix), RangeEnd: []byte(end)}}
+	}
+	for _, key := range []string{"a1", "a2", "c1"} {
+		l.do(putLeased(key, "", 1))
+	}
+	for _, key := range []string{"a3", "b", "c2"} {
+		l.do(putLeased(key, "", 2))
+	}
+	for _, c := range []auth.Change{
+		{Op: auth.AddUser, User: auth.Root}, {Op: auth.GrantRole, User: auth.Root, Role: auth.Root},
+		{Op: auth.AddRole, Role: "r"}, permit("a", "b"), permit("c", "d"),
+		{Op: auth.AddUser, User: "alice"}, {Op: auth.GrantRole, User: "alice", Role: "r"},
+		{Op: auth.Enable, Secret: []byte("secret")},
+	} {
+		l.do(Command{Kind: KindAuth, Auth: &c})
+	}
+	for id, want := range map[int64]auth.Refusal{1: auth.Allowed, 2: auth.PermissionDenied} {
+		if got := l.PermitLease(auth.Caller{Name: "alice"}, auth.Write, id); got != want {
+			t.Errorf("lease %d: %v", id, got.Err())
+		}
+	}
+}
