@@ -81,6 +81,7 @@ func (out emitter) store(v *view) {
 	out.gauge("watch_streams", "Open watch streams.", float64(v.watches.Streams))
 	out.gauge("watchers", "Watchers on those streams.", float64(v.watches.Watchers))
 	out.gauge("watchers_lagging", "Watchers that are catching up, or whose client is not reading.", float64(v.watches.Lagging))
+	out.emit(prometheus.CounterValue, "watchers_shed_total", "Watchers moved to replay because their client had so many that it held up the others.", float64(v.watches.Shed), nil)
 	out.gauge("watch_queued_bytes", "Events that wait for their clients.", float64(v.watches.QueuedBytes))
 }
 

@@ -67,13 +67,8 @@ func (c *checkpoints) send(s *Stream, state *checkpointState) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	state.owed = true
-	if s.closed || s.full(liveShare) {
+	if s.closed || s.full(liveShare) || s.lagging > 0 {
 		return
-	}
-	for _, w := range s.watchers {
-		if !w.ended.Load() && c.hub.live.members[w] == nil {
-			return
-		}
 	}
 	state.owed, state.sent = false, c.hub.live.next-1
 	s.push(Response{Checkpoint: true, Revision: state.sent})

@@ -19,6 +19,8 @@ type group struct {
 	// next is the first revision that has not been offered to the members.
 	next    int64
 	members map[*watcher]*member
+	// matchesMax bounds a plan, beyond one match for each member.
+	matchesMax int
 
 	planning sync.RWMutex // guards the next two, and the intervals, against plan
 	ranges   *interval
@@ -39,8 +41,8 @@ type member struct {
 	owed     []Event // of the revision being delivered
 }
 
-func newGroup(next int64) *group {
-	return &group{next: next, members: make(map[*watcher]*member)}
+func newGroup(next int64, matchesMax int) *group {
+	return &group{next: next, matchesMax: matchesMax, members: make(map[*watcher]*member)}
 }
 
 // add takes over w, whose cursor must not be behind the group's.
@@ -96,10 +98,14 @@ func (g *group) cursor(m *member) int64 { return max(m.from, g.next) }
 // the work of delivering, so a pass has many made at once, ahead of itself.
 type plan struct {
 	records []entry.Record
-	added   int // the group's count then: a plan knows nothing of later members
-	debts   []debt
-	events  []Event // that it holds
-	hits    []*interval
+	// oversize says that there is one record, with too many matches to list as debts.
+	oversize  bool
+	compacted int64
+	matches   int // pairs of a change and a member, whether or not that is owed it
+	added     int // the group's count then: a plan knows nothing of later members
+	debts     []debt
+	events    []Event // that it holds
+	hits      []*interval
 }
 
 type debt struct {
@@ -108,29 +114,41 @@ type debt struct {
 	event    Event
 }
 
-// plan makes p the plan for records. Any goroutine may call it.
+// plan makes p the plan for as many of records as it has room for, and at least one.
+// Any goroutine may call it.
 func (g *group) plan(p *plan, records []entry.Record, compacted int64) {
 	g.planning.RLock()
 	defer g.planning.RUnlock()
-	p.records, p.added = records, g.added
-	for _, record := range records {
-		for i := range record.Changes {
-			c := changeOf(record, i, compacted)
-			p.hits = g.ranges.containing(c.kv.Key, p.hits[:0])
-			for _, in := range p.hits {
-				for _, m := range in.members {
-					if record.Revision >= m.from && !m.filters(c.kv) {
-						p.debts = append(p.debts, debt{m, record.Revision, c.event(m.PrevKV)})
-					}
-				}
-			}
-			for _, e := range [...]Event{c.bare, c.withPrevious} {
-				if e != nil {
-					p.events = append(p.events, e)
+	p.records, p.added, p.compacted, p.matches, p.oversize = records, g.added, compacted, 0, false
+	for n, record := range records {
+		debts := len(p.debts)
+		if !g.planRecord(p, record) {
+			clear(p.debts[debts:])
+			p.records, p.debts, p.oversize = records[:max(n, 1)], p.debts[:debts], n == 0
+			return
+		}
+	}
+}
+
+// planRecord adds a record's debts to p, and reports whether all of them fit.
+func (g *group) planRecord(p *plan, record entry.Record) bool {
+	for i := range record.Changes {
+		if p.matches > g.matchesMax+len(g.members) {
+			return false
+		}
+		c := changeOf(record, i, p.compacted)
+		p.hits = g.ranges.containing(c.kv.Key, p.hits[:0])
+		for _, in := range p.hits {
+			p.matches += len(in.members)
+			for _, m := range in.members {
+				if record.Revision >= m.from && !m.filters(c.kv) {
+					p.debts = append(p.debts, debt{m, record.Revision, c.event(m.PrevKV)})
 				}
 			}
 		}
+		p.events = c.appendEncoded(p.events)
 	}
+	return true
 }
 
 // discard empties p for another use.
@@ -143,22 +161,20 @@ func (p *plan) discard() {
 	}
 }
 
-// An offer queues a watcher's events of one revision, or turns them down.
+// An offer queues a watcher's events of one revision, or turns them down. Given
+// none, it only says whether it would take some.
 type offer func(w *watcher, revision int64, events []Event) bool
-
-// deliver plans and carries out the delivery of records.
-func (g *group) deliver(records []entry.Record, compacted int64, offer offer) {
-	g.plan(&g.own, records, compacted)
-	g.carryOut(&g.own, offer)
-}
 
 // carryOut offers each member its events, and discards the plan, whose records
 // must be the group's next ones that concern any. A member whose offer is turned
 // down leaves the group, and is parked on its stream until the client has read
-// what it has.
-func (g *group) carryOut(p *plan, offer offer) {
+// what it has. It returns how many records the plan had.
+func (g *group) carryOut(p *plan, offer offer) (delivered int) {
 	if p.added != g.added {
 		panic("watch: a plan leaves out a member")
+	}
+	if p.oversize {
+		g.deliverOversize(p.records[0], p.compacted, offer)
 	}
 	for debts := p.debts; len(debts) > 0; {
 		for g.next = debts[0].revision; len(debts) > 0 && debts[0].revision == g.next; debts = debts[1:] {
@@ -180,8 +196,10 @@ func (g *group) carryOut(p *plan, offer offer) {
 		clear(g.matched)
 		g.matched = g.matched[:0]
 	}
-	g.next = p.records[len(p.records)-1].Revision + 1
+	delivered = len(p.records)
+	g.next = p.records[delivered-1].Revision + 1
 	p.discard()
+	return delivered
 }
 
 // A change is encoded when the first watcher needs it, and only once.
@@ -197,6 +215,16 @@ func changeOf(record entry.Record, i int, compacted int64) change {
 		c.previous = record.Previous[i]
 	}
 	return c
+}
+
+// appendEncoded appends the events that have been made of c, which its maker must free.
+func (c *change) appendEncoded(events []Event) []Event {
+	for _, e := range [...]Event{c.bare, c.withPrevious} {
+		if e != nil {
+			events = append(events, e)
+		}
+	}
+	return events
 }
 
 func (c *change) event(withPrevious bool) Event {

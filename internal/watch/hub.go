@@ -13,6 +13,8 @@
 //   - In replay. It is behind, and shares a pass over history with others that
 //     are about as far behind. See replayer.
 //
+// A client whose live watchers would hold up the hub has them moved to replay: see shed.
+//
 // Moving between them changes who advances the cursor and nothing else, which is
 // why no hand-over can lose or repeat an event.
 package watch
@@ -43,7 +45,11 @@ type Options struct {
 	// QueuedBytes is how much all outboxes together may hold before each is held
 	// to a sixteenth of its size. The default is 256 MiB.
 	QueuedBytes int64
-	Logger      *slog.Logger
+	// MatchesMax is how many pairs of a change and a watcher are listed at once, and how
+	// many the hub works through in one turn before it sheds the clients that have most.
+	// The default is 262,144, which takes 6 MB and about 20 ms.
+	MatchesMax int
+	Logger     *slog.Logger
 }
 
 const (
@@ -77,8 +83,9 @@ type Hub struct {
 	checkpoints checkpoints
 	started     chan struct{} // closed once history has a state
 	stopped     chan struct{}
+	helpers     sync.WaitGroup // Run's other goroutines
 
-	streams, watchers, current, queued atomic.Int64
+	streams, watchers, current, queued, shedCount atomic.Int64
 }
 
 // NewHub returns a hub that follows h once it is run.
@@ -86,6 +93,7 @@ func NewHub(h *history.History, o Options) *Hub {
 	o.ProgressInterval = cmp.Or(o.ProgressInterval, DefaultProgressInterval)
 	o.StreamBytes = cmp.Or(o.StreamBytes, 1<<20)
 	o.QueuedBytes = cmp.Or(o.QueuedBytes, 256<<20)
+	o.MatchesMax = cmp.Or(o.MatchesMax, 1<<18)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	hub := &Hub{
 		history: h, options: o, tasks: make(chan task, tasksMax),
@@ -102,18 +110,19 @@ type Stats struct {
 	// Lagging counts the watchers that are parked or in replay.
 	Lagging     int64
 	QueuedBytes int64
+	// Shed counts the times that a watcher was moved out of other clients' way.
+	Shed int64
 }
 
 // Stats returns the gauges, which are not read at one instant.
 func (h *Hub) Stats() Stats {
 	watchers := h.watchers.Load()
-	return Stats{h.streams.Load(), watchers, max(0, watchers-h.current.Load()), h.queued.Load()}
+	return Stats{h.streams.Load(), watchers, max(0, watchers-h.current.Load()), h.queued.Load(), h.shedCount.Load()}
 }
 
 // Run serves watches until ctx ends.
 func (h *Hub) Run(ctx context.Context) {
-	var helpers sync.WaitGroup
-	defer helpers.Wait()
+	defer h.helpers.Wait()
 	defer close(h.stopped)
 	for h.history.Current() == nil {
 		select {
@@ -122,14 +131,14 @@ func (h *Hub) Run(ctx context.Context) {
 			return
 		}
 	}
-	h.live = newGroup(h.history.Current().Revision() + 1)
+	h.live = newGroup(h.history.Current().Revision()+1, h.options.MatchesMax)
 	close(h.started)
-	helpers.Go(func() { h.replay.run(ctx) })
+	h.helpers.Go(func() { h.replay.run(ctx) })
 	for lane := range lanes {
 		h.routes[lane] = route{lane, make(chan *Stream, routeMax)}
 		defer close(h.routes[lane].streams)
 		for range couriers[lane] {
-			helpers.Go(h.routes[lane].serve)
+			h.helpers.Go(h.routes[lane].serve)
 		}
 	}
 
@@ -169,19 +178,20 @@ func (h *Hub) post(t task) {
 // catchUp delivers all that has been published.
 func (h *Hub) catchUp() {
 	target := h.history.Current().Revision()
-	for h.live.next <= target {
+	for matches := 0; h.live.next <= target; {
 		records, ok := h.history.Recent(h.live.next)
 		if !ok {
 			// History skipped ahead, and what lies between is in the bucket or gone.
 			watchers := h.live.releaseAll()
 			h.live.next = h.history.Current().Revision() + 1
 			for _, w := range watchers {
+				w.stream.setLive(w, false)
 				h.place(w)
 			}
 			return
 		}
 		for i := range records {
-			h.deliver(records[i : i+1])
+			matches += h.deliver(records[i:i+1], matches)
 		}
 		for _, s := range h.due {
 			s.due = false
@@ -190,12 +200,21 @@ func (h *Hub) catchUp() {
 	}
 }
 
-func (h *Hub) deliver(record []entry.Record) {
+// deliver delivers one record, after so many matches in this turn. It returns how many it adds.
+func (h *Hub) deliver(record []entry.Record, earlier int) (matches int) {
+	p, limit := &h.live.own, h.options.MatchesMax
+	h.live.plan(p, record, 0)
+	if p.oversize || earlier > 0 && earlier+p.matches > limit && p.matches > limit/heavyDivisor {
+		p.discard()
+		h.shed(record[0])
+		h.live.plan(p, record, 0)
+	}
+	matches = p.matches
 	offered, crowd := 0, crowdLane
 	if record[0].Revision-h.crowdAt > rareAfter {
 		crowd = rareCrowdLane
 	}
-	h.live.deliver(record, 0, func(w *watcher, revision int64, events []Event) bool {
+	h.live.carryOut(p, func(w *watcher, revision int64, events []Event) bool {
 		s := w.stream
 		if !s.queueEvents(w, revision, events, liveShare) {
 			return false
@@ -212,6 +231,7 @@ func (h *Hub) deliver(record []entry.Record) {
 		}
 		return true
 	})
+	return matches
 }
 
 func (h *Hub) do(t task) {
@@ -250,6 +270,7 @@ func (h *Hub) place(w *watcher) {
 	default:
 		w.pace = brisk
 		h.live.add(w)
+		w.stream.setLive(w, true)
 	}
 }
 
@@ -259,7 +280,7 @@ func (h *Hub) queueMissed(w *watcher) (full bool) {
 	s, compacted := w.stream, h.history.Current().Compacted()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for budget := joinChangesMax; w.next < h.live.next; {
+	for budget, bytes := joinChangesMax, h.options.StreamBytes; w.next < h.live.next; {
 		records, ok := h.history.Recent(w.next)
 		if !ok || h.live.next-w.next > joinChangesMax {
 			return false
@@ -268,8 +289,19 @@ func (h *Hub) queueMissed(w *watcher) (full bool) {
 			if budget -= len(record.Changes); budget < 0 {
 				return false
 			}
-			if events := eventsFor(w, record, compacted); len(events) > 0 {
-				if !s.pushEvents(w, record.Revision, events, liveShare) {
+			// Encoding costs far more than looking, and is not shared here.
+			if size := bytesFor(w, record); size > 0 {
+				if s.full(liveShare) {
+					return true
+				}
+				bytes -= size
+				if bytes < 0 {
+					return false
+				}
+				events := eventsFor(w, record, compacted)
+				pushed := s.pushEvents(w, record.Revision, events, liveShare)
+				free(events)
+				if !pushed {
 					return true
 				}
 				rouse(s.wake)
@@ -278,6 +310,19 @@ func (h *Hub) queueMissed(w *watcher) (full bool) {
 		}
 	}
 	return false
+}
+
+// bytesFor returns about the size of what w is owed of the record, and 0 for nothing.
+func bytesFor(w *watcher, record entry.Record) (size int64) {
+	for i := range record.Changes {
+		if kv := &record.Changes[i]; w.Range.Contains(kv.Key) && !w.filters(kv) {
+			size += int64(sizeKeyValue(kv))
+			if w.PrevKV {
+				size += int64(sizeKeyValue(record.Previous[i]))
+			}
+		}
+	}
+	return size
 }
 
 // eventsFor returns what w is owed of the record.

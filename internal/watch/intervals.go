@@ -3,6 +3,7 @@ package watch
 import (
 	"bytes"
 	"math/rand/v2"
+	"sort"
 
 	"github.com/cairn-kv/cairn/internal/entry"
 )
@@ -78,6 +79,24 @@ func (t *interval) containing(key []byte, found []*interval) []*interval {
 			found = append(found, t)
 		}
 		t = t.right
+	}
+	return found
+}
+
+// overlapping appends the nodes whose ranges contain any of some changes, which are
+// given by their indexes, in the order of their keys.
+func (t *interval) overlapping(changes []entry.KeyValue, byKey []int, found []overlap) []overlap {
+	countBefore := func(end []byte) int {
+		return sort.Search(len(byKey), func(i int) bool { return !before(changes[byKey[i]].Key, end) })
+	}
+	for ; t != nil && len(byKey) > 0 && before(changes[byKey[0]].Key, t.reach); t = t.right {
+		found = t.left.overlapping(changes, byKey, found)
+		if len(t.Start) > 0 {
+			byKey = byKey[countBefore(t.Start):]
+		}
+		if n := countBefore(t.End); n > 0 {
+			found = append(found, overlap{t, byKey[:n]})
+		}
 	}
 	return found
 }

@@ -161,15 +161,17 @@ func (s *Stream) queueEvents(w *watcher, revision int64, events []Event, share s
 
 // pushEvents is queueEvents for a caller that has the stream's lock.
 func (s *Stream) pushEvents(w *watcher, revision int64, events []Event, share share) bool {
+	switch {
+	case w.ended.Load():
+		return true
+	case s.full(share):
+		return false
+	case len(events) == 0:
+		return true
+	}
 	var size int64
 	for _, e := range events {
 		size += int64(len(e.bytes)) + overheadBytes
-	}
-	if w.ended.Load() {
-		return true
-	}
-	if s.full(share) {
-		return false
 	}
 	if w.last < s.open || s.queue[w.last-s.first].bytes+size > s.hub.options.StreamBytes/4 {
 		w.last = s.first + uint64(len(s.queue))
@@ -198,6 +200,7 @@ func (s *Stream) rouseSoon() {
 // for one pace, it will go on at the next.
 func (s *Stream) park(w *watcher) {
 	w.pace = w.pace.slower()
+	s.setLive(w, false)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !w.ended.Load() {

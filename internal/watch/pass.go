@@ -55,7 +55,7 @@ func newPass(r *replayer, first *watcher, fromMemory bool) *pass {
 		replayer:  r,
 		pace:      first.pace,
 		timetable: timetable{position: first.next, fromMemory: fromMemory},
-		group:     newGroup(first.next),
+		group:     newGroup(first.next, r.hub.options.MatchesMax),
 		accounts:  make(accounts),
 		turned:    time.Now(),
 	}
@@ -137,7 +137,7 @@ func (p *pass) regroup() bool {
 }
 
 // board takes in whoever the replayer has given the pass, and tells it that the
-// group is about to go on to until. Now and then it drops watchers that have ended.
+// group is about to go on to until.
 func (p *pass) board(until int64) {
 	p.mu.Lock()
 	boarding := p.boarding
@@ -155,6 +155,11 @@ func (p *pass) board(until int64) {
 			p.add(w)
 		}
 	}
+	p.sweep()
+}
+
+// sweep drops the watchers that have ended, now and then.
+func (p *pass) sweep() {
 	if time.Since(p.swept) > patience {
 		p.swept = time.Now()
 		for _, m := range p.members {
@@ -303,9 +308,15 @@ func (p *pass) deliverAll(ctx context.Context, records []entry.Record, ahead *pl
 		return true
 	}
 	if ahead != nil && ahead.added == p.added {
-		p.carryOut(ahead, offer)
-	} else {
-		p.deliver(records, compacted, offer)
+		records = records[p.carryOut(ahead, offer):]
+	}
+	for len(records) > 0 && len(p.members) > 0 && ctx.Err() == nil {
+		p.plan(&p.own, records, compacted)
+		records = records[p.carryOut(&p.own, offer):]
+		if len(records) > 0 {
+			p.sweep()
+			background.Yield()
+		}
 	}
 	// Turning back wastes what was read ahead, so latecomers are left to add up.
 	turn := len(p.late) > 0 && time.Since(p.turned) > 2*patience

@@ -3,6 +3,7 @@ package watch
 import (
 	"bytes"
 	"cmp"
+	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -67,14 +68,16 @@ type watcher struct {
 	ended atomic.Bool
 
 	// The stream's lock guards these.
-	last  uint64 // the sequence number of its newest response with events
-	quiet bool   // it has had no events since notices were last due
+	last  uint64        // the sequence number of its newest response with events
+	quiet bool          // it has had no events since notices were last due
+	live  bool          // it is in the live group
+	ahead *list.Element // its place in its stream's list, if it has one
 }
 
 // A Stream is one client's watches and the responses that wait to be sent to
 // it. One goroutine makes the client's requests, and another runs Send.
 type Stream struct {
-	// Account, if set before the first request, is charged for the watches.
+	// Account, if set before the first watch, is charged for the watches.
 	Account *quota.Account
 	// Shortcut, if set before the first request, carries live events when it can.
 	Shortcut Shortcut
@@ -95,9 +98,13 @@ type Stream struct {
 
 	mu       sync.Mutex // guards all below
 	watchers map[int64]*watcher
-	nextID   int64
-	notices  *time.Timer // nil until a watch asks for progress notices
-	closed   bool
+	// These answer a progress request without a look at every watcher.
+	active  int       // watchers that have not ended
+	lagging int       // those of them that are not live
+	ahead   list.List // those that started in the future when last looked at
+	nextID  int64
+	notices *time.Timer // nil until a watch asks for progress notices
+	closed  bool
 	outbox
 }
 
@@ -146,6 +153,11 @@ func (s *Stream) create(r Request, now *store.State) *watcher {
 	w := &watcher{Request: r, stream: s, next: max(start, entry.Origin.Revision+1), quiet: true}
 	s.watchers[w.ID] = w
 	s.hub.watchers.Add(1)
+	s.active++
+	s.lagging++
+	if r.Start > now.Revision() {
+		w.ahead = s.ahead.PushBack(w)
+	}
 	s.push(Response{ID: w.ID, Revision: now.Revision(), Created: true})
 	if start < now.Compacted() {
 		s.endWith(w, Response{CompactRevision: now.Compacted()})
@@ -261,9 +273,45 @@ func (s *Stream) release(w *watcher) {
 }
 
 func (s *Stream) end(w *watcher) {
-	if !w.ended.Swap(true) {
-		s.hub.watchers.Add(-1)
+	if w.ended.Swap(true) {
+		return
 	}
+	s.hub.watchers.Add(-1)
+	s.active--
+	if !w.live {
+		s.lagging--
+	}
+	if w.ahead != nil {
+		s.ahead.Remove(w.ahead)
+	}
+}
+
+// setLive notes that w has joined the live group, or left it.
+func (s *Stream) setLive(w *watcher, live bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case w.ended.Load() || w.live == live:
+	case live:
+		s.lagging--
+	default:
+		s.lagging++
+	}
+	w.live = live
+}
+
+// anyStartsAfter reports whether a watch starts after revision, which never goes
+// back. It needs the stream's lock.
+func (s *Stream) anyStartsAfter(revision int64) bool {
+	for s.ahead.Len() > 0 {
+		w := s.ahead.Front().Value.(*watcher)
+		if w.startsAfter(revision) {
+			return true
+		}
+		s.ahead.Remove(w.ahead)
+		w.ahead = nil
+	}
+	return false
 }
 
 // dismiss ends w, whose next revision is gone, with a response that says why. As
@@ -301,17 +349,11 @@ func (s *Stream) answerProgress(live *group) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	revision := live.next - 1
-	for _, w := range s.watchers {
-		if w.ended.Load() || w.startsAfter(revision) {
-			s.progressAsked = false
-			return
-		}
-		if live.members[w] == nil {
-			return
-		}
-	}
-	s.progressAsked = false
-	if len(s.watchers) > 0 {
+	switch {
+	case s.active == 0 || s.active < len(s.watchers) || s.anyStartsAfter(revision):
+		s.progressAsked = false
+	case s.lagging == 0:
+		s.progressAsked = false
 		s.push(Response{ID: NoID, Revision: revision})
 	}
 }
@@ -326,7 +368,7 @@ func (s *Stream) notify(live *group) {
 	revision := live.next - 1
 	room := !s.full(liveShare)
 	for _, w := range s.watchers {
-		if room && w.Progress && w.quiet && !w.startsAfter(revision) && !w.ended.Load() && live.members[w] != nil {
+		if room && w.Progress && w.quiet && !w.startsAfter(revision) && !w.ended.Load() && w.live {
 			s.push(Response{ID: w.ID, Revision: revision})
 		}
 		w.quiet = true

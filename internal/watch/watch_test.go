@@ -33,6 +33,9 @@ func TestEveryWatchGetsExactlyItsEventsWhateverHappens(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			sizes := historytest.Options{RecentBytes: 1 << (8 + random.IntN(15)), BlockBytes: 1 << (8 + random.IntN(6))}
 			o := Options{StreamBytes: 1 << (7 + random.IntN(10)), QueuedBytes: 1 << (12 + random.IntN(10)), ProgressInterval: 5 * time.Second}
+			if seed%2 == 1 {
+				o.MatchesMax = 1 << (seed / 2 % 10)
+			}
 			run(t, sizes, o, func(r rig) { torment(r, random) })
 		})
 	}
