@@ -111,10 +111,17 @@ func (s *Server) identify(ctx context.Context, policy *auth.Policy) (caller auth
 	return caller, refusal
 }
 
-// A streamCaller remembers who opened a stream, which outlives its token's expiry.
+// A streamCaller remembers who opened a stream. What they began on it while their
+// token was good, such as a watch or a wait for a lock, outlives the token.
 type streamCaller = atomic.Pointer[auth.Caller]
 
 type streamCallerKey struct{}
+
+// forgetCaller returns the context for a new request on a long-lived stream, which
+// needs a token that is still good.
+func forgetCaller(ctx context.Context) context.Context {
+	return context.WithValue(ctx, streamCallerKey{}, nil)
+}
 
 // rememberCaller returns the context for a long-lived stream.
 func (s *Server) rememberCaller(ctx context.Context) context.Context {

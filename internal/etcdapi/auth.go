@@ -3,7 +3,6 @@ package etcdapi
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/base64"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 	"golang.org/x/crypto/bcrypt"
 
 	"github.com/cairn-kv/cairn/internal/auth"
-	"github.com/cairn-kv/cairn/internal/codec"
+	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -41,27 +40,11 @@ func (s authService) Authenticate(ctx context.Context, r *pb.AuthenticateRequest
 		s.options.ObserveDenial(auth.DeniedPassword)
 		return nil, auth.NoPassword.Err()
 	}
-	// Even a remembered password waits its turn, or guesses could be tried without one.
-	if err := accountOf(ctx).Compute(ctx, func() error { return s.checkPassword(user, r.Password) }); err != nil {
+	if err := s.checkPassword(ctx, user, r.Password); err != nil {
 		return nil, err
 	}
 	// If the password has changed meanwhile, the token is worth nothing.
 	return &pb.AuthenticateResponse{Header: s.currentHeader(), Token: policy.Token(user, time.Now().Add(s.options.TokenTTL))}, nil
-}
-
-// checkPassword runs bcrypt only if the password is not the one that it last let
-// through: etcd's Go client signs in again for each stream that it opens.
-func (s *Server) checkPassword(u *authpb.User, password string) error {
-	digest := sha256.Sum256(append(codec.AppendBytes(nil, u.Password), password...))
-	if last, _ := s.passwords.Load(string(u.Name)); last == digest {
-		return nil
-	}
-	if bcrypt.CompareHashAndPassword(u.Password, []byte(password)) != nil {
-		s.options.ObserveDenial(auth.DeniedPassword)
-		return rpctypes.ErrGRPCAuthFailed
-	}
-	s.passwords.Store(string(u.Name), digest)
-	return nil
 }
 
 // hash returns what to store of a password that is given plain or hashed.
@@ -72,7 +55,7 @@ func (s *Server) hash(ctx context.Context, password, hashed string) (hash []byte
 		}
 		return hash, nil
 	}
-	err = accountOf(ctx).Compute(ctx, func() (err error) {
+	err = accountOf(ctx).Do(ctx, quota.Hashing, 1, func() (err error) {
 		hash, err = bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
 		return err
 	})

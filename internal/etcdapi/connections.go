@@ -3,13 +3,11 @@ package etcdapi
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/grpc/metadata"
 
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/rpc"
@@ -25,10 +23,19 @@ const (
 // A connection is one client's socket, and what is known of it.
 type connection struct {
 	rpc.Socket
-	account *quota.Account
-	refusal error  // answers every call, if there was no room for the connection
-	user    string // that its certificate names, if that counts
-	release func() // may be called any number of times
+	address string
+	account *quota.Account // of its address
+	refusal error          // answers every call, if there was no room for the connection
+	user    string         // that its certificate names, if that counts
+
+	// anonymous is its address's account for anonymous calls, and spare its own for
+	// when that is full.
+	anonymous *quota.Account
+	spare     func() *quota.Account
+
+	// Both may be called any number of times.
+	keep    func() // says that it has made a call that was not anonymous
+	release func()
 }
 
 // Close gives the connection's place to another.
@@ -55,24 +62,37 @@ func connectionOf(ctx context.Context) *connection {
 
 // connections counts a server's open sockets.
 type connections struct {
-	ledger  *quota.Ledger
-	refused atomic.Int32
+	ledger    *quota.Ledger
+	anonymous *quota.Ledger // is for calls that lack credentials while authentication is on
+	pending   quota.Pending // have not been kept
+	refused   atomic.Int32
 }
 
 // add returns nil if it has closed the socket, and an error if that is over a limit.
 func (all *connections) add(socket tcpConn) (*connection, error) {
-	c := &connection{Socket: rpc.Socket{Conn: socket}, account: all.ledger.Open(socket.RemoteAddr().(*net.TCPAddr).IP.String())}
+	address := quota.AddressOf(socket.RemoteAddr().(*net.TCPAddr).IP)
+	c := &connection{
+		Socket: rpc.Socket{Conn: socket}, address: address, account: all.ledger.Open(address),
+		anonymous: all.anonymous.Open(address), spare: sync.OnceValue(newSpareAccount), keep: func() {},
+	}
+	err := all.makeRoom(c)
+	if err != nil {
+		c.refusal = limitError(err)
+	} else {
+		// Whoever serves the socket then fails to read it, and closes c.
+		c.keep = sync.OnceFunc(all.pending.Add(address, socket))
+	}
 	c.release = sync.OnceFunc(func() {
 		if c.refusal == nil {
 			c.account.Release(quota.Connections, 1)
 		} else {
 			all.refused.Add(-1)
 		}
+		c.keep()
 		c.account.Close()
+		c.anonymous.Close()
 	})
-	err := c.account.Take(quota.Connections, 1)
 	if err != nil {
-		c.refusal = limitError(err)
 		if all.refused.Add(1) > refusedMax {
 			c.Close()
 			return nil, err
@@ -82,14 +102,19 @@ func (all *connections) add(socket tcpConn) (*connection, error) {
 	return c, err
 }
 
-// accountFor returns the account to charge a call to.
-func (all *connections) accountFor(ctx context.Context) (*quota.Account, error) {
-	if c := connectionOf(ctx); c != nil {
-		return c.account, c.refusal
+// makeRoom counts a new connection. At the limit it takes the place of a pending one.
+func (all *connections) makeRoom(c *connection) error {
+	err := c.account.Take(quota.Connections, 1)
+	if err == nil {
+		return nil
 	}
-	// The gateway puts its client's address after any that the client claims.
-	chain := strings.Join(metadata.ValueFromIncomingContext(ctx, "x-forwarded-for"), ", ")
-	account := all.ledger.Open(chain[strings.LastIndex(chain, " ")+1:])
-	account.Close() // the client's connection keeps it open
-	return account, nil
+	evict := all.pending.Evict
+	if errors.Is(err, quota.ErrShare) {
+		evict = all.pending.EvictFrom
+	}
+	if !evict(c.address) {
+		return err
+	}
+	c.account.Force(quota.Connections, 1)
+	return nil
 }

@@ -26,6 +26,7 @@ type Frontend struct {
 	http *http.Server
 	mux  *http.ServeMux
 
+	callers     callers
 	connections connections
 	complaints  rate.Sometimes // keeps strangers from filling the log
 
@@ -44,14 +45,15 @@ func NewFrontend(o Options, unary grpc.UnaryServerInterceptor, stream grpc.Strea
 	if o.ConnContext == nil {
 		o.ConnContext = func(ctx context.Context, _ net.Conn) context.Context { return ctx }
 	}
-	s := &Frontend{options: o, mux: http.NewServeMux()}
+	s := &Frontend{options: o, callers: noUsers{}, mux: http.NewServeMux()}
 	s.running, s.stop = context.WithCancel(context.Background())
-	s.connections = connections{ledger: quota.NewLedger(o.Limits)}
+	s.connections = connections{ledger: quota.NewLedger(o.Limits), anonymous: newAnonymousLedger(o.Limits)}
 	s.complaints.Interval = complaintInterval
 	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: headerBytesMax, ConnContext: noteConnection}
 	s.grpc = rpc.NewServer(rpc.Options{
-		Account: s.connections.accountFor, OverLimit: limitError,
-		Unary: chargingResponses(unary), Stream: stream,
+		Account: s.accountFor, OverLimit: limitError,
+		Vet:   func(ctx context.Context) error { return s.callers.vet(ctx) },
+		Unary: s.chargingResponses(unary), Stream: stream,
 		MessageBytesMax: o.MaxRequestBytes + messageOverheadBytes, HeaderBytesMax: headerBytesMax,
 	})
 	return s
@@ -77,4 +79,11 @@ func (s *Frontend) Stop(ctx context.Context) {
 }
 
 // Usage returns what clients hold, and how often they have been refused more.
-func (s *Frontend) Usage() []quota.Usage { return s.connections.ledger.Usage() }
+func (s *Frontend) Usage() []quota.Usage {
+	all := s.connections.ledger.Usage()
+	for r, anonymous := range s.connections.anonymous.Usage() {
+		all[r].Held += anonymous.Held
+		all[r].Refusals += anonymous.Refusals
+	}
+	return all
+}

@@ -28,7 +28,7 @@ import (
 
 const (
 	httpIdleTimeout = 5 * time.Minute
-	// jsonFactor is about how many times over the gateway holds a response.
+	// jsonFactor is about how many times over the gateway holds a request or a response.
 	jsonFactor = 3
 )
 
@@ -42,10 +42,10 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 	if err != nil {
 		return nil, nil, fmt.Errorf("JSON gateway: %w", err)
 	}
-	api := runtime.NewServeMux(runtime.WithForwardResponseOption(chargeJSON), runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{
+	api := runtime.NewServeMux(runtime.WithForwardResponseOption(chargeJSON), runtime.WithErrorHandler(explainRefusal), runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonCodec{&runtime.JSONPb{
 		MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
 		UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
-	}))
+	}}))
 	for _, register := range []func(context.Context, *runtime.ServeMux, *grpc.ClientConn) error{
 		gw.RegisterKVHandler, gw.RegisterWatchHandler, gw.RegisterLeaseHandler,
 		gw.RegisterClusterHandler, gw.RegisterMaintenanceHandler, gw.RegisterAuthHandler,
@@ -57,7 +57,7 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 	}
 
 	// Base64 and field names make JSON longer than the request that it stands for.
-	bounded := http.MaxBytesHandler(api, 2*int64(s.options.MaxRequestBytes+messageOverheadBytes))
+	bounded := http.MaxBytesHandler(s.withBody(api), 2*int64(s.options.MaxRequestBytes+messageOverheadBytes))
 	mux := s.mux
 	mux.Handle("/v3/", bounded)
 	mux.HandleFunc("/v3beta/", func(w http.ResponseWriter, r *http.Request) {
@@ -81,9 +81,10 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 func chargeJSON(ctx context.Context, _ http.ResponseWriter, response proto.Message) error {
 	switch response.(type) {
 	case *pb.RangeResponse, *pb.TxnResponse, *pb.DeleteRangeResponse:
-		if c, size := connectionOf(ctx), int64(proto.Size(response)); size >= largeResponseBytes {
-			c.account.Force(quota.Bytes, jsonFactor*size)
-			context.AfterFunc(ctx, func() { c.account.Release(quota.Bytes, jsonFactor*size) })
+		if size := int64(proto.Size(response)); size >= largeResponseBytes {
+			account := ctx.Value(bodyKey{}).(*body).account
+			account.Force(quota.Bytes, jsonFactor*size)
+			context.AfterFunc(ctx, func() { account.Release(quota.Bytes, jsonFactor*size) })
 		}
 	}
 	return nil

@@ -22,7 +22,7 @@ const (
 // LeaseKeepAlive renews together all that a client has asked for since the last
 // answers: one stream may carry thousands of leases, and a commit may be slow.
 func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
-	ctx := s.rememberCaller(stream.Context())
+	ctx := stream.Context()
 	in := &keepAlives{arrived: make(chan struct{}, 1), unanswered: make(chan struct{}, unansweredMax)}
 	go in.receive(stream) // ends with the stream, just after this call
 	for {

@@ -16,6 +16,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -40,7 +41,13 @@ func (s kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	}
 	scale := newScale(ctx)
 	defer scale.clear()
-	response, err := store.Range(view, r, scale)
+	work := cost{state: state}
+	work.addRange(r)
+	var response *pb.RangeResponse
+	err = readInTurn(ctx, work, func() (err error) {
+		response, err = store.Range(view, r, scale)
+		return err
+	})
 	if err != nil {
 		return nil, readError(err)
 	}
@@ -100,7 +107,7 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 			part.Header = s.header(state.Revision())
 		}
 		message := &pb.RangeStreamResponse{RangeResponse: part}
-		if release, err := charge(accountOf(stream.Context()), message, r); err != nil {
+		if release, err := s.charge(stream.Context(), message, r); err != nil {
 			return err
 		} else if release != nil {
 			defer release()
@@ -179,13 +186,19 @@ func (s kvService) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*
 }
 
 func (s kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error) {
-	if err := validateTxn(r, s.options.MaxTxnOps); err != nil {
+	ops, err := validateTxn(r, s.options.MaxTxnOps)
+	if err != nil {
 		return nil, err
 	}
 	if !writes(r) {
 		return s.query(ctx, r, serializable(r))
 	}
-	if err := validateDistinct(r); err != nil {
+	if ops <= s.options.MaxTxnOps {
+		err = validateDistinct(r)
+	} else {
+		err = accountOf(ctx).Do(ctx, quota.Decoding, 1, func() error { return validateDistinct(r) })
+	}
+	if err != nil {
 		return nil, err
 	}
 	if proto.Size(r) > s.options.MaxRequestBytes {
@@ -220,7 +233,16 @@ func (s *Server) query(ctx context.Context, r *pb.TxnRequest, serializable bool)
 	if err != nil {
 		return nil, err
 	}
-	v, _ := state.Decide(store.Proposal{Command: command, Caller: auth.Node}, state.Stamp())
+	work := s.costOf(state, r)
+	work.read, work.readsPast = 0, false // deciding only compares
+	var v store.Verdict
+	err = readInTurn(ctx, work, func() error {
+		v, _ = state.Decide(store.Proposal{Command: command, Caller: auth.Node}, state.Stamp())
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
 	if serializable && errors.Is(v.Err(), store.FutureRevision) {
 		return s.query(ctx, r, false)
 	}
@@ -242,7 +264,11 @@ func (s *Server) answer(ctx context.Context, r *pb.TxnRequest, v store.Verdict, 
 	if writes(r) { // whose outcome a refusal would hide: leave it room for a key or two
 		scale.free = 2 * int64(s.options.MaxRequestBytes)
 	}
-	response, err := store.Answer(r, v, func(revision int64) (store.View, error) { return s.viewAt(ctx, known, revision) }, scale)
+	var response *pb.TxnResponse
+	err := readInTurn(ctx, s.costOf(s.history.Current(), r), func() (err error) {
+		response, err = store.Answer(r, v, func(revision int64) (store.View, error) { return s.viewAt(ctx, known, revision) }, scale)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -1,9 +1,11 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"syscall"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/rpc"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
@@ -43,13 +46,13 @@ func connectionsPossible() int64 {
 func accountOf(ctx context.Context) *quota.Account { return rpc.CallOf(ctx).Account() }
 
 // chargingResponses returns an interceptor that charges for each response of another's.
-func chargingResponses(next grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
+func (s *Frontend) chargingResponses(next grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		response, err := next(ctx, request, info, handler)
 		if err != nil {
 			return nil, err
 		}
-		release, err := charge(accountOf(ctx), response.(proto.Message), request)
+		release, err := s.charge(ctx, response.(proto.Message), request)
 		if release != nil {
 			context.AfterFunc(ctx, release)
 		}
@@ -60,16 +63,32 @@ func chargingResponses(next grpc.UnaryServerInterceptor) grpc.UnaryServerInterce
 // charge counts a large response against its client, and returns what to call once
 // it is written, which for a client that does not read may be never. It returns nil
 // for a small one.
-func charge(account *quota.Account, response proto.Message, request any) (release func(), _ error) {
+func (s *Frontend) charge(ctx context.Context, response proto.Message, request any) (release func(), _ error) {
 	size := int64(proto.Size(response))
 	if size < largeResponseBytes {
 		return nil, nil
 	}
+	account := accountOf(ctx)
 	_, isRange := request.(*pb.RangeRequest)
-	if txn, isTxn := request.(*pb.TxnRequest); !isRange && (!isTxn || writes(txn)) {
-		account.Force(quota.Bytes, size) // an error would say that nothing was written
-	} else if err := account.Reserve(quota.Bytes, size); err != nil {
-		return nil, limitError(err)
+	if txn, isTxn := request.(*pb.TxnRequest); isRange || isTxn && !writes(txn) {
+		if err := account.Reserve(quota.Bytes, size); err != nil {
+			return nil, limitError(err)
+		}
+	} else if !s.awaitRoom(ctx, account, size) {
+		return nil, errUnknown // a refusal would say that nothing was written
 	}
 	return func() { account.Release(quota.Bytes, size) }, nil
+}
+
+// awaitRoom charges for a write's response as soon as its client has read enough of
+// the others. Until it is encoded, a response shares its values with the store.
+func (s *Frontend) awaitRoom(ctx context.Context, account *quota.Account, size int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(s.options.WriteTimeout, DefaultWriteTimeout))
+	defer cancel()
+	for pause := time.Millisecond; account.Take(quota.Bytes, size) != nil; pause *= 2 {
+		if wait.Sleep(ctx, pause) != nil {
+			return false
+		}
+	}
+	return true
 }

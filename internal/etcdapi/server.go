@@ -80,6 +80,7 @@ type Server struct {
 
 	guards    sync.Map // the set of each watch stream's *guard
 	passwords sync.Map // by user, a digest of the password that last let them in
+	signIns   signInLocks
 
 	snapshotting sync.Mutex // bounds ScratchDir to one copy of the store
 
@@ -92,8 +93,9 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	o.WriteTimeout = cmp.Or(o.WriteTimeout, DefaultWriteTimeout)
 	o.ReadTimeout = cmp.Or(o.ReadTimeout, DefaultReadTimeout)
 	o.TokenTTL = cmp.Or(o.TokenTTL, DefaultTokenTTL)
-	s := &Server{backend: backend, history: h, hub: hub, health: health.NewServer()}
+	s := &Server{backend: backend, history: h, hub: hub, health: health.NewServer(), signIns: signInLocks{locks: map[signIn]*signInLock{}}}
 	s.Frontend = NewFrontend(o, s.interceptUnary, s.interceptStream)
+	s.callers = s
 	s.Handle("GET /health", http.HandlerFunc(s.serveHealth))
 	pb.RegisterKVServer(s.grpc, kvService{Server: s})
 	pb.RegisterWatchServer(s.grpc, watchService{Server: s})

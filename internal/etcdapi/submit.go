@@ -88,7 +88,7 @@ func (s *Server) submitOwn(ctx context.Context, c store.Command) (store.Verdict,
 func (s *Server) submit(ctx context.Context, p store.Proposal) (store.Verdict, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.options.WriteTimeout)
 	defer cancel()
-	v, err := s.backend.Submit(ctx, p)
+	v, err := s.submitInTurn(ctx, p)
 	switch {
 	case err == nil && v.Refusal == store.TooOld && p.ID.IsZero():
 		return v, errUnknown // the id was the node's own

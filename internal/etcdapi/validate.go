@@ -1,10 +1,10 @@
 package etcdapi
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
+	"github.com/tidwall/btree"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
@@ -22,9 +22,25 @@ func validateRange(r *pb.RangeRequest) error {
 	return nil
 }
 
-// validateTxn allows maxOps in each list of a transaction, less the longest
-// list of each transaction around it.
-func validateTxn(r *pb.TxnRequest, maxOps int) error {
+// nestedOpsFactor times --max-txn-ops bounds all of a transaction's compares and
+// operations together. etcd has no such bound. By default it allows 64 transactions of
+// 64 operations in each branch, and keeps the leader busy for 50 ms at most.
+const nestedOpsFactor = 128
+
+// validateTxn returns how many compares and operations r has in all.
+func validateTxn(r *pb.TxnRequest, maxOps int) (ops int, _ error) {
+	if err := validateNested(r, maxOps, &ops); err != nil {
+		return 0, err
+	}
+	if (ops-1)/nestedOpsFactor >= maxOps {
+		return 0, rpctypes.ErrGRPCTooManyOps
+	}
+	return ops, nil
+}
+
+// validateNested allows maxOps in each list of a transaction, less the longest
+// list of each transaction around it. It adds their lengths to total.
+func validateNested(r *pb.TxnRequest, maxOps int, total *int) error {
 	longest := max(len(r.Compare), len(r.Success), len(r.Failure))
 	if longest > maxOps {
 		return rpctypes.ErrGRPCTooManyOps
@@ -32,9 +48,10 @@ func validateTxn(r *pb.TxnRequest, maxOps int) error {
 	if slices.ContainsFunc(r.Compare, func(c *pb.Compare) bool { return len(c.Key) == 0 }) {
 		return rpctypes.ErrGRPCEmptyKey
 	}
+	*total += len(r.Compare) + len(r.Success) + len(r.Failure)
 	for _, ops := range branches(r) {
 		for _, op := range ops {
-			if err := validateOp(op, maxOps-longest); err != nil {
+			if err := validateOp(op, maxOps-longest, total); err != nil {
 				return err
 			}
 		}
@@ -46,7 +63,7 @@ func branches(r *pb.TxnRequest) [2][]*pb.RequestOp {
 	return [...][]*pb.RequestOp{r.GetSuccess(), r.GetFailure()}
 }
 
-func validateOp(op *pb.RequestOp, maxOps int) error {
+func validateOp(op *pb.RequestOp, maxOps int, total *int) error {
 	switch op := op.Request.(type) {
 	case *pb.RequestOp_RequestRange:
 		return validateRange(op.RequestRange)
@@ -64,7 +81,7 @@ func validateOp(op *pb.RequestOp, maxOps int) error {
 			return rpctypes.ErrGRPCEmptyKey
 		}
 	case *pb.RequestOp_RequestTxn:
-		return validateTxn(op.RequestTxn, maxOps)
+		return validateNested(op.RequestTxn, maxOps, total)
 	default:
 		return rpctypes.ErrGRPCKeyNotFound
 	}
@@ -73,8 +90,9 @@ func validateOp(op *pb.RequestOp, maxOps int) error {
 
 // A footprint is what some operations may write.
 type footprint struct {
-	puts      map[string]bool
-	deletions []*pb.DeleteRangeRequest
+	puts map[string]bool
+	// deleted has the end of each deleted range by its start. No two of them touch.
+	deleted btree.Map[string, string]
 }
 
 // validateDistinct refuses a transaction that could put a key twice, or both put
@@ -92,11 +110,15 @@ func validateDistinct(r *pb.TxnRequest) error {
 	return nil
 }
 
-func footprintOf(ops []*pb.RequestOp) (f footprint, distinct bool) {
-	f.puts = map[string]bool{}
+func footprintOf(ops []*pb.RequestOp) (f *footprint, distinct bool) {
+	f = &footprint{puts: map[string]bool{}}
 	for _, op := range ops {
 		if deletion := op.GetRequestDeleteRange(); deletion != nil {
-			f.deletions = append(f.deletions, deletion)
+			end := string(deletion.RangeEnd)
+			if end == "" {
+				end = string(deletion.Key) + "\x00"
+			}
+			f.addDeletion(string(deletion.Key), end)
 		}
 	}
 	for _, op := range ops {
@@ -105,7 +127,7 @@ func footprintOf(ops []*pb.RequestOp) (f footprint, distinct bool) {
 		}
 	}
 	for _, op := range ops {
-		if put := op.GetRequestPut(); put != nil && !f.addPut(put.Key) {
+		if put := op.GetRequestPut(); put != nil && !f.addPut(string(put.Key)) {
 			return f, false
 		}
 	}
@@ -117,24 +139,44 @@ func (f *footprint) addTxn(r *pb.TxnRequest) (distinct bool) {
 	failure, failureDistinct := footprintOf(r.Failure)
 	maps.Copy(success.puts, failure.puts) // only one branch runs, so they may overlap
 	for key := range success.puts {
-		if !f.addPut([]byte(key)) {
+		if !f.addPut(key) {
 			return false
 		}
 	}
-	f.deletions = append(append(f.deletions, success.deletions...), failure.deletions...)
+	for _, branch := range [...]*footprint{success, failure} {
+		for start, end := range branch.deleted.Scan {
+			f.addDeletion(start, end)
+		}
+	}
 	return successDistinct && failureDistinct
 }
 
-func (f *footprint) addPut(key []byte) (distinct bool) {
-	deleted := slices.ContainsFunc(f.deletions, func(d *pb.DeleteRangeRequest) bool {
-		if len(d.RangeEnd) == 0 {
-			return bytes.Equal(key, d.Key)
-		}
-		return bytes.Compare(key, d.Key) >= 0 && bytes.Compare(key, d.RangeEnd) < 0
-	})
-	if deleted || f.puts[string(key)] {
+func (f *footprint) addPut(key string) (distinct bool) {
+	if _, end := f.deletionFrom(key); key < end || f.puts[key] {
 		return false
 	}
-	f.puts[string(key)] = true
+	f.puts[key] = true
 	return true
+}
+
+// addDeletion merges a range with all that it touches.
+func (f *footprint) addDeletion(start, end string) {
+	if start >= end {
+		return
+	}
+	for from, to := f.deletionFrom(end); to >= start; from, to = f.deletionFrom(end) {
+		f.deleted.Delete(from)
+		start, end = min(start, from), max(end, to)
+	}
+	f.deleted.Set(start, end)
+}
+
+// deletionFrom returns the last deleted range that starts at or before key. If there
+// is none, both are empty, which is before every key.
+func (f *footprint) deletionFrom(key string) (start, end string) {
+	f.deleted.Descend(key, func(from, to string) bool {
+		start, end = from, to
+		return false
+	})
+	return start, end
 }

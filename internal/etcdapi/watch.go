@@ -20,6 +20,12 @@ import (
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
+// anonymousRequestsMax bounds the refusals that a stream without a user can pile up unread.
+const anonymousRequestsMax = 64
+
+// errAnonymousStream has etcd's Go client open another stream, with a new token if it can get one.
+var errAnonymousStream = status.Error(codes.Unavailable, "cairn: too many requests on a stream without a valid user")
+
 type watchService struct {
 	*Server
 	pb.UnsafeWatchServer
@@ -36,7 +42,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	stream := s.hub.NewStream()
 	defer stream.Close()
 	out := &watchSender{Server: s.Server, ctx: ctx, stream: stream, Call: rpc.CallOf(ctx)}
-	stream.Account, stream.Shortcut = accountOf(ctx), out
+	stream.Shortcut = out
 	stream.Resumable = extension.IsResumable(ctx)
 	g := &guard{ctx, cancel, stream}
 	s.guards.Store(g, nil)
@@ -56,10 +62,12 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 
 func (s watchService) receive(ctx context.Context, conn pb.Watch_WatchServer, stream *watch.Stream) error {
 	var seen int64 // the latest revision that a resumed watch may have seen on another node
-	for {
+	for requests := 1; ; requests++ {
 		request, err := conn.Recv()
 		switch {
 		case err != nil:
+		case requests%anonymousRequestsMax == 0 && s.vet(ctx) != nil:
+			err = errAnonymousStream
 		case request.GetCreateRequest() != nil:
 			seen = max(seen, request.GetCreateRequest().StartRevision-1)
 			err = s.create(ctx, stream, request.GetCreateRequest())
@@ -90,8 +98,11 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 	if len(r.Key) == 0 {
 		r.Key = []byte{0}
 	}
-	if _, _, err := s.authorize(ctx, mayRead(r.Key, r.RangeEnd)); err != nil {
+	if _, _, err := s.authorize(forgetCaller(ctx), mayRead(r.Key, r.RangeEnd)); err != nil {
 		return stream.Refuse(ctx, err)
+	}
+	if stream.Account == nil { // the call's own is the anonymous one if this node had yet to hear of the user
+		stream.Account, _ = s.accountFor(ctx)
 	}
 	return stream.Watch(ctx, watch.Request{
 		ID:       r.WatchId,

@@ -1,13 +1,14 @@
 // Package quota counts what clients hold of a node, and refuses them more than
-// its limits. One client, which is to say one address, may have three quarters
-// of each, so that whatever it does leaves room for the others.
+// its limits. A client is a user or, where there are none, an address. One client
+// may have three quarters of each limit. The last quarter is given out ever more
+// sparingly, so that it takes over a hundred greedy clients to shut a modest one out.
 package quota
 
 import (
 	"cmp"
-	"context"
+	"errors"
 	"fmt"
-	"runtime"
+	"net"
 	"sync"
 	"sync/atomic"
 )
@@ -30,6 +31,13 @@ type Limits [resources]int64
 // Defaults leave one address room for a whole fleet that comes through a proxy.
 var Defaults = Limits{Connections: 100_000, Streams: 1_000_000, Watches: 2_000_000, Bytes: 2 << 30}
 
+const (
+	// allowanceMin is what any client may hold while the node has room. It matters only under very low limits.
+	allowanceMin = 8
+	// oneValueBytes lets a client that holds little read any one key while the node has room.
+	oneValueBytes = 2 << 20
+)
+
 var words = [resources]struct{ noun, flag string }{
 	Connections: {"connections", "max-connections"},
 	Streams:     {"streams and calls", "max-streams"},
@@ -42,24 +50,29 @@ func (r Resource) Flag() string { return words[r].flag }
 
 func (r Resource) String() string { return words[r].noun }
 
+// ErrShare is in the refusal of a client that has its three quarters, whatever others hold.
+var ErrShare = errors.New("three quarters")
+
 // A Ledger is the accounts of one node. It is safe for concurrent use.
 type Ledger struct {
 	limits  Limits
 	held    [resources]atomic.Int64
 	refused [resources]atomic.Int64
-	cores   chan struct{} // a token for each call to Compute that is running
+	queues  queues
 
-	mu       sync.Mutex // guards accounts, and their references
-	accounts map[string]*Account
+	users sync.Map // of *Account, by name
+
+	mu        sync.Mutex // guards addresses, and their references
+	addresses map[string]*Account
 }
 
 // An Account is what one client holds.
 type Account struct {
 	ledger     *Ledger
-	address    string
+	address    string // is empty for a user
 	references int
 	held       [resources]atomic.Int64
-	turns      chan struct{} // a token for each that is running, or in line for a core
+	queues     queues
 }
 
 // NewLedger returns a ledger in which nothing is held.
@@ -67,7 +80,7 @@ func NewLedger(limits Limits) *Ledger {
 	for r := range limits {
 		limits[r] = cmp.Or(limits[r], Defaults[r])
 	}
-	return &Ledger{limits: limits, cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), accounts: map[string]*Account{}}
+	return &Ledger{limits: limits, queues: newQueues(), addresses: map[string]*Account{}}
 }
 
 // A Usage is the state of one limit.
@@ -82,14 +95,23 @@ func (l *Ledger) Usage() []Usage {
 	return all
 }
 
+// AddressOf returns the address that a client at ip is known by. One machine can
+// use any address of its IPv6 network, so those count as one.
+func AddressOf(ip net.IP) string {
+	if ip.To4() == nil {
+		ip = ip.Mask(net.CIDRMask(64, 128))
+	}
+	return ip.String()
+}
+
 // Open returns the account of an address. The caller must Close it.
 func (l *Ledger) Open(address string) *Account {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	a := l.accounts[address]
+	a := l.addresses[address]
 	if a == nil {
-		a = &Account{ledger: l, address: address, turns: make(chan struct{}, cap(l.cores))}
-		l.accounts[address] = a
+		a = &Account{ledger: l, address: address, queues: l.queues.halved()}
+		l.addresses[address] = a
 	}
 	a.references++
 	return a
@@ -100,50 +122,74 @@ func (a *Account) Close() {
 	a.ledger.mu.Lock()
 	defer a.ledger.mu.Unlock()
 	if a.references--; a.references == 0 {
-		delete(a.ledger.accounts, a.address)
+		delete(a.ledger.addresses, a.address)
 	}
+}
+
+// User returns the account of a user who has proved their name. It is never closed.
+func (l *Ledger) User(name string) *Account {
+	a, known := l.users.Load(name)
+	if !known {
+		a, _ = l.users.LoadOrStore(name, &Account{ledger: l, queues: l.queues.halved()})
+	}
+	return a.(*Account)
 }
 
 // Take adds n to what a holds, unless a limit has been reached. The last to be
 // let in may overshoot it, so nothing is too large ever to be let in.
 func (a *Account) Take(r Resource, n int64) error { return a.take(r, n, n) }
 
+// TakeMore is Take for something that comes in parts, of which taken is held already.
+// While the node holds nothing else, no part is refused.
+func (a *Account) TakeMore(r Resource, n, taken int64) error {
+	if taken > 0 && a.ledger.held[r].Load() == taken {
+		return a.take(r, n, n+taken)
+	}
+	return a.take(r, n, n)
+}
+
 // Reserve is Take for amounts that have no bound of their own: all of n must fit.
 func (a *Account) Reserve(r Resource, n int64) error { return a.take(r, n, 1) }
 
 func (a *Account) take(r Resource, n, leeway int64) error {
-	own, all := a.held[r].Add(n)-leeway, a.ledger.held[r].Add(n)-leeway
+	err := a.check(r, a.held[r].Add(n), a.ledger.held[r].Add(n), n, leeway)
+	if err != nil {
+		a.Release(r, n)
+		a.ledger.refused[r].Add(1)
+	}
+	return err
+}
+
+// check judges what a and all clients would hold with n more, of which leeway may be over a limit.
+func (a *Account) check(r Resource, own, all, n, leeway int64) error {
 	limit := a.ledger.limits[r]
-	share := limit - limit/4
-	if own < share && all < limit {
+	quarter := limit / 4
+	switch {
+	case own-leeway >= limit-quarter && a.address == "":
+		return fmt.Errorf("too many %v: one user may have %d on this node, %w of --%s", r, limit-quarter, ErrShare, r.Flag())
+	case own-leeway >= limit-quarter:
+		return fmt.Errorf("too many %v: one address may have %d on this node, %w of --%s", r, limit-quarter, ErrShare, r.Flag())
+	case all-leeway >= limit:
+		return fmt.Errorf("too many %v: this node allows %d (--%s)", r, limit, r.Flag())
+	}
+	// When a tenth of the last quarter is free, a client may hold a tenth of what is free.
+	leeway = max(leeway, min(n, oneValueBytes))
+	free := limit - (all - leeway)
+	if free > quarter || float64(own-leeway) < max(float64(free)*float64(free)/float64(quarter), allowanceMin) {
 		return nil
 	}
-	a.Release(r, n)
-	a.ledger.refused[r].Add(1)
-	if own >= share {
-		return fmt.Errorf("too many %v: one address may have %d on this node, three quarters of --%s", r, share, r.Flag())
-	}
-	return fmt.Errorf("too many %v: this node allows %d (--%s)", r, limit, r.Flag())
+	return fmt.Errorf("too many %v: this node allows %d (--%s), and keeps what is left for clients that hold less", r, limit, r.Flag())
+}
+
+// HasRoom reports whether all of n would fit just now.
+func (a *Account) HasRoom(r Resource, n int64) bool {
+	return a.check(r, a.held[r].Load()+n, a.ledger.held[r].Load()+n, 1, 1) == nil
 }
 
 // Force is Take for what it is too late to refuse.
 func (a *Account) Force(r Resource, n int64) {
 	a.held[r].Add(n)
 	a.ledger.held[r].Add(n)
-}
-
-// Compute runs f, which keeps a core busy for long. Such work gets half the cores,
-// and a client with much of it waits behind its own before it waits behind others'.
-func (a *Account) Compute(ctx context.Context, f func() error) error {
-	for _, line := range [...]chan struct{}{a.turns, a.ledger.cores} {
-		select {
-		case line <- struct{}{}:
-			defer func() { <-line }()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return f()
 }
 
 // Release gives back what was taken.

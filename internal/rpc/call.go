@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/metadata"
@@ -38,8 +39,10 @@ type Call struct {
 	refusal    error         // follows the inbox; whatever else arrives is dropped
 	credit     int           // what the client may still send
 	owed       int           // credit that has not been given back yet
-	charged    int64         // to the account in all
-	inUse      int64         // of that, for the message that was last received
+	unvetted   bool          // a large message has been announced, and Options.Vet not asked
+	held       int64         // the cost of its metadata and messages
+	charged    int64         // how much of that the account was charged for
+	inUse      int64         // how much of it is for the message that was last received
 	readable   chan struct{} // is made when first needed, as is writable: few calls wait
 
 	// These are for sending.
@@ -104,14 +107,18 @@ func (c *Call) end() {
 	c.conn.closeIfDone()
 }
 
-// await lets go of the connection's lock until it is roused or the call's context ends.
-func (c *Call) await(wake <-chan struct{}) {
+// await lets go of the connection's lock until it is roused or the call's context
+// ends. It reports whether timeout, which may be nil, came first.
+func (c *Call) await(wake <-chan struct{}, timeout <-chan time.Time) (late bool) {
 	c.conn.mu.Unlock()
 	defer c.conn.mu.Lock()
 	select {
 	case <-wake:
 	case <-c.ctx.Done():
+	case <-timeout:
+		return true
 	}
+	return false
 }
 
 // over returns an error once the call's context has ended.

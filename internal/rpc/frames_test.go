@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/rpc"
@@ -213,7 +215,8 @@ func TestWhatACallHoldsIsCharged(t *testing.T) {
 		data     []byte
 		min, max int64
 	}{
-		"a message that never comes": {data: prefixFor(500_000), min: 500_000, max: 501_000},
+		"a message that never comes": {data: prefixFor(500_000), min: 1, max: 100},
+		"half a message":             {data: framed(500_000)[:250_000], min: 250_000, max: 251_000},
 		"many tiny messages":         {data: bytes.Repeat(framed(1), 1000), min: 1000 * 32, max: 1000 * 100},
 		"much metadata":              {headers: slices.Repeat([]string{"a", "b"}, 200), min: 200 * 32, max: 200 * 100},
 	} {
@@ -235,13 +238,13 @@ func TestAStreamMayStillSayALittleWhenOthersHoldAllBytes(t *testing.T) {
 	onWire(t, service{limits: quota.Limits{quota.Bytes: 100_000}}, func(w *wire) {
 		w.open(1, streamPath)
 		w.open(3, unaryPath)
-		w.send(3, prefixFor(500_000))
+		w.send(3, framed(500_000)[:200_000])
 		w.open(5, unaryPath)
 		w.WriteData(5, true, framed(1))
 		w.expect("5 status 8")
 		w.send(1, bytes.Repeat(framed(1), 100))
 		w.expect(append([]string{"1 http 200"}, slices.Repeat([]string{"1 data 8"}, 100)...)...)
-		w.send(1, prefixFor(100_000))
+		w.send(1, framed(100_000)[:32<<10])
 		w.expect("1 status 8", "1 reset NO_ERROR")
 	})
 }
@@ -356,5 +359,58 @@ func FuzzFrames(f *testing.F) {
 			defer cancel()
 			w.Shutdown(ctx)
 		})
+	})
+}
+
+func TestAMessageMustKeepArrivingButAStreamMayIdle(t *testing.T) {
+	onWire(t, service{}, func(w *wire) {
+		slow := framed(100_000)
+		w.open(1, streamPath) // says nothing
+		w.open(3, unaryPath)  // says nothing
+		w.open(5, streamPath)
+		w.send(5, prefixFor(100)[:2])
+		w.open(7, unaryPath) // trickles
+		w.send(7, prefixFor(500_000))
+		w.open(9, unaryPath) // is on a slow link
+		time.Sleep(rpc.StallTimeout / 2)
+		w.send(7, []byte("a"))
+		w.send(9, slow[:2*rpc.StallBytes])
+		w.expect()
+		time.Sleep(rpc.StallTimeout)
+		want := []string{"3 reset NO_ERROR", "3 status 14", "5 reset NO_ERROR", "5 status 14", "7 reset NO_ERROR", "7 status 14"}
+		if got := slices.Sorted(slices.Values(w.take())); !slices.Equal(got, want) {
+			w.t.Fatalf("got %q", got)
+		}
+		for part := range slices.Chunk(slow[2*rpc.StallBytes:], rpc.StallBytes) {
+			w.expect()
+			w.send(9, part)
+			time.Sleep(rpc.StallTimeout / 2)
+		}
+		if got := w.take(); len(got) == 0 || got[0] != "9 http 200" {
+			w.t.Errorf("the slow call got %q", got)
+		}
+	})
+}
+
+func TestALargeMessageIsVettedAsSoonAsItIsAnnounced(t *testing.T) {
+	onWire(t, service{vet: func(context.Context) error { return status.Error(codes.Unauthenticated, "who?") }}, func(w *wire) {
+		w.open(1, streamPath)
+		w.send(1, framed(1))
+		w.expect("1 http 200", "1 data 8")
+		w.send(1, prefixFor(rpc.UnvettedBytesMax+1))
+		w.expect("1 status 16", "1 reset NO_ERROR")
+	})
+}
+
+func TestWhatAStreamCannotBeRefusedTakesNothingFromOtherClients(t *testing.T) {
+	const limit = 100_000
+	onWire(t, service{stream: deaf, limits: quota.Limits{quota.Bytes: limit}}, func(w *wire) {
+		for id := uint32(1); id < 100; id += 2 {
+			w.open(id, streamPath)
+			w.send(id, framed(10_000))
+		}
+		if held := w.held(quota.Bytes); held >= limit {
+			w.t.Errorf("%d bytes are charged", held)
+		}
 	})
 }

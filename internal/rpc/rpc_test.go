@@ -37,6 +37,7 @@ type service struct {
 	unary  func(context.Context, *message) (*message, error)
 	stream func(*rpc.Call) error
 	limits quota.Limits
+	vet    func(context.Context) error
 }
 
 type fixture struct {
@@ -70,7 +71,7 @@ func (s service) describe() *grpc.ServiceDesc {
 			}
 			return s.unary(ctx, &m)
 		}}},
-		Streams: []grpc.StreamDesc{{StreamName: "Stream", Handler: func(_ any, stream grpc.ServerStream) error { return s.stream(stream.(*rpc.Call)) }}},
+		Streams: []grpc.StreamDesc{{StreamName: "Stream", ClientStreams: true, Handler: func(_ any, stream grpc.ServerStream) error { return s.stream(stream.(*rpc.Call)) }}},
 	}
 }
 
@@ -90,7 +91,7 @@ func newFixture(t testing.TB, s service) fixture {
 		Stream: func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 			return handle(service, stream)
 		},
-		MessageBytesMax: messageBytesMax, HeaderBytesMax: 8 << 10,
+		Vet: s.vet, MessageBytesMax: messageBytesMax, HeaderBytesMax: 8 << 10,
 	})
 	f.RegisterService(s.describe(), nil)
 	t.Cleanup(func() {

@@ -129,7 +129,7 @@ func (c *Call) awaitRoom() error {
 		}
 		// Nothing will make room while the client has yet to see what took it.
 		if flushed {
-			c.await(c.writable)
+			c.await(c.writable, nil)
 		} else {
 			conn.flush()
 		}

@@ -25,15 +25,18 @@ import (
 // a call has grown its stack, which is much of what a short call costs.
 const idleWorkersMax = 128
 
-// Options configures a Server. All are required.
+// Options configures a Server. All but Vet are required.
 type Options struct {
 	// Account returns whom to charge a new call to, or the error that refuses it.
 	// It must not block.
 	Account func(context.Context) (*quota.Account, error)
 	// OverLimit turns an account's refusal into the error for its client.
 	OverLimit func(error) error
-	Unary     grpc.UnaryServerInterceptor
-	Stream    grpc.StreamServerInterceptor
+	// Vet, if not nil, is called when a client announces a message of more than
+	// UnvettedBytesMax, and before that is decoded. Its error ends the call. It may block.
+	Vet    func(context.Context) error
+	Unary  grpc.UnaryServerInterceptor
+	Stream grpc.StreamServerInterceptor
 	// MessageBytesMax bounds what a client sends, and HeaderBytesMax its metadata.
 	MessageBytesMax, HeaderBytesMax int
 }
@@ -53,6 +56,7 @@ type Server struct {
 
 type method struct {
 	streams bool
+	mayIdle bool // its client need not send any message
 	serve   func(*Call) (response any, err error)
 }
 
@@ -72,7 +76,7 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 		info := &grpc.StreamServerInfo{
 			FullMethod: "/" + desc.ServiceName + "/" + m.StreamName, IsClientStream: m.ClientStreams, IsServerStream: m.ServerStreams,
 		}
-		s.methods[info.FullMethod] = &method{streams: true, serve: func(c *Call) (any, error) {
+		s.methods[info.FullMethod] = &method{streams: true, mayIdle: m.ClientStreams, serve: func(c *Call) (any, error) {
 			return nil, s.options.Stream(service, c, info, m.Handler)
 		}}
 	}

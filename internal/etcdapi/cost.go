@@ -1,0 +1,116 @@
+package etcdapi
+
+import (
+	"context"
+	"fmt"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// Costly requests wait in their client's queue (see quota.Work), so that a flood of them
+// delays mostly itself. The unit of cost is one small put, or about 3 µs of a core.
+const (
+	// A put costs one more for each bytesPerUnit, and a range one for each keysPerUnit that it passes over.
+	bytesPerUnit = 1 << 10
+	keysPerUnit  = 128
+	// Up to cheapMax, a request passes no queue. A compare-and-set of 28 KB is cheap.
+	cheapMax = 32
+	// Reads run side by side, so they may cost more: a millisecond, or 40,000 keys.
+	cheapReadMax = 320
+)
+
+// A cost estimates a transaction's work, as if all its branches ran.
+type cost struct {
+	state    *store.State
+	valueMax int // the largest value that a client can put
+
+	ops, bytes int  // that the leader handles
+	kept       int  // bytes that it may have to copy for ignore_value
+	compared   int  // keys that compares pass over
+	read       int  // keys that reads do
+	readsPast  bool // a read names its revision
+}
+
+func (s *Server) costOf(state *store.State, r *pb.TxnRequest) cost {
+	c := cost{state: state, valueMax: s.options.MaxRequestBytes}
+	c.addTxn(r)
+	return c
+}
+
+func (c *cost) addTxn(r *pb.TxnRequest) {
+	for _, compare := range r.Compare {
+		c.ops++
+		c.compared += c.keysIn(compare.Key, compare.RangeEnd) * store.CompareWeight(compare)
+	}
+	for _, ops := range branches(r) {
+		for _, op := range ops {
+			c.ops++
+			switch op := op.Request.(type) {
+			case *pb.RequestOp_RequestRange:
+				c.addRange(op.RequestRange)
+			case *pb.RequestOp_RequestPut:
+				c.bytes += len(op.RequestPut.Key) + len(op.RequestPut.Value)
+				if op.RequestPut.IgnoreValue { // the value may have grown by the time that the leader looks
+					c.kept += c.valueMax
+				}
+			case *pb.RequestOp_RequestDeleteRange:
+				c.ops += c.keysIn(op.RequestDeleteRange.Key, op.RequestDeleteRange.RangeEnd)
+			case *pb.RequestOp_RequestTxn:
+				c.addTxn(op.RequestTxn)
+			}
+		}
+	}
+}
+
+func (c *cost) addRange(r *pb.RangeRequest) {
+	c.readsPast = c.readsPast || r.Revision > 0
+	switch {
+	case r.CountOnly:
+	case store.StopsAtLimit(r) && !store.Filtered(r):
+		c.read += int(min(r.Limit, int64(c.keysIn(r.Key, r.RangeEnd))))
+	default:
+		c.read += c.keysIn(r.Key, r.RangeEnd)
+	}
+}
+
+// keysIn counts a range's keys. A single key counts as none, since its operation covers that.
+func (c *cost) keysIn(key, rangeEnd []byte) int {
+	if len(rangeEnd) == 0 {
+		return 0
+	}
+	keys, _ := c.state.Count(entry.RangeOf(key, rangeEnd)) // a State never fails
+	return keys
+}
+
+// submitInTurn is the Backend's Submit, after any wait that p's cost calls for.
+func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Verdict, err error) {
+	if p.Command.Kind != store.KindTxn {
+		return s.backend.Submit(ctx, p)
+	}
+	c := s.costOf(s.history.Current(), p.Command.Txn)
+	units := c.ops + (c.bytes+min(c.kept, store.KeptBytesMax))/bytesPerUnit + c.compared/keysPerUnit
+	if units <= cheapMax {
+		return s.backend.Submit(ctx, p)
+	}
+	late := accountOf(ctx).Do(ctx, quota.Writing, int64(units), func() error {
+		v, err = s.backend.Submit(ctx, p)
+		return nil
+	})
+	if late != nil {
+		return v, fmt.Errorf("%w: it was still waiting behind other large writes: %w", store.ErrRefused, late)
+	}
+	return v, err
+}
+
+// readInTurn runs read, after any wait that c calls for. A read of the past may have
+// to wait for the bucket, and must not keep others from their turns meanwhile.
+func readInTurn(ctx context.Context, c cost, read func() error) error {
+	if c.readsPast || c.ops+(c.compared+c.read)/keysPerUnit <= cheapReadMax {
+		return read()
+	}
+	return accountOf(ctx).Do(ctx, quota.Reading, 1, read)
+}
