@@ -7,10 +7,14 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/quota"
 )
 
-// handshakesMax bounds the connections that are not yet trusted. More are closed at once.
-const handshakesMax = 256
+// handshakesMax bounds the connections that have yet to begin TLS, and again those that
+// have yet to say hello. When either kind is full, one of them makes way for the next.
+// They are counted apart so that silent sockets never cut a peer's handshake short.
+const handshakesMax = 192
 
 // An inbound is the stream from one peer.
 type inbound struct {
@@ -20,7 +24,6 @@ type inbound struct {
 }
 
 func (t *Transport) listen() {
-	handshakes := make(chan struct{}, handshakesMax)
 	for order := uint64(0); t.ctx.Err() == nil; order++ {
 		conn, err := t.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -30,23 +33,34 @@ func (t *Transport) listen() {
 			time.Sleep(redialDelayMin)
 			continue
 		}
-		select {
-		case handshakes <- struct{}{}:
-			t.goroutines.Go(func() { t.serve(conn, order, handshakes) })
-		default:
-			conn.Close()
-		}
+		spoke := addPending(&t.silent, conn)
+		t.goroutines.Go(func() { t.serve(conn, order, spoke) })
 	}
 }
 
-func (t *Transport) serve(conn net.Conn, order uint64, handshakes <-chan struct{}) {
+// addPending adds conn to a set of connections that are not yet trusted.
+func addPending(set *quota.Pending, conn net.Conn) (remove func()) {
+	address := quota.AddressOf(conn.RemoteAddr().(*net.TCPAddr).IP)
+	remove = set.Add(address, conn)
+	if set.Len() > handshakesMax {
+		set.Evict(address)
+	}
+	return remove
+}
+
+func (t *Transport) serve(conn net.Conn, order uint64, spoke func()) {
 	ctx, stop := context.WithCancel(t.ctx)
 	defer stop()
 	closeWhenDone(ctx, conn)
 	sock := &socket{Conn: conn}
-	secure := tls.Server(sock, t.secureConfig(true))
-	peer, err := t.identify(ctx, secure)
-	<-handshakes
+	config, leave := t.secureConfig(true), spoke
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		leave()
+		leave = addPending(&t.greeting, conn)
+		return nil, nil
+	}
+	secure := tls.Server(sock, config)
+	peer, err := t.identify(ctx, secure, func() { leave() })
 	if err != nil {
 		if ctx.Err() == nil {
 			t.complaints.Do(func() { t.config.Logger.Warn("turned away a peer", "from", conn.RemoteAddr(), "error", err) })
@@ -101,10 +115,12 @@ func (t *Transport) admit(peer Identity, in *inbound) (old *inbound, ok bool) {
 	return old, true
 }
 
-// identify reads the hello, and sends a refusal unless its sender belongs.
-func (t *Transport) identify(ctx context.Context, conn *tls.Conn) (Identity, error) {
+// identify reads the hello, and sends a refusal unless its sender belongs. It calls
+// greeted before it may wait for the bucket: the rate of lookups bounds those who do.
+func (t *Transport) identify(ctx context.Context, conn *tls.Conn, greeted func()) (Identity, error) {
 	conn.SetDeadline(time.Now().Add(silenceMax))
 	h, err := readHello(conn)
+	greeted()
 	refusal := "the hello is unreadable, or of another version"
 	if err == nil {
 		refusal, err = t.vet(ctx, conn, h)

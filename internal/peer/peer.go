@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/quota"
 )
 
 const (
@@ -97,6 +98,8 @@ type Transport struct {
 	ctx        context.Context
 	stop       context.CancelFunc
 	goroutines sync.WaitGroup
+
+	silent, greeting quota.Pending // see handshakesMax
 
 	mu      sync.Mutex // guards the maps, and the links' mutable fields
 	links   map[string]*link

@@ -175,3 +175,22 @@ func FuzzStream(f *testing.F) {
 		}
 	})
 }
+
+func TestSilentSocketsDoNotKeepAPeerOut(t *testing.T) {
+	var d directory
+	a, stranger := d.start(t, "a"), must(NewCredentials(Files{}))
+	for range 2 * handshakesMax {
+		silent, unfinished := must(net.Dial("tcp", a.Address)), tls.Client(must(net.Dial("tcp", a.Address)), stranger.tls)
+		defer silent.Close()
+		defer unfinished.Close()
+		_ = unfinished.Handshake() // and never says hello
+	}
+	// A real peer would try again until the strangers had timed out, so this is one attempt.
+	b := d.start(t, "b")
+	conn := tls.Client(must(net.Dial("tcp", a.Address)), b.config.Credentials.tls)
+	defer conn.Close()
+	conn.Write(hello{7, b.Identity, "a"}.encode())
+	if w, err := readWelcome(conn); err != nil || w.refusal != "" {
+		t.Errorf("%v, %v", w, err)
+	}
+}
