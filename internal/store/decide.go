@@ -58,7 +58,9 @@ func (s *State) Decide(p Proposal, now entry.Stamp) (Verdict, *entry.Body) {
 		return v, nil
 	}
 	v.NoOp = unchanged && v.Succeeded
-	if identified && !v.Wrote && s.requests.full() {
+	// Only root can compact or change users, and may be doing so to end a flood.
+	administers := !unchanged && (p.Command.Kind == KindCompact || p.Command.Kind == KindAuth)
+	if identified && !v.Wrote && !administers && !s.requests.pinned.hasRoom(fx.id.Owner, v) {
 		if fences {
 			return Verdict{Revision: v.Revision, Refusal: TooOld}, nil
 		}

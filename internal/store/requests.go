@@ -56,6 +56,7 @@ type requestTable struct {
 	closed []run // shared between states
 	open   run
 	count  int
+	pinned pinnedReceipts
 }
 
 // A run is the receipts [from, to) of a segment.
@@ -113,6 +114,9 @@ func (t *requestTable) find(id RequestID) *receipt {
 }
 
 func (t *requestTable) add(r receipt) {
+	if !r.wrote {
+		t.pinned.add(&r)
+	}
 	for !t.open.claim() {
 		if t.open.len() > 0 {
 			t.closed = append(slices.Clip(t.closed), t.open)
@@ -179,7 +183,3 @@ func (t *requestTable) dueFloor(clock int64) int64 {
 	}
 	return 0
 }
-
-// full reports whether to turn away requests that take no revision. The floor
-// is a revision, so a flood of those alone could never be forgotten.
-func (t *requestTable) full() bool { return t.count >= requestsMax+requestsMax/10 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
@@ -88,29 +89,65 @@ func TestAForgottenRequestIsTooOldAndNeverAppliedAgain(t *testing.T) {
 }
 
 func TestTheRequestsKeptAreBounded(t *testing.T) {
-	fill := func(n int, wrote bool) *leader {
-		l := newLeader()
-		for i := range n {
-			l.requests.add(receipt{nonce: l.newID(i).Nonce, revision: l.Revision(), wrote: wrote})
-			l.position.Revision = l.requests.at(i).verdict().Result()
-		}
-		l.pass(0)
-		return l
+	l := newLeader()
+	for i := range requestsMax + 1 {
+		l.requests.add(receipt{nonce: l.newID(i).Nonce, revision: l.Revision(), wrote: true})
+		l.position.Revision++
 	}
-	if l := fill(requestsMax+1, true); l.requests.count > requestsMax || l.requests.count < requestsMax/2 {
+	if l.pass(0); l.requests.count > requestsMax || l.requests.count < requestsMax/2 {
 		t.Errorf("%d writes are remembered", l.requests.count)
 	}
+}
 
-	l := fill(requestsMax+requestsMax/10, false)
-	if v := l.propose(Proposal{Command: grant(1, 60), ID: l.newID(-1)}); v.Refusal != Overloaded {
-		t.Errorf("a grant in a flood got %+v", v)
-	}
-	if v := l.propose(Proposal{Command: fence, ID: l.newID(-2)}); v.Refusal != TooOld {
-		t.Errorf("a fence that cannot be kept got %+v", v)
-	}
-	l.propose(Proposal{Command: put("key", ""), ID: l.newID(-3)})
-	if l.pass(requestMillis + 1); l.requests.full() {
-		t.Error("a write did not let the floor pass the flood")
+func TestAFloodThatWritesNoKeyStopsOnlyItsSender(t *testing.T) {
+	const mallory, alice = 1, 2
+	for name, c := range map[string]struct {
+		owner   uint32
+		like    receipt
+		next    Command
+		refusal Refusal
+	}{
+		"a user's Resolve calls":      {mallory, receipt{refusal: Fenced}, fence, TooOld},
+		"a user's idle repeats":       {mallory, receipt{succeeded: true, noOp: true}, swap([]byte("key"), 7, nil), TooOld},
+		"a user's grants":             {mallory, receipt{succeeded: true}, grant(9, 60), Overloaded},
+		"Resolve calls without users": {0, receipt{refusal: Fenced}, fence, TooOld},
+	} {
+		l, sent := newLeader(), 0
+		as := func(owner uint32, c Command) Proposal {
+			sent++
+			id := l.newID(sent)
+			id.Owner = owner
+			return Proposal{Command: c, ID: id, Repeat: c.Kind != KindGrant}
+		}
+		// Receipts are added directly, and the leader is asked now and then, to save time.
+		for v, _ := l.Decide(as(c.owner, c.next), l.now); v.Refusal != c.refusal; v, _ = l.Decide(as(c.owner, c.next), l.now) {
+			for range 10_000 {
+				r := c.like
+				r.nonce, r.owner, r.revision = as(c.owner, c.next).ID.Nonce, c.owner, l.Revision()
+				l.requests.add(r)
+			}
+			if l.requests.count > 2*requestsMax {
+				t.Fatalf("%s: nothing stops them", name)
+			}
+		}
+		l.load(nil)
+		if v := l.propose(as(c.owner, c.next)); v.Refusal != c.refusal {
+			t.Errorf("%s: after a restart, one more got %+v", name, v)
+		}
+		other := c.owner * alice
+		addRole := Command{Kind: KindAuth, Auth: &auth.Change{Op: auth.AddRole, Role: "r"}}
+		for _, p := range []Proposal{as(other, grant(1, 60)), as(other, Command{Kind: KindRevoke, Lease: 1}), as(c.owner, Command{Kind: KindCompact, Revision: 1}), as(c.owner, addRole)} {
+			if v := l.propose(p); v.Refusal != Accepted {
+				t.Errorf("%s: a command of kind %d got %+v", name, p.Command.Kind, v)
+			}
+		}
+		if v := l.propose(as(other, fence)); other != c.owner && v.Refusal != Fenced {
+			t.Errorf("%s: another user's Resolve got %+v", name, v)
+		}
+		l.propose(as(other, put("key", "")))
+		if v := l.propose(as(c.owner, c.next)); v.Refusal == c.refusal {
+			t.Errorf("%s: still refused after a write", name)
+		}
 	}
 }
 
