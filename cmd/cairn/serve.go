@@ -83,7 +83,7 @@ func clientTLSFlags(flags *pflag.FlagSet, tls *certs.Options) {
 func clientSecurityFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	clientTLSFlags(flags, &cfg.ClientTLS)
 	flags.BoolVar(&cfg.API.ClientCertAuth, "client-cert-auth", false, "take a client certificate's common name as its user")
-	flags.IntVar(&cfg.TokenSeconds, "auth-token-ttl", int(etcdapi.DefaultTokenTTL.Seconds()), "`seconds` that a token from this node is good for")
+	flags.IntVar(&cfg.TokenSeconds, "auth-token-ttl", int(etcdapi.DefaultTokenTTL.Seconds()), "`seconds` that a token stays good after its last use")
 	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "allow a --client-listen beyond loopback without TLS")
 }
 

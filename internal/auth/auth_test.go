@@ -2,6 +2,7 @@ package auth_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"fmt"
 	"testing"
 	"time"
@@ -71,34 +72,55 @@ func TestARangeIsAllowedJustIfEachOfItsKeysIs(t *testing.T) {
 	})
 }
 
+var signingKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
 func TestATokenLastsUntilItsReasonEnds(t *testing.T) {
+	token, _ := auth.ParseToken(enabled.Token(enabled.User("alice"), 1, signingKey))
 	now := time.Unix(1e9, 0)
-	token := enabled.Token(enabled.User("alice"), now.Add(time.Hour))
-	caller, _ := enabled.Bearer(token, now)
+	legacy := enabled.LegacyToken(enabled.User("alice"), now)
 	for name, c := range map[string]struct {
-		changes      []auth.Change
-		later        time.Duration
-		token, bound bool // whether the token, and a caller who showed it before, still get in
+		changes []auth.Change
+		good    bool
 	}{
-		"another's change": {[]auth.Change{{Op: auth.AddUser, User: "bob"}}, time.Hour, true, true},
-		"expiry":           {nil, time.Hour + time.Second, false, true},
-		"a new password":   {[]auth.Change{{Op: auth.ChangePassword, User: "alice", Secret: []byte("new")}}, 0, false, false},
-		"deletion":         {[]auth.Change{{Op: auth.DeleteUser, User: "alice"}}, 0, false, false},
-		"a namesake":       {[]auth.Change{{Op: auth.DeleteUser, User: "alice"}, {Op: auth.AddUser, User: "alice"}}, 0, false, false},
-		"off and on":       {[]auth.Change{{Op: auth.Disable}, {Op: auth.Enable, Secret: []byte("new")}}, 0, false, false},
+		"another's change": {[]auth.Change{{Op: auth.AddUser, User: "bob"}}, true},
+		"a new password":   {[]auth.Change{{Op: auth.ChangePassword, User: "alice", Secret: []byte("new")}}, false},
+		"deletion":         {[]auth.Change{{Op: auth.DeleteUser, User: "alice"}}, false},
+		"a namesake":       {[]auth.Change{{Op: auth.DeleteUser, User: "alice"}, {Op: auth.AddUser, User: "alice"}}, false},
+		"off and on":       {[]auth.Change{{Op: auth.Disable}, {Op: auth.Enable, Secret: []byte("new")}}, false},
 	} {
 		p := after(enabled, c.changes...)
-		if _, got := p.Bearer(token, now.Add(c.later)); (got == auth.Allowed) != c.token || (p.MayEnter(caller) == auth.Allowed) != c.bound {
-			t.Errorf("%s: the token gets %v, and its caller %v", name, got.Err(), p.MayEnter(caller).Err())
+		if _, got := p.LegacyBearer(legacy, now); (got == auth.Allowed) != c.good || (p.MayEnter(token.Caller) == auth.Allowed) != c.good {
+			t.Errorf("%s: a token gets %v, and a legacy one %v", name, p.MayEnter(token.Caller).Err(), got.Err())
 		}
 	}
-	for i := range len(token) - 1 { // the last character has bits to spare
-		forged := []byte(token)
-		if forged[i] = 'A'; string(forged) == token {
-			forged[i] = 'B'
+	if _, got := enabled.LegacyBearer(legacy, now.Add(time.Second)); got != auth.InvalidToken {
+		t.Error("a legacy token outlived its expiry")
+	}
+}
+
+func TestNoPartOfATokenCanBeChanged(t *testing.T) {
+	now, alice := time.Unix(1e9, 0), enabled.User("alice")
+	for token, passes := range map[string]func(string) bool{
+		enabled.Token(alice, 1, signingKey): func(text string) bool {
+			token, ok := auth.ParseToken(text)
+			return ok && token.Signed()
+		},
+		enabled.LegacyToken(alice, now): func(text string) bool {
+			_, refusal := enabled.LegacyBearer(text, now)
+			return refusal == auth.Allowed
+		},
+	} {
+		if !passes(token) {
+			t.Errorf("%s does not pass", token)
 		}
-		if _, got := enabled.Bearer(string(forged), now); got != auth.InvalidToken {
-			t.Errorf("%s passes for %s", forged, token)
+		for i := range len(token) - 1 { // the last character has bits to spare
+			forged := []byte(token)
+			if forged[i] = 'A'; string(forged) == token {
+				forged[i] = 'B'
+			}
+			if passes(string(forged)) {
+				t.Errorf("%s passes for %s", forged, token)
+			}
 		}
 	}
 }
@@ -117,8 +139,13 @@ func TestAChangeLeavesTheOldPolicyAlone(t *testing.T) {
 func FuzzDecoders(f *testing.F) {
 	f.Add(enabled.Whole().Append(nil))
 	f.Add((&auth.Change{Op: auth.GrantPermission, Role: "r", Permission: &authpb.Permission{Key: []byte("a")}}).Append(nil))
+	f.Add(enabled.TokenEdit([]auth.TokenRecord{{Expiry: 1}}).Append(nil))
+	f.Add([]byte(enabled.Token(enabled.User("alice"), 1, signingKey)))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if _, refusal := enabled.Bearer(string(b), time.Time{}); refusal == auth.Allowed {
+		if token, ok := auth.ParseToken(string(b)); ok && token.Signed() && token.Caller.Name != "alice" {
+			t.Error("a token was made without a key")
+		}
+		if _, refusal := enabled.LegacyBearer(string(b), time.Time{}); refusal == auth.Allowed {
 			t.Error("a token was made without the secret")
 		}
 		r := codec.NewReader(b)
@@ -141,13 +168,14 @@ func BenchmarkFleet(b *testing.B) {
 		p = after(p, auth.Change{Op: auth.AddUser, User: name}, auth.Change{Op: auth.AddRole, Role: name},
 			auth.Change{Op: auth.GrantRole, User: name, Role: name}, auth.Change{Op: auth.GrantPermission, Role: name, Permission: own})
 	}
-	now, key := time.Now(), entry.RangeOf([]byte("m7/task"), nil)
-	token := p.Token(p.User("m7"), now)
-	caller, _ := p.Bearer(token, now)
+	text, key := p.Token(p.User("m7"), 1, signingKey), entry.RangeOf([]byte("m7/task"), nil)
+	token, _ := auth.ParseToken(text)
 	for name, f := range map[string]func(){
-		"token":      func() { p.Bearer(token, now) },
-		"permission": func() { p.May(caller, auth.Write, key) },
-		"change":     func() { after(p, auth.Change{Op: auth.ChangePassword, User: "m7"}) },
+		"signing":     func() { p.Token(p.User("m7"), 1, signingKey) },
+		"signature":   func() { token.Signed() },
+		"known token": func() { t, _ := auth.ParseToken(text); t.ID(); p.MayEnter(t.Caller) },
+		"permission":  func() { p.May(token.Caller, auth.Write, key) },
+		"change":      func() { after(p, auth.Change{Op: auth.ChangePassword, User: "m7"}) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

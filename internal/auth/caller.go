@@ -1,11 +1,8 @@
 package auth
 
 import (
-	"crypto/hmac"
 	"crypto/sha256"
-	"encoding/base64"
 	"encoding/binary"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/etcd/api/v3/authpb"
@@ -20,8 +17,8 @@ const SecretBytes = sha256.Size
 // anonymous, and one with only a Name has shown a certificate.
 type Caller struct {
 	Name string
-	// password tells which password earned the caller's token, and which secret signed
-	// it, so that a leader or a long-lived stream notices when either is replaced.
+	// password tells which password earned the caller's token, and under which Secret,
+	// so that a leader or a long-lived stream notices when either is replaced.
 	password uint64
 }
 
@@ -51,31 +48,3 @@ func (c Caller) Append(b []byte) []byte {
 
 // ReadCaller reads what Append wrote.
 func ReadCaller(r *codec.Reader) Caller { return Caller{string(r.Bytes()), r.Uint64()} }
-
-// Token returns a token for one of p's users. It is stored nowhere, and is good on
-// every node until it expires, the password changes or authentication is turned off.
-// It is the user's name, the time of expiry, and a signature.
-func (p *Policy) Token(u *authpb.User, expiry time.Time) string {
-	claim := binary.AppendUvarint(codec.AppendBytes(nil, u.Name), uint64(expiry.Unix()))
-	return base64.RawURLEncoding.EncodeToString(append(claim, p.sign(claim, u)...))
-}
-
-// Bearer returns the caller who shows this token.
-func (p *Policy) Bearer(token string, now time.Time) (Caller, Refusal) {
-	b, err := base64.RawURLEncoding.DecodeString(token)
-	r := codec.NewReader(b)
-	name, expiry, signature := string(r.Bytes()), int64(r.Uvarint()), r.Take(sha256.Size)
-	u := p.User(name)
-	if err != nil || r.Finish() != nil || u == nil || !p.Enabled() || now.Unix() > expiry ||
-		!hmac.Equal(signature, p.sign(b[:len(b)-len(signature)], u)) {
-		return Caller{}, InvalidToken
-	}
-	return Caller{name, p.fingerprint(u)}, Allowed
-}
-
-func (p *Policy) sign(claim []byte, u *authpb.User) []byte {
-	mac := hmac.New(sha256.New, p.settings.Secret)
-	mac.Write(claim)
-	mac.Write(u.Password)
-	return mac.Sum(nil)
-}

@@ -45,10 +45,21 @@ type Edit struct {
 	Settings
 	Users map[string]*authpb.User
 	Roles map[string]*authpb.Role
+	// Tokens are no part of a Policy. The store keeps them.
+	Tokens []TokenRecord
 }
 
-// Apply returns the policy after e, parts of which it keeps.
+// TokenEdit returns the edit that changes these records, and leaves p as it is.
+func (p *Policy) TokenEdit(records []TokenRecord) *Edit {
+	return &Edit{Settings: p.settings, Tokens: records}
+}
+
+// Apply returns the policy after e, parts of which it keeps. That is p itself if e
+// changes only tokens.
 func (p *Policy) Apply(e *Edit) *Policy {
+	if len(e.Tokens) > 0 && len(e.Users)+len(e.Roles) == 0 && e.Revision == p.Revision() && bytes.Equal(e.Secret, p.settings.Secret) {
+		return p
+	}
 	roles := make(map[string]*role, len(e.Roles))
 	for name, definition := range e.Roles {
 		if roles[name] = nil; definition != nil {
@@ -75,7 +86,7 @@ func (p *Policy) Whole() *Edit {
 }
 
 func newEdit(s Settings) *Edit {
-	return &Edit{s, map[string]*authpb.User{}, map[string]*authpb.Role{}}
+	return &Edit{Settings: s, Users: map[string]*authpb.User{}, Roles: map[string]*authpb.Role{}}
 }
 
 // Decide returns the edit that makes c, or nil if c is refused or would do nothing.
@@ -121,6 +132,8 @@ func (p *Policy) addUser(c *Change, e *Edit) Refusal {
 	switch {
 	case c.User == "":
 		return UserEmpty
+	case c.User == tokenCarrier:
+		return InvalidManagement
 	case p.User(c.User) != nil:
 		return UserExists
 	}

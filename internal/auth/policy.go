@@ -30,7 +30,8 @@ type Policy struct {
 type Settings struct {
 	// Revision counts changes, as etcd does.
 	Revision uint64
-	// Secret signs tokens. Authentication is on while there is one.
+	// Secret is drawn anew each time that authentication is turned on, which ends all
+	// tokens. Authentication is on while there is one. It signs only legacy tokens.
 	Secret []byte
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -80,7 +79,7 @@ func (s *Server) judge(ctx context.Context, state *store.State, may rule) (auth.
 	if !state.Policy().Enabled() {
 		return auth.Caller{}, auth.Allowed
 	}
-	caller, refusal := s.identify(ctx, state.Policy())
+	caller, refusal := s.identify(ctx, state)
 	if refusal != auth.Allowed {
 		return caller, refusal
 	}
@@ -89,7 +88,7 @@ func (s *Server) judge(ctx context.Context, state *store.State, may rule) (auth.
 
 // identify goes by a call's token, or else by its connection's certificate. As
 // with etcd, a certificate counts for nothing at the gateway.
-func (s *Server) identify(ctx context.Context, policy *auth.Policy) (caller auth.Caller, refusal auth.Refusal) {
+func (s *Server) identify(ctx context.Context, state *store.State) (caller auth.Caller, refusal auth.Refusal) {
 	stream, isStream := ctx.Value(streamCallerKey{}).(*streamCaller)
 	if isStream && stream.Load() != nil {
 		return *stream.Load(), auth.Allowed
@@ -102,7 +101,7 @@ func (s *Server) identify(ctx context.Context, policy *auth.Policy) (caller auth
 	case len(tokens) == 0 && c != nil:
 		caller.Name = c.user
 	case len(tokens) > 0 && tokens[0] != extension.AnonymousToken:
-		caller, refusal = policy.Bearer(strings.TrimPrefix(tokens[0], "Bearer "), time.Now())
+		caller, refusal = s.bearer(state, strings.TrimPrefix(tokens[0], "Bearer "))
 	}
 	if isStream && refusal == auth.Allowed {
 		known := caller

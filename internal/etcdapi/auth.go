@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,9 +14,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/store"
 )
-
-// DefaultTokenTTL is longer than etcd's, since use does not extend it here.
-const DefaultTokenTTL = 24 * time.Hour
 
 type authService struct {
 	pb.UnsafeAuthServer
@@ -44,7 +40,7 @@ func (s authService) Authenticate(ctx context.Context, r *pb.AuthenticateRequest
 		return nil, err
 	}
 	// If the password has changed meanwhile, the token is worth nothing.
-	return &pb.AuthenticateResponse{Header: s.currentHeader(), Token: policy.Token(user, time.Now().Add(s.options.TokenTTL))}, nil
+	return &pb.AuthenticateResponse{Header: s.currentHeader(), Token: s.issueToken(ctx, policy, user)}, nil
 }
 
 // hash returns what to store of a password that is given plain or hashed.

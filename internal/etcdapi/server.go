@@ -54,7 +54,7 @@ type Options struct {
 	WriteTimeout    time.Duration // after which a write is refused, or its outcome unknown
 	ReadTimeout     time.Duration // that a linearizable read waits for the leader
 	ScratchDir      string        // where a snapshot for etcd is built
-	TokenTTL        time.Duration
+	TokenTTL        time.Duration // that a token lasts after its last use
 	Limits          quota.Limits
 	TLS             *tls.Config // nil for plain text
 	// ClientCertAuth takes the common name in a client's certificate as its user.
@@ -62,6 +62,8 @@ type Options struct {
 	Logger         *slog.Logger
 	// ConnContext, if not nil, adds values to the context of all the calls on one gRPC connection.
 	ConnContext func(context.Context, net.Conn) context.Context
+	// Now is the clock by which tokens expire.
+	Now func() time.Time
 	// ObserveRead, if not nil, is called as each Range ends.
 	ObserveRead func(began time.Time)
 	// ObserveDenial, if not nil, is called for each caller that is turned away.
@@ -77,6 +79,7 @@ type Server struct {
 
 	health  *health.Server
 	renewer renewer
+	tokens  *tokens
 
 	guards    sync.Map // the set of each watch stream's *guard
 	passwords sync.Map // by user, a digest of the password that last let them in
@@ -93,7 +96,10 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	o.WriteTimeout = cmp.Or(o.WriteTimeout, DefaultWriteTimeout)
 	o.ReadTimeout = cmp.Or(o.ReadTimeout, DefaultReadTimeout)
 	o.TokenTTL = cmp.Or(o.TokenTTL, DefaultTokenTTL)
-	s := &Server{backend: backend, history: h, hub: hub, health: health.NewServer(), signIns: signInLocks{locks: map[signIn]*signInLock{}}}
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	s := &Server{backend: backend, history: h, hub: hub, health: health.NewServer(), tokens: newTokens(), signIns: signInLocks{locks: map[signIn]*signInLock{}}}
 	s.Frontend = NewFrontend(o, s.interceptUnary, s.interceptStream)
 	s.callers = s
 	s.Handle("GET /health", http.HandlerFunc(s.serveHealth))
@@ -115,6 +121,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 // Call it once.
 func (s *Server) Serve(l net.Listener) error {
 	go s.patrol()
+	go s.keepTokens()
 	return s.Frontend.Serve(l)
 }
 

@@ -91,7 +91,7 @@ func (e *env) UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func(err
 
 func (e *env) PutNode(n head.Node, done func(error)) {
 	n.PeerAddress, n.ClientURL, n.PeerKey = e.peers.Self.Address, e.peers.Self.ClientURL, e.peers.Credentials.Fingerprint()
-	n.HTTPAddress = reachable(e.admin.Addr(), n.PeerAddress)
+	n.HTTPAddress, n.SigningKeys = reachable(e.admin.Addr(), n.PeerAddress), true
 	ask(e, func(_ any, err error) { done(err) }, func(ctx context.Context) (any, error) {
 		return nil, e.archive.PutNode(ctx, n)
 	})

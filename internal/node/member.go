@@ -193,12 +193,24 @@ func (m *member) votes(name string) bool {
 
 func (m *member) startTransport() {
 	c := m.peers
-	c.Lookup = m.archive.ReadNode
+	c.Lookup = func(ctx context.Context, name string) (head.Node, error) {
+		record, err := m.archive.ReadNode(ctx, name)
+		if err == nil {
+			m.do(func() { m.roster.legacy[name] = !record.SigningKeys })
+		}
+		return record, err
+	}
 	c.Hello = func(id peer.Identity) { m.do(func() { m.roster.others[id.Name] = id }) }
-	c.Up = func(name string) { m.do(func() { m.roster.up[name] = true; m.replica.PeerUp(name) }) }
+	c.Up = func(name string) {
+		m.do(func() {
+			m.roster.up[name], m.roster.connected[name] = true, true
+			m.replica.PeerUp(name)
+		})
+	}
 	c.Alive = func(name string) { m.do(func() { m.replica.PeerAlive(name) }) }
 	c.Down = func(name string, refused bool) {
 		m.do(func() {
+			delete(m.roster.connected, name)
 			if refused {
 				delete(m.roster.up, name)
 			}

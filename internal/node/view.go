@@ -39,10 +39,23 @@ type roster struct {
 	self   peer.Identity
 	others map[string]peer.Identity
 	up     map[string]bool
+	// connected is those with an open stream, and legacy those whose build has no signing keys.
+	connected, legacy map[string]bool
 }
 
 func newRoster(self peer.Identity) roster {
-	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}}
+	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}, connected: map[string]bool{}, legacy: map[string]bool{}}
+}
+
+// needsLegacyTokens reports whether a node that knows no others is running. Whoever
+// reads the bucket can forge those, so a node that may only be silent does not count.
+func (r *roster) needsLegacyTokens(leader string) bool {
+	for name, legacy := range r.legacy {
+		if legacy && (r.connected[name] || name == leader) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *roster) members(h *head.Head, silent []string) []etcdapi.Member {
@@ -78,6 +91,7 @@ func (m *member) publishView() {
 	s := m.replica.Status()
 	v := &view{at: monotonic(), route: m.replica.Route(), status: s}
 	v.cluster = etcdapi.Cluster{ID: s.Head.Cluster, Self: etcdapi.MemberID(m.Name), Epoch: s.Head.Epoch, Members: m.roster.members(&s.Head, s.Silent), Ready: s.Ready}
+	v.cluster.LegacyTokens = m.roster.needsLegacyTokens(s.Leader)
 	if s.Leader != "" {
 		v.cluster.Leader = etcdapi.MemberID(s.Leader)
 	}

@@ -26,6 +26,7 @@ const (
 	KindClock                   // tell the leader's clock
 	KindFence                   // give the verdict on the proposal's id, or see that there never is another
 	KindAuth                    // Auth
+	KindTokens                  // Tokens, Wall
 	kindEnd
 )
 
@@ -38,6 +39,8 @@ type Command struct {
 	TTL      int64 // seconds
 	Leases   []int64
 	Auth     *auth.Change
+	Tokens   []auth.TokenRecord
+	Wall     int64 // the sender's time, in Unix milliseconds
 }
 
 // Put returns the transaction that makes only this put.
@@ -55,14 +58,16 @@ func only(op *pb.RequestOp) Command {
 }
 
 // Idempotent reports whether c may be carried out twice, and so needs no id.
-func (c Command) Idempotent() bool { return c.Kind == KindRenew || c.Kind == KindClock }
+func (c Command) Idempotent() bool {
+	return c.Kind == KindRenew || c.Kind == KindClock || c.Kind == KindTokens
+}
 
 // Size returns a close upper bound on the length of c's encoding.
 func (c Command) Size() int {
 	if c.Kind == KindAuth {
 		return len(c.Append(nil))
 	}
-	return 1 + (4+len(c.Leases))*binary.MaxVarintLen64 + proto.Size(c.Txn)
+	return 1 + (4+len(c.Leases))*binary.MaxVarintLen64 + len(c.Tokens)*auth.TokenRecordBytes + proto.Size(c.Txn)
 }
 
 // Append appends c's encoding, which runs to the end of whatever contains it.
@@ -77,6 +82,9 @@ func (c Command) Append(b []byte) []byte {
 	}
 	if c.Kind == KindAuth {
 		return c.Auth.Append(b)
+	}
+	if c.Kind == KindTokens {
+		return auth.AppendTokenRecords(appendInt(b, c.Wall), c.Tokens)
 	}
 	for _, v := range [...]int64{c.Revision, c.Lease, c.TTL, int64(len(c.Leases))} {
 		b = appendInt(b, v)
@@ -99,6 +107,9 @@ func DecodeCommand(b []byte) (Command, error) {
 		}
 	case c.Kind == KindAuth:
 		c.Auth = auth.ReadChange(&r)
+	case c.Kind == KindTokens:
+		c.Wall = readInt(&r)
+		c.Tokens = auth.ReadTokenRecords(r.Take(r.Len()))
 	case KindTxn < c.Kind && c.Kind < kindEnd:
 		c.Revision, c.Lease, c.TTL = readInt(&r), readInt(&r), readInt(&r)
 		for range r.Count() {

@@ -123,6 +123,8 @@ func (s *State) evaluate(caller auth.Caller, c *Command, now entry.Stamp, fx *ef
 		v.Refusal = Fenced
 	case KindAuth:
 		v.Refusal = s.administer(c.Auth, fx)
+	case KindTokens:
+		s.recordTokens(c, now, fx)
 	default:
 		panic("store: a command without a kind")
 	}

@@ -104,6 +104,7 @@ func (s *State) applyEffects(fx *effects) {
 	}
 	if fx.policy != nil {
 		s.policy = s.policy.Apply(fx.policy)
+		s.tokens.apply(fx.policy.Tokens)
 	}
 	s.leases.apply(fx.leases)
 }

@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
 )
@@ -16,6 +17,7 @@ import (
 var sampleCommands = []Command{
 	grant(1, 60), grant(2, 60), putLeased("a", "1", 1), swap([]byte("b"), 0, []byte("2")),
 	{Kind: KindRenew, Leases: []int64{1, -2}}, {Kind: KindRevoke, Lease: 2}, {Kind: KindCompact, Revision: 2}, {Kind: KindClock}, fence,
+	{Kind: KindTokens, Tokens: []auth.TokenRecord{{Expiry: 2}}, Wall: 1},
 }
 
 func sampleLeader() *leader {

@@ -48,6 +48,9 @@ func (s *State) appendMeta(b []byte, whole bool) []byte {
 	}
 	if s.policy != auth.Initial() {
 		fx.policy = s.policy.Whole()
+		if whole {
+			fx.policy.Tokens = s.tokens.all()
+		}
 	}
 	return fx.append(b)
 }

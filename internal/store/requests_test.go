@@ -119,6 +119,7 @@ func TestAFloodThatWritesNoKeyStopsOnlyItsSender(t *testing.T) {
 			id.Owner = owner
 			return Proposal{Command: c, ID: id, Repeat: c.Kind != KindGrant}
 		}
+		l.do(Command{Kind: KindAuth, Auth: &auth.Change{Op: auth.AddUser, User: "mallory"}}) // or a snapshot has no owners
 		// Receipts are added directly, and the leader is asked now and then, to save time.
 		for v, _ := l.Decide(as(c.owner, c.next), l.now); v.Refusal != c.refusal; v, _ = l.Decide(as(c.owner, c.next), l.now) {
 			for range 10_000 {

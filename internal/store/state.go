@@ -40,6 +40,7 @@ type State struct {
 	leases     leaseTable
 	requests   requestTable
 	policy     *auth.Policy
+	tokens     tokenTable
 }
 
 // neverCompacted is below 0 because etcd accepts one compaction at revision 0.
