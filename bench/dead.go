@@ -81,7 +81,7 @@ type deadMachine struct {
 	options
 	clients, faults []string
 	endpoints       []string
-	rounds          int
+	rounds, idle    int
 	steady          time.Duration
 }
 
@@ -94,6 +94,7 @@ func deadCommand() *cobra.Command {
 	f.StringSliceVar(&d.faults, "faults", deathNames(), "what to do")
 	f.IntVar(&d.rounds, "rounds", 10, "how many times to do each")
 	f.DurationVar(&d.steady, "duration", 20*time.Second, "length of the steady measurement that comes first")
+	f.IntVar(&d.idle, "idle-clients", 0, "how many idle users of package client to connect as well")
 	f.StringSliceVar(&d.endpoints, "endpoints", nil, "servers of your own, which you strike and mend --rounds times")
 	_ = f.MarkHidden("stock-client") // it exists, and here there is no other
 	return cmd
@@ -136,7 +137,10 @@ func (d *deadMachine) run(ctx context.Context) error {
 	for _, k := range kinds {
 		r := &deadRun{Client: k.name}
 		d.report.Dead = append(d.report.Dead, r)
-		if err := d.withServers(ctx, k, func(s *system.System) error { return d.measure(ctx, s, k, r) }); err != nil {
+		err := d.withServers(ctx, k, func(s *system.System) error {
+			return withIdleClients(ctx, s.Endpoints, d.idle, func() error { return d.measure(ctx, s, k, r) })
+		})
+		if err != nil {
 			r.Error = err.Error()
 			log.Printf("  %s FAILED: %v", k.name, err)
 			failures = append(failures, fmt.Errorf("%s: %w", k.name, err))

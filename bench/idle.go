@@ -52,24 +52,13 @@ func (f *idleFleet) measure(ctx context.Context, s *system.System) (err error) {
 	if r.Without, err = s.Measure(ctx, func() error { return wait.Sleep(ctx, f.duration/4) }); err != nil {
 		return err
 	}
-	log.Printf("  connecting %d clients", f.clients)
-	var stops []func() error
-	defer func() {
-		for _, stop := range stops {
-			err = errors.Join(err, stop())
-		}
-	}()
-	for left := f.clients; left > 0; left -= clientsPerProcess {
-		stop, err := startIdleClients(ctx, s.Endpoints, min(left, clientsPerProcess))
-		if err != nil {
+	if err := withIdleClients(ctx, s.Endpoints, f.clients, func() (err error) {
+		if err := wait.Sleep(ctx, f.warmUp); err != nil {
 			return err
 		}
-		stops = append(stops, stop)
-	}
-	if err := wait.Sleep(ctx, f.warmUp); err != nil {
+		r.With, err = s.Measure(ctx, func() error { return wait.Sleep(ctx, f.duration) })
 		return err
-	}
-	if r.With, err = s.Measure(ctx, func() error { return wait.Sleep(ctx, f.duration) }); err != nil {
+	}); err != nil {
 		return err
 	}
 	table{
@@ -79,6 +68,19 @@ func (f *idleFleet) measure(ctx context.Context, s *system.System) (err error) {
 	}.print()
 	fmt.Printf("headline: idle_cores=%s\n", number(r.With.Cores))
 	return nil
+}
+
+// withIdleClients runs work while that many idle clients are connected.
+func withIdleClients(ctx context.Context, endpoints []string, count int, work func() error) (err error) {
+	for left := count; left > 0; left -= clientsPerProcess {
+		log.Printf("  %d idle clients to connect", left)
+		stop, startErr := startIdleClients(ctx, endpoints, min(left, clientsPerProcess))
+		if startErr != nil {
+			return startErr
+		}
+		defer func() { err = errors.Join(err, stop()) }()
+	}
+	return work()
 }
 
 // startIdleClients runs this program's idle-clients command, and returns once they all watch.
