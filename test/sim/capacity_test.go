@@ -176,3 +176,52 @@ func TestALeaderCutFromTheBucketHandsOverThoughEveryDiskIsFull(t *testing.T) {
 		healLeader()
 	})
 }
+
+// Something else has taken the disks' space, so a log that was emptied could not be
+// written again. It is all that holds the confirmed writes when the power goes.
+func TestAFullDiskKeepsWhatIsNotFlushed(t *testing.T) {
+	tell(t, unflushedPlan(), func(w *world) {
+		heal := bucketOutage(w, nil)
+		for _, n := range w.nodes {
+			n.resizeDisk(1)
+		}
+		w.runFor(3 * w.config.Patience)
+		for _, n := range w.nodes {
+			w.expect(n.process.replica.Status().DiskFailed, "the disks are full")
+			n.losePower()
+			n.resizeDisk(0)
+			n.start()
+		}
+		heal()
+	})
+}
+
+// One follower's link carries a tenth of the load. It falls behind and loses its
+// vote, while the leader holds no more for it than for any other.
+func TestASlowLinkToOneFollowerDelaysNoWrite(t *testing.T) {
+	p := scaledPlan(1024)
+	p.valueBytes, p.requestGap, p.heartbeats = 2<<10, 10*ms, true
+	p.memoryBytes = p.memoryNeeded()
+	tell(t, p, func(w *world) {
+		epoch, slow := w.head.Epoch, w.follower()
+		slow.limitPeerLinks(16 << 10)
+		w.expectGap(20*second, 300*ms)
+		w.expect(!w.head.Voters.Names(slow.name), "the slow node does not vote")
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+		slow.limitPeerLinks(0)
+	})
+}
+
+// Clients write twice as much as the links between the nodes can carry.
+func TestSlowLinksToAllFollowersDeposeNobody(t *testing.T) {
+	p := scaledPlan(128)
+	p.valueBytes, p.requestGap, p.heartbeats = 2<<10, 10*ms, true
+	p.memoryBytes = p.memoryNeeded()
+	tell(t, p, func(w *world) {
+		epoch, leader := w.head.Epoch, w.holder()
+		leader.limitPeerLinks(10e6 / 128)
+		w.expectGap(20*second, second)
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+		leader.limitPeerLinks(0)
+	})
+}

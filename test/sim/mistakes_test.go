@@ -148,7 +148,7 @@ var mistakes = []mistake{
 		{"wal/wal.go", "if isFull(err) && l.position(", "if false && l.position("}}},
 	{name: "a log does not open on a full disk", story: "TestNodesRestartOnDisksThatTheLogFilled", edits: []edit{
 		{"wal/open.go", "if isFull(err) {", "if false {"}}},
-	{name: "a full log is emptied before it is flushed", seed: 1, edits: []edit{
+	{name: "a full log is emptied before it is flushed", story: "TestAFullDiskKeepsWhatIsNotFlushed", edits: []edit{
 		{"wal/wal.go", " && l.position(len(l.positions)).Compare(base) <= 0", ""}}},
 
 	// And the bugs that the simulation has found, put back.
