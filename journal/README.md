@@ -17,6 +17,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [07](07-bytes-between-nodes.md) What goes between nodes
 - [08](08-our-own-transport.md) gRPC's server side, written again
 - [09](09-the-deathwatch.md) Half of a failover was still the kernel
+- [125](125-two-signs-of-a-death.md) The deathwatch acts on either sign of a death
 
 ## The bucket, the disk and the network
 
@@ -26,6 +27,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [13](13-log-writes.md) How the local log writes
 - [14](14-torn-or-damaged.md) Telling a torn log from a damaged one
 - [15](15-peer-streams.md) Streams between nodes
+- [126](126-streams-outlast-the-leader-timeout.md) A stream between nodes outlasts the leader timeout
 
 ## The store
 
@@ -56,6 +58,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [47](47-giving-way.md) Giving way: a write in the storm waits for the kernel
 - [48](48-reading-ahead.md) Reading ahead: how far, and into what
 - [49](49-damage-and-watches.md) Which watches a damaged chunk ends
+- [127](127-listing-the-past.md) A list of the past fetches ahead for its later pages
 
 ## Measuring, and scale
 
@@ -77,6 +80,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [64](64-staying-live.md) What the simulation found: safe, but not always live
 - [66](66-faults-on-separate-machines.md) Faults on separate machines
 - [69](69-corrected-tests.md) Tests that were corrected after they failed
+- [128](128-three-tests-replaced.md) Three tests that did not bring about what they meant to
 
 ## Compatibility
 
