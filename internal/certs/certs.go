@@ -90,8 +90,8 @@ func (o Options) load() (*tls.Config, error) {
 	config := &tls.Config{
 		Certificates: []tls.Certificate{cert},
 		MinVersion:   versions[o.MinVersion],
-		// gRPC offers only h2. Whoever can speak both has come for the JSON gateway.
-		NextProtos: []string{"http/1.1", "h2"},
+		// Whoever offers both may have come for gRPC, and the JSON gateway works over either.
+		NextProtos: []string{"h2", "http/1.1"},
 		// A resumed session would outlive the trust that it was made under.
 		SessionTicketsDisabled: true,
 	}

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/rpc"
@@ -67,6 +69,8 @@ func (b *body) Read(p []byte) (int, error) {
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		refusal = rpc.ErrStalled
+	case status.Code(err) == codes.ResourceExhausted: // over HTTP/2, bytes are charged before they are read too
+		refusal = err
 	case before <= rpc.UnvettedBytesMax && b.arrived > rpc.UnvettedBytesMax:
 		refusal = b.callers.vet(b.ctx)
 	}

@@ -48,8 +48,8 @@ type connectionKey struct{}
 
 // noteConnection returns the context for the calls on a *connection, or on TLS over one.
 func noteConnection(ctx context.Context, conn net.Conn) context.Context {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
+	if secure, ok := conn.(*peekedConn); ok {
+		conn = secure.Conn.(*tls.Conn).NetConn()
 	}
 	return context.WithValue(ctx, connectionKey{}, conn)
 }

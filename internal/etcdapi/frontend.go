@@ -54,6 +54,7 @@ func NewFrontend(o Options, unary grpc.UnaryServerInterceptor, stream grpc.Strea
 		Account: s.accountFor, OverLimit: limitError,
 		Vet:   func(ctx context.Context) error { return s.callers.vet(ctx) },
 		Unary: s.chargingResponses(unary), Stream: stream,
+		HTTP:            http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.http.Handler.ServeHTTP(w, r) }),
 		MessageBytesMax: o.MaxRequestBytes + messageOverheadBytes, HeaderBytesMax: headerBytesMax,
 	})
 	return s
@@ -64,7 +65,7 @@ func (s *Frontend) RegisterService(desc *grpc.ServiceDesc, service any) {
 	s.grpc.RegisterService(desc, service)
 }
 
-// Handle serves a pattern over HTTP/1, beside the JSON gateway.
+// Handle serves a pattern over HTTP, beside the JSON gateway.
 func (s *Frontend) Handle(pattern string, handler http.Handler) { s.mux.Handle(pattern, handler) }
 
 // Stop tells clients to go elsewhere, and gives their calls until ctx ends to finish.

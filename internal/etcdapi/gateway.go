@@ -32,7 +32,7 @@ const (
 	jsonFactor = 3
 )
 
-// newGateway returns what etcd serves over HTTP/1. The JSON API is a gRPC client
+// newGateway returns what etcd serves beside gRPC. The JSON API is a gRPC client
 // of this server, through pipe, so it can do nothing that gRPC wouldn't allow.
 func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGateway func() error, _ error) {
 	conn, err := grpc.NewClient("passthrough:gateway",

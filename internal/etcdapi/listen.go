@@ -33,7 +33,7 @@ type tcpConn interface {
 	syscall.Conn
 }
 
-// Serve serves gRPC and HTTP/1 on l, a TCP listener that it closes, until Stop.
+// Serve serves gRPC and HTTP on l, a TCP listener that it closes, until Stop.
 // Call it once.
 func (s *Frontend) Serve(l net.Listener) error {
 	defer l.Close()
@@ -76,7 +76,7 @@ func (s *Frontend) servePipe(pipe net.Listener, closeGateway func() error) {
 	_ = closeGateway()
 }
 
-// route gives a connection whole to gRPC or to the gateway.
+// route gives a connection of HTTP/2 to package rpc, and any other to net/http.
 func (s *Frontend) route(socket tcpConn, toHTTP *handoff) {
 	c, err := s.connections.add(socket)
 	if err != nil {
@@ -116,7 +116,39 @@ func (s *Frontend) greet(c *connection, socket tcpConn) (stream net.Conn, http2 
 	if s.options.ClientCertAuth && len(state.VerifiedChains) > 0 {
 		c.user = state.VerifiedChains[0][0].Subject.CommonName
 	}
-	return secure, state.NegotiatedProtocol == "h2", err
+	if err != nil {
+		return nil, false, err
+	}
+	return peek(secure)
+}
+
+// http2Prefix begins every connection of HTTP/2, and no request of HTTP/1.
+const http2Prefix = "PRI "
+
+// A peekedConn is TLS whose first bytes have been read already.
+type peekedConn struct {
+	net.Conn
+	first []byte
+}
+
+// peek learns what a client speaks from its first bytes. That need not be what TLS agreed
+// on: Go's HTTP/1 client offers h2 if it shares its configuration with one that speaks it.
+func peek(secure *tls.Conn) (_ net.Conn, http2 bool, _ error) {
+	c := &peekedConn{secure, make([]byte, len(http2Prefix))}
+	if err := c.SetReadDeadline(time.Now().Add(greetingTimeout)); err != nil {
+		return nil, false, err
+	}
+	_, err := io.ReadFull(secure, c.first)
+	return c, string(c.first) == http2Prefix, errors.Join(err, c.SetReadDeadline(time.Time{}))
+}
+
+func (c *peekedConn) Read(p []byte) (int, error) {
+	if len(c.first) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.first)
+	c.first = c.first[n:]
+	return n, nil
 }
 
 func (s *Frontend) complain(conn net.Conn, err error) {
@@ -127,7 +159,6 @@ func (s *Frontend) complain(conn net.Conn, err error) {
 
 // speaksHTTP2 looks at a socket's first bytes without taking them.
 func speaksHTTP2(socket tcpConn) (bool, error) {
-	const preface = "PRI "
 	raw, err := socket.SyscallConn()
 	if err == nil {
 		err = socket.SetReadDeadline(time.Now().Add(greetingTimeout))
@@ -135,12 +166,12 @@ func speaksHTTP2(socket tcpConn) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	var first [len(preface)]byte
+	var first [len(http2Prefix)]byte
 	err = raw.Read(func(fd uintptr) (done bool) {
 		n, _, err := syscall.Recvfrom(int(fd), first[:], syscall.MSG_PEEK)
 		return err != syscall.EAGAIN && (n <= 0 || n == len(first))
 	})
-	return string(first[:]) == preface, errors.Join(err, socket.SetReadDeadline(time.Time{}))
+	return string(first[:]) == http2Prefix, errors.Join(err, socket.SetReadDeadline(time.Time{}))
 }
 
 // A handoff is a listener whose connections were accepted elsewhere.

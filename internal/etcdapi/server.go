@@ -117,7 +117,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	return s
 }
 
-// Serve serves gRPC and HTTP/1 on l, a TCP listener that it closes, until Stop.
+// Serve serves gRPC and HTTP on l, a TCP listener that it closes, until Stop.
 // Call it once.
 func (s *Server) Serve(l net.Listener) error {
 	go s.patrol()

@@ -19,12 +19,13 @@ const prefixBytes = 5
 // A Call is one gRPC call, and its grpc.ServerStream. As with any, one goroutine at
 // a time may send, and one may receive.
 type Call struct {
-	conn    *conn
-	id      uint32
-	method  *method
-	ctx     context.Context
-	cancel  context.CancelFunc
-	account *quota.Account
+	conn     *conn
+	id       uint32
+	method   *method
+	ctx      context.Context
+	cancel   context.CancelFunc
+	account  *quota.Account
+	exchange *exchange // nil for gRPC
 
 	// The connection's lock guards the rest.
 	ended bool // no more frames may be written for it

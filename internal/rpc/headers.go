@@ -91,7 +91,14 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 	}
 	call := &Call{conn: c, id: f.StreamID, window: c.callWindow, credit: c.server.callWindowBytes(), halfClosed: f.StreamEnded()}
 	r, err := parseRequest(f)
-	if !r.isGRPC && err == nil {
+	switch {
+	case err != nil:
+	case r.isGRPC:
+		call.method = c.server.methods[r.path]
+	case c.server.options.HTTP != nil:
+		call.method = httpMethod
+		call.exchange, err = newExchange(call, f)
+	default:
 		c.writeHeaders(call.id, http2.FlagHeadersEndStream, ":status", "415")
 		call.stopClient()
 		return nil
@@ -111,10 +118,10 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 	return nil
 }
 
-// admit gives a call its method, its context and its account.
+// admit gives a call its context and its account.
 func (c *Call) admit(r request) (err error) {
 	s := c.conn.server
-	if c.method = s.methods[r.path]; c.method == nil {
+	if c.method == nil {
 		return status.Errorf(codes.Unimplemented, "unknown method %s", r.path)
 	}
 	ctx := context.WithValue(c.conn.ctx, callKey{}, c)
@@ -160,6 +167,10 @@ func (c *conn) writeHeaders(id uint32, flags http2.Flags, fields ...string) {
 
 // writeStatus writes the end of the response.
 func (c *Call) writeStatus(err error) {
+	if c.exchange != nil {
+		c.exchange.end(err)
+		return
+	}
 	fields := make([]string, 0, 8)
 	if !c.begun {
 		fields = append(fields, ":status", "200", "content-type", contentType)

@@ -47,6 +47,10 @@ func (c *Call) receive(f *http2.DataFrame) error {
 	data, wasIdle := f.Data(), c.prefixed == 0
 	c.halfClosed = f.StreamEnded()
 	c.giveCredit(int(f.Length) - len(data)) // padding
+	if c.exchange != nil {
+		c.exchange.receive(data)
+		return nil
+	}
 	for len(data) > 0 && c.refusal == nil {
 		if c.partial == nil {
 			n := copy(c.prefix[c.prefixed:], data)

@@ -66,6 +66,10 @@ func (c *Call) Write(pieces ...[]byte) error {
 	if m.left > math.MaxInt32 {
 		return status.Errorf(codes.ResourceExhausted, "a response of %d bytes is too large to send", m.left)
 	}
+	return c.write(m)
+}
+
+func (c *Call) write(m outgoing) error {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
 	for m.left > 0 {

@@ -12,6 +12,7 @@ package rpc
 import (
 	"context"
 	"io"
+	"net/http"
 	"sync"
 	"sync/atomic"
 
@@ -25,7 +26,7 @@ import (
 // a call has grown its stack, which is much of what a short call costs.
 const idleWorkersMax = 128
 
-// Options configures a Server. All but Vet are required.
+// Options configures a Server. All but Vet and HTTP are required.
 type Options struct {
 	// Account returns whom to charge a new call to, or the error that refuses it.
 	// It must not block.
@@ -37,6 +38,8 @@ type Options struct {
 	Vet    func(context.Context) error
 	Unary  grpc.UnaryServerInterceptor
 	Stream grpc.StreamServerInterceptor
+	// HTTP, if not nil, serves the requests that are not gRPC.
+	HTTP http.Handler
 	// MessageBytesMax bounds what a client sends, and HeaderBytesMax its metadata.
 	MessageBytesMax, HeaderBytesMax int
 }
