@@ -59,8 +59,9 @@ type guardKey struct{}
 
 // WithGuard returns a context under which a backend calls guard just before
 // each put or delete leaves the process, and whenever it reads from a put's
-// body, and abandons the request with guard's error. It is how the leader lease
-// reaches below every retry.
+// body, and abandons the request with guard's error. A put that is under way may
+// first wait a little, sending nothing, for guard to relent. It is how the leader
+// lease reaches below every retry.
 func WithGuard(ctx context.Context, guard func() error) context.Context {
 	return context.WithValue(ctx, guardKey{}, guard)
 }

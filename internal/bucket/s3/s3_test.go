@@ -230,6 +230,30 @@ func TestASlowPutIsNotTakenForAStalledOne(t *testing.T) {
 	response.Body.Close()
 }
 
+func TestAPutOutlastsAGuardThatClosesForAMomentAndSendsNothingMeanwhile(t *testing.T) {
+	const size, closesAt, closedFor = 1 << 20, 200_000, 5
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) }))
+	defer server.Close()
+	body := strings.NewReader(strings.Repeat("x", size))
+	var left []int // at each objection
+	ctx := bucket.WithGuard(t.Context(), func() error {
+		if size-body.Len() < closesAt || len(left) == closedFor {
+			return nil
+		}
+		left = append(left, body.Len())
+		return errors.New("not now")
+	})
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPut, server.URL, body)
+	response, err := transport{newPool(), time.Hour}.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	response.Body.Close()
+	if len(left) != closedFor || left[0] != left[closedFor-1] {
+		t.Errorf("while the guard was closed, what was left to send went %v", left)
+	}
+}
+
 func TestNoRequestForAnObjectHasALimitOnItsWholeLength(t *testing.T) {
 	b, err := Open(t.Context(), "s3://name?endpoint=http://127.0.0.1:1")
 	if err != nil {

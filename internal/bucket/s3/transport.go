@@ -13,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
@@ -31,6 +32,10 @@ const (
 	// bufferedTimeoutsMax of them.
 	bufferedBytes       = 256 << 10
 	bufferedTimeoutsMax = 3
+	// A put waits for its guard for one part in guardWaitShare of stallTimeout, which
+	// is time enough for a leader to learn whether it still leads. It looks every guardPoll.
+	guardWaitShare = 5
+	guardPoll      = 10 * time.Millisecond
 )
 
 var errStalled = errors.New("the connection stalled")
@@ -66,7 +71,7 @@ func (t transport) Do(request *http.Request) (*http.Response, error) {
 
 	request = request.WithContext(ctx)
 	if request.Method == http.MethodPut || request.Method == http.MethodDelete {
-		request = guarded(request, abandon, wrote)
+		request = t.guarded(request, abandon, wrote)
 	}
 	response, err := t.next.Do(request)
 	if err != nil {
@@ -86,7 +91,7 @@ func (t transport) Do(request *http.Request) (*http.Response, error) {
 }
 
 // guarded returns a copy of request that is abandoned once its guard objects.
-func guarded(request *http.Request, abandon func(error), wrote func(bytes int64)) *http.Request {
+func (t transport) guarded(request *http.Request, abandon func(error), wrote func(bytes int64)) *http.Request {
 	ctx := request.Context()
 	check := func() error {
 		err := bucket.CheckGuard(ctx)
@@ -108,9 +113,27 @@ func guarded(request *http.Request, abandon func(error), wrote func(bytes int64)
 		},
 	}))
 	if request.Body != nil && request.Body != http.NoBody {
-		request.Body, request.GetBody = &watchedBody{body: request.Body, beforeRead: check, afterRead: wrote, afterClose: func() {}}, nil
+		body := &watchedBody{body: request.Body, afterRead: wrote, afterClose: func() {}}
+		body.beforeRead = func() error {
+			if body.bytes > 0 {
+				awaitGuard(ctx, t.stallTimeout/guardWaitShare)
+			}
+			return check()
+		}
+		request.Body, request.GetBody = body, nil
 	}
 	return request
+}
+
+// awaitGuard holds up a put that is under way, which sends nothing meanwhile. A
+// guard closes for a moment whenever the process is short of CPU. If that ended
+// the put, one that takes minutes on a slow link would never get through.
+func awaitGuard(ctx context.Context, limit time.Duration) {
+	for began := time.Now(); bucket.CheckGuard(ctx) != nil && time.Since(began) < limit; {
+		if wait.Sleep(ctx, guardPoll) != nil {
+			return
+		}
+	}
 }
 
 // A watchedBody reports each use of a request's or a response's body.
