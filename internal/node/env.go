@@ -32,6 +32,14 @@ func (e *env) Send(to string, msg protocol.Message) {
 	e.parcels.add(batch, frames[1:])
 }
 
+func (e *env) Queued(to string) int64 {
+	bytes := e.transport.Queued(to)
+	if batch := e.outboxes[to]; batch != nil {
+		bytes += batch.Bytes()
+	}
+	return int64(bytes)
+}
+
 func (e *env) Meet(n head.Node) { e.transport.Meet(n.Name, n.PeerAddress) }
 
 func (e *env) Forget(name string) {

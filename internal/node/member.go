@@ -208,6 +208,7 @@ func (m *member) startTransport() {
 		})
 	}
 	c.Alive = func(name string) { m.do(func() { m.replica.PeerAlive(name) }) }
+	c.Sending = func(name string) { m.do(func() { m.replica.PeerSending(name) }) }
 	c.Down = func(name string, refused bool) {
 		m.do(func() {
 			delete(m.roster.connected, name)

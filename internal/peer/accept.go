@@ -83,13 +83,19 @@ func (t *Transport) serve(conn net.Conn, order uint64, spoke func()) {
 	t.config.Hello(peer)
 
 	var ready [][]byte
+	meter := streamMeter{since: time.Now()}
 	sock.watchReads(socketBytes, t.config.streamTimeout(), func() {
 		if len(ready) > 0 {
 			t.config.Receive(peer.Member, ready)
 			ready = nil
 		}
+		if meter.check(time.Now(), sock.received) {
+			t.config.Sending(peer.Name)
+		}
 	})
-	err = readBatches(unpack(secure), func(frames [][]byte) { ready = append(ready, frames...) })
+	err = readBatches(unpack(secure), func(frames [][]byte) {
+		ready, meter.batchEnded = append(ready, frames...), true
+	})
 	stop()
 	if t.ctx.Err() == nil {
 		t.config.Logger.Debug("lost the stream from a peer", "peer", peer.Name, "error", err)

@@ -35,6 +35,9 @@ func (b *Batch) Add(frames ...[]byte) {
 	}
 }
 
+// Bytes returns what the batch counts for in a queue.
+func (b *Batch) Bytes() int { return b.cost }
+
 // AddParcel appends p's frames.
 func (b *Batch) AddParcel(p *Parcel) {
 	b.cost, b.largest = b.cost+p.cost, max(b.largest, p.largest)

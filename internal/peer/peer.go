@@ -82,6 +82,9 @@ type Config struct {
 	// Alive reports a heartbeat from a peer. Heartbeats travel against the direction
 	// of the stream to that peer, so neither its batches nor its callbacks delay them.
 	Alive func(name string)
+	// Sending says, every sendingInterval, that the stream from a peer is busy, so that
+	// what the peer has sent since may be waiting behind it.
+	Sending func(name string)
 }
 
 // streamTimeout is how long a stream may be silent. It leaves room for heartbeats
@@ -154,15 +157,30 @@ func (t *Transport) Send(to string, b *Batch) { t.send(to, b, true) }
 func (t *Transport) Queue(to string, b *Batch) { t.send(to, b, false) }
 
 func (t *Transport) send(to string, b *Batch, inline bool) {
-	var s *sender
-	t.mu.Lock()
-	if l := t.links[to]; l != nil {
-		s = l.sender
-	}
-	t.mu.Unlock()
-	if s != nil {
+	if s := t.senderTo(to); s != nil {
 		s.send(b, inline)
 	}
+}
+
+// senderTo returns nil if there is no stream to that peer.
+func (t *Transport) senderTo(name string) *sender {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if l := t.links[name]; l != nil {
+		return l.sender
+	}
+	return nil
+}
+
+// Queued returns the bytes that were sent to a peer and have not yet reached the kernel.
+func (t *Transport) Queued(to string) int {
+	s := t.senderTo(to)
+	if s == nil {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.queuedBytes
 }
 
 // Close breaks every stream, dropping what is queued, and waits until no

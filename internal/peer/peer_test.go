@@ -69,6 +69,7 @@ func (d *directory) start(t testing.TB, name string, changes ...func(*Config)) *
 		Down:        func(name string, refused bool) { n.note("down", name, refused) },
 		Up:          func(name string) { n.note("up", name) },
 		Alive:       func(string) {},
+		Sending:     func(string) {},
 	}
 	for _, change := range changes {
 		change(&c)

@@ -18,6 +18,7 @@ type socket struct {
 	net.Conn
 
 	reader   *bufio.Reader
+	received int64 // bytes, through reader
 	timeout  time.Duration
 	beforeIO func() // runs when a Read has used up what had arrived
 
@@ -41,7 +42,9 @@ func (s *socket) Read(p []byte) (int, error) {
 			return 0, err
 		}
 	}
-	return s.reader.Read(p)
+	n, err := s.reader.Read(p)
+	s.received += int64(n)
+	return n, err
 }
 
 // holdWrites makes writes wait for a flush, until socketBytes have gathered.

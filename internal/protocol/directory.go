@@ -83,7 +83,7 @@ func (m *Machine) broadcast(msg Message) {
 // PeerUp is the input for a stream to a node having been opened.
 func (m *Machine) PeerUp(name string) {
 	p := m.peer(name)
-	p.refused, p.told = false, Append{}
+	p.refused, p.told, p.headSent = false, Append{}, 0
 	if s := m.source; s != nil && s.leader.Name == name {
 		m.links++
 		s.ackDue = true

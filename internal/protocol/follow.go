@@ -16,6 +16,7 @@ type source struct {
 	round     uint64
 	probe     uint64
 	gap       bool
+	hearsUs   bool // as of its last Append
 	accepting bool
 	standing  Standing
 
@@ -42,6 +43,7 @@ func (m *Machine) receiveAppend(from head.Member, a *Append) {
 		m.logger.Info("following", "leader", from, "epoch", a.Epoch)
 	}
 	s := m.source
+	s.hearsUs = a.HearsYou
 	if a.HearsYou {
 		m.lostAt = m.now + m.Silence
 	}

@@ -37,12 +37,13 @@ type progress struct {
 	heardAt   Instant
 	standing  Standing
 
-	round     uint64
-	streaming bool        // false until it is known where the logs meet
-	sent      entry.Index // the next Append follows this
-	received  entry.Index
-	told      Append // the last one sent, without entries or head
-	headSent  uint64
+	round      uint64
+	streaming  bool        // false until it is known where the logs meet
+	sent       entry.Index // the next Append follows this
+	received   entry.Index
+	told       Append // the last one sent, without entries or head
+	headSent   uint64
+	headSentAt Instant
 	path
 }
 
@@ -169,7 +170,8 @@ func (l *leader) replicate() {
 	}
 	news := Append{Epoch: l.epoch, Committed: l.committed, Probe: l.probeToSend(), Accepting: l.accepting(), Ailing: l.ailing()}
 	for _, p := range l.peers {
-		if heartbeat && p.ack.HeadCounter < l.head.Counter {
+		// A head can be large, so on a slow link copies must not be sent faster than they arrive.
+		if heartbeat && p.ack.HeadCounter < l.head.Counter && l.now >= p.headSentAt+l.Silence {
 			p.headSent = 0
 		}
 		if p.via == nil {
@@ -210,7 +212,7 @@ func (l *leader) streamTo(p *peer, news Append, heartbeat bool) {
 		}
 		if p.headSent != l.head.Counter {
 			h := l.head
-			a.Head, p.headSent = &h, h.Counter
+			a.Head, p.headSent, p.headSentAt = &h, h.Counter, l.now
 		}
 		l.sendAppend(p, &a)
 		p.told, due = news, false

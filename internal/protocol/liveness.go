@@ -20,6 +20,32 @@ func (m *Machine) PeerAlive(name string) {
 	}
 }
 
+// PeerSending is the input for another node's stream being busy: a long message is
+// arriving, or many are. Whatever else that node has to say is queued behind them,
+// for as long as a slow link takes. So every wait for it that has not yet run out
+// starts again.
+func (m *Machine) PeerSending(name string) {
+	p := m.find(name)
+	if p == nil {
+		return
+	}
+	m.noteAlive(p)
+	extend := func(deadline *Instant) {
+		if m.now < *deadline {
+			*deadline = max(*deadline, m.now+m.Silence)
+		}
+	}
+	extend(&p.liveUntil)
+	extend(&p.stanceUntil)
+	if v := m.vacancy; v != nil && v.attempt != nil && v.attempt.tipAt == name {
+		extend(&v.attempt.deadline)
+	}
+	if s := m.source; s != nil && s.leader.Name == name && s.hearsUs {
+		extend(&m.lostAt)
+		s.ackDue = s.ackDue || m.now >= s.spokeAt+m.Heartbeat && !m.lost()
+	}
+}
+
 func (m *Machine) noteAlive(p *peer) { p.aliveUntil = m.now + m.LeaderTimeout }
 
 // silent reports whether p has stopped giving signs of life.

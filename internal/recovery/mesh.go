@@ -71,7 +71,8 @@ func joinMesh(ctx context.Context, a *archive.Archive, cluster uint64, o Options
 	}
 	m.transport = peer.Start(peer.Config{
 		Self: self, Listener: listener, Cluster: cluster, Credentials: credentials, Lookup: a.ReadNode, Logger: o.Logger,
-		Receive: m.receive, Hello: func(peer.Identity) {}, Up: func(string) {}, Alive: func(string) {}, Down: func(string, bool) {},
+		Receive: m.receive, Hello: func(peer.Identity) {}, Up: func(string) {},
+		Alive: func(string) {}, Sending: func(string) {}, Down: func(string, bool) {},
 	})
 	for _, n := range nodes {
 		m.transport.Meet(n.Name, n.PeerAddress)

@@ -16,6 +16,9 @@ const (
 	heldMax = 1 << 16
 	// barriersMax bounds the reads' requests in flight. More reads share the next.
 	barriersMax = 4
+	// Writes may fill the stream to the leader with one part in queueShare of
+	// WindowBytes. Acknowledgements wait behind them.
+	queueShare = 8
 )
 
 // A Call is a client's request, at the node that received it. It is sent to one
@@ -155,7 +158,7 @@ func (r *Replica) dispatch() (sent bool) {
 			c = pop(&r.heldUrgent) // a leader may take these while it takes no writes
 		case now < r.writesAt || !r.Route().Accepting:
 			return sent
-		case r.held.len() > 0 && (local || r.sentBytes < r.WindowBytes):
+		case r.held.len() > 0 && (local || r.mayForward(route.Leader)):
 			c = r.held.pop(!local && r.sentBytes > r.WindowBytes/2)
 		default:
 			return sent
@@ -165,6 +168,14 @@ func (r *Replica) dispatch() (sent bool) {
 			sent = true
 		}
 	}
+}
+
+// mayForward reports whether there is room for another write on its way to the
+// leader. One that times out or is sent again is no longer awaited, but keeps its
+// place in the stream. On a slow link those would pile up, until every write
+// arrived too late to be of use.
+func (r *Replica) mayForward(leader string) bool {
+	return r.sentBytes < r.WindowBytes && r.env.Queued(leader) < r.WindowBytes/queueShare
 }
 
 // sweep takes back the calls that were sent no later than a given time.

@@ -28,6 +28,8 @@ type Env interface {
 	Publish(state *store.State, record entry.Record)
 	// Reset shows clients a restored state. It comes before the first Publish.
 	Reset(state *store.State)
+	// Queued returns the bytes that were sent to a node, and have not left this process yet.
+	Queued(to string) int64
 	// Elapsed returns how long the present step has taken so far.
 	Elapsed() time.Duration
 }

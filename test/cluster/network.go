@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // Cut silently holds up all that one node sends to another, until Heal. Nodes
@@ -35,6 +37,14 @@ func (c *Cluster) Isolate(side ...*Node) {
 	}
 }
 
+// LimitPeers makes each stream between two nodes as slow as that, or with 0 fast again.
+func (c *Cluster) LimitPeers(bytesPerSecond int64) {
+	if !c.config.Proxies {
+		panic("cluster: slow links need Config.Proxies")
+	}
+	c.network.bytesPerSecond.Store(bytesPerSecond)
+}
+
 // Heal ends every cut. As with TCP, what was held up arrives late.
 func (c *Cluster) Heal() { c.network.heal() }
 
@@ -42,7 +52,8 @@ type link struct{ from, to *Node }
 
 // network is the state of the links between nodes.
 type network struct {
-	relays sync.WaitGroup
+	relays         sync.WaitGroup
+	bytesPerSecond atomic.Int64 // 0 is no limit
 
 	mu     sync.Mutex // guards cuts and healed
 	cuts   map[link]bool
@@ -112,22 +123,29 @@ func (c *Cluster) relay(dialled net.Conn, to *Node) {
 	if err != nil {
 		return
 	}
-	c.network.relays.Go(func() { pump(target, dialled, pass) })
-	pump(dialled, target, pass)
+	c.network.relays.Go(func() { c.network.pump(target, dialled, pass) })
+	c.network.pump(dialled, target, pass)
 }
 
 // pump copies src to dst, and then closes both. Even the close must pass.
-func pump(dst, src net.Conn, pass func()) {
+func (n *network) pump(dst, src net.Conn, pass func()) {
 	defer dst.Close()
 	defer src.Close()
 	buffer := make([]byte, 256<<10)
 	for {
-		n, err := src.Read(buffer)
+		turn, limit := buffer, n.bytesPerSecond.Load()
+		if limit > 0 {
+			turn = buffer[:min(1+limit/100, int64(len(buffer)))]
+		}
+		read, err := src.Read(turn)
+		if limit > 0 {
+			time.Sleep(time.Second * time.Duration(read) / time.Duration(limit))
+		}
 		pass()
 		if err != nil {
 			return
 		}
-		if _, err := dst.Write(buffer[:n]); err != nil {
+		if _, err := dst.Write(buffer[:read]); err != nil {
 			return
 		}
 	}

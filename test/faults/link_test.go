@@ -132,6 +132,24 @@ func TestALinkToTheBucketThatIsSlowerThanTheWritesStillFlushesThem(t *testing.T)
 	b.requireAllOnceRestored(reader)
 }
 
+func TestSlowLinksBetweenNodesCostTimeButNotTheLeader(t *testing.T) {
+	// In a small run one value takes the link twice the leader timeout, which is long
+	// so that a busy machine does not depose the leader.
+	linkRate, total := sized[int64](bulkValueBytes/4, 2_000_000), sized(bulkValueBytes, 100_000_000)
+	b := beginBulk(t, cluster.Config{Nodes: 3, Proxies: true, Flags: sized([]string{"--leader-timeout", "2s"}, nil)})
+	before := b.awaitAllVote()
+	b.cluster.LimitPeers(linkRate)
+	began := time.Now()
+	b.write(total, 20_000_000, sized([]*cluster.Node{b.leader()}, b.cluster.Nodes())...)
+	t.Logf("the writes were confirmed after %v, in %d revisions", time.Since(began), b.revision-1)
+	for _, n := range b.cluster.Nodes() {
+		b.requireAllOn(n)
+	}
+	if after := b.head(); after.Epoch != before.Epoch {
+		t.Errorf("there were %d takeovers", after.Epoch-before.Epoch)
+	}
+}
+
 // requireAllOnceRestored waits for a restore for as long as it keeps downloading.
 func (b *bulk) requireAllOnceRestored(n *cluster.Node) {
 	b.Helper()

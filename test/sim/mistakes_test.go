@@ -150,6 +150,12 @@ var mistakes = []mistake{
 		{"wal/open.go", "if isFull(err) {", "if false {"}}},
 	{name: "a full log is emptied before it is flushed", story: "TestAFullDiskKeepsWhatIsNotFlushed", edits: []edit{
 		{"wal/wal.go", " && l.position(len(l.positions)).Compare(base) <= 0", ""}}},
+	{name: "a message that is still arriving counts as silence", story: "TestAMessageThatIsSlowToArriveIsNotTakenForSilence", edits: []edit{
+		{"protocol/liveness.go", "extend(&m.lostAt)", ""}}},
+	{name: "a takeover's fetch has a limit on its whole length", story: "TestATakeoverFetchesOverASlowLink", edits: []edit{
+		{"protocol/liveness.go", "extend(&v.attempt.deadline)", ""}}},
+	{name: "writes pile up in the stream to the leader", story: "TestWritesDoNotPileUpInASlowStreamToTheLeader", edits: []edit{
+		{"replica/origin.go", " && r.env.Queued(leader) < r.WindowBytes/queueShare", ""}}},
 
 	// And the bugs that the simulation has found, put back.
 	{name: "key leases stand still while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{

@@ -17,6 +17,7 @@ const (
 	watchdogInterval  = 250 * ms
 	streamSilenceMax  = 2 * second
 	heartbeatInterval = 40 * ms
+	sendingInterval   = 50 * ms
 )
 
 // A network is the paths between nodes, by sender and receiver.
@@ -47,6 +48,7 @@ type stream struct {
 	broken   bool
 	soundAt  time.Duration
 	arrival  time.Duration // of the last batch
+	busyAt   time.Duration // when its receiver may next be told that it is busy
 	stalled  [][]protocol.Message
 	queue    []queuedMessage // what the path has had no room for yet
 }
@@ -91,6 +93,21 @@ func (p *process) Send(to string, m protocol.Message) {
 		p.links[i].entriesSent += len(a.Entries)
 	}
 	p.outboxes[i] = append(p.outboxes[i], m)
+}
+
+func (p *process) Queued(to string) (bytes int64) {
+	i := p.w.node(to).index
+	for _, m := range p.outboxes[i] {
+		if r, ok := m.(*replica.Request); ok && r.Proposal != nil {
+			bytes += int64(r.Proposal.Command.Size())
+		}
+	}
+	if s := p.links[i].stream; s != nil {
+		for _, m := range s.queue {
+			bytes += m.left
+		}
+	}
+	return bytes
 }
 
 func (p *process) Meet(n head.Node) { p.meet(p.w.node(n.Name)) }
@@ -172,6 +189,10 @@ func (s *stream) drain() {
 			return
 		}
 		s.queue[0].left -= part
+		if to := s.to; s.queue[0].left > 0 && w.now >= s.busyAt && !to.dead && s.path().cuts == 0 {
+			s.busyAt = w.now + sendingInterval
+			to.do(s.from.node.index, func() { to.replica.PeerSending(s.from.node.name) })
+		}
 		if s.queue[0].left == 0 {
 			w.transmit(s, []protocol.Message{s.queue[0].message})
 			s.queue = s.queue[1:]

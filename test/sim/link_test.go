@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// slowPeerRate is a link between nodes on which one of these values takes two seconds.
+const slowPeerRate, largeValueBytes = 32 << 10, 64 << 10
+
+func (w *world) putLarge(through *process, key int) *write {
+	x := &write{expects: -1, puts: &pb.PutRequest{Key: keyName(key)}}
+	was := w.valueBytes
+	w.valueBytes = largeValueBytes
+	through.write(w.begin(x, true), ages)
+	w.valueBytes = was
+	return x
+}
+
+func TestAMessageThatIsSlowToArriveIsNotTakenForSilence(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.idle = true
+		epoch, leader := w.head.Epoch, w.holder()
+		leader.limitPeerLinks(slowPeerRate)
+		x := w.putLarge(leader.process, 1)
+		w.runFor(3 * second)
+		w.expect(x.answered && x.revision != 0, "the write is confirmed")
+		w.expect(w.head.Epoch == epoch && len(w.head.Voters) == 3, "the leader and the voters stay")
+		leader.limitPeerLinks(0)
+		w.idle = false
+	})
+}
+
+// A follower's clients write ten times what its link to the leader can carry.
+func TestWritesDoNotPileUpInASlowStreamToTheLeader(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.config.WindowBytes = 8 * largeValueBytes
+	tell(t, p, func(w *world) {
+		w.idle = true
+		follower, leader := w.follower(), w.holder()
+		w.path(follower, leader).bytesPerSecond = slowPeerRate
+		for key := range 50 {
+			w.putLarge(follower.process, key)
+			w.runFor(200 * ms)
+			w.expect(follower.process.Queued(leader.name) < 3*largeValueBytes, "the stream holds a few writes at most")
+		}
+		w.path(follower, leader).bytesPerSecond = 0
+		w.idle = false
+	})
+}
+
+// The node that stands lacks an entry, and the only one that has it is stopping.
+func TestATakeoverFetchesOverASlowLink(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.idle = true
+		w.runFor(3 * second)
+		leader := w.holder()
+		ahead, behind := w.others(leader)[0], w.others(leader)[1]
+		heal, healBucket := w.cut([]*node{leader}, []*node{behind}), leader.cutFromBucket()
+		x := w.putLarge(leader.process, 1)
+		w.until("the write is confirmed", func() bool { return x.answered })
+		w.path(ahead, behind).bytesPerSecond = slowPeerRate
+		leader.kill()
+		ahead.stop(ahead.start)
+		w.until("the node that was behind leads", func() bool { return w.head.Holder.Name == behind.name })
+		heal()
+		healBucket()
+		leader.start()
+		w.path(ahead, behind).bytesPerSecond = 0
+		w.idle = false
+	})
+}
