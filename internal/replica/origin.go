@@ -19,6 +19,8 @@ const (
 	// Writes may fill the stream to the leader with one part in queueShare of
 	// WindowBytes. Acknowledgements wait behind them.
 	queueShare = 8
+	// However slow the link, one part in forwardMinShare of WindowBytes may be unanswered.
+	forwardMinShare = 16
 )
 
 // A Call is a client's request, at the node that received it. It is sent to one
@@ -45,14 +47,15 @@ type origin struct {
 	serial uint64
 	route  protocol.Route
 
-	held       line[*Call]
-	heldUrgent []*Call
-	heldReads  []*Call // a new read joins one of these
-	sent       map[uint64]*Call
-	sentBytes  int64
-	barriers   int
-	answered   []*Call
-	byID       map[store.RequestID]*Call
+	held         line[*Call]
+	heldUrgent   []*Call
+	heldReads    []*Call // a new read joins one of these
+	sent         map[uint64]*Call
+	sentBytes    int64
+	forwardBytes int64 // the limit on sentBytes at a follower
+	barriers     int
+	answered     []*Call
+	byID         map[store.RequestID]*Call
 
 	readsAt, urgentAt, writesAt protocol.Instant // when to try a busy leader again
 	sweepAt                     protocol.Instant
@@ -95,7 +98,11 @@ func (r *Replica) Cancel(c *Call) error {
 	if c.over {
 		return nil
 	}
-	r.drop(c)
+	if c.serial != 0 && !urgent(c.proposal) && r.route.Leader != r.Self.Name {
+		c.over = true // it still takes up the link, so it stays among the sent until it would have ended
+	} else {
+		r.drop(c)
+	}
 	if c.unsettled == 0 {
 		return store.ErrRefused
 	}
@@ -139,8 +146,12 @@ func (r *Replica) dispatch() (sent bool) {
 	route, now := r.Route(), r.now.Instant
 	if route.Leader != "" && (route.Epoch != r.route.Epoch || route.Link != r.route.Link) {
 		r.route, r.readsAt, r.urgentAt, r.writesAt = route, 0, 0, 0
+		r.forwardBytes = r.WindowBytes
 		r.sweep(now)
 	} else if now >= r.sweepAt {
+		if r.linkIsSlow(now - r.Patience) {
+			r.forwardBytes = r.WindowBytes / forwardMinShare
+		}
 		r.sweep(now - r.Patience)
 	}
 	if route.Leader == "" {
@@ -171,11 +182,33 @@ func (r *Replica) dispatch() (sent bool) {
 }
 
 // mayForward reports whether there is room for another write on its way to the
-// leader. One that times out or is sent again is no longer awaited, but keeps its
+// leader. One that is sent again, or given up, keeps its
 // place in the stream. On a slow link those would pile up, until every write
 // arrived too late to be of use.
 func (r *Replica) mayForward(leader string) bool {
-	return r.sentBytes < r.WindowBytes && r.env.Queued(leader) < r.WindowBytes/queueShare
+	return r.sentBytes < r.forwardBytes && r.env.Queued(leader) < r.WindowBytes/queueShare
+}
+
+// linkIsSlow reports whether some writes were sent by then, and none of them has
+// even come back as an entry. One that has is waiting for a disk or the bucket.
+func (r *Replica) linkIsSlow(sentBy protocol.Instant) (slow bool) {
+	for _, c := range r.sent {
+		if c.sentAt > sentBy || urgent(c.proposal) {
+			continue
+		}
+		if r.newest().Remembers(c.proposal.ID) {
+			return false
+		}
+		slow = true
+	}
+	return slow
+}
+
+// widen lets a follower forward more after a write that came back in good time.
+func (r *Replica) widen(c *Call) {
+	if c.serial != 0 && r.now.Instant < c.sentAt+r.Patience/2 {
+		r.forwardBytes = min(r.forwardBytes+c.bytes, r.WindowBytes)
+	}
 }
 
 // sweep takes back the calls that were sent no later than a given time.
@@ -204,6 +237,8 @@ func (r *Replica) sweep(sentBy protocol.Instant) {
 func (o *origin) hold(c *Call) {
 	o.recall(c)
 	switch {
+	case c.over:
+		o.drop(c)
 	case c.proposal == nil:
 		o.heldReads = append(o.heldReads, c)
 	case urgent(c.proposal):
@@ -254,6 +289,8 @@ func (r *Replica) receiveReply(reply *Reply) {
 	c := r.sent[reply.Serial]
 	switch {
 	case c == nil:
+	case c.over:
+		r.drop(c)
 	case reply.Busy:
 		c.unsettled--
 		r.hold(c)
@@ -287,6 +324,11 @@ func (r *Replica) noteReceipt(e *entry.Entry) {
 	}
 	if id, verdict, ok := store.Receipt(e); ok && r.byID[id] != nil {
 		c := r.byID[id]
+		r.widen(c)
+		if c.over {
+			r.drop(c)
+			return
+		}
 		c.Verdict = verdict
 		r.finish(c)
 	}

@@ -83,6 +83,9 @@ func (s *State) Remembered(id RequestID) (v Verdict, found bool) {
 	return v, true
 }
 
+// Remembers reports whether s holds the verdict on a request.
+func (s *State) Remembers(id RequestID) bool { return s.requests.find(id) != nil }
+
 // recall returns the verdict that a request gets for its id alone, if any.
 func (s *State) recall(id RequestID) (v Verdict, settled bool) {
 	if first, found := s.Remembered(id); found {

@@ -50,6 +50,28 @@ func TestWritesDoNotPileUpInASlowStreamToTheLeader(t *testing.T) {
 	})
 }
 
+// A follower learns that its writes are confirmed from the leader's stream. If it
+// forwards more than that can carry back, each is applied and none is confirmed in time.
+func TestAFollowerForwardsNoMoreThanTheLeadersStreamCarriesBack(t *testing.T) {
+	const rate, timeout = 2 * largeValueBytes, 5 * second
+	p := usualPlan(3, 3)
+	p.config.WindowBytes = 16 * largeValueBytes
+	tell(t, p, func(w *world) {
+		w.idle, w.valueBytes = true, largeValueBytes
+		follower, leader := w.follower(), w.holder()
+		w.path(leader, follower).bytesPerSecond = rate
+		for key := range 150 {
+			x := w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: keyName(key % 4)}}, true)
+			follower.process.write(x, timeout)
+			w.runFor(200 * ms)
+		}
+		lag := w.shown - follower.process.shown.Position().Index
+		w.expect(lag < 10, "the follower is less than a write's timeout behind")
+		w.path(leader, follower).bytesPerSecond = 0
+		w.idle, w.valueBytes = false, 100
+	})
+}
+
 // The node that stands lacks an entry, and the only one that has it is stopping.
 func TestATakeoverFetchesOverASlowLink(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {

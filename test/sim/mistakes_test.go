@@ -154,6 +154,8 @@ var mistakes = []mistake{
 		{"protocol/liveness.go", "extend(&m.lostAt)", ""}}},
 	{name: "a takeover's fetch has a limit on its whole length", story: "TestATakeoverFetchesOverASlowLink", edits: []edit{
 		{"protocol/liveness.go", "extend(&v.attempt.deadline)", ""}}},
+	{name: "a follower forwards more than comes back", story: "TestAFollowerForwardsNoMoreThanTheLeadersStreamCarriesBack", edits: []edit{
+		{"replica/origin.go", "r.forwardBytes = r.WindowBytes / forwardMinShare", ""}}},
 	{name: "writes pile up in the stream to the leader", story: "TestWritesDoNotPileUpInASlowStreamToTheLeader", edits: []edit{
 		{"replica/origin.go", " && r.env.Queued(leader) < r.WindowBytes/queueShare", ""}}},
 
