@@ -17,8 +17,8 @@ const (
 	// The first repeat goes at once. The pause before each later one doubles.
 	pauseMin = 10 * time.Millisecond
 	pauseMax = 500 * time.Millisecond
-	// An attempt that lasted healthyAfter, which is longer than a node lets a read or a
-	// write wait, was a stream or a lock that worked. Its failure starts a new count.
+	// An attempt that lasted healthyAfter, which is longer than a node lets a read
+	// wait, was a stream or a lock that worked. Its failure starts a new count.
 	healthyAfter = 25 * time.Second
 	// internalErrorsMax bounds the repeats after the code Internal. A balancer that
 	// resets a stream gives it, but so does a request that will never work.
@@ -61,9 +61,6 @@ func (l *retryLoop) progressed() { l.failingSince, l.pause, l.internalErrors = t
 // it returns the error for the caller.
 func (l *retryLoop) backOff(ctx context.Context, failure error) error {
 	now := time.Now()
-	if now.Sub(l.lastBegan) > healthyAfter {
-		l.progressed()
-	}
 	if l.failingSince.IsZero() {
 		l.failingSince = now
 	}
@@ -90,6 +87,9 @@ func (l *retryLoop) backOff(ctx context.Context, failure error) error {
 func (l *retryLoop) again(ctx context.Context, failure error) error {
 	if !transient(failure) || isNoLeader(failure) {
 		return failure
+	}
+	if time.Since(l.lastBegan) > healthyAfter {
+		l.progressed()
 	}
 	return l.backOff(ctx, failure)
 }

@@ -23,9 +23,8 @@ import (
 
 const (
 	// A node may answer probes and yet sit on a write, so each copy has a time limit.
-	// It doubles, since the cluster as a whole may be slow.
+	// It doubles whenever it is reached, since the cluster or the link may be slow.
 	copyTimeoutMin = 2 * time.Second
-	copyTimeoutMax = 16 * time.Second
 	// sightingAgeMax is how long a revision that a response showed serves for new ids.
 	// The cluster remembers ids from that revision on, and only for so long.
 	sightingAgeMax = 10 * time.Second
@@ -131,7 +130,7 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 			return err
 		}
 	}
-	for timeout := copyTimeoutMin; ; timeout = min(2*timeout, copyTimeoutMax) {
+	for timeout := copyTimeoutMin; ; {
 		if !w.inDoubt && !w.given {
 			if w.id, err = r.NewID(ctx, w.ask); err != nil {
 				return err
@@ -142,6 +141,9 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 		limited, cancel := context.WithTimeout(metadata.NewOutgoingContext(w.loop.begin(ctx), labeled), timeout)
 		err = send(limited)
 		cancel()
+		if status.Code(err) == codes.DeadlineExceeded {
+			timeout *= 2
+		}
 		if err == nil || !w.mayRepeatAfter(err) {
 			return err
 		}

@@ -200,34 +200,40 @@ func (p *watchPosition) interrupt(error) error {
 }
 
 func (p *watchPosition) resume() (requests []proto.Message) {
-	create := func(r *pb.WatchCreateRequest) {
-		requests = append(requests, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: r}})
-	}
-	cancel := func(id int64) {
-		requests = append(requests, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: id}}})
-	}
 	p.restoring, p.assignIDs = nil, p.nextID > 0
 	for id, w := range p.watches {
 		// A request cannot ask for the id 0, but it is the first that a node chooses.
 		from := proto.CloneOf(w.request)
 		from.StartRevision, w.restored = w.next, false
 		p.restoring = append(p.restoring, w)
-		create(from)
+		requests = append(requests, createRequest(from))
 		if w.canceled {
-			cancel(id)
+			requests = append(requests, cancelRequest(id))
 		}
 	}
 	for _, c := range p.creating {
 		c.request = proto.CloneOf(c.request) // an earlier leg's sender may still be reading it
 		p.chooseID(c.request)
-		create(c.request)
+		requests = append(requests, createRequest(c.request))
 		for _, id := range c.cancels {
-			cancel(id)
+			requests = append(requests, cancelRequest(id))
 		}
 	}
 	if p.progress > 0 {
 		p.progress = 1
-		requests = append(requests, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+		requests = append(requests, progressRequest())
 	}
 	return requests
+}
+
+func createRequest(r *pb.WatchCreateRequest) *pb.WatchRequest {
+	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: r}}
+}
+
+func cancelRequest(id int64) *pb.WatchRequest {
+	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: id}}}
+}
+
+func progressRequest() *pb.WatchRequest {
+	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
 }

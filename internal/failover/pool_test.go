@@ -1,0 +1,149 @@
+package failover
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+)
+
+func TestAWatchLeavesADeadNodeForEachReason(t *testing.T) {
+	for want, strike := range map[Reason]func(r *rig, victim *server){
+		Disconnected: func(_ *rig, victim *server) { victim.relay.reset() },
+		Quiet:        func(_ *rig, victim *server) { victim.relay.silent.Store(true) },
+		Reported: func(r *rig, victim *server) {
+			victim.relay.silent.Store(true)
+			witness := r.servers[2] // a follower's word is enough
+			if victim == witness {
+				witness = r.servers[1]
+			}
+			witness.change(func(c *etcdapi.Cluster) { c.Members[victim.Cluster().Self-1].Silent = true })
+		},
+		LeftBehind: func(r *rig, victim *server) {
+			for _, s := range r.servers {
+				if s != victim {
+					s.change(func(c *etcdapi.Cluster) { c.Epoch++ })
+				}
+			}
+		},
+	} {
+		t.Run(string(want), func(t *testing.T) {
+			r := newRig(t, etcdapi.Options{})
+			w := r.watch()
+			w.create(&pb.WatchCreateRequest{Key: []byte("key")})
+			victim := r.servers[w.next().Header.MemberId-1]
+			strike(r, victim)
+			for member := victim.Cluster().Self; member == victim.Cluster().Self; {
+				revision := r.put("key", nil)
+				member = w.expectEvent(0, revision).Header.MemberId
+			}
+			if got := r.reasons(); got[0] != want {
+				t.Errorf("the node was left as %v", got)
+			}
+		})
+	}
+}
+
+func TestAnAffinityKeepsToOneNodeAndAffinitiesSpread(t *testing.T) {
+	r := newRig(t, etcdapi.Options{})
+	used := map[uint64]bool{}
+	for range 3 {
+		ctx := WithAffinity(r.ctx, new(Affinity))
+		members := map[uint64]bool{}
+		for range 10 {
+			response, err := pb.NewKVClient(r.conn).Put(ctx, &pb.PutRequest{Key: []byte("key")})
+			r.must(err)
+			members[response.Header.MemberId], used[response.Header.MemberId] = true, true
+		}
+		if len(members) != 1 {
+			t.Errorf("one affinity's calls went to %v", members)
+		}
+	}
+	if len(used) != 3 {
+		t.Errorf("three affinities went to %v", used)
+	}
+}
+
+// Each of these takes longer than a silent node is given, and a probe waits behind it.
+func TestLargeMessagesGetThroughASlowLink(t *testing.T) {
+	value := make([]byte, 1<<20)
+	slow := func(t *testing.T) *rig {
+		r := newRig(t, etcdapi.Options{})
+		for _, s := range r.servers {
+			s.relay.bytesPerSecond.Store(200 << 10)
+		}
+		return r
+	}
+	t.Run("response", func(t *testing.T) {
+		r := slow(t)
+		r.put("key", value)
+		response, err := pb.NewKVClient(r.conn).Range(r.ctx, &pb.RangeRequest{Key: []byte("key")})
+		if err != nil || len(response.Kvs) != 1 || len(r.reasons()) > 0 {
+			t.Errorf("got %v, having left nodes as %v", err, r.reasons())
+		}
+	})
+	t.Run("request", func(t *testing.T) {
+		response, err := pb.NewKVClient(slow(t).conn).Put(t.Context(), &pb.PutRequest{Key: []byte("key"), Value: value})
+		if err != nil || response.Header.Revision != 2 {
+			t.Errorf("got %v, %v", response, err)
+		}
+	})
+}
+
+func TestAnAnnouncedAddressIsUsedOnlyIfItLeadsToThatMember(t *testing.T) {
+	r := newRig(t, etcdapi.Options{})
+	_, stranger := r.store.Serve(t, r.store, etcdapi.Options{})
+	r.servers[1].change(func(c *etcdapi.Cluster) {
+		c.Members = append(c.Members, etcdapi.Member{ID: 4, ClientURL: "http://" + stranger})
+	})
+	r.awaitStates("the stranger's refusal", func(states []NodeState) bool {
+		return slices.Contains(states, NodeState{Address: stranger, Error: errOtherMember.Error()})
+	})
+	r.servers[1].change(func(c *etcdapi.Cluster) { c.Members = c.Members[:3] })
+	r.awaitStates("the stranger to be forgotten", func(states []NodeState) bool { return len(states) == 3 })
+}
+
+func TestWithNoNodeOnlyCallersThatRequireALeaderAreTold(t *testing.T) {
+	r := newRig(t, etcdapi.Options{})
+	patient := r.watch()
+	patient.create(&pb.WatchCreateRequest{Key: []byte("key")})
+	patient.next()
+	demanding, err := pb.NewWatchClient(r.conn).Watch(clientv3.WithRequireLeader(r.ctx))
+	r.must(err)
+	for _, s := range r.servers {
+		s.relay.silent.Store(true)
+	}
+	r.resetAll()
+	if _, err := demanding.Recv(); !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+		t.Errorf("got %v", err)
+	}
+	revision := r.put("key", nil)
+	for _, s := range r.servers {
+		s.relay.silent.Store(false)
+	}
+	r.resetAll()
+	patient.expectEvent(0, revision)
+}
+
+func TestAWriteThatReachedNoNodeIsNotInDoubt(t *testing.T) {
+	r := newRig(t, etcdapi.Options{})
+	_, err := pb.NewKVClient(r.conn).Put(r.ctx, &pb.PutRequest{Key: []byte("key")})
+	r.must(err)
+	for _, s := range r.servers {
+		s.relay.silent.Store(true)
+	}
+	r.resetAll()
+	r.awaitReady(0)
+	ctx, cancel := context.WithTimeout(r.ctx, copyTimeoutMin/10)
+	defer cancel()
+	if _, err := pb.NewKVClient(r.conn).Put(ctx, &pb.PutRequest{Key: []byte("key")}); err == nil || strings.Contains(err.Error(), "unknown") {
+		t.Errorf("got %v", err)
+	}
+}

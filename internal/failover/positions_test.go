@@ -1,0 +1,100 @@
+package failover
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+func TestARangeStreamGoesOnAtTheRevisionThatItBeganAt(t *testing.T) {
+	const keys = 12
+	for _, limit := range []int64{0, keys - 2} {
+		t.Run(fmt.Sprint("limit ", limit), func(t *testing.T) {
+			r := newRig(t, etcdapi.Options{})
+			var revision int64
+			var want, got []string
+			for i := range keys {
+				want = append(want, fmt.Sprintf("key%02d", i))
+				revision = r.put(want[i], make([]byte, 600<<10))
+			}
+			if limit > 0 {
+				want = want[:limit]
+			}
+			stream, err := pb.NewKVClient(r.conn).RangeStream(r.ctx, &pb.RangeRequest{Key: []byte("key"), RangeEnd: []byte("kez"), Limit: limit})
+			r.must(err)
+			var last *pb.RangeResponse
+			r.must(drain(stream, func(message *pb.RangeStreamResponse) {
+				if last.GetHeader() != nil {
+					t.Error("a part before the last has a header")
+				}
+				last = message.RangeResponse
+				for _, kv := range last.Kvs {
+					got = append(got, string(kv.Key))
+				}
+				r.put(fmt.Sprintf("key%02d-later", len(got)), nil)
+				r.resetAll()
+			}))
+			if !slices.Equal(got, want) || last.Count != keys || last.More != (limit > 0) || last.Header.Revision != revision {
+				t.Errorf("got %v, with the count %d and more %v at revision %d", got, last.Count, last.More, last.Header.Revision)
+			}
+			if len(r.reasons()) < 3 {
+				t.Error("the stream was never broken")
+			}
+		})
+	}
+}
+
+func TestEveryRenewalIsAnsweredOnceAndInOrder(t *testing.T) {
+	const leases = 50
+	r := newRig(t, etcdapi.Options{})
+	stream, err := pb.NewLeaseClient(r.conn).LeaseKeepAlive(r.ctx)
+	r.must(err)
+	silenced := r.inUse()
+	silenced.relay.silent.Store(true)
+	var want, got []int64
+	for id := range int64(leases) {
+		r.commit(store.Command{Kind: store.KindGrant, Lease: id + 1, TTL: 60})
+		r.must(stream.Send(&pb.LeaseKeepAliveRequest{ID: id + 1}))
+		want = append(want, id+1)
+	}
+	r.must(stream.CloseSend())
+	silenced.relay.reset()
+	r.must(drain(stream, func(response *pb.LeaseKeepAliveResponse) {
+		if got = append(got, response.ID); response.TTL != 60 {
+			t.Errorf("got %v", response)
+		}
+	}))
+	if !slices.Equal(got, want) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestAnObserverIsNotToldOfTheSameWinnerAgain(t *testing.T) {
+	r := newRig(t, etcdapi.Options{})
+	election := v3electionpb.NewElectionClient(r.conn)
+	won, err := election.Campaign(r.ctx, &v3electionpb.CampaignRequest{Name: []byte("post"), Value: []byte("first")})
+	r.must(err)
+	stream, err := election.Observe(r.ctx, &v3electionpb.LeaderRequest{Name: []byte("post")})
+	r.must(err)
+	_, err = stream.Recv()
+	r.must(err)
+
+	r.resetAll()
+	values := make(chan string)
+	go func() {
+		response, _ := stream.Recv()
+		values <- string(response.GetKv().GetValue())
+	}()
+	r.awaitStates("the observer's return", func([]NodeState) bool { return len(r.reasons()) >= 3 && r.store.Watchers() == 1 })
+	_, err = election.Proclaim(r.ctx, &v3electionpb.ProclaimRequest{Leader: won.Leader, Value: []byte("second")})
+	r.must(err)
+	if value := <-values; value != "second" {
+		t.Errorf("got %q", value)
+	}
+}
