@@ -14,34 +14,13 @@ const (
 	// any other after idleProbeAfter. These set what an idle fleet costs the cluster.
 	busyProbeAfter = 2 * time.Second
 	idleProbeAfter = 30 * time.Second
-	// quietTimeoutMin lets TCP send such a probe three times.
-	quietTimeoutMin = 1500 * time.Millisecond
-	quietTimeoutMax = 24 * time.Second
+	// quietTimeout lets TCP send such a probe three times.
+	quietTimeout = 1500 * time.Millisecond
 	// checkInterval is how soon the pool notices that an idle node has become busy.
 	checkInterval = time.Second
 	// behindTimeout is long enough for every survivor to have heard of a new leader.
 	behindTimeout = 200 * time.Millisecond
 )
-
-// A quietLimit is how long a quiet node has to answer. It doubles while one node
-// after another misses it: the fault is then this machine's own slow link, and a
-// large request would never get through if each attempt were cut short.
-type quietLimit struct {
-	raised time.Duration
-	until  time.Time
-}
-
-func (q *quietLimit) at(now time.Time) time.Duration {
-	if now.Before(q.until) {
-		return q.raised
-	}
-	return quietTimeoutMin
-}
-
-// missed raises the limit for the probes of the calls that now move on.
-func (q *quietLimit) missed(now time.Time, limit time.Duration) {
-	q.raised, q.until = min(2*limit, quietTimeoutMax), now.Add(busyProbeAfter+checkInterval)
-}
 
 // suspect gives a node a moment to show that the report of its silence is wrong.
 // The node that made the report may itself be the one that is cut off.
@@ -67,28 +46,25 @@ func (p *pool) checkProbes(now time.Time) (next time.Time) {
 		if l == nil {
 			continue
 		}
-		heardAt, busy := l.socket.heardAt(), n.calls.Load() > 0
+		heardAt := l.socket.heardAt()
 		if heardAt.After(l.probedAt) {
 			l.probedAt, l.suspected = time.Time{}, false
 		}
 		due := heardAt.Add(idleProbeAfter)
-		if busy || !l.greeted {
+		if n.calls.Load() > 0 || !l.greeted {
 			due = heardAt.Add(busyProbeAfter)
 		}
 		switch probing := !l.probedAt.IsZero(); {
 		case !probing && now.Before(due):
 			next = earliest(next, due)
 		case !probing:
-			p.startProbe(l, now, p.quiet.at(now))
+			p.startProbe(l, now, quietTimeout)
 			next = earliest(next, l.probeDeadline)
 		case now.Before(l.probeDeadline):
 			next = earliest(next, l.probeDeadline)
 		case l.suspected:
 			p.leave(n, Reported)
 		default:
-			if busy {
-				p.quiet.missed(now, l.probeDeadline.Sub(l.probedAt))
-			}
 			p.leave(n, Quiet)
 		}
 	}

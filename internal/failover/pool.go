@@ -51,7 +51,6 @@ type pool struct {
 	timer      *time.Timer
 	picker     *picker
 	reachedAt  time.Time // when there last was a usable node
-	quiet      quietLimit
 }
 
 // update makes a change under the lock, and then acts on it.
@@ -153,6 +152,7 @@ func (p *pool) add(n *node) {
 	capture := p.capture
 	capture.latest = &n.socket
 	n.done = func(balancer.DoneInfo) { n.calls.Add(-1) }
+	//lint:ignore SA1019 Only giving it several addresses is deprecated.
 	sub, err := p.cc.NewSubConn([]resolver.Address{n.address}, balancer.NewSubConnOptions{
 		//lint:ignore SA1019 Its replacement needs credentials of our own, and these are the caller's.
 		CredsBundle:   captureBundle{capture},

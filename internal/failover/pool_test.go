@@ -90,9 +90,10 @@ func TestLargeMessagesGetThroughASlowLink(t *testing.T) {
 		}
 	})
 	t.Run("request", func(t *testing.T) {
-		response, err := pb.NewKVClient(slow(t).conn).Put(t.Context(), &pb.PutRequest{Key: []byte("key"), Value: value})
-		if err != nil || response.Header.Revision != 2 {
-			t.Errorf("got %v, %v", response, err)
+		r := slow(t)
+		_, err := pb.NewKVClient(r.conn).Put(r.ctx, &pb.PutRequest{Key: []byte("key"), Value: value})
+		if err != nil || len(r.reasons()) > 0 {
+			t.Errorf("got %v, having left nodes as %v", err, r.reasons())
 		}
 	})
 }

@@ -23,6 +23,8 @@ const (
 
 	// connWindowBytes is given back as data arrives: calls are bounded one by one.
 	connWindowBytes = 16 << 20
+	// creditInterval is well within the silence after which a client leaves a node.
+	creditInterval = 500 * time.Millisecond
 	// prefaceTimeout is how long a client may take over its first frame.
 	prefaceTimeout = 20 * time.Second
 	// lingerTimeout is how long a client that was sent GOAWAY has to hang up first. Closing
@@ -40,8 +42,9 @@ type conn struct {
 	socket *Socket
 	stream io.ReadWriter
 
-	handlers sync.WaitGroup
-	received int // bytes not yet given back to the window; the reader's
+	handlers     sync.WaitGroup
+	received     int       // bytes not yet given back to the window; the reader's
+	waitingSince time.Time // how long a message has been arriving without that; the reader's
 
 	crowded     atomic.Bool // is never cleared: calls that have ended still want the lock
 	flushIsOwed atomic.Bool // a goroutine waits for the lock, to flush
@@ -168,6 +171,23 @@ func (c *conn) noteStream(id uint32) (heeded bool, _ error) {
 	return true, nil
 }
 
+// giveCredit lets the client send n more bytes, sooner or later. In the middle of a
+// message it is sooner: over a slow link the client hears nothing else from this
+// node until the message is through, and would take the node for dead.
+func (c *conn) giveCredit(n int, midMessage bool) {
+	c.received += n
+	switch {
+	case !midMessage:
+		c.waitingSince = time.Time{}
+	case c.waitingSince.IsZero():
+		c.waitingSince = time.Now()
+	}
+	if c.received >= connWindowBytes/4 || midMessage && n > 0 && time.Since(c.waitingSince) > creditInterval {
+		c.writeUint32s(http2.FrameWindowUpdate, 0, uint32(c.received))
+		c.received, c.waitingSince = 0, time.Time{}
+	}
+}
+
 // handleFrame ignores a frame for a stream that is not open, even if it never was,
 // as gRPC's own server does.
 func (c *conn) handleFrame(frame http2.Frame) error {
@@ -175,11 +195,9 @@ func (c *conn) handleFrame(frame http2.Frame) error {
 	case *http2.MetaHeadersFrame:
 		return c.open(f)
 	case *http2.DataFrame:
-		if c.received += int(f.Length); c.received >= connWindowBytes/4 {
-			c.writeUint32s(http2.FrameWindowUpdate, 0, uint32(c.received))
-			c.received = 0
-		}
-		if call := c.calls[f.StreamID]; call != nil {
+		call := c.calls[f.StreamID]
+		c.giveCredit(int(f.Length), call != nil && call.prefixed > 0)
+		if call != nil {
 			return call.receive(f)
 		}
 	case *http2.WindowUpdateFrame:
