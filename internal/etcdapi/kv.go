@@ -190,7 +190,7 @@ func (s kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	if err != nil {
 		return nil, err
 	}
-	if !writes(r) {
+	if !outcome.Writes(r) {
 		return s.query(ctx, r, serializable(r))
 	}
 	if ops <= s.options.MaxTxnOps {
@@ -261,7 +261,7 @@ func (s *Server) query(ctx context.Context, r *pb.TxnRequest, serializable bool)
 func (s *Server) answer(ctx context.Context, r *pb.TxnRequest, v store.Verdict, known *store.State) (*pb.TxnResponse, error) {
 	scale := newScale(ctx)
 	defer scale.clear()
-	if writes(r) { // whose outcome a refusal would hide: leave it room for a key or two
+	if outcome.Writes(r) { // whose outcome a refusal would hide: leave it room for a key or two
 		scale.free = 2 * int64(s.options.MaxRequestBytes)
 	}
 	var response *pb.TxnResponse
@@ -295,18 +295,6 @@ func (s *Server) answerFromRecord(ctx context.Context, r *pb.TxnRequest, v store
 		}
 	}
 	return s.answer(ctx, r, v, replaced)
-}
-
-// writes reports whether any branch of r has a put or a deletion.
-func writes(r *pb.TxnRequest) bool {
-	for _, ops := range branches(r) {
-		for _, op := range ops {
-			if op.GetRequestPut() != nil || op.GetRequestDeleteRange() != nil || writes(op.GetRequestTxn()) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // serializable reports whether r asks to be answered from a state that may be

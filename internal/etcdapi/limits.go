@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/wait"
@@ -70,7 +71,7 @@ func (s *Frontend) charge(ctx context.Context, response proto.Message, request a
 	}
 	account := accountOf(ctx)
 	_, isRange := request.(*pb.RangeRequest)
-	if txn, isTxn := request.(*pb.TxnRequest); isRange || isTxn && !writes(txn) {
+	if txn, isTxn := request.(*pb.TxnRequest); isRange || isTxn && !outcome.Writes(txn) {
 		if err := account.Reserve(quota.Bytes, size); err != nil {
 			return nil, limitError(err)
 		}

@@ -108,7 +108,7 @@ func isWrite(request any) bool {
 	case *pb.PutRequest, *pb.DeleteRangeRequest, *pb.CompactionRequest, *pb.LeaseGrantRequest, *pb.LeaseRevokeRequest:
 		return true
 	case *pb.TxnRequest:
-		return writes(r)
+		return outcome.Writes(r)
 	}
 	return false
 }

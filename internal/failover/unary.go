@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/outcome"
@@ -25,6 +26,8 @@ const (
 	// A node may answer probes and yet sit on a write, so each copy has a time limit.
 	// It doubles whenever it is reached, since the cluster or the link may be slow.
 	copyTimeoutMin = 2 * time.Second
+	// slowLinkBytesPerSecond gives a large request time to be sent, beyond that limit.
+	slowLinkBytesPerSecond = 100 << 10
 	// sightingAgeMax is how long a revision that a response showed serves for new ids.
 	// The cluster remembers ids from that revision on, and only for so long.
 	sightingAgeMax = 10 * time.Second
@@ -48,18 +51,6 @@ func isWrite(method string) bool {
 	return strings.HasPrefix(method, "/etcdserverpb.Auth/")
 }
 
-// Writes reports whether any branch of a transaction has a put or a deletion.
-func writes(txn *pb.TxnRequest) bool {
-	for _, ops := range [...][]*pb.RequestOp{txn.GetSuccess(), txn.GetFailure()} {
-		for _, op := range ops {
-			if op.GetRequestPut() != nil || op.GetRequestDeleteRange() != nil || writes(op.GetRequestTxn()) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // An Invoker makes a unary call.
 type Invoker func(ctx context.Context, method string, request, reply any) error
 
@@ -68,7 +59,7 @@ func (r *Retrier) interceptUnary(ctx context.Context, method string, request, re
 		return invoker(ctx, method, request, reply, conn, options...)
 	}
 	call := r.repeating(once)
-	if txn, isTxn := request.(*pb.TxnRequest); isWrite(method) && (!isTxn || writes(txn)) {
+	if txn, isTxn := request.(*pb.TxnRequest); isWrite(method) && (!isTxn || outcome.Writes(txn)) {
 		call = r.exactlyOnce(once)
 	}
 	if err := call(ctx, method, request, reply); err != nil {
@@ -98,7 +89,10 @@ func (r *Retrier) repeating(once Invoker) Invoker {
 // exactlyOnce returns an Invoker for writes.
 func (r *Retrier) exactlyOnce(once Invoker) Invoker {
 	return func(ctx context.Context, method string, request, reply any) error {
-		w := write{loop: retryLoop{retrier: r, method: method}, ask: r.repeating(once)}
+		w := write{loop: retryLoop{retrier: r, method: method}, ask: r.repeating(once), timeout: copyTimeoutMin}
+		if message, ok := request.(proto.Message); ok {
+			w.timeout += time.Duration(proto.Size(message)) * time.Second / slowLinkBytesPerSecond
+		}
 		err := w.run(ctx, func(ctx context.Context) error { return once(ctx, method, request, reply) })
 		if err == nil || !w.inDoubt {
 			return err
@@ -109,8 +103,9 @@ func (r *Retrier) exactlyOnce(once Invoker) Invoker {
 
 // A write is the copies of one request.
 type write struct {
-	loop retryLoop
-	ask  Invoker
+	loop    retryLoop
+	ask     Invoker
+	timeout time.Duration // for the next copy
 
 	id      string
 	given   bool // the id is the caller's own
@@ -130,7 +125,7 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 			return err
 		}
 	}
-	for timeout := copyTimeoutMin; ; {
+	for {
 		if !w.inDoubt && !w.given {
 			if w.id, err = r.NewID(ctx, w.ask); err != nil {
 				return err
@@ -138,11 +133,11 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 		}
 		labeled := metadata.Join(md)
 		labeled[outcome.IDKey], labeled[outcome.RepeatKey] = []string{w.id}, []string{strconv.FormatBool(w.inDoubt)}
-		limited, cancel := context.WithTimeout(metadata.NewOutgoingContext(w.loop.begin(ctx), labeled), timeout)
+		limited, cancel := context.WithTimeout(metadata.NewOutgoingContext(w.loop.begin(ctx), labeled), w.timeout)
 		err = send(limited)
 		cancel()
 		if status.Code(err) == codes.DeadlineExceeded {
-			timeout *= 2
+			w.timeout *= 2
 		}
 		if err == nil || !w.mayRepeatAfter(err) {
 			return err

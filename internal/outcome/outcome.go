@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -70,6 +71,19 @@ func Applied(revision int64, reason error) error {
 func AppliedAt(err error) (revision int64, ok bool) {
 	_, mismatch := fmt.Sscanf(status.Convert(err).Message(), appliedFormat, &revision)
 	return revision, mismatch == nil
+}
+
+// Writes reports whether any branch of a transaction has a put or a deletion.
+// One that has none is a read, and needs no id.
+func Writes(txn *pb.TxnRequest) bool {
+	for _, ops := range [...][]*pb.RequestOp{txn.GetSuccess(), txn.GetFailure()} {
+		for _, op := range ops {
+			if op.GetRequestPut() != nil || op.GetRequestDeleteRange() != nil || Writes(op.GetRequestTxn()) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // FormatID writes an id as its nonce in hexadecimal, a dash, and its revision.

@@ -80,9 +80,8 @@ func TestARepeatThatIsNotLetInIsOfUnknownOutcome(t *testing.T) {
 	_, direct := node.Serve(t, node, etcdapi.Options{})
 	admin := dial(t, clientv3.Config{}, direct)
 	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
-		v, err := node.Submit(ctx, p)
-		if p.Command.Kind != store.KindTxn {
-			return v, err
+		if p.Command.Kind != store.KindTxn || p.Repeat {
+			return node.Submit(ctx, p)
 		}
 		enableAuth(t, admin)
 		return store.Verdict{}, store.ErrUnknown
