@@ -64,7 +64,7 @@ func start(t *testing.T, source rand.Source, own string, shared ...string) *run 
 	cairn := target.StartCairn(t, append(shared, strings.Fields(own)...)...)
 	return &run{
 		generator: generator{Rand: rand.New(source), revision: 1},
-		t:         t, cluster: cairn, etcd: dial(t, etcd.Endpoints())[0], cairn: dial(t, cairn.Endpoints()),
+		t:         t, cluster: cairn, etcd: dial(t, etcd.Endpoints())[0], cairn: dial(t, cairn.Endpoints(), target.DialOptions()...),
 		changesAKeyTwice: map[int64]bool{}, outcomes: map[string]int{},
 	}
 }
@@ -95,12 +95,12 @@ func describeBucket(t *testing.T, cluster *target.Cairn) {
 	t.Logf("the bucket has %d snapshots and history from revision %d, after %v", len(head.Snapshots), head.FirstRevision(), counters.Total)
 }
 
-func dial(t *testing.T, urls []string) (conns []*grpc.ClientConn) {
+func dial(t *testing.T, urls []string, options ...grpc.DialOption) (conns []*grpc.ClientConn) {
 	for _, url := range urls {
-		conn, err := grpc.NewClient(strings.TrimPrefix(url, "http://"),
+		conn, err := grpc.NewClient(strings.TrimPrefix(url, "http://"), append(slices.Clip(options),
 			grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: nudgeInterval, MaxDelay: nudgeInterval}, MinConnectTimeout: clustertest.Patience}),
-			grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+			grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32)))...)
 		require.NoError(t, err)
 		t.Cleanup(func() { conn.Close() })
 		conns = append(conns, conn)

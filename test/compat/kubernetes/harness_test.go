@@ -55,7 +55,7 @@ type harness struct {
 
 func newHarness(t *testing.T) *harness {
 	cluster := target.Start(t, "--watch-progress-notify-interval", "1s")
-	client, err := kubernetes.New(clientv3.Config{Endpoints: cluster.Endpoints(), Logger: zap.NewNop()})
+	client, err := kubernetes.New(clientv3.Config{Endpoints: cluster.Endpoints(), Logger: zap.NewNop(), DialOptions: target.DialOptions()})
 	require.NoError(t, err)
 	t.Cleanup(func() { client.Close() })
 
