@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -161,12 +162,16 @@ func snapshotObject(s head.Snapshot, name string) object {
 // readSnapshot passes s's parts to use, in order, and returns its meta.
 func (a *Archive) readSnapshot(ctx context.Context, s head.Snapshot, use func([]*entry.KeyValue) error) (meta []byte, err error) {
 	names := snapshotObjects(s)
-	// Only a part's download is weighed, as if it did not compress: its keys are there to stay.
-	weigh := func(string) int64 { return s.Weight / int64(max(1, s.Parts)) }
+	// Only a part's download is weighed: its keys are there to stay. Until one has
+	// arrived, parts are taken not to compress, and after that by half at most.
+	partBytes := s.Weight / int64(max(1, s.Parts))
+	var lastBytes atomic.Int64
+	lastBytes.Store(partBytes)
+	weigh := func(string) int64 { return max(lastBytes.Load(), partBytes/2) }
 	buffers := a.newBuffers()
 	decoding := make(chan struct{}, partDecoders)
 	err = pipeline(ctx, a, names, weigh, func(ctx context.Context, name string) (keys []*entry.KeyValue, err error) {
-		buffer := buffers.take(weigh(name) / 2) // most do compress
+		buffer := buffers.take(weigh(name))
 		data, sections, err := a.download(ctx, snapshotObject(s, name), 0, 0, buffer)
 		if err != nil {
 			return nil, err
@@ -177,6 +182,7 @@ func (a *Archive) readSnapshot(ctx context.Context, s head.Snapshot, use func([]
 		if name == names[0] {
 			meta, err = sections[0].unpack(nil)
 		} else {
+			lastBytes.Store(int64(len(data)))
 			keys, err = decodePart(sections)
 		}
 		if err != nil {
