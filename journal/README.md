@@ -27,6 +27,9 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [13](13-log-writes.md) How the local log writes
 - [14](14-torn-or-damaged.md) Telling a torn log from a damaged one
 - [15](15-peer-streams.md) Streams between nodes
+- [115](115-a-slow-link-to-the-bucket.md) A slow link to the bucket: a window of uploads, and no limit on a whole request
+- [116](116-slow-links-between-nodes.md) Slow links between nodes: takeovers were hiding a second fault
+- [117](117-a-full-disk.md) A disk that the log filled: freeing it without writing
 - [126](126-streams-outlast-the-leader-timeout.md) A stream between nodes outlasts the leader timeout
 
 ## The store
@@ -45,6 +48,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [34](34-what-the-collector-marks.md) What the collector marks, and how often
 - [35](35-loading.md) Loading, and the first touch of memory
 - [36](36-snapshots-beside-writes.md) Do snapshots show in the writes' p99?
+- [118](118-one-huge-entry.md) One huge entry, and one budget for the archive
 
 ## Watches and history
 
