@@ -29,12 +29,12 @@ func (c Control) Settings(ctx context.Context) (s Settings, err error) {
 // Set replaces the settings of all clients that have none of their own, for
 // requests that arrive from now on.
 func (c Control) Set(ctx context.Context, s Settings) error {
-	return c.call(ctx, http.MethodPatch, "settings", s, nil)
+	return c.call(ctx, http.MethodPatch, "settings?replace", s, nil)
 }
 
 // SetClient gives the client with this access key id settings of its own.
 func (c Control) SetClient(ctx context.Context, client string, s Settings) error {
-	return c.call(ctx, http.MethodPatch, "settings/"+url.PathEscape(client), s, nil)
+	return c.call(ctx, http.MethodPatch, "settings/"+url.PathEscape(client)+"?replace", s, nil)
 }
 
 // ResetClient undoes SetClient.

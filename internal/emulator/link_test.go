@@ -34,4 +34,9 @@ func TestTransfersShareOneLinkInEachDirection(t *testing.T) {
 		_, _, err := f.b.Get(f.ctx, name)
 		return err
 	})
+
+	f.must(f.Set(f.ctx, emulator.Settings{}))
+	if settings, err := f.Settings(f.ctx); err != nil || settings.BytesPerSecond != 0 {
+		t.Errorf("the limit was not lifted: %+v, %v", settings, err)
+	}
 }

@@ -141,10 +141,13 @@ func (s *Server) getSettings(r *http.Request) (any, error) {
 	return s.profileOf(r.PathValue("client")).Settings, nil
 }
 
-// changeSettings keeps whatever the request does not mention.
+// changeSettings keeps whatever the request does not mention, unless it asks to replace all.
 func (s *Server) changeSettings(r *http.Request) (any, error) {
 	client := r.PathValue("client")
-	settings := s.profileOf(client).Settings
+	var settings Settings
+	if !r.URL.Query().Has("replace") {
+		settings = s.profileOf(client).Settings
+	}
 	decoder := json.NewDecoder(r.Body)
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&settings); err != nil {
