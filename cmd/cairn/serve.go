@@ -42,6 +42,7 @@ func serveCommand() *cobra.Command {
 	flags.SortFlags = false
 	placeFlags(flags, &cfg)
 	clientSecurityFlags(flags, &cfg)
+	memoryFlags(flags, &cfg)
 	replicationFlags(flags, &cfg.Protocol)
 	historyFlags(flags, &cfg)
 	limitFlags(flags, &cfg)
@@ -87,14 +88,22 @@ func clientSecurityFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "allow a --client-listen beyond loopback without TLS")
 }
 
+// fromMemory ends the help of a flag whose default is a share of the node's memory.
+const fromMemory = " (default: from --memory-bytes)"
+
+func memoryFlags(flags *pflag.FlagSet, cfg *node.Config) {
+	sizeFlag(flags, &cfg.MemoryBytes, "memory-bytes", 0, "memory that this node keeps within; its queues, caches and collector follow (default: the cgroup's limit, or the machine's memory)")
+	sizeFlag(flags, &cfg.QuotaBytes, "quota-backend-bytes", 0, "live keys and values at which writes that add more are refused with NOSPACE (default: what fits in --memory-bytes)")
+}
+
 func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
 	flags.IntVar(&p.Replicas, "replicas", p.Replicas, "most nodes that vote; the rest follow as learners")
 	flags.DurationVar(&p.Lease, "lease", p.Lease, "length of the leader lease")
 	flags.DurationVar(&p.LeaderTimeout, "leader-timeout", p.LeaderTimeout, "how long a node may give no sign of life before it counts as dead; a leader is then replaced")
 	flags.DurationVar(&p.FlushInterval, "flush-interval", p.FlushInterval, "how long a write that a quorum holds waits to be uploaded")
-	sizeFlag(flags, &p.BacklogBytes, "backlog-bytes", p.BacklogBytes, "writes that the bucket may lack before more are delayed")
-	sizeFlag(flags, &p.ChunkBytes, "chunk-bytes", p.ChunkBytes, "size at which a chunk is uploaded without waiting")
-	sizeFlag(flags, &p.RecentBytes, "recent-bytes", p.RecentBytes, "newest writes kept in memory for followers and watchers")
+	sizeFlag(flags, &p.BacklogBytes, "backlog-bytes", 0, "writes, with the values that they replace, that the bucket may lack before more are delayed"+fromMemory)
+	sizeFlag(flags, &p.ChunkBytes, "chunk-bytes", 0, "size at which a chunk is uploaded without waiting"+fromMemory)
+	sizeFlag(flags, &p.RecentBytes, "recent-bytes", 0, "newest writes, with the values that they replaced, kept in memory for followers and watchers"+fromMemory)
 	sizeFlag(flags, &p.DirectBytes, "direct-bytes", p.DirectBytes, "most that a leader sends its learners in a second; beyond it the voters relay")
 }
 
@@ -110,13 +119,13 @@ func historyFlags(flags *pflag.FlagSet, cfg *node.Config) {
 func limitFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.IntVar(&cfg.API.MaxTxnOps, "max-txn-ops", etcdapi.DefaultMaxTxnOps, "most operations in a transaction")
 	sizeFlag(flags, &cfg.API.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "largest request")
-	for r, limit := range quota.Defaults {
+	for r := range quota.Defaults {
 		resource := quota.Resource(r)
-		usage := fmt.Sprintf("most %v; one address may have three quarters", resource)
+		usage := fmt.Sprintf("most %v; one address may have three quarters", resource) + fromMemory
 		if resource == quota.Bytes {
-			sizeFlag(flags, &cfg.API.Limits[r], resource.Flag(), limit, usage)
+			sizeFlag(flags, &cfg.API.Limits[r], resource.Flag(), 0, usage)
 		} else {
-			flags.Int64Var(&cfg.API.Limits[r], resource.Flag(), limit, usage)
+			flags.Int64Var(&cfg.API.Limits[r], resource.Flag(), 0, usage)
 		}
 	}
 	flags.DurationVar(&cfg.Watch.ProgressInterval, "watch-progress-notify-interval", watch.DefaultProgressInterval, "time between progress notices to idle watchers")

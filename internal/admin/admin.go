@@ -53,6 +53,8 @@ type Config struct {
 	Name            string
 	ReadOnly        bool
 	BacklogBytesMax int64
+	MemoryBytes     int64
+	Quota           store.Quota
 	// Profiling serves Go's profiles, which cost CPU time to anyone who asks.
 	Profiling bool
 }

@@ -41,7 +41,7 @@ func (out emitter) replication(v *view) {
 	out.gauge("replicas", "Voters that the cluster should have.", float64(v.Head.Replicas))
 	out.gauge("restoring", "1 while this node loads its state from the bucket.", oneIf(v.Restoring))
 	out.gauge("disk_failed", "1 while the local log cannot be written.", oneIf(v.DiskFailed))
-	out.gauge("backlog_bytes", "Bytes of the log that the bucket lacks.", float64(v.BacklogBytes))
+	out.gauge("backlog_bytes", "Bytes of the log that the bucket lacks, with the values that it replaced.", float64(v.BacklogBytes))
 	out.gauge("backlog_limit_bytes", "The backlog at which writes are delayed.", float64(v.BacklogBytesMax))
 	for _, f := range v.Followers {
 		out.labelled("follower_live", "At the leader, 1 while the follower answers.", oneIf(f.Live), "follower", f.Name)
@@ -77,7 +77,10 @@ func (out emitter) store(v *view) {
 		out.gauge("compacted_revision", "The revision below which reads and watches are refused.", float64(v.state.Compacted()))
 		out.gauge("keys", "Live keys.", float64(v.state.Keys()))
 		out.gauge("live_bytes", "Bytes of live keys and values.", float64(v.state.Bytes()))
+		out.gauge("quota_used_ratio", "The share of its quota that the live data takes. From 1 on, writes that add to it are refused.", v.Quota.Used(v.state))
 	}
+	out.gauge("quota_backend_bytes", "The quota on live keys and values.", float64(v.Quota.Bytes))
+	out.gauge("memory_limit_bytes", "The memory that this node keeps within.", float64(v.MemoryBytes))
 	out.gauge("watch_streams", "Open watch streams.", float64(v.watches.Streams))
 	out.gauge("watchers", "Watchers on those streams.", float64(v.watches.Watchers))
 	out.gauge("watchers_lagging", "Watchers that are catching up, or whose client is not reading.", float64(v.watches.Lagging))

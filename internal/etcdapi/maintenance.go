@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,6 +16,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/etcdsnap"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // Clients choose features by version, so Cairn gives that of the API it speaks.
@@ -38,6 +40,7 @@ func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 		StorageVersion:   minorVersion,
 		DbSize:           size,
 		DbSizeInUse:      size,
+		DbSizeQuota:      s.options.Quota.Bytes,
 		Leader:           cluster.Leader,
 		RaftTerm:         uint64(cluster.Epoch),
 		RaftIndex:        index,
@@ -48,7 +51,21 @@ func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 	if cluster.Leader == 0 {
 		response.Errors = []string{rpctypes.ErrNoLeader.Error()}
 	}
+	for _, alarm := range s.alarms(state) {
+		// This is etcd's text. Protobuf's own varies from build to build on purpose.
+		response.Errors = append(response.Errors, fmt.Sprintf("memberID:%d alarm:%v", alarm.MemberID, alarm.Alarm))
+	}
 	return response, nil
+}
+
+// alarms returns NOSPACE while the store is full, in the name of the leader, which
+// is the node that refuses the writes.
+func (s *Server) alarms(state *store.State) []*pb.AlarmMember {
+	if !s.options.Quota.Full(state) {
+		return nil
+	}
+	cluster := s.backend.Cluster()
+	return []*pb.AlarmMember{{MemberID: cmp.Or(cluster.Leader, cluster.Self), Alarm: pb.AlarmType_NOSPACE}}
 }
 
 // HashKV hashes the keys that are live at a revision. Nodes agree on the result,
@@ -113,9 +130,13 @@ func (s maintenanceService) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.
 		}
 	}
 	if r.Action == pb.AlarmRequest_ACTIVATE {
-		return nil, unneeded("there are no alarms to raise: there is no quota, and a damaged node rebuilds itself; alert on /metrics")
+		return nil, unneeded("alarms cannot be raised by hand: NOSPACE follows the live data, and a damaged node rebuilds itself")
 	}
-	return &pb.AlarmResponse{Header: s.currentHeader()}, nil
+	response := &pb.AlarmResponse{Header: s.currentHeader()}
+	if r.Action == pb.AlarmRequest_GET && r.Alarm != pb.AlarmType_CORRUPT {
+		response.Alarms = s.alarms(s.history.Current())
+	}
+	return response, nil
 }
 
 // Defragment succeeds at once: there is no file to defragment.

@@ -26,6 +26,7 @@ var refusalErrors = map[store.Refusal]error{
 	store.LeaseExists:      rpctypes.ErrGRPCLeaseExist,
 	store.LeaseTTLTooLarge: rpctypes.ErrGRPCLeaseTTLTooLarge,
 	store.Overloaded:       rpctypes.ErrGRPCRequestTooManyRequests,
+	store.NoSpace:          rpctypes.ErrGRPCNoSpace,
 	store.TooLarge:         outcome.Refused(codes.InvalidArgument, store.TooLarge),
 	store.Fenced:           outcome.Refused(codes.Aborted, store.Fenced),
 	store.TooOld:           outcome.ErrTooOld,

@@ -1,6 +1,6 @@
 // Package governor fits Go's runtime to a node: a heap of gigabytes that is mostly
 // values, and a load that usually needs a core or two but sometimes all of them.
-// GOGC or GOMAXPROCS in the environment turns the matching half off.
+// GOGC, GOMEMLIMIT or GOMAXPROCS in the environment turns the matching part off.
 package governor
 
 import (
@@ -18,18 +18,29 @@ const (
 	interval = 100 * time.Millisecond
 	// largeHeapBytes is where huge pages begin to be worth their cost.
 	largeHeapBytes = 64 << 20
+	// largeMemoryBytes is the least memory that can spare what huge pages and
+	// prefaulting take unknown to the runtime: up to aheadBytesMax.
+	largeMemoryBytes = 4 << 30
+	// programBytes is the executable's own pages, which the runtime does not count.
+	programBytes = 32 << 20
 )
 
-var reserveOnce = sync.OnceValue(reserveHugePages)
+// The heap's address space is reserved once in a process, however often Run is called.
+var (
+	reserveOnce sync.Once
+	reserved    reserve
+)
 
-// Run governs the whole process until ctx ends. dataBytes tells the size of the
-// live keys and values, and mappedBytes that of buffers outside the heap.
-func Run(ctx context.Context, dataBytes, mappedBytes func() int64) {
+// Run governs the whole process until ctx ends, and has the collector keep it
+// within memoryBytes. dataBytes tells the size of the live keys and values, and
+// mappedBytes that of buffers outside the heap.
+func Run(ctx context.Context, memoryBytes int64, dataBytes, mappedBytes func() int64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	percent := 0 // unknown: an earlier Run may have set it
 	procs := processors{most: runtime.GOMAXPROCS(0)}
 	procs.now = procs.most
 	_, fixedGC := os.LookupEnv("GOGC")
+	_, fixedLimit := os.LookupEnv("GOMEMLIMIT")
 	if _, fixed := os.LookupEnv("GOMAXPROCS"); fixed {
 		procs.most = 0
 	} else {
@@ -38,7 +49,7 @@ func Run(ctx context.Context, dataBytes, mappedBytes func() int64) {
 
 	var growth sync.WaitGroup
 	defer growth.Wait()
-	var liveBytes, mapped int64
+	var liveBytes, mapped, limit int64
 	large := false
 	ticks := time.NewTicker(interval)
 	defer ticks.Stop()
@@ -53,13 +64,17 @@ func Run(ctx context.Context, dataBytes, mappedBytes func() int64) {
 		if now := int64(live[0].Value.Uint64()); now != liveBytes {
 			liveBytes, mapped = now, mappedBytes()
 		}
-		if !large && liveBytes > largeHeapBytes {
+		if !large && liveBytes > largeHeapBytes && memoryBytes >= largeMemoryBytes {
 			large = true
-			r := reserveOnce()
-			growth.Go(func() { r.prefault(ctx) })
+			reserveOnce.Do(func() { reserved = reserveHugePages() })
+			growth.Go(func() { reserved.prefault(ctx) })
 		}
-		// Either setting stops the world, so small changes are not worth making.
-		if next := garbagePercent(liveBytes, dataBytes()-mapped); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
+		// Each setting stops the world, so small changes are not worth making.
+		if next := runtimeLimit(memoryBytes, mappedBytes()); !fixedLimit && max(next-limit, limit-next) > memoryBytes/50 {
+			debug.SetMemoryLimit(next)
+			limit = next
+		}
+		if next := garbagePercent(memoryBytes, liveBytes, dataBytes()-mapped); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
 			debug.SetGCPercent(next)
 			percent = next
 		}
@@ -69,6 +84,12 @@ func Run(ctx context.Context, dataBytes, mappedBytes func() int64) {
 			runtime.GOMAXPROCS(procs.now)
 		}
 	}
+}
+
+// runtimeLimit returns how much memory Go's runtime may take. The limit is soft, so
+// it leaves a tenth for what is allocated during a collection, and for the kernel.
+func runtimeLimit(memoryBytes, mappedBytes int64) int64 {
+	return max(memoryBytes-memoryBytes/10-programBytes-mappedBytes, memoryBytes/2)
 }
 
 func cpuTime() time.Duration {
@@ -87,9 +108,10 @@ const (
 )
 
 // garbagePercent keeps garbage near a fixed amount rather than, as Go would, to as
-// much again as the live heap. It gives way to the buffers of a storm or a snapshot.
-func garbagePercent(liveBytes, dataBytes int64) int {
-	garbage := min(max(spareBytes-(liveBytes-dataBytes), garbageBytesMin), garbageBytesMax)
+// much again as the live heap. It gives way to the buffers of a storm or a snapshot,
+// and takes at most a quarter of the memory.
+func garbagePercent(memoryBytes, liveBytes, dataBytes int64) int {
+	garbage := min(max(spareBytes-(liveBytes-dataBytes), garbageBytesMin), garbageBytesMax, memoryBytes/4)
 	return int(min(max(100*garbage/(liveBytes+1), garbagePercentMin), garbagePercentMax))
 }
 

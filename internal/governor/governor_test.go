@@ -28,7 +28,7 @@ func TestProcessorsFollowTheLoadButNotACollection(t *testing.T) {
 
 func TestGarbageIsBoundedAtEverySize(t *testing.T) {
 	for live, want := range map[int64]int{0: garbagePercentMax, garbageBytesMax - 1: 100, 40 << 30: garbagePercentMin} {
-		if got := garbagePercent(live, live); got != want {
+		if got := garbagePercent(128<<30, live, live); got != want {
 			t.Errorf("with %d bytes live: %d%%, want %d%%", live, got, want)
 		}
 	}
@@ -38,7 +38,7 @@ func TestGarbageGivesWayToBuffers(t *testing.T) {
 	const data = 4 << 30
 	for _, buffers := range []int64{0, 1 << 30, 1500 << 20, 1900 << 20} {
 		live := data + buffers
-		if peak := live + live*int64(garbagePercent(live, data))/100; peak > data+spareBytes {
+		if peak := live + live*int64(garbagePercent(12<<30, live, data))/100; peak > data+spareBytes {
 			t.Errorf("with %d bytes of buffers the heap grows to %d", buffers, peak)
 		}
 	}

@@ -4,6 +4,7 @@ package governor
 
 import (
 	"cmp"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -37,9 +38,9 @@ func reserveHugePages() (r reserve) {
 		strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") || unix.Sysinfo(&system) != nil {
 		return r
 	}
-	size := min(int64(system.Totalram)*int64(system.Unit), debug.SetMemoryLimit(-1), reserveBytesMax)
-
-	percent := debug.SetGCPercent(-1)
+	// The runtime would take the untouched pieces for memory in use, and collect.
+	percent, limit := debug.SetGCPercent(-1), debug.SetMemoryLimit(math.MaxInt64)
+	size := min(int64(system.Totalram)*int64(system.Unit), limit, reserveBytesMax)
 	backed, released := heapBytes()
 	before := backed + released
 	pieces := make([][]byte, size/pieceBytes)
@@ -59,6 +60,7 @@ func reserveHugePages() (r reserve) {
 	runtime.KeepAlive(pieces)
 	debug.FreeOSMemory()
 	debug.SetGCPercent(percent)
+	debug.SetMemoryLimit(limit)
 	return r
 }
 

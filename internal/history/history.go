@@ -32,6 +32,9 @@ type Options struct {
 	// RecentBytes is the budget for records in memory, beyond those that no head
 	// covers yet. The default is 512 MiB.
 	RecentBytes int64
+	// IndexBytes is the budget for the index of each key's revisions. Beyond it the
+	// oldest are left to the bucket's indexes, which are slower. The default is 1 GiB.
+	IndexBytes int64
 	// ReadAheadBytes is what all readers of the bucket together may fetch ahead,
 	// beyond a little each. One may have three quarters, and lists of the past may keep
 	// a quarter. The default is 480 MiB, which lets one read about 800 MB/s from S3.
@@ -67,6 +70,7 @@ type History struct {
 
 	index     keyIndex
 	indexing  *semaphore.Weighted // is held by whoever extends the index
+	searching *semaphore.Weighted // is held by whoever reads the bucket's indexes in its stead
 	decoders  *semaphore.Weighted // bounds the cores that decompress history
 	readAhead *semaphore.Weighted // bounds the bytes fetched ahead of all readers
 	mapped    atomic.Int64        // the bytes in their arenas
@@ -77,6 +81,7 @@ type History struct {
 // New returns a History over a. It has no state until the first Reset.
 func New(a *archive.Archive, o Options) *History {
 	o.RecentBytes = cmp.Or(o.RecentBytes, 512<<20)
+	o.IndexBytes = cmp.Or(o.IndexBytes, 1<<30)
 	o.ReadAheadBytes = cmp.Or(o.ReadAheadBytes, 480<<20)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	readAhead := semaphore.NewWeighted(o.ReadAheadBytes)
@@ -85,6 +90,7 @@ func New(a *archive.Archive, o Options) *History {
 		options:   o,
 		advanced:  make(chan struct{}, 1),
 		indexing:  semaphore.NewWeighted(1),
+		searching: semaphore.NewWeighted(1),
 		decoders:  semaphore.NewWeighted(int64(min(max(1, runtime.GOMAXPROCS(0)/4), decodersMax))),
 		readAhead: readAhead,
 

@@ -60,11 +60,13 @@ func mustRead(t *testing.T, n *historytest.Node, revision int64, r entry.KeyRang
 }
 
 func TestEveryRetainedRevisionReadsAsItWasWhateverTheBudgets(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				r := rand.New(rand.NewPCG(seed, 0))
-				n := historytest.Start(t, historytest.Options{RecentBytes: 1 << (8 + r.IntN(14)), BlockBytes: 1 << (6 + r.IntN(8))})
+				n := historytest.Start(t, historytest.Options{
+					RecentBytes: 1 << (8 + r.IntN(14)), BlockBytes: 1 << (6 + r.IntN(8)), IndexBytes: [...]int64{0, 0, 1, 2 << 10}[seed%4],
+				})
 				var compacted int64 = 1
 				for range 1000 {
 					revision := compacted + r.Int64N(n.Revision()-compacted+1)
@@ -101,6 +103,27 @@ func fill(n *historytest.Node, keys, rounds int) {
 			n.Put(fmt.Sprintf("key/%04d", key), fmt.Sprint(round, "/", key))
 		}
 		n.Flush()
+	}
+}
+
+func TestTheIndexKeepsToItsBudgetAndOldRevisionsStayReadable(t *testing.T) {
+	const indexBytes = 32 << 10
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1, IndexBytes: indexBytes})
+	first := n.Put("a", "1")
+	for i := range 2000 {
+		if n.Put(fmt.Sprintf("%0200d", i), ""); i%20 == 0 {
+			n.Flush()
+		}
+	}
+	n.Put("a", "2")
+	n.Flush()
+	for range 2 {
+		mustRead(t, n, first, everything, 10)
+		mustRead(t, n, first+1000, everything, 2000)
+		if size := n.History.IndexSize(); size > 2*indexBytes {
+			t.Errorf("the index takes %d bytes, with a budget of %d", size, indexBytes)
+		}
+		n.Restart()
 	}
 }
 

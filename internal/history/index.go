@@ -13,11 +13,19 @@ import (
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
-// trimBlocksMax is how many blocks of keys one call of trim visits.
-const trimBlocksMax = 256
+const (
+	// trimBlocksMax is how many blocks of keys one call of trim visits.
+	trimBlocksMax = 256
+	// Measuring the index visits every block, so it is done only this many times
+	// while as much as the budget is added.
+	measuresPerBudget = 8
+)
 
 // A keyIndex knows which revisions changed each key. Adding a change twice is
 // harmless, so a load that fails can be repeated.
+//
+// It reaches back to the start of history if its budget allows. Otherwise watchers
+// from further back scan, and reads from there ask the bucket's indexes.
 type keyIndex struct {
 	mu   sync.RWMutex // guards all below; the write path never takes it
 	keys packedKeys
@@ -25,6 +33,8 @@ type keyIndex struct {
 	from, through int64
 	// damage, if not nil, is why from is later than history's start.
 	damage error
+	// added is about how many bytes keys has grown by since it was last measured.
+	added int64
 
 	// A sweep drops the changes before sweepBelow, and goes on at sweepKey.
 	sweepBelow int64
@@ -37,6 +47,7 @@ func (x *keyIndex) addRecords(records []entry.Record) {
 	for _, record := range records {
 		for i := range record.Changes {
 			x.keys.add(record.Changes[i].Key, mark{record.Revision, record.Previous[i] == nil})
+			x.added += int64(len(record.Changes[i].Key) + marksHeaderBytes)
 		}
 		x.through = record.Revision
 	}
@@ -45,7 +56,14 @@ func (x *keyIndex) addRecords(records []entry.Record) {
 func (x *keyIndex) addChanges(key []byte, changes []archive.Change) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	for len(changes) > 0 && changes[0].Revision < x.from {
+		changes = changes[1:]
+	}
+	if len(changes) == 0 {
+		return
+	}
 	x.keys.add(key, appendMarks(make([]mark, 0, 16), changes)...)
+	x.added += int64(len(key) + len(changes)*marksHeaderBytes)
 }
 
 // insertChanges is addChanges for changes that may be older than those it has.
@@ -74,18 +92,42 @@ func (x *keyIndex) cover(from, through int64, damage error) int64 {
 	return x.through + 1
 }
 
-// trim does a bounded part of forgetting the changes before oldest.
-func (x *keyIndex) trim(oldest int64) {
+// trim does a bounded part of forgetting the changes before oldest, and reports
+// whether there was nothing left to do.
+func (x *keyIndex) trim(oldest int64) (done bool) {
 	x.cover(oldest, 0, nil)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.sweepKey == nil && x.sweepBelow == x.from {
-		return
+		return true
 	}
 	if x.sweepKey == nil {
 		x.sweepBelow = x.from
 	}
 	x.sweepKey = x.keys.trim(x.sweepBelow, x.sweepKey, trimBlocksMax)
+	return false
+}
+
+// shrink forgets the oldest quarter of the revisions before keep, again and again,
+// until the index is within budget or has none of them left.
+func (x *keyIndex) shrink(budget, keep int64) {
+	x.mu.Lock()
+	due := x.added > budget/measuresPerBudget
+	if due {
+		x.added = 0
+	}
+	x.mu.Unlock()
+	for due {
+		x.mu.RLock()
+		size, from := x.keys.size(), x.from
+		x.mu.RUnlock()
+		if size <= budget || from >= keep {
+			return
+		}
+		for done := false; !done; {
+			done = x.trim(from + (keep-from+3)/4)
+		}
+	}
 }
 
 // changed yields the keys in r that changed at revision from or later. They are
@@ -184,6 +226,8 @@ func (h *History) extendIndex(ctx context.Context) error {
 		}
 		if records, ok := h.Recent(next); ok {
 			h.index.addRecords(records)
+			_, inMemory := h.bounds() // the bucket has all before it
+			h.index.shrink(h.options.IndexBytes, min(inMemory, next))
 		} else if err := h.loadIndex(ctx, next); err != nil && !errors.Is(err, store.Compacted) {
 			return err
 		}
@@ -194,7 +238,12 @@ func (h *History) extendIndex(ctx context.Context) error {
 func (h *History) loadIndex(ctx context.Context, from int64) error {
 	_, inMemory := h.bounds()
 	err := h.withManifest(ctx, from, inMemory-1, func(m head.Manifest) error {
-		return h.archive.Keys(ctx, m, from, inMemory-1, h.index.addChanges)
+		newest := from
+		return h.archive.Keys(ctx, m, from, inMemory-1, func(key []byte, changes []archive.Change) {
+			newest = max(newest, changes[len(changes)-1].Revision)
+			h.index.addChanges(key, changes)
+			h.index.shrink(h.options.IndexBytes, newest)
+		})
 	})
 	if damage := new(archive.DamageError); errors.As(err, &damage) {
 		h.options.Logger.Error("older revisions can be watched, but not read", "before", inMemory, "error", err)

@@ -119,6 +119,14 @@ func (b *keyBlock) extend(k keyChanges, marks []mark) {
 	*b = slices.Insert(*b, k.end, added...)
 }
 
+// size returns the memory that the blocks take.
+func (p *packedKeys) size() (size int64) {
+	for _, b := range p.blocks {
+		size += int64(cap(b))
+	}
+	return size
+}
+
 // find returns the block that has key, if any has.
 func (p *packedKeys) find(key []byte) int {
 	return max(0, sort.Search(len(p.blocks), func(i int) bool { return bytes.Compare(p.blocks[i].at(0).key, key) > 0 })-1)

@@ -10,8 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -200,32 +202,88 @@ func covers(outer, inner entry.KeyRange) bool {
 		(outer.End == nil || inner.End != nil && bytes.Compare(inner.End, outer.End) <= 0)
 }
 
-// subtract works out the difference in r from the index.
+// subtract works out the difference in r.
 func (v pastView) subtract(r entry.KeyRange) (*difference, error) {
-	x := &v.history.index
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	if v.revision+1 < x.from {
-		return nil, cmp.Or(x.damage, error(store.Compacted))
+	keys, indexedFrom, err := v.changedInIndex(r)
+	if err == nil && v.revision+1 < indexedFrom {
+		keys, err = v.addChangedInBucket(keys, r, indexedFrom-1)
 	}
-	d := &difference{KeyRange: entry.KeyRange{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}}
+	if err != nil {
+		return nil, err
+	}
 	var surplus int32
-	for k := range x.changed(r, v.revision+1) {
-		first := k.after(v.revision)
-		if first.revision > v.base.Revision() {
-			continue
-		}
-		c := changedKey{key: bytes.Clone(k.key), at: first.revision, existed: !first.created, before: surplus}
+	for i := range keys {
+		c := &keys[i]
+		c.before = surplus
 		if c.existed {
 			surplus++
 		}
-		if v.base.Get(k.key) != nil {
+		if v.base.Get(c.key) != nil {
 			surplus--
 		}
 		c.through = surplus
-		d.keys = append(d.keys, c)
 	}
-	return d, nil
+	return &difference{entry.KeyRange{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}, keys}, nil
+}
+
+// changedInIndex returns the keys in r that the index knows to have changed, and
+// the first revision that it knows of.
+func (v pastView) changedInIndex(r entry.KeyRange) (keys []changedKey, from int64, err error) {
+	x := &v.history.index
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if v.revision+1 < x.from && x.damage != nil {
+		return nil, 0, x.damage
+	}
+	from = max(v.revision+1, x.from)
+	for k := range x.changed(r, from) {
+		if first := k.after(from - 1); first.revision <= v.base.Revision() {
+			keys = append(keys, changedKey{key: bytes.Clone(k.key), at: first.revision, existed: !first.created})
+		}
+	}
+	return keys, from, nil
+}
+
+// addChangedInBucket adds the keys in r that changed up to a revision to those that
+// changed later. It serves the revisions that the index has no room for.
+func (v pastView) addChangedInBucket(later []changedKey, r entry.KeyRange, through int64) ([]changedKey, error) {
+	h := v.history
+	if v.revision+1 < h.Oldest() {
+		return nil, store.Compacted
+	}
+	if through = min(through, v.base.Revision()); through <= v.revision {
+		return later, nil
+	}
+	if err := h.searching.Acquire(v.ctx, 1); err != nil {
+		return nil, err
+	}
+	defer h.searching.Release(1)
+	var first map[string]archive.Change
+	note := func(key []byte, changes []archive.Change) {
+		if !r.Contains(key) {
+			return
+		}
+		for _, change := range changes {
+			if known, ok := first[string(key)]; !ok {
+				first[string(key)] = change
+			} else if known.Kind == archive.Created && change.Kind == archive.Deleted {
+				delete(first, string(key)) // or every key that ever came and went would be kept
+			}
+		}
+	}
+	err := h.withManifest(v.ctx, v.revision+1, through, func(m head.Manifest) error {
+		first = map[string]archive.Change{}
+		return h.archive.Keys(v.ctx, m, v.revision+1, through, note)
+	})
+	if err != nil {
+		return nil, err
+	}
+	keys := slices.DeleteFunc(later, func(c changedKey) bool { return first[string(c.key)].Revision != 0 })
+	for key, change := range first {
+		keys = append(keys, changedKey{key: []byte(key), at: change.Revision, existed: change.Kind != archive.Created})
+	}
+	slices.SortFunc(keys, func(a, b changedKey) int { return bytes.Compare(a.key, b.key) })
+	return keys, nil
 }
 
 // A batch holds back keys on their way to a reader, so that the old versions

@@ -43,6 +43,12 @@ type Config struct {
 	Deathwatch bool
 	deathwatch *deathwatch.Watch
 
+	// MemoryBytes and QuotaBytes take their defaults if they are 0, and so does each
+	// limit below that is a share of the memory: see splitMemory.
+	MemoryBytes int64
+	QuotaBytes  int64
+	budget      budget
+
 	CacheBytes int64
 	Protocol   protocol.Config // Self is filled in at start
 	Policy     archive.Policy
@@ -70,8 +76,10 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--leader-timeout %v: must be at least %v", p.LeaderTimeout, p.LeaderTimeoutMin())
 	case p.FlushInterval <= 0:
 		return fmt.Errorf("--flush-interval %v: must be positive", p.FlushInterval)
-	case p.ChunkBytes <= 0 || p.BacklogBytes <= 0 || p.RecentBytes <= 0:
-		return errors.New("--chunk-bytes, --backlog-bytes and --recent-bytes must be positive")
+	case c.MemoryBytes != 0 && c.MemoryBytes < memoryBytesMin:
+		return fmt.Errorf("--memory-bytes %d: must be at least %dMiB", c.MemoryBytes, memoryBytesMin/mib)
+	case p.ChunkBytes < 0 || p.BacklogBytes < 0 || p.RecentBytes < 0 || c.QuotaBytes < 0:
+		return errors.New("--chunk-bytes, --backlog-bytes, --recent-bytes and --quota-backend-bytes must not be negative")
 	case c.CacheBytes < 0 || c.API.MaxTxnOps < 0 || c.API.MaxRequestBytes < 0:
 		return errors.New("--cache-bytes, --max-txn-ops and --max-request-bytes must not be negative")
 	case c.API.ClientCertAuth && c.ClientTLS.TrustedCAFile == "":

@@ -71,6 +71,7 @@ func newMember(p *parts, log *wal.Log, start protocol.Start, peers peer.Config) 
 	m.peers.Cluster, m.peers.Logger = start.Head.Cluster, p.logger
 	m.peers.PauseMax = p.Protocol.LeaderTimeout
 	m.replica = replica.New(p.Protocol, (*env)(m), p.logger, start, now())
+	m.replica.Quota, m.parcels.bytesMax = p.budget.quota, int(p.budget.parcelBytes)
 	m.publishView()
 	p.tellOfDamage = func(object string) { m.do(func() { (*env)(m).sendDamage(object) }) }
 	return m

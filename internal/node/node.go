@@ -66,6 +66,8 @@ func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
 	if err := cfg.validate(); err != nil {
 		return err
 	}
+	cfg.splitMemory()
+	cfg.logBudget(logger)
 	clientTLS, err := certs.ServerConfig(cfg.ClientTLS, logger)
 	if err != nil {
 		return err
@@ -76,7 +78,10 @@ func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	port := admin.Start(listener, admin.Config{Name: cfg.Name, ReadOnly: cfg.ReadOnly, BacklogBytesMax: cfg.Protocol.BacklogBytes, Profiling: cfg.Profiling})
+	port := admin.Start(listener, admin.Config{
+		Name: cfg.Name, ReadOnly: cfg.ReadOnly, Profiling: cfg.Profiling,
+		BacklogBytesMax: cfg.Protocol.BacklogBytes, MemoryBytes: cfg.MemoryBytes, Quota: cfg.budget.quota,
+	})
 	defer port.Close()
 	if cfg.Deathwatch {
 		cfg.deathwatch = deathwatch.Start(logger)
@@ -146,7 +151,9 @@ func (p *parts) openHistory() {
 	}
 	p.archive = archive.New(p.bucket, options)
 	// History and the log hold the same records, so one limit does for both.
-	p.history = history.New(p.archive, history.Options{RecentBytes: p.Protocol.RecentBytes, Logger: p.logger})
+	p.history = history.New(p.archive, history.Options{
+		RecentBytes: p.Protocol.RecentBytes, IndexBytes: p.budget.indexBytes, ReadAheadBytes: p.budget.readAheadBytes, Logger: p.logger,
+	})
 }
 
 func (p *parts) noteDamage(object string) {
@@ -159,7 +166,7 @@ func (p *parts) noteDamage(object string) {
 func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	p.Watch.Logger = p.logger
 	hub := watch.NewHub(p.history, p.Watch)
-	p.API.ScratchDir = p.DataDir
+	p.API.ScratchDir, p.API.Quota = p.DataDir, p.budget.quota
 	p.API.ObserveRead, p.API.ObserveDenial = p.admin.ObserveRead, p.admin.ObserveDenial
 	api := etcdapi.New(r, p.history, hub, p.API)
 	p.admin.Show(&admin.Sources{
@@ -172,7 +179,7 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stop()
-	for _, run := range []func(context.Context){r.run, p.history.Run, hub.Run, p.govern} {
+	for _, run := range []func(context.Context){r.run, p.history.Run, hub.Run, p.govern, p.warnOfQuota} {
 		tasks.Go(func() { run(running) })
 	}
 	served := make(chan error, 1)
@@ -198,7 +205,7 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 }
 
 func (p *parts) govern(ctx context.Context) {
-	governor.Run(ctx, func() int64 {
+	governor.Run(ctx, p.MemoryBytes, func() int64 {
 		if state := p.history.Current(); state != nil {
 			return state.Bytes()
 		}

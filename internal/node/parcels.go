@@ -2,17 +2,15 @@ package node
 
 import "github.com/cairn-kv/cairn/internal/peer"
 
-const (
-	// parcelBytesMax bounds the entries whose parcels are kept for followers that lag.
-	parcelBytesMax = 64 << 20
-	// parcelCostBytes is what a parcel counts for beyond its entries.
-	parcelCostBytes = 1 << 10
-)
+// parcelCostBytes is what a parcel counts for beyond its entries.
+const parcelCostBytes = 1 << 10
 
 // parcels are the runs of entries that this node has lately sent, so that they
 // are compressed once however many followers get them, and whenever. An entry is
 // known by the address of its encoding.
 type parcels struct {
+	bytesMax int // of the entries whose parcels are kept for followers that lag
+
 	byFirst map[*byte]*run
 	runs    []*run // oldest first
 	bytes   int
@@ -55,7 +53,7 @@ func (p *parcels) keep(entries [][]byte) *peer.Parcel {
 		p.byFirst = map[*byte]*run{}
 	}
 	p.byFirst[r.first], p.runs, p.bytes = r, append(p.runs, r), p.bytes+r.bytes
-	for p.bytes > parcelBytesMax {
+	for p.bytes > p.bytesMax {
 		delete(p.byFirst, p.runs[0].first)
 		p.bytes -= p.runs[0].bytes
 		p.runs[0], p.runs = nil, p.runs[1:]

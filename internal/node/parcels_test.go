@@ -12,7 +12,7 @@ func TestAFollowerThatLagsGetsTheParcelsThatOthersGot(t *testing.T) {
 	for i := range log {
 		log[i] = []byte{byte(i)}
 	}
-	var p parcels
+	p := parcels{bytesMax: 1 << 20}
 	for _, step := range [][][]byte{log[0:3], log[3:4], log[4:7], log[7:10]} {
 		p.add(new(peer.Batch), step)
 	}
@@ -33,7 +33,7 @@ func TestAFollowerThatLagsGetsTheParcelsThatOthersGot(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 
-	p.add(&got, [][]byte{make([]byte, parcelBytesMax-parcelCostBytes)})
+	p.add(&got, [][]byte{make([]byte, p.bytesMax-parcelCostBytes)})
 	if len(p.runs) != 1 || len(p.byFirst) != 1 {
 		t.Errorf("%d runs are kept beyond the bound", len(p.byFirst)-1)
 	}

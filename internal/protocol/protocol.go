@@ -216,6 +216,9 @@ func (m *Machine) Settle() {
 		m.fillVacancy()
 		m.depart()
 	}
+	if !m.restore.needed {
+		m.log.trimTo(m.RecentBytes, m.disposable())
+	}
 	m.drivePut()
 	m.load()
 	m.tendDirectory()
@@ -283,7 +286,6 @@ func (m *Machine) show(index entry.Index) {
 	}
 	m.shown, m.settled = index, max(m.settled, index)
 	m.app.Show(index)
-	m.log.trimTo(m.RecentBytes, m.disposable())
 }
 
 // disposable returns how far a log may be trimmed: what is in the bucket, and

@@ -149,7 +149,7 @@ func (r *Replica) decide(from head.Member, req *Request) {
 		through entry.Index
 	)
 	if p := req.Proposal; p != nil {
-		if verdict, body = r.newest().Decide(*p, r.stamp()); body != nil {
+		if verdict, body = r.newest().DecideWithin(r.Quota, *p, r.stamp()); body != nil {
 			r.Propose(*body)
 			if !p.ID.IsZero() {
 				return

@@ -38,6 +38,9 @@ type Env interface {
 // not safe for concurrent use.
 type Replica struct {
 	*protocol.Machine
+	// Quota bounds the live data while this node leads. Set it before the first step.
+	Quota store.Quota
+
 	env Env
 	now protocol.Now
 

@@ -31,7 +31,12 @@ func (s *entrySize) add(change, previous *entry.KeyValue) bool {
 	return s.changes <= ChangeBytesMax && s.previous <= PreviousBytesMax
 }
 
-// Decide evaluates p. It returns the body of the entry that carries p out, or
+// Decide is DecideWithin for a store without a quota.
+func (s *State) Decide(p Proposal, now entry.Stamp) (Verdict, *entry.Body) {
+	return s.DecideWithin(Quota{}, p, now)
+}
+
+// DecideWithin evaluates p. It returns the body of the entry that carries p out, or
 // nil if there is nothing to log. The verdict holds once that entry, or without
 // one s itself, is committed.
 //
@@ -39,7 +44,7 @@ func (s *entrySize) add(change, previous *entry.KeyValue) bool {
 // its first verdict again, even if its caller has since lost the right to make
 // it. The first copy of a request that changes nothing leaves no trace. A repeat
 // must, or a first copy that arrived after it could contradict its answer.
-func (s *State) Decide(p Proposal, now entry.Stamp) (Verdict, *entry.Body) {
+func (s *State) DecideWithin(quota Quota, p Proposal, now entry.Stamp) (Verdict, *entry.Body) {
 	var fx effects
 	if !p.Command.Idempotent() {
 		fx.id = p.ID
@@ -52,6 +57,9 @@ func (s *State) Decide(p Proposal, now entry.Stamp) (Verdict, *entry.Body) {
 	}
 
 	v, changes := s.evaluate(p.Caller, &p.Command, now, &fx)
+	if v.Refusal == Accepted && !quota.admits(s, p.Command.Kind, changes) {
+		v, changes, fx.leases = Verdict{Revision: v.Revision, Refusal: NoSpace}, nil, nil
+	}
 	fences := identified && (p.Repeat || p.Command.Kind == KindFence)
 	unchanged := !v.Wrote && !fx.compacts && len(fx.leases) == 0 && fx.policy == nil
 	if unchanged && !fences {

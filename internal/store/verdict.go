@@ -38,6 +38,9 @@ const (
 	SinceAhead
 	// The rest are package auth's, in its order.
 	refusalEnd = SinceAhead + Refusal(auth.Refusals)
+	// NoSpace says that the store has reached its Quota. Older builds stop at a
+	// refusal that they do not know, so it is stored as TooLarge with a clock of 1.
+	NoSpace = refusalEnd
 )
 
 func denial(r auth.Refusal) Refusal {
@@ -48,7 +51,12 @@ func denial(r auth.Refusal) Refusal {
 }
 
 // Denial returns the refusal of package auth that r stands for, if any.
-func (r Refusal) Denial() auth.Refusal { return auth.Refusal(max(r, SinceAhead) - SinceAhead) }
+func (r Refusal) Denial() auth.Refusal {
+	if r <= SinceAhead || r >= refusalEnd {
+		return auth.Allowed
+	}
+	return auth.Refusal(r - SinceAhead)
+}
 
 var refusalTexts = [...]string{
 	Accepted:         "accepted",
@@ -63,6 +71,7 @@ var refusalTexts = [...]string{
 	Fenced:           "the request was resolved as never applied",
 	TooOld:           "the request is too old to know whether it was applied",
 	SinceAhead:       "the request's id names a revision that the cluster has not reached",
+	NoSpace:          "the live data has reached its quota",
 }
 
 func (r Refusal) Error() string {
@@ -117,8 +126,14 @@ const (
 	verdictRefusalShift = iota
 )
 
+// noSpaceClock tells NoSpace from TooLarge in an encoded verdict.
+const noSpaceClock = 1
+
 // Append appends v's encoding.
 func (v Verdict) Append(b []byte) []byte {
+	if v.Refusal == NoSpace {
+		v.Refusal, v.Clock = TooLarge, noSpaceClock
+	}
 	// The flags have no bit left. NoOp is written as a clock of 0, which older builds ignore.
 	hasClock := v.Clock != 0 || v.NoOp
 	flags := byte(v.Refusal)<<verdictRefusalShift |
@@ -146,6 +161,9 @@ func ReadVerdict(r *codec.Reader) Verdict {
 	if v.Refusal >= refusalEnd {
 		r.Fail("unknown refusal")
 		return Verdict{}
+	}
+	if v.Refusal == TooLarge && v.Clock == noSpaceClock {
+		v.Refusal, v.Clock = NoSpace, 0
 	}
 	return v
 }

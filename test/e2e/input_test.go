@@ -121,6 +121,8 @@ func TestBadFlagsAreRefusedBeforeAnythingIsWritten(t *testing.T) {
 		{"--replicas", "0", "replicas"},
 		{"--replicas", "three", "replicas"},
 		{"--lease", "-1s", "lease"},
+		{"--memory-bytes", "512", "memory-bytes"},
+		{"--quota-backend-bytes", "-1", "quota-backend-bytes"},
 		{"--name", "a/b", "name"},
 		{"--bucket", "", "bucket"},
 		{"--bucket", "ftp://cairn/x", "s3://"},

@@ -29,6 +29,7 @@ import (
 type Options struct {
 	ReadAheadBytes int64
 	RecentBytes    int64
+	IndexBytes     int64
 	BlockBytes     int
 	// Forgetful nodes keep nothing for States and Records, as a benchmark needs.
 	Forgetful bool
@@ -66,7 +67,9 @@ func Start(t testing.TB, o Options) *Node {
 
 // Restart flushes, and replaces History with one that has only the bucket.
 func (n *Node) Restart() {
-	n.History = history.New(archive.New(n.Bucket, archive.Options{}), history.Options{RecentBytes: n.options.RecentBytes, ReadAheadBytes: n.options.ReadAheadBytes})
+	n.History = history.New(archive.New(n.Bucket, archive.Options{}), history.Options{
+		RecentBytes: n.options.RecentBytes, IndexBytes: n.options.IndexBytes, ReadAheadBytes: n.options.ReadAheadBytes,
+	})
 	n.Flush()
 	n.History.Reset(n.state)
 	Background(n.t, n.History.Run)

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"cmp"
+	"log/slog"
+	"math"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/pbnjay/memory"
+
+	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+const (
+	mib = 1 << 20
+
+	// memoryBytesMin is the least that leaves anything for data.
+	memoryBytesMin = 256 * mib
+	// baseBytes is set aside before the live data gets its share: for the program,
+	// its stacks, the local log's buffers, and a million remembered request ids.
+	baseBytes = 192 * mib
+	// fullSizeBytes is the memory at which clients get all of quota.Defaults.
+	fullSizeBytes = 12 << 30
+)
+
+// A budget holds the shares of --memory-bytes that have no other place in Config.
+type budget struct {
+	quota          store.Quota
+	indexBytes     int64
+	readAheadBytes int64
+	transferBytes  int64
+	parcelBytes    int64
+}
+
+// splitMemory sets every limit that the operator has not, from --memory-bytes.
+// It is the only place that knows how a node's memory is divided.
+//
+// The shares add up to about nine tenths, which is where package governor has
+// the collector keep the process. They are seldom all in use, and garbage gets
+// the rest. Each stops growing at the size beyond which nothing gets faster.
+func (c *Config) splitMemory() {
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, max(availableMemory(), memoryBytesMin))
+	share := func(parts, most int64) int64 { return min(c.MemoryBytes/parts, most) }
+	p := &c.Protocol
+
+	// Live data gets under half, because a node that has fallen far behind loads a
+	// snapshot while it still serves from the state that it had.
+	fits := (c.MemoryBytes - baseBytes) / 16 * 7
+	c.budget.quota = store.Quota{Bytes: cmp.Or(c.QuotaBytes, fits), MemoryBytes: fits}
+	if c.QuotaBytes > fits {
+		c.budget.quota.MemoryBytes = 0 // the operator has overruled the estimate
+	}
+
+	// The backlog and the recent records are the same records, so only the larger
+	// counts. Views of the past may keep as much again as the recent ones.
+	p.BacklogBytes = cmp.Or(p.BacklogBytes, share(8, 1536*mib))
+	p.RecentBytes = cmp.Or(p.RecentBytes, share(16, 512*mib))
+	c.budget.indexBytes = share(32, math.MaxInt64)
+
+	// To and from the bucket, and the other nodes.
+	p.ChunkBytes = cmp.Or(p.ChunkBytes, share(128, 16*mib))
+	p.WindowBytes = share(64, 16*mib)
+	c.budget.transferBytes = share(16, 512*mib)
+	c.budget.readAheadBytes = share(32, 480*mib)
+	c.budget.parcelBytes = share(64, 64*mib)
+
+	// To and from clients.
+	c.Watch.QueuedBytes = share(48, 256*mib)
+	for r, most := range quota.Defaults {
+		scaled := int64(float64(most) * min(1, float64(c.MemoryBytes)/fullSizeBytes))
+		c.API.Limits[r] = cmp.Or(c.API.Limits[r], scaled)
+	}
+}
+
+// availableMemory returns the limit of the process's cgroup, or the machine's
+// memory if that is less.
+func availableMemory() int64 {
+	bytes := cmp.Or(memory.TotalMemory(), fullSizeBytes) // 0 means that the system does not say
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		bytes = min(bytes, limit)
+	}
+	return int64(bytes)
+}
+
+func (c *Config) logBudget(logger *slog.Logger) {
+	logger.Info("dividing the memory", "memory_bytes", c.MemoryBytes, "quota_backend_bytes", c.budget.quota.Bytes,
+		"backlog_bytes", c.Protocol.BacklogBytes, "recent_bytes", c.Protocol.RecentBytes)
+	if c.budget.quota.MemoryBytes == 0 {
+		logger.Warn("--quota-backend-bytes allows more live data than safely fits in --memory-bytes; this node may run out of memory before writes are refused")
+	}
+}

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+// What a node spends on a key or a key lease, beside the bytes of keys and values.
+const (
+	// keyOverheadBytes is a KeyValue, its place in the trees, and the rest of the
+	// entry that wrote it, which the state keeps.
+	keyOverheadBytes = 320
+	// leaseOverheadBytes is a Lease in two trees whose nodes may be half empty.
+	leaseOverheadBytes = 128
+)
+
+// A Quota bounds the live data. A zero field sets no bound.
+//
+// A store that has reached it is full, and refuses whatever would make it larger.
+// The write that fills it is let in whole, unless it is as large as the quota by
+// itself. So being full is a fact about the state: it needs no entry to raise or
+// clear it, and every node can tell.
+type Quota struct {
+	// Bytes bounds the keys and values.
+	Bytes int64
+	// MemoryBytes bounds them together with what each key and key lease costs in
+	// memory, which for small keys is most of it.
+	MemoryBytes int64
+}
+
+// A usage is the amounts that a Quota bounds.
+type usage struct{ bytes, keys, leases int64 }
+
+func (u usage) memoryBytes() int64 {
+	return u.bytes + u.keys*keyOverheadBytes + u.leases*leaseOverheadBytes
+}
+
+func (q Quota) share(u usage) (share float64) {
+	if q.Bytes > 0 {
+		share = float64(u.bytes) / float64(q.Bytes)
+	}
+	if q.MemoryBytes > 0 {
+		share = max(share, float64(u.memoryBytes())/float64(q.MemoryBytes))
+	}
+	return share
+}
+
+// Used returns the share of q that s takes. From 1 on, s is full.
+func (q Quota) Used(s *State) float64 {
+	return q.share(usage{s.bytes, int64(s.Keys()), int64(s.leases.byID.len())})
+}
+
+// Full reports whether s has reached q.
+func (q Quota) Full(s *State) bool { return q.Used(s) >= 1 }
+
+// admits reports whether s has room for a command of some kind, which was
+// accepted and makes these changes.
+func (q Quota) admits(s *State, kind Kind, changes []entry.KeyValue) bool {
+	if kind == KindGrant {
+		return !q.Full(s)
+	}
+	var written usage
+	for i := range changes {
+		if !changes[i].Deleted() {
+			written.bytes += weight(&changes[i])
+			written.keys++
+		}
+	}
+	if written.keys == 0 || !q.Full(s) && q.share(written) < 1 {
+		return true
+	}
+	growth := s.growth(changes)
+	return q.share(growth) <= 0 || !q.Full(s) && q.share(growth) < 1
+}
+
+// growth returns what changes would add to s. Of several to one key the last counts.
+func (s *State) growth(changes []entry.KeyValue) (u usage) {
+	counted := map[string]bool{}
+	for _, change := range slices.Backward(changes) {
+		if counted[string(change.Key)] {
+			continue
+		}
+		counted[string(change.Key)] = true
+		if !change.Deleted() {
+			u.bytes, u.keys = u.bytes+weight(&change), u.keys+1
+		}
+		if previous := s.Get(change.Key); previous != nil {
+			u.bytes, u.keys = u.bytes-weight(previous), u.keys-1
+		}
+	}
+	return u
+}

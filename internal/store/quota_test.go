@@ -1,0 +1,94 @@
+package store
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/codec"
+)
+
+func (l *leader) within(q Quota, p Proposal) Refusal {
+	v, body := l.DecideWithin(q, p, l.now)
+	l.log(body)
+	return v.Refusal
+}
+
+func together(commands ...Command) Command {
+	all := Command{Kind: KindTxn, Txn: &pb.TxnRequest{}}
+	for _, c := range commands {
+		all.Txn.Success = append(all.Txn.Success, c.Txn.Success...)
+	}
+	return all
+}
+
+func TestAFullStoreRefusesOnlyWhatWouldMakeItLarger(t *testing.T) {
+	l, q := newLeader(), Quota{Bytes: 1000, MemoryBytes: 1 << 20}
+	sized := func(key string, bytes int) Command { return put(key, strings.Repeat("x", bytes-len(key))) }
+	remove := func(key string) Command { return DeleteRange(&pb.DeleteRangeRequest{Key: []byte(key)}) }
+	for _, step := range []struct {
+		what    string
+		command Command
+		want    Refusal
+		full    bool
+	}{
+		{"a value as large as the quota", sized("a", 1000), NoSpace, false},
+		{"a lease", grant(1, 60), Accepted, false},
+		{"a value that fits", sized("a", 600), Accepted, false},
+		{"the value that fills the store", sized("b", 600), Accepted, true},
+		{"a new key", sized("c", 1), NoSpace, true},
+		{"a larger value", sized("b", 601), NoSpace, true},
+		{"a value of the same size", sized("b", 600), Accepted, true},
+		{"another lease", grant(2, 60), NoSpace, true},
+		{"a renewal", Command{Kind: KindRenew, Leases: []int64{1}}, Accepted, true},
+		{"a compare that fails", swap([]byte("a"), 99, make([]byte, 900)), Accepted, true},
+		{"shrinking one key twice to pay for another", together(sized("b", 1), sized("b", 1), sized("c", 900)), NoSpace, true},
+		{"moving a value", together(remove("b"), sized("c", 600)), Accepted, true},
+		{"a compaction", Command{Kind: KindCompact, Revision: 2}, Accepted, true},
+		{"a revocation", Command{Kind: KindRevoke, Lease: 1}, Accepted, true},
+		{"a deletion", remove("c"), Accepted, false},
+		{"a new key again", sized("d", 1), Accepted, false},
+	} {
+		before := l.Position()
+		got := l.within(q, Proposal{Command: step.command})
+		if got != step.want || q.Full(l.State) != step.full || got == NoSpace && l.Position() != before {
+			t.Fatalf("%s: %v, full: %v, from %v to %v; want %v, full: %v", step.what, got, q.Full(l.State), before, l.Position(), step.want, step.full)
+		}
+	}
+}
+
+func TestTinyKeysAndLeasesFillTheQuotaByTheMemoryThatTheyTake(t *testing.T) {
+	q := Quota{Bytes: 100_000, MemoryBytes: 100_000}
+	for name, next := range map[string]func(int64) Command{
+		"keys":   func(i int64) Command { return put(fmt.Sprint(i), "") },
+		"leases": func(i int64) Command { return grant(i, 60) },
+	} {
+		l, i := newLeader(), int64(1)
+		for ; i < 1000 && l.within(q, Proposal{Command: next(i)}) == Accepted; i++ {
+		}
+		if i == 1000 || !q.Full(l.State) {
+			t.Errorf("%d %s were taken, and full is %v", i, name, q.Full(l.State))
+		}
+	}
+}
+
+func TestARepeatThatFindsNoSpaceIsNeverAppliedAndOlderBuildsCanReadWhy(t *testing.T) {
+	l := newLeader()
+	p := Proposal{Command: put("a", "1"), ID: l.newID(1), Repeat: true}
+	if got := l.within(Quota{Bytes: 1}, p); got != NoSpace {
+		t.Fatalf("got %v", got)
+	}
+	l.load(nil) // through a snapshot's meta
+	if got := l.within(Quota{}, p); got != NoSpace || l.Keys() != 0 {
+		t.Errorf("with room again, the same request gets %v and leaves %d keys", got, l.Keys())
+	}
+
+	sent := Verdict{Revision: 7, Refusal: NoSpace}
+	encoded := sent.Append(nil)
+	r := codec.NewReader(encoded)
+	if got := ReadVerdict(&r); got != sent || Refusal(encoded[0]>>verdictRefusalShift) != TooLarge {
+		t.Errorf("%x reads as %+v", encoded, got)
+	}
+}
