@@ -59,6 +59,13 @@ func (e *env) Reset(state *store.State) { e.history.Reset(state) }
 
 func (e *env) Elapsed() time.Duration { return time.Since(e.began) }
 
+func (e *env) Compute(work, done func()) {
+	e.requests = append(e.requests, func(context.Context) {
+		work()
+		(*member)(e).do(done)
+	})
+}
+
 // ask makes a request on a goroutine of its own, and feeds the answer back as an input.
 // It sets no deadline, which a slow link could never meet: the bucket ends a request that stops moving.
 func ask[T any](e *env, done func(T, error), request func(context.Context) (T, error)) {

@@ -50,6 +50,9 @@ type Config struct {
 	// DirectBytes bounds the entries that a leader sends its learners in a second,
 	// all together. Beyond it the voters relay them, which takes a hop longer.
 	DirectBytes int64
+	// StepKeys is the most keys that one write may touch and still be decided and
+	// applied inside a step. The default takes a millisecond or two.
+	StepKeys int
 }
 
 // DefaultConfig returns everything but Self.
@@ -70,6 +73,7 @@ func DefaultConfig() Config {
 		RecentBytes:   512 << 20,
 		WindowBytes:   16 << 20,
 		DirectBytes:   256 << 20,
+		StepKeys:      2048,
 	}
 }
 

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 )
@@ -13,6 +15,11 @@ const bucketTrials = 3
 type source struct {
 	leader    head.Member
 	matched   entry.Index // the log equals the leader's through here
+	committed entry.Index
+	// pending continues the log, but its first entry is not yet prepared. The leader's
+	// window bounds it, since none of it is acknowledged.
+	pending []*entry.Entry
+
 	round     uint64
 	probe     uint64
 	gap       bool
@@ -47,20 +54,48 @@ func (m *Machine) receiveAppend(from head.Member, a *Append) {
 	if a.HearsYou {
 		m.lostAt = m.now + m.Silence
 	}
-	gap := m.restore.needed || !m.log.contains(a.After)
+	continues := len(s.pending) > 0 && s.pending[len(s.pending)-1].Position == a.After
+	gap := m.restore.needed || !continues && !m.log.contains(a.After)
 	s.ackDue = s.ackDue || m.now >= s.spokeAt+m.Heartbeat/2 || a.Probe > s.probe || a.Round != s.round || gap != s.gap
 	s.round, s.probe, s.gap = a.Round, max(s.probe, a.Probe), gap
 	s.accepting, s.standing = a.Accepting, a.Standing
 	m.tryBucket(s, a.Ailing)
 
 	switch {
+	case !gap && continues:
+		s.pending, s.committed = append(s.pending, a.Entries...), a.Committed
 	case !gap:
-		m.accept(a.Entries)
-		s.matched = max(s.matched, a.After.Index+entry.Index(len(a.Entries)))
-		m.show(min(a.Committed, s.matched))
+		s.matched, s.committed = max(s.matched, a.After.Index), a.Committed
+		m.acceptPrepared(s, slices.Clip(a.Entries))
 	case a.Oldest && a.After.Index > m.settled && !m.restore.needed:
 		m.logger.Info("too far behind the leader; catching up from the bucket", "last", m.log.last(), "leader_starts_after", a.After)
 		m.restore.needed = true
+	}
+}
+
+// acceptPrepared accepts the leader's entries up to the first that would take long
+// to stage, and keeps the rest pending.
+func (m *Machine) acceptPrepared(s *source, entries []*entry.Entry) {
+	for len(entries) > 0 && (!entries[0].Follows(m.log.last()) || m.app.Prepare(entries[0])) {
+		m.accept(entries[:1])
+		s.matched, entries = max(s.matched, entries[0].Index), entries[1:]
+	}
+	s.pending = nil
+	if len(entries) > 0 {
+		s.pending = entries
+	}
+	m.show(min(s.committed, s.matched))
+}
+
+// resumeAccepting goes on with the pending entries. If the log has changed under
+// them they are dropped, and the leader will hear of the gap.
+func (m *Machine) resumeAccepting() {
+	switch s := m.source; {
+	case s == nil || len(s.pending) == 0:
+	case m.restore.needed || !s.pending[0].Follows(m.log.last()):
+		s.pending = nil
+	default:
+		m.acceptPrepared(s, s.pending)
 	}
 }
 

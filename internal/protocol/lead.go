@@ -63,11 +63,17 @@ func (m *Machine) lead(leaseStart Instant) {
 // node, and accepting or, for the upkeep of key leases, tending them.
 func (m *Machine) Propose(body entry.Body) *entry.Entry {
 	e := entry.Next(m.log.last(), m.epoch, m.app.Stamp(), body)
+	m.ProposeEntry(e)
+	return e
+}
+
+// ProposeEntry is Propose for an entry that the caller has made, in the Route's
+// epoch, to follow the last.
+func (m *Machine) ProposeEntry(e *entry.Entry) {
 	if m.leader.backlogBytes() < m.BacklogBytes {
 		m.leader.admitted = e.Index
 	}
 	m.log.append(m.app.Stage(e), m.now)
-	return e
 }
 
 func (l *leader) settle() {

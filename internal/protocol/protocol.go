@@ -68,6 +68,9 @@ type Env interface {
 type App interface {
 	// Stage applies the log's next entry, out of clients' sight.
 	Stage(e *entry.Entry) entry.Record
+	// Prepare reports whether Stage would be quick for the log's next entry. If not,
+	// it begins the work beside the steps, and is to be asked again in later ones.
+	Prepare(e *entry.Entry) (ready bool)
 	// DropAfter undoes Stage for the entries after index.
 	DropAfter(index entry.Index)
 	// Show lets clients see the entries through index, which are committed.
@@ -207,6 +210,7 @@ func (m *Machine) Settle() {
 	if m.superseded {
 		return
 	}
+	m.resumeAccepting()
 	m.writeLog()
 	if m.leader != nil {
 		m.leader.settle()

@@ -61,11 +61,20 @@ func (r *Replica) keepTime(elapsed time.Duration) {
 		return
 	}
 	r.clock += min(elapsed, r.Silence)
-	if r.now.Instant < r.housekeepAt {
+	r.housekeep()
+}
+
+// housekeep appends the entries that the passing of time calls for.
+func (r *Replica) housekeep() {
+	if r.now.Instant < r.housekeepAt || r.computing {
 		return
 	}
 	r.housekeepAt = r.now.Instant + r.Heartbeat/5
 	for i := 0; i < housekeepingBurst && r.Route().TendsKeyLeases; i++ {
+		if r.newest().HousekeepingExceeds(r.stamp(), r.StepKeys) {
+			r.proposeLarge((*store.State).Housekeep, func(bool) {})
+			return
+		}
 		body := r.newest().Housekeep(r.stamp())
 		if body == nil {
 			return
@@ -85,8 +94,10 @@ func hasRoomFor(route protocol.Route, p *store.Proposal) bool {
 
 func (r *Replica) admit(from head.Member, req *Request) {
 	switch a := (arrival{req, from, r.now.Instant}); {
-	case urgent(req.Proposal):
+	case req.Proposal == nil, urgent(req.Proposal) && !r.computing:
 		r.decide(from, req)
+	case urgent(req.Proposal) && len(r.deferred) < waitingMax:
+		r.deferred = append(r.deferred, a)
 	case r.waiting.len() >= waitingMax:
 		r.turnAway(a)
 	default:
@@ -100,12 +111,12 @@ func (r *Replica) decideWaiting() {
 	for r.waited() >= r.Patience/2 {
 		r.turnAway(r.waiting.pop(false))
 	}
-	if r.waiting.len() == 0 {
+	if r.waiting.len() == 0 || r.computing {
 		return
 	}
 	for end := r.env.Elapsed() + stint; ; {
 		a := r.waiting.pop(r.waited() >= r.Heartbeat/10)
-		if r.decide(a.from, a.Request); r.waiting.len() == 0 || r.env.Elapsed() >= end {
+		if r.decide(a.from, a.Request); r.waiting.len() == 0 || r.computing || r.env.Elapsed() >= end {
 			return
 		}
 	}
@@ -143,17 +154,26 @@ func (r *Replica) decide(from head.Member, req *Request) {
 		r.reply(from, &Reply{Serial: req.Serial, Busy: true})
 		return
 	}
-	var (
-		verdict store.Verdict
-		body    *entry.Body
-		through entry.Index
-	)
-	if p := req.Proposal; p != nil {
-		if verdict, body = r.newest().DecideWithin(r.Quota, *p, r.stamp()); body != nil {
+	switch p := req.Proposal; {
+	case p == nil:
+		r.answer(from, req, store.Verdict{}, false)
+	case r.newest().Exceeds(&p.Command, r.StepKeys):
+		r.decideLarge(from, req)
+	default:
+		verdict, body := r.newest().DecideWithin(r.Quota, *p, r.stamp())
+		if body != nil {
 			r.Propose(*body)
-			if !p.ID.IsZero() {
-				return
-			}
+		}
+		r.answer(from, req, verdict, body != nil)
+	}
+}
+
+// answer replies once the verdict holds, unless the entry that was logged will tell it.
+func (r *Replica) answer(from head.Member, req *Request, verdict store.Verdict, logged bool) {
+	var through entry.Index
+	if p := req.Proposal; p != nil {
+		if logged && !p.ID.IsZero() {
+			return
 		}
 		// Even a compare that fails has read entries that may never commit.
 		through = r.newest().Position().Index
@@ -162,7 +182,7 @@ func (r *Replica) decide(from head.Member, req *Request) {
 	waiting := r.Vouch(from, through, func(committed entry.Index) {
 		r.reply(from, &Reply{Serial: serial, Committed: committed, Verdict: verdict})
 	})
-	if !waiting && body == nil {
+	if !waiting && !logged {
 		r.reply(from, &Reply{Serial: serial, Busy: true})
 	}
 }

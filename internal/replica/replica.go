@@ -30,6 +30,9 @@ type Env interface {
 	Reset(state *store.State)
 	// Queued returns the bytes that were sent to a node, and have not left this process yet.
 	Queued(to string) int64
+	// Compute runs work, which is long and touches nothing that a step does, beside
+	// the steps. Then done is called as an input.
+	Compute(work, done func())
 	// Elapsed returns how long the present step has taken so far.
 	Elapsed() time.Duration
 }
@@ -50,6 +53,7 @@ type Replica struct {
 
 	origin
 	decider
+	largeWork
 }
 
 type staged struct {
@@ -82,7 +86,7 @@ func (r *Replica) Step(now protocol.Now, input func()) (more bool) {
 	for r.dispatch() {
 		r.Settle()
 	}
-	return r.waiting.len() > 0
+	return r.waiting.len() > 0 && !r.computing
 }
 
 // Receive is the input for a message from another node.
@@ -108,9 +112,13 @@ func (r *Replica) newest() *store.State {
 type app Replica
 
 func (a *app) Stage(e *entry.Entry) entry.Record {
-	state, record := (*Replica)(a).newest().Apply(e)
-	a.staged = append(a.staged, staged{state, record})
-	return record
+	next := a.prepared
+	a.prepared = staged{}
+	if !next.isOf(e) {
+		next.state, next.record = (*Replica)(a).newest().Apply(e)
+	}
+	a.staged = append(a.staged, next)
+	return next.record
 }
 
 func (a *app) DropAfter(index entry.Index) {
@@ -147,6 +155,6 @@ func (a *app) Stamp() entry.Stamp {
 
 func (a *app) Load(done func(head.Version, func(), error)) {
 	a.env.Restore(a.settled, func(state *store.State, v head.Version, err error) {
-		done(v, func() { a.settled, a.shown, a.staged = state, false, nil }, err)
+		done(v, func() { a.settled, a.shown, a.staged, a.prepared = state, false, nil, staged{} }, err)
 	})
 }

@@ -88,3 +88,23 @@ func BenchmarkRenew(b *testing.B) {
 		l.records = l.records[:0]
 	}
 }
+
+// BenchmarkDeleteAll is a leader's work for one deletion of every key.
+func BenchmarkDeleteAll(b *testing.B) {
+	for name, c := range map[string]Command{
+		"range": DeleteRange(&pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}),
+		"lease": {Kind: KindRevoke, Lease: 1},
+	} {
+		b.Run(name, func(b *testing.B) {
+			l := newLeader()
+			l.do(grant(1, 60))
+			l.load(manyKeys(benchKeys, []byte("v"), int(c.Lease)))
+			b.ReportAllocs()
+			for full := l.State; b.Loop(); l.State, l.records = full, nil {
+				if l.do(c); l.Keys() != 0 {
+					b.Fatalf("%d keys are left", l.Keys())
+				}
+			}
+		})
+	}
+}

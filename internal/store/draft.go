@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -140,6 +141,11 @@ func (d *draft) put(r *pb.PutRequest) (*entry.KeyValue, error) {
 func (d *draft) deleteRange(r *pb.DeleteRangeRequest) ([]*entry.KeyValue, error) {
 	var deleted []*entry.KeyValue
 	var refusal error
+	if s, resident := d.base.(*State); resident && len(d.changes) == 0 {
+		// Growing these by steps would make five times their size in garbage.
+		keys := s.keysIn(r.Key, r.RangeEnd)
+		deleted, d.changes = slices.Grow(deleted, keys), slices.Grow(d.changes, keys)
+	}
 	err := d.Ascend(entry.RangeOf(r.Key, r.RangeEnd), func(kv *entry.KeyValue) bool {
 		deleted, refusal = append(deleted, kv), d.add(entry.KeyValue{Key: kv.Key}, kv)
 		return refusal == nil

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -60,6 +61,13 @@ func byLeaseAndKey(a, b attachment) int {
 
 func (t *leaseTable) get(id int64) (Lease, bool) {
 	return t.byID.get(func(l Lease) int { return cmp.Compare(l.ID, id) })
+}
+
+// countKeys returns how many keys are attached to a lease, without visiting them.
+func (t *leaseTable) countKeys(id int64) int {
+	before := t.attached.rank(func(a attachment) int { return cmp.Or(cmp.Compare(a.lease, id), +1) })
+	through := t.attached.rank(func(a attachment) int { return cmp.Or(cmp.Compare(a.lease, id), -1) })
+	return through - before
 }
 
 func (t *leaseTable) apply(edits []edit[Lease]) {
@@ -156,9 +164,11 @@ func (s *State) revoke(id int64, fx *effects) ([]entry.KeyValue, Refusal) {
 // entry, and whether that is all of them.
 func (s *State) leaseDeletions(id int64) (deletions []entry.KeyValue, all bool) {
 	var size entrySize
+	deletions = slices.Grow(deletions, s.leases.countKeys(id))
 	for key := range s.LeaseKeys(id) {
-		deletion := entry.KeyValue{Key: key}
-		if !size.add(&deletion, s.Get(key)) && len(deletions) > 0 {
+		previous := s.Get(key)
+		deletion := entry.KeyValue{Key: previous.Key}
+		if !size.add(&deletion, previous) && len(deletions) > 0 {
 			return deletions, false
 		}
 		deletions = append(deletions, deletion)

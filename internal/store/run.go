@@ -95,7 +95,7 @@ func (s *State) ApplyRun(r *Run) *State {
 		kv := r.changes[key]
 		edits = append(edits, keyEdit{kv, kv.Deleted()})
 	}
-	next.editKeys(edits)
+	next.editKeys(edits, nil)
 	return &next
 }
 

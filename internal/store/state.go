@@ -150,10 +150,13 @@ func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
 	if len(e.Changes) > 0 {
 		record.Previous = make([]*entry.KeyValue, len(e.Changes))
 	}
+	// The tree reports what it replaces in key order. A range's deletions are in that
+	// order already, so their previous versions need not be looked up one by one.
+	inOrder := len(e.Changes) > 1 && strictlyAscending(e.Changes)
 	edits := slices.Grow(make([]keyEdit, 0, 1), len(e.Changes))
 	for i := range e.Changes {
 		kv := &e.Changes[i]
-		if kv.Version != 1 {
+		if kv.Version != 1 && !inOrder {
 			record.Previous[i] = s.Get(kv.Key)
 		}
 		if len(e.Changes) > 1 && !kv.Deleted() {
@@ -161,8 +164,21 @@ func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
 		}
 		edits = append(edits, keyEdit{kv, kv.Deleted()})
 	}
-	next.editKeys(edits)
+	if inOrder {
+		next.editKeys(edits, record.Previous)
+	} else {
+		next.editKeys(edits, nil)
+	}
 	return &next, record
+}
+
+func strictlyAscending(changes []entry.KeyValue) bool {
+	for i := 1; i < len(changes); i++ {
+		if byKey(&changes[i-1], &changes[i]) >= 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // advance, like editKeys, modifies s, which nobody else has seen yet.
@@ -181,10 +197,18 @@ func (s *State) advance(e step) {
 	s.applyEffects(&fx)
 }
 
-func (s *State) editKeys(edits []keyEdit) {
+// editKeys fills replaced, unless that is nil, with the old version of each key that
+// is edited, in key order.
+func (s *State) editKeys(edits []keyEdit, replaced []*entry.KeyValue) {
 	var attachments []edit[attachment]
 	s.keys = s.keys.with(edits, byKey, func(old, current *entry.KeyValue) {
+		if len(replaced) > 0 {
+			replaced[0], replaced = old, replaced[1:]
+		}
 		s.bytes += weight(current) - weight(old)
+		if attachments == nil && old != nil && old.Lease != 0 && current == nil {
+			attachments = make([]edit[attachment], 0, len(edits)) // it may be a whole lease's keys
+		}
 		attachments = appendReattachment(attachments, old, current)
 	})
 	s.leases.attached = s.leases.attached.with(attachments, byLeaseAndKey, nil)

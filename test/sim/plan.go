@@ -23,6 +23,7 @@ type plan struct {
 	tick          time.Duration // between steps without input
 	stepDelay     time.Duration // for which inputs pile up before a step
 	decisionTime  time.Duration // that a leader takes for each write
+	computeTime   time.Duration // that work on more than StepKeys keys takes, beside the steps
 	linkLatency   time.Duration
 	diskLatency   time.Duration
 	bucketLatency time.Duration
@@ -108,6 +109,7 @@ func drawPlan(d dice) plan {
 	if c.BacklogBytes+c.RecentBytes < 1<<20 {
 		p.memoryBytes = p.memoryNeeded()
 	}
+	c.StepKeys, p.computeTime = pick(d, 1, 3, c.StepKeys), pick(d, ms, 20*ms)
 	return p
 }
 

@@ -187,6 +187,13 @@ func (p *process) Elapsed() time.Duration {
 	return p.busyUntil - p.w.now
 }
 
+// Compute does the work at once, and takes its time to say so.
+func (p *process) Compute(work, done func()) {
+	work()
+	p.w.computed++
+	p.after(p.w.about(p.w.computeTime), func() { p.do(fromDisk, done) })
+}
+
 func (p *process) step() {
 	p.stepDue, p.steppedAt, p.busyUntil = false, p.w.now, p.w.now
 	n := len(p.inbox)

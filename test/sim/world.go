@@ -32,6 +32,8 @@ const (
 
 // A world is one run. Only one goroutine or coroutine of it runs at a time.
 type world struct {
+	computed int // the jobs that have begun beside the steps
+
 	plan
 	dice
 	now    time.Duration // true time, which no process can read

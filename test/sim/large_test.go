@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// largePlan takes over a second to decide, and again to apply, a deletion of all keys.
+func largePlan() plan {
+	p := usualPlan(3, 3)
+	p.keyCount, p.config.StepKeys, p.computeTime, p.grantsLeases = 60, 30, 1200*ms, true
+	return p
+}
+
+func (w *world) deleteAll(through *node) *write {
+	x := w.begin(&write{expects: -1, deletes: &pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}}, true)
+	through.process.write(x, 20*second)
+	return x
+}
+
+func TestALargeDeletionHoldsUpNoStepNoReadAndNoHeartbeat(t *testing.T) {
+	tell(t, largePlan(), func(w *world) {
+		epoch, voters, leader := w.head.Epoch, len(w.head.Voters), w.holder().process
+		w.expect(w.newest().Keys() > w.config.StepKeys, "there are many keys")
+		before := w.computed
+		x := w.deleteAll(w.follower())
+		read := false
+		w.runFor(10 * ms)
+		w.follower().process.read(50*ms, func() { read = true })
+		w.runFor(100 * ms)
+		w.expect(w.computed == before+1 && !x.answered, "the leader decides it beside its steps")
+		w.expect(read, "a read does not wait for it")
+		for end := w.now + 10*second; w.now < end; w.runFor(10 * ms) {
+			for _, f := range leader.replica.Status().Followers {
+				w.expect(f.Live, "the followers go on answering")
+			}
+		}
+		w.expect(x.answered && x.revision != 0, "it is carried out")
+		w.expect(w.computed >= before+len(w.nodes), "each follower applies it beside its steps")
+		w.expect(w.head.Epoch == epoch && len(w.head.Voters) == voters, "the leader and the voters stay")
+	})
+}
+
+func TestALargeDeletionIsAppliedOnceWheneverItsLeaderGoes(t *testing.T) {
+	tell(t, largePlan(), func(w *world) {
+		for _, kill := range []bool{false, true, false} {
+			old := w.holder()
+			x := w.deleteAll(w.follower())
+			w.runFor(w.about(w.computeTime))
+			if kill {
+				old.kill()
+				old.start()
+			} else {
+				old.process.pause()
+				w.runFor(second)
+				old.process.resume()
+			}
+			w.runFor(15 * second)
+			w.expect(x.answered, "its client gets an answer")
+			w.awaitHealth()
+		}
+	})
+}
