@@ -17,6 +17,27 @@ groups:
         annotations:
           summary: "{{ $labels.job }} writes faster than it flushes; its backlog is at {{ $value | humanizePercentage }} of the limit"
 
+      - alert: CairnQuotaNear
+        expr: max by (job) (cairn_quota_used_ratio) >= 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} has used {{ $value | humanizePercentage }} of its quota"
+
+      - alert: CairnQuotaReached
+        expr: max by (job) (cairn_quota_used_ratio and on (job, instance) cairn_role{role="leader"} == 1) >= 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} refuses writes that add data"
+
+      - alert: CairnMemoryHigh
+        # The collector aims at nine tenths.
+        expr: process_resident_memory_bytes / cairn_memory_limit_bytes > 0.93
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory"
+
       - alert: CairnDamage
         # A local log is found damaged at start, before the counter is first scraped.
         expr: >-

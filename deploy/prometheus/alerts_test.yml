@@ -42,3 +42,21 @@ tests:
           - exp_labels: {job: cairn, instance: a, where: local_log, severity: critical}
             exp_annotations: {summary: a found damage (local_log)}
       - {eval_time: 70m, alertname: CairnDamage}
+
+  - name: the quota warns before writes are refused, and only the leader's refuses them
+    interval: 1m
+    input_series:
+      - {series: 'cairn_role{job="cairn", instance="a", role="leader"}', values: 1x12}
+      - {series: 'cairn_quota_used_ratio{job="cairn", instance="a"}', values: 0.5x2 0.85x5 1x3}
+      - {series: 'cairn_quota_used_ratio{job="cairn", instance="b"}', values: 0.5x2 0.85x2 1x6}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: CairnQuotaNear}
+      - eval_time: 5m
+        alertname: CairnQuotaNear
+        exp_alerts:
+          - {exp_labels: {job: cairn, severity: warning}, exp_annotations: {summary: cairn has used 85% of its quota}}
+      - {eval_time: 7m, alertname: CairnQuotaReached}
+      - eval_time: 10m
+        alertname: CairnQuotaReached
+        exp_alerts:
+          - {exp_labels: {job: cairn, severity: critical}, exp_annotations: {summary: cairn refuses writes that add data}}
