@@ -19,6 +19,7 @@ type leader struct {
 	stopped   bool        // for good: it is releasing the lease
 	admitted  entry.Index // the last entry that the backlog had room for
 
+	admittedAt  Instant // when the backlog last had room for an entry
 	heartbeatAt Instant
 	flusher
 	vouching
@@ -71,7 +72,7 @@ func (m *Machine) Propose(body entry.Body) *entry.Entry {
 // epoch, to follow the last.
 func (m *Machine) ProposeEntry(e *entry.Entry) {
 	if m.leader.backlogBytes() < m.BacklogBytes {
-		m.leader.admitted = e.Index
+		m.leader.admitted, m.leader.admittedAt = e.Index, m.now
 	}
 	m.log.append(m.app.Stage(e), m.now)
 }
@@ -94,6 +95,13 @@ func (l *leader) serving() bool { return l.committed != 0 && !l.stopped }
 // accepting reports whether a write may take a revision now.
 func (l *leader) accepting() bool {
 	return l.serving() && l.leased() && !l.draining && l.backlogBytes() < l.BacklogBytes
+}
+
+// queueing reports whether writes should wait at the leader for room in a backlog
+// that is full but moving. If they waited at their own nodes, the leader's own would
+// take all the room each time, before a follower had heard that there was any.
+func (l *leader) queueing() bool {
+	return l.serving() && l.leased() && !l.draining && !l.accepting() && l.now < l.admittedAt+l.Patience
 }
 
 // tendsKeyLeases reports whether key leases may be renewed and expire now. They go
@@ -174,7 +182,7 @@ func (l *leader) replicate() {
 	if heartbeat {
 		l.heartbeatAt = l.now + l.Heartbeat
 	}
-	news := Append{Epoch: l.epoch, Committed: l.committed, Probe: l.probeToSend(), Accepting: l.accepting(), Ailing: l.ailing()}
+	news := Append{Epoch: l.epoch, Committed: l.committed, Probe: l.probeToSend(), Accepting: l.accepting() || l.queueing(), Ailing: l.ailing()}
 	for _, p := range l.peers {
 		// A head can be large, so on a slow link copies must not be sent faster than they arrive.
 		if heartbeat && p.ack.HeadCounter < l.head.Counter && l.now >= p.headSentAt+l.Silence {

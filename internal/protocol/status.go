@@ -15,13 +15,19 @@ type Route struct {
 	// TendsKeyLeases says that this node leads, and may renew and expire key leases.
 	// It can while the backlog is too full for writes.
 	TendsKeyLeases bool
+	// Queueing says that this node leads, and expects to accept writes again soon. Its
+	// followers go on sending theirs.
+	Queueing bool
 }
 
 // Route returns where requests go now.
 func (m *Machine) Route() Route {
 	switch {
 	case m.leader != nil:
-		return Route{Leader: m.Self.Name, Epoch: m.epoch, Accepting: m.leader.accepting(), TendsKeyLeases: m.leader.tendsKeyLeases()}
+		return Route{
+			Leader: m.Self.Name, Epoch: m.epoch,
+			Accepting: m.leader.accepting(), TendsKeyLeases: m.leader.tendsKeyLeases(), Queueing: m.leader.queueing(),
+		}
 	case m.head.Epoch != m.epoch:
 		// Until its head rules out a recovery, the leader may be of another history.
 	case m.source != nil && m.shown >= m.settled && !m.restore.needed && !m.lost():

@@ -108,19 +108,28 @@ func (r *Replica) admit(from head.Member, req *Request) {
 // decideWaiting works through the line for one stint. It turns a write away well
 // before its sender would give up on it and send another.
 func (r *Replica) decideWaiting() {
+	// A full backlog delays writes and refuses none, so these go back to their senders.
+	for r.waited() >= r.Patience/4 && r.Route().Queueing {
+		a := r.waiting.pop(false)
+		r.reply(a.from, &Reply{Serial: a.Serial, Busy: true})
+	}
 	for r.waited() >= r.Patience/2 {
 		r.turnAway(r.waiting.pop(false))
 	}
-	if r.waiting.len() == 0 || r.computing {
+	if !r.mayDecide() {
 		return
 	}
 	for end := r.env.Elapsed() + stint; ; {
 		a := r.waiting.pop(r.waited() >= r.Heartbeat/10)
-		if r.decide(a.from, a.Request); r.waiting.len() == 0 || r.computing || r.env.Elapsed() >= end {
+		r.decide(a.from, a.Request)
+		if !r.mayDecide() || r.env.Elapsed() >= end {
 			return
 		}
 	}
 }
+
+// mayDecide reports whether a write waits, and for nothing but its turn.
+func (r *Replica) mayDecide() bool { return r.waiting.len() > 0 && !r.computing && !r.Route().Queueing }
 
 // waited returns how long the oldest write has been in line.
 func (r *Replica) waited() time.Duration {

@@ -33,6 +33,7 @@ type Call struct {
 	proposal  *store.Proposal // nil for a read
 	riders    []*Call         // the clients' reads that this one is sent for
 	bytes     int64
+	arrival   uint64 // numbers the writes as they were submitted
 	serial    uint64 // of the attempt that is awaited, or 0
 	sentAt    protocol.Instant
 	unsettled int         // attempts that a leader may have decided, or may yet
@@ -47,7 +48,9 @@ type origin struct {
 	serial uint64
 	route  protocol.Route
 
+	arrivals     uint64
 	held         line[*Call]
+	disordered   bool // a busy leader has handed back some of held
 	heldUrgent   []*Call
 	heldReads    []*Call // a new read joins one of these
 	sent         map[uint64]*Call
@@ -88,6 +91,8 @@ func (r *Replica) Submit(c *Call) {
 		c.Verdict.Refusal = store.Overloaded
 		r.finish(c)
 	default:
+		r.arrivals++
+		c.arrival = r.arrivals
 		r.hold(c)
 	}
 }
@@ -169,6 +174,12 @@ func (r *Replica) dispatch() (sent bool) {
 			c = pop(&r.heldUrgent) // a leader may take these while it takes no writes
 		case now < r.writesAt || !r.Route().Accepting:
 			return sent
+		case r.disordered:
+			// While the backlog stays full the leader takes a few writes at a time. One that
+			// went to the back of the line each time might never be among them.
+			slices.SortFunc(r.held.items, func(a, b *Call) int { return cmp.Compare(a.arrival, b.arrival) })
+			r.disordered = false
+			continue
 		case r.held.len() > 0 && (local || r.mayForward(route.Leader)):
 			c = r.held.pop(!local && r.sentBytes > r.WindowBytes/2)
 		default:
@@ -300,7 +311,7 @@ func (r *Replica) receiveReply(reply *Reply) {
 		case urgent(c.proposal):
 			r.urgentAt = retryAt
 		default:
-			r.writesAt = retryAt
+			r.writesAt, r.disordered = retryAt, true
 		}
 	default:
 		r.recall(c)

@@ -86,7 +86,7 @@ func (r *Replica) Step(now protocol.Now, input func()) (more bool) {
 	for r.dispatch() {
 		r.Settle()
 	}
-	return r.waiting.len() > 0 && !r.computing
+	return r.mayDecide()
 }
 
 // Receive is the input for a message from another node.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
@@ -60,5 +61,20 @@ func TestALargeDeletionIsAppliedOnceWheneverItsLeaderGoes(t *testing.T) {
 			w.expect(x.answered, "its client gets an answer")
 			w.awaitHealth()
 		}
+	})
+}
+
+func TestWhileTheBacklogStaysFullNoWriteIsPassedOverForEver(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.config.BacklogBytes, p.valueBytes, p.linkLatency, p.requestGap = 64<<10, 3<<10, 10*ms, 25*ms
+	p.config.StepKeys, p.computeTime = 0, 5*ms
+	tell(t, p, func(w *world) {
+		w.offer(100, 2*second)
+		x := w.newWrite(w.follower().process)
+		w.follower().process.write(x, time.Minute)
+		for end := w.now + 30*second; !x.answered && w.now < end; {
+			w.offer(100, second)
+		}
+		w.expect(x.answered, "a write gets its turn, however many come after it")
 	})
 }

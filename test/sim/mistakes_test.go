@@ -114,6 +114,14 @@ var mistakes = []mistake{
 		{"replica/decide.go", "stint = time.Millisecond", "stint = time.Hour"}}},
 	{name: "a crowded line is served in order", story: "TestOverloadLevelsOff", edits: []edit{
 		{"replica/line.go", "crowded && ", "false && "}}},
+	{name: "a leader decides a large deletion inside a step", story: "TestALargeDeletionHoldsUpNoStep", edits: []edit{
+		{"replica/decide.go", "r.newest().Exceeds(&p.Command, r.StepKeys)", "false"}}},
+	{name: "a follower applies a large deletion inside a step", story: "TestALargeDeletionHoldsUpNoStep", edits: []edit{
+		{"replica/large.go", "len(e.Changes) <= r.StepKeys", "true"}}},
+	{name: "a write that a busy leader hands back loses its place", story: "TestWhileTheBacklogStaysFull", edits: []edit{
+		{"replica/origin.go", "case r.disordered:", "case false:"}}},
+	{name: "the leader's own writes take all the room in the backlog", story: "TestWhileTheBacklogStaysFull", edits: []edit{
+		{"protocol/lead.go", "l.now < l.admittedAt+l.Patience", "false"}}},
 	{name: "a repeat is turned away", story: "TestOverloadTurnsAwayNoWriteThatALeaderMayHaveTaken", edits: []edit{
 		{"replica/decide.go", "if a.Proposal.Repeat {", "if false {"}}},
 	{name: "a voter relays from a log that is not the leader's", story: "TestAVoterRelaysOnlyTheLeadersEntries", edits: []edit{
