@@ -20,6 +20,9 @@ import (
 // Meanwhile the source's leaders die, and it compacts and deletes its history.
 func TestRestoreFromALiveClusterHoldsExactlyTheKeysOfItsRevision(t *testing.T) {
 	tr := begin(t, setup{flags: []string{"--restore-period", "20s"}}) // a chosen revision must outlast the command
+	// A restore sees only the bucket, and one of no keys would prove nothing.
+	written := tr.load.Revision()
+	tr.awaitHead("the first writes to be flushed", func(h head.Head) bool { return h.Tip.Revision >= written })
 	forks := map[string]int64{}
 	for i := range 4 {
 		tr.leader().Kill()
