@@ -34,4 +34,4 @@ Each node uses its own flag. A paused leader keeps its streams only if its follo
 also what keeps them from replacing it.
 
 `TestAPauseShorterThanTheLeaderTimeoutDeposesNobody` failed before the change. The story had a second cause of failure, which
-was its own: see [128](128-three-tests-replaced.md).
+was its own: see [128](128-tests-that-relied-on-timing.md).

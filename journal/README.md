@@ -84,7 +84,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [64](64-staying-live.md) What the simulation found: safe, but not always live
 - [66](66-faults-on-separate-machines.md) Faults on separate machines
 - [69](69-corrected-tests.md) Tests that were corrected after they failed
-- [128](128-three-tests-replaced.md) Three tests that did not bring about what they meant to
+- [128](128-tests-that-relied-on-timing.md) Tests that relied on timing to set their scene
 - [130](130-limits-in-the-simulation.md) Deletions, bandwidth, memory and disk in the simulation
 - [131](131-key-leases-under-a-full-backlog.md) Key leases go on while the backlog is full
 - [132](132-what-the-limits-found.md) What else the wider simulation found

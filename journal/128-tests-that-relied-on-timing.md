@@ -1,9 +1,9 @@
-# Three tests that did not bring about what they meant to
+# Tests that relied on timing to set their scene
 
-Decided on 2027-01-05: these three tests were wrong, and are replaced by ones with the same checks and limits. Stands.
+Decided on 2027-01-05: these tests were wrong, and are replaced by ones with the same checks and limits. Stands.
 
 The README's test command failed on two and on four cores. Three of the causes were in the system
-([125](125-two-signs-of-a-death.md), [126](126-streams-outlast-the-leader-timeout.md), [127](127-listing-the-past.md)). In the three below,
+([125](125-two-signs-of-a-death.md), [126](126-streams-outlast-the-leader-timeout.md), [127](127-listing-the-past.md)). In those below,
 Cairn did as its documents say, and the test had relied on timing to set its scene. This page continues [69](69-corrected-tests.md).
 
 ## The status of a cluster that is gone
@@ -49,3 +49,10 @@ off the bucket and paused a follower, and then waited for writes. There can be n
 
 The copy now comes after the outage and the follower's pause instead of before them (a87228b). One follower cannot depose a leader, however long the
 copy takes. The faults are the same, and writes are still confirmed after the copy, so that one disk alone holds them at the end.
+
+## The restore of nothing
+
+`TestRestoreFromALiveClusterHoldsExactlyTheKeysOfItsRevision` failed once, in the whole suite on two cores, with "the 0 keys restored as of
+revision 1 are not the 0 of the history". The restore was exact. The story had killed the leader 2.1 s after the first write, and no head named
+that write yet: it waits a second to be flushed, and then takes two puts of up to 300 ms each, or more if one fails. The story rightly refuses to
+count a restore of no keys as proof. It now waits until its first writes are in the bucket before it begins (52d397b), and is otherwise the same.
