@@ -7,6 +7,7 @@ package abuse
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"flag"
 	"fmt"
@@ -31,9 +32,9 @@ import (
 )
 
 var (
-	full   = flag.Bool("full", false, "run the attacks")
-	binary = flag.String("binary", "", "attack this cairn command, and not one built from the tree")
-	length = flag.Duration("length", 6*time.Second, "how long each attack lasts")
+	full    = flag.Bool("full", false, "run the attacks")
+	command = flag.String("binary", "", "attack this cairn command, and not one built from the tree")
+	length  = flag.Duration("length", 6*time.Second, "how long each attack lasts")
 )
 
 const (
@@ -60,6 +61,7 @@ type target struct {
 	t      *testing.T
 	leader *cluster.Node
 	auth   bool
+	tls    *tls.Config // the bystander's, or nil
 }
 
 func start(t *testing.T, auth bool, flags ...string) target {
@@ -67,8 +69,9 @@ func start(t *testing.T, auth bool, flags ...string) target {
 		t.Skip("needs -full")
 	}
 	ctx := clustertest.Context(t)
-	c := clustertest.Start(t, cluster.Config{Nodes: 3, Binary: *binary, Flags: flags})
-	g := target{Cluster: c, t: t, leader: must(c.Leader(ctx)), auth: auth}
+	c := clustertest.Start(t, cluster.Config{Nodes: 3, Binary: *command, Flags: flags})
+	g, holder := target{Cluster: c, t: t, auth: auth}, must(c.Head(ctx)).Holder.Name
+	g.leader = c.Nodes()[slices.IndexFunc(c.Nodes(), func(n *cluster.Node) bool { return n.Name == holder })]
 	if !auth {
 		return g
 	}
@@ -143,8 +146,9 @@ func (g target) usage() (cpuSeconds float64, residentBytes int) {
 func (g target) withstand(attack func(context.Context)) {
 	epoch := must(g.Head(g.t.Context())).Epoch
 	cpuBefore, peak := g.usage()
-	ctx, stop := context.WithTimeout(g.t.Context(), *length)
+	ctx, stop := context.WithCancel(g.t.Context())
 	defer stop()
+	defer time.AfterFunc(*length, stop).Stop() // a deadline would be sent with each call
 	var running sync.WaitGroup
 	running.Go(func() { attack(ctx) })
 	running.Go(func() {
@@ -186,7 +190,7 @@ func (g target) standBy(attack context.Context) (times []time.Duration, _ error)
 	defer cancel(nil)
 	late := time.AfterFunc(writeTimeout, func() { cancel(fmt.Errorf("no answer in %v", writeTimeout)) })
 	defer late.Stop()
-	config := clientv3.Config{Endpoints: []string{g.leader.ClientAddress}, Logger: zap.NewNop(), Context: ctx}
+	config := clientv3.Config{Endpoints: []string{g.leader.ClientAddress}, Logger: zap.NewNop(), Context: ctx, TLS: g.tls}
 	if g.auth {
 		config.Username, config.Password = "bystander", "bystander"
 	}

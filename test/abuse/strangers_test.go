@@ -3,42 +3,59 @@ package abuse
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/cairn-kv/cairn/internal/certs/certstest"
 	"github.com/cairn-kv/cairn/internal/wait"
 )
 
-// halfSend opens streams that each announce a message, and send only some of it.
-func halfSend(conn net.Conn, path string, streams, announced, sent int) {
+// A rawClient writes HTTP/2's frames by hand, and ignores all that it is sent. It also
+// ignores errors, since the node may hang up at any time.
+type rawClient struct {
+	*http2.Framer
+	block   bytes.Buffer
+	encoder *hpack.Encoder
+	lastID  uint32
+}
+
+func newRawClient(conn net.Conn) *rawClient {
 	go io.Copy(io.Discard, conn)
-	_, _ = io.WriteString(conn, http2.ClientPreface) // the node may hang up at any time
-	framer := http2.NewFramer(conn, nil)
-	_ = framer.WriteSettings()
-	var block bytes.Buffer
-	encoder := hpack.NewEncoder(&block)
-	message := append([]byte{0, byte(announced >> 24), byte(announced >> 16), byte(announced >> 8), byte(announced)}, make([]byte, sent)...)
-	for i := range streams {
-		block.Reset()
-		for _, f := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", path}, {"content-type", "application/grpc"}} {
-			_ = encoder.WriteField(hpack.HeaderField{Name: f[0], Value: f[1]})
-		}
-		id := uint32(2*i + 1)
-		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})
-		for rest := message; len(rest) > 0; rest = rest[min(len(rest), 16<<10):] {
-			_ = framer.WriteData(id, false, rest[:min(len(rest), 16<<10)])
-		}
+	_, _ = io.WriteString(conn, http2.ClientPreface)
+	c := &rawClient{Framer: http2.NewFramer(conn, nil)}
+	c.encoder = hpack.NewEncoder(&c.block)
+	_ = c.WriteSettings()
+	return c
+}
+
+// call opens a stream, announces a message, and sends data as its beginning.
+func (c *rawClient) call(path string, announced int, data []byte, header ...hpack.HeaderField) {
+	c.block.Reset()
+	for _, f := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", path}, {"content-type", "application/grpc"}} {
+		_ = c.encoder.WriteField(hpack.HeaderField{Name: f[0], Value: f[1]})
+	}
+	for _, f := range header {
+		_ = c.encoder.WriteField(f)
+	}
+	c.lastID += 1 + c.lastID%2
+	_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: c.lastID, BlockFragment: c.block.Bytes(), EndHeaders: true})
+	for part := range slices.Chunk(append(binary.BigEndian.AppendUint32([]byte{0}, uint32(announced)), data...), 16<<10) {
+		_ = c.WriteData(c.lastID, false, part)
 	}
 }
 
@@ -57,7 +74,10 @@ func TestMessagesThatAreNeverFinished(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			withAndWithoutUsers(t, func(g target) {
 				for _, host := range c.hosts {
-					halfSend(g.dialFrom(host), c.path, c.streams, c.announced, c.sent)
+					client, data := newRawClient(g.dialFrom(host)), make([]byte, c.sent)
+					for range c.streams {
+						client.call(c.path, c.announced, data)
+					}
 				}
 				g.withstand(func(context.Context) {})
 			}, c.flags...)
@@ -78,7 +98,7 @@ func TestBodiesThatAreNeverFinished(t *testing.T) {
 func TestConnectionsThatSayNothing(t *testing.T) {
 	withAndWithoutUsers(t, func(g target) {
 		for i := range 600 {
-			halfSend(g.dialFrom(byte(1+i%6)), "", 0, 0, 0)
+			newRawClient(g.dialFrom(byte(1 + i%6)))
 		}
 		g.withstand(func(context.Context) {})
 	}, "--max-connections", "100")
@@ -112,6 +132,78 @@ func TestLargeTransactionsFromStrangers(t *testing.T) {
 				defer response.Body.Close()
 				return fmt.Errorf("%s", response.Status)
 			})
+		})
+	})
+}
+
+// flood has each of some connections send frames until the attack ends.
+func (g target) flood(connections int, begin, send func(*rawClient)) {
+	var clients []*rawClient
+	var conns []net.Conn
+	for i := range connections {
+		conns = append(conns, g.dialFrom(2))
+		clients = append(clients, newRawClient(conns[i]))
+		begin(clients[i])
+	}
+	g.withstand(func(ctx context.Context) {
+		var all sync.WaitGroup
+		for i, c := range clients {
+			context.AfterFunc(ctx, func() { conns[i].Close() })
+			all.Go(func() {
+				for ctx.Err() == nil {
+					send(c)
+				}
+			})
+		}
+		all.Wait()
+	})
+}
+
+func TestSmallRequestsThatCostMuch(t *testing.T) {
+	nothing := func(*rawClient) {}
+	t.Run("transactions", func(t *testing.T) {
+		txn := bytes.Repeat([]byte{0x12, 0}, 8000) // empty operations
+		start(t, true).flood(200, nothing, func(c *rawClient) { c.call(pb.KV_Txn_FullMethodName, len(txn), txn) })
+	})
+	t.Run("headers", func(t *testing.T) {
+		header := slices.Repeat([]hpack.HeaderField{{Name: "a-bin", Value: strings.Repeat("A", 3000)}}, 20) // each is one byte, once it is indexed
+		start(t, true).flood(200, nothing, func(c *rawClient) { c.call(pb.KV_Range_FullMethodName, 0, nil, header...) })
+	})
+	t.Run("settings", func(t *testing.T) {
+		start(t, false).flood(16, func(c *rawClient) {
+			for range 5000 {
+				c.call(pb.Lease_LeaseKeepAlive_FullMethodName, 0, nil)
+			}
+		}, func(c *rawClient) {
+			for size := range uint32(2) {
+				_ = c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1<<20 + size})
+			}
+		})
+	})
+}
+
+func TestReplayedTLSGreetings(t *testing.T) {
+	ca := certstest.NewCA(t)
+	own := ca.Issue("server")
+	g := start(t, false, "--cert-file", own.CertFile, "--key-file", own.KeyFile)
+	g.tls = ca.Client()
+	client, server := net.Pipe()
+	go tls.Client(client, ca.Client()).Handshake()
+	greeting := make([]byte, 16<<10)
+	greeting = greeting[:must(server.Read(greeting))]
+	server.Close()
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}, Timeout: time.Second}
+	g.withstand(func(ctx context.Context) {
+		g.repeat(ctx, 4000, func() error {
+			conn, err := dialer.DialContext(ctx, "tcp", g.leader.ClientAddress)
+			if err != nil {
+				return io.ErrClosedPipe // without the port, so that they add up
+			}
+			defer conn.Close()
+			_ = conn.(*net.TCPConn).SetLinger(0) // or the ports would run out
+			_, _ = conn.Write(greeting)
+			_, _ = conn.Read(make([]byte, 1))
+			return nil
 		})
 	})
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"google.golang.org/grpc"
 )
 
 func put(r *pb.PutRequest) *pb.RequestOp {
@@ -56,7 +58,7 @@ func TestTransactionsOfManyPuts(t *testing.T) {
 	for _, c := range []struct {
 		goroutines int
 		widths     []int
-	}{{16, []int{42, 42, 42}}, {200, []int{20, 20, 20}}, {4000, []int{128}}} {
+	}{{16, []int{42, 42, 42}}, {200, []int{20, 20, 20}}, {4000, []int{128}}, {30_000, []int{24}}, {100_000, []int{1}}} {
 		t.Run(fmt.Sprint(c.widths), func(t *testing.T) { start(t, true).floodWith(c.goroutines, nest(puts(&pb.PutRequest{}), c.widths...)) })
 	}
 }
@@ -97,6 +99,56 @@ func TestTransactionsThatPassOverManyKeys(t *testing.T) {
 		g.fill(50, &pb.PutRequest{})
 		last := &pb.RangeRequest{Key: all.Key, RangeEnd: all.RangeEnd, MinModRevision: 1 << 40}
 		g.floodWith(2000, nest(func() *pb.RequestOp { return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: last}} }, 1))
+	})
+}
+
+func TestOtherCallsThatPassOverManyKeys(t *testing.T) {
+	const lease = 7
+	all := &pb.RangeRequest{Key: []byte("mallory/"), RangeEnd: []byte("mallory0"), MinModRevision: 1 << 40}
+	for name, call := range map[string]func(context.Context, *grpc.ClientConn) error{
+		"election": func(ctx context.Context, conn *grpc.ClientConn) error {
+			return errorOf(v3electionpb.NewElectionClient(conn).Leader(ctx, &v3electionpb.LeaderRequest{Name: []byte("mallory")}))
+		},
+		"lease": func(ctx context.Context, conn *grpc.ClientConn) error {
+			return errorOf(pb.NewLeaseClient(conn).LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: lease, Keys: true}))
+		},
+		"past": func(ctx context.Context, conn *grpc.ClientConn) error {
+			return errorOf(pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: all.Key, RangeEnd: all.RangeEnd, MinModRevision: all.MinModRevision, Revision: 50}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := start(t, true)
+			conn := g.dial()
+			must(pb.NewLeaseClient(conn).LeaseGrant(g.mallory(t.Context()), &pb.LeaseGrantRequest{ID: lease, TTL: 600}))
+			g.fill(50, &pb.PutRequest{Lease: lease})
+			g.withstand(func(ctx context.Context) {
+				ctx = g.mallory(ctx)
+				g.repeat(ctx, 2000, func() error { return call(ctx, conn) })
+			})
+		})
+	}
+}
+
+func TestRenewalsOfOneLease(t *testing.T) {
+	g := start(t, true)
+	leases := pb.NewLeaseClient(g.dial())
+	lease := must(leases.LeaseGrant(g.mallory(t.Context()), &pb.LeaseGrantRequest{TTL: 600}))
+	g.withstand(func(ctx context.Context) {
+		ctx = g.mallory(ctx)
+		g.repeat(ctx, 32, func() error {
+			stream, err := leases.LeaseKeepAlive(ctx)
+			if err != nil {
+				return err
+			}
+			go func() { // ends with the stream
+				for stream.Send(&pb.LeaseKeepAliveRequest{ID: lease.ID}) == nil {
+				}
+			}()
+			for err == nil {
+				_, err = stream.Recv()
+			}
+			return err
+		})
 	})
 }
 
