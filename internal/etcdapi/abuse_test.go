@@ -188,6 +188,27 @@ func TestCostlyWritesWaitTheirTurnAndCheapOnesDoNot(t *testing.T) {
 	}
 }
 
+func TestOneClientCannotFillTheLineOfWrites(t *testing.T) {
+	const calls = 11_000
+	node := apitest.NewNode(t)
+	backend := apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		if len(p.Command.Txn.Success) == 1 {
+			return node.Submit(ctx, p)
+		}
+		<-ctx.Done()
+		return store.Verdict{}, store.ErrRefused
+	}}
+	f := serveFaulty(t, backend, etcdapi.Options{WriteTimeout: time.Minute})
+	kv, txn, ended := f.kv(), nestedPuts("a", 32), make(chan error, calls)
+	for range calls {
+		go func() { ended <- failure(kv.Txn(t.Context(), txn)) }()
+	}
+	if err := <-ended; !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+		t.Error(err)
+	}
+	must(pb.NewKVClient(dialFrom(t, 2, f.address)).Put(t.Context(), putOf("a")))
+}
+
 func TestAnswersToWritesThatAreNotReadDoNotPileUp(t *testing.T) {
 	const limit, calls = 4 << 20, 20
 	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t)}, etcdapi.Options{Limits: quota.Limits{quota.Bytes: limit}, WriteTimeout: time.Second})

@@ -23,16 +23,16 @@ const anonymousDivisor = 32
 // spareLimits are what each connection's anonymous calls may hold when their ledger
 // is full. Signing in is anonymous too, and must not be crowded out. One client may
 // have three quarters of these: four calls.
-var spareLimits = quota.Limits{quota.Streams: 5, quota.Bytes: 4 << 10}
+var spareLimits = quota.Limits{quota.Streams: 5, quota.Bytes: 16 << 10}
 
 func newAnonymousLedger(limits quota.Limits) *quota.Ledger {
 	for r := range limits {
 		limits[r] = max(cmp.Or(limits[r], quota.Defaults[r])/anonymousDivisor, spareLimits[r], 1)
 	}
-	return quota.NewLedger(limits)
+	return quota.NewAnonymousLedger(limits)
 }
 
-func newSpareAccount() *quota.Account { return quota.NewLedger(spareLimits).Open("spare") }
+func newSpareAccount() *quota.Account { return quota.NewAnonymousLedger(spareLimits).Open("spare") }
 
 // callers is what a Frontend needs to know of who is calling.
 type callers interface {

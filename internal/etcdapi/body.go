@@ -71,7 +71,7 @@ func (b *body) Read(p []byte) (int, error) {
 		refusal = rpc.ErrStalled
 	case status.Code(err) == codes.ResourceExhausted: // over HTTP/2, bytes are charged before they are read too
 		refusal = err
-	case before <= rpc.UnvettedBytesMax && b.arrived > rpc.UnvettedBytesMax:
+	case b.account.Anonymous() && before <= rpc.UnvettedBytesMax && b.arrived > rpc.UnvettedBytesMax:
 		refusal = b.callers.vet(b.ctx)
 	}
 	if refusal == nil {
@@ -171,7 +171,7 @@ func (c jsonCodec) NewDecoder(r io.Reader) runtime.Decoder {
 		if err := messages.Decode(&message); err != nil {
 			return err
 		}
-		if len(message) < rpc.UnvettedBytesMax {
+		if len(message) < rpc.QueuedBytesMin {
 			return c.Unmarshal(message, v)
 		}
 		return b.account.Do(b.ctx, quota.Decoding, 1, func() error { return c.Unmarshal(message, v) })

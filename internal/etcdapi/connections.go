@@ -33,6 +33,8 @@ type connection struct {
 	anonymous *quota.Account
 	spare     func() *quota.Account
 
+	handshake *handshake // is nil before and after that
+
 	// Both may be called any number of times.
 	keep    func() // says that it has made a call that was not anonymous
 	release func()

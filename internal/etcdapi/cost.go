@@ -17,10 +17,16 @@ const (
 	// A put costs one more for each bytesPerUnit, and a range one for each keysPerUnit that it passes over.
 	bytesPerUnit = 1 << 10
 	keysPerUnit  = 128
+	// Looking a key up costs far less than writing it.
+	readsPerUnit = 8
 	// Up to cheapMax, a request passes no queue. A compare-and-set of 28 KB is cheap.
 	cheapMax = 32
-	// Reads run side by side, so they may cost more: a millisecond, or 40,000 keys.
-	cheapReadMax = 320
+
+	// Cheap writes wait in the replica's own line, which deals better with overload than a
+	// queue can. One client may have this much of them under way, counting writeUnits more
+	// for each: 44,000 puts, which is two thirds of that line and over a second of the leader.
+	cheapWritesMax = 400_000
+	writeUnits     = 8
 )
 
 // A cost estimates a transaction's work, as if all its branches ran.
@@ -88,13 +94,17 @@ func (c *cost) keysIn(key, rangeEnd []byte) int {
 
 // submitInTurn is the Backend's Submit, after any wait that p's cost calls for.
 func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Verdict, err error) {
-	if p.Command.Kind != store.KindTxn {
+	switch p.Command.Kind {
+	case store.KindTxn:
+	case store.KindGrant, store.KindRevoke, store.KindFence:
+		return s.submitCheap(ctx, p, 1)
+	default: // only root or the node itself asks for these
 		return s.backend.Submit(ctx, p)
 	}
 	c := s.costOf(s.history.Current(), p.Command.Txn)
 	units := c.ops + (c.bytes+min(c.kept, store.KeptBytesMax))/bytesPerUnit + c.compared/keysPerUnit
 	if units <= cheapMax {
-		return s.backend.Submit(ctx, p)
+		return s.submitCheap(ctx, p, c.ops)
 	}
 	late := accountOf(ctx).Do(ctx, quota.Writing, int64(units), func() error {
 		v, err = s.backend.Submit(ctx, p)
@@ -106,11 +116,22 @@ func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Ve
 	return v, err
 }
 
-// readInTurn runs read, after any wait that c calls for. A read of the past may have
-// to wait for the bucket, and must not keep others from their turns meanwhile.
+func (s *Server) submitCheap(ctx context.Context, p store.Proposal, ops int) (store.Verdict, error) {
+	account, units := accountOf(ctx), int64(writeUnits+ops)
+	defer account.AddWrites(-units)
+	if account.AddWrites(units) > cheapWritesMax {
+		return store.Verdict{Refusal: store.Overloaded}, nil
+	}
+	return s.backend.Submit(ctx, p)
+}
+
+// readInTurn runs read, after any wait that c calls for.
 func readInTurn(ctx context.Context, c cost, read func() error) error {
-	if c.readsPast || c.ops+(c.compared+c.read)/keysPerUnit <= cheapReadMax {
+	switch {
+	case c.ops/readsPerUnit+(c.compared+c.read)/keysPerUnit <= cheapMax:
 		return read()
+	case c.readsPast:
+		return accountOf(ctx).Do(ctx, quota.ReadingPast, 1, read)
 	}
 	return accountOf(ctx).Do(ctx, quota.Reading, 1, read)
 }

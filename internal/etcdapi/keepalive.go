@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/auth"
+	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -16,7 +18,7 @@ const (
 	// unansweredMax is how many keep-alives one stream reads ahead of its answers.
 	unansweredMax = 16 << 10
 	// renewalLeasesMax bounds one command, and so its entry.
-	renewalLeasesMax = 4 * unansweredMax
+	renewalLeasesMax = unansweredMax
 )
 
 // LeaseKeepAlive renews together all that a client has asked for since the last
@@ -63,7 +65,7 @@ func (s leaseService) keepAlive(ctx context.Context, stream pb.Lease_LeaseKeepAl
 	if err != nil {
 		return err
 	}
-	if err := s.renew(ctx, ids); err != nil {
+	if err := accountOf(ctx).Do(ctx, quota.Renewing, int64(len(ids)), func() error { return s.renew(ctx, ids) }); err != nil {
 		return err
 	}
 	// A lease that is alive now was renewed, or granted later still.
@@ -157,7 +159,8 @@ func (s *Server) renew(ctx context.Context, ids []int64) error {
 
 func (s *Server) submitRenewals() {
 	for next := s.renewer.next(); next != nil; next = s.renewer.next() {
-		_, next.err = s.submitOwn(s.running, store.Command{Kind: store.KindRenew, Leases: next.ids})
+		slices.Sort(next.ids)
+		_, next.err = s.submitOwn(s.running, store.Command{Kind: store.KindRenew, Leases: slices.Compact(next.ids)})
 		close(next.done)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/auth"
+	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -70,14 +71,25 @@ func (s leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLive
 		response.GrantedTTL = lease.TTL
 		response.TTL = lease.SecondsLeft(max(v.Clock, state.Stamp().Clock))
 		if r.Keys {
-			response.Keys = slices.Collect(state.LeaseKeys(r.ID))
+			err = accountOf(ctx).Do(ctx, quota.Reading, 1, func() error {
+				response.Keys = slices.Collect(state.LeaseKeys(r.ID))
+				return nil
+			})
 		}
 	}
-	return response, nil
+	return response, err
 }
 
 func (s leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
-	state, _, err := s.read(ctx, 0, false, func(state *store.State, c auth.Caller) auth.Refusal {
+	if err := s.sync(ctx); err != nil {
+		return nil, err
+	}
+	done, err := accountOf(ctx).Begin(ctx, quota.Reading, 1)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	state, _, err := s.authorize(ctx, func(state *store.State, c auth.Caller) auth.Refusal {
 		for lease := range state.Leases() {
 			if refusal := state.PermitLease(c, auth.Read, lease.ID); refusal != auth.Allowed {
 				return refusal

@@ -108,7 +108,7 @@ func (s *Frontend) greet(c *connection, socket tcpConn) (stream net.Conn, http2 
 	ctx, cancel := context.WithTimeout(s.running, greetingTimeout)
 	defer cancel()
 	secure := tls.Server(c, s.options.TLS)
-	if err = secure.HandshakeContext(ctx); err != nil && !errors.Is(err, io.EOF) { // EOF: a probe of the port
+	if err = c.shakeHands(ctx, secure); err != nil && !errors.Is(err, io.EOF) { // EOF: a probe of the port
 		s.options.ObserveDenial(auth.DeniedHandshake)
 		s.complain(c, err)
 	}

@@ -83,10 +83,11 @@ func (s electionService) elected(ctx context.Context, q queue) (*v3electionpb.Le
 		return nil, err
 	}
 	response := &v3electionpb.LeaderResponse{Header: s.header(state.Revision())}
-	if first := q.first(state); first != nil {
+	first, err := q.first(ctx, state)
+	if first != nil {
 		response.Kv = store.Message(first)
 	}
-	return response, nil
+	return response, err
 }
 
 // Observe sends all that a winner proclaims. Like etcd's, it may miss a winner

@@ -113,9 +113,12 @@ func (q queue) await(ctx context.Context, p place) (*pb.ResponseHeader, error) {
 		if own := state.Get(p.key); own == nil || own.CreateRevision != p.created {
 			return nil, errPlaceLost
 		}
-		ahead := q.best(state, func(kv, best *entry.KeyValue) bool {
+		ahead, err := q.best(ctx, state, func(kv, best *entry.KeyValue) bool {
 			return kv.CreateRevision < p.created && (best == nil || kv.CreateRevision > best.CreateRevision)
 		})
+		if err != nil {
+			return nil, err
+		}
 		if ahead == nil {
 			return q.header(state.Revision()), nil
 		}
@@ -132,18 +135,21 @@ func (q queue) current(ctx context.Context) (*store.State, error) {
 }
 
 // first returns nil if the queue is empty.
-func (q queue) first(state *store.State) *entry.KeyValue {
-	return q.best(state, func(kv, best *entry.KeyValue) bool { return best == nil || kv.CreateRevision < best.CreateRevision })
+func (q queue) first(ctx context.Context, state *store.State) (*entry.KeyValue, error) {
+	return q.best(ctx, state, func(kv, best *entry.KeyValue) bool { return best == nil || kv.CreateRevision < best.CreateRevision })
 }
 
-func (q queue) best(state *store.State, beats func(kv, best *entry.KeyValue) bool) (best *entry.KeyValue) {
-	_ = state.Ascend(q.keys, func(kv *entry.KeyValue) bool { // a State never fails
-		if beats(kv, best) {
-			best = kv
-		}
-		return true
+func (q queue) best(ctx context.Context, state *store.State, beats func(kv, best *entry.KeyValue) bool) (best *entry.KeyValue, err error) {
+	keys, _ := state.Count(q.keys) // a State never fails
+	err = readInTurn(ctx, cost{read: keys}, func() error {
+		return state.Ascend(q.keys, func(kv *entry.KeyValue) bool {
+			if beats(kv, best) {
+				best = kv
+			}
+			return true
+		})
 	})
-	return best
+	return best, err
 }
 
 var errLookAgain = errors.New("the queue must be read again")

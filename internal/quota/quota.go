@@ -55,10 +55,11 @@ var ErrShare = errors.New("three quarters")
 
 // A Ledger is the accounts of one node. It is safe for concurrent use.
 type Ledger struct {
-	limits  Limits
-	held    [resources]atomic.Int64
-	refused [resources]atomic.Int64
-	queues  queues
+	limits    Limits
+	anonymous bool
+	held      [resources]atomic.Int64
+	refused   [resources]atomic.Int64
+	queues    queues
 
 	users sync.Map // of *Account, by name
 
@@ -73,6 +74,7 @@ type Account struct {
 	references int
 	held       [resources]atomic.Int64
 	queues     queues
+	writes     atomic.Int64
 }
 
 // NewLedger returns a ledger in which nothing is held.
@@ -81,6 +83,13 @@ func NewLedger(limits Limits) *Ledger {
 		limits[r] = cmp.Or(limits[r], Defaults[r])
 	}
 	return &Ledger{limits: limits, queues: newQueues(), addresses: map[string]*Account{}}
+}
+
+// NewAnonymousLedger is NewLedger for calls that ought to have credentials, and have none.
+func NewAnonymousLedger(limits Limits) *Ledger {
+	l := NewLedger(limits)
+	l.anonymous = true
+	return l
 }
 
 // A Usage is the state of one limit.
@@ -135,6 +144,9 @@ func (l *Ledger) User(name string) *Account {
 	return a.(*Account)
 }
 
+// Anonymous reports whether a belongs to an anonymous ledger.
+func (a *Account) Anonymous() bool { return a.ledger.anonymous }
+
 // Take adds n to what a holds, unless a limit has been reached. The last to be
 // let in may overshoot it, so nothing is too large ever to be let in.
 func (a *Account) Take(r Resource, n int64) error { return a.take(r, n, n) }
@@ -153,9 +165,13 @@ func (a *Account) Reserve(r Resource, n int64) error { return a.take(r, n, 1) }
 
 func (a *Account) take(r Resource, n, leeway int64) error {
 	err := a.check(r, a.held[r].Add(n), a.ledger.held[r].Add(n), n, leeway)
-	if err != nil {
-		a.Release(r, n)
-		a.ledger.refused[r].Add(1)
+	if err == nil {
+		return nil
+	}
+	a.Release(r, n)
+	a.ledger.refused[r].Add(1)
+	if a.Anonymous() {
+		return fmt.Errorf("too many %v without valid credentials, which get only a small part of --%s", r, r.Flag())
 	}
 	return err
 }

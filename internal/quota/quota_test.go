@@ -36,7 +36,7 @@ func TestAClientWaitsBehindItsOwnWork(t *testing.T) {
 		l := NewLedger(Limits{})
 		var running atomic.Int32
 		for range 10 {
-			go l.User("greedy").Do(t.Context(), Writing, 10*writingMax, func() error {
+			go l.User("greedy").Do(t.Context(), Writing, 10*operationsMax, func() error {
 				running.Add(1)
 				<-t.Context().Done()
 				return nil

@@ -414,3 +414,20 @@ func TestWhatAStreamCannotBeRefusedTakesNothingFromOtherClients(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientWhoseFewBytesCostMuchIsHeardLessOften(t *testing.T) {
+	const calls, changes = 1000, 1000
+	onWire(t, service{stream: deaf}, func(w *wire) {
+		for i := range uint32(calls) {
+			w.open(2*i+1, streamPath)
+		}
+		began := time.Now()
+		for i := range uint32(changes) {
+			w.WriteSettings(windowSetting(1<<20 + i))
+		}
+		if rested := time.Since(began); rested < calls*changes*time.Microsecond/2 { // on the bubble's clock
+			w.t.Errorf("the reader rested for %v", rested)
+		}
+		time.Sleep(time.Minute)
+	})
+}

@@ -20,12 +20,12 @@ const (
 	// and leases must not end because other calls hold all that their client may.
 	streamBytesSure = 16 << 10
 
-	// UnvettedBytesMax is the largest message that is decoded for just anyone. It has
-	// room for any name and password.
-	UnvettedBytesMax = 16 << 10
-	// From queuedBytesMin, decoding waits for a core. It can take a millisecond for
-	// each 64 KiB, and make fifty times as much garbage.
-	queuedBytesMin = 64 << 10
+	// UnvettedBytesMax is the largest message that is decoded for an anonymous account.
+	// It has room for a name and a password, and takes a tenth of a millisecond at worst.
+	UnvettedBytesMax = 2 << 10
+	// From QueuedBytesMin, decoding waits for a core. It can take 2 ms for
+	// each 32 KiB, and make fifty times as much garbage.
+	QueuedBytesMin = 32 << 10
 
 	// A message that a call waits for must be finished, or grow by StallBytes, in each
 	// StallTimeout. That allows any size over a link of 2 KB/s.
@@ -95,7 +95,7 @@ func (c *Call) beginMessage(arrived int) error {
 		return err
 	}
 	c.missing = size
-	c.unvetted = c.unvetted || size > UnvettedBytesMax && o.Vet != nil
+	c.unvetted = c.unvetted || size > UnvettedBytesMax && c.account.Anonymous()
 	if len(c.inbox) > 0 && size < 1<<pooledShiftMin {
 		c.partial = &buffer{make([]byte, 0, size)} // a window has room for very many
 	} else {
@@ -148,7 +148,7 @@ func (c *Call) RecvMsg(m any) error {
 		return err
 	}
 	defer message.giveBack()
-	if message.len() < queuedBytesMin {
+	if message.len() < QueuedBytesMin {
 		return decode(message, m)
 	}
 	return c.account.Do(c.ctx, quota.Decoding, 1, func() error { return decode(message, m) })

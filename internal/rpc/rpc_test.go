@@ -84,6 +84,9 @@ func newFixture(t testing.TB, s service) fixture {
 		s.stream = echoStream
 	}
 	f := fixture{t: t, ledger: quota.NewLedger(s.limits)}
+	if s.vet != nil {
+		f.ledger = quota.NewAnonymousLedger(s.limits)
+	}
 	account := f.ledger.Open("everyone")
 	f.Server = rpc.NewServer(rpc.Options{
 		Account:   func(context.Context) (*quota.Account, error) { return account, nil },

@@ -26,15 +26,15 @@ import (
 // a call has grown its stack, which is much of what a short call costs.
 const idleWorkersMax = 128
 
-// Options configures a Server. All but Vet and HTTP are required.
+// Options configures a Server. All are required but HTTP, and Vet if no account is anonymous.
 type Options struct {
 	// Account returns whom to charge a new call to, or the error that refuses it.
 	// It must not block.
 	Account func(context.Context) (*quota.Account, error)
 	// OverLimit turns an account's refusal into the error for its client.
 	OverLimit func(error) error
-	// Vet, if not nil, is called when a client announces a message of more than
-	// UnvettedBytesMax, and before that is decoded. Its error ends the call. It may block.
+	// Vet is called when a call with an anonymous account announces a message of more
+	// than UnvettedBytesMax, before that is decoded. Its error ends the call. It may block.
 	Vet    func(context.Context) error
 	Unary  grpc.UnaryServerInterceptor
 	Stream grpc.StreamServerInterceptor
