@@ -89,12 +89,13 @@ func TestConnectionsThatProveNothingMakeWayForOnesThatDo(t *testing.T) {
 }
 
 // The requests are invalid, so an error about credentials shows that they were not looked at.
-func TestAStrangersLargeRequestIsNotDecoded(t *testing.T) {
+func TestAStrangersLargeRequestsAreSeldomDecoded(t *testing.T) {
 	f := serveUsers(t)
-	invalid := &pb.PutRequest{Value: make([]byte, 1<<20)}
-	if err := failure(pb.NewKVClient(dialFrom(t, 1, f.address)).Put(t.Context(), invalid)); !errors.Is(err, rpctypes.ErrGRPCUserEmpty) {
-		t.Error(err)
+	kv, invalid := pb.NewKVClient(dialFrom(t, 1, f.address)), &pb.PutRequest{Value: make([]byte, 1<<20)}
+	if err := failure(kv.Put(t.Context(), invalid)); !errors.Is(err, rpctypes.ErrGRPCEmptyKey) {
+		t.Error("the first gets etcd's error:", err)
 	}
+	eventually(t, "a flood is refused", func() bool { return errors.Is(failure(kv.Put(t.Context(), invalid)), rpctypes.ErrGRPCUserEmpty) })
 	url, body := "http://"+f.address+"/v3/kv/put", `{"value":"`+strings.Repeat("a", 1<<20)+`"}`
 	for token, want := range map[string]string{"forged": "invalid auth token", f.token("alice"): "key is not provided"} {
 		if _, text := post(http.DefaultClient, url, body, "Authorization", token); !strings.Contains(text, want) {
@@ -113,9 +114,9 @@ func TestANodeThatLagsCatchesUpBeforeItRefusesALargeRequest(t *testing.T) {
 		}
 		return nil
 	}}
-	kv := serveFaulty(t, backend, etcdapi.Options{}).kv()
+	conn := dialFrom(t, 1, serveFaulty(t, backend, etcdapi.Options{MaxRequestBytes: 16 << 20}).address)
 	lagging.Store(true)
-	must(kv.Put(t.Context(), &pb.PutRequest{Key: []byte("a"), Value: make([]byte, 1<<20)}))
+	must(pb.NewKVClient(conn).Put(t.Context(), &pb.PutRequest{Key: []byte("a"), Value: make([]byte, 8<<20)}))
 }
 
 func TestAStrangerCannotPileUpRefusals(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/metadata"
 
@@ -19,6 +20,13 @@ import (
 // anonymousDivisor is how many times smaller the limits on anonymous calls are. By
 // default that lets 23,000 clients behind one proxy sign in at once.
 const anonymousDivisor = 32
+
+// These bound the large messages that a node decodes for anonymous calls, to a few of the
+// largest at once, and after that to a few hundredths of a core.
+const (
+	unvettedBytesBurst     = 6 << 20
+	unvettedBytesPerSecond = 512 << 10
+)
 
 // spareLimits are what each connection's anonymous calls may hold when their ledger
 // is full. Signing in is anonymous too, and must not be crowded out. One client may
@@ -68,6 +76,16 @@ func (s *Server) vet(ctx context.Context) error {
 	}
 	_, _, err := s.authorize(ctx, anyUser)
 	return err
+}
+
+// vetMessage lets an anonymous call send a large message now and then. A client that
+// merely lacks a token so gets the error that etcd gives, which may be about the request.
+// One that floods is refused before anything is decoded.
+func (s *Frontend) vetMessage(ctx context.Context, bytes int) error {
+	if s.unvetted.AllowN(time.Now(), bytes) {
+		return nil
+	}
+	return s.callers.vet(ctx)
 }
 
 // accountFor returns the account to charge a new gRPC call to.

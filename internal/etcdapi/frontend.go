@@ -27,6 +27,7 @@ type Frontend struct {
 	mux  *http.ServeMux
 
 	callers     callers
+	unvetted    *rate.Limiter // counts bytes: see vetMessage
 	connections connections
 	complaints  rate.Sometimes // keeps strangers from filling the log
 
@@ -48,11 +49,12 @@ func NewFrontend(o Options, unary grpc.UnaryServerInterceptor, stream grpc.Strea
 	s := &Frontend{options: o, callers: noUsers{}, mux: http.NewServeMux()}
 	s.running, s.stop = context.WithCancel(context.Background())
 	s.connections = connections{ledger: quota.NewLedger(o.Limits), anonymous: newAnonymousLedger(o.Limits)}
+	s.unvetted = rate.NewLimiter(unvettedBytesPerSecond, unvettedBytesBurst)
 	s.complaints.Interval = complaintInterval
 	s.http = &http.Server{ReadHeaderTimeout: greetingTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: headerBytesMax, ConnContext: noteConnection}
 	s.grpc = rpc.NewServer(rpc.Options{
 		Account: s.accountFor, OverLimit: limitError,
-		Vet:   func(ctx context.Context) error { return s.callers.vet(ctx) },
+		Vet:   s.vetMessage,
 		Unary: s.chargingResponses(unary), Stream: stream,
 		HTTP:            http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.http.Handler.ServeHTTP(w, r) }),
 		MessageBytesMax: o.MaxRequestBytes + messageOverheadBytes, HeaderBytesMax: headerBytesMax,

@@ -190,6 +190,9 @@ func (s kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	if err != nil {
 		return nil, err
 	}
+	if (ops-1)/nestedOpsFactor >= s.options.MaxTxnOps {
+		return nil, cmp.Or(s.vet(ctx), rpctypes.ErrGRPCTooManyOps)
+	}
 	if !outcome.Writes(r) {
 		return s.query(ctx, r, serializable(r))
 	}

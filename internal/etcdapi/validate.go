@@ -24,18 +24,13 @@ func validateRange(r *pb.RangeRequest) error {
 
 // nestedOpsFactor times --max-txn-ops bounds all of a transaction's compares and
 // operations together. etcd has no such bound. By default it allows 64 transactions of
-// 64 operations in each branch, and keeps the leader busy for 50 ms at most.
+// 64 operations in each branch.
 const nestedOpsFactor = 128
 
 // validateTxn returns how many compares and operations r has in all.
-func validateTxn(r *pb.TxnRequest, maxOps int) (ops int, _ error) {
-	if err := validateNested(r, maxOps, &ops); err != nil {
-		return 0, err
-	}
-	if (ops-1)/nestedOpsFactor >= maxOps {
-		return 0, rpctypes.ErrGRPCTooManyOps
-	}
-	return ops, nil
+func validateTxn(r *pb.TxnRequest, maxOps int) (ops int, err error) {
+	err = validateNested(r, maxOps, &ops)
+	return ops, err
 }
 
 // validateNested allows maxOps in each list of a transaction, less the longest

@@ -40,7 +40,7 @@ type Call struct {
 	refusal    error         // follows the inbox; whatever else arrives is dropped
 	credit     int           // what the client may still send
 	owed       int           // credit that has not been given back yet
-	unvetted   bool          // a large message has been announced, and Options.Vet not asked
+	unvetted   int           // bytes that have been announced, and that Options.Vet has yet to hear of
 	held       int64         // the cost of its metadata and messages
 	charged    int64         // how much of that the account was charged for
 	inUse      int64         // how much of it is for the message that was last received

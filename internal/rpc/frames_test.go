@@ -393,7 +393,7 @@ func TestAMessageMustKeepArrivingButAStreamMayIdle(t *testing.T) {
 }
 
 func TestALargeMessageIsVettedAsSoonAsItIsAnnounced(t *testing.T) {
-	onWire(t, service{vet: func(context.Context) error { return status.Error(codes.Unauthenticated, "who?") }}, func(w *wire) {
+	onWire(t, service{vet: func(context.Context, int) error { return status.Error(codes.Unauthenticated, "who?") }}, func(w *wire) {
 		w.open(1, streamPath)
 		w.send(1, framed(1))
 		w.expect("1 http 200", "1 data 8")

@@ -20,7 +20,7 @@ const (
 	// and leases must not end because other calls hold all that their client may.
 	streamBytesSure = 16 << 10
 
-	// UnvettedBytesMax is the largest message that is decoded for an anonymous account.
+	// UnvettedBytesMax is the largest message that is decoded unasked for an anonymous account.
 	// It has room for a name and a password, and takes a tenth of a millisecond at worst.
 	UnvettedBytesMax = 2 << 10
 	// From QueuedBytesMin, decoding waits for a core. It can take 2 ms for
@@ -34,7 +34,7 @@ const (
 )
 
 // ErrStalled ends a call whose client has stopped sending. Clients try again after this code.
-var ErrStalled = status.Error(codes.Unavailable, "cairn: the request did not arrive in time, and was not applied")
+var ErrStalled = status.Error(codes.Unavailable, "cairn: the request did not arrive in time")
 
 // receive gathers a frame into messages. It needs the connection's lock.
 func (c *Call) receive(f *http2.DataFrame) error {
@@ -74,7 +74,7 @@ func (c *Call) receive(f *http2.DataFrame) error {
 	if c.halfClosed && c.prefixed > 0 && c.refusal == nil {
 		c.refusal = status.Error(codes.Internal, "the request ends in the middle of a message")
 	}
-	if len(c.inbox) > 0 || c.halfClosed || c.refusal != nil || wasIdle || c.unvetted {
+	if len(c.inbox) > 0 || c.halfClosed || c.refusal != nil || wasIdle || c.unvetted > 0 {
 		rouse(c.readable)
 	}
 	return nil
@@ -95,7 +95,9 @@ func (c *Call) beginMessage(arrived int) error {
 		return err
 	}
 	c.missing = size
-	c.unvetted = c.unvetted || size > UnvettedBytesMax && c.account.Anonymous()
+	if size > UnvettedBytesMax && c.account.Anonymous() {
+		c.unvetted += size
+	}
 	if len(c.inbox) > 0 && size < 1<<pooledShiftMin {
 		c.partial = &buffer{make([]byte, 0, size)} // a window has room for very many
 	} else {
@@ -174,7 +176,7 @@ func (c *Call) next() (*buffer, error) {
 			return nil, err
 		case c.inUse > 0:
 			c.release()
-		case c.unvetted:
+		case c.unvetted > 0:
 			if err := c.vet(); err != nil {
 				return nil, err
 			}
@@ -206,8 +208,9 @@ func (c *Call) next() (*buffer, error) {
 
 // vet lets go of the connection's lock while it asks Options.Vet.
 func (c *Call) vet() error {
-	c.unvetted = false
+	announced := c.unvetted
+	c.unvetted = 0
 	c.conn.mu.Unlock()
 	defer c.conn.mu.Lock()
-	return c.conn.server.options.Vet(c.ctx)
+	return c.conn.server.options.Vet(c.ctx, announced)
 }

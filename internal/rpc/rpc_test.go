@@ -37,7 +37,7 @@ type service struct {
 	unary  func(context.Context, *message) (*message, error)
 	stream func(*rpc.Call) error
 	limits quota.Limits
-	vet    func(context.Context) error
+	vet    func(context.Context, int) error
 }
 
 type fixture struct {

@@ -35,7 +35,7 @@ type Options struct {
 	OverLimit func(error) error
 	// Vet is called when a call with an anonymous account announces a message of more
 	// than UnvettedBytesMax, before that is decoded. Its error ends the call. It may block.
-	Vet    func(context.Context) error
+	Vet    func(_ context.Context, announcedBytes int) error
 	Unary  grpc.UnaryServerInterceptor
 	Stream grpc.StreamServerInterceptor
 	// HTTP, if not nil, serves the requests that are not gRPC.

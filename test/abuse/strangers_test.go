@@ -17,8 +17,10 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/cairn-kv/cairn/internal/certs/certstest"
@@ -168,6 +170,14 @@ func TestSmallRequestsThatCostMuch(t *testing.T) {
 	t.Run("headers", func(t *testing.T) {
 		header := slices.Repeat([]hpack.HeaderField{{Name: "a-bin", Value: strings.Repeat("A", 3000)}}, 20) // each is one byte, once it is indexed
 		start(t, true).flood(200, nothing, func(c *rawClient) { c.call(pb.KV_Range_FullMethodName, 0, nil, header...) })
+	})
+	t.Run("tokens", func(t *testing.T) {
+		g := start(t, true)
+		md, _ := metadata.FromOutgoingContext(g.mallory(t.Context()))
+		token := []byte(md.Get(rpctypes.TokenFieldNameGRPC)[0])
+		slices.Reverse(token[len(token)-60 : len(token)-50]) // which is in the signature
+		forged := hpack.HeaderField{Name: rpctypes.TokenFieldNameGRPC, Value: string(token)}
+		g.flood(200, nothing, func(c *rawClient) { c.call(pb.KV_Range_FullMethodName, 0, nil, forged) })
 	})
 	t.Run("settings", func(t *testing.T) {
 		start(t, false).flood(16, func(c *rawClient) {
