@@ -53,8 +53,8 @@ We copied `test/sim` and `memfs` from fdb378b, with the two disk stories, onto 1
 | and the nodes lose power | `cannot open a sound log: ... no space left on device` |
 
 All four pass now. Each old behaviour is in `mistakes_test.go`. One that we planted was *not* caught: a window for uploads that is fixed at
-`UploadBytes`, and does not follow the link. Under a steady load chunks start one after another, so they also end one after another, and the tip
-moved at least every 15 s. The mistake in the list removes the window altogether, as the old code had it.
+`UploadBytes`, and does not follow the link. The tip still moved at least every 15 s, presumably because under a steady load chunks that
+start one after another also end so. The mistake in the list removes the window altogether, as the old code had it.
 
 Emptying a full log before it is flushed took the seeds until 6,951 to catch, so it has a story.
 

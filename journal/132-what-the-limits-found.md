@@ -15,12 +15,12 @@ promise 4 says that it is not sent. The shortcut was new, and came with the perm
 
 **A voter that was cut off deposed a healthy leader.** Of two voters, the one that hears nothing waits for the leader to drop it, before it takes over.
 It waited a fixed time from when it lost the leader. That moment came 250 ms sooner with the shorter leader timeout, while the leader still took twice `Silence` to drop it.
-With a leader timeout of 5 s the follower was always too early: 8 s against 10. The wait is now worked out from the same settings as the leader's, and by default is again
-3.5 s from the last sign of life.
+With a leader timeout of 5 s the follower was always too early: 8 s against 10. The wait is again 3.5 s from the last sign of life.
 
-## One requirement that does not hold
+Our first fix had the follower allow for its own leader timeout, and assume that the leader's was no longer. Two of the first 4,000 seeds with differing timeouts
+broke that assumption. We took the requirement to be wrong, and excused that pair of nodes from it. Seed 100684 then showed the same with three voters of five replicas, where it is
+worse: the one node that was cut off took over, and the two others had no leader until the cut ended. So the excuse is gone, and the system is mended. Where one seal is enough,
+a leader drops a silent voter after a second whatever its timeout. No flag comes into it, so the follower knows how long to wait. Sending the leader's timeout to its
+followers would also have worked, at the price of a new field in the messages.
 
-The last trial of a seed requires a leader to outlast whatever befalls one follower. With two voters and a leader whose timeout is *longer* than the follower's, it
-does not: the follower cannot know how long to wait (2 of the first 4,000 seeds with differing timeouts allowed). The leader could send its timeout, at the price of a
-new field in the messages. We did not add one: it costs a takeover, and only where two voters are set differently. For that pair alone, the trial draws from the faults
-that leave the follower no way to lead. The protocol's guide states the assumption.
+The price of this is that, with two voters and a long leader timeout, a follower that stalls for a second loses its vote until it is back. Writes were going through the bucket by then anyway.

@@ -116,6 +116,8 @@ type Machine struct {
 	env    Env
 	app    App
 	logger *slog.Logger
+	// commonSilence is Silence before LeaderTimeout raised it, and so the same on every node.
+	commonSilence time.Duration
 
 	now     Instant
 	wall    int64
@@ -157,9 +159,10 @@ type Machine struct {
 
 // New returns a machine that will first load its state from the bucket.
 func New(cfg Config, env Env, app App, logger *slog.Logger, start Start, now Now) *Machine {
+	commonSilence := cfg.Silence
 	cfg.Silence = max(cfg.Silence, cfg.LeaderTimeout)
 	m := &Machine{
-		Config: cfg, env: env, app: app, logger: logger,
+		Config: cfg, env: env, app: app, logger: logger, commonSilence: commonSilence,
 		now: now.Instant, wall: now.Wall,
 		log:        log{base: start.Base},
 		remembered: start.Incarnations,

@@ -136,14 +136,14 @@ func (m *Machine) agreed(v *vacancy) bool {
 	return !m.anyoneSays(false) && (m.holderGone() || m.anyoneSays(true) || m.now >= dropped)
 }
 
-// timeToDropVoter returns how long a leader with this node's settings may take to
-// leave a silent voter out of the head: see fit and wantedVoters.
+// timeToDropVoter returns how long a leader may take to leave a silent voter out
+// of the head, where one seal is enough: see voterTimeout and wantedVoters.
 func (m *Machine) timeToDropVoter() Instant {
 	puts := m.Patience * 5 / 6 // of a chunk and then the head; with the defaults, 2.5 s
 	if len(m.head.Voters) == 2 {
-		return 2*m.Silence + puts
+		return 2*m.commonSilence + puts
 	}
-	return 2*m.Silence + m.Patience + puts
+	return 2*m.commonSilence + m.Patience + puts
 }
 
 // headStart returns how long this node leaves the field to better candidates.

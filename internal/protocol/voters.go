@@ -41,7 +41,7 @@ func (l *leader) answering(voters head.Voters) bool {
 
 // acquainted reports whether the other nodes have had their chance to answer.
 func (l *leader) acquainted() bool {
-	return l.now >= l.since+2*l.Silence ||
+	return l.now >= l.since+l.voterTimeout() ||
 		!slices.ContainsFunc(l.peers, func(p *peer) bool { return !p.refused && !l.fit(p) && !p.ack.Leaving })
 }
 
@@ -69,10 +69,21 @@ func (l *leader) fit(p *peer) bool {
 	if p.ack.Leaving || p.ack.Restoring || p.liveUntil == 0 {
 		return false
 	}
+	silentFor := l.now - (p.liveUntil - l.Silence)
 	if l.inForce(p.member) {
-		return l.now < p.liveUntil+l.Silence && l.waited(max(p.synced, l.opening-1)) < 2*l.Patience
+		return silentFor < l.voterTimeout() && l.waited(max(p.synced, l.opening-1)) < 2*l.Patience
 	}
-	return l.live(p) && l.waited(p.synced) < l.Silence
+	return silentFor < l.commonSilence && l.waited(p.synced) < l.Silence
+}
+
+// voterTimeout is how long a silent voter keeps its vote. Where one seal closes the
+// epoch, a voter that is cut off counts on being dropped within timeToDropVoter,
+// whatever this leader's own timeout is.
+func (l *leader) voterTimeout() Instant {
+	if l.head.Seals() == 1 {
+		return 2 * l.commonSilence
+	}
+	return 2 * l.Silence
 }
 
 func (l *leader) inForce(m head.Member) bool {

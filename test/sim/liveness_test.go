@@ -3,7 +3,6 @@ package sim
 import (
 	"slices"
 	"testing"
-	"time"
 )
 
 // The simulated network has no heartbeats of its own, so every other test sees
@@ -84,15 +83,24 @@ func TestAPauseOfEveryNodeDeposesNobody(t *testing.T) {
 	})
 }
 
-// The leader keeps a silent voter for twice its Silence, which a long leader timeout
-// raises. A follower that waited less would depose it.
-func TestOfTwoVotersWithALongLeaderTimeoutTheOneCutOffStillWaitsToBeDropped(t *testing.T) {
+// Of two voters, one seal closes the epoch. So one that is cut off waits only until
+// a live leader must have dropped it, and cannot know that leader's timeout.
+func TestALeaderWithALongTimeoutDropsACutOffVoterBeforeThatTakesOver(t *testing.T) {
 	p := usualPlan(2, 3)
-	p.leaderTimeouts, p.requestGap = []time.Duration{5 * second}, 50*ms
+	p.requestGap = 50 * ms
 	tell(t, p, func(w *world) {
+		leader, follower := w.holder(), w.follower()
+		leader.leaderTimeout = 5 * second
+		leader.stop(leader.start)
+		w.runFor(second)
+		w.awaitHealth()
+		handOver(w, leader)
+		w.until("it leads again", func() bool { return w.holder() == leader })
+		w.awaitHealth()
+
 		w.idle = true // or the leader's puts would beat the follower's
 		w.runFor(2 * second)
-		epoch, heal := w.head.Epoch, w.isolate(w.follower())
+		epoch, heal := w.head.Epoch, w.isolate(follower)
 		w.runFor(20 * second)
 		w.expect(w.head.Epoch == epoch, "the leader stays")
 		w.idle = false

@@ -172,8 +172,8 @@ var mistakes = []mistake{
 		{"protocol/config.go", "return c.BacklogBytes / 8", "return 0"}}},
 	{name: "a follower holds renewals back while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{
 		{"replica/origin.go", "now >= r.urgentAt:", "now >= r.urgentAt && route.Accepting:"}}},
-	{name: "a voter that is cut off does not allow for the leader timeout", story: "TestOfTwoVotersWithALongLeaderTimeout", edits: []edit{
-		{"protocol/vacancy.go", "return 2*m.Silence + puts", "return m.Silence + m.Patience"}}},
+	{name: "a leader keeps a silent voter for its own leader timeout", story: "TestALeaderWithALongTimeoutDropsACutOffVoter", edits: []edit{
+		{"protocol/voters.go", "if l.head.Seals() == 1 {", "if false {"}}},
 	{name: "a leader without the bucket hands over only to a disk with room", story: "TestALeaderCutFromTheBucketHandsOverThoughEveryDiskIsFull", edits: []edit{
 		{"protocol/giveway.go", "(l.fit(p) || l.keepsUp(p))", "l.fit(p)"}}},
 	{name: "a released lease vouches for a leader that stalled", story: "TestALeaderThatWakesAfterReleasingItsLease", edits: []edit{

@@ -107,13 +107,7 @@ func loseFollower(w *world) {
 	w.awaitHealth()
 	epoch, rest := w.head.Epoch, w.nodes
 	if followers := w.others(w.holder()); len(followers) > 0 {
-		victim, kinds := pick(w.dice, followers...), append([]fault{narrowLinks}, lasting...)
-		// Of two voters, one that is cut off waits for the leader to drop it. It can
-		// only assume that the leader's timeout is no longer than its own.
-		if w.fullVoters() == 2 && w.holder().leaderTimeout > victim.leaderTimeout {
-			kinds = outright
-		}
-		rest = w.lose(victim, kinds, rest)
+		rest = w.lose(pick(w.dice, followers...), append([]fault{narrowLinks}, lasting...), rest)
 	}
 	w.runFor(w.between(second, 8*second))
 	if w.awaitService(mendLimit, rest...); w.head.Epoch != epoch {
