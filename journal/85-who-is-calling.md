@@ -1,5 +1,7 @@
 # Knowing who is calling
 
+Its paragraph on tokens is superseded by [107](107-tokens-that-the-bucket-cannot-sign.md). The rest stands.
+
 etcd puts the user in each Raft request, and every node checks it on applying. Here entries hold effects, so the leader
 alone checks, and the node that the client asked builds the response. That split, and request ids, open holes that etcd
 doesn't have. The options below were weighed on paper; only the chosen ones were built.

@@ -37,6 +37,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [20](20-why-the-etcd-api.md) Why the etcd API
 - [21](21-key-lease-expiry.md) Key leases expire by a replicated clock
 - [22](22-verdicts-and-request-ids.md) Verdicts and request ids
+- [105](105-what-a-repeat-is-told.md) What Resolve and a repeat are told
 - [23](23-the-tree.md) A tree of our own for the keys
 
 ## The archive, and memory
@@ -93,12 +94,15 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 
 - [70](70-etcd-as-the-oracle.md) etcd as the oracle
 - [71](71-other-peoples-suites.md) Other people's suites
+- [106](106-where-3.6-is-right.md) Where etcd 3.6 is right
+- [109](109-json-over-http2.md) JSON over HTTP/2
 
 ## Running it
 
 - [80](80-recovery.md) How `cairn recover` gets the surviving logs, and what running nodes do about it
 - [81](81-etcd-snapshots.md) etcd's snapshot files: live keys only, built by bbolt on disk
 - [85](85-who-is-calling.md) Knowing who is calling
+- [107](107-tokens-that-the-bucket-cannot-sign.md) Tokens that the bucket cannot sign, and that use keeps alive
 - [86](86-what-a-client-may-hold.md) What a client may hold
 - [87](87-a-node-that-is-cut-off.md) A node that is cut off
 - [88](88-seeing-what-it-does.md) Seeing what it does

@@ -196,8 +196,8 @@ func (m *member) startTransport() {
 	c := m.peers
 	c.Lookup = func(ctx context.Context, name string) (head.Node, error) {
 		record, err := m.archive.ReadNode(ctx, name)
-		if err == nil {
-			m.do(func() { m.roster.legacy[name] = !record.SigningKeys })
+		if err == nil && !record.SigningKeys {
+			m.do(func() { m.roster.legacy[record.Member] = true })
 		}
 		return record, err
 	}

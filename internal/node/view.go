@@ -36,22 +36,22 @@ type view struct {
 
 // A roster is who else has introduced itself, and who still listens.
 type roster struct {
-	self   peer.Identity
-	others map[string]peer.Identity
-	up     map[string]bool
-	// connected is those with an open stream, and legacy those whose build has no signing keys.
-	connected, legacy map[string]bool
+	self      peer.Identity
+	others    map[string]peer.Identity
+	up        map[string]bool
+	connected map[string]bool      // those with an open stream
+	legacy    map[head.Member]bool // the processes whose build has no signing keys
 }
 
 func newRoster(self peer.Identity) roster {
-	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}, connected: map[string]bool{}, legacy: map[string]bool{}}
+	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}, connected: map[string]bool{}, legacy: map[head.Member]bool{}}
 }
 
-// needsLegacyTokens reports whether a node that knows no others is running. Whoever
-// reads the bucket can forge those, so a node that may only be silent does not count.
+// needsLegacyTokens reports whether a node that knows only those is running. Whoever
+// reads the bucket can forge them, so a node that may only be silent does not count.
 func (r *roster) needsLegacyTokens(leader string) bool {
-	for name, legacy := range r.legacy {
-		if legacy && (r.connected[name] || name == leader) {
+	for m := range r.legacy {
+		if r.others[m.Name].Member == m && (r.connected[m.Name] || m.Name == leader) {
 			return true
 		}
 	}
