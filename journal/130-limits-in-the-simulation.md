@@ -72,3 +72,10 @@ checks, and a story for each. Seeds out of 2,000 that catch them (`go test ./tes
 ## Cost
 
 A thousand seeds took 25 core-seconds before and take 41 now, run side by side on a busy machine. Encoding and decoding heads is 44% of that.
+
+## Corrected afterwards
+
+- The memory check also counted a process that had just started. Until its restore ends, that holds all that its disk did, including flushed entries whose
+  segments were not yet reclaimed (seed 5417 at 676b3d4). Such a process is now left out.
+- Two stories went blind as the protocol changed around them, and the list of mistakes showed it. In the story of rule (c) with old answers, the taker bid from a stale
+  head and so used up its old answer; it now reads the head first. In the story of key leases, followers no longer held writes back while the backlog moved quickly; it now has a slow phase too.

@@ -63,24 +63,35 @@ func TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull(t *testing.T) {
 	p := scaledPlan(scale)
 	p.bucketBytesPerSecond = 100_000_000 / scale
 	tell(t, p, func(w *world) {
-		follower := w.follower().process
-		w.valueBytes, w.requestGap = 8<<10, 25*ms
-		kept := follower.grantKeyLease(ages)
-		w.until("it is granted", func() bool { return kept.alive })
-		keepAlive := func(d time.Duration) {
-			for end := w.now + d; w.now < end; w.runFor(store.LeaseTTLMin * second / 3) {
-				follower.renewKeyLease(kept, ages)
-			}
-		}
-		for end := w.now + ages; w.holder().process.replica.Route().Accepting; keepAlive(second) {
-			w.expect(w.now < end, "the backlog fills")
-		}
-		keepAlive(5 * second)
-		w.expect(kept.alive, "the lease that is renewed lives")
-		w.runFor(store.LeaseTTLMin*second + second)
-		w.expect(!kept.alive, "it expires once it is not")
-		w.valueBytes, w.requestGap = 100, 100*ms
+		w.expectKeyLeasesToWork(8<<10, 25*ms)
+		w.expectFlushing(ages, w.allFlushed)
+		// Each of these takes so long to upload that followers are told to hold their writes.
+		w.expectKeyLeasesToWork(256<<10, 300*ms)
 	})
+}
+
+// expectKeyLeasesToWork fills the backlog, while a follower's client renews a key
+// lease and then abandons it.
+func (w *world) expectKeyLeasesToWork(valueBytes int, requestGap time.Duration) {
+	follower := w.follower().process
+	l := follower.grantKeyLease(ages)
+	w.until("it is granted", func() bool { return l.alive })
+	keepAlive := func(d time.Duration) {
+		for end := w.now + d; w.now < end; w.runFor(store.LeaseTTLMin * second / 3) {
+			follower.renewKeyLease(l, ages)
+		}
+	}
+	w.idle, w.valueBytes, w.requestGap = false, valueBytes, requestGap
+	for end := w.now + ages; w.holder().process.replica.Route().Accepting; keepAlive(second) {
+		w.expect(w.now < end, "the backlog fills")
+	}
+	keepAlive(10 * second)
+	w.expect(l.alive, "the lease that is renewed lives")
+	w.runFor(store.LeaseTTLMin*second + second)
+	if l.alive {
+		w.fail("the lease has outlived its renewals%s", w.describe())
+	}
+	w.idle = true
 }
 
 // carryOut makes all the writes at once, and runs until they have been applied.

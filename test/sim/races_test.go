@@ -67,8 +67,10 @@ func TestAnOldAnswerDoesNotCloseAnEpoch(t *testing.T) {
 		leader.losePower()
 		leader.rollBackDisk()
 		leader.start()
-		healTaker()
 		healBucket()
+		// Or it would bid from the old head, lose, and forget the old answer.
+		w.until("the taker has the new head", func() bool { return taker.process.head.Counter == w.head.Counter })
+		healTaker()
 		w.runFor(2 * requestTimeout)
 		w.expect(w.head.Epoch == epoch, "they wait for the voter")
 		voter.start()
