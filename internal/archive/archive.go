@@ -31,6 +31,8 @@ var (
 	// ErrGone says that an object was deleted after a newer head dropped it.
 	// Read the head again.
 	ErrGone = errors.New("object is gone")
+	// ErrNoCluster says that there is neither a head nor any other trace of a cluster.
+	ErrNoCluster = errors.New("the bucket holds no cluster: check the URL's prefix")
 	// ErrNotRetained says that what was asked for lies outside the manifest's history.
 	ErrNotRetained = errors.New("not in the retained history")
 )
@@ -54,6 +56,8 @@ type Options struct {
 	// chunk's block and a snapshot's part end. BlockBytes is at most 4 MiB.
 	BlockBytes, PartBytes int
 
+	// Now is time.Now. A keeper uses only the differences between its readings, which
+	// must not jump, and in time.Now's do not.
 	Now    func() time.Time
 	Sleep  func(context.Context, time.Duration) error
 	Logger *slog.Logger
@@ -109,7 +113,7 @@ func New(b bucket.Bucket, o Options) *Archive {
 }
 
 // ReadHead makes one attempt to read the head. It returns the zero Version if
-// there is none.
+// there is none, and the ETag alone beside head.Damaged.
 func (a *Archive) ReadHead(ctx context.Context) (head.Version, error) {
 	data, etag, err := a.bucket.Get(ctx, headName)
 	if errors.Is(err, bucket.ErrNotFound) {
@@ -119,6 +123,9 @@ func (a *Archive) ReadHead(ctx context.Context) (head.Version, error) {
 		return head.Version{}, fmt.Errorf("read the head: %w", err)
 	}
 	h, err := head.Decode(data)
+	if errors.Is(err, codec.ErrCorrupt) {
+		return head.Version{ETag: etag}, fmt.Errorf("%w: %w", head.Damaged, err)
+	}
 	if err != nil {
 		return head.Version{}, err
 	}
@@ -138,7 +145,13 @@ func (a *Archive) CurrentHead(ctx context.Context) (v head.Version, err error) {
 func (a *Archive) ExistingHead(ctx context.Context) (head.Version, error) {
 	v, err := a.CurrentHead(ctx)
 	if err == nil && v.Counter == 0 {
-		err = errors.New("the bucket holds no cluster: check the URL's prefix")
+		v, err = a.CheckedHead(ctx)
+	}
+	switch {
+	case head.IsLoss(err):
+		return v, fmt.Errorf("%w. %s", err, head.Remedy)
+	case err == nil && v.Counter == 0:
+		return v, ErrNoCluster
 	}
 	return v, err
 }

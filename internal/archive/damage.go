@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -108,8 +107,7 @@ func (a *Archive) chunksAfter(ctx context.Context, m head.Manifest, since entry.
 //
 // The bucket also holds chunks that no head ever named. Following the checksum
 // chain back from a position that m vouches for passes over those of other
-// histories. Of two that end at the same position the later writer's was named,
-// since a leader uploads only what the head lacks.
+// histories.
 func (a *Archive) withoutIndexes(ctx context.Context, m head.Manifest, since entry.Index) (head.Manifest, error) {
 	listed, err := a.list(ctx, chunksPrefix)
 	if err != nil {
@@ -123,21 +121,13 @@ func (a *Archive) withoutIndexes(ctx context.Context, m head.Manifest, since ent
 	if err != nil {
 		return m, err
 	}
-	slices.SortStableFunc(found, func(x, y head.Chunk) int { return cmp.Compare(x.Epoch, y.Epoch) })
-	endingAt := make(map[entry.Position]head.Chunk)
-	for _, c := range found {
-		endingAt[c.Last] = c
+	chunks, start := chainTo(byEnd(found), m.Index.Last, since), m.Index.Last
+	if len(chunks) > 0 {
+		start = chunks[0].After
 	}
-
-	var chunks []head.Chunk
-	for end := m.Index.Last; end.Index > since; {
-		c, ok := endingAt[end]
-		if !ok || c.After.Index >= end.Index {
-			return m, &DamageError{fmt.Sprintf("%s*-%016d.*", chunksPrefix, end.Index), errors.New("it is missing or corrupt, and so is an index")}
-		}
-		chunks, end = append(chunks, c), c.After
+	if start.Index > since {
+		return m, &DamageError{fmt.Sprintf("%s*-%016d.*", chunksPrefix, start.Index), errors.New("it is missing or corrupt, and so is an index")}
 	}
-	slices.Reverse(chunks)
 	m.Index, m.Chunks = head.Index{}, append(chunks, m.Chunks...)
 	return m, nil
 }

@@ -160,7 +160,7 @@ func TestUnknownVersionIsRefusedAndNotTakenForDamage(t *testing.T) {
 	l := busy(t)
 	name := metaName(l.head.Snapshots[len(l.head.Snapshots)-1])
 	data := l.contents(name)
-	data = data[:len(data)-8]
+	data = data[:sectionHeaderBytes+binary.LittleEndian.Uint32(data[1:])] // the first section, less its checksum
 	data[0]++
 	l.replace(name, binary.LittleEndian.AppendUint64(data, sectionChecksum(name, 0, data)))
 	if _, _, err := l.reader().Restore(l.ctx, nil); !errors.Is(err, codec.ErrUnknownVersion) || isDamage(err) {

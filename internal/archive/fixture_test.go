@@ -99,6 +99,7 @@ type leader struct {
 	ctx     context.Context
 	random  *rand.Rand
 	now     time.Time
+	skew    time.Duration // of the wall clock by which entries are stamped
 	bucket  *spy
 	opts    Options
 	policy  Policy
@@ -112,9 +113,11 @@ type leader struct {
 	failAmend error          // if set, Amend lands and then returns it
 }
 
+var birth = time.Unix(1_800_000_000, 0)
+
 func newLeader(t testing.TB, o Options, p Policy) *leader {
 	l := &leader{
-		t: t, ctx: t.Context(), random: rand.New(rand.NewPCG(1, 2)), now: time.Unix(1_800_000_000, 0),
+		t: t, ctx: t.Context(), random: rand.New(rand.NewPCG(1, 2)), now: birth,
 		policy: p, states: []*store.State{store.Empty()},
 	}
 	o.Now = func() time.Time { return l.now }
@@ -154,7 +157,7 @@ func (l *leader) putHead() {
 }
 
 func (l *leader) stamp() entry.Stamp {
-	return entry.Stamp{Wall: l.now.UnixMilli(), Clock: int64(len(l.records))}
+	return entry.Stamp{Wall: l.now.Add(l.skew).UnixMilli(), Clock: l.now.Sub(birth).Milliseconds()}
 }
 
 func (l *leader) append(body entry.Body) {

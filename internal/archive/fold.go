@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 )
 
@@ -32,7 +33,7 @@ func (k *Keeper) fold(ctx context.Context) error {
 	if heavy := inline > head.InlineBytesMax/4 || inline > 0 && len(h.Voters) > 0; !heavy && len(h.Chunks) < k.policy.FoldChunks {
 		return nil
 	}
-	x, err := k.writeIndex(ctx, h.Manifest)
+	x, err := k.archive.writeIndex(ctx, h.Manifest, h.Epoch, k.nextSerial())
 	if err != nil {
 		return err
 	}
@@ -54,7 +55,7 @@ func (k *Keeper) rebuildIndexes(ctx context.Context) error {
 		return err
 	}
 	for len(m.Chunks) > 0 {
-		x, err := k.writeIndex(ctx, m)
+		x, err := a.writeIndex(ctx, m, k.holder.Head().Epoch, k.nextSerial())
 		if err != nil {
 			return err
 		}
@@ -65,8 +66,7 @@ func (k *Keeper) rebuildIndexes(ctx context.Context) error {
 }
 
 // writeIndex uploads the index that follows m's, and takes in m's chunks.
-func (k *Keeper) writeIndex(ctx context.Context, m head.Manifest) (head.Index, error) {
-	a := k.archive
+func (a *Archive) writeIndex(ctx context.Context, m head.Manifest, epoch entry.Epoch, serial uint64) (head.Index, error) {
 	indexes, err := a.indexes(ctx, m)
 	if err != nil {
 		return head.Index{}, err
@@ -89,7 +89,7 @@ func (k *Keeper) writeIndex(ctx context.Context, m head.Manifest) (head.Index, e
 	}
 
 	t, last := &table{earlier: indexes[:kept], chunks: chunks}, chunks[len(chunks)-1]
-	x := head.Index{Epoch: k.holder.Head().Epoch, Serial: k.nextSerial(), Level: level, After: chunks[0].After, Last: last.Last, Wall: last.Wall}
+	x := head.Index{Epoch: epoch, Serial: serial, Level: level, After: chunks[0].After, Last: last.Last, Wall: last.Wall}
 	name := IndexName(x)
 	data := appendSection(nil, name, appendIndexTable(nil, t))
 	x.Keys = int64(len(data))

@@ -18,10 +18,16 @@ const forkJump = 10_000_000_000_000
 // ErrOccupied says that a bucket already holds a cluster.
 var ErrOccupied = errors.New("the bucket already holds a cluster")
 
-// CheckVacant returns ErrOccupied unless a cluster can be founded in the bucket.
+// CheckVacant returns ErrOccupied unless Found may be called: the bucket holds no
+// cluster, with or without its head, but at most what an interrupted Found left.
 func (a *Archive) CheckVacant(ctx context.Context) error {
-	existing, err := a.CurrentHead(ctx)
-	if err == nil && existing.Counter != 0 {
+	existing, err := a.CheckedHead(ctx)
+	switch {
+	case errors.Is(err, errUnfinished):
+		return nil
+	case head.IsLoss(err):
+		return fmt.Errorf("%w, though %w", ErrOccupied, err)
+	case err == nil && existing.Counter != 0:
 		return ErrOccupied
 	}
 	return err

@@ -90,7 +90,9 @@ type Keeper struct {
 	compactAt, rebuildAt time.Time // not before
 	snapshotAt           time.Time // not before, while the flush is behind
 	flush                flushLag
+	ages
 	sweeper
+	ownership
 }
 
 // NewKeeper returns the keeper for h's epoch.
@@ -98,13 +100,18 @@ func NewKeeper(a *Archive, h Holder, p Policy) *Keeper {
 	p.SnapshotBytes = cmp.Or(p.SnapshotBytes, DefaultSnapshotBytes)
 	p.SnapshotChunks = cmp.Or(p.SnapshotChunks, defaultSnapshotChunks)
 	p.FoldChunks = cmp.Or(p.FoldChunks, defaultFoldChunks)
-	return &Keeper{archive: a, holder: h, policy: p}
+	return &Keeper{
+		archive: a, holder: h, policy: p,
+		ages:      ages{stamps: newLRU[entry.Index, entry.Stamp](stampsMax)},
+		ownership: ownership{footers: map[string]head.Chunk{}, placed: map[label]bool{}},
+	}
 }
 
 // Step does a bounded share of whatever is due. Call it about once a second:
 // that is what paces a snapshot. When nothing has changed it makes no request.
 // After an error it can be called again.
 func (k *Keeper) Step(ctx context.Context) error {
+	k.noteClock()
 	if k.inDoubt != nil {
 		if err := k.amend(ctx, *k.inDoubt); err != nil {
 			return err
@@ -121,6 +128,7 @@ func (k *Keeper) Step(ctx context.Context) error {
 }
 
 func (k *Keeper) amend(ctx context.Context, change head.Amendment) error {
+	k.noteDrops(ctx, k.holder.Head().Manifest, change)
 	k.inDoubt = &change
 	if err := k.holder.Amend(ctx, change); err != nil {
 		return fmt.Errorf("amend the head: %w", err)
@@ -225,18 +233,26 @@ func thin(snapshots []head.Snapshot) []head.Snapshot {
 	return slices.Delete(snapshots, drop, drop+1)
 }
 
-// compact compacts to the revision that was current a Retention ago. Ages come
-// from the entries, since a copied bucket's objects all look new.
+// compact compacts to the revision that ends the last chunk which is a Retention
+// old. Ages come from the entries, since a copied bucket's objects all look new.
 func (k *Keeper) compact(ctx context.Context) error {
-	now := k.archive.opts.Now()
+	now, state := k.archive.opts.Now(), k.holder.State()
 	if k.policy.Retention == 0 || now.Before(k.compactAt) {
 		return nil
 	}
-	revision, err := k.archive.revisionAt(ctx, k.holder.Head().Manifest, now.Add(-k.policy.Retention))
+	compacted := max(state.Compacted(), 1)
+	chunks, err := k.archive.chunks(ctx, k.holder.Head().Manifest, func(after, last entry.Position) bool {
+		return last.Revision > compacted && after.Revision < state.Revision()
+	})
 	if err != nil {
 		return err
 	}
-	if state := k.holder.State(); revision > max(state.Compacted(), 1) && revision <= state.Revision() {
+	older, err := k.countOlder(ctx, chunks, k.policy.Retention)
+	if err != nil {
+		return err
+	}
+	if older > 0 {
+		revision := min(chunks[older-1].Last.Revision, state.Revision())
 		if err := k.holder.Compact(ctx, revision); err != nil && !errors.Is(err, store.Compacted) {
 			return fmt.Errorf("compact to revision %d: %w", revision, err)
 		}
@@ -245,42 +261,22 @@ func (k *Keeper) compact(ctx context.Context) error {
 	return nil
 }
 
-// revisionAt returns the revision that ends the last chunk made by then, or 0.
-func (a *Archive) revisionAt(ctx context.Context, m head.Manifest, then time.Time) (revision int64, err error) {
-	indexes, err := a.indexes(ctx, m)
-	if err != nil {
-		return 0, err
-	}
-	chunks := m.Chunks
-	for _, x := range indexes {
-		if x.Wall > then.UnixMilli() {
-			t, err := a.table(ctx, source{index: x})
-			if err != nil {
-				return 0, err
-			}
-			chunks = t.chunkList()
-			break
-		}
-		revision = x.Last.Revision
-	}
-	for _, c := range chunks {
-		if c.Wall > then.UnixMilli() {
-			break
-		}
-		revision = c.Last.Revision
-	}
-	return revision, nil
-}
-
 // raiseFloor drops the history before the newest snapshot that both compaction
 // and the restore period have passed. A watch may start at the compaction
 // revision, so the snapshot must be from before it. The floor never reaches the
 // last snapshot, so that there is always another way to restore.
 func (k *Keeper) raiseFloor(ctx context.Context) error {
 	m, state := k.holder.Head().Manifest, k.holder.State()
-	then := k.archive.opts.Now().Add(-k.policy.RestorePeriod).UnixMilli()
 	for i := len(m.Snapshots) - 2; i >= 0; i-- {
-		if s := m.Snapshots[i]; s.At.Index > m.Floor.Index && s.At.Revision < state.Compacted() && s.Wall <= then {
+		s := m.Snapshots[i]
+		if s.At.Index <= m.Floor.Index || s.At.Revision >= state.Compacted() {
+			continue
+		}
+		old, err := k.isOlder(ctx, m, s.At.Index, k.policy.RestorePeriod)
+		if err != nil {
+			return err
+		}
+		if old {
 			// The compaction must be in the bucket too, for those who read only that.
 			return k.amend(ctx, head.Amendment{Needs: state.Position().Index, Snapshots: m.Snapshots[i:], Floor: s.At})
 		}

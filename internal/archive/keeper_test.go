@@ -139,18 +139,26 @@ func TestKeeperDeletesOnlyWhatNoHeadCanName(t *testing.T) {
 	l.flush()
 	tip := l.head.Tip
 	ahead := entry.Position{Epoch: 2, Index: tip.Index + 5}
-	doomed := []string{
-		ChunkName(head.Chunk{Epoch: 1, After: tip, Last: ahead}),
-		ChunkName(head.Chunk{Epoch: 2, Last: tip}),
-		IndexName(head.Index{Epoch: 1, Last: ahead}),
-		partName(head.Snapshot{Epoch: 1, At: ahead}, 3),
+	// A deposed leader went on from the first chunk, in two chunks of its own.
+	var doomed []string
+	for state := l.states[l.head.Chunks[0].Last.Index]; len(doomed) < 2; {
+		after := state.Position()
+		var record entry.Record
+		state, record = state.Apply(entry.Next(after, 1, entry.Stamp{Wall: 1}, entry.Body{}))
+		doomed = append(doomed, ChunkName(must(l.archive.PutChunk(l.ctx, 1, after, []entry.Record{record}))))
 	}
-	spared := append(l.names(""),
+	junk := []string{
+		ChunkName(head.Chunk{Epoch: 2, Last: tip}),
+		IndexName(head.Index{Epoch: 1, Last: tip}),
+		partName(head.Snapshot{Epoch: 1, At: l.records[1].Position}, 3),
+	}
+	spared := append(slices.DeleteFunc(l.names(""), func(name string) bool { return slices.Contains(doomed, name) }),
 		ChunkName(head.Chunk{Epoch: 2, After: tip, Last: ahead}),
 		ChunkName(head.Chunk{Epoch: 3, Last: tip}),
 		metaName(head.Snapshot{Epoch: 3, At: tip}),
 		"chunks/notes.txt", "nodes/a")
-	for _, name := range slices.Concat(doomed, spared[len(spared)-5:]) {
+	doomed = append(doomed, junk...)
+	for _, name := range slices.Concat(junk, spared[len(spared)-5:]) {
 		l.replace(name, []byte("x"))
 	}
 	l.now = l.now.Add(time.Hour) // the objects' ages must not count

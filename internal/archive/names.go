@@ -12,6 +12,7 @@ import (
 const (
 	headName        = "head"
 	nodesPrefix     = "nodes/"
+	logsPrefix      = "logs/"
 	chunksPrefix    = "chunks/"
 	indexesPrefix   = "indexes/"
 	snapshotsPrefix = "snapshots/"
@@ -39,7 +40,9 @@ func SnapshotName(s head.Snapshot) string {
 	return fmt.Sprintf("%s%s.%d/", snapshotsPrefix, rangeName(1, s.At, s.Epoch), s.Serial)
 }
 
-func metaName(s head.Snapshot) string { return SnapshotName(s) + "meta" }
+const metaSuffix = "meta"
+
+func metaName(s head.Snapshot) string { return SnapshotName(s) + metaSuffix }
 
 func partName(s head.Snapshot, part int) string { return fmt.Sprintf("%s%06d", SnapshotName(s), part) }
 
@@ -54,11 +57,14 @@ func snapshotObjects(s head.Snapshot) []string {
 
 // A label is what an immutable object's name says of it.
 type label struct {
-	last   entry.Index
-	writer entry.Epoch
+	kind        string // its prefix
+	first, last entry.Index
+	checksum    entry.Checksum // of the last entry
+	writer      entry.Epoch
+	serial      uint64
 }
 
-var labelPattern = regexp.MustCompile(`^[a-z]+/\d{16,19}-(\d{16,19})\.[0-9a-f]{16}\.e(\d{1,19})(\.\d+(/meta|/\d+)?)?$`)
+var labelPattern = regexp.MustCompile(`^([a-z]+/)(\d{16,19})-(\d{16,19})\.([0-9a-f]{16})\.e(\d{1,19})(?:\.(\d{1,19})(?:/meta|/\d+)?)?$`)
 
 // parseLabel reports false for a name that Cairn did not make.
 func parseLabel(name string) (label, bool) {
@@ -66,8 +72,13 @@ func parseLabel(name string) (label, bool) {
 	if match == nil {
 		return label{}, false
 	}
-	// The pattern admits only numbers that fit.
-	last, _ := strconv.ParseUint(match[1], 10, 64)
-	writer, _ := strconv.ParseUint(match[2], 10, 64)
-	return label{entry.Index(last), entry.Epoch(writer)}, true
+	// The pattern admits only numbers that fit, and a serial that is absent counts as 0.
+	number := func(group, base int) uint64 {
+		n, _ := strconv.ParseUint(match[group], base, 64)
+		return n
+	}
+	return label{
+		kind: match[1], first: entry.Index(number(2, 10)), last: entry.Index(number(3, 10)),
+		checksum: entry.Checksum(number(4, 16)), writer: entry.Epoch(number(5, 10)), serial: number(6, 10),
+	}, true
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // recoveryJump is how far a recovery moves the revision on. It must exceed the
@@ -31,20 +32,27 @@ func (a *Archive) Recover(ctx context.Context, over head.Version, tail []*entry.
 	if v.ETag != over.ETag {
 		return head.Head{}, ErrHeadMoved
 	}
+	h := over.Head
+	h.Counter, h.Epoch = h.Counter+1, h.Epoch+1
+	return a.putRecovered(ctx, h, over.ETag, state, tail, 0)
+}
+
+// putRecovered ends a recovery. It adds tail to h, whose tip is state, and then a
+// jump far past both that and the highest revision known. It puts the result over
+// the head with that ETag, or where there is no head if that is empty.
+func (a *Archive) putRecovered(ctx context.Context, h head.Head, over string, state *store.State, tail []*entry.Entry, highest int64) (head.Head, error) {
 	records := make([]entry.Record, len(tail), len(tail)+1)
 	for i, e := range tail {
 		state, records[i] = state.Apply(e)
 	}
-
-	h := over.Head
-	h.Counter, h.Epoch, h.Recovered, h.Written = h.Counter+1, h.Epoch+1, h.Epoch+1, a.opts.Now().UnixMilli()
+	h.Recovered, h.Written = h.Epoch, a.opts.Now().UnixMilli()
 	h.Holder, h.Voters, h.Released = head.Member{}, nil, true
-	records = append(records, lastWord(&h, state, entry.Body{JumpTo: state.Revision() + recoveryJump}))
+	records = append(records, lastWord(&h, state, entry.Body{JumpTo: max(state.Revision(), highest) + recoveryJump}))
 	if err := a.extend(ctx, &h, records); err != nil {
 		return head.Head{}, err
 	}
 
-	err = a.putHeadWithRetries(ctx, h, over.ETag)
+	err := a.putHeadWithRetries(ctx, h, over)
 	if !errors.Is(err, bucket.ErrConditionFailed) {
 		return h, err
 	}

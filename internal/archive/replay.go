@@ -127,7 +127,7 @@ func (r *restorer) readExcerpt(ctx context.Context, c queuedChunk, after entry.I
 	err = r.walkChunk(c.Chunk, blocks, decode, func(record entry.Record) {
 		if record.Index <= after {
 			x.Run = store.NewRun(record.Position)
-		} else if x.reached = x.reached || !r.stop.includes(record.Revision, record.Wall); !x.reached {
+		} else if x.reached = x.reached || !r.includes(record.Position); !x.reached {
 			x.Add(record.Entry)
 		}
 	})

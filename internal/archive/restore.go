@@ -34,10 +34,6 @@ type Moment struct {
 	Time     time.Time
 }
 
-func (t Moment) includes(revision, wall int64) bool {
-	return (t.Revision == 0 || revision <= t.Revision) && (t.Time.IsZero() || wall <= t.Time.UnixMilli())
-}
-
 // Restore reads the head and returns the state at its tip, checked against the
 // checksum chain. A bucket with no head holds the empty state.
 //
@@ -67,7 +63,13 @@ func (a *Archive) RestoreAt(ctx context.Context, at Moment) (*store.State, head.
 type restorer struct {
 	*Archive
 	stop  Moment
+	last  entry.Index  // the last entry made by stop.Time, if that is set
 	state *store.State // the furthest reached so far, or nil
+}
+
+// includes reports whether the entry at p is not past the moment.
+func (r *restorer) includes(p entry.Position) bool {
+	return (r.stop.Revision == 0 || p.Revision <= r.stop.Revision) && (r.stop.Time.IsZero() || p.Index <= r.last)
 }
 
 func (r *restorer) run(ctx context.Context) (*store.State, head.Version, error) {
@@ -76,6 +78,9 @@ func (r *restorer) run(ctx context.Context) (*store.State, head.Version, error) 
 		v, err := r.CurrentHead(ctx)
 		if err == nil && v.Counter == 0 {
 			return store.Empty(), v, nil
+		}
+		if err == nil && !r.stop.Time.IsZero() {
+			r.last, err = r.lastEntryBy(ctx, v.Manifest, r.stop.Time)
 		}
 		if err == nil {
 			err = r.reach(ctx, v.Manifest)
@@ -107,7 +112,7 @@ func (r *restorer) reach(ctx context.Context, m head.Manifest) error {
 		}
 	}
 	snapshots := slices.DeleteFunc(slices.Clone(m.Snapshots), func(s head.Snapshot) bool {
-		return !r.stop.includes(s.At.Revision, s.Wall)
+		return !r.includes(s.At)
 	})
 
 	// First by chunks alone, if that is the cheaper way.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,7 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
-// A snapshot is an object for the state's meta, which is one section, and
+// A snapshot is an object for the state's meta and the number of parts, and
 // numbered parts that hold its keys in order. A part is a run of sections that
 // ends with an empty one, so that truncation shows. Each holds keys:
 //
@@ -80,13 +81,31 @@ func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err
 			return false, err
 		}
 		if len(w.keys) == 0 {
-			err := a.putWithRetries(ctx, metaName(w.Snapshot), w.meta)
+			err := a.putWithRetries(ctx, metaName(w.Snapshot), appendPartCount(w.meta, w.Snapshot))
 			return err == nil, err
 		}
 		if w.written >= goal {
 			return false, nil
 		}
 	}
+}
+
+// appendPartCount adds the meta's second section, by which a reader that has no
+// head can tell that the last parts are missing.
+func appendPartCount(meta []byte, s head.Snapshot) []byte {
+	return appendSection(slices.Clip(meta), metaName(s), binary.AppendUvarint(nil, uint64(s.Parts)))
+}
+
+// checkPartCount compares parts with what a meta says, if it says: older builds' do not.
+func checkPartCount(meta []section, parts int) error {
+	if len(meta) < 2 {
+		return nil
+	}
+	raw, err := meta[1].unpack(nil)
+	if written, _ := binary.Uvarint(raw); err == nil && written != uint64(parts) {
+		return fmt.Errorf("%w: %d of its %d parts are there", codec.ErrCorrupt, parts, written)
+	}
+	return err
 }
 
 type part struct {
@@ -200,6 +219,15 @@ func (a *Archive) readSnapshot(ctx context.Context, s head.Snapshot, use func([]
 
 // LoadSnapshot returns the state that s holds.
 func (a *Archive) LoadSnapshot(ctx context.Context, s head.Snapshot) (*store.State, error) {
+	state, err := a.loadParts(ctx, s)
+	if err == nil && (state.Position() != s.At || state.Bytes() != s.Weight) {
+		return nil, a.damaged(metaName(s), fmt.Errorf("%w: it is not the state that the head describes", codec.ErrCorrupt))
+	}
+	return state, err
+}
+
+// loadParts is LoadSnapshot for one whose Weight is only a guess.
+func (a *Archive) loadParts(ctx context.Context, s head.Snapshot) (*store.State, error) {
 	var parts [][]*entry.KeyValue
 	progress := a.newProgress("loading a snapshot", s.Parts)
 	meta, err := a.readSnapshot(ctx, s, func(keys []*entry.KeyValue) error {
@@ -211,9 +239,6 @@ func (a *Archive) LoadSnapshot(ctx context.Context, s head.Snapshot) (*store.Sta
 		return nil, err
 	}
 	state, err := store.Load(meta, parts)
-	if err == nil && (state.Position() != s.At || state.Bytes() != s.Weight) {
-		err = fmt.Errorf("%w: it is not the state that the head describes", codec.ErrCorrupt)
-	}
 	if err != nil {
 		return nil, a.damaged(metaName(s), err)
 	}

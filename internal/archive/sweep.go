@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/head"
 )
 
@@ -22,7 +21,8 @@ import (
 //   - its own index or snapshot, other than the one it is working on: it never
 //     uses a name twice.
 //
-// Objects of a later epoch, and names that Cairn did not make, are left alone.
+// Objects of a later epoch, names that Cairn did not make, and objects that may be
+// another cluster's (see owner.go) are left alone.
 // The grace period runs from when the keeper found the object unnamed, by its own
 // clock. Modification times are never consulted.
 
@@ -30,9 +30,9 @@ import (
 const deletesPerStep = 128
 
 type sweeper struct {
-	swept   bool      // the head has dropped nothing since the last listing
-	garbage []string  // found by that listing, and not yet deleted
-	dueAt   time.Time // for deleting it, and then for listing again
+	swept   bool       // the head has dropped nothing since the last listing
+	garbage [][]string // found by that listing, and not yet deleted: see ownGarbage
+	dueAt   time.Time  // for deleting it, and then for listing again
 }
 
 func (k *Keeper) sweep(ctx context.Context) error {
@@ -41,19 +41,34 @@ func (k *Keeper) sweep(ctx context.Context) error {
 	case a.opts.Now().Before(k.dueAt):
 		return nil
 	case len(k.garbage) > 0:
-		batch := k.garbage[:min(len(k.garbage), deletesPerStep)]
-		return pipeline(ctx, a, batch, nil, func(ctx context.Context, name string) (struct{}, error) {
-			return struct{}{}, a.retry(ctx, func() error { return a.bucket.Delete(ctx, name) })
-		}, func(struct{}) error {
-			k.garbage = k.garbage[1:]
-			return nil
-		})
+		return k.deleteGarbage(ctx)
 	case k.swept:
 		return nil
 	}
 	err := k.findGarbage(ctx)
 	k.dueAt, k.swept = a.opts.Now().Add(k.policy.DeleteGrace), err == nil
 	return err
+}
+
+func (k *Keeper) deleteGarbage(ctx context.Context) error {
+	a := k.archive
+	for share := deletesPerStep; share > 0 && len(k.garbage) > 0; {
+		batch := k.garbage[0][:min(len(k.garbage[0]), share)]
+		share -= len(batch)
+		err := pipeline(ctx, a, batch, nil, func(ctx context.Context, name string) (struct{}, error) {
+			return struct{}{}, a.retry(ctx, func() error { return a.bucket.Delete(ctx, name) })
+		}, func(struct{}) error {
+			k.garbage[0] = k.garbage[0][1:]
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if len(k.garbage[0]) == 0 {
+			k.garbage = k.garbage[1:]
+		}
+	}
+	return nil
 }
 
 func (k *Keeper) findGarbage(ctx context.Context) error {
@@ -76,10 +91,11 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var unnamed []dataObject
 	for _, o := range listed {
 		bytes, live := named[o.Name]
-		if !live && k.mayDelete(o.Name, h) {
-			k.garbage = append(k.garbage, o.Name)
+		if !live && k.mayDelete(o, h) {
+			unnamed = append(unnamed, o)
 		}
 		if !live || bytes == 0 || bytes == o.Bytes {
 			delete(before, o.Name)
@@ -91,21 +107,19 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 			_ = k.archive.damaged(name, errors.New("it is missing or has the wrong size"))
 		}
 	}
-	return nil
+	k.garbage, err = k.ownGarbage(ctx, h.Manifest, unnamed)
+	return err
 }
 
 // mayDelete applies the rule above to an object that h does not name.
-func (k *Keeper) mayDelete(name string, h head.Head) bool {
-	l, ours := parseLabel(name)
+func (k *Keeper) mayDelete(o dataObject, h head.Head) bool {
 	switch {
-	case !ours || l.writer > h.Epoch:
-		return false
-	case l.writer < h.Epoch:
-		return true
-	case strings.HasPrefix(name, chunksPrefix):
-		return l.last <= h.Tip.Index
+	case o.writer != h.Epoch:
+		return o.writer < h.Epoch
+	case o.kind == chunksPrefix:
+		return o.last <= h.Tip.Index
 	}
-	return k.snapshot == nil || !strings.HasPrefix(name, SnapshotName(k.snapshot.Snapshot))
+	return k.snapshot == nil || !strings.HasPrefix(o.Name, SnapshotName(k.snapshot.Snapshot))
 }
 
 // named returns the objects that m keeps alive, with their sizes or 0 if unknown.
@@ -135,17 +149,17 @@ func (a *Archive) named(ctx context.Context, m head.Manifest) (map[string]int64,
 
 // listWhileFolding lists the immutable objects. Hours of small chunks take many
 // seconds to list, during which the head must not grow.
-func (k *Keeper) listWhileFolding(ctx context.Context) ([]bucket.Object, error) {
+func (k *Keeper) listWhileFolding(ctx context.Context) ([]dataObject, error) {
 	a := k.archive
 	var (
-		lists   [][]bucket.Object
+		objects []dataObject
 		listErr error
 		lister  sync.WaitGroup
 	)
 	listing, listed := context.WithCancel(ctx)
 	list := func() {
 		defer listed()
-		lists, listErr = collect(listing, a, []string{chunksPrefix, indexesPrefix, snapshotsPrefix}, a.list)
+		objects, listErr = a.listData(listing)
 	}
 	if a.opts.Parallelism == 1 {
 		list()
@@ -161,5 +175,5 @@ func (k *Keeper) listWhileFolding(ctx context.Context) ([]bucket.Object, error) 
 	if foldErr != nil {
 		return nil, foldErr
 	}
-	return slices.Concat(lists...), listErr
+	return objects, listErr
 }

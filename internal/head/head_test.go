@@ -66,10 +66,14 @@ func FuzzDecodeHeadAndNode(f *testing.F) {
 	h := sampleHead()
 	f.Add(h.Encode())
 	f.Add((&Node{Member: h.Holder, Serial: 1}).Encode())
+	f.Add(h.Mark().Encode())
+	f.Add((&SavedLog{Node: "a", Seen: h.Mark(), Chunks: h.Chunks}).Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if h, err := Decode(b); err == nil && len(h.Voters) > 0 && h.Seals() < 1 {
 			t.Fatalf("accepted a head that needs no seals: %+v", h)
 		}
 		DecodeNode(b)
+		DecodeMark(b)
+		DecodeSavedLog(b)
 	})
 }

@@ -8,7 +8,7 @@ import (
 
 // A Node is the record at nodes/<name>, written only by that node. It is how
 // nodes find each other, and how they reach a leader that cannot hear them.
-// Nothing that keeps a promise depends on it.
+// Nothing that keeps a promise depends on it, unless the bucket loses its head.
 type Node struct {
 	Member
 	PeerAddress string `json:"peer_address"`
@@ -22,6 +22,8 @@ type Node struct {
 	Serial uint64 `json:"serial"`
 	// Against, if not 0, petitions that epoch's holder to give way.
 	Against entry.Epoch `json:"against,omitempty"`
+	// Seen is the newest head that the node knew of when it wrote this.
+	Seen Mark `json:"seen,omitzero"`
 	// Left says that the node stopped cleanly.
 	Left bool `json:"left,omitempty"`
 }

@@ -1,0 +1,256 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/codec"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// This file tells a bucket that has lost its newest head from one that is sound or
+// was never used. The evidence is always gathered before the head is read, so a
+// cluster that moves on meanwhile raises no alarm.
+
+// CheckedHead returns the head, or the zero Version if no cluster has left anything
+// in the bucket. It returns a head.Loss, beside what it found, if the head is older
+// than one of the marks, or than the rest of the bucket shows that it has been.
+// Marks of another cluster than the head's are passed over.
+func (a *Archive) CheckedHead(ctx context.Context, marks ...head.Mark) (head.Version, error) {
+	e, err := a.gatherEvidence(ctx)
+	if err != nil {
+		return head.Version{}, err
+	}
+	v, err := a.CurrentHead(ctx)
+	if err != nil {
+		return v, err
+	}
+	if v.Counter == 0 {
+		return a.explainNoHead(ctx, e)
+	}
+	for _, k := range slices.Concat(marks, e.marks()) {
+		if k.Cluster != v.Cluster {
+			continue
+		}
+		if err := k.Check(&v.Head); err != nil {
+			return v, err
+		}
+	}
+	return v, a.checkIndexesEnd(ctx, e.indexes, v.Tip)
+}
+
+// evidence is what takes few requests to read, however long the history is.
+type evidence struct {
+	records []head.Node
+	logs    []head.SavedLog
+	indexes []bucket.Object
+}
+
+func (a *Archive) gatherEvidence(ctx context.Context) (e evidence, err error) {
+	_, err = collect(ctx, a, []func() error{
+		func() (err error) { e.records, err = a.CurrentNodes(ctx); return err },
+		func() (err error) { e.logs, err = a.SavedLogs(ctx); return err },
+		func() (err error) { e.indexes, err = a.list(ctx, indexesPrefix); return err },
+	}, func(_ context.Context, read func() error) (any, error) { return nil, read() })
+	return e, err
+}
+
+func (e *evidence) marks() (marks []head.Mark) {
+	for _, n := range e.records {
+		marks = append(marks, n.Seen)
+	}
+	for _, l := range e.logs {
+		marks = append(marks, l.Seen)
+	}
+	return slices.DeleteFunc(marks, func(k head.Mark) bool { return k.Cluster == 0 })
+}
+
+// nodesHoldData reports whether some node may have writes that no object has. A
+// small cluster without voters keeps them all inside its head until it stops.
+func (e *evidence) nodesHoldData() bool {
+	return len(e.logs) > 0 || slices.ContainsFunc(e.records, func(n head.Node) bool { return !n.Left })
+}
+
+// explainNoHead follows a read that found no head.
+func (a *Archive) explainNoHead(ctx context.Context, e evidence) (head.Version, error) {
+	objects, err := a.listData(ctx)
+	if err != nil || len(objects) == 0 && !e.nodesHoldData() {
+		return head.Version{}, err
+	}
+	// The objects may be those of a cluster that was founded a moment ago.
+	if v, err := a.CurrentHead(ctx); err != nil || v.Counter != 0 {
+		return v, err
+	}
+	if len(e.records) == 0 && len(e.logs) == 0 && onlyFounding(objects) {
+		return head.Version{}, errUnfinished
+	}
+	return head.Version{}, fmt.Errorf("%w, yet a cluster has lived here: there are %d data objects and %d nodes' records", head.Missing, len(objects), len(e.records))
+}
+
+var errUnfinished = fmt.Errorf("%w, and the objects are those of a `cairn import` or `cairn restore`: if that was interrupted, run it again", head.Missing)
+
+// onlyFounding reports whether the objects are all such as Found writes: a snapshot
+// with serial 0, which no keeper uses, and a chunk of the one entry after it.
+func onlyFounding(objects []dataObject) bool {
+	return !slices.ContainsFunc(objects, func(o dataObject) bool {
+		switch o.kind {
+		case snapshotsPrefix:
+			return o.serial != 0
+		case chunksPrefix:
+			return o.first != o.last || o.first > 1 && !slices.ContainsFunc(objects, func(s dataObject) bool {
+				return s.kind == snapshotsPrefix && s.writer == o.writer && s.last+1 == o.first
+			})
+		}
+		return true
+	})
+}
+
+// checkIndexesEnd returns a head.Loss if an index goes on from tip. An index lists
+// only chunks that a head has named, so this needs no node to remember anything.
+func (a *Archive) checkIndexesEnd(ctx context.Context, indexes []bucket.Object, tip entry.Position) error {
+	for _, o := range indexes {
+		if l, ours := parseLabel(o.Name); !ours || l.first > tip.Index+1 || l.last <= tip.Index {
+			continue
+		}
+		t, err := a.readIndexTable(ctx, o.Name)
+		switch {
+		case errors.Is(err, codec.ErrCorrupt), errors.Is(err, bucket.ErrNotFound):
+		case err != nil:
+			return err
+		case slices.ContainsFunc(t.chunks, func(c layout) bool { return c.After == tip }):
+			return fmt.Errorf("%w: it reaches revision %d, but %s shows that a later head reached revision %d",
+				head.RolledBack, tip.Revision, o.Name, t.chunks[len(t.chunks)-1].Last.Revision)
+		}
+	}
+	return nil
+}
+
+func (a *Archive) readIndexTable(ctx context.Context, name string) (*table, error) {
+	sections, err := a.readUnnamed(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	raw, err := sections[0].unpack(nil)
+	if err != nil {
+		return nil, err
+	}
+	return decodeIndexTable(raw)
+}
+
+// readUnnamed reads a whole object that no head vouches for, so that its being
+// missing or corrupt is not reported as damage.
+func (a *Archive) readUnnamed(ctx context.Context, name string) ([]section, error) {
+	data, err := a.getWithRetries(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return splitSections(name, 0, data)
+}
+
+func (a *Archive) getWithRetries(ctx context.Context, name string) (data []byte, err error) {
+	err = a.retry(ctx, func() (err error) {
+		data, _, err = a.bucket.Get(ctx, name)
+		return err
+	})
+	return data, err
+}
+
+// A saved log is two objects. The one that describes it is small, and is written last.
+const (
+	savedDescription = "description"
+	savedEntries     = "entries"
+)
+
+func savedLogName(l head.SavedLog) string {
+	return fmt.Sprintf("%s%s.%s/", logsPrefix, l.Node, rangeName(l.Base.Index+1, l.Last, l.Seen.Epoch))
+}
+
+// ErrOtherCluster says that a log was not saved, because the bucket is not its cluster's.
+var ErrOtherCluster = errors.New("the bucket's objects are another cluster's")
+
+// SaveLog puts a node's log in the bucket, for Rebuild. A log that is there
+// already stays as it is: the process that first saved it knew the most.
+func (a *Archive) SaveLog(ctx context.Context, l head.SavedLog, entries []*entry.Entry) error {
+	e, err := a.gatherEvidence(ctx)
+	if err != nil {
+		return err
+	}
+	name := savedLogName(l)
+	if slices.ContainsFunc(e.logs, func(saved head.SavedLog) bool { return savedLogName(saved) == name }) {
+		return nil
+	}
+	if marks := e.marks(); len(marks) > 0 && !slices.ContainsFunc(marks, func(k head.Mark) bool { return k.Cluster == l.Seen.Cluster }) {
+		return ErrOtherCluster
+	}
+	var p packer
+	p.begin(name+savedEntries, 0)
+	for _, e := range entries {
+		if p.block = codec.AppendBytes(p.block, e.Bytes()); len(p.block) >= a.opts.BlockBytes {
+			p.endBlock()
+		}
+	}
+	p.endBlock()
+	if err := a.putWithRetries(ctx, p.name, p.object); err != nil {
+		return err
+	}
+	return a.putWithRetries(ctx, name+savedDescription, l.Encode())
+}
+
+// SavedLogs returns the descriptions of the saved logs, but for damaged ones.
+func (a *Archive) SavedLogs(ctx context.Context) (logs []head.SavedLog, err error) {
+	listed, err := a.list(ctx, logsPrefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, o := range listed {
+		if !strings.HasSuffix(o.Name, "/"+savedDescription) {
+			continue
+		}
+		data, err := a.getWithRetries(ctx, o.Name)
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return nil, err
+		}
+		if l, err := head.DecodeSavedLog(data); err == nil {
+			logs = append(logs, l)
+		}
+	}
+	return logs, nil
+}
+
+// readSavedLog returns l's entries.
+func (a *Archive) readSavedLog(ctx context.Context, l head.SavedLog) ([]*entry.Entry, error) {
+	sections, err := a.readUnnamed(ctx, savedLogName(l)+savedEntries)
+	if err != nil {
+		return nil, err
+	}
+	return decodeSavedLog(l, sections)
+}
+
+func decodeSavedLog(l head.SavedLog, sections []section) (entries []*entry.Entry, err error) {
+	at := l.Base
+	for _, s := range sections {
+		raw, err := s.unpack(nil)
+		if err != nil {
+			return nil, err
+		}
+		for r := codec.NewReader(raw); r.Len() > 0; {
+			e, err := entry.Decode(r.Bytes())
+			if err != nil {
+				return nil, err
+			}
+			if !e.Follows(at) {
+				return nil, fmt.Errorf("%w: entry %v does not follow %v", codec.ErrCorrupt, e.Position, at)
+			}
+			entries, at = append(entries, e), e.Position
+		}
+	}
+	if at != l.Last {
+		return nil, fmt.Errorf("%w: truncated", codec.ErrCorrupt)
+	}
+	return entries, nil
+}
