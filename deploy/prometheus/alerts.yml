@@ -62,6 +62,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or not ready"
 
+      - alert: CairnHeadLost
+        expr: cairn_head_lost == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has stopped, because the bucket's head is missing, damaged or rolled back"
+
       - alert: CairnDiskFailed
         expr: cairn_disk_failed == 1
         for: 1m

@@ -55,6 +55,7 @@ func (out emitter) bucket(v *view) {
 	h := &v.Head
 	out.gauge("flushed_revision", "The newest revision in the bucket.", float64(h.Tip.Revision))
 	out.gauge("head_timestamp_seconds", "When the newest head that this node has seen was written.", float64(h.Written)/1e3)
+	out.gauge("head_lost", "1 while the bucket's head is missing, damaged or rolled back.", oneIf(v.HeadLost != nil))
 	var snapshot int64
 	if n := len(h.Snapshots); n > 0 {
 		snapshot = h.Snapshots[n-1].At.Revision

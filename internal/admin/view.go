@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/status"
@@ -53,6 +54,8 @@ func (v *view) notReady() string {
 	switch {
 	case !v.started:
 		return "waiting for the bucket"
+	case v.HeadLost != nil:
+		return v.HeadLost.Error() + ". " + head.Remedy
 	case v.DiskFailed:
 		return "the local log cannot be written"
 	case v.Ready:

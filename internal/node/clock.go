@@ -8,8 +8,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/protocol"
 )
 
-func now() protocol.Now { return protocol.Now{Instant: monotonic(), Wall: time.Now().UnixMilli()} }
-
 func monotonic() protocol.Instant {
 	var t unix.Timespec
 	if err := unix.ClockGettime(leaseClock, &t); err != nil {
@@ -19,16 +17,35 @@ func monotonic() protocol.Instant {
 	return 24*time.Hour + time.Duration(t.Nano())
 }
 
-// unhurried returns the wall clock, except that it never gets further from now
-// than time has really passed. Retention goes by it, so that a clock which jumps
-// ahead does not take the history with it.
-func unhurried(wall func() time.Time, elapsed func() time.Duration) func() time.Time {
-	start := wall().Round(0).Add(-elapsed())
-	return func() time.Time {
-		now, latest := wall(), start.Add(elapsed())
-		if now.After(latest) {
-			return latest
-		}
-		return now
+const (
+	// wallStepMin is the least change that counts as a jump of the wall clock.
+	// Smaller ones are the corrections that any clock gets.
+	wallStepMin = 100 * time.Millisecond
+	// wallStepHold is how long a jump must last before it is taken for a correction.
+	wallStepHold = time.Minute
+)
+
+// A steadyClock is the wall clock, except that it passes over a jump unless that
+// lasts. Entries are stamped by it, so that `cairn restore --time` can believe them.
+type steadyClock struct {
+	offset   time.Duration // of the time that it tells, from the monotonic clock
+	jumped   time.Duration // the wall clock's offset, while that is another
+	jumpedAt protocol.Instant
+}
+
+func (c *steadyClock) now() protocol.Now { return c.at(monotonic(), time.Now()) }
+
+func (c *steadyClock) at(instant protocol.Instant, wall time.Time) protocol.Now {
+	offset := time.Duration(wall.UnixNano()) - instant
+	switch {
+	case c.offset == 0 || (offset-c.offset).Abs() < wallStepMin:
+		c.offset, c.jumpedAt = offset, 0
+	case c.jumpedAt == 0 || (offset-c.jumped).Abs() >= wallStepMin:
+		c.jumped, c.jumpedAt = offset, instant
+	case instant >= c.jumpedAt+wallStepHold:
+		c.offset, c.jumpedAt = offset, 0
+	default:
+		c.jumped = offset
 	}
+	return protocol.Now{Instant: instant, Wall: (instant + c.offset).Milliseconds()}
 }

@@ -5,14 +5,25 @@ import (
 	"time"
 )
 
-func TestRetentionsClockDoesNotJumpAhead(t *testing.T) {
-	start := time.Unix(1e9, 0)
-	wall, elapsed := start, time.Hour
-	now := unhurried(func() time.Time { return wall }, func() time.Duration { return elapsed })
-	elapsed += time.Minute
-	for shown, want := range map[time.Duration]time.Duration{time.Minute: time.Minute, 24 * time.Hour: time.Minute, -time.Hour: -time.Hour} {
-		if wall = start.Add(shown); now().Sub(start) != want {
-			t.Errorf("a minute on, with the wall clock %v on: %v, want %v", shown, now().Sub(start), want)
+func TestStampsPassOverAJumpOfTheWallClockUnlessItLasts(t *testing.T) {
+	for _, jump := range []time.Duration{time.Hour, 2 * time.Second, -time.Hour} {
+		var clock steadyClock
+		start, elapsed := time.Unix(1e9, 0), 24*time.Hour
+		// run returns the error of the last stamp.
+		run := func(d, off time.Duration) (stampOff time.Duration) {
+			for end := elapsed + d; elapsed < end; elapsed += time.Second {
+				stampOff = time.UnixMilli(clock.at(elapsed, start.Add(elapsed+off)).Wall).Sub(start.Add(elapsed))
+			}
+			return stampOff
+		}
+		run(time.Minute, 0)
+		for range 30 {
+			if during, after := run(3*time.Second, jump), run(time.Second, 0); during != 0 || after != 0 {
+				t.Fatalf("a jump of %v for 3 s put stamps off by %v, and then by %v", jump, during, after)
+			}
+		}
+		if got := run(2*wallStepHold, jump); got != jump {
+			t.Errorf("a lasting jump of %v moved stamps by %v", jump, got)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +50,10 @@ func (e *env) Forget(name string) {
 func (e *env) HeadChanged(h head.Head) {
 	e.head.Store(&h)
 	e.history.SetHead(h)
+	select {
+	case e.headChanged <- struct{}{}:
+	default:
+	}
 }
 
 func (e *env) Publish(state *store.State, record entry.Record) { e.history.Publish(state, record) }
@@ -104,6 +107,12 @@ func (e *env) UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func(err
 	})
 }
 
+func (e *env) SaveLog(log head.SavedLog, entries []*entry.Entry, done func(error)) {
+	ask(e, func(_ any, err error) { done(err) }, func(ctx context.Context) (any, error) {
+		return nil, e.archive.SaveLog(ctx, log, entries)
+	})
+}
+
 func (e *env) PutNode(n head.Node, done func(error)) {
 	n.PeerAddress, n.ClientURL, n.PeerKey = e.peers.Self.Address, e.peers.Self.ClientURL, e.peers.Credentials.Fingerprint()
 	n.HTTPAddress, n.SigningKeys = reachable(e.admin.Addr(), n.PeerAddress), true
@@ -119,9 +128,6 @@ func (e *env) ReadNodes(known []string, done func([]head.Node, error)) {
 func (e *env) Restore(from *store.State, done func(*store.State, head.Version, error)) {
 	e.requests = append(e.requests, func(ctx context.Context) {
 		state, v, err := e.archive.Restore(ctx, from)
-		if err == nil && v.Cluster != e.peers.Cluster {
-			err = fmt.Errorf("the bucket now holds cluster %x, not this node's %x", v.Cluster, e.peers.Cluster)
-		}
 		(*member)(e).do(func() {
 			if damage, ok := errors.AsType[*archive.DamageError](err); ok {
 				e.sendDamage(damage.Object)

@@ -1,14 +1,17 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/deathwatch"
@@ -55,14 +58,16 @@ func (p *parts) join(ctx context.Context) (_ role, err error) {
 	}
 	p.openHistory()
 	start := protocol.Start{Base: local.Base, Entries: local.Entries, Incarnations: local.Incarnations, DiskFailed: local.Full != nil}
-	if start.Head, err = p.findCluster(ctx, local.Cluster != 0); err != nil {
+	marks := []head.Mark{readMark(p.DataDir), start.Mark(local.Cluster)}
+	start.Head, err = p.findCluster(ctx, local.Cluster, marks)
+	if head.IsLoss(err) {
+		err = p.refuseLoss(ctx, err, start, marks)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("--bucket %s: %w", p.Bucket, err)
 	}
 	if err := log.Bind(start.Head.Cluster); err != nil {
 		return nil, fmt.Errorf("--data-dir %s: %w", p.DataDir, err)
-	}
-	if err := start.Check(); err != nil {
-		return nil, fmt.Errorf("--data-dir %s: %w; to go on from this bucket, start with an empty directory", p.DataDir, err)
 	}
 	p.logger.Info("starting", "version", version.String(), "process", self.Member, "cluster", fmt.Sprintf("%x", start.Head.Cluster), "peers", self.Address)
 	return newMember(p, log, start, peer.Config{Self: self, Listener: listener, Credentials: credentials, Compress: p.PeerCompression}), nil
@@ -76,20 +81,38 @@ func closeOnError(err *error, close func() error) {
 
 func randomID() uint64 { return max(rand.Uint64(), 1) }
 
-// findCluster returns the head of a bucket that is fit for use, founding a
-// cluster in it if it has none and the data directory has never had one.
-func (p *parts) findCluster(ctx context.Context, hadCluster bool) (v head.Version, err error) {
+// refuseLoss saves the local log for `cairn recover`, if it is of the bucket's
+// cluster, and returns why the node will not start.
+func (p *parts) refuseLoss(ctx context.Context, loss error, start protocol.Start, marks []head.Mark) error {
+	seen := slices.MaxFunc(marks, func(x, y head.Mark) int {
+		return cmp.Or(cmp.Compare(x.Epoch, y.Epoch), cmp.Compare(x.Counter, y.Counter))
+	})
+	if seen.Cluster == 0 || start.Head.Counter != 0 && start.Head.Cluster != seen.Cluster {
+		return fmt.Errorf("%w. %s", loss, head.Remedy)
+	}
+	log := head.SavedLog{Node: p.Name, Seen: seen, Base: start.Base, Last: start.Last()}
+	if err := p.archive.SaveLog(ctx, log, start.Entries); err != nil {
+		return fmt.Errorf("%w. This node could not save its log: %w. %s", loss, err, head.Remedy)
+	}
+	return fmt.Errorf("%w. This node has saved its log, which reaches revision %d, in the bucket. %s", loss, log.Last.Revision, head.Remedy)
+}
+
+// findCluster returns the head of a bucket that is fit for use. It founds a
+// cluster if neither the bucket nor the data directory has ever had one.
+func (p *parts) findCluster(ctx context.Context, localCluster uint64, marks []head.Mark) (v head.Version, err error) {
 	checks, checking := errgroup.WithContext(ctx)
 	checks.Go(func() error { return p.persist(checking, func() error { return bucket.Probe(checking, p.bucket) }) })
-	checks.Go(func() (err error) {
-		v, err = p.awaitHead(checking)
-		return err
+	checks.Go(func() error {
+		return p.persist(checking, func() (err error) {
+			v, err = p.archive.CheckedHead(checking, marks...)
+			return err
+		})
 	})
 	if err := checks.Wait(); err != nil || v.Counter != 0 {
 		return v, err
 	}
-	if hadCluster {
-		return v, errors.New("it holds no cluster, but the data directory belongs to another cluster; check the URL, or start with an empty directory")
+	if localCluster != 0 {
+		return v, fmt.Errorf("it holds no cluster: the head is missing, and so are all data objects, but the data directory belongs to cluster %x; check the URL", localCluster)
 	}
 	first := p.Protocol.Found(randomID(), time.Now().UnixMilli())
 	err = p.persist(ctx, func() (err error) {
@@ -106,19 +129,14 @@ func (p *parts) findCluster(ctx context.Context, hadCluster bool) (v head.Versio
 	return v, err
 }
 
-func (p *parts) awaitHead(ctx context.Context) (v head.Version, err error) {
-	err = p.persist(ctx, func() (err error) {
-		v, err = p.archive.ReadHead(ctx)
-		return err
-	})
-	return v, err
-}
-
 // persist tries until the bucket answers, or says something that will not change.
 func (p *parts) persist(ctx context.Context, try func() error) error {
 	for delay := 50 * time.Millisecond; ; delay = min(2*delay, 2*time.Second) {
 		err := try()
-		for _, final := range []error{nil, bucket.ErrNoBucket, bucket.ErrUnsafe, codec.ErrCorrupt, codec.ErrUnknownVersion} {
+		if head.IsLoss(err) {
+			return err
+		}
+		for _, final := range []error{nil, bucket.ErrNoBucket, bucket.ErrUnsafe, archive.ErrNoCluster, codec.ErrCorrupt, codec.ErrUnknownVersion} {
 			if errors.Is(err, final) {
 				return err
 			}

@@ -30,10 +30,11 @@ const tickInterval = 10 * time.Millisecond
 // a line there, of which the replica takes a bounded share in each step.
 type member struct {
 	*parts
-	peers     peer.Config
-	transport *peer.Transport
-	log       *wal.Log
-	logWrites chan logWrite
+	peers       peer.Config
+	transport   *peer.Transport
+	log         *wal.Log
+	logWrites   chan logWrite
+	headChanged chan struct{} // wakes keepMark
 
 	inboxMu  sync.Mutex // guards the next two
 	inbox    []func()
@@ -43,6 +44,7 @@ type member struct {
 
 	// Only a step touches these.
 	replica  *replica.Replica
+	clock    steadyClock
 	began    time.Time // the present step
 	spare    []func()
 	outboxes map[string]*peer.Batch
@@ -61,16 +63,17 @@ type member struct {
 func newMember(p *parts, log *wal.Log, start protocol.Start, peers peer.Config) *member {
 	m := &member{
 		parts: p, peers: peers, log: log,
-		logWrites: make(chan logWrite, 1),
-		backlog:   make(chan struct{}, 1),
-		stopped:   make(chan struct{}),
-		stepping:  true, // until run begins
-		outboxes:  map[string]*peer.Batch{},
-		roster:    newRoster(peers.Self),
+		logWrites:   make(chan logWrite, 1),
+		headChanged: make(chan struct{}, 1),
+		backlog:     make(chan struct{}, 1),
+		stopped:     make(chan struct{}),
+		stepping:    true, // until run begins
+		outboxes:    map[string]*peer.Batch{},
+		roster:      newRoster(peers.Self),
 	}
 	m.peers.Cluster, m.peers.Logger = start.Head.Cluster, p.logger
 	m.peers.PauseMax = p.Protocol.LeaderTimeout
-	m.replica = replica.New(p.Protocol, (*env)(m), p.logger, start, now())
+	m.replica = replica.New(p.Protocol, (*env)(m), p.logger, start, m.clock.now())
 	m.replica.Quota, m.parcels.bytesMax = p.budget.quota, int(p.budget.parcelBytes)
 	m.publishView()
 	p.tellOfDamage = func(object string) { m.do(func() { (*env)(m).sendDamage(object) }) }
@@ -81,6 +84,7 @@ func (m *member) run(ctx context.Context) {
 	m.running = ctx
 	m.startTransport()
 	m.tasks.Go(func() { m.writeLog(ctx) })
+	m.tasks.Go(func() { m.keepMark(ctx) })
 	m.tasks.Go(func() { every(ctx, 100*time.Millisecond, m.prepareLog) })
 	ticks := time.NewTicker(tickInterval)
 	defer ticks.Stop()
@@ -148,7 +152,7 @@ func (m *member) step() (more bool) {
 	m.inboxMu.Unlock()
 
 	// The clock is read after the inputs have arrived, as a lease read needs.
-	at := now()
+	at := m.clock.now()
 	m.began = time.Now()
 	more = m.replica.Step(at, func() {
 		for _, input := range inputs {

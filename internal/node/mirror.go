@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -23,6 +22,7 @@ type mirror struct {
 	*parts
 	lock io.Closer // on the data directory, if there is one
 	head atomic.Pointer[head.Head]
+	loss atomic.Pointer[error] // what the last read of the head showed: a head.Loss, or nil
 }
 
 func (p *parts) mirror(ctx context.Context) (_ role, err error) {
@@ -34,10 +34,11 @@ func (p *parts) mirror(ctx context.Context) (_ role, err error) {
 	}
 	defer closeOnError(&err, m.lock.Close)
 	p.openHistory()
-	v, err := p.awaitHead(ctx)
-	if err == nil && v.Counter == 0 {
-		err = errors.New("it holds no cluster")
-	}
+	var v head.Version
+	err = p.persist(ctx, func() (err error) {
+		v, err = p.archive.ExistingHead(ctx)
+		return err
+	})
 	if err == nil {
 		m.head.Store(&v.Head)
 		err = p.persist(ctx, func() error { return m.catchUp(ctx) })
@@ -60,11 +61,14 @@ func (m *mirror) run(ctx context.Context) {
 func (m *mirror) catchUp(ctx context.Context) error {
 	before, known := m.history.Current(), m.head.Load()
 	state, v, err := m.archive.Restore(ctx, before)
+	if err == nil {
+		err = known.Mark().Check(&v.Head)
+	}
+	if err == nil || head.IsLoss(err) {
+		m.loss.Store(&err)
+	}
 	if err != nil {
 		return err
-	}
-	if v.Cluster != known.Cluster || v.Counter < known.Counter {
-		return errors.New("the bucket's head has been replaced by an older one, or another cluster's")
 	}
 	m.head.Store(&v.Head)
 	m.history.SetHead(v.Head)
@@ -77,8 +81,8 @@ func (m *mirror) catchUp(ctx context.Context) error {
 func (m *mirror) leave(context.Context) error { return nil }
 
 func (m *mirror) Status() protocol.Status {
-	h := m.head.Load()
-	return protocol.Status{Head: *h, Ready: true, Standing: protocol.Spare, Last: h.Tip, Committed: h.Tip.Index}
+	h, loss := m.head.Load(), *m.loss.Load()
+	return protocol.Status{Head: *h, Ready: loss == nil, HeadLost: loss, Standing: protocol.Spare, Last: h.Tip, Committed: h.Tip.Index}
 }
 
 func (m *mirror) Submit(context.Context, store.Proposal) (store.Verdict, error) {

@@ -144,7 +144,7 @@ func listen(flag, address string) (*net.TCPListener, error) {
 
 // openHistory must wait until the data directory is locked: it empties the cache.
 func (p *parts) openHistory() {
-	options := archive.Options{TransferBytes: p.budget.transferBytes, Now: unhurried(time.Now, monotonic), Logger: p.logger, Damaged: p.noteDamage}
+	options := archive.Options{TransferBytes: p.budget.transferBytes, Logger: p.logger, Damaged: p.noteDamage}
 	if p.DataDir != "" {
 		options.CacheDir, options.CacheBytes = filepath.Join(p.DataDir, "cache"), p.CacheBytes
 		options.DiskFreeBytes = func() (int64, error) { return wal.OS.FreeBytes(p.DataDir) }

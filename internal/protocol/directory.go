@@ -25,6 +25,8 @@ type directory struct {
 	refreshAt    Instant
 	reclaimAt    Instant // not before
 
+	othersSaw head.Mark // the newest head that another node's record tells of
+
 	listed   bool // since the record was first written
 	listing  bool
 	listedAt Instant
@@ -115,6 +117,7 @@ func (m *Machine) tendDirectory() {
 	if (m.recorded != m.record.Serial || refresh) && !m.recording && m.now >= m.recordAt {
 		m.recording = true
 		record := m.record
+		record.Seen = m.head.Mark()
 		m.env.PutNode(record, func(err error) {
 			m.recording = false
 			if err != nil {
@@ -167,6 +170,9 @@ func (m *Machine) reclaimName(other head.Node) {
 }
 
 func (m *Machine) learnNode(n head.Node) {
+	if n.Seen.Cluster == m.head.Cluster && n.Seen.Counter > m.othersSaw.Counter {
+		m.othersSaw = n.Seen
+	}
 	// A record may be older than what the node itself has said since.
 	p := m.find(n.Name)
 	speaking := p != nil && p.heard != 0 && m.now < p.heard+m.Patience

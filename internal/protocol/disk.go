@@ -55,7 +55,7 @@ func (m *Machine) writeLog() {
 	if d.writing || m.now < d.retryAt || !w.Replace && d.synced == m.log.last().Index {
 		return
 	}
-	w.Disposable = m.disposable()
+	w.Disposable = m.disposableOnDisk()
 	if w.Replace {
 		w.Base = m.log.position(max(m.log.base.Index, w.Disposable))
 		w.Entries = m.log.entriesAfter(w.Base.Index, math.MaxInt64)
@@ -69,6 +69,21 @@ func (m *Machine) writeLog() {
 	}
 	d.writing, d.replace = true, false
 	m.env.WriteLog(w, func(err error) { m.logWritten(w.Replace, end, err) })
+}
+
+// disposableOnDisk spares the entries that only the head itself carries, so that
+// they outlive the loss of that one object. The next process loads all that the
+// disk holds, so what is spared must be small beside the log's share of memory.
+func (m *Machine) disposableOnDisk() entry.Index {
+	through, room := m.disposable(), m.RecentBytes/4
+	for i := len(m.head.Chunks) - 1; i >= 0 && m.head.Chunks[i].Weight <= room; i-- {
+		c := &m.head.Chunks[i]
+		room -= c.Weight
+		if c.Inline != "" {
+			through = min(through, c.After.Index)
+		}
+	}
+	return through
 }
 
 func (m *Machine) logWritten(replaced bool, end entry.Position, err error) {

@@ -40,6 +40,9 @@ func (m *Machine) receiveAppend(from head.Member, a *Append) {
 	if a.Head != nil {
 		m.learnHead(*a.Head)
 	}
+	if m.halt != nil {
+		return
+	}
 	m.see(a.Epoch)
 	if a.Epoch < m.epoch || a.Epoch <= m.sealed {
 		m.env.Send(from.Name, &Refusal{Epoch: m.epoch, Sealed: m.sealed == m.epoch})

@@ -154,9 +154,10 @@ func (m *Machine) readHead(spacing time.Duration) {
 	if l != nil {
 		probe = l.newProbe()
 	}
+	usable := m.expectHead()
 	m.env.ReadHead(func(v head.Version, err error) {
 		r.inFlight--
-		if err != nil || v.Cluster != m.head.Cluster {
+		if !usable(v, err) {
 			return
 		}
 		r.answered = max(r.answered, sent)
@@ -170,12 +171,17 @@ func (m *Machine) readHead(spacing time.Duration) {
 // learnHead takes in a head from any source. Heads that are not newer than the
 // one known, such as slow answers bring, change nothing.
 func (m *Machine) learnHead(v head.Version) {
-	if v.Counter <= m.head.Counter {
-		return
-	}
-	if m.head.Counter != 0 && v.Recovered != m.head.Recovered {
+	known := m.head.Mark()
+	if known.Counter != 0 && v.Recovered > m.head.Recovered {
 		m.superseded = true
 		m.see(v.Epoch)
+		return
+	}
+	if v.Counter <= known.Counter || m.halt != nil {
+		return
+	}
+	if loss := known.Check(&v.Head); loss != nil {
+		m.noteLoss(loss, true)
 		return
 	}
 	p := m.put

@@ -16,7 +16,6 @@
 package protocol
 
 import (
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -60,6 +59,9 @@ type Env interface {
 	// UploadInline puts the objects of the inline ones among chunks, under the Permit.
 	UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func(error))
 
+	// SaveLog puts the log in the bucket, which has lost its head. It needs no Permit.
+	SaveLog(log head.SavedLog, entries []*entry.Entry, done func(error))
+
 	// HeadChanged reports each newer head that this node learns of.
 	HeadChanged(h head.Head)
 }
@@ -95,17 +97,18 @@ type Start struct {
 	DiskFailed bool
 }
 
-// Check returns an error if the bucket is older than the local log, as a copy of
-// a bucket may be. A process must not start from such a pair.
-func (s *Start) Check() error {
-	last := s.Base
+// Last returns where the local log ends.
+func (s *Start) Last() entry.Position {
 	if n := len(s.Entries); n > 0 {
-		last = s.Entries[n-1].Position
+		return s.Entries[n-1].Position
 	}
-	if last.Epoch > s.Head.Epoch || s.Base.Index > s.Head.Tip.Index {
-		return fmt.Errorf("the local log, from %v to %v, comes from a later head than the bucket's, whose tip is %v", s.Base, last, s.Head.Tip)
-	}
-	return nil
+	return s.Base
+}
+
+// Mark returns what the local log proves of its cluster's head. A process must not
+// start from a head that fails its Check.
+func (s *Start) Mark(cluster uint64) head.Mark {
+	return head.Mark{Cluster: cluster, Epoch: s.Last().Epoch, Tip: s.Base}
 }
 
 // A Machine is one process's part in the protocol. Its driver calls Advance,
@@ -154,6 +157,7 @@ type Machine struct {
 	outUntil  Instant // it gave way, and does not stand before then
 	departure departure
 
+	halt       *halt
 	superseded bool
 }
 
@@ -215,6 +219,11 @@ func (m *Machine) Settle() {
 	}
 	m.resumeAccepting()
 	m.writeLog()
+	if m.halt != nil {
+		m.settleHalted()
+		m.tendDirectory()
+		return
+	}
 	if m.leader != nil {
 		m.leader.settle()
 	}
@@ -241,6 +250,9 @@ func (m *Machine) Receive(from head.Member, msg Message) {
 	p := m.peer(from.Name)
 	p.process, p.heard, p.refused = from, m.now, false
 	m.noteAlive(p)
+	if m.halt != nil {
+		return
+	}
 	switch msg := msg.(type) {
 	case *Append:
 		m.receiveAppend(from, msg)

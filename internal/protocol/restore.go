@@ -20,14 +20,17 @@ func (m *Machine) load() {
 		return
 	}
 	r.loading = true
+	usable := m.expectHead()
 	m.app.Load(func(v head.Version, adopt func(), err error) {
 		r.loading = false
 		if err != nil {
 			m.logger.Error("cannot restore from the bucket", "error", err)
+		}
+		if !usable(v, err) {
 			r.retryAt = m.now + m.Patience
 			return
 		}
-		if m.learnHead(v); m.superseded {
+		if m.learnHead(v); m.superseded || m.halt != nil {
 			return
 		}
 		if !r.loaded || v.Tip.Index > m.settled {

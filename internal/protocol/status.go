@@ -45,7 +45,9 @@ type Status struct {
 	Leading  bool // and serving
 	Standing Standing
 	// WaitingFor says, if there is no leader, what a takeover lacks.
-	WaitingFor   string
+	WaitingFor string
+	// HeadLost is a head.Loss while the node is halted by one.
+	HeadLost     error
 	Restoring    bool
 	DiskFailed   bool
 	Last         entry.Position
@@ -81,6 +83,8 @@ func (m *Machine) Status() Status {
 		}
 	}
 	switch l := m.leader; {
+	case m.halt != nil:
+		s.HeadLost, s.WaitingFor = m.halt.loss, "an operator, because "+m.halt.loss.Error()
 	case l != nil:
 		s.Leading, s.Standing = l.serving(), l.standing
 		if l.ailing() && !l.quorate() {

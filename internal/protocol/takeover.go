@@ -160,11 +160,10 @@ func (m *Machine) closedBy(reports []report) rule {
 
 // findTip picks the best log that passes through the bucket's tip, as this
 // node's does, and begins to fetch what it lacks of it.
+//
+// Without voters the bucket's tip would do. But entries beyond it are harmless if
+// they were never confirmed, and precious if the head has been rolled back.
 func (m *Machine) findTip(a *attempt, reports []report) {
-	if a.closedBy == byBucketOnly {
-		a.tip, a.have = m.head.Tip, m.head.Tip
-		return
-	}
 	own := m.log.last()
 	a.tip, a.have = own, own
 	for _, r := range reports {

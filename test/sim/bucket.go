@@ -24,6 +24,7 @@ type storage struct {
 	objects   *memory.Bucket
 	head      head.Version // as stored
 	headBytes int
+	headLost  bool          // a story has deleted it, or put an older one back
 	strayAt   time.Duration // when the last put that is late or hung will be over
 }
 

@@ -167,6 +167,13 @@ var mistakes = []mistake{
 	{name: "writes pile up in the stream to the leader", story: "TestWritesDoNotPileUpInASlowStreamToTheLeader", edits: []edit{
 		{"replica/origin.go", " && r.env.Queued(leader) < r.WindowBytes/queueShare", ""}}},
 
+	{name: "a rolled-back head goes unnoticed", story: "TestNodesHaltWhileTheHeadIsLostAndGoOnWhenItIsBack", edits: []edit{
+		{"head/mark.go", "if older || different || k.rivals(h) {", "if false && (older || different) {"}}},
+	{name: "a takeover without voters drops its own log", story: "TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds", edits: []edit{
+		{"protocol/takeover.go", "own := m.log.last()", "if a.closedBy == byBucketOnly { a.tip, a.have = m.head.Tip, m.head.Tip; return }; own := m.log.last()"}}},
+	{name: "only the bucket can clear a stall", story: "TestALeaderThatKeepsStallingGoesOnFlushingToASlowBucket", edits: []edit{
+		{"protocol/lead.go", "l.clearStall()", ""}}},
+
 	// And the bugs that the simulation has found, put back.
 	{name: "key leases stand still while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{
 		{"protocol/config.go", "return c.BacklogBytes / 8", "return 0"}}},

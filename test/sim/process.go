@@ -74,7 +74,7 @@ func startProcess(n *node) *process {
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.archive = archive.New(remote{p}, archive.Options{
 		Parallelism: 1, BlockBytes: 1 << 10, PartBytes: 1 << 10,
-		Now: n.wall, Sleep: p.sleep, Logger: w.logger(n.name),
+		Now: p.steadyTime, Sleep: p.sleep, Logger: w.logger(n.name),
 	})
 	n.say("STARTS as %v", p.self)
 	n.disk.SetCapacity(n.diskCapacity)
@@ -94,14 +94,15 @@ func (p *process) join(local wal.Contents) {
 	start := protocol.Start{Base: local.Base, Entries: local.Entries, Incarnations: local.Incarnations, DiskFailed: local.Full != nil}
 	for start.Head.Counter == 0 && !p.dead {
 		var err error
-		if start.Head, err = p.archive.CurrentHead(p.ctx); err == nil && start.Head.Counter == 0 {
+		start.Head, err = p.checkedHead(&start, local.Cluster)
+		if err == nil && start.Head.Counter == 0 {
 			_, _ = p.archive.PutHead(p.ctx, config.Found(p.w.Uint64()|1, p.now().Wall), "") // the next read tells
 		}
 	}
 	if p.dead {
 		return
 	}
-	if err := cmp.Or(p.log.Bind(start.Head.Cluster), start.Check()); err != nil {
+	if err := p.log.Bind(start.Head.Cluster); err != nil {
 		p.w.fail("%v cannot start: %v", p.self, err)
 	}
 	p.replica = replica.New(config, p, p.w.logger(p.node.name), start, p.now())
@@ -111,6 +112,9 @@ func (p *process) join(local wal.Contents) {
 func (p *process) now() protocol.Now {
 	return protocol.Now{Instant: p.booted + p.w.now*time.Duration(p.node.clockRate)/1000, Wall: p.node.wall().UnixMilli()}
 }
+
+// steadyTime stands for time.Now, whose differences no jump of the wall clock changes.
+func (p *process) steadyTime() time.Time { return time.Unix(0, int64(p.now().Instant)) }
 
 func (p *process) end() {
 	p.dead, p.node.process = true, nil

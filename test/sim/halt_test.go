@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// replaceHead does what an operator might. The zero Version deletes the head.
+func (w *world) replaceHead(v head.Version) {
+	w.say("", "THE HEAD BECOMES %s", describeHead(&v))
+	w.headLost, w.head = true, v
+	err := w.objects.Delete(context.Background(), "head")
+	if v.Counter != 0 {
+		w.head.ETag, err = w.objects.Put(context.Background(), "head", v.Encode(), bucket.Condition{})
+	}
+	w.expect(err == nil, "the head can be replaced")
+}
+
+func TestNodesHaltWhileTheHeadIsLostAndGoOnWhenItIsBack(t *testing.T) {
+	for _, replicas := range []int{1, 3} {
+		for name, loss := range map[string]head.Loss{"missing": head.Missing, "rolled back": head.RolledBack} {
+			t.Run(fmt.Sprint(name, " of ", replicas), func(t *testing.T) {
+				tell(t, usualPlan(3, replicas), func(w *world) {
+					var older head.Version
+					if loss == head.RolledBack {
+						older = w.head
+					}
+					w.runFor(5 * second)
+					newest := w.head
+					w.replaceHead(older)
+					w.runFor(4 * second)
+					// A node that never heard of the newest head is stopped by the others' records.
+					late := w.follower()
+					late.kill()
+					late.wipeDisk()
+					late.start()
+					shown := w.shown
+					w.runFor(2 * w.config.Lease)
+					for _, p := range w.processes() {
+						w.expect(p.node != late && errors.Is(p.replica.Halted(), loss), "every node has halted, or not started")
+					}
+					w.expect(w.shown == shown && w.head.Counter == older.Counter, "nothing has been committed, and no head put")
+					w.replaceHead(newest)
+				})
+			})
+		}
+	}
+}
+
+// The disk's note of the newest head is not synced, so a power cut can leave nothing
+// by which to notice a rollback. The simulation keeps no such note at all.
+func TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds(t *testing.T) {
+	p := usualPlan(1, 1)
+	p.policy.FoldChunks, p.requestGap = 1000, 200*ms
+	tell(t, p, func(w *world) {
+		n := w.holder()
+		// Its record must be no newer than the older head.
+		n.delayed = delayedPut{"nodes/", time.Hour}
+		w.runFor(second)
+		older, shown := w.head, w.shown
+		for w.shown < shown+2 {
+			w.runFor(ms)
+		}
+		n.kill()
+		w.runFor(second)
+		w.replaceHead(older)
+		n.start()
+	})
+}
+
+func TestALeaderThatKeepsStallingGoesOnFlushingToASlowBucket(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.bucketLatency = second
+	tell(t, p, func(w *world) {
+		leader, epoch, shown := w.holder().process, w.head.Epoch, w.shown
+		for range 60 {
+			leader.pause()
+			w.runFor(110 * ms)
+			leader.resume()
+			w.runFor(200 * ms)
+		}
+		w.expect(w.head.Epoch == epoch && w.head.Tip.Index > shown, "it still leads, and has flushed")
+	})
+}
