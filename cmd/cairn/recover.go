@@ -14,9 +14,11 @@ import (
 func recoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover",
-		Short: "Go on without voters that are gone for good",
-		Long: "Go on without voters that are gone for good. This may lose the last confirmed writes.\n\n" +
-			"First start every node that you still have, and leave it running. The command takes the\n" +
+		Short: "Go on without voters that are gone for good, or rebuild a lost head",
+		Long: "Go on without voters that are gone for good, or rebuild a head that is missing, damaged\n" +
+			"or rolled back. This may lose the last confirmed writes.\n\n" +
+			"First start every node that you still have, and leave it running. (One that finds the\n" +
+			"head lost saves its log in the bucket, and exits.) The command takes the\n" +
 			"best log among them, or else the bucket alone, says what may be lost, and asks. It refuses\n" +
 			"if the cluster has a leader. Afterwards the running nodes take over by themselves.",
 		Args: cobra.NoArgs,

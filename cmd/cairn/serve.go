@@ -109,7 +109,7 @@ func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
 
 func historyFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	p := &cfg.Policy
-	flags.DurationVar(&p.Retention, "retention", archive.DefaultRetention, "how long history is kept unless a client compacts it; 0 is for ever")
+	flags.DurationVar(&p.Retention, "retention", archive.DefaultRetention, "how long history is kept, not counting time without a leader, unless a client compacts it; 0 is for ever")
 	flags.DurationVar(&p.RestorePeriod, "restore-period", archive.DefaultRestorePeriod, "how far back a restore can go, even past a compaction; unless given, at most --retention")
 	flags.DurationVar(&p.DeleteGrace, "delete-grace", archive.DefaultDeleteGrace, "how long an object outlives the last head that named it")
 	sizeFlag(flags, &p.SnapshotBytes, "snapshot-bytes", archive.DefaultSnapshotBytes, "least writes between two snapshots")

@@ -1,7 +1,7 @@
 // Package recovery lets a cluster go on when no takeover is possible, because
-// too many voters are gone for good. It is the one operation that may lose a
-// confirmed write, so it comes in two steps with an operator between them:
-// Survey finds what survives, and Plan.Carry commits to it.
+// too many voters are gone for good or the bucket has lost its newest head. It is
+// the one operation that may lose a confirmed write, so it comes in two steps with
+// an operator between them: Survey finds what survives, and Plan.Carry commits to it.
 //
 // Neither step can harm a cluster that is alive. Survey changes nothing that a
 // takeover would not, and Carry replaces only the very head that Survey saw
@@ -42,7 +42,16 @@ type Options struct {
 }
 
 // A Plan is what survives of a cluster.
-type Plan struct {
+type Plan interface {
+	// String tells an operator what would be kept, and what may be lost.
+	String() string
+	// Carry carries out the plan, and returns the head from which nodes go on. If it
+	// is interrupted, either that head is in place or nothing has changed.
+	Carry(context.Context) (head.Head, error)
+}
+
+// A votersPlan goes on from a sound head, without the voters that it names.
+type votersPlan struct {
 	archive *archive.Archive
 	head    head.Version
 	answers []answer       // sorted by name
@@ -57,13 +66,24 @@ type answer struct {
 // Survey waits until the leader lease has surely lapsed, and then gathers the
 // best log from the nodes that are running. It fails with archive.ErrHeadMoved
 // if the cluster has a leader.
-func Survey(ctx context.Context, a *archive.Archive, o Options) (*Plan, error) {
-	p := &Plan{archive: a}
+func Survey(ctx context.Context, a *archive.Archive, o Options) (Plan, error) {
+	p, err := surveyVoters(ctx, a, o)
+	if head.IsLoss(err) {
+		return surveyRemains(ctx, a, o.Logger)
+	}
+	return p, err
+}
+
+func surveyVoters(ctx context.Context, a *archive.Archive, o Options) (Plan, error) {
+	p := &votersPlan{archive: a}
 	// Waiting comes before asking, since to answer is to seal the leader's epoch.
 	err := p.awaitLapse(ctx, o.Logger)
 	if errors.Is(err, archive.ErrHeadMoved) {
 		// One move may be a dead leader's last put, landing late.
 		err = p.awaitLapse(ctx, o.Logger)
+	}
+	if len(p.head.Voters) == 0 && (err == nil || errors.Is(err, archive.ErrHeadMoved)) {
+		return nil, ErrUnneeded
 	}
 	if err != nil {
 		return nil, err
@@ -86,15 +106,22 @@ func Survey(ctx context.Context, a *archive.Archive, o Options) (*Plan, error) {
 	return p, p.checkHead(ctx)
 }
 
-// awaitLapse reads the head, and watches it until its lease is over.
-func (p *Plan) awaitLapse(ctx context.Context, logger *slog.Logger) (err error) {
+// lapseOf returns how long a lease may last, given that clocks' rates differ.
+func lapseOf(lease time.Duration) time.Duration { return lease + lease/10 }
+
+// awaitLapse reads the head, and watches it until its lease is over. By then any
+// node that is running has noticed if the head was rolled back, and has said so.
+func (p *votersPlan) awaitLapse(ctx context.Context, logger *slog.Logger) (err error) {
+	if _, err := p.archive.CheckedHead(ctx); err != nil {
+		return err
+	}
 	if p.head, err = p.archive.ExistingHead(ctx); err != nil {
 		return err
 	}
-	if len(p.head.Voters) == 0 {
+	if len(p.head.Voters) == 0 && p.head.Released {
 		return ErrUnneeded
 	}
-	lapse := p.head.Lease + p.head.Lease/10
+	lapse := lapseOf(p.head.Lease)
 	logger.Info("waiting to see that no leader renews the lease", "for", lapse)
 	for end := time.Now().Add(lapse); time.Now().Before(end); {
 		if err := wait.Sleep(ctx, min(headPollInterval, time.Until(end))); err != nil {
@@ -107,8 +134,8 @@ func (p *Plan) awaitLapse(ctx context.Context, logger *slog.Logger) (err error) 
 	return nil
 }
 
-func (p *Plan) checkHead(ctx context.Context) error {
-	v, err := p.archive.ExistingHead(ctx)
+func (p *votersPlan) checkHead(ctx context.Context) error {
+	v, err := p.archive.CheckedHead(ctx)
 	if err == nil && v.ETag != p.head.ETag {
 		err = fmt.Errorf("%w: %s holds the leader lease in epoch %d", archive.ErrHeadMoved, v.Holder.Name, v.Epoch)
 	}
@@ -117,7 +144,7 @@ func (p *Plan) checkHead(ctx context.Context) error {
 
 // best picks a log as a takeover does: the one that ends highest, of those that
 // pass through the bucket's tip.
-func (p *Plan) best() (best answer, ok bool) {
+func (p *votersPlan) best() (best answer, ok bool) {
 	best.Last = p.head.Tip
 	for _, a := range p.answers {
 		if a.HoldsTip && a.Last.Compare(best.Last) > 0 {
@@ -128,14 +155,13 @@ func (p *Plan) best() (best answer, ok bool) {
 }
 
 // missing returns the voters whose logs are unaccounted for.
-func (p *Plan) missing() head.Voters {
+func (p *votersPlan) missing() head.Voters {
 	return slices.DeleteFunc(slices.Clone(p.head.Voters), func(v head.Member) bool {
 		return slices.ContainsFunc(p.answers, func(a answer) bool { return a.name == v.Name && a.Remembers })
 	})
 }
 
-// String tells an operator what would be kept, and what may be lost.
-func (p *Plan) String() string {
+func (p *votersPlan) String() string {
 	var s strings.Builder
 	h := &p.head
 	fmt.Fprintf(&s, "Cluster %x was led by %s in epoch %d. Any %d of the voters %v confirmed a write.\n",
@@ -163,14 +189,14 @@ func (p *Plan) String() string {
 	}
 	fmt.Fprintf(&s, "Any later write that only the disks of %v hold is LOST, even if it was confirmed.\n", p.missing())
 	s.WriteString("If they can be started or reconnected, do that instead.\n")
-	s.WriteString("The revision jumps far ahead and all history is compacted: watchers must list again.\n")
+	s.WriteString(jumpWarning)
 	return s.String()
 }
 
+const jumpWarning = "The revision jumps far ahead and all history is compacted: watchers must list again.\n"
+
 func timeText(unixMillis int64) string { return time.UnixMilli(unixMillis).UTC().Format(time.RFC3339) }
 
-// Carry carries out the plan, and returns the head from which nodes go on. If it
-// is interrupted, either that head is in place or nothing has changed.
-func (p *Plan) Carry(ctx context.Context) (head.Head, error) {
+func (p *votersPlan) Carry(ctx context.Context) (head.Head, error) {
 	return p.archive.Recover(ctx, p.head, p.tail)
 }

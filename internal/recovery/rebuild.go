@@ -1,0 +1,133 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/wait"
+)
+
+// saveTimeout is how long a node that is saving its log is waited
+// for. That may be hundreds of megabytes, on a link that all the nodes share.
+const saveTimeout = 5 * time.Minute
+
+// A rebuildPlan replaces a head that is missing, damaged or rolled back. It asks no
+// node anything: each one that meets such a head saves its log in the bucket.
+type rebuildPlan struct {
+	archive *archive.Archive
+	loss    error
+	remains *archive.Remains
+	unsaved []head.Node // those that have neither left nor saved a log
+}
+
+func surveyRemains(ctx context.Context, a *archive.Archive, logger *slog.Logger) (Plan, error) {
+	p := &rebuildPlan{archive: a}
+	if err := p.awaitLogs(ctx, logger); err != nil {
+		return nil, err
+	}
+	found, err := a.CheckedHead(ctx)
+	if err == nil {
+		return nil, fmt.Errorf("%w: the bucket has a good head again", archive.ErrHeadMoved)
+	}
+	if !head.IsLoss(err) {
+		return nil, err
+	}
+	p.loss = err
+	if p.remains, err = a.FindRemains(ctx, found); err != nil {
+		return nil, fmt.Errorf("%w, and %w", p.loss, err)
+	}
+	return p, nil
+}
+
+// awaitLogs waits until no leader can confirm anything more, and then until the
+// nodes have saved their logs or seem not to be running.
+func (p *rebuildPlan) awaitLogs(ctx context.Context, logger *slog.Logger) error {
+	records, err := p.archive.CurrentNodes(ctx)
+	if err != nil {
+		return err
+	}
+	var lease time.Duration
+	for _, n := range records {
+		lease = max(lease, n.Seen.Lease)
+	}
+	if lease == 0 {
+		lease = protocol.DefaultConfig().Lease
+	}
+	logger.Info("the newest head is lost; waiting for its lease to run out, and for the nodes to save their logs", "for", lapseOf(lease))
+	if err := wait.Sleep(ctx, lapseOf(lease)); err != nil {
+		return err
+	}
+	// A node that is still saving its log keeps writing its record.
+	var before []head.Node
+	for began, changed := time.Now(), time.Now(); time.Since(changed) < answerTimeout && time.Since(began) < saveTimeout; {
+		if p.unsaved, err = p.findUnsaved(ctx); err != nil || len(p.unsaved) == 0 {
+			return err
+		}
+		if !slices.Equal(p.unsaved, before) {
+			before, changed = p.unsaved, time.Now()
+		}
+		if err := wait.Sleep(ctx, askInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *rebuildPlan) findUnsaved(ctx context.Context) ([]head.Node, error) {
+	records, err := p.archive.CurrentNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	logs, err := p.archive.SavedLogs(ctx)
+	return slices.DeleteFunc(records, func(n head.Node) bool {
+		return n.Left || n.Name == visitorName || slices.ContainsFunc(logs, func(l head.SavedLog) bool {
+			// One that is older than the record was saved after an earlier loss.
+			return l.Node == n.Name && (l.Seen.Counter >= n.Seen.Counter || l.Last.Compare(n.Seen.Tip) >= 0)
+		})
+	}), err
+}
+
+func (p *rebuildPlan) String() string {
+	var s strings.Builder
+	r := p.remains
+	fmt.Fprintf(&s, "A new head must be built, because %v.\n", p.loss)
+	fmt.Fprintf(&s, "  the bucket's objects reach revision %d\n", r.Manifest.Tip.Revision)
+	for _, l := range r.Logs {
+		fmt.Fprintf(&s, "  %s saved its log, which reaches revision %d\n", l.Node, l.Last.Revision)
+	}
+	var unsaved []string
+	for _, n := range p.unsaved {
+		fmt.Fprintf(&s, "  %s has saved no log\n", n.Name)
+		unsaved = append(unsaved, n.Name)
+	}
+	source := "the bucket alone"
+	if len(r.Tail) > 0 {
+		source = "the log of " + r.TailFrom
+	}
+	fmt.Fprintf(&s, "Recovery keeps everything through revision %d, written at %s, from %s.\n", r.Last.Revision, timeText(r.LastWall), source)
+	if r.Highest > r.Last.Revision {
+		fmt.Fprintf(&s, "There are traces of revision %d, but nothing that survives leads there. The writes between are LOST, even if they were confirmed.\n", r.Highest)
+	}
+	if len(p.unsaved) > 0 {
+		fmt.Fprintf(&s, "Any later write that only the disks of %v hold is LOST, even if it was confirmed.\n", unsaved)
+		s.WriteString("If they can be started, do that first: each saves its log, and exits.\n")
+	}
+	if r.Cluster == 0 {
+		s.WriteString("No node's record names the cluster, so it gets a new id, and its nodes need new data directories.\n")
+	}
+	s.WriteString(jumpWarning)
+	return s.String()
+}
+
+func (p *rebuildPlan) Carry(ctx context.Context) (head.Head, error) {
+	defaults := protocol.DefaultConfig()
+	return p.archive.Rebuild(ctx, p.remains, defaults.Found(max(rand.Uint64(), 1), 0))
+}
