@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -99,20 +100,27 @@ func (s *lossScene) requireAllKept() {
 	s.verify()
 }
 
-func (s *lossScene) readHead() []byte {
-	data, _, err := s.objects.Get(s.ctx, "head")
-	s.must(err)
+// The emulator fails some requests, the test's own among them.
+
+func (s *lossScene) readHead() (data []byte) {
+	s.must(cluster.Await(s.ctx, "a read of the head", func(ctx context.Context) (err error) {
+		if data, _, err = s.objects.Get(ctx, "head"); errors.Is(err, bucket.ErrNotFound) {
+			return nil
+		}
+		return err
+	}))
 	return data
 }
 
 // replaceHead deletes it, given nil.
 func (s *lossScene) replaceHead(data []byte) {
-	if data == nil {
-		s.must(s.objects.Delete(s.ctx, "head"))
-		return
-	}
-	_, err := s.objects.Put(s.ctx, "head", data, bucket.Condition{})
-	s.must(err)
+	s.must(cluster.Await(s.ctx, "the head to be replaced", func(ctx context.Context) error {
+		if data == nil {
+			return s.objects.Delete(ctx, "head")
+		}
+		_, err := s.objects.Put(ctx, "head", data, bucket.Condition{})
+		return err
+	}))
 }
 
 func (s *lossScene) awaitHalt(loss head.Loss) {
@@ -231,7 +239,7 @@ func TestAHeadIsRebuiltFromTheObjectsAloneAndNoClusterIsFoundedOverThem(t *testi
 	s.must(n.WipeDisk())
 	s.replaceHead(nil)
 	s.requireNoStart(n, head.Missing)
-	if _, _, err := s.objects.Get(s.ctx, "head"); err == nil {
+	if s.readHead() != nil {
 		t.Fatal("a cluster was founded")
 	}
 	s.recover("from the bucket alone")
