@@ -32,8 +32,9 @@ upload takes the target. Two simpler rules were thought through and not built:
 - *A fixed target* cannot tell a narrow link from a bucket that takes four seconds to answer anything, and would shrink the
   window of the second to nothing. So the target is three seconds more than the last put of the head took.
 - *That alone* feeds on itself where the link is one long queue: a wider window makes the head slower, which raises the target.
-  So a put of the head that takes two fifths of the lease halves the window. The emulator shares its link fairly, so this
-  rule rests on argument and has not been measured.
+  So a put of the head that takes two fifths of the lease halves the window. The emulator shares its link fairly. With it
+  changed for one run to serve whole requests in turn, 400 MB went up over 5 MB/s in 128 s, in one epoch. That run was not
+  repeated without the rule, so the need for it rests on argument.
 
 ## What else was a time standing in for bytes
 
