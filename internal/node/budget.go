@@ -59,8 +59,8 @@ func (c *Config) splitMemory() {
 	c.budget.indexBytes = share(32, math.MaxInt64)
 
 	// To and from the bucket, and the other nodes.
-	p.ChunkBytes = cmp.Or(p.ChunkBytes, share(128, 16*mib))
-	p.UploadBytes = share(32, 256*mib)
+	p.ChunkBytes = cmp.Or(p.ChunkBytes, share(64, 16*mib))
+	p.UploadBytes = share(16, 256*mib)
 	p.WindowBytes = share(64, 16*mib)
 	c.budget.transferBytes = share(16, 512*mib)
 	c.budget.readAheadBytes = share(32, 480*mib)

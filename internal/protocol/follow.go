@@ -72,6 +72,11 @@ func (m *Machine) receiveAppend(from head.Member, a *Append) {
 		m.acceptPrepared(s, slices.Clip(a.Entries))
 	case a.Oldest && a.After.Index > m.settled && !m.restore.needed:
 		m.logger.Info("too far behind the leader; catching up from the bucket", "last", m.log.last(), "leader_starts_after", a.After)
+		// What the last restore brought may never have been shown. Showing it frees the
+		// state before it, or the next restore would make a third copy of the data.
+		if m.shown != 0 && m.head.Epoch == a.Epoch && a.Committed >= m.settled {
+			m.show(m.settled)
+		}
 		m.restore.needed = true
 	}
 }

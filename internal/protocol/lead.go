@@ -21,6 +21,7 @@ type leader struct {
 
 	admittedAt  Instant // when the backlog last had room for an entry
 	heartbeatAt Instant
+	pin         pin
 	flusher
 	vouching
 	membership
@@ -36,6 +37,7 @@ type progress struct {
 	probe     uint64
 	liveUntil Instant
 	heardAt   Instant
+	restoreAt Instant // when it last began to restore
 	standing  Standing
 
 	round      uint64
@@ -94,7 +96,7 @@ func (l *leader) serving() bool { return l.committed != 0 && !l.stopped }
 
 // accepting reports whether a write may take a revision now.
 func (l *leader) accepting() bool {
-	return l.serving() && l.leased() && !l.draining && l.backlogBytes() < l.BacklogBytes
+	return l.serving() && l.leased() && !l.draining && l.log.sizeAfter(l.keptAfter()) < l.BacklogBytes
 }
 
 // queueing reports whether writes should wait at the leader for room in a backlog
@@ -244,6 +246,9 @@ func (l *leader) receiveAck(p *peer, a *Ack) {
 	}
 	if a.Matched > p.ack.Matched || a.Matched == l.log.last().Index || !p.streaming {
 		p.movedAt, p.failures = l.now, 0
+	}
+	if a.Restoring && a.Settled > p.ack.Settled {
+		l.pinFor(p)
 	}
 	p.ack, p.liveUntil, p.heardAt = *a, l.now+l.Silence, l.now
 	p.synced = max(p.synced, min(a.Synced, l.log.last().Index))

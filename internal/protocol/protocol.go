@@ -232,9 +232,7 @@ func (m *Machine) Settle() {
 		m.fillVacancy()
 		m.depart()
 	}
-	if !m.restore.needed {
-		m.log.trimTo(m.RecentBytes, m.disposable())
-	}
+	m.trimLog()
 	m.drivePut()
 	m.load()
 	m.tendDirectory()
@@ -305,6 +303,15 @@ func (m *Machine) show(index entry.Index) {
 	}
 	m.shown, m.settled = index, max(m.settled, index)
 	m.app.Show(index)
+}
+
+func (m *Machine) trimLog() {
+	switch {
+	case m.leader != nil:
+		m.log.trimTo(m.RecentBytes, min(m.disposable(), m.leader.keptAfter()))
+	case !m.restore.needed:
+		m.log.trimTo(m.RecentBytes, m.disposable())
+	}
 }
 
 // disposable returns how far a log may be trimmed: what is in the bucket, and

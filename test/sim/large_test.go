@@ -78,3 +78,21 @@ func TestWhileTheBacklogStaysFullNoWriteIsPassedOverForEver(t *testing.T) {
 		w.expect(x.answered, "a write gets its turn, however many come after it")
 	})
 }
+
+func TestAVoterThatWasAwayCatchesUpWhileTheBacklogStaysFull(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.config.BacklogBytes, p.config.RecentBytes, p.valueBytes, p.requestGap = 128<<10, 16<<10, 3<<10, 25*ms
+	tell(t, p, func(w *world) {
+		away := w.follower()
+		away.process.pause()
+		for w.head.Voters.Contains(away.process.self) {
+			w.offer(200, second)
+		}
+		away.weather.slowReplies = 100 * ms // so that a restore outlasts a put of the head
+		away.process.resume()
+		for end := w.now + 20*second; !w.head.Voters.Contains(away.process.self); {
+			w.expect(w.now < end, "it votes again while the writes go on")
+			w.offer(200, second)
+		}
+	})
+}

@@ -122,6 +122,8 @@ var mistakes = []mistake{
 		{"replica/origin.go", "case r.disordered:", "case false:"}}},
 	{name: "the leader's own writes take all the room in the backlog", story: "TestWhileTheBacklogStaysFull", edits: []edit{
 		{"protocol/lead.go", "l.now < l.admittedAt+l.Patience", "false"}}},
+	{name: "the log is not kept for a voter that is restoring", story: "TestAVoterThatWasAwayCatchesUp", edits: []edit{
+		{"protocol/pin.go", "if wanted && ", "if false && wanted && "}}},
 	{name: "a repeat is turned away", story: "TestOverloadTurnsAwayNoWriteThatALeaderMayHaveTaken", edits: []edit{
 		{"replica/decide.go", "if a.Proposal.Repeat {", "if false {"}}},
 	{name: "a voter relays from a log that is not the leader's", story: "TestAVoterRelaysOnlyTheLeadersEntries", edits: []edit{
