@@ -36,9 +36,9 @@ type budget struct {
 // splitMemory sets every limit that the operator has not, from --memory-bytes.
 // It is the only place that knows how a node's memory is divided.
 //
-// The shares add up to about nine tenths, which is where package governor has
-// the collector keep the process. They are seldom all in use, and garbage gets
-// the rest. Each stops growing at the size beyond which nothing gets faster.
+// The shares that can be in use together fit the memory. They seldom all are, and
+// garbage gets the rest, up to the limit that package governor gives the collector.
+// Each stops growing at the size beyond which nothing gets faster.
 func (c *Config) splitMemory() {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, max(availableMemory(), memoryBytesMin))
 	share := func(parts, most int64) int64 { return min(c.MemoryBytes/parts, most) }

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/quota"
+)
+
+func TestTheSharesFitTheMemoryAtEverySize(t *testing.T) {
+	for memory := int64(memoryBytesMin); memory < 1<<40; memory += memory / 4 {
+		c := Config{MemoryBytes: memory}
+		c.splitMemory()
+		p, b := &c.Protocol, &c.budget
+		always := b.quota.MemoryBytes + b.indexBytes + p.RecentBytes
+		for what, bytes := range map[string]int64{
+			"a leader under heavy writes": always + p.BacklogBytes + p.UploadBytes + b.transferBytes + b.parcelBytes + c.API.Limits[quota.Bytes],
+			"a node in a storm":           always + p.RecentBytes + b.readAheadBytes + c.Watch.QueuedBytes + c.API.Limits[quota.Bytes],
+			"a node that is catching up":  2*b.quota.MemoryBytes + p.RecentBytes + b.transferBytes,
+		} {
+			if bytes > memory {
+				t.Errorf("with %d MiB, %s may take %d MiB", memory/mib, what, bytes/mib)
+			}
+		}
+	}
+}
+
+func TestFourGigabytesFitANodeOfTheDocumentedSizeWithoutAWarning(t *testing.T) {
+	const liveBytes, keys = 4.06e9, 600_000
+	c := Config{MemoryBytes: 12 << 30}
+	c.splitMemory()
+	if used := (liveBytes + keys*320) / float64(c.budget.quota.MemoryBytes); used >= quotaWarningShare {
+		t.Errorf("they take %.0f%% of the quota", 100*used)
+	}
+}
+
+func TestALimitThatWasGivenIsKept(t *testing.T) {
+	c := Config{MemoryBytes: 512 * mib, QuotaBytes: 8 << 30}
+	c.Protocol.BacklogBytes, c.API.Limits[quota.Watches] = 7, 9
+	c.splitMemory()
+	if q := c.budget.quota; q.Bytes != 8<<30 || q.MemoryBytes != 0 || c.Protocol.BacklogBytes != 7 || c.API.Limits[quota.Watches] != 9 {
+		t.Errorf("the quota is %+v, the backlog %d, and the limits %v", q, c.Protocol.BacklogBytes, c.API.Limits)
+	}
+}
