@@ -49,7 +49,7 @@ func proxyCommand() *cobra.Command {
 	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "allow a --client-listen beyond loopback without TLS, or with --cert but no --trusted-ca-file")
 	sizeFlag(flags, &cfg.API.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "largest request; give the nodes' own figure")
 	for _, r := range []quota.Resource{quota.Connections, quota.Streams} {
-		flags.Int64Var(&cfg.API.Limits[r], r.Flag(), quota.Defaults[r], fmt.Sprintf("most %v; one address may have three quarters", r))
+		flags.Int64Var(&cfg.API.Limits[r], r.Flag(), quota.Defaults[r], fmt.Sprintf("most %v; one user or address may have three quarters", r))
 	}
 	sizeFlag(flags, &cfg.API.Limits[quota.Bytes], quota.Bytes.Flag(), quota.Defaults[quota.Bytes], "most bytes in flight; one address may have three quarters")
 	logs.flags(flags)

@@ -121,7 +121,7 @@ func limitFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	sizeFlag(flags, &cfg.API.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "largest request")
 	for r := range quota.Defaults {
 		resource := quota.Resource(r)
-		usage := fmt.Sprintf("most %v; one address may have three quarters", resource) + fromMemory
+		usage := fmt.Sprintf("most %v; one user or address may have three quarters", resource) + fromMemory
 		if resource == quota.Bytes {
 			sizeFlag(flags, &cfg.API.Limits[r], resource.Flag(), 0, usage)
 		} else {
