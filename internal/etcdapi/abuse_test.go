@@ -190,7 +190,7 @@ func TestCostlyWritesWaitTheirTurnAndCheapOnesDoNot(t *testing.T) {
 }
 
 func TestOneClientCannotFillTheLineOfWrites(t *testing.T) {
-	const calls = 11_000
+	const calls = 26_000
 	node := apitest.NewNode(t)
 	backend := apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
 		if len(p.Command.Txn.Success) == 1 {
@@ -200,7 +200,7 @@ func TestOneClientCannotFillTheLineOfWrites(t *testing.T) {
 		return store.Verdict{}, store.ErrRefused
 	}}
 	f := serveFaulty(t, backend, etcdapi.Options{WriteTimeout: time.Minute})
-	kv, txn, ended := f.kv(), nestedPuts("a", 32), make(chan error, calls)
+	kv, txn, ended := f.kv(), nestedPuts("a", 8), make(chan error, calls)
 	for range calls {
 		go func() { ended <- failure(kv.Txn(t.Context(), txn)) }()
 	}

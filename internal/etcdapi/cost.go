@@ -21,6 +21,8 @@ const (
 	readsPerUnit = 8
 	// Up to cheapMax, a request passes no queue. A compare-and-set of 28 KB is cheap.
 	cheapMax = 32
+	// A cheap write also has at most cheapOpsMax operations, since those take the leader's one step.
+	cheapOpsMax = 8
 
 	// Cheap writes wait in the replica's own line, which deals better with overload than a
 	// queue can. One client may have this much of them under way, counting writeUnits more
@@ -103,7 +105,7 @@ func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Ve
 	}
 	c := s.costOf(s.history.Current(), p.Command.Txn)
 	units := c.ops + (c.bytes+min(c.kept, store.KeptBytesMax))/bytesPerUnit + c.compared/keysPerUnit
-	if units <= cheapMax {
+	if units <= cheapMax && c.ops <= cheapOpsMax {
 		return s.submitCheap(ctx, p, c.ops)
 	}
 	late := accountOf(ctx).Do(ctx, quota.Writing, int64(units), func() error {

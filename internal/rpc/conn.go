@@ -33,12 +33,6 @@ const (
 	// crowdedCalls at once make a connection crowded. Its client can then keep its
 	// lock busy for long, by changing all their windows or by having them all end.
 	crowdedCalls = 1024
-
-	// A few bytes can make us visit each call, or stand for kilobytes of headers. The
-	// reader then rests for about twenty times as long as that took, once this adds up to restMin.
-	restPerCall       = time.Microsecond
-	restPerHeaderByte = 50 * time.Nanosecond
-	restMin           = 10 * time.Millisecond
 )
 
 // A conn is one HTTP/2 connection. One goroutine reads it, and anyone writes.
@@ -49,9 +43,9 @@ type conn struct {
 	stream io.ReadWriter
 
 	handlers     sync.WaitGroup
-	received     int           // bytes not yet given back to the window; the reader's
-	waitingSince time.Time     // how long a message has been arriving without that; the reader's
-	rest         time.Duration // that the reader owes; its own too
+	received     int       // bytes not yet given back to the window; the reader's
+	waitingSince time.Time // how long a message has been arriving without that; the reader's
+	pacing       pacing    // the reader's
 
 	crowded     atomic.Bool // is never cleared: calls that have ended still want the lock
 	flushIsOwed atomic.Bool // a goroutine waits for the lock, to flush
@@ -80,6 +74,7 @@ func newConn(ctx context.Context, s *Server, socket *Socket, stream io.ReadWrite
 		server: s, ctx: context.WithoutCancel(ctx), socket: socket, stream: stream,
 		calls: map[uint32]*Call{}, window: initialWindowBytes, callWindow: initialWindowBytes,
 	}
+	c.pacing.known = s.options.Vet == nil // then nobody is anonymous
 	c.flushed.L, c.encoder = &c.mu, hpack.NewEncoder(&c.block)
 	c.writeSettings(
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(s.callWindowBytes())},
@@ -137,9 +132,8 @@ func (c *conn) read() error {
 		if err := c.handle(frame, err); err != nil {
 			return err
 		}
-		if c.rest >= restMin {
-			time.Sleep(c.rest)
-			c.rest = 0
+		if err := c.pacing.afterFrame(c.server.strangers); err != nil {
+			return err
 		}
 	}
 }
@@ -239,7 +233,7 @@ func (c *conn) settle(f *http2.SettingsFrame) error {
 		return err
 	}
 	if change := c.callWindow - before; change != 0 {
-		c.rest += time.Duration(len(c.calls)) * restPerCall
+		c.pacing.rest += time.Duration(len(c.calls)) * restPerCall
 		for id := range c.calls {
 			if c.widen(id, change) != nil {
 				return http2.ConnectionError(http2.ErrCodeFlowControl)

@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"bytes"
 	"context"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -430,4 +431,21 @@ func TestAClientWhoseFewBytesCostMuchIsHeardLessOften(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 	})
+}
+
+func TestAStrangerThatFloodsIsSlowedAndAKnownClientIsNot(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	for anonymous, s := range map[bool]service{false: {}, true: {vet: func(context.Context, int) error { return nil }}} {
+		onWire(t, s, func(w *wire) {
+			w.open(1, streamPath)
+			began := time.Now()
+			for range 10_000 {
+				w.WritePing(true, [8]byte{})
+			}
+			if took := time.Since(began); (took > time.Second) != anonymous { // on the bubble's clock
+				w.t.Errorf("anonymous %v: the frames took %v", anonymous, took)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
 }

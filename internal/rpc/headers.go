@@ -81,22 +81,12 @@ func parseTimeout(text string) (time.Duration, error) {
 	return min(time.Duration(n), math.MaxInt64/unit) * unit, err
 }
 
-// repeatedBytes returns how much larger f's headers are than an honest client's could
-// be: those use each entry of the table once, and Huffman's code at most halves the rest.
-func repeatedBytes(f *http2.MetaHeadersFrame) int {
-	size := 0
-	for _, h := range f.Fields {
-		size += int(h.Size())
-	}
-	return max(0, size-2*headerTableBytes-2*int(f.Length))
-}
-
 // open starts a call, or refuses it.
 func (c *conn) open(f *http2.MetaHeadersFrame) error {
 	if f.StreamID <= c.lastID { // gRPC's clients send no trailers
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
-	c.rest += time.Duration(repeatedBytes(f)) * restPerHeaderByte
+	c.pacing.rest += time.Duration(repeatedBytes(f)) * restPerHeaderByte
 	if heeded, err := c.noteStream(f.StreamID); !heeded {
 		return err
 	}
@@ -142,6 +132,7 @@ func (c *Call) admit(r request) (err error) {
 	if c.account, err = s.options.Account(ctx); err != nil {
 		return err
 	}
+	c.conn.pacing.known = c.conn.pacing.known || !c.account.Anonymous()
 	if err := c.account.Take(quota.Streams, 1); err != nil {
 		return s.options.OverLimit(err)
 	}

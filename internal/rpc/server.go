@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/cairn-kv/cairn/internal/quota"
@@ -49,6 +50,8 @@ type Server struct {
 	options Options
 	methods map[string]*method // by path
 
+	strangers *rate.Limiter // see pacing
+
 	work        chan *Call
 	idleWorkers atomic.Int32
 
@@ -65,7 +68,7 @@ type method struct {
 
 // NewServer returns a Server with no services.
 func NewServer(o Options) *Server {
-	return &Server{options: o, methods: map[string]*method{}, work: make(chan *Call), conns: map[*conn]struct{}{}}
+	return &Server{options: o, methods: map[string]*method{}, strangers: newStrangersLimiter(), work: make(chan *Call), conns: map[*conn]struct{}{}}
 }
 
 // RegisterService implements grpc.ServiceRegistrar. It must precede ServeConn.

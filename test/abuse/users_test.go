@@ -58,7 +58,7 @@ func TestTransactionsOfManyPuts(t *testing.T) {
 	for _, c := range []struct {
 		goroutines int
 		widths     []int
-	}{{16, []int{42, 42, 42}}, {200, []int{20, 20, 20}}, {4000, []int{128}}, {30_000, []int{24}}, {100_000, []int{1}}} {
+	}{{16, []int{42, 42, 42}}, {200, []int{20, 20, 20}}, {4000, []int{128}}, {30_000, []int{24}}, {30_000, []int{8}}, {100_000, []int{1}}} {
 		t.Run(fmt.Sprint(c.widths), func(t *testing.T) { start(t, true).floodWith(c.goroutines, nest(puts(&pb.PutRequest{}), c.widths...)) })
 	}
 }

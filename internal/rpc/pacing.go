@@ -1,0 +1,76 @@
+package rpc
+
+import (
+	"runtime"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/time/rate"
+)
+
+const (
+	// A few bytes can make us visit each call, or stand for kilobytes of headers. The
+	// reader then rests for about twenty times as long as that took, once this adds up to restMin.
+	restPerCall       = time.Microsecond
+	restPerHeaderByte = 50 * time.Nanosecond
+	restMin           = 10 * time.Millisecond
+
+	// A stranger may send freeFrames in each second, which is plenty to sign in with.
+	// Those that send more share framesPerCore in each second, which at the 100 µs of a
+	// forged token is a tenth of the cores. One that would wait over waitMax is sent away.
+	freeFrames    = 64
+	framesPerCore = 1000
+	waitMax       = 2 * time.Second
+)
+
+// pacing slows the reader of a connection whose frames cost the node more than they
+// cost its client. TCP then slows the client.
+type pacing struct {
+	rest time.Duration // that the reader owes
+
+	// A client is a stranger until it has made a call whose account is not anonymous.
+	known  bool
+	frames int
+	since  time.Time // the first of them
+}
+
+// newStrangersLimiter returns the limiter that all strangers share. It counts freeFrames as one.
+func newStrangersLimiter() *rate.Limiter {
+	perSecond := framesPerCore * runtime.GOMAXPROCS(0) / freeFrames
+	return rate.NewLimiter(rate.Limit(perSecond), perSecond)
+}
+
+// afterFrame waits for as long as is due, or returns the error that ends the connection.
+func (p *pacing) afterFrame(strangers *rate.Limiter) error {
+	if p.rest >= restMin {
+		time.Sleep(p.rest)
+		p.rest = 0
+	}
+	if p.known {
+		return nil
+	}
+	if p.frames == 0 {
+		p.since = time.Now()
+	}
+	p.frames = (p.frames + 1) % freeFrames
+	if p.frames > 0 || time.Since(p.since) > time.Second {
+		return nil
+	}
+	turn := strangers.Reserve()
+	if turn.Delay() > waitMax {
+		turn.Cancel()
+		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+	}
+	time.Sleep(turn.Delay())
+	return nil
+}
+
+// repeatedBytes returns how much larger f's headers are than an honest client's could
+// be: those use each entry of the table once, and Huffman's code at most halves the rest.
+func repeatedBytes(f *http2.MetaHeadersFrame) int {
+	size := 0
+	for _, h := range f.Fields {
+		size += int(h.Size())
+	}
+	return max(0, size-2*headerTableBytes-2*int(f.Length))
+}
