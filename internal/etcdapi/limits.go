@@ -70,8 +70,7 @@ func (s *Frontend) charge(ctx context.Context, response proto.Message, request a
 		return nil, nil
 	}
 	account := accountOf(ctx)
-	_, isRange := request.(*pb.RangeRequest)
-	if txn, isTxn := request.(*pb.TxnRequest); isRange || isTxn && !outcome.Writes(txn) {
+	if onlyReads(request) {
 		if err := account.Reserve(quota.Bytes, size); err != nil {
 			return nil, limitError(err)
 		}
@@ -79,6 +78,17 @@ func (s *Frontend) charge(ctx context.Context, response proto.Message, request a
 		return nil, errUnknown // a refusal would say that nothing was written
 	}
 	return func() { account.Release(quota.Bytes, size) }, nil
+}
+
+// onlyReads reports whether a request that can have a large response changes nothing.
+func onlyReads(request any) bool {
+	switch r := request.(type) {
+	case *pb.RangeRequest, *pb.LeaseTimeToLiveRequest, *pb.LeaseLeasesRequest:
+		return true
+	case *pb.TxnRequest:
+		return !outcome.Writes(r)
+	}
+	return false
 }
 
 // awaitRoom charges for a write's response as soon as its client has read enough of

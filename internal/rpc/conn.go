@@ -265,7 +265,9 @@ func (c *conn) widen(id uint32, n int) error {
 		if call.window += n; call.window > windowBytesMax {
 			return http2.StreamError{StreamID: id, Code: http2.ErrCodeFlowControl}
 		}
-		rouse(call.writable)
+		if call.window > 0 && call.place == nil { // one that is in line waits for the connection
+			rouse(call.writable)
+		}
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 const (
 	// A few bytes can make us visit each call, or stand for kilobytes of headers. The
 	// reader then rests for about twenty times as long as that took, once this adds up to restMin.
-	restPerCall       = time.Microsecond
+	restPerCall       = 5 * time.Microsecond
 	restPerHeaderByte = 50 * time.Nanosecond
 	restMin           = 10 * time.Millisecond
 
