@@ -52,6 +52,7 @@ func proxyCommand() *cobra.Command {
 		flags.Int64Var(&cfg.API.Limits[r], r.Flag(), quota.Defaults[r], fmt.Sprintf("most %v; one user or address may have three quarters", r))
 	}
 	sizeFlag(flags, &cfg.API.Limits[quota.Bytes], quota.Bytes.Flag(), quota.Defaults[quota.Bytes], "most bytes in flight; one address may have three quarters")
+	flags.BoolVar(&cfg.MergeWatches, "merge-watches", false, "a trial: serve equal watches from one watch on the cluster")
 	logs.flags(flags)
 	return cmd
 }
