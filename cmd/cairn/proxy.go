@@ -54,5 +54,6 @@ func proxyCommand() *cobra.Command {
 	sizeFlag(flags, &cfg.API.Limits[quota.Bytes], quota.Bytes.Flag(), quota.Defaults[quota.Bytes], "most bytes in flight; one address may have three quarters")
 	flags.BoolVar(&cfg.MergeWatches, "merge-watches", false, "a trial: serve equal watches from one watch on the cluster")
 	logs.flags(flags)
+	flags.BoolVar(&cfg.Profiling, "enable-pprof", false, "serve Go's profiles at /debug/pprof/ on --http-listen")
 	return cmd
 }

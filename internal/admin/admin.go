@@ -101,13 +101,18 @@ func Start(l net.Listener, config Config) *Server {
 	mux.HandleFunc("GET "+status.ReportPath, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, s.report(s.look())) })
 	mux.HandleFunc("GET /", servePage)
 	if config.Profiling {
-		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+		HandleProfiles(mux)
 	}
 	s.http = &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout, IdleTimeout: idleTimeout, ConnState: s.track}
 	go s.http.Serve(l) // which fails only with its listener
 	return s
+}
+
+// HandleProfiles serves Go's profiles.
+func HandleProfiles(mux *http.ServeMux) {
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 }
 
 // track makes room for a new connection by closing the oldest. Refusing the new one

@@ -33,6 +33,7 @@ type Config struct {
 	ClientTLS       certs.Options
 	InsecureListen  bool   // lets anyone come from another machine
 	HTTPListen      string // may be empty
+	Profiling       bool   // on HTTPListen
 	API             etcdapi.Options
 }
 

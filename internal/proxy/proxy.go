@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
+	"github.com/cairn-kv/cairn/internal/admin"
 	"github.com/cairn-kv/cairn/internal/certs"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/failover"
@@ -35,7 +36,7 @@ const (
 	// stopped reading. The node holds the rest back, as it would without a proxy.
 	streamWindowBytes = 1 << 20
 	connWindowBytes   = 16 << 20
-	// httpTimeout bounds a request to --http-listen, and the wait for the next.
+	// httpTimeout bounds the headers of a request to --http-listen, and the wait for the next.
 	httpTimeout = 30 * time.Second
 )
 
@@ -121,7 +122,10 @@ func (p *Proxy) Serve(ctx context.Context) (err error) {
 	if p.operator != nil {
 		mux := http.NewServeMux()
 		p.monitor.handle(mux)
-		server := &http.Server{Handler: mux, ReadTimeout: httpTimeout, WriteTimeout: httpTimeout}
+		if p.config.Profiling {
+			admin.HandleProfiles(mux)
+		}
+		server := &http.Server{Handler: mux, ReadHeaderTimeout: httpTimeout, IdleTimeout: httpTimeout}
 		defer server.Close()
 		servers.Go(func() { _ = server.Serve(p.operator) }) // which fails only with its listener
 	}
