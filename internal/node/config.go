@@ -57,12 +57,15 @@ type Config struct {
 }
 
 // A name is part of an object's name, and of log lines.
-var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+
+// nameBytesMax is the longest name that a host can have.
+const nameBytesMax = 253
 
 func (c *Config) validate() error {
 	p := &c.Protocol
 	switch {
-	case !validName.MatchString(c.Name):
+	case !validName.MatchString(c.Name) || len(c.Name) > nameBytesMax:
 		return fmt.Errorf("--name %q: use letters, digits, '.', '_' and '-'", c.Name)
 	case c.Bucket == "":
 		return errors.New("--bucket is required, as s3://BUCKET/PREFIX")
