@@ -66,7 +66,7 @@ func (s *Server) submitFor(ctx context.Context, p store.Proposal) (store.Verdict
 	case after.Policy() == before.Policy():
 	case v.Refusal.Denial() == auth.UserEmpty && !before.Policy().Enabled() && !p.Repeat:
 		return s.submitFor(ctx, p) // this node had not heard that callers need names
-	case v.Refusal.Denial() == auth.Allowed && !p.ID.IsZero():
+	case v.Refusal.Denial() == auth.Allowed && !p.ID.IsZero() && p.Command.Kind == store.KindTxn: // no other response shows keys
 		if _, refusal := s.judge(ctx, after, may); refusal != auth.Allowed {
 			return v, cmp.Or(err, withoutResponse(v, refusal.Err()))
 		}
