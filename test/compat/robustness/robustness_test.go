@@ -3,11 +3,13 @@
 package robustness
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/anishathalye/porcupine"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/tests/v3/framework/e2e"
@@ -49,6 +51,9 @@ func TestEtcdsGuaranteesHoldThroughLeaderKills(t *testing.T) {
 			config := validate.Config{ExpectRevisionUnique: scenario.traffic.ExpectUniqueRevision()}
 
 			result := validate.ValidateAndReturnVisualize(zaptest.NewLogger(t), config, reports, persisted, 5*time.Minute)
+			if result.Linearization.Status == validate.Failure {
+				describeDeadEnd(t, result.Linearization, reports)
+			}
 			require.NoError(t, result.Error())
 			// A check that was skipped is no error, so ask each.
 			require.Equal(t, validate.Success, result.Linearization.Status)
@@ -59,6 +64,34 @@ func TestEtcdsGuaranteesHoldThroughLeaderKills(t *testing.T) {
 			result = validate.ValidateAndReturnVisualize(zap.NewNop(), config, reports, persisted, 5*time.Minute)
 			require.ErrorContains(t, result.Watch.Error(), "broke Reliable", "a dropped event went unnoticed")
 		})
+	}
+}
+
+// describeDeadEnd logs the operations around the point beyond which no order explains the answers.
+func describeDeadEnd(t *testing.T, result validate.LinearizationResult, reports []report.ClientReport) {
+	const margin = int64(300 * time.Millisecond)
+	var longest []porcupine.Operation
+	for _, order := range slices.Concat(result.Info.PartialLinearizationsOperations()...) {
+		if len(order) > len(longest) {
+			longest = order
+		}
+	}
+	var reached int64
+	for _, op := range longest[max(0, len(longest)-10):] {
+		t.Log("ordered last:", result.Model.DescribeOperation(op.Input, op.Output))
+		reached = max(reached, op.Call)
+	}
+	var nearby []porcupine.Operation
+	for _, r := range reports {
+		for _, op := range r.KeyValue {
+			if op.Return > reached-margin && op.Call < reached+margin || op.Output.(model.MaybeEtcdResponse).Error != "" {
+				nearby = append(nearby, op)
+			}
+		}
+	}
+	slices.SortFunc(nearby, func(a, b porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
+	for _, op := range nearby {
+		t.Logf("%v to %v, client %d: %s", time.Duration(op.Call), time.Duration(op.Return), op.ClientId, result.Model.DescribeOperation(op.Input, op.Output))
 	}
 }
 
