@@ -4,6 +4,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/rpc"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // followService is written by hand: its one call needs no messages of its own.
@@ -17,8 +19,11 @@ var followService = grpc.ServiceDesc{
 	}},
 }
 
-// follow sends nothing while nothing changes, so a whole fleet can keep it open.
+// follow sends no message while nothing changes, so a whole fleet can keep it open.
 func (s *Server) follow(stream grpc.ServerStream) error {
+	call := rpc.CallOf(stream.Context())
+	s.followers.Store(call, nil)
+	defer s.followers.Delete(call)
 	for {
 		c := s.backend.Cluster()
 		if err := stream.SendMsg(c.view().Encode()); err != nil {
@@ -28,6 +33,17 @@ func (s *Server) follow(stream grpc.ServerStream) error {
 		case <-c.Changed:
 		case <-stream.Context().Done():
 			return stream.Context().Err()
+		}
+	}
+}
+
+// sendHeartbeats spares the clients that follow this node from probing it, which
+// would cost the node several times as much.
+func (s *Server) sendHeartbeats() {
+	const tick = extension.BusyHeartbeat / 2
+	for wait.Sleep(s.running, tick) == nil {
+		for call := range s.followers.Range {
+			call.(*rpc.Call).Heartbeat(int(extension.BusyHeartbeat/tick), int(extension.IdleHeartbeat/tick))
 		}
 	}
 }

@@ -83,6 +83,7 @@ type Server struct {
 	renewer renewer
 	tokens  *tokens
 
+	followers sync.Map // the set of the *rpc.Call of each client that follows the cluster
 	guards    sync.Map // the set of each watch stream's *guard
 	passwords sync.Map // by user, a digest of the password that last let them in
 	signIns   signInLocks
@@ -123,6 +124,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 // Call it once.
 func (s *Server) Serve(l net.Listener) error {
 	go s.patrol()
+	go s.sendHeartbeats()
 	go s.keepTokens()
 	return s.Frontend.Serve(l)
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -20,6 +21,13 @@ const (
 	Service      = "cairn.v1.Cluster"
 	FollowMethod = "Follow"
 	FollowPath   = "/" + Service + "/" + FollowMethod
+)
+
+// A connection that has Follow open is sent some bytes at least every BusyHeartbeat
+// while it has another call open, and otherwise every IdleHeartbeat.
+const (
+	BusyHeartbeat = 2 * time.Second
+	IdleHeartbeat = 30 * time.Second
 )
 
 // A View is the cluster as one node sees it. The ids are those of MemberList.

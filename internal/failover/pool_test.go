@@ -6,12 +6,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 func TestAWatchLeavesADeadNodeForEachReason(t *testing.T) {
@@ -48,6 +50,21 @@ func TestAWatchLeavesADeadNodeForEachReason(t *testing.T) {
 				t.Errorf("the node was left as %v", got)
 			}
 		})
+	}
+}
+
+func TestAnIdleWatchersNodeIsHeardFromWithoutBeingAsked(t *testing.T) {
+	r := newRig(t, etcdapi.Options{})
+	w := r.watch()
+	w.create(&pb.WatchCreateRequest{Key: []byte("key")})
+	link := r.servers[w.next().Header.MemberId-1].relay
+	// Nothing that the client says gets through, so all that it hears is unasked.
+	link.deaf.Store(true)
+	for answered := link.answers.Load(); link.answers.Load() < answered+2 && len(r.reasons()) == 0; {
+		r.must(wait.Sleep(r.ctx, time.Millisecond))
+	}
+	if left := r.reasons(); len(left) > 0 {
+		t.Errorf("the node was left as %v", left)
 	}
 }
 

@@ -157,6 +157,8 @@ func (s *server) change(edit func(*etcdapi.Cluster)) {
 type relay struct {
 	address string
 	silent  atomic.Bool
+	deaf    atomic.Bool  // it drops only what clients send
+	answers atomic.Int64 // how many reads the server has given it
 	// bytesPerSecond, if not zero, limits each direction of each connection.
 	bytesPerSecond atomic.Int64
 
@@ -181,14 +183,14 @@ func startRelay(t *testing.T, target string) *relay {
 			r.mu.Lock()
 			r.conns = append(r.conns, near, far)
 			r.mu.Unlock()
-			go r.pump(near, far)
-			go r.pump(far, near)
+			go r.pump(near, far, true)
+			go r.pump(far, near, false)
 		}
 	}()
 	return r
 }
 
-func (r *relay) pump(to, from net.Conn) {
+func (r *relay) pump(to, from net.Conn, fromServer bool) {
 	defer to.Close()
 	buffer := make([]byte, 16<<10)
 	for {
@@ -199,7 +201,10 @@ func (r *relay) pump(to, from net.Conn) {
 		if rate := r.bytesPerSecond.Load(); rate > 0 {
 			time.Sleep(time.Duration(int64(n) * int64(time.Second) / rate))
 		}
-		if !r.silent.Load() {
+		if fromServer {
+			r.answers.Add(1)
+		}
+		if !r.silent.Load() && (fromServer || !r.deaf.Load()) {
 			_, _ = to.Write(buffer[:n]) // the other pump finds the error
 		}
 	}

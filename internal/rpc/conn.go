@@ -64,6 +64,7 @@ type conn struct {
 	line       list.List // of the calls that wait for room
 	encoder    *hpack.Encoder
 	block      headerBlock
+	quietTicks int  // calls to Heartbeat since the last write
 	probed     bool // a bandwidth probe awaits its answer
 	prompt     int  // how many more are answered at once
 }

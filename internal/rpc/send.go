@@ -105,6 +105,23 @@ func (c *Call) Flush() {
 	}
 }
 
+// Heartbeat is called at even intervals, and keeps the call's connection from being
+// silent for more than busyTicks of them, or idleTicks if it has no other call. What
+// it writes is an answer to a ping that was never sent, which a client reads and
+// ignores. So it costs one write, where a message would bring a bandwidth probe back.
+func (c *Call) Heartbeat(busyTicks, idleTicks int) {
+	conn := c.conn
+	if !conn.mu.TryLock() { // someone is about to write, and the caller has thousands more to see to
+		return
+	}
+	defer conn.mu.Unlock()
+	conn.quietTicks++
+	if !c.ended && (conn.quietTicks >= idleTicks || conn.quietTicks >= busyTicks && len(conn.calls) > 1) {
+		conn.writeFrame(http2.FramePing, http2.FlagPingAck, 0, make([]byte, len(bandwidthProbe)))
+		conn.flush()
+	}
+}
+
 func (c *conn) flushLate() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -107,7 +107,7 @@ func (c *conn) writeOnce() (more bool) {
 			c.prompt = promptProbes
 		}
 		out := c.out
-		c.out = nil
+		c.out, c.quietTicks = nil, 0
 		c.wakeLine()
 		c.flushed.Signal()
 		c.mu.Unlock()

@@ -6,9 +6,9 @@ import (
 )
 
 // checkpointInterval is the average time between a resumable stream's checkpoints.
-// It is short enough that a watch which resumes from one finds what it has missed
-// in memory, and long enough to cost an idle fleet nothing.
-const checkpointInterval = 5 * time.Second
+// It bounds what a wide watch replays when it resumes; a narrow one skips its quiet
+// past by the index. Each costs an idle client's node a write and a read.
+const checkpointInterval = 20 * time.Second
 
 // checkpoints tell the client of a resumable stream how far its watches have come,
 // so that a quiet watch does not have to resume from its last event. One is also
