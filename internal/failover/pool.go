@@ -15,7 +15,10 @@ import (
 	"github.com/cairn-kv/cairn/internal/extension"
 )
 
-const balancerName = "cairn"
+const (
+	balancerName = "cairn"
+	heedReports  = false
+)
 
 func init() { balancer.Register(poolBuilder{}) }
 
@@ -209,7 +212,7 @@ func (p *pool) noteView(n *node, l *link, view *extension.View) {
 	}
 	n.cluster, n.member = view.Cluster, view.Self
 	for _, other := range p.nodes {
-		if other.link != nil && view.Silent(other.member) && (before == nil || !before.Silent(other.member)) {
+		if heedReports && other.link != nil && view.Silent(other.member) && (before == nil || !before.Silent(other.member)) {
 			p.suspect(other.link)
 		}
 	}
