@@ -10,10 +10,11 @@ const (
 	// suspectTimeout is how long a node that another reports silent has to answer.
 	// It ends about when a takeover does, so it adds nothing to a leader's death.
 	suspectTimeout = 100 * time.Millisecond
-	// A trial: the node in use is probed ten times a second, and no report is heeded.
-	busyProbeAfter = 100 * time.Millisecond
+	// A node is probed once its heartbeat is plainly late.
+	busyProbeAfter = extension.BusyHeartbeat * 5 / 4
 	idleProbeAfter = extension.IdleHeartbeat * 5 / 4
-	quietTimeout   = 250 * time.Millisecond
+	// quietTimeout lets TCP send such a probe three times.
+	quietTimeout = 1200 * time.Millisecond
 	// checkInterval is how soon the pool notices that an idle node has become busy.
 	checkInterval = time.Second
 	// behindTimeout is long enough for every survivor to have heard of a new leader.

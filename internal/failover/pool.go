@@ -15,10 +15,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/extension"
 )
 
-const (
-	balancerName = "cairn"
-	heedReports  = false
-)
+const balancerName = "cairn"
 
 func init() { balancer.Register(poolBuilder{}) }
 
@@ -212,7 +209,7 @@ func (p *pool) noteView(n *node, l *link, view *extension.View) {
 	}
 	n.cluster, n.member = view.Cluster, view.Self
 	for _, other := range p.nodes {
-		if heedReports && other.link != nil && view.Silent(other.member) && (before == nil || !before.Silent(other.member)) {
+		if other.link != nil && view.Silent(other.member) && (before == nil || !before.Silent(other.member)) {
 			p.suspect(other.link)
 		}
 	}
