@@ -50,6 +50,10 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [35](35-loading.md) Loading, and the first touch of memory
 - [36](36-snapshots-beside-writes.md) Do snapshots show in the writes' p99?
 - [118](118-one-huge-entry.md) One huge entry, and one budget for the archive
+- [120](120-one-memory-budget.md) One memory budget
+- [121](121-the-quota.md) The quota: an alarm that is read off the state
+- [122](122-large-deletions.md) Large deletions run beside the steps
+- [123](123-a-backlog-that-stays-full.md) A backlog that stays full
 
 ## Watches and history
 
