@@ -79,6 +79,35 @@ func TestWhileTheBacklogStaysFullNoWriteIsPassedOverForEver(t *testing.T) {
 	})
 }
 
+// Each node is offered more than the backlog takes from all of them together.
+func TestFollowersGetAShareOfAFullBacklog(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.config.BacklogBytes, p.valueBytes, p.linkLatency, p.requestGap = 64<<10, 3<<10, 10*ms, 25*ms
+	tell(t, p, func(w *world) {
+		w.idle = true
+		var offered [nodesMax][]*write
+		for end := w.now + 5*second; w.now < end; w.runFor(10 * ms) {
+			for _, n := range w.nodes {
+				x := w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: keyName(n.index)}}, false)
+				n.process.write(x, 2*second)
+				offered[n.index] = append(offered[n.index], x)
+			}
+		}
+		var applied [nodesMax]int
+		for i, writes := range offered {
+			for _, x := range writes {
+				if x.revision != 0 {
+					applied[i]++
+				}
+			}
+		}
+		for _, n := range w.others(w.holder()) {
+			w.expect(applied[n.index] > applied[w.holder().index]/10, n.name+" has over a tenth as many writes applied as the leader")
+		}
+		w.idle = false
+	})
+}
+
 func TestAVoterThatWasAwayCatchesUpWhileTheBacklogStaysFull(t *testing.T) {
 	p := usualPlan(3, 3)
 	p.config.BacklogBytes, p.config.RecentBytes, p.valueBytes, p.requestGap = 128<<10, 16<<10, 3<<10, 25*ms

@@ -120,7 +120,7 @@ var mistakes = []mistake{
 		{"replica/large.go", "len(e.Changes) <= r.StepKeys", "true"}}},
 	{name: "a write that a busy leader hands back loses its place", story: "TestWhileTheBacklogStaysFull", edits: []edit{
 		{"replica/origin.go", "case r.disordered:", "case false:"}}},
-	{name: "the leader's own writes take all the room in the backlog", story: "TestWhileTheBacklogStaysFull", edits: []edit{
+	{name: "the leader's own writes take all the room in the backlog", story: "TestFollowersGetAShareOfAFullBacklog", edits: []edit{
 		{"protocol/lead.go", "l.now < l.admittedAt+l.Patience", "false"}}},
 	{name: "the log is not kept for a voter that is restoring", story: "TestAVoterThatWasAwayCatchesUp", edits: []edit{
 		{"protocol/pin.go", "if wanted && ", "if false && wanted && "}}},
@@ -135,7 +135,7 @@ var mistakes = []mistake{
 	{name: "a failed relay is kept", story: "TestALearnerOutlastsItsRelay", edits: []edit{
 		{"protocol/relay.go", "p.movedAt+5*l.Heartbeat/2", "p.movedAt+time.Hour"}}},
 	{name: "the keeper deletes a chunk that is about to be named", seed: 8, edits: []edit{
-		{"archive/sweep.go", "return l.last <= h.Tip.Index", "return true"}}},
+		{"archive/sweep.go", "return o.last <= h.Tip.Index", "return true"}}},
 	{name: "an inline chunk is folded without being uploaded", seed: 1, edits: []edit{
 		{"archive/fold.go", "a.UploadInline(ctx, folded)", "a.UploadInline(ctx, nil)"}}},
 
@@ -146,7 +146,7 @@ var mistakes = []mistake{
 		{"protocol/lease.go", "min(m.now+permitLength, l.leaseEnd)", "min(m.now+m.LeaderTimeout, l.leaseEnd)"},
 		{"protocol/lease.go", "gap < permitLength || ", "gap < m.LeaderTimeout || "}}},
 	{name: "the backlog ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory", edits: []edit{
-		{"protocol/flush.go", "l.log.sizeAfter(l.head.Tip.Index)", "l.log.bytesAfter(l.head.Tip.Index)"}}},
+		{"protocol/lead.go", "l.log.sizeAfter(l.keptAfter())", "l.log.bytesAfter(l.keptAfter())"}}},
 	{name: "the recent log ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory", edits: []edit{
 		{"protocol/log.go", "l.sizeAfter(l.base.Index) > size", "l.bytesAfter(l.base.Index) > size"}}},
 	{name: "all chunks are built at once", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory", edits: []edit{
