@@ -141,11 +141,17 @@ func TestMetricsFollowWritesWatchersAndTheBucketAndShowNoData(t *testing.T) {
 func TestANodeStopsServingWhileItIsStranded(t *testing.T) {
 	t.Parallel()
 	ctx := clustertest.Context(t)
-	c := clustertest.Start(t, cluster.Config{Nodes: 3})
+	// The long timeout is for the pauses below. A kill is noticed at once all the same.
+	c := clustertest.Start(t, cluster.Config{Nodes: 3, Flags: []string{"--leader-timeout", "5s"}})
+	awaitStatus(t, c.BucketURL(), "three voters", whole)
 	leader, err := c.Leader(ctx)
 	must(t, err)
 	survivor := c.Others(leader)[0]
-	leader.Pause() // so that it cannot drop the third node from the voters
+	// Both are paused first, so that the leader cannot drop the third node from the
+	// voters, and that node cannot help the survivor to take over once the leader is dead.
+	for _, n := range c.Others(survivor) {
+		n.Pause()
+	}
 	for _, n := range c.Others(survivor) {
 		n.Kill()
 	}
