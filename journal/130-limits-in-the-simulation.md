@@ -81,6 +81,6 @@ A thousand seeds took 25 core-seconds before and take 41 now, run side by side o
   head and so used up its old answer; it now reads the head first. In the story of key leases, followers no longer held writes back while the backlog moved quickly; it now has a slow phase too.
 - A third story watched one write, and caught a leader that keeps a full backlog to itself only by luck. A new one counts each node's writes: a follower gets 28 to 55 applied
   against the leader's 121 to 156, and 0 to 2 with the mistake in.
-- Four of about 50,000 fresh seeds (218434, 220033, 226597 and 308225) had a node that never caught up. Their plans could not be met: values of 3 KB with chunks of 4 KB or a window of 2 KB,
-  so that a chunk or a round trip carried one write. In three a restore read 13 chunks a second, two at a time, while the leader made 24. Plans with such values now have
+- Five of about 70,000 fresh seeds (218434, 220033, 226597, 308225 and 327631) had a node that never caught up. Their plans could not be met: values of 3 KB with chunks of 4 KB or a window of 2 KB,
+  so that a chunk or a round trip carried one write. In four a restore read 13 chunks a second, two at a time, while the leader made 24. Plans with such values now have
   chunks and windows that hold ten, as the shipped limits do. The system was not changed, and a node whose restore is slower than the writes still does not catch up while they last.

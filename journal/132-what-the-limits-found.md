@@ -23,4 +23,6 @@ worse: the one node that was cut off took over, and the two others had no leader
 a leader drops a silent voter after a second whatever its timeout. No flag comes into it, so the follower knows how long to wait. Sending the leader's timeout to its
 followers would also have worked, at the price of a new field in the messages.
 
-The price of this is that, with two voters and a long leader timeout, a follower that stalls for a second loses its vote until it is back. Writes were going through the bucket by then anyway.
+That fix had a slip of its own, which seed 322772 found. The follower counted its whole timeout as silence already served, although a broken stream ends that wait early.
+
+The price of all this is that, with two voters and a long leader timeout, a follower that stalls for a second loses its vote until it is back. Writes were going through the bucket by then anyway.

@@ -132,7 +132,8 @@ func (m *Machine) agreed(v *vacancy) bool {
 	}
 	// One seal is enough, so this node may only be cut off. If it is, a live
 	// leader drops it from the voters in the time that it waits here.
-	dropped := v.since - m.LeaderTimeout + m.timeToDropVoter()
+	// The silence began before the vacancy, but a broken stream cuts a long timeout short.
+	dropped := v.since - min(m.LeaderTimeout, m.commonSilence) + m.timeToDropVoter()
 	return !m.anyoneSays(false) && (m.holderGone() || m.anyoneSays(true) || m.now >= dropped)
 }
 

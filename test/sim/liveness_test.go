@@ -107,3 +107,26 @@ func TestALeaderWithALongTimeoutDropsACutOffVoterBeforeThatTakesOver(t *testing.
 		heal()
 	})
 }
+
+// A broken stream ends the wait for the leader early, so a long timeout is no sign
+// that the leader has had that long to drop the follower.
+func TestAVoterWithALongTimeoutWhoseStreamBreaksStillWaitsToBeDropped(t *testing.T) {
+	p := usualPlan(2, 3)
+	p.requestGap = 50 * ms
+	tell(t, p, func(w *world) {
+		leader, follower := w.holder(), w.follower()
+		follower.leaderTimeout = 5 * second
+		follower.stop(follower.start)
+		w.runFor(second)
+		w.awaitHealth()
+
+		w.idle = true
+		w.runFor(2 * second)
+		epoch, heal := w.head.Epoch, w.isolate(follower)
+		w.breakStream(leader.process.links[follower.index].stream)
+		w.runFor(20 * second)
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+		w.idle = false
+		heal()
+	})
+}

@@ -187,6 +187,8 @@ var mistakes = []mistake{
 		{"protocol/giveway.go", "(l.fit(p) || l.keepsUp(p))", "l.fit(p)"}}},
 	{name: "a released lease vouches for a leader that stalled", story: "TestALeaderThatWakesAfterReleasingItsLease", edits: []edit{
 		{"protocol/lease.go", "l.stallProbe != 0 && !l.stopped && ", "l.stallProbe != 0 && "}}},
+	{name: "a voter takes its whole leader timeout to have passed", story: "TestAVoterWithALongTimeoutWhoseStreamBreaks", edits: []edit{
+		{"protocol/vacancy.go", "min(m.LeaderTimeout, m.commonSilence)", "m.LeaderTimeout"}}},
 	{name: "a record is written once", story: "TestARecordOverwrittenByALatePutIsRepaired", edits: []edit{
 		{"protocol/directory.go", "refresh := ", "refresh := false && "}}},
 	{name: "any acknowledgement withdraws a petition", story: "TestALeaderThatCannotBeHeardGivesWay", edits: []edit{
