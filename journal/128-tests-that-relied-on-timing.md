@@ -56,3 +56,9 @@ copy takes. The faults are the same, and writes are still confirmed after the co
 revision 1 are not the 0 of the history". The restore was exact. The story had killed the leader 2.1 s after the first write, and no head named
 that write yet: it waits a second to be flushed, and then takes two puts of up to 300 ms each, or more if one fails. The story rightly refuses to
 count a restore of no keys as proof. It now waits until its first writes are in the bucket before it begins (52d397b), and is otherwise the same.
+
+## The node that was not stranded
+
+`TestANodeStopsServingWhileItIsStranded` failed once on two cores. It killed the leader and then a follower, 18 ms apart. In between, that
+follower sealed the epoch for the survivor, which took over and rightly went on serving. The test now waits for three voters, and pauses both
+victims before it kills either, under a leader timeout of 5 s so that the pauses depose nobody (9db36b4). What it demands of the survivor is the same.
