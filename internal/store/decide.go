@@ -62,10 +62,10 @@ func (s *State) DecideWithin(quota Quota, p Proposal, now entry.Stamp) (Verdict,
 	}
 	fences := identified && (p.Repeat || p.Command.Kind == KindFence)
 	unchanged := !v.Wrote && !fx.compacts && len(fx.leases) == 0 && fx.policy == nil
+	v.NoOp = identified && unchanged && v.Succeeded
 	if unchanged && !fences {
 		return v, nil
 	}
-	v.NoOp = unchanged && v.Succeeded
 	// Only root can compact or change users, and may be doing so to end a flood.
 	administers := !unchanged && (p.Command.Kind == KindCompact || p.Command.Kind == KindAuth)
 	if identified && !v.Wrote && !administers && !s.requests.pinned.hasRoom(fx.id.Owner, v) {

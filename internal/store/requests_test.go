@@ -5,6 +5,8 @@ import (
 	"sync"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/entry"
 )
@@ -183,5 +185,21 @@ func TestAJumpCompactsAndDisownsOlderRequests(t *testing.T) {
 	l.log(&entry.Body{JumpTo: 1000})
 	if v := l.propose(Proposal{Command: fence, ID: lost}); v.Refusal != TooOld || l.Compacted() != 1000 || l.Revision() != 1000 {
 		t.Fatalf("got %+v at revision %d, compacted to %d", v, l.Revision(), l.Compacted())
+	}
+}
+
+func TestADeletionOfNothingIsNeverTakenForApplied(t *testing.T) {
+	l, idle := newLeader(), DeleteRange(&pb.DeleteRangeRequest{Key: []byte("missing")})
+	first := l.propose(Proposal{Command: idle, ID: l.newID(1)})
+	repeat := l.propose(Proposal{Command: idle, ID: l.newID(1), Repeat: true})
+	_, logged, _ := Receipt(l.records[0].Entry)
+	l.load(nil)
+	for i, v := range []Verdict{first, repeat, logged, l.propose(Proposal{Command: fence, ID: l.newID(1)})} {
+		if v.AppliedAt() != 0 || !v.Succeeded {
+			t.Errorf("verdict %d is %+v", i, v)
+		}
+	}
+	if !l.HasMeta(l.appendMeta(nil, false)) {
+		t.Error("an older build's snapshot of the same entries does not pass")
 	}
 }

@@ -89,12 +89,12 @@ type Verdict struct {
 	Wrote     bool  // it changed keys, at Revision+1
 	Succeeded bool  // it was accepted, and its compares, if any, held
 	// NoOp says that it succeeded but changed nothing at all, which tells a deletion
-	// of nothing from a grant or a compaction. It is set only if the verdict is logged.
+	// of nothing from a grant or a compaction. It is set only for a request with an id.
 	NoOp    bool
 	Refusal Refusal
 }
 
-// AppliedAt returns what Resolve answers for a logged verdict: the revision in the
+// AppliedAt returns what Resolve answers for a request with this verdict: the revision in the
 // command's response, or 0 if the command changed nothing.
 func (v Verdict) AppliedAt() int64 {
 	if v.Wrote || v.Succeeded && !v.NoOp && v.Refusal == Accepted {
