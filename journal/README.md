@@ -38,6 +38,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [21](21-key-lease-expiry.md) Key leases expire by a replicated clock
 - [22](22-verdicts-and-request-ids.md) Verdicts and request ids
 - [105](105-what-a-repeat-is-told.md) What Resolve and a repeat are told
+- [108](108-receipts-without-a-write.md) Receipts without a write
 - [23](23-the-tree.md) A tree of our own for the keys
 
 ## The archive, and memory

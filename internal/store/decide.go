@@ -68,7 +68,7 @@ func (s *State) DecideWithin(quota Quota, p Proposal, now entry.Stamp) (Verdict,
 	}
 	// Only root can compact or change users, and may be doing so to end a flood.
 	administers := !unchanged && (p.Command.Kind == KindCompact || p.Command.Kind == KindAuth)
-	if identified && !v.Wrote && !administers && !s.requests.pinned.hasRoom(fx.id.Owner, v) {
+	if identified && !v.Wrote && !administers && !s.requests.budgets.hasRoom(fx.id.Owner, v) {
 		if fences {
 			return Verdict{Revision: v.Revision, Refusal: TooOld}, nil
 		}

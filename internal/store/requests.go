@@ -52,11 +52,11 @@ func (r *receipt) verdict() Verdict {
 // A request cannot be decided before the revision that its sender had seen, so
 // a lookup stops at the first run older than that: for a fresh id, the second.
 type requestTable struct {
-	floor  int64
-	closed []run // shared between states
-	open   run
-	count  int
-	pinned pinnedReceipts
+	floor   int64
+	closed  []run // shared between states
+	open    run
+	count   int
+	budgets receiptBudgets
 }
 
 // A run is the receipts [from, to) of a segment.
@@ -115,7 +115,7 @@ func (t *requestTable) find(id RequestID) *receipt {
 
 func (t *requestTable) add(r receipt) {
 	if !r.wrote {
-		t.pinned.add(&r)
+		t.budgets.add(&r)
 	}
 	for !t.open.claim() {
 		if t.open.len() > 0 {
@@ -159,6 +159,7 @@ func (t *requestTable) all() iter.Seq[*receipt] {
 // raiseFloor forgets the requests that were decided below floor.
 func (t *requestTable) raiseFloor(floor int64) {
 	drop := sort.Search(t.count, func(i int) bool { return t.at(i).revision >= floor })
+	t.budgets.forget(t, drop)
 	t.floor, t.count = floor, t.count-drop
 	closed := t.closed
 	for len(closed) > 0 && drop >= closed[0].len() {

@@ -148,8 +148,11 @@ func TestAFloodThatWritesNoKeyStopsOnlyItsSender(t *testing.T) {
 			t.Errorf("%s: another user's Resolve got %+v", name, v)
 		}
 		l.propose(as(other, put("key", "")))
+		if c.owner != 0 && c.refusal == TooOld {
+			l.pass(2 * requestMillis)
+		}
 		if v := l.propose(as(c.owner, c.next)); v.Refusal == c.refusal {
-			t.Errorf("%s: still refused after a write", name)
+			t.Errorf("%s: still refused after a write, and the time that it takes to forget", name)
 		}
 	}
 }
@@ -201,5 +204,34 @@ func TestADeletionOfNothingIsNeverTakenForApplied(t *testing.T) {
 	}
 	if !l.HasMeta(l.appendMeta(nil, false)) {
 		t.Error("an older build's snapshot of the same entries does not pass")
+	}
+}
+
+func TestAUsersResolveCallsDoNotPushOutOthersWrites(t *testing.T) {
+	l := newLeader()
+	written := Proposal{Command: put("key", ""), ID: l.newID(0)}
+	l.propose(written)
+	flood := func(n int) (v Verdict) {
+		id := l.newID(n)
+		id.Owner = 1
+		if v, _ = l.Decide(Proposal{Command: fence, ID: id}, l.now); v.Refusal == Fenced {
+			for range 10_000 { // directly, to save time
+				l.requests.add(newReceipt(id, v, l.now.Clock))
+				id.Nonce[14], id.Nonce[15] = byte(l.requests.count>>8), byte(l.requests.count)
+			}
+		}
+		return v
+	}
+	for n := 1; n <= 2*requestsMax/10_000; n++ {
+		flood(n)
+		l.do(put("key", ""))
+		l.pass(1)
+	}
+	if v := l.propose(written); !v.Wrote {
+		t.Errorf("the write's repeat got %+v", v)
+	}
+	l.propose(Proposal{Command: put("key", ""), ID: l.newID(-1)})
+	if l.pass(2 * requestMillis); flood(-2).Refusal != Fenced {
+		t.Error("the flood's sender is refused for good")
 	}
 }
