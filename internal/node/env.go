@@ -84,7 +84,7 @@ func (e *env) ReadHead(done func(head.Version, error)) {
 
 func (e *env) PutHead(h head.Head, over string, done func(string, error)) {
 	ask(e, done, func(ctx context.Context) (string, error) {
-		return e.archive.PutHead(bucket.WithGuard(ctx, e.permit.checkHead), h, over)
+		return e.archive.PutHead(e.permit.guardHead(ctx, h.Epoch), h, over)
 	})
 }
 
@@ -148,21 +148,27 @@ var errNoPermit = errors.New("this node cannot be sure that it holds the leader 
 
 // A permit is the replica's protocol.Permit, for goroutines outside its steps.
 type permit struct {
-	head, data atomic.Int64
-	epoch      atomic.Uint64
+	head, data       atomic.Int64
+	headEpoch, epoch atomic.Uint64
 }
 
+// set stores each epoch before its deadline, and the guards load it afterwards. So
+// no request sees a new deadline beside an epoch that has ended.
 func (p *permit) set(next protocol.Permit) {
+	p.headEpoch.Store(uint64(next.HeadEpoch))
 	p.head.Store(int64(next.Head))
 	p.epoch.Store(uint64(next.Epoch))
 	p.data.Store(int64(next.Data))
 }
 
-func (p *permit) checkHead() error {
-	if int64(monotonic()) >= p.head.Load() {
-		return errNoPermit
-	}
-	return nil
+// guardHead returns a context under which a head of that epoch may be put.
+func (p *permit) guardHead(ctx context.Context, epoch entry.Epoch) context.Context {
+	return bucket.WithGuard(ctx, func() error {
+		if int64(monotonic()) >= p.head.Load() || p.headEpoch.Load() != uint64(epoch) {
+			return errNoPermit
+		}
+		return nil
+	})
 }
 
 // guardData returns a context under which puts and deletes leave the process

@@ -19,8 +19,11 @@ const permitLength = 100 * time.Millisecond
 // further ahead than permitLength, so it has run out by the time a process wakes
 // from a pause that could cost it the lease, whichever goroutine wakes first.
 type Permit struct {
-	Head Instant // for puts of the head
-	Data Instant // for all other puts and deletes as the holder
+	// Head is for puts of a head of HeadEpoch. A deposed leader may soon bid for the
+	// next epoch, and that must not let through a put that it had begun as the leader.
+	Head      Instant
+	HeadEpoch entry.Epoch
+	Data      Instant // for all other puts and deletes as the holder
 	// Epoch is the one that Data is for. It stays set while the leader finds out
 	// whether a stall has cost it the lease, so an upload can wait for the answer.
 	Epoch entry.Epoch
@@ -29,8 +32,8 @@ type Permit struct {
 // Permit returns what this process may now do to the bucket.
 func (m *Machine) Permit() Permit {
 	var p Permit
-	if m.mayPutHead() {
-		p.Head = m.now + permitLength
+	if m.put != nil && m.halt == nil && m.mayPutHead() {
+		p.Head, p.HeadEpoch = m.now+permitLength, m.put.head.Epoch
 	}
 	if l := m.leader; l != nil && l.leased() && !l.stopped {
 		p.Epoch = m.epoch

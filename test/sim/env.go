@@ -41,7 +41,7 @@ func (p *process) ReadHead(done func(head.Version, error)) {
 func (p *process) PutHead(h head.Head, over string, done func(string, error)) {
 	p.noteHeadPut(&h)
 	ctx := bucket.WithGuard(p.ctx, func() error {
-		if p.now().Instant >= p.permit.Head {
+		if p.now().Instant >= p.permit.Head || p.permit.HeadEpoch != h.Epoch {
 			return errNoPermit
 		}
 		p.checkNotDeposedAsleep(h.Epoch)
