@@ -1,12 +1,15 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/head"
 )
 
 // A bucketFlag is a required flag that names a bucket.
@@ -26,6 +29,14 @@ func (f *bucketFlag) open(cmd *cobra.Command) (*archive.Archive, error) {
 		return nil, err
 	}
 	return archive.New(b, archive.Options{Logger: progressLogger(cmd)}), nil
+}
+
+// warnOfRollback is for commands that read the head as it is, and so give a true
+// but old answer if it has been rolled back. They report any other trouble themselves.
+func warnOfRollback(cmd *cobra.Command, a *archive.Archive) {
+	if _, err := a.CheckedHead(cmd.Context()); errors.Is(err, head.RolledBack) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %v. %s.\n", err, head.Remedy)
+	}
 }
 
 func progressLogger(cmd *cobra.Command) *slog.Logger {

@@ -39,6 +39,7 @@ func restoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		warnOfRollback(cmd, from)
 		forked, h, err := from.Fork(cmd.Context(), to, at, max(rand.Uint64(), 1))
 		if err != nil {
 			return err

@@ -26,6 +26,7 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		warnOfRollback(cmd, a)
 		records, err := a.CurrentNodes(cmd.Context())
 		if err != nil {
 			return err

@@ -22,6 +22,7 @@ func verifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		warnOfRollback(cmd, a)
 		report, err := a.Verify(cmd.Context())
 		out := cmd.OutOrStdout()
 		for _, damage := range report.Damaged {

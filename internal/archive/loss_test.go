@@ -189,3 +189,20 @@ func FuzzSavedLog(f *testing.F) {
 		_, _ = decodeSavedLog(head.SavedLog{Base: entry.Origin, Last: e.Position}, must(splitSections("name", 0, appendSection(nil, "name", raw))))
 	})
 }
+
+func TestRecoveryFromAnOlderHeadKeepsTheChunksThatFollowIt(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(2, 3)
+	older, data := l.head, l.contents(headName)
+	l.run(2, 3)
+	l.takeOver()
+	l.run(2, 3)
+	l.replace(headName, data)
+	a := l.reader()
+	older.ETag = must(a.ReadHead(l.ctx)).ETag
+	h := must(a.Recover(l.ctx, older, must(a.UploadedTail(l.ctx, older.Tip))))
+	if err := l.head.Mark().Check(&h); err != nil || h.Tip.Index != l.head.Tip.Index+1 {
+		t.Fatalf("recovered to %v, after %v: %v", h.Tip, l.head.Tip, err)
+	}
+	l.wantSound()
+}

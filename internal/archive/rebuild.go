@@ -104,8 +104,12 @@ func (a *Archive) Rebuild(ctx context.Context, r *Remains, defaults head.Head) (
 	if err != nil {
 		return h, err
 	}
-	// They hold keys and values, which must not outlive the retention for ever.
+	// Saved logs hold keys and values, which must not outlive the retention for ever.
 	for _, l := range r.Logs {
+		if l.Last.Compare(r.Last) > 0 {
+			a.opts.Logger.Warn("leaving a saved log that has writes beyond a gap in the history", "object", savedLogName(l))
+			continue
+		}
 		for _, name := range []string{savedLogName(l) + savedDescription, savedLogName(l) + savedEntries} {
 			if err := a.retry(ctx, func() error { return a.bucket.Delete(ctx, name) }); err != nil {
 				a.opts.Logger.Warn("cannot delete a saved log, which is no longer needed", "object", name, "error", err)
@@ -242,7 +246,7 @@ func (b *rebuilder) branchEnds() []branchEnd {
 		end := branchEnd{at: at, isChunk: true, rank: at}
 		// A recovery uploads its jump before it puts the head, and may then lose to a
 		// leader. So its epoch counts only if something has followed the jump.
-		if at.Revision-c.After.Revision >= recoveryJump {
+		if jumps(c) {
 			end.rank.Epoch = c.After.Epoch
 		}
 		ends = append(ends, end)

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -19,6 +20,40 @@ const recoveryJump = 10_000_000_000
 // ErrHeadMoved says that somebody else has written the head.
 var ErrHeadMoved = errors.New("the cluster is alive, so nothing was changed")
 
+// jumps reports whether c holds the jump of a recovery or a fork.
+func jumps(c head.Chunk) bool { return c.Last.Revision-c.After.Revision >= recoveryJump }
+
+// UploadedTail returns the entries of the best run of chunks that goes on from tip.
+// A leader may have died before it named them, or the head that did may be lost.
+func (a *Archive) UploadedTail(ctx context.Context, tip entry.Position) (tail []*entry.Entry, err error) {
+	listed, err := a.list(ctx, chunksPrefix)
+	if err != nil {
+		return nil, err
+	}
+	found, err := collect(ctx, a, slices.DeleteFunc(listed, func(o bucket.Object) bool {
+		l, _ := parseLabel(o.Name)
+		return l.first <= tip.Index
+	}), a.identifyChunk)
+	if err != nil {
+		return nil, err
+	}
+	endingAt := byEnd(slices.DeleteFunc(found, jumps))
+	best := head.Manifest{Floor: tip, Tip: tip}
+	for end := range endingAt {
+		if run := chainTo(endingAt, end, tip.Index); len(run) > 0 && run[0].After == tip && end.Compare(best.Tip) > 0 {
+			best.Tip, best.Chunks = end, run
+		}
+	}
+	err = a.Records(ctx, best, func(r entry.Record) error {
+		tail = append(tail, r.Entry)
+		return nil
+	})
+	if isDamage(err) {
+		return tail, nil // as far as it is sound
+	}
+	return tail, err
+}
+
 // Recover replaces the head over, whose lease must have lapsed, without closing
 // its epoch. The new head's history is the old one's, then tail, then a jump past
 // every revision that the old leader can have given out. It is released and has
@@ -33,6 +68,9 @@ func (a *Archive) Recover(ctx context.Context, over head.Version, tail []*entry.
 		return head.Head{}, ErrHeadMoved
 	}
 	h := over.Head
+	for _, e := range tail {
+		h.Epoch = max(h.Epoch, e.Epoch) // which is higher only if the head was rolled back
+	}
 	h.Counter, h.Epoch = h.Counter+1, h.Epoch+1
 	return a.putRecovered(ctx, h, over.ETag, state, tail, 0)
 }

@@ -52,10 +52,11 @@ type Plan interface {
 
 // A votersPlan goes on from a sound head, without the voters that it names.
 type votersPlan struct {
-	archive *archive.Archive
-	head    head.Version
-	answers []answer       // sorted by name
-	tail    []*entry.Entry // the best log, after the bucket's tip
+	archive  *archive.Archive
+	head     head.Version
+	answers  []answer       // sorted by name
+	tail     []*entry.Entry // the best log, after the bucket's tip
+	tailFrom string         // the node whose log that is, or empty for chunks that no head names
 }
 
 type answer struct {
@@ -98,10 +99,14 @@ func surveyVoters(ctx context.Context, a *archive.Archive, o Options) (Plan, err
 	if p.answers, err = m.seal(ctx, &p.head.Head); err != nil {
 		return nil, err
 	}
+	if p.tail, err = a.UploadedTail(ctx, p.head.Tip); err != nil {
+		return nil, err
+	}
 	if best, ok := p.best(); ok {
 		if p.tail, err = m.fetch(ctx, best.name, p.head.Tip, best.Last); err != nil {
 			return nil, err
 		}
+		p.tailFrom = best.name
 	}
 	return p, p.checkHead(ctx)
 }
@@ -143,15 +148,23 @@ func (p *votersPlan) checkHead(ctx context.Context) error {
 }
 
 // best picks a log as a takeover does: the one that ends highest, of those that
-// pass through the bucket's tip.
+// pass through the bucket's tip. It must be better than the tail so far.
 func (p *votersPlan) best() (best answer, ok bool) {
-	best.Last = p.head.Tip
+	best.Last = p.last()
 	for _, a := range p.answers {
 		if a.HoldsTip && a.Last.Compare(best.Last) > 0 {
 			best, ok = a, true
 		}
 	}
 	return best, ok
+}
+
+// last returns the last entry that would be kept.
+func (p *votersPlan) last() entry.Position {
+	if n := len(p.tail); n > 0 {
+		return p.tail[n-1].Position
+	}
+	return p.head.Tip
 }
 
 // missing returns the voters whose logs are unaccounted for.
@@ -180,12 +193,11 @@ func (p *votersPlan) String() string {
 		}
 	}
 
-	best, ok := p.best()
-	if ok {
+	if p.tailFrom != "" {
 		fmt.Fprintf(&s, "Recovery keeps everything through revision %d, written at %s, from the log of %s.\n",
-			best.Last.Revision, timeText(p.tail[len(p.tail)-1].Wall), best.name)
+			p.last().Revision, timeText(p.tail[len(p.tail)-1].Wall), p.tailFrom)
 	} else {
-		fmt.Fprintf(&s, "Recovery keeps everything through revision %d, from the bucket alone.\n", h.Tip.Revision)
+		fmt.Fprintf(&s, "Recovery keeps everything through revision %d, from the bucket alone.\n", p.last().Revision)
 	}
 	fmt.Fprintf(&s, "Any later write that only the disks of %v hold is LOST, even if it was confirmed.\n", p.missing())
 	s.WriteString("If they can be started or reconnected, do that instead.\n")

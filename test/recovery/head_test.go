@@ -205,6 +205,9 @@ func TestRestartedNodesRefuseALostHeadAndRecoveryLosesNothing(t *testing.T) {
 		for _, n := range s.Nodes() {
 			s.requireNoStart(n, loss)
 		}
+		if said, _ := s.cairn("", "verify"); !strings.Contains(said, string(loss)) {
+			s.t.Error("cairn verify did not say so")
+		}
 		s.recover(string(loss), "n0 saved its log")
 		s.startAll()
 		s.requireAllKept()
