@@ -17,6 +17,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [07](07-bytes-between-nodes.md) What goes between nodes
 - [08](08-our-own-transport.md) gRPC's server side, written again
 - [09](09-the-deathwatch.md) Half of a failover was still the kernel
+- [102](102-the-permits-length.md) The permit's length: a constant, and stalls that cost a round trip
 - [125](125-two-signs-of-a-death.md) The deathwatch acts on either sign of a death
 
 ## The bucket, the disk and the network
@@ -50,6 +51,8 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [34](34-what-the-collector-marks.md) What the collector marks, and how often
 - [35](35-loading.md) Loading, and the first touch of memory
 - [36](36-snapshots-beside-writes.md) Do snapshots show in the writes' p99?
+- [101](101-whose-object.md) Whose object is it? Deleting only what the checksum chain ties to this cluster
+- [103](103-wrong-clocks.md) Wrong wall clocks, against retention and `restore --time`
 - [118](118-one-huge-entry.md) One huge entry, and one budget for the archive
 - [120](120-one-memory-budget.md) One memory budget
 - [121](121-the-quota.md) The quota: an alarm that is read off the state
@@ -112,3 +115,4 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [87](87-a-node-that-is-cut-off.md) A node that is cut off
 - [88](88-seeing-what-it-does.md) Seeing what it does
 - [89](89-an-operators-afternoon.md) An operator's afternoon
+- [100](100-a-lost-head.md) A lost head: halting, saved logs, and rebuilding
