@@ -37,7 +37,8 @@ type Options struct {
 	IndexBytes int64
 	// ReadAheadBytes is what all readers of the bucket together may fetch ahead,
 	// beyond a little each. One may have three quarters, and lists of the past may keep
-	// a quarter. The default is 480 MiB, which lets one read about 800 MB/s from S3.
+	// a quarter. The default is 480 MiB, which lets one read about 800 MB/s from S3. Reads of old revisions may hold twice
+	// as much in their own buffers, and wait for each other beyond that.
 	ReadAheadBytes int64
 	Logger         *slog.Logger
 }
@@ -66,14 +67,16 @@ type History struct {
 	recent    recent
 	newest    newest
 	kept      keptViews
+	base      sharedBase
 	published int64 // the weight of all records so far
 
-	index     keyIndex
-	indexing  *semaphore.Weighted // is held by whoever extends the index
-	searching *semaphore.Weighted // is held by whoever reads the bucket's indexes in its stead
-	decoders  *semaphore.Weighted // bounds the cores that decompress history
-	readAhead *semaphore.Weighted // bounds the bytes fetched ahead of all readers
-	mapped    atomic.Int64        // the bytes in their arenas
+	index       keyIndex
+	indexing    *semaphore.Weighted // is held by whoever extends the index
+	searching   *semaphore.Weighted // is held by whoever reads the bucket's indexes in its stead
+	decoders    *semaphore.Weighted // bounds the cores that decompress history
+	pastReaders *semaphore.Weighted // bounds the buffers of those who read old revisions from the bucket
+	readAhead   *semaphore.Weighted // bounds the bytes fetched ahead of all readers
+	mapped      atomic.Int64        // the bytes in their arenas
 
 	prefetched prefetched
 }
@@ -86,13 +89,14 @@ func New(a *archive.Archive, o Options) *History {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	readAhead := semaphore.NewWeighted(o.ReadAheadBytes)
 	return &History{
-		archive:   a,
-		options:   o,
-		advanced:  make(chan struct{}, 1),
-		indexing:  semaphore.NewWeighted(1),
-		searching: semaphore.NewWeighted(1),
-		decoders:  semaphore.NewWeighted(int64(min(max(1, runtime.GOMAXPROCS(0)/4), decodersMax))),
-		readAhead: readAhead,
+		archive:     a,
+		options:     o,
+		advanced:    make(chan struct{}, 1),
+		indexing:    semaphore.NewWeighted(1),
+		pastReaders: semaphore.NewWeighted(max(2*o.ReadAheadBytes, readerBytesMax)),
+		searching:   semaphore.NewWeighted(1),
+		decoders:    semaphore.NewWeighted(int64(min(max(1, runtime.GOMAXPROCS(0)/4), decodersMax))),
+		readAhead:   readAhead,
 
 		prefetched: prefetched{budget: readAhead, bytesMax: o.ReadAheadBytes / 4},
 	}
@@ -132,7 +136,7 @@ func (h *History) Reset(state *store.State) {
 	// The new state may share nothing with the old ones, which must therefore go.
 	h.recent = recent{from: state.Revision() + 1}
 	h.newest = newest{states: []weighed{{State: state}}}
-	h.kept = nil
+	h.kept, h.base = nil, sharedBase{}
 	h.current.Store(state)
 	h.mu.Unlock()
 	h.signal()

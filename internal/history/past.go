@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+	"weak"
 
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/codec"
@@ -23,11 +24,18 @@ const (
 	// or keeps alive about twice Options.RecentBytes of values replaced since.
 	keptViewsMax = 16
 	keptViewIdle = 30 * time.Second
+	// baseSharedFor is longer than most reads of the past take, so few bases are alive at once.
+	baseSharedFor = 10 * time.Second
 
 	// A view of the past doesn't know how many keys its reader wants, so it fetches
 	// their values in batches that grow.
 	firstBatchKeys = 32
 	batchKeysMax   = 2048
+
+	// Fetching a batch takes blockReadBytes for each block, compressed and decoded,
+	// up to all that one reader may hold.
+	blockReadBytes = 512 << 10
+	readerBytesMax = ownReadAheadBytes + decodeAheadBytesMax
 )
 
 // At returns the keys at revision. It costs nothing for the newest revisions, a
@@ -59,6 +67,7 @@ func (h *History) At(ctx context.Context, revision int64) (store.View, error) {
 			if err := h.extendIndex(ctx); err != nil {
 				return nil, err
 			}
+			now, published = h.shareBase(now, published, revision)
 		}
 		p = &past{revision: revision, base: now, published: published, used: time.Now()}
 		h.mu.Lock()
@@ -69,6 +78,26 @@ func (h *History) At(ctx context.Context, revision int64) (store.View, error) {
 		return p.base, nil
 	}
 	return pastView{p, h, ctx}, nil
+}
+
+// A sharedBase is the state that the latest reads of old revisions work back from.
+// A base keeps alive every value that is replaced while it is in use, so under heavy
+// writes a base for each reader would be a copy of the data for each.
+type sharedBase struct {
+	state     weak.Pointer[store.State]
+	published int64
+	since     time.Time
+}
+
+// shareBase returns the shared base if it will do for revision, or else makes now that.
+func (h *History) shareBase(now *store.State, published, revision int64) (*store.State, int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if base := h.base.state.Value(); base != nil && base.Revision() >= revision && time.Since(h.base.since) < baseSharedFor {
+		return base, h.base.published
+	}
+	h.base = sharedBase{weak.Make(now), published, time.Now()}
+	return now, published
 }
 
 // A past is the keys at an old revision: those of a later state, less what
@@ -360,6 +389,7 @@ func (b *batch) flush() {
 			b.view.readKeys.Add(1)
 		}
 	}
+	clear(b.held) // or a reader that waits its turn would keep the values
 	b.held = b.held[:0]
 }
 
@@ -374,8 +404,18 @@ func (b *batch) revisions() []int64 {
 }
 
 func (b *batch) fetch() error {
+	// Each reader of the bucket has buffers of its own, so readers take turns.
+	h, revisions := b.view.history, b.revisions()
+	_, inMemory := h.bounds()
+	if blocks, _ := slices.BinarySearch(revisions, inMemory); blocks > 0 {
+		bytes := min(int64(blocks)*blockReadBytes, readerBytesMax)
+		if err := h.pastReaders.Acquire(b.view.ctx, bytes); err != nil {
+			return err
+		}
+		defer h.pastReaders.Release(bytes)
+	}
 	b.prefetch()
-	err := b.view.history.Fetch(b.view.ctx, b.revisions(), inOrderVisitor(func(records []entry.Record) {
+	err := h.Fetch(b.view.ctx, b.revisions(), inOrderVisitor(func(records []entry.Record) {
 		for version, kv := range replaced(records) {
 			b.fill(version, kv)
 		}

@@ -53,8 +53,8 @@ func inParallel(ctx context.Context, writers, n int, write func(ctx context.Cont
 
 // startWithMemory starts three nodes with so many mebibytes each. The test fails if
 // one of them has ever held more by its end.
-func startWithMemory(t *testing.T, mebibytes int, flags ...string) *cluster.Cluster {
-	c := clustertest.Start(t, cluster.Config{Nodes: 3, Flags: append(flags, "--memory-bytes", fmt.Sprint(mebibytes, "MiB"))})
+func startWithMemory(t *testing.T, mebibytes int) *cluster.Cluster {
+	c := clustertest.Start(t, cluster.Config{Nodes: 3, Flags: []string{"--memory-bytes", fmt.Sprint(mebibytes, "MiB")}})
 	if strings.HasSuffix(c.Nodes()[0].Binary, "-race") {
 		t.Skip("the race detector takes several times the memory of the program")
 	}
@@ -81,6 +81,24 @@ func TestASmallStoreThatIsRewrittenQuicklyStaysWithinItsMemory(t *testing.T) {
 	client, value := clustertest.Client(t, c.Endpoints()...), randomValue(valueBytes+keys)
 	must(t, inParallel(clustertest.Context(t), 64, *scale*30*keys, func(ctx context.Context, i int) error {
 		_, err := client.Put(ctx, fmt.Sprint(i%keys), value[i%199:][:valueBytes])
+		return err
+	}))
+}
+
+func TestManyListsOfThePastStayWithinTheMemory(t *testing.T) {
+	const keys, keysPerTxn, valueBytes, readers = 1000, 20, 10_000, 24
+	c, ctx := startWithMemory(t, 256), clustertest.Context(t)
+	client := clustertest.Client(t, c.Nodes()[0].ClientAddress)
+	must(t, inParallel(ctx, 4, 5*keys/keysPerTxn, func(ctx context.Context, i int) error {
+		return putMany(ctx, client, i*keysPerTxn%keys, keysPerTxn, valueBytes)
+	}))
+	awaitFlushed(t, c, 5*keys/keysPerTxn)
+	must(t, inParallel(ctx, readers, readers, func(ctx context.Context, i int) error {
+		past := clientv3.WithRev(int64(2*keys/keysPerTxn + i))
+		list, err := client.Get(ctx, "/keys/", clientv3.WithPrefix(), clientv3.WithKeysOnly(), past)
+		if err == nil && len(list.Kvs) != keys {
+			err = fmt.Errorf("a list has %d keys", len(list.Kvs))
+		}
 		return err
 	}))
 }
