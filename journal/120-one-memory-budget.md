@@ -55,8 +55,27 @@ again, and restored again. Now it held the state that clients saw, the one that 
 A follower now shows a restored state before it restores again, if the leader has called it committed. Three runs then gave the paused
 node 445, 438 and 436 MiB.
 
+## Reads of the past
+
+A hundred clients listing old revisions of a 20 MB store, while it was rewritten, took a node of 512 MiB to 762. It took three guesses.
+
+| change | MiB, in each run |
+|---|---|
+| Each reader of the bucket had up to 28 MiB of buffers. They now take turns within a share. | 505, 677, 548 |
+| Each worked back from the state of its own moment, and so kept a copy of the data alive. They now share one. | 663, 576 |
+| The handler also kept that state, only to put its revision in the header. | 442, 434 |
+
+A heap profile at the peak would have been quicker than the second guess. `TestManyListsOfThePast` keeps the first of these.
+
+## The large store
+
+`go run ./bench compare --systems cairn --rows steady --cairn-flag=--memory-bytes=12GiB` loads 4.06 GB and plays 3,000 writes a second to
+50,000 watchers. A node's peak was 6.49 GB, and the same with the build from before. The machine was too busy to compare latencies:
+the p99 was 29 ms after and 87 ms before, with the logs in memory, and 428 ms after with the logs on the shared disk.
+
 ## What is not covered
 
+- A slow `RangeStream` or `snapshot save` keeps alive the values that are replaced while it runs, up to a copy of the data each.
 - A follower with less memory than its leader. The leader's backlog and quota are the ones in force.
 - The million remembered request ids, about 50 MB, are part of the replicated state and cannot follow a node's flag.
 - One entry may still replace 256 MiB, which is over a small node's backlog. Its quota keeps that below the live data's share.

@@ -39,6 +39,7 @@ func (s kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	if err != nil {
 		return nil, err
 	}
+	revision := state.Revision() // a slow read of the past must not keep the whole state alive
 	scale := newScale(ctx)
 	defer scale.clear()
 	work := cost{state: state}
@@ -51,7 +52,7 @@ func (s kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	if err != nil {
 		return nil, readError(err)
 	}
-	response.Header = s.header(state.Revision())
+	response.Header = s.header(revision)
 	return response, nil
 }
 
@@ -101,10 +102,11 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 	if err != nil {
 		return err
 	}
+	revision := state.Revision() // as in Range
 	resumable := extension.IsResumable(stream.Context())
 	send := func(part *pb.RangeResponse) error {
 		if resumable {
-			part.Header = s.header(state.Revision())
+			part.Header = s.header(revision)
 		}
 		message := &pb.RangeStreamResponse{RangeResponse: part}
 		if release, err := s.charge(stream.Context(), message, r); err != nil {
@@ -120,7 +122,7 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 	if err != nil {
 		return err
 	}
-	last.Header = s.header(state.Revision())
+	last.Header = s.header(revision)
 	return send(last)
 }
 

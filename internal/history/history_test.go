@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/store"
 )
@@ -125,6 +126,26 @@ func TestTheIndexKeepsToItsBudgetAndOldRevisionsStayReadable(t *testing.T) {
 		}
 		n.Restart()
 	}
+}
+
+func TestReadersOfOldRevisionsKeepOneStateAliveBetweenThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+		fill(n, 10, 2)
+		bases := map[*store.State]bool{}
+		for revision := int64(2); revision < 10; revision++ {
+			view, err := n.History.At(t.Context(), revision)
+			if err != nil {
+				t.Fatal(err)
+			}
+			bases[history.BaseOf(view)] = true
+			fill(n, 10, 1)
+			mustRead(t, n, revision, everything, 10)
+		}
+		if len(bases) != 1 {
+			t.Errorf("they keep %d", len(bases))
+		}
+	})
 }
 
 func TestRecordsStayInMemoryUntilAHeadCoversThem(t *testing.T) {
