@@ -45,6 +45,10 @@ edit in its snapshots, so each node logs its key again once the older ones have 
 
     go test ./test/faults -run Token -older /path/to/the/older/cairn
 
+That test passed at first, and later failed with one new node refusing the old kind for good. I had kept the set of open streams from the
+transport's `Up` and `Down`. But `Down` also reports the stream *from* a peer, and no `Up` follows when that is mended. The node now asks the
+transport each time. With the test unchanged, 3 runs of 9 failed before that, and none of 16 after.
+
 ## What was given up
 
 A read-only node cannot log its key, so its tokens are good only there. Anything else would let whoever reads the bucket make a token, since

@@ -206,17 +206,11 @@ func (m *member) startTransport() {
 		return record, err
 	}
 	c.Hello = func(id peer.Identity) { m.do(func() { m.roster.others[id.Name] = id }) }
-	c.Up = func(name string) {
-		m.do(func() {
-			m.roster.up[name], m.roster.connected[name] = true, true
-			m.replica.PeerUp(name)
-		})
-	}
+	c.Up = func(name string) { m.do(func() { m.roster.up[name] = true; m.replica.PeerUp(name) }) }
 	c.Alive = func(name string) { m.do(func() { m.replica.PeerAlive(name) }) }
 	c.Sending = func(name string) { m.do(func() { m.replica.PeerSending(name) }) }
 	c.Down = func(name string, refused bool) {
 		m.do(func() {
-			delete(m.roster.connected, name)
 			if refused {
 				delete(m.roster.up, name)
 			}

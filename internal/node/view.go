@@ -36,22 +36,21 @@ type view struct {
 
 // A roster is who else has introduced itself, and who still listens.
 type roster struct {
-	self      peer.Identity
-	others    map[string]peer.Identity
-	up        map[string]bool
-	connected map[string]bool      // those with an open stream
-	legacy    map[head.Member]bool // the processes whose build has no signing keys
+	self   peer.Identity
+	others map[string]peer.Identity
+	up     map[string]bool
+	legacy map[head.Member]bool // the processes whose build has no signing keys
 }
 
 func newRoster(self peer.Identity) roster {
-	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}, connected: map[string]bool{}, legacy: map[head.Member]bool{}}
+	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}, legacy: map[head.Member]bool{}}
 }
 
 // needsLegacyTokens reports whether a node that knows only those is running. Whoever
 // reads the bucket can forge them, so a node that may only be silent does not count.
-func (r *roster) needsLegacyTokens(leader string) bool {
-	for m := range r.legacy {
-		if r.others[m.Name].Member == m && (r.connected[m.Name] || m.Name == leader) {
+func (m *member) needsLegacyTokens(leader string) bool {
+	for old := range m.roster.legacy {
+		if m.roster.others[old.Name].Member == old && (old.Name == leader || m.transport.Connected(old.Name)) {
 			return true
 		}
 	}
@@ -91,7 +90,7 @@ func (m *member) publishView() {
 	s := m.replica.Status()
 	v := &view{at: monotonic(), route: m.replica.Route(), status: s}
 	v.cluster = etcdapi.Cluster{ID: s.Head.Cluster, Self: etcdapi.MemberID(m.Name), Epoch: s.Head.Epoch, Members: m.roster.members(&s.Head, s.Silent), Ready: s.Ready}
-	v.cluster.LegacyTokens = m.roster.needsLegacyTokens(s.Leader)
+	v.cluster.LegacyTokens = m.needsLegacyTokens(s.Leader)
 	if s.Leader != "" {
 		v.cluster.Leader = etcdapi.MemberID(s.Leader)
 	}

@@ -436,3 +436,17 @@ func TestAForgottenPeerIsNoLongerSentTo(t *testing.T) {
 	b.await("up", "a")
 	exchange(a, b)
 }
+
+func TestAPeerStaysConnectedWhenOnlyTheStreamFromItBreaks(t *testing.T) {
+	var d directory
+	a, b := d.start(t, "a"), d.start(t, "b")
+	connect(a, b)
+	exchange(a, b)
+	a.Transport.mu.Lock()
+	a.inbound["b"].stop()
+	a.Transport.mu.Unlock()
+	a.await("down", "b", false)
+	if !a.Connected("b") || a.Connected("c") {
+		t.Errorf("connected to b: %v; to a stranger: %v", a.Connected("b"), a.Connected("c"))
+	}
+}
