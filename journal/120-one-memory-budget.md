@@ -73,6 +73,9 @@ A heap profile at the peak would have been quicker than the second guess. `TestM
 50,000 watchers. A node's peak was 6.49 GB, and the same with the build from before. The machine was too busy to compare latencies:
 the p99 was 29 ms after and 87 ms before, with the logs in memory, and 428 ms after with the logs on the shared disk.
 
+Ten range deletions of 36,000 keys of 6.7 KB of noise, on nodes of 6 GiB, took 4.8 s and were in the bucket after 7.3 s. The leader stayed,
+and the peaks were 5,456, 3,752 and 3,729 MiB.
+
 ## What is not covered
 
 - A slow `RangeStream` or `snapshot save` keeps alive the values that are replaced while it runs, up to a copy of the data each.
