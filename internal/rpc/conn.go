@@ -75,7 +75,7 @@ func newConn(ctx context.Context, s *Server, socket *Socket, stream io.ReadWrite
 		server: s, ctx: context.WithoutCancel(ctx), socket: socket, stream: stream,
 		calls: map[uint32]*Call{}, window: initialWindowBytes, callWindow: initialWindowBytes,
 	}
-	c.pacing.known = s.options.Vet == nil // then nobody is anonymous
+	c.pacing = pacing{since: time.Now(), known: s.options.Vet == nil} // without Vet, nobody is anonymous
 	c.flushed.L, c.encoder = &c.mu, hpack.NewEncoder(&c.block)
 	c.writeSettings(
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(s.callWindowBytes())},

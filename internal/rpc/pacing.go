@@ -31,13 +31,13 @@ type pacing struct {
 	// A client is a stranger until it has made a call whose account is not anonymous.
 	known  bool
 	frames int
-	since  time.Time // the first of them
+	since  time.Time // when frames was last 0
 }
 
 // newStrangersLimiter returns the limiter that all strangers share. It counts freeFrames as one.
 func newStrangersLimiter() *rate.Limiter {
 	perSecond := framesPerCore * runtime.GOMAXPROCS(0) / freeFrames
-	return rate.NewLimiter(rate.Limit(perSecond), perSecond)
+	return rate.NewLimiter(rate.Limit(perSecond), 1+perSecond/10)
 }
 
 // afterFrame waits for as long as is due, or returns the error that ends the connection.
@@ -46,14 +46,17 @@ func (p *pacing) afterFrame(strangers *rate.Limiter) error {
 		time.Sleep(p.rest)
 		p.rest = 0
 	}
-	if p.known {
+	p.frames = (p.frames + 1) % freeFrames
+	// Go lets a reader that always has frames run for 10 ms at a time, and start calls far
+	// faster than they run. A leader's heartbeat would wait behind hundreds of such turns.
+	if p.frames == 0 || !p.known {
+		runtime.Gosched()
+	}
+	if p.known || p.frames > 0 {
 		return nil
 	}
-	if p.frames == 0 {
-		p.since = time.Now()
-	}
-	p.frames = (p.frames + 1) % freeFrames
-	if p.frames > 0 || time.Since(p.since) > time.Second {
+	defer func() { p.since = time.Now() }()
+	if time.Since(p.since) > time.Second {
 		return nil
 	}
 	turn := strangers.Reserve()
