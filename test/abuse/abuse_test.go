@@ -11,8 +11,10 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -93,11 +95,14 @@ func withAndWithoutUsers(t *testing.T, test func(target), flags ...string) {
 }
 
 // dialFrom connects to the leader from the loopback address that ends in host.
-func (g target) dialFrom(host byte) net.Conn {
+func (g target) dialFrom(host byte) (net.Conn, error) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}
-	conn := must(dialer.Dial("tcp", g.leader.ClientAddress))
-	g.t.Cleanup(func() { conn.Close() })
-	return conn
+	conn, err := dialer.DialContext(g.t.Context(), "tcp", g.leader.ClientAddress)
+	if err != nil {
+		return nil, io.ErrClosedPipe // without the port, so that outcomes add up
+	}
+	context.AfterFunc(g.t.Context(), func() { conn.Close() })
+	return conn, nil
 }
 
 func (g target) dial() *grpc.ClientConn {
@@ -172,6 +177,11 @@ func (g target) withstand(attack func(context.Context)) {
 	}
 	if now := must(g.Head(g.t.Context())).Epoch; now != epoch {
 		g.t.Errorf("the leader was deposed: epoch %d became %d", epoch, now)
+	}
+	for line := range strings.Lines(g.leader.Log()) {
+		if _, stall, found := strings.Cut(line, "was stalled"); found {
+			g.t.Log("the leader was stalled:", stall)
+		}
 	}
 	cpu, _ := g.usage()
 	g.t.Logf("the leader: %.1f s of processor time, %d MiB", cpu-cpuBefore, peak>>20)

@@ -34,12 +34,16 @@ type rawClient struct {
 	block   bytes.Buffer
 	encoder *hpack.Encoder
 	lastID  uint32
+	closed  chan struct{}
 }
 
 func newRawClient(conn net.Conn) *rawClient {
-	go io.Copy(io.Discard, conn)
+	c := &rawClient{Framer: http2.NewFramer(conn, nil), closed: make(chan struct{})}
+	go func() {
+		_, _ = io.Copy(io.Discard, conn)
+		close(c.closed)
+	}()
 	_, _ = io.WriteString(conn, http2.ClientPreface)
-	c := &rawClient{Framer: http2.NewFramer(conn, nil)}
 	c.encoder = hpack.NewEncoder(&c.block)
 	_ = c.WriteSettings()
 	return c
@@ -76,7 +80,7 @@ func TestMessagesThatAreNeverFinished(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			withAndWithoutUsers(t, func(g target) {
 				for _, host := range c.hosts {
-					client, data := newRawClient(g.dialFrom(host)), make([]byte, c.sent)
+					client, data := newRawClient(must(g.dialFrom(host))), make([]byte, c.sent)
 					for range c.streams {
 						client.call(c.path, c.announced, data)
 					}
@@ -91,7 +95,7 @@ func TestBodiesThatAreNeverFinished(t *testing.T) {
 	withAndWithoutUsers(t, func(g target) {
 		request := fmt.Sprintf("POST /v3/kv/put HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n{\"key\":\"%s", 4<<20, strings.Repeat("a", 3<<20))
 		for i := range 300 {
-			_, _ = io.WriteString(g.dialFrom(byte(2+i%2)), request) // the node may hang up
+			_, _ = io.WriteString(must(g.dialFrom(byte(2+i%2))), request) // the node may hang up
 		}
 		g.withstand(func(context.Context) {})
 	}, "--max-inflight-bytes", "64MiB")
@@ -100,7 +104,7 @@ func TestBodiesThatAreNeverFinished(t *testing.T) {
 func TestConnectionsThatSayNothing(t *testing.T) {
 	withAndWithoutUsers(t, func(g target) {
 		for i := range 600 {
-			newRawClient(g.dialFrom(byte(1 + i%6)))
+			newRawClient(must(g.dialFrom(byte(1 + i%6))))
 		}
 		g.withstand(func(context.Context) {})
 	}, "--max-connections", "100")
@@ -138,26 +142,28 @@ func TestLargeTransactionsFromStrangers(t *testing.T) {
 	})
 }
 
-// flood has each of some connections send frames until the attack ends.
+// flood has each of some connections send frames until the attack ends, and dials
+// again if the node hangs up. The attacker shares the machine with the node and the
+// bystander, so it wastes no processor time on a closed connection, or on filling buffers.
 func (g target) flood(connections int, begin, send func(*rawClient)) {
-	var clients []*rawClient
-	var conns []net.Conn
-	for i := range connections {
-		conns = append(conns, g.dialFrom(2))
-		clients = append(clients, newRawClient(conns[i]))
-		begin(clients[i])
-	}
 	g.withstand(func(ctx context.Context) {
-		var all sync.WaitGroup
-		for i, c := range clients {
-			context.AfterFunc(ctx, func() { conns[i].Close() })
-			all.Go(func() {
-				for ctx.Err() == nil {
-					send(c)
+		g.repeat(ctx, connections, func() error {
+			conn, err := g.dialFrom(2)
+			if err != nil {
+				return err
+			}
+			_ = conn.(*net.TCPConn).SetWriteBuffer(16 << 10) // the attack works without it too
+			defer context.AfterFunc(ctx, func() { conn.Close() })()
+			defer conn.Close()
+			c := newRawClient(conn)
+			for begin(c); ; send(c) {
+				select {
+				case <-c.closed:
+					return io.ErrClosedPipe
+				default:
 				}
-			})
-		}
-		all.Wait()
+			}
+		})
 	})
 }
 
