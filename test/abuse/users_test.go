@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
@@ -220,4 +221,18 @@ func TestProgressRequests(t *testing.T) {
 			}()
 		}
 	})
+}
+
+func TestWatchesWithAnExpiredToken(t *testing.T) {
+	g := start(t, true, "--auth-token-ttl", "2")
+	stream := must(pb.NewWatchClient(g.dial()).Watch(g.mallory(t.Context())))
+	create := func() *pb.WatchResponse {
+		_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("mallory/a")}}})
+		return must(stream.Recv()) // has Send's error too
+	}
+	first := create()
+	time.Sleep(4 * time.Second) // the token must go unused, so its expiry cannot be polled for
+	if second := create(); first.Canceled || !second.Canceled {
+		t.Errorf("before its expiry: %v; after it: %v", first, second)
+	}
 }
