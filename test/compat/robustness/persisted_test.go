@@ -30,7 +30,16 @@ func persistedRequests(t *testing.T, cluster target.Cluster) (requests []model.E
 	for _, e := range entriesInBucket(t, cairn.BucketURL()) {
 		before := state
 		state, _ = state.Apply(e)
-		if len(e.Changes) > 0 {
+		for _, id := range leasesOnlyIn(state, before) {
+			requests = append(requests, model.EtcdRequest{Type: model.LeaseGrant, LeaseGrant: &model.LeaseGrantRequest{LeaseID: id}})
+		}
+		// The checker takes a deletion for the one that a client sent for that key, and
+		// dates other requests by it. So the keys that go with a lease must not look like one.
+		revoked := leasesOnlyIn(before, state)
+		for _, id := range revoked {
+			requests = append(requests, model.EtcdRequest{Type: model.LeaseRevoke, LeaseRevoke: &model.LeaseRevokeRequest{LeaseID: id}})
+		}
+		if len(e.Changes) > 0 && len(revoked) == 0 {
 			requests = append(requests, asTransaction(e.Changes))
 		}
 		if state.Compacted() != before.Compacted() {
@@ -38,6 +47,15 @@ func persistedRequests(t *testing.T, cluster target.Cluster) (requests []model.E
 		}
 	}
 	return requests
+}
+
+func leasesOnlyIn(state, other *store.State) (ids []int64) {
+	for lease := range state.Leases() {
+		if _, shared := other.Lease(lease.ID); !shared {
+			ids = append(ids, lease.ID)
+		}
+	}
+	return ids
 }
 
 // entriesInBucket returns the whole log. The bucket keeps it, compacted or not,
@@ -72,7 +90,7 @@ func asTransaction(changes []entry.KeyValue) model.EtcdRequest {
 	for _, kv := range changes {
 		op := model.EtcdOperation{Type: model.DeleteOperation, Delete: model.DeleteOptions{Key: string(kv.Key)}}
 		if !kv.Deleted() {
-			op = model.EtcdOperation{Type: model.PutOperation, Put: model.PutOptions{Key: string(kv.Key), Value: model.ToValueOrHash(string(kv.Value))}}
+			op = model.EtcdOperation{Type: model.PutOperation, Put: model.PutOptions{Key: string(kv.Key), Value: model.ToValueOrHash(string(kv.Value)), LeaseID: kv.Lease}}
 		}
 		txn.OperationsOnSuccess = append(txn.OperationsOnSuccess, op)
 	}
