@@ -1,4 +1,4 @@
-Three more faults that the wider simulation found are mended in the protocol. 2027-01-05, stands.
+Three more faults that the wider simulation found are mended in the protocol, and one is open. 2027-01-05, stands.
 
 # What else the wider simulation found
 
@@ -26,3 +26,17 @@ followers would also have worked, at the price of a new field in the messages.
 That fix had a slip of its own, which seed 322772 found. The follower counted its whole timeout as silence already served, although a broken stream ends that wait early.
 
 The price of all this is that, with two voters and a long leader timeout, a follower that stalls for a second loses its vote until it is back. Writes were going through the bucket by then anyway.
+
+## Still open
+
+**A write can be passed over for a minute while the backlog stays full.** The leader hands a write back to its sender once it has waited 750 ms, and when it comes again it joins the
+end of the leader's line. So under lasting overload each round is a matter of luck. It is a delay and no wrong answer, but the simulation requires every node to serve, and that seed fails:
+`go test ./test/sim -run TestSeeds -seed 438470` at 7879afd. To mend it the leader must know how old a returning write is, by remembering its id or by being told. Neither was built.
+
+## Seeds run after these changes
+
+| commit | seeds | failed |
+|---|---|---|
+| 7879afd | 1 to 40,000 | none |
+| 7879afd | 400,001 to 440,000 | 438470, above |
+| 2003c22 | 500,001 to 550,000 | none |
