@@ -200,7 +200,7 @@ func (g *Generator) Flood(n int) error {
 }
 
 func (g *Generator) flood(n int, next func() workload.Key) error {
-	FitProcessors(bulkRate)
+	g.fitProcessors(bulkRate)
 	keys := make(chan workload.Key, floodWriters)
 	var writers sync.WaitGroup
 	for range floodWriters {
@@ -221,7 +221,7 @@ func (g *Generator) flood(n int, next func() workload.Key) error {
 // Run plays the workload, open loop, at rate writes a second for as long as
 // during takes. It returns once every write has reached its timed watchers.
 func (g *Generator) Run(rate float64, during func(context.Context) error) (*Record, error) {
-	FitProcessors(rate)
+	g.fitProcessors(rate)
 	r := &Record{From: g.Now()}
 	first, failures := g.ledger.count.Load()+1, g.failures.Load()
 	var end atomic.Int64

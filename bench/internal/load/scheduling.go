@@ -29,3 +29,14 @@ func FitProcessors(rate float64) {
 		runtime.GOMAXPROCS(fit)
 	}
 }
+
+// stockClientRate is the rate whose processors are as many as gRPC's client needs
+// beyond the lean one, to pass a broadcast to 3,000 connections without a queue.
+const stockClientRate = 9 * workload.PeakRate
+
+func (g *Generator) fitProcessors(rate float64) {
+	if g.StockClient {
+		rate += stockClientRate
+	}
+	FitProcessors(rate)
+}

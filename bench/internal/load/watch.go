@@ -116,7 +116,7 @@ func (a *Audience) Join() {
 	g.audiences = append(g.audiences, a)
 	g.mu.Unlock()
 	if len(a.links) > g.Fleet.Connections()/2 {
-		FitProcessors(bulkRate)
+		g.fitProcessors(bulkRate)
 	}
 	a.joined = g.Now()
 	for i := range a.links {
