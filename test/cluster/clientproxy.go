@@ -15,13 +15,18 @@ type ClientProxy struct {
 	ClientAddress, HTTPAddress string
 
 	cluster   *Cluster
+	binary    string
 	args      []string
 	processes []*process // the newest last
 }
 
 // AddClientProxy starts a proxy that is given some endpoints, and waits until it is ready.
 func (c *Cluster) AddClientProxy(ctx context.Context, endpoints []string, flags ...string) (*ClientProxy, error) {
-	p := &ClientProxy{cluster: c}
+	binary, err := Build() // the nodes may be of a version that has no proxy
+	if err != nil {
+		return nil, err
+	}
+	p := &ClientProxy{cluster: c, binary: binary}
 	if err := c.ports.reserve(&p.ClientAddress, &p.HTTPAddress); err != nil {
 		return nil, err
 	}
@@ -37,7 +42,7 @@ func (c *Cluster) AddClientProxy(ctx context.Context, endpoints []string, flags 
 
 // Start starts a process, and waits until it is ready.
 func (p *ClientProxy) Start(ctx context.Context) error {
-	started, err := p.cluster.spawn(p.Name, p.cluster.config.Binary, p.args, nil)
+	started, err := p.cluster.spawn(p.Name, p.binary, p.args, nil)
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,27 @@ func (c *Cluster) Isolate(side ...*Node) {
 	}
 }
 
+// clients stands for whoever calls the address that RelayClients returns.
+var clients = new(Node)
+
+// RelayClients returns another client address for a node, at which CutClients can cut it off.
+func (c *Cluster) RelayClients(to *Node) (address string, err error) {
+	listener, err := c.network.listen("127.0.0.1:0", func(dialled net.Conn) {
+		c.network.relay(dialled, to.ClientAddress, func() { c.network.pass(func() *Node { return clients }, to) })
+	})
+	if err != nil {
+		return "", err
+	}
+	c.network.mu.Lock()
+	defer c.network.mu.Unlock()
+	c.network.clientListeners = append(c.network.clientListeners, listener)
+	return listener.Addr().String(), nil
+}
+
+// CutClients silently holds up all that passes between a node and the callers of
+// its RelayClients address, until Heal. Its peers notice nothing.
+func (c *Cluster) CutClients(n *Node) { c.Cut(clients, n) }
+
 // LimitPeers makes each stream between two nodes as slow as that, or with 0 fast again.
 func (c *Cluster) LimitPeers(bytesPerSecond int64) {
 	if !c.config.Proxies {
@@ -55,9 +76,10 @@ type network struct {
 	relays         sync.WaitGroup
 	bytesPerSecond atomic.Int64 // 0 is no limit
 
-	mu     sync.Mutex // guards cuts and healed
-	cuts   map[link]bool
-	healed chan struct{} // closed when cuts is next emptied
+	mu              sync.Mutex // guards what follows
+	clientListeners []net.Listener
+	cuts            map[link]bool
+	healed          chan struct{} // closed when cuts is next emptied
 }
 
 func (n *network) heal() {
@@ -72,6 +94,9 @@ func (n *network) heal() {
 // close waits for the relays, which end once their nodes have.
 func (n *network) close() {
 	n.heal()
+	for _, listener := range n.clientListeners {
+		listener.Close()
+	}
 	n.relays.Wait()
 }
 
@@ -97,34 +122,39 @@ func (n *network) pass(from func() *Node, to *Node) {
 // proxy relays connections to a node's peer port until the listener is closed.
 // That happens when the node exits, so that its address refuses as its own would.
 func (c *Cluster) proxy(to *Node) (net.Listener, error) {
-	listener, err := net.Listen("tcp", to.proxyAddress)
+	return c.network.listen(to.proxyAddress, func(dialled net.Conn) {
+		from := sync.OnceValue(func() *Node { return c.dialler(dialled) })
+		c.network.relays.Go(func() { from() }) // while it is still there
+		c.network.relay(dialled, to.PeerAddress, func() { c.network.pass(from, to) })
+	})
+}
+
+func (n *network) listen(address string, serve func(net.Conn)) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	c.network.relays.Go(func() {
+	n.relays.Go(func() {
 		for {
 			conn, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			c.network.relays.Go(func() { c.relay(conn, to) })
+			n.relays.Go(func() { serve(conn) })
 		}
 	})
 	return listener, nil
 }
 
-func (c *Cluster) relay(dialled net.Conn, to *Node) {
+func (n *network) relay(dialled net.Conn, to string, pass func()) {
 	defer dialled.Close()
-	from := sync.OnceValue(func() *Node { return c.dialler(dialled) })
-	c.network.relays.Go(func() { from() }) // while it is still there
-	pass := func() { c.network.pass(from, to) }
 	pass()
-	target, err := net.Dial("tcp", to.PeerAddress)
+	target, err := net.Dial("tcp", to)
 	if err != nil {
 		return
 	}
-	c.network.relays.Go(func() { c.network.pump(target, dialled, pass) })
-	c.network.pump(dialled, target, pass)
+	n.relays.Go(func() { n.pump(target, dialled, pass) })
+	n.pump(dialled, target, pass)
 }
 
 // pump copies src to dst, and then closes both. Even the close must pass.

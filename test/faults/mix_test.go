@@ -127,8 +127,8 @@ func (m mix) round(name string) {
 		m.awaitWrites(m.cluster.Others(victims...)...)
 	}
 	time.Sleep(m.while(sized(3*time.Second, 7*time.Second)))
-	for _, n := range victims {
-		m.load.Burst(n.ClientAddress)
+	for _, endpoint := range m.endpoints(victims...) {
+		m.load.Burst(endpoint)
 	}
 	m.mend()
 	m.awaitWrites(m.cluster.Nodes()...)

@@ -63,6 +63,8 @@ type setup struct {
 	flags           []string
 	keepHistory     bool   // no client compacts
 	binary          string // if not this build
+	// routes, if not nil, gives the clients their ways to the cluster, in place of one node each.
+	routes func(*trial) []load.Route
 }
 
 // A trial is a cluster under load, on the record.
@@ -70,6 +72,7 @@ type trial struct {
 	*testing.T
 	cluster *cluster.Cluster
 	load    *load.Load
+	routes  []load.Route // nil if each client has one node
 
 	reader     *truth.Reader // not to be touched before settle
 	readerDone func() error
@@ -93,7 +96,12 @@ func begin(t *testing.T, s setup) *trial {
 		size.CompactBehind = 0
 	}
 	var err error
-	tr.load, err = load.Start(c.Endpoints(), size)
+	if s.routes == nil {
+		tr.load, err = load.Start(c.Endpoints(), size)
+	} else {
+		tr.routes = s.routes(tr)
+		tr.load, err = load.StartOnRoutes(tr.patience(), tr.routes, size)
+	}
 	tr.must(err)
 	done := make(chan error, 1)
 	go func() {
@@ -244,11 +252,20 @@ func (tr *trial) awaitSuccessor(old *cluster.Node) {
 
 func (tr *trial) awaitWrites(nodes ...*cluster.Node) {
 	tr.Helper()
-	var addresses []string
-	for _, n := range nodes {
-		addresses = append(addresses, n.ClientAddress)
+	tr.must(tr.load.AwaitWrites(tr.patience(), tr.endpoints(nodes...)...))
+}
+
+// endpoints returns those of the load that lead to some nodes. Every route leads to them all.
+func (tr *trial) endpoints(nodes ...*cluster.Node) (names []string) {
+	for _, route := range tr.routes {
+		names = append(names, route.Name)
 	}
-	tr.must(tr.load.AwaitWrites(tr.patience(), addresses...))
+	if names == nil {
+		for _, n := range nodes {
+			names = append(names, n.ClientAddress)
+		}
+	}
+	return names
 }
 
 // votes reports whether some process of a node is among the head's voters.

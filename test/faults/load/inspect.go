@@ -14,7 +14,11 @@ const listPageKeys = 2000
 // the load's, and if it is stale it may hold only a prefix of the history. It
 // returns the node's revision.
 func (l *Load) Inspect(ctx context.Context, address string, stale bool) (int64, error) {
-	e, err := dial(address)
+	return l.inspect(ctx, direct(address), stale)
+}
+
+func (l *Load) inspect(ctx context.Context, route Route, stale bool) (int64, error) {
+	e, err := route.dial(ctx)
 	if err != nil {
 		return 0, err
 	}

@@ -66,6 +66,8 @@ type Load struct {
 	began     time.Time
 	endpoints []*endpoint
 	roaming   *clientv3.Client // knows every endpoint
+	// bare are the streams that cannot resume by themselves. Only a load on routes has any.
+	bare []*bareStream
 
 	// The context of every request and watch, which ends at Close.
 	ctx    context.Context
@@ -88,7 +90,8 @@ type Load struct {
 }
 
 type endpoint struct {
-	address string
+	address string // or the name of its route
+	route   Route
 	client  *clientv3.Client
 	once    *client.Client // writes with request ids
 	// lastWrite is the Call of the newest confirmed write.
@@ -96,42 +99,50 @@ type endpoint struct {
 }
 
 // Start starts clients on every endpoint of a store that must be empty.
-func Start(addresses []string, size Size) (_ *Load, err error) {
+func Start(addresses []string, size Size) (*Load, error) {
+	var routes []Route
+	for _, address := range addresses {
+		routes = append(routes, direct(address))
+	}
+	l, err := connect(context.Background(), routes, direct(addresses...), size)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range l.endpoints {
+		l.follow(record.Watch{Endpoint: e.address, Range: everything}, l.watchSlowly)
+	}
+	l.start()
+	return l, nil
+}
+
+// connect returns a load that has its clients, and has yet to start.
+func connect(ctx context.Context, routes []Route, roaming Route, size Size) (_ *Load, err error) {
 	l := &Load{size: size, began: time.Now()}
 	l.record.Began = l.began
 	l.newest.Store(1)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.finishing, l.finish = context.WithCancel(l.ctx)
-	if l.roaming, err = clientv3.New(config(addresses...)); err != nil {
+	if l.roaming, err = roaming.client(ctx); err != nil {
 		return nil, err
 	}
-	for _, address := range addresses {
-		e, err := dial(address)
+	for _, route := range routes {
+		e, err := route.dial(ctx)
 		if err != nil {
 			l.Close()
 			return nil, err
 		}
 		l.endpoints = append(l.endpoints, e)
 	}
+	return l, nil
+}
+
+func (l *Load) start() {
 	for _, e := range l.endpoints {
 		l.startSenders(e)
 		l.startWatchers(e)
 	}
 	l.senders.Go(l.compact)
 	l.senders.Go(l.stirQuietKeys)
-	return l, nil
-}
-
-func dial(address string) (e *endpoint, err error) {
-	e = &endpoint{address: address}
-	if e.client, err = clientv3.New(config(address)); err != nil {
-		return nil, err
-	}
-	if e.once, err = client.New(config(address)); err != nil {
-		e.client.Close()
-		return nil, err
-	}
-	return e, nil
 }
 
 func (e *endpoint) close() {
@@ -202,7 +213,9 @@ func (l *Load) Finish(ctx context.Context) error {
 		return err
 	}
 	for _, e := range l.endpoints {
-		if _, err := l.Inspect(ctx, e.address, false); err != nil {
+		route := e.route
+		route.Member = 0 // any node will do by now
+		if _, err := l.inspect(ctx, route, false); err != nil {
 			return err
 		}
 	}

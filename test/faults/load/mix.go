@@ -161,6 +161,10 @@ func (l *Load) touchEveryRange() *request {
 	for g := range groups {
 		l.addPut(r, taskKey(g))
 	}
+	if l.bare != nil {
+		l.addPut(r, stillKey)
+		l.addPut(r, markerKey)
+	}
 	return r
 }
 

@@ -41,7 +41,6 @@ func (l *Load) startWatchers(e *endpoint) {
 	}
 	// This one resumes by hand, each time on another node.
 	l.follow(record.Watch{Range: group(0), Start: 1, Previous: true}, func(w *record.Watch) { l.visit(l.anyEndpoint(), w) })
-	l.follow(record.Watch{Endpoint: e.address, Range: everything}, l.watchSlowly)
 	l.senders.Go(func() { l.replay(e) })
 	for range returners {
 		l.senders.Go(func() { l.returnToQuietKeys(e) })

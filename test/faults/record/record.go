@@ -23,6 +23,7 @@ type Record struct {
 	Ops         []*Op
 	Watches     []*Watch
 	Depositions []Deposition
+	Lapses      []Lapse
 }
 
 // A Digest stands for a value. No two writes of a run have the same value, so a
@@ -208,6 +209,15 @@ type Event struct {
 type Deposition struct {
 	Epoch uint64
 	At    Time
+}
+
+// A Lapse is what a client that cannot resume its streams must never see: a stream
+// that ends, a response that answers nothing, or a watch or a key lease that is lost.
+type Lapse struct {
+	Endpoint string
+	At       Time
+	Ended    bool // the stream failed, and nothing else was wrong
+	What     string
 }
 
 // A Commit is one revision of the true history.
