@@ -6,10 +6,12 @@ import (
 	"math/rand/v2"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/wait"
 )
 
@@ -18,8 +20,11 @@ const (
 	pauseMin = 10 * time.Millisecond
 	pauseMax = 500 * time.Millisecond
 	// An attempt that lasted healthyAfter, which is longer than a node lets a read
-	// wait, was a stream or a lock that worked. Its failure starts a new count.
+	// wait, was a stream that worked. Its failure starts a new count.
 	healthyAfter = 25 * time.Second
+	// waitedAfter is the same for a call that waits by design. Such a call may have nothing
+	// else to show for several nodes in a row. One that is turned away is so at once.
+	waitedAfter = time.Second
 	// internalErrorsMax bounds the repeats after the code Internal. A balancer that
 	// resets a stream gives it, but so does a request that will never work.
 	internalErrorsMax = 3
@@ -88,10 +93,22 @@ func (l *retryLoop) again(ctx context.Context, failure error) error {
 	if !transient(failure) || isNoLeader(failure) {
 		return failure
 	}
-	if time.Since(l.lastBegan) > healthyAfter {
+	if l.worked(failure) {
 		l.progressed()
 	}
 	return l.backOff(ctx, failure)
+}
+
+// worked reports whether the last attempt was doing its job until it failed.
+func (l *retryLoop) worked(failure error) bool {
+	switch lasted := time.Since(l.lastBegan); l.method {
+	case pb.Watch_Watch_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName,
+		"/v3lockpb.Lock/Lock", "/v3electionpb.Election/Campaign", "/v3electionpb.Election/Observe":
+		nodeGaveUp := errors.Is(failure, rpctypes.ErrGRPCTimeout) || outcome.IsRefused(failure)
+		return lasted > waitedAfter && l.sent() && !nodeGaveUp
+	default:
+		return lasted > healthyAfter
+	}
 }
 
 // transient reports whether another attempt, or another node, may do better.
