@@ -38,6 +38,8 @@ func (p *startPosition) resume() []proto.Message {
 	return []proto.Message{p.request}
 }
 
+func (p *startPosition) unansweredBytes() int { return 0 }
+
 // An observePosition is for an election's observer. Each leg starts with the present
 // winner, whom the caller may have been told of already.
 type observePosition struct {
@@ -59,12 +61,20 @@ func (p *observePosition) receive(m any) (bool, error) {
 
 // A keepAlivePosition is the renewals that have not been answered. A node answers
 // each, in order, and renewing twice does no harm.
-type keepAlivePosition struct{ unanswered []proto.Message }
+type keepAlivePosition struct {
+	unanswered []proto.Message
+	bytes      int
+}
 
-func (p *keepAlivePosition) send(request proto.Message) { p.unanswered = append(p.unanswered, request) }
+func (p *keepAlivePosition) send(request proto.Message) {
+	p.unanswered, p.bytes = append(p.unanswered, request), p.bytes+weigh(request)
+}
+
+func (p *keepAlivePosition) unansweredBytes() int { return p.bytes }
 
 func (p *keepAlivePosition) receive(any) (bool, error) {
 	if len(p.unanswered) > 0 {
+		p.bytes -= weigh(p.unanswered[0])
 		p.unanswered[0], p.unanswered = nil, p.unanswered[1:]
 	}
 	return true, nil

@@ -20,7 +20,14 @@ const (
 	// before it is made to wait. Each request counts for heldOverheadBytes more.
 	heldBytesMax      = 256 << 10
 	heldOverheadBytes = 64
+	// unansweredBytesMax is how much a caller may send beyond the answers that it has
+	// read, all of which is kept to be sent again. Flow control does not bound that,
+	// since a large request can have a small answer. It is room for 30,000 plain watches.
+	unansweredBytesMax = 4 << 20
 )
+
+// weigh returns what it costs to keep a request.
+func weigh(request proto.Message) int { return proto.Size(request) + heldOverheadBytes }
 
 // A position is how far one kind of stream has come. It is used under its stream's lock.
 type position interface {
@@ -32,6 +39,8 @@ type position interface {
 	interrupt(cause error) error
 	// resume returns the requests that take a new stream to where this one was.
 	resume() []proto.Message
+	// unansweredBytes returns the weight of the requests that it keeps until they are answered.
+	unansweredBytes() int
 }
 
 // A holder is a position that can hold responses back.
@@ -93,6 +102,8 @@ type stream struct {
 	// closed when they do so again.
 	caughtUp  chan struct{}
 	heldBytes int // sent by the caller since then
+	// answered is not nil while the caller waits to send, and is closed once it may.
+	answered chan struct{}
 }
 
 // A leg is the part of a stream that one node serves.
@@ -132,21 +143,31 @@ func (s *stream) SendMsg(m any) error {
 	current, caughtUp := s.current, s.caughtUp
 	if caughtUp != nil {
 		current.queue = append(current.queue, request)
-		s.heldBytes += proto.Size(request) + heldOverheadBytes
+		s.heldBytes += weigh(request)
 	}
-	full := s.heldBytes > heldBytesMax
+	if s.position.unansweredBytes() > unansweredBytesMax {
+		s.answered = make(chan struct{})
+	}
+	full, answered := s.heldBytes > heldBytesMax, s.answered
 	s.mu.Unlock()
 
 	switch {
 	case caughtUp == nil:
 		s.sendOn(current, request)
 	case full:
-		select {
-		case <-caughtUp:
-		case <-s.ctx.Done():
-		}
+		s.await(caughtUp)
+	}
+	if answered != nil {
+		s.await(answered)
 	}
 	return nil
+}
+
+func (s *stream) await(done <-chan struct{}) {
+	select {
+	case <-done:
+	case <-s.ctx.Done():
+	}
 }
 
 // sendOn does not fail. Any error ends the leg, and the receiver learns why.
@@ -190,6 +211,10 @@ func (s *stream) RecvMsg(m any) error {
 		}
 		s.mu.Lock()
 		deliver, err := s.position.receive(m)
+		if s.answered != nil && s.position.unansweredBytes() <= unansweredBytesMax {
+			close(s.answered)
+			s.answered = nil
+		}
 		s.mu.Unlock()
 		if deliver {
 			s.loop.progressed()

@@ -2,6 +2,7 @@ package failover
 
 import (
 	"cmp"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -27,6 +28,7 @@ type watchPosition struct {
 	watches   map[int64]*watch // that the caller has been told are created, by id
 	restoring []*watch         // those that the present leg has yet to confirm, in order
 	creating  []*creation      // the caller's own requests, which come after those
+	bytes     int              // the weight of creating
 	progress  int              // requests for a notice that have not been answered
 
 	// A node numbers the watches of each leg from 0. So once the caller has been
@@ -50,6 +52,7 @@ type watch struct {
 type creation struct {
 	request *pb.WatchCreateRequest
 	cancels []int64 // that were sent after it, and may concern it
+	bytes   int     // the weight of both
 }
 
 func newWatchPosition(callerResumes bool) *watchPosition {
@@ -61,15 +64,26 @@ func (p *watchPosition) send(m proto.Message) {
 	case request.GetCreateRequest() != nil:
 		p.chooseID(request.GetCreateRequest())
 		p.creating = append(p.creating, &creation{request: request.GetCreateRequest()})
+		p.charge(request)
 	case request.GetCancelRequest() != nil && len(p.creating) > 0:
 		last := p.creating[len(p.creating)-1]
 		last.cancels = append(last.cancels, request.GetCancelRequest().WatchId)
+		p.charge(request)
 	case request.GetCancelRequest() != nil:
 		p.markCanceled(request.GetCancelRequest().WatchId)
 	case request.GetProgressRequest() != nil:
 		p.progress++
 	}
 }
+
+// charge counts a request as unanswered until the newest creation is answered.
+func (p *watchPosition) charge(request *pb.WatchRequest) {
+	bytes := weigh(request)
+	p.creating[len(p.creating)-1].bytes += bytes
+	p.bytes += bytes
+}
+
+func (p *watchPosition) unansweredBytes() int { return p.bytes }
 
 func (p *watchPosition) chooseID(r *pb.WatchCreateRequest) {
 	if r.WatchId == 0 && p.assignIDs {
@@ -162,18 +176,33 @@ func (p *watchPosition) created(r *pb.WatchResponse) {
 	}
 	c := p.creating[0]
 	p.creating[0], p.creating = nil, p.creating[1:]
+	p.bytes -= c.bytes
 	delete(p.requested, c.request.WatchId)
 	if !r.Canceled {
 		if c.request.WatchId == 0 {
 			p.nextID = r.WatchId + 1
 		}
-		request := proto.CloneOf(c.request) // the sender may still be reading it
+		request := essence(c.request) // a copy, since the sender may still be reading it
 		request.WatchId = r.WatchId
 		p.watches[r.WatchId] = &watch{request: request, next: cmp.Or(request.StartRevision, r.Header.GetRevision()+1), restored: true}
 	}
 	for _, id := range c.cancels {
 		p.markCanceled(id)
 	}
+}
+
+// essence copies a request without its padding. A node charges a watch for its keys
+// alone, so nothing else that is kept for as long as the watch may be large.
+func essence(r *pb.WatchCreateRequest) *pb.WatchCreateRequest {
+	kept := proto.CloneOf(r)
+	kept.ProtoReflect().SetUnknown(nil)
+	kept.Filters = nil
+	for _, filter := range []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT, pb.WatchCreateRequest_NODELETE} {
+		if slices.Contains(r.Filters, filter) {
+			kept.Filters = append(kept.Filters, filter)
+		}
+	}
+	return kept
 }
 
 // advance notes that w has had its events through a revision. It reports whether
