@@ -102,9 +102,7 @@ func (k *picker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
 		a = new(attempt)
 	}
 	n := k.leader
-	// A trial: writes go straight to the leader.
-	isWrite := info.FullMethodName == pb.KV_Put_FullMethodName || info.FullMethodName == pb.KV_Txn_FullMethodName
-	if n == nil || n == a.avoid || !isWrite && info.FullMethodName != pb.Maintenance_MoveLeader_FullMethodName {
+	if n == nil || info.FullMethodName != pb.Maintenance_MoveLeader_FullMethodName {
 		n = k.nodeFor(info.Ctx, a.avoid)
 	}
 	a.picked.Store(n)
