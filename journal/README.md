@@ -20,6 +20,11 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [102](102-the-permits-length.md) The permit's length: a constant, and stalls that cost a round trip
 - [125](125-two-signs-of-a-death.md) The deathwatch acts on either sign of a death
 
+## Clients, and a machine that dies
+
+- [140](140-one-failover-with-two-faces.md) One failover with two faces: a balancer that closes sockets, and interceptors that send again
+- [141](141-told-by-a-survivor.md) How a client learns of a death: told by a survivor, with heartbeats from the node
+
 ## The bucket, the disk and the network
 
 - [10](10-emulator.md) The emulator: a handler of our own over a directory with no index
@@ -97,6 +102,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [130](130-limits-in-the-simulation.md) Deletions, bandwidth, memory and disk in the simulation
 - [131](131-key-leases-under-a-full-backlog.md) Key leases go on while the backlog is full
 - [132](132-what-the-limits-found.md) What else the wider simulation found
+- [143](143-a-revocation-is-not-a-deletion.md) etcd's checker was shown revocations as deletions
 
 ## Compatibility
 
