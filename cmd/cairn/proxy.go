@@ -52,7 +52,6 @@ func proxyCommand() *cobra.Command {
 		flags.Int64Var(&cfg.API.Limits[r], r.Flag(), quota.Defaults[r], fmt.Sprintf("most %v; one user or address may have three quarters", r))
 	}
 	sizeFlag(flags, &cfg.API.Limits[quota.Bytes], quota.Bytes.Flag(), quota.Defaults[quota.Bytes], "most bytes in flight; one address may have three quarters")
-	flags.BoolVar(&cfg.MergeWatches, "merge-watches", false, "a trial: serve equal watches from one watch on the cluster")
 	logs.flags(flags)
 	flags.BoolVar(&cfg.Profiling, "enable-pprof", false, "serve Go's profiles at /debug/pprof/ on --http-listen")
 	return cmd

@@ -23,8 +23,6 @@ type Config struct {
 	NodeTLS   NodeTLS
 	// LendIdentity lets a caller without a token act as the user in NodeTLS's certificate.
 	LendIdentity bool
-	// MergeWatches turns on the trial in merge.go.
-	MergeWatches bool
 
 	ClientListen string
 	// ClientAdvertise are the URLs that MemberList gives for every member. By

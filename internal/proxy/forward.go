@@ -116,9 +116,6 @@ func (p *Proxy) advertise(ctx context.Context, list *pb.MemberListResponse) {
 }
 
 func (m method) forwardStream(desc *grpc.StreamDesc, caller grpc.ServerStream) error {
-	if m.config.MergeWatches && m.path == pb.Watch_Watch_FullMethodName {
-		return m.mergeWatches(caller)
-	}
 	ctx, cancel := context.WithCancelCause(m.outgoing(caller.Context()))
 	defer cancel(nil)
 	defer context.AfterFunc(m.running, func() { cancel(rpctypes.ErrGRPCStopped) })()

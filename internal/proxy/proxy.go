@@ -48,7 +48,6 @@ type Proxy struct {
 	frontend *etcdapi.Frontend
 	cluster  *grpc.ClientConn
 	monitor  *monitor
-	mergers  [mergeStreams]merger
 
 	running context.Context // ends when the proxy begins to stop
 	stop    context.CancelFunc
