@@ -10,10 +10,13 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
@@ -63,7 +66,7 @@ func (q queue) take(ctx context.Context, lease int64, value []byte) (place, *pb.
 	p := place{key: fmt.Appendf(nil, "%s%x", q.keys.Start, lease), lease: lease}
 	// The put outlasts the caller, so that there is no place that we don't know of.
 	kv, regardless := kvService{Server: q.Server}, context.WithoutCancel(ctx)
-	put, err := kv.Put(regardless, &pb.PutRequest{Key: p.key, Value: value, Lease: lease, PrevKv: true})
+	put, err := kv.Put(withPlaceID(regardless), &pb.PutRequest{Key: p.key, Value: value, Lease: lease, PrevKv: true})
 	if err != nil {
 		return place{}, nil, err
 	}
@@ -78,6 +81,16 @@ func (q queue) take(ctx context.Context, lease int64, value []byte) (place, *pb.
 		_, _ = kv.Txn(withdrawing, q.withdrawal(p, put.Header.Revision)) // or the key goes with its lease
 	}
 	return p, header, err
+}
+
+// withPlaceID makes the id that a caller gave for its place, if any, that of a write.
+func withPlaceID(ctx context.Context) context.Context {
+	md, _ := metadata.FromIncomingContext(ctx)
+	if len(md[extension.PlaceIDKey]) == 0 {
+		return ctx
+	}
+	md[outcome.IDKey], md[outcome.RepeatKey] = md[extension.PlaceIDKey], []string{"false"}
+	return metadata.NewIncomingContext(ctx, md)
 }
 
 // withdrawal returns the transaction for a call that put p's key at some revision,

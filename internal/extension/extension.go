@@ -85,6 +85,11 @@ func IsResumable(ctx context.Context) bool {
 	return len(metadata.ValueFromIncomingContext(ctx, ResumableKey)) > 0
 }
 
+// PlaceIDKey, in the metadata of a Lock or a Campaign, is a request id for the put with
+// which that one copy of the call takes its place. Resolving the id calls the put off.
+// It is not outcome.IDKey, which a node that does not know this would use for the call's other writes too.
+const PlaceIDKey = "cairn-place-id"
+
 // AnonymousToken is what a proxy sends for a caller that has no token, so that the
 // node does not take the proxy's certificate for the caller's. It is a token, and
 // not a header of its own, because a node that does not know it must refuse it.

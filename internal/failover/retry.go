@@ -103,7 +103,7 @@ func (l *retryLoop) again(ctx context.Context, failure error) error {
 func (l *retryLoop) worked(failure error) bool {
 	switch lasted := time.Since(l.lastBegan); l.method {
 	case pb.Watch_Watch_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName,
-		"/v3lockpb.Lock/Lock", "/v3electionpb.Election/Campaign", "/v3electionpb.Election/Observe":
+		lockMethod, campaignMethod, "/v3electionpb.Election/Observe":
 		nodeGaveUp := errors.Is(failure, rpctypes.ErrGRPCTimeout) || outcome.IsRefused(failure)
 		return lasted > waitedAfter && l.sent() && !nodeGaveUp
 	default:

@@ -37,7 +37,7 @@ const (
 var ErrNotCairn = errors.New("the server is not Cairn")
 
 // isWrite reports whether a method needs a request id to be sent again. Lock and
-// Campaign do not: a repeat takes the place in the queue that its lease already has.
+// Campaign are sent again in another way: see queueing.
 func isWrite(method string) bool {
 	switch method {
 	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName,
@@ -61,6 +61,8 @@ func (r *Retrier) interceptUnary(ctx context.Context, method string, request, re
 	call := r.repeating(once)
 	if txn, isTxn := request.(*pb.TxnRequest); isWrite(method) && (!isTxn || outcome.Writes(txn)) {
 		call = r.exactlyOnce(once)
+	} else if method == lockMethod || method == campaignMethod {
+		call = r.queueing(once)
 	}
 	if err := call(ctx, method, request, reply); err != nil {
 		return err
