@@ -206,3 +206,80 @@ func TestRecoveryFromAnOlderHeadKeepsTheChunksThatFollowIt(t *testing.T) {
 	}
 	l.wantSound()
 }
+
+// foreignCluster returns one that has gone further than l, by epoch and perhaps by index.
+func foreignCluster(t *testing.T, p Policy, seconds int) *leader {
+	other := newLeader(t, small, p)
+	other.random, other.skew = rand.New(rand.NewPCG(3, 4)), time.Hour
+	for range 3 {
+		other.takeOver()
+	}
+	other.run(seconds, 3)
+	return other
+}
+
+func (l *leader) copyObjectsOf(other *leader) {
+	for _, name := range other.names("") {
+		if name != headName {
+			l.replace(name, other.contents(name))
+		}
+	}
+}
+
+func TestARebuildKeepsOurHistoryAndNotAnotherClustersBesideIt(t *testing.T) {
+	for _, foreignSeconds := range []int{2, 30} {
+		for _, saves := range []bool{false, true} {
+			l := newLeader(t, small, Policy{})
+			l.run(6, 3)
+			if err := l.archive.PutNode(l.ctx, head.Node{Member: head.Member{Name: "a"}, Seen: l.head.Mark()}); err != nil {
+				t.Fatal(err)
+			}
+			l.run(3, 3)
+			if saves {
+				l.append(entry.Body{})
+				l.saveLog(l.head.Tip.Index, nil)
+			}
+			l.copyObjectsOf(foreignCluster(t, Policy{SnapshotChunks: 4}, foreignSeconds))
+			l.replace(headName, nil)
+			l.wantRebuilt(head.Missing, l.State().Position().Index)
+		}
+	}
+}
+
+func TestARebuildKeepsARecoveryThatGaveUpWhatANodeRemembers(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(2, 3)
+	kept := l.head.Tip.Index
+	l.run(1, 3)
+	if err := l.archive.PutNode(l.ctx, head.Node{Member: head.Member{Name: "a"}, Seen: l.head.Mark()}); err != nil {
+		t.Fatal(err)
+	}
+	l.replace(ChunkName(l.head.Chunks[len(l.head.Chunks)-1]), nil)
+	l.replace(headName, nil)
+	l.wantRebuilt(head.Missing, kept)
+
+	recovered := must(l.reader().CurrentHead(l.ctx))
+	l.replace(headName, nil)
+	if remains := must(l.reader().FindRemains(l.ctx, head.Version{})); remains.Last != recovered.Tip {
+		t.Errorf("the remains reach %v, not %v", remains.Last, recovered.Tip)
+	}
+}
+
+// Once another cluster has dropped its early history, nothing contradicts ours.
+func TestARebuildSaysSoAndKeepsTheLogsIfNoneOfThemLeadsToTheRemains(t *testing.T) {
+	for _, foreign := range []bool{false, true} {
+		l := newLeader(t, small, Policy{})
+		l.run(2, 3)
+		l.saveLog(l.head.Tip.Index, nil)
+		l.run(2, 3)
+		if foreign {
+			l.copyObjectsOf(foreignCluster(t, Policy{Retention: time.Second, SnapshotChunks: 4}, 40))
+		}
+		l.replace(headName, nil)
+		remains := must(l.reader().FindRemains(l.ctx, head.Version{}))
+		must(l.reader().Rebuild(l.ctx, remains, l.head.Head))
+		if left := l.names(logsPrefix); remains.Unconfirmed != foreign || len(left) > 0 != foreign {
+			t.Errorf("with foreign objects (%t): unconfirmed is %t, and the saved logs are %v", foreign, remains.Unconfirmed, left)
+		}
+	}
+}

@@ -47,6 +47,9 @@ type Remains struct {
 	LastWall int64
 	// Highest is the highest revision of which there is a trace, kept or not.
 	Highest int64
+	// Unconfirmed says that nodes have saved logs, and none can be tied to what is kept.
+	// That is either cut off from them by a gap, or is another cluster's history.
+	Unconfirmed bool
 
 	over  head.Version // what the new head replaces
 	epoch entry.Epoch  // the highest of which there is a trace
@@ -65,7 +68,7 @@ func (a *Archive) FindRemains(ctx context.Context, found head.Version) (*Remains
 		return nil, err
 	}
 	b := rebuilder{Archive: a, Remains: Remains{over: found}}
-	b.identify(append(e.marks(), found.Mark()), e.logs)
+	newest := b.identify(append(e.marks(), found.Mark()), e.logs)
 	if err := b.readLogs(ctx); err != nil {
 		return nil, err
 	}
@@ -75,9 +78,15 @@ func (a *Archive) FindRemains(ctx context.Context, found head.Version) (*Remains
 	if err := b.readSnapshots(ctx, objects); err != nil {
 		return nil, err
 	}
+	if err := b.dropRivals(ctx, newest); err != nil {
+		return nil, err
+	}
 	for _, end := range b.branchEnds() {
-		if kept, err := b.keep(ctx, end); kept || err != nil {
-			return &b.Remains, err
+		switch kept, err := b.keep(ctx, end); {
+		case err != nil:
+			return nil, err
+		case kept:
+			return &b.Remains, b.checkLogsAgree(ctx)
 		}
 	}
 	return nil, errors.New("no history can be rebuilt: the chunks lead back neither to a sound snapshot nor to the first entry")
@@ -106,8 +115,8 @@ func (a *Archive) Rebuild(ctx context.Context, r *Remains, defaults head.Head) (
 	}
 	// Saved logs hold keys and values, which must not outlive the retention for ever.
 	for _, l := range r.Logs {
-		if l.Last.Compare(r.Last) > 0 {
-			a.opts.Logger.Warn("leaving a saved log that has writes beyond a gap in the history", "object", savedLogName(l))
+		if r.Unconfirmed || l.Last.Compare(r.Last) > 0 {
+			a.opts.Logger.Warn("leaving a saved log that may have writes which the history lacks", "object", savedLogName(l))
 			continue
 		}
 		for _, name := range []string{savedLogName(l) + savedDescription, savedLogName(l) + savedEntries} {
@@ -132,16 +141,20 @@ func (b *rebuilder) noteTrace(epoch entry.Epoch, revision int64) {
 }
 
 // identify settles which cluster is being rebuilt: that of the head, if there is
-// one, or else the one that went on longest.
-func (b *rebuilder) identify(marks []head.Mark, logs []head.SavedLog) {
+// one, or else the one that went on longest. It returns that cluster's newest mark.
+func (b *rebuilder) identify(marks []head.Mark, logs []head.SavedLog) (newest head.Mark) {
 	longest := slices.MaxFunc(marks, func(x, y head.Mark) int {
 		return cmp.Or(cmp.Compare(x.Counter, y.Counter), cmp.Compare(x.Cluster, y.Cluster))
 	})
 	b.Cluster = cmp.Or(b.over.Cluster, longest.Cluster)
 	for _, k := range marks {
 		b.noteTrace(k.Epoch, k.Tip.Revision)
+		if k.Cluster == b.Cluster && cmp.Or(cmp.Compare(k.Epoch, newest.Epoch), cmp.Compare(k.Counter, newest.Counter)) > 0 {
+			newest = k
+		}
 	}
 	b.Logs = slices.DeleteFunc(logs, func(l head.SavedLog) bool { return l.Seen.Cluster != b.Cluster })
+	return newest
 }
 
 func (b *rebuilder) readLogs(ctx context.Context) error {

@@ -116,6 +116,9 @@ func (p *rebuildPlan) String() string {
 	if r.Highest > r.Last.Revision {
 		fmt.Fprintf(&s, "There are traces of revision %d, but nothing that survives leads there. The writes between are LOST, even if they were confirmed.\n", r.Highest)
 	}
+	if r.Unconfirmed {
+		s.WriteString("None of the saved logs can be tied to this history. If another cluster's objects were ever in this prefix, it may be THAT CLUSTER'S: move them away first.\n")
+	}
 	if len(p.unsaved) > 0 {
 		fmt.Fprintf(&s, "Any later write that only the disks of %v hold is LOST, even if it was confirmed.\n", unsaved)
 		s.WriteString("If they can be started, do that first: each saves its log, and exits.\n")
