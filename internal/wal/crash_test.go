@@ -85,9 +85,12 @@ func (t *trial) open() error {
 	}
 	t.log = log
 	t.unremembered = []entry.Incarnation{o.Incarnation}
-	if c.Full == nil {
+	switch {
+	case c.Full == nil:
 		t.remember()
-	} else if log.Append(run(rand.New(rand.NewPCG(0, 0)), chain{c.Base}.then(c.Entries).last(), 1)) == nil {
+	case !errors.Is(c.Full, syscall.ENOSPC):
+		t.Fatalf("taken for a full disk: %v", c.Full)
+	case log.Append(run(rand.New(rand.NewPCG(0, 0)), chain{c.Base}.then(c.Entries).last(), 1)) == nil:
 		t.Fatal("an append succeeded though the incarnation is not remembered")
 	}
 	t.check(c)
