@@ -24,13 +24,21 @@ const (
 	// rebuildPause separates attempts to rebuild the indexes, each of which reads
 	// every footer.
 	rebuildPause = time.Minute
+	// inlineIdleMax is how long inline chunks stay in a head that gets no more. Only that
+	// one object holds them, and a quiet cluster might otherwise never fold them. A
+	// shorter time would add two puts to each write of a cluster that writes now and then.
+	inlineIdleMax = 3 * time.Second
 )
 
 func (k *Keeper) fold(ctx context.Context) error {
-	h := k.holder.Head()
-	// Folding early leaves room for more inline chunks, or spares voters the last ones.
-	inline := h.InlineBytes()
-	if heavy := inline > head.InlineBytesMax/4 || inline > 0 && len(h.Voters) > 0; !heavy && len(h.Chunks) < k.policy.FoldChunks {
+	h, now := k.holder.Head(), k.archive.opts.Now()
+	if h.Tip != k.tip {
+		k.tip, k.tipSince = h.Tip, now
+	}
+	// Folding early leaves room for more inline chunks, or gives the last ones their objects.
+	inline, idle := h.InlineBytes(), now.Sub(k.tipSince) >= inlineIdleMax
+	early := inline > head.InlineBytesMax/4 || inline > 0 && (len(h.Voters) > 0 || idle)
+	if !early && len(h.Chunks) < k.policy.FoldChunks {
 		return nil
 	}
 	x, err := k.archive.writeIndex(ctx, h.Manifest, h.Epoch, k.nextSerial())

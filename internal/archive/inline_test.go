@@ -3,6 +3,7 @@ package archive
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
@@ -66,4 +67,13 @@ func TestInlineChunksLeaveTheHeadOnceTheyAreHeavyOrThereAreVoters(t *testing.T) 
 			t.Errorf("%s: the head still carries %d bytes", name, l.head.InlineBytes())
 		}
 	}
+}
+
+func TestTheLastWritesOfAnIdleClusterOutliveItsHead(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.inline = true
+	l.run(2, 5)
+	l.run(int(inlineIdleMax/time.Second), 0)
+	l.replace(headName, nil)
+	l.wantRebuilt(head.Missing, l.head.Tip.Index)
 }

@@ -87,6 +87,9 @@ type Keeper struct {
 	inDoubt  *head.Amendment
 	snapshot *snapshotWriter // in progress, or nil
 
+	tip      entry.Position // the flushed one
+	tipSince time.Time
+
 	compactAt, rebuildAt time.Time // not before
 	snapshotAt           time.Time // not before, while the flush is behind
 	flush                flushLag
