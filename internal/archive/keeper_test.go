@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 func TestSizesAndFailuresNeverChangeAnAnswer(t *testing.T) {
@@ -138,27 +139,30 @@ func TestKeeperDeletesOnlyWhatNoHeadCanName(t *testing.T) {
 	l.takeOver()
 	l.flush()
 	tip := l.head.Tip
-	ahead := entry.Position{Epoch: 2, Index: tip.Index + 5}
-	// A deposed leader went on from the first chunk, in two chunks of its own.
-	var doomed []string
-	for state := l.states[l.head.Chunks[0].Last.Index]; len(doomed) < 2; {
-		after := state.Position()
-		var record entry.Record
-		state, record = state.Apply(entry.Next(after, 1, entry.Stamp{Wall: 1}, entry.Body{}))
-		doomed = append(doomed, ChunkName(must(l.archive.PutChunk(l.ctx, 1, after, []entry.Record{record}))))
+	// upload puts a sound chunk that goes on from state and ends at last, and names it in no head.
+	upload := func(state *store.State, epoch entry.Epoch, last entry.Index) (string, *store.State) {
+		after, records := state.Position(), make([]entry.Record, last-state.Position().Index)
+		for i := range records {
+			state, records[i] = state.Apply(entry.Next(state.Position(), epoch, entry.Stamp{Wall: 1}, entry.Body{}))
+		}
+		return ChunkName(must(l.archive.PutChunk(l.ctx, epoch, after, records))), state
 	}
+	// A deposed leader went on from the first chunk, to before the tip and then past it.
+	short, deposed := upload(l.states[l.head.Chunks[0].Last.Index], 1, tip.Index-1)
+	long, _ := upload(deposed, 1, tip.Index+5)
+	doomed := []string{short, long}
+	upload(l.State(), 2, tip.Index+5) // this leader is about to name it
 	junk := []string{
 		ChunkName(head.Chunk{Epoch: 2, Last: tip}),
 		IndexName(head.Index{Epoch: 1, Last: tip}),
 		partName(head.Snapshot{Epoch: 1, At: l.records[1].Position}, 3),
 	}
 	spared := append(slices.DeleteFunc(l.names(""), func(name string) bool { return slices.Contains(doomed, name) }),
-		ChunkName(head.Chunk{Epoch: 2, After: tip, Last: ahead}),
 		ChunkName(head.Chunk{Epoch: 3, Last: tip}),
 		metaName(head.Snapshot{Epoch: 3, At: tip}),
 		"chunks/notes.txt", "nodes/a")
 	doomed = append(doomed, junk...)
-	for _, name := range slices.Concat(junk, spared[len(spared)-5:]) {
+	for _, name := range slices.Concat(junk, spared[len(spared)-4:]) {
 		l.replace(name, []byte("x"))
 	}
 	l.now = l.now.Add(time.Hour) // the objects' ages must not count
