@@ -48,7 +48,7 @@ func (p *parts) join(ctx context.Context) (_ role, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("--data-dir %s: %w", p.DataDir, err)
 	}
-	defer closeOnError(&err, log.Close)
+	defer closeOnError(&err, log.Abandon)
 	if local.Damage != nil {
 		p.admin.ObserveLogDamage()
 		p.logger.Error("the local log is damaged; this node starts as if its disk were empty", "error", local.Damage)

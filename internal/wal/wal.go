@@ -200,6 +200,15 @@ func (l *Log) Close() (err error) {
 	return l.describe(err)
 }
 
+// Abandon is Close for a process that could not join its cluster. Its incarnation is
+// forgotten, or a node that is restarted again and again would push out those that voted.
+func (l *Log) Abandon() error {
+	l.mu.Lock()
+	l.incarnations = slices.DeleteFunc(slices.Clone(l.incarnations), func(i entry.Incarnation) bool { return i == l.incarnation })
+	l.mu.Unlock()
+	return l.Close()
+}
+
 func (l *Log) release() {
 	l.closeFile()
 	l.lock.Close()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -14,7 +15,9 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/wal"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -230,6 +233,27 @@ func TestNodesGoOnWhenTheNewestHeadIsPutBack(t *testing.T) {
 	s.awaitHalt(head.Damaged)
 	s.replaceHead(newest)
 	s.requireAllKept()
+}
+
+// A disk remembers a bounded number of processes. A supervisor may restart a node
+// thousands of times before the head is put back, and a takeover then needs the disk
+// to remember the process that voted.
+func TestAStartThatIsRefusedTakesNoPlaceAmongTheProcessesThatADiskRemembers(t *testing.T) {
+	s := startLoss(t, 1)
+	n := s.Nodes()[0]
+	s.writeSome("early")
+	voter, err := s.Head(s.ctx)
+	s.must(err)
+	n.Kill()
+	s.replaceHead(nil)
+	s.requireNoStart(n, head.Missing)
+	s.requireNoStart(n, head.Missing)
+	log, found, err := wal.Open(wal.OS, n.DataDir, wal.Options{Node: n.Name, Incarnation: 1})
+	s.must(err)
+	s.must(log.Close())
+	if want := []entry.Incarnation{voter.Holder.Incarnation, 1}; !slices.Equal(found.Incarnations, want) {
+		t.Errorf("the disk remembers %v, not %v", found.Incarnations, want)
+	}
 }
 
 func TestAHeadIsRebuiltFromTheObjectsAloneAndNoClusterIsFoundedOverThem(t *testing.T) {
