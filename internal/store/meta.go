@@ -34,6 +34,9 @@ func (s *State) appendMeta(b []byte, whole bool) []byte {
 		v := r.verdict()
 		v.Revision -= last.revision
 		v.NoOp = v.NoOp && whole
+		if v.Refusal == NoSpace && !whole {
+			v.Refusal = TooLarge
+		}
 		b = appendInt(v.Append(append(b, r.nonce[:]...)), r.clock-last.clock)
 		if version > 1 {
 			b = appendInt(b, int64(r.owner))

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/codec"
+	"github.com/cairn-kv/cairn/internal/entry"
 )
 
 func (l *leader) within(q Quota, p Proposal) Refusal {
@@ -90,5 +91,20 @@ func TestARepeatThatFindsNoSpaceIsNeverAppliedAndOlderBuildsCanReadWhy(t *testin
 	r := codec.NewReader(encoded)
 	if got := ReadVerdict(&r); got != sent || Refusal(encoded[0]>>verdictRefusalShift) != TooLarge {
 		t.Errorf("%x reads as %+v", encoded, got)
+	}
+}
+
+func TestAnOlderBuildsSnapshotOfARefusalForSpaceIsSound(t *testing.T) {
+	l, older := newLeader(), newLeader()
+	id := l.newID(1)
+	if got := l.within(Quota{Bytes: 1}, Proposal{Command: put("key", "value"), ID: id, Repeat: true}); got != NoSpace {
+		t.Fatal(got)
+	}
+	// An older build reads that verdict as TooLarge.
+	fx := effects{id: id, verdict: Verdict{Revision: l.Revision(), Refusal: TooLarge}}
+	older.log(&entry.Body{Effects: fx.append(nil)})
+	older.position = l.position
+	if !l.HasMeta(older.AppendMeta(nil)) {
+		t.Error("`cairn verify` would call it damaged")
 	}
 }
