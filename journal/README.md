@@ -103,6 +103,9 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [131](131-key-leases-under-a-full-backlog.md) Key leases go on while the backlog is full
 - [132](132-what-the-limits-found.md) What else the wider simulation found
 - [143](143-a-revocation-is-not-a-deletion.md) etcd's checker was shown revocations as deletions
+- [153](153-what-a-second-reader-found.md) What a second reader found in the work on a lost head
+- [154](154-what-the-second-reader-left.md) What the second reader examined and left alone
+- [155](155-were-the-changed-tests-as-strict.md) Are the changed tests as strict as they were?
 
 ## Compatibility
 
