@@ -44,6 +44,7 @@ These were throwaway tests on real processes under load, built from the helpers 
 
 - A leader of build 1753ed3 has a permit of 500 ms, and followers of this build replace it after 250 ms. During a rolling upgrade,
   a pause between the two can let it upload a chunk that no head will name. Giving the new nodes `--leader-timeout 500ms` until the upgrade ends avoids that.
+  This was mended afterwards: a process of an older build is now given its own 500 ms.
   We reasoned this out and did not reproduce it.
 - A rebuild that is interrupted may leave an index of chunks that no head named. If the newest head is then put back instead, starting nodes
   take the index for a sign of a rollback. Running `cairn recover` again gets past it. This too was only reasoned out.

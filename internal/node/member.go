@@ -201,7 +201,10 @@ func (m *member) startTransport() {
 	c.Lookup = func(ctx context.Context, name string) (head.Node, error) {
 		record, err := m.archive.ReadNode(ctx, name)
 		if err == nil && !record.SigningKeys {
-			m.do(func() { m.roster.legacy[record.Member] = true })
+			m.do(func() {
+				m.roster.legacy[record.Member] = true
+				m.replica.PeerIsOlder(record.Member)
+			})
 		}
 		return record, err
 	}

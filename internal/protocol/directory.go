@@ -40,7 +40,8 @@ type peer struct {
 	refused bool // nobody listens at its address
 	record  head.Node
 
-	aliveUntil Instant // 0 until it has given a sign of life
+	aliveUntil Instant     // 0 until it has given a sign of life
+	older      head.Member // the last of its processes that was of an older build
 
 	stance      Stance
 	stanceUntil Instant
