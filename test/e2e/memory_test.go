@@ -6,9 +6,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"os"
-	"regexp"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -58,21 +55,8 @@ func startWithMemory(t *testing.T, mebibytes int) *cluster.Cluster {
 	if strings.HasSuffix(c.Nodes()[0].Binary, "-race") {
 		t.Skip("the race detector takes several times the memory of the program")
 	}
-	t.Cleanup(func() { requirePeak(t, mebibytes, c.Nodes()...) })
+	t.Cleanup(func() { clustertest.RequirePeak(t, mebibytes, c.Nodes()...) })
 	return c
-}
-
-func requirePeak(t *testing.T, mebibytes int, nodes ...*cluster.Node) {
-	t.Helper()
-	for _, n := range nodes {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID()))
-		must(t, err)
-		kibibytes, err := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
-		must(t, err)
-		if t.Logf("%s held %d MiB at most", n, kibibytes>>10); kibibytes>>10 >= mebibytes {
-			t.Errorf("that is over its %d MiB", mebibytes)
-		}
-	}
 }
 
 func TestASmallStoreThatIsRewrittenQuicklyStaysWithinItsMemory(t *testing.T) {
@@ -116,7 +100,7 @@ func TestTooMuchDataIsRefusedBeforeItKillsANodeAndCanBeDeleted(t *testing.T) {
 				t.Fatalf("writing four times the memory ended with %v", err)
 			}
 			restarted := c.Nodes()[0]
-			requirePeak(t, 512, restarted)
+			clustertest.RequirePeak(t, 512, restarted)
 			restarted.Kill()
 			must(t, restarted.Start())
 			must(t, c.AwaitReady(ctx))

@@ -32,6 +32,32 @@ func mountDisk(t *testing.T, n *cluster.Node, bytes int) {
 	})
 }
 
+// startOnDisks starts a cluster whose nodes have disks of so many bytes each. With 0 they share the machine's.
+func startOnDisks(t *testing.T, config cluster.Config, diskBytes int) *cluster.Cluster {
+	if diskBytes == 0 {
+		return clustertest.Start(t, config)
+	}
+	nodes := config.Nodes
+	config.Nodes = 0
+	c := clustertest.Start(t, config)
+	for range nodes {
+		n, err := c.NewNode()
+		if err != nil {
+			t.Fatal(err)
+		}
+		mountDisk(t, n, diskBytes)
+		if err := n.Start(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := c.AwaitReady(clustertest.Context(t)); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func ranOutOfSpace(n *cluster.Node) bool { return strings.Contains(n.Log(), "no space left on device") }
+
 func TestDisksThatTheLogFilledDuringAnOutageMendByThemselves(t *testing.T) {
 	const diskBytes = 60_000_000
 	for name, restart := range map[string]bool{"running": false, "killed while full": true} {

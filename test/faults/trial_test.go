@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -64,15 +65,19 @@ type setup struct {
 	keepHistory     bool   // no client compacts
 	binary          string // if not this build
 	// routes, if not nil, gives the clients their ways to the cluster, in place of one node each.
-	routes func(*trial) []load.Route
+	routes     func(*trial) []load.Route
+	keys       int // of the load, if not as many as its size has
+	quotaBytes int
+	diskBytes  int // of a file system for each node, if they are to have one
 }
 
 // A trial is a cluster under load, on the record.
 type trial struct {
 	*testing.T
-	cluster *cluster.Cluster
-	load    *load.Load
-	routes  []load.Route // nil if each client has one node
+	cluster    *cluster.Cluster
+	load       *load.Load
+	routes     []load.Route // nil if each client has one node
+	quotaBytes int
 
 	reader     *truth.Reader // not to be touched before settle
 	readerDone func() error
@@ -87,11 +92,15 @@ func begin(t *testing.T, s setup) *trial {
 	flags := slices.Concat(
 		[]string{"--restore-period", "5s", "--delete-grace", "2s", "--watch-progress-notify-interval", "1s"},
 		sized([]string{"--snapshot-bytes", "100000", "--recent-bytes", "100000"}, nil), s.flags)
-	c := clustertest.Start(t, cluster.Config{Nodes: max(s.nodes, 3), Replicas: s.replicas, Flags: flags, Proxies: true, Binary: s.binary})
-	tr := &trial{T: t, cluster: c, reader: truth.NewReader(emulatorDisk{cluster: c})}
+	if s.quotaBytes != 0 {
+		flags = append(flags, "--quota-backend-bytes", strconv.Itoa(s.quotaBytes))
+	}
+	c := startOnDisks(t, cluster.Config{Nodes: max(s.nodes, 3), Replicas: s.replicas, Flags: flags, Proxies: true, Binary: s.binary}, s.diskBytes)
+	tr := &trial{T: t, cluster: c, quotaBytes: s.quotaBytes, reader: truth.NewReader(emulatorDisk{cluster: c})}
 	tr.awaitAllVote()
 
 	size := sized(load.Small, load.Full)
+	size.Keys = cmp.Or(s.keys, size.Keys)
 	if s.keepHistory {
 		size.CompactBehind = 0
 	}
@@ -141,16 +150,22 @@ func (tr *trial) settle() {
 
 func (tr *trial) judge() record.Record {
 	tr.Helper()
-	rec := tr.load.Close()
+	rec := tr.closeRecord()
 	for _, violation := range check.Run(rec, tr.reader.History) {
 		tr.Error(violation)
 	}
 	return rec
 }
 
+func (tr *trial) closeRecord() record.Record {
+	rec := tr.load.Close()
+	rec.QuotaBytes = int64(tr.quotaBytes)
+	return rec
+}
+
 // keepEvidence puts a failed trial's record among its logs, for cmd/witness.
 func (tr *trial) keepEvidence() {
-	rec := tr.load.Close()
+	rec := tr.closeRecord()
 	tr.Log(rec.Summary())
 	if err := tr.readerDone(); err != nil && !errors.Is(err, context.Canceled) {
 		tr.Error(err)

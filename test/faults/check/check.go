@@ -39,6 +39,7 @@ var promises = []struct {
 	{"watches are exact", watchesAreExact},
 	{"compaction is explicit", compactionIsExplicit},
 	{"key leases last", keyLeasesLast},
+	{"the quota is kept", theQuotaIsKept},
 	{"deposed leaders commit nothing", deposedLeadersCommitNothing},
 }
 

@@ -20,12 +20,13 @@ type story struct {
 	history record.History
 
 	put, swap, lostSwap, refused, read, pastRead, staleRead, failedSwap *record.Op
-	renew, compact, compactedRead                                       *record.Op
+	renew, noSpace, compact, compactedRead                              *record.Op
 	watch, compactedWatch                                               *record.Watch
 }
 
 func newStory() *story {
-	s := &story{}
+	// The store is full at revision 5 alone.
+	s := &story{Record: record.Record{QuotaBytes: 100, ValueBytes: map[record.Digest]int{50: 100}}}
 	a2 := record.KV{Key: a, Value: 20, Create: 2, Mod: 2, Version: 1}
 	a3 := record.KV{Key: a, Value: 30, Create: 2, Mod: 3, Version: 2}
 	b4 := record.KV{Key: b, Value: 40, Create: 4, Mod: 4, Version: 1}
@@ -58,6 +59,7 @@ func newStory() *story {
 	add(10, record.Confirmed, record.Op{Kind: record.Grant, Lease: lease, TTL: 3 * time.Second})
 	add(11, record.Confirmed, record.Op{Kind: record.Put, Lease: lease, Then: puts(l5), Revision: 5, Results: found()})
 	s.renew = add(12, record.Confirmed, record.Op{Kind: record.Renew, Lease: lease, TTL: 3 * time.Second})
+	s.noSpace = add(13, record.Refused, record.Op{Kind: record.Put, Then: puts(record.KV{Key: "/d", Value: 51}), NoSpace: true})
 	add(16, record.Unknown, record.Op{Kind: record.Delete, Then: []record.Step{{Kind: record.Delete, Range: record.Range{Key: b}}}})
 	s.compact = add(20, record.Confirmed, record.Op{Kind: record.Compact, At: 3})
 	s.compactedRead = add(21, record.Compacted, record.Op{Kind: record.Get, Then: getA, At: 2})
@@ -177,6 +179,12 @@ var lies = map[string]map[string]func(*story){
 		"a key outlives revocation": func(s *story) {
 			s.renew.Kind, s.renew.TTL, s.renew.Revision = record.Revoke, 0, 5
 		},
+	},
+	"the quota is kept": {
+		"a full store grows":         func(s *story) { s.QuotaBytes = 1 },
+		"refused before it is full":  func(s *story) { s.refused.NoSpace = true },
+		"refused once there is room": func(s *story) { s.noSpace.Call, s.noSpace.Return = 18*time.Second, 19*time.Second },
+		"a deletion is refused":      func(s *story) { s.noSpace.Then[0].Kind = record.Delete },
 	},
 	"deposed leaders commit nothing": {
 		"it commits on waking": func(s *story) { s.history[2].Epoch = 1 },

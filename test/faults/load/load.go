@@ -118,7 +118,7 @@ func Start(addresses []string, size Size) (*Load, error) {
 // connect returns a load that has its clients, and has yet to start.
 func connect(ctx context.Context, routes []Route, roaming Route, size Size) (_ *Load, err error) {
 	l := &Load{size: size, began: time.Now()}
-	l.record.Began = l.began
+	l.record.Began, l.record.ValueBytes = l.began, map[record.Digest]int{}
 	l.newest.Store(1)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.finishing, l.finish = context.WithCancel(l.ctx)
@@ -200,7 +200,7 @@ func (l *Load) Finish(ctx context.Context) error {
 	defer context.AfterFunc(ctx, l.cancel)()
 	l.finish()
 	l.senders.Wait()
-	if err := l.awaitExpiry(); err != nil {
+	if err := l.awaitEmpty(l.ctx, prefix(leasedKeys)); err != nil {
 		return err
 	}
 	// One last write, to every watched range, lets each watcher know that it is done.
@@ -222,13 +222,18 @@ func (l *Load) Finish(ctx context.Context) error {
 	return nil
 }
 
-func (l *Load) awaitExpiry() error {
+// awaitEmpty waits until a range of leased keys has none.
+func (l *Load) awaitEmpty(ctx context.Context, keys record.Range) error {
 	for {
-		op, err := l.insist(l.ctx, l.endpoints[0], func() *request { return get(prefix(leasedKeys), 0) })
+		op, err := l.insist(ctx, l.endpoints[0], func() *request {
+			r := get(keys, 0)
+			r.Then[0].Limit = pageKeys
+			return r
+		})
 		if err != nil || op.Results[0].Count == 0 {
 			return err
 		}
-		if !sleep(l.ctx, retryInterval) {
+		if !sleep(ctx, retryInterval) {
 			return fmt.Errorf("keys outlive their leases: %v", op)
 		}
 	}

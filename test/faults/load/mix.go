@@ -168,9 +168,12 @@ func (l *Load) touchEveryRange() *request {
 	return r
 }
 
-// addPut adds a put of a value that was never used, and compresses about fourfold.
 func (l *Load) addPut(r *request, key string) {
-	size := min(valueBytesMax, int(rand.ExpFloat64()*rand.ExpFloat64()*float64(l.size.ValueBytes)))
+	l.addPutOf(r, key, min(valueBytesMax, int(rand.ExpFloat64()*rand.ExpFloat64()*float64(l.size.ValueBytes))))
+}
+
+// addPutOf adds a put of a value that was never used, and compresses about fourfold.
+func (l *Load) addPutOf(r *request, key string, size int) {
 	value := fmt.Appendf(make([]byte, 0, size+32), "%d:", l.serial.Add(1))
 	for len(value) < size/4 {
 		value = binary.LittleEndian.AppendUint64(value, rand.Uint64())
@@ -181,6 +184,9 @@ func (l *Load) addPut(r *request, key string) {
 		r.values = map[record.Digest]string{}
 	}
 	r.values[digest] = string(value)
+	l.mu.Lock()
+	l.record.ValueBytes[digest] = len(value)
+	l.mu.Unlock()
 	r.Then = append(r.Then, record.Step{Kind: record.Put, Range: record.Range{Key: key}, Value: digest, Lease: r.Lease})
 }
 

@@ -42,7 +42,7 @@ func (l *Load) sendWithin(ctx context.Context, e *endpoint, r *request) *record.
 func (r *request) conclude(now record.Time, err error) {
 	r.Return, r.Outcome = now, outcomeOf(err)
 	if err != nil {
-		r.Error = err.Error()
+		r.Error, r.NoSpace = err.Error(), errors.Is(err, rpctypes.ErrNoSpace)
 	}
 }
 
@@ -78,7 +78,7 @@ func outcomeOf(err error) record.Outcome {
 		return record.Future
 	case errors.Is(err, rpctypes.ErrLeaseNotFound):
 		return record.NoLease
-	case errors.Is(err, rpctypes.ErrNoLeader), errors.Is(err, rpctypes.ErrTooManyRequests), outcome.IsRefused(err):
+	case errors.Is(err, rpctypes.ErrNoLeader), errors.Is(err, rpctypes.ErrTooManyRequests), errors.Is(err, rpctypes.ErrNoSpace), outcome.IsRefused(err):
 		return record.Refused
 	}
 	return record.Unknown

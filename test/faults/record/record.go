@@ -24,6 +24,9 @@ type Record struct {
 	Watches     []*Watch
 	Depositions []Deposition
 	Lapses      []Lapse
+	// QuotaBytes is the nodes' --quota-backend-bytes, if the story set it.
+	QuotaBytes int64
+	ValueBytes map[Digest]int // the length of each value that was sent
 }
 
 // A Digest stands for a value. No two writes of a run have the same value, so a
@@ -132,6 +135,7 @@ type Op struct {
 
 	Outcome   Outcome
 	Error     string
+	NoSpace   bool  // it was refused because the store was full
 	Revision  int64 // in the answer's header
 	Succeeded bool
 	Results   []Result
