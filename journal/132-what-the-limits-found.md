@@ -1,4 +1,4 @@
-Three more faults that the wider simulation found are mended in the protocol, and one is open. 2027-01-05, stands.
+Three more faults that the wider simulation found are mended in the protocol, and a fourth on [page 161](161-a-place-in-line.md). 2027-01-05, stands.
 
 # What else the wider simulation found
 
@@ -27,11 +27,11 @@ That fix had a slip of its own, which seed 322772 found. The follower counted it
 
 The price of all this is that, with two voters and a long leader timeout, a follower that stalls for a second loses its vote until it is back. Writes were going through the bucket by then anyway.
 
-## Still open
+## Mended later
 
 **A write can be passed over for a minute while the backlog stays full.** The leader hands a write back to its sender once it has waited 750 ms, and when it comes again it joins the
 end of the leader's line. So under lasting overload each round is a matter of luck. It is a delay and no wrong answer, but the simulation requires every node to serve, and that seed fails:
-`go test ./test/sim -run TestSeeds -seed 438470` at 7879afd. To mend it the leader must know how old a returning write is, by remembering its id or by being told. Neither was built.
+`go test ./test/sim -run TestSeeds -seed 438470` at 7879afd. To mend it the leader must know how old a returning write is, by remembering its id or by being told. [Page 161](161-a-place-in-line.md) has the first.
 
 ## Seeds run after these changes
 

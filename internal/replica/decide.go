@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -45,12 +48,18 @@ type decider struct {
 	clockEpoch  entry.Epoch
 	housekeepAt time.Duration
 	waiting     line[arrival]
+	handedBack  map[store.RequestID]place
+	rotateAt    protocol.Instant
 }
+
+// A place is kept in the line for a write that was handed back to its sender.
+type place struct{ since, keptUntil protocol.Instant }
 
 type arrival struct {
 	*Request
-	from head.Member
-	at   protocol.Instant
+	from  head.Member
+	at    protocol.Instant
+	since protocol.Instant // when it first arrived, if it has been handed back
 }
 
 func (r *Replica) stamp() entry.Stamp { return (*app)(r).Stamp() }
@@ -93,7 +102,7 @@ func hasRoomFor(route protocol.Route, p *store.Proposal) bool {
 }
 
 func (r *Replica) admit(from head.Member, req *Request) {
-	switch a := (arrival{req, from, r.now.Instant}); {
+	switch a := (arrival{req, from, r.now.Instant, r.now.Instant}); {
 	case req.Proposal == nil, urgent(req.Proposal) && !r.computing:
 		r.decide(from, req)
 	case urgent(req.Proposal) && len(r.deferred) < waitingMax:
@@ -101,6 +110,9 @@ func (r *Replica) admit(from head.Member, req *Request) {
 	case r.waiting.len() >= waitingMax:
 		r.turnAway(a)
 	default:
+		if kept, ok := r.handedBack[req.Proposal.ID]; ok {
+			a.since = kept.since
+		}
 		r.waiting.push(a)
 	}
 }
@@ -108,11 +120,7 @@ func (r *Replica) admit(from head.Member, req *Request) {
 // decideWaiting works through the line for one stint. It turns a write away well
 // before its sender would give up on it and send another.
 func (r *Replica) decideWaiting() {
-	// A full backlog delays writes and refuses none, so these go back to their senders.
-	for r.waited() >= r.Patience/4 && r.Route().Queueing {
-		a := r.waiting.pop(false)
-		r.reply(a.from, &Reply{Serial: a.Serial, Busy: true})
-	}
+	r.rotate()
 	for r.waited() >= r.Patience/2 {
 		r.turnAway(r.waiting.pop(false))
 	}
@@ -128,10 +136,34 @@ func (r *Replica) decideWaiting() {
 	}
 }
 
+// rotate tends the line while the backlog is full. That delays writes and refuses
+// none, so those that have waited long go back to their senders. When they come
+// again they get their old places, or it would be luck that decided who is served.
+func (r *Replica) rotate() {
+	now := r.now.Instant
+	if now < r.rotateAt || r.waiting.len() == 0 && len(r.handedBack) == 0 {
+		return
+	}
+	r.rotateAt = now + r.Heartbeat
+	maps.DeleteFunc(r.handedBack, func(_ store.RequestID, p place) bool { return now >= p.keptUntil })
+	if !r.Route().Queueing {
+		return
+	}
+	r.waiting.items = slices.DeleteFunc(r.waiting.items, func(a arrival) bool {
+		late := now-a.at >= r.Patience/4
+		if late {
+			r.handedBack[a.Proposal.ID] = place{a.since, now + r.Patience}
+			r.reply(a.from, &Reply{Serial: a.Serial, Busy: true})
+		}
+		return late
+	})
+	slices.SortStableFunc(r.waiting.items, func(a, b arrival) int { return cmp.Compare(a.since, b.since) })
+}
+
 // mayDecide reports whether a write waits, and for nothing but its turn.
 func (r *Replica) mayDecide() bool { return r.waiting.len() > 0 && !r.computing && !r.Route().Queueing }
 
-// waited returns how long the oldest write has been in line.
+// waited returns how long the first write in line has been there.
 func (r *Replica) waited() time.Duration {
 	if r.waiting.len() == 0 {
 		return 0

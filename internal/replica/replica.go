@@ -41,7 +41,7 @@ type Env interface {
 // not safe for concurrent use.
 type Replica struct {
 	*protocol.Machine
-	// Quota bounds the live data while this node leads. Set it before the first step.
+	// Quota bounds the live data while this node leads. A step may change it.
 	Quota store.Quota
 
 	env Env
@@ -64,7 +64,7 @@ type staged struct {
 // New returns a replica that shows nothing until a leader has vouched for what
 // it restores from the bucket.
 func New(cfg protocol.Config, env Env, logger *slog.Logger, start protocol.Start, now protocol.Now) *Replica {
-	r := &Replica{env: env, now: now, origin: newOrigin(cfg.Self)}
+	r := &Replica{env: env, now: now, origin: newOrigin(cfg.Self), decider: decider{handedBack: map[store.RequestID]place{}}}
 	r.Machine = protocol.New(cfg, env, (*app)(r), logger, start, now)
 	return r
 }

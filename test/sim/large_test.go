@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -76,6 +77,71 @@ func TestWhileTheBacklogStaysFullNoWriteIsPassedOverForEver(t *testing.T) {
 			w.offer(100, second)
 		}
 		w.expect(x.answered, "a write gets its turn, however many come after it")
+	})
+}
+
+func TestWritesThatAreHandedBackAreServedBeforeNewerOnes(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.config.BacklogBytes, p.valueBytes, p.linkLatency, p.requestGap = 64<<10, 3<<10, 10*ms, 25*ms
+	tell(t, p, func(w *world) {
+		// The others give up after two seconds, so only those can rightly come first.
+		crowd := func(d time.Duration) {
+			for end := w.now + d; w.now < end; w.runFor(2 * ms) {
+				n := pick(w.dice, w.nodes...)
+				n.process.write(w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: keyName(n.index)}}, false), 2*second)
+			}
+		}
+		w.idle = true
+		crowd(2 * second)
+		var patient []*write
+		for range 10 {
+			n := pick(w.dice, w.nodes...)
+			x := w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: keyName(n.index)}}, false)
+			n.process.write(x, time.Minute)
+			patient = append(patient, x)
+		}
+		crowd(8 * second)
+		for _, x := range patient {
+			w.expect(x.revision != 0, "a write that has waited longest is served")
+		}
+		w.idle = false
+	})
+}
+
+// The leader has forgotten these writes by the time that it has room, so their order is up to the follower.
+func TestAFollowerOffersItsOldestWritesFirstAfterAnOutage(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.config.BacklogBytes, p.valueBytes = 64<<10, 3<<10
+	tell(t, p, func(w *world) {
+		w.idle = true
+		var heals []func()
+		for _, n := range w.nodes {
+			heals = append(heals, n.cutFromBucket())
+		}
+		put := func(n *node) *write {
+			x := w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: keyName(n.index)}}, false)
+			n.process.write(x, time.Minute)
+			w.runFor(50 * ms)
+			return x
+		}
+		leader, follower := w.holder(), w.follower()
+		for leader.process.replica.Route().Accepting {
+			put(leader)
+		}
+		var writes []*write
+		for range 40 {
+			writes = append(writes, put(follower))
+		}
+		w.runFor(4 * second)
+		for _, heal := range heals {
+			heal()
+		}
+		w.until("all are applied", func() bool { return !slices.ContainsFunc(writes, func(x *write) bool { return x.revision == 0 }) })
+		// A crowded line is served from both ends, and never from its middle.
+		for i := 1; i+1 < len(writes); i++ {
+			w.expect(writes[i].revision > min(writes[i-1].revision, writes[i+1].revision), "they stood in line in the order of their age")
+		}
+		w.idle = false
 	})
 }
 
