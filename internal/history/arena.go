@@ -24,7 +24,9 @@ type arena struct {
 func (h *History) newArena(fetches []fetch) *arena {
 	var largest int64
 	for _, f := range fetches {
-		largest = max(largest, f.bytes)
+		if f.buffered {
+			largest = max(largest, f.bytes)
+		}
 	}
 	return &arena{slabBytes: min(max(slabBytesMin, 2*largest), totalBytes(fetches)), mapped: &h.mapped}
 }

@@ -67,6 +67,7 @@ type History struct {
 	recent    recent
 	newest    newest
 	kept      keptViews
+	holds     map[*Hold]struct{} // those that have a view
 	base      sharedBase
 	published int64 // the weight of all records so far
 
@@ -75,6 +76,7 @@ type History struct {
 	searching   *semaphore.Weighted // is held by whoever reads the bucket's indexes in its stead
 	decoders    *semaphore.Weighted // bounds the cores that decompress history
 	pastReaders *semaphore.Weighted // bounds the buffers of those who read old revisions from the bucket
+	largeFetch  *semaphore.Weighted // is held by whoever has an object of over largeFetchBytes in memory
 	readAhead   *semaphore.Weighted // bounds the bytes fetched ahead of all readers
 	mapped      atomic.Int64        // the bytes in their arenas
 
@@ -91,6 +93,8 @@ func New(a *archive.Archive, o Options) *History {
 	return &History{
 		archive:     a,
 		options:     o,
+		holds:       map[*Hold]struct{}{},
+		largeFetch:  semaphore.NewWeighted(1),
 		advanced:    make(chan struct{}, 1),
 		indexing:    semaphore.NewWeighted(1),
 		pastReaders: semaphore.NewWeighted(max(2*o.ReadAheadBytes, readerBytesMax)),
@@ -137,6 +141,9 @@ func (h *History) Reset(state *store.State) {
 	h.recent = recent{from: state.Revision() + 1}
 	h.newest = newest{states: []weighed{{State: state}}}
 	h.kept, h.base = nil, sharedBase{}
+	for hold := range h.holds {
+		hold.letGo()
+	}
 	h.current.Store(state)
 	h.mu.Unlock()
 	h.signal()

@@ -138,9 +138,13 @@ func (k *keptViews) add(p *past) {
 func (h *History) expireViews(now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.kept = slices.DeleteFunc(h.kept, func(p *past) bool {
-		return now.Sub(p.used) > keptViewIdle || h.published-p.published > 2*h.options.RecentBytes
-	})
+	costly := func(published int64) bool { return h.published-published > 2*h.options.RecentBytes }
+	h.kept = slices.DeleteFunc(h.kept, func(p *past) bool { return now.Sub(p.used) > keptViewIdle || costly(p.published) })
+	for hold := range h.holds {
+		if costly(hold.published) {
+			hold.letGo()
+		}
+	}
 }
 
 // A difference is the keys of a range that changed between a past's revision and

@@ -18,6 +18,9 @@ const (
 	// A reader may always fetch ownReadAheadBytes ahead of itself. While the bucket
 	// keeps it waiting that grows, out of Options.ReadAheadBytes for all readers.
 	ownReadAheadBytes = 16 << 20
+	// largeFetchBytes is twice the default --chunk-bytes, so it takes a huge deletion
+	// to pass it. Readers take turns with such an object, and do not fetch it ahead.
+	largeFetchBytes = 2 * ownReadAheadBytes
 	// cachedScanBytesMax is the longest scan whose chunks go into the disk cache.
 	cachedScanBytesMax = 1 << 30
 	// fetchesMax bounds one reader's requests in flight.
@@ -101,7 +104,9 @@ func (h *History) tooLongToCache(bytes int64) bool {
 }
 
 func (h *History) fetchOfChunk(c head.Chunk, through int64, streamed bool) fetch {
-	return fetch{min(c.Last.Revision, through), c.Bytes, streamed, func(ctx context.Context, buffer []byte) ([]archive.Packed, error) {
+	// A reader keeps its buffers to the end, which would outlast its turn with a large object.
+	buffered := streamed && c.Bytes <= largeFetchBytes
+	return fetch{min(c.Last.Revision, through), c.Bytes, buffered, func(ctx context.Context, buffer []byte) ([]archive.Packed, error) {
 		if streamed {
 			return h.archive.DownloadChunk(ctx, c, buffer)
 		}
@@ -335,16 +340,25 @@ func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena)
 		var (
 			running         inOrder[[]block]
 			ahead, borrowed int64
+			turns           int64 // of largeFetch, that it holds
 		)
 		ctx, cancel := context.WithCancel(ctx)
 		defer func() {
 			cancel()
 			running.abandon()
 			h.readAhead.Release(borrowed)
+			h.largeFetch.Release(turns)
 		}()
 		for done, f := range fetches {
+			if f.bytes > largeFetchBytes {
+				if err := h.largeFetch.Acquire(ctx, 1); err != nil {
+					yield(block{}, err)
+					return
+				}
+				turns = 1
+			}
 			for _, next := range fetches[done+running.len():] {
-				if running.len() == fetchesMax || ahead >= ownReadAheadBytes+borrowed {
+				if running.len() == fetchesMax || ahead >= ownReadAheadBytes+borrowed || running.len() > 0 && next.bytes > largeFetchBytes {
 					break
 				}
 				ahead += next.bytes
@@ -369,6 +383,8 @@ func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena)
 					return
 				}
 			}
+			h.largeFetch.Release(turns)
+			turns = 0
 		}
 	}
 }

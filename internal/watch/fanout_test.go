@@ -32,7 +32,7 @@ func TestAPlanIsBoundedHoweverManyWatchersAndChangesThereAre(t *testing.T) {
 	const watchers, matchesMax = 100, 1000
 	synctest.Test(t, func(t *testing.T) {
 		n := historytest.Start(t, historytest.Options{})
-		g := newGroup(n.Revision()+1, matchesMax)
+		g := NewHub(nil, Options{MatchesMax: matchesMax}).newGroup(n.Revision() + 1)
 		for range watchers {
 			g.add(&watcher{Request: Request{Range: prefix("a")}, next: g.next})
 		}

@@ -55,7 +55,7 @@ func newPass(r *replayer, first *watcher, fromMemory bool) *pass {
 		replayer:  r,
 		pace:      first.pace,
 		timetable: timetable{position: first.next, fromMemory: fromMemory},
-		group:     newGroup(first.next, r.hub.options.MatchesMax),
+		group:     r.hub.newGroup(first.next),
 		accounts:  make(accounts),
 		turned:    time.Now(),
 	}
