@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,6 +16,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -117,7 +119,9 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 		return stream.Send(message)
 	}
 	scale := newScale(stream.Context())
-	last, err := streamRange(view, r, scale, send)
+	hold := s.history.Hold(view)
+	last, err := streamRange(stream.Context(), hold, r, scale, send)
+	hold.Release()
 	scale.clear()
 	if err != nil {
 		return err
@@ -126,8 +130,13 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 	return send(last)
 }
 
-// streamRange sends all but the last part of the answer to r, and returns that.
-func streamRange(view store.View, r *pb.RangeRequest, scale store.Scale, send func(*pb.RangeResponse) error) (*pb.RangeResponse, error) {
+// streamRange sends all but the last part of the answer to r, and returns that. It
+// has no view of its own while it waits for the client.
+func streamRange(ctx context.Context, hold *history.Hold, r *pb.RangeRequest, scale store.Scale, send func(*pb.RangeResponse) error) (*pb.RangeResponse, error) {
+	view, err := hold.View(ctx)
+	if err != nil {
+		return nil, readError(err)
+	}
 	// A sort target without an order slips past etcd's check, and is sorted there.
 	if r.CountOnly || r.SortTarget != pb.RangeRequest_KEY {
 		whole, err := store.Range(view, r, scale)
@@ -141,30 +150,43 @@ func streamRange(view store.View, r *pb.RangeRequest, scale store.Scale, send fu
 	if err != nil {
 		return nil, readError(err)
 	}
-	wanted := int64(count)
+	wanted := count
 	if r.Limit > 0 {
-		wanted = min(wanted, r.Limit)
+		wanted = int(min(int64(count), r.Limit))
 	}
 
-	part, partBytes, left := new(pb.RangeResponse), 0, wanted
-	var sendErr error
+	for left := wanted; ; {
+		part, err := readPart(ctx, hold, keys, left, r.KeysOnly)
+		if err != nil {
+			return nil, readError(err)
+		}
+		if left -= len(part.Kvs); left == 0 || len(part.Kvs) == 0 {
+			part.Count, part.More = int64(count), wanted < count
+			return part, nil
+		}
+		keys.Start = append(slices.Clip(part.Kvs[len(part.Kvs)-1].Key), 0)
+		if err := send(part); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// readPart returns as many of the first keys as fill one message, but at most limit.
+func readPart(ctx context.Context, hold *history.Hold, keys entry.KeyRange, limit int, keysOnly bool) (*pb.RangeResponse, error) {
+	view, err := hold.View(ctx)
+	if err != nil {
+		return nil, err
+	}
+	part, bytes := new(pb.RangeResponse), 0
 	err = view.Ascend(keys, func(kv *entry.KeyValue) bool {
 		message := store.Message(kv)
-		if r.KeysOnly {
-			message.Value = nil
+		if keysOnly { // a key shares its memory with the value
+			message.Key, message.Value = slices.Clone(kv.Key), nil
 		}
-		part.Kvs, partBytes, left = append(part.Kvs, message), partBytes+proto.Size(message), left-1
-		if left > 0 && partBytes >= rangeStreamBytes {
-			sendErr = send(part)
-			part, partBytes = new(pb.RangeResponse), 0
-		}
-		return left > 0 && sendErr == nil
+		part.Kvs, bytes = append(part.Kvs, message), bytes+proto.Size(message)
+		return len(part.Kvs) < limit && bytes < rangeStreamBytes
 	})
-	if err != nil {
-		return nil, readError(err)
-	}
-	part.Count, part.More = int64(count), wanted < int64(count)
-	return part, sendErr
+	return part, err
 }
 
 func (s kvService) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {
