@@ -35,6 +35,8 @@ type Cluster struct {
 	Leader  uint64 // 0 if none is known
 	Epoch   entry.Epoch
 	Members []Member
+	// Quota bounds the live data. Status and Alarm report it, and the leader enforces it.
+	Quota store.Quota
 	// LeftBehind says that this node has no leader, though the bucket shows that others have.
 	LeftBehind bool
 	// LegacyTokens says that a node of a build without signing keys is running. Its kind

@@ -40,7 +40,7 @@ func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 		StorageVersion:   minorVersion,
 		DbSize:           size,
 		DbSizeInUse:      size,
-		DbSizeQuota:      s.options.Quota.Bytes,
+		DbSizeQuota:      cluster.Quota.Bytes,
 		Leader:           cluster.Leader,
 		RaftTerm:         uint64(cluster.Epoch),
 		RaftIndex:        index,
@@ -61,10 +61,10 @@ func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 // alarms returns NOSPACE while the store is full, in the name of the leader, which
 // is the node that refuses the writes.
 func (s *Server) alarms(state *store.State) []*pb.AlarmMember {
-	if !s.options.Quota.Full(state) {
+	cluster := s.backend.Cluster()
+	if !cluster.Quota.Full(state) {
 		return nil
 	}
-	cluster := s.backend.Cluster()
 	return []*pb.AlarmMember{{MemberID: cmp.Or(cluster.Leader, cluster.Self), Alarm: pb.AlarmType_NOSPACE}}
 }
 
@@ -156,8 +156,9 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	if err != nil {
 		return err
 	}
+	revision := state.Revision() // a slow client must not keep the whole state alive
 	err = etcdsnap.Write(ctx, state, s.options.ScratchDir, func(piece []byte, remaining int64) error {
-		return cmp.Or(ctx.Err(), stream.Send(&pb.SnapshotResponse{Header: s.header(state.Revision()), RemainingBytes: uint64(remaining), Blob: piece}))
+		return cmp.Or(ctx.Err(), stream.Send(&pb.SnapshotResponse{Header: s.header(revision), RemainingBytes: uint64(remaining), Blob: piece}))
 	})
 	if err != nil {
 		return status.Errorf(codes.Internal, "cairn: save a snapshot: %v", err)

@@ -28,7 +28,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/quota"
-	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
@@ -57,7 +56,6 @@ type Options struct {
 	ScratchDir      string        // where a snapshot for etcd is built
 	TokenTTL        time.Duration // that a token lasts after its last use
 	Limits          quota.Limits
-	Quota           store.Quota // on live data, which Status and Alarm report; the leader enforces it
 	TLS             *tls.Config // nil for plain text
 	// ClientCertAuth takes the common name in a client's certificate as its user.
 	ClientCertAuth bool

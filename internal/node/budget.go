@@ -2,6 +2,8 @@ package node
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 
@@ -27,34 +29,33 @@ const (
 // A budget holds the shares of --memory-bytes that have no other place in Config.
 type budget struct {
 	quota          store.Quota
+	backlogGiven   int64 // --backlog-bytes, or 0
 	indexBytes     int64
 	readAheadBytes int64
 	transferBytes  int64
 	parcelBytes    int64
+	// doubt is why the default of --memory-bytes may be more than the node can have.
+	doubt error
 }
 
 // splitMemory sets every limit that the operator has not, from --memory-bytes.
-// It is the only place that knows how a node's memory is divided.
+// This file is the only place that knows how a node's memory is divided.
 //
 // The shares that can be in use together fit the memory. They seldom all are, and
 // garbage gets the rest, up to the limit that package governor gives the collector.
 // Each stops growing at the size beyond which nothing gets faster.
 func (c *Config) splitMemory() {
-	c.MemoryBytes = cmp.Or(c.MemoryBytes, max(availableMemory(), memoryBytesMin))
+	if c.MemoryBytes == 0 {
+		c.MemoryBytes, c.budget.doubt = defaultMemory(memory.TotalMemory(), memlimit.FromCgroup)
+	}
 	share := func(parts, most int64) int64 { return min(c.MemoryBytes/parts, most) }
 	p := &c.Protocol
 
-	// Live data gets under half, because a node that has fallen far behind loads a
-	// snapshot while it still serves from the state that it had.
-	fits := (c.MemoryBytes - baseBytes) / 16 * 7
-	c.budget.quota = store.Quota{Bytes: cmp.Or(c.QuotaBytes, fits), MemoryBytes: fits}
-	if c.QuotaBytes > fits {
-		c.budget.quota.MemoryBytes = 0 // the operator has overruled the estimate
-	}
+	c.budget.backlogGiven = p.BacklogBytes
+	c.budget.quota, p.BacklogBytes = c.limitsFor(c.MemoryBytes)
 
 	// The backlog and the recent records are the same records, so only the larger
 	// counts. Views of the past may keep as much again as the recent ones.
-	p.BacklogBytes = cmp.Or(p.BacklogBytes, share(8, 1536*mib))
 	p.RecentBytes = cmp.Or(p.RecentBytes, share(16, 512*mib))
 	c.budget.indexBytes = share(32, math.MaxInt64)
 
@@ -74,19 +75,41 @@ func (c *Config) splitMemory() {
 	}
 }
 
-// availableMemory returns the limit of the process's cgroup, or the machine's
-// memory if that is less.
-func availableMemory() int64 {
-	bytes := cmp.Or(memory.TotalMemory(), fullSizeBytes) // 0 means that the system does not say
-	if limit, err := memlimit.FromCgroup(); err == nil {
-		bytes = min(bytes, limit)
+// limitsFor returns the two limits that a leader sets for every node, as they must be
+// for one with so much memory. A flag that was given overrules each.
+func (c *Config) limitsFor(memoryBytes int64) (q store.Quota, backlogBytes int64) {
+	// Live data gets under half, because a node that has fallen far behind loads a
+	// snapshot while it still serves from the state that it had.
+	fits := (memoryBytes - baseBytes) / 16 * 7
+	q = store.Quota{Bytes: cmp.Or(c.QuotaBytes, fits), MemoryBytes: fits}
+	if c.QuotaBytes > fits {
+		q.MemoryBytes = 0 // the operator has overruled the estimate
 	}
-	return int64(bytes)
+	return q, cmp.Or(c.budget.backlogGiven, min(memoryBytes/8, 1536*mib))
+}
+
+// defaultMemory returns the limit of the process's cgroup, or the machine's memory if
+// that is less. machineBytes is 0 if the system does not say.
+func defaultMemory(machineBytes uint64, cgroupLimit func() (uint64, error)) (bytes int64, doubt error) {
+	available := cmp.Or(machineBytes, fullSizeBytes)
+	switch limit, err := cgroupLimit(); {
+	case err == nil:
+		available = min(available, limit)
+	case !errors.Is(err, memlimit.ErrNoLimit) && !errors.Is(err, memlimit.ErrNoCgroup) && !errors.Is(err, memlimit.ErrCgroupsNotSupported):
+		doubt = fmt.Errorf("cannot read the cgroup's limit: %w", err)
+	}
+	if available < memoryBytesMin {
+		return memoryBytesMin, fmt.Errorf("only %d MiB are available, and a node needs %d", available/mib, memoryBytesMin/mib)
+	}
+	return int64(available), doubt
 }
 
 func (c *Config) logBudget(logger *slog.Logger) {
 	logger.Info("dividing the memory", "memory_bytes", c.MemoryBytes, "quota_backend_bytes", c.budget.quota.Bytes,
 		"backlog_bytes", c.Protocol.BacklogBytes, "recent_bytes", c.Protocol.RecentBytes)
+	if c.budget.doubt != nil {
+		logger.Warn("the default of --memory-bytes may be more than this node can have", "error", c.budget.doubt)
+	}
 	if c.budget.quota.MemoryBytes == 0 {
 		logger.Warn("--quota-backend-bytes allows more live data than safely fits in --memory-bytes; this node may run out of memory before writes are refused")
 	}

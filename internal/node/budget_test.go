@@ -1,7 +1,10 @@
 package node
 
 import (
+	"io/fs"
 	"testing"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/cairn-kv/cairn/internal/quota"
 )
@@ -39,5 +42,30 @@ func TestALimitThatWasGivenIsKept(t *testing.T) {
 	c.splitMemory()
 	if q := c.budget.quota; q.Bytes != 8<<30 || q.MemoryBytes != 0 || c.Protocol.BacklogBytes != 7 || c.API.Limits[quota.Watches] != 9 {
 		t.Errorf("the quota is %+v, the backlog %d, and the limits %v", q, c.Protocol.BacklogBytes, c.API.Limits)
+	}
+}
+
+func TestTheDefaultMemoryIsTheLesserOfTheCgroupsAndTheMachines(t *testing.T) {
+	const gib = 1 << 30
+	for name, c := range map[string]struct {
+		machine, limit uint64
+		err            error
+		want           int64
+		doubted        bool
+	}{
+		"a limit":                     {machine: 64 * gib, limit: gib, want: gib},
+		"a limit above the machine's": {machine: 8 * gib, limit: 1<<64 - 1, want: 8 * gib},
+		"no limit":                    {machine: 8 * gib, err: memlimit.ErrNoLimit, want: 8 * gib},
+		"no cgroup":                   {machine: 8 * gib, err: memlimit.ErrNoCgroup, want: 8 * gib},
+		"not Linux":                   {machine: 8 * gib, err: memlimit.ErrCgroupsNotSupported, want: 8 * gib},
+		"only the cgroup says":        {limit: 2 * gib, want: 2 * gib},
+		"nothing says":                {err: memlimit.ErrNoCgroup, want: fullSizeBytes},
+		"an unreadable limit":         {machine: 8 * gib, err: fs.ErrPermission, want: 8 * gib, doubted: true},
+		"too little for a node":       {machine: 8 * gib, limit: 128 * mib, want: memoryBytesMin, doubted: true},
+	} {
+		got, doubt := defaultMemory(c.machine, func() (uint64, error) { return c.limit, c.err })
+		if got != c.want || (doubt != nil) != c.doubted {
+			t.Errorf("%s: the default is %d, want %d; the warning is %v", name, got, c.want, doubt)
+		}
 	}
 }

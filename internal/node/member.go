@@ -74,7 +74,7 @@ func newMember(p *parts, log *wal.Log, start protocol.Start, peers peer.Config) 
 	m.peers.Cluster, m.peers.Logger = start.Head.Cluster, p.logger
 	m.peers.PauseMax = p.Protocol.LeaderTimeout
 	m.replica = replica.New(p.Protocol, (*env)(m), p.logger, start, m.clock.now())
-	m.replica.Quota, m.parcels.bytesMax = p.budget.quota, int(p.budget.parcelBytes)
+	m.parcels.bytesMax = int(p.budget.parcelBytes)
 	m.publishView()
 	p.tellOfDamage = func(object string) { m.do(func() { (*env)(m).sendDamage(object) }) }
 	return m
@@ -200,10 +200,12 @@ func (m *member) startTransport() {
 	c := m.peers
 	c.Lookup = func(ctx context.Context, name string) (head.Node, error) {
 		record, err := m.archive.ReadNode(ctx, name)
-		if err == nil && !record.SigningKeys {
+		if err == nil {
 			m.do(func() {
-				m.roster.legacy[record.Member] = true
-				m.replica.PeerIsOlder(record.Member)
+				m.roster.note(record)
+				if !record.SigningKeys {
+					m.replica.PeerIsOlder(record.Member)
+				}
 			})
 		}
 		return record, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,12 +42,23 @@ func (p *parts) mirror(ctx context.Context) (_ role, err error) {
 	})
 	if err == nil {
 		m.head.Store(&v.Head)
-		err = p.persist(ctx, func() error { return m.catchUp(ctx) })
+		err = m.load(ctx)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("--bucket %s: %w", p.Bucket, err)
 	}
 	return m, nil
+}
+
+// load makes the first restore. The node is not serving yet, so nothing else looks after its memory.
+func (m *mirror) load(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stop()
+	tasks.Go(func() { m.govern(ctx) })
+	tasks.Go(func() { m.warnOfLargeRestore(ctx) })
+	return m.persist(ctx, func() error { return m.catchUp(ctx) })
 }
 
 func (m *mirror) run(ctx context.Context) {
@@ -96,7 +108,7 @@ func (m *mirror) Sync(context.Context) error { return nil }
 func (m *mirror) Cluster() etcdapi.Cluster {
 	h, id := m.head.Load(), etcdapi.MemberID(m.Name)
 	self := etcdapi.Member{ID: id, Name: m.Name, ClientURL: m.clientURL(m.clientAddr, "")}
-	return etcdapi.Cluster{ID: h.Cluster, Self: id, Leader: id, Epoch: h.Epoch, Members: []etcdapi.Member{self}, Ready: true}
+	return etcdapi.Cluster{ID: h.Cluster, Self: id, Leader: id, Epoch: h.Epoch, Members: []etcdapi.Member{self}, Quota: m.budget.quota, Ready: true}
 }
 
 func (m *mirror) Leaderless() <-chan struct{} { return nil }

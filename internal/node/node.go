@@ -166,7 +166,7 @@ func (p *parts) noteDamage(object string) {
 func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	p.Watch.Logger = p.logger
 	hub := watch.NewHub(p.history, p.Watch)
-	p.API.ScratchDir, p.API.Quota = p.DataDir, p.budget.quota
+	p.API.ScratchDir = p.DataDir
 	p.API.ObserveRead, p.API.ObserveDenial = p.admin.ObserveRead, p.admin.ObserveDenial
 	api := etcdapi.New(r, p.history, hub, p.API)
 	p.admin.Show(&admin.Sources{
@@ -179,7 +179,7 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stop()
-	for _, run := range []func(context.Context){r.run, p.history.Run, hub.Run, p.govern, p.warnOfQuota} {
+	for _, run := range []func(context.Context){r.run, p.history.Run, hub.Run, p.govern, p.warnOfQuota, p.warnOfLargeRestore} {
 		tasks.Go(func() { run(running) })
 	}
 	served := make(chan error, 1)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -39,11 +40,33 @@ type roster struct {
 	self   peer.Identity
 	others map[string]peer.Identity
 	up     map[string]bool
-	legacy map[head.Member]bool // the processes whose build has no signing keys
+	legacy map[head.Member]bool  // the processes whose build has no signing keys
+	memory map[head.Member]int64 // each process's --memory-bytes, if it has said
 }
 
 func newRoster(self peer.Identity) roster {
-	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}, legacy: map[head.Member]bool{}}
+	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}, legacy: map[head.Member]bool{}, memory: map[head.Member]int64{}}
+}
+
+// note takes in what a process has published about itself.
+func (r *roster) note(record head.Node) {
+	if !record.SigningKeys {
+		r.legacy[record.Member] = true
+	}
+	if record.MemoryBytes >= memoryBytesMin {
+		r.memory[record.Member] = record.MemoryBytes
+	}
+}
+
+// fitSmallestVoter keeps the live data and the backlog to what every voter can hold.
+// Otherwise a leader with more memory than its followers would kill them, as it might
+// halfway through giving each node more.
+func (m *member) fitSmallestVoter(voters head.Voters) {
+	least := m.MemoryBytes
+	for _, v := range voters {
+		least = min(least, cmp.Or(m.roster.memory[v], least))
+	}
+	m.replica.Quota, m.replica.BacklogBytes = m.limitsFor(least)
 }
 
 // needsLegacyTokens reports whether a node that knows only those is running. Whoever
@@ -88,9 +111,10 @@ func (m *member) refreshView(at protocol.Instant) {
 
 func (m *member) publishView() {
 	s := m.replica.Status()
+	m.fitSmallestVoter(s.Head.Voters)
 	v := &view{at: monotonic(), route: m.replica.Route(), status: s}
 	v.cluster = etcdapi.Cluster{ID: s.Head.Cluster, Self: etcdapi.MemberID(m.Name), Epoch: s.Head.Epoch, Members: m.roster.members(&s.Head, s.Silent), Ready: s.Ready}
-	v.cluster.LegacyTokens = m.needsLegacyTokens(s.Leader)
+	v.cluster.LegacyTokens, v.cluster.Quota = m.needsLegacyTokens(s.Leader), m.replica.Quota
 	if s.Leader != "" {
 		v.cluster.Leader = etcdapi.MemberID(s.Leader)
 	}
