@@ -78,6 +78,8 @@ and the peaks were 5,456, 3,752 and 3,729 MiB.
 
 ## What is not covered
 
+[Page 160](160-what-the-budget-missed.md) has since dealt with the first two.
+
 - A slow `RangeStream` or `snapshot save` keeps alive the values that are replaced while it runs, up to a copy of the data each.
 - A follower with less memory than its leader. The leader's backlog and quota are the ones in force.
 - The million remembered request ids, about 50 MB, are part of the replicated state and cannot follow a node's flag.

@@ -63,6 +63,8 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [121](121-the-quota.md) The quota: an alarm that is read off the state
 - [122](122-large-deletions.md) Large deletions run beside the steps
 - [123](123-a-backlog-that-stays-full.md) A backlog that stays full
+- [160](160-what-the-budget-missed.md) What the memory budget missed
+- [161](161-a-place-in-line.md) A write that is handed back keeps its place in line
 
 ## Watches and history
 
@@ -106,6 +108,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [153](153-what-a-second-reader-found.md) What a second reader found in the work on a lost head
 - [154](154-what-the-second-reader-left.md) What the second reader examined and left alone
 - [155](155-were-the-changed-tests-as-strict.md) Are the changed tests as strict as they were?
+- [159](159-the-promises-at-the-limits.md) The promises at the limits of quota, memory, bandwidth and disk
 
 ## Compatibility
 
