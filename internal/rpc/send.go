@@ -51,12 +51,24 @@ func (c *Call) SendMsg(m any) error {
 
 func (c *Call) queue(m any) (err error) {
 	message := m.(proto.Message)
-	b := borrow(proto.Size(message))
+	size := proto.Size(message)
+	if size >= hugeMessageBytes {
+		encoded, err := encodeInPieces(message)
+		if err != nil {
+			return encodingError(err)
+		}
+		return c.Write(encoded...)
+	}
+	b := borrow(size)
 	defer b.giveBack()
-	if b.bytes, err = (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(b.bytes, message); err != nil {
-		return status.Errorf(codes.Internal, "cannot encode the response: %v", err)
+	if b.bytes, err = withCachedSizes.MarshalAppend(b.bytes, message); err != nil {
+		return encodingError(err)
 	}
 	return c.Write(b.bytes)
+}
+
+func encodingError(err error) error {
+	return status.Errorf(codes.Internal, "cannot encode the response: %v", err)
 }
 
 // Write copies a message that is encoded already, in pieces, waiting for room as it
