@@ -28,7 +28,7 @@ func (h *History) newArena(fetches []fetch) *arena {
 			largest = max(largest, f.bytes)
 		}
 	}
-	return &arena{slabBytes: min(max(slabBytesMin, 2*largest), totalBytes(fetches)), mapped: &h.mapped}
+	return &arena{slabBytes: min(max(h.options.ownBytes(slabBytesMin), 2*largest), totalBytes(fetches)), mapped: &h.mapped}
 }
 
 // MappedBytes returns the memory that readers hold outside Go's heap.

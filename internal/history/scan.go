@@ -33,6 +33,13 @@ const (
 	decodeAheadBytesMax = 12 << 20
 )
 
+// ownBytes scales down a buffer that every reader has, for a node with little memory.
+// A few stalled watchers are enough to have a dozen readers at once.
+func (o *Options) ownBytes(most int64) int64 {
+	const readers, least = 8, 2 << 20 // which holds a few blocks
+	return min(most, max(o.ReadAheadBytes/readers, least))
+}
+
 // A Visitor is given runs of records that have changes, several at once and in
 // any order, to do what can be done in parallel. The functions that it returns are
 // called in order, until one returns false. The records' memory is used again
@@ -256,13 +263,14 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 	var (
 		decoding  inOrder[decoded]
 		held      int // bytes, of those
+		heldMax   = int(h.options.ownBytes(decodeAheadBytesMax))
 		scratches []*archive.Scratch
 		buffers   = h.newArena(fetches)
 	)
 	defer buffers.close()
 	defer decoding.abandon()
 	drainTo := func(n int) error {
-		for decoding.len() > n || held > decodeAheadBytesMax {
+		for decoding.len() > n || held > heldMax {
 			d, _, err := decoding.next()
 			if err != nil {
 				return err
@@ -271,7 +279,7 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 				return errStopped
 			}
 			background.Yield()
-			if held -= d.bytes; d.bytes <= decodeAheadBytesMax/4 { // or in time all would be that large
+			if held -= d.bytes; d.bytes <= heldMax/4 { // or in time all would be that large
 				scratches = append(scratches, d.scratch)
 			}
 			if d.slab != nil {
@@ -317,7 +325,7 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 			return d, gapThrough(min(b.Last, through), err)
 		})
 		// A block that had to be admitted is far more than a reader may hold, so this visits it.
-		err = drainTo(decodeAheadMax)
+		err = drainTo(max(1, decodeAheadMax*heldMax/decodeAheadBytesMax))
 		release()
 		if err != nil {
 			return err
@@ -342,6 +350,7 @@ func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena)
 			ahead, borrowed int64
 			turns           int64 // of largeFetch, that it holds
 		)
+		own := h.options.ownBytes(ownReadAheadBytes)
 		ctx, cancel := context.WithCancel(ctx)
 		defer func() {
 			cancel()
@@ -358,7 +367,7 @@ func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena)
 				turns = 1
 			}
 			for _, next := range fetches[done+running.len():] {
-				if running.len() == fetchesMax || ahead >= ownReadAheadBytes+borrowed || running.len() > 0 && next.bytes > largeFetchBytes {
+				if running.len() == fetchesMax || ahead >= own+borrowed || running.len() > 0 && next.bytes > largeFetchBytes {
 					break
 				}
 				ahead += next.bytes
@@ -373,8 +382,8 @@ func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena)
 				yield(block{}, err)
 				return
 			}
-			more := min(3*(ownReadAheadBytes+borrowed), h.options.ReadAheadBytes*3/4-borrowed)
-			if waited && ahead >= ownReadAheadBytes+borrowed && h.readAhead.TryAcquire(more) {
+			more := min(3*(own+borrowed), h.options.ReadAheadBytes*3/4-borrowed)
+			if waited && ahead >= own+borrowed && h.readAhead.TryAcquire(more) {
 				borrowed += more
 			}
 			ahead -= f.bytes
