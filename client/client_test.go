@@ -206,3 +206,21 @@ func TestNothingIsWrittenToAServerThatIgnoresIDs(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+// The cluster is asked whether the refusal of a repeat holds for all copies, and may be slow to say.
+func TestARefusalIsNotCalledUnknownBecauseTheClusterIsSlow(t *testing.T) {
+	t.Parallel()
+	node := apitest.NewNode(t)
+	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		switch {
+		case p.Command.Kind == store.KindFence:
+			time.Sleep(2500 * time.Millisecond) // longer than a copy is given at first
+		case !p.Repeat:
+			return store.Verdict{}, store.ErrUnknown
+		}
+		return node.Submit(ctx, p)
+	})
+	if _, err := c.Put(t.Context(), "key", "", clientv3.WithLease(7)); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		t.Errorf("got %v", err)
+	}
+}

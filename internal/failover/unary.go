@@ -171,7 +171,11 @@ func (w *write) mayRepeatAfter(err error) bool {
 // settle returns the error for a write that is in doubt. That one copy was turned
 // down may say nothing of the others, so it asks the cluster.
 func (w *write) settle(ctx context.Context, failure error) error {
-	asking, cancel := context.WithTimeout(ctx, copyTimeoutMin)
+	timeout := w.loop.retrier.Patience // a node has just answered, so the cluster is there to be asked
+	if !refused(failure) {
+		timeout = copyTimeoutMin
+	}
+	asking, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	revision := new(wrapperspb.Int64Value)
 	if w.ask(asking, outcome.ResolvePath, wrapperspb.String(w.id), revision) == nil && revision.Value == 0 {
