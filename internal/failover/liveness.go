@@ -19,14 +19,41 @@ const (
 	checkInterval = time.Second
 	// behindTimeout is long enough for every survivor to have heard of a new leader.
 	behindTimeout = 200 * time.Millisecond
+	// A death makes a pool leave one node, or two. If it goes on leaving them, they are
+	// probably only slow, and sending them every call again makes them slower. So from then on each
+	// departure doubles the two short timeouts, until there has been none for calmAfter.
+	promptDepartures = 2
+	doublingsMax     = 5
+	calmAfter        = 10 * time.Second
 )
+
+// departures counts how often a pool has given up on a node since it was last calm.
+type departures struct {
+	count int
+	last  time.Time
+}
+
+func (d *departures) recent(now time.Time) int {
+	if now.Sub(d.last) > calmAfter {
+		return 0
+	}
+	return d.count
+}
+
+func (d *departures) add(now time.Time) { d.count, d.last = d.recent(now)+1, now }
+
+// stretch returns a timeout as it is after the recent departures.
+func (d *departures) stretch(timeout time.Duration, now time.Time) time.Duration {
+	return timeout << min(max(d.recent(now)+1-promptDepartures, 0), doublingsMax)
+}
 
 // suspect gives a node a moment to show that the report of its silence is wrong.
 // The node that made the report may itself be the one that is cut off.
 func (p *pool) suspect(l *link) {
 	if !l.suspected {
 		l.suspected = true
-		p.startProbe(l, time.Now(), suspectTimeout)
+		now := time.Now()
+		p.startProbe(l, now, p.departures.stretch(suspectTimeout, now))
 	}
 }
 
@@ -81,14 +108,14 @@ func (p *pool) checkBehind(now time.Time) (next time.Time) {
 		}
 		l := n.link
 		if newest == nil || !isBehind(view, newest) {
-			l.behindSince = time.Time{}
+			l.abandonAt = time.Time{}
 			continue
 		}
-		if l.behindSince.IsZero() {
-			l.behindSince = now
+		if l.abandonAt.IsZero() {
+			l.abandonAt = now.Add(p.departures.stretch(behindTimeout, now))
 		}
 		if !l.abandoned(now) {
-			next = earliest(next, l.behindSince.Add(behindTimeout))
+			next = earliest(next, l.abandonAt)
 		} else if n.calls.Load() > 0 {
 			p.leave(n, LeftBehind)
 		}
@@ -98,7 +125,7 @@ func (p *pool) checkBehind(now time.Time) (next time.Time) {
 
 // abandoned reports whether the node has been behind for too long to take calls.
 func (l *link) abandoned(now time.Time) bool {
-	return !l.behindSince.IsZero() && now.Sub(l.behindSince) >= behindTimeout
+	return !l.abandonAt.IsZero() && !now.Before(l.abandonAt)
 }
 
 // newestView returns the view of a working node in the latest epoch, the leader's

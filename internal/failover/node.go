@@ -52,7 +52,7 @@ type link struct {
 	probedAt      time.Time // zero unless a probe is unanswered
 	probeDeadline time.Time
 	suspected     bool      // the probe is on another node's word
-	behindSince   time.Time // zero unless the cluster is going on without it
+	abandonAt     time.Time // zero unless the cluster is going on without it
 }
 
 // usable reports whether n can take calls at all.
@@ -78,7 +78,7 @@ func (n *node) ready() bool {
 		return false
 	}
 	l := n.link
-	return !l.suspected && l.behindSince.IsZero() && (l.view == nil || l.view.Ready && l.view.Leader != 0)
+	return !l.suspected && l.abandonAt.IsZero() && (l.view == nil || l.view.Ready && l.view.Leader != 0)
 }
 
 // openLink must be called when n's connection has become ready.

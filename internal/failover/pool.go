@@ -50,6 +50,7 @@ type pool struct {
 	observed   []NodeState
 	timer      *time.Timer
 	picker     *picker
+	departures departures
 	reachedAt  time.Time // when there last was a usable node
 }
 
@@ -220,6 +221,9 @@ func (p *pool) noteView(n *node, l *link, view *extension.View) {
 func (p *pool) leave(n *node, why Reason) {
 	n.link.close()
 	n.link = nil
+	if why != Disconnected {
+		p.departures.add(time.Now())
+	}
 	if p.observer != nil {
 		p.observer.Left(n.address.Addr, why)
 	}
