@@ -109,6 +109,9 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [154](154-what-the-second-reader-left.md) What the second reader examined and left alone
 - [155](155-were-the-changed-tests-as-strict.md) Are the changed tests as strict as they were?
 - [159](159-the-promises-at-the-limits.md) The promises at the limits of quota, memory, bandwidth and disk
+- [150](150-checking-the-proxy-and-the-client.md) Checking the proxy and package client under faults
+- [151](151-what-reading-the-failover-found.md) What reading the failover code found
+- [152](152-routes-on-starved-cores.md) On starved cores the pool left node after node
 
 ## Compatibility
 
