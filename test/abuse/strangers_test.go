@@ -144,7 +144,7 @@ func TestLargeTransactionsFromStrangers(t *testing.T) {
 
 // flood has each of some connections send frames until the attack ends, and dials
 // again if the node hangs up. The attacker shares the machine with the node and the
-// bystander, so it wastes no processor time on a closed connection, or on filling buffers.
+// bystander, so it wastes no processor time on a closed connection.
 func (g target) flood(connections int, begin, send func(*rawClient)) {
 	g.withstand(func(ctx context.Context) {
 		g.repeat(ctx, connections, func() error {
@@ -152,7 +152,6 @@ func (g target) flood(connections int, begin, send func(*rawClient)) {
 			if err != nil {
 				return err
 			}
-			_ = conn.(*net.TCPConn).SetWriteBuffer(16 << 10) // the attack works without it too
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			defer conn.Close()
 			c := newRawClient(conn)
@@ -177,13 +176,24 @@ func TestSmallRequestsThatCostMuch(t *testing.T) {
 		header := slices.Repeat([]hpack.HeaderField{{Name: "a-bin", Value: strings.Repeat("A", 3000)}}, 20) // each is one byte, once it is indexed
 		start(t, true).flood(200, nothing, func(c *rawClient) { c.call(pb.KV_Range_FullMethodName, 0, nil, header...) })
 	})
-	t.Run("tokens", func(t *testing.T) {
-		g := start(t, true)
-		md, _ := metadata.FromOutgoingContext(g.mallory(t.Context()))
-		token := []byte(md.Get(rpctypes.TokenFieldNameGRPC)[0])
-		slices.Reverse(token[len(token)-60 : len(token)-50]) // which is in the signature
-		forged := hpack.HeaderField{Name: rpctypes.TokenFieldNameGRPC, Value: string(token)}
-		g.flood(200, nothing, func(c *rawClient) { c.call(pb.KV_Range_FullMethodName, 0, nil, forged) })
+	// A connection that has made one user's call is no longer a stranger's.
+	for name, known := range map[string]bool{"tokens": false, "tokens-after-a-good-one": true} {
+		t.Run(name, func(t *testing.T) {
+			g := start(t, true)
+			md, _ := metadata.FromOutgoingContext(g.mallory(t.Context()))
+			good := hpack.HeaderField{Name: rpctypes.TokenFieldNameGRPC, Value: md.Get(rpctypes.TokenFieldNameGRPC)[0]}
+			token := []byte(good.Value)
+			slices.Reverse(token[len(token)-60 : len(token)-50]) // which is in the signature
+			forged := hpack.HeaderField{Name: good.Name, Value: string(token)}
+			g.flood(200, func(c *rawClient) {
+				if known {
+					c.call(pb.KV_Range_FullMethodName, 0, nil, good)
+				}
+			}, func(c *rawClient) { c.call(pb.KV_Range_FullMethodName, 0, nil, forged) })
+		})
+	}
+	t.Run("calls", func(t *testing.T) {
+		start(t, false).flood(200, nothing, func(c *rawClient) { c.call(pb.KV_Range_FullMethodName, 0, nil) })
 	})
 	t.Run("settings", func(t *testing.T) {
 		start(t, false).flood(16, func(c *rawClient) {
