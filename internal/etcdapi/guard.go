@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/internal/watch"
@@ -54,6 +55,23 @@ func (s *Server) patrol() {
 		} else if state := s.history.Current(); state != nil && state.Policy() != checked {
 			checked = state.Policy()
 			s.checkAllWatches()
+		}
+	}
+}
+
+// endUnreadWatches frees the memory of streams whose clients have stopped reading, when
+// other streams need it. Such a client resumes its watches if it ever reads again.
+func (s *Server) endUnreadWatches() {
+	for wait.Sleep(s.running, rpc.StallTimeout) == nil {
+		short, ended := s.hub.ShortOfMemory(), 0
+		for g := range s.guards.Range {
+			if call := rpc.CallOf(g.(*guard).ctx); call.Stalled() && short {
+				call.Abort()
+				ended++
+			}
+		}
+		if ended > 0 {
+			s.options.Logger.Warn("ended watch streams whose clients do not read, to free memory for the others", "streams", ended)
 		}
 	}
 }

@@ -122,6 +122,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 // Call it once.
 func (s *Server) Serve(l net.Listener) error {
 	go s.patrol()
+	go s.endUnreadWatches()
 	go s.sendHeartbeats()
 	go s.keepTokens()
 	return s.Frontend.Serve(l)

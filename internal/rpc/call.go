@@ -52,6 +52,9 @@ type Call struct {
 	window   int
 	place    *list.Element // in the connection's line
 	writable chan struct{}
+	// These are for Stalled.
+	blocked, wasBlocked bool // a write waits for room, and one did at the last look
+	sent                int  // bytes since then
 }
 
 type callKey struct{}

@@ -84,6 +84,8 @@ func (c *Call) Write(pieces ...[]byte) error {
 func (c *Call) write(m outgoing) error {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
+	c.blocked = true // is seen only while the lock is let go
+	defer func() { c.blocked = false }()
 	for m.left > 0 {
 		if err := c.awaitRoom(); err != nil {
 			return err
@@ -131,6 +133,26 @@ func (c *Call) Heartbeat(busyTicks, idleTicks int) {
 	if !c.ended && (conn.quietTicks >= idleTicks || conn.quietTicks >= busyTicks && len(conn.calls) > 1) {
 		conn.writeFrame(http2.FramePing, http2.FlagPingAck, 0, make([]byte, len(bandwidthProbe)))
 		conn.flush()
+	}
+}
+
+// Stalled is called once in each StallTimeout. It reports whether the call was waiting for
+// its client to read both now and the last time, and has sent less than StallBytes between.
+func (c *Call) Stalled() bool {
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	stalled := c.blocked && c.wasBlocked && c.sent < StallBytes
+	c.wasBlocked, c.sent = c.blocked, 0
+	return stalled
+}
+
+// Abort ends the call at once, also in the middle of a message. Clients try again after its code.
+func (c *Call) Abort() {
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	if !c.ended {
+		c.conn.reset(c.id, http2.ErrCodeInternal)
+		c.conn.flush()
 	}
 }
 
@@ -190,5 +212,5 @@ func (c *Call) writeData(m *outgoing, n int) {
 		conn.beginFrame(http2.FrameData, 0, c.id, length)
 		conn.out.bytes = m.appendTo(conn.out.bytes, length)
 	}
-	c.torn = m.left > 0
+	c.torn, c.sent = m.left > 0, c.sent+n
 }

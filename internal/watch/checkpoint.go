@@ -67,7 +67,7 @@ func (c *checkpoints) send(s *Stream, state *checkpointState) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	state.owed = true
-	if s.closed || s.full(liveShare) || s.lagging > 0 {
+	if s.closed || !s.mayAnswer() || s.lagging > 0 {
 		return
 	}
 	state.owed, state.sent = false, c.hub.live.next-1

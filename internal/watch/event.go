@@ -23,9 +23,13 @@ import (
 type Event = *event
 
 type event struct {
-	bytes   []byte
-	holders atomic.Int32
+	bytes []byte
+	// holders has their number in its low half, and in its high half how many are outboxes.
+	holders atomic.Int64
 }
+
+// outboxHolder is what an outbox adds to an event's holders.
+const outboxHolder = 1<<32 + 1
 
 // Bytes returns the encoding, which must not be modified.
 func (e *event) Bytes() []byte { return e.bytes }
@@ -59,24 +63,45 @@ func newEvent(n int) (e Event) {
 	return e
 }
 
-func hold(events []Event) {
+// enqueue holds events for an outbox, and returns how much more memory the outboxes then have.
+func enqueue(events []Event) (bytes int64) {
 	for _, e := range events {
-		e.holders.Add(1)
+		if bytes += listedEventBytes; e.holders.Add(outboxHolder)>>32 == 1 {
+			bytes += int64(cap(e.bytes)) + overheadBytes
+		}
 	}
+	return bytes
+}
+
+// dequeue undoes enqueue, and returns how much less they have.
+func dequeue(events []Event) (bytes int64) {
+	for _, e := range events {
+		own := int64(cap(e.bytes)) + overheadBytes
+		if bytes += listedEventBytes; e.drop(outboxHolder)>>32 == 0 {
+			bytes += own
+		}
+	}
+	return bytes
 }
 
 func free(events []Event) {
 	for _, e := range events {
-		switch left := e.holders.Add(-1); {
-		case left < 0:
-			panic("watch: an event is freed too often")
-		case left == 0:
-			if pool, _ := poolFor(cap(e.bytes)); pool != nil {
-				e.bytes = e.bytes[:0]
-				pool.Put(e)
-			}
+		e.drop(1)
+	}
+}
+
+// drop takes a holder away, and returns those that are left.
+func (e *event) drop(holder int64) (left int64) {
+	switch left = e.holders.Add(-holder); {
+	case int32(left) < 0:
+		panic("watch: an event is freed too often")
+	case left == 0:
+		if pool, _ := poolFor(cap(e.bytes)); pool != nil {
+			e.bytes = e.bytes[:0]
+			pool.Put(e)
 		}
 	}
+	return left
 }
 
 // Field numbers of etcdserverpb.WatchResponse, mvccpb.Event and mvccpb.KeyValue.

@@ -33,9 +33,10 @@ func TestAPlanIsBoundedHoweverManyWatchersAndChangesThereAre(t *testing.T) {
 	const watchers, matchesMax = 100, 1000
 	synctest.Test(t, func(t *testing.T) {
 		n := historytest.Start(t, historytest.Options{})
-		g := NewHub(nil, Options{MatchesMax: matchesMax}).newGroup(n.Revision() + 1)
+		hub := NewHub(nil, Options{MatchesMax: matchesMax})
+		g, stream := hub.newGroup(n.Revision()+1), hub.NewStream()
 		for range watchers {
-			g.add(&watcher{Request: Request{Range: prefix("a")}, next: g.next})
+			g.add(&watcher{Request: Request{Range: prefix("a")}, stream: stream, next: g.next})
 		}
 		for range 100 {
 			n.Put("a", "")

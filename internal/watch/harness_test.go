@@ -127,6 +127,13 @@ func (c *client) flush() {
 	}
 }
 
+// hold keeps events from being used again.
+func hold(events []Event) {
+	for _, e := range events {
+		e.holders.Add(1)
+	}
+}
+
 // setReading stops or resumes the client's reading.
 func (c *client) setReading(reading bool) {
 	c.mu.Lock()

@@ -9,7 +9,7 @@
 //     a courier then writes it to each socket that has room. It never waits for a client, and shares no lock with replay that either holds
 //     for longer than an append.
 //   - Parked. Its stream's outbox was full, so it waits there, at no cost, until
-//     the client reads again.
+//     the client reads again. Or all outboxes together were: see memory.
 //   - In replay. It is behind, and shares a pass over history with others that
 //     are about as far behind. See replayer.
 //
@@ -43,7 +43,8 @@ type Options struct {
 	// The default is 1 MiB.
 	StreamBytes int64
 	// QueuedBytes is how much all outboxes together may hold before each is held
-	// to a sixteenth of its size. The default is 256 MiB.
+	// to a sixteenth of its size. It also bounds their memory, in which an event that
+	// many hold counts once, with reserves of as much again. The default is 256 MiB.
 	QueuedBytes int64
 	// MatchesMax is how many pairs of a change and a watcher are listed at once, and how
 	// many the hub works through in one turn before it sheds the clients that have most.
@@ -82,6 +83,7 @@ type Hub struct {
 	crowdAt     int64     // the last revision that had a crowd; so does this
 	routes      [lanes]route
 	checkpoints checkpoints
+	memory      memory
 	started     chan struct{} // closed once history has a state
 	stopped     chan struct{}
 	helpers     sync.WaitGroup // Run's other goroutines
@@ -101,6 +103,7 @@ func NewHub(h *history.History, o Options) *Hub {
 		shared:  sharedEvents{bytesMin: int64(liveShare) * o.StreamBytes, revisions: map[int64][]eventPair{}},
 		started: make(chan struct{}), stopped: make(chan struct{}),
 	}
+	hub.memory.limit = o.QueuedBytes
 	hub.replay = newReplayer(hub)
 	hub.checkpoints = checkpoints{hub: hub, streams: map[*Stream]*checkpointState{}}
 	return hub
@@ -294,7 +297,7 @@ func (h *Hub) queueMissed(w *watcher) (full bool) {
 			}
 			// Encoding costs far more than looking, and is not shared here.
 			if size := bytesFor(w, record); size > 0 {
-				if s.full(liveShare) {
+				if s.full(liveShare) || !s.findMemory(size) {
 					return true
 				}
 				bytes -= size

@@ -38,6 +38,9 @@ const overheadBytes = 64
 // bulkBytes is how much a stream sends between offers of its core.
 const bulkBytes = 96 << 10
 
+// An outbox keeps room for responsesKeptMin responses, and two more for each of its watches.
+const responsesKeptMin = 16
+
 // A share is how many times Options.StreamBytes a sender may fill an outbox to.
 // Faster senders have larger shares, so that a slower one cannot shut them out.
 type share int64
@@ -58,6 +61,9 @@ type outbox struct {
 	sendingSince time.Time
 	// parked are watchers that found the outbox full. They cost no buffer.
 	parked []*watcher
+	// awaitsMemory says that it was refused some, and borrowed is what it has from the reserves.
+	awaitsMemory bool
+	borrowed     [sizeClasses]int64
 
 	wake     chan struct{} // rouses Send
 	progress chan struct{} // if not nil, is closed when a response has been sent
@@ -114,7 +120,7 @@ func (s *Stream) sendAll(ctx context.Context, send func(*Response) error) error 
 func (s *Stream) resumeParked() {
 	var resumed []*watcher
 	s.mu.Lock()
-	if !s.full(1) {
+	if !s.full(1) && !s.awaitsMemory {
 		resumed, s.parked = s.parked, nil
 	}
 	s.mu.Unlock()
@@ -127,6 +133,9 @@ func (s *Stream) resumeParked() {
 func (s *Stream) take() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if cap(s.batch) > responsesKeptMin+2*len(s.watchers) {
+		s.batch = nil
+	}
 	s.batch, s.queue, s.done = s.queue, s.batch[:0], 0
 	s.first += uint64(len(s.batch))
 	s.open = s.first
@@ -138,7 +147,7 @@ func (s *Stream) take() {
 // finish accounts for the batch's next response, which has been sent, and frees it.
 func (s *Stream) finish() {
 	r := &s.batch[s.done]
-	free(r.Events)
+	s.forget(r)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.credit(r.bytes)
@@ -150,6 +159,9 @@ func (s *Stream) finish() {
 		rouse(s.wake)
 	}
 }
+
+// forget frees a response that has left the outbox.
+func (s *Stream) forget(r *Response) { s.hub.memory.held.Add(-responseBytes - dequeue(r.Events)) }
 
 // queueEvents queues w's events of one revision, unless the outbox is full for a
 // sender with that share. The caller must see that they are sent.
@@ -173,13 +185,19 @@ func (s *Stream) pushEvents(w *watcher, revision int64, events []Event, share sh
 	for _, e := range events {
 		size += int64(len(e.bytes)) + overheadBytes
 	}
+	if !s.findMemory(size) {
+		return false
+	}
+	s.borrow(size)
+	held := enqueue(events)
 	if w.last < s.open || s.queue[w.last-s.first].bytes+size > s.hub.options.StreamBytes/4 {
 		w.last = s.first + uint64(len(s.queue))
 		s.queue = append(s.queue, Response{ID: w.ID, Range: &w.Range, MayFragment: w.Fragment})
+		held += responseBytes
 	}
+	s.hub.memory.held.Add(held)
 	r := &s.queue[w.last-s.first]
 	r.Revision, r.Events = revision, append(r.Events, events...)
-	hold(events)
 	s.charge(r, size)
 	w.quiet = false
 	return true
@@ -222,6 +240,7 @@ func rouse(wake chan<- struct{}) {
 // push queues a response without events.
 func (s *Stream) push(r Response) {
 	s.charge(&r, overheadBytes)
+	s.hub.memory.held.Add(responseBytes)
 	s.queue = append(s.queue, r)
 	if !r.Created && !r.Canceled {
 		s.open = s.first + uint64(len(s.queue))
@@ -246,6 +265,7 @@ func (s *Stream) credit(size int64) {
 	s.queued -= size
 	s.sent += size
 	s.hub.queued.Add(-size)
+	s.repay()
 	if s.progress != nil {
 		close(s.progress)
 		s.progress = nil

@@ -42,9 +42,9 @@ type account struct {
 // await waits until s has sent a response, and reports false if it isn't worth it.
 func (a accounts) await(ctx context.Context, s *Stream, p pace) bool {
 	s.mu.Lock()
-	if s.closed || !s.full(p.share()) {
-		s.mu.Unlock()
-		return true
+	if s.closed || s.awaitsMemory || !s.full(p.share()) {
+		defer s.mu.Unlock()
+		return s.closed || !s.awaitsMemory
 	}
 	sent, since, shrunk := s.sent, s.sendingSince, s.nextSent()
 	s.mu.Unlock()

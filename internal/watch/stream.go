@@ -229,7 +229,7 @@ func (s *Stream) request(ctx context.Context, answer func(now *store.State)) err
 			s.mu.Unlock()
 			return context.Canceled
 		}
-		if !s.full(liveShare) {
+		if s.mayAnswer() {
 			answer(s.hub.history.Current())
 			s.mu.Unlock()
 			return nil
@@ -243,6 +243,7 @@ func (s *Stream) request(ctx context.Context, answer func(now *store.State)) err
 // be running.
 func (s *Stream) Close() {
 	s.sending.Lock()
+	unsent := s.batch[s.done:]
 	s.over, s.batch, s.done = true, nil, 0
 	s.sending.Unlock()
 
@@ -254,10 +255,14 @@ func (s *Stream) Close() {
 	if s.notices != nil {
 		s.notices.Stop()
 	}
+	unsent = append(unsent, s.queue...)
 	s.closed, s.watchers, s.queue, s.parked = true, nil, nil, nil
 	s.credit(s.queued)
 	s.mu.Unlock()
 
+	for i := range unsent {
+		s.forget(&unsent[i])
+	}
 	s.hub.streams.Add(-1)
 	for _, w := range watchers {
 		s.hub.post(task{place: w})
@@ -366,7 +371,7 @@ func (s *Stream) notify(live *group) {
 		return
 	}
 	revision := live.next - 1
-	room := !s.full(liveShare)
+	room := s.mayAnswer()
 	for _, w := range s.watchers {
 		if room && w.Progress && w.quiet && !w.startsAfter(revision) && !w.ended.Load() && w.live {
 			s.push(Response{ID: w.ID, Revision: revision})

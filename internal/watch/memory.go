@@ -1,0 +1,168 @@
+package watch
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/quota"
+)
+
+// An outbox takes a whole revision however large that is, and there may be a million
+// outboxes. So their memory is also bounded as a whole. Once they hold Options.QueuedBytes
+// between them, events come out of a reserve of which each client has a share, and a
+// stream that can get none has its watchers parked until it can.
+
+const (
+	// Beside the event itself, which streams share, each has a pointer to it in a
+	// slice that may be half empty, and a slice header while it is being sent.
+	listedEventBytes = 40
+	// responseBytes is a Response in a queue that may be half empty.
+	responseBytes = 256
+
+	// Small revisions have a reserve of their own, so that large ones cannot hold them up.
+	smallRevisionBytes = 32 << 10
+	// Each reserve is QueuedBytes/reserveDivisor, and has room for reserveClients greedy ones.
+	reserveDivisor = 2
+	reserveClients = 8
+	// A stream gets nothing from a reserve once one response has taken it stuckAfter to send.
+	stuckAfter = 100 * time.Millisecond
+	// While memory is short, a stream's requests wait once it holds this much: 16 answers.
+	shortOutboxBytes = 16 * overheadBytes
+
+	// A stream that waits for memory looks again after retryMin, and up to retryPerStream
+	// more for each that waits. Together they look at most 20,000 times a second.
+	retryMin       = 10 * time.Millisecond
+	retryPerStream = 100 * time.Microsecond
+)
+
+// A sizeClass says which reserve a revision's events come out of.
+type sizeClass int
+
+const (
+	small sizeClass = iota
+	large
+	sizeClasses
+)
+
+func classOf(size int64) sizeClass {
+	if size > smallRevisionBytes {
+		return large
+	}
+	return small
+}
+
+// memory counts what all outboxes hold.
+type memory struct {
+	limit int64
+	// held counts each event once, however many outboxes have it.
+	held    atomic.Int64
+	waiting atomic.Int64 // streams
+
+	mu       sync.Mutex // guards reserves
+	reserves [sizeClasses]reserve
+}
+
+type reserve struct {
+	lent     int64
+	byClient map[*quota.Account]int64
+}
+
+func (m *memory) short() bool { return m.held.Load() > m.limit }
+
+func (m *memory) clientShare() int64 { return m.limit / reserveDivisor / reserveClients }
+
+func (m *memory) canLend(client *quota.Account, class sizeClass) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r := &m.reserves[class]
+	return r.lent <= m.limit/reserveDivisor && r.byClient[client] <= m.clientShare()
+}
+
+// lend takes n bytes from a reserve, or gives them back if n is negative.
+func (m *memory) lend(client *quota.Account, class sizeClass, n int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r := &m.reserves[class]
+	if r.byClient == nil {
+		r.byClient = map[*quota.Account]int64{}
+	}
+	r.lent += n
+	if r.byClient[client] += n; r.byClient[client] == 0 {
+		delete(r.byClient, client)
+	}
+}
+
+// ShortOfMemory reports whether the outboxes hold all that they may. The hub cannot end a
+// stream whose client has stopped reading, so its caller should.
+func (h *Hub) ShortOfMemory() bool { return h.memory.short() }
+
+// mayTake is findMemory for a caller that does not have the stream's lock.
+func (s *Stream) mayTake(size int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.findMemory(size)
+}
+
+// The methods below need the stream's lock.
+
+func (s *Stream) hasMemory(class sizeClass) bool {
+	m := &s.hub.memory
+	return !m.short() || (s.sendingSince.IsZero() || time.Since(s.sendingSince) < stuckAfter) && m.canLend(s.Account, class)
+}
+
+// findMemory reports whether there is memory for a revision's events. If not, the caller
+// must park their watcher, and the stream's parked watchers stay so until there is.
+func (s *Stream) findMemory(size int64) bool {
+	class := classOf(size)
+	if s.hasMemory(class) {
+		return true
+	}
+	if !s.awaitsMemory {
+		s.awaitsMemory = true
+		s.hub.memory.waiting.Add(1)
+		s.retryLater(class)
+	}
+	return false
+}
+
+func (s *Stream) retryLater(class sizeClass) {
+	m := &s.hub.memory
+	time.AfterFunc(retryMin+rand.N(time.Duration(m.waiting.Load())*retryPerStream), func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if !s.closed && !s.hasMemory(class) {
+			s.retryLater(class)
+			return
+		}
+		s.awaitsMemory = false
+		m.waiting.Add(-1)
+		rouse(s.wake)
+	})
+}
+
+// borrow counts a revision's events against a reserve, if that is where they come from.
+// A huge one uses up its own client's share, and no more.
+func (s *Stream) borrow(size int64) {
+	if m, class := &s.hub.memory, classOf(size); m.short() {
+		n := min(size, m.clientShare()+1)
+		s.borrowed[class] += n
+		m.lend(s.Account, class, n)
+	}
+}
+
+// repay gives back what the stream has borrowed beyond what it still holds.
+func (s *Stream) repay() {
+	for class := range sizeClasses {
+		if excess := s.borrowed[class] - s.queued; excess > 0 {
+			s.borrowed[class] -= excess
+			s.hub.memory.lend(s.Account, class, -excess)
+		}
+	}
+}
+
+// mayAnswer reports whether there is room for a response without events.
+func (s *Stream) mayAnswer() bool {
+	return !s.full(liveShare) && (s.queued < shortOutboxBytes || !s.hub.memory.short())
+}
