@@ -33,6 +33,8 @@ const (
 	// crowdedCalls at once make a connection crowded. Its client can then keep its
 	// lock busy for long, by changing all their windows or by having them all end.
 	crowdedCalls = 1024
+	// endedAtOnce calls wake fewer goroutines than fit in one processor's own run queue.
+	endedAtOnce = 64
 )
 
 // A conn is one HTTP/2 connection. One goroutine reads it, and anyone writes.
@@ -92,11 +94,7 @@ func (s *Server) callWindowBytes() int {
 func (c *conn) serve() {
 	err := c.read()
 
-	c.mu.Lock()
-	for _, call := range c.calls {
-		call.end()
-	}
-	c.mu.Unlock()
+	c.endCalls()
 	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
 		c.dismiss(http2.ErrCode(code))
 		c.linger()
@@ -104,6 +102,21 @@ func (c *conn) serve() {
 	}
 	c.socket.Close()
 	c.handlers.Wait()
+}
+
+// endCalls ends a few calls at a time, since each wakes a goroutine or two.
+func (c *conn) endCalls() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	ended := 0
+	for _, call := range c.calls {
+		call.end()
+		if ended++; ended%endedAtOnce == 0 {
+			c.mu.Unlock()
+			c.server.giveWay()
+			c.mu.Lock()
+		}
+	}
 }
 
 // read handles frames until the connection fails.
@@ -133,7 +146,7 @@ func (c *conn) read() error {
 		if err := c.handle(frame, err); err != nil {
 			return err
 		}
-		if err := c.pacing.afterFrame(c.server.strangers); err != nil {
+		if err := c.pacing.afterFrame(c.server); err != nil {
 			return err
 		}
 	}
@@ -204,7 +217,7 @@ func (c *conn) handleFrame(frame http2.Frame) error {
 		call := c.calls[f.StreamID]
 		c.giveCredit(int(f.Length), call != nil && call.prefixed > 0)
 		if call != nil {
-			return call.receive(f)
+			return call.receive(f.Data(), int(f.Length), f.StreamEnded())
 		}
 	case *http2.WindowUpdateFrame:
 		return c.widen(f.StreamID, int(f.Increment))

@@ -449,3 +449,52 @@ func TestAStrangerThatFloodsIsSlowedAndAKnownClientIsNot(t *testing.T) {
 		})
 	}
 }
+
+func TestTrailersEndARequestAndNothingElse(t *testing.T) {
+	onWire(t, service{}, func(w *wire) {
+		trailers := func(id uint32) {
+			w.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: []byte("\x00\x01a\x01b"), EndHeaders: true, EndStream: true})
+		}
+		w.open(1, streamPath)
+		w.open(3, "/no/such")
+		w.expect("3 status 12", "3 reset NO_ERROR")
+		trailers(3) // were on their way
+		w.send(1, framed(1))
+		w.expect("1 http 200", "1 data 8")
+		trailers(1)
+		w.expect("1 status 0")
+	})
+}
+
+func TestACallIsStalledOnlyIfItsClientHardlyReads(t *testing.T) {
+	calls := make(chan *rpc.Call, 1)
+	onWire(t, service{stream: func(call *rpc.Call) error {
+		calls <- call
+		if err := call.RecvMsg(new(message)); err != nil {
+			return err
+		}
+		return call.SendMsg(noise(60_000))
+	}}, func(w *wire) {
+		w.WriteSettings(windowSetting(0))
+		w.open(1, streamPath)
+		call := <-calls
+		for i, step := range []struct {
+			act     func()
+			stalled bool
+		}{
+			{func() {}, false}, {func() {}, false}, // idle
+			{func() { w.send(1, framed(1)) }, false},
+			{func() { w.WriteWindowUpdate(1, rpc.StallBytes) }, false},
+			{func() { w.WriteWindowUpdate(1, 100) }, true},
+		} {
+			step.act()
+			if w.take(); call.Stalled() != step.stalled {
+				w.t.Errorf("step %d: want stalled %v", i, step.stalled)
+			}
+		}
+		call.Abort()
+		if w.expect("1 reset INTERNAL_ERROR"); w.held(quota.Streams) != 0 {
+			w.t.Error("the call goes on")
+		}
+	})
+}

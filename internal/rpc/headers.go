@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"fmt"
@@ -35,9 +36,11 @@ type request struct {
 	cost     int64 // of the metadata
 }
 
-func parseRequest(f *http2.MetaHeadersFrame) (r request, err error) {
+// parseRequest sets isGRPC even if it fails, since that decides how to say so.
+func parseRequest(f *http2.MetaHeadersFrame) (r request, malformed error) {
 	r.path, r.timeout = f.PseudoValue("path"), -1
 	for _, h := range f.RegularFields() {
+		var err error
 		switch h.Name {
 		case "te", "user-agent", "grpc-accept-encoding":
 		case "grpc-encoding": // is refused with the first message that uses it
@@ -58,14 +61,14 @@ func parseRequest(f *http2.MetaHeadersFrame) (r request, err error) {
 			r.metadata[h.Name] = append(r.metadata[h.Name], h.Value)
 			r.cost += cost(len(h.Name) + len(h.Value))
 		}
-		if err != nil {
-			return r, status.Errorf(codes.Internal, "malformed header %s: %v", h.Name, err)
+		if err != nil && malformed == nil {
+			malformed = status.Errorf(codes.Internal, "malformed header %s: %v", h.Name, err)
 		}
 	}
 	if f.Truncated {
 		return r, status.Error(codes.ResourceExhausted, "the call's metadata is too large")
 	}
-	return r, nil
+	return r, malformed
 }
 
 var timeoutUnits = [256]time.Duration{
@@ -83,22 +86,23 @@ func parseTimeout(text string) (time.Duration, error) {
 
 // open starts a call, or refuses it.
 func (c *conn) open(f *http2.MetaHeadersFrame) error {
-	if f.StreamID <= c.lastID { // gRPC's clients send no trailers
-		return http2.ConnectionError(http2.ErrCodeProtocol)
-	}
 	c.pacing.rest += time.Duration(repeatedBytes(f)) * restPerHeaderByte
+	if f.StreamID <= c.lastID {
+		return c.endWithTrailers(f)
+	}
 	if heeded, err := c.noteStream(f.StreamID); !heeded {
 		return err
 	}
+	c.pacing.calls++
 	call := &Call{conn: c, id: f.StreamID, window: c.callWindow, credit: c.server.callWindowBytes(), halfClosed: f.StreamEnded()}
 	r, err := parseRequest(f)
 	switch {
-	case err != nil:
 	case r.isGRPC:
 		call.method = c.server.methods[r.path]
 	case c.server.options.HTTP != nil:
-		call.method = httpMethod
-		call.exchange, err = newExchange(call, f)
+		var badPath error
+		call.exchange, badPath = newExchange(call, f)
+		call.method, r.cost, err = httpMethod, headerCost(f), cmp.Or(err, badPath)
 	default:
 		c.writeHeaders(call.id, http2.FlagHeadersEndStream, ":status", "415")
 		call.stopClient()
@@ -116,6 +120,18 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 	}
 	c.handlers.Add(1)
 	c.server.start(call)
+	return nil
+}
+
+// endWithTrailers ends a request, and ignores what its trailers say. gRPC's clients send
+// none, but a load balancer may pass on one client's down a connection that many share.
+func (c *conn) endWithTrailers(f *http2.MetaHeadersFrame) error {
+	if !f.StreamEnded() || len(f.PseudoFields()) > 0 {
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	if call := c.calls[f.StreamID]; call != nil {
+		return call.receive(nil, 0, true)
+	}
 	return nil
 }
 

@@ -48,6 +48,14 @@ func newExchange(c *Call, f *http2.MetaHeadersFrame) (*exchange, error) {
 	return x, err
 }
 
+// headerCost is what an exchange is charged for its headers. Unlike a gRPC call, it keeps them all.
+func headerCost(f *http2.MetaHeadersFrame) (bytes int64) {
+	for _, h := range f.Fields {
+		bytes += cost(len(h.Name) + len(h.Value))
+	}
+	return bytes
+}
+
 // serve survives a panic, as net/http does: that is how a handler gives up on a response.
 func (x *exchange) serve() (err error) {
 	defer func() {

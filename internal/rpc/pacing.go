@@ -21,6 +21,11 @@ const (
 	freeFrames    = 64
 	framesPerCore = 1000
 	waitMax       = 2 * time.Second
+
+	// A connection that opens busyCalls within a second, and within freeFrames, is busy.
+	busyCalls = 16
+	// yieldersMax busy readers may wait in Go's run queue at once. See Server.giveWay.
+	yieldersMax = 4
 )
 
 // pacing slows the reader of a connection whose frames cost the node more than they
@@ -31,6 +36,7 @@ type pacing struct {
 	// A client is a stranger until it has made a call whose account is not anonymous.
 	known  bool
 	frames int
+	calls  int       // opened among those frames
 	since  time.Time // when frames was last 0
 }
 
@@ -40,8 +46,18 @@ func newStrangersLimiter() *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(perSecond), 1+perSecond/10)
 }
 
+// giveWay returns once the goroutines that were waiting to run have had their turn, which
+// on a node with time to spare is at once. A goroutine that the network wakes, such as a
+// leader's, waits behind all those. So they must stay few: whoever is about to start or
+// wake many calls this now and then, and all but a few such callers wait outside the queue.
+func (s *Server) giveWay() {
+	s.yielders <- struct{}{}
+	runtime.Gosched()
+	<-s.yielders
+}
+
 // afterFrame waits for as long as is due, or returns the error that ends the connection.
-func (p *pacing) afterFrame(strangers *rate.Limiter) error {
+func (p *pacing) afterFrame(s *Server) error {
 	if p.rest >= restMin {
 		time.Sleep(p.rest)
 		p.rest = 0
@@ -49,17 +65,23 @@ func (p *pacing) afterFrame(strangers *rate.Limiter) error {
 	p.frames = (p.frames + 1) % freeFrames
 	// Go lets a reader that always has frames run for 10 ms at a time, and start calls far
 	// faster than they run. A leader's heartbeat would wait behind hundreds of such turns.
-	if p.frames == 0 || !p.known {
+	if p.frames > 0 {
+		if !p.known {
+			runtime.Gosched()
+		}
+		return nil
+	}
+	defer func() { p.since, p.calls = time.Now(), 0 }()
+	fast := time.Since(p.since) <= time.Second
+	if fast && p.calls >= busyCalls {
+		s.giveWay()
+	} else {
 		runtime.Gosched()
 	}
-	if p.known || p.frames > 0 {
+	if p.known || !fast {
 		return nil
 	}
-	defer func() { p.since = time.Now() }()
-	if time.Since(p.since) > time.Second {
-		return nil
-	}
-	turn := strangers.Reserve()
+	turn := s.strangers.Reserve()
 	if turn.Delay() > waitMax {
 		turn.Cancel()
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)

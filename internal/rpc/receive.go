@@ -36,17 +36,17 @@ const (
 // ErrStalled ends a call whose client has stopped sending. Clients try again after this code.
 var ErrStalled = status.Error(codes.Unavailable, "cairn: the request did not arrive in time")
 
-// receive gathers a frame into messages. It needs the connection's lock.
-func (c *Call) receive(f *http2.DataFrame) error {
+// receive gathers a frame's data into messages. It needs the connection's lock.
+func (c *Call) receive(data []byte, paddedBytes int, last bool) error {
 	if c.halfClosed {
 		return http2.StreamError{StreamID: c.id, Code: http2.ErrCodeStreamClosed}
 	}
-	if c.credit -= int(f.Length); c.credit < 0 {
+	if c.credit -= paddedBytes; c.credit < 0 {
 		return http2.StreamError{StreamID: c.id, Code: http2.ErrCodeFlowControl}
 	}
-	data, wasIdle := f.Data(), c.prefixed == 0
-	c.halfClosed = f.StreamEnded()
-	c.giveCredit(int(f.Length) - len(data)) // padding
+	wasIdle := c.prefixed == 0
+	c.halfClosed = last
+	c.giveCredit(paddedBytes - len(data))
 	if c.exchange != nil {
 		c.exchange.receive(data)
 		return nil

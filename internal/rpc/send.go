@@ -205,12 +205,12 @@ func (c *Call) writeData(m *outgoing, n int) {
 		c.begun = true
 		conn.writeHeaders(c.id, 0, ":status", "200", "content-type", contentType)
 	}
-	c.window, conn.window = c.window-n, conn.window-n
+	c.window, conn.window, c.sent = c.window-n, conn.window-n, c.sent+n
 	conn.out = conn.out.withRoom(n + (1+n/frameBytesMax)*frameHeaderBytes)
 	for ; n > 0; n -= frameBytesMax {
 		length := min(n, frameBytesMax)
 		conn.beginFrame(http2.FrameData, 0, c.id, length)
 		conn.out.bytes = m.appendTo(conn.out.bytes, length)
 	}
-	c.torn, c.sent = m.left > 0, c.sent+n
+	c.torn = m.left > 0
 }

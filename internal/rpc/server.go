@@ -51,6 +51,7 @@ type Server struct {
 	methods map[string]*method // by path
 
 	strangers *rate.Limiter // see pacing
+	yielders  chan struct{} // has a token for each caller of giveWay that is in the run queue
 
 	work        chan *Call
 	idleWorkers atomic.Int32
@@ -68,7 +69,10 @@ type method struct {
 
 // NewServer returns a Server with no services.
 func NewServer(o Options) *Server {
-	return &Server{options: o, methods: map[string]*method{}, strangers: newStrangersLimiter(), work: make(chan *Call), conns: map[*conn]struct{}{}}
+	return &Server{
+		options: o, methods: map[string]*method{}, work: make(chan *Call), conns: map[*conn]struct{}{},
+		strangers: newStrangersLimiter(), yielders: make(chan struct{}, yieldersMax),
+	}
 }
 
 // RegisterService implements grpc.ServiceRegistrar. It must precede ServeConn.

@@ -37,7 +37,7 @@ func TestStreamsThatNeverReadStayWithinTheLimitAndStopNobody(t *testing.T) {
 		for _, c := range deaf {
 			c.watch(Request{Range: prefix("a"), Start: start})
 		}
-		settle()
+		time.Sleep(time.Second)
 	}
 	for name, attack := range map[string]func(rig, []*client){
 		"one large transaction": func(r rig, deaf []*client) {
