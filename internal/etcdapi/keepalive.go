@@ -19,6 +19,9 @@ const (
 	unansweredMax = 16 << 10
 	// renewalLeasesMax bounds one command, and so its entry.
 	renewalLeasesMax = unansweredMax
+	// wakersMax of a renewal's streams are woken at once, and each wakes the next. Waking
+	// thousands together would leave the leader's heartbeat waiting behind them all.
+	wakersMax = 4
 )
 
 // LeaseKeepAlive renews together all that a client has asked for since the last
@@ -130,7 +133,7 @@ type renewer struct {
 
 type renewal struct {
 	ids  []int64
-	done chan struct{}
+	done chan struct{} // gets tokens, which whoever takes one puts back
 	err  error
 }
 
@@ -139,7 +142,7 @@ func (s *Server) renew(ctx context.Context, ids []int64) error {
 	r := &s.renewer
 	r.mu.Lock()
 	if n := len(r.waiting); n == 0 || len(r.waiting[n-1].ids)+len(ids) > renewalLeasesMax {
-		r.waiting = append(r.waiting, &renewal{done: make(chan struct{})})
+		r.waiting = append(r.waiting, &renewal{done: make(chan struct{}, wakersMax)})
 	}
 	joined := r.waiting[len(r.waiting)-1]
 	joined.ids = append(joined.ids, ids...)
@@ -150,7 +153,8 @@ func (s *Server) renew(ctx context.Context, ids []int64) error {
 	r.mu.Unlock()
 
 	select {
-	case <-joined.done:
+	case token := <-joined.done:
+		joined.done <- token
 		return joined.err
 	case <-ctx.Done():
 		return ctx.Err()
@@ -161,7 +165,9 @@ func (s *Server) submitRenewals() {
 	for next := s.renewer.next(); next != nil; next = s.renewer.next() {
 		slices.Sort(next.ids)
 		_, next.err = s.submitOwn(s.running, store.Command{Kind: store.KindRenew, Leases: slices.Compact(next.ids)})
-		close(next.done)
+		for range wakersMax {
+			next.done <- struct{}{}
+		}
 	}
 }
 
