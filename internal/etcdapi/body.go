@@ -27,6 +27,7 @@ type body struct {
 	callers callers
 	account *quota.Account
 	socket  *http.ResponseController
+	answer  answer
 
 	// These belong to the one goroutine that reads.
 	arrived int
@@ -56,9 +57,11 @@ func (s *Frontend) withBody(api *runtime.ServeMux) http.HandlerFunc {
 			socket: http.NewResponseController(w), atEnd: r.ContentLength == 0,
 		}
 		defer b.end()
+		b.answer = answer{ResponseWriter: w, account: b.account}
+		defer b.answer.release()
 		r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, b))
 		r.Body = b
-		api.ServeHTTP(w, r)
+		api.ServeHTTP(&b.answer, r)
 	}
 }
 

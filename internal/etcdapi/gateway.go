@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/etcdserverpb/gw"
 	"go.etcd.io/etcd/api/v3/version"
 	electiongw "go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb/gw"
@@ -30,6 +29,10 @@ const (
 	httpIdleTimeout = 5 * time.Minute
 	// jsonFactor is about how many times over the gateway holds a request or a response.
 	jsonFactor = 3
+	// The gateway's windows are fixed. Left to grow, each stream's would hold up to 16 MiB
+	// for a client that does not read.
+	gatewayStreamWindowBytes = 64 << 10
+	gatewayConnWindowBytes   = 16 << 20
 )
 
 // newGateway returns what etcd serves beside gRPC. The JSON API is a gRPC client
@@ -38,6 +41,7 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 	conn, err := grpc.NewClient("passthrough:gateway",
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return pipe.DialContext(ctx) }),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithStaticStreamWindowSize(gatewayStreamWindowBytes), grpc.WithStaticConnWindowSize(gatewayConnWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	if err != nil {
 		return nil, nil, fmt.Errorf("JSON gateway: %w", err)
@@ -76,18 +80,33 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 	}), conn.Close, nil
 }
 
-// chargeJSON counts a response that may be large, and the JSON made of it, as bytes
-// in flight until the request ends. gRPC's count ended when the gateway had read it.
+// chargeJSON counts a large response, and the JSON made of it, as bytes in flight until
+// it has been written. gRPC's count ended when the gateway had read it.
 func chargeJSON(ctx context.Context, _ http.ResponseWriter, response proto.Message) error {
-	switch response.(type) {
-	case *pb.RangeResponse, *pb.TxnResponse, *pb.DeleteRangeResponse:
-		if size := int64(proto.Size(response)); size >= largeResponseBytes {
-			account := ctx.Value(bodyKey{}).(*body).account
-			account.Force(quota.Bytes, jsonFactor*size)
-			context.AfterFunc(ctx, func() { account.Release(quota.Bytes, jsonFactor*size) })
-		}
+	if size := int64(proto.Size(response)); size >= largeResponseBytes {
+		ctx.Value(bodyKey{}).(*body).answer.charge(jsonFactor * size)
 	}
 	return nil
+}
+
+// An answer is the gateway's response to one request. Only its handler's goroutine uses it.
+type answer struct {
+	http.ResponseWriter
+	account *quota.Account
+	charged int64
+}
+
+func (a *answer) charge(n int64) {
+	a.account.Force(quota.Bytes, n)
+	a.charged += n
+}
+
+func (a *answer) release() { a.charge(-a.charged) }
+
+// FlushError follows each of a stream's responses.
+func (a *answer) FlushError() error {
+	defer a.release()
+	return http.NewResponseController(a.ResponseWriter).Flush()
 }
 
 // serveHealth says whether the node can serve a linearizable read or, if asked

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/cairn-kv/cairn/internal/auth"
@@ -116,6 +117,35 @@ func TestARepeatWithAStaleTokenLearnsOnlyOfItsSendersWrite(t *testing.T) {
 	} {
 		if !errors.Is(c.got, c.want) {
 			t.Errorf("repeat %d: %v, want %v", i, c.got, c.want)
+		}
+	}
+}
+
+// etcd's Go client signs in again for each stream, so its watch stream's token goes idle however busy the client is.
+func TestTheStockClientCanWatchAgainOnceItsStreamsTokenHasExpired(t *testing.T) {
+	node := populated(t)
+	administer(node, enable)
+	var elapsed atomic.Int64
+	f := serveFaulty(t, apitest.Faulty{Node: node}, etcdapi.Options{Now: func() time.Time { return time.Unix(1e9, elapsed.Load()) }})
+	alice := f.signedIn(t, "alice")
+	watch := func(key string) (clientv3.WatchChan, error) {
+		events := alice.Watch(t.Context(), key, clientv3.WithCreatedNotify())
+		created := <-events
+		return events, created.Err()
+	}
+	old := must(watch("alice/a"))
+	elapsed.Add(int64(2 * etcdapi.DefaultTokenTTL))
+	if _, err := watch("alice/b"); err == nil {
+		t.Fatal("an expired token created a watch")
+	}
+	again, err := watch("alice/a")
+	if err != nil {
+		t.Fatal("the second try:", err)
+	}
+	must(alice.Put(t.Context(), "alice/a", ""))
+	for _, events := range []clientv3.WatchChan{old, again} {
+		if r := <-events; len(r.Events) != 1 {
+			t.Error(r, r.Err())
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
@@ -62,6 +63,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 
 func (s watchService) receive(ctx context.Context, conn pb.Watch_WatchServer, stream *watch.Stream) error {
 	var seen int64 // the latest revision that a resumed watch may have seen on another node
+	tokenRefused := false
 	for requests := 1; ; requests++ {
 		request, err := conn.Recv()
 		switch {
@@ -70,7 +72,7 @@ func (s watchService) receive(ctx context.Context, conn pb.Watch_WatchServer, st
 			err = errAnonymousStream
 		case request.GetCreateRequest() != nil:
 			seen = max(seen, request.GetCreateRequest().StartRevision-1)
-			err = s.create(ctx, stream, request.GetCreateRequest())
+			err = s.create(ctx, stream, request.GetCreateRequest(), &tokenRefused)
 		case request.GetCancelRequest() != nil:
 			err = stream.Cancel(ctx, request.GetCancelRequest().WatchId)
 		case request.GetProgressRequest() != nil:
@@ -88,7 +90,10 @@ func (s watchService) receive(ctx context.Context, conn pb.Watch_WatchServer, st
 // create starts a watch. One without a start revision begins after every write
 // that was confirmed before it was asked for, on whichever node. If no leader
 // vouches for that in time, it is refused, and the stream's other watches go on.
-func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.WatchCreateRequest) error {
+//
+// A stream whose token has expired since its first watch has one refused, as with etcd.
+// The next ends the stream: etcd's Go client signs in again for nothing less.
+func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.WatchCreateRequest, tokenRefused *bool) error {
 	if r.StartRevision < 0 {
 		return stream.Refuse(ctx, rpctypes.ErrCompacted)
 	}
@@ -99,6 +104,11 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 		r.Key = []byte{0}
 	}
 	if _, _, err := s.authorize(forgetCaller(ctx), mayRead(r.Key, r.RangeEnd)); err != nil {
+		expired := stream.Account != nil && errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken)
+		if expired && *tokenRefused {
+			return errAnonymousStream
+		}
+		*tokenRefused = *tokenRefused || expired
 		return stream.Refuse(ctx, err)
 	}
 	if stream.Account == nil { // the call's own is the anonymous one if this node had yet to hear of the user
@@ -149,10 +159,28 @@ func (w *watchSender) send(r *watch.Response) error {
 		n := w.fitting(r, events)
 		more = n < len(events)
 		w.head.Fragment = more
-		err, events = w.Write(w.splice(events[:n])...), events[n:]
+		err, events = w.write(w.splice(events[:n])), events[n:]
 		w.forget()
 	}
 	return err
+}
+
+// write sends one message. The gateway takes in the whole of it whether or not its own
+// client reads, so there a large one must first find room among the bytes in flight.
+func (w *watchSender) write(pieces [][]byte) error {
+	var size int64
+	if connectionOf(w.ctx) == nil {
+		for _, piece := range pieces {
+			size += int64(len(piece))
+		}
+	}
+	if size >= largeResponseBytes {
+		if !w.awaitRoom(w.ctx, w.Account(), jsonFactor*size) {
+			return limitError(errors.New("too many bytes in flight to send these events as JSON (--max-inflight-bytes)"))
+		}
+		defer w.Account().Release(quota.Bytes, jsonFactor*size)
+	}
+	return w.Write(pieces...)
 }
 
 // begin fills in the head, or returns the error that ends the stream.
