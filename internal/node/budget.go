@@ -24,6 +24,9 @@ const (
 	baseBytes = 192 * mib
 	// fullSizeBytes is the memory at which clients get all of quota.Defaults.
 	fullSizeBytes = 12 << 30
+	// memoryPerStream leaves one client's three quarters of the streams half the memory.
+	// An open stream takes 16 KiB, most of it the stacks of its two goroutines.
+	memoryPerStream = 24 << 10
 )
 
 // A budget holds the shares of --memory-bytes that have no other place in Config.
@@ -69,6 +72,8 @@ func (c *Config) splitMemory() {
 
 	// To and from clients.
 	c.Watch.QueuedBytes = share(48, 256*mib)
+	streams := &c.API.Limits[quota.Streams]
+	*streams = cmp.Or(*streams, share(memoryPerStream, quota.Defaults[quota.Streams]))
 	for r, most := range quota.Defaults {
 		scaled := int64(float64(most) * min(1, float64(c.MemoryBytes)/fullSizeBytes))
 		c.API.Limits[r] = cmp.Or(c.API.Limits[r], scaled)

@@ -64,6 +64,8 @@ type target struct {
 	leader *cluster.Node
 	auth   bool
 	tls    *tls.Config // the bystander's, or nil
+
+	residentBytesMax int
 }
 
 func start(t *testing.T, auth bool, flags ...string) target {
@@ -72,7 +74,7 @@ func start(t *testing.T, auth bool, flags ...string) target {
 	}
 	ctx := clustertest.Context(t)
 	c := clustertest.Start(t, cluster.Config{Nodes: 3, Binary: *command, Flags: flags})
-	g, holder := target{Cluster: c, t: t, auth: auth}, must(c.Head(ctx)).Holder.Name
+	g, holder := target{Cluster: c, t: t, auth: auth, residentBytesMax: residentBytesMax}, must(c.Head(ctx)).Holder.Name
 	g.leader = c.Nodes()[slices.IndexFunc(c.Nodes(), func(n *cluster.Node) bool { return n.Name == holder })]
 	if !auth {
 		return g
@@ -159,7 +161,7 @@ func (g target) withstand(attack func(context.Context)) {
 	running.Go(func() {
 		for wait.Sleep(ctx, 50*time.Millisecond) == nil {
 			_, resident := g.usage()
-			if peak = max(peak, resident); peak > residentBytesMax {
+			if peak = max(peak, resident); peak > g.residentBytesMax {
 				g.t.Errorf("the leader has grown to %d MiB", peak>>20)
 				g.leader.Kill()
 				stop()
@@ -179,8 +181,8 @@ func (g target) withstand(attack func(context.Context)) {
 		g.t.Errorf("the leader was deposed: epoch %d became %d", epoch, now)
 	}
 	for line := range strings.Lines(g.leader.Log()) {
-		if _, stall, found := strings.Cut(line, "was stalled"); found {
-			g.t.Log("the leader was stalled:", stall)
+		if strings.Contains(line, "level=WARN") {
+			g.t.Log("the leader warned:", strings.TrimSpace(line))
 		}
 	}
 	cpu, _ := g.usage()

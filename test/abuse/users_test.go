@@ -9,8 +9,12 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 )
 
 func put(r *pb.PutRequest) *pb.RequestOp {
@@ -235,4 +239,30 @@ func TestWatchesWithAnExpiredToken(t *testing.T) {
 	if second := create(); first.Canceled || !second.Canceled {
 		t.Errorf("before its expiry: %v; after it: %v", first, second)
 	}
+}
+
+func TestWatchesThatAreNeverRead(t *testing.T) {
+	const streams, memoryBytes = 100_000, 4 << 30
+	withAndWithoutUsers(t, func(g target) {
+		ctx := g.mallory(t.Context())
+		var header []hpack.HeaderField
+		if md, ok := metadata.FromOutgoingContext(ctx); ok {
+			header = append(header, hpack.HeaderField{Name: rpctypes.TokenFieldNameGRPC, Value: md.Get(rpctypes.TokenFieldNameGRPC)[0]})
+		}
+		all := &pb.WatchCreateRequest{Key: []byte("mallory/"), RangeEnd: []byte("mallory0"), StartRevision: 1}
+		request := must(proto.Marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: all}}))
+		for range streams / 1000 {
+			c := newRawClient(must(g.dialFrom(1))) // which never widens a window
+			for range 1000 {
+				c.call(pb.Watch_Watch_FullMethodName, len(request), request, header...)
+			}
+		}
+		kv, large := pb.NewKVClient(g.dial()), nest(puts(&pb.PutRequest{}), 4, 63, 63)
+		g.residentBytesMax = memoryBytes
+		g.withstand(func(context.Context) {
+			if _, err := kv.Txn(ctx, large); err != nil {
+				g.t.Error(err)
+			}
+		})
+	}, "--memory-bytes", fmt.Sprint(memoryBytes))
 }
