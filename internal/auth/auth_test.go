@@ -78,6 +78,9 @@ func TestATokenLastsUntilItsReasonEnds(t *testing.T) {
 	token, _ := auth.ParseToken(enabled.Token(enabled.User("alice"), 1, signingKey))
 	now := time.Unix(1e9, 0)
 	legacy := enabled.LegacyToken(enabled.User("alice"), now)
+	if caller, _ := enabled.LegacyBearer(legacy, now); caller != token.Caller {
+		t.Errorf("a legacy token's caller is %v, who may outlast what ends %v", caller, token.Caller)
+	}
 	for name, c := range map[string]struct {
 		changes []auth.Change
 		good    bool

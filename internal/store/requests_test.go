@@ -101,6 +101,25 @@ func TestTheRequestsKeptAreBounded(t *testing.T) {
 	}
 }
 
+func TestAFloodWithoutUsersIsBoundedAndThenForgotten(t *testing.T) {
+	const idle, grants = requestsMax / 2, requestsMax
+	l := newLeader()
+	for i := range idle + grants {
+		l.requests.add(receipt{nonce: l.newID(i).Nonce, revision: l.Revision(), succeeded: i >= idle})
+	}
+	l.pass(0)
+	if v := l.propose(Proposal{Command: grant(1, 60), ID: l.newID(-1)}); v.Refusal != Overloaded {
+		t.Errorf("a grant in a flood got %+v", v)
+	}
+	if v := l.propose(Proposal{Command: fence, ID: l.newID(-2)}); v.Refusal != TooOld {
+		t.Errorf("a fence that cannot be kept got %+v", v)
+	}
+	l.propose(Proposal{Command: put("key", ""), ID: l.newID(-3)})
+	if l.pass(requestMillis + 1); l.requests.count > requestsMax {
+		t.Errorf("a write did not let the floor pass the flood: %d are remembered", l.requests.count)
+	}
+}
+
 func TestAFloodThatWritesNoKeyStopsOnlyItsSender(t *testing.T) {
 	const mallory, alice = 1, 2
 	for name, c := range map[string]struct {

@@ -73,8 +73,8 @@ func (t *tokenTable) apply(records []auth.TokenRecord) {
 }
 
 // recordTokens extends the records in c, and removes some that have expired. That
-// takes both the leader's clock and the sender's, so that one which is wrong signs
-// nobody out.
+// takes both the leader's clock and the sender's, so that a follower's wrong clock signs
+// nobody out. A leader sends such commands too, and then has only its own.
 func (s *State) recordTokens(c *Command, now entry.Stamp, fx *effects) {
 	if !s.policy.Enabled() {
 		return

@@ -28,16 +28,20 @@ func everywhere(t *testing.T, story func(rig)) {
 
 func TestEveryWatchGetsExactlyItsEventsWhateverHappens(t *testing.T) {
 	for seed := range *seeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(seed, 0))
-			sizes := historytest.Options{RecentBytes: 1 << (8 + random.IntN(15)), BlockBytes: 1 << (8 + random.IntN(6))}
-			o := Options{StreamBytes: 1 << (7 + random.IntN(10)), QueuedBytes: 1 << (12 + random.IntN(10)), ProgressInterval: 5 * time.Second}
-			if seed%2 == 1 {
-				o.MatchesMax = 1 << (seed / 2 % 10)
-			}
-			run(t, sizes, o, func(r rig) { torment(r, random) })
-		})
+		try := func(name string, matchesMax int) {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				random := rand.New(rand.NewPCG(seed, 0))
+				sizes := historytest.Options{RecentBytes: 1 << (8 + random.IntN(15)), BlockBytes: 1 << (8 + random.IntN(6))}
+				o := Options{StreamBytes: 1 << (7 + random.IntN(10)), QueuedBytes: 1 << (12 + random.IntN(10)), ProgressInterval: 5 * time.Second}
+				o.MatchesMax = matchesMax
+				run(t, sizes, o, func(r rig) { torment(r, random) })
+			})
+		}
+		try(fmt.Sprint(seed), 0)
+		if seed%2 == 1 {
+			try(fmt.Sprint(seed, "-small-plans"), 1<<(seed/2%10))
+		}
 	}
 }
 
