@@ -82,6 +82,7 @@ func (c *Call) SetTrailer(metadata.MD) { panic(errNoMetadata) }
 
 func (c *Call) run() {
 	defer c.conn.handlers.Done()
+	c.conn.server.started.Add(1)
 	response, err := c.method.serve(c)
 	if err == nil && response != nil {
 		err = c.queue(response)

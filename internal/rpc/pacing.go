@@ -26,6 +26,9 @@ const (
 	busyCalls = 16
 	// yieldersMax busy readers may wait in Go's run queue at once. See Server.giveWay.
 	yieldersMax = 4
+	// They go on when no more than unstartedMax handlers have yet to start, and look each startInterval.
+	unstartedMax  = 32
+	startInterval = 500 * time.Microsecond
 )
 
 // pacing slows the reader of a connection whose frames cost the node more than they
@@ -52,7 +55,11 @@ func newStrangersLimiter() *rate.Limiter {
 // wake many calls this now and then, and all but a few such callers wait outside the queue.
 func (s *Server) giveWay() {
 	s.yielders <- struct{}{}
-	runtime.Gosched()
+	// Yielding is not enough: Go takes a goroutine back after 61 others, however many wait.
+	earlier := s.opened.Load()
+	for runtime.Gosched(); s.started.Load() < earlier-unstartedMax; {
+		time.Sleep(startInterval)
+	}
 	<-s.yielders
 }
 

@@ -53,6 +53,8 @@ type Server struct {
 	strangers *rate.Limiter // see pacing
 	yielders  chan struct{} // has a token for each caller of giveWay that is in the run queue
 
+	opened, started atomic.Int64 // count calls, as their handlers are queued and as they begin
+
 	work        chan *Call
 	idleWorkers atomic.Int32
 
@@ -139,6 +141,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 
 // start runs a call's handler on another goroutine.
 func (s *Server) start(c *Call) {
+	s.opened.Add(1)
 	if c.method.streams {
 		go c.run()
 		return

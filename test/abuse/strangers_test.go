@@ -1,6 +1,7 @@
 package abuse
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
@@ -142,9 +143,17 @@ func TestLargeTransactionsFromStrangers(t *testing.T) {
 	})
 }
 
+// A batchingConn makes one system call for many frames.
+type batchingConn struct {
+	net.Conn
+	batch *bufio.Writer
+}
+
+func (c batchingConn) Write(p []byte) (int, error) { return c.batch.Write(p) }
+
 // flood has each of some connections send frames until the attack ends, and dials
 // again if the node hangs up. The attacker shares the machine with the node and the
-// bystander, so it wastes no processor time on a closed connection.
+// bystander, so it wastes no processor time on a closed connection, or on a system call for each frame.
 func (g target) flood(connections int, begin, send func(*rawClient)) {
 	g.withstand(func(ctx context.Context) {
 		g.repeat(ctx, connections, func() error {
@@ -154,7 +163,7 @@ func (g target) flood(connections int, begin, send func(*rawClient)) {
 			}
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			defer conn.Close()
-			c := newRawClient(conn)
+			c := newRawClient(batchingConn{conn, bufio.NewWriterSize(conn, 32<<10)})
 			for begin(c); ; send(c) {
 				select {
 				case <-c.closed:

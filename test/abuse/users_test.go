@@ -257,7 +257,7 @@ func TestWatchesThatAreNeverRead(t *testing.T) {
 				c.call(pb.Watch_Watch_FullMethodName, len(request), request, header...)
 			}
 		}
-		kv, large := pb.NewKVClient(g.dial()), nest(puts(&pb.PutRequest{}), 4, 63, 63)
+		kv, large := pb.NewKVClient(g.dial()), nest(puts(&pb.PutRequest{}), 8, 40, 50)
 		g.residentBytesMax = memoryBytes
 		g.withstand(func(context.Context) {
 			if _, err := kv.Txn(ctx, large); err != nil {
