@@ -22,7 +22,7 @@ import (
 type Node struct {
 	Archive    *archive.Archive
 	History    *history.History
-	hub        *watch.Hub
+	Hub        *watch.Hub
 	leaderless chan struct{}
 
 	mu  sync.Mutex // guards now, and orders publishing
@@ -30,19 +30,26 @@ type Node struct {
 }
 
 // NewNode returns an empty Node that lasts as long as the test.
-func NewNode(t testing.TB) *Node {
+func NewNode(t testing.TB) *Node { return NewNodeWith(t, watch.Options{}) }
+
+// NewNodeWith is NewNode with other bounds on its watches.
+func NewNodeWith(t testing.TB, o watch.Options) *Node {
 	a := archive.New(memory.New(time.Now), archive.Options{})
 	h := history.New(a, history.Options{})
 	h.Reset(store.Empty())
-	return NewNodeOver(t, a, h)
+	return newNode(t, a, h, o)
 }
 
 // NewNodeOver is NewNode with a history that has a state already.
 func NewNodeOver(t testing.TB, a *archive.Archive, h *history.History) *Node {
-	n := &Node{Archive: a, History: h, hub: watch.NewHub(h, watch.Options{}), leaderless: make(chan struct{})}
+	return newNode(t, a, h, watch.Options{})
+}
+
+func newNode(t testing.TB, a *archive.Archive, h *history.History, o watch.Options) *Node {
+	n := &Node{Archive: a, History: h, Hub: watch.NewHub(h, o), leaderless: make(chan struct{})}
 	var hub sync.WaitGroup
 	ctx := t.Context()
-	hub.Go(func() { n.hub.Run(ctx) })
+	hub.Go(func() { n.Hub.Run(ctx) })
 	t.Cleanup(hub.Wait)
 	return n
 }
@@ -54,7 +61,7 @@ func (n *Node) Serve(t testing.TB, backend etcdapi.Backend, o etcdapi.Options) (
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := etcdapi.New(backend, n.History, n.hub, o)
+	server := etcdapi.New(backend, n.History, n.Hub, o)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(l) }()
 	t.Cleanup(func() {
@@ -93,7 +100,7 @@ func (n *Node) commit(body *entry.Body) bool {
 }
 
 // Watchers returns how many watches there are.
-func (n *Node) Watchers() int { return int(n.hub.Stats().Watchers) }
+func (n *Node) Watchers() int { return int(n.Hub.Stats().Watchers) }
 
 // Sync implements etcdapi.Backend.
 func (n *Node) Sync(context.Context) error { return nil }
