@@ -29,7 +29,7 @@ caller that the request is too large, or has a duplicate key, before it says tha
   connections that have never made a user's call share one rate of frames, beyond 64 a second each. A proxy's connection is exempt from its first signed-in call.
 - That was still not all. Go lets a reader that always has frames run for 10 ms at a time, and open streams far faster than their handlers start. Opening the 80,000 streams
   stalled the leader for about a second, and deposed it in four runs of six. A reader now gives way after 64 frames, and a stranger's after each. That left one takeover in eleven runs, with a stall of 738 ms
-  at a load average of 107 on 32 cores. I did not find its cause.
+  at a load average of 107 on 32 cores. I did not find its cause, but see [157](157-the-run-queue.md).
 - A TLS handshake holds one of its address's turns while it computes. An address has one for each core, so a fleet that fails over loses nothing.
 
 **The floods were corrected after they failed.** At first the attacker's 200 goroutines spun on closed connections and filled megabytes of socket buffers, in the same process as the bystander.

@@ -36,4 +36,4 @@ The hub's own benchmark is unchanged: a p99 of 676 and 764 µs before, and 559 a
     go test ./internal/watch -run - -bench 'Steady|Storm' -cpu 4 -benchtime 1x
 
 **Left open.** Each stream takes one whole revision however full the outboxes are, at 8 bytes for each event. So 100,000 streams that never read, all on a prefix in which one transaction changes 16,000 keys, could hold
-13 GB. I did not try it. Without authentication, a bystander on the attacker's address who watches the attacker's keys is shed with it.
+13 GB. I did not try it. ([Page 156](156-streams-that-never-read.md) did, and closes it.) Without authentication, a bystander on the attacker's address who watches the attacker's keys is shed with it.

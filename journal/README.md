@@ -135,3 +135,6 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [111](111-work-before-authentication.md) Work before authentication
 - [112](112-costly-requests-take-turns.md) Costly requests take turns
 - [113](113-many-watches-on-one-key.md) Many watches on one key
+- [156](156-streams-that-never-read.md) Streams that never read
+- [157](157-the-run-queue.md) Floods, and Go's run queue
+- [158](158-a-review-of-tokens-repeats-and-changed-tests.md) A review of tokens, repeats, JSON over HTTP/2, and the tests that changed with them
