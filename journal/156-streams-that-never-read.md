@@ -14,6 +14,9 @@ shrank each to a sixteenth, and a sixteenth of a million streams is no bound. He
 | 500 small writes | 1.5 MB | the same |
 | answers to 200 progress requests each | 6.0 MB | the same |
 
+On three real nodes of 4 GiB, 100,000 such streams met one transaction of 16,000 keys (`go test ./test/abuse -v -full -run NeverRead`). Before, the leader passed
+its 4 GiB and the test killed it. Now it peaked at 2,764 and 2,917 MiB, of which the idle streams alone take about 1,800, and the bystander's p99 was 40 to 51 ms.
+
 ## The options
 
 Only the last was built.
