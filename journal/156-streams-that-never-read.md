@@ -26,6 +26,9 @@ Only the last was built.
 - *Charge events as bytes in flight.* Watchers that hang behind a proxy would then stop its writes.
 - *Count real memory.* An event counts once, from when the first outbox takes it until the last lets it go. That shares the word that already counts its holders, so it costs no more for each event.
 
+I first kept one count for the events and for each stream's list of them. `TestSlowWatchersThatReplayAHugeDeletionShareOneCopyOfIt` failed: one revision of 80 MB
+used it up, and the next watcher waited though it needed only a list. They are now counted apart, and events that an outbox already has are never refused for their size.
+
 A bound alone would let the attacker stop everyone's events. So beyond it there are two reserves, for small revisions and for large, of which each client has an
 eighth. A stream that is stuck on a response gets nothing from them, so small events still reach a bystander on the attacker's own address. That bystander's large ones may wait until the unread
 streams are reset, which takes 10 to 20 s. An attacker who reads 2 KB a second on each stream is not reset, and can keep them waiting.

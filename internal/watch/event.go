@@ -63,26 +63,29 @@ func newEvent(n int) (e Event) {
 	return e
 }
 
-// enqueue holds events for an outbox, and returns how much more memory the outboxes then have.
+// enqueue holds events for an outbox, and returns the size of those that no other has.
 func enqueue(events []Event) (bytes int64) {
 	for _, e := range events {
-		if bytes += listedEventBytes; e.holders.Add(outboxHolder)>>32 == 1 {
+		if e.holders.Add(outboxHolder)>>32 == 1 {
 			bytes += int64(cap(e.bytes)) + overheadBytes
 		}
 	}
 	return bytes
 }
 
-// dequeue undoes enqueue, and returns how much less they have.
+// dequeue undoes enqueue, and returns the size of those that no other outbox has.
 func dequeue(events []Event) (bytes int64) {
 	for _, e := range events {
 		own := int64(cap(e.bytes)) + overheadBytes
-		if bytes += listedEventBytes; e.drop(outboxHolder)>>32 == 0 {
+		if e.drop(outboxHolder)>>32 == 0 {
 			bytes += own
 		}
 	}
 	return bytes
 }
+
+// isNew reports whether e is in no outbox.
+func (e *event) isNew() bool { return e.holders.Load()>>32 == 0 }
 
 func free(events []Event) {
 	for _, e := range events {

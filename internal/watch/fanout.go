@@ -58,7 +58,7 @@ func (g *group) deliverOversize(record entry.Record, compacted int64, offer offe
 			if record.Revision < m.from || m.ended.Load() {
 				continue
 			}
-			least := int64(len(o.changes)) * overheadBytes
+			least := need{size: int64(len(o.changes)) * overheadBytes}
 			if !offer(m.watcher, g.next, nil) || !m.stream.mayTake(least) || !offer(m.watcher, g.next, eventsOf(m, o.changes)) {
 				m.stream.park(g.release(m))
 			}

@@ -43,8 +43,8 @@ type Options struct {
 	// The default is 1 MiB.
 	StreamBytes int64
 	// QueuedBytes is how much all outboxes together may hold before each is held
-	// to a sixteenth of its size. It also bounds their memory, in which an event that
-	// many hold counts once, with reserves of as much again. The default is 256 MiB.
+	// to a sixteenth of its size. Their memory, in which an event that many hold counts
+	// once, is about three times as much at most: see memory. The default is 256 MiB.
 	QueuedBytes int64
 	// MatchesMax is how many pairs of a change and a watcher are listed at once, and how
 	// many the hub works through in one turn before it sheds the clients that have most.
@@ -297,12 +297,15 @@ func (h *Hub) queueMissed(w *watcher) (full bool) {
 			}
 			// Encoding costs far more than looking, and is not shared here.
 			if size := bytesFor(w, record); size > 0 {
-				if s.full(liveShare) || !s.findMemory(size) {
+				if s.full(liveShare) {
 					return true
 				}
 				bytes -= size
 				if bytes < 0 {
 					return false
+				}
+				if !s.findMemory(need{size, true}) {
+					return true
 				}
 				events := eventsFor(w, record, compacted)
 				pushed := s.pushEvents(w, record.Revision, events, liveShare)

@@ -10,9 +10,9 @@ import (
 )
 
 // An outbox takes a whole revision however large that is, and there may be a million
-// outboxes. So their memory is also bounded as a whole. Once they hold Options.QueuedBytes
-// between them, events come out of a reserve of which each client has a share, and a
-// stream that can get none has its watchers parked until it can.
+// outboxes. So their memory is also bounded as a whole. Once their events, or their lists of
+// them, take Options.QueuedBytes, more come out of a reserve of which each client has a
+// share. A stream that can get none has its watchers parked until it can.
 
 const (
 	// Beside the event itself, which streams share, each has a pointer to it in a
@@ -56,9 +56,10 @@ func classOf(size int64) sizeClass {
 // memory counts what all outboxes hold.
 type memory struct {
 	limit int64
-	// held counts each event once, however many outboxes have it.
-	held    atomic.Int64
-	waiting atomic.Int64 // streams
+	// events counts each once, however many outboxes have it. lists is the rest. They are
+	// apart so that one huge revision does not keep more streams from sharing it.
+	events, lists atomic.Int64
+	waiting       atomic.Int64 // streams
 
 	mu       sync.Mutex // guards reserves
 	reserves [sizeClasses]reserve
@@ -69,7 +70,23 @@ type reserve struct {
 	byClient map[*quota.Account]int64
 }
 
-func (m *memory) short() bool { return m.held.Load() > m.limit }
+func (m *memory) add(events, lists int64) {
+	if events != 0 {
+		m.events.Add(events)
+	}
+	m.lists.Add(lists)
+}
+
+// A need is what a stream asks for, to take a revision.
+type need struct {
+	size int64
+	// anyNew says that some of the events are in no outbox yet.
+	anyNew bool
+}
+
+func (m *memory) short(n need) bool {
+	return m.lists.Load() > m.limit || n.anyNew && m.events.Load() > m.limit
+}
 
 func (m *memory) clientShare() int64 { return m.limit / reserveDivisor / reserveClients }
 
@@ -96,44 +113,43 @@ func (m *memory) lend(client *quota.Account, class sizeClass, n int64) {
 
 // ShortOfMemory reports whether the outboxes hold all that they may. The hub cannot end a
 // stream whose client has stopped reading, so its caller should.
-func (h *Hub) ShortOfMemory() bool { return h.memory.short() }
+func (h *Hub) ShortOfMemory() bool { return h.memory.short(need{anyNew: true}) }
 
 // mayTake is findMemory for a caller that does not have the stream's lock.
-func (s *Stream) mayTake(size int64) bool {
+func (s *Stream) mayTake(n need) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.findMemory(size)
+	return s.findMemory(n)
 }
 
 // The methods below need the stream's lock.
 
-func (s *Stream) hasMemory(class sizeClass) bool {
+func (s *Stream) hasMemory(n need) bool {
 	m := &s.hub.memory
-	return !m.short() || (s.sendingSince.IsZero() || time.Since(s.sendingSince) < stuckAfter) && m.canLend(s.Account, class)
+	return !m.short(n) || (s.sendingSince.IsZero() || time.Since(s.sendingSince) < stuckAfter) && m.canLend(s.Account, classOf(n.size))
 }
 
 // findMemory reports whether there is memory for a revision's events. If not, the caller
 // must park their watcher, and the stream's parked watchers stay so until there is.
-func (s *Stream) findMemory(size int64) bool {
-	class := classOf(size)
-	if s.hasMemory(class) {
+func (s *Stream) findMemory(n need) bool {
+	if s.hasMemory(n) {
 		return true
 	}
 	if !s.awaitsMemory {
 		s.awaitsMemory = true
 		s.hub.memory.waiting.Add(1)
-		s.retryLater(class)
+		s.retryLater(n)
 	}
 	return false
 }
 
-func (s *Stream) retryLater(class sizeClass) {
+func (s *Stream) retryLater(n need) {
 	m := &s.hub.memory
 	time.AfterFunc(retryMin+rand.N(time.Duration(m.waiting.Load())*retryPerStream), func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if !s.closed && !s.hasMemory(class) {
-			s.retryLater(class)
+		if !s.closed && !s.hasMemory(n) {
+			s.retryLater(n)
 			return
 		}
 		s.awaitsMemory = false
@@ -144,11 +160,11 @@ func (s *Stream) retryLater(class sizeClass) {
 
 // borrow counts a revision's events against a reserve, if that is where they come from.
 // A huge one uses up its own client's share, and no more.
-func (s *Stream) borrow(size int64) {
-	if m, class := &s.hub.memory, classOf(size); m.short() {
-		n := min(size, m.clientShare()+1)
-		s.borrowed[class] += n
-		m.lend(s.Account, class, n)
+func (s *Stream) borrow(n need) {
+	if m, class := &s.hub.memory, classOf(n.size); m.short(n) {
+		bytes := min(n.size, m.clientShare()+1)
+		s.borrowed[class] += bytes
+		m.lend(s.Account, class, bytes)
 	}
 }
 
@@ -164,5 +180,5 @@ func (s *Stream) repay() {
 
 // mayAnswer reports whether there is room for a response without events.
 func (s *Stream) mayAnswer() bool {
-	return !s.full(liveShare) && (s.queued < shortOutboxBytes || !s.hub.memory.short())
+	return !s.full(liveShare) && (s.queued < shortOutboxBytes || !s.hub.memory.short(need{}))
 }

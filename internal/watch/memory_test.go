@@ -98,10 +98,12 @@ func TestStreamsThatNeverReadStayWithinTheLimitAndStopNobody(t *testing.T) {
 					c.verify()
 				}
 				m := &r.hub.memory
-				if stats := r.hub.Stats(); stats.Lagging != 0 || m.held.Load() != 0 || m.waiting.Load() != 0 || !m.canLend(deaf[0].Account, large) {
-					r.t.Errorf("left over: %+v, and %d bytes", stats, m.held.Load())
+				if stats := r.hub.Stats(); stats.Lagging != 0 || m.held() != 0 || m.waiting.Load() != 0 || !m.canLend(deaf[0].Account, large) {
+					r.t.Errorf("left over: %+v, and %d bytes", stats, m.held())
 				}
 			})
 		})
 	}
 }
+
+func (m *memory) held() int64 { return m.events.Load() + m.lists.Load() }

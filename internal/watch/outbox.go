@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/background"
@@ -161,7 +162,9 @@ func (s *Stream) finish() {
 }
 
 // forget frees a response that has left the outbox.
-func (s *Stream) forget(r *Response) { s.hub.memory.held.Add(-responseBytes - dequeue(r.Events)) }
+func (s *Stream) forget(r *Response) {
+	s.hub.memory.add(-dequeue(r.Events), -responseBytes-listedEventBytes*int64(len(r.Events)))
+}
 
 // queueEvents queues w's events of one revision, unless the outbox is full for a
 // sender with that share. The caller must see that they are sent.
@@ -185,17 +188,18 @@ func (s *Stream) pushEvents(w *watcher, revision int64, events []Event, share sh
 	for _, e := range events {
 		size += int64(len(e.bytes)) + overheadBytes
 	}
-	if !s.findMemory(size) {
+	needed := need{size, slices.ContainsFunc(events, Event.isNew)}
+	if !s.findMemory(needed) {
 		return false
 	}
-	s.borrow(size)
-	held := enqueue(events)
+	s.borrow(needed)
+	lists := listedEventBytes * int64(len(events))
 	if w.last < s.open || s.queue[w.last-s.first].bytes+size > s.hub.options.StreamBytes/4 {
 		w.last = s.first + uint64(len(s.queue))
 		s.queue = append(s.queue, Response{ID: w.ID, Range: &w.Range, MayFragment: w.Fragment})
-		held += responseBytes
+		lists += responseBytes
 	}
-	s.hub.memory.held.Add(held)
+	s.hub.memory.add(enqueue(events), lists)
 	r := &s.queue[w.last-s.first]
 	r.Revision, r.Events = revision, append(r.Events, events...)
 	s.charge(r, size)
@@ -240,7 +244,7 @@ func rouse(wake chan<- struct{}) {
 // push queues a response without events.
 func (s *Stream) push(r Response) {
 	s.charge(&r, overheadBytes)
-	s.hub.memory.held.Add(responseBytes)
+	s.hub.memory.add(0, responseBytes)
 	s.queue = append(s.queue, r)
 	if !r.Created && !r.Canceled {
 		s.open = s.first + uint64(len(s.queue))

@@ -98,7 +98,7 @@ func torment(r rig, random *rand.Rand) {
 	for _, c := range clients {
 		c.verify()
 	}
-	if stats := r.hub.Stats(); stats.Lagging != 0 || stats.QueuedBytes != 0 || r.hub.memory.held.Load() != 0 {
+	if stats := r.hub.Stats(); stats.Lagging != 0 || stats.QueuedBytes != 0 || r.hub.memory.held() != 0 {
 		r.t.Fatalf("left over: %+v", stats)
 	}
 }
@@ -298,7 +298,7 @@ func TestClosingAStreamFreesAllThatItHeld(t *testing.T) {
 		}
 		s.Close()
 		settle()
-		if stats := r.hub.Stats(); stats != (Stats{}) || r.hub.current.Load() != 0 || r.hub.memory.held.Load() != 0 {
+		if stats := r.hub.Stats(); stats != (Stats{}) || r.hub.current.Load() != 0 || r.hub.memory.held() != 0 {
 			r.t.Fatalf("left over: %+v", stats)
 		}
 	})
