@@ -54,7 +54,7 @@ type progress struct {
 func (m *Machine) lead(leaseStart Instant) {
 	l := &leader{Machine: m, since: m.now, leaseEnd: leaseStart + m.head.Lease}
 	l.flusher = flusher{uploader: uploader{cut: m.head.Tip, headTook: m.now - leaseStart}, lastPut: leaseStart}
-	l.setWindow(m.ChunkBytes)
+	l.setWindow(2 * m.ChunkBytes) // so that a chunk is not cut short of ChunkBytes until the link proves slow
 	m.leader, m.led = l, m.epoch
 	m.refreshAt = m.now // so that its record shows any head of an earlier epoch to be old
 	l.opening = m.Propose(entry.Body{}).Index
