@@ -107,6 +107,7 @@ var weathers = []struct {
 }
 
 func (m mix) round(name string) {
+	m.leader() // which must say that it leads, as it need not once the bucket has gone
 	fault, weather := nodeFaults[name], "as usual"
 	if m.random.IntN(2) == 0 {
 		w := weathers[m.random.IntN(len(weathers))]
@@ -142,7 +143,8 @@ func (m mix) while(limit time.Duration) time.Duration {
 // victims draws a minority of the nodes, or if allowed any number. The leader
 // is usually the first. In bucket mode no disk matters, so any one node will do.
 func (m mix) victims(anyNumber bool) (victims []*cluster.Node, minority bool) {
-	leader := m.leader()
+	holder, all := m.head().Holder.Name, m.cluster.Nodes()
+	leader := all[slices.IndexFunc(all, func(n *cluster.Node) bool { return n.Name == holder })]
 	nodes := m.cluster.Others(leader)
 	m.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	nodes = slices.Insert(nodes, m.random.IntN(3)/2*len(nodes), leader)
