@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -79,11 +80,12 @@ func TestARepeatThatIsNotLetInIsOfUnknownOutcome(t *testing.T) {
 	node := apitest.NewNode(t)
 	_, direct := node.Serve(t, node, etcdapi.Options{})
 	admin := dial(t, clientv3.Config{}, direct)
+	var enabled sync.Once
 	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
-		if p.Command.Kind != store.KindTxn || p.Repeat {
+		if p.Command.Kind != store.KindTxn {
 			return node.Submit(ctx, p)
 		}
-		enableAuth(t, admin)
+		enabled.Do(func() { enableAuth(t, admin) })
 		return store.Verdict{}, store.ErrUnknown
 	}}, etcdapi.Options{})
 	_, err := dial(t, clientv3.Config{}, start(t, proxy.Config{Endpoints: []string{address}})).Put(t.Context(), "key", "")
