@@ -42,3 +42,10 @@ Each was one line of `internal/failover` in a scratch copy, and ran once: `go te
 
 Every story passed its first run at the small size, with and without the race detector, and so did the upgrade from the last release.
 Two then failed on starved cores, which is [a page of its own](152-routes-on-starved-cores.md).
+
+With `-full` all eleven passed, with 1,209,773 confirmed writes and 28 million events. The six that strike a node ran before
+the fix for `Campaign` and those of that page, and the other five after them. The only calls that failed were 59 of the stock client, when its one proxy went.
+
+Two of the five had been tried before, at a load of 60 to 140, and were stopped without a verdict after four or five minutes because the machine was shared: the cut, and the story with TLS.
+Both had reached their closing steps. In the second most watchers were lagging. These stories compact little, so the load's replays grow longer as they run,
+and a machine that has fallen behind does not catch up. Give `-full` a machine that has cores to spare.

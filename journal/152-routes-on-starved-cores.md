@@ -14,3 +14,16 @@ The nodes were losing their leader before any fault was made. Two things in the 
   All five failed calls were `lease not found` of that kind. It now waits for as long as it would for the write.
 
 The stories were not changed.
+
+## What the change does and does not cure
+
+We starved the two stories further, with `GOMAXPROCS=2 taskset -c N` on one core each for the old code and the new, at a load of 40 to 160.
+The two ran side by side, once each, so the counts are only a hint.
+
+| | nodes that the proxy left in the mix | in the story with TLS | verdict |
+|---|---|---|---|
+| before | 63 | 27 | Both failed: a keep-alive stream stalled. |
+| after | 20 | 13 | The same. |
+
+So the pool is calmer, but with a fraction of one core for two clusters the stories still fail. We think that the kept leases expire, as they did in the first run.
+With the change, on the first two cores and at a load of 20 to 30, both passed. That shows little about the change, since the machine was much quieter.
