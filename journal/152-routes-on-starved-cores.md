@@ -27,3 +27,8 @@ The two ran side by side, once each, so the counts are only a hint.
 
 So the pool is calmer, but with a fraction of one core for two clusters the stories still fail. We think that the kept leases expire, as they did in the first run.
 With the change, on the first two cores and at a load of 20 to 30, both passed. That shows little about the change, since the machine was much quieter.
+
+## Afterwards: only mistakes count
+
+As first written, the rule counted real deaths too, so five of them less than ten seconds apart would have had the last one waited for eight times as long.
+A departure now counts only if the node is ready again within two seconds. The starved runs above were not repeated with that.

@@ -19,32 +19,43 @@ const (
 	checkInterval = time.Second
 	// behindTimeout is long enough for every survivor to have heard of a new leader.
 	behindTimeout = 200 * time.Millisecond
-	// A death makes a pool leave one node, or two. If it goes on leaving them, they are
-	// probably only slow, and sending them every call again makes them slower. So from then on each
-	// departure doubles the two short timeouts, until there has been none for calmAfter.
-	promptDepartures = 2
-	doublingsMax     = 5
-	calmAfter        = 10 * time.Second
+	// A node that is ready again within mistakeWindow of being left was only slow, and
+	// sending every call again made the cluster slower. So after mistakesFree of those,
+	// each doubles the two short timeouts, until there has been none for calmAfter.
+	mistakeWindow = 2 * time.Second
+	mistakesFree  = 1
+	doublingsMax  = 5
+	calmAfter     = 10 * time.Second
 )
 
-// departures counts how often a pool has given up on a node since it was last calm.
-type departures struct {
+// mistakes counts how often a pool has left a live node since it was last calm.
+type mistakes struct {
 	count int
 	last  time.Time
 }
 
-func (d *departures) recent(now time.Time) int {
-	if now.Sub(d.last) > calmAfter {
+func (m *mistakes) recent(now time.Time) int {
+	if now.Sub(m.last) > calmAfter {
 		return 0
 	}
-	return d.count
+	return m.count
 }
 
-func (d *departures) add(now time.Time) { d.count, d.last = d.recent(now)+1, now }
+func (m *mistakes) add(now time.Time) { m.count, m.last = m.recent(now)+1, now }
 
-// stretch returns a timeout as it is after the recent departures.
-func (d *departures) stretch(timeout time.Duration, now time.Time) time.Duration {
-	return timeout << min(max(d.recent(now)+1-promptDepartures, 0), doublingsMax)
+// stretch returns a timeout as it is after the recent mistakes.
+func (m *mistakes) stretch(timeout time.Duration, now time.Time) time.Duration {
+	return timeout << min(max(m.recent(now)-mistakesFree, 0), doublingsMax)
+}
+
+// countMistakes notes the nodes that are ready again soon after they were left.
+func (p *pool) countMistakes(now time.Time) {
+	for _, n := range p.nodes {
+		if n.ready() && now.Sub(n.leftAt) < mistakeWindow {
+			p.mistakes.add(now)
+			n.leftAt = time.Time{}
+		}
+	}
 }
 
 // suspect gives a node a moment to show that the report of its silence is wrong.
@@ -53,7 +64,7 @@ func (p *pool) suspect(l *link) {
 	if !l.suspected {
 		l.suspected = true
 		now := time.Now()
-		p.startProbe(l, now, p.departures.stretch(suspectTimeout, now))
+		p.startProbe(l, now, p.mistakes.stretch(suspectTimeout, now))
 	}
 }
 
@@ -112,7 +123,7 @@ func (p *pool) checkBehind(now time.Time) (next time.Time) {
 			continue
 		}
 		if l.abandonAt.IsZero() {
-			l.abandonAt = now.Add(p.departures.stretch(behindTimeout, now))
+			l.abandonAt = now.Add(p.mistakes.stretch(behindTimeout, now))
 		}
 		if !l.abandoned(now) {
 			next = earliest(next, l.abandonAt)

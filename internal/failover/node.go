@@ -34,9 +34,10 @@ type node struct {
 	discovered      bool
 	cluster, member uint64 // as announced or last reported
 
-	link  *link // nil unless it is connected
-	tried bool  // it has been heard from, or has failed, at least once
-	err   error // of the last attempt to connect, if that failed
+	link   *link     // nil unless it is connected
+	tried  bool      // it has been heard from, or has failed, at least once
+	leftAt time.Time // when the pool last gave up on it, unless that has proved a mistake
+	err    error     // of the last attempt to connect, if that failed
 }
 
 // A link is one connection to a node.

@@ -50,7 +50,7 @@ type pool struct {
 	observed   []NodeState
 	timer      *time.Timer
 	picker     *picker
-	departures departures
+	mistakes   mistakes
 	reachedAt  time.Time // when there last was a usable node
 }
 
@@ -222,7 +222,7 @@ func (p *pool) leave(n *node, why Reason) {
 	n.link.close()
 	n.link = nil
 	if why != Disconnected {
-		p.departures.add(time.Now())
+		n.leftAt = time.Now()
 	}
 	if p.observer != nil {
 		p.observer.Left(n.address.Addr, why)
@@ -232,6 +232,7 @@ func (p *pool) leave(n *node, why Reason) {
 // reconcile acts on all that has happened or come due, and sets the timer.
 func (p *pool) reconcile(now time.Time) {
 	next := earliest(p.checkProbes(now), p.checkBehind(now), p.publish(now), now.Add(checkInterval))
+	p.countMistakes(now)
 	if p.timer == nil {
 		p.timer = time.AfterFunc(next.Sub(now), func() { p.update(func() {}) })
 	} else {
