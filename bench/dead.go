@@ -82,7 +82,7 @@ type deadMachine struct {
 	clients, faults []string
 	endpoints       []string
 	rounds, idle    int
-	steady          time.Duration
+	steady, rest    time.Duration
 }
 
 func deadCommand() *cobra.Command {
@@ -94,6 +94,7 @@ func deadCommand() *cobra.Command {
 	f.StringSliceVar(&d.faults, "faults", deathNames(), "what to do")
 	f.IntVar(&d.rounds, "rounds", 10, "how many times to do each")
 	f.DurationVar(&d.steady, "duration", 20*time.Second, "length of the steady measurement that comes first")
+	f.DurationVar(&d.rest, "rest", 0, "time for clients to reconnect to a mended node before the next round; without it they crowd on one node")
 	f.IntVar(&d.idle, "idle-clients", 0, "how many idle users of package client to connect as well")
 	f.StringSliceVar(&d.endpoints, "endpoints", nil, "servers of your own, which you strike and mend --rounds times")
 	_ = f.MarkHidden("stock-client") // it exists, and here there is no other
@@ -259,7 +260,7 @@ func (d *deadMachine) inflict(ctx context.Context, s *system.System, g *load.Gen
 		return nil, err
 	}
 	s.Processes[victim].Resume()
-	err = s.AwaitReady(ctx)
+	err = errors.Join(s.AwaitReady(ctx), wait.Sleep(ctx, d.rest))
 	return &deathTrial{c.name, window, g.Failures() - failures, share}, err
 }
 
