@@ -15,7 +15,7 @@ shrank each to a sixteenth, and a sixteenth of a million streams is no bound. He
 | answers to 200 progress requests each | 6.0 MB | the same |
 
 On three real nodes of 4 GiB, 100,000 such streams met one transaction of 16,000 keys (`go test ./test/abuse -v -full -run NeverRead`). Before, the leader passed
-its 4 GiB and the test killed it. Now it peaked at 2,764 and 2,917 MiB, of which the idle streams alone take about 1,800, and the bystander's p99 was 40 to 51 ms.
+its 4 GiB and the test killed it. Now it peaked at 2,869 and 3,073 MiB, of which the idle streams alone take about 1,800, and the bystander's p99 was 21 and 67 ms. It used 44 and 50 s of processor time in 6 s, and I did not look into what for.
 
 ## The options
 

@@ -25,6 +25,7 @@ At a load average of 22 to 25 on 32 cores:
 | small calls without users | 28 ms; 85 ms | 1.6 ms; 14 to 17 ms |
 | 80,000 streams | deposed, after a stall of 588 ms | p99 3 to 7 ms |
 
-That is one run before and three after. At a load of 60 to 125, and before the attacker batched its writes, the first two floods deposed the older build in five runs of six. The new one has not had as many runs at such a load.
+That is one run before and three after. With six more of each, by turns, the 80,000 streams deposed the leader in two runs of seven before, and in none of nine after.
+That is too few to be sure of. At a load of 60 to 125, and before the attacker batched its writes, the first two floods deposed the older build in five runs of six. The new one has not had as many runs at such a load.
 
 **Left open.** Thousands of connections that each stay under 16 calls a second pass no gate. The flood of forged tokens still takes over 20 cores, as a user's flood of any small call may.
