@@ -75,10 +75,11 @@ const (
 
 // An Archive is one cluster's bucket. It is safe for concurrent use.
 type Archive struct {
-	bucket bucket.Bucket
-	opts   Options
-	cache  *diskCache
-	tables *lru[string, *table] // by object name
+	bucket   bucket.Bucket
+	opts     Options
+	cache    *diskCache
+	unpacked unpacked
+	tables   *lru[string, *table] // by object name
 
 	packers   spares[packer] // of chunks
 	fetching  budget         // for the downloads of history, by all callers together

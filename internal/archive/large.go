@@ -4,6 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 	"iter"
+	"maps"
+	"sync"
+	"unsafe"
+	"weak"
 
 	"github.com/klauspost/compress/s2"
 
@@ -167,4 +171,44 @@ func (a *Archive) Admit(ctx context.Context, p Packed) (release func(), err erro
 		return func() {}, nil
 	}
 	return a.decoding.acquire(ctx, int64(p.DecodedBytes()))
+}
+
+// unpacked remembers where large blocks were decompressed to, without keeping them alive.
+type unpacked struct {
+	mu     sync.Mutex
+	blocks map[unpackedKey]weak.Pointer[byte] // to the first byte
+}
+
+type unpackedKey struct {
+	extent
+	rawBytes int
+}
+
+// Decode is p.Records, except that a large block does not use scratch. It is decompressed
+// only if no earlier reader's copy is still in memory, so its records must not be modified.
+func (a *Archive) Decode(p Packed, scratch *Scratch) ([]entry.Record, error) {
+	if !p.isLarge() {
+		return p.Records(scratch)
+	}
+	u, key := &a.unpacked, unpackedKey{extent{ChunkName(p.Chunk), p.Offset, p.Bytes}, p.DecodedBytes()}
+	u.mu.Lock()
+	first := u.blocks[key].Value()
+	u.mu.Unlock()
+	scratch = new(Scratch)
+	if first != nil {
+		scratch.raw = unsafe.Slice(first, key.rawBytes)
+		return scratch.decodeRecords(false)
+	}
+	records, err := p.Records(scratch)
+	if err != nil {
+		return nil, err
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	maps.DeleteFunc(u.blocks, func(_ unpackedKey, first weak.Pointer[byte]) bool { return first.Value() == nil })
+	if u.blocks == nil {
+		u.blocks = map[unpackedKey]weak.Pointer[byte]{}
+	}
+	u.blocks[key] = weak.Make(&scratch.raw[0])
+	return records, nil
 }

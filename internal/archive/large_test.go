@@ -188,3 +188,19 @@ func (l *leader) wantRecords(a *Archive) {
 		l.t.Fatal(err)
 	}
 }
+
+func TestReadersOfALargeBlockShareOneCopyOfIt(t *testing.T) {
+	l := newLeader(t, Options{}, Policy{})
+	l.deleteMuch(200, "", func() []byte { return mixed(l.random, 100_000) })
+	l.flush()
+	lastValue := func() []byte {
+		block := must(l.archive.DownloadChunk(l.ctx, l.head.Chunks[len(l.head.Chunks)-1], nil))[0]
+		records := must(l.archive.Decode(block, nil))
+		return records[len(records)-1].Previous[199].Value
+	}
+	first := lastValue()
+	runtime.GC()
+	if second := lastValue(); &first[0] != &second[0] {
+		t.Error("the block was decompressed again")
+	}
+}

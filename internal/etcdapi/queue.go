@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -191,7 +192,7 @@ func (q queue) follow(ctx context.Context, r watch.Request, f func(*mvccpb.Event
 		}
 		for _, event := range r.Events {
 			var decoded pb.WatchResponse
-			if err := proto.Unmarshal(event.Bytes(), &decoded); err != nil {
+			if err := proto.Unmarshal(bytes.Join(event.AppendPieces(nil), nil), &decoded); err != nil {
 				return err
 			}
 			if err := f(decoded.Events[0]); err != nil {

@@ -210,7 +210,7 @@ func (w *watchSender) splice(events []watch.Event) [][]byte {
 	w.encoded, _ = proto.MarshalOptions{}.MarshalAppend(w.encoded[:0], &w.head) // its one string is ours
 	w.pieces = append(slices.Grow(w.pieces, 1+len(events)), w.encoded)
 	for _, event := range events {
-		w.pieces = append(w.pieces, event.Bytes())
+		w.pieces = event.AppendPieces(w.pieces)
 	}
 	return w.pieces
 }
@@ -231,7 +231,7 @@ func (w *watchSender) fitting(r *watch.Response, events []watch.Event) int {
 	w.head.Fragment = false
 	room := w.options.MaxRequestBytes + messageOverheadBytes - proto.Size(&w.head) - fragmentFlagBytes
 	for i, event := range events {
-		if room -= len(event.Bytes()); room <= 0 {
+		if room -= event.Len(); room <= 0 {
 			return max(1, i)
 		}
 	}

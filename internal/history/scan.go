@@ -33,6 +33,9 @@ const (
 	decodeAheadBytesMax = 12 << 20
 )
 
+// LastingBytes is the largest block whose memory a reader uses again.
+const LastingBytes = decodeAheadBytesMax / 4
+
 // ownBytes scales down a buffer that every reader has, for a node with little memory.
 // A few stalled watchers are enough to have a dozen readers at once.
 func (o *Options) ownBytes(most int64) int64 {
@@ -43,7 +46,7 @@ func (o *Options) ownBytes(most int64) int64 {
 // A Visitor is given runs of records that have changes, several at once and in
 // any order, to do what can be done in parallel. The functions that it returns are
 // called in order, until one returns false. The records' memory is used again
-// after that call.
+// after that call, unless one has replaced more than LastingBytes.
 type Visitor func([]entry.Record) (inOrder func() bool)
 
 // inOrderVisitor returns a Visitor that does nothing in parallel, and never stops early.
@@ -279,7 +282,7 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 				return errStopped
 			}
 			background.Yield()
-			if held -= d.bytes; d.bytes <= heldMax/4 { // or in time all would be that large
+			if held -= d.bytes; d.bytes <= min(heldMax/4, LastingBytes) { // or in time all would be that large
 				scratches = append(scratches, d.scratch)
 			}
 			if d.slab != nil {
@@ -315,7 +318,7 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 			}
 			defer h.decoders.Release(1)
 			background.Yield()
-			records, err := b.Records(d.scratch)
+			records, err := h.archive.Decode(b.Packed, d.scratch)
 			records = slices.DeleteFunc(records, func(r entry.Record) bool {
 				return len(r.Changes) == 0 || r.Revision < from || r.Revision > through
 			})

@@ -24,6 +24,8 @@ type Event = *event
 
 type event struct {
 	bytes []byte
+	// value, if not nil, is the end of the encoding: a previous value that was not copied. See sharedEvents.
+	value []byte
 	// holders has their number in its low half, and in its high half how many are outboxes.
 	holders atomic.Int64
 }
@@ -31,8 +33,16 @@ type event struct {
 // outboxHolder is what an outbox adds to an event's holders.
 const outboxHolder = 1<<32 + 1
 
-// Bytes returns the encoding, which must not be modified.
-func (e *event) Bytes() []byte { return e.bytes }
+// Len returns the length of the encoding.
+func (e *event) Len() int { return len(e.bytes) + len(e.value) }
+
+// AppendPieces appends the pieces of the encoding, which must not be modified.
+func (e *event) AppendPieces(pieces [][]byte) [][]byte {
+	if e.value == nil {
+		return append(pieces, e.bytes)
+	}
+	return append(pieces, e.bytes, e.value)
+}
 
 // Events of up to 1<<pooledShiftMax bytes are used again, in four sizes to each
 // power of two, so that less than a quarter is wasted.
@@ -125,10 +135,7 @@ const (
 
 // encodeEvent encodes the change to kv. The previous version may be nil.
 func encodeEvent(kv, previous *entry.KeyValue) Event {
-	var deleted int64
-	if kv.Deleted() {
-		deleted = 1
-	}
+	deleted := typeOf(kv)
 	kvSize, previousSize := sizeKeyValue(kv), sizeKeyValue(previous)
 	size := sizeInt(deleted) + sizeBytes(kvSize) + sizeBytes(previousSize)
 
@@ -140,6 +147,31 @@ func encodeEvent(kv, previous *entry.KeyValue) Event {
 	}
 	e.bytes = b
 	return e
+}
+
+// encodeWithoutCopy is encodeEvent, but the event shares the previous value, which
+// must never change. It must not be freed by its last holder.
+func encodeWithoutCopy(kv, previous *entry.KeyValue) Event {
+	kvSize, previousSize := sizeKeyValue(kv), sizeKeyValue(previous)
+	size := sizeInt(typeOf(kv)) + sizeBytes(kvSize) + sizeBytes(previousSize)
+	rest := *previous
+	rest.Value = nil
+
+	b := make([]byte, 0, sizeBytes(size)-len(previous.Value))
+	b = appendInt(appendLength(b, responseEvents, size), eventType, typeOf(kv))
+	b = appendKeyValue(appendLength(b, eventKV, kvSize), kv)
+	b = appendKeyValue(appendLength(b, eventPrevKV, previousSize), &rest)
+	e := &event{bytes: appendLength(b, kvValue, len(previous.Value)), value: previous.Value}
+	e.holders.Store(1)
+	return e
+}
+
+// typeOf returns the mvccpb.Event_EventType of the change to kv.
+func typeOf(kv *entry.KeyValue) int64 {
+	if kv.Deleted() {
+		return 1
+	}
+	return 0
 }
 
 func sizeKeyValue(kv *entry.KeyValue) int {

@@ -1,11 +1,15 @@
 package watch
 
 import (
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/history/historytest"
@@ -123,5 +127,19 @@ func TestALargeRevisionsEventsAreSharedForAsLongAsTheyAreHeld(t *testing.T) {
 	free([]Event{first, second, bare})
 	if s.sweep(); len(s.revisions) != 0 {
 		t.Error("events that nobody holds are kept")
+	}
+}
+
+func TestAnEventThatSharesItsPreviousValueDecodesAsOneThatCopiesIt(t *testing.T) {
+	for _, value := range []string{"", "v", strings.Repeat("v", 20_000)} {
+		previous := &entry.KeyValue{Key: []byte("a"), Value: []byte(value), CreateRevision: 1, ModRevision: 2, Version: 2, Lease: 9}
+		for _, kv := range []*entry.KeyValue{{Key: []byte("a"), ModRevision: 3}, {Key: []byte("a"), Value: []byte("w"), ModRevision: 3, Version: 3}} {
+			var got, want pb.WatchResponse
+			shared, copied := encodeWithoutCopy(kv, previous), encodeEvent(kv, previous)
+			err := errors.Join(proto.Unmarshal(slices.Concat(shared.AppendPieces(nil)...), &got), proto.Unmarshal(copied.bytes, &want))
+			if err != nil || !proto.Equal(&got, &want) || shared.Len() != copied.Len() {
+				t.Errorf("with a value of %d bytes they differ: %v", len(value), err)
+			}
+		}
 	}
 }

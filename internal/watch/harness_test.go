@@ -173,7 +173,7 @@ func prefix(p string) entry.KeyRange {
 func decode(t testing.TB, events []Event) []*mvccpb.Event {
 	var r pb.WatchResponse
 	for _, e := range events {
-		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(e.Bytes(), &r); err != nil {
+		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(slices.Concat(e.AppendPieces(nil)...), &r); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -100,7 +100,7 @@ func NewHub(h *history.History, o Options) *Hub {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	hub := &Hub{
 		history: h, options: o, tasks: make(chan task, tasksMax),
-		shared:  sharedEvents{bytesMin: int64(liveShare) * o.StreamBytes, revisions: map[int64][]eventPair{}},
+		shared:  sharedEvents{bytesMin: int64(liveShare) * o.StreamBytes, revisions: map[int64]*sharedRevision{}},
 		started: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	hub.memory.limit = o.QueuedBytes

@@ -186,7 +186,7 @@ func (s *Stream) pushEvents(w *watcher, revision int64, events []Event, share sh
 	}
 	var size int64
 	for _, e := range events {
-		size += int64(len(e.bytes)) + overheadBytes
+		size += int64(e.Len()) + overheadBytes
 	}
 	needed := need{size, slices.ContainsFunc(events, Event.isNew)}
 	if !s.findMemory(needed) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/wait"
 )
 
@@ -18,7 +19,18 @@ type sharedEvents struct {
 	bytesMin int64 // of a record that counts as large
 
 	mu        sync.Mutex // guards the map, and the slices in it
-	revisions map[int64][]eventPair
+	revisions map[int64]*sharedRevision
+}
+
+// A sharedRevision has the events of one revision, by the index of their change.
+//
+// Only its first history.LastingBytes of previous values are copied into them. The rest
+// are shared with the record, so an event can keep the record's whole block alive. A
+// few watchers of a few keys do not get that far.
+type sharedRevision struct {
+	pairs       []eventPair
+	copied      []bool // so that no value counts twice, and copiedBytes proves that the record lasts
+	copiedBytes int
 }
 
 // An eventPair is the two encodings of a change. Either may not have been made.
@@ -36,17 +48,26 @@ func (s *sharedEvents) of(record entry.Record) *sharedEvents {
 func (s *sharedEvents) event(kv, previous *entry.KeyValue, i, n int) Event {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	pairs := s.revisions[kv.ModRevision]
-	if pairs == nil {
-		pairs = make([]eventPair, n)
-		s.revisions[kv.ModRevision] = pairs
+	r := s.revisions[kv.ModRevision]
+	if r == nil {
+		r = &sharedRevision{pairs: make([]eventPair, n), copied: make([]bool, n)}
+		s.revisions[kv.ModRevision] = r
 	}
-	e := &pairs[i].bare
+	e := &r.pairs[i].bare
 	if previous != nil {
-		e = &pairs[i].withPrevious
+		e = &r.pairs[i].withPrevious
 	}
-	if *e == nil {
+	switch {
+	case *e != nil:
+	case previous == nil:
+		*e = encodeEvent(kv, nil)
+	case r.copiedBytes > history.LastingBytes:
+		*e = encodeWithoutCopy(kv, previous)
+	default:
 		*e = encodeEvent(kv, previous)
+		if !r.copied[i] {
+			r.copied[i], r.copiedBytes = true, r.copiedBytes+len(previous.Value)
+		}
 	}
 	(*e).holders.Add(1)
 	return *e
@@ -62,8 +83,8 @@ func (s *sharedEvents) run(ctx context.Context) {
 func (s *sharedEvents) sweep() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for revision, pairs := range s.revisions {
-		held := false
+	for revision, r := range s.revisions {
+		pairs, held := r.pairs, false
 		for i := range pairs {
 			for _, e := range [...]*Event{&pairs[i].bare, &pairs[i].withPrevious} {
 				if *e != nil && (*e).holders.Load() == 1 {

@@ -145,7 +145,7 @@ func TestEventsAreEncodedAsProtobufWould(t *testing.T) {
 			record.Previous[0] = version()
 		}
 		want, _ := proto.Marshal(&pb.WatchResponse{Events: owed([]entry.Record{record}, Request{PrevKV: true}, 0)})
-		if got := encodeEvent(&record.Changes[0], record.Previous[0]).Bytes(); !bytes.Equal(got, want) || cap(got) > len(got)*13/10 {
+		if got := encodeEvent(&record.Changes[0], record.Previous[0]).bytes; !bytes.Equal(got, want) || cap(got) > len(got)*13/10 {
 			t.Fatalf("got %x in %d bytes, want %x", got, cap(got), want)
 		}
 	}
