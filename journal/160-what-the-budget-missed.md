@@ -43,9 +43,25 @@ way. Instead it gives up the state once twice `--recent-bytes` have been written
 An outbox takes a revision whole. Live watchers shared one copy of its events, but each pass over history made its own, and each fetched the chunk
 before waiting its turn to decode it. Passes now share the events of a large revision, and take turns from the download on.
 
+## All of it at once
+
+    go test ./test/faults -v -run SmallNodes -full
+
+This fills nodes of 512 MiB to their quota under the fault runs' load, and deletes 110 MB at once, with `prev_kv` in the answer and for the watchers. Those
+stall, roam and replay across it. It failed, and heap profiles taken at the peaks said why.
+
+| build | the highest node | what the profile showed |
+|---|---|---|
+| before this page | 765 | not taken |
+| with the changes above | over 678 | 100 to 170 MB in the buffers of readers of history, which were sized for 12 GiB. 112 MB for the encoded answer. |
+| readers' buffers follow the memory; an answer of over 16 MiB is sent in pieces that share its values | 703 | The deletion twice, as a decoded block and as events, beside a store that had filled again. |
+| events share their previous values with the record, and readers share a decoded block | not run yet | Until it is, take the story to fail with `-full`. It passes at its small size. |
+
+Sharing has a price: one event that waits for a stalled client can keep a whole block alive. So the first 3 MiB of a revision's previous values are still copied,
+which is enough for a few watchers of a few keys.
+
 ## What is still not covered
 
-- One replay takes three times the deletion: the chunk, its decoded block and the events.
 - Watchers that stall on *different* huge deletions keep a copy of each.
 - A node that has just won a takeover, or restored, applies the large entries that it lacked inside a step. We left that. Followers give a new leader three
   seconds, and deleting 600,000 keys took [under half of one](122-large-deletions.md).
