@@ -77,7 +77,7 @@ func newEvent(n int) (e Event) {
 func enqueue(events []Event) (bytes int64) {
 	for _, e := range events {
 		if e.holders.Add(outboxHolder)>>32 == 1 {
-			bytes += int64(cap(e.bytes)) + overheadBytes
+			bytes += int64(cap(e.bytes)+len(e.value)) + overheadBytes
 		}
 	}
 	return bytes
@@ -86,7 +86,7 @@ func enqueue(events []Event) (bytes int64) {
 // dequeue undoes enqueue, and returns the size of those that no other outbox has.
 func dequeue(events []Event) (bytes int64) {
 	for _, e := range events {
-		own := int64(cap(e.bytes)) + overheadBytes
+		own := int64(cap(e.bytes)+len(e.value)) + overheadBytes
 		if e.drop(outboxHolder)>>32 == 0 {
 			bytes += own
 		}
