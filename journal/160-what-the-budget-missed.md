@@ -55,7 +55,10 @@ stall, roam and replay across it. It failed, and heap profiles taken at the peak
 | before this page | 765 | not taken |
 | with the changes above | over 678 | 100 to 170 MB in the buffers of readers of history, which were sized for 12 GiB. 112 MB for the encoded answer. |
 | readers' buffers follow the memory; an answer of over 16 MiB is sent in pieces that share its values | 703 | The deletion twice, as a decoded block and as events, beside a store that had filled again. |
-| events share their previous values with the record, and readers share a decoded block | not run yet | Until it is, take the story to fail with `-full`. It passes at its small size. |
+| events share their previous values with the record, and readers share a decoded block | 572 | One profile, at 528 MiB resident, had 355 MB live on a node that was restoring. |
+
+**So the story still fails with `-full`,** on one node of the three; the others reached 505 MiB. It passes at its small size, and no run gave a wrong answer.
+Our guess is that what is left is garbage: a block of 110 MB arrives in one allocation, and the collector's limit is soft. That is not confirmed.
 
 Sharing has a price: one event that waits for a stalled client can keep a whole block alive. So the first 3 MiB of a revision's previous values are still copied,
 which is enough for a few watchers of a few keys.
