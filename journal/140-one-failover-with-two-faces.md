@@ -24,8 +24,8 @@ The price is one field that gRPC marks as deprecated, `NewSubConnOptions.CredsBu
 
 ## One node at a time
 
-Sending every write to the leader would save two calls in three a hop, and would hide a follower's death from writers. We did not
-build it. A program that is given one endpoint expects what one node gives: a serializable read that shows its own last write, and
+Sending every write to the leader would save two calls in three a hop, [about 0.1 ms](142-watches-pass-through-the-proxy.md#the-proxys-own-cost), and would hide a follower's death from writers.
+But a program that is given one endpoint expects what one node gives: a serializable read that shows its own last write, and
 a progress notice that is not behind it. So each connection keeps to one node until that fails. The differential test against
 etcd relies on exactly this, and passes through both faces unchanged.
 

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -9,6 +11,10 @@ import (
 	"github.com/cairn-kv/cairn/internal/proxy"
 	"github.com/cairn-kv/cairn/internal/quota"
 )
+
+// proxyProcessorsMax is twice what a whole fleet's load takes. With more, the collector's
+// idle workers crowd out the calls: on 32 cores a proxy took half as much CPU again.
+const proxyProcessorsMax = 8
 
 func proxyCommand() *cobra.Command {
 	var (
@@ -27,6 +33,9 @@ func proxyCommand() *cobra.Command {
 			logger, err := logs.logger(cmd)
 			if err != nil {
 				return err
+			}
+			if _, given := os.LookupEnv("GOMAXPROCS"); !given && runtime.GOMAXPROCS(0) > proxyProcessorsMax {
+				runtime.GOMAXPROCS(proxyProcessorsMax)
 			}
 			p, err := proxy.Listen(cfg, logger)
 			if err != nil {
