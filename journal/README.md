@@ -22,6 +22,8 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 
 ## Clients, and a machine that dies
 
+- [135](135-the-leader-timeout.md) The leader timeout: a fixed 250 ms, and longer for a leader that is only busy
+- [136](136-measuring-a-dead-machine.md) Measuring a dead machine, and what HAProxy checks
 - [140](140-one-failover-with-two-faces.md) One failover with two faces: a balancer that closes sockets, and interceptors that send again
 - [141](141-told-by-a-survivor.md) How a client learns of a death: told by a survivor, with heartbeats from the node
 - [142](142-watches-pass-through-the-proxy.md) Watches pass through the proxy, and what else we tried for its speed
