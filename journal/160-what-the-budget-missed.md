@@ -57,8 +57,8 @@ stall, roam and replay across it. It failed, and heap profiles taken at the peak
 | readers' buffers follow the memory; an answer of over 16 MiB is sent in pieces that share its values | 703 | The deletion twice, as a decoded block and as events, beside a store that had filled again. |
 | events share their previous values with the record, and readers share a decoded block | 572 | One profile, at 528 MiB resident, had 355 MB live on a node that was restoring. |
 
-**So the story still fails with `-full`,** on one node of the three; the others reached 505 MiB. It passes at its small size, and no run gave a wrong answer.
-Our guess is that what is left is garbage: a block of 110 MB arrives in one allocation, and the collector's limit is soft. That is not confirmed.
+**So the story still failed with `-full`,** on one node of the three; the others reached 505 MiB. It passes at its small size, and no run gave a wrong answer.
+We guessed that what was left was garbage. That was wrong: [page 162](162-a-small-nodes-reserve.md) has the cause and the fix.
 
 Sharing has a price: one event that waits for a stalled client can keep a whole block alive. So the first 3 MiB of a revision's previous values are still copied,
 which is enough for a few watchers of a few keys.

@@ -68,6 +68,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [123](123-a-backlog-that-stays-full.md) A backlog that stays full
 - [160](160-what-the-budget-missed.md) What the memory budget missed
 - [161](161-a-place-in-line.md) A write that is handed back keeps its place in line
+- [162](162-a-small-nodes-reserve.md) A small node keeps a larger reserve, and so has a smaller quota
 
 ## Watches and history
 

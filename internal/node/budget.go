@@ -19,9 +19,14 @@ const (
 
 	// memoryBytesMin is the least that leaves anything for data.
 	memoryBytesMin = 256 * mib
-	// baseBytes is set aside before the live data gets its share: for the program,
+	// baseBytesMin is set aside before the live data gets its share: for the program,
 	// its stacks, the local log's buffers, and a million remembered request ids.
-	baseBytes = 192 * mib
+	baseBytesMin = 192 * mib
+	// baseBytesMax also covers the backlog and the buffers of a small node under heavy
+	// load. With those, a node of 512 MiB holds about 300 MiB beside its data.
+	baseBytesMax = 384 * mib
+	// smallNodeBytes is the least memory that can spare an eighth for the backlog.
+	smallNodeBytes = 1 << 30
 	// fullSizeBytes is the memory at which clients get all of quota.Defaults.
 	fullSizeBytes = 12 << 30
 	// memoryPerStream leaves one client's three quarters of the streams half the memory.
@@ -84,13 +89,19 @@ func (c *Config) splitMemory() {
 // for one with so much memory. A flag that was given overrules each.
 func (c *Config) limitsFor(memoryBytes int64) (q store.Quota, backlogBytes int64) {
 	// Live data gets under half, because a node that has fallen far behind loads a
-	// snapshot while it still serves from the state that it had.
-	fits := (memoryBytes - baseBytes) / 16 * 7
+	// snapshot while it still serves from the state that it had. Likewise, watchers
+	// that replay a huge deletion need all its values, while the store may be full again.
+	base := min(max(memoryBytes/5*3, baseBytesMin), baseBytesMax)
+	fits := (memoryBytes - base) / 16 * 7
 	q = store.Quota{Bytes: cmp.Or(c.QuotaBytes, fits), MemoryBytes: fits}
 	if c.QuotaBytes > fits {
 		q.MemoryBytes = 0 // the operator has overruled the estimate
 	}
-	return q, cmp.Or(c.budget.backlogGiven, min(memoryBytes/8, 1536*mib))
+	backlogBytes = min(memoryBytes/8, 1536*mib)
+	if memoryBytes < smallNodeBytes {
+		backlogBytes /= 2
+	}
+	return q, cmp.Or(c.budget.backlogGiven, backlogBytes)
 }
 
 // defaultMemory returns the limit of the process's cgroup, or the machine's memory if
