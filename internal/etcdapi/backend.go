@@ -60,7 +60,8 @@ type Member struct {
 
 // Differs reports whether the clients that follow c must be told of next.
 func (c Cluster) Differs(next Cluster) bool {
-	return c.Leader != next.Leader || c.Epoch != next.Epoch || c.Ready != next.Ready || !slices.Equal(c.Members, next.Members)
+	same := func(a, b Member) bool { return a.ID == b.ID && a.ClientURL == b.ClientURL && a.Silent == b.Silent }
+	return c.Leader != next.Leader || c.Epoch != next.Epoch || c.Ready != next.Ready || !slices.EqualFunc(c.Members, next.Members, same)
 }
 
 // MemberID returns the id, never 0, that clients know the named node by.

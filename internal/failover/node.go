@@ -24,6 +24,7 @@ const refollowPause = 5 * time.Second
 // A node is one address of a pool, whose lock guards all that is not atomic.
 type node struct {
 	address resolver.Address
+	addedAt time.Time
 	sub     balancer.SubConn
 	socket  atomic.Pointer[socket] // the latest
 	calls   atomic.Int32           // in progress

@@ -15,7 +15,11 @@ import (
 	"github.com/cairn-kv/cairn/internal/extension"
 )
 
-const balancerName = "cairn"
+const (
+	balancerName = "cairn"
+	// redialInterval lets one attempt to connect finish while every survivor reports the same return.
+	redialInterval = time.Second
+)
 
 func init() { balancer.Register(poolBuilder{}) }
 
@@ -162,7 +166,7 @@ func (p *pool) add(n *node) {
 	if err != nil { // the whole connection is closing
 		return
 	}
-	n.sub, p.nodes = sub, append(p.nodes, n)
+	n.sub, n.addedAt, p.nodes = sub, time.Now(), append(p.nodes, n)
 	sub.Connect()
 }
 
@@ -209,12 +213,27 @@ func (p *pool) noteView(n *node, l *link, view *extension.View) {
 		return
 	}
 	n.cluster, n.member = view.Cluster, view.Self
-	for _, other := range p.nodes {
-		if other.link != nil && view.Silent(other.member) && (before == nil || !before.Silent(other.member)) {
+	for _, other := range slices.Clone(p.nodes) {
+		switch isSilent, wasSilent := view.Silent(other.member), before != nil && before.Silent(other.member); {
+		case isSilent && !wasSilent && other.link != nil:
 			p.suspect(other.link)
+		case wasSilent && !isSilent && other.link == nil:
+			p.redial(other)
 		}
 	}
 	p.adjustNodes()
+}
+
+// redial connects afresh to a node that is reported to be back. The attempt that is
+// under way may be waiting seconds to repeat a lost packet, and if another node died
+// meanwhile, all its clients would crowd onto the third.
+func (p *pool) redial(n *node) {
+	if time.Since(n.addedAt) < redialInterval {
+		return
+	}
+	p.remove(n)
+	p.nodes = slices.DeleteFunc(p.nodes, func(other *node) bool { return other == n })
+	p.add(&node{address: n.address, discovered: n.discovered, cluster: n.cluster, member: n.member, tried: true, leftAt: n.leftAt})
 }
 
 // leave fails the calls on n, which gRPC then connects to again.

@@ -53,6 +53,27 @@ func TestAWatchLeavesADeadNodeForEachReason(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsReportedBackIsDialedAfresh(t *testing.T) {
+	r := newRig(t, etcdapi.Options{})
+	witness, victim := r.servers[0], r.servers[2]
+	r.must(wait.Sleep(r.ctx, redialInterval))
+	victim.relay.silent.Store(true)
+	requested := victim.relay.greetings.Load()
+	witness.change(func(c *etcdapi.Cluster) { c.Members[2].Silent = true })
+	// The relay swallows the next connection's greeting, so that attempt can only time out.
+	r.awaitStates("another attempt", func([]NodeState) bool { return victim.relay.greetings.Load() > requested })
+	victim.relay.silent.Store(false)
+	witness.change(func(c *etcdapi.Cluster) { c.Members[2].Silent = false })
+	r.awaitStates("the victim's return", func(states []NodeState) bool {
+		for _, n := range states {
+			if n.Error != "" {
+				t.Fatalf("the pool waited for %s", n.Error)
+			}
+		}
+		return len(states) == 3 && !slices.ContainsFunc(states, func(n NodeState) bool { return !n.Ready })
+	})
+}
+
 func TestAnIdleWatchersNodeIsHeardFromWithoutBeingAsked(t *testing.T) {
 	r := newRig(t, etcdapi.Options{})
 	w := r.watch()

@@ -155,10 +155,11 @@ func (s *server) change(edit func(*etcdapi.Cluster)) {
 
 // A relay carries a server's connections, and can break, silence or slow them.
 type relay struct {
-	address string
-	silent  atomic.Bool
-	deaf    atomic.Bool  // it drops only what clients send
-	answers atomic.Int64 // how many reads the server has given it
+	address   string
+	silent    atomic.Bool
+	deaf      atomic.Bool  // it drops only what clients send
+	answers   atomic.Int64 // how many reads the server has given it
+	greetings atomic.Int64 // how many connections have begun to speak
 	// bytesPerSecond, if not zero, limits each direction of each connection.
 	bytesPerSecond atomic.Int64
 
@@ -193,7 +194,7 @@ func startRelay(t *testing.T, target string) *relay {
 func (r *relay) pump(to, from net.Conn, fromServer bool) {
 	defer to.Close()
 	buffer := make([]byte, 16<<10)
-	for {
+	for first := true; ; first = false {
 		n, err := from.Read(buffer)
 		if err != nil {
 			return
@@ -206,6 +207,9 @@ func (r *relay) pump(to, from net.Conn, fromServer bool) {
 		}
 		if !r.silent.Load() && (fromServer || !r.deaf.Load()) {
 			_, _ = to.Write(buffer[:n]) // the other pump finds the error
+		}
+		if first && !fromServer {
+			r.greetings.Add(1)
 		}
 	}
 }
