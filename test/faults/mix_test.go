@@ -107,13 +107,17 @@ var weathers = []struct {
 }
 
 func (m mix) round(name string) {
-	m.leader() // which must say that it leads, as it need not once the bucket has gone
+	m.leader() // some node must say that it leads before each round
 	fault, weather := nodeFaults[name], "as usual"
 	if m.random.IntN(2) == 0 {
 		w := weathers[m.random.IntN(len(weathers))]
 		weather = w.name
 		m.setBucket(w.change)
 		time.Sleep(m.while(time.Second))
+	}
+	// Only a leader with neither voters nor the bucket may stop saying that it leads.
+	if m.cluster.Replicas() > 1 || weather != "gone" {
+		m.leader()
 	}
 	victims, minority := m.victims(!fault.losesData && m.random.IntN(3) == 0)
 	m.Logf("%s: %s %v, with the bucket %s", time.Now().Format("15:04:05.000"), name, victims, weather)
