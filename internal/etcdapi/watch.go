@@ -27,6 +27,9 @@ const anonymousRequestsMax = 64
 // errAnonymousStream has etcd's Go client open another stream, with a new token if it can get one.
 var errAnonymousStream = status.Error(codes.Unavailable, "cairn: too many requests on a stream without a valid user")
 
+// errUnvouchedWatch has the proxy and package client open another stream, and ask for the watch again.
+var errUnvouchedWatch = status.Error(codes.Unavailable, "cairn: no leader has said where a new watch begins")
+
 type watchService struct {
 	*Server
 	pb.UnsafeWatchServer
@@ -90,6 +93,7 @@ func (s watchService) receive(ctx context.Context, conn pb.Watch_WatchServer, st
 // create starts a watch. One without a start revision begins after every write
 // that was confirmed before it was asked for, on whichever node. If no leader
 // vouches for that in time, it is refused, and the stream's other watches go on.
+// A stream that can be resumed is ended instead, since another node may have a leader.
 //
 // A stream whose token has expired since its first watch has one refused, as with etcd.
 // The next ends the stream: etcd's Go client signs in again for nothing less.
@@ -98,6 +102,9 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 		return stream.Refuse(ctx, rpctypes.ErrCompacted)
 	}
 	if r.StartRevision == 0 && s.sync(ctx) != nil {
+		if stream.Resumable {
+			return errUnvouchedWatch
+		}
 		return stream.Refuse(ctx, rpctypes.ErrNoLeader)
 	}
 	if len(r.Key) == 0 {

@@ -23,6 +23,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/proxy"
+	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -232,5 +233,22 @@ func TestAnUnsafeOrSenselessConfigurationIsRefused(t *testing.T) {
 		if _, err := proxy.Listen(config, quiet); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("wanted %q, and got %v", want, err)
 		}
+	}
+}
+
+func TestAWatchThatNoLeaderVouchesForIsAskedForAgain(t *testing.T) {
+	t.Parallel()
+	node := apitest.NewNode(t)
+	var first sync.Once
+	var deposed *rpc.Call // the stream that arrived while the node had no leader
+	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSync: func(ctx context.Context) error {
+		if first.Do(func() { deposed = rpc.CallOf(ctx) }); deposed == rpc.CallOf(ctx) {
+			return rpctypes.ErrGRPCNoLeader
+		}
+		return nil
+	}}, etcdapi.Options{})
+	c := dial(t, clientv3.Config{}, start(t, proxy.Config{Endpoints: []string{address}}))
+	if r := <-c.Watch(t.Context(), "key", clientv3.WithCreatedNotify()); !r.Created || r.Canceled {
+		t.Errorf("got %+v: %v", r, r.Err())
 	}
 }
