@@ -2,6 +2,7 @@ package failover
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -121,15 +122,20 @@ func (k *picker) nodeFor(ctx context.Context, avoid *node) *node {
 		if n != avoid && slices.Contains(k.usable, n) {
 			return n
 		}
-		if other := k.choose(avoid); affinity.node.CompareAndSwap(n, other) {
+		// New affinities are dealt out in turn. One that moves goes by chance: if it went by
+		// turns, clients that had once moved together would do so for ever, and all end up on one node.
+		turn := rand.Uint32()
+		if n == nil {
+			turn = k.pool.turn.Add(1)
+		}
+		if other := k.choose(turn, avoid); affinity.node.CompareAndSwap(n, other) {
 			return other
 		}
 	}
 }
 
-// choose deals out the best nodes in turn.
-func (k *picker) choose(avoid *node) *node {
-	turn := k.pool.turn.Add(1)
+// choose returns the one of the best nodes whose turn it is.
+func (k *picker) choose(turn uint32, avoid *node) *node {
 	for _, nodes := range [][]*node{k.ready, k.usable} {
 		if others := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n == avoid }); len(others) > 0 {
 			return others[turn%uint32(len(others))]

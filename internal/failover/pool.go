@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -213,8 +214,10 @@ func (p *pool) noteView(n *node, l *link, view *extension.View) {
 		return
 	}
 	n.cluster, n.member = view.Cluster, view.Self
+	// Only a change is news. The first view of a node that was cut off has everyone else silent.
+	before = cmp.Or(before, view)
 	for _, other := range slices.Clone(p.nodes) {
-		switch isSilent, wasSilent := view.Silent(other.member), before != nil && before.Silent(other.member); {
+		switch isSilent, wasSilent := view.Silent(other.member), before.Silent(other.member); {
 		case isSilent && !wasSilent && other.link != nil:
 			p.suspect(other.link)
 		case wasSilent && !isSilent && other.link == nil:

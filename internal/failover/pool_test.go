@@ -171,6 +171,43 @@ func TestWithNoNodeOnlyCallersThatRequireALeaderAreTold(t *testing.T) {
 	patient.expectEvent(0, revision)
 }
 
+func TestACallerThatRequiresALeaderIsToldOnlyWhenSeveralNodesHaveNone(t *testing.T) {
+	r := newRig(t, etcdapi.Options{})
+	ctx := clientv3.WithRequireLeader(r.ctx)
+	w := r.watchIn(ctx)
+	w.create(&pb.WatchCreateRequest{Key: []byte("key")})
+	first := r.servers[w.next().Header.MemberId-1]
+	close(first.leaderless)
+	response, err := pb.NewKVClient(r.conn).Put(ctx, &pb.PutRequest{Key: []byte("key")})
+	r.must(err)
+	w.expectEvent(0, response.Header.Revision)
+	for _, s := range r.servers {
+		if s != first {
+			close(s.leaderless)
+		}
+	}
+	if _, err := w.stream.Recv(); !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestClientsThatLoseOneNodeAfterAnotherStaySpread(t *testing.T) {
+	const clients = 1000
+	nodes := []*node{{}, {}, {}}
+	pools := make([]pool, clients)
+	for death := range 12 {
+		on := map[*node]int{}
+		for i := range pools {
+			alive := slices.Delete(slices.Clone(nodes), death%3, death%3+1)
+			on[(&picker{pool: &pools[i], usable: alive, ready: alive}).nodeFor(t.Context(), nil)]++
+		}
+		// Every pool starts on the same turn, so only the moves can spread them.
+		if death > 3 && len(on) < 2 {
+			t.Fatalf("after %d deaths all are on one node", death)
+		}
+	}
+}
+
 func TestAWriteThatReachedNoNodeIsNotInDoubt(t *testing.T) {
 	r := newRig(t, etcdapi.Options{})
 	_, err := pb.NewKVClient(r.conn).Put(r.ctx, &pb.PutRequest{Key: []byte("key")})

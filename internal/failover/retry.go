@@ -28,6 +28,9 @@ const (
 	// internalErrorsMax bounds the repeats after the code Internal. A balancer that
 	// resets a stream gives it, but so does a request that will never work.
 	internalErrorsMax = 3
+	// leaderlessNodesMax is how many nodes may say that they have no leader before a
+	// caller that requires one is told. The first may only be cut off, or just back.
+	leaderlessNodesMax = 2
 )
 
 // A retryLoop paces the attempts of one call.
@@ -38,9 +41,10 @@ type retryLoop struct {
 	last      *attempt
 	lastBegan time.Time
 
-	failingSince   time.Time
-	pause          time.Duration
-	internalErrors int
+	failingSince    time.Time
+	pause           time.Duration
+	internalErrors  int
+	leaderlessNodes int
 }
 
 // begin returns the context for the next attempt, which goes to another node if there is one.
@@ -60,7 +64,19 @@ func (l *retryLoop) sent() bool { return l.last.picked.Load() != nil }
 func (l *retryLoop) stay() { l.last = nil }
 
 // progressed starts a new count of failures.
-func (l *retryLoop) progressed() { l.failingSince, l.pause, l.internalErrors = time.Time{}, 0, 0 }
+func (l *retryLoop) progressed() {
+	l.failingSince, l.pause, l.internalErrors, l.leaderlessNodes = time.Time{}, 0, 0, 0
+}
+
+// lacksLeader notes a failure, and reports whether it is time to tell a caller that
+// requires a leader that there is none.
+func (l *retryLoop) lacksLeader(failure error) bool {
+	if !isNoLeader(failure) {
+		return false
+	}
+	l.leaderlessNodes++
+	return !l.sent() || l.leaderlessNodes > leaderlessNodesMax
+}
 
 // backOff waits until the call may be sent again after a failure. If it may not,
 // it returns the error for the caller.
@@ -90,11 +106,11 @@ func (l *retryLoop) backOff(ctx context.Context, failure error) error {
 
 // again is backOff for a call that is always safe to repeat, after any failure.
 func (l *retryLoop) again(ctx context.Context, failure error) error {
-	if !transient(failure) || isNoLeader(failure) {
-		return failure
-	}
 	if l.worked(failure) {
 		l.progressed()
+	}
+	if !transient(failure) || l.lacksLeader(failure) {
+		return failure
 	}
 	return l.backOff(ctx, failure)
 }

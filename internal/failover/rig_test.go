@@ -43,7 +43,7 @@ func newRig(t *testing.T, o etcdapi.Options) *rig {
 	r := &rig{T: t, ctx: ctx, store: apitest.NewNode(t)}
 	var members []etcdapi.Member
 	for id := range uint64(3) {
-		s := &server{Node: r.store}
+		s := &server{Node: r.store, leaderless: make(chan struct{})}
 		s.cluster.Store(&etcdapi.Cluster{ID: 7, Self: id + 1, Leader: 1, Epoch: 1, Ready: true, Changed: make(chan struct{})})
 		_, address := r.store.Serve(t, s, o)
 		s.relay = startRelay(t, address)
@@ -140,9 +140,12 @@ func (r *rig) resetAll() {
 // A server is a node whose view of the cluster the test sets.
 type server struct {
 	*apitest.Node
-	relay   *relay
-	cluster atomic.Pointer[etcdapi.Cluster]
+	relay      *relay
+	cluster    atomic.Pointer[etcdapi.Cluster]
+	leaderless chan struct{}
 }
+
+func (s *server) Leaderless() <-chan struct{} { return s.leaderless }
 
 func (s *server) Cluster() etcdapi.Cluster { return *s.cluster.Load() }
 

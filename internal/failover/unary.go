@@ -159,7 +159,7 @@ func (w *write) mayRepeatAfter(err error) bool {
 		r.seen.Store(nil) // it was from before a recovery or a restore
 		w.loop.stay()
 		return true
-	case !w.inDoubt && isNoLeader(err):
+	case !w.inDoubt && w.loop.lacksLeader(err):
 		return false
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
 		w.loop.stay()
