@@ -27,6 +27,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [140](140-one-failover-with-two-faces.md) One failover with two faces: a balancer that closes sockets, and interceptors that send again
 - [141](141-told-by-a-survivor.md) How a client learns of a death: told by a survivor, with heartbeats from the node
 - [142](142-watches-pass-through-the-proxy.md) Watches pass through the proxy, and what else we tried for its speed
+- [145](145-clients-that-moved-together.md) Clients that had once moved together did so for ever
 
 ## The bucket, the disk and the network
 
