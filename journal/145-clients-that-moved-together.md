@@ -31,4 +31,4 @@ We did not build moving clients back to a node that has returned. It would bring
 This time the log had the error, which was `no leader`. The same client log showed that a node which comes back first reports all the others as silent,
 and that the pool suspected them on its word. We think that a few clients then left a healthy node and landed on the returning one, which turned
 away those that required a leader. We did not catch that in the act. The same commit closes both steps: a node's first view is no longer news, and `no leader`
-is passed on only when three nodes in a row have said it. No call failed in 24 deaths afterwards, but at the earlier rate of two in 74 that proves little.
+is passed on only when three attempts in a row have been told so. No call failed in 24 deaths afterwards, but at the earlier rate of two in 74 that proves little.

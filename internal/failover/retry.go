@@ -28,7 +28,7 @@ const (
 	// internalErrorsMax bounds the repeats after the code Internal. A balancer that
 	// resets a stream gives it, but so does a request that will never work.
 	internalErrorsMax = 3
-	// leaderlessNodesMax is how many nodes may say that they have no leader before a
+	// leaderlessNodesMax is how many attempts may meet a node without a leader before a
 	// caller that requires one is told. The first may only be cut off, or just back.
 	leaderlessNodesMax = 2
 )
