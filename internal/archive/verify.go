@@ -241,7 +241,7 @@ func (v *verifier) compareSnapshot(ctx context.Context, s head.Snapshot) error {
 		}
 		return nil
 	})
-	if err == nil && (count != v.state.Keys() || !v.state.HasMeta(meta)) {
+	if err == nil && (count != v.state.Keys() || !bytes.Equal(meta, v.state.AppendMeta(nil))) {
 		return mismatch
 	}
 	return err

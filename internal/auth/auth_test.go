@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"testing"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	"pgregory.net/rapid"
@@ -76,11 +75,6 @@ var signingKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 func TestATokenLastsUntilItsReasonEnds(t *testing.T) {
 	token, _ := auth.ParseToken(enabled.Token(enabled.User("alice"), 1, signingKey))
-	now := time.Unix(1e9, 0)
-	legacy := enabled.LegacyToken(enabled.User("alice"), now)
-	if caller, _ := enabled.LegacyBearer(legacy, now); caller != token.Caller {
-		t.Errorf("a legacy token's caller is %v, who may outlast what ends %v", caller, token.Caller)
-	}
 	for name, c := range map[string]struct {
 		changes []auth.Change
 		good    bool
@@ -91,39 +85,28 @@ func TestATokenLastsUntilItsReasonEnds(t *testing.T) {
 		"a namesake":       {[]auth.Change{{Op: auth.DeleteUser, User: "alice"}, {Op: auth.AddUser, User: "alice"}}, false},
 		"off and on":       {[]auth.Change{{Op: auth.Disable}, {Op: auth.Enable, Secret: []byte("new")}}, false},
 	} {
-		p := after(enabled, c.changes...)
-		if _, got := p.LegacyBearer(legacy, now); (got == auth.Allowed) != c.good || (p.MayEnter(token.Caller) == auth.Allowed) != c.good {
-			t.Errorf("%s: a token gets %v, and a legacy one %v", name, p.MayEnter(token.Caller).Err(), got.Err())
+		if got := after(enabled, c.changes...).MayEnter(token.Caller); (got == auth.Allowed) != c.good {
+			t.Errorf("%s: a token gets %v", name, got.Err())
 		}
-	}
-	if _, got := enabled.LegacyBearer(legacy, now.Add(time.Second)); got != auth.InvalidToken {
-		t.Error("a legacy token outlived its expiry")
 	}
 }
 
 func TestNoPartOfATokenCanBeChanged(t *testing.T) {
-	now, alice := time.Unix(1e9, 0), enabled.User("alice")
-	for token, passes := range map[string]func(string) bool{
-		enabled.Token(alice, 1, signingKey): func(text string) bool {
-			token, ok := auth.ParseToken(text)
-			return ok && token.Signed()
-		},
-		enabled.LegacyToken(alice, now): func(text string) bool {
-			_, refusal := enabled.LegacyBearer(text, now)
-			return refusal == auth.Allowed
-		},
-	} {
-		if !passes(token) {
-			t.Errorf("%s does not pass", token)
+	token := enabled.Token(enabled.User("alice"), 1, signingKey)
+	passes := func(text string) bool {
+		token, ok := auth.ParseToken(text)
+		return ok && token.Signed()
+	}
+	if !passes(token) {
+		t.Errorf("%s does not pass", token)
+	}
+	for i := range len(token) - 1 { // the last character has bits to spare
+		forged := []byte(token)
+		if forged[i] = 'A'; string(forged) == token {
+			forged[i] = 'B'
 		}
-		for i := range len(token) - 1 { // the last character has bits to spare
-			forged := []byte(token)
-			if forged[i] = 'A'; string(forged) == token {
-				forged[i] = 'B'
-			}
-			if passes(string(forged)) {
-				t.Errorf("%s passes for %s", forged, token)
-			}
+		if passes(string(forged)) {
+			t.Errorf("%s passes for %s", forged, token)
 		}
 	}
 }
@@ -142,14 +125,10 @@ func TestAChangeLeavesTheOldPolicyAlone(t *testing.T) {
 func FuzzDecoders(f *testing.F) {
 	f.Add(enabled.Whole().Append(nil))
 	f.Add((&auth.Change{Op: auth.GrantPermission, Role: "r", Permission: &authpb.Permission{Key: []byte("a")}}).Append(nil))
-	f.Add(enabled.TokenEdit([]auth.TokenRecord{{Expiry: 1}}).Append(nil))
 	f.Add([]byte(enabled.Token(enabled.User("alice"), 1, signingKey)))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if token, ok := auth.ParseToken(string(b)); ok && token.Signed() && token.Caller.Name != "alice" {
 			t.Error("a token was made without a key")
-		}
-		if _, refusal := enabled.LegacyBearer(string(b), time.Time{}); refusal == auth.Allowed {
-			t.Error("a token was made without the secret")
 		}
 		r := codec.NewReader(b)
 		if c := auth.ReadChange(&r); r.Err() == nil {

@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -10,14 +9,14 @@ import (
 	"github.com/cairn-kv/cairn/internal/codec"
 )
 
-// SecretBytes is the length of a Settings' Secret.
-const SecretBytes = sha256.Size
+// SaltBytes is the length of a Settings' Salt, which is enough never to be drawn twice.
+const SaltBytes = 32
 
 // A Caller is whom a node has found a request to come from. The zero Caller is
 // anonymous, and one with only a Name has shown a certificate.
 type Caller struct {
 	Name string
-	// password tells which password earned the caller's token, and under which Secret,
+	// password tells which password earned the caller's token, and under which Salt,
 	// so that a leader or a long-lived stream notices when either is replaced.
 	password uint64
 }
@@ -30,7 +29,7 @@ func (p *Policy) fingerprint(u *authpb.User) uint64 {
 	if u == nil {
 		return 0
 	}
-	return max(xxhash.Sum64(u.Password)^xxhash.Sum64(p.settings.Secret), 1)
+	return max(xxhash.Sum64(u.Password)^xxhash.Sum64(p.settings.Salt), 1)
 }
 
 // Tag returns a number that is 0 if c is anonymous, and seldom shared by two users.

@@ -34,7 +34,7 @@ const (
 type Change struct {
 	Op         Op
 	User, Role string
-	Secret     []byte // a password's hash or, for Enable, random bytes
+	Secret     []byte // a password's hash or, for Enable, the new Salt
 	NoPassword bool
 	Permission *authpb.Permission
 }
@@ -45,21 +45,10 @@ type Edit struct {
 	Settings
 	Users map[string]*authpb.User
 	Roles map[string]*authpb.Role
-	// Tokens are no part of a Policy. The store keeps them.
-	Tokens []TokenRecord
 }
 
-// TokenEdit returns the edit that changes these records, and leaves p as it is.
-func (p *Policy) TokenEdit(records []TokenRecord) *Edit {
-	return &Edit{Settings: p.settings, Tokens: records}
-}
-
-// Apply returns the policy after e, parts of which it keeps. That is p itself if e
-// changes only tokens.
+// Apply returns the policy after e, parts of which it keeps.
 func (p *Policy) Apply(e *Edit) *Policy {
-	if len(e.Tokens) > 0 && len(e.Users)+len(e.Roles) == 0 && e.Revision == p.Revision() && bytes.Equal(e.Secret, p.settings.Secret) {
-		return p
-	}
 	roles := make(map[string]*role, len(e.Roles))
 	for name, definition := range e.Roles {
 		if roles[name] = nil; definition != nil {
@@ -92,7 +81,7 @@ func newEdit(s Settings) *Edit {
 // Decide returns the edit that makes c, or nil if c is refused or would do nothing.
 // A change with several faults gets the refusal that etcd would find first.
 func (p *Policy) Decide(c *Change) (*Edit, Refusal) {
-	e := newEdit(Settings{p.Revision() + 1, p.settings.Secret})
+	e := newEdit(Settings{p.Revision() + 1, p.settings.Salt})
 	var refusal Refusal
 	switch c.Op {
 	case Enable, Disable:
@@ -132,8 +121,6 @@ func (p *Policy) addUser(c *Change, e *Edit) Refusal {
 	switch {
 	case c.User == "":
 		return UserEmpty
-	case c.User == tokenCarrier:
-		return InvalidManagement
 	case p.User(c.User) != nil:
 		return UserExists
 	}

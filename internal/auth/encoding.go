@@ -42,42 +42,32 @@ func readPermission(r *codec.Reader) *authpb.Permission {
 	return &authpb.Permission{PermType: authpb.Permission_Type(r.Uvarint()), Key: slices.Clone(r.Bytes()), RangeEnd: slices.Clone(r.Bytes())}
 }
 
-// tokenCarrier is the name under which an Edit's Tokens are written among its users, in
-// place of a password. A build without signing keys stops at an effect that it doesn't
-// know. It takes this for a user who cannot sign in, and so can share a cluster with us.
-const tokenCarrier = "\x00tokens"
+// TokenRecordBytesMax bounds a TokenRecord's encoding.
+const TokenRecordBytesMax = binary.MaxVarintLen32 + len(TokenID{}.Digest) + binary.MaxVarintLen64
 
-// TokenRecordBytes is the length of a TokenRecord's encoding.
-const TokenRecordBytes = 4 + 16 + 8
-
-// AppendTokenRecords appends records, which run to the end of whatever contains them.
+// AppendTokenRecords appends a list of records.
 func AppendTokenRecords(b []byte, records []TokenRecord) []byte {
-	for _, r := range records {
-		b = append(binary.LittleEndian.AppendUint32(b, r.Owner), r.Digest[:]...)
-		b = binary.LittleEndian.AppendUint64(b, uint64(r.Expiry))
-	}
-	return b
+	return appendList(b, records, func(b []byte, r TokenRecord) []byte {
+		b = append(binary.AppendUvarint(b, uint64(r.Owner)), r.Digest[:]...)
+		return binary.AppendUvarint(b, uint64(r.Expiry))
+	})
 }
 
-// ReadTokenRecords reads the whole records in b.
-func ReadTokenRecords(b []byte) (records []TokenRecord) {
-	for ; len(b) >= TokenRecordBytes; b = b[TokenRecordBytes:] {
-		id := TokenID{binary.LittleEndian.Uint32(b), [16]byte(b[4:])}
-		records = append(records, TokenRecord{id, int64(binary.LittleEndian.Uint64(b[20:]))})
+// ReadTokenRecords reads what AppendTokenRecords wrote.
+func ReadTokenRecords(r *codec.Reader) (records []TokenRecord) {
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		record := TokenRecord{TokenID: TokenID{Owner: uint32(r.Uvarint())}}
+		copy(record.Digest[:], r.Take(len(record.Digest)))
+		record.Expiry = int64(r.Uvarint())
+		records = append(records, record)
 	}
 	return records
 }
 
 // Append appends e's encoding. Equal edits give equal bytes.
 func (e *Edit) Append(b []byte) []byte {
-	users := e.Users
-	if len(e.Tokens) > 0 {
-		carrier := &authpb.User{Password: AppendTokenRecords(nil, e.Tokens), Options: &authpb.UserAddOptions{NoPassword: true}}
-		users = map[string]*authpb.User{tokenCarrier: carrier}
-		maps.Copy(users, e.Users)
-	}
-	b = codec.AppendBytes(binary.AppendUvarint(b, e.Revision), e.Secret)
-	b = appendNamed(b, users, func(b []byte, u *authpb.User) []byte {
+	b = codec.AppendBytes(binary.AppendUvarint(b, e.Revision), e.Salt)
+	b = appendNamed(b, e.Users, func(b []byte, u *authpb.User) []byte {
 		b = codec.AppendBool(codec.AppendBytes(b, u.Password), u.Options.GetNoPassword())
 		return appendList(b, u.Roles, codec.AppendBytes)
 	})
@@ -99,8 +89,6 @@ func ReadEdit(r *codec.Reader) *Edit {
 			e.Users[name] = u
 		}
 	}
-	e.Tokens = ReadTokenRecords(e.Users[tokenCarrier].GetPassword())
-	delete(e.Users, tokenCarrier)
 	for range r.Count() {
 		name := string(r.Bytes())
 		if e.Roles[name] = nil; r.Bool() {

@@ -30,9 +30,9 @@ type Policy struct {
 type Settings struct {
 	// Revision counts changes, as etcd does.
 	Revision uint64
-	// Secret is drawn anew each time that authentication is turned on, which ends all
-	// tokens. Authentication is on while there is one. It signs only legacy tokens.
-	Secret []byte
+	// Salt is drawn anew each time that authentication is turned on, which ends all
+	// tokens. Authentication is on while there is one. It is no help in making a token.
+	Salt []byte
 }
 
 var initial = &Policy{settings: Settings{Revision: 1}}
@@ -41,7 +41,7 @@ var initial = &Policy{settings: Settings{Revision: 1}}
 func Initial() *Policy { return initial }
 
 // Enabled reports whether authentication is on. While it is off, all is allowed.
-func (p *Policy) Enabled() bool { return len(p.settings.Secret) > 0 }
+func (p *Policy) Enabled() bool { return len(p.settings.Salt) > 0 }
 
 // Revision returns the revision of the users and roles, which is not that of keys.
 func (p *Policy) Revision() uint64 { return p.settings.Revision }

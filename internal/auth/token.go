@@ -2,23 +2,20 @@ package auth
 
 import (
 	"crypto/ed25519"
-	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 
 	"github.com/cairn-kv/cairn/internal/codec"
 )
 
-// tokenMark is a token's first byte. A legacy token has the length of a name there,
-// which is never 0.
-const tokenMark = 0
+// tokenVersion numbers the format in docs/formats/token.md.
+const tokenVersion = 1
 
 // A Token says that a caller gave their password to the process that signed it. That
-// process's private key is only in its memory. The layout is in docs/formats/token.md.
+// process's private key is only in its memory.
 type Token struct {
 	Caller Caller
 	Expiry int64 // in Unix milliseconds, unless a TokenRecord extends it
@@ -29,7 +26,7 @@ type Token struct {
 
 // Token returns a token for one of p's users.
 func (p *Policy) Token(u *authpb.User, expiry int64, key ed25519.PrivateKey) string {
-	claim := Caller{string(u.Name), p.fingerprint(u)}.Append([]byte{tokenMark})
+	claim := Caller{string(u.Name), p.fingerprint(u)}.Append([]byte{tokenVersion})
 	claim = append(binary.AppendUvarint(claim, uint64(expiry)), key.Public().(ed25519.PublicKey)...)
 	return base64.RawURLEncoding.EncodeToString(append(claim, ed25519.Sign(key, claim)...))
 }
@@ -38,10 +35,10 @@ func (p *Policy) Token(u *authpb.User, expiry int64, key ed25519.PrivateKey) str
 func ParseToken(text string) (t Token, ok bool) {
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	r := codec.NewReader(b)
-	mark := r.Byte()
+	version := r.Byte()
 	t = Token{Caller: ReadCaller(&r), Expiry: int64(r.Uvarint()), Key: r.Take(ed25519.PublicKeySize), bytes: b}
 	r.Take(ed25519.SignatureSize)
-	return t, err == nil && r.Finish() == nil && mark == tokenMark && t.Caller.Name != "" && t.Caller.password != 0
+	return t, err == nil && r.Finish() == nil && version == tokenVersion && t.Caller.Name != "" && t.Caller.password != 0
 }
 
 // Signed reports whether t was signed by its Key, which takes about 40 µs.
@@ -68,35 +65,8 @@ func newTokenID(owner uint32, b []byte) TokenID {
 }
 
 // A TokenRecord tells every node to accept a signing key, or a token, until Expiry.
-// In an Edit, an Expiry of 0 removes the record.
+// In an entry, an Expiry of 0 removes the record.
 type TokenRecord struct {
 	TokenID
 	Expiry int64 // in Unix milliseconds
-}
-
-// LegacyToken returns a token of the kind that builds without signing keys know. Whoever
-// has the Settings' Secret, which is in the bucket, can make one.
-func (p *Policy) LegacyToken(u *authpb.User, expiry time.Time) string {
-	claim := binary.AppendUvarint(codec.AppendBytes(nil, u.Name), uint64(expiry.Unix()))
-	return base64.RawURLEncoding.EncodeToString(append(claim, p.legacySignature(claim, u)...))
-}
-
-// LegacyBearer returns the caller who shows a token from LegacyToken.
-func (p *Policy) LegacyBearer(token string, now time.Time) (Caller, Refusal) {
-	b, err := base64.RawURLEncoding.DecodeString(token)
-	r := codec.NewReader(b)
-	name, expiry, signature := string(r.Bytes()), int64(r.Uvarint()), r.Take(sha256.Size)
-	u := p.User(name)
-	if err != nil || r.Finish() != nil || u == nil || !p.Enabled() || now.Unix() > expiry ||
-		!hmac.Equal(signature, p.legacySignature(b[:len(b)-len(signature)], u)) {
-		return Caller{}, InvalidToken
-	}
-	return Caller{name, p.fingerprint(u)}, Allowed
-}
-
-func (p *Policy) legacySignature(claim []byte, u *authpb.User) []byte {
-	mac := hmac.New(sha256.New, p.settings.Secret)
-	mac.Write(claim)
-	mac.Write(u.Password)
-	return mac.Sum(nil)
 }

@@ -65,9 +65,9 @@ func (s authService) change(ctx context.Context, c auth.Change) (*pb.ResponseHea
 }
 
 func (s authService) AuthEnable(ctx context.Context, _ *pb.AuthEnableRequest) (*pb.AuthEnableResponse, error) {
-	secret := make([]byte, auth.SecretBytes)
-	rand.Read(secret)
-	header, err := s.change(ctx, auth.Change{Op: auth.Enable, Secret: secret})
+	salt := make([]byte, auth.SaltBytes)
+	rand.Read(salt)
+	header, err := s.change(ctx, auth.Change{Op: auth.Enable, Secret: salt})
 	return &pb.AuthEnableResponse{Header: header}, err
 }
 

@@ -39,9 +39,6 @@ type Cluster struct {
 	Quota store.Quota
 	// LeftBehind says that this node has no leader, though the bucket shows that others have.
 	LeftBehind bool
-	// LegacyTokens says that a node of a build without signing keys is running. Its kind
-	// of token is then issued and accepted everywhere, so that clients can use any node.
-	LegacyTokens bool
 	// Ready says that this node has caught up, and is not stopping.
 	Ready bool
 	// Changed is closed once there is a Cluster that Differs. It is nil if there never will be.

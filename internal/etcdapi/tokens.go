@@ -141,9 +141,6 @@ func (s *Server) tokenExpiry(now time.Time) int64 {
 // issueToken returns a token for one of policy's users.
 func (s *Server) issueToken(ctx context.Context, policy *auth.Policy, u *authpb.User) string {
 	now := s.options.Now()
-	if s.backend.Cluster().LegacyTokens {
-		return policy.LegacyToken(u, now.Add(s.options.TokenTTL))
-	}
 	expiry := s.tokenExpiry(now)
 	if s.history.Current().TokenExpiry(s.tokens.keyID) < expiry {
 		_ = s.logTokens(ctx, s.keyRecord(now)) // keepTokens tries again
@@ -156,9 +153,7 @@ func (s *Server) issueToken(ctx context.Context, policy *auth.Policy, u *authpb.
 func (s *Server) bearer(state *store.State, text string) (auth.Caller, auth.Refusal) {
 	now := s.options.Now()
 	t, ok := auth.ParseToken(text)
-	if !ok && s.backend.Cluster().LegacyTokens {
-		return state.Policy().LegacyBearer(text, now)
-	} else if !ok {
+	if !ok {
 		return auth.Caller{}, auth.InvalidToken
 	}
 	id := t.ID()
@@ -194,7 +189,6 @@ func (s *Server) keyRecord(now time.Time) auth.TokenRecord {
 func (s *Server) keepTokens() {
 	ticks := time.NewTicker(recordInterval)
 	defer ticks.Stop()
-	keyInDoubt := false // a node of an older build may have left it out of a snapshot
 	for {
 		select {
 		case <-s.running.Done():
@@ -202,14 +196,12 @@ func (s *Server) keepTokens() {
 		case <-s.tokens.wake:
 		case <-ticks.C:
 		}
-		state, cluster, now := s.history.Current(), s.backend.Cluster(), s.options.Now()
-		keyInDoubt = keyInDoubt || cluster.LegacyTokens
-		// The leader must be known, since one of an older build could not read the command.
-		if state == nil || !state.Policy().Enabled() || cluster.Leader == 0 || cluster.LegacyTokens {
+		state, now := s.history.Current(), s.options.Now()
+		if state == nil || !state.Policy().Enabled() {
 			continue
 		}
 		records := s.tokens.cache.due(store.TokenBatchMax - 1)
-		if keyInDoubt || state.TokenExpiry(s.tokens.keyID) < now.Add(2*s.keySpan()).UnixMilli() {
+		if state.TokenExpiry(s.tokens.keyID) < now.Add(2*s.keySpan()).UnixMilli() {
 			records = append(records, s.keyRecord(now))
 		}
 		if len(records) == 0 {
@@ -219,7 +211,6 @@ func (s *Server) keepTokens() {
 		case errors.Is(err, store.ErrReadOnly):
 			return
 		case err == nil:
-			keyInDoubt = false
 			s.tokens.cache.logged(records)
 			s.tokens.notify() // there may be more
 		}

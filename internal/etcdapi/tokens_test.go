@@ -36,7 +36,6 @@ func TestTheStateIsNotEnoughToMakeAToken(t *testing.T) {
 	copied := apitest.NewNode(t)
 	copied.History.Reset(must(store.Load(state.AppendMeta(nil), nil)))
 	for name, token := range map[string]string{
-		"signed with the secret":      policy.LegacyToken(root, time.Now().AddDate(100, 0, 0)),
 		"signed with a new key":       policy.Token(root, math.MaxInt64, own),
 		"naming a node's key":         policy.Token(root, math.MaxInt64, append(own.Seed(), genuine.Key...)),
 		"issued from a restored copy": serveFaulty(t, apitest.Faulty{Node: copied}, etcdapi.Options{}).token(auth.Root),

@@ -36,10 +36,10 @@ func (r *reader) readPolicy(tx *bbolt.Tx) error {
 		e.Revision = binary.BigEndian.Uint64(revision)
 	}
 	if bytes.Equal(settings.Get(authEnabledKey), []byte{1}) {
-		// An import that is run again must come to the same state. The file's salts
-		// make this as hard to guess as the file.
-		secret := sha256.Sum256(append([]byte("token secret"), r.fileHash...))
-		e.Secret = secret[:]
+		// An import that is run again must come to the same state. Another file gives
+		// another salt.
+		salt := sha256.Sum256(append([]byte("token salt"), r.fileHash...))
+		e.Salt = salt[:]
 	}
 	r.seed.Policy = e
 	return errors.Join(readNamed(tx.Bucket(usersBucket), e.Users), readNamed(tx.Bucket(rolesBucket), e.Roles))
@@ -58,7 +58,7 @@ func readNamed[T any](b *bbolt.Bucket, items map[string]*T) error {
 	})
 }
 
-// putPolicy leaves out the secret that signs tokens.
+// putPolicy leaves out the Salt, for which etcd has no place.
 func putPolicy(tx *bbolt.Tx, policy *auth.Policy) error {
 	settings, err := tx.CreateBucket(authBucket)
 	if err != nil {

@@ -40,19 +40,15 @@ type roster struct {
 	self   peer.Identity
 	others map[string]peer.Identity
 	up     map[string]bool
-	legacy map[head.Member]bool  // the processes whose build has no signing keys
 	memory map[head.Member]int64 // each process's --memory-bytes, if it has said
 }
 
 func newRoster(self peer.Identity) roster {
-	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}, legacy: map[head.Member]bool{}, memory: map[head.Member]int64{}}
+	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}, memory: map[head.Member]int64{}}
 }
 
 // note takes in what a process has published about itself.
 func (r *roster) note(record head.Node) {
-	if !record.SigningKeys {
-		r.legacy[record.Member] = true
-	}
 	if record.MemoryBytes >= memoryBytesMin {
 		r.memory[record.Member] = record.MemoryBytes
 	}
@@ -67,17 +63,6 @@ func (m *member) fitSmallestVoter(voters head.Voters) {
 		least = min(least, cmp.Or(m.roster.memory[v], least))
 	}
 	m.replica.Quota, m.replica.BacklogBytes = m.limitsFor(least)
-}
-
-// needsLegacyTokens reports whether a node that knows only those is running. Whoever
-// reads the bucket can forge them, so a node that may only be silent does not count.
-func (m *member) needsLegacyTokens(leader string) bool {
-	for old := range m.roster.legacy {
-		if m.roster.others[old.Name].Member == old && (old.Name == leader || m.transport.Connected(old.Name)) {
-			return true
-		}
-	}
-	return false
 }
 
 func (r *roster) members(h *head.Head, silent []string) []etcdapi.Member {
@@ -114,7 +99,7 @@ func (m *member) publishView() {
 	m.fitSmallestVoter(s.Head.Voters)
 	v := &view{at: monotonic(), route: m.replica.Route(), status: s}
 	v.cluster = etcdapi.Cluster{ID: s.Head.Cluster, Self: etcdapi.MemberID(m.Name), Epoch: s.Head.Epoch, Members: m.roster.members(&s.Head, s.Silent), Ready: s.Ready}
-	v.cluster.LegacyTokens, v.cluster.Quota = m.needsLegacyTokens(s.Leader), m.replica.Quota
+	v.cluster.Quota = m.replica.Quota
 	if s.Leader != "" {
 		v.cluster.Leader = etcdapi.MemberID(s.Leader)
 	}

@@ -67,7 +67,7 @@ func (c Command) Size() int {
 	if c.Kind == KindAuth {
 		return len(c.Append(nil))
 	}
-	return 1 + (4+len(c.Leases))*binary.MaxVarintLen64 + len(c.Tokens)*auth.TokenRecordBytes + proto.Size(c.Txn)
+	return 1 + (4+len(c.Leases))*binary.MaxVarintLen64 + len(c.Tokens)*auth.TokenRecordBytesMax + proto.Size(c.Txn)
 }
 
 // Append appends c's encoding, which runs to the end of whatever contains it.
@@ -109,7 +109,7 @@ func DecodeCommand(b []byte) (Command, error) {
 		c.Auth = auth.ReadChange(&r)
 	case c.Kind == KindTokens:
 		c.Wall = readInt(&r)
-		c.Tokens = auth.ReadTokenRecords(r.Take(r.Len()))
+		c.Tokens = auth.ReadTokenRecords(&r)
 	case KindTxn < c.Kind && c.Kind < kindEnd:
 		c.Revision, c.Lease, c.TTL = readInt(&r), readInt(&r), readInt(&r)
 		for range r.Count() {
@@ -179,11 +179,13 @@ type RequestID struct {
 // IsZero reports whether id is none.
 func (id RequestID) IsZero() bool { return id == RequestID{Owner: id.Owner} }
 
-func (id RequestID) append(b []byte) []byte { return appendInt(append(b, id.Nonce[:]...), id.Since) }
+func (id RequestID) append(b []byte) []byte {
+	return appendInt(appendInt(append(b, id.Nonce[:]...), id.Since), int64(id.Owner))
+}
 
 func readRequestID(r *codec.Reader) (id RequestID) {
 	copy(id.Nonce[:], r.Take(len(id.Nonce)))
-	id.Since = readInt(r)
+	id.Since, id.Owner = readInt(r), uint32(readInt(r))
 	return id
 }
 
@@ -196,7 +198,7 @@ type Proposal struct {
 	Caller auth.Caller
 }
 
-// A proposal starts with flags, so that optional parts can be added to it.
+// The flags with which a proposal starts.
 const (
 	proposalRepeat = 1 << iota
 	proposalHasCaller
@@ -207,7 +209,7 @@ func (p Proposal) Append(b []byte) []byte {
 	hasCaller := p.Caller != auth.Caller{}
 	b = p.ID.append(append(b, flag(p.Repeat, proposalRepeat)|flag(hasCaller, proposalHasCaller)))
 	if hasCaller {
-		b = p.Caller.Append(appendInt(b, int64(p.ID.Owner)))
+		b = p.Caller.Append(b)
 	}
 	return p.Command.Append(b)
 }
@@ -221,7 +223,7 @@ func DecodeProposal(b []byte) (p Proposal, err error) {
 	}
 	p.Repeat, p.ID = flags&proposalRepeat != 0, readRequestID(&r)
 	if flags&proposalHasCaller != 0 {
-		p.ID.Owner, p.Caller = uint32(readInt(&r)), auth.ReadCaller(&r)
+		p.Caller = auth.ReadCaller(&r)
 	}
 	if r.Err() != nil {
 		return Proposal{}, fmt.Errorf("proposal: %w", r.Err())

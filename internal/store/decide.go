@@ -61,7 +61,7 @@ func (s *State) DecideWithin(quota Quota, p Proposal, now entry.Stamp) (Verdict,
 		v, changes, fx.leases = Verdict{Revision: v.Revision, Refusal: NoSpace}, nil, nil
 	}
 	fences := identified && (p.Repeat || p.Command.Kind == KindFence)
-	unchanged := !v.Wrote && !fx.compacts && len(fx.leases) == 0 && fx.policy == nil
+	unchanged := !v.Wrote && !fx.compacts && len(fx.leases) == 0 && fx.policy == nil && len(fx.tokens) == 0
 	v.NoOp = identified && unchanged && v.Succeeded
 	if unchanged && !fences {
 		return v, nil

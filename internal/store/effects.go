@@ -18,6 +18,7 @@ type effects struct {
 	floor     int64 // 0 if it stays
 	leases    []edit[Lease]
 	policy    *auth.Edit
+	tokens    []auth.TokenRecord
 }
 
 const (
@@ -26,20 +27,16 @@ const (
 	tagFloor
 	tagLease
 	tagLeaseEnd
-	tagOwnedReceipt
 	tagPolicy
+	tagTokens
 )
 
 // receiptBytes is room enough for a receipt, unless revisions are vast.
 const receiptBytes = 32
 
 func (fx *effects) append(b []byte) []byte {
-	switch {
-	case fx.id.IsZero():
-	case fx.id.Owner == 0:
+	if !fx.id.IsZero() {
 		b = fx.verdict.Append(fx.id.append(append(b, tagReceipt)))
-	default:
-		b = appendInt(fx.verdict.Append(fx.id.append(append(b, tagOwnedReceipt))), int64(fx.id.Owner))
 	}
 	if fx.compacts {
 		b = appendInt(append(b, tagCompaction), fx.compactTo)
@@ -57,23 +54,18 @@ func (fx *effects) append(b []byte) []byte {
 	if fx.policy != nil {
 		b = fx.policy.Append(append(b, tagPolicy))
 	}
-	return b
-}
-
-func readReceipt(r *codec.Reader, tag byte) (RequestID, Verdict) {
-	id, v := readRequestID(r), ReadVerdict(r)
-	if tag == tagOwnedReceipt {
-		id.Owner = uint32(readInt(r))
+	if len(fx.tokens) > 0 {
+		b = auth.AppendTokenRecords(append(b, tagTokens), fx.tokens)
 	}
-	return id, v
+	return b
 }
 
 func decodeEffects(b []byte) (fx effects, err error) {
 	r := codec.NewReader(b)
 	for r.Len() > 0 {
 		switch tag := r.Byte(); tag {
-		case tagReceipt, tagOwnedReceipt:
-			fx.id, fx.verdict = readReceipt(&r, tag)
+		case tagReceipt:
+			fx.id, fx.verdict = readRequestID(&r), ReadVerdict(&r)
 		case tagCompaction:
 			fx.compacts, fx.compactTo = true, readInt(&r)
 		case tagFloor:
@@ -84,6 +76,8 @@ func decodeEffects(b []byte) (fx effects, err error) {
 			fx.leases = append(fx.leases, edit[Lease]{item: Lease{ID: readInt(&r)}, remove: true})
 		case tagPolicy:
 			fx.policy = auth.ReadEdit(&r)
+		case tagTokens:
+			fx.tokens = auth.ReadTokenRecords(&r)
 		default:
 			return effects{}, fmt.Errorf("%w: effect %d", codec.ErrUnknownVersion, tag)
 		}
@@ -104,17 +98,19 @@ func (s *State) applyEffects(fx *effects) {
 	}
 	if fx.policy != nil {
 		s.policy = s.policy.Apply(fx.policy)
-		s.tokens.apply(fx.policy.Tokens)
+	}
+	if len(fx.tokens) > 0 {
+		s.tokens.apply(fx.tokens)
 	}
 	s.leases.apply(fx.leases)
 }
 
 // Receipt returns the request that e recorded, if any, and the verdict on it.
 func Receipt(e *entry.Entry) (RequestID, Verdict, bool) {
-	if len(e.Effects) == 0 || e.Effects[0] != tagReceipt && e.Effects[0] != tagOwnedReceipt {
+	if len(e.Effects) == 0 || e.Effects[0] != tagReceipt {
 		return RequestID{}, Verdict{}, false
 	}
-	r := codec.NewReader(e.Effects)
-	id, v := readReceipt(&r, r.Byte())
+	r := codec.NewReader(e.Effects[1:])
+	id, v := readRequestID(&r), ReadVerdict(&r)
 	return id, v, r.Err() == nil
 }

@@ -38,8 +38,22 @@ func TestLoadRefusesWhatNoStateWrote(t *testing.T) {
 	if _, err := Load(meta, [][]*entry.KeyValue{keys[1:], keys[:1]}); !errors.Is(err, codec.ErrCorrupt) {
 		t.Errorf("parts out of order: %v", err)
 	}
-	if _, err := Load(slices.Concat([]byte{metaVersion + 1}, meta[1:]), nil); !errors.Is(err, codec.ErrUnknownVersion) {
-		t.Errorf("a later version: %v", err)
+	for _, version := range []byte{metaVersion - 1, metaVersion + 1} {
+		if _, err := Load(slices.Concat([]byte{version}, meta[1:]), nil); !errors.Is(err, codec.ErrUnknownVersion) {
+			t.Errorf("version %d: %v", version, err)
+		}
+	}
+}
+
+func TestEveryVerdictSurvivesEncoding(t *testing.T) {
+	for refusal := range refusalEnd {
+		for bits := range 16 {
+			v := Verdict{Revision: 7, Clock: int64(bits & 1), Wrote: bits&2 != 0, Succeeded: bits&4 != 0, NoOp: bits&8 != 0, Refusal: refusal}
+			r := codec.NewReader(v.Append(nil))
+			if got := ReadVerdict(&r); got != v || r.Finish() != nil {
+				t.Fatalf("%+v reads as %+v", v, got)
+			}
+		}
 	}
 }
 
@@ -93,6 +107,7 @@ func FuzzEffects(f *testing.F) {
 	for _, record := range sampleLeader().records {
 		f.Add(record.Effects)
 	}
+	f.Add((&effects{tokens: []auth.TokenRecord{{Expiry: 1}}}).append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		Receipt(&entry.Entry{Body: entry.Body{Effects: b}})
 		if fx, err := decodeEffects(b); err == nil {

@@ -12,20 +12,12 @@ import (
 )
 
 // metaVersion numbers the format in docs/formats/store-meta.md.
-const metaVersion = 2
+const metaVersion = 3
 
 // AppendMeta appends all of s but its keys. Equal states give equal bytes.
-func (s *State) AppendMeta(b []byte) []byte { return s.appendMeta(b, true) }
-
-// appendMeta leaves out, unless whole is set, what an older build drops when it applies
-// a newer one's entries.
-func (s *State) appendMeta(b []byte, whole bool) []byte {
+func (s *State) AppendMeta(b []byte) []byte {
 	b = slices.Grow(b, (1+s.requests.count)*receiptBytes)
-	version := byte(metaVersion)
-	if s.policy == auth.Initial() { // so no request has an owner, and older builds can read it
-		version = 1
-	}
-	b = entry.AppendPosition(append(b, version), s.position)
+	b = entry.AppendPosition(append(b, metaVersion), s.position)
 	for _, v := range [...]int64{s.stamp.Wall, s.stamp.Clock, s.epochBegan, int64(s.requests.count)} {
 		b = appendInt(b, v)
 	}
@@ -33,35 +25,19 @@ func (s *State) appendMeta(b []byte, whole bool) []byte {
 	for r := range s.requests.all() {
 		v := r.verdict()
 		v.Revision -= last.revision
-		v.NoOp = v.NoOp && whole
-		if v.Refusal == NoSpace && !whole {
-			v.Refusal = TooLarge
-		}
-		b = appendInt(v.Append(append(b, r.nonce[:]...)), r.clock-last.clock)
-		if version > 1 {
-			b = appendInt(b, int64(r.owner))
-		}
+		b = appendInt(appendInt(v.Append(append(b, r.nonce[:]...)), r.clock-last.clock), int64(r.owner))
 		last = *r
 	}
 
 	// The rest is written as the effects that would bring it about.
-	fx := effects{compacts: s.compacted != neverCompacted, compactTo: s.compacted, floor: s.requests.floor}
+	fx := effects{compacts: s.compacted != neverCompacted, compactTo: s.compacted, floor: s.requests.floor, tokens: s.tokens.all()}
 	for l := range s.Leases() {
 		fx.leases = append(fx.leases, edit[Lease]{item: l})
 	}
 	if s.policy != auth.Initial() {
 		fx.policy = s.policy.Whole()
-		if whole {
-			fx.policy.Tokens = s.tokens.all()
-		}
 	}
 	return fx.append(b)
-}
-
-// HasMeta reports whether meta, which may be of any version, is that of s.
-func (s *State) HasMeta(meta []byte) bool {
-	other, err := decodeMeta(meta)
-	return err == nil && bytes.Equal(other.appendMeta(nil, false), s.appendMeta(nil, false))
 }
 
 // Load returns the state that has this meta and these keys, which it keeps. The
@@ -79,9 +55,8 @@ func Load(meta []byte, parts [][]*entry.KeyValue) (*State, error) {
 
 func decodeMeta(meta []byte) (*State, error) {
 	r := codec.NewReader(meta)
-	version := r.Byte()
-	if r.Err() == nil && (version < 1 || version > metaVersion) {
-		return nil, fmt.Errorf("%w: %d", codec.ErrUnknownVersion, version)
+	if version := r.Byte(); r.Err() == nil && version != metaVersion {
+		return nil, fmt.Errorf("%w %d: this build reads %d", codec.ErrUnknownVersion, version, metaVersion)
 	}
 	s := Empty()
 	s.position = entry.ReadPosition(&r)
@@ -94,9 +69,7 @@ func decodeMeta(meta []byte) (*State, error) {
 		v := ReadVerdict(&r)
 		v.Revision += last.revision
 		last = newReceipt(id, v, last.clock+readInt(&r))
-		if version > 1 {
-			last.owner = uint32(readInt(&r))
-		}
+		last.owner = uint32(readInt(&r))
 		s.requests.add(last)
 	}
 	if r.Err() != nil {

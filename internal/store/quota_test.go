@@ -6,9 +6,6 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/cairn-kv/cairn/internal/codec"
-	"github.com/cairn-kv/cairn/internal/entry"
 )
 
 func (l *leader) within(q Quota, p Proposal) Refusal {
@@ -75,7 +72,7 @@ func TestTinyKeysAndLeasesFillTheQuotaByTheMemoryThatTheyTake(t *testing.T) {
 	}
 }
 
-func TestARepeatThatFindsNoSpaceIsNeverAppliedAndOlderBuildsCanReadWhy(t *testing.T) {
+func TestARepeatThatFindsNoSpaceIsNeverApplied(t *testing.T) {
 	l := newLeader()
 	p := Proposal{Command: put("a", "1"), ID: l.newID(1), Repeat: true}
 	if got := l.within(Quota{Bytes: 1}, p); got != NoSpace {
@@ -84,27 +81,5 @@ func TestARepeatThatFindsNoSpaceIsNeverAppliedAndOlderBuildsCanReadWhy(t *testin
 	l.load(nil) // through a snapshot's meta
 	if got := l.within(Quota{}, p); got != NoSpace || l.Keys() != 0 {
 		t.Errorf("with room again, the same request gets %v and leaves %d keys", got, l.Keys())
-	}
-
-	sent := Verdict{Revision: 7, Refusal: NoSpace}
-	encoded := sent.Append(nil)
-	r := codec.NewReader(encoded)
-	if got := ReadVerdict(&r); got != sent || Refusal(encoded[0]>>verdictRefusalShift) != TooLarge {
-		t.Errorf("%x reads as %+v", encoded, got)
-	}
-}
-
-func TestAnOlderBuildsSnapshotOfARefusalForSpaceIsSound(t *testing.T) {
-	l, older := newLeader(), newLeader()
-	id := l.newID(1)
-	if got := l.within(Quota{Bytes: 1}, Proposal{Command: put("key", "value"), ID: id, Repeat: true}); got != NoSpace {
-		t.Fatal(got)
-	}
-	// An older build reads that verdict as TooLarge.
-	fx := effects{id: id, verdict: Verdict{Revision: l.Revision(), Refusal: TooLarge}}
-	older.log(&entry.Body{Effects: fx.append(nil)})
-	older.position = l.position
-	if !l.HasMeta(older.AppendMeta(nil)) {
-		t.Error("`cairn verify` would call it damaged")
 	}
 }

@@ -221,9 +221,6 @@ func TestADeletionOfNothingIsNeverTakenForApplied(t *testing.T) {
 			t.Errorf("verdict %d is %+v", i, v)
 		}
 	}
-	if !l.HasMeta(l.appendMeta(nil, false)) {
-		t.Error("an older build's snapshot of the same entries does not pass")
-	}
 }
 
 func TestAUsersResolveCallsDoNotPushOutOthersWrites(t *testing.T) {

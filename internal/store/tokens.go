@@ -79,21 +79,17 @@ func (s *State) recordTokens(c *Command, now entry.Stamp, fx *effects) {
 	if !s.policy.Enabled() {
 		return
 	}
-	var changed []auth.TokenRecord
 	s.tokens.byExpiry.ascend(nil, func(r auth.TokenRecord) bool {
 		expired := r.Expiry < min(now.Wall, c.Wall)
 		if expired {
-			changed = append(changed, auth.TokenRecord{TokenID: r.TokenID})
+			fx.tokens = append(fx.tokens, auth.TokenRecord{TokenID: r.TokenID})
 		}
-		return expired && len(changed) < TokenBatchMax
+		return expired && len(fx.tokens) < TokenBatchMax
 	})
 	for _, r := range c.Tokens {
 		known, isKey := s.TokenExpiry(r.TokenID), r.Owner == 0
 		if r.Expiry > known && (known != 0 || isKey || withinShare(s.tokens.countOf(r.Owner), s.tokens.byID.len(), tokenRecordsMax)) {
-			changed = append(changed, r)
+			fx.tokens = append(fx.tokens, r)
 		}
-	}
-	if len(changed) > 0 {
-		fx.policy = s.policy.TokenEdit(changed)
 	}
 }

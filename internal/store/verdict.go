@@ -36,26 +36,24 @@ const (
 	Fenced
 	TooOld
 	SinceAhead
+	NoSpace
 	// The rest are package auth's, in its order.
-	refusalEnd = SinceAhead + Refusal(auth.Refusals)
-	// NoSpace says that the store has reached its Quota. Older builds stop at a
-	// refusal that they do not know, so it is stored as TooLarge with a clock of 1.
-	NoSpace = refusalEnd
+	refusalEnd = NoSpace + Refusal(auth.Refusals)
 )
 
 func denial(r auth.Refusal) Refusal {
 	if r == auth.Allowed {
 		return Accepted
 	}
-	return SinceAhead + Refusal(r)
+	return NoSpace + Refusal(r)
 }
 
 // Denial returns the refusal of package auth that r stands for, if any.
 func (r Refusal) Denial() auth.Refusal {
-	if r <= SinceAhead || r >= refusalEnd {
+	if r <= NoSpace {
 		return auth.Allowed
 	}
-	return auth.Refusal(r - SinceAhead)
+	return auth.Refusal(r - NoSpace)
 }
 
 var refusalTexts = [...]string{
@@ -122,24 +120,20 @@ func (v Verdict) Err() error {
 const (
 	verdictWrote = 1 << iota
 	verdictSucceeded
+	verdictNoOp
+	verdictHasRefusal
 	verdictHasClock
-	verdictRefusalShift = iota
 )
-
-// noSpaceClock tells NoSpace from TooLarge in an encoded verdict.
-const noSpaceClock = 1
 
 // Append appends v's encoding.
 func (v Verdict) Append(b []byte) []byte {
-	if v.Refusal == NoSpace {
-		v.Refusal, v.Clock = TooLarge, noSpaceClock
-	}
-	// The flags have no bit left. NoOp is written as a clock of 0, which older builds ignore.
-	hasClock := v.Clock != 0 || v.NoOp
-	flags := byte(v.Refusal)<<verdictRefusalShift |
-		flag(v.Wrote, verdictWrote) | flag(v.Succeeded, verdictSucceeded) | flag(hasClock, verdictHasClock)
+	flags := flag(v.Wrote, verdictWrote) | flag(v.Succeeded, verdictSucceeded) | flag(v.NoOp, verdictNoOp) |
+		flag(v.Refusal != Accepted, verdictHasRefusal) | flag(v.Clock != 0, verdictHasClock)
 	b = appendInt(append(b, flags), v.Revision)
-	if hasClock {
+	if v.Refusal != Accepted {
+		b = append(b, byte(v.Refusal))
+	}
+	if v.Clock != 0 {
 		b = appendInt(b, v.Clock)
 	}
 	return b
@@ -152,18 +146,17 @@ func ReadVerdict(r *codec.Reader) Verdict {
 		Revision:  readInt(r),
 		Wrote:     flags&verdictWrote != 0,
 		Succeeded: flags&verdictSucceeded != 0,
-		Refusal:   Refusal(flags >> verdictRefusalShift),
+		NoOp:      flags&verdictNoOp != 0,
+	}
+	if flags&verdictHasRefusal != 0 {
+		v.Refusal = Refusal(r.Byte())
 	}
 	if flags&verdictHasClock != 0 {
 		v.Clock = readInt(r)
-		v.NoOp = v.Clock == 0
 	}
 	if v.Refusal >= refusalEnd {
 		r.Fail("unknown refusal")
 		return Verdict{}
-	}
-	if v.Refusal == TooLarge && v.Clock == noSpaceClock {
-		v.Refusal, v.Clock = NoSpace, 0
 	}
 	return v
 }

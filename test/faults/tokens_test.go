@@ -3,12 +3,13 @@ package faults
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
+	"math"
 	"os/exec"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -52,8 +53,9 @@ func (g guarded) forge() (token string) {
 		if err != nil || !state.Policy().Enabled() {
 			return cmp.Or(err, errors.New("it is off"))
 		}
-		token = state.Policy().LegacyToken(state.Policy().User("root"), time.Now().AddDate(100, 0, 0))
-		return nil
+		_, key, err := ed25519.GenerateKey(nil)
+		token = state.Policy().Token(state.Policy().User("root"), math.MaxInt64, key)
+		return err
 	}))
 	return token
 }
