@@ -66,6 +66,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [120](120-one-memory-budget.md) One memory budget
 - [121](121-the-quota.md) The quota: an alarm that is read off the state
 - [122](122-large-deletions.md) Large deletions run beside the steps
+- [165](165-a-lease-that-fits-one-revision.md) A lease that fits one revision
 - [123](123-a-backlog-that-stays-full.md) A backlog that stays full
 - [160](160-what-the-budget-missed.md) What the memory budget missed
 - [161](161-a-place-in-line.md) A write that is handed back keeps its place in line

@@ -28,6 +28,7 @@ var refusalErrors = map[store.Refusal]error{
 	store.Overloaded:       rpctypes.ErrGRPCRequestTooManyRequests,
 	store.NoSpace:          rpctypes.ErrGRPCNoSpace,
 	store.TooLarge:         outcome.Refused(codes.InvalidArgument, store.TooLarge),
+	store.LeaseFull:        outcome.Refused(codes.InvalidArgument, store.LeaseFull),
 	store.Fenced:           outcome.Refused(codes.Aborted, store.Fenced),
 	store.TooOld:           outcome.ErrTooOld,
 	store.SinceAhead:       outcome.ErrSinceAhead,

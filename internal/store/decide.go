@@ -28,7 +28,23 @@ func (s *entrySize) add(change, previous *entry.KeyValue) bool {
 		s.changes += weight(change) + putOverhead
 	}
 	s.previous += weight(previous)
-	return s.changes <= ChangeBytesMax && s.previous <= PreviousBytesMax
+	return s.fits()
+}
+
+func (s entrySize) fits() bool { return s.changes <= ChangeBytesMax && s.previous <= PreviousBytesMax }
+
+func (s entrySize) plus(t entrySize) entrySize {
+	return entrySize{s.changes + t.changes, s.previous + t.previous}
+}
+
+func (s entrySize) minus(t entrySize) entrySize {
+	return entrySize{s.changes - t.changes, s.previous - t.previous}
+}
+
+// deletionSize returns what deleting kv adds to an entry.
+func deletionSize(kv *entry.KeyValue) (size entrySize) {
+	size.add(&entry.KeyValue{Key: kv.Key}, kv)
+	return size
 }
 
 // Decide is DecideWithin for a store without a quota.
@@ -162,7 +178,9 @@ func (s *State) compact(revision int64, fx *effects) Refusal {
 func (s *State) Housekeep(now entry.Stamp) *entry.Body {
 	next, leased := s.leases.byExpiry.first()
 	if leased && now.Clock > next.Expiry {
-		return s.expire(next)
+		var fx effects
+		deletions := s.endLease(next.ID, &fx)
+		return &entry.Body{Changes: deletions, Effects: fx.append(nil)}
 	}
 	if floor := s.requests.dueFloor(now.Clock); floor != 0 {
 		fx := effects{floor: floor}

@@ -24,7 +24,7 @@ const (
 // A Lease is a key lease. Its keys are deleted once the clock passes Expiry.
 type Lease struct {
 	ID     int64
-	TTL    int64 // seconds, as granted; 0 once its keys are being deleted in several entries
+	TTL    int64 // seconds, as granted
 	Expiry int64 // on entry.Stamp's Clock
 }
 
@@ -42,10 +42,19 @@ type attachment struct {
 	key   string
 }
 
+// A leaseSize is the size of the entry that would delete a lease's keys. A lease's keys
+// go at one revision and its expiry cannot be refused, so the put that would make
+// that entry too large is refused instead.
+type leaseSize struct {
+	lease int64
+	entrySize
+}
+
 type leaseTable struct {
 	byID     tree[Lease]
 	byExpiry tree[Lease]
 	attached tree[attachment]
+	sizes    tree[leaseSize] // of the leases that have keys
 }
 
 func byID(a, b Lease) int { return cmp.Compare(a.ID, b.ID) }
@@ -68,6 +77,52 @@ func (t *leaseTable) countKeys(id int64) int {
 	before := t.attached.rank(func(a attachment) int { return cmp.Or(cmp.Compare(a.lease, id), +1) })
 	through := t.attached.rank(func(a attachment) int { return cmp.Or(cmp.Compare(a.lease, id), -1) })
 	return through - before
+}
+
+func (t *leaseTable) size(id int64) entrySize {
+	found, _ := t.sizes.get(func(s leaseSize) int { return cmp.Compare(s.lease, id) })
+	return found.entrySize
+}
+
+// A leaseGrowth is how much some changes add to the size of each lease.
+type leaseGrowth map[int64]entrySize
+
+// add follows a key from one version to the next. Either may be nil.
+func (g leaseGrowth) add(old, current *entry.KeyValue) {
+	if old != nil && old.Lease != 0 {
+		g[old.Lease] = g[old.Lease].minus(deletionSize(old))
+	}
+	if current != nil && current.Lease != 0 {
+		g[current.Lease] = g[current.Lease].plus(deletionSize(current))
+	}
+}
+
+func (t *leaseTable) grow(growth leaseGrowth) {
+	var edits []edit[leaseSize]
+	for id, more := range growth {
+		if more != (entrySize{}) {
+			size := t.size(id).plus(more)
+			edits = append(edits, edit[leaseSize]{leaseSize{id, size}, size == entrySize{}})
+		}
+	}
+	t.sizes = t.sizes.with(edits, func(a, b leaseSize) int { return cmp.Compare(a.lease, b.lease) }, nil)
+}
+
+// overfillsLease reports whether changes would leave some lease too large for one entry.
+func (s *State) overfillsLease(changes []entry.KeyValue) bool {
+	if !slices.ContainsFunc(changes, func(kv entry.KeyValue) bool { return kv.Lease != 0 }) {
+		return false
+	}
+	growth := leaseGrowth{}
+	for old, current := range s.netChanges(changes) {
+		growth.add(old, current)
+	}
+	for id, more := range growth {
+		if !s.leases.size(id).plus(more).fits() {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *leaseTable) apply(edits []edit[Lease]) {
@@ -99,10 +154,7 @@ func appendReattachment(edits []edit[attachment], old, current *entry.KeyValue) 
 }
 
 // Lease returns the key lease with this id, if it is alive.
-func (s *State) Lease(id int64) (Lease, bool) {
-	l, ok := s.leases.get(id)
-	return l, ok && l.TTL > 0
-}
+func (s *State) Lease(id int64) (Lease, bool) { return s.leases.get(id) }
 
 // Leases yields the key leases, the first to expire first.
 func (s *State) Leases() iter.Seq[Lease] {
@@ -152,37 +204,17 @@ func (s *State) revoke(id int64, fx *effects) ([]entry.KeyValue, Refusal) {
 	if _, ok := s.Lease(id); !ok {
 		return nil, LeaseNotFound
 	}
-	deletions, all := s.leaseDeletions(id)
-	if !all {
-		return nil, TooLarge
-	}
-	fx.leases = []edit[Lease]{{item: Lease{ID: id}, remove: true}}
-	return deletions, Accepted
+	return s.endLease(id, fx), Accepted
 }
 
-// leaseDeletions returns the deletions of as many of a lease's keys as fit one
-// entry, and whether that is all of them.
-func (s *State) leaseDeletions(id int64) (deletions []entry.KeyValue, all bool) {
-	var size entrySize
+// endLease adds the end of a lease to fx, and returns the deletions of its keys.
+func (s *State) endLease(id int64, fx *effects) (deletions []entry.KeyValue) {
+	fx.leases = []edit[Lease]{{item: Lease{ID: id}, remove: true}}
 	deletions = slices.Grow(deletions, s.leases.countKeys(id))
 	for key := range s.LeaseKeys(id) {
-		previous := s.Get(key)
-		deletion := entry.KeyValue{Key: previous.Key}
-		if !size.add(&deletion, previous) && len(deletions) > 0 {
-			return deletions, false
-		}
-		deletions = append(deletions, deletion)
+		deletions = append(deletions, entry.KeyValue{Key: key})
 	}
-	return deletions, true
-}
-
-// expire ends a lease. Expiry cannot be refused, so a lease whose keys overflow
-// an entry is marked dead and goes in several.
-func (s *State) expire(l Lease) *entry.Body {
-	deletions, all := s.leaseDeletions(l.ID)
-	l.TTL = 0
-	fx := effects{leases: []edit[Lease]{{item: l, remove: all}}}
-	return &entry.Body{Changes: deletions, Effects: fx.append(nil)}
+	return deletions
 }
 
 // clockIsDue reports whether to log the clock for the sake of next, the first

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -93,14 +95,12 @@ func TestGrantsHaveEtcdsLimits(t *testing.T) {
 	}
 }
 
-func TestTooMuchForOneEntryIsRefusedButStillExpires(t *testing.T) {
+func TestTooMuchForOneEntryIsRefused(t *testing.T) {
 	l := newLeader()
-	l.do(grant(1, 10))
-	l.load(manyKeys(600, make([]byte, 1<<20), 1))
-	for _, c := range []Command{DeleteRange(&pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}}), {Kind: KindRevoke, Lease: 1}} {
-		if v, body := l.Decide(Proposal{Command: c}, l.now); v.Refusal != TooLarge || body != nil {
-			t.Fatalf("deleting 600 MiB got %+v", v)
-		}
+	l.load(manyKeys(600, make([]byte, 1<<20), 0))
+	everything := DeleteRange(&pb.DeleteRangeRequest{Key: []byte{0}, RangeEnd: []byte{0}})
+	if v, body := l.Decide(Proposal{Command: everything}, l.now); v.Refusal != TooLarge || body != nil {
+		t.Fatalf("deleting 600 MiB got %+v", v)
 	}
 	rewrite := put("", "")
 	rewrite.Txn.Success = nil
@@ -110,14 +110,53 @@ func TestTooMuchForOneEntryIsRefusedButStillExpires(t *testing.T) {
 	if v := l.do(rewrite); v.Refusal != TooLarge {
 		t.Fatalf("rewriting 48 MiB got %+v", v)
 	}
+}
 
-	l.now.Clock += 11_000
-	l.log(l.Housekeep(l.now))
-	l.do(Command{Kind: KindRenew, Leases: []int64{1}})
-	if v := l.do(putLeased("late", "", 1)); l.Keys() == 0 || v.Refusal != LeaseNotFound {
-		t.Fatalf("with %d keys left of an expiring lease, a put got %+v", l.Keys(), v)
+func TestALeaseTakesNoMoreThanOneRevisionCanDelete(t *testing.T) {
+	large := string(make([]byte, 1<<20))
+	for name, c := range map[string]struct {
+		put  func(i int, lease int64) Command
+		fits int
+	}{
+		"values": {func(i int, lease int64) Command { return putLeased(fmt.Sprint(i), large, lease) }, PreviousBytesMax>>20 - 1},
+		"keys":   {func(i int, lease int64) Command { return putLeased(fmt.Sprint(i, large), "", lease) }, ChangeBytesMax>>20 - 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLeader()
+			l.do(grant(1, 10))
+			l.do(grant(2, 100))
+			want := func(what string, c Command, refusal Refusal) {
+				t.Helper()
+				if v := l.do(c); v.Refusal != refusal {
+					t.Fatalf("%s got %q, want %q", what, v.Refusal, refusal)
+				}
+				l.records = nil
+			}
+			for i := range c.fits {
+				want("a put that fits", c.put(i, 1), Accepted)
+			}
+			want("one put too many", c.put(c.fits, 1), LeaseFull)
+			l.load(allKeys(l))
+			want("the same after a restore", c.put(c.fits, 1), LeaseFull)
+			want("replacing a key", c.put(0, 1), Accepted)
+			want("a put with another lease", c.put(c.fits, 2), Accepted)
+			want("moving a key in", c.put(c.fits, 1), LeaseFull)
+			want("moving one in and one out", together(c.put(c.fits, 1), c.put(0, 2)), Accepted)
+
+			before := l.Revision()
+			if l.pass(11_000); l.Keys() != 1 || l.Revision() != before+1 {
+				t.Fatalf("the expiry took %d revisions and left %d keys", l.Revision()-before, l.Keys())
+			}
+			if l.pass(100_000); l.leases.sizes.len() != 0 {
+				t.Error("the sizes outlive their leases")
+			}
+		})
 	}
-	if l.pass(0); l.Keys() != 0 || l.leases.byID.len() != 0 {
-		t.Fatalf("%d keys outlived their lease", l.Keys())
+}
+
+func TestASeedWithALeaseThatCouldNotExpireWholeIsRefused(t *testing.T) {
+	seed := Seed{Revision: 1, Leases: []Lease{{ID: 1, TTL: 10}}, Keys: manyKeys(300, make([]byte, 1<<20), 1)}
+	if _, err := seed.State(); !errors.Is(err, LeaseFull) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -84,12 +84,13 @@ func decodeMeta(meta []byte) (*State, error) {
 }
 
 func (s *State) loadKeys(keys []*entry.KeyValue) error {
-	leased := map[int64][]attachment{}
+	leased, growth := map[int64][]attachment{}, leaseGrowth{}
 	for i, kv := range keys {
 		if kv.Deleted() || i > 0 && bytes.Compare(keys[i-1].Key, kv.Key) >= 0 {
 			return fmt.Errorf("%w: key %d is deleted or out of order", codec.ErrCorrupt, i)
 		}
 		s.bytes += weight(kv)
+		growth.add(nil, kv)
 		if kv.Lease != 0 {
 			leased[kv.Lease] = append(leased[kv.Lease], attachment{kv.Lease, string(kv.Key)})
 		}
@@ -99,5 +100,6 @@ func (s *State) loadKeys(keys []*entry.KeyValue) error {
 		attached = append(attached, leased[id]...)
 	}
 	s.keys, s.leases.attached = newTree(keys), newTree(attached)
+	s.leases.grow(growth)
 	return nil
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -74,20 +75,37 @@ func (q Quota) admits(s *State, kind Kind, changes []entry.KeyValue) bool {
 	return q.share(growth) <= 0 || !q.Full(s) && q.share(growth) < 1
 }
 
-// growth returns what changes would add to s. Of several to one key the last counts.
+// growth returns what changes would add to s.
 func (s *State) growth(changes []entry.KeyValue) (u usage) {
-	counted := map[string]bool{}
-	for _, change := range slices.Backward(changes) {
-		if counted[string(change.Key)] {
-			continue
+	for old, current := range s.netChanges(changes) {
+		u.bytes += weight(current) - weight(old)
+		if old == nil {
+			u.keys++
 		}
-		counted[string(change.Key)] = true
-		if !change.Deleted() {
-			u.bytes, u.keys = u.bytes+weight(&change), u.keys+1
-		}
-		if previous := s.Get(change.Key); previous != nil {
-			u.bytes, u.keys = u.bytes-weight(previous), u.keys-1
+		if current == nil {
+			u.keys--
 		}
 	}
 	return u
+}
+
+// netChanges yields each changed key as it is in s and as the last of its changes
+// would leave it. Either is nil if the key is absent.
+func (s *State) netChanges(changes []entry.KeyValue) iter.Seq2[*entry.KeyValue, *entry.KeyValue] {
+	return func(yield func(old, current *entry.KeyValue) bool) {
+		seen := map[string]bool{}
+		for i := range slices.Backward(changes) {
+			key, current := changes[i].Key, &changes[i]
+			if seen[string(key)] {
+				continue
+			}
+			seen[string(key)] = true
+			if current.Deleted() {
+				current = nil
+			}
+			if !yield(s.Get(key), current) {
+				return
+			}
+		}
+	}
 }

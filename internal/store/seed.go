@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/cairn-kv/cairn/internal/auth"
@@ -32,6 +33,11 @@ func (seed *Seed) State() (*State, error) {
 	s.applyEffects(&fx)
 	if err := s.loadKeys(slices.SortedFunc(slices.Values(seed.Keys), byKey)); err != nil {
 		return nil, err
+	}
+	for _, l := range seed.Leases {
+		if !s.leases.size(l.ID).fits() {
+			return nil, fmt.Errorf("lease %x: %w", l.ID, LeaseFull)
+		}
 	}
 	return s, nil
 }

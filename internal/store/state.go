@@ -201,6 +201,7 @@ func (s *State) advance(e step) {
 // is edited, in key order.
 func (s *State) editKeys(edits []keyEdit, replaced []*entry.KeyValue) {
 	var attachments []edit[attachment]
+	growth := leaseGrowth{}
 	s.keys = s.keys.with(edits, byKey, func(old, current *entry.KeyValue) {
 		if len(replaced) > 0 {
 			replaced[0], replaced = old, replaced[1:]
@@ -210,7 +211,9 @@ func (s *State) editKeys(edits []keyEdit, replaced []*entry.KeyValue) {
 			attachments = make([]edit[attachment], 0, len(edits)) // it may be a whole lease's keys
 		}
 		attachments = appendReattachment(attachments, old, current)
+		growth.add(old, current)
 	})
+	s.leases.grow(growth)
 	s.leases.attached = s.leases.attached.with(attachments, byLeaseAndKey, nil)
 }
 

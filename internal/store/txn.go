@@ -17,6 +17,9 @@ func (s *State) transact(txn *pb.TxnRequest) (changes []entry.KeyValue, succeede
 	if err != nil {
 		return nil, false, err.(Refusal) // a State fails in no other way
 	}
+	if s.overfillsLease(d.changes) {
+		return nil, false, LeaseFull
+	}
 	return d.changes, succeeded, Accepted
 }
 

@@ -37,23 +37,24 @@ const (
 	TooOld
 	SinceAhead
 	NoSpace
+	LeaseFull
 	// The rest are package auth's, in its order.
-	refusalEnd = NoSpace + Refusal(auth.Refusals)
+	refusalEnd = LeaseFull + Refusal(auth.Refusals)
 )
 
 func denial(r auth.Refusal) Refusal {
 	if r == auth.Allowed {
 		return Accepted
 	}
-	return NoSpace + Refusal(r)
+	return LeaseFull + Refusal(r)
 }
 
 // Denial returns the refusal of package auth that r stands for, if any.
 func (r Refusal) Denial() auth.Refusal {
-	if r <= NoSpace {
+	if r <= LeaseFull {
 		return auth.Allowed
 	}
-	return auth.Refusal(r - NoSpace)
+	return auth.Refusal(r - LeaseFull)
 }
 
 var refusalTexts = [...]string{
@@ -70,6 +71,7 @@ var refusalTexts = [...]string{
 	TooOld:           "the request is too old to know whether it was applied",
 	SinceAhead:       "the request's id names a revision that the cluster has not reached",
 	NoSpace:          "the live data has reached its quota",
+	LeaseFull:        "the key lease would hold more than one revision can delete: spread its keys over several leases",
 }
 
 func (r Refusal) Error() string {

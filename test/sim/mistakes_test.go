@@ -88,7 +88,7 @@ var mistakes = []mistake{
 	{name: "committing on a lapsed lease", story: "TestAnAcknowledgementAfterTheLeaseCommitsNothing", edits: []edit{
 		{"protocol/lead.go", "if l.stopped || !l.leased() {", "if l.stopped {"}}},
 	{name: "an expiry leaves its keys", seed: 15, edits: []edit{
-		{"store/lease.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
+		{"store/decide.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
 	{name: "a key stays attached to a lease that it has left", seed: 7, edits: []edit{
 		{"store/lease.go", "if old != nil && old.Lease != 0 {", "if old != nil && old.Lease != 0 && current == nil {"}}},
 	{name: "a key is attached to a lease that is gone", seed: 15, edits: []edit{
