@@ -10,12 +10,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/outcome"
 )
 
-// The calls that wait in a queue. Their own packages would bring etcd's server into every client.
-const (
-	lockMethod     = "/v3lockpb.Lock/Lock"
-	campaignMethod = "/v3electionpb.Election/Campaign"
-)
-
 // queueing returns an Invoker for Lock and Campaign. A repeat finds the place that
 // its lease has, and must put that key again, so that the copy before it does not
 // withdraw the key. So the copies cannot share an id. Each has its own, and is called

@@ -118,8 +118,7 @@ func (l *retryLoop) again(ctx context.Context, failure error) error {
 // worked reports whether the last attempt was doing its job until it failed.
 func (l *retryLoop) worked(failure error) bool {
 	switch lasted := time.Since(l.lastBegan); l.method {
-	case pb.Watch_Watch_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName,
-		lockMethod, campaignMethod, "/v3electionpb.Election/Observe":
+	case pb.Watch_Watch_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName, lockMethod, campaignMethod, observeMethod:
 		nodeGaveUp := errors.Is(failure, rpctypes.ErrGRPCTimeout) || outcome.IsRefused(failure)
 		return lasted > waitedAfter && l.sent() && !nodeGaveUp
 	default:

@@ -16,18 +16,16 @@ import (
 )
 
 const (
-	// heldBytesMax is how much a caller may send while its stream is between nodes,
-	// before it is made to wait. Each request counts for heldOverheadBytes more.
-	heldBytesMax      = 256 << 10
-	heldOverheadBytes = 64
-	// unansweredBytesMax is how much a caller may send beyond the answers that it has
-	// read, all of which is kept to be sent again. Flow control does not bound that,
-	// since a large request can have a small answer. It is room for 30,000 plain watches.
-	unansweredBytesMax = 4 << 20
+	// backlogBytesMax bounds the requests that a stream keeps: those that have yet to be sent, and
+	// those that are kept until they are answered. Flow control does not bound the latter, since a
+	// large request can have a small answer. It is room for 30,000 plain watches.
+	backlogBytesMax = 4 << 20
+	// overheadBytes is about what it costs to keep an empty request.
+	overheadBytes = 64
 )
 
 // weigh returns what it costs to keep a request.
-func weigh(request proto.Message) int { return proto.Size(request) + heldOverheadBytes }
+func weigh(request proto.Message) int { return proto.Size(request) + overheadBytes }
 
 // A position is how far one kind of stream has come. It is used under its stream's lock.
 type position interface {
@@ -53,7 +51,7 @@ type holder interface {
 var errMessageType = status.Error(codes.Unimplemented, "cairn: a stream that fails over takes etcd's own message types")
 
 func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, streamer grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	s := &stream{loop: retryLoop{retrier: r, method: method}}
+	s := &stream{loop: retryLoop{retrier: r, method: method}, shrunk: make(chan struct{}, 1)}
 	// A caller that resumes streams by itself needs all that this one does.
 	md, _ := metadata.FromOutgoingContext(ctx)
 	callerResumes := len(md[extension.ResumableKey]) > 0
@@ -64,7 +62,7 @@ func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, co
 		s.position, ctx = &rangePosition{callerResumes: callerResumes}, extension.AskResumable(ctx)
 	case method == pb.Lease_LeaseKeepAlive_FullMethodName:
 		s.position = new(keepAlivePosition)
-	case method == "/v3electionpb.Election/Observe":
+	case method == observeMethod:
 		s.position = new(observePosition)
 	case !desc.ClientStreams:
 		s.position = new(startPosition)
@@ -94,23 +92,22 @@ type stream struct {
 	loop retryLoop
 	err  error // that ended the stream
 
-	mu         sync.Mutex // guards what follows, and the queue of each leg
+	shrunk chan struct{} // wakes a caller that waits for the backlog to shrink
+
+	mu         sync.Mutex // guards what follows, and the same of each leg
 	position   position
 	current    *leg // only the receiver changes it
 	closedSend bool
-	// caughtUp is nil while requests go straight to the node. Otherwise it is
-	// closed when they do so again.
-	caughtUp  chan struct{}
-	heldBytes int // sent by the caller since then
-	// answered is not nil while the caller waits to send, and is closed once it may.
-	answered chan struct{}
 }
 
 // A leg is the part of a stream that one node serves.
 type leg struct {
 	grpc.ClientStream
 	cancel context.CancelFunc
-	queue  []proto.Message // that have yet to be sent
+
+	queue       []proto.Message // that have yet to be sent
+	queuedBytes int             // the weight of the caller's own among them, and among those being sent
+	sending     bool            // a goroutine is in sendQueue
 }
 
 // open starts a leg on whichever node will have it.
@@ -140,64 +137,71 @@ func (s *stream) SendMsg(m any) error {
 
 	s.mu.Lock()
 	s.position.send(request)
-	current, caughtUp := s.current, s.caughtUp
-	if caughtUp != nil {
-		current.queue = append(current.queue, request)
-		s.heldBytes += weigh(request)
-	}
-	if s.position.unansweredBytes() > unansweredBytesMax {
-		s.answered = make(chan struct{})
-	}
-	full, answered := s.heldBytes > heldBytesMax, s.answered
+	s.current.queue = append(s.current.queue, request)
+	s.current.queuedBytes += weigh(request)
+	s.startSending()
 	s.mu.Unlock()
 
-	switch {
-	case caughtUp == nil:
-		s.sendOn(current, request)
-	case full:
-		s.await(caughtUp)
-	}
-	if answered != nil {
-		s.await(answered)
+	for s.backlogIsFull() && s.ctx.Err() == nil {
+		select {
+		case <-s.shrunk:
+		case <-s.ctx.Done():
+		}
 	}
 	return nil
 }
 
-func (s *stream) await(done <-chan struct{}) {
-	select {
-	case <-done:
-	case <-s.ctx.Done():
-	}
-}
-
-// sendOn does not fail. Any error ends the leg, and the receiver learns why.
-func (s *stream) sendOn(l *leg, request proto.Message) {
-	if l.SendMsg(request) == nil {
-		return
-	}
+func (s *stream) backlogIsFull() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.current == l {
-		s.hold()
-	}
+	return s.current.queuedBytes+s.position.unansweredBytes() > backlogBytesMax
 }
 
-// hold makes requests wait in the queue. It needs the lock.
-func (s *stream) hold() {
-	if s.caughtUp == nil {
-		s.caughtUp = make(chan struct{})
+// noteShrinking is called whenever the backlog may have shrunk.
+func (s *stream) noteShrinking() {
+	select {
+	case s.shrunk <- struct{}{}:
+	default:
 	}
 }
 
 func (s *stream) CloseSend() error {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.closedSend = true
-	current, held := s.current, s.caughtUp != nil
-	s.mu.Unlock()
-	if held {
-		return nil
+	s.startSending()
+	return nil
+}
+
+// startSending needs the lock. A node may stop reading requests until its responses
+// are read, so whoever may be the receiver must not wait for one to be sent.
+func (s *stream) startSending() {
+	if !s.current.sending {
+		s.current.sending = true
+		go s.sendQueue(s.current)
 	}
-	return current.CloseSend()
+}
+
+// sendQueue sends a leg's requests until there are none. It ignores errors: any of them
+// ends the leg, the receiver learns why, and the position has all that the next leg needs.
+func (s *stream) sendQueue(l *leg) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(l.queue) > 0 {
+		queue, bytes := l.queue, l.queuedBytes
+		l.queue = nil
+		s.mu.Unlock()
+		for _, request := range queue {
+			_ = l.SendMsg(request)
+		}
+		s.mu.Lock()
+		l.queuedBytes -= bytes
+		s.noteShrinking()
+	}
+	if s.closedSend {
+		_ = l.CloseSend()
+	}
+	l.sending = false
 }
 
 func (s *stream) RecvMsg(m any) error {
@@ -211,11 +215,8 @@ func (s *stream) RecvMsg(m any) error {
 		}
 		s.mu.Lock()
 		deliver, err := s.position.receive(m)
-		if s.answered != nil && s.position.unansweredBytes() <= unansweredBytesMax {
-			close(s.answered)
-			s.answered = nil
-		}
 		s.mu.Unlock()
+		s.noteShrinking()
 		if deliver {
 			s.loop.progressed()
 			return nil
@@ -240,7 +241,6 @@ func (s *stream) releaseHeld(m any) bool {
 func (s *stream) move(cause error) error {
 	s.current.cancel()
 	s.mu.Lock()
-	s.hold()
 	err := s.position.interrupt(cause)
 	s.mu.Unlock()
 	if err != nil {
@@ -255,36 +255,10 @@ func (s *stream) move(cause error) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.hold() // the failed leg's sender may have let go
 	s.current, next.queue = next, s.position.resume()
-	// The node may stop reading requests until its responses are read, so the receiver cannot send them.
-	go s.catchUp(next)
+	s.startSending()
+	s.noteShrinking()
 	return nil
-}
-
-// catchUp sends a new leg's queue, and then lets requests go straight to it.
-func (s *stream) catchUp(l *leg) {
-	for {
-		s.mu.Lock()
-		queue, isCurrent := l.queue, s.current == l
-		l.queue = nil
-		if isCurrent && len(queue) == 0 {
-			if s.closedSend {
-				_ = l.CloseSend() // it never fails
-			}
-			close(s.caughtUp)
-			s.caughtUp, s.heldBytes = nil, 0
-		}
-		s.mu.Unlock()
-		if !isCurrent || len(queue) == 0 {
-			return
-		}
-		for _, request := range queue {
-			if l.SendMsg(request) != nil {
-				return
-			}
-		}
-	}
 }
 
 func (s *stream) Context() context.Context { return s.ctx }

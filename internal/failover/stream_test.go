@@ -22,7 +22,7 @@ func padded[M proto.Message](m M) M {
 
 // The answers are so small that flow control would let thousands of these requests pile up.
 func TestACallerThatReadsNoAnswersIsMadeToWait(t *testing.T) {
-	const requests = 4 * unansweredBytesMax / paddingBytes
+	const requests = 4 * backlogBytesMax / paddingBytes
 	emptyRange := &pb.WatchCreateRequest{Key: append([]byte("b"), make([]byte, paddingBytes)...), RangeEnd: []byte("a")}
 	for method, c := range map[string]struct{ request, response proto.Message }{
 		pb.Watch_Watch_FullMethodName:          {createRequest(emptyRange), new(pb.WatchResponse)},

@@ -33,6 +33,16 @@ const (
 	sightingAgeMax = 10 * time.Second
 )
 
+// The methods of locks and elections. Their own packages would bring etcd's server into every client.
+const (
+	lockMethod     = "/v3lockpb.Lock/Lock"
+	unlockMethod   = "/v3lockpb.Lock/Unlock"
+	campaignMethod = "/v3electionpb.Election/Campaign"
+	proclaimMethod = "/v3electionpb.Election/Proclaim"
+	observeMethod  = "/v3electionpb.Election/Observe"
+	resignMethod   = "/v3electionpb.Election/Resign"
+)
+
 // ErrNotCairn means that the server would ignore ids, and apply each repeat.
 var ErrNotCairn = errors.New("the server is not Cairn")
 
@@ -41,8 +51,7 @@ var ErrNotCairn = errors.New("the server is not Cairn")
 func isWrite(method string) bool {
 	switch method {
 	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName,
-		pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName,
-		"/v3lockpb.Lock/Unlock", "/v3electionpb.Election/Proclaim", "/v3electionpb.Election/Resign":
+		pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName, unlockMethod, proclaimMethod, resignMethod:
 		return true
 	case pb.Auth_Authenticate_FullMethodName, pb.Auth_AuthStatus_FullMethodName, pb.Auth_UserGet_FullMethodName,
 		pb.Auth_UserList_FullMethodName, pb.Auth_RoleGet_FullMethodName, pb.Auth_RoleList_FullMethodName:
