@@ -19,8 +19,9 @@
 //  3. A watch resumes at the first revision that its caller has not been given,
 //     and the caller is given a revision only once all of it has arrived.
 //  4. Every request on a stream is either answered or sent again, in order.
+//  5. Nothing else sends a request again: gRPC's own retries are given none to replay.
 //
 // A pool has one lock, a timer, and a goroutine for each connection that reads
 // its node's reports. Calls take none of them. A stream has a lock of its own, and
-// a goroutine only while it sends its requests again.
+// a goroutine only while it has requests to send.
 package failover

@@ -45,6 +45,9 @@ func (r *Retrier) DialOptions(own ...grpc.DialOption) []grpc.DialOption {
 	return slices.Concat([]grpc.DialOption{grpc.WithConnectParams(reconnect)}, own, []grpc.DialOption{
 		grpc.WithDisableServiceConfig(), // etcd's resolver asks for round robin
 		grpc.WithDefaultServiceConfig(fmt.Sprintf(`{"loadBalancingConfig": [{%q: {}}]}`, balancerName)),
+		// gRPC sends a call again by itself if its headers never left, whatever WithDisableRetry says. It may
+		// then replay only some requests, or report a failure as a clean end. So it may keep none to replay.
+		grpc.WithDefaultCallOptions(grpc.MaxRetryRPCBufferSize(0)),
 		grpc.WithChainUnaryInterceptor(r.interceptUnary),
 		grpc.WithChainStreamInterceptor(r.interceptStream),
 	})
