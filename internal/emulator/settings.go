@@ -32,9 +32,8 @@ type Settings struct {
 	ReadsPerSecond  int `json:"readsPerSecond"`
 	WritesPerSecond int `json:"writesPerSecond"`
 	// BytesPerSecond is the speed of a link that all requests under these settings
-	// share, in each direction. Zero is no limit, and is left out so that the
-	// emulator of an older build can be steered too.
-	BytesPerSecond int `json:"bytesPerSecond,omitzero"`
+	// share, in each direction. Zero is no limit.
+	BytesPerSecond int `json:"bytesPerSecond"`
 
 	Outage     Outage     `json:"outage"`
 	Conditions Conditions `json:"conditions"`

@@ -75,14 +75,8 @@ func (s *Server) submitFor(ctx context.Context, p store.Proposal) (store.Verdict
 	return v, err
 }
 
-// submitOwn submits c in the node's own name. It gives that name only if it must,
-// since a leader of v0.1.0 cannot read a proposal that has one.
+// submitOwn submits c in the node's own name.
 func (s *Server) submitOwn(ctx context.Context, c store.Command) (store.Verdict, error) {
-	if !s.history.Current().Policy().Enabled() {
-		if v, err := s.submit(ctx, store.Proposal{Command: c}); v.Refusal.Denial() == auth.Allowed {
-			return v, err
-		}
-	}
 	return s.submit(ctx, store.Proposal{Command: c, Caller: auth.Node})
 }
 

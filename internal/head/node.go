@@ -16,10 +16,8 @@ type Node struct {
 	HTTPAddress string `json:"http_address,omitempty"` // for `cairn status`
 	// PeerKey is the fingerprint of the key by which peers know this process.
 	PeerKey string `json:"peer_key"`
-	// SigningKeys says that the process knows tokens that are signed by a node's own key.
-	SigningKeys bool `json:"signing_keys,omitempty"`
-	// MemoryBytes is the process's --memory-bytes, or 0 if its build does not say.
-	MemoryBytes int64 `json:"memory_bytes,omitempty"`
+	// MemoryBytes is the process's --memory-bytes.
+	MemoryBytes int64 `json:"memory_bytes"`
 	// Serial grows with each record that this incarnation writes.
 	Serial uint64 `json:"serial"`
 	// Against, if not 0, petitions that epoch's holder to give way.

@@ -115,7 +115,7 @@ func (e *env) SaveLog(log head.SavedLog, entries []*entry.Entry, done func(error
 
 func (e *env) PutNode(n head.Node, done func(error)) {
 	n.PeerAddress, n.ClientURL, n.PeerKey = e.peers.Self.Address, e.peers.Self.ClientURL, e.peers.Credentials.Fingerprint()
-	n.HTTPAddress, n.SigningKeys = reachable(e.admin.Addr(), n.PeerAddress), true
+	n.HTTPAddress = reachable(e.admin.Addr(), n.PeerAddress)
 	n.MemoryBytes = e.MemoryBytes
 	ask(e, func(_ any, err error) { done(err) }, func(ctx context.Context) (any, error) {
 		return nil, e.archive.PutNode(ctx, n)

@@ -201,12 +201,7 @@ func (m *member) startTransport() {
 	c.Lookup = func(ctx context.Context, name string) (head.Node, error) {
 		record, err := m.archive.ReadNode(ctx, name)
 		if err == nil {
-			m.do(func() {
-				m.roster.note(record)
-				if !record.SigningKeys {
-					m.replica.PeerIsOlder(record.Member)
-				}
-			})
+			m.do(func() { m.roster.note(record) })
 		}
 		return record, err
 	}

@@ -9,9 +9,8 @@ import (
 	"github.com/klauspost/compress/s2"
 )
 
-// s2Protocol is agreed on in the TLS handshake, if the dialler offers it and the
-// listener's build knows it. All that the dialler sends after its hello is then
-// in s2's framing.
+// s2Protocol is agreed on in the TLS handshake, if the dialler offers it. All that
+// the dialler sends after its hello is then in s2's framing.
 const s2Protocol = "cairn-s2"
 
 // secureConfig returns the TLS settings for one end of a stream.

@@ -40,8 +40,7 @@ type peer struct {
 	refused bool // nobody listens at its address
 	record  head.Node
 
-	aliveUntil Instant     // 0 until it has given a sign of life
-	older      head.Member // the last of its processes that was of an older build
+	aliveUntil Instant // 0 until it has given a sign of life
 
 	stance      Stance
 	stanceUntil Instant

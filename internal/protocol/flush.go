@@ -108,8 +108,8 @@ func (l *leader) cutInline() {
 }
 
 // shedInline sets out to upload the inline chunks of a cluster that is stopping,
-// with all flushed, and reports whether that is done. A bucket at rest is then
-// plain objects, which an older build can read too.
+// with all flushed, and reports whether that is done. A bucket at rest then
+// has every entry in an object, and loses none if it loses its head.
 func (l *leader) shedInline() bool {
 	if l.shed || l.head.InlineBytes() == 0 {
 		return true

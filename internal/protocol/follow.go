@@ -143,7 +143,6 @@ func (m *Machine) acknowledge() {
 		HeadCounter:   m.head.Counter,
 		RecordSerial:  withdrawn,
 		Restoring:     m.restore.needed,
-		Relays:        true,
 		Leaving:       m.departure.wanted,
 		ReachesBucket: s.ailing && m.landedInARow >= s.trialsBefore+bucketTrials,
 	})

@@ -1,10 +1,6 @@
 package protocol
 
-import (
-	"time"
-
-	"github.com/cairn-kv/cairn/internal/head"
-)
+import "time"
 
 // A node can fail in two ways, and each has its own timeout.
 //
@@ -50,16 +46,7 @@ func (m *Machine) PeerSending(name string) {
 	}
 }
 
-// PeerIsOlder is the input for a process of a build whose permit lasted Silence, and
-// not permitLength. Replacing it any sooner would let it wake deposed, and upload.
-func (m *Machine) PeerIsOlder(process head.Member) { m.peer(process.Name).older = process }
-
-func (m *Machine) noteAlive(p *peer) {
-	p.aliveUntil = m.now + m.LeaderTimeout
-	if p.older.Name != "" && p.older == p.process {
-		p.aliveUntil = m.now + m.Silence
-	}
-}
+func (m *Machine) noteAlive(p *peer) { p.aliveUntil = m.now + m.LeaderTimeout }
 
 // silent reports whether p has stopped giving signs of life.
 func (m *Machine) silent(p *peer) bool { return p != nil && p.aliveUntil != 0 && m.now >= p.aliveUntil }

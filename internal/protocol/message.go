@@ -81,7 +81,6 @@ type Ack struct {
 	Restoring     bool
 	Leaving       bool
 	ReachesBucket bool // it can, though the leader is ailing
-	Relays        bool // it knows Relay and Relayed, as older builds do not
 }
 
 // A Refusal answers an Append of an epoch that its sender has sealed or passed.

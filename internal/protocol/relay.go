@@ -41,7 +41,7 @@ func (l *leader) assignRelays() {
 	l.assignAt = l.now + l.Heartbeat/5
 	var voters, learners []*peer
 	for _, p := range l.peers {
-		able := p.ack.Relays && !p.refused
+		able := p.ack.Epoch != 0 && !p.refused
 		if able && !l.inForce(p.member) {
 			learners = append(learners, p)
 			continue

@@ -64,7 +64,7 @@ func joinMesh(ctx context.Context, a *archive.Archive, cluster uint64, o Options
 		Address: cmp.Or(o.Advertise, listener.Addr().String()),
 	}
 	m := &mesh{archive: a, nodes: nodes, inbox: make(chan delivery, inboxMax)}
-	m.record = head.Node{Member: self.Member, PeerAddress: self.Address, PeerKey: credentials.Fingerprint(), SigningKeys: true, Serial: 1}
+	m.record = head.Node{Member: self.Member, PeerAddress: self.Address, PeerKey: credentials.Fingerprint(), Serial: 1}
 	if err := a.PublishNode(ctx, m.record); err != nil {
 		listener.Close()
 		return nil, err

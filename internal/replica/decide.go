@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -26,8 +25,10 @@ const (
 // A Request asks the leader of Epoch to decide a proposal or, without one, to
 // say what a linearizable read must wait for.
 type Request struct {
-	Epoch    entry.Epoch
-	Serial   uint64
+	Epoch  entry.Epoch
+	Serial uint64
+	// Age is how long the sender has had the request.
+	Age      time.Duration
 	Proposal *store.Proposal
 }
 
@@ -48,18 +49,14 @@ type decider struct {
 	clockEpoch  entry.Epoch
 	housekeepAt time.Duration
 	waiting     line[arrival]
-	handedBack  map[store.RequestID]place
 	rotateAt    protocol.Instant
 }
-
-// A place is kept in the line for a write that was handed back to its sender.
-type place struct{ since, keptUntil protocol.Instant }
 
 type arrival struct {
 	*Request
 	from  head.Member
 	at    protocol.Instant
-	since protocol.Instant // when it first arrived, if it has been handed back
+	since protocol.Instant // when its sender took it in
 }
 
 func (r *Replica) stamp() entry.Stamp { return (*app)(r).Stamp() }
@@ -102,7 +99,7 @@ func hasRoomFor(route protocol.Route, p *store.Proposal) bool {
 }
 
 func (r *Replica) admit(from head.Member, req *Request) {
-	switch a := (arrival{req, from, r.now.Instant, r.now.Instant}); {
+	switch a := (arrival{req, from, r.now.Instant, r.now.Instant - req.Age}); {
 	case req.Proposal == nil, urgent(req.Proposal) && !r.computing:
 		r.decide(from, req)
 	case urgent(req.Proposal) && len(r.deferred) < waitingMax:
@@ -110,9 +107,6 @@ func (r *Replica) admit(from head.Member, req *Request) {
 	case r.waiting.len() >= waitingMax:
 		r.turnAway(a)
 	default:
-		if kept, ok := r.handedBack[req.Proposal.ID]; ok {
-			a.since = kept.since
-		}
 		r.waiting.push(a)
 	}
 }
@@ -138,21 +132,16 @@ func (r *Replica) decideWaiting() {
 
 // rotate tends the line while the backlog is full. That delays writes and refuses
 // none, so those that have waited long go back to their senders. When they come
-// again they get their old places, or it would be luck that decided who is served.
+// again their Age gives them their old places, or luck would decide who is served.
 func (r *Replica) rotate() {
 	now := r.now.Instant
-	if now < r.rotateAt || r.waiting.len() == 0 && len(r.handedBack) == 0 {
+	if now < r.rotateAt || r.waiting.len() == 0 || !r.Route().Queueing {
 		return
 	}
 	r.rotateAt = now + r.Heartbeat
-	maps.DeleteFunc(r.handedBack, func(_ store.RequestID, p place) bool { return now >= p.keptUntil })
-	if !r.Route().Queueing {
-		return
-	}
 	r.waiting.items = slices.DeleteFunc(r.waiting.items, func(a arrival) bool {
 		late := now-a.at >= r.Patience/4
 		if late {
-			r.handedBack[a.Proposal.ID] = place{a.since, now + r.Patience}
 			r.reply(a.from, &Reply{Serial: a.Serial, Busy: true})
 		}
 		return late

@@ -36,6 +36,7 @@ type Call struct {
 	arrival   uint64 // numbers the writes as they were submitted
 	serial    uint64 // of the attempt that is awaited, or 0
 	sentAt    protocol.Instant
+	arrivedAt protocol.Instant
 	unsettled int         // attempts that a leader may have decided, or may yet
 	waitsFor  entry.Index // once answered
 	over      bool
@@ -92,7 +93,7 @@ func (r *Replica) Submit(c *Call) {
 		r.finish(c)
 	default:
 		r.arrivals++
-		c.arrival = r.arrivals
+		c.arrival, c.arrivedAt = r.arrivals, r.now.Instant
 		r.hold(c)
 	}
 }
@@ -271,7 +272,7 @@ func (r *Replica) send(c *Call) {
 		r.identify(c)
 		p := *c.proposal
 		p.Repeat = p.Repeat || c.unsettled > 0
-		req.Proposal = &p
+		req.Proposal, req.Age = &p, r.now.Instant-c.arrivedAt
 	}
 	c.unsettled++
 	if r.route.Leader == r.Self.Name {

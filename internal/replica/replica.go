@@ -64,7 +64,7 @@ type staged struct {
 // New returns a replica that shows nothing until a leader has vouched for what
 // it restores from the bucket.
 func New(cfg protocol.Config, env Env, logger *slog.Logger, start protocol.Start, now protocol.Now) *Replica {
-	r := &Replica{env: env, now: now, origin: newOrigin(cfg.Self), decider: decider{handedBack: map[store.RequestID]place{}}}
+	r := &Replica{env: env, now: now, origin: newOrigin(cfg.Self)}
 	r.Machine = protocol.New(cfg, env, (*app)(r), logger, start, now)
 	return r
 }

@@ -25,7 +25,7 @@ func (c *coder) check(err error) {
 	}
 }
 
-func numbers[T ~uint64](c *coder, fields ...*T) {
+func numbers[T ~uint64 | ~int64](c *coder, fields ...*T) {
 	for _, f := range fields {
 		if c.decoding {
 			*f = T(c.in.Uvarint())

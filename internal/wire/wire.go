@@ -81,7 +81,7 @@ func (c *coder) message(m protocol.Message) byte {
 		numbers(c, &m.Round, &m.Probe, &m.HeadCounter, &m.RecordSerial)
 		numbers(c, &m.Matched, &m.Synced, &m.Settled)
 		c.position(&m.Last)
-		c.flags(&m.Gap, &m.Restoring, &m.Leaving, &m.ReachesBucket, &m.Relays)
+		c.flags(&m.Gap, &m.Restoring, &m.Leaving, &m.ReachesBucket)
 		return 1
 	case *protocol.Refusal:
 		numbers(c, &m.Epoch)
@@ -117,6 +117,7 @@ func (c *coder) message(m protocol.Message) byte {
 	case *replica.Request:
 		numbers(c, &m.Epoch)
 		numbers(c, &m.Serial)
+		numbers(c, &m.Age)
 		c.proposal(&m.Proposal)
 		return 9
 	case *replica.Reply:

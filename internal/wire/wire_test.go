@@ -19,7 +19,7 @@ func fill(m protocol.Message, i int) protocol.Message {
 	h := head.Head{Counter: 1, Lease: time.Second, Manifest: head.Manifest{Tip: entry.Origin}}
 	h.SetReplicas(3)
 	samples := []any{
-		true, "name", protocol.Spare, first.Position,
+		true, "name", time.Second, protocol.Spare, first.Position,
 		[]*entry.Entry{first, entry.Next(first.Position, 1, entry.Stamp{}, entry.Body{})},
 		&head.Version{Head: h, ETag: "tag"},
 		&store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: 5}, ID: store.RequestID{Nonce: [16]byte{1}, Since: 2}, Repeat: true},

@@ -46,25 +46,6 @@ func TestALeaderThatIsOnlyBusyIsGivenLonger(t *testing.T) {
 	})
 }
 
-func TestALeaderOfAnOlderBuildIsNotReplacedWithinItsPermit(t *testing.T) {
-	tell(t, usualPlan(3, 3), func(w *world) {
-		old, epoch := w.holder(), w.head.Epoch
-		for _, n := range w.others(old) {
-			n.process.do(old.index, func() { n.process.replica.PeerIsOlder(w.head.Holder) })
-		}
-		w.afterRenewal()
-		old.process.pause()
-		w.runFor(400 * ms)
-		old.process.resume()
-		w.runFor(3 * second)
-		w.expect(w.head.Epoch == epoch, "a pause of 400 ms does not depose it")
-
-		old.process.pause()
-		w.expectGap(3*second, second)
-		old.process.resume()
-	})
-}
-
 func TestEveryNodeSeesThatAFollowerIsSilent(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		victim := w.follower()

@@ -121,7 +121,7 @@ var mistakes = []mistake{
 	{name: "a write that a busy leader hands back loses its place", story: "TestAFollowerOffersItsOldest", edits: []edit{
 		{"replica/origin.go", "case r.disordered:", "case false:"}}},
 	{name: "a leader forgets how long a write has waited", story: "TestWritesThatAreHandedBack", edits: []edit{
-		{"replica/decide.go", "a.since = kept.since", "_ = kept"}}},
+		{"replica/decide.go", " - req.Age", ""}}},
 	{name: "the leader's own writes take all the room in the backlog", story: "TestFollowersGetAShareOfAFullBacklog", edits: []edit{
 		{"protocol/lead.go", "l.now < l.admittedAt+l.Patience", "false"}}},
 	{name: "the log is not kept for a voter that is restoring", story: "TestAVoterThatWasAwayCatchesUp", edits: []edit{
