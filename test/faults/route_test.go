@@ -216,24 +216,19 @@ func TestRoutesRideOutARandomMixOfFaults(t *testing.T) {
 	tr.requireOnlyDelays(tr.end(), noExcuse)
 }
 
-// The older build may send no checkpoints, so nothing is compacted.
 func TestRoutesRideOutARollingUpgradeAndDowngrade(t *testing.T) {
-	if *older == "" {
-		t.Skip("give -older")
-	}
+	older, newer := builds(t)
 	var home *cluster.Node
-	tr := begin(t, setup{binary: *older, keepHistory: true, routes: func(tr *trial) []load.Route {
+	tr := begin(t, setup{binary: older, routes: func(tr *trial) []load.Route {
 		home = tr.leader()
-		all := tr.cluster.Endpoints() // it may not tell the proxy of its peers either
+		all := tr.cluster.Endpoints()
 		return threeRoutes(clientv3.Config{Endpoints: all}, tr.addProxy(all), etcdapi.MemberID(home.Name))
 	}})
-	newer, err := cluster.Build()
-	tr.must(err)
 	tr.awaitService()
 	home.Pause()
 	tr.awaitService()
 	tr.mend()
-	for _, binary := range []string{newer, *older} {
+	for _, binary := range []string{newer, older} {
 		for _, n := range tr.cluster.Nodes() {
 			tr.awaitAllVote()
 			tr.must(n.Stop(tr.patience()))

@@ -102,13 +102,9 @@ func TestATokenOutlivesItsSignerAndCannotBeMadeFromTheBucket(t *testing.T) {
 	g.must(nil, errors.Join(g.use(token, g.Nodes())...))
 }
 
-func TestSignedInClientsRideThroughAnUpgradeThatEndsForgedTokens(t *testing.T) {
-	if *older == "" {
-		t.Skip("give -older")
-	}
-	g := startGuarded(t, cluster.Config{Nodes: 3, Binary: *older, Flags: []string{"--snapshot-bytes", "4096"}})
-	newer, err := cluster.Build()
-	g.must(nil, err)
+func TestSignedInClientsRideThroughAnUpgrade(t *testing.T) {
+	older, newer := builds(t)
+	g := startGuarded(t, cluster.Config{Nodes: 3, Binary: older, Flags: []string{"--snapshot-bytes", "4096"}})
 	forged := g.forge()
 	root, err := clientv3.New(clientv3.Config{Endpoints: g.Endpoints(), Username: "root", Password: "password", Logger: zap.NewNop()})
 	g.must(nil, err)
@@ -118,7 +114,7 @@ func TestSignedInClientsRideThroughAnUpgradeThatEndsForgedTokens(t *testing.T) {
 			g.must(root.Put(clustertest.Context(t), "b", strings.Repeat("v", 1024)))
 		}
 	}
-	for _, binary := range []string{newer, *older, newer} {
+	for _, binary := range []string{newer, older, newer} {
 		for _, n := range g.Nodes() {
 			g.must(nil, n.Stop(clustertest.Context(t)))
 			work()
@@ -127,15 +123,13 @@ func TestSignedInClientsRideThroughAnUpgradeThatEndsForgedTokens(t *testing.T) {
 			g.must(nil, n.AwaitReady(clustertest.Context(t)))
 			work()
 			for _, issuer := range g.Nodes() {
-				// Nodes hear of each other's builds as they connect, which is not at one instant.
+				// A sign-in waits only so long for its node's key to be logged.
 				g.must(nil, cluster.Await(clustertest.Context(t), "a token that every node takes", func(context.Context) error {
 					return errors.Join(g.use(g.signIn(issuer), g.Nodes())...)
 				}))
 			}
 		}
-		if binary == newer {
-			g.requireRefused(forged)
-		}
+		g.requireRefused(forged)
 	}
 	for _, n := range g.Nodes() {
 		if strings.Contains(n.Log(), "cannot be read") {

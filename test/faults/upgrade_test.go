@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -17,24 +19,48 @@ import (
 	"github.com/cairn-kv/cairn/test/faults/record"
 )
 
-var older = flag.String("older", "", "path of an older cairn binary, to upgrade from and go back to")
+var (
+	upgrades  = flag.Bool("upgrades", false, "run the rolling upgrades too, as -full and -older do")
+	olderFlag = flag.String("older", "", "the cairn binary to upgrade from and go back to (default: the oldest commit of this build's formats)")
+)
 
-// beginUpgrade starts a cluster of the older build, and returns this build's binary.
-func beginUpgrade(t *testing.T) (_ *trial, newer string) {
-	if *older == "" {
-		t.Skip("give -older")
+// builds returns the binaries to upgrade from and to. It skips the test unless upgrades
+// were asked for, since compiling another commit takes long on a small machine.
+func builds(t *testing.T) (older, newer string) {
+	if !*upgrades && !*full && *olderFlag == "" {
+		t.Skip("give -upgrades")
 	}
-	tr := begin(t, setup{binary: *older})
 	newer, err := cluster.Build()
-	tr.must(err)
-	return tr, newer
+	if err != nil {
+		t.Fatal(err)
+	}
+	if *olderFlag != "" {
+		return *olderFlag, newer
+	}
+	older, err = cluster.BuildOldestCompatible()
+	if errors.Is(err, cluster.ErrNoOlderBuild) {
+		t.Logf("%v, so this build is upgraded to itself, which shows nothing about mixed builds", err)
+		older = filepath.Join(t.TempDir(), "cairn") // the tests tell builds apart by their paths
+		err = os.Symlink(newer, older)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log("the older build is", older)
+	return older, newer
+}
+
+// beginUpgrade starts a cluster of the older build.
+func beginUpgrade(t *testing.T) (_ *trial, older, newer string) {
+	older, newer = builds(t)
+	return begin(t, setup{binary: older}), older, newer
 }
 
 func TestRollingUpgradeAndDowngradeFailNoRequestOnTheNodesThatStayUp(t *testing.T) {
-	tr, newer := beginUpgrade(t)
+	tr, older, newer := beginUpgrade(t)
 	type span struct{ from, until record.Time }
 	downtime := map[string][]span{}
-	for _, binary := range []string{newer, *older} {
+	for _, binary := range []string{newer, older} {
 		for _, n := range tr.cluster.Nodes() {
 			from := tr.load.Now()
 			tr.must(n.Stop(tr.patience()))
@@ -53,8 +79,8 @@ func TestRollingUpgradeAndDowngradeFailNoRequestOnTheNodesThatStayUp(t *testing.
 // Each leader is killed, and returns as the build that its successor is not, until
 // each build has taken over from the other.
 func TestEachBuildTakesOverFromTheOther(t *testing.T) {
-	tr, newer := beginUpgrade(t)
-	other := map[string]string{newer: *older, *older: newer}
+	tr, older, newer := beginUpgrade(t)
+	other := map[string]string{newer: older, older: newer}
 	for replacedByTheOther, kills := map[string]bool{}, 0; len(replacedByTheOther) < 2; kills++ {
 		if kills == 20 {
 			t.Fatal("the builds did not take turns to lead:", replacedByTheOther)
@@ -76,7 +102,7 @@ func TestEachBuildTakesOverFromTheOther(t *testing.T) {
 // A message that the other build cannot read would be repeated until the leader
 // changes, which in the stories above is too soon for any client to notice.
 func TestEachBuildServesEveryKindOfRequestUnderTheOther(t *testing.T) {
-	tr, newer := beginUpgrade(t)
+	tr, _, newer := beginUpgrade(t)
 	follower := tr.follower()
 	tr.must(follower.Stop(tr.patience()))
 	follower.Binary = newer
@@ -107,7 +133,7 @@ func TestEachBuildServesEveryKindOfRequestUnderTheOther(t *testing.T) {
 }
 
 func TestThisBuildFindsTheOlderBuildsBucketSound(t *testing.T) {
-	tr, newer := beginUpgrade(t)
+	tr, _, newer := beginUpgrade(t)
 	tr.awaitHead("a snapshot", func(h head.Head) bool { return len(h.Snapshots) > 0 })
 	if said, err := exec.CommandContext(tr.patience(), newer, "verify", "--bucket", tr.cluster.BucketURL()).CombinedOutput(); err != nil {
 		t.Errorf("cairn verify: %v\n%s", err, said)

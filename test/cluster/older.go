@@ -1,0 +1,66 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// ErrNoOlderBuild says that no commit is known to have the working tree's formats.
+var ErrNoOlderBuild = errors.New("there is no older build of the same formats")
+
+// formatVersions are the arguments with which git finds a change to a format's version:
+// to a constant named version, or format, or ending in Version, or to a heading in docs/formats.
+var formatVersions = []string{
+	"-M", "-G", `^(const |[[:space:]])(version|format|[a-zA-Z]+Version) += [0-9]+|^#.*, version [0-9]+`,
+	"--", "internal/*.go", ":!*_test.go", "docs/formats",
+}
+
+// BuildOldestCompatible compiles the last commit that changed a format's version, once per
+// process, and returns the binary's path. Every commit since must work beside that one.
+func BuildOldestCompatible() (string, error) { return buildOldestOnce() }
+
+var buildOldestOnce = sync.OnceValues(func() (string, error) {
+	root, err := SourceDir()
+	if err != nil {
+		return "", err
+	}
+	commit, err := lastFormatChange(root)
+	if err != nil {
+		return "", err
+	}
+	source, err := os.MkdirTemp("", "cairn-"+commit)
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(source)
+	binary := filepath.Join(root, "bin", "cairn-"+commit)
+	const script = `git -C "$1" archive "$2" | tar -x && go build -buildvcs=false -o "$3" ./cmd/cairn`
+	build := exec.Command("sh", "-c", script, "sh", root, commit, binary)
+	build.Dir = source
+	if output, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build cairn at %s: %w\n%s", commit, err, output)
+	}
+	return binary, nil
+})
+
+func lastFormatChange(root string) (commit string, err error) {
+	git := func(args ...string) (string, error) {
+		output, err := exec.Command("git", slices.Concat([]string{"-C", root}, args, formatVersions)...).Output()
+		return strings.TrimSpace(string(output)), err
+	}
+	commit, err = git("log", "-1", "--format=%h")
+	if err != nil || commit == "" {
+		return "", fmt.Errorf("%w: the source has no git history", ErrNoOlderBuild)
+	}
+	uncommitted, err := git("diff", "--name-only", "HEAD")
+	if uncommitted != "" {
+		return "", fmt.Errorf("%w: a version has changed since the last commit, in %s", ErrNoOlderBuild, uncommitted)
+	}
+	return commit, err
+}
