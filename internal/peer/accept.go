@@ -18,9 +18,10 @@ const handshakesMax = 192
 
 // An inbound is the stream from one peer.
 type inbound struct {
-	order uint64 // of being accepted
-	stop  context.CancelFunc
-	done  chan struct{} // closed after its last callback
+	order  uint64 // of being accepted
+	stop   context.CancelCauseFunc
+	sender *sender       // of the other direction, once the welcome is sent
+	done   chan struct{} // closed after its last callback
 }
 
 func (t *Transport) listen() {
@@ -49,8 +50,8 @@ func addPending(set *quota.Pending, conn net.Conn) (remove func()) {
 }
 
 func (t *Transport) serve(conn net.Conn, order uint64, spoke func()) {
-	ctx, stop := context.WithCancel(t.ctx)
-	defer stop()
+	ctx, stop := context.WithCancelCause(t.ctx)
+	defer stop(nil)
 	closeWhenDone(ctx, conn)
 	sock := &socket{Conn: conn}
 	config, leave := t.secureConfig(true), spoke
@@ -67,7 +68,7 @@ func (t *Transport) serve(conn net.Conn, order uint64, spoke func()) {
 		}
 		return
 	}
-	in := &inbound{order, stop, make(chan struct{})}
+	in := &inbound{order: order, stop: stop, done: make(chan struct{})}
 	defer close(in.done)
 	old, ok := t.admit(peer, in)
 	if !ok {
@@ -75,9 +76,9 @@ func (t *Transport) serve(conn net.Conn, order uint64, spoke func()) {
 	}
 	// The peer sends nothing until it is welcomed, so streams are admitted in
 	// the order in which it used them.
-	t.goroutines.Go(func() { t.reassure(ctx, secure) })
+	t.welcome(ctx, in, sock, secure)
 	if old != nil {
-		old.stop()
+		old.stop(nil)
 		<-old.done
 	}
 	t.config.Hello(peer)
@@ -96,7 +97,7 @@ func (t *Transport) serve(conn net.Conn, order uint64, spoke func()) {
 	err = readBatches(unpack(secure), func(frames [][]byte) {
 		ready, meter.batchEnded = append(ready, frames...), true
 	})
-	stop()
+	stop(nil)
 	if t.ctx.Err() == nil {
 		t.config.Logger.Debug("lost the stream from a peer", "peer", peer.Name, "error", err)
 		t.config.Down(peer.Name, false)
@@ -106,6 +107,23 @@ func (t *Transport) serve(conn net.Conn, order uint64, spoke func()) {
 	if t.inbound[peer.Name] == in {
 		delete(t.inbound, peer.Name)
 	}
+}
+
+// welcome accepts a stream, and starts its other direction. That has a goroutine of its
+// own, so that a slow Receive is not taken for a dead network. If a write fails, so
+// does the stream's reader.
+func (t *Transport) welcome(ctx context.Context, in *inbound, sock *socket, conn *tls.Conn) {
+	if err := sock.holdWrites(); err != nil {
+		in.stop(err)
+		return
+	}
+	conn.Write(welcome{incarnation: t.config.Self.Incarnation}.encode())
+	s := newSender(sock, newFrameWriter(conn, false), in.stop)
+	t.mu.Lock()
+	in.sender = s
+	t.mu.Unlock()
+	s.send(new(Batch), false) // which takes the welcome along
+	t.goroutines.Go(func() { s.run(ctx, listenerHeartbeat) })
 }
 
 // admit makes in the stream from peer, and returns the one that it replaces. It
@@ -149,19 +167,4 @@ func (t *Transport) vet(ctx context.Context, conn *tls.Conn, h hello) (refusal s
 		return "this is another node", fmt.Errorf("%q meant to reach %q", h.from.Name, h.to)
 	}
 	return "your key could not be confirmed from the bucket", t.keys.verify(ctx, conn, h.from.Member)
-}
-
-// reassure sends the welcome and then heartbeats. It has a goroutine of its own,
-// so that a slow Receive is not taken for a dead network. If a write fails, so
-// does the stream's reader.
-func (t *Transport) reassure(ctx context.Context, conn net.Conn) {
-	conn.Write(welcome{incarnation: t.config.Self.Incarnation}.encode())
-	for tick := time.Tick(listenerHeartbeat); ; {
-		select {
-		case <-tick:
-			conn.Write([]byte{0})
-		case <-ctx.Done():
-			return
-		}
-	}
 }

@@ -5,8 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -136,10 +136,14 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 
 	s := newSender(sock, newFrameWriter(secure, compressed(secure)), abort)
 	var stream sync.WaitGroup
-	stream.Go(func() { s.run(ctx) })
+	stream.Go(func() { s.run(ctx, diallerHeartbeat) })
 	stream.Go(func() {
-		sock.watchReads(0, t.config.streamTimeout(), func() {})
-		abort(t.readHeartbeats(secure, l.name))
+		sock.watchReads(recordBytes, t.config.streamTimeout(), func() { t.config.Alive(l.name) })
+		abort(readBatches(secure, func(frames [][]byte) {
+			if len(frames) > 0 {
+				t.config.Receive(head.Member{Name: l.name, Incarnation: incarnation}, slices.Clone(frames))
+			}
+		}))
 	})
 	t.mu.Lock()
 	l.sender, l.incarnation = s, incarnation
@@ -150,17 +154,6 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 	l.sender = nil
 	t.mu.Unlock()
 	return true, context.Cause(ctx)
-}
-
-// readHeartbeats reads all that a listener sends after its welcome, until the stream breaks.
-func (t *Transport) readHeartbeats(conn io.Reader, name string) error {
-	var heartbeats [64]byte
-	for {
-		if _, err := conn.Read(heartbeats[:]); err != nil {
-			return err
-		}
-		t.config.Alive(name)
-	}
 }
 
 // greet is the dialler's side of the handshake. It says hello before it checks

@@ -11,7 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/codec"
 )
 
-// After the greetings, the dialler sends a run of 4-byte little-endian words:
+// After the greetings, each end sends a run of 4-byte little-endian words:
 // a frame's length, followed by the frame; or endOfBatch. A batch with no frames
 // is a heartbeat.
 const endOfBatch = 1<<32 - 1

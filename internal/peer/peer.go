@@ -1,7 +1,8 @@
 // Package peer carries frames between the nodes of one cluster, over TCP and
 // mutual TLS 1.3. It knows nothing of what the frames mean.
 //
-// Each node dials every other, and sends only on the stream that it dialled.
+// Each node dials every other, and sends on the stream that it dialled. The other
+// direction carries only heartbeats and the few short batches of SendBack.
 // A batch of frames arrives whole or not at all, at most once, and in the order
 // of sending. Batches are lost only while there is no stream or as one breaks,
 // and Config.Up says when there is a new one.
@@ -80,7 +81,7 @@ type Config struct {
 	// Up says that there is a new stream to a peer. What was sent earlier may be lost.
 	Up func(name string)
 	// Alive reports a heartbeat from a peer. Heartbeats travel against the direction
-	// of the stream to that peer, so neither its batches nor its callbacks delay them.
+	// of the stream to that peer, so neither its callbacks nor what it Sends delays them.
 	Alive func(name string)
 	// Sending says, every sendingInterval, that the stream from a peer is busy, so that
 	// what the peer has sent since may be waiting behind it.
@@ -144,7 +145,7 @@ func (t *Transport) Forget(name string) {
 		delete(t.links, name)
 	}
 	if in := t.inbound[name]; in != nil {
-		in.stop()
+		in.stop(nil)
 	}
 	t.keys.forget(name)
 }
@@ -155,6 +156,20 @@ func (t *Transport) Send(to string, b *Batch) { t.send(to, b, true) }
 
 // Queue is Send, but never spends the caller's time on encrypting and writing.
 func (t *Transport) Queue(to string, b *Batch) { t.send(to, b, false) }
+
+// SendBack is Send on the stream that the peer dialled, where nothing else queues. The
+// batch may overtake those of Send. The peer's Up says when there is a new such stream.
+func (t *Transport) SendBack(to string, b *Batch) {
+	var s *sender
+	t.mu.Lock()
+	if in := t.inbound[to]; in != nil {
+		s = in.sender
+	}
+	t.mu.Unlock()
+	if s != nil {
+		s.send(b, true)
+	}
+}
 
 func (t *Transport) send(to string, b *Batch, inline bool) {
 	if s := t.senderTo(to); s != nil {

@@ -410,6 +410,34 @@ func TestHeartbeatsComeFromAPeerWhoseReceiverIsStuck(t *testing.T) {
 	}
 }
 
+func TestABatchThatIsSentBackOvertakesAStuckStream(t *testing.T) {
+	var d directory
+	back, stuck, release := make(chan head.Member, 1), make(chan struct{}), make(chan struct{})
+	defer close(release)
+	a, b := d.start(t, "a"), d.start(t, "b", func(c *Config) {
+		c.Receive = func(from head.Member, frames [][]byte) {
+			if string(frames[0]) == "back" {
+				back <- from
+				return
+			}
+			close(stuck)
+			<-release
+		}
+	})
+	connect(a, b)
+	a.Send("b", []byte("first"))
+	<-stuck
+	a.SendBack("b", batchOf([]byte("back")))
+	select {
+	case from := <-back:
+		if from != a.Member {
+			t.Errorf("it came from %v, not %v", from, a.Member)
+		}
+	case <-time.After(patience):
+		t.Fatal("it never came")
+	}
+}
+
 func TestTooMuchBreaksTheStreamRatherThanLeaveAGap(t *testing.T) {
 	huge := make([]byte, FrameBytesMax+1)
 	for _, batch := range [][][]byte{{huge}, slices.Repeat([][]byte{huge[1:]}, QueueBytesMax/FrameBytesMax)} {
@@ -443,7 +471,7 @@ func TestAPeerStaysConnectedWhenOnlyTheStreamFromItBreaks(t *testing.T) {
 	connect(a, b)
 	exchange(a, b)
 	a.Transport.mu.Lock()
-	a.inbound["b"].stop()
+	a.inbound["b"].stop(nil)
 	a.Transport.mu.Unlock()
 	a.await("down", "b", false)
 	if !a.Connected("b") || a.Connected("c") {

@@ -77,8 +77,8 @@ func (s *sender) refuse(cause error) {
 }
 
 // run writes what is queued, and heartbeats, until the stream breaks.
-func (s *sender) run(ctx context.Context) {
-	heartbeat := time.NewTicker(diallerHeartbeat)
+func (s *sender) run(ctx context.Context, interval time.Duration) {
+	heartbeat := time.NewTicker(interval)
 	defer heartbeat.Stop()
 	for {
 		select {
