@@ -19,6 +19,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [09](09-the-deathwatch.md) Half of a failover was still the kernel
 - [102](102-the-permits-length.md) The permit's length: a constant, and stalls that cost a round trip
 - [125](125-two-signs-of-a-death.md) The deathwatch acts on either sign of a death
+- [190](190-renewals-through-a-lagging-follower.md) Renewals through a follower that is far behind
 
 ## Clients, and a machine that dies
 

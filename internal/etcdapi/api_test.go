@@ -265,6 +265,31 @@ func TestALeaseIsKeptAliveAndThenExpires(t *testing.T) {
 	}
 }
 
+// The leader decides each renewal at once, and its reply takes a second to come back.
+func TestALateAnswerToAKeepAliveClaimsNoMoreThanTheLeaseHasLeft(t *testing.T) {
+	t.Parallel()
+	const delay = time.Second
+	node, ctx := apitest.NewNode(t), t.Context()
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		v, err := node.Submit(ctx, p)
+		if p.Command.Kind == store.KindRenew {
+			time.Sleep(delay)
+			node.Pass(delay)
+		}
+		return v, err
+	}}, etcdapi.Options{})
+	id := must(f.Grant(ctx, 10)).ID
+	claimed := must(f.KeepAliveOnce(ctx, id)).TTL
+	node.Pass(time.Duration(claimed) * time.Second)
+	if claimed != 10 || len(must(f.Leases(ctx)).Leases) != 1 {
+		t.Errorf("the holder was told of %d s more, and the lease did not last so long", claimed)
+	}
+	node.Pass(5 * time.Second)
+	if len(must(f.Leases(ctx)).Leases) != 0 {
+		t.Error("the lease outlived its margin")
+	}
+}
+
 func TestKeepAlivesShareRenewals(t *testing.T) {
 	const streams, each = 4, 3000
 	node, ctx := apitest.NewNode(t), t.Context()

@@ -100,7 +100,7 @@ func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Ve
 	case store.KindTxn:
 	case store.KindGrant, store.KindRevoke, store.KindFence:
 		return s.submitCheap(ctx, p, 1)
-	default: // only root or the node itself asks for these
+	default: // renewals have had their turn, and only root or the node itself asks for the rest
 		return s.backend.Submit(ctx, p)
 	}
 	c := s.costOf(s.history.Current(), p.Command.Txn)

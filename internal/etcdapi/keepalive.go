@@ -6,8 +6,10 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/quota"
@@ -22,6 +24,15 @@ const (
 	// wakersMax of a renewal's streams are woken at once, and each wakes the next. Waking
 	// thousands together would leave the leader's heartbeat waiting behind them all.
 	wakersMax = 4
+
+	// marginMin is longer than a renewal usually takes, even through the bucket, and
+	// clientDelay than its answer takes from here to the client. Together they are what
+	// etcd may add to a TTL, since it looks for expired leases twice a second.
+	marginMin, clientDelay = 300 * time.Millisecond, 200 * time.Millisecond
+	// marginMax bounds how long a dead client's lease can outlast its TTL.
+	marginMax = 5 * time.Second
+	// catchUpMax is many round trips to the leader, and a small part of marginMin.
+	catchUpMax = 50 * time.Millisecond
 )
 
 // LeaseKeepAlive renews together all that a client has asked for since the last
@@ -30,15 +41,18 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 	ctx := stream.Context()
 	in := &keepAlives{arrived: make(chan struct{}, 1), unanswered: make(chan struct{}, unansweredMax)}
 	go in.receive(stream) // ends with the stream, just after this call
-	for {
+	for margin := marginMin; ; {
 		select {
 		case <-in.arrived:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 		ids, end := in.take()
-		if err := s.keepAlive(ctx, stream, ids); err != nil {
-			return err
+		if len(ids) > 0 {
+			var err error
+			if margin, err = s.keepAlive(stream, ids, margin); err != nil {
+				return err
+			}
 		}
 		for range ids {
 			<-in.unanswered
@@ -51,36 +65,56 @@ func (s leaseService) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error
 	}
 }
 
-func (s leaseService) keepAlive(ctx context.Context, stream pb.Lease_LeaseKeepAliveServer, ids []int64) error {
-	if len(ids) == 0 {
-		return nil
+// keepAlive answers one batch of a stream's requests, and returns the margin for the next.
+//
+// A client counts its TTL from when the answer arrives, and the leader from when it
+// decides. So the leader is asked to add a margin that covers the time in between. A
+// renewal that took longer than its margin is not passed on, but made again with a wider one.
+func (s leaseService) keepAlive(stream pb.Lease_LeaseKeepAliveServer, ids []int64, margin time.Duration) (time.Duration, error) {
+	began := time.Now()
+	r, err := s.renew(stream.Context(), ids, margin+clientDelay)
+	took := time.Since(began)
+	next := min(max(2*took, marginMin), marginMax)
+	switch {
+	case err != nil:
+		return 0, err
+	case took > margin && margin == marginMax:
+		return 0, rpctypes.ErrGRPCTimeout
+	case took > margin:
+		return s.keepAlive(stream, ids, next)
 	}
-	// The leader gets many callers' renewals as one, so each is checked here, and
-	// against a linearizable state if there is anything to check.
-	_, _, err := s.read(ctx, 0, !s.history.Current().Policy().Enabled(), func(state *store.State, c auth.Caller) auth.Refusal {
-		for _, id := range ids {
-			if refusal := state.PermitLease(c, auth.Write, id); refusal != auth.Allowed {
-				return refusal
-			}
-		}
-		return auth.Allowed
-	})
-	if err != nil {
-		return err
-	}
-	if err := accountOf(ctx).Do(ctx, quota.Renewing, int64(len(ids)), func() error { return s.renew(ctx, ids) }); err != nil {
-		return err
-	}
-	// A lease that is alive now was renewed, or granted later still.
-	state := s.history.Current()
-	header := s.header(state.Revision())
+	header := s.header(s.history.Current().Revision())
 	for _, id := range ids {
-		lease, _ := state.Lease(id)
-		if err := stream.Send(&pb.LeaseKeepAliveResponse{Header: header, ID: id, TTL: lease.TTL}); err != nil {
+		i, _ := slices.BinarySearch(r.ids, id)
+		if err := stream.Send(&pb.LeaseKeepAliveResponse{Header: header, ID: id, TTL: r.ttls[i]}); err != nil {
+			return 0, err
+		}
+	}
+	return next, nil
+}
+
+// renew renews those of the leases that exist, if the caller may.
+func (s *Server) renew(ctx context.Context, ids []int64, margin time.Duration) (r *renewal, err error) {
+	r = &renewal{ids: slices.Clone(ids), margin: margin}
+	c := r.command()
+	// The leader gets many callers' renewals as one, so each is checked here, against a
+	// linearizable state. A node that is too far behind for that has the leader check this one.
+	shared := !s.history.Current().Policy().Enabled() || s.syncWithin(ctx, catchUpMax) == nil
+	if shared {
+		if _, _, err := s.authorize(ctx, func(state *store.State, caller auth.Caller) auth.Refusal { return state.Permit(caller, &c) }); err != nil {
+			return nil, err
+		}
+	}
+	err = accountOf(ctx).Do(ctx, quota.Renewing, int64(len(ids)), func() (err error) {
+		if shared {
+			r, err = s.joinRenewal(ctx, c.Leases, margin)
 			return err
 		}
-	}
-	return nil
+		v, err := s.submitFor(ctx, store.Proposal{Command: c})
+		r.ttls = v.TTLs
+		return err
+	})
+	return r, err
 }
 
 // keepAlives are the requests of one stream that wait for their turn.
@@ -132,20 +166,29 @@ type renewer struct {
 }
 
 type renewal struct {
-	ids  []int64
-	done chan struct{} // gets tokens, which whoever takes one puts back
-	err  error
+	ids    []int64
+	margin time.Duration
+	done   chan struct{} // gets tokens, which whoever takes one puts back
+	ttls   []int64       // in the order of ids
+	err    error
 }
 
-// renew returns once the leases, those that exist, have been renewed.
-func (s *Server) renew(ctx context.Context, ids []int64) error {
+// command sorts the ids, and returns the command that renews each of them once.
+func (r *renewal) command() store.Command {
+	slices.Sort(r.ids)
+	r.ids = slices.Compact(r.ids)
+	return store.Command{Kind: store.KindRenew, Leases: r.ids, Margin: r.margin.Milliseconds()}
+}
+
+// joinRenewal adds the leases to the node's next renewal, and returns that once it is made.
+func (s *Server) joinRenewal(ctx context.Context, ids []int64, margin time.Duration) (*renewal, error) {
 	r := &s.renewer
 	r.mu.Lock()
 	if n := len(r.waiting); n == 0 || len(r.waiting[n-1].ids)+len(ids) > renewalLeasesMax {
 		r.waiting = append(r.waiting, &renewal{done: make(chan struct{}, wakersMax)})
 	}
 	joined := r.waiting[len(r.waiting)-1]
-	joined.ids = append(joined.ids, ids...)
+	joined.ids, joined.margin = append(joined.ids, ids...), max(joined.margin, margin)
 	if !r.busy {
 		r.busy = true
 		s.tasks.Go(s.submitRenewals)
@@ -155,16 +198,16 @@ func (s *Server) renew(ctx context.Context, ids []int64) error {
 	select {
 	case token := <-joined.done:
 		joined.done <- token
-		return joined.err
+		return joined, joined.err
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
 }
 
 func (s *Server) submitRenewals() {
 	for next := s.renewer.next(); next != nil; next = s.renewer.next() {
-		slices.Sort(next.ids)
-		_, next.err = s.submitOwn(s.running, store.Command{Kind: store.KindRenew, Leases: slices.Compact(next.ids)})
+		v, err := s.submitOwn(s.running, next.command())
+		next.ttls, next.err = v.TTLs, err
 		for range wakersMax {
 			next.done <- struct{}{}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -52,6 +53,7 @@ func (s leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest)
 }
 
 func (s leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+	began := time.Now()
 	// A read-only node has no leader to ask, and answers as of its last entry.
 	v, err := s.submitOwn(ctx, store.Command{Kind: store.KindClock})
 	if err != nil && !errors.Is(err, errReadOnly) {
@@ -69,7 +71,8 @@ func (s leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLive
 	response := &pb.LeaseTimeToLiveResponse{Header: s.header(state.Revision()), ID: r.ID, TTL: -1}
 	if lease, alive := state.Lease(r.ID); alive {
 		response.GrantedTTL = lease.TTL
-		response.TTL = lease.SecondsLeft(max(v.Clock, state.Stamp().Clock))
+		// The leader's clock has gone on while this node caught up with its answer.
+		response.TTL = lease.SecondsLeft(max(v.Clock+time.Since(began).Milliseconds(), state.Stamp().Clock))
 		if r.Keys {
 			err = accountOf(ctx).Do(ctx, quota.Reading, 1, func() error {
 				response.Keys = slices.Collect(state.LeaseKeys(r.ID))

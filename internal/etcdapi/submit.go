@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -110,8 +111,10 @@ func mayBeRepeat(p store.Proposal) bool {
 }
 
 // sync makes the history's current state linearizable.
-func (s *Server) sync(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, s.options.ReadTimeout)
+func (s *Server) sync(ctx context.Context) error { return s.syncWithin(ctx, s.options.ReadTimeout) }
+
+func (s *Server) syncWithin(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if s.backend.Sync(ctx) != nil {
 		return rpctypes.ErrGRPCTimeout

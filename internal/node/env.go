@@ -31,6 +31,12 @@ func (e *env) Send(to string, msg protocol.Message) {
 	e.parcels.add(batch, frames[1:])
 }
 
+func (e *env) SendAhead(to string, msg protocol.Message) {
+	batch := new(peer.Batch)
+	batch.Add(wire.Encode(msg)...)
+	e.transport.SendBack(to, batch)
+}
+
 func (e *env) Queued(to string) int64 {
 	bytes := e.transport.Queued(to)
 	if batch := e.outboxes[to]; batch != nil {

@@ -93,6 +93,10 @@ func (r *Replica) housekeep() {
 // key leases must not expire for want of room to renew them.
 func urgent(p *store.Proposal) bool { return p == nil || p.Command.Idempotent() }
 
+// renews reports whether p renews key leases. It and its reply overtake the entries
+// and writes between two nodes, which on a full link may be half a minute's worth.
+func renews(p *store.Proposal) bool { return p != nil && p.Command.Kind == store.KindRenew }
+
 // hasRoomFor reports whether a leader on route may decide p, which is nil for a read.
 func hasRoomFor(route protocol.Route, p *store.Proposal) bool {
 	return p == nil || route.Accepting || urgent(p) && route.TendsKeyLeases
@@ -142,7 +146,7 @@ func (r *Replica) rotate() {
 	r.waiting.items = slices.DeleteFunc(r.waiting.items, func(a arrival) bool {
 		late := now-a.at >= r.Patience/4
 		if late {
-			r.reply(a.from, &Reply{Serial: a.Serial, Busy: true})
+			r.reply(a.from, a.Request, Reply{Busy: true})
 		}
 		return late
 	})
@@ -164,24 +168,28 @@ func (r *Replica) waited() time.Duration {
 // nothing, so that one's sender goes on holding it.
 func (r *Replica) turnAway(a arrival) {
 	if a.Proposal.Repeat {
-		r.reply(a.from, &Reply{Serial: a.Serial, Busy: true})
+		r.reply(a.from, a.Request, Reply{Busy: true})
 	} else {
-		r.reply(a.from, &Reply{Serial: a.Serial, Verdict: store.Verdict{Refusal: store.Overloaded}})
+		r.reply(a.from, a.Request, Reply{Verdict: store.Verdict{Refusal: store.Overloaded}})
 	}
 }
 
-func (r *Replica) reply(to head.Member, reply *Reply) {
-	if to == r.Self {
-		r.receiveReply(reply)
-	} else {
-		r.env.Send(to.Name, reply)
+func (r *Replica) reply(to head.Member, req *Request, reply Reply) {
+	reply.Serial = req.Serial
+	switch {
+	case to == r.Self:
+		r.receiveReply(&reply)
+	case renews(req.Proposal):
+		r.env.SendAhead(to.Name, &reply)
+	default:
+		r.env.Send(to.Name, &reply)
 	}
 }
 
 func (r *Replica) decide(from head.Member, req *Request) {
 	route := r.Route()
 	if route.Leader != r.Self.Name || route.Epoch != req.Epoch || !hasRoomFor(route, req.Proposal) {
-		r.reply(from, &Reply{Serial: req.Serial, Busy: true})
+		r.reply(from, req, Reply{Busy: true})
 		return
 	}
 	switch p := req.Proposal; {
@@ -208,11 +216,13 @@ func (r *Replica) answer(from head.Member, req *Request, verdict store.Verdict, 
 		// Even a compare that fails has read entries that may never commit.
 		through = r.newest().Position().Index
 	}
-	serial := req.Serial
+	if !renews(req.Proposal) {
+		req = &Request{Serial: req.Serial} // so that the wait does not keep a large proposal in memory
+	}
 	waiting := r.Vouch(from, through, func(committed entry.Index) {
-		r.reply(from, &Reply{Serial: serial, Committed: committed, Verdict: verdict})
+		r.reply(from, req, Reply{Committed: committed, Verdict: verdict})
 	})
 	if !waiting && !logged {
-		r.reply(from, &Reply{Serial: serial, Busy: true})
+		r.reply(from, req, Reply{Busy: true})
 	}
 }

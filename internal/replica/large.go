@@ -75,7 +75,7 @@ func (r *Replica) decideLarge(from head.Member, req *Request) {
 		if holds {
 			r.answer(from, req, verdict, logged)
 		} else {
-			r.reply(from, &Reply{Serial: req.Serial, Busy: true})
+			r.reply(from, req, Reply{Busy: true})
 		}
 	})
 }

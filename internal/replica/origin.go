@@ -26,7 +26,8 @@ const (
 // A Call is a client's request, at the node that received it. It is sent to one
 // leader after another until its outcome is known or it is cancelled.
 type Call struct {
-	// Done is closed once clients can see everything that Verdict speaks of.
+	// Done is closed once clients can see everything that Verdict speaks of. A renewal's
+	// verdict is its whole answer, so that does not wait for this node to catch up.
 	Done    chan struct{}
 	Verdict store.Verdict
 
@@ -34,7 +35,8 @@ type Call struct {
 	riders    []*Call         // the clients' reads that this one is sent for
 	bytes     int64
 	arrival   uint64 // numbers the writes as they were submitted
-	serial    uint64 // of the attempt that is awaited, or 0
+	serial    uint64 // of the last attempt, or 0
+	awaited   bool   // that attempt is among the sent
 	sentAt    protocol.Instant
 	arrivedAt protocol.Instant
 	unsettled int         // attempts that a leader may have decided, or may yet
@@ -104,7 +106,7 @@ func (r *Replica) Cancel(c *Call) error {
 	if c.over {
 		return nil
 	}
-	if c.serial != 0 && !urgent(c.proposal) && r.route.Leader != r.Self.Name {
+	if c.awaited && !urgent(c.proposal) && r.route.Leader != r.Self.Name {
 		c.over = true // it still takes up the link, so it stays among the sent until it would have ended
 	} else {
 		r.drop(c)
@@ -136,11 +138,11 @@ func (o *origin) finish(c *Call) {
 // recall stops waiting for c's attempt. A reply to it is then ignored, as it must
 // be: a repeat may succeed where the first attempt's compare had failed.
 func (o *origin) recall(c *Call) {
-	if c.serial == 0 {
+	if !c.awaited {
 		return
 	}
 	delete(o.sent, c.serial)
-	c.serial = 0
+	c.awaited = false
 	o.sentBytes -= c.bytes
 	if c.proposal == nil {
 		o.barriers--
@@ -218,7 +220,7 @@ func (r *Replica) linkIsSlow(sentBy protocol.Instant) (slow bool) {
 
 // widen lets a follower forward more after a write that came back in good time.
 func (r *Replica) widen(c *Call) {
-	if c.serial != 0 && r.now.Instant < c.sentAt+r.Patience/2 {
+	if c.awaited && r.now.Instant < c.sentAt+r.Patience/2 {
 		r.forwardBytes = min(r.forwardBytes+c.bytes, r.WindowBytes)
 	}
 }
@@ -261,8 +263,12 @@ func (o *origin) hold(c *Call) {
 }
 
 func (r *Replica) send(c *Call) {
-	r.serial++
-	c.serial, c.sentAt = r.serial, r.now.Instant
+	// The copies of a renewal share a serial, so that the reply to any of them will do.
+	if c.serial == 0 || !renews(c.proposal) {
+		r.serial++
+		c.serial = r.serial
+	}
+	c.awaited, c.sentAt = true, r.now.Instant
 	r.sent[c.serial] = c
 	r.sentBytes += c.bytes
 	req := &Request{Epoch: r.route.Epoch, Serial: c.serial}
@@ -275,9 +281,12 @@ func (r *Replica) send(c *Call) {
 		req.Proposal, req.Age = &p, r.now.Instant-c.arrivedAt
 	}
 	c.unsettled++
-	if r.route.Leader == r.Self.Name {
+	switch {
+	case r.route.Leader == r.Self.Name:
 		r.admit(r.Self, req)
-	} else {
+	case renews(c.proposal):
+		r.env.SendAhead(r.route.Leader, req)
+	default:
 		r.env.Send(r.route.Leader, req)
 	}
 }
@@ -317,7 +326,7 @@ func (r *Replica) receiveReply(reply *Reply) {
 	default:
 		r.recall(c)
 		c.Verdict, c.waitsFor = reply.Verdict, reply.Committed
-		if r.showing(c.waitsFor) {
+		if renews(c.proposal) || r.showing(c.waitsFor) {
 			r.finish(c)
 		} else {
 			r.answered = append(r.answered, c)

@@ -28,6 +28,9 @@ type Env interface {
 	Publish(state *store.State, record entry.Record)
 	// Reset shows clients a restored state. It comes before the first Publish.
 	Reset(state *store.State)
+	// SendAhead is Send for a short message that must not wait behind the others. It
+	// may be lost when either stream between the two nodes breaks.
+	SendAhead(to string, m protocol.Message)
 	// Queued returns the bytes that were sent to a node, and have not left this process yet.
 	Queued(to string) int64
 	// Compute runs work, which is long and touches nothing that a step does, beside

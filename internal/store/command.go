@@ -22,7 +22,7 @@ const (
 	KindCompact                 // Revision
 	KindGrant                   // Lease, TTL
 	KindRevoke                  // Lease
-	KindRenew                   // Leases
+	KindRenew                   // Leases, Margin
 	KindClock                   // tell the leader's clock
 	KindFence                   // give the verdict on the proposal's id, or see that there never is another
 	KindAuth                    // Auth
@@ -38,6 +38,7 @@ type Command struct {
 	Lease    int64
 	TTL      int64 // seconds
 	Leases   []int64
+	Margin   int64 // milliseconds for which the renewed leases outlast their TTLs
 	Auth     *auth.Change
 	Tokens   []auth.TokenRecord
 	Wall     int64 // the sender's time, in Unix milliseconds
@@ -67,7 +68,7 @@ func (c Command) Size() int {
 	if c.Kind == KindAuth {
 		return len(c.Append(nil))
 	}
-	return 1 + (4+len(c.Leases))*binary.MaxVarintLen64 + len(c.Tokens)*auth.TokenRecordBytesMax + proto.Size(c.Txn)
+	return 1 + (5+len(c.Leases))*binary.MaxVarintLen64 + len(c.Tokens)*auth.TokenRecordBytesMax + proto.Size(c.Txn)
 }
 
 // Append appends c's encoding, which runs to the end of whatever contains it.
@@ -86,7 +87,7 @@ func (c Command) Append(b []byte) []byte {
 	if c.Kind == KindTokens {
 		return auth.AppendTokenRecords(appendInt(b, c.Wall), c.Tokens)
 	}
-	for _, v := range [...]int64{c.Revision, c.Lease, c.TTL, int64(len(c.Leases))} {
+	for _, v := range [...]int64{c.Revision, c.Lease, c.TTL, c.Margin, int64(len(c.Leases))} {
 		b = appendInt(b, v)
 	}
 	for _, id := range c.Leases {
@@ -111,7 +112,7 @@ func DecodeCommand(b []byte) (Command, error) {
 		c.Wall = readInt(&r)
 		c.Tokens = auth.ReadTokenRecords(&r)
 	case KindTxn < c.Kind && c.Kind < kindEnd:
-		c.Revision, c.Lease, c.TTL = readInt(&r), readInt(&r), readInt(&r)
+		c.Revision, c.Lease, c.TTL, c.Margin = readInt(&r), readInt(&r), readInt(&r), readInt(&r)
 		for range r.Count() {
 			c.Leases = append(c.Leases, readInt(&r))
 		}

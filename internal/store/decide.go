@@ -143,7 +143,7 @@ func (s *State) evaluate(caller auth.Caller, c *Command, now entry.Stamp, fx *ef
 	case KindRevoke:
 		changes, v.Refusal = s.revoke(c.Lease, fx)
 	case KindRenew:
-		s.renew(c.Leases, now, fx)
+		v.TTLs = s.renew(c.Leases, c.Margin, now, fx)
 	case KindClock:
 		v.Clock = now.Clock
 	case KindFence:

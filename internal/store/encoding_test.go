@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -50,7 +51,7 @@ func TestEveryVerdictSurvivesEncoding(t *testing.T) {
 		for bits := range 16 {
 			v := Verdict{Revision: 7, Clock: int64(bits & 1), Wrote: bits&2 != 0, Succeeded: bits&4 != 0, NoOp: bits&8 != 0, Refusal: refusal}
 			r := codec.NewReader(v.Append(nil))
-			if got := ReadVerdict(&r); got != v || r.Finish() != nil {
+			if got := ReadVerdict(&r); !reflect.DeepEqual(got, v) || r.Finish() != nil {
 				t.Fatalf("%+v reads as %+v", v, got)
 			}
 		}
@@ -83,7 +84,8 @@ func FuzzProposal(f *testing.F) {
 			t.Fatalf("%v does not survive encoding: %v", p, err)
 		}
 		v := (&leader{State: l.State, epoch: 2, now: l.now}).propose(p)
-		if r := codec.NewReader(v.Append(nil)); ReadVerdict(&r) != v {
+		v.TTLs = nil // package wire encodes these
+		if r := codec.NewReader(v.Append(nil)); !reflect.DeepEqual(ReadVerdict(&r), v) {
 			t.Fatalf("%+v does not survive encoding", v)
 		}
 	})

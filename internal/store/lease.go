@@ -29,8 +29,8 @@ type Lease struct {
 }
 
 // SecondsLeft returns how long l has to live at clock, rounded down. As with
-// etcd's finer clock, some time has always passed since it was renewed.
-func (l Lease) SecondsLeft(clock int64) int64 { return max(0, (l.Expiry-clock-1)/1000) }
+// etcd's finer clock, some time has always passed since it was renewed, whatever the margin.
+func (l Lease) SecondsLeft(clock int64) int64 { return max(0, min(l.TTL-1, (l.Expiry-clock-1)/1000)) }
 
 func leaseFrom(now entry.Stamp, id, ttl int64) Lease {
 	return Lease{ID: id, TTL: ttl, Expiry: now.Clock + ttl*1000}
@@ -192,12 +192,16 @@ func (s *State) grant(id, ttl int64, now entry.Stamp, fx *effects) Refusal {
 	return Accepted
 }
 
-func (s *State) renew(ids []int64, now entry.Stamp, fx *effects) {
-	for _, id := range ids {
+// renew never shortens a lease, since an earlier renewal may have had a wider margin.
+func (s *State) renew(ids []int64, margin int64, now entry.Stamp, fx *effects) (ttls []int64) {
+	ttls = make([]int64, len(ids))
+	for i, id := range ids {
 		if l, ok := s.Lease(id); ok {
-			fx.leases = append(fx.leases, edit[Lease]{item: leaseFrom(now, id, l.TTL)})
+			ttls[i], l.Expiry = l.TTL, max(l.Expiry, leaseFrom(now, id, l.TTL).Expiry+margin)
+			fx.leases = append(fx.leases, edit[Lease]{item: l})
 		}
 	}
+	return ttls
 }
 
 func (s *State) revoke(id int64, fx *effects) ([]entry.KeyValue, Refusal) {

@@ -24,6 +24,13 @@ func (s *State) Permit(caller auth.Caller, c *Command) auth.Refusal {
 		return s.policy.MayEnter(caller)
 	case KindRevoke:
 		return s.PermitLease(caller, auth.Write, c.Lease)
+	case KindRenew:
+		for _, id := range c.Leases {
+			if refusal := s.PermitLease(caller, auth.Write, id); refusal != auth.Allowed {
+				return refusal
+			}
+		}
+		return auth.Allowed
 	}
 	return s.policy.MayAdminister(caller)
 }

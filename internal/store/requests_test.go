@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"reflect"
 	"sync"
 	"testing"
 
@@ -23,7 +24,7 @@ func TestARequestIsAppliedOnceAndKeepsItsVerdict(t *testing.T) {
 			p.ID.Since = 1
 		}
 		proposals, verdicts = append(proposals, p), append(verdicts, l.propose(p))
-		if id, v, ok := Receipt(l.records[i].Entry); !ok || id != p.ID || v != verdicts[i] {
+		if id, v, ok := Receipt(l.records[i].Entry); !ok || id != p.ID || !reflect.DeepEqual(v, verdicts[i]) {
 			t.Fatalf("entry %d has the receipt %v, %+v", i, id, v)
 		}
 	}
@@ -32,7 +33,7 @@ func TestARequestIsAppliedOnceAndKeepsItsVerdict(t *testing.T) {
 			if p.Repeat = i%2 == 0; i%3 == 0 {
 				p.Command = fence
 			}
-			if v, body := l.Decide(p, l.now); v != verdicts[i] || body != nil {
+			if v, body := l.Decide(p, l.now); !reflect.DeepEqual(v, verdicts[i]) || body != nil {
 				t.Fatalf("%s: request %d again: %+v and %v, want %+v alone", stage, i, v, body, verdicts[i])
 			}
 		}
@@ -47,7 +48,7 @@ func TestALateFirstCopyCannotContradictAnAnswer(t *testing.T) {
 		overtaker.ID = l.newID(1)
 		answered := l.propose(overtaker)
 		l.do(put("key", "now the compare holds"))
-		if late := l.propose(Proposal{Command: create, ID: overtaker.ID}); late != answered || late.Wrote || l.Revision() != 2 {
+		if late := l.propose(Proposal{Command: create, ID: overtaker.ID}); !reflect.DeepEqual(late, answered) || late.Wrote || l.Revision() != 2 {
 			t.Errorf("after a %s answered %+v, the first copy got %+v", name, answered, late)
 		}
 	}

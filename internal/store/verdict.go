@@ -92,6 +92,9 @@ type Verdict struct {
 	// of nothing from a grant or a compaction. It is set only for a request with an id.
 	NoOp    bool
 	Refusal Refusal
+	// TTLs is only for KindRenew. It has each key lease's time to live as granted, or 0 if
+	// the lease is gone. A renewal has no id and is never remembered, so Append leaves it out.
+	TTLs []int64
 }
 
 // AppliedAt returns what Resolve answers for a request with this verdict: the revision in the

@@ -86,8 +86,14 @@ func (c *coder) standing(s *protocol.Standing) {
 func (c *coder) verdict(v *store.Verdict) {
 	if c.decoding {
 		*v = store.ReadVerdict(&c.in)
-	} else {
-		c.out = v.Append(c.out)
+		for range c.in.Count() {
+			v.TTLs = append(v.TTLs, int64(c.in.Uvarint()))
+		}
+		return
+	}
+	c.out = binary.AppendUvarint(v.Append(c.out), uint64(len(v.TTLs)))
+	for _, ttl := range v.TTLs {
+		c.out = binary.AppendUvarint(c.out, uint64(ttl))
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/replica"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -80,4 +81,11 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAReplyCarriesARenewalsTTLs(t *testing.T) {
+	sent := &replica.Reply{Serial: 1, Verdict: store.Verdict{Succeeded: true, TTLs: []int64{store.LeaseTTLMax, 0, 2}}}
+	if got, err := Decode(Encode(sent)); err != nil || !reflect.DeepEqual(got[0], sent) {
+		t.Errorf("got %+v, %v", got, err)
+	}
 }

@@ -43,7 +43,7 @@ var clients = new(Node)
 // RelayClients returns another client address for a node, at which CutClients can cut it off.
 func (c *Cluster) RelayClients(to *Node) (address string, err error) {
 	listener, err := c.network.listen("127.0.0.1:0", func(dialled net.Conn) {
-		c.network.relay(dialled, to.ClientAddress, func() { c.network.pass(func() *Node { return clients }, to) })
+		c.network.relay(dialled, to.ClientAddress, func() *Node { return clients }, to)
 	})
 	if err != nil {
 		return "", err
@@ -66,6 +66,11 @@ func (c *Cluster) LimitPeers(bytesPerSecond int64) {
 	c.network.bytesPerSecond.Store(bytesPerSecond)
 }
 
+// LimitLink is LimitPeers for the stream from one node to another.
+func (c *Cluster) LimitLink(from, to *Node, bytesPerSecond int64) {
+	c.network.linkLimits.Store(link{from, to}, bytesPerSecond)
+}
+
 // Heal ends every cut. As with TCP, what was held up arrives late.
 func (c *Cluster) Heal() { c.network.heal() }
 
@@ -75,6 +80,7 @@ type link struct{ from, to *Node }
 type network struct {
 	relays         sync.WaitGroup
 	bytesPerSecond atomic.Int64 // 0 is no limit
+	linkLimits     sync.Map     // of link to int64, in place of bytesPerSecond
 
 	mu              sync.Mutex // guards what follows
 	clientListeners []net.Listener
@@ -119,13 +125,23 @@ func (n *network) pass(from func() *Node, to *Node) {
 	}
 }
 
+// limit returns a link's speed. Like pass, it finds the dialler only if it must.
+func (n *network) limit(from func() *Node, to *Node) int64 {
+	for l, limit := range n.linkLimits.Range {
+		if l.(link).to == to && l.(link).from == from() {
+			return limit.(int64)
+		}
+	}
+	return n.bytesPerSecond.Load()
+}
+
 // proxy relays connections to a node's peer port until the listener is closed.
 // That happens when the node exits, so that its address refuses as its own would.
 func (c *Cluster) proxy(to *Node) (net.Listener, error) {
 	return c.network.listen(to.proxyAddress, func(dialled net.Conn) {
 		from := sync.OnceValue(func() *Node { return c.dialler(dialled) })
 		c.network.relays.Go(func() { from() }) // while it is still there
-		c.network.relay(dialled, to.PeerAddress, func() { c.network.pass(from, to) })
+		c.network.relay(dialled, to.PeerAddress, from, to)
 	})
 }
 
@@ -146,24 +162,24 @@ func (n *network) listen(address string, serve func(net.Conn)) (net.Listener, er
 	return listener, nil
 }
 
-func (n *network) relay(dialled net.Conn, to string, pass func()) {
+func (n *network) relay(dialled net.Conn, address string, from func() *Node, to *Node) {
 	defer dialled.Close()
-	pass()
-	target, err := net.Dial("tcp", to)
+	n.pass(from, to)
+	target, err := net.Dial("tcp", address)
 	if err != nil {
 		return
 	}
-	n.relays.Go(func() { n.pump(target, dialled, pass) })
-	n.pump(dialled, target, pass)
+	n.relays.Go(func() { n.pump(target, dialled, from, to) })
+	n.pump(dialled, target, from, to)
 }
 
 // pump copies src to dst, and then closes both. Even the close must pass.
-func (n *network) pump(dst, src net.Conn, pass func()) {
+func (n *network) pump(dst, src net.Conn, from func() *Node, to *Node) {
 	defer dst.Close()
 	defer src.Close()
 	buffer := make([]byte, 256<<10)
 	for {
-		turn, limit := buffer, n.bytesPerSecond.Load()
+		turn, limit := buffer, n.limit(from, to)
 		if limit > 0 {
 			turn = buffer[:min(1+limit/100, int64(len(buffer)))]
 		}
@@ -171,7 +187,7 @@ func (n *network) pump(dst, src net.Conn, pass func()) {
 		if limit > 0 {
 			time.Sleep(time.Second * time.Duration(read) / time.Duration(limit))
 		}
-		pass()
+		n.pass(from, to)
 		if err != nil {
 			return
 		}

@@ -56,14 +56,15 @@ func (p *process) grantKeyLease(timeout time.Duration) *keyLease {
 }
 
 func (p *process) renewKeyLease(l *keyLease, timeout time.Duration) {
-	began, grantedBefore := p.w.now, l.granted
+	began, confirmedBefore := p.w.now, l.promised != 0
 	renew := store.Command{Kind: store.KindRenew, Leases: []int64{l.id}}
-	p.submit(replica.NewWrite(store.Proposal{Command: renew}), timeout, func(_ store.Verdict, err error) {
-		if err != nil || !grantedBefore {
-			return
-		}
-		if _, alive := p.shown.Lease(l.id); alive {
+	p.submit(replica.NewWrite(store.Proposal{Command: renew}), timeout, func(v store.Verdict, err error) {
+		switch {
+		case err != nil || v.Refusal != store.Accepted:
+		case v.TTLs[0] != 0:
 			p.w.promise(l, began)
+		case confirmedBefore && l.alive:
+			p.w.fail("%v is told that key lease %d is gone, and it is not", p.self, l.id)
 		}
 	})
 }

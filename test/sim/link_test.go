@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // slowPeerRate is a link between nodes on which one of these values takes two seconds.
@@ -90,6 +93,53 @@ func TestATakeoverFetchesOverASlowLink(t *testing.T) {
 		healBucket()
 		leader.start()
 		w.path(ahead, behind).bytesPerSecond = 0
+		w.idle = false
+	})
+}
+
+// The writes are five thirds of what one follower's link from the leader carries, and
+// its link to the leader is full of its own clients' writes.
+func TestAFollowerThatIsFarBehindRenewsKeyLeasesPromptly(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.idle = true
+		follower, leader := w.follower(), w.holder()
+		w.path(leader, follower).bytesPerSecond, w.path(follower, leader).bytesPerSecond = 3*largeValueBytes, slowPeerRate
+		var l *keyLease
+		for round := range 100 {
+			w.putLarge(leader.process, round%4)
+			if round%10 == 0 {
+				w.putLarge(follower.process, 4)
+			}
+			switch {
+			case round == 60:
+				l = leader.process.grantKeyLease(ages) // the follower never hears of it
+			case round > 60:
+				follower.process.renewKeyLease(l, ages)
+			}
+			w.runFor(200 * ms)
+			w.expect(round < 60 || l.promised > w.now+second, "each renewal is confirmed before the next is due")
+		}
+		_, known := follower.process.shown.Lease(l.id)
+		w.expect(!known, "the follower is still behind the grant")
+		leader.limitPeerLinks(0)
+		w.idle = false
+	})
+}
+
+func TestARenewalIsAnsweredByTheReplyToItsFirstCopy(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.idle = true
+		follower, leader := w.follower(), w.holder()
+		// The delay grows slowly enough that the leader is never taken to be silent.
+		for path := w.path(leader, follower); path.delay < 2*w.config.Patience; path.delay += 5 * ms {
+			w.runFor(10 * ms)
+		}
+		answered := false
+		renew := store.Command{Kind: store.KindRenew, Leases: []int64{1}}
+		follower.process.submit(replica.NewWrite(store.Proposal{Command: renew}), ages, func(store.Verdict, error) { answered = true })
+		w.runFor(4 * w.config.Patience)
+		w.expect(answered, "the renewal is answered")
+		w.path(leader, follower).delay = 0
 		w.idle = false
 	})
 }

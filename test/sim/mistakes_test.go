@@ -171,6 +171,11 @@ var mistakes = []mistake{
 	{name: "writes pile up in the stream to the leader", story: "TestWritesDoNotPileUpInASlowStreamToTheLeader", edits: []edit{
 		{"replica/origin.go", " && r.env.Queued(leader) < r.WindowBytes/queueShare", ""}}},
 
+	{name: "a renewal's reply waits behind the entries", story: "TestAFollowerThatIsFarBehindRenews", edits: []edit{
+		{"replica/decide.go", "r.env.SendAhead(", "r.env.Send("}}},
+	{name: "only a renewal's last copy can be answered", story: "TestARenewalIsAnsweredByTheReplyToItsFirstCopy", edits: []edit{
+		{"replica/origin.go", "c.serial == 0 || !renews(c.proposal)", "true"}}},
+
 	{name: "a rolled-back head goes unnoticed", story: "TestNodesHaltWhileTheHeadIsLostAndGoOnWhenItIsBack", edits: []edit{
 		{"head/mark.go", "if older || different || k.rivals(h) {", "if false && (older || different) {"}}},
 	{name: "a takeover without voters drops its own log", story: "TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds", edits: []edit{

@@ -10,7 +10,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/wire"
 )
 
-// As in package peer, a process dials every node that it has met, sends only on
+// As in package peer, a process dials every node that it has met, sends on
 // what it dialled, and gives up a stream that has been silent for long: a second
 // more than either end's leader timeout, if that is longer.
 const (
@@ -93,6 +93,30 @@ func (p *process) Send(to string, m protocol.Message) {
 		p.links[i].entriesSent += len(a.Entries)
 	}
 	p.outboxes[i] = append(p.outboxes[i], m)
+}
+
+// SendAhead uses the other direction of the stream that the receiver dialled. Nothing
+// queues there, and its share of the path's bandwidth is too small to count.
+func (p *process) SendAhead(to string, m protocol.Message) {
+	w, q := p.w, p.w.node(to).process
+	if q == nil {
+		return
+	}
+	s, path := q.links[p.node.index].stream, w.path(p.node, q.node)
+	if s == nil || s.to != p || w.chance(path.loss) {
+		return
+	}
+	var arrive func()
+	arrive = func() {
+		switch {
+		case s.broken || p.dead && path.cuts > 0:
+		case path.cuts > 0:
+			w.after(watchdogInterval, arrive)
+		default:
+			(&stream{from: p, to: q}).deliver([]protocol.Message{m})
+		}
+	}
+	w.after(w.about(w.linkLatency+path.delay), arrive)
 }
 
 func (p *process) Queued(to string) (bytes int64) {
