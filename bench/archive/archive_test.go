@@ -135,7 +135,7 @@ func (w *writer) put(key, value []byte) {
 
 func (w *writer) flush() {
 	if len(w.pending) > 0 {
-		w.head.Manifest = w.head.Extend([]head.Chunk{must(w.archive.PutChunk(w.ctx, 1, w.head.Tip, w.pending))})
+		w.head.Manifest = w.head.Extend([]head.Chunk{must(w.archive.PutChunk(w.ctx, w.head.Cluster, 1, w.head.Tip, w.pending))})
 		w.pending = nil
 	}
 }

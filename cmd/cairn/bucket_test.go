@@ -31,7 +31,7 @@ func writeHistory(t *testing.T, b bucket.Bucket) string {
 		state, records = next, append(records, record)
 	}
 	a := archive.New(b, archive.Options{})
-	c, err := a.PutChunk(t.Context(), 1, entry.Origin, records)
+	c, err := a.PutChunk(t.Context(), 1, 1, entry.Origin, records)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,8 +2,10 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -27,6 +29,7 @@ func recoverCommand() *cobra.Command {
 	var options recovery.Options
 	flags := cmd.Flags()
 	yes := flags.Bool("yes", false, "do not ask")
+	cluster := flags.String("cluster", "", "id of the cluster to recover, if the prefix holds objects of several")
 	flags.StringVar(&options.Listen, "reply-listen", "", "address for the nodes' replies (default: any port, on the route to them)")
 	flags.StringVar(&options.Advertise, "reply-advertise", "", "address that the nodes dial to reply (default: --reply-listen)")
 	peerTLSFlags(flags, &options.TLS)
@@ -34,6 +37,9 @@ func recoverCommand() *cobra.Command {
 		a, err := location.open(cmd)
 		if err != nil {
 			return err
+		}
+		if options.Cluster, err = strconv.ParseUint(cmp.Or(*cluster, "0"), 16, 64); err != nil {
+			return fmt.Errorf("--cluster: %w", err)
 		}
 		options.Logger = progressLogger(cmd)
 		plan, err := recovery.Survey(cmd.Context(), a, options)

@@ -27,11 +27,11 @@ func statusCommand() *cobra.Command {
 			return err
 		}
 		warnOfRollback(cmd, a)
-		records, err := a.CurrentNodes(cmd.Context())
+		v, err := a.ExistingHead(cmd.Context())
 		if err != nil {
 			return err
 		}
-		v, err := a.ExistingHead(cmd.Context())
+		records, err := a.CurrentNodes(cmd.Context(), v.Cluster)
 		if err != nil {
 			return err
 		}

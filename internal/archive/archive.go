@@ -169,7 +169,7 @@ func (a *Archive) PutHead(ctx context.Context, h head.Head, over string) (etag s
 
 // PutNode makes one attempt to write a node's record.
 func (a *Archive) PutNode(ctx context.Context, n head.Node) error {
-	return a.put(ctx, nodesPrefix+n.Name, n.Encode())
+	return a.put(ctx, NodeName(n.Seen.Cluster, n.Name), n.Encode())
 }
 
 // PublishNode is PutNode with retries.
@@ -178,9 +178,9 @@ func (a *Archive) PublishNode(ctx context.Context, n head.Node) error {
 }
 
 // CurrentNodes is ReadNodes with retries.
-func (a *Archive) CurrentNodes(ctx context.Context) (nodes []head.Node, err error) {
+func (a *Archive) CurrentNodes(ctx context.Context, cluster uint64) (nodes []head.Node, err error) {
 	err = a.retry(ctx, func() error {
-		nodes, err = a.ReadNodes(ctx, nil)
+		nodes, err = a.ReadNodes(ctx, cluster, nil)
 		return err
 	})
 	return nodes, err
@@ -188,7 +188,7 @@ func (a *Archive) CurrentNodes(ctx context.Context) (nodes []head.Node, err erro
 
 // ReadNodes returns the nodes' records, sorted by name. If known names all of
 // them it takes one round trip. With an error, it returns those that it did read.
-func (a *Archive) ReadNodes(ctx context.Context, known []string) ([]head.Node, error) {
+func (a *Archive) ReadNodes(ctx context.Context, cluster uint64, known []string) ([]head.Node, error) {
 	type answer struct {
 		node   head.Node
 		listed []bucket.Object
@@ -203,9 +203,9 @@ func (a *Archive) ReadNodes(ctx context.Context, known []string) ([]head.Node, e
 	read := func(names []string) {
 		failures = append(failures, pipeline(ctx, a, names, nil, func(ctx context.Context, name string) (r answer, _ error) {
 			if name == "" {
-				r.listed, r.err = a.bucket.List(ctx, nodesPrefix)
+				r.listed, r.err = a.bucket.List(ctx, folder(nodesPrefix, cluster))
 			} else {
-				r.node, r.err = a.ReadNode(ctx, name)
+				r.node, r.err = a.ReadNode(ctx, cluster, name)
 			}
 			return r, nil
 		}, func(r answer) error {
@@ -223,7 +223,7 @@ func (a *Archive) ReadNodes(ctx context.Context, known []string) ([]head.Node, e
 	read(first)
 	var unknown []string
 	for _, o := range listed {
-		if name := o.Name[len(nodesPrefix):]; !slices.Contains(first, name) {
+		if name := o.Name[len(folder(nodesPrefix, cluster)):]; !slices.Contains(first, name) {
 			unknown = append(unknown, name)
 		}
 	}
@@ -233,23 +233,23 @@ func (a *Archive) ReadNodes(ctx context.Context, known []string) ([]head.Node, e
 }
 
 // ReadNode makes one attempt to read a node's record.
-func (a *Archive) ReadNode(ctx context.Context, name string) (head.Node, error) {
-	data, _, err := a.bucket.Get(ctx, nodesPrefix+name)
+func (a *Archive) ReadNode(ctx context.Context, cluster uint64, name string) (head.Node, error) {
+	data, _, err := a.bucket.Get(ctx, NodeName(cluster, name))
 	if err != nil {
 		return head.Node{}, err
 	}
 	n, err := head.DecodeNode(data)
-	if err == nil && n.Name != name {
-		return head.Node{}, fmt.Errorf("%w: %s%s is the record of %q", codec.ErrCorrupt, nodesPrefix, name, n.Name)
+	if err == nil && (n.Name != name || n.Seen.Cluster != cluster) {
+		return head.Node{}, fmt.Errorf("%w: %s is the record of %q in cluster %x", codec.ErrCorrupt, NodeName(cluster, name), n.Name, n.Seen.Cluster)
 	}
 	return n, err
 }
 
 // PutChunk makes one attempt to upload the records that follow after, of which
 // there must be some. Repeating it writes the same bytes to the same name.
-func (a *Archive) PutChunk(ctx context.Context, epoch entry.Epoch, after entry.Position, records []entry.Record) (head.Chunk, error) {
+func (a *Archive) PutChunk(ctx context.Context, cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record) (head.Chunk, error) {
 	p := a.packers.take()
-	footer := p.packChunk(epoch, after, records, a.opts.BlockBytes)
+	footer := p.packChunk(cluster, epoch, after, records, a.opts.BlockBytes)
 	c := footer.chunks[0].Chunk
 	if err := a.put(ctx, p.name, p.object); err != nil {
 		return head.Chunk{}, err

@@ -20,9 +20,9 @@ type dataObject struct {
 	label
 }
 
-// listData lists the immutable objects, and passes over names that Cairn did not make.
-func (a *Archive) listData(ctx context.Context) (objects []dataObject, err error) {
-	lists, err := collect(ctx, a, []string{chunksPrefix, indexesPrefix, snapshotsPrefix}, a.list)
+// listData lists a cluster's immutable objects, and passes over names that Cairn did not make.
+func (a *Archive) listData(ctx context.Context, cluster uint64) (objects []dataObject, err error) {
+	lists, err := collect(ctx, a, []string{folder(chunksPrefix, cluster), folder(indexesPrefix, cluster), folder(snapshotsPrefix, cluster)}, a.list)
 	for _, o := range slices.Concat(lists...) {
 		if l, ours := parseLabel(o.Name); ours {
 			objects = append(objects, dataObject{o, l})

@@ -27,9 +27,9 @@ import (
 const trailerBytes = 8
 
 // packChunk builds a chunk's object, and returns its footer, decoded.
-func (p *packer) packChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, blockBytes int) *table {
+func (p *packer) packChunk(cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record, blockBytes int) *table {
 	last := records[len(records)-1]
-	l := layout{Chunk: head.Chunk{Epoch: epoch, After: after, Last: last.Position, Wall: last.Wall}}
+	l := layout{Chunk: head.Chunk{Cluster: cluster, Epoch: epoch, After: after, Last: last.Position, Wall: last.Wall}}
 	for _, r := range records {
 		if !r.Follows(after) {
 			panic(fmt.Sprintf("archive: entry %v does not follow %v in a chunk", r.Position, after))

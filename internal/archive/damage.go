@@ -109,7 +109,7 @@ func (a *Archive) chunksAfter(ctx context.Context, m head.Manifest, since entry.
 // chain back from a position that m vouches for passes over those of other
 // histories.
 func (a *Archive) withoutIndexes(ctx context.Context, m head.Manifest, since entry.Index) (head.Manifest, error) {
-	listed, err := a.list(ctx, chunksPrefix)
+	listed, err := a.list(ctx, folder(chunksPrefix, m.Index.Cluster))
 	if err != nil {
 		return m, err
 	}
@@ -126,7 +126,7 @@ func (a *Archive) withoutIndexes(ctx context.Context, m head.Manifest, since ent
 		start = chunks[0].After
 	}
 	if start.Index > since {
-		return m, &DamageError{fmt.Sprintf("%s*-%016d.*", chunksPrefix, start.Index), errors.New("it is missing or corrupt, and so is an index")}
+		return m, &DamageError{fmt.Sprintf("%s*-%016d.*", folder(chunksPrefix, m.Index.Cluster), start.Index), errors.New("it is missing or corrupt, and so is an index")}
 	}
 	m.Index, m.Chunks = head.Index{}, append(chunks, m.Chunks...)
 	return m, nil

@@ -96,8 +96,8 @@ func TestKeeperRebuildsLostIndexesFromTheChunksThatWereNamed(t *testing.T) {
 	// A leader uploads a chunk and a stray successor to it, names neither, and dies.
 	l.write()
 	pending := l.records[l.head.Tip.Index:]
-	orphan := must(l.archive.PutChunk(l.ctx, l.head.Epoch, l.head.Tip, pending))
-	must(l.archive.PutChunk(l.ctx, l.head.Epoch, orphan.Last, []entry.Record{{Entry: entry.Next(orphan.Last, l.head.Epoch, entry.Stamp{}, entry.Body{})}}))
+	orphan := must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, l.head.Tip, pending))
+	must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, orphan.Last, []entry.Record{{Entry: entry.Next(orphan.Last, l.head.Epoch, entry.Stamp{}, entry.Body{})}}))
 	l.policy = Policy{FoldChunks: 3, DeleteGrace: DefaultDeleteGrace}
 	l.head.Epoch++
 	l.flush()

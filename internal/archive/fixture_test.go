@@ -115,7 +115,9 @@ type leader struct {
 
 var birth = time.Unix(1_800_000_000, 0)
 
-func newLeader(t testing.TB, o Options, p Policy) *leader {
+func newLeader(t testing.TB, o Options, p Policy) *leader { return newLeaderOf(t, 7, o, p) }
+
+func newLeaderOf(t testing.TB, cluster uint64, o Options, p Policy) *leader {
 	l := &leader{
 		t: t, ctx: t.Context(), random: rand.New(rand.NewPCG(1, 2)), now: birth,
 		policy: p, states: []*store.State{store.Empty()},
@@ -124,7 +126,7 @@ func newLeader(t testing.TB, o Options, p Policy) *leader {
 	o.Sleep = func(ctx context.Context, _ time.Duration) error { return wait.Sleep(ctx, 0) }
 	l.opts = o
 	l.bucket = &spy{Bucket: memory.New(o.Now), requests: map[string]int{}}
-	l.head.Head = head.Head{Cluster: 7, Lease: time.Second, Replicas: 1, Quorum: 1, Manifest: head.Manifest{Tip: entry.Origin}}
+	l.head.Head = head.Head{Cluster: cluster, Lease: time.Second, Replicas: 1, Quorum: 1, Manifest: head.Manifest{Tip: entry.Origin}}
 	l.takeOver()
 	return l
 }
@@ -195,9 +197,9 @@ func (l *leader) flush() {
 	if len(pending) == 0 {
 		return
 	}
-	c := l.archive.InlineChunk(l.head.Epoch, l.head.Tip, pending)
+	c := l.archive.InlineChunk(l.head.Cluster, l.head.Epoch, l.head.Tip, pending)
 	for err := errFlaky; err != nil && !l.inline; {
-		c, err = l.archive.PutChunk(l.ctx, l.head.Epoch, l.head.Tip, pending)
+		c, err = l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, l.head.Tip, pending)
 	}
 	l.head.Manifest = l.head.Extend([]head.Chunk{c})
 	l.putHead()

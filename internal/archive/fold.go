@@ -97,7 +97,7 @@ func (a *Archive) writeIndex(ctx context.Context, m head.Manifest, epoch entry.E
 	}
 
 	t, last := &table{earlier: indexes[:kept], chunks: chunks}, chunks[len(chunks)-1]
-	x := head.Index{Epoch: epoch, Serial: serial, Level: level, After: chunks[0].After, Last: last.Last, Wall: last.Wall}
+	x := head.Index{Cluster: last.Cluster, Epoch: epoch, Serial: serial, Level: level, After: chunks[0].After, Last: last.Last, Wall: last.Wall}
 	name := IndexName(x)
 	data := appendSection(nil, name, appendIndexTable(nil, t))
 	x.Keys = int64(len(data))

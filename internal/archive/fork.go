@@ -68,7 +68,7 @@ func (a *Archive) Found(ctx context.Context, h head.Head, state *store.State, bo
 		Manifest: head.Manifest{Tip: at},
 	}
 	if at.Index > 0 {
-		w := a.newSnapshotWriter(state, h.Epoch, 0)
+		w := a.newSnapshotWriter(state, h.Cluster, h.Epoch, 0)
 		progress := a.newProgress("writing a snapshot", int(w.Weight)/a.opts.PartBytes+1)
 		for done := false; !done; progress.reach(w.Parts) {
 			var err error
@@ -101,7 +101,7 @@ func (a *Archive) extend(ctx context.Context, h *head.Head, records []entry.Reco
 		}
 		var c head.Chunk
 		if err := a.retry(ctx, func() (err error) {
-			c, err = a.PutChunk(ctx, h.Epoch, h.Tip, records[:n])
+			c, err = a.PutChunk(ctx, h.Cluster, h.Epoch, h.Tip, records[:n])
 			return err
 		}); err != nil {
 			return err

@@ -131,19 +131,19 @@ func TestHeadIsReplacedOnlyFromItsLatestVersion(t *testing.T) {
 
 func TestReadNodesFindsNewcomersAndSkipsWhatItCannotRead(t *testing.T) {
 	l := newLeader(t, Options{}, Policy{})
-	nodes := []head.Node{{Member: head.Member{Name: "a"}}, {Member: head.Member{Name: "b"}}}
+	nodes := []head.Node{{Member: head.Member{Name: "a"}, Seen: l.head.Mark()}, {Member: head.Member{Name: "b"}, Seen: l.head.Mark()}}
 	for _, n := range nodes {
 		if err := l.archive.PutNode(l.ctx, n); err != nil {
 			t.Fatal(err)
 		}
 	}
-	l.replace(nodesPrefix+"corrupt", []byte("{"))
-	l.replace(nodesPrefix+"impostor", nodes[0].Encode())
-	if got, err := l.archive.ReadNodes(l.ctx, []string{"b", "left", "b"}); err != nil || !slices.Equal(got, nodes) {
+	l.replace(NodeName(l.head.Cluster, "corrupt"), []byte("{"))
+	l.replace(NodeName(l.head.Cluster, "impostor"), nodes[0].Encode())
+	if got, err := l.archive.ReadNodes(l.ctx, l.head.Cluster, []string{"b", "left", "b"}); err != nil || !slices.Equal(got, nodes) {
 		t.Fatal(got, err)
 	}
 	l.bucket.intercept(func(string, string) error { return errFlaky })
-	if _, err := l.archive.ReadNodes(l.ctx, []string{"a"}); err == nil {
+	if _, err := l.archive.ReadNodes(l.ctx, l.head.Cluster, []string{"a"}); err == nil {
 		t.Fatal("an outage passed for an empty directory")
 	}
 }

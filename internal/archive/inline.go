@@ -15,9 +15,9 @@ import (
 
 // InlineChunk returns the records that follow after as a chunk that needs no
 // upload. It does no I/O.
-func (a *Archive) InlineChunk(epoch entry.Epoch, after entry.Position, records []entry.Record) head.Chunk {
+func (a *Archive) InlineChunk(cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record) head.Chunk {
 	var p packer
-	c := p.packChunk(epoch, after, records, a.opts.BlockBytes).chunks[0].Chunk
+	c := p.packChunk(cluster, epoch, after, records, a.opts.BlockBytes).chunks[0].Chunk
 	c.Inline = head.Inline(p.object)
 	return c
 }

@@ -95,7 +95,6 @@ type Keeper struct {
 	flush                flushLag
 	ages
 	sweeper
-	ownership
 }
 
 // NewKeeper returns the keeper for h's epoch.
@@ -103,11 +102,7 @@ func NewKeeper(a *Archive, h Holder, p Policy) *Keeper {
 	p.SnapshotBytes = cmp.Or(p.SnapshotBytes, DefaultSnapshotBytes)
 	p.SnapshotChunks = cmp.Or(p.SnapshotChunks, defaultSnapshotChunks)
 	p.FoldChunks = cmp.Or(p.FoldChunks, defaultFoldChunks)
-	return &Keeper{
-		archive: a, holder: h, policy: p,
-		ages:      ages{stamps: newLRU[entry.Index, entry.Stamp](stampsMax)},
-		ownership: ownership{footers: map[string]head.Chunk{}, placed: map[label]bool{}},
-	}
+	return &Keeper{archive: a, holder: h, policy: p, ages: ages{stamps: newLRU[entry.Index, entry.Stamp](stampsMax)}}
 }
 
 // Step does a bounded share of whatever is due. Call it about once a second:
@@ -131,7 +126,6 @@ func (k *Keeper) Step(ctx context.Context) error {
 }
 
 func (k *Keeper) amend(ctx context.Context, change head.Amendment) error {
-	k.noteDrops(ctx, k.holder.Head().Manifest, change)
 	k.inDoubt = &change
 	if err := k.holder.Amend(ctx, change); err != nil {
 		return fmt.Errorf("amend the head: %w", err)
@@ -162,7 +156,7 @@ func (k *Keeper) takeSnapshot(ctx context.Context) error {
 		if due, err := k.snapshotDue(ctx, h.Manifest, state); !due {
 			return err
 		}
-		k.snapshot = k.archive.newSnapshotWriter(state, h.Epoch, k.nextSerial())
+		k.snapshot = k.archive.newSnapshotWriter(state, h.Cluster, h.Epoch, k.nextSerial())
 	}
 	if done, err := k.snapshot.write(ctx, k.snapshot.Weight/snapshotSteps); !done {
 		return err

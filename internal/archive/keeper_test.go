@@ -145,7 +145,7 @@ func TestKeeperDeletesOnlyWhatNoHeadCanName(t *testing.T) {
 		for i := range records {
 			state, records[i] = state.Apply(entry.Next(state.Position(), epoch, entry.Stamp{Wall: 1}, entry.Body{}))
 		}
-		return ChunkName(must(l.archive.PutChunk(l.ctx, epoch, after, records))), state
+		return ChunkName(must(l.archive.PutChunk(l.ctx, l.head.Cluster, epoch, after, records))), state
 	}
 	// A deposed leader went on from the first chunk, to before the tip and then past it.
 	short, deposed := upload(l.states[l.head.Chunks[0].Last.Index], 1, tip.Index-1)
@@ -153,13 +153,13 @@ func TestKeeperDeletesOnlyWhatNoHeadCanName(t *testing.T) {
 	doomed := []string{short, long}
 	upload(l.State(), 2, tip.Index+5) // this leader is about to name it
 	junk := []string{
-		ChunkName(head.Chunk{Epoch: 2, Last: tip}),
-		IndexName(head.Index{Epoch: 1, Last: tip}),
-		partName(head.Snapshot{Epoch: 1, At: l.records[1].Position}, 3),
+		ChunkName(head.Chunk{Cluster: l.head.Cluster, Epoch: 2, Last: tip}),
+		IndexName(head.Index{Cluster: l.head.Cluster, Epoch: 1, Last: tip}),
+		partName(head.Snapshot{Cluster: l.head.Cluster, Epoch: 1, At: l.records[1].Position}, 3),
 	}
 	spared := append(slices.DeleteFunc(l.names(""), func(name string) bool { return slices.Contains(doomed, name) }),
-		ChunkName(head.Chunk{Epoch: 3, Last: tip}),
-		metaName(head.Snapshot{Epoch: 3, At: tip}),
+		ChunkName(head.Chunk{Cluster: l.head.Cluster, Epoch: 3, Last: tip}),
+		metaName(head.Snapshot{Cluster: l.head.Cluster, Epoch: 3, At: tip}),
 		"chunks/notes.txt", "nodes/a")
 	doomed = append(doomed, junk...)
 	for _, name := range slices.Concat(junk, spared[len(spared)-4:]) {

@@ -73,7 +73,9 @@ func TestAHugeDeletionIsFlushedAndRestoredWithoutBeingHeldUncompressed(t *testin
 			return append(noise(l.random, noisyBytes), make([]byte, valueBytes-noisyBytes)...)
 		})
 		var p packer
-		packing := allocatedBy(func() { p.packChunk(l.head.Epoch, l.head.Tip, l.records[l.head.Tip.Index:], defaultBlockBytes) })
+		packing := allocatedBy(func() {
+			p.packChunk(l.head.Cluster, l.head.Epoch, l.head.Tip, l.records[l.head.Tip.Index:], defaultBlockBytes)
+		})
 		l.flush()
 		var restored *store.State
 		restoring := allocatedBy(func() { restored, _, _ = l.reader().Restore(l.ctx, before) })

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,31 +18,59 @@ import (
 // was never used. The evidence is always gathered before the head is read, so a
 // cluster that moves on meanwhile raises no alarm.
 
+// ErrWrongBucket says that a data directory has a history which was not made in this bucket.
+var ErrWrongBucket = errors.New("the data directory does not belong to this bucket")
+
 // CheckedHead returns the head, or the zero Version if no cluster has left anything
 // in the bucket. It returns a head.Loss, beside what it found, if the head is older
-// than one of the marks, or than the rest of the bucket shows that it has been.
-// Marks of another cluster than the head's are passed over.
+// than the rest of the bucket shows that it has been, or than one of the marks, which
+// are a data directory's. Marks of another cluster than the head's are passed over.
 func (a *Archive) CheckedHead(ctx context.Context, marks ...head.Mark) (head.Version, error) {
-	e, err := a.gatherEvidence(ctx)
+	v, err := a.CurrentHead(ctx)
+	if err == nil && v.Counter == 0 {
+		v, err = a.explainNoHead(ctx, marks)
+	}
+	if err != nil || v.Counter == 0 {
+		return v, err
+	}
+	e, err := a.gatherEvidence(ctx, v.Cluster)
 	if err != nil {
 		return head.Version{}, err
 	}
-	v, err := a.CurrentHead(ctx)
-	if err != nil {
+	if v, err = a.CurrentHead(ctx); err != nil {
 		return v, err
 	}
-	if v.Counter == 0 {
-		return a.explainNoHead(ctx, e)
-	}
-	for _, k := range slices.Concat(marks, e.marks()) {
-		if k.Cluster != v.Cluster {
-			continue
-		}
+	for _, k := range e.marks() {
 		if err := k.Check(&v.Head); err != nil {
+			return v, fmt.Errorf("%w, according to %s", err, k.object)
+		}
+	}
+	if err := a.checkIndexesEnd(ctx, e.indexes, v.Tip); err != nil {
+		return v, err
+	}
+	for _, k := range marks {
+		if err := checkDisk(k, &v.Head); err != nil {
 			return v, err
 		}
 	}
-	return v, a.checkIndexesEnd(ctx, e.indexes, v.Tip)
+	return v, nil
+}
+
+// checkDisk checks a head, against which the bucket itself holds no evidence. A copy of
+// the bucket has the same cluster id, but no holder has led both. And a holder writes
+// its record as it begins to lead. So a disk that is ahead of the head shows a rollback
+// only if it followed the head's own holder. Otherwise it may have run on a copy.
+func checkDisk(k head.Mark, h *head.Head) error {
+	err := k.Check(h)
+	switch {
+	case err == nil || k.Cluster != h.Cluster:
+		return nil
+	case k.Epoch == h.Epoch && !k.Forked(h):
+		return err
+	}
+	return fmt.Errorf("%w: it has followed a leader of epoch %d of which the bucket has no trace, and nothing has been changed. "+
+		"If it last ran on a copy of the bucket, start this node with an empty one. If the whole bucket was put back, see docs/recovery.md",
+		ErrWrongBucket, k.Epoch)
 }
 
 // evidence is what takes few requests to read, however long the history is.
@@ -51,23 +80,29 @@ type evidence struct {
 	indexes []bucket.Object
 }
 
-func (a *Archive) gatherEvidence(ctx context.Context) (e evidence, err error) {
+func (a *Archive) gatherEvidence(ctx context.Context, cluster uint64) (e evidence, err error) {
 	_, err = collect(ctx, a, []func() error{
-		func() (err error) { e.records, err = a.CurrentNodes(ctx); return err },
-		func() (err error) { e.logs, err = a.SavedLogs(ctx); return err },
-		func() (err error) { e.indexes, err = a.list(ctx, indexesPrefix); return err },
+		func() (err error) { e.records, err = a.CurrentNodes(ctx, cluster); return err },
+		func() (err error) { e.logs, err = a.SavedLogs(ctx, cluster); return err },
+		func() (err error) { e.indexes, err = a.list(ctx, folder(indexesPrefix, cluster)); return err },
 	}, func(_ context.Context, read func() error) (any, error) { return nil, read() })
 	return e, err
 }
 
-func (e *evidence) marks() (marks []head.Mark) {
+// A storedMark is a mark, and the object that holds it.
+type storedMark struct {
+	head.Mark
+	object string
+}
+
+func (e *evidence) marks() (marks []storedMark) {
 	for _, n := range e.records {
-		marks = append(marks, n.Seen)
+		marks = append(marks, storedMark{n.Seen, NodeName(n.Seen.Cluster, n.Name)})
 	}
 	for _, l := range e.logs {
-		marks = append(marks, l.Seen)
+		marks = append(marks, storedMark{l.Seen, savedLogName(l)})
 	}
-	return slices.DeleteFunc(marks, func(k head.Mark) bool { return k.Cluster == 0 })
+	return marks
 }
 
 // nodesHoldData reports whether some node may have writes that no object has. A
@@ -76,20 +111,60 @@ func (e *evidence) nodesHoldData() bool {
 	return len(e.logs) > 0 || slices.ContainsFunc(e.records, func(n head.Node) bool { return !n.Left })
 }
 
-// explainNoHead follows a read that found no head.
-func (a *Archive) explainNoHead(ctx context.Context, e evidence) (head.Version, error) {
-	objects, err := a.listData(ctx)
-	if err != nil || len(objects) == 0 && !e.nodesHoldData() {
+// Clusters returns the ids of those that have any object in the bucket, in order.
+func (a *Archive) Clusters(ctx context.Context) (clusters []uint64, err error) {
+	lists, err := collect(ctx, a, []string{nodesPrefix, logsPrefix, chunksPrefix, indexesPrefix, snapshotsPrefix}, a.list)
+	if err != nil {
+		return nil, err
+	}
+	var unknown string
+	for _, o := range slices.Concat(lists...) {
+		if cluster, ok := clusterOf(o.Name); ok {
+			clusters = append(clusters, cluster)
+		} else if !strings.HasSuffix(o.Name, "/") { // which some tools make to stand for a folder
+			unknown = o.Name
+		}
+	}
+	if len(clusters) == 0 && unknown != "" {
+		return nil, fmt.Errorf("%w: there is no head, and this build makes no such name as %s. %s", codec.ErrUnknownVersion, unknown, codec.Migration)
+	}
+	slices.Sort(clusters)
+	return slices.Compact(clusters), nil
+}
+
+// explainNoHead follows a read that found no head. It returns one that has appeared since.
+func (a *Archive) explainNoHead(ctx context.Context, marks []head.Mark) (head.Version, error) {
+	clusters, err := a.Clusters(ctx)
+	if err != nil {
 		return head.Version{}, err
+	}
+	var loss error
+	for _, cluster := range clusters {
+		e, err := a.gatherEvidence(ctx, cluster)
+		if err != nil {
+			return head.Version{}, err
+		}
+		objects, err := a.listData(ctx, cluster)
+		switch {
+		case err != nil:
+			return head.Version{}, err
+		case len(objects) == 0 && !e.nodesHoldData():
+		case len(e.records) == 0 && len(e.logs) == 0 && onlyFounding(objects):
+			loss = cmp.Or(loss, errUnfinished)
+		default:
+			loss = fmt.Errorf("%w, yet cluster %x has lived here: there are %d data objects and %d nodes' records", head.Missing, cluster, len(objects), len(e.records))
+		}
 	}
 	// The objects may be those of a cluster that was founded a moment ago.
 	if v, err := a.CurrentHead(ctx); err != nil || v.Counter != 0 {
 		return v, err
 	}
-	if len(e.records) == 0 && len(e.logs) == 0 && onlyFounding(objects) {
-		return head.Version{}, errUnfinished
+	for _, k := range marks {
+		if k.Cluster != 0 && (loss == nil || !slices.Contains(clusters, k.Cluster)) {
+			return head.Version{}, fmt.Errorf("%w: the head is missing, and so are all data objects of its cluster, %x; check the URL", ErrWrongBucket, k.Cluster)
+		}
 	}
-	return head.Version{}, fmt.Errorf("%w, yet a cluster has lived here: there are %d data objects and %d nodes' records", head.Missing, len(objects), len(e.records))
+	return head.Version{}, loss
 }
 
 var errUnfinished = fmt.Errorf("%w, and the objects are those of a `cairn import` or `cairn restore`: if that was interrupted, run it again", head.Missing)
@@ -110,11 +185,12 @@ func onlyFounding(objects []dataObject) bool {
 	})
 }
 
-// checkIndexesEnd returns a head.Loss if an index goes on from tip. An index lists
-// only chunks that a head has named, so this needs no node to remember anything.
+// checkIndexesEnd returns a head.Loss if an index goes on from tip. A leader's index
+// lists only chunks that a head has named, so this needs no node to remember anything.
 func (a *Archive) checkIndexesEnd(ctx context.Context, indexes []bucket.Object, tip entry.Position) error {
 	for _, o := range indexes {
-		if l, ours := parseLabel(o.Name); !ours || l.first > tip.Index+1 || l.last <= tip.Index {
+		l, ours := parseLabel(o.Name)
+		if !ours || l.first > tip.Index+1 || l.last <= tip.Index {
 			continue
 		}
 		t, err := a.readIndexTable(ctx, o.Name)
@@ -122,6 +198,7 @@ func (a *Archive) checkIndexesEnd(ctx context.Context, indexes []bucket.Object, 
 		case errors.Is(err, codec.ErrCorrupt), errors.Is(err, bucket.ErrNotFound):
 		case err != nil:
 			return err
+		case l.writer != t.chunks[len(t.chunks)-1].Last.Epoch: // an interrupted recovery may have left it
 		case slices.ContainsFunc(t.chunks, func(c layout) bool { return c.After == tip }):
 			return fmt.Errorf("%w: it reaches revision %d, but %s shows that a later head reached revision %d",
 				head.RolledBack, tip.Revision, o.Name, t.chunks[len(t.chunks)-1].Last.Revision)
@@ -167,25 +244,15 @@ const (
 )
 
 func savedLogName(l head.SavedLog) string {
-	return fmt.Sprintf("%s%s.%s/", logsPrefix, l.Node, rangeName(l.Base.Index+1, l.Last, l.Seen.Epoch))
+	return fmt.Sprintf("%s%s.%s/", folder(logsPrefix, l.Seen.Cluster), l.Node, rangeName(l.Base.Index+1, l.Last, l.Seen.Epoch))
 }
-
-// ErrOtherCluster says that a log was not saved, because the bucket is not its cluster's.
-var ErrOtherCluster = errors.New("the bucket's objects are another cluster's")
 
 // SaveLog puts a node's log in the bucket, for Rebuild. A log that is there
 // already stays as it is: the process that first saved it knew the most.
 func (a *Archive) SaveLog(ctx context.Context, l head.SavedLog, entries []*entry.Entry) error {
-	e, err := a.gatherEvidence(ctx)
-	if err != nil {
-		return err
-	}
 	name := savedLogName(l)
-	if slices.ContainsFunc(e.logs, func(saved head.SavedLog) bool { return savedLogName(saved) == name }) {
-		return nil
-	}
-	if marks := e.marks(); len(marks) > 0 && !slices.ContainsFunc(marks, func(k head.Mark) bool { return k.Cluster == l.Seen.Cluster }) {
-		return ErrOtherCluster
+	if _, err := a.getWithRetries(ctx, name+savedDescription); !errors.Is(err, bucket.ErrNotFound) {
+		return err
 	}
 	var p packer
 	p.begin(name+savedEntries, 0)
@@ -202,8 +269,8 @@ func (a *Archive) SaveLog(ctx context.Context, l head.SavedLog, entries []*entry
 }
 
 // SavedLogs returns the descriptions of the saved logs, but for damaged ones.
-func (a *Archive) SavedLogs(ctx context.Context) (logs []head.SavedLog, err error) {
-	listed, err := a.list(ctx, logsPrefix)
+func (a *Archive) SavedLogs(ctx context.Context, cluster uint64) (logs []head.SavedLog, err error) {
+	listed, err := a.list(ctx, folder(logsPrefix, cluster))
 	if err != nil {
 		return nil, err
 	}

@@ -16,14 +16,27 @@ import (
 	"github.com/cairn-kv/cairn/internal/head"
 )
 
-// saveLog does what a node does whose log starts after base.
-func (l *leader) saveLog(base entry.Index, chunks []head.Chunk) {
-	var entries []*entry.Entry
+// savedLog returns what a node saves whose log starts after base.
+func (l *leader) savedLog(node string, base entry.Index, chunks []head.Chunk) (log head.SavedLog, entries []*entry.Entry) {
 	for _, r := range l.records[base:] {
 		entries = append(entries, r.Entry)
 	}
-	log := head.SavedLog{Node: "a", Seen: l.head.Mark(), Base: l.states[base].Position(), Last: l.State().Position(), Chunks: chunks}
+	return head.SavedLog{Node: node, Seen: l.head.Mark(), Base: l.states[base].Position(), Last: l.State().Position(), Chunks: chunks}, entries
+}
+
+func (l *leader) save(log head.SavedLog, entries []*entry.Entry) {
 	if err := l.archive.SaveLog(l.ctx, log, entries); err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+func (l *leader) saveLog(base entry.Index, chunks []head.Chunk) {
+	l.save(l.savedLog("a", base, chunks))
+}
+
+// putRecord does what a node does as it begins to lead.
+func (l *leader) putRecord() {
+	if err := l.archive.PutNode(l.ctx, head.Node{Member: head.Member{Name: "a"}, Seen: l.head.Mark()}); err != nil {
 		l.t.Fatal(err)
 	}
 }
@@ -36,7 +49,7 @@ func (l *leader) wantRebuilt(loss head.Loss, index entry.Index) {
 	if !errors.Is(err, loss) {
 		l.t.Fatalf("got %v, want %v", err, loss)
 	}
-	remains, err := a.FindRemains(l.ctx, found)
+	remains, err := a.FindRemains(l.ctx, l.head.Cluster, found)
 	if err != nil {
 		l.t.Fatal(err)
 	}
@@ -44,13 +57,17 @@ func (l *leader) wantRebuilt(loss head.Loss, index entry.Index) {
 	if remains.Last != want.Position() {
 		l.t.Fatalf("the remains reach %v, not %v", remains.Last, want.Position())
 	}
+	before := l.names("")
 	h := must(a.Rebuild(l.ctx, remains, l.head.Head))
 	if _, err := a.CheckedHead(l.ctx, l.head.Mark()); err != nil || h.Counter <= l.head.Counter || h.Tip.Revision < l.State().Revision()+1e9 {
 		l.t.Fatalf("the new head is %+v: %v", h, err)
 	}
 	state, _, err := l.reader().Restore(l.ctx, nil)
-	if err != nil || state.Bytes() != want.Bytes() || state.Keys() != want.Keys() || len(l.names(logsPrefix)) > 0 {
-		l.t.Fatalf("restoring from the new head: %v; saved logs: %v", err, l.names(logsPrefix))
+	if err != nil || state.Bytes() != want.Bytes() || state.Keys() != want.Keys() {
+		l.t.Fatalf("restoring from the new head: %v", err)
+	}
+	if gone := slices.DeleteFunc(before, func(name string) bool { return l.contents(name) != nil }); len(gone) > 0 {
+		l.t.Fatalf("the recovery deleted %v", gone)
 	}
 	l.wantSound()
 }
@@ -72,8 +89,9 @@ func TestALostHeadIsRebuiltWithAllThatSurvives(t *testing.T) {
 				for i := range records {
 					state, records[i] = state.Apply(entry.Next(state.Position(), l.head.Epoch, entry.Stamp{Wall: 1}, entry.Body{}))
 				}
-				must(l.archive.PutChunk(l.ctx, l.head.Epoch, l.head.Tip, records))
+				must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, l.head.Tip, records))
 				l.takeOver()
+				l.putRecord()
 			}
 			l.run(draw("seconds", 1, 7, 20), draw("writes", 1, 4))
 		}
@@ -146,7 +164,7 @@ func TestNoClusterIsMadeOverOneThatLostItsHead(t *testing.T) {
 	}
 	a := New(memory.New(time.Now), Options{})
 	for _, left := range []bool{false, true} {
-		if err := a.PutNode(l.ctx, head.Node{Member: head.Member{Name: "a"}, Left: left}); err != nil {
+		if err := a.PutNode(l.ctx, head.Node{Member: head.Member{Name: "a"}, Seen: l.head.Mark(), Left: left}); err != nil {
 			t.Fatal(err)
 		}
 		if err := a.CheckVacant(l.ctx); errors.Is(err, ErrOccupied) == left {
@@ -156,7 +174,7 @@ func TestNoClusterIsMadeOverOneThatLostItsHead(t *testing.T) {
 }
 
 func TestAnotherClustersObjectsAreNeverDeletedAndOurOwnAre(t *testing.T) {
-	other := newLeader(t, small, Policy{SnapshotChunks: 4, FoldChunks: 3})
+	other := newLeaderOf(t, 8, small, Policy{SnapshotChunks: 4, FoldChunks: 3})
 	other.random, other.skew = rand.New(rand.NewPCG(3, 4)), time.Hour
 	other.append(entry.Body{})
 	other.run(20, 3)
@@ -200,7 +218,7 @@ func TestRecoveryFromAnOlderHeadKeepsTheChunksThatFollowIt(t *testing.T) {
 	l.replace(headName, data)
 	a := l.reader()
 	older.ETag = must(a.ReadHead(l.ctx)).ETag
-	h := must(a.Recover(l.ctx, older, must(a.UploadedTail(l.ctx, older.Tip))))
+	h := must(a.Recover(l.ctx, older, must(a.UploadedTail(l.ctx, &older.Head))))
 	if err := l.head.Mark().Check(&h); err != nil || h.Tip.Index != l.head.Tip.Index+1 {
 		t.Fatalf("recovered to %v, after %v: %v", h.Tip, l.head.Tip, err)
 	}
@@ -209,7 +227,7 @@ func TestRecoveryFromAnOlderHeadKeepsTheChunksThatFollowIt(t *testing.T) {
 
 // foreignCluster returns one that has gone further than l, by epoch and perhaps by index.
 func foreignCluster(t *testing.T, p Policy, seconds int) *leader {
-	other := newLeader(t, small, p)
+	other := newLeaderOf(t, 8, small, p)
 	other.random, other.skew = rand.New(rand.NewPCG(3, 4)), time.Hour
 	for range 3 {
 		other.takeOver()
@@ -231,9 +249,7 @@ func TestARebuildKeepsOurHistoryAndNotAnotherClustersBesideIt(t *testing.T) {
 		for _, saves := range []bool{false, true} {
 			l := newLeader(t, small, Policy{})
 			l.run(6, 3)
-			if err := l.archive.PutNode(l.ctx, head.Node{Member: head.Member{Name: "a"}, Seen: l.head.Mark()}); err != nil {
-				t.Fatal(err)
-			}
+			l.putRecord()
 			l.run(3, 3)
 			if saves {
 				l.append(entry.Body{})
@@ -251,35 +267,115 @@ func TestARebuildKeepsARecoveryThatGaveUpWhatANodeRemembers(t *testing.T) {
 	l.run(2, 3)
 	kept := l.head.Tip.Index
 	l.run(1, 3)
-	if err := l.archive.PutNode(l.ctx, head.Node{Member: head.Member{Name: "a"}, Seen: l.head.Mark()}); err != nil {
-		t.Fatal(err)
-	}
+	l.putRecord()
 	l.replace(ChunkName(l.head.Chunks[len(l.head.Chunks)-1]), nil)
 	l.replace(headName, nil)
 	l.wantRebuilt(head.Missing, kept)
 
 	recovered := must(l.reader().CurrentHead(l.ctx))
 	l.replace(headName, nil)
-	if remains := must(l.reader().FindRemains(l.ctx, head.Version{})); remains.Last != recovered.Tip {
+	if remains := must(l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{})); remains.Last != recovered.Tip {
 		t.Errorf("the remains reach %v, not %v", remains.Last, recovered.Tip)
 	}
 }
 
-// Once another cluster has dropped its early history, nothing contradicts ours.
-func TestARebuildSaysSoAndKeepsTheLogsIfNoneOfThemLeadsToTheRemains(t *testing.T) {
-	for _, foreign := range []bool{false, true} {
-		l := newLeader(t, small, Policy{})
-		l.run(2, 3)
-		l.saveLog(l.head.Tip.Index, nil)
-		l.run(2, 3)
-		if foreign {
-			l.copyObjectsOf(foreignCluster(t, Policy{Retention: time.Second, SnapshotChunks: 4}, 40))
+// copyBucket returns a leader that has taken over on a copy of l's bucket.
+func (l *leader) copyBucket() *leader {
+	other := newLeader(l.t, l.opts, l.policy)
+	other.head.Head, other.states, other.records = l.head.Head, slices.Clone(l.states[:l.head.Tip.Index+1]), slices.Clone(l.records[:l.head.Tip.Index])
+	other.head.Holder, other.now, other.random = head.Member{Name: "x"}, l.now, rand.New(rand.NewPCG(5, 6))
+	other.copyObjectsOf(l)
+	other.takeOver()
+	return other
+}
+
+func TestADiskThatRanOnACopyShowsNoRollback(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(2, 3)
+	onCopy := l.copyBucket()
+	onCopy.run(9, 3)
+	for range 3 { // with the head's epoch below the disk's, the same, and above
+		if _, err := l.reader().CheckedHead(l.ctx, onCopy.head.Mark()); !errors.Is(err, ErrWrongBucket) || head.IsLoss(err) {
+			t.Errorf("in epoch %d: %v", l.head.Epoch, err)
 		}
-		l.replace(headName, nil)
-		remains := must(l.reader().FindRemains(l.ctx, head.Version{}))
-		must(l.reader().Rebuild(l.ctx, remains, l.head.Head))
-		if left := l.names(logsPrefix); remains.Unconfirmed != foreign || len(left) > 0 != foreign {
-			t.Errorf("with foreign objects (%t): unconfirmed is %t, and the saved logs are %v", foreign, remains.Unconfirmed, left)
-		}
+		l.takeOver()
+	}
+}
+
+func TestARebuildDoesNotChooseBetweenTheBucketsBranchAndACopys(t *testing.T) {
+	for name, mix := range map[string]func(l, onCopy *leader, fork entry.Index){
+		"a saved log against chunks": func(l, onCopy *leader, fork entry.Index) {
+			l.run(3, 3)
+			l.save(onCopy.savedLog("x", fork, nil))
+		},
+		"a saved log against a saved log": func(l, onCopy *leader, fork entry.Index) {
+			l.append(entry.Body{})
+			l.saveLog(fork, nil)
+			l.save(onCopy.savedLog("x", fork, nil))
+		},
+		"chunks against a record": func(l, onCopy *leader, _ entry.Index) {
+			l.run(1, 3)
+			l.putRecord()
+			l.copyObjectsOf(onCopy)
+		},
+		"chunks against an index": func(l, onCopy *leader, _ entry.Index) {
+			l.run(9, 3)
+			l.copyObjectsOf(onCopy)
+		},
+		"two holders of one epoch": func(l, onCopy *leader, _ entry.Index) {
+			l.takeOver()
+			l.run(1, 3)
+			l.copyObjectsOf(onCopy)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLeader(t, small, Policy{FoldChunks: 5})
+			l.run(2, 3)
+			onCopy := l.copyBucket()
+			onCopy.run(2, 3)
+			mix(l, onCopy, l.head.Tip.Index)
+			l.replace(headName, nil)
+			_, err := l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{})
+			if !errors.Is(err, ErrBranched) || strings.Count(err.Error(), "/0000000000000007/") != 2 {
+				t.Errorf("got %v, which should name an object of each branch", err)
+			}
+		})
+	}
+}
+
+func TestWhatARebuildLosesIsShownAndOutlivesTheSweep(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(5, 3)
+	kept, cutOff := l.head.Chunks[2].Last, l.head.Chunks[4]
+	l.replace(ChunkName(l.head.Chunks[3]), nil)
+	damaged := l.contents(headName)[1:]
+	l.replace(headName, damaged)
+	over, _ := l.reader().CurrentHead(l.ctx)
+	if lost := must(l.reader().FindRemains(l.ctx, l.head.Cluster, over)).Lost; lost.Object != ChunkName(cutOff) || lost.At != cutOff.Last {
+		t.Errorf("what is lost is said to be %v", lost)
+	}
+	l.wantRebuilt(head.Damaged, kept.Index)
+
+	l.head = must(l.reader().CurrentHead(l.ctx))
+	l.states, l.records = l.states[:kept.Index+1], l.records[:kept.Index]
+	state, _, _ := l.reader().Restore(l.ctx, nil)
+	l.states, l.records = append(l.states, state), append(l.records, entry.Record{})
+	l.takeOver()
+	l.run(5, 3)
+	if saved := l.names(logsPrefix); l.contents(ChunkName(cutOff)) == nil || len(saved) != 1 || !slices.Equal(l.contents(saved[0]), damaged) {
+		t.Errorf("the chunk beyond the gap or the damaged head is gone from %v", l.names(""))
+	}
+}
+
+func TestAPrefixOfUnknownNamesWithoutAHeadIsNotVacant(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.replace(headName, nil)
+	l.replace("chunks/", []byte("a folder"))
+	if err := l.reader().CheckVacant(l.ctx); err != nil {
+		t.Fatal(err)
+	}
+	l.replace("chunks/0000000000000001-0000000000000002.9f2c41d07ab35e88.e1", []byte("x"))
+	if err := l.reader().CheckVacant(l.ctx); !errors.Is(err, codec.ErrUnknownVersion) {
+		t.Fatal(err)
 	}
 }

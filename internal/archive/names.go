@@ -18,6 +18,14 @@ const (
 	snapshotsPrefix = "snapshots/"
 )
 
+// folder returns what the names of a cluster's objects of one kind begin with. Only
+// the head has no cluster in its name, so one cluster never lists, reads or deletes
+// the objects of another.
+func folder(kind string, cluster uint64) string { return fmt.Sprintf("%s%016x/", kind, cluster) }
+
+// NodeName returns the name of a node's record.
+func NodeName(cluster uint64, node string) string { return folder(nodesPrefix, cluster) + node }
+
 // rangeName says which entries an object covers, so that a listing reads as
 // history, and who wrote it. With the last entry's checksum in it, one name
 // never stands for two histories.
@@ -27,17 +35,17 @@ func rangeName(first entry.Index, last entry.Position, writer entry.Epoch) strin
 
 // ChunkName returns the name of c's object.
 func ChunkName(c head.Chunk) string {
-	return chunksPrefix + rangeName(c.After.Index+1, c.Last, c.Epoch)
+	return folder(chunksPrefix, c.Cluster) + rangeName(c.After.Index+1, c.Last, c.Epoch)
 }
 
 // IndexName returns the name of x's object.
 func IndexName(x head.Index) string {
-	return fmt.Sprintf("%s%s.%d", indexesPrefix, rangeName(x.After.Index+1, x.Last, x.Epoch), x.Serial)
+	return fmt.Sprintf("%s%s.%d", folder(indexesPrefix, x.Cluster), rangeName(x.After.Index+1, x.Last, x.Epoch), x.Serial)
 }
 
 // SnapshotName returns what the names of s's objects begin with.
 func SnapshotName(s head.Snapshot) string {
-	return fmt.Sprintf("%s%s.%d/", snapshotsPrefix, rangeName(1, s.At, s.Epoch), s.Serial)
+	return fmt.Sprintf("%s%s.%d/", folder(snapshotsPrefix, s.Cluster), rangeName(1, s.At, s.Epoch), s.Serial)
 }
 
 const metaSuffix = "meta"
@@ -64,7 +72,7 @@ type label struct {
 	serial      uint64
 }
 
-var labelPattern = regexp.MustCompile(`^([a-z]+/)(\d{16,19})-(\d{16,19})\.([0-9a-f]{16})\.e(\d{1,19})(?:\.(\d{1,19})(?:/meta|/\d+)?)?$`)
+var labelPattern = regexp.MustCompile(`^([a-z]+/)[0-9a-f]{16}/(\d{16,19})-(\d{16,19})\.([0-9a-f]{16})\.e(\d{1,19})(?:\.(\d{1,19})(?:/meta|/\d+)?)?$`)
 
 // parseLabel reports false for a name that Cairn did not make.
 func parseLabel(name string) (label, bool) {
@@ -81,4 +89,16 @@ func parseLabel(name string) (label, bool) {
 		kind: match[1], first: entry.Index(number(2, 10)), last: entry.Index(number(3, 10)),
 		checksum: entry.Checksum(number(4, 16)), writer: entry.Epoch(number(5, 10)), serial: number(6, 10),
 	}, true
+}
+
+var folderPattern = regexp.MustCompile(`^[a-z]+/([0-9a-f]{16})/.`)
+
+// clusterOf reports false for a name that is in no cluster's folder.
+func clusterOf(name string) (uint64, bool) {
+	match := folderPattern.FindStringSubmatch(name)
+	if match == nil {
+		return 0, false
+	}
+	cluster, _ := strconv.ParseUint(match[1], 16, 64) // the pattern admits only numbers that fit
+	return cluster, true
 }

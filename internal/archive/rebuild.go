@@ -20,7 +20,8 @@ import (
 // They may branch, where a deposed leader uploaded entries that were never
 // committed. As in a takeover, the branch that ends highest by epoch and then index
 // holds every confirmed write that survives. The nodes' saved logs count as part of
-// the branches that they go on from.
+// the branches that they go on from. A copy of the bucket makes branches too, for which
+// that does not hold, so proof.go checks the choice.
 
 const (
 	// rebuildEpochJump is added to the highest epoch of which there is a trace. A
@@ -34,7 +35,6 @@ const (
 
 // Remains are the best history that a bucket holds without its newest head.
 type Remains struct {
-	// Cluster is the cluster's id, or 0 if no trace of it is left.
 	Cluster uint64
 	// Manifest names the objects that are kept.
 	Manifest head.Manifest
@@ -45,30 +45,27 @@ type Remains struct {
 	// Last is the last entry that is kept, and LastWall is when it was made.
 	Last     entry.Position
 	LastWall int64
-	// Highest is the highest revision of which there is a trace, kept or not.
-	Highest int64
-	// Unconfirmed says that nodes have saved logs, and none can be tied to what is kept.
-	// That is either cut off from them by a gap, or is another cluster's history.
-	Unconfirmed bool
+	// Lost is the furthest trace of what comes after Last, cut off from it by a gap.
+	Lost Trace
 
-	over  head.Version // what the new head replaces
-	epoch entry.Epoch  // the highest of which there is a trace
-	state *store.State // at the manifest's tip
+	over    head.Version // what the new head replaces
+	epoch   entry.Epoch  // the highest of which there is a trace
+	highest int64        // revision of which there is a trace
+	state   *store.State // at the manifest's tip
 }
 
-// FindRemains works out what Rebuild would keep, and loads it to be sure that it is
-// sound. found is what CheckedHead returned beside its head.Loss.
-func (a *Archive) FindRemains(ctx context.Context, found head.Version) (*Remains, error) {
-	e, err := a.gatherEvidence(ctx)
+// FindRemains works out what Rebuild would keep of a cluster, and loads it to be sure
+// that it is sound. It writes nothing. over is the head that is there, if any.
+func (a *Archive) FindRemains(ctx context.Context, cluster uint64, over head.Version) (*Remains, error) {
+	e, err := a.gatherEvidence(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
-	objects, err := a.listData(ctx)
+	objects, err := a.listData(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
-	b := rebuilder{Archive: a, Remains: Remains{over: found}}
-	newest := b.identify(append(e.marks(), found.Mark()), e.logs)
+	b := rebuilder{Archive: a, Remains: Remains{Cluster: cluster, Logs: e.logs, over: over}}
 	if err := b.readLogs(ctx); err != nil {
 		return nil, err
 	}
@@ -78,15 +75,12 @@ func (a *Archive) FindRemains(ctx context.Context, found head.Version) (*Remains
 	if err := b.readSnapshots(ctx, objects); err != nil {
 		return nil, err
 	}
-	if err := b.dropRivals(ctx, newest); err != nil {
-		return nil, err
-	}
 	for _, end := range b.branchEnds() {
 		switch kept, err := b.keep(ctx, end); {
 		case err != nil:
 			return nil, err
 		case kept:
-			return &b.Remains, b.checkLogsAgree(ctx)
+			return &b.Remains, b.prove(ctx, e, objects)
 		}
 	}
 	return nil, errors.New("no history can be rebuilt: the chunks lead back neither to a sound snapshot nor to the first entry")
@@ -95,13 +89,16 @@ func (a *Archive) FindRemains(ctx context.Context, found head.Version) (*Remains
 // Rebuild puts a head that names the remains, followed by a jump past every
 // revision that can have been given out. Like Recover's it is released and has no
 // voters, so the first leader sets its own lease and replicas. Until then they are
-// those of defaults, as is the cluster's id if the remains have none.
+// those of defaults. It deletes nothing, and keeps a copy of the head that it replaces.
 func (a *Archive) Rebuild(ctx context.Context, r *Remains, defaults head.Head) (head.Head, error) {
 	h := head.Head{
-		Cluster: cmp.Or(r.Cluster, defaults.Cluster), Epoch: r.epoch + rebuildEpochJump, Manifest: r.Manifest,
+		Cluster: r.Cluster, Epoch: r.epoch + rebuildEpochJump, Manifest: r.Manifest,
 		Lease: defaults.Lease, Replicas: defaults.Replicas, Quorum: defaults.Quorum,
 	}
 	h.Counter = uint64(h.Epoch) * countersPerEpoch
+	if err := a.saveHead(ctx, r.over.ETag, fmt.Sprintf("%shead.e%d", folder(logsPrefix, h.Cluster), h.Epoch)); err != nil {
+		return head.Head{}, err
+	}
 	for serial := uint64(1); len(h.Chunks) > 0; serial++ {
 		x, err := a.writeIndex(ctx, h.Manifest, h.Epoch, serial)
 		if err != nil {
@@ -109,23 +106,23 @@ func (a *Archive) Rebuild(ctx context.Context, r *Remains, defaults head.Head) (
 		}
 		h.Manifest = h.Amend(head.Amendment{Index: x})
 	}
-	h, err := a.putRecovered(ctx, h, r.over.ETag, r.state, r.Tail, r.Highest)
-	if err != nil {
-		return h, err
-	}
-	// Saved logs hold keys and values, which must not outlive the retention for ever.
-	for _, l := range r.Logs {
-		if r.Unconfirmed || l.Last.Compare(r.Last) > 0 {
-			a.opts.Logger.Warn("leaving a saved log that may have writes which the history lacks", "object", savedLogName(l))
-			continue
+	return a.putRecovered(ctx, h, r.over.ETag, r.state, r.Tail, r.highest)
+}
+
+// saveHead copies the head, if there is one, to name. It must still have that ETag.
+func (a *Archive) saveHead(ctx context.Context, etag, name string) error {
+	return a.retry(ctx, func() error {
+		data, found, err := a.bucket.Get(ctx, headName)
+		switch {
+		case err != nil && !errors.Is(err, bucket.ErrNotFound):
+			return err
+		case found != etag:
+			return ErrHeadMoved
+		case etag == "":
+			return nil
 		}
-		for _, name := range []string{savedLogName(l) + savedDescription, savedLogName(l) + savedEntries} {
-			if err := a.retry(ctx, func() error { return a.bucket.Delete(ctx, name) }); err != nil {
-				a.opts.Logger.Warn("cannot delete a saved log, which is no longer needed", "object", name, "error", err)
-			}
-		}
-	}
-	return h, nil
+		return a.put(ctx, name, data)
+	})
 }
 
 type rebuilder struct {
@@ -136,35 +133,13 @@ type rebuilder struct {
 	snapshots []head.Snapshot // oldest first; Weight is a guess until one is loaded
 }
 
-func (b *rebuilder) noteTrace(epoch entry.Epoch, revision int64) {
-	b.epoch, b.Highest = max(b.epoch, epoch), max(b.Highest, revision)
-}
-
-// identify settles which cluster is being rebuilt: that of the head, if there is
-// one, or else the one that went on longest. It returns that cluster's newest mark.
-func (b *rebuilder) identify(marks []head.Mark, logs []head.SavedLog) (newest head.Mark) {
-	longest := slices.MaxFunc(marks, func(x, y head.Mark) int {
-		return cmp.Or(cmp.Compare(x.Counter, y.Counter), cmp.Compare(x.Cluster, y.Cluster))
-	})
-	b.Cluster = cmp.Or(b.over.Cluster, longest.Cluster)
-	for _, k := range marks {
-		b.noteTrace(k.Epoch, k.Tip.Revision)
-		if k.Cluster == b.Cluster && cmp.Or(cmp.Compare(k.Epoch, newest.Epoch), cmp.Compare(k.Counter, newest.Counter)) > 0 {
-			newest = k
-		}
-	}
-	b.Logs = slices.DeleteFunc(logs, func(l head.SavedLog) bool { return l.Seen.Cluster != b.Cluster })
-	return newest
-}
-
 func (b *rebuilder) readLogs(ctx context.Context) error {
 	for _, l := range b.Logs {
 		entries, err := b.readSavedLog(ctx, l)
 		if err != nil {
-			return fmt.Errorf("the log that %s saved: %w; delete %s, and restart that node to have it saved again", l.Node, err, savedLogName(l))
+			return fmt.Errorf("the log that %s saved: %w; move %s out of the prefix, and restart that node to have it saved again", l.Node, err, savedLogName(l))
 		}
 		b.entries = append(b.entries, entries)
-		b.noteTrace(l.Last.Epoch, l.Last.Revision)
 	}
 	return nil
 }
@@ -173,7 +148,7 @@ func (b *rebuilder) readLogs(ctx context.Context) error {
 func (b *rebuilder) readChunks(ctx context.Context, objects []dataObject) error {
 	var listed []bucket.Object
 	for _, o := range objects {
-		if b.noteTrace(o.writer, 0); o.kind == chunksPrefix {
+		if o.kind == chunksPrefix {
 			listed = append(listed, o.Object)
 		}
 	}
@@ -188,20 +163,17 @@ func (b *rebuilder) readChunks(ctx context.Context, objects []dataObject) error 
 	}
 	chunks = append(chunks, slices.DeleteFunc(named, func(c head.Chunk) bool { return c.Inline == "" })...)
 	b.endingAt = byEnd(chunks)
-	for end := range b.endingAt {
-		b.noteTrace(end.Epoch, end.Revision)
-	}
 	return nil
 }
 
 // readSnapshots finds those that are complete. A snapshot's meta is written after
-// its parts, and deleted before them.
+// its parts, and counts them.
 func (b *rebuilder) readSnapshots(ctx context.Context, objects []dataObject) error {
 	for _, o := range objects {
 		if o.kind != snapshotsPrefix || !strings.HasSuffix(o.Name, metaSuffix) {
 			continue
 		}
-		s := head.Snapshot{Epoch: o.writer, Serial: o.serial}
+		s := head.Snapshot{Cluster: b.Cluster, Epoch: o.writer, Serial: o.serial}
 		for _, part := range objects {
 			if part.label == o.label && part.Name != o.Name {
 				s.Parts, s.Weight = s.Parts+1, s.Weight+2*part.Bytes
@@ -214,7 +186,6 @@ func (b *rebuilder) readSnapshots(ctx context.Context, objects []dataObject) err
 			return err
 		default:
 			b.snapshots = append(b.snapshots, s)
-			b.noteTrace(s.At.Epoch, s.At.Revision)
 		}
 	}
 	return nil
@@ -255,14 +226,8 @@ func (b *rebuilder) branchEnds() []branchEnd {
 	for _, s := range b.snapshots {
 		ends = append(ends, branchEnd{at: s.At, rank: s.At})
 	}
-	for at, c := range b.endingAt {
-		end := branchEnd{at: at, isChunk: true, rank: at}
-		// A recovery uploads its jump before it puts the head, and may then lose to a
-		// leader. So its epoch counts only if something has followed the jump.
-		if jumps(c) {
-			end.rank.Epoch = c.After.Epoch
-		}
-		ends = append(ends, end)
+	for at := range b.endingAt {
+		ends = append(ends, branchEnd{at: at, isChunk: true, rank: at})
 	}
 	for i := range ends {
 		end := &ends[i]

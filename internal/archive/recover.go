@@ -20,13 +20,11 @@ const recoveryJump = 10_000_000_000
 // ErrHeadMoved says that somebody else has written the head.
 var ErrHeadMoved = errors.New("the cluster is alive, so nothing was changed")
 
-// jumps reports whether c holds the jump of a recovery or a fork.
-func jumps(c head.Chunk) bool { return c.Last.Revision-c.After.Revision >= recoveryJump }
-
-// UploadedTail returns the entries of the best run of chunks that goes on from tip.
+// UploadedTail returns the entries of the best run of chunks that goes on from h's tip.
 // A leader may have died before it named them, or the head that did may be lost.
-func (a *Archive) UploadedTail(ctx context.Context, tip entry.Position) (tail []*entry.Entry, err error) {
-	listed, err := a.list(ctx, chunksPrefix)
+func (a *Archive) UploadedTail(ctx context.Context, h *head.Head) (tail []*entry.Entry, err error) {
+	tip := h.Tip
+	listed, err := a.list(ctx, folder(chunksPrefix, h.Cluster))
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +35,7 @@ func (a *Archive) UploadedTail(ctx context.Context, tip entry.Position) (tail []
 	if err != nil {
 		return nil, err
 	}
-	endingAt := byEnd(slices.DeleteFunc(found, jumps))
+	endingAt := byEnd(found)
 	best := head.Manifest{Floor: tip, Tip: tip}
 	for end := range endingAt {
 		if run := chainTo(endingAt, end, tip.Index); len(run) > 0 && run[0].After == tip && end.Compare(best.Tip) > 0 {
@@ -78,26 +76,35 @@ func (a *Archive) Recover(ctx context.Context, over head.Version, tail []*entry.
 // putRecovered ends a recovery. It adds tail to h, whose tip is state, and then a
 // jump far past both that and the highest revision known. It puts the result over
 // the head with that ETag, or where there is no head if that is empty.
+//
+// The head itself carries the jump. So a recovery that is interrupted leaves only
+// copies of entries that were in some log, and nothing that could outrank a log.
 func (a *Archive) putRecovered(ctx context.Context, h head.Head, over string, state *store.State, tail []*entry.Entry, highest int64) (head.Head, error) {
-	records := make([]entry.Record, len(tail), len(tail)+1)
+	records := make([]entry.Record, len(tail))
 	for i, e := range tail {
 		state, records[i] = state.Apply(e)
 	}
 	h.Recovered, h.Written = h.Epoch, a.opts.Now().UnixMilli()
 	h.Holder, h.Voters, h.Released = head.Member{}, nil, true
-	records = append(records, lastWord(&h, state, entry.Body{JumpTo: max(state.Revision(), highest) + recoveryJump}))
 	if err := a.extend(ctx, &h, records); err != nil {
 		return head.Head{}, err
 	}
+	jump := lastWord(&h, state, entry.Body{JumpTo: max(state.Revision(), highest) + recoveryJump})
+	h.Manifest = h.Extend([]head.Chunk{a.InlineChunk(h.Cluster, h.Epoch, h.Tip, []entry.Record{jump})})
 
 	err := a.putHeadWithRetries(ctx, h, over)
-	if !errors.Is(err, bucket.ErrConditionFailed) {
-		return h, err
+	if errors.Is(err, bucket.ErrConditionFailed) {
+		// What stood in the way may be an earlier attempt whose reply was lost.
+		var found head.Version
+		if found, err = a.CurrentHead(ctx); err == nil && found.Recovered != h.Recovered {
+			err = ErrHeadMoved
+		}
 	}
-	// What stood in the way may be an earlier attempt whose reply was lost.
-	found, err := a.CurrentHead(ctx)
-	if err == nil && found.Recovered != h.Recovered {
-		err = ErrHeadMoved
+	if err != nil {
+		return head.Head{}, err
 	}
-	return h, err
+	if err := a.UploadInline(ctx, h.Chunks); err != nil {
+		a.opts.Logger.Warn("only the new head holds the jump, until a leader uploads it", "error", err)
+	}
+	return h, nil
 }

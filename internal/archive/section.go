@@ -24,7 +24,7 @@ import (
 // Hashing the name and offset makes sound bytes in the wrong place count as damage.
 
 const (
-	formatVersion      = 1
+	formatVersion      = 2
 	sectionHeaderBytes = 5
 	// wholeBytesMax has room for the largest value beside the one that it replaced.
 	wholeBytesMax = 4 << 20

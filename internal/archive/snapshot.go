@@ -42,8 +42,8 @@ type snapshotWriter struct {
 	meta []byte // its object
 }
 
-func (a *Archive) newSnapshotWriter(state *store.State, epoch entry.Epoch, serial uint64) *snapshotWriter {
-	s := head.Snapshot{Epoch: epoch, Serial: serial, At: state.Position(), Wall: state.Stamp().Wall, Weight: state.Bytes()}
+func (a *Archive) newSnapshotWriter(state *store.State, cluster uint64, epoch entry.Epoch, serial uint64) *snapshotWriter {
+	s := head.Snapshot{Cluster: cluster, Epoch: epoch, Serial: serial, At: state.Position(), Wall: state.Stamp().Wall, Weight: state.Bytes()}
 	keys := make([]*entry.KeyValue, 0, state.Keys())
 	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
 		keys = append(keys, kv)

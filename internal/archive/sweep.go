@@ -21,8 +21,9 @@ import (
 //   - its own index or snapshot, other than the one it is working on: it never
 //     uses a name twice.
 //
-// Objects of a later epoch, names that Cairn did not make, and objects that may be
-// another cluster's (see owner.go) are left alone.
+// Objects of a later epoch, and names that Cairn did not make, are left alone. So is
+// all from before a recovery, for as long as the history before it can be restored:
+// an operator may want what the recovery passed over.
 // The grace period runs from when the keeper found the object unnamed, by its own
 // clock. Modification times are never consulted.
 
@@ -30,9 +31,9 @@ import (
 const deletesPerStep = 128
 
 type sweeper struct {
-	swept   bool       // the head has dropped nothing since the last listing
-	garbage [][]string // found by that listing, and not yet deleted: see ownGarbage
-	dueAt   time.Time  // for deleting it, and then for listing again
+	swept   bool      // the head has dropped nothing since the last listing
+	garbage []string  // found by that listing, and not yet deleted
+	dueAt   time.Time // for deleting it, and then for listing again
 }
 
 func (k *Keeper) sweep(ctx context.Context) error {
@@ -52,23 +53,12 @@ func (k *Keeper) sweep(ctx context.Context) error {
 
 func (k *Keeper) deleteGarbage(ctx context.Context) error {
 	a := k.archive
-	for share := deletesPerStep; share > 0 && len(k.garbage) > 0; {
-		batch := k.garbage[0][:min(len(k.garbage[0]), share)]
-		share -= len(batch)
-		err := pipeline(ctx, a, batch, nil, func(ctx context.Context, name string) (struct{}, error) {
-			return struct{}{}, a.retry(ctx, func() error { return a.bucket.Delete(ctx, name) })
-		}, func(struct{}) error {
-			k.garbage[0] = k.garbage[0][1:]
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		if len(k.garbage[0]) == 0 {
-			k.garbage = k.garbage[1:]
-		}
-	}
-	return nil
+	return pipeline(ctx, a, k.garbage[:min(len(k.garbage), deletesPerStep)], nil, func(ctx context.Context, name string) (struct{}, error) {
+		return struct{}{}, a.retry(ctx, func() error { return a.bucket.Delete(ctx, name) })
+	}, func(struct{}) error {
+		k.garbage = k.garbage[1:]
+		return nil
+	})
 }
 
 func (k *Keeper) findGarbage(ctx context.Context) error {
@@ -91,11 +81,10 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var unnamed []dataObject
 	for _, o := range listed {
 		bytes, live := named[o.Name]
 		if !live && k.mayDelete(o, h) {
-			unnamed = append(unnamed, o)
+			k.garbage = append(k.garbage, o.Name)
 		}
 		if !live || bytes == 0 || bytes == o.Bytes {
 			delete(before, o.Name)
@@ -107,13 +96,14 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 			_ = k.archive.damaged(name, errors.New("it is missing or has the wrong size"))
 		}
 	}
-	k.garbage, err = k.ownGarbage(ctx, h.Manifest, unnamed)
-	return err
+	return nil
 }
 
 // mayDelete applies the rule above to an object that h does not name.
 func (k *Keeper) mayDelete(o dataObject, h head.Head) bool {
 	switch {
+	case o.writer < h.Recovered && h.Floor.Epoch < h.Recovered:
+		return false
 	case o.writer != h.Epoch:
 		return o.writer < h.Epoch
 	case o.kind == chunksPrefix:
@@ -150,7 +140,7 @@ func (a *Archive) named(ctx context.Context, m head.Manifest) (map[string]int64,
 // listWhileFolding lists the immutable objects. Hours of small chunks take many
 // seconds to list, during which the head must not grow.
 func (k *Keeper) listWhileFolding(ctx context.Context) ([]dataObject, error) {
-	a := k.archive
+	a, cluster := k.archive, k.holder.Head().Cluster
 	var (
 		objects []dataObject
 		listErr error
@@ -159,7 +149,7 @@ func (k *Keeper) listWhileFolding(ctx context.Context) ([]dataObject, error) {
 	listing, listed := context.WithCancel(ctx)
 	list := func() {
 		defer listed()
-		objects, listErr = a.listData(listing)
+		objects, listErr = a.listData(listing, cluster)
 	}
 	if a.opts.Parallelism == 1 {
 		list()

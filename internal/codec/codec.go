@@ -15,6 +15,10 @@ var (
 	ErrUnknownVersion = errors.New("unknown format version")
 )
 
+// Migration tells an operator what to do with a bucket or a data directory whose format is unknown.
+const Migration = "Another version of Cairn wrote it, and nothing has been changed. To move the data, run `etcdctl snapshot save` " +
+	"against a node of that version, and `cairn import` the file into an empty prefix. Then start the nodes there with empty data directories"
+
 // AppendBytes appends p behind its length.
 func AppendBytes[T ~[]byte | ~string](b []byte, p T) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(p))), p...)

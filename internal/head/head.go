@@ -15,13 +15,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
-const (
-	// format is the version of the head and of node records.
-	format = 1
-	// formatInline is that of a head with inline chunks. A build that passed over
-	// them as an unknown field would lose their writes at its first put.
-	formatInline = 2
-)
+// format is the version of the head, and of all else that is stored in its envelope.
+const format = 3
 
 // ReplicasMax is the most voters that a cluster can have.
 const ReplicasMax = 9
@@ -92,12 +87,7 @@ type Version struct {
 }
 
 // Encode returns the head's stored form.
-func (h *Head) Encode() []byte {
-	if h.InlineBytes() > 0 {
-		return wrap(formatInline, h)
-	}
-	return wrap(format, h)
-}
+func (h *Head) Encode() []byte { return wrap(h) }
 
 // Decode checks and decodes a stored head.
 func Decode(b []byte) (Head, error) {
@@ -118,9 +108,9 @@ type envelope struct {
 	Body     json.RawMessage `json:"body"`
 }
 
-func wrap(version int, v any) []byte {
+func wrap(v any) []byte {
 	body := mustMarshal(v)
-	return mustMarshal(envelope{version, xxhash.Sum64(body), body})
+	return mustMarshal(envelope{format, xxhash.Sum64(body), body})
 }
 
 func mustMarshal(v any) []byte {
@@ -136,8 +126,8 @@ func unwrap(b []byte, v any) error {
 	if err := json.Unmarshal(b, &e); err != nil {
 		return fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
 	}
-	if e.Format != format && e.Format != formatInline {
-		return fmt.Errorf("%w %d: this build reads up to %d", codec.ErrUnknownVersion, e.Format, formatInline)
+	if e.Format != format {
+		return fmt.Errorf("%w %d: this build reads %d. %s", codec.ErrUnknownVersion, e.Format, format, codec.Migration)
 	}
 	if xxhash.Sum64(e.Body) != e.Checksum {
 		return fmt.Errorf("%w: checksum mismatch", codec.ErrCorrupt)

@@ -30,13 +30,14 @@ type Manifest struct {
 
 // A Chunk names an object that holds the entries after After, through Last.
 type Chunk struct {
-	Epoch  entry.Epoch    `json:"epoch"` // of its writer
-	After  entry.Position `json:"after"`
-	Last   entry.Position `json:"last"`
-	Wall   int64          `json:"wall"`   // of the last entry
-	Weight int64          `json:"weight"` // bytes of entries, uncompressed and without previous values
-	Footer int64          `json:"footer"` // the offset at which its blocks end
-	Bytes  int64          `json:"bytes"`
+	Cluster uint64         `json:"cluster,string"`
+	Epoch   entry.Epoch    `json:"epoch"` // of its writer
+	After   entry.Position `json:"after"`
+	Last    entry.Position `json:"last"`
+	Wall    int64          `json:"wall"`   // of the last entry
+	Weight  int64          `json:"weight"` // bytes of entries, uncompressed and without previous values
+	Footer  int64          `json:"footer"` // the offset at which its blocks end
+	Bytes   int64          `json:"bytes"`
 	// Inline, if not empty, is the whole object, which the bucket may lack until
 	// the chunk moves to an index. One put thus both stores and names a few writes.
 	Inline Inline `json:"inline,omitempty"`
@@ -67,24 +68,26 @@ func (i *Inline) UnmarshalText(text []byte) error {
 // An Index names an object that lists a gapless run of chunks, and the keys
 // that changed in them.
 type Index struct {
-	Epoch  entry.Epoch    `json:"epoch"`  // of its writer
-	Serial uint64         `json:"serial"` // never repeats within the epoch
-	Level  int            `json:"level"`  // 0, or one more than that of the indexes merged into it
-	After  entry.Position `json:"after"`
-	Last   entry.Position `json:"last"`
-	Wall   int64          `json:"wall"` // of the last entry
-	Keys   int64          `json:"keys"` // the offset at which its list of chunks ends
-	Bytes  int64          `json:"bytes"`
+	Cluster uint64         `json:"cluster,string"`
+	Epoch   entry.Epoch    `json:"epoch"`  // of its writer
+	Serial  uint64         `json:"serial"` // never repeats within the epoch
+	Level   int            `json:"level"`  // 0, or one more than that of the indexes merged into it
+	After   entry.Position `json:"after"`
+	Last    entry.Position `json:"last"`
+	Wall    int64          `json:"wall"` // of the last entry
+	Keys    int64          `json:"keys"` // the offset at which its list of chunks ends
+	Bytes   int64          `json:"bytes"`
 }
 
 // A Snapshot names the objects that hold the whole state at one entry.
 type Snapshot struct {
-	Epoch  entry.Epoch    `json:"epoch"`  // of its writer
-	Serial uint64         `json:"serial"` // never repeats within the epoch
-	At     entry.Position `json:"at"`
-	Wall   int64          `json:"wall"`   // of that entry
-	Weight int64          `json:"weight"` // bytes of keys and values, uncompressed
-	Parts  int            `json:"parts"`
+	Cluster uint64         `json:"cluster,string"`
+	Epoch   entry.Epoch    `json:"epoch"`  // of its writer
+	Serial  uint64         `json:"serial"` // never repeats within the epoch
+	At      entry.Position `json:"at"`
+	Wall    int64          `json:"wall"`   // of that entry
+	Weight  int64          `json:"weight"` // bytes of keys and values, uncompressed
+	Parts   int            `json:"parts"`
 }
 
 // FirstRevision returns the oldest revision whose changes are sure to be retained.

@@ -78,7 +78,7 @@ func (k Mark) rivals(h *Head) bool {
 }
 
 // Encode returns the mark's stored form.
-func (k Mark) Encode() []byte { return wrap(format, k) }
+func (k Mark) Encode() []byte { return wrap(k) }
 
 // DecodeMark checks and decodes a stored mark.
 func DecodeMark(b []byte) (Mark, error) {
@@ -102,7 +102,7 @@ type SavedLog struct {
 }
 
 // Encode returns the description's stored form.
-func (s *SavedLog) Encode() []byte { return wrap(format, s) }
+func (s *SavedLog) Encode() []byte { return wrap(s) }
 
 // DecodeSavedLog checks and decodes a stored description.
 func DecodeSavedLog(b []byte) (SavedLog, error) {

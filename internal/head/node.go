@@ -6,8 +6,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
-// A Node is the record at nodes/<name>, written only by that node. It is how
-// nodes find each other, and how they reach a leader that cannot hear them.
+// A Node is the record at nodes/<cluster>/<name>, written only by that node. It is
+// how nodes find each other, and how they reach a leader that cannot hear them.
 // Nothing that keeps a promise depends on it, unless the bucket loses its head.
 type Node struct {
 	Member
@@ -22,14 +22,15 @@ type Node struct {
 	Serial uint64 `json:"serial"`
 	// Against, if not 0, petitions that epoch's holder to give way.
 	Against entry.Epoch `json:"against,omitempty"`
-	// Seen is the newest head that the node knew of when it wrote this.
-	Seen Mark `json:"seen,omitzero"`
+	// Seen is the newest head that the node knew of when it wrote this. It says
+	// which cluster the record belongs to.
+	Seen Mark `json:"seen"`
 	// Left says that the node stopped cleanly.
 	Left bool `json:"left,omitempty"`
 }
 
 // Encode returns the record's stored form.
-func (n *Node) Encode() []byte { return wrap(format, n) }
+func (n *Node) Encode() []byte { return wrap(n) }
 
 // DecodeNode checks and decodes a stored record.
 func DecodeNode(b []byte) (Node, error) {

@@ -98,13 +98,13 @@ func (e *env) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.
 	ctx, cancel := context.WithCancel(e.permit.guardData(e.running, epoch))
 	ask(e, done, func(context.Context) (head.Chunk, error) {
 		defer cancel()
-		return e.archive.PutChunk(ctx, epoch, after, records)
+		return e.archive.PutChunk(ctx, e.peers.Cluster, epoch, after, records)
 	})
 	return cancel
 }
 
 func (e *env) InlineChunk(epoch entry.Epoch, after entry.Position, records []entry.Record) head.Chunk {
-	return e.archive.InlineChunk(epoch, after, records)
+	return e.archive.InlineChunk(e.peers.Cluster, epoch, after, records)
 }
 
 func (e *env) UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func(error)) {
@@ -129,7 +129,9 @@ func (e *env) PutNode(n head.Node, done func(error)) {
 }
 
 func (e *env) ReadNodes(known []string, done func([]head.Node, error)) {
-	ask(e, done, func(ctx context.Context) ([]head.Node, error) { return e.archive.ReadNodes(ctx, known) })
+	ask(e, done, func(ctx context.Context) ([]head.Node, error) {
+		return e.archive.ReadNodes(ctx, e.peers.Cluster, known)
+	})
 }
 
 func (e *env) Restore(from *store.State, done func(*store.State, head.Version, error)) {

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/codec"
@@ -59,7 +57,7 @@ func (p *parts) join(ctx context.Context) (_ role, err error) {
 	p.openHistory()
 	start := protocol.Start{Base: local.Base, Entries: local.Entries, Incarnations: local.Incarnations, DiskFailed: local.Full != nil}
 	marks := []head.Mark{readMark(p.DataDir), start.Mark(local.Cluster)}
-	start.Head, err = p.findCluster(ctx, local.Cluster, marks)
+	start.Head, err = p.findCluster(ctx, marks)
 	if head.IsLoss(err) {
 		err = p.refuseLoss(ctx, err, start, marks)
 	}
@@ -99,20 +97,17 @@ func (p *parts) refuseLoss(ctx context.Context, loss error, start protocol.Start
 
 // findCluster returns the head of a bucket that is fit for use. It founds a
 // cluster if neither the bucket nor the data directory has ever had one.
-func (p *parts) findCluster(ctx context.Context, localCluster uint64, marks []head.Mark) (v head.Version, err error) {
-	checks, checking := errgroup.WithContext(ctx)
-	checks.Go(func() error { return p.persist(checking, func() error { return bucket.Probe(checking, p.bucket) }) })
-	checks.Go(func() error {
-		return p.persist(checking, func() (err error) {
-			v, err = p.archive.CheckedHead(checking, marks...)
-			return err
-		})
+func (p *parts) findCluster(ctx context.Context, marks []head.Mark) (v head.Version, err error) {
+	err = p.persist(ctx, func() (err error) {
+		v, err = p.archive.CheckedHead(ctx, marks...)
+		return err
 	})
-	if err := checks.Wait(); err != nil || v.Counter != 0 {
+	if err != nil {
 		return v, err
 	}
-	if localCluster != 0 {
-		return v, fmt.Errorf("it holds no cluster: the head is missing, and so are all data objects, but the data directory belongs to cluster %x; check the URL", localCluster)
+	// The probe writes, so it waits until the bucket is known to be the right one.
+	if err := p.persist(ctx, func() error { return bucket.Probe(ctx, p.bucket) }); err != nil || v.Counter != 0 {
+		return v, err
 	}
 	first := p.Protocol.Found(randomID(), time.Now().UnixMilli())
 	err = p.persist(ctx, func() (err error) {
@@ -136,7 +131,7 @@ func (p *parts) persist(ctx context.Context, try func() error) error {
 		if head.IsLoss(err) {
 			return err
 		}
-		for _, final := range []error{nil, bucket.ErrNoBucket, bucket.ErrUnsafe, archive.ErrNoCluster, codec.ErrCorrupt, codec.ErrUnknownVersion} {
+		for _, final := range []error{nil, bucket.ErrNoBucket, bucket.ErrUnsafe, archive.ErrNoCluster, archive.ErrWrongBucket, codec.ErrCorrupt, codec.ErrUnknownVersion} {
 			if errors.Is(err, final) {
 				return err
 			}

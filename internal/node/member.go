@@ -199,7 +199,7 @@ func (m *member) votes(name string) bool {
 func (m *member) startTransport() {
 	c := m.peers
 	c.Lookup = func(ctx context.Context, name string) (head.Node, error) {
-		record, err := m.archive.ReadNode(ctx, name)
+		record, err := m.archive.ReadNode(ctx, c.Cluster, name)
 		if err == nil {
 			m.do(func() { m.roster.note(record) })
 		}

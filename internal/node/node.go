@@ -21,6 +21,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/deathwatch"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/governor"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/wait"
@@ -170,7 +171,10 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	p.API.ObserveRead, p.API.ObserveDenial = p.admin.ObserveRead, p.admin.ObserveDenial
 	api := etcdapi.New(r, p.history, hub, p.API)
 	p.admin.Show(&admin.Sources{
-		Status: r.Status, State: p.history.Current, Watches: hub.Stats, Usage: api.Usage, Records: p.archive.ReadNodes,
+		Status: r.Status, State: p.history.Current, Watches: hub.Stats, Usage: api.Usage,
+		Records: func(ctx context.Context, known []string) ([]head.Node, error) {
+			return p.archive.ReadNodes(ctx, r.Cluster().ID, known)
+		},
 		Stranded: func() bool { return stranded(r) },
 	})
 

@@ -50,7 +50,7 @@ func joinMesh(ctx context.Context, a *archive.Archive, cluster uint64, o Options
 	if err != nil {
 		return nil, err
 	}
-	nodes, err := a.CurrentNodes(ctx)
+	nodes, err := a.CurrentNodes(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -64,13 +64,14 @@ func joinMesh(ctx context.Context, a *archive.Archive, cluster uint64, o Options
 		Address: cmp.Or(o.Advertise, listener.Addr().String()),
 	}
 	m := &mesh{archive: a, nodes: nodes, inbox: make(chan delivery, inboxMax)}
-	m.record = head.Node{Member: self.Member, PeerAddress: self.Address, PeerKey: credentials.Fingerprint(), Serial: 1}
+	m.record = head.Node{Member: self.Member, PeerAddress: self.Address, PeerKey: credentials.Fingerprint(), Serial: 1, Seen: head.Mark{Cluster: cluster}}
 	if err := a.PublishNode(ctx, m.record); err != nil {
 		listener.Close()
 		return nil, err
 	}
 	m.transport = peer.Start(peer.Config{
-		Self: self, Listener: listener, Cluster: cluster, Credentials: credentials, Lookup: a.ReadNode, Logger: o.Logger,
+		Self: self, Listener: listener, Cluster: cluster, Credentials: credentials, Logger: o.Logger,
+		Lookup:  func(ctx context.Context, name string) (head.Node, error) { return a.ReadNode(ctx, cluster, name) },
 		Receive: m.receive, Hello: func(peer.Identity) {}, Up: func(string) {},
 		Alive: func(string) {}, Sending: func(string) {}, Down: func(string, bool) {},
 	})

@@ -3,8 +3,6 @@ package recovery
 import (
 	"context"
 	"fmt"
-	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -28,47 +26,23 @@ type rebuildPlan struct {
 	unsaved []head.Node // those that have neither left nor saved a log
 }
 
-func surveyRemains(ctx context.Context, a *archive.Archive, logger *slog.Logger) (Plan, error) {
-	p := &rebuildPlan{archive: a}
-	if err := p.awaitLogs(ctx, logger); err != nil {
+func surveyRemains(ctx context.Context, a *archive.Archive, cluster uint64, over head.Version, loss error) (_ Plan, err error) {
+	p := &rebuildPlan{archive: a, loss: loss}
+	if err := p.awaitLogs(ctx, cluster); err != nil {
 		return nil, err
 	}
-	found, err := a.CheckedHead(ctx)
-	if err == nil {
-		return nil, fmt.Errorf("%w: the bucket has a good head again", archive.ErrHeadMoved)
-	}
-	if !head.IsLoss(err) {
-		return nil, err
-	}
-	p.loss = err
-	if p.remains, err = a.FindRemains(ctx, found); err != nil {
-		return nil, fmt.Errorf("%w, and %w", p.loss, err)
+	if p.remains, err = a.FindRemains(ctx, cluster, over); err != nil {
+		return nil, fmt.Errorf("%w, and %w", loss, err)
 	}
 	return p, nil
 }
 
-// awaitLogs waits until no leader can confirm anything more, and then until the
-// nodes have saved their logs or seem not to be running.
-func (p *rebuildPlan) awaitLogs(ctx context.Context, logger *slog.Logger) error {
-	records, err := p.archive.CurrentNodes(ctx)
-	if err != nil {
-		return err
-	}
-	var lease time.Duration
-	for _, n := range records {
-		lease = max(lease, n.Seen.Lease)
-	}
-	if lease == 0 {
-		lease = protocol.DefaultConfig().Lease
-	}
-	logger.Info("the newest head is lost; waiting for its lease to run out, and for the nodes to save their logs", "for", lapseOf(lease))
-	if err := wait.Sleep(ctx, lapseOf(lease)); err != nil {
-		return err
-	}
+// awaitLogs waits until the nodes have saved their logs, or seem not to be running.
+func (p *rebuildPlan) awaitLogs(ctx context.Context, cluster uint64) (err error) {
 	// A node that is still saving its log keeps writing its record.
 	var before []head.Node
 	for began, changed := time.Now(), time.Now(); time.Since(changed) < answerTimeout && time.Since(began) < saveTimeout; {
-		if p.unsaved, err = p.findUnsaved(ctx); err != nil || len(p.unsaved) == 0 {
+		if p.unsaved, err = p.findUnsaved(ctx, cluster); err != nil || len(p.unsaved) == 0 {
 			return err
 		}
 		if !slices.Equal(p.unsaved, before) {
@@ -81,12 +55,12 @@ func (p *rebuildPlan) awaitLogs(ctx context.Context, logger *slog.Logger) error 
 	return nil
 }
 
-func (p *rebuildPlan) findUnsaved(ctx context.Context) ([]head.Node, error) {
-	records, err := p.archive.CurrentNodes(ctx)
+func (p *rebuildPlan) findUnsaved(ctx context.Context, cluster uint64) ([]head.Node, error) {
+	records, err := p.archive.CurrentNodes(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
-	logs, err := p.archive.SavedLogs(ctx)
+	logs, err := p.archive.SavedLogs(ctx, cluster)
 	return slices.DeleteFunc(records, func(n head.Node) bool {
 		return n.Left || n.Name == visitorName || slices.ContainsFunc(logs, func(l head.SavedLog) bool {
 			// One that is older than the record was saved after an earlier loss.
@@ -98,7 +72,7 @@ func (p *rebuildPlan) findUnsaved(ctx context.Context) ([]head.Node, error) {
 func (p *rebuildPlan) String() string {
 	var s strings.Builder
 	r := p.remains
-	fmt.Fprintf(&s, "A new head must be built, because %v.\n", p.loss)
+	fmt.Fprintf(&s, "A new head must be built for cluster %x, because %v.\n", r.Cluster, p.loss)
 	fmt.Fprintf(&s, "  the bucket's objects reach revision %d\n", r.Manifest.Tip.Revision)
 	for _, l := range r.Logs {
 		fmt.Fprintf(&s, "  %s saved its log, which reaches revision %d\n", l.Node, l.Last.Revision)
@@ -113,18 +87,15 @@ func (p *rebuildPlan) String() string {
 		source = "the log of " + r.TailFrom
 	}
 	fmt.Fprintf(&s, "Recovery keeps everything through revision %d, written at %s, from %s.\n", r.Last.Revision, timeText(r.LastWall), source)
-	if r.Highest > r.Last.Revision {
-		fmt.Fprintf(&s, "There are traces of revision %d, but nothing that survives leads there. The writes between are LOST, even if they were confirmed.\n", r.Highest)
-	}
-	if r.Unconfirmed {
-		s.WriteString("None of the saved logs can be tied to this history. If another cluster's objects were ever in this prefix, it may be THAT CLUSTER'S: move them away first.\n")
+	if r.Lost.Object != "" {
+		fmt.Fprintf(&s, "%v, but nothing that survives leads there. The writes between are LOST, even if they were confirmed.\n", r.Lost)
 	}
 	if len(p.unsaved) > 0 {
 		fmt.Fprintf(&s, "Any later write that only the disks of %v hold is LOST, even if it was confirmed.\n", unsaved)
 		s.WriteString("If they can be started, do that first: each saves its log, and exits.\n")
 	}
-	if r.Cluster == 0 {
-		s.WriteString("No node's record names the cluster, so it gets a new id, and its nodes need new data directories.\n")
+	if len(r.Logs) > 0 {
+		s.WriteString("The saved logs stay under logs/. They hold keys and values, so delete them once you are content.\n")
 	}
 	s.WriteString(jumpWarning)
 	return s.String()
@@ -132,5 +103,5 @@ func (p *rebuildPlan) String() string {
 
 func (p *rebuildPlan) Carry(ctx context.Context) (head.Head, error) {
 	defaults := protocol.DefaultConfig()
-	return p.archive.Rebuild(ctx, p.remains, defaults.Found(max(rand.Uint64(), 1), 0))
+	return p.archive.Rebuild(ctx, p.remains, defaults.Found(p.remains.Cluster, 0))
 }

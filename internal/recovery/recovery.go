@@ -9,6 +9,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,8 +32,10 @@ const headPollInterval = 500 * time.Millisecond
 // ErrUnneeded says that nodes can take over by themselves, and lose nothing.
 var ErrUnneeded = errors.New("there is nothing to recover: every confirmed write is in the bucket, and any node that starts will take over")
 
-// Options say how the surviving nodes are reached. They answer by dialling back.
+// Options say which cluster is meant, and how its nodes are reached. They answer by dialling back.
 type Options struct {
+	// Cluster may be 0 unless the bucket has no head, and objects of several clusters.
+	Cluster uint64
 	// Listen is by default any port, at the address that faces the nodes.
 	Listen string
 	// Advertise is by default the address listened at.
@@ -64,32 +67,101 @@ type answer struct {
 	protocol.Report
 }
 
-// Survey waits until the leader lease has surely lapsed, and then gathers the
-// best log from the nodes that are running. It fails with archive.ErrHeadMoved
-// if the cluster has a leader.
+// Survey waits until the leader lease has surely lapsed, and then gathers the best
+// history that survives. It fails with archive.ErrHeadMoved if the cluster has a leader.
 func Survey(ctx context.Context, a *archive.Archive, o Options) (Plan, error) {
-	p, err := surveyVoters(ctx, a, o)
-	if head.IsLoss(err) {
-		return surveyRemains(ctx, a, o.Logger)
-	}
-	return p, err
-}
-
-func surveyVoters(ctx context.Context, a *archive.Archive, o Options) (Plan, error) {
-	p := &votersPlan{archive: a}
-	// Waiting comes before asking, since to answer is to seal the leader's epoch.
-	err := p.awaitLapse(ctx, o.Logger)
+	// Waiting comes before asking the nodes, since to answer is to seal the leader's epoch.
+	v, cluster, err := awaitLapse(ctx, a, o)
 	if errors.Is(err, archive.ErrHeadMoved) {
 		// One move may be a dead leader's last put, landing late.
-		err = p.awaitLapse(ctx, o.Logger)
-	}
-	if len(p.head.Voters) == 0 && (err == nil || errors.Is(err, archive.ErrHeadMoved)) {
-		return nil, ErrUnneeded
+		v, cluster, err = awaitLapse(ctx, a, o)
 	}
 	if err != nil {
 		return nil, err
 	}
+	// By now any node that is running has noticed if the head is lost, and has said so.
+	var p Plan
+	switch _, loss := a.CheckedHead(ctx); {
+	case head.IsLoss(loss):
+		p, err = surveyRemains(ctx, a, cluster, v, loss)
+	case loss != nil:
+		return nil, loss
+	case len(v.Voters) == 0:
+		return nil, ErrUnneeded
+	default:
+		p, err = surveyVoters(ctx, a, v, o)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p, checkUnmoved(ctx, a, v)
+}
 
+// awaitLapse reads the head, whether it is sound, damaged or missing, and returns once
+// it has stayed so for longer than a lease. It also says which cluster is to be recovered.
+func awaitLapse(ctx context.Context, a *archive.Archive, o Options) (v head.Version, cluster uint64, err error) {
+	if v, err = a.CurrentHead(ctx); err != nil && !head.IsLoss(err) {
+		return v, 0, err
+	}
+	if cluster, err = chooseCluster(ctx, a, v, o.Cluster); err != nil {
+		return v, 0, err
+	}
+	records, err := a.CurrentNodes(ctx, cluster)
+	if err != nil {
+		return v, 0, err
+	}
+	lease := v.Lease
+	for _, n := range records {
+		lease = max(lease, n.Seen.Lease)
+	}
+	lease = cmp.Or(lease, protocol.DefaultConfig().Lease)
+	lapse := lease + lease/10 // since clocks' rates differ
+	o.Logger.Info("waiting to see that no leader renews the lease", "for", lapse)
+	for end := time.Now().Add(lapse); err == nil && time.Now().Before(end); {
+		if err = wait.Sleep(ctx, min(headPollInterval, time.Until(end))); err == nil {
+			err = checkUnmoved(ctx, a, v)
+		}
+	}
+	return v, cluster, err
+}
+
+// chooseCluster returns the head's cluster or, without a head, the only one in the
+// bucket. It chooses among several only as the operator has asked.
+func chooseCluster(ctx context.Context, a *archive.Archive, v head.Version, asked uint64) (uint64, error) {
+	if v.Cluster != 0 {
+		if asked != 0 && asked != v.Cluster {
+			return 0, fmt.Errorf("the head is of cluster %x, not %x: stop that cluster's nodes, and move its head out of the prefix", v.Cluster, asked)
+		}
+		return v.Cluster, nil
+	}
+	clusters, err := a.Clusters(ctx)
+	switch {
+	case err != nil:
+		return 0, err
+	case len(clusters) == 0:
+		return 0, archive.ErrNoCluster
+	case asked == 0 && len(clusters) == 1:
+		return clusters[0], nil
+	case slices.Contains(clusters, asked):
+		return asked, nil
+	}
+	return 0, fmt.Errorf("the prefix has no sound head, and holds objects of the clusters %x: name one with --cluster. A node logs its cluster's id as it starts", clusters)
+}
+
+// checkUnmoved returns archive.ErrHeadMoved unless the head is still v.
+func checkUnmoved(ctx context.Context, a *archive.Archive, v head.Version) error {
+	now, err := a.CurrentHead(ctx)
+	switch {
+	case err != nil && !head.IsLoss(err):
+		return err
+	case now.ETag != v.ETag:
+		return fmt.Errorf("%w: the head has moved, and names %q as the holder of epoch %d", archive.ErrHeadMoved, now.Holder.Name, now.Epoch)
+	}
+	return nil
+}
+
+func surveyVoters(ctx context.Context, a *archive.Archive, v head.Version, o Options) (Plan, error) {
+	p := &votersPlan{archive: a, head: v}
 	o.Logger.Info("asking the nodes for their logs")
 	m, err := joinMesh(ctx, a, p.head.Cluster, o)
 	if err != nil {
@@ -99,7 +171,7 @@ func surveyVoters(ctx context.Context, a *archive.Archive, o Options) (Plan, err
 	if p.answers, err = m.seal(ctx, &p.head.Head); err != nil {
 		return nil, err
 	}
-	if p.tail, err = a.UploadedTail(ctx, p.head.Tip); err != nil {
+	if p.tail, err = a.UploadedTail(ctx, &p.head.Head); err != nil {
 		return nil, err
 	}
 	if best, ok := p.best(); ok {
@@ -108,43 +180,7 @@ func surveyVoters(ctx context.Context, a *archive.Archive, o Options) (Plan, err
 		}
 		p.tailFrom = best.name
 	}
-	return p, p.checkHead(ctx)
-}
-
-// lapseOf returns how long a lease may last, given that clocks' rates differ.
-func lapseOf(lease time.Duration) time.Duration { return lease + lease/10 }
-
-// awaitLapse reads the head, and watches it until its lease is over. By then any
-// node that is running has noticed if the head was rolled back, and has said so.
-func (p *votersPlan) awaitLapse(ctx context.Context, logger *slog.Logger) (err error) {
-	if _, err := p.archive.CheckedHead(ctx); err != nil {
-		return err
-	}
-	if p.head, err = p.archive.ExistingHead(ctx); err != nil {
-		return err
-	}
-	if len(p.head.Voters) == 0 && p.head.Released {
-		return ErrUnneeded
-	}
-	lapse := lapseOf(p.head.Lease)
-	logger.Info("waiting to see that no leader renews the lease", "for", lapse)
-	for end := time.Now().Add(lapse); time.Now().Before(end); {
-		if err := wait.Sleep(ctx, min(headPollInterval, time.Until(end))); err != nil {
-			return err
-		}
-		if err := p.checkHead(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (p *votersPlan) checkHead(ctx context.Context) error {
-	v, err := p.archive.CheckedHead(ctx)
-	if err == nil && v.ETag != p.head.ETag {
-		err = fmt.Errorf("%w: %s holds the leader lease in epoch %d", archive.ErrHeadMoved, v.Holder.Name, v.Epoch)
-	}
-	return err
+	return p, nil
 }
 
 // best picks a log as a takeover does: the one that ends highest, of those that

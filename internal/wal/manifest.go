@@ -12,7 +12,7 @@ import (
 
 const (
 	magic   = "cairnwal"
-	version = 1
+	version = 2
 
 	incarnationsMax = 1024
 )
@@ -73,7 +73,7 @@ func decodeManifest(file []byte) (manifest, error) {
 		r.Fail("not a log's manifest")
 	}
 	if v := r.Uvarint(); r.Err() == nil && v != version {
-		return manifest{}, fmt.Errorf("%w %d: this build reads %d", codec.ErrUnknownVersion, v, version)
+		return manifest{}, fmt.Errorf("%w %d: this build reads %d. %s", codec.ErrUnknownVersion, v, version, codec.Migration)
 	}
 	m := manifest{node: string(r.Bytes()), base: entry.ReadPosition(&r)}
 	m.cluster, m.first, m.next, m.counter = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()

@@ -33,9 +33,10 @@ func TestLeaderPausedPastItsLeaseCommitsAndUploadsNothing(t *testing.T) {
 	leader.Resume()
 	tr.awaitHead("it to vote again", func(h head.Head) bool { return votes(h, leader) })
 	tr.awaitWrites(leader)
+	ownRecord := tr.recordObject(leader)
 	uploads := slices.DeleteFunc(tr.bucketLog(woke), func(r emulator.Request) bool {
 		return r.Client != leader.Name || r.Operation != emulator.Put && r.Operation != emulator.Delete ||
-			r.Operation == emulator.Put && r.Object == cluster.Prefix+"/nodes/"+leader.Name
+			r.Operation == emulator.Put && r.Object == ownRecord
 	})
 	rec := tr.end()
 
@@ -134,4 +135,11 @@ func TestMajorityTakesOverFromALeaderThatIsCutOff(t *testing.T) {
 			tr.requireNoFailures(tr.end(), func(op *record.Op) bool { return op.Endpoint == leader.ClientAddress })
 		})
 	}
+}
+
+// recordObject returns the name in the emulator of n's record.
+func (tr *trial) recordObject(n *cluster.Node) string {
+	h, err := tr.cluster.Head(tr.patience())
+	tr.must(err)
+	return cluster.Prefix + "/" + archive.NodeName(h.Cluster, n.Name)
 }

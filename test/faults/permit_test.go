@@ -46,7 +46,7 @@ func TestLeaderWithALongTimeoutUploadsNothingAfterAShorterPause(t *testing.T) {
 		return nil
 	}))
 	for _, r := range tr.bucketLog(woke) {
-		if r.Client == leader.Name && r.Operation == emulator.Put && r.Object != cluster.Prefix+"/nodes/"+leader.Name {
+		if r.Client == leader.Name && r.Operation == emulator.Put && r.Object != tr.recordObject(leader) {
 			t.Errorf("after waking, %s sent %+v", leader, r)
 		}
 	}

@@ -78,13 +78,13 @@ func (p *process) PutChunk(epoch entry.Epoch, after entry.Position, records []en
 	ctx, cancel := context.WithCancel(p.guardData(epoch))
 	ask(p, done, func() (head.Chunk, error) {
 		defer cancel()
-		return p.archive.PutChunk(ctx, epoch, after, records)
+		return p.archive.PutChunk(ctx, p.head.Cluster, epoch, after, records)
 	})
 	return cancel
 }
 
 func (p *process) InlineChunk(epoch entry.Epoch, after entry.Position, records []entry.Record) head.Chunk {
-	return p.archive.InlineChunk(epoch, after, records)
+	return p.archive.InlineChunk(p.head.Cluster, epoch, after, records)
 }
 
 func (p *process) UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func(error)) {
@@ -101,7 +101,7 @@ func (p *process) PutNode(n head.Node, done func(error)) {
 func (p *process) ReadNodes(known []string, done func([]head.Node, error)) {
 	ask(p, done, func() ([]head.Node, error) {
 		p.w.running.parallel = len(known) + 1
-		return p.archive.ReadNodes(p.ctx, known)
+		return p.archive.ReadNodes(p.ctx, p.head.Cluster, known)
 	})
 }
 

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"errors"
+
+	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/protocol"
@@ -10,7 +13,7 @@ import (
 func (p *process) checkedHead(start *protocol.Start, cluster uint64) (head.Version, error) {
 	p.w.running.parallel = 8
 	v, err := p.archive.CheckedHead(p.ctx, start.Mark(cluster))
-	if head.IsLoss(err) && !p.w.headLost {
+	if (head.IsLoss(err) || errors.Is(err, archive.ErrWrongBucket)) && !p.w.headLost {
 		p.w.fail("%v refuses to start, though nobody touched the head: %v", p.self, err)
 	}
 	if err != nil {

@@ -189,7 +189,7 @@ func (n *Node) Scribble(r *rand.Rand) {
 // Flush puts what has been committed in the bucket, and tells History.
 func (n *Node) Flush() {
 	if len(n.unflushed) > 0 {
-		chunk, err := n.archive.PutChunk(n.t.Context(), n.head.Epoch, n.head.Tip, n.unflushed)
+		chunk, err := n.archive.PutChunk(n.t.Context(), n.head.Cluster, n.head.Epoch, n.head.Tip, n.unflushed)
 		if err != nil {
 			n.t.Fatal(err)
 		}
