@@ -34,6 +34,9 @@ var (
 	ErrTooOld = outcome.ErrTooOld
 	// ErrNotCairn means that the server would ignore ids, and apply each repeat.
 	ErrNotCairn = failover.ErrNotCairn
+	// ErrOtherCluster means that the endpoints no longer lead to the cluster that they first
+	// led to. A Client never moves to another: close it, and make a new one.
+	ErrOtherCluster = failover.ErrOtherCluster
 )
 
 // An ID names one write. It is text, and can be stored or given to `cairn resolve`.

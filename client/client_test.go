@@ -224,3 +224,31 @@ func TestARefusalIsNotCalledUnknownBecauseTheClusterIsSlow(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// A foreigner is a node of another cluster.
+type foreigner struct{ *apitest.Node }
+
+func (f foreigner) Cluster() etcdapi.Cluster {
+	c := f.Node.Cluster()
+	c.ID++
+	return c
+}
+
+func TestAClientKeepsToItsFirstCluster(t *testing.T) {
+	t.Parallel()
+	c, other := connect(t, apitest.NewNode(t), nil), apitest.NewNode(t)
+	_, address := other.Serve(t, foreigner{other}, etcdapi.Options{})
+	if _, err := c.Put(t.Context(), "key", ""); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.Status(t.Context(), address); !errors.Is(err, client.ErrOtherCluster) {
+		t.Errorf("a call about one node got %v", err)
+	}
+	c.SetEndpoints(address)
+	if _, err := c.Get(t.Context(), "key"); !errors.Is(err, client.ErrOtherCluster) {
+		t.Errorf("a read got %v", err)
+	}
+	if r := <-c.Watch(t.Context(), "key", clientv3.WithCreatedNotify()); !errors.Is(r.Err(), client.ErrOtherCluster) {
+		t.Errorf("a watch got %v", r.Err())
+	}
+}

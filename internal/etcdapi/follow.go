@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
 	"github.com/cairn-kv/cairn/internal/extension"
@@ -8,29 +9,34 @@ import (
 	"github.com/cairn-kv/cairn/internal/wait"
 )
 
-// followService is written by hand: its one call needs no messages of its own.
-var followService = grpc.ServiceDesc{
-	ServiceName: extension.Service,
-	HandlerType: (*any)(nil),
-	Streams: []grpc.StreamDesc{{
-		StreamName:    extension.FollowMethod,
-		ServerStreams: true,
-		Handler:       func(server any, stream grpc.ServerStream) error { return server.(*Server).follow(stream) },
-	}},
+// ServeViews adds the call with which clients follow the cluster. The channel that view
+// returns is closed once that view is out of date. It must precede Serve.
+func (s *Frontend) ServeViews(view func() (*extension.View, <-chan struct{})) {
+	// The service is written by hand: its one call needs no messages of its own.
+	s.RegisterService(&grpc.ServiceDesc{
+		ServiceName: extension.Service,
+		Streams: []grpc.StreamDesc{{
+			StreamName:    extension.FollowMethod,
+			ServerStreams: true,
+			Handler:       func(_ any, stream grpc.ServerStream) error { return s.follow(stream, view) },
+		}},
+	}, nil)
 }
 
 // follow sends no message while nothing changes, so a whole fleet can keep it open.
-func (s *Server) follow(stream grpc.ServerStream) error {
+func (s *Frontend) follow(stream grpc.ServerStream, view func() (*extension.View, <-chan struct{})) error {
 	call := rpc.CallOf(stream.Context())
 	s.followers.Store(call, nil)
 	defer s.followers.Delete(call)
 	for {
-		c := s.backend.Cluster()
-		if err := stream.SendMsg(c.view().Encode()); err != nil {
+		current, changed := view()
+		if err := stream.SendMsg(current.Encode()); err != nil {
 			return err
 		}
 		select {
-		case <-c.Changed:
+		case <-changed:
+		case <-s.running.Done():
+			return rpctypes.ErrGRPCStopped
 		case <-stream.Context().Done():
 			return stream.Context().Err()
 		}
@@ -39,7 +45,7 @@ func (s *Server) follow(stream grpc.ServerStream) error {
 
 // sendHeartbeats spares the clients that follow this node from probing it, which
 // would cost the node several times as much.
-func (s *Server) sendHeartbeats() {
+func (s *Frontend) sendHeartbeats() {
 	const tick = extension.BusyHeartbeat / 2
 	for wait.Sleep(s.running, tick) == nil {
 		for call := range s.followers.Range {
@@ -48,10 +54,11 @@ func (s *Server) sendHeartbeats() {
 	}
 }
 
-func (c Cluster) view() *extension.View {
+func (s *Server) view() (*extension.View, <-chan struct{}) {
+	c := s.backend.Cluster()
 	v := &extension.View{Cluster: c.ID, Self: c.Self, Leader: c.Leader, Epoch: uint64(c.Epoch), Ready: c.Ready}
 	for _, m := range c.Members {
 		v.Members = append(v.Members, extension.Member{ID: m.ID, ClientURL: m.ClientURL, Silent: m.Silent})
 	}
-	return v
+	return v, c.Changed
 }

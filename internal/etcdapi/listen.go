@@ -49,6 +49,7 @@ func (s *Frontend) Serve(l net.Listener) error {
 	toHTTP := newHandoff(l.Addr())
 	go s.http.Serve(toHTTP) // fails only with its listener, which ends only by Stop
 	go s.servePipe(pipe, closeGateway)
+	go s.sendHeartbeats()
 
 	for {
 		conn, err := l.Accept()

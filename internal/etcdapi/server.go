@@ -81,7 +81,6 @@ type Server struct {
 	renewer renewer
 	tokens  *tokens
 
-	followers sync.Map // the set of the *rpc.Call of each client that follows the cluster
 	guards    sync.Map // the set of each watch stream's *guard
 	passwords sync.Map // by user, a digest of the password that last let them in
 	signIns   signInLocks
@@ -114,7 +113,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	v3electionpb.RegisterElectionServer(s.grpc, electionService{Server: s})
 	healthpb.RegisterHealthServer(s.grpc, s.health)
 	s.grpc.RegisterService(&outcomeService, s)
-	s.grpc.RegisterService(&followService, s)
+	s.ServeViews(s.view)
 	return s
 }
 
@@ -123,7 +122,6 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 func (s *Server) Serve(l net.Listener) error {
 	go s.patrol()
 	go s.endUnreadWatches()
-	go s.sendHeartbeats()
 	go s.keepTokens()
 	return s.Frontend.Serve(l)
 }

@@ -4,8 +4,9 @@
 //
 // The lower half is a gRPC balancer, the pool. It keeps a connection to every
 // node, and on each a quiet stream on which the node reports changes in the
-// cluster. It closes the socket of a node that it gives up on, which fails every
-// call there at once. It gives up on a node in three cases:
+// cluster. It serves one cluster for all its life, and a connection takes no call
+// until its first report has named that cluster. It closes the socket of a node that
+// it gives up on, which fails every call there at once. It does so in three cases:
 //
 //  1. Another node reports it silent, and it does not answer a probe at once.
 //  2. It has been quiet for a few seconds, and does not answer a probe either.

@@ -35,14 +35,17 @@ type Retrier struct {
 	// OnRetry, if not nil, is called whenever a call is sent again.
 	OnRetry func(method string)
 
-	seen    atomic.Pointer[sighting]
-	isCairn atomic.Bool
+	seen atomic.Pointer[sighting]
+	// cluster is the one that the first call went to. It binds the further connections
+	// that etcd's client makes with the same options, for calls about one node.
+	cluster atomic.Uint64
 }
 
 // DialOptions give a connection the pool, and r's interceptors. Among the caller's
 // own options, an interceptor sees each call once, and connection parameters win.
 func (r *Retrier) DialOptions(own ...grpc.DialOption) []grpc.DialOption {
 	return slices.Concat([]grpc.DialOption{grpc.WithConnectParams(reconnect)}, own, []grpc.DialOption{
+		grpc.WithIdleTimeout(0),         // or gRPC would replace the pool, which knows the cluster
 		grpc.WithDisableServiceConfig(), // etcd's resolver asks for round robin
 		grpc.WithDefaultServiceConfig(fmt.Sprintf(`{"loadBalancingConfig": [{%q: {}}]}`, balancerName)),
 		// gRPC sends a call again by itself if its headers never left, whatever WithDisableRetry says. It may
@@ -64,9 +67,12 @@ type Observer interface {
 // A NodeState is what a pool knows of one node.
 type NodeState struct {
 	Address string
-	// Usable says that the node takes calls, and Ready that it also has a leader.
-	Usable, Ready bool
-	// Error says why the last attempt to connect failed, until one succeeds.
+	// Connected says that something answers at the address, Usable that it is a node
+	// that takes calls, and Ready that it also has a leader and fresh data.
+	Connected, Usable, Ready bool
+	// Cluster and Epoch are those of a usable node.
+	Cluster, Epoch uint64
+	// Error says why the node is not usable, if that is known.
 	Error string
 }
 
@@ -81,12 +87,19 @@ const (
 	Disconnected Reason = "disconnected" // it closed the connection
 )
 
-type observerKey struct{}
+// settings are what Dial tells its pool, through the resolver.
+type settings struct {
+	cluster  uint64
+	observer Observer
+}
 
-// Dial returns a connection that starts from endpoints, and also finds the nodes
-// that are not among them. The options must include transport credentials.
-func (r *Retrier) Dial(endpoints []string, o Observer, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	state := resolver.State{Attributes: attributes.New(observerKey{}, o)}
+type settingsKey struct{}
+
+// Dial returns a connection that starts from endpoints, and also finds the nodes that
+// are not among them. It serves the given cluster, or with 0 the one that most endpoints
+// first lead to. The options must include transport credentials.
+func (r *Retrier) Dial(endpoints []string, cluster uint64, o Observer, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	state := resolver.State{Attributes: attributes.New(settingsKey{}, settings{cluster, o})}
 	for _, endpoint := range endpoints {
 		address, err := parseEndpoint(endpoint)
 		if err != nil {
@@ -96,7 +109,7 @@ func (r *Retrier) Dial(endpoints []string, o Observer, options ...grpc.DialOptio
 	}
 	source := manual.NewBuilderWithScheme(balancerName)
 	source.InitialState(state)
-	options = append(r.DialOptions(options...), grpc.WithResolvers(source), grpc.WithIdleTimeout(0))
+	options = append(r.DialOptions(options...), grpc.WithResolvers(source))
 	conn, err := grpc.NewClient(balancerName+":///cluster", options...)
 	if err == nil {
 		conn.Connect()

@@ -88,7 +88,7 @@ func (p *pool) checkProbes(now time.Time) (next time.Time) {
 			l.probedAt, l.suspected = time.Time{}, false
 		}
 		due := heardAt.Add(idleProbeAfter)
-		if n.calls.Load() > 0 || !l.greeted {
+		if n.calls.Load() > 0 || l.view == nil {
 			due = heardAt.Add(busyProbeAfter)
 		}
 		switch probing := !l.probedAt.IsZero(); {
@@ -113,12 +113,11 @@ func (p *pool) checkProbes(now time.Time) (next time.Time) {
 func (p *pool) checkBehind(now time.Time) (next time.Time) {
 	newest := p.newestView()
 	for _, n := range p.nodes {
-		view := n.view()
-		if view == nil {
+		if !n.usable() {
 			continue
 		}
 		l := n.link
-		if newest == nil || !isBehind(view, newest) {
+		if newest == nil || !isBehind(l.view, newest) {
 			l.abandonAt = time.Time{}
 			continue
 		}
@@ -143,10 +142,10 @@ func (l *link) abandoned(now time.Time) bool {
 // own if possible. It returns nil if no node has a leader.
 func (p *pool) newestView() (newest *extension.View) {
 	for _, n := range p.nodes {
-		view := n.view()
-		if view == nil || view.Leader == 0 || !view.Ready || n.link.suspected {
+		if !n.usable() || !n.link.view.Ready || n.link.suspected {
 			continue
 		}
+		view := n.link.view
 		if newest == nil || view.Epoch > newest.Epoch || view.Epoch == newest.Epoch && view.Self == view.Leader {
 			newest = view
 		}
@@ -156,5 +155,5 @@ func (p *pool) newestView() (newest *extension.View) {
 
 func isBehind(view, newest *extension.View) bool {
 	dropped := newest.Self == newest.Leader && newest.Silent(view.Self)
-	return view.Cluster == newest.Cluster && (view.Leader == 0 || view.Epoch < newest.Epoch || dropped)
+	return !view.Ready || view.Epoch < newest.Epoch || dropped
 }

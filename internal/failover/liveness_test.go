@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/extension"
 )
 
 func TestAPoolThatKeepsLeavingLiveNodesWaitsLongerUntilItIsCalm(t *testing.T) {
@@ -23,15 +25,15 @@ func TestAPoolThatKeepsLeavingLiveNodesWaitsLongerUntilItIsCalm(t *testing.T) {
 
 // Deaths that follow each other closely must all be met promptly.
 func TestOnlyANodeThatIsSoonReadyAgainCountsAsAMistake(t *testing.T) {
-	now := time.Now()
+	now, ready := time.Now(), &extension.View{Ready: true}
 	for name, c := range map[string]struct {
 		node *node
 		want int
 	}{
-		"slow":            {&node{leftAt: now.Add(-mistakeWindow / 2), link: &link{greeted: true}}, 1},
+		"slow":            {&node{leftAt: now.Add(-mistakeWindow / 2), link: &link{admitted: true, view: ready}}, 1},
 		"dead":            {&node{leftAt: now.Add(-mistakeWindow / 2)}, 0},
-		"still cut off":   {&node{leftAt: now.Add(-mistakeWindow / 2), link: &link{greeted: true, abandonAt: now}}, 0},
-		"back much later": {&node{leftAt: now.Add(-2 * mistakeWindow), link: &link{greeted: true}}, 0},
+		"still cut off":   {&node{leftAt: now.Add(-mistakeWindow / 2), link: &link{admitted: true, view: ready, abandonAt: now}}, 0},
+		"back much later": {&node{leftAt: now.Add(-2 * mistakeWindow), link: &link{admitted: true, view: ready}}, 0},
 	} {
 		p := &pool{nodes: []*node{c.node}}
 		p.countMistakes(now)

@@ -19,26 +19,28 @@ import (
 )
 
 // refollowPause is the wait before a node that refused to be followed is asked again.
-const refollowPause = 5 * time.Second
+// It takes no calls meanwhile, since its cluster is not known.
+const refollowPause = time.Second
 
 // A node is one address of a pool, whose lock guards all that is not atomic.
 type node struct {
 	address resolver.Address
-	addedAt time.Time
-	sub     balancer.SubConn
-	socket  atomic.Pointer[socket] // the latest
-	calls   atomic.Int32           // in progress
+	calls   atomic.Int32 // in progress
 	done    func(balancer.DoneInfo)
 
 	// discovered says that the cluster gave this address, and not the caller. The node
 	// must then prove to be that member: the address may mean something else here.
-	discovered      bool
-	cluster, member uint64 // as announced or last reported
+	discovered bool
+	member     uint64 // as announced or last reported
 
-	link   *link     // nil unless it is connected
-	tried  bool      // it has been heard from, or has failed, at least once
-	leftAt time.Time // when the pool last gave up on it, unless that has proved a mistake
-	err    error     // of the last attempt to connect, if that failed
+	// sub carries one connection at most. If it connected again, a call that had picked
+	// it a moment earlier could reach whatever has taken over the address.
+	sub        balancer.SubConn
+	redialedAt time.Time // when it was last reported to be back
+	link       *link     // nil unless sub is connected
+	tried      bool      // it has been heard from, or has failed, at least once
+	leftAt     time.Time // when the pool last gave up on it, unless that has proved a mistake
+	err        error     // why it cannot be used, if that is known
 }
 
 // A link is one connection to a node.
@@ -48,8 +50,8 @@ type link struct {
 	ctx    context.Context // ends when the link is closed
 	cancel context.CancelFunc
 
-	greeted bool            // the node has answered Follow, if only with an error
-	view    *extension.View // nil for a proxy, or a node of an earlier version
+	view     *extension.View // nil until the node has reported one
+	admitted bool            // it leads to the pool's cluster
 
 	probedAt      time.Time // zero unless a probe is unanswered
 	probeDeadline time.Time
@@ -58,34 +60,24 @@ type link struct {
 }
 
 // usable reports whether n can take calls at all.
-func (n *node) usable() bool {
-	l := n.link
-	if l == nil || !l.greeted {
-		return false
-	}
-	return !n.discovered || l.view != nil && l.view.Cluster == n.cluster && l.view.Self == n.member
-}
-
-// view returns nil unless n is usable and reports its view.
-func (n *node) view() *extension.View {
-	if !n.usable() {
-		return nil
-	}
-	return n.link.view
-}
+func (n *node) usable() bool { return n.link != nil && n.link.admitted }
 
 // ready reports whether there is no reason to prefer another node to n.
 func (n *node) ready() bool {
-	if !n.usable() {
-		return false
+	return n.usable() && n.link.view.Ready && !n.link.suspected && n.link.abandonAt.IsZero()
+}
+
+// reportedCluster returns the cluster that n says it is of, or 0.
+func (n *node) reportedCluster() uint64 {
+	if n.link == nil || n.link.view == nil {
+		return 0
 	}
-	l := n.link
-	return !l.suspected && l.abandonAt.IsZero() && (l.view == nil || l.view.Ready && l.view.Leader != 0)
+	return n.link.view.Cluster
 }
 
 // openLink must be called when n's connection has become ready.
-func (n *node) openLink() *link {
-	l := &link{socket: n.socket.Load()}
+func (n *node) openLink(s *socket) *link {
+	l := &link{socket: s}
 	conn, _ := n.sub.GetOrBuildProducer(directConn{}) // gRPC releases it with the connection
 	l.conn = conn.(grpc.ClientConnInterface)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
@@ -103,21 +95,24 @@ func (l *link) close() {
 	l.socket.Close()
 }
 
-// follow passes the node's views to report until the link is closed. It passes
-// nil when the node refuses.
-func (l *link) follow(report func(*extension.View)) {
+// follow passes the node's views, or its refusal, to report until the link is closed.
+func (l *link) follow(report func(*extension.View, error)) {
 	for {
-		err := l.readViews(report)
-		if status.Code(err) != codes.Unavailable { // which says that the connection is ending
-			report(nil)
+		switch err := l.readViews(report); status.Code(err) {
+		case codes.Unimplemented:
+			report(nil, ErrNotCairn)
+			return
+		case codes.Unavailable: // the connection is ending
+		default:
+			report(nil, err)
 		}
-		if status.Code(err) == codes.Unimplemented || wait.Sleep(l.ctx, refollowPause) != nil {
+		if wait.Sleep(l.ctx, refollowPause) != nil {
 			return
 		}
 	}
 }
 
-func (l *link) readViews(report func(*extension.View)) error {
+func (l *link) readViews(report func(*extension.View, error)) error {
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
 	stream, err := l.conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, extension.FollowPath)
@@ -136,7 +131,7 @@ func (l *link) readViews(report func(*extension.View)) error {
 		if err != nil {
 			return err
 		}
-		report(view)
+		report(view, nil)
 	}
 }
 

@@ -1,7 +1,10 @@
 package failover
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -27,8 +30,9 @@ const (
 
 // An attempt is what one copy of a call and the picker tell each other.
 type attempt struct {
-	avoid  *node                // failed the copy before
-	picked atomic.Pointer[node] // stays nil if the copy was never sent
+	cluster *atomic.Uint64       // the Retrier's
+	avoid   *node                // failed the copy before
+	picked  atomic.Pointer[node] // stays nil if the copy was never sent
 }
 
 type attemptKey struct{}
@@ -36,20 +40,22 @@ type attemptKey struct{}
 // A picker is the pool's nodes at one moment.
 type picker struct {
 	pool          *pool
+	cluster       uint64
 	usable, ready []*node
+	subs          map[*node]balancer.SubConn // of the usable
 	leader        *node
-	unreachable   string // why, once no node has been usable for a while
+	failure       error // for every call, once no node has been usable for a while
 }
 
 // publish gives gRPC a new picker if the last one is out of date. It returns when
 // it must be called again.
 func (p *pool) publish(now time.Time) (next time.Time) {
-	k, newest := &picker{pool: p}, p.newestView()
+	k, newest := &picker{pool: p, cluster: p.cluster, subs: map[*node]balancer.SubConn{}}, p.newestView()
 	for _, n := range p.nodes {
 		if !n.usable() || n.link.abandoned(now) {
 			continue
 		}
-		k.usable = append(k.usable, n)
+		k.usable, k.subs[n] = append(k.usable, n), n.sub
 		if n.ready() {
 			k.ready = append(k.ready, n)
 		}
@@ -63,44 +69,51 @@ func (p *pool) publish(now time.Time) (next time.Time) {
 		return settled
 	case len(k.usable) > 0:
 		p.reachedAt = time.Time{}
+	case errors.Is(p.refusal(), ErrNotCairn):
+		state, k.failure = connectivity.TransientFailure, ErrNotCairn
 	case p.reachedAt.IsZero():
 		p.reachedAt = now
 		fallthrough
 	case now.Before(p.reachedAt.Add(unreachableAfter)):
 		state, next = connectivity.Connecting, p.reachedAt.Add(unreachableAfter)
 	default:
-		state, k.unreachable = connectivity.TransientFailure, p.whyUnreachable()
+		state, k.failure = connectivity.TransientFailure, cmp.Or(p.refusal(), p.unreachable())
 	}
-	if old := p.picker; old == nil || !slices.Equal(old.usable, k.usable) || !slices.Equal(old.ready, k.ready) ||
-		old.leader != k.leader || old.unreachable != k.unreachable {
+	if old := p.picker; old == nil || !maps.Equal(old.subs, k.subs) || !slices.Equal(old.ready, k.ready) ||
+		old.leader != k.leader || !errors.Is(old.failure, k.failure) {
 		p.picker = k
 		p.cc.UpdateState(balancer.State{ConnectivityState: state, Picker: k})
 	}
 	return next
 }
 
-func (p *pool) whyUnreachable() string {
-	why := "cairn: no node can be reached"
+func (p *pool) unreachable() error {
 	for _, n := range p.nodes {
 		if n.err != nil {
-			return why + ": " + n.address.Addr + ": " + n.err.Error()
+			return status.Errorf(codes.Unavailable, "cairn: no node can be reached: %s: %v", n.address.Addr, n.err)
 		}
 	}
-	return why
+	return status.Error(codes.Unavailable, "cairn: no node can be reached")
 }
 
 func (k *picker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
 	switch {
-	case k.unreachable != "" && requiresLeader(info.Ctx):
+	case status.Code(k.failure) == codes.Unavailable && requiresLeader(info.Ctx):
 		return balancer.PickResult{}, rpctypes.ErrGRPCNoLeader
-	case k.unreachable != "":
-		return balancer.PickResult{}, status.Error(codes.Unavailable, k.unreachable)
+	case k.failure != nil:
+		return balancer.PickResult{}, k.failure
 	case len(k.usable) == 0:
 		return balancer.PickResult{}, balancer.ErrNoSubConnAvailable
 	}
 	a, ok := info.Ctx.Value(attemptKey{}).(*attempt)
 	if !ok {
-		a = new(attempt)
+		a = &attempt{cluster: new(atomic.Uint64)}
+	}
+	if a.cluster.Load() == 0 {
+		a.cluster.CompareAndSwap(0, k.cluster)
+	}
+	if a.cluster.Load() != k.cluster {
+		return balancer.PickResult{}, ErrOtherCluster
 	}
 	n := k.leader
 	if n == nil || info.FullMethodName != pb.Maintenance_MoveLeader_FullMethodName {
@@ -108,7 +121,7 @@ func (k *picker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
 	}
 	a.picked.Store(n)
 	n.calls.Add(1)
-	return balancer.PickResult{SubConn: n.sub, Done: n.done}, nil
+	return balancer.PickResult{SubConn: k.subs[n], Done: n.done}, nil
 }
 
 // nodeFor returns the node of the call's Affinity, which it first moves if it must.

@@ -2,7 +2,6 @@ package failover
 
 import (
 	"cmp"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -38,8 +37,9 @@ func (poolBuilder) Build(cc balancer.ClientConn, o balancer.BuildOptions) balanc
 	return p
 }
 
-// A pool is the balancer of one gRPC connection. This file keeps its nodes
-// connected, liveness.go decides which to give up on, and picker.go chooses among the rest.
+// A pool is the balancer of one gRPC connection. This file keeps its nodes connected,
+// identity.go admits those of its cluster, liveness.go decides which to give up on, and
+// picker.go chooses among the rest.
 type pool struct {
 	cc       balancer.ClientConn
 	capture  socketCapture
@@ -49,6 +49,7 @@ type pool struct {
 
 	mu         sync.Mutex // guards what follows, and the nodes
 	closed     bool
+	cluster    uint64 // the one that it serves; 0 until that is known, and then never changed
 	configured []resolver.Address
 	nodes      []*node
 	observer   Observer // a pool that has one also discovers nodes
@@ -75,9 +76,8 @@ func (p *pool) UpdateClientConnState(s balancer.ClientConnState) error {
 		addresses = append(addresses, endpoint.Addresses...)
 	}
 	p.update(func() {
-		p.observer, _ = s.ResolverState.Attributes.Value(observerKey{}).(Observer)
-		p.configured = addresses
-		p.adjustNodes()
+		given, _ := s.ResolverState.Attributes.Value(settingsKey{}).(settings)
+		p.observer, p.cluster, p.configured = given.observer, cmp.Or(p.cluster, given.cluster), addresses
 	})
 	return nil
 }
@@ -99,161 +99,156 @@ func (p *pool) Close() {
 		p.timer.Stop()
 	}
 	for _, n := range p.nodes {
-		p.remove(n)
+		n.disconnect()
 	}
 }
 
 // adjustNodes makes the nodes those that are configured, and those that are announced.
 func (p *pool) adjustNodes() {
-	announced, known := p.announced()
+	announced := p.announced()
 	p.nodes = slices.DeleteFunc(p.nodes, func(n *node) bool {
 		keep := slices.ContainsFunc(p.configured, n.address.Equal)
 		if n.discovered {
-			keep = !known || announced[n.address.Addr] == identity{n.cluster, n.member}
+			keep = announced == nil || announced[n.address.Addr] == n.member
 		}
 		if !keep {
-			p.remove(n)
+			n.disconnect()
 		}
 		return !keep
 	})
 	for _, address := range p.configured {
 		p.add(&node{address: address})
 	}
-	for address, id := range announced {
-		p.add(&node{address: resolver.Address{Addr: address, ServerName: address}, discovered: true, cluster: id.cluster, member: id.member})
+	for address, member := range announced {
+		p.add(&node{address: resolver.Address{Addr: address, ServerName: address}, discovered: true, member: member})
 	}
 }
 
-type identity struct{ cluster, member uint64 }
-
 // announced returns, by address, the members that the nodes report and that no
-// configured address leads to. It returns false if no node reports anything.
-func (p *pool) announced() (members map[string]identity, known bool) {
-	if p.observer == nil {
-		return nil, false
-	}
-	members = map[string]identity{}
+// configured address leads to at present. It returns nil if no node reports any.
+func (p *pool) announced() (members map[string]uint64) {
 	for _, n := range p.nodes {
-		view := n.view()
-		if view == nil {
+		if p.observer == nil || !n.usable() {
 			continue
 		}
-		known = true
-		for _, m := range view.Members {
+		if members == nil {
+			members = map[string]uint64{}
+		}
+		for _, m := range n.link.view.Members {
 			address, err := parseEndpoint(m.ClientURL)
-			isConfigured := slices.ContainsFunc(p.nodes, func(other *node) bool { return !other.discovered && other.member == m.ID })
-			if err == nil && !isConfigured {
-				members[address.Addr] = identity{view.Cluster, m.ID}
+			isReached := slices.ContainsFunc(p.nodes, func(other *node) bool { return !other.discovered && other.usable() && other.member == m.ID })
+			if err == nil && !isReached {
+				members[address.Addr] = m.ID
 			}
 		}
 	}
-	return members, known
+	return members
 }
 
 // add connects to n, unless the pool has its address already.
 func (p *pool) add(n *node) {
-	if slices.ContainsFunc(p.nodes, func(other *node) bool { return other.address.Addr == n.address.Addr }) {
-		return
+	if !slices.ContainsFunc(p.nodes, func(other *node) bool { return other.address.Addr == n.address.Addr }) {
+		n.done = func(balancer.DoneInfo) { n.calls.Add(-1) }
+		p.nodes = append(p.nodes, n)
+		p.dial(n)
 	}
+}
+
+// dial replaces n's connection, which fails every call on it.
+func (p *pool) dial(n *node) {
+	n.disconnect()
 	capture := p.capture
-	capture.latest = &n.socket
-	n.done = func(balancer.DoneInfo) { n.calls.Add(-1) }
+	capture.latest = new(atomic.Pointer[socket])
+	var sub balancer.SubConn
 	//lint:ignore SA1019 Only giving it several addresses is deprecated.
 	sub, err := p.cc.NewSubConn([]resolver.Address{n.address}, balancer.NewSubConnOptions{
 		//lint:ignore SA1019 Its replacement needs credentials of our own, and these are the caller's.
-		CredsBundle:   captureBundle{capture},
-		StateListener: func(s balancer.SubConnState) { p.update(func() { p.noteState(n, s) }) },
+		CredsBundle: captureBundle{capture},
+		StateListener: func(s balancer.SubConnState) {
+			p.update(func() {
+				if n.sub == sub {
+					p.noteState(n, s, capture.latest.Load())
+				}
+			})
+		},
 	})
-	if err != nil { // the whole connection is closing
-		return
+	if err == nil { // or else the whole connection is closing
+		n.sub = sub
+		sub.Connect()
 	}
-	n.sub, n.addedAt, p.nodes = sub, time.Now(), append(p.nodes, n)
-	sub.Connect()
 }
 
-func (p *pool) remove(n *node) {
-	n.sub.Shutdown()
+func (n *node) disconnect() {
 	if n.link != nil {
 		n.link.close()
-		n.link = nil
 	}
+	if n.sub != nil {
+		n.sub.Shutdown()
+	}
+	n.sub, n.link = nil, nil
 }
 
-func (p *pool) noteState(n *node, s balancer.SubConnState) {
-	if !slices.Contains(p.nodes, n) {
-		return
-	}
-	if n.link != nil {
+func (p *pool) noteState(n *node, s balancer.SubConnState, latest *socket) {
+	switch {
+	case n.link != nil:
 		// After a GOAWAY gRPC would let calls go on, but nobody would be watching that socket.
 		p.leave(n, Disconnected)
-	}
-	switch s.ConnectivityState {
-	case connectivity.Ready:
-		l := n.openLink()
+	case s.ConnectivityState == connectivity.Ready:
+		l := n.openLink(latest)
 		n.link, n.err = l, nil
-		go l.follow(func(view *extension.View) { p.update(func() { p.noteView(n, l, view) }) })
-	case connectivity.TransientFailure:
+		go l.follow(func(view *extension.View, err error) { p.update(func() { p.noteView(n, l, view, err) }) })
+	case s.ConnectivityState == connectivity.TransientFailure:
 		n.tried, n.err = true, s.ConnectionError
-	case connectivity.Idle:
+	case s.ConnectivityState == connectivity.Idle:
 		n.sub.Connect()
 	}
 }
 
-var errOtherMember = errors.New("the address leads to something other than the member that announces it")
-
-func (p *pool) noteView(n *node, l *link, view *extension.View) {
+func (p *pool) noteView(n *node, l *link, view *extension.View, refusal error) {
 	if n.link != l {
 		return
 	}
-	before := l.view
-	n.tried, l.greeted, l.view = true, true, view
-	if !n.usable() {
-		n.err = errOtherMember
-	}
-	if n.view() == nil {
+	n.tried = true
+	if refusal != nil {
+		n.err = refusal
 		return
 	}
-	n.cluster, n.member = view.Cluster, view.Self
+	before := l.view
+	l.view = view
 	// Only a change is news. The first view of a node that was cut off has everyone else silent.
-	before = cmp.Or(before, view)
-	for _, other := range slices.Clone(p.nodes) {
+	if !l.admitted {
+		return
+	}
+	for _, other := range p.nodes {
 		switch isSilent, wasSilent := view.Silent(other.member), before.Silent(other.member); {
-		case isSilent && !wasSilent && other.link != nil:
+		case isSilent && !wasSilent && other.usable():
 			p.suspect(other.link)
-		case wasSilent && !isSilent && other.link == nil:
-			p.redial(other)
+		case wasSilent && !isSilent && !other.usable() && time.Since(other.redialedAt) > redialInterval:
+			// The attempt that is under way may be waiting seconds to repeat a lost packet, and if
+			// another node died meanwhile, all its clients would crowd onto the third.
+			other.redialedAt = time.Now()
+			p.dial(other)
 		}
 	}
-	p.adjustNodes()
 }
 
-// redial connects afresh to a node that is reported to be back. The attempt that is
-// under way may be waiting seconds to repeat a lost packet, and if another node died
-// meanwhile, all its clients would crowd onto the third.
-func (p *pool) redial(n *node) {
-	if time.Since(n.addedAt) < redialInterval {
-		return
-	}
-	p.remove(n)
-	p.nodes = slices.DeleteFunc(p.nodes, func(other *node) bool { return other == n })
-	p.add(&node{address: n.address, discovered: n.discovered, cluster: n.cluster, member: n.member, tried: true, leftAt: n.leftAt})
-}
-
-// leave fails the calls on n, which gRPC then connects to again.
+// leave fails the calls on n, and connects to it again.
 func (p *pool) leave(n *node, why Reason) {
-	n.link.close()
-	n.link = nil
-	if why != Disconnected {
+	if n.usable() && why != Disconnected {
 		n.leftAt = time.Now()
 	}
-	if p.observer != nil {
+	if n.usable() && p.observer != nil {
 		p.observer.Left(n.address.Addr, why)
 	}
+	n.tried = true
+	p.dial(n)
 }
 
 // reconcile acts on all that has happened or come due, and sets the timer.
 func (p *pool) reconcile(now time.Time) {
-	next := earliest(p.checkProbes(now), p.checkBehind(now), p.publish(now), now.Add(checkInterval))
+	next := earliest(p.identify(now), p.checkProbes(now), p.checkBehind(now))
+	p.adjustNodes()
+	next = earliest(next, p.publish(now), now.Add(checkInterval))
 	p.countMistakes(now)
 	if p.timer == nil {
 		p.timer = time.AfterFunc(next.Sub(now), func() { p.update(func() {}) })
@@ -269,8 +264,10 @@ func (p *pool) report() {
 	}
 	states := make([]NodeState, len(p.nodes))
 	for i, n := range p.nodes {
-		states[i] = NodeState{Address: n.address.Addr, Usable: n.usable(), Ready: n.ready()}
-		if n.err != nil {
+		states[i] = NodeState{Address: n.address.Addr, Connected: n.link != nil, Usable: n.usable(), Ready: n.ready()}
+		if n.usable() {
+			states[i].Cluster, states[i].Epoch = p.cluster, n.link.view.Epoch
+		} else if n.err != nil {
 			states[i].Error = n.err.Error()
 		}
 	}

@@ -143,7 +143,7 @@ func TestAnAnnouncedAddressIsUsedOnlyIfItLeadsToThatMember(t *testing.T) {
 		c.Members = append(c.Members, etcdapi.Member{ID: 4, ClientURL: "http://" + stranger})
 	})
 	r.awaitStates("the stranger's refusal", func(states []NodeState) bool {
-		return slices.Contains(states, NodeState{Address: stranger, Error: errOtherMember.Error()})
+		return slices.Contains(states, NodeState{Address: stranger, Connected: true, Error: errOtherMember.Error()})
 	})
 	r.servers[1].change(func(c *etcdapi.Cluster) { c.Members = c.Members[:3] })
 	r.awaitStates("the stranger to be forgotten", func(states []NodeState) bool { return len(states) == 3 })

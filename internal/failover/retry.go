@@ -49,7 +49,7 @@ type retryLoop struct {
 
 // begin returns the context for the next attempt, which goes to another node if there is one.
 func (l *retryLoop) begin(ctx context.Context) context.Context {
-	next := new(attempt)
+	next := &attempt{cluster: &l.retrier.cluster}
 	if l.last != nil {
 		next.avoid = l.last.picked.Load()
 	}

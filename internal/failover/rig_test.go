@@ -36,15 +36,24 @@ type rig struct {
 	left   []Reason
 }
 
+// newRig returns a rig whose connection is given one address, and has found the others.
 func newRig(t *testing.T, o etcdapi.Options) *rig {
 	t.Parallel()
+	r := newCluster(t, o, 7)
+	r.dial(r.servers[0].relay.address)
+	r.awaitReady(3)
+	return r
+}
+
+// newCluster returns a rig that has no connection yet.
+func newCluster(t *testing.T, o etcdapi.Options, cluster uint64) *rig {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	r := &rig{T: t, ctx: ctx, store: apitest.NewNode(t)}
 	var members []etcdapi.Member
 	for id := range uint64(3) {
 		s := &server{Node: r.store, leaderless: make(chan struct{})}
-		s.cluster.Store(&etcdapi.Cluster{ID: 7, Self: id + 1, Leader: 1, Epoch: 1, Ready: true, Changed: make(chan struct{})})
+		s.cluster.Store(&etcdapi.Cluster{ID: cluster, Self: id + 1, Leader: 1, Epoch: 1, Ready: true, Changed: make(chan struct{})})
 		_, address := r.store.Serve(t, s, o)
 		s.relay = startRelay(t, address)
 		r.servers, members = append(r.servers, s), append(members, etcdapi.Member{ID: id + 1, ClientURL: "http://" + s.relay.address})
@@ -52,14 +61,16 @@ func newRig(t *testing.T, o etcdapi.Options) *rig {
 	for _, s := range r.servers {
 		s.change(func(c *etcdapi.Cluster) { c.Members = slices.Clone(members) })
 	}
+	return r
+}
+
+func (r *rig) dial(endpoints ...string) {
 	retrier := &Retrier{Patience: time.Minute, Unknown: func(_ string, cause error) error { return fmt.Errorf("unknown: %w", cause) }}
 	var err error
-	r.conn, err = retrier.Dial([]string{r.servers[0].relay.address}, r, grpc.WithTransportCredentials(insecure.NewCredentials()),
+	r.conn, err = retrier.Dial(endpoints, 0, r, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithStaticStreamWindowSize(64<<10), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	r.must(err)
-	t.Cleanup(func() { r.conn.Close() })
-	r.awaitReady(3)
-	return r
+	r.Cleanup(func() { r.conn.Close() })
 }
 
 func (r *rig) Nodes(states []NodeState) {
@@ -159,6 +170,7 @@ func (s *server) change(edit func(*etcdapi.Cluster)) {
 // A relay carries a server's connections, and can break, silence or slow them.
 type relay struct {
 	address   string
+	target    atomic.Pointer[string] // of new connections
 	silent    atomic.Bool
 	deaf      atomic.Bool  // it drops only what clients send
 	answers   atomic.Int64 // how many reads the server has given it
@@ -176,10 +188,11 @@ func startRelay(t *testing.T, target string) *relay {
 		t.Fatal(err)
 	}
 	r := &relay{address: l.Addr().String()}
+	r.target.Store(&target)
 	t.Cleanup(func() { l.Close(); r.reset() })
 	go func() {
 		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
-			far, err := net.Dial("tcp", target)
+			far, err := net.Dial("tcp", *r.target.Load())
 			if err != nil {
 				near.Close()
 				continue

@@ -43,9 +43,6 @@ const (
 	resignMethod   = "/v3electionpb.Election/Resign"
 )
 
-// ErrNotCairn means that the server would ignore ids, and apply each repeat.
-var ErrNotCairn = errors.New("the server is not Cairn")
-
 // isWrite reports whether a method needs a request id to be sent again. Lock and
 // Campaign are sent again in another way: see queueing.
 func isWrite(method string) bool {
@@ -132,9 +129,6 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 			return outcome.Refused(codes.InvalidArgument, err)
 		}
 		w.id, w.given, w.inDoubt = ids[0], true, outcome.IsRepeat(md[outcome.RepeatKey])
-		if err := r.checkServer(ctx, w.ask); err != nil {
-			return err
-		}
 	}
 	for {
 		if !w.inDoubt && !w.given {
@@ -212,9 +206,6 @@ type sighting struct {
 
 // NewID returns a fresh request id. If it must ask the cluster for a revision, it uses ask.
 func (r *Retrier) NewID(ctx context.Context, ask Invoker) (string, error) {
-	if err := r.checkServer(ctx, ask); err != nil {
-		return "", err
-	}
 	var id store.RequestID
 	if seen := r.seen.Load(); seen != nil && time.Since(seen.at) < sightingAgeMax {
 		id.Since = seen.revision
@@ -227,20 +218,4 @@ func (r *Retrier) NewID(ctx context.Context, ask Invoker) (string, error) {
 	}
 	rand.Read(id.Nonce[:])
 	return outcome.FormatID(id), nil
-}
-
-// checkServer resolves an empty id, once. Only Cairn knows to reject it as such.
-func (r *Retrier) checkServer(ctx context.Context, ask Invoker) error {
-	if r.isCairn.Load() {
-		return nil
-	}
-	switch err := ask(ctx, outcome.ResolvePath, wrapperspb.String(""), new(wrapperspb.Int64Value)); {
-	case status.Code(err) == codes.InvalidArgument && strings.HasPrefix(status.Convert(err).Message(), "cairn: "):
-		r.isCairn.Store(true)
-		return nil
-	case err == nil || status.Code(err) == codes.Unimplemented:
-		return ErrNotCairn
-	default:
-		return err
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
@@ -20,6 +21,9 @@ import (
 type Config struct {
 	// Endpoints are the client addresses of some nodes. The proxy finds the rest.
 	Endpoints []string
+	// ClusterID, in hexadecimal, is the cluster to serve. By default that is the one that
+	// most endpoints lead to at the start.
+	ClusterID string
 	NodeTLS   NodeTLS
 	// LendIdentity lets a caller without a token act as the user in NodeTLS's certificate.
 	LendIdentity bool
@@ -80,6 +84,24 @@ func leadsTo(endpoint string, bound *net.TCPAddr) bool {
 	host, port, _ := net.SplitHostPort(strings.TrimPrefix(strings.TrimPrefix(endpoint, "http://"), "https://"))
 	ip := net.ParseIP(strings.Replace(host, "localhost", "127.0.0.1", 1))
 	return port == fmt.Sprint(bound.Port) && (ip.Equal(bound.IP) || ip.IsLoopback() && bound.IP.IsUnspecified())
+}
+
+// diagnosisTimeout bounds a handshake that is made only to explain a failure.
+const diagnosisTimeout = 5 * time.Second
+
+// lacksCA reports whether a node speaks TLS that the proxy is not set up for. Such a
+// node hangs up on plain text without a word, so it takes a handshake to find out.
+func (c *Config) lacksCA(address string) bool {
+	if c.NodeTLS.CAFile != "" {
+		return false
+	}
+	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: diagnosisTimeout}, "tcp", address, nil)
+	if err == nil {
+		conn.Close()
+		return !c.usesTLS()
+	}
+	_, unverified := errors.AsType[*tls.CertificateVerificationError](err)
+	return unverified
 }
 
 func (c *Config) nodeCredentials() (credentials.TransportCredentials, error) {

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/quota"
 )
@@ -27,7 +28,9 @@ type monitor struct {
 	logger   *slog.Logger
 	health   *health.Server
 	registry *prometheus.Registry
+	lacksCA  func(address string) bool
 	nodes    atomic.Pointer[[]failover.NodeState]
+	summary  atomic.Pointer[summary]
 	stopping atomic.Bool
 
 	calls               *prometheus.HistogramVec
@@ -35,8 +38,16 @@ type monitor struct {
 	streams, nodeReady  *prometheus.GaugeVec
 }
 
-func newMonitor(logger *slog.Logger, usage func() []quota.Usage) *monitor {
-	m := &monitor{logger: logger, health: health.NewServer(), registry: prometheus.NewRegistry()}
+// A summary is what the proxy reports of the cluster to clients that follow it.
+type summary struct {
+	cluster, epoch uint64
+	ready          bool
+	changed        chan struct{} // is closed when the summary is replaced
+}
+
+func newMonitor(logger *slog.Logger, usage func() []quota.Usage, lacksCA func(address string) bool) *monitor {
+	m := &monitor{logger: logger, health: health.NewServer(), registry: prometheus.NewRegistry(), lacksCA: lacksCA}
+	m.summary.Store(&summary{changed: make(chan struct{})})
 	m.nodes.Store(new([]failover.NodeState))
 	m.health.SetServingStatus("", healthpb.HealthCheckResponse_NOT_SERVING)
 	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -92,12 +103,41 @@ func (m *monitor) Nodes(nodes []failover.NodeState) {
 		}
 		switch old, _ := find(before, n.Address); {
 		case n.Usable && !old.Usable:
-			m.logger.Info("connected to a node", "address", n.Address)
-		case n.Error != "" && old.Error == "":
+			m.logger.Info("connected to a node", "address", n.Address, "cluster", fmt.Sprintf("%x", n.Cluster))
+		case n.Error != "" && (old.Error == "" || n.Connected && n.Error != old.Error):
 			m.logger.Warn("cannot use a node", "address", n.Address, "error", n.Error)
+			go m.diagnose(n.Address)
 		}
 	}
 	m.health.SetServingStatus("", serving)
+	m.summarize(nodes)
+}
+
+func (m *monitor) diagnose(address string) {
+	if m.lacksCA(address) {
+		m.logger.Error("the node wants TLS: use --cacert", "address", address)
+	}
+}
+
+func (m *monitor) summarize(nodes []failover.NodeState) {
+	old := m.summary.Load()
+	next := summary{cluster: old.cluster, epoch: old.epoch, changed: old.changed}
+	for _, n := range nodes {
+		if n.Usable {
+			next.cluster, next.epoch, next.ready = n.Cluster, max(next.epoch, n.Epoch), next.ready || n.Ready
+		}
+	}
+	if next != *old {
+		next.changed = make(chan struct{})
+		m.summary.Store(&next)
+		close(old.changed)
+	}
+}
+
+// view shows the proxy as a node that is no member.
+func (m *monitor) view() (*extension.View, <-chan struct{}) {
+	s := m.summary.Load()
+	return &extension.View{Cluster: s.cluster, Epoch: s.epoch, Ready: s.ready}, s.changed
 }
 
 func find(nodes []failover.NodeState, address string) (failover.NodeState, bool) {

@@ -4,6 +4,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -65,6 +67,10 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 	if err != nil {
 		return nil, err
 	}
+	cluster, err := strconv.ParseUint(cmp.Or(config.ClusterID, "0"), 16, 64)
+	if err != nil {
+		return nil, fmt.Errorf("--cluster-id %s is not in hexadecimal, as `cairn status` prints it", config.ClusterID)
+	}
 	p := &Proxy{config: config}
 	p.running, p.stop = context.WithCancel(context.Background())
 	defer func() {
@@ -78,13 +84,14 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 
 	config.API.Logger, config.API.ConnContext = logger, noteConnection
 	p.frontend = etcdapi.NewFrontend(config.API, p.interceptUnary, p.interceptStream)
-	p.monitor = newMonitor(logger, p.frontend.Usage)
+	p.monitor = newMonitor(logger, p.frontend.Usage, config.lacksCA)
+	p.frontend.ServeViews(p.monitor.view)
 	p.registerServices()
 	healthpb.RegisterHealthServer(p.frontend, p.monitor.health)
 	p.monitor.handle(p.frontend)
 
 	retrier := &failover.Retrier{Patience: patience, Unknown: unknownOutcome, OnRetry: p.monitor.observeRetry}
-	p.cluster, err = retrier.Dial(config.Endpoints, p.monitor,
+	p.cluster, err = retrier.Dial(config.Endpoints, cluster, p.monitor,
 		grpc.WithTransportCredentials(nodeCredentials),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithStaticConnWindowSize(connWindowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
