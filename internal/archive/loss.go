@@ -59,16 +59,17 @@ func (a *Archive) CheckedHead(ctx context.Context, marks ...head.Mark) (head.Ver
 // checkDisk checks a head, against which the bucket itself holds no evidence. A copy of
 // the bucket has the same cluster id, but no holder has led both. And a holder writes
 // its record as it begins to lead. So a disk that is ahead of the head shows a rollback
-// only if it followed the head's own holder. Otherwise it may have run on a copy.
+// only if it is known to have followed the head's own holder. Otherwise it may have run
+// on a copy, and a log that it saved here would stop every node from starting.
 func checkDisk(k head.Mark, h *head.Head) error {
 	err := k.Check(h)
 	switch {
 	case err == nil || k.Cluster != h.Cluster:
 		return nil
-	case k.Epoch == h.Epoch && !k.Forked(h):
+	case k.Counter != 0 && k.Epoch == h.Epoch && k.Holder == h.Holder:
 		return err
 	}
-	return fmt.Errorf("%w: it has followed a leader of epoch %d of which the bucket has no trace, and nothing has been changed. "+
+	return fmt.Errorf("%w: it holds a history of epoch %d of which the bucket has no trace, and nothing has been changed. "+
 		"If it last ran on a copy of the bucket, start this node with an empty one. If the whole bucket was put back, see docs/recovery.md",
 		ErrWrongBucket, k.Epoch)
 }

@@ -294,9 +294,13 @@ func TestADiskThatRanOnACopyShowsNoRollback(t *testing.T) {
 	l.run(2, 3)
 	onCopy := l.copyBucket()
 	onCopy.run(9, 3)
+	// A power cut can take the disk's note of the head, and its log names no holder.
+	logAlone := head.Mark{Cluster: l.head.Cluster, Epoch: onCopy.head.Epoch, Tip: onCopy.head.Tip}
 	for range 3 { // with the head's epoch below the disk's, the same, and above
-		if _, err := l.reader().CheckedHead(l.ctx, onCopy.head.Mark()); !errors.Is(err, ErrWrongBucket) || head.IsLoss(err) {
-			t.Errorf("in epoch %d: %v", l.head.Epoch, err)
+		for _, k := range []head.Mark{onCopy.head.Mark(), logAlone} {
+			if _, err := l.reader().CheckedHead(l.ctx, k); !errors.Is(err, ErrWrongBucket) || head.IsLoss(err) {
+				t.Errorf("in epoch %d, with the mark %+v: %v", l.head.Epoch, k, err)
+			}
 		}
 		l.takeOver()
 	}

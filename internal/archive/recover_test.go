@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/bucket"
@@ -60,4 +61,42 @@ func TestRecoveryLosesToALeaderThatComesBack(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 	l.wantRestorable(nil)
+}
+
+// The command as a whole is interrupted in test/recovery, but there with no survivor's log.
+func TestARecoveryOfATailCanBeInterruptedAtEachRequest(t *testing.T) {
+	for allowed := 0; ; allowed++ {
+		l, tail := stranded(t)
+		ctx, interrupt := context.WithCancel(l.ctx)
+		var requests atomic.Int64
+		l.bucket.intercept(func(string, string) error {
+			if requests.Add(1) > int64(allowed) {
+				interrupt()
+			}
+			return ctx.Err()
+		})
+		_, err := l.reader().Recover(ctx, l.head, tail)
+		interrupted := ctx.Err() != nil
+		interrupt()
+		l.bucket.intercept(nil)
+
+		a := l.reader()
+		if v := must(a.CheckedHead(l.ctx)); v.Recovered == 0 {
+			if err == nil || v.ETag != l.head.ETag {
+				t.Fatalf("after %d requests the recovery ended with %v, and the head is %+v", allowed, err, v)
+			}
+			// What was uploaded is found again, and must not outrank the log that it came from.
+			if left := must(a.UploadedTail(l.ctx, &v.Head)); len(left) > len(tail) || len(left) > 0 && left[len(left)-1].Position != tail[len(left)-1].Position {
+				t.Fatalf("after %d requests the bucket has entries that the log has not", allowed)
+			}
+			must(a.Recover(l.ctx, v, tail))
+		}
+		state, _, err := a.Restore(l.ctx, nil)
+		if want := l.State(); err != nil || state.Revision() != want.Revision()+recoveryJump || state.Bytes() != want.Bytes() {
+			t.Fatalf("after %d requests, not all was kept: %v", allowed, err)
+		}
+		if l.wantSound(); !interrupted {
+			return
+		}
+	}
 }
