@@ -197,7 +197,7 @@ func TestDamagedOrNewerHeadIsRefusedAndLeftAlone(t *testing.T) {
 	good, err := os.ReadFile(path)
 	must(t, err)
 	for reason, bad := range map[string][]byte{
-		"version":  bytes.Replace(good, []byte(`"format":1`), []byte(`"format":99`), 1),
+		"version":  bytes.Replace(good, []byte(`"format":`), []byte(`"format":9`), 1),
 		"checksum": bytes.Replace(good, []byte(`"counter":`), []byte(`"counter":1`), 1),
 	} {
 		must(t, os.WriteFile(path, bad, 0o644))
