@@ -50,18 +50,27 @@ var page embed.FS
 
 // Config is what stays the same for as long as a process runs.
 type Config struct {
-	Name            string
-	ReadOnly        bool
-	BacklogBytesMax int64
-	MemoryBytes     int64
-	Quota           store.Quota
+	Name        string
+	ReadOnly    bool
+	MemoryBytes int64
 	// Profiling serves Go's profiles, which cost CPU time to anyone who asks.
 	Profiling bool
+}
+
+// Limits are those in force in the cluster, which may be lower than this node's own.
+type Limits struct {
+	Quota           store.Quota
+	BacklogBytesMax int64
+	// Smallest names the node whose memory sets the quota, unless a flag does.
+	Smallest string
+	// TooSmall says that this node has too little memory for the live data to become a voter.
+	TooSmall bool
 }
 
 // Sources are what one incarnation of a node lets the port see.
 type Sources struct {
 	Status  func() protocol.Status
+	Limits  func() Limits
 	State   func() *store.State // nil until it is restored
 	Watches func() watch.Stats
 	Usage   func() []quota.Usage

@@ -54,6 +54,7 @@ func TestANodeServesThroughATakeoverButNotBeforeItHasAState(t *testing.T) {
 	s.Show(&Sources{
 		Status:   func() protocol.Status { return protocol.Status{WaitingFor: "a takeover"} },
 		State:    func() *store.State { return state },
+		Limits:   func() Limits { return Limits{} },
 		Stranded: func() bool { return stranded },
 	})
 	expect(http.StatusServiceUnavailable, "during a restore")

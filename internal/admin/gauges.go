@@ -78,9 +78,9 @@ func (out emitter) store(v *view) {
 		out.gauge("compacted_revision", "The revision below which reads and watches are refused.", float64(v.state.Compacted()))
 		out.gauge("keys", "Live keys.", float64(v.state.Keys()))
 		out.gauge("live_bytes", "Bytes of live keys and values.", float64(v.state.Bytes()))
-		out.gauge("quota_used_ratio", "The share of its quota that the live data takes. From 1 on, writes that add to it are refused.", v.Quota.Used(v.state))
+		out.gauge("quota_used_ratio", "The share of the quota in force that the live data takes. From 1 on, writes that add to it are refused.", v.Quota.Used(v.state))
 	}
-	out.gauge("quota_backend_bytes", "The quota on live keys and values.", float64(v.Quota.Bytes))
+	out.gauge("quota_backend_bytes", "The quota in force on live keys and values.", float64(v.Quota.Bytes))
 	out.gauge("memory_limit_bytes", "The memory that this node keeps within.", float64(v.MemoryBytes))
 	out.gauge("watch_streams", "Open watch streams.", float64(v.watches.Streams))
 	out.gauge("watchers", "Watchers on those streams.", float64(v.watches.Watchers))

@@ -17,6 +17,7 @@ import (
 type view struct {
 	Config
 	protocol.Status
+	Limits
 	started bool
 	state   *store.State
 	watches watch.Stats
@@ -27,7 +28,7 @@ func (s *Server) look() *view {
 	v := &view{Config: s.config}
 	if sources := s.sources.Load(); sources != nil {
 		v.started, v.Status, v.state = true, sources.Status(), sources.State()
-		v.watches, v.usage = sources.Watches(), sources.Usage()
+		v.Limits, v.watches, v.usage = sources.Limits(), sources.Watches(), sources.Usage()
 	}
 	v.state = cmp.Or(v.state, store.Empty())
 	return v
@@ -60,6 +61,8 @@ func (v *view) notReady() string {
 		return "the local log cannot be written"
 	case v.Ready:
 		return ""
+	case v.TooSmall:
+		return "cannot vote: the live data does not fit in its --memory-bytes"
 	case v.Restoring:
 		return "restoring from the bucket"
 	case v.WaitingFor != "":
@@ -79,7 +82,8 @@ func (s *Server) report(v *view) *status.Report {
 		Name: v.Name, Version: version.String(), Role: v.role(), NotReady: v.notReady(), Epoch: v.Head.Epoch,
 		Committed: v.state.Revision(), Flushed: v.Head.Tip.Revision, BacklogBytes: v.BacklogBytes,
 		Keys: v.state.Keys(), Bytes: v.state.Bytes(), Watchers: v.watches.Watchers, Lagging: v.watches.Lagging,
-		Lags: map[string]entry.Index{}, Writes: bins(s.writes),
+		Quota: status.Quota{Bytes: v.Quota.Bytes, Used: v.Quota.Used(v.state), Smallest: v.Smallest},
+		Lags:  map[string]entry.Index{}, Writes: bins(s.writes),
 	}
 	if v.started {
 		r.Cluster = status.ID(&v.Head)

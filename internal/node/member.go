@@ -69,11 +69,12 @@ func newMember(p *parts, log *wal.Log, start protocol.Start, peers peer.Config) 
 		stopped:     make(chan struct{}),
 		stepping:    true, // until run begins
 		outboxes:    map[string]*peer.Batch{},
-		roster:      newRoster(peers.Self),
+		roster:      newRoster(peers.Self, p.MemoryBytes),
 	}
 	m.peers.Cluster, m.peers.Logger = start.Head.Cluster, p.logger
 	m.peers.PauseMax = p.Protocol.LeaderTimeout
 	m.replica = replica.New(p.Protocol, (*env)(m), p.logger, start, m.clock.now())
+	m.replica.TooSmall = m.tooSmall
 	m.parcels.bytesMax = int(p.budget.parcelBytes)
 	m.publishView()
 	p.tellOfDamage = func(object string) { m.do(func() { (*env)(m).sendDamage(object) }) }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/admin"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/protocol"
@@ -110,6 +111,8 @@ func (m *mirror) Cluster() etcdapi.Cluster {
 	self := etcdapi.Member{ID: id, Name: m.Name, ClientURL: m.clientURL(m.clientAddr, "")}
 	return etcdapi.Cluster{ID: h.Cluster, Self: id, Leader: id, Epoch: h.Epoch, Members: []etcdapi.Member{self}, Quota: m.budget.quota, Ready: true}
 }
+
+func (m *mirror) limits() admin.Limits { return admin.Limits{Quota: m.budget.quota} }
 
 func (m *mirror) Leaderless() <-chan struct{} { return nil }
 

@@ -42,6 +42,7 @@ const (
 type role interface {
 	etcdapi.Backend
 	Status() protocol.Status
+	limits() admin.Limits
 	// run does the role's work until ctx ends.
 	run(ctx context.Context)
 	// leave returns once nothing depends on the node, while run goes on.
@@ -79,10 +80,7 @@ func Run(ctx context.Context, cfg Config, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	port := admin.Start(listener, admin.Config{
-		Name: cfg.Name, ReadOnly: cfg.ReadOnly, Profiling: cfg.Profiling,
-		BacklogBytesMax: cfg.Protocol.BacklogBytes, MemoryBytes: cfg.MemoryBytes, Quota: cfg.budget.quota,
-	})
+	port := admin.Start(listener, admin.Config{Name: cfg.Name, ReadOnly: cfg.ReadOnly, Profiling: cfg.Profiling, MemoryBytes: cfg.MemoryBytes})
 	defer port.Close()
 	if cfg.Deathwatch {
 		cfg.deathwatch = deathwatch.Start(logger)
@@ -171,7 +169,7 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	p.API.ObserveRead, p.API.ObserveDenial = p.admin.ObserveRead, p.admin.ObserveDenial
 	api := etcdapi.New(r, p.history, hub, p.API)
 	p.admin.Show(&admin.Sources{
-		Status: r.Status, State: p.history.Current, Watches: hub.Stats, Usage: api.Usage,
+		Status: r.Status, Limits: r.limits, State: p.history.Current, Watches: hub.Stats, Usage: api.Usage,
 		Records: func(ctx context.Context, known []string) ([]head.Node, error) {
 			return p.archive.ReadNodes(ctx, r.Cluster().ID, known)
 		},
@@ -183,9 +181,10 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer stop()
-	for _, run := range []func(context.Context){r.run, p.history.Run, hub.Run, p.govern, p.warnOfQuota, p.warnOfLargeRestore} {
+	for _, run := range []func(context.Context){r.run, p.history.Run, hub.Run, p.govern, p.warnOfLargeRestore} {
 		tasks.Go(func() { run(running) })
 	}
+	tasks.Go(func() { p.warnOfQuota(running, r) })
 	served := make(chan error, 1)
 	tasks.Go(func() { served <- api.Serve(door{clients, r, p.history}) })
 	p.logger.Info("listening", "clients", clients.Addr(), "http", p.admin.Addr())

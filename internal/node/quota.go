@@ -1,11 +1,15 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime/metrics"
+	"slices"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/admin"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/wait"
 )
 
@@ -21,16 +25,49 @@ const (
 	restoreWarningShare = 2.0 / 3
 )
 
-// warnOfQuota logs while the live data is near the quota or at it, until ctx ends.
-func (p *parts) warnOfQuota(ctx context.Context) {
-	var warnedAt, alarmedAt time.Time
+// fitSmallestVoter keeps the live data and the backlog to what the leader and every voter
+// can hold. Otherwise a leader with more memory than its followers would kill them, as it
+// might halfway through giving each node more. Every node works out the same limits.
+func (m *member) fitSmallestVoter(h *head.Head) (l admin.Limits) {
+	var least int64
+	for _, node := range slices.Concat([]head.Member{h.Holder}, h.Voters) {
+		if bytes, known := m.roster.memory[node]; known && (least == 0 || bytes < least) {
+			least, l.Smallest = bytes, node.Name
+		}
+	}
+	l.Quota, l.BacklogBytesMax = m.limitsFor(cmp.Or(least, m.MemoryBytes))
+	m.replica.Quota, m.replica.BacklogBytes = l.Quota, l.BacklogBytesMax
+	l.TooSmall = m.tooSmall(m.roster.self.Member)
+	if m.QuotaBytes != 0 {
+		l.Smallest = ""
+	}
+	return l
+}
+
+// tooSmall reports whether giving a process a vote would lower the quota to below the live
+// data. A process passes if the quota in force is nearly full too, so that a machine with
+// a few pages less than the others can rejoin a full store.
+func (m *member) tooSmall(process head.Member) bool {
+	state, bytes := m.replica.Settled(), m.roster.memory[process]
+	if state == nil || bytes == 0 {
+		return false
+	}
+	lowered, _ := m.limitsFor(bytes)
+	return lowered.Full(state) && m.replica.Quota.Used(state) < quotaWarningShare*lowered.Used(state)
+}
+
+// warnOfQuota logs while the live data is near the quota or at it, or is too much for
+// this node, until ctx ends.
+func (p *parts) warnOfQuota(ctx context.Context, r role) {
+	var warnedAt, alarmedAt, tooSmallAt time.Time
 	every(ctx, quotaCheckInterval, func() {
 		state := p.history.Current()
 		if state == nil {
 			return
 		}
-		used, now := p.budget.quota.Used(state), time.Now()
-		facts := []any{"used", fmt.Sprintf("%.0f%%", 100*used), "live_bytes", state.Bytes(), "keys", state.Keys(), "quota_backend_bytes", p.budget.quota.Bytes}
+		limits := r.limits()
+		used, now := limits.Quota.Used(state), time.Now()
+		facts := []any{"used", fmt.Sprintf("%.0f%%", 100*used), "live_bytes", state.Bytes(), "keys", state.Keys(), "quota_backend_bytes", limits.Quota.Bytes, "smallest_voter", limits.Smallest}
 		if used >= quotaWarningShare && now.Sub(warnedAt) >= quotaReminderInterval {
 			warnedAt = now
 			p.logger.Warn("the live data takes most of its quota; delete keys, or raise --memory-bytes or --quota-backend-bytes", facts...)
@@ -38,6 +75,10 @@ func (p *parts) warnOfQuota(ctx context.Context) {
 		if used >= 1 && now.Sub(alarmedAt) >= quotaReminderInterval {
 			alarmedAt = now
 			p.logger.Error("the live data has reached its quota; writes that add to it are refused with NOSPACE until keys are deleted", facts...)
+		}
+		if limits.TooSmall && now.Sub(tooSmallAt) >= quotaReminderInterval {
+			tooSmallAt = now
+			p.logger.Error("this node cannot vote, since the live data does not fit in its --memory-bytes; give it as much as the voters have", facts...)
 		}
 	})
 }

@@ -1,11 +1,11 @@
 package node
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/admin"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/peer"
@@ -29,6 +29,7 @@ type view struct {
 	route      protocol.Route
 	status     protocol.Status
 	cluster    etcdapi.Cluster
+	limits     admin.Limits
 	ledAt      protocol.Instant // when there last was a leader
 	abreastAt  protocol.Instant // when it last had one, or the head showed no progress without it
 	leaderless chan struct{}
@@ -40,11 +41,11 @@ type roster struct {
 	self   peer.Identity
 	others map[string]peer.Identity
 	up     map[string]bool
-	memory map[head.Member]int64 // each process's --memory-bytes, if it has said
+	memory map[head.Member]int64 // each process's --memory-bytes, once its record has been read
 }
 
-func newRoster(self peer.Identity) roster {
-	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}, memory: map[head.Member]int64{}}
+func newRoster(self peer.Identity, memoryBytes int64) roster {
+	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}, memory: map[head.Member]int64{self.Member: memoryBytes}}
 }
 
 // note takes in what a process has published about itself.
@@ -52,17 +53,6 @@ func (r *roster) note(record head.Node) {
 	if record.MemoryBytes >= memoryBytesMin {
 		r.memory[record.Member] = record.MemoryBytes
 	}
-}
-
-// fitSmallestVoter keeps the live data and the backlog to what every voter can hold.
-// Otherwise a leader with more memory than its followers would kill them, as it might
-// halfway through giving each node more.
-func (m *member) fitSmallestVoter(voters head.Voters) {
-	least := m.MemoryBytes
-	for _, v := range voters {
-		least = min(least, cmp.Or(m.roster.memory[v], least))
-	}
-	m.replica.Quota, m.replica.BacklogBytes = m.limitsFor(least)
 }
 
 func (r *roster) members(h *head.Head, silent []string) []etcdapi.Member {
@@ -96,10 +86,9 @@ func (m *member) refreshView(at protocol.Instant) {
 
 func (m *member) publishView() {
 	s := m.replica.Status()
-	m.fitSmallestVoter(s.Head.Voters)
-	v := &view{at: monotonic(), route: m.replica.Route(), status: s}
+	v := &view{at: monotonic(), route: m.replica.Route(), status: s, limits: m.fitSmallestVoter(&s.Head)}
 	v.cluster = etcdapi.Cluster{ID: s.Head.Cluster, Self: etcdapi.MemberID(m.Name), Epoch: s.Head.Epoch, Members: m.roster.members(&s.Head, s.Silent), Ready: s.Ready}
-	v.cluster.Quota = m.replica.Quota
+	v.cluster.Quota = v.limits.Quota
 	if s.Leader != "" {
 		v.cluster.Leader = etcdapi.MemberID(s.Leader)
 	}
@@ -132,6 +121,8 @@ func (m *member) publishView() {
 
 // Status returns the replica's status of a moment ago.
 func (m *member) Status() protocol.Status { return m.view.Load().status }
+
+func (m *member) limits() admin.Limits { return m.view.Load().limits }
 
 // Cluster implements etcdapi.Backend.
 func (m *member) Cluster() etcdapi.Cluster { return m.view.Load().cluster }

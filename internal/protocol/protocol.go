@@ -116,6 +116,9 @@ func (s *Start) Mark(cluster uint64) head.Mark {
 // even with no input. It is not safe for concurrent use.
 type Machine struct {
 	Config
+	// TooSmall, unless it is nil, reports whether a process lacks the memory to become a voter.
+	TooSmall func(head.Member) bool
+
 	env    Env
 	app    App
 	logger *slog.Logger

@@ -73,6 +73,9 @@ func (l *leader) fit(p *peer) bool {
 	if l.inForce(p.member) {
 		return silentFor < l.voterTimeout() && l.waited(max(p.synced, l.opening-1)) < 2*l.Patience
 	}
+	if l.TooSmall != nil && l.TooSmall(p.member) {
+		return false
+	}
 	return silentFor < l.commonSilence && l.waited(p.synced) < l.Silence
 }
 

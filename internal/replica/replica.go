@@ -104,6 +104,9 @@ func (r *Replica) Receive(from head.Member, msg protocol.Message) {
 	}
 }
 
+// Settled returns the newest state that is known to be committed, or nil.
+func (r *Replica) Settled() *store.State { return r.settled }
+
 func (r *Replica) newest() *store.State {
 	if n := len(r.staged); n > 0 {
 		return r.staged[n-1].state

@@ -57,6 +57,7 @@ type Report struct {
 	Bytes        int64 `json:"bytes"`
 	Watchers     int64 `json:"watchers"`
 	Lagging      int64 `json:"lagging_watchers"`
+	Quota        Quota `json:"quota"`
 	// Lags, at the leader, are the entries that each live follower's disk lacks.
 	Lags map[string]entry.Index `json:"lags,omitempty"`
 
@@ -64,6 +65,15 @@ type Report struct {
 	Writes         []Bin  `json:"writes"`
 	BucketRequests uint64 `json:"bucket_requests"`
 	BucketErrors   uint64 `json:"bucket_errors"`
+}
+
+// A Quota is the limit in force on the live data.
+type Quota struct {
+	Bytes int64 `json:"bytes"`
+	// Used is the share that is taken. From 1 on, writes that add data are refused.
+	Used float64 `json:"used"`
+	// Smallest names the node whose memory sets the quota, unless a flag does.
+	Smallest string `json:"smallest,omitempty"`
 }
 
 // A Bin counts the writes that took up to so many seconds.
@@ -109,6 +119,9 @@ type Cluster struct {
 	// Oldest is the first revision that a restore can reach.
 	Oldest    int64      `json:"oldest"`
 	Snapshots []Snapshot `json:"snapshots"`
+
+	// Quota is the leader's, or nil if there is no Leader.
+	Quota *Quota `json:"quota"`
 
 	Nodes []Node `json:"nodes"`
 }
@@ -203,7 +216,7 @@ func (c *Cluster) addReports() {
 	if leader == nil {
 		return
 	}
-	c.Leader = leader.Name
+	c.Leader, c.Quota = leader.Name, &leader.Quota
 	c.node(leader.Name).Lag = new(entry.Index)
 	for name, lag := range leader.Lags {
 		c.node(name).Lag = &lag

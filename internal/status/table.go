@@ -20,6 +20,9 @@ func (c *Cluster) WriteTable(w io.Writer) error {
 	fmt.Fprintf(t, "voters\t%s\n", c.voters())
 	fmt.Fprintf(t, "bucket\t%s\n", c.bucket())
 	fmt.Fprintf(t, "history\t%s\n", c.history())
+	if c.Quota != nil {
+		fmt.Fprintf(t, "quota\t%s\n", c.Quota)
+	}
 	fmt.Fprintln(t, "\nNODE\tROLE\tREVISION\tLAG\tWATCHERS\tCLIENTS\tVERSION\tREADY")
 	for _, n := range c.Nodes {
 		lag := "-"
@@ -39,6 +42,17 @@ func (c *Cluster) WriteTable(w io.Writer) error {
 		fmt.Fprintln(t, "\nSome nodes may be well, but can be asked only from their own machines: their --http-listen is on loopback.")
 	}
 	return t.Flush()
+}
+
+func (q *Quota) String() string {
+	text := fmt.Sprintf("%d%% of %.1f MB", int(100*q.Used), float64(q.Bytes)/1e6)
+	if q.Smallest != "" {
+		text += ", which is what fits in " + q.Smallest
+	}
+	if q.Used >= 1 {
+		text += "; writes that add data get NOSPACE"
+	}
+	return text
 }
 
 func (c *Cluster) ago(t time.Time) time.Duration { return max(c.At.Sub(t), 0).Round(time.Second) }

@@ -130,7 +130,7 @@ func startUneven(t *testing.T, mebibytes int) (c *cluster.Cluster, big *cluster.
 
 func TestALeaderLetsInNoMoreDataThanItsSmallestVoterHolds(t *testing.T) {
 	t.Parallel()
-	_, big := startUneven(t, 256)
+	c, big := startUneven(t, 256)
 	client, ctx := clustertest.Client(t, big.ClientAddress), clustertest.Context(t)
 	err := inParallel(ctx, 4, 300, func(ctx context.Context, i int) error {
 		return putMany(ctx, client, i*megabyteKeys, megabyteKeys, 1_000_000/megabyteKeys)
@@ -141,6 +141,37 @@ func TestALeaderLetsInNoMoreDataThanItsSmallestVoterHolds(t *testing.T) {
 	if list, err := client.AlarmList(ctx); err != nil || len(list.Alarms) != 1 {
 		t.Errorf("the alarms of %s are %v, %v", big, list, err)
 	}
+	awaitMetric(t, big, `cairn_quota_used_ratio 1(\.\d+)?`)
+	awaitMetric(t, big, `cairn_backlog_limit_bytes 1.6777216e\+07`)
+	requireMatches(t, cairn(t, "status", "--bucket", c.BucketURL()), `^quota +1\d\d% of 29.4 MB, which is what fits in n1.*NOSPACE`)
+}
+
+func TestASpareThatIsTooSmallForTheDataDoesNotVoteAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	const megabytes = 32 // a node of 256 MiB has room for 29
+	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 3, Flags: []string{"--memory-bytes", "2GiB"}}), clustertest.Context(t)
+	awaitStatus(t, c.BucketURL(), "three voters", whole)
+	spare, err := c.AddNode("--memory-bytes", "256MiB")
+	must(t, err)
+	must(t, spare.AwaitReady(ctx))
+	client := clustertest.Client(t, spare.ClientAddress)
+	putMegabytes(t, client, megabytes)
+
+	leader, err := c.Leader(ctx)
+	must(t, err)
+	must(t, leader.Stop(ctx))
+	must(t, leader.Start())
+	must(t, leader.AwaitReady(ctx))
+	must(t, errorOf(client.Put(ctx, "one more", "key")))
+	if h, err := c.Head(ctx); err != nil || h.Voters.Names(spare.Name) {
+		t.Fatalf("the voters are %v, %v", h.Voters, err)
+	}
+	awaitMetric(t, spare, `cairn_quota_used_ratio 0\.0\d+`)
+	requireMatches(t, cairn(t, "status", "--bucket", c.BucketURL()), `^quota +\d% of`, `^n3 .*does not fit in its --memory-bytes`)
+
+	must(t, errorOf(client.Delete(ctx, "/keys/", clientv3.WithPrefix())))
+	must(t, leader.Stop(ctx))
+	must(t, errorOf(c.AwaitHead(ctx, "the spare's vote, now that the data fits", func(h head.Head) bool { return h.Voters.Names(spare.Name) })))
 }
 
 func TestALeaderKeepsNoLongerABacklogThanItsSmallestVoterHolds(t *testing.T) {
