@@ -12,6 +12,7 @@ import (
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/quota"
@@ -48,6 +49,10 @@ func (s *Frontend) withBody(api *runtime.ServeMux) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		// A certificate counts for nothing at the gateway, so the connection is hidden.
 		ctx, err := runtime.AnnotateIncomingContext(context.WithValue(r.Context(), connectionKey{}, nil), api, r, "")
+		if err == nil {
+			md, _ := metadata.FromIncomingContext(ctx)
+			err = rpc.CheckForwardable(md)
+		}
 		if err != nil {
 			runtime.HTTPError(r.Context(), api, &runtime.JSONPb{}, w, r, err)
 			return

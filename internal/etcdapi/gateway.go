@@ -23,10 +23,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
 	httpIdleTimeout = 5 * time.Minute
+	// The pause between two looks at whether a client has hung up doubles while its call lasts.
+	hangUpPauseMin, hangUpPauseMax = 100 * time.Millisecond, 5 * time.Second
 	// jsonFactor is about how many times over the gateway holds a request or a response.
 	jsonFactor = 3
 	// The gateway's windows are fixed. Left to grow, each stream's would hold up to 16 MiB
@@ -46,7 +49,7 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 	if err != nil {
 		return nil, nil, fmt.Errorf("JSON gateway: %w", err)
 	}
-	api := runtime.NewServeMux(runtime.WithForwardResponseOption(chargeJSON), runtime.WithErrorHandler(explainRefusal), runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonCodec{&runtime.JSONPb{
+	api := runtime.NewServeMux(runtime.WithIncomingHeaderMatcher(metadataHeader), runtime.WithForwardResponseOption(chargeJSON), runtime.WithErrorHandler(explainRefusal), runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonCodec{&runtime.JSONPb{
 		MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
 		UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
 	}}))
@@ -72,12 +75,35 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 		writeJSON(w, http.StatusOK, version.Versions{Server: version.Version, Cluster: minorVersion, Storage: minorVersion})
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if c := connectionOf(r.Context()); c.refusal != nil {
+		c := connectionOf(r.Context())
+		if c.refusal != nil {
 			runtime.HTTPError(r.Context(), api, &runtime.JSONPb{}, w, r, c.refusal)
-		} else {
-			mux.ServeHTTP(w, r)
+			return
 		}
+		if r.ProtoMajor == 1 {
+			ctx, cancel := context.WithCancel(r.Context())
+			defer cancel()
+			go cancelOnHangUp(ctx, cancel, c.Conn.(tcpConn))
+			r = r.WithContext(ctx)
+		}
+		mux.ServeHTTP(w, r)
 	}), conn.Close, nil
+}
+
+// cancelOnHangUp returns once ctx has ended. net/http learns that a client has gone only by
+// reading, and nobody reads after a malformed message, or after bytes that follow the body.
+// A watch, or a wait for a lock, would then keep its connection's place for ever.
+func cancelOnHangUp(ctx context.Context, cancel context.CancelFunc, socket tcpConn) {
+	for pause := hangUpPauseMin; wait.Sleep(ctx, pause) == nil; pause = min(2*pause, hangUpPauseMax) {
+		if hasHungUp(socket) {
+			cancel()
+		}
+	}
+}
+
+// metadataHeader is the gateway's own rule, less the cookies and other standard headers, which no call reads.
+func metadataHeader(name string) (key string, passed bool) {
+	return strings.CutPrefix(name, runtime.MetadataHeaderPrefix)
 }
 
 // chargeJSON counts a large response, and the JSON made of it, as bytes in flight until

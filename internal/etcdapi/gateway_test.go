@@ -3,14 +3,18 @@ package etcdapi_test
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 const watchOfA = `{"create_request":{"key":"YQ=="}}`
@@ -86,4 +90,59 @@ func TestEventsThatWaitAsJSONAreCharged(t *testing.T) {
 		}
 	}
 	eventually(t, "the streams are idle again", func() bool { return f.inFlight() < largeBytes })
+}
+
+// The gateway's calls all share one connection, which the node would slow for such headers.
+func TestTheGatewayPassesOnLittleMetadata(t *testing.T) {
+	f, long := serve(t), strings.Repeat("a", 2000)
+	for name, want := range map[string]int{
+		"Grpc-Metadata-Token": http.StatusTooManyRequests, "Authorization": http.StatusTooManyRequests, "Cookie": http.StatusOK,
+	} {
+		request := must(http.NewRequest("POST", "http://"+f.address+"/v3/kv/range", strings.NewReader(`{"key":"YQ=="}`)))
+		request.Header[name] = slices.Repeat([]string{long}, 20)
+		response := must(http.DefaultClient.Do(request))
+		if response.Body.Close(); response.StatusCode != want {
+			t.Errorf("%s: %s", name, response.Status)
+		}
+	}
+}
+
+// net/http learns that a client has gone only by reading, and in most of these cases nobody is.
+func TestACallAtTheGatewayEndsWhenItsClientHangsUp(t *testing.T) {
+	t.Parallel()
+	const named = `{"name":"YQ=="}`
+	for name, c := range map[string]struct {
+		path, body string
+		missing    int    // bytes of the body that are announced and never sent
+		later      string // is sent once the call has begun
+	}{
+		"half a watch":              {"watch", watchOfA[:20], 100, ""},
+		"a watch and half another":  {"watch", watchOfA + watchOfA[:20], 100, ""},
+		"a malformed watch":         {"watch", "}", 100, ""},
+		"a stranger's long watch":   {"watch", `{"create_request":{"key":"` + strings.Repeat("a", 5000), 100_000, ""},
+		"a watch and nonsense":      {"watch", watchOfA + "}", 100, ""},
+		"a watch and a request":     {"watch", watchOfA, 0, "GET / HTTP/1.1\r\n"},
+		"half a renewal":            {"lease/keepalive", `{"ID":`, 100, ""},
+		"an observer and a request": {"election/observe", named, 0, "GET / HTTP/1.1\r\n"},
+		"a lock and a request":      {"lock/lock", named, 0, "GET / HTTP/1.1\r\n"},
+		"a campaign and a request":  {"election/campaign", named, 0, "GET / HTTP/1.1\r\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := populated(t)
+			must(node.Submit(t.Context(), store.Proposal{Command: store.Put(putOf("a/holder"))}))
+			if strings.Contains(name, "stranger") {
+				administer(node, enable)
+			}
+			server, address := node.Serve(t, node, etcdapi.Options{})
+			conn := must(net.Dial("tcp", address))
+			fmt.Fprintf(conn, "POST /v3/%s HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", c.path, len(c.body)+c.missing, c.body)
+			eventually(t, "the call begins", func() bool { return server.Usage()[quota.Streams].Held > 0 })
+			fmt.Fprint(conn, c.later)
+			conn.Close()
+			eventually(t, "all is given back", func() bool {
+				return !slices.ContainsFunc(server.Usage(), func(u quota.Usage) bool { return u.Held > 0 })
+			})
+		})
+	}
 }

@@ -19,3 +19,15 @@ func dropWhenSilent(socket tcpConn) {
 		})
 	}
 }
+
+// hasHungUp reports whether a socket is closed at either end, even if bytes are still unread.
+func hasHungUp(socket tcpConn) (gone bool) {
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(fd uintptr) {
+			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0) // after an error, the next look will tell
+			gone = ready > 0
+		})
+	}
+	return gone || err != nil
+}

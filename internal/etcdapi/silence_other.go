@@ -3,3 +3,5 @@
 package etcdapi
 
 func dropWhenSilent(tcpConn) {}
+
+func hasHungUp(tcpConn) bool { return false }

@@ -22,6 +22,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/rpc"
 )
 
 // forwardedKeys are the metadata that a node is shown. A caller cannot speak for the proxy with any other.
@@ -89,8 +90,12 @@ func (m method) handleUnary(_ any, ctx context.Context, decode func(any) error, 
 }
 
 func (m method) forwardUnary(ctx context.Context, request any) (any, error) {
+	ctx, err := m.outgoing(ctx)
+	if err != nil {
+		return nil, err
+	}
 	response := m.response.New().Interface()
-	if err := m.cluster.Invoke(m.outgoing(ctx), m.path, request, response); err != nil {
+	if err := m.cluster.Invoke(ctx, m.path, request, response); err != nil {
 		return nil, err
 	}
 	if list, ok := response.(*pb.MemberListResponse); ok {
@@ -116,10 +121,14 @@ func (p *Proxy) advertise(ctx context.Context, list *pb.MemberListResponse) {
 }
 
 func (m method) forwardStream(desc *grpc.StreamDesc, caller grpc.ServerStream) error {
-	ctx, cancel := context.WithCancelCause(m.outgoing(caller.Context()))
+	ctx, err := m.outgoing(caller.Context())
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(m.running, func() { cancel(rpctypes.ErrGRPCStopped) })()
-	err := m.relay(ctx, cancel, desc, caller)
+	err = m.relay(ctx, cancel, desc, caller)
 	if ctx.Err() != nil && caller.Context().Err() == nil {
 		return context.Cause(ctx)
 	}
@@ -164,7 +173,7 @@ func (m method) relayRequests(desc *grpc.StreamDesc, caller grpc.ServerStream, n
 }
 
 // outgoing returns the context in which to forward a caller's call.
-func (p *Proxy) outgoing(ctx context.Context) context.Context {
+func (p *Proxy) outgoing(ctx context.Context) (context.Context, error) {
 	md := metadata.MD{}
 	for _, key := range forwardedKeys {
 		md.Set(key, metadata.ValueFromIncomingContext(ctx, key)...)
@@ -173,7 +182,7 @@ func (p *Proxy) outgoing(ctx context.Context) context.Context {
 	if !hasToken && p.config.NodeTLS.CertFile != "" && !p.config.LendIdentity {
 		md.Set(rpctypes.TokenFieldNameGRPC, extension.AnonymousToken)
 	}
-	return metadata.NewOutgoingContext(ctx, md)
+	return metadata.NewOutgoingContext(ctx, md), rpc.CheckForwardable(md)
 }
 
 // noteConnection keeps a connection's calls on one node, so that the proxy is to its caller what a node would be.

@@ -27,6 +27,8 @@ const (
 	metadataBytesFree = 4096
 )
 
+var errMetadataTooLarge = status.Error(codes.ResourceExhausted, "the call's metadata is too large")
+
 // A request is what a call's headers say.
 type request struct {
 	path     string
@@ -66,7 +68,7 @@ func parseRequest(f *http2.MetaHeadersFrame) (r request, malformed error) {
 		}
 	}
 	if f.Truncated {
-		return r, status.Error(codes.ResourceExhausted, "the call's metadata is too large")
+		return r, errMetadataTooLarge
 	}
 	return r, malformed
 }

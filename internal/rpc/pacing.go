@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc/metadata"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	restPerCall       = 5 * time.Microsecond
 	restPerHeaderByte = 50 * time.Nanosecond
 	restMin           = 10 * time.Millisecond
+	// forwardableBytesMax leaves room for base64 and for gRPC's own headers within what repeatedBytes allows.
+	forwardableBytesMax = 5 << 10
 
 	// A stranger may send freeFrames in each second, which is plenty to sign in with.
 	// Those that send more share framesPerCore in each second, which at the 100 µs of a
@@ -105,4 +109,19 @@ func repeatedBytes(f *http2.MetaHeadersFrame) int {
 		size += int(h.Size())
 	}
 	return max(0, size-2*headerTableBytes-2*int(f.Length))
+}
+
+// CheckForwardable refuses metadata that could have repeatedBytes once it is encoded again. Whoever
+// forwards many clients' calls down one connection must ask, or one of them could have all slowed.
+func CheckForwardable(md metadata.MD) error {
+	size := 0
+	for key, values := range md {
+		for _, value := range values {
+			size += int(hpack.HeaderField{Name: key, Value: value}.Size())
+		}
+	}
+	if size > forwardableBytesMax {
+		return errMetadataTooLarge
+	}
+	return nil
 }
