@@ -82,7 +82,7 @@ func (l *retryLoop) lacksLeader(failure error) bool {
 // it returns the error for the caller.
 func (l *retryLoop) backOff(ctx context.Context, failure error) error {
 	now := time.Now()
-	if l.failingSince.IsZero() {
+	if l.failingSince.IsZero() || l.waitsForEver(ctx) {
 		l.failingSince = now
 	}
 	if status.Code(failure) == codes.Internal {
@@ -102,6 +102,11 @@ func (l *retryLoop) backOff(ctx context.Context, failure error) error {
 		l.retrier.OnRetry(l.method)
 	}
 	return nil
+}
+
+// waitsForEver reports whether the call is one that a node would keep for as long as it had no leader.
+func (l *retryLoop) waitsForEver(ctx context.Context) bool {
+	return (l.method == pb.Watch_Watch_FullMethodName || l.method == observeMethod) && !requiresLeader(ctx)
 }
 
 // again is backOff for a call that is always safe to repeat, after any failure.

@@ -7,6 +7,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // A rolling restart moves a quiet watch, or a wait for a lock, several times within a minute.
@@ -20,7 +23,7 @@ func TestACallThatWaitsByDesignOutlastsAnyNumberOfFailovers(t *testing.T) {
 		{pb.Watch_Watch_FullMethodName, 10 * time.Second, rpctypes.ErrGRPCStopped, false},
 		{pb.Lease_LeaseKeepAlive_FullMethodName, 10 * time.Second, rpctypes.ErrGRPCStopped, false},
 		{"/v3lockpb.Lock/Lock", 10 * time.Second, rpctypes.ErrGRPCStopped, false},
-		{pb.Watch_Watch_FullMethodName, time.Millisecond, rpctypes.ErrGRPCStopped, true},
+		{pb.Lease_LeaseKeepAlive_FullMethodName, time.Millisecond, rpctypes.ErrGRPCStopped, true},
 		{"/v3lockpb.Lock/Lock", 20 * time.Second, rpctypes.ErrGRPCTimeout, true},
 		{pb.KV_Range_FullMethodName, 10 * time.Second, rpctypes.ErrGRPCStopped, true},
 	} {
@@ -37,5 +40,29 @@ func TestACallThatWaitsByDesignOutlastsAnyNumberOfFailovers(t *testing.T) {
 				t.Errorf("%+v ended with %v", c, err)
 			}
 		})
+	}
+}
+
+// A node keeps such a stream for as long as it lives, with a leader or without.
+func TestAWatchThatRequiresNoLeaderWaitsWithoutLimit(t *testing.T) {
+	for _, method := range []string{pb.Watch_Watch_FullMethodName, observeMethod} {
+		for _, failure := range []error{status.Error(codes.Unavailable, "no node"), rpctypes.ErrGRPCTimeout, status.Error(codes.Internal, "never works")} {
+			for _, demanding := range []bool{false, true} {
+				synctest.Test(t, func(t *testing.T) {
+					ctx, loop := t.Context(), retryLoop{retrier: &Retrier{Patience: 30 * time.Second}, method: method}
+					if demanding {
+						ctx = clientv3.WithRequireLeader(ctx)
+					}
+					var err error
+					for began := time.Now(); err == nil && time.Since(began) < time.Hour; {
+						loop.begin(ctx)
+						err = loop.again(ctx, failure)
+					}
+					if (err != nil) != (demanding || status.Code(failure) == codes.Internal) {
+						t.Errorf("%s, requiring a leader %v, ended with %v after %v", method, demanding, err, failure)
+					}
+				})
+			}
+		}
 	}
 }
