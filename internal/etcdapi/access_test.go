@@ -228,7 +228,7 @@ func TestTheLeaderHasTheLastWord(t *testing.T) {
 			administer(node, auth.Change{Op: auth.Disable})
 		}
 		pending.Store(true)
-		err := failure(pb.NewKVClient(dialFrom(t, 1, f.address)).Put(ctx, putOf("alice/a")))
+		err := failure(pb.NewKVClient(dialFrom(t, 1, f.address)).Put(ctx, &pb.PutRequest{Key: []byte("alice/a"), PrevKv: c.repeat}))
 		if written := node.History.Current().Keys() > 0; !errors.Is(err, c.want) || written != (c.want == nil || c.repeat) {
 			t.Errorf("%s: %v, and written: %v", name, err, written)
 		}

@@ -234,14 +234,22 @@ func (s kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 	}
 	before := s.history.Current()
 	v, err := s.write(ctx, store.Command{Kind: store.KindTxn, Txn: r})
-	if err != nil {
-		return nil, err
+	refused := err != nil
+	if refused {
+		// A caller that has lost its rights since the write may still learn what that did.
+		var found bool
+		if v, found = s.accepted(ctx); !found || !store.ShowsNoValues(r, v) {
+			return nil, err
+		}
 	}
 	if len(r.Compare) == 0 && !v.Succeeded {
 		return nil, status.Error(codes.InvalidArgument, "cairn: the request's id belongs to another request")
 	}
-	response, err := s.answer(ctx, r, v, before)
-	if errors.Is(err, store.Compacted) && store.OnlyWrites(r, v) {
+	var response *pb.TxnResponse
+	if !refused {
+		response, err = s.answer(ctx, r, v, before)
+	}
+	if refused || errors.Is(err, store.Compacted) && store.OnlyWrites(r, v) {
 		response, err = s.answerFromRecord(ctx, r, v)
 	}
 	switch {
@@ -303,9 +311,9 @@ func (s *Server) answer(ctx context.Context, r *pb.TxnRequest, v store.Verdict, 
 	return response, nil
 }
 
-// answerFromRecord builds the response to a repeat whose revision has been compacted.
-// The keys at that revision are gone, but the write's own record has all that it
-// replaced, and stays in the bucket for as long as it could be restored.
+// answerFromRecord builds the response to a write when the keys that it saw have been
+// compacted, or are no longer its caller's to see. The write's own record has all that it
+// replaced and nothing else, and stays in the bucket for as long as it could be restored.
 func (s *Server) answerFromRecord(ctx context.Context, r *pb.TxnRequest, v store.Verdict) (*pb.TxnResponse, error) {
 	replaced := store.Replaced(v, nil)
 	if v.Wrote {

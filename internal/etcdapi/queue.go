@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,6 +69,10 @@ func (q queue) take(ctx context.Context, lease int64, value []byte) (place, *pb.
 	// The put outlasts the caller, so that there is no place that we don't know of.
 	kv, regardless := kvService{Server: q.Server}, context.WithoutCancel(ctx)
 	put, err := kv.Put(withPlaceID(regardless), &pb.PutRequest{Key: p.key, Value: value, Lease: lease, PrevKv: true})
+	if _, applied := outcome.AppliedAt(err); applied {
+		_, denied := q.current(ctx) // as the wait would have found
+		err = cmp.Or(denied, err)
+	}
 	if err != nil {
 		return place{}, nil, err
 	}

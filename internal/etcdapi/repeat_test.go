@@ -162,3 +162,29 @@ func TestARepeatAfterACompactionLearnsItsOutcome(t *testing.T) {
 		}
 	}
 }
+
+// The count is of what the first request replaced, and not of what is there.
+func TestAnOldIDShowsNoKeysToAUserWhoMayNotSeeThem(t *testing.T) {
+	f := serveUsers(t)
+	must(f.kv().Put(f.as("bob"), putOf("bob/a")))
+	alice := f.as("alice")
+	must(f.kv().Put(outcome.Attach(alice, requestID(1), false), putOf("alice/a")))
+	if r, _ := f.kv().DeleteRange(repeatOf(alice, 1), &pb.DeleteRangeRequest{Key: []byte("bob/a")}); r.GetDeleted() != 0 {
+		t.Error("another's key:", r)
+	}
+	if r, err := f.kv().Put(repeatOf(f.as("bob"), 1), putOf("alice/a")); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+		t.Error("another's id:", r, err)
+	}
+}
+
+func TestARepeatedChangeOfRolesIsNotToldThatItWasDenied(t *testing.T) {
+	f := serveUsers(t)
+	administer(f.node, auth.Change{Op: auth.GrantRole, User: "alice", Role: auth.Root})
+	alice, roles := f.as("alice"), pb.NewAuthClient(f.ActiveConnection())
+	resign := &pb.AuthUserRevokeRoleRequest{Name: "alice", Role: auth.Root}
+	must(roles.UserRevokeRole(outcome.Attach(alice, requestID(1), false), resign))
+	err := failure(roles.UserRevokeRole(repeatOf(alice, 1), resign))
+	if _, applied := outcome.AppliedAt(err); !applied {
+		t.Error(err)
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -61,9 +60,9 @@ func (s *Server) settle(ctx context.Context, id store.RequestID) (revision int64
 // Most errors say that a write was not applied, but whichever check turned away a
 // repeat knew nothing of the earlier copies. So such an error stands only once it is
 // true of them all.
-func (s *Server) errorForAllCopies(ctx context.Context, request any, err error) error {
+func (s *Server) errorForAllCopies(ctx context.Context, method string, request any, err error) error {
 	id, repeat, malformed := outcome.Attached(ctx)
-	if !repeat || malformed != nil || !isWrite(request) {
+	if !repeat || malformed != nil || !outcome.TakesID(method, request) {
 		return err
 	}
 	if _, applied := outcome.AppliedAt(err); applied {
@@ -74,10 +73,7 @@ func (s *Server) errorForAllCopies(ctx context.Context, request any, err error) 
 		return errUnknown
 	}
 	caller, refusal := s.judge(ctx, state, anyUser)
-	if id.Owner = caller.Tag(); id.Owner == 0 && refusal != auth.Allowed {
-		id.Owner = strangerTag
-	}
-	if v, found := state.Remembered(id); found {
+	if v, found := state.Remembered(ownedBy(id, caller, refusal)); found {
 		return withoutResponse(v, err)
 	}
 	switch {
@@ -98,19 +94,23 @@ func (s *Server) errorForAllCopies(ctx context.Context, request any, err error) 
 	return errUnknown
 }
 
-// strangerTag stands for a caller who cannot be identified. It finds only the requests
-// from when there were no users, whereas 0 would find everyone's.
-const strangerTag = math.MaxUint32
-
-// isWrite reports whether request is one of those that take an id.
-func isWrite(request any) bool {
-	switch r := request.(type) {
-	case *pb.PutRequest, *pb.DeleteRangeRequest, *pb.CompactionRequest, *pb.LeaseGrantRequest, *pb.LeaseRevokeRequest:
-		return true
-	case *pb.TxnRequest:
-		return outcome.Writes(r)
+// ownedBy returns id as a caller's. One who cannot be identified gets a tag that finds
+// only the requests from when there were no users, whereas 0 would find everyone's.
+func ownedBy(id store.RequestID, caller auth.Caller, refusal auth.Refusal) store.RequestID {
+	if id.Owner = caller.Tag(); id.Owner == 0 && refusal != auth.Allowed {
+		id.Owner = math.MaxUint32
 	}
-	return false
+	return id
+}
+
+// accepted returns the verdict on the caller's request, if this node knows that some copy was accepted.
+func (s *Server) accepted(ctx context.Context) (v store.Verdict, found bool) {
+	if id, _, _ := outcome.Attached(ctx); !id.IsZero() {
+		state := s.history.Current()
+		caller, refusal := s.judge(ctx, state, anyUser)
+		v, found = state.Remembered(ownedBy(id, caller, refusal))
+	}
+	return v, found && v.Refusal == store.Accepted
 }
 
 // withoutResponse returns the error for a request that has the verdict v, but cannot

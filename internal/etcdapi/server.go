@@ -149,11 +149,11 @@ func (s *Server) currentHeader() *pb.ResponseHeader {
 
 func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	if err := s.admit(ctx, info.FullMethod, s.leaderlessFor(ctx)); err != nil {
-		return nil, s.errorForAllCopies(ctx, request, err)
+		return nil, s.errorForAllCopies(ctx, info.FullMethod, request, err)
 	}
 	response, err := handler(ctx, request)
 	if err != nil {
-		return nil, s.errorForAllCopies(ctx, request, err)
+		return nil, s.errorForAllCopies(ctx, info.FullMethod, request, err)
 	}
 	return response, nil
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
@@ -107,7 +108,7 @@ func TestARepeatWithAStaleTokenLearnsOnlyOfItsSendersWrite(t *testing.T) {
 	administer(f.node, auth.Change{Op: auth.ChangePassword, User: "alice", Secret: []byte("new")})
 	conn := dialFrom(t, 1, f.address)
 	repeat := func(ctx context.Context, n byte) error {
-		return conn.Invoke(repeatOf(ctx, n), "/etcdserverpb.KV/Put", putOf("alice/a"), putOf(""))
+		return conn.Invoke(repeatOf(ctx, n), "/etcdserverpb.KV/Put", &pb.PutRequest{Key: []byte("alice/a"), PrevKv: true}, new(pb.PutResponse))
 	}
 	for i, c := range []struct{ got, want error }{
 		{repeat(alice, 1), outcome.Applied(written, rpctypes.ErrGRPCInvalidAuthToken)},

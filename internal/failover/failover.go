@@ -35,7 +35,7 @@ type Retrier struct {
 	// OnRetry, if not nil, is called whenever a call is sent again.
 	OnRetry func(method string)
 
-	seen atomic.Pointer[sighting]
+	seenWithToken, seenWithout atomic.Pointer[sighting]
 	// cluster is the one that the first call went to. It binds the further connections
 	// that etcd's client makes with the same options, for calls about one node.
 	cluster atomic.Uint64

@@ -5,8 +5,11 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"math"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -18,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
 )
@@ -36,26 +40,9 @@ const (
 // The methods of locks and elections. Their own packages would bring etcd's server into every client.
 const (
 	lockMethod     = "/v3lockpb.Lock/Lock"
-	unlockMethod   = "/v3lockpb.Lock/Unlock"
 	campaignMethod = "/v3electionpb.Election/Campaign"
-	proclaimMethod = "/v3electionpb.Election/Proclaim"
 	observeMethod  = "/v3electionpb.Election/Observe"
-	resignMethod   = "/v3electionpb.Election/Resign"
 )
-
-// isWrite reports whether a method needs a request id to be sent again. Lock and
-// Campaign are sent again in another way: see queueing.
-func isWrite(method string) bool {
-	switch method {
-	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.KV_Compact_FullMethodName,
-		pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName, unlockMethod, proclaimMethod, resignMethod:
-		return true
-	case pb.Auth_Authenticate_FullMethodName, pb.Auth_AuthStatus_FullMethodName, pb.Auth_UserGet_FullMethodName,
-		pb.Auth_UserList_FullMethodName, pb.Auth_RoleGet_FullMethodName, pb.Auth_RoleList_FullMethodName:
-		return false
-	}
-	return strings.HasPrefix(method, "/etcdserverpb.Auth/")
-}
 
 // An Invoker makes a unary call.
 type Invoker func(ctx context.Context, method string, request, reply any) error
@@ -65,18 +52,19 @@ func (r *Retrier) interceptUnary(ctx context.Context, method string, request, re
 		return invoker(ctx, method, request, reply, conn, options...)
 	}
 	call := r.repeating(once)
-	if txn, isTxn := request.(*pb.TxnRequest); isWrite(method) && (!isTxn || outcome.Writes(txn)) {
+	if outcome.TakesID(method, request) {
 		call = r.exactlyOnce(once)
 	} else if method == lockMethod || method == campaignMethod {
 		call = r.queueing(once)
 	}
-	if err := call(ctx, method, request, reply); err != nil {
-		return err
+	err := call(ctx, method, request, reply)
+	switch response, ok := reply.(interface{ GetHeader() *pb.ResponseHeader }); {
+	case errors.Is(err, rpctypes.ErrGRPCUserEmpty):
+		r.seenBy(ctx).Store(nil)
+	case err == nil && ok && response.GetHeader().GetRevision() > 0 && !strings.HasPrefix(method, outcome.AuthPrefix): // anyone may sign in
+		r.seenBy(ctx).Store(&sighting{response.GetHeader().Revision, time.Now()})
 	}
-	if response, ok := reply.(interface{ GetHeader() *pb.ResponseHeader }); ok && response.GetHeader().GetRevision() > 0 {
-		r.seen.Store(&sighting{response.GetHeader().Revision, time.Now()})
-	}
-	return nil
+	return err
 }
 
 // repeating returns an Invoker for calls that are safe to repeat.
@@ -109,6 +97,10 @@ func (r *Retrier) exactlyOnce(once Invoker) Invoker {
 	}
 }
 
+// voidID has a revision that no cluster reaches, so a write under it is never applied, and never in
+// doubt. It gets a node's own error for a caller that is not let in, and so could not resolve an id.
+var voidID = outcome.FormatID(store.RequestID{Since: math.MaxInt64})
+
 // A write is the copies of one request.
 type write struct {
 	loop    retryLoop
@@ -132,7 +124,9 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 	}
 	for {
 		if !w.inDoubt && !w.given {
-			if w.id, err = r.NewID(ctx, w.ask); err != nil {
+			if w.id, err = r.NewID(ctx, w.ask); errors.Is(err, rpctypes.ErrGRPCUserEmpty) || errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+				w.id = voidID
+			} else if err != nil {
 				return err
 			}
 		}
@@ -144,7 +138,7 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 		if status.Code(err) == codes.DeadlineExceeded {
 			w.timeout *= 2
 		}
-		if err == nil || !w.mayRepeatAfter(err) {
+		if err == nil || !w.mayRepeatAfter(ctx, err) {
 			return err
 		}
 		if err := w.loop.backOff(ctx, err); err != nil {
@@ -154,12 +148,12 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 }
 
 // mayRepeatAfter notes what a copy's failure says, and reports whether to send another.
-func (w *write) mayRepeatAfter(err error) bool {
+func (w *write) mayRepeatAfter(ctx context.Context, err error) bool {
 	r := w.loop.retrier
-	w.inDoubt = w.inDoubt || w.loop.sent() && !refused(err)
+	w.inDoubt = w.inDoubt || w.loop.sent() && !refused(err) && w.id != voidID
 	switch {
 	case !w.inDoubt && !w.given && (errors.Is(err, outcome.ErrTooOld) || errors.Is(err, outcome.ErrSinceAhead)):
-		r.seen.Store(nil) // it was from before a recovery or a restore
+		r.seenBy(ctx).Store(nil) // it was from before a recovery or a restore
 		w.loop.stay()
 		return true
 	case !w.inDoubt && w.loop.lacksLeader(err):
@@ -204,10 +198,20 @@ type sighting struct {
 	at       time.Time
 }
 
+// seenBy returns the last sighting by calls with a token, or by those without, as ctx
+// is. So a caller without one gets an id only while the cluster lets such callers in.
+func (r *Retrier) seenBy(ctx context.Context) *atomic.Pointer[sighting] {
+	md, _ := metadata.FromOutgoingContext(ctx)
+	if tokens := slices.Concat(md[rpctypes.TokenFieldNameGRPC], md[rpctypes.TokenFieldNameSwagger]); len(tokens) > 0 && tokens[0] != extension.AnonymousToken {
+		return &r.seenWithToken
+	}
+	return &r.seenWithout
+}
+
 // NewID returns a fresh request id. If it must ask the cluster for a revision, it uses ask.
 func (r *Retrier) NewID(ctx context.Context, ask Invoker) (string, error) {
 	var id store.RequestID
-	if seen := r.seen.Load(); seen != nil && time.Since(seen.at) < sightingAgeMax {
+	if seen := r.seenBy(ctx).Load(); seen != nil && time.Since(seen.at) < sightingAgeMax {
 		id.Since = seen.revision
 	} else {
 		response := new(pb.StatusResponse)

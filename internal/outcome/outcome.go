@@ -73,6 +73,27 @@ func AppliedAt(err error) (revision int64, ok bool) {
 	return revision, mismatch == nil
 }
 
+// AuthPrefix begins the methods for users, roles and signing in.
+const AuthPrefix = "/etcdserverpb.Auth/"
+
+// TakesID reports whether a call is a write, which needs an id to be sent again. Lock
+// and Campaign are sent again in another way: see extension.PlaceIDKey.
+func TakesID(method string, request any) bool {
+	switch method {
+	case pb.KV_Txn_FullMethodName:
+		txn, known := request.(*pb.TxnRequest)
+		return !known || Writes(txn)
+	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Compact_FullMethodName,
+		pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName,
+		"/v3lockpb.Lock/Unlock", "/v3electionpb.Election/Proclaim", "/v3electionpb.Election/Resign":
+		return true
+	case pb.Auth_Authenticate_FullMethodName, pb.Auth_AuthStatus_FullMethodName, pb.Auth_UserGet_FullMethodName,
+		pb.Auth_UserList_FullMethodName, pb.Auth_RoleGet_FullMethodName, pb.Auth_RoleList_FullMethodName:
+		return false
+	}
+	return strings.HasPrefix(method, AuthPrefix)
+}
+
 // Writes reports whether any branch of a transaction has a put or a deletion.
 // One that has none is a read, and needs no id.
 func Writes(txn *pb.TxnRequest) bool {

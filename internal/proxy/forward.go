@@ -95,13 +95,30 @@ func (m method) forwardUnary(ctx context.Context, request any) (any, error) {
 		return nil, err
 	}
 	response := m.response.New().Interface()
-	if err := m.cluster.Invoke(ctx, m.path, request, response); err != nil {
+	err = m.cluster.Invoke(ctx, m.path, request, response)
+	if doubt, ok := errors.AsType[inDoubt](err); ok {
+		return nil, doubt.errorFor(ctx)
+	} else if err != nil {
 		return nil, err
 	}
 	if list, ok := response.(*pb.MemberListResponse); ok {
 		m.advertise(ctx, list)
 	}
 	return response, nil
+}
+
+// inDoubt is the last error of a write that may have been applied.
+type inDoubt struct{ error }
+
+// errorFor returns what a node would say to the caller. An error about one copy goes only to a caller
+// that knows of others. The rest would take it that the write was not applied, and might make it again.
+func (d inDoubt) errorFor(ctx context.Context) error {
+	_, repeat, _ := outcome.Attached(ctx)
+	ofOneCopy := errors.Is(d.error, outcome.ErrTooOld) || errors.Is(d.error, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(d.error, rpctypes.ErrGRPCUserEmpty)
+	if _, applied := outcome.AppliedAt(d.error); applied || repeat && ofOneCopy {
+		return d.error
+	}
+	return rpctypes.ErrGRPCTimeout
 }
 
 // advertise gives every member the proxy's own URL. A client that takes its

@@ -6,7 +6,6 @@ package proxy
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -17,7 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
@@ -25,7 +23,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/certs"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/failover"
-	"github.com/cairn-kv/cairn/internal/outcome"
 )
 
 const (
@@ -90,7 +87,7 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 	healthpb.RegisterHealthServer(p.frontend, p.monitor.health)
 	p.monitor.handle(p.frontend)
 
-	retrier := &failover.Retrier{Patience: patience, Unknown: unknownOutcome, OnRetry: p.monitor.observeRetry}
+	retrier := &failover.Retrier{Patience: patience, Unknown: func(_ string, cause error) error { return inDoubt{cause} }, OnRetry: p.monitor.observeRetry}
 	p.cluster, err = retrier.Dial(config.Endpoints, cluster, p.monitor,
 		grpc.WithTransportCredentials(nodeCredentials),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithStaticConnWindowSize(connWindowBytes),
@@ -157,13 +154,4 @@ func (p *Proxy) close() {
 	if p.cluster != nil {
 		p.cluster.Close()
 	}
-}
-
-// unknownOutcome returns what a node would say of a write that may have been applied.
-// Most other errors would tell the caller that it was not, or make it send the write again.
-func unknownOutcome(_ string, cause error) error {
-	if _, applied := outcome.AppliedAt(cause); applied || errors.Is(cause, outcome.ErrTooOld) {
-		return cause
-	}
-	return rpctypes.ErrGRPCTimeout
 }

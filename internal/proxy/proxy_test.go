@@ -7,15 +7,20 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/client"
 	"github.com/cairn-kv/cairn/internal/certs"
@@ -250,5 +255,22 @@ func TestAWatchThatNoLeaderVouchesForIsAskedForAgain(t *testing.T) {
 	c := dial(t, clientv3.Config{}, start(t, proxy.Config{Endpoints: []string{address}}))
 	if r := <-c.Watch(t.Context(), "key", clientv3.WithCreatedNotify()); !r.Created || r.Canceled {
 		t.Errorf("got %+v: %v", r, r.Err())
+	}
+}
+
+// All callers share the connection to a node, which would slow it for one caller's repeated headers.
+func TestLargeMetadataStopsAtTheProxy(t *testing.T) {
+	node := apitest.NewNode(t)
+	_, address := node.Serve(t, node, etcdapi.Options{})
+	conn := connect(t, start(t, proxy.Config{Endpoints: []string{address}}))
+	for copies, want := range map[int]codes.Code{2: codes.OK, 20: codes.ResourceExhausted} {
+		tokens := slices.Repeat([]string{strings.Repeat("a", 2000)}, copies)
+		ctx := metadata.NewOutgoingContext(t.Context(), metadata.MD{rpctypes.TokenFieldNameGRPC: tokens})
+		_, unaryErr := pb.NewKVClient(conn).Range(ctx, &pb.RangeRequest{Key: key})
+		stream, err := pb.NewKVClient(conn).RangeStream(ctx, &pb.RangeRequest{Key: key})
+		must(t, err)
+		if _, err := stream.Recv(); status.Code(unaryErr) != want || status.Code(err) != want {
+			t.Errorf("%d copies got %v and %v", copies, unaryErr, err)
+		}
 	}
 }

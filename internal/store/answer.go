@@ -42,6 +42,13 @@ func OnlyWrites(txn *pb.TxnRequest, v Verdict) bool {
 	})
 }
 
+// ShowsNoValues reports whether OnlyWrites, and none of those asks for what it replaced.
+func ShowsNoValues(txn *pb.TxnRequest, v Verdict) bool {
+	return OnlyWrites(txn, v) && !slices.ContainsFunc(branch(txn, v.Succeeded), func(op *pb.RequestOp) bool {
+		return op.GetRequestPut().GetPrevKv() || op.GetRequestDeleteRange().GetPrevKv()
+	})
+}
+
 // Replaced returns the keys that a transaction saw, as far as it replaced them, given
 // its record's Previous, which it copies. The result is good only as a View.
 func Replaced(v Verdict, previous []*entry.KeyValue) *State {
