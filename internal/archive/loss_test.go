@@ -130,6 +130,18 @@ func TestARebuildPassesOverASnapshotThatLacksItsLastPart(t *testing.T) {
 	l.wantRebuilt(head.Missing, l.head.Tip.Index)
 }
 
+func TestARebuildPassesOverASnapshotThatLacksItsLastPartAndItsCountOfParts(t *testing.T) {
+	l := busy(t)
+	l.flush()
+	newest := l.head.Snapshots[len(l.head.Snapshots)-1]
+	l.replace(partName(newest, newest.Parts-1), nil)
+	name := metaName(newest)
+	sections := must(splitSections(name, 0, l.contents(name)))
+	l.replace(name, appendSection(nil, name, must(sections[0].unpack(nil))))
+	l.replace(headName, nil)
+	l.wantRebuilt(head.Missing, l.head.Tip.Index)
+}
+
 func TestARebuildPassesOverARecoveryThatLostToALeader(t *testing.T) {
 	l, tail := stranded(t)
 	l.bucket.intercept(func(verb, name string) error {

@@ -96,10 +96,10 @@ func appendPartCount(meta []byte, s head.Snapshot) []byte {
 	return appendSection(slices.Clip(meta), metaName(s), binary.AppendUvarint(nil, uint64(s.Parts)))
 }
 
-// checkPartCount compares parts with what a meta says, if it says: older builds' do not.
+// checkPartCount compares parts with what a meta says.
 func checkPartCount(meta []section, parts int) error {
 	if len(meta) < 2 {
-		return nil
+		return fmt.Errorf("%w: it does not say how many parts it has", codec.ErrCorrupt)
 	}
 	raw, err := meta[1].unpack(nil)
 	if written, _ := binary.Uvarint(raw); err == nil && written != uint64(parts) {
