@@ -62,5 +62,8 @@ func lastFormatChange(root string) (commit string, err error) {
 	if uncommitted != "" {
 		return "", fmt.Errorf("%w: a version has changed since the last commit, in %s", ErrNoOlderBuild, uncommitted)
 	}
+	if exec.Command("git", "-C", root, "diff", "--quiet", commit, "--", "cmd", "internal", "go.mod", ":!*_test.go").Run() == nil {
+		return "", fmt.Errorf("%w: the product has not changed since %s, or the clone is shallow", ErrNoOlderBuild, commit)
+	}
 	return commit, err
 }
