@@ -1,4 +1,4 @@
-A huge block is written and restored in pieces, in the same format, and the archive's memory follows one limit. 2027-01-05. Stands.
+A huge block is written and restored in pieces, in the same format, and the archive's memory follows one limit. 2027-01-05. Its reason for keeping the format is superseded by [186](186-no-older-builds.md). The rest stands.
 
 # One huge entry, and one budget for the archive
 

@@ -1,4 +1,4 @@
-A leader remembers when a write that it handed back first came, and serves a full backlog's line by that age. 2027-01-05. Stands.
+A leader remembers when a write that it handed back first came, and serves a full backlog's line by that age. 2027-01-05. Superseded by [186](186-no-older-builds.md).
 
 # A place in line
 

@@ -140,6 +140,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [89](89-an-operators-afternoon.md) An operator's afternoon
 - [100](100-a-lost-head.md) A lost head: halting, saved logs, and rebuilding
 - [185](185-a-spare-that-is-too-small.md) A spare that is too small for the data gets no vote
+- [186](186-no-older-builds.md) No compatibility with builds that were never released
 - [110](110-announced-bytes-and-the-anonymous.md) Bytes as they arrive, and little for the anonymous
 - [111](111-work-before-authentication.md) Work before authentication
 - [112](112-costly-requests-take-turns.md) Costly requests take turns

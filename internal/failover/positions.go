@@ -90,7 +90,7 @@ type rangePosition struct {
 	startPosition
 	callerResumes bool
 
-	revision int64 // in the first header; a node of an earlier version sends none
+	revision int64 // in the first header; a server that is not Cairn sends none
 	lastKey  []byte
 	keys     int64 // that the caller has had
 	skipped  int64 // those of them that came before the present leg

@@ -50,7 +50,7 @@ func newRoster(self peer.Identity, memoryBytes int64) roster {
 
 // note takes in what a process has published about itself.
 func (r *roster) note(record head.Node) {
-	if record.MemoryBytes >= memoryBytesMin {
+	if record.MemoryBytes >= memoryBytesMin { // `cairn recover` gives none
 		r.memory[record.Member] = record.MemoryBytes
 	}
 }
