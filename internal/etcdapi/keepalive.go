@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
@@ -140,10 +141,7 @@ func (k *keepAlives) receive(stream pb.Lease_LeaseKeepAliveServer) {
 			k.ids = append(k.ids, request.ID)
 		}
 		k.mu.Unlock()
-		select {
-		case k.arrived <- struct{}{}:
-		default:
-		}
+		wait.Wake(k.arrived)
 		if err != nil {
 			return
 		}

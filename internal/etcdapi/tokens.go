@@ -11,6 +11,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // Each process signs tokens with a key of its own, which never leaves its memory, and
@@ -126,12 +127,7 @@ func newTokens() *tokens {
 	return t
 }
 
-func (t *tokens) notify() {
-	select {
-	case t.wake <- struct{}{}:
-	default:
-	}
-}
+func (t *tokens) notify() { wait.Wake(t.wake) }
 
 // tokenExpiry returns the expiry to give a token that is issued or used now.
 func (s *Server) tokenExpiry(now time.Time) int64 {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
@@ -158,12 +159,7 @@ func (s *stream) backlogIsFull() bool {
 }
 
 // noteShrinking is called whenever the backlog may have shrunk.
-func (s *stream) noteShrinking() {
-	select {
-	case s.shrunk <- struct{}{}:
-	default:
-	}
-}
+func (s *stream) noteShrinking() { wait.Wake(s.shrunk) }
 
 func (s *stream) CloseSend() error {
 	s.mu.Lock()

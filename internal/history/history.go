@@ -128,7 +128,7 @@ func (h *History) Publish(state *store.State, record entry.Record) {
 	h.newest.add(state, weight, budget/4)
 	h.current.Store(state)
 	h.mu.Unlock()
-	h.signal()
+	wait.Wake(h.advanced)
 }
 
 // Reset skips ahead to state. What lies between must be in the bucket.
@@ -146,7 +146,7 @@ func (h *History) Reset(state *store.State) {
 	}
 	h.current.Store(state)
 	h.mu.Unlock()
-	h.signal()
+	wait.Wake(h.advanced)
 }
 
 // SetHead says what the bucket holds. A head older than the last is ignored.
@@ -156,13 +156,6 @@ func (h *History) SetHead(next head.Head) {
 	if next.Counter >= h.head.Counter {
 		h.head = next
 		h.recent.trim(h.options.RecentBytes, next.Tip.Revision)
-	}
-}
-
-func (h *History) signal() {
-	select {
-	case h.advanced <- struct{}{}:
-	default:
 	}
 }
 

@@ -56,10 +56,7 @@ func (e *env) Forget(name string) {
 func (e *env) HeadChanged(h head.Head) {
 	e.head.Store(&h)
 	e.history.SetHead(h)
-	select {
-	case e.headChanged <- struct{}{}:
-	default:
-	}
+	wait.Wake(e.headChanged)
 }
 
 func (e *env) Publish(state *store.State, record entry.Record) { e.history.Publish(state, record) }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
@@ -54,7 +55,7 @@ func (t *Transport) aim(name, address string) *link {
 	case l.address != address:
 		l.address = address
 		l.abort(errSuperseded)
-		l.hurry()
+		wait.Wake(l.wake)
 	}
 	return l
 }
@@ -67,14 +68,7 @@ func (t *Transport) dialBack(peer Identity) {
 			l.abort(errSuperseded)
 		}
 		l.incarnation = peer.Incarnation
-		l.hurry()
-	}
-}
-
-func (l *link) hurry() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
+		wait.Wake(l.wake)
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
@@ -280,7 +282,7 @@ func (c *conn) widen(id uint32, n int) error {
 			return http2.StreamError{StreamID: id, Code: http2.ErrCodeFlowControl}
 		}
 		if call.window > 0 && call.place == nil { // one that is in line waits for the connection
-			rouse(call.writable)
+			wait.Wake(call.writable)
 		}
 	}
 	return nil
@@ -322,12 +324,4 @@ func (c *conn) lockSoon() bool {
 	}
 	c.mu.Lock()
 	return true
-}
-
-// rouse wakes the goroutine, if any, that waits on a channel with room for one.
-func rouse(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
 }

@@ -12,6 +12,8 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // An exchange is a request that is not gRPC. TLS agrees on HTTP/2 before the client
@@ -77,7 +79,7 @@ func (x *exchange) receive(data []byte) {
 	if c.refusal == nil {
 		x.unread = append(x.unread, data...)
 	}
-	rouse(c.readable)
+	wait.Wake(c.readable)
 }
 
 // Read reads the request's body.
@@ -129,7 +131,7 @@ func (x *exchange) SetReadDeadline(t time.Time) error {
 	x.call.conn.mu.Lock()
 	defer x.call.conn.mu.Unlock()
 	x.deadline = t
-	rouse(x.call.readable)
+	wait.Wake(x.call.readable)
 	return nil
 }
 

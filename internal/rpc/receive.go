@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
@@ -75,7 +76,7 @@ func (c *Call) receive(data []byte, paddedBytes int, last bool) error {
 		c.refusal = status.Error(codes.Internal, "the request ends in the middle of a message")
 	}
 	if len(c.inbox) > 0 || c.halfClosed || c.refusal != nil || wasIdle || c.unvetted > 0 {
-		rouse(c.readable)
+		wait.Wake(c.readable)
 	}
 	return nil
 }

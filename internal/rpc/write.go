@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 
 	"golang.org/x/net/http2"
+
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
@@ -69,7 +71,7 @@ func (c *conn) room() int { return min(c.window, backlogBytesMax-c.out.len()) }
 
 func (c *conn) wakeLine() {
 	if first := c.line.Front(); first != nil {
-		rouse(first.Value.(*Call).writable)
+		wait.Wake(first.Value.(*Call).writable)
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package wait has the sleep that ends with its context.
+// Package wait has the sleep that ends with its context, and the signal that never blocks.
 package wait
 
 import (
@@ -13,5 +13,14 @@ func Sleep(ctx context.Context, d time.Duration) error {
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+// Wake signals whoever waits on c, which has room for one. It never blocks: if a
+// signal is there already, that one serves for both.
+func Wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }

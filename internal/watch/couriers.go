@@ -4,6 +4,7 @@ import (
 	"runtime"
 
 	"github.com/cairn-kv/cairn/internal/background"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // A Shortcut is a way to a client that never waits. Live events take it whenever it
@@ -59,7 +60,7 @@ func (r route) join(s *Stream) {
 	case r.streams <- s:
 	default:
 		s.waitsIn[r.lane].Store(false)
-		rouse(s.wake)
+		wait.Wake(s.wake)
 	}
 }
 
@@ -91,7 +92,7 @@ func (r route) serve() {
 func carry(streams []*Stream) []*Stream {
 	for _, s := range streams {
 		if !s.trySending() {
-			rouse(s.wake)
+			wait.Wake(s.wake)
 		}
 	}
 	for _, s := range streams {

@@ -29,6 +29,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/history"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // DefaultProgressInterval is etcd's.
@@ -313,7 +314,7 @@ func (h *Hub) queueMissed(w *watcher) (full bool) {
 				if !pushed {
 					return true
 				}
-				rouse(s.wake)
+				wait.Wake(s.wake)
 			}
 			w.next++
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // An outbox takes a whole revision however large that is, and there may be a million
@@ -154,7 +155,7 @@ func (s *Stream) retryLater(n need) {
 		}
 		s.awaitsMemory = false
 		m.waiting.Add(-1)
-		rouse(s.wake)
+		wait.Wake(s.wake)
 	})
 }
 

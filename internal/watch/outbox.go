@@ -7,6 +7,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/background"
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // A Response is etcd's WatchResponse, less what the transport adds. One that has
@@ -66,7 +67,7 @@ type outbox struct {
 	awaitsMemory bool
 	borrowed     [sizeClasses]int64
 
-	wake     chan struct{} // rouses Send
+	wake     chan struct{} // wakes Send
 	progress chan struct{} // if not nil, is closed when a response has been sent
 }
 
@@ -76,7 +77,7 @@ func newOutbox() outbox { return outbox{first: 1, open: 1, wake: make(chan struc
 // ends. What queues up for a watch meanwhile is merged into fewer responses.
 func (s *Stream) Send(ctx context.Context, send func(*Response) error) error {
 	// Waiting on one channel is cheaper than a select, and happens for each write.
-	defer context.AfterFunc(ctx, func() { rouse(s.wake) })()
+	defer context.AfterFunc(ctx, func() { wait.Wake(s.wake) })()
 	for {
 		<-s.wake
 		s.sending.Lock()
@@ -157,7 +158,7 @@ func (s *Stream) finish() {
 	if s.done++; s.done < len(s.batch) {
 		s.sendingSince = time.Now()
 	} else if len(s.parked) > 0 {
-		rouse(s.wake)
+		wait.Wake(s.wake)
 	}
 }
 
@@ -214,7 +215,7 @@ func (s *Stream) rouseSoon() {
 	enough := s.queued > s.hub.options.StreamBytes/4
 	s.mu.Unlock()
 	if enough || !s.hub.replay.turns.join(s) {
-		rouse(s.wake)
+		wait.Wake(s.wake)
 	}
 }
 
@@ -227,15 +228,7 @@ func (s *Stream) park(w *watcher) {
 	defer s.mu.Unlock()
 	if !w.ended.Load() {
 		s.parked = append(s.parked, w)
-		rouse(s.wake)
-	}
-}
-
-// rouse wakes the goroutine that waits on a channel with room for one.
-func rouse(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
+		wait.Wake(s.wake)
 	}
 }
 
@@ -249,7 +242,7 @@ func (s *Stream) push(r Response) {
 	if !r.Created && !r.Canceled {
 		s.open = s.first + uint64(len(s.queue))
 	}
-	rouse(s.wake)
+	wait.Wake(s.wake)
 }
 
 // full reports whether a sender with that share must wait. While the hub as a

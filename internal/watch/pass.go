@@ -127,7 +127,7 @@ func (p *pass) regroup() bool {
 		if retired {
 			p.passes = slices.DeleteFunc(p.passes, func(other *pass) bool { return other == p })
 			p.vacancy = true
-			rouse(p.wake)
+			wait.Wake(p.wake)
 		}
 		p.mu.Unlock()
 		if retired || len(p.members) > 0 {
@@ -300,7 +300,8 @@ func (p *pass) deliverAll(ctx context.Context, records []entry.Record, ahead *pl
 	}
 	offer := func(w *watcher, revision int64, events []Event) bool {
 		for !w.stream.queueEvents(w, revision, events, p.pace.share()) {
-			if rouse(w.stream.wake); !p.accounts.await(ctx, w.stream, p.pace) {
+			wait.Wake(w.stream.wake)
+			if !p.accounts.await(ctx, w.stream, p.pace) {
 				return false
 			}
 		}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
@@ -66,7 +68,7 @@ func (r *replayer) submit(watchers ...*watcher) {
 	r.arrivedMu.Lock()
 	r.arrived = append(r.arrived, watchers...)
 	r.arrivedMu.Unlock()
-	rouse(r.wake)
+	wait.Wake(r.wake)
 }
 
 func (r *replayer) run(ctx context.Context) {
