@@ -32,4 +32,6 @@ Builds with the same versions must work together, so the tests now run beside th
 in git's history (c29d26f). They exist to find a change to a format that lacks a new version. They run only with `-upgrades` or `-full`,
 because they compile a second build.
 
-RESULT
+All six passed beside 6f1ced9. In a fresh clone, `TestEachBuildServesEveryKindOfRequestUnderTheOther` passed too, and failed once an
+acknowledgement was given one more field with no new version. A clone of depth 1 has only the present commit, which the tests used to
+call the older build. They now say that they show nothing about mixed builds.
