@@ -359,6 +359,21 @@ func TestARebuildDoesNotChooseBetweenTheBucketsBranchAndACopys(t *testing.T) {
 	}
 }
 
+// Nothing tells the copy's leader from a successor here, so the operator must be told.
+func TestABranchThatALaterEpochOutranksIsShown(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(2, 3)
+	onCopy := l.copyBucket()
+	onCopy.run(2, 3)
+	l.run(1, 3)
+	l.copyObjectsOf(onCopy)
+	l.replace(headName, nil)
+	remains := must(l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{}))
+	if remains.Last != onCopy.head.Tip || remains.Outranked.At != l.head.Tip {
+		t.Errorf("the remains reach %v, and what they outrank is said to be %v", remains.Last, remains.Outranked)
+	}
+}
+
 func TestWhatARebuildLosesIsShownAndOutlivesTheSweep(t *testing.T) {
 	l := newLeader(t, small, Policy{})
 	l.run(5, 3)

@@ -17,7 +17,8 @@ import (
 //   - from before a recovery on the branch, which gave it up;
 //   - beyond the branch's end, behind a gap, which the operator is told is lost;
 //   - not known to be committed, and of an earlier epoch than one on the branch that
-//     was won in this bucket. That takeover kept all that had been confirmed.
+//     was won in this bucket. That takeover kept all that had been confirmed. The
+//     operator is told all the same, since chunks that were copied in look no different.
 //
 // A saved log alone does not show that an epoch was won here, since its disk may have
 // run on a copy of the bucket. A head, a node's record or a leader's chunk does.
@@ -81,18 +82,20 @@ func (b *rebuilder) prove(ctx context.Context, e evidence, objects []dataObject)
 	traces, won := b.traces(e, objects)
 	for _, t := range traces {
 		b.epoch, b.highest = max(b.epoch, t.epoch), max(b.highest, t.At.Revision)
-		if t.At.Index <= b.Manifest.Floor.Index || t.epoch < recovered || !t.committed && t.epoch < min(won, b.Last.Epoch) {
+		if t.At.Index <= b.Manifest.Floor.Index || t.epoch < recovered {
 			continue
 		}
 		if t.At.Index > b.Last.Index && t.At.Epoch >= b.Last.Epoch {
 			b.Lost = cmp.Or(b.Lost, t)
 			continue
 		}
-		on, err := b.holds(ctx, t.At)
-		if err != nil {
+		switch on, err := b.holds(ctx, t.At); {
+		case err != nil:
 			return err
-		}
-		if !on {
+		case on:
+		case !t.committed && t.epoch < min(won, b.Last.Epoch):
+			b.Outranked = cmp.Or(b.Outranked, t)
+		default:
 			kept := traces[slices.IndexFunc(traces, func(t Trace) bool { return t.At == b.Last })]
 			return fmt.Errorf("%w, so nothing was changed:\n  %v\n  %v\n"+
 				"One may come from a copy of the bucket. Move the objects of the one that you do not want out of the prefix, and try again",

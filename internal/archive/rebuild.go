@@ -47,6 +47,8 @@ type Remains struct {
 	LastWall int64
 	// Lost is the furthest trace of what comes after Last, cut off from it by a gap.
 	Lost Trace
+	// Outranked is the furthest trace of a branch that a later epoch on this one replaced.
+	Outranked Trace
 
 	over    head.Version // what the new head replaces
 	epoch   entry.Epoch  // the highest of which there is a trace

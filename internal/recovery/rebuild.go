@@ -90,6 +90,10 @@ func (p *rebuildPlan) String() string {
 	if r.Lost.Object != "" {
 		fmt.Fprintf(&s, "%v, but nothing that survives leads there. The writes between are LOST, even if they were confirmed.\n", r.Lost)
 	}
+	if r.Outranked.Object != "" {
+		fmt.Fprintf(&s, "%v, on a branch that a later leader replaced, which is DROPPED. "+
+			"It holds no confirmed write, unless objects from a copy of the bucket have been put here.\n", r.Outranked)
+	}
 	if len(p.unsaved) > 0 {
 		fmt.Fprintf(&s, "Any later write that only the disks of %v hold is LOST, even if it was confirmed.\n", unsaved)
 		s.WriteString("If they can be started, do that first: each saves its log, and exits.\n")
