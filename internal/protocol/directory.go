@@ -142,13 +142,17 @@ func (m *Machine) readNodes(spacing time.Duration) {
 		return
 	}
 	m.listing, m.listedAt = true, m.now
+	m.learnNodes(func(error) { m.listing = false })
+}
+
+// learnNodes reads the nodes' records and takes them in, and then calls done.
+func (m *Machine) learnNodes(done func(error)) {
 	known := make([]string, len(m.peers))
 	for i, p := range m.peers {
 		known[i] = p.name
 	}
 	announced := m.recorded != 0
 	m.env.ReadNodes(known, func(nodes []head.Node, err error) {
-		m.listing = false
 		m.listed = m.listed || announced && err == nil
 		for _, n := range nodes {
 			if n.Name != m.Self.Name {
@@ -157,6 +161,7 @@ func (m *Machine) readNodes(spacing time.Duration) {
 				m.reclaimName(n)
 			}
 		}
+		done(err)
 	})
 }
 

@@ -37,6 +37,27 @@ func (m *Machine) Halted() error {
 	return m.halt.loss
 }
 
+// readCheckedHead reads the head, and says whether it may be used.
+//
+// A process that may have been replaced without knowing it cannot check the head
+// against its own memory, for that very head may have been put back. So it first
+// reads the records, in which a successor and every halted node tell of a newer one.
+func (m *Machine) readCheckedHead(done func(v head.Version, usable bool)) {
+	read := func(err error) {
+		if err != nil {
+			done(head.Version{}, false)
+			return
+		}
+		usable := m.expectHead()
+		m.env.ReadHead(func(v head.Version, err error) { done(v, usable(v, err)) })
+	}
+	if m.mayPutHead() {
+		read(nil)
+	} else {
+		m.learnNodes(read)
+	}
+}
+
 // expectHead must be called as a read of the head is sent. The function that it
 // returns takes the answer, halts or resumes this process, and reports whether the
 // answer is a head that may be used.

@@ -157,10 +157,9 @@ func (m *Machine) readHead(spacing time.Duration) {
 	if l != nil {
 		probe = l.newProbe()
 	}
-	usable := m.expectHead()
-	m.env.ReadHead(func(v head.Version, err error) {
+	m.readCheckedHead(func(v head.Version, usable bool) {
 		r.inFlight--
-		if !usable(v, err) {
+		if !usable {
 			return
 		}
 		r.answered = max(r.answered, sent)

@@ -252,6 +252,10 @@ func (m *Machine) Receive(from head.Member, msg Message) {
 	p.process, p.heard, p.refused = from, m.now, false
 	m.noteAlive(p)
 	if m.halt != nil {
+		// An earlier leader may have found its own head put back, and know no better.
+		if a, ok := msg.(*Append); ok && a.Epoch < m.epoch {
+			m.env.Send(from.Name, &Refusal{Epoch: m.epoch})
+		}
 		return
 	}
 	switch msg := msg.(type) {

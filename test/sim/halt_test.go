@@ -53,6 +53,64 @@ func TestNodesHaltWhileTheHeadIsLostAndGoOnWhenItIsBack(t *testing.T) {
 	}
 }
 
+// The old leader's own head proves nothing to it, and with no quorum it would confirm
+// writes through the bucket.
+func TestAPausedLeaderDoesNotGoOnFromTheHeadThatItLastKnew(t *testing.T) {
+	for _, replicas := range []int{1, 3} {
+		for _, others := range []string{"halted", "dead"} {
+			t.Run(fmt.Sprint(others, " of ", replicas), func(t *testing.T) {
+				tell(t, usualPlan(3, replicas), func(w *world) {
+					old := w.holder()
+					w.until("no put of the head is under way", func() bool { return old.process.head.Counter == w.head.Counter })
+					old.process.pause()
+					heal, known := w.isolate(old), w.head // or it would wake to its successor's messages
+					w.awaitService(2*w.config.Lease, w.others(old)...)
+					newest := w.head
+					w.replaceHead(known)
+					w.runFor(4 * second)
+					for _, n := range w.others(old) {
+						if others == "dead" {
+							n.kill()
+						}
+					}
+					old.process.resume()
+					w.runFor(4 * second)
+					w.expect(errors.Is(old.process.replica.Halted(), head.RolledBack) && w.head.Counter == known.Counter, "it has halted, and put no head")
+					heal()
+					w.replaceHead(newest)
+					for _, n := range w.nodes {
+						n.start()
+					}
+				})
+			})
+		}
+	}
+}
+
+// This leader has not stalled, and its lease has not lapsed, so it doubts nothing.
+func TestHaltedNodesDeposeALeaderThatWasCutOff(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old := w.holder()
+		w.afterRenewal()
+		healPeers, healBucket := w.isolate(old), old.cutFromBucket()
+		known := old.process.head
+		w.awaitService(2*second, w.others(old)...)
+		newest := w.head
+		w.replaceHead(head.Version{Head: known})
+		w.runFor(4 * second)
+		healPeers()
+		w.runFor(2 * second)
+		healBucket()
+		w.await(2*requestTimeout, func() string {
+			if old.process.replica.Halted() == nil {
+				return "the old leader has not halted"
+			}
+			return ""
+		})
+		w.replaceHead(newest)
+	})
+}
+
 // The disk's note of the newest head is not synced, so a power cut can leave nothing
 // by which to notice a rollback. The simulation keeps no such note at all.
 func TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds(t *testing.T) {

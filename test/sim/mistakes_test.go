@@ -90,7 +90,7 @@ var mistakes = []mistake{
 	{name: "an expiry leaves its keys", seed: 15, edits: []edit{
 		{"store/decide.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
 	{name: "a key stays attached to a lease that it has left", seed: 7, edits: []edit{
-		{"store/lease.go", "if old != nil && old.Lease != 0 {", "if old != nil && old.Lease != 0 && current == nil {"}}},
+		{"store/lease.go", "old.Lease != 0 {\n\t\tedits", "old.Lease != 0 && current == nil {\n\t\tedits"}}},
 	{name: "a key is attached to a lease that is gone", seed: 15, edits: []edit{
 		{"store/txn.go", "s.Lease(id); !alive {", "s.Lease(id); !alive && false {"}}},
 	{name: "a repeat that deletes nothing is not fenced", seed: 390, edits: []edit{
@@ -178,6 +178,10 @@ var mistakes = []mistake{
 
 	{name: "a rolled-back head goes unnoticed", story: "TestNodesHaltWhileTheHeadIsLostAndGoOnWhenItIsBack", edits: []edit{
 		{"head/mark.go", "if older || different || k.rivals(h) {", "if false && (older || different) {"}}},
+	{name: "a leader that wakes checks the head against its own memory alone", story: "TestAPausedLeaderDoesNotGoOnFromTheHeadThatItLastKnew", edits: []edit{
+		{"protocol/halt.go", "if m.mayPutHead() {", "if true {"}}},
+	{name: "a halted node tells an earlier leader nothing", story: "TestHaltedNodesDeposeALeaderThatWasCutOff", edits: []edit{
+		{"protocol/protocol.go", "ok && a.Epoch < m.epoch", "ok && a.Epoch < 0"}}},
 	{name: "a takeover without voters drops its own log", story: "TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds", edits: []edit{
 		{"protocol/takeover.go", "own := m.log.last()", "if a.closedBy == byBucketOnly { a.tip, a.have = m.head.Tip, m.head.Tip; return }; own := m.log.last()"}}},
 	{name: "only the bucket can clear a stall", story: "TestALeaderThatKeepsStallingGoesOnFlushingToASlowBucket", edits: []edit{
