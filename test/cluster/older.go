@@ -11,8 +11,8 @@ import (
 	"sync"
 )
 
-// ErrNoOlderBuild says that no commit is known to have the working tree's formats.
-var ErrNoOlderBuild = errors.New("there is no older build of the same formats")
+// ErrNoOlderBuild says that the commit which is wanted cannot be found.
+var ErrNoOlderBuild = errors.New("there is no such older build")
 
 // formatVersions are the arguments with which git finds a change to a format's version:
 // to a constant named version, or format, or ending in Version, or to a heading in docs/formats.
@@ -34,6 +34,18 @@ var buildOldestOnce = sync.OnceValues(func() (string, error) {
 	if err != nil {
 		return "", err
 	}
+	return BuildCommit(commit)
+})
+
+// BuildCommit compiles the cairn command as it was at a commit, and returns the binary's path.
+func BuildCommit(commit string) (string, error) {
+	root, err := SourceDir()
+	if err != nil {
+		return "", err
+	}
+	if exec.Command("git", "-C", root, "cat-file", "-e", commit).Run() != nil {
+		return "", fmt.Errorf("%w: git's history lacks %s", ErrNoOlderBuild, commit)
+	}
 	source, err := os.MkdirTemp("", "cairn-"+commit)
 	if err != nil {
 		return "", err
@@ -47,7 +59,7 @@ var buildOldestOnce = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("build cairn at %s: %w\n%s", commit, err, output)
 	}
 	return binary, nil
-})
+}
 
 func lastFormatChange(root string) (commit string, err error) {
 	git := func(args ...string) (string, error) {

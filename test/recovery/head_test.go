@@ -40,8 +40,13 @@ type lossScene struct {
 
 func startLoss(t *testing.T, replicas int, flags ...string) *lossScene {
 	t.Parallel()
+	return newLossScene(t, cluster.Config{Nodes: replicas, Replicas: replicas, Flags: flags})
+}
+
+func newLossScene(t *testing.T, config cluster.Config) *lossScene {
 	s := &lossScene{scene: &scene{t: t, ctx: clustertest.Context(t)}, confirmed: map[string]int64{}}
-	s.Cluster = clustertest.Start(t, cluster.Config{Nodes: replicas, Replicas: replicas, Flags: append([]string{"--lease", "3s"}, flags...)})
+	config.Flags = append([]string{"--lease", "3s"}, config.Flags...)
+	s.Cluster = clustertest.Start(t, config)
 	var err error
 	s.objects, err = s3.Open(s.ctx, s.BucketURL())
 	s.must(err)

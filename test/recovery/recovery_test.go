@@ -63,12 +63,18 @@ func (s *scene) put(n *cluster.Node, key, value string) (revision int64) {
 	return response.Header.Revision
 }
 
-// cairn runs a command on the cluster's bucket, with typed as its input.
-func (s *scene) cairn(typed string, args ...string) (string, error) {
+func (s *scene) command(ctx context.Context, args ...string) *exec.Cmd {
 	binary, err := cluster.Build()
 	s.must(err)
-	cmd := exec.CommandContext(s.ctx, binary, append(args, "--bucket", s.BucketURL())...)
-	cmd.Env, cmd.Stdin = []string{"AWS_ACCESS_KEY_ID=operator", "AWS_SECRET_ACCESS_KEY=none"}, strings.NewReader(typed)
+	cmd := exec.CommandContext(ctx, binary, args...)
+	cmd.Env = []string{"AWS_ACCESS_KEY_ID=operator", "AWS_SECRET_ACCESS_KEY=none"}
+	return cmd
+}
+
+// cairn runs a command on the cluster's bucket, with typed as its input.
+func (s *scene) cairn(typed string, args ...string) (string, error) {
+	cmd := s.command(s.ctx, append(args, "--bucket", s.BucketURL())...)
+	cmd.Stdin = strings.NewReader(typed)
 	said, err := cmd.CombinedOutput()
 	s.t.Logf("cairn %s:\n%s", args, said)
 	return string(said), err

@@ -1,0 +1,100 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+)
+
+// oldFormats is a commit from before objects had their cluster's id in their names.
+const oldFormats = "e9d9fb2"
+
+func TestAnOldBucketOrDiskIsRefusedUnchangedAndASnapshotCarriesTheDataAcross(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compiles another commit")
+	}
+	t.Parallel()
+	older, err := cluster.BuildCommit(oldFormats)
+	if errors.Is(err, cluster.ErrNoOlderBuild) {
+		t.Skip(err)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	old := newLossScene(t, cluster.Config{Nodes: 1, Replicas: 1, Binary: older, EmulatorFlags: quickBucket})
+	oldNode := old.Nodes()[0]
+	old.writeSome("old")
+	snapshot := old.saveSnapshot()
+	old.must(oldNode.Stop(old.ctx))
+
+	s := newLossScene(t, cluster.Config{Replicas: 1, EmulatorFlags: quickBucket})
+	n, err := s.NewNode()
+	s.must(err)
+	requireRefused := func(bucket *lossScene, args ...string) {
+		t.Helper()
+		objects, files := bucket.download(), s.readFiles(oldNode.DataDir)
+		said, err := s.command(s.ctx, append(args, "--bucket", bucket.BucketURL())...).CombinedOutput()
+		if err == nil || !strings.Contains(string(said), "snapshot save") || !strings.Contains(string(said), "cairn import") {
+			t.Errorf("cairn %s ended with %v, having said:\n%s", args, err, said)
+		}
+		if !maps.EqualFunc(objects, bucket.download(), slices.Equal) || !maps.EqualFunc(files, s.readFiles(oldNode.DataDir), slices.Equal) {
+			t.Errorf("cairn %s changed the bucket or the old disk", args)
+		}
+	}
+	serve := func(flags ...string) []string { return slices.Concat([]string{"serve"}, n.Flags, flags) }
+	withOldDisk := serve("--data-dir", oldNode.DataDir)
+	requireRefused(s, withOldDisk...)
+	for range 2 { // with its head, and without
+		for _, args := range [][]string{
+			withOldDisk, serve("--data-dir", t.TempDir()), serve("--data-dir", t.TempDir(), "--read-only"),
+			{"recover", "--yes"}, {"import", snapshot}, {"restore", "--revision", "2", "--to", s.BucketURL()}, {"verify"}, {"status"},
+		} {
+			requireRefused(old, args...)
+		}
+		old.replaceHead(nil)
+	}
+
+	_, err = s.cairn("", "import", snapshot)
+	s.must(err)
+	s.must(n.Start())
+	s.confirmed = old.confirmed
+	s.requireAllKept()
+}
+
+// saveSnapshot does what `etcdctl snapshot save` does, and returns the file's path.
+func (s *lossScene) saveSnapshot() string {
+	var data []byte
+	s.must(cluster.Await(s.ctx, "a snapshot", func(ctx context.Context) error {
+		stream, err := clustertest.Client(s.t, s.Endpoints()...).Snapshot(ctx)
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		data, err = io.ReadAll(stream)
+		return err
+	}))
+	path := filepath.Join(s.t.TempDir(), "snapshot.db")
+	s.must(os.WriteFile(path, data, 0o600))
+	return path
+}
+
+func (s *scene) readFiles(dir string) map[string][]byte {
+	files := map[string][]byte{}
+	s.must(filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+		if files[path] = nil; err == nil && !d.IsDir() {
+			files[path], err = os.ReadFile(path)
+		}
+		return err
+	}))
+	return files
+}
