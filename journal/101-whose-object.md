@@ -1,4 +1,4 @@
-Decision: the keeper deletes only objects that the checksum chain ties to its own history. 2027-01-05. Superseded by [186](186-no-older-builds.md).
+Decision: the keeper deletes only objects that the checksum chain ties to its own history. 2027-01-05. Superseded by [180](180-the-clusters-id-in-every-name.md) and [186](186-no-older-builds.md).
 
 # Whose object is it?
 
