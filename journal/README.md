@@ -29,6 +29,8 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [141](141-told-by-a-survivor.md) How a client learns of a death: told by a survivor, with heartbeats from the node
 - [142](142-watches-pass-through-the-proxy.md) Watches pass through the proxy, and what else we tried for its speed
 - [145](145-clients-that-moved-together.md) Clients that had once moved together did so for ever
+- [170](170-watches-that-went-deaf.md) Watches that went deaf: gRPC retried behind our back
+- [171](171-the-proxy-answers-as-a-node-would.md) The proxy answers as a node would
 
 ## The bucket, the disk and the network
 
@@ -151,3 +153,4 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [156](156-streams-that-never-read.md) Streams that never read
 - [157](157-the-run-queue.md) Floods, and Go's run queue
 - [158](158-a-review-of-tokens-repeats-and-changed-tests.md) A review of tokens, repeats, JSON over HTTP/2, and the tests that changed with them
+- [172](172-hang-ups-and-shared-connections.md) Hang-ups that nobody read, and one caller's headers on a shared connection
