@@ -39,7 +39,7 @@ type Cluster struct {
 	Quota store.Quota
 	// LeftBehind says that this node has no leader, though the bucket shows that others have.
 	LeftBehind bool
-	// Ready says that this node has caught up, and is not stopping.
+	// Ready says that this node has a leader, has caught up, and is not stopping.
 	Ready bool
 	// Changed is closed once there is a Cluster that Differs. It is nil if there never will be.
 	Changed chan struct{}

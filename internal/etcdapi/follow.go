@@ -1,12 +1,22 @@
 package etcdapi
 
 import (
+	"time"
+
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/wait"
+)
+
+// One read may only just succeed before the next fails, so a client's data can be twice
+// staleAfter old when it is told. That must stay under five seconds.
+const (
+	freshnessInterval = 500 * time.Millisecond
+	staleAfter        = 2 * time.Second
 )
 
 // ServeViews adds the call with which clients follow the cluster. The channel that view
@@ -25,16 +35,24 @@ func (s *Frontend) ServeViews(view func() (*extension.View, <-chan struct{})) {
 
 // follow sends no message while nothing changes, so a whole fleet can keep it open.
 func (s *Frontend) follow(stream grpc.ServerStream, view func() (*extension.View, <-chan struct{})) error {
-	call := rpc.CallOf(stream.Context())
-	s.followers.Store(call, nil)
+	// The request is only padding, but the answer must show that it arrived.
+	if err := stream.RecvMsg(new(wrapperspb.BytesValue)); err != nil {
+		return err
+	}
+	call, wake := rpc.CallOf(stream.Context()), make(chan struct{}, 1)
+	s.followers.Store(call, wake)
 	defer s.followers.Delete(call)
-	for {
+	for slowMessages, receiving := call.SlowMessages(), false; ; {
 		current, changed := view()
+		current.Receiving, receiving = receiving, false
 		if err := stream.SendMsg(current.Encode()); err != nil {
 			return err
 		}
 		select {
 		case <-changed:
+		case <-wake:
+		case <-slowMessages:
+			receiving = true
 		case <-s.running.Done():
 			return rpctypes.ErrGRPCStopped
 		case <-stream.Context().Done():
@@ -54,9 +72,40 @@ func (s *Frontend) sendHeartbeats() {
 	}
 }
 
+// checkFreshness makes one linearizable read after another on behalf of all the clients that
+// follow this node, and tells them when those start or cease to take too long.
+func (s *Server) checkFreshness() {
+	for tick := time.Tick(freshnessInterval); ; {
+		select {
+		case <-tick:
+		case <-s.running.Done():
+			return
+		}
+		if s.stale.Load() || s.isFollowed() {
+			s.setStale(s.syncWithin(s.running, staleAfter) != nil)
+		}
+	}
+}
+
+func (s *Server) setStale(stale bool) {
+	if s.stale.Swap(stale) == stale {
+		return
+	}
+	for _, wake := range s.followers.Range {
+		wait.Wake(wake.(chan struct{}))
+	}
+}
+
+func (s *Frontend) isFollowed() bool {
+	for range s.followers.Range {
+		return true
+	}
+	return false
+}
+
 func (s *Server) view() (*extension.View, <-chan struct{}) {
 	c := s.backend.Cluster()
-	v := &extension.View{Cluster: c.ID, Self: c.Self, Leader: c.Leader, Epoch: uint64(c.Epoch), Ready: c.Ready}
+	v := &extension.View{Cluster: c.ID, Self: c.Self, Leader: c.Leader, Epoch: uint64(c.Epoch), Ready: c.Ready && !s.stale.Load()}
 	for _, m := range c.Members {
 		v.Members = append(v.Members, extension.Member{ID: m.ID, ClientURL: m.ClientURL, Silent: m.Silent})
 	}

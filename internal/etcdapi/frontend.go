@@ -29,7 +29,7 @@ type Frontend struct {
 	callers     callers
 	unvetted    *rate.Limiter // counts bytes: see vetMessage
 	connections connections
-	followers   sync.Map       // the set of the *rpc.Call of each client that follows the cluster
+	followers   sync.Map       // for the *rpc.Call of each client that follows the cluster, a channel that wakes it
 	complaints  rate.Sometimes // keeps strangers from filling the log
 
 	running context.Context // ends when Stop begins

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -80,6 +81,7 @@ type Server struct {
 	health  *health.Server
 	renewer renewer
 	tokens  *tokens
+	stale   atomic.Bool // see checkFreshness
 
 	guards    sync.Map // the set of each watch stream's *guard
 	passwords sync.Map // by user, a digest of the password that last let them in
@@ -123,6 +125,7 @@ func (s *Server) Serve(l net.Listener) error {
 	go s.patrol()
 	go s.endUnreadWatches()
 	go s.keepTokens()
+	go s.checkFreshness()
 	return s.Frontend.Serve(l)
 }
 

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
-// Follow takes a google.protobuf.Empty, and streams the node's View: once at the
-// start, and again whenever it changes. It needs no credentials.
+// Follow takes a google.protobuf.BytesValue of padding, and streams the node's View:
+// once at the start, and again whenever it changes. It needs no credentials.
 const (
 	Service      = "cairn.v1.Cluster"
 	FollowMethod = "Follow"
@@ -36,9 +36,11 @@ type View struct {
 	Self    uint64 `json:"self,string"`
 	Leader  uint64 `json:"leader,string"` // 0 if the node has none
 	Epoch   uint64 `json:"epoch,string"`
-	// Ready says that the node has caught up, and is not stopping.
-	Ready   bool     `json:"ready"`
-	Members []Member `json:"members"`
+	// Ready says that the node has a leader and fresh data, and is not stopping.
+	Ready bool `json:"ready"`
+	// Receiving says that a large request is arriving slowly on this connection.
+	Receiving bool     `json:"receiving,omitempty"`
+	Members   []Member `json:"members"`
 }
 
 // A Member is one node of a View.

@@ -1,6 +1,7 @@
 // Package failover makes a gRPC connection to a cluster outlive any of its nodes.
 // Package client and the proxy are its two faces. It has two halves, which share
-// only an attempt: the note that a call leaves in its context for the picker.
+// only an attempt: the note that a call leaves in its context for the picker,
+// and through which it says whether it is waiting for an answer.
 //
 // The lower half is a gRPC balancer, the pool. It keeps a connection to every
 // node, and on each a quiet stream on which the node reports changes in the
@@ -9,8 +10,9 @@
 // it gives up on, which fails every call there at once. It does so in three cases:
 //
 //  1. Another node reports it silent, and it does not answer a probe at once.
-//  2. It has been quiet for a few seconds, and does not answer a probe either.
-//  3. It answers, but the cluster is going on without it.
+//  2. It does not answer a probe within a second or so. It is probed only if a request
+//     is waiting, if much has been read from it, or if its heartbeat is late.
+//  3. It answers, but says that its data is stale, or the cluster is going on without it.
 //
 // The upper half is a pair of interceptors that send a failed call again. They
 // keep these invariants, which make a mistake of the pool's harmless:

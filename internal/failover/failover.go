@@ -83,6 +83,7 @@ type Reason string
 const (
 	Reported     Reason = "reported"     // another node reported it silent
 	Quiet        Reason = "quiet"        // only this pool found it silent
+	Unanswered   Reason = "unanswered"   // it can be heard, but does not answer
 	LeftBehind   Reason = "left_behind"  // the cluster is going on without it
 	Disconnected Reason = "disconnected" // it closed the connection
 )

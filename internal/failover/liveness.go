@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/extension"
@@ -13,15 +14,22 @@ const (
 	// A node is probed once its heartbeat is plainly late.
 	busyProbeAfter = extension.BusyHeartbeat * 5 / 4
 	idleProbeAfter = extension.IdleHeartbeat * 5 / 4
-	// quietTimeout lets TCP send such a probe three times.
-	quietTimeout = 1200 * time.Millisecond
-	// checkInterval is how soon the pool notices that an idle node has become busy.
+	// It is also probed after probeAfterBytes. A caller that reads needs the node to get
+	// its credit, and with gRPC's least window a stream can stall after 48 KiB.
+	probeAfterBytes = 32 << 10
+	// probeTimeout lets TCP send a probe three times.
+	probeTimeout = 1200 * time.Millisecond
+	// largeResponseBytes in a probeTimeout are more than heartbeats and views come to.
+	largeResponseBytes = 4 << 10
+	// checkInterval is how often the pool looks at its calls, and the least time between probes.
 	checkInterval = time.Second
 	// behindTimeout is long enough for every survivor to have heard of a new leader.
 	behindTimeout = 200 * time.Millisecond
+	// takeoverTimeout is long enough for a majority that has lost its leader to have a new one.
+	takeoverTimeout = 1500 * time.Millisecond
 	// A node that is ready again within mistakeWindow of being left was only slow, and
 	// sending every call again made the cluster slower. So after mistakesFree of those,
-	// each doubles the two short timeouts, until there has been none for calmAfter.
+	// each doubles the timeouts, until there has been none for calmAfter.
 	mistakeWindow = 2 * time.Second
 	mistakesFree  = 1
 	doublingsMax  = 5
@@ -60,20 +68,11 @@ func (p *pool) countMistakes(now time.Time) {
 
 // suspect gives a node a moment to show that the report of its silence is wrong.
 // The node that made the report may itself be the one that is cut off.
-func (p *pool) suspect(l *link) {
-	if !l.suspected {
-		l.suspected = true
-		now := time.Now()
-		p.startProbe(l, now, p.mistakes.stretch(suspectTimeout, now))
+func (p *pool) suspect(n *node) {
+	if n.link.suspectedAt.IsZero() {
+		n.link.suspectedAt = time.Now()
+		p.startProbe(n, n.link.suspectedAt)
 	}
-}
-
-func (p *pool) startProbe(l *link, now time.Time, timeout time.Duration) {
-	l.probedAt, l.probeDeadline = now, now.Add(timeout)
-	go func() {
-		l.probe()
-		p.update(func() {})
-	}()
 }
 
 // checkProbes starts and judges probes. It returns when it must be called again.
@@ -83,29 +82,78 @@ func (p *pool) checkProbes(now time.Time) (next time.Time) {
 		if l == nil {
 			continue
 		}
-		heardAt := l.socket.heardAt()
-		if heardAt.After(l.probedAt) {
-			l.probedAt, l.suspected = time.Time{}, false
+		if l.socket.heardAt().After(l.suspectedAt) {
+			l.suspectedAt = time.Time{}
 		}
-		due := heardAt.Add(idleProbeAfter)
-		if n.calls.Load() > 0 || l.view == nil {
-			due = heardAt.Add(busyProbeAfter)
+		if !l.probing {
+			if due := n.probeDue(); now.Before(due) {
+				next = earliest(next, due)
+				continue
+			}
+			p.startProbe(n, now)
 		}
-		switch probing := !l.probedAt.IsZero(); {
-		case !probing && now.Before(due):
-			next = earliest(next, due)
-		case !probing:
-			p.startProbe(l, now, quietTimeout)
-			next = earliest(next, l.probeDeadline)
-		case now.Before(l.probeDeadline):
-			next = earliest(next, l.probeDeadline)
-		case l.suspected:
-			p.leave(n, Reported)
+		deadline, why := p.probeDeadline(l, now)
+		switch {
+		case now.Before(deadline):
+			next = earliest(next, deadline)
+		case why == Unanswered && n.probeIsQueued():
+			n.startWaiting(now) // the pool looks again within checkInterval
 		default:
-			p.leave(n, Quiet)
+			p.leave(n, why)
 		}
 	}
 	return next
+}
+
+// probeDue returns when n must next be probed. Probes would be most of what an idle
+// client costs a node, so one that is waiting for nothing relies on heartbeats.
+func (n *node) probeDue() time.Time {
+	switch l := n.link; {
+	case n.traffic.waiting.Load().Load() > 0 || l.socket.bytes.Load()-l.readBefore >= probeAfterBytes:
+		return l.probedAt.Add(checkInterval)
+	case n.calls.Load() > 0 || l.view == nil:
+		return l.socket.heardAt().Add(busyProbeAfter)
+	default:
+		return l.socket.heardAt().Add(idleProbeAfter)
+	}
+}
+
+func (p *pool) startProbe(n *node, now time.Time) {
+	l := n.link
+	if l.probing {
+		return
+	}
+	l.probing, l.probedAt = true, now
+	n.traffic.waiting.Store(new(atomic.Int32))
+	n.startWaiting(now)
+	go func() {
+		l.probe()
+		p.update(func() { l.probing, l.suspectedAt = false, time.Time{} })
+	}()
+}
+
+func (n *node) startWaiting(now time.Time) {
+	n.link.waitingSince, n.link.readBefore = now, n.link.socket.bytes.Load()
+	n.traffic.answered.Store(false)
+	n.traffic.pushed.Store(false)
+}
+
+// probeDeadline returns when l is to be left if its probe stays unanswered, and for what reason.
+func (p *pool) probeDeadline(l *link, now time.Time) (time.Time, Reason) {
+	switch {
+	case !l.suspectedAt.IsZero():
+		return l.suspectedAt.Add(p.mistakes.stretch(suspectTimeout, now)), Reported
+	case l.socket.heardAt().After(l.waitingSince):
+		return l.waitingSince.Add(p.mistakes.stretch(probeTimeout, now)), Unanswered
+	default:
+		return l.waitingSince.Add(probeTimeout), Quiet
+	}
+}
+
+// probeIsQueued reports whether n's probe is only waiting its turn on a slow link. Either other
+// requests are getting through, or many bytes are arriving that are not events, and so are a response.
+func (n *node) probeIsQueued() bool {
+	return n.traffic.answered.Load() || !n.traffic.pushed.Load() && n.link.socket.bytes.Load()-n.link.readBefore >= largeResponseBytes
 }
 
 // checkBehind moves calls off the nodes that the cluster is going on without. It
@@ -121,8 +169,8 @@ func (p *pool) checkBehind(now time.Time) (next time.Time) {
 			l.abandonAt = time.Time{}
 			continue
 		}
-		if l.abandonAt.IsZero() {
-			l.abandonAt = now.Add(p.mistakes.stretch(behindTimeout, now))
+		if grace := p.graceFor(l.view, newest); l.abandonAt.IsZero() || grace != l.grace && !l.abandoned(now) {
+			l.grace, l.abandonAt = grace, now.Add(p.mistakes.stretch(grace, now))
 		}
 		if !l.abandoned(now) {
 			next = earliest(next, l.abandonAt)
@@ -131,6 +179,25 @@ func (p *pool) checkBehind(now time.Time) (next time.Time) {
 		}
 	}
 	return next
+}
+
+// graceFor returns how long a node with that view may be behind the newest.
+func (p *pool) graceFor(view, newest *extension.View) time.Duration {
+	behind, working := 0, 0
+	for _, n := range p.nodes {
+		if n.usable() && isBehind(n.link.view, newest) {
+			behind++
+		} else if n.usable() {
+			working++
+		}
+	}
+	switch {
+	case view.Epoch < newest.Epoch && newest.Silent(view.Self):
+		return 0 // it is cut off, and will not hear of the takeover
+	case view.Epoch == newest.Epoch && behind > working:
+		return takeoverTimeout // the few may be a leader that is cut off, and does not know yet
+	}
+	return behindTimeout
 }
 
 // abandoned reports whether the node has been behind for too long to take calls.
@@ -142,7 +209,7 @@ func (l *link) abandoned(now time.Time) bool {
 // own if possible. It returns nil if no node has a leader.
 func (p *pool) newestView() (newest *extension.View) {
 	for _, n := range p.nodes {
-		if !n.usable() || !n.link.view.Ready || n.link.suspected {
+		if !n.usable() || !n.link.view.Ready || !n.link.suspectedAt.IsZero() {
 			continue
 		}
 		view := n.link.view

@@ -11,7 +11,6 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/extension"
@@ -22,11 +21,15 @@ import (
 // It takes no calls meanwhile, since its cluster is not known.
 const refollowPause = time.Second
 
+// padding makes the request for a node's views fill an Ethernet packet, so that a
+// connection that loses only full packets is never admitted.
+var padding = wrapperspb.Bytes(make([]byte, 1500))
+
 // A node is one address of a pool, whose lock guards all that is not atomic.
 type node struct {
 	address resolver.Address
 	calls   atomic.Int32 // in progress
-	done    func(balancer.DoneInfo)
+	traffic traffic
 
 	// discovered says that the cluster gave this address, and not the caller. The node
 	// must then prove to be that member: the address may mean something else here.
@@ -53,10 +56,14 @@ type link struct {
 	view     *extension.View // nil until the node has reported one
 	admitted bool            // it leads to the pool's cluster
 
-	probedAt      time.Time // zero unless a probe is unanswered
-	probeDeadline time.Time
-	suspected     bool      // the probe is on another node's word
-	abandonAt     time.Time // zero unless the cluster is going on without it
+	probing      bool      // a probe is unanswered
+	probedAt     time.Time // when the last was sent
+	waitingSince time.Time // when the pool last started to wait for its answer
+	readBefore   int64     // the socket's bytes at that time
+	suspectedAt  time.Time // zero unless another node's report of its silence stands
+
+	grace     time.Duration // how long it is allowed to be behind
+	abandonAt time.Time     // zero unless the cluster is going on without it
 }
 
 // usable reports whether n can take calls at all.
@@ -64,7 +71,7 @@ func (n *node) usable() bool { return n.link != nil && n.link.admitted }
 
 // ready reports whether there is no reason to prefer another node to n.
 func (n *node) ready() bool {
-	return n.usable() && n.link.view.Ready && !n.link.suspected && n.link.abandonAt.IsZero()
+	return n.usable() && n.link.view.Ready && n.link.suspectedAt.IsZero() && n.link.abandonAt.IsZero()
 }
 
 // reportedCluster returns the cluster that n says it is of, or 0.
@@ -119,7 +126,7 @@ func (l *link) readViews(report func(*extension.View, error)) error {
 	if err != nil {
 		return err
 	}
-	if err := stream.SendMsg(&emptypb.Empty{}); err != nil {
+	if err := stream.SendMsg(padding); err != nil {
 		return err
 	}
 	for {
@@ -135,8 +142,7 @@ func (l *link) readViews(report func(*extension.View, error)) error {
 	}
 }
 
-// probe makes the node say something. What it says does not matter, since the
-// socket notes that it has spoken.
+// probe returns once the node has answered a request, if only with an error, or the link is closed.
 func (l *link) probe() {
 	_, _ = healthpb.NewHealthClient(l.conn).Check(l.ctx, &healthpb.HealthCheckRequest{})
 }

@@ -30,9 +30,10 @@ const (
 
 // An attempt is what one copy of a call and the picker tell each other.
 type attempt struct {
-	cluster *atomic.Uint64       // the Retrier's
-	avoid   *node                // failed the copy before
-	picked  atomic.Pointer[node] // stays nil if the copy was never sent
+	cluster   *atomic.Uint64               // the Retrier's
+	avoid     *node                        // failed the copy before
+	picked    atomic.Pointer[node]         // stays nil if the copy was never sent
+	countedIn atomic.Pointer[atomic.Int32] // a traffic's waiting, while the copy has a request unanswered
 }
 
 type attemptKey struct{}
@@ -121,7 +122,16 @@ func (k *picker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
 	}
 	a.picked.Store(n)
 	n.calls.Add(1)
-	return balancer.PickResult{SubConn: k.subs[n], Done: n.done}, nil
+	a.asked()
+	// A lock may be granted long after its node last received anything.
+	answersAtOnce := info.FullMethodName != lockMethod && info.FullMethodName != campaignMethod
+	return balancer.PickResult{SubConn: k.subs[n], Done: func(done balancer.DoneInfo) {
+		n.calls.Add(-1)
+		a.countIn(nil)
+		if done.Err == nil && done.BytesReceived && answersAtOnce {
+			raise(&n.traffic.answered)
+		}
+	}}, nil
 }
 
 // nodeFor returns the node of the call's Affinity, which it first moves if it must.

@@ -148,7 +148,7 @@ func (p *pool) announced() (members map[string]uint64) {
 // add connects to n, unless the pool has its address already.
 func (p *pool) add(n *node) {
 	if !slices.ContainsFunc(p.nodes, func(other *node) bool { return other.address.Addr == n.address.Addr }) {
-		n.done = func(balancer.DoneInfo) { n.calls.Add(-1) }
+		n.traffic.waiting.Store(new(atomic.Int32))
 		p.nodes = append(p.nodes, n)
 		p.dial(n)
 	}
@@ -219,10 +219,13 @@ func (p *pool) noteView(n *node, l *link, view *extension.View, refusal error) {
 	if !l.admitted {
 		return
 	}
+	if view.Receiving {
+		raise(&n.traffic.answered)
+	}
 	for _, other := range p.nodes {
 		switch isSilent, wasSilent := view.Silent(other.member), before.Silent(other.member); {
 		case isSilent && !wasSilent && other.usable():
-			p.suspect(other.link)
+			p.suspect(other)
 		case wasSilent && !isSilent && !other.usable() && time.Since(other.redialedAt) > redialInterval:
 			// The attempt that is under way may be waiting seconds to repeat a lost packet, and if
 			// another node died meanwhile, all its clients would crowd onto the third.

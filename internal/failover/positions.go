@@ -40,6 +40,8 @@ func (p *startPosition) resume() []proto.Message {
 
 func (p *startPosition) unansweredBytes() int { return 0 }
 
+func (p *startPosition) waiting() bool { return false }
+
 // An observePosition is for an election's observer. Each leg starts with the present
 // winner, whom the caller may have been told of already.
 type observePosition struct {
@@ -71,6 +73,8 @@ func (p *keepAlivePosition) send(request proto.Message) {
 }
 
 func (p *keepAlivePosition) unansweredBytes() int { return p.bytes }
+
+func (p *keepAlivePosition) waiting() bool { return len(p.unanswered) > 0 }
 
 func (p *keepAlivePosition) receive(any) (bool, error) {
 	if len(p.unanswered) > 0 {

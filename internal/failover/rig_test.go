@@ -26,10 +26,11 @@ import (
 // A rig is three servers of one store, each behind a relay, and a connection to them.
 type rig struct {
 	*testing.T
-	ctx     context.Context
-	store   *apitest.Node
-	servers []*server
-	conn    *grpc.ClientConn
+	ctx         context.Context
+	store       *apitest.Node
+	servers     []*server
+	conn        *grpc.ClientConn
+	windowBytes int32 // of each stream that conn opens
 
 	mu     sync.Mutex // guards what follows
 	states []NodeState
@@ -49,7 +50,7 @@ func newRig(t *testing.T, o etcdapi.Options) *rig {
 func newCluster(t *testing.T, o etcdapi.Options, cluster uint64) *rig {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	r := &rig{T: t, ctx: ctx, store: apitest.NewNode(t)}
+	r := &rig{T: t, ctx: ctx, store: apitest.NewNode(t), windowBytes: 64 << 10}
 	var members []etcdapi.Member
 	for id := range uint64(3) {
 		s := &server{Node: r.store, leaderless: make(chan struct{})}
@@ -68,7 +69,7 @@ func (r *rig) dial(endpoints ...string) {
 	retrier := &Retrier{Patience: time.Minute, Unknown: func(_ string, cause error) error { return fmt.Errorf("unknown: %w", cause) }}
 	var err error
 	r.conn, err = retrier.Dial(endpoints, 0, r, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithStaticStreamWindowSize(64<<10), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+		grpc.WithStaticStreamWindowSize(r.windowBytes), grpc.WithStaticConnWindowSize(r.windowBytes), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	r.must(err)
 	r.Cleanup(func() { r.conn.Close() })
 }
@@ -154,6 +155,16 @@ type server struct {
 	relay      *relay
 	cluster    atomic.Pointer[etcdapi.Cluster]
 	leaderless chan struct{}
+	stale      atomic.Bool // it cannot catch up with its leader
+}
+
+func (s *server) Sync(ctx context.Context) error {
+	for s.stale.Load() {
+		if err := wait.Sleep(ctx, time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return s.Node.Sync(ctx)
 }
 
 func (s *server) Leaderless() <-chan struct{} { return s.leaderless }
@@ -167,6 +178,9 @@ func (s *server) change(edit func(*etcdapi.Cluster)) {
 	close(s.cluster.Swap(&next).Changed)
 }
 
+// packetBytes is what one Ethernet packet carries.
+const packetBytes = 1448
+
 // A relay carries a server's connections, and can break, silence or slow them.
 type relay struct {
 	address   string
@@ -177,6 +191,8 @@ type relay struct {
 	greetings atomic.Int64 // how many connections have begun to speak
 	// bytesPerSecond, if not zero, limits each direction of each connection.
 	bytesPerSecond atomic.Int64
+	// smallPacketsOnly stops a client's bytes for good once it sends packetBytes at a time.
+	smallPacketsOnly atomic.Bool
 
 	mu    sync.Mutex // guards conns
 	conns []net.Conn
@@ -210,7 +226,7 @@ func startRelay(t *testing.T, target string) *relay {
 func (r *relay) pump(to, from net.Conn, fromServer bool) {
 	defer to.Close()
 	buffer := make([]byte, 16<<10)
-	for first := true; ; first = false {
+	for first, stuck := true, false; ; first = false {
 		n, err := from.Read(buffer)
 		if err != nil {
 			return
@@ -221,7 +237,8 @@ func (r *relay) pump(to, from net.Conn, fromServer bool) {
 		if fromServer {
 			r.answers.Add(1)
 		}
-		if !r.silent.Load() && (fromServer || !r.deaf.Load()) {
+		stuck = stuck || !fromServer && n >= packetBytes && r.smallPacketsOnly.Load()
+		if !stuck && !r.silent.Load() && (fromServer || !r.deaf.Load()) {
 			_, _ = to.Write(buffer[:n]) // the other pump finds the error
 		}
 		if first && !fromServer {

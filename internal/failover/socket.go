@@ -9,18 +9,19 @@ import (
 	"google.golang.org/grpc/credentials"
 )
 
-// A socket notes when it last received anything. Any byte is a sign of life, so a
-// node is not taken for dead because its answer to a probe waits behind a large response.
+// A socket notes when it last received anything, and how much it has received.
 type socket struct {
 	net.Conn
 	opened time.Time
 	heard  atomic.Int64 // nanoseconds after opened
+	bytes  atomic.Int64
 }
 
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.Conn.Read(p)
 	if n > 0 {
 		s.heard.Store(int64(time.Since(s.opened)))
+		s.bytes.Add(int64(n))
 	}
 	return n, err
 }

@@ -40,6 +40,8 @@ type position interface {
 	resume() []proto.Message
 	// unansweredBytes returns the weight of the requests that it keeps until they are answered.
 	unansweredBytes() int
+	// waiting reports whether the node still owes an answer, after a response.
+	waiting() bool
 }
 
 // A holder is a position that can hold responses back.
@@ -104,7 +106,8 @@ type stream struct {
 // A leg is the part of a stream that one node serves.
 type leg struct {
 	grpc.ClientStream
-	cancel context.CancelFunc
+	cancel  context.CancelFunc
+	attempt *attempt
 
 	queue       []proto.Message // that have yet to be sent
 	queuedBytes int             // the weight of the caller's own among them, and among those being sent
@@ -117,7 +120,7 @@ func (s *stream) open() (*leg, error) {
 		ctx, cancel := context.WithCancel(s.loop.begin(s.ctx))
 		opened, err := s.dial(ctx)
 		if err == nil {
-			return &leg{ClientStream: opened, cancel: cancel}, nil
+			return &leg{ClientStream: opened, cancel: cancel, attempt: s.loop.last}, nil
 		}
 		cancel()
 		if err := s.loop.again(s.ctx, err); err != nil {
@@ -138,6 +141,7 @@ func (s *stream) SendMsg(m any) error {
 
 	s.mu.Lock()
 	s.position.send(request)
+	s.current.attempt.asked()
 	s.current.queue = append(s.current.queue, request)
 	s.current.queuedBytes += weigh(request)
 	s.startSending()
@@ -211,6 +215,7 @@ func (s *stream) RecvMsg(m any) error {
 		}
 		s.mu.Lock()
 		deliver, err := s.position.receive(m)
+		s.current.attempt.received(s.loop.method != pb.Watch_Watch_FullMethodName && s.loop.method != observeMethod, s.position.waiting())
 		s.mu.Unlock()
 		s.noteShrinking()
 		if deliver {

@@ -85,6 +85,8 @@ func (p *watchPosition) charge(request *pb.WatchRequest) {
 
 func (p *watchPosition) unansweredBytes() int { return p.bytes }
 
+func (p *watchPosition) waiting() bool { return len(p.creating)+len(p.restoring)+p.progress > 0 }
+
 func (p *watchPosition) chooseID(r *pb.WatchCreateRequest) {
 	if r.WatchId == 0 && p.assignIDs {
 		for p.watches[p.nextID] != nil || p.requested[p.nextID] {

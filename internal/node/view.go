@@ -34,6 +34,7 @@ type view struct {
 	abreastAt  protocol.Instant // when it last had one, or the head showed no progress without it
 	leaderless chan struct{}
 	isClosed   bool
+	caughtUp   bool // it has been ready since it last restored
 }
 
 // A roster is who else has introduced itself, and who still listens.
@@ -87,12 +88,16 @@ func (m *member) refreshView(at protocol.Instant) {
 func (m *member) publishView() {
 	s := m.replica.Status()
 	v := &view{at: monotonic(), route: m.replica.Route(), status: s, limits: m.fitSmallestVoter(&s.Head)}
-	v.cluster = etcdapi.Cluster{ID: s.Head.Cluster, Self: etcdapi.MemberID(m.Name), Epoch: s.Head.Epoch, Members: m.roster.members(&s.Head, s.Silent), Ready: s.Ready}
+	v.cluster = etcdapi.Cluster{ID: s.Head.Cluster, Self: etcdapi.MemberID(m.Name), Epoch: s.Head.Epoch, Members: m.roster.members(&s.Head, s.Silent)}
 	v.cluster.Quota = v.limits.Quota
 	if s.Leader != "" {
 		v.cluster.Leader = etcdapi.MemberID(s.Leader)
 	}
 	old := m.view.Load()
+	// After a takeover no node is ready until the voters are settled, which can take a second.
+	// Clients must not wait for that to learn where the cluster has gone.
+	v.caughtUp = s.Ready || old != nil && old.caughtUp && !s.Restoring
+	v.cluster.Ready = s.Serves && v.caughtUp
 	if v.abreastAt = v.at; old != nil && s.Leader == "" && (s.Head.Epoch > s.Last.Epoch || s.Head.Tip.Compare(s.Last) > 0) {
 		v.abreastAt, v.cluster.LeftBehind = old.abreastAt, v.at >= old.abreastAt+leftBehindAfter
 	}

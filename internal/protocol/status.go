@@ -40,6 +40,8 @@ func (m *Machine) Route() Route {
 type Status struct {
 	Route
 	Head head.Head
+	// Serves says that the node has a leader and some data, and is not stopping.
+	Serves bool
 	// Ready says that the node serves, and that it votes or is not needed to.
 	Ready    bool
 	Leading  bool // and serving
@@ -98,6 +100,7 @@ func (m *Machine) Status() Status {
 	case m.source != nil:
 		s.Standing = m.source.standing
 	}
-	s.Ready = s.Leader != "" && m.shown != 0 && !m.departure.wanted && (s.Standing == Voting || s.Standing == Spare)
+	s.Serves = s.Leader != "" && m.shown != 0 && !m.departure.wanted
+	s.Ready = s.Serves && (s.Standing == Voting || s.Standing == Spare)
 	return s
 }

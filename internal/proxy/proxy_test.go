@@ -247,6 +247,9 @@ func TestAWatchThatNoLeaderVouchesForIsAskedForAgain(t *testing.T) {
 	var first sync.Once
 	var deposed *rpc.Call // the stream that arrived while the node had no leader
 	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSync: func(ctx context.Context) error {
+		if _, isCall := metadata.FromIncomingContext(ctx); !isCall { // the node is checking itself
+			return nil
+		}
 		if first.Do(func() { deposed = rpc.CallOf(ctx) }); deposed == rpc.CallOf(ctx) {
 			return rpctypes.ErrGRPCNoLeader
 		}

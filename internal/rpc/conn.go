@@ -25,8 +25,8 @@ const (
 
 	// connWindowBytes is given back as data arrives: calls are bounded one by one.
 	connWindowBytes = 16 << 20
-	// creditInterval is well within the silence after which a client leaves a node.
-	creditInterval = 500 * time.Millisecond
+	// slowMessageInterval is well within the time for which a client waits for a probe's answer.
+	slowMessageInterval = 400 * time.Millisecond
 	// prefaceTimeout is how long a client may take over its first frame.
 	prefaceTimeout = 20 * time.Second
 	// lingerTimeout is how long a client that was sent GOAWAY has to hang up first. Closing
@@ -48,16 +48,17 @@ type conn struct {
 
 	handlers     sync.WaitGroup
 	received     int       // bytes not yet given back to the window; the reader's
-	waitingSince time.Time // how long a message has been arriving without that; the reader's
+	waitingSince time.Time // how long a message has been arriving unreported; the reader's
 	pacing       pacing    // the reader's
 
 	crowded     atomic.Bool // is never cleared: calls that have ended still want the lock
 	flushIsOwed atomic.Bool // a goroutine waits for the lock, to flush
 
-	mu        sync.Mutex // guards what follows, and the same of its calls
-	calls     map[uint32]*Call
-	lastID    uint32
-	dismissed bool // GOAWAY is written
+	mu          sync.Mutex // guards what follows, and the same of its calls
+	calls       map[uint32]*Call
+	lastID      uint32
+	dismissed   bool          // GOAWAY is written
+	slowMessage chan struct{} // see Call.SlowMessages
 
 	// These are for sending: see write.go.
 	out        *buffer // frames that wait for a flush
@@ -192,21 +193,34 @@ func (c *conn) noteStream(id uint32) (heeded bool, _ error) {
 	return true, nil
 }
 
-// giveCredit lets the client send n more bytes, sooner or later. In the middle of a
-// message it is sooner: over a slow link the client hears nothing else from this
-// node until the message is through, and would take the node for dead.
-func (c *conn) giveCredit(n int, midMessage bool) {
-	c.received += n
+// giveCredit lets the client send n more bytes, sooner or later.
+func (c *conn) giveCredit(n int) {
+	if c.received += n; c.received >= connWindowBytes/4 {
+		c.writeUint32s(http2.FrameWindowUpdate, 0, uint32(c.received))
+		c.received = 0
+	}
+}
+
+// noteData is called for each frame of data, and reports a message that is slow to arrive.
+func (c *conn) noteData(midMessage bool) {
 	switch {
 	case !midMessage:
 		c.waitingSince = time.Time{}
 	case c.waitingSince.IsZero():
 		c.waitingSince = time.Now()
+	case time.Since(c.waitingSince) > slowMessageInterval:
+		c.waitingSince = time.Now()
+		wait.Wake(c.slowMessage)
 	}
-	if c.received >= connWindowBytes/4 || midMessage && n > 0 && time.Since(c.waitingSince) > creditInterval {
-		c.writeUint32s(http2.FrameWindowUpdate, 0, uint32(c.received))
-		c.received, c.waitingSince = 0, time.Time{}
-	}
+}
+
+// SlowMessages returns a channel that is signaled now and then while a message is arriving
+// slowly on the call's connection. Only the last caller on each connection is told.
+func (c *Call) SlowMessages() <-chan struct{} {
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	c.conn.slowMessage = make(chan struct{}, 1)
+	return c.conn.slowMessage
 }
 
 // handleFrame ignores a frame for a stream that is not open, even if it never was,
@@ -217,7 +231,8 @@ func (c *conn) handleFrame(frame http2.Frame) error {
 		return c.open(f)
 	case *http2.DataFrame:
 		call := c.calls[f.StreamID]
-		c.giveCredit(int(f.Length), call != nil && call.prefixed > 0)
+		c.giveCredit(int(f.Length))
+		c.noteData(call != nil && call.prefixed > 0 && f.Length > 0)
 		if call != nil {
 			return call.receive(f.Data(), int(f.Length), f.StreamEnded())
 		}

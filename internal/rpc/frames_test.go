@@ -386,8 +386,7 @@ func TestAMessageMustKeepArrivingButAStreamMayIdle(t *testing.T) {
 			w.send(9, part)
 			time.Sleep(rpc.StallTimeout / 2)
 		}
-		// Until the answer, the client is given credit, so that it knows that the server lives.
-		if got := slices.Compact(w.take()); len(got) < 2 || got[0] != "0 window" || got[1] != "9 http 200" {
+		if got := w.take(); len(got) == 0 || got[0] != "9 http 200" {
 			w.t.Errorf("the slow call got %q", got)
 		}
 	})
