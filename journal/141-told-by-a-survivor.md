@@ -1,6 +1,6 @@
 # How a client learns of a death: told by a survivor, with heartbeats from the node
 
-Decided on 2027-01-05: survivors report a silent node, the client checks for 100 ms, and nodes send the slow heartbeat. Stands.
+Decided on 2027-01-05: survivors report a silent node, the client checks for 100 ms, and nodes send the slow heartbeat. Stands, but [176](176-a-node-that-half-works.md) no longer takes any byte for an answer.
 
 ## The problem
 

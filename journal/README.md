@@ -31,6 +31,8 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [145](145-clients-that-moved-together.md) Clients that had once moved together did so for ever
 - [170](170-watches-that-went-deaf.md) Watches that went deaf: gRPC retried behind our back
 - [171](171-the-proxy-answers-as-a-node-would.md) The proxy answers as a node would
+- [175](175-one-cluster-for-life.md) One cluster for life, and nodes known by their member ids
+- [176](176-a-node-that-half-works.md) A node that half works: probes while a client waits, and one check of freshness for all
 
 ## The bucket, the disk and the network
 

@@ -64,7 +64,7 @@ func newMonitor(logger *slog.Logger, usage func() []quota.Usage, lacksCA func(ad
 	}, []string{"reason"})
 	m.streams = auto.NewGaugeVec(prometheus.GaugeOpts{Name: "cairn_proxy_streams", Help: "Streams that callers have open."}, []string{"method"})
 	m.nodeReady = auto.NewGaugeVec(prometheus.GaugeOpts{
-		Name: "cairn_proxy_node_ready", Help: "For each node that the proxy knows of, 1 if it is connected and has a leader.",
+		Name: "cairn_proxy_node_ready", Help: "For each node that the proxy knows of, 1 if it is connected and has a leader and fresh data.",
 	}, []string{"address"})
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "cairn_proxy_connections", Help: "Connections that callers have open."},
 		func() float64 { return float64(usage()[quota.Connections].Held) })
@@ -161,7 +161,7 @@ func (m *monitor) unready() string {
 	case !slices.ContainsFunc(nodes, func(n failover.NodeState) bool { return n.Usable }):
 		return "no node can be reached"
 	case !slices.ContainsFunc(nodes, func(n failover.NodeState) bool { return n.Ready }):
-		return "no node that can be reached has a leader"
+		return "no node that can be reached has a leader and fresh data"
 	}
 	return ""
 }
