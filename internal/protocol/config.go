@@ -78,9 +78,9 @@ func DefaultConfig() Config {
 }
 
 // LeaderTimeoutMin is the least that a node may wait for a silent leader. It may
-// have last heard the leader a heartbeat before a pause, and clocks' rates differ.
+// have last heard the leader a heartbeat before a pause, and clocks' rates differ by a tenth.
 // The rest is the leader's permit, which must have run out before it is replaced.
-func (c *Config) LeaderTimeoutMin() time.Duration { return 2*c.Heartbeat + permitLength }
+func (c *Config) LeaderTimeoutMin() time.Duration { return (c.Heartbeat + permitLength) * 10 / 9 }
 
 // batchBytes bounds the entries in one message, unless a single one is larger.
 func (c *Config) batchBytes() int64 { return c.WindowBytes / 16 }

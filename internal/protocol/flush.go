@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
@@ -17,6 +18,7 @@ type flusher struct {
 	uploader
 	amendments []amendment
 	lastPut    Instant
+	stalledFor time.Duration // since then
 
 	shed   bool    // the inline chunks have their objects, and no more will be cut
 	shedAt Instant // not before
@@ -56,11 +58,12 @@ func (l *leader) urgent() bool {
 	return len(l.head.Voters) == 0 || l.waited(committed) >= l.Silence/2 || !l.quorate() && l.now >= l.since+l.Heartbeat
 }
 
-// ailing reports whether the bucket has been out of reach for long. One failure
-// does not show that: on a slow link the next attempt takes long too.
+// ailing reports whether this leader has for long been unable to renew its lease or to
+// flush. One failure does not show that: on a slow link the next attempt takes long too.
+// One that keeps stalling sends no put at all, and must give way before its lease ends.
 func (l *leader) ailing() bool {
 	limit := l.head.Lease / 3
-	return !l.leased() || l.put != nil && l.now > l.put.firstSent+limit ||
+	return l.now >= l.leaseEnd-limit || l.put != nil && l.now > l.put.firstSent+limit ||
 		len(l.uploads) > 0 && l.uploads[0].failures > 1 && l.uploads[0].chunk == nil && l.now > l.uploads[0].started+limit
 }
 
@@ -164,7 +167,7 @@ func (l *leader) nameInHead(urgent bool) {
 
 // renew puts the head as its holder.
 func (l *leader) renew(next head.Head, landed func()) {
-	l.lastPut = l.now
+	l.lastPut, l.stalledFor = l.now, 0
 	probe := l.newProbe()
 	l.putHead(next, 1, func(p *headPut, ok bool) {
 		if ok && l == l.leader {

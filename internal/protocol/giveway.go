@@ -95,6 +95,9 @@ func (l *leader) reasonToGo() *exit {
 	if l.ailing() {
 		if p := l.bestSuccessor(true); p != nil {
 			l.outUntil = l.now + l.Lease
+			if l.stalledFor > (l.now-l.lastPut)/2 {
+				return &exit{reason: "this process keeps stalling; is it short of CPU or memory?", successor: p.name}
+			}
 			return &exit{reason: "the bucket is out of this node's reach", successor: p.name}
 		}
 	}

@@ -10,9 +10,10 @@ import (
 )
 
 // permitLength is how far ahead a Permit reaches. A leader cannot know how long
-// the other nodes wait before they replace it, so this is no setting: it is below
-// the least that any node may wait (see Config.LeaderTimeoutMin).
-const permitLength = 100 * time.Millisecond
+// the other nodes wait before they replace it, so this is no setting: it is as long
+// as the least that any node may wait allows (see Config.LeaderTimeoutMin). That is
+// clear of the 100 ms for which Linux stops a process that has used up its CPU quota.
+const permitLength = 130 * time.Millisecond
 
 // A Permit says until when this process may change the bucket. The driver takes
 // a new one after each step and checks it below its retries. It never reaches
@@ -54,6 +55,7 @@ func (m *Machine) noteStall(gap time.Duration) {
 	m.stalled = m.now
 	if l := m.leader; l != nil {
 		l.stallProbe, l.probeWanted = l.probe+1, true
+		l.stalledFor += gap
 	}
 }
 

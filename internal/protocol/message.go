@@ -27,7 +27,7 @@ type Append struct {
 
 	HearsYou  bool // a leader that cannot hear is as good as lost
 	Accepting bool // writes are being taken
-	Ailing    bool // the leader cannot reach the bucket
+	Ailing    bool // the leader cannot write to the bucket
 	Standing  Standing
 }
 

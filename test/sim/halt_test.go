@@ -139,7 +139,7 @@ func TestALeaderThatKeepsStallingGoesOnFlushingToASlowBucket(t *testing.T) {
 		leader, epoch, shown := w.holder().process, w.head.Epoch, w.shown
 		for range 60 {
 			leader.pause()
-			w.runFor(110 * ms)
+			w.runFor(140 * ms)
 			leader.resume()
 			w.runFor(200 * ms)
 		}

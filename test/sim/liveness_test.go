@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 )
 
 // The simulated network has no heartbeats of its own, so every other test sees
@@ -128,5 +131,48 @@ func TestAVoterWithALongTimeoutWhoseStreamBreaksStillWaitsToBeDropped(t *testing
 		w.expect(w.head.Epoch == epoch, "the leader stays")
 		w.idle = false
 		heal()
+	})
+}
+
+// recordLog returns what the process's replica logs from now on, which the trace then lacks.
+func (p *process) recordLog() *strings.Builder {
+	log := new(strings.Builder)
+	*p.logger = *slog.New(slog.NewTextHandler(log, nil))
+	return log
+}
+
+// stall pauses a process again and again for a while. It runs for less than a round trip
+// to its peers in between, and longer only if it has stopped leading.
+func (w *world) stall(p *process, each, d time.Duration) {
+	for end := w.now + d; w.now < end && p.replica.Route().Leader == p.self.Name; w.runFor(w.linkLatency) {
+		p.pause()
+		w.runFor(each)
+		p.resume()
+		w.watchStreams() // which would otherwise only ever find it paused
+	}
+}
+
+func TestALeaderThatDoesLittleButStallForATenthOfASecondKeepsItsLease(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.linkLatency, p.requestGap = 5*ms, 25*ms
+	tell(t, p, func(w *world) {
+		before := w.head
+		w.stall(w.holder().process, 110*ms, 2*w.config.Lease)
+		w.expect(w.head.Epoch == before.Epoch && w.head.Counter > before.Counter+10, "it still leads, and has gone on flushing")
+		w.expectGap(0, second)
+	})
+}
+
+// These stalls could each have deposed it, and it never runs for long enough to learn that they have not.
+func TestALeaderThatKeepsStallingForLongerHandsOverInTimeAndSaysWhy(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.linkLatency, p.requestGap = 5*ms, 25*ms
+	tell(t, p, func(w *world) {
+		leader, epoch := w.holder().process, w.head.Epoch
+		log := leader.recordLog()
+		w.stall(leader, 160*ms, 2*w.config.Lease)
+		w.expectGap(second, 1500*ms)
+		w.expect(w.head.Epoch > epoch, "another node leads")
+		w.expect(strings.Contains(log.String(), "keeps stalling") && !strings.Contains(log.String(), "bucket is out"), "the log blames the stalls:\n"+log.String())
 	})
 }

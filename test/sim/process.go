@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -30,6 +31,7 @@ type process struct {
 	frozen []func() // what a pause holds back
 
 	replica *replica.Replica // nil until it has found the cluster
+	logger  *slog.Logger     // the replica's
 	archive *archive.Archive
 	log     *wal.Log
 	writing *protocol.LogWrite
@@ -105,7 +107,8 @@ func (p *process) join(local wal.Contents) {
 	if err := p.log.Bind(start.Head.Cluster); err != nil {
 		p.w.fail("%v cannot start: %v", p.self, err)
 	}
-	p.replica = replica.New(config, p, p.w.logger(p.node.name), start, p.now())
+	p.logger = p.w.logger(p.node.name)
+	p.replica = replica.New(config, p, p.logger, start, p.now())
 	p.tick()
 }
 

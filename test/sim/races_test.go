@@ -100,10 +100,12 @@ func TestAWinnerThatHasSealedItsEpochDoesNotLead(t *testing.T) {
 		winner.weather = weather{slowWrites: ages}
 		epoch, heal := w.head.Epoch, w.isolate(rival)
 		w.until("the winner knows", func() bool { return winner.process.head.Epoch == epoch })
-		old.process.resume() // a voter that has not sealed the winner's epoch
+		healOld := old.cutFromBucket() // or a winner that led would hand over to it, so little is left of its lease
+		old.process.resume()           // a voter that has not sealed the winner's epoch
 		w.runFor(2 * second)
 		rival.weather = weather{}
 		w.until("the rival leads", func() bool { return w.head.Epoch > epoch })
+		healOld()
 		w.clearWeather()
 		heal()
 	})
