@@ -45,7 +45,7 @@ type Config struct {
 	// RecentBytes bounds the log in memory, counted in the same way, unless the
 	// backlog is larger. A follower that is further behind catches up from the bucket.
 	RecentBytes int64
-	// WindowBytes bounds the entries on their way to one follower.
+	// WindowBytes bounds the entries on their way to one follower, but for the first and the last.
 	WindowBytes int64
 	// DirectBytes bounds the entries that a leader sends its learners in a second,
 	// all together. Beyond it the voters relay them, which takes a hop longer.

@@ -60,7 +60,9 @@ func (m *Machine) writeLog() {
 		w.Base = m.log.position(max(m.log.base.Index, w.Disposable))
 		w.Entries = m.log.entriesAfter(w.Base.Index, math.MaxInt64)
 	} else {
-		w.Entries = m.log.entriesAfter(d.synced, m.WindowBytes)
+		// At least two if there are, or large entries would go one to a sync.
+		n := max(len(m.log.after(d.synced, m.WindowBytes)), 2)
+		w.Entries = m.log.entries(d.synced, min(d.synced+entry.Index(n), m.log.last().Index))
 		w.Disposable = min(w.Disposable, d.synced)
 	}
 	end := w.Base

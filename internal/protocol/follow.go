@@ -57,34 +57,34 @@ func (m *Machine) receiveAppend(from head.Member, a *Append) {
 	if a.HearsYou {
 		m.lostAt = m.now + m.Silence
 	}
-	continues := len(s.pending) > 0 && s.pending[len(s.pending)-1].Position == a.After
-	gap := m.restore.needed || !continues && !m.log.contains(a.After)
+	if a.Oldest && a.After.Index > m.settled && !m.log.contains(a.After) && !s.continuedBy(a) {
+		m.fallBehind(a.After)
+	}
+	m.joinStream()
+	continues := s.continuedBy(a)
+	gap := !continues && !m.log.contains(a.After)
 	s.ackDue = s.ackDue || m.now >= s.spokeAt+m.Heartbeat/2 || a.Probe > s.probe || a.Round != s.round || gap != s.gap
 	s.round, s.probe, s.gap = a.Round, max(s.probe, a.Probe), gap
-	s.accepting, s.standing = a.Accepting, a.Standing
+	s.committed, s.accepting, s.standing = a.Committed, a.Accepting, a.Standing
 	m.tryBucket(s, a.Ailing)
 
 	switch {
-	case !gap && continues:
-		s.pending, s.committed = append(s.pending, a.Entries...), a.Committed
+	case continues:
+		s.pending = append(s.pending, a.Entries...)
 	case !gap:
-		s.matched, s.committed = max(s.matched, a.After.Index), a.Committed
+		s.matched = max(s.matched, a.After.Index)
 		m.acceptPrepared(s, slices.Clip(a.Entries))
-	case a.Oldest && a.After.Index > m.settled && !m.restore.needed:
-		m.logger.Info("too far behind the leader; catching up from the bucket", "last", m.log.last(), "leader_starts_after", a.After)
-		// What the last restore brought may never have been shown. Showing it frees the
-		// state before it, or the next restore would make a third copy of the data.
-		if m.shown != 0 && m.head.Epoch == a.Epoch && a.Committed >= m.settled {
-			m.show(m.settled)
-		}
-		m.restore.needed = true
 	}
+}
+
+func (s *source) continuedBy(a *Append) bool {
+	return len(s.pending) > 0 && s.pending[len(s.pending)-1].Position == a.After
 }
 
 // acceptPrepared accepts the leader's entries up to the first that would take long
 // to stage, and keeps the rest pending.
 func (m *Machine) acceptPrepared(s *source, entries []*entry.Entry) {
-	for len(entries) > 0 && (!entries[0].Follows(m.log.last()) || m.app.Prepare(entries[0])) {
+	for len(entries) > 0 && (m.restore.needed || !entries[0].Follows(m.log.last()) || m.app.Prepare(entries[0])) {
 		m.accept(entries[:1])
 		s.matched, entries = max(s.matched, entries[0].Index), entries[1:]
 	}
@@ -100,7 +100,7 @@ func (m *Machine) acceptPrepared(s *source, entries []*entry.Entry) {
 func (m *Machine) resumeAccepting() {
 	switch s := m.source; {
 	case s == nil || len(s.pending) == 0:
-	case m.restore.needed || !s.pending[0].Follows(m.log.last()):
+	case !s.pending[0].Follows(m.log.last()):
 		s.pending = nil
 	default:
 		m.acceptPrepared(s, s.pending)

@@ -21,7 +21,6 @@ type leader struct {
 
 	admittedAt  Instant // when the backlog last had room for an entry
 	heartbeatAt Instant
-	pin         pin
 	flusher
 	vouching
 	membership
@@ -37,7 +36,6 @@ type progress struct {
 	probe     uint64
 	liveUntil Instant
 	heardAt   Instant
-	restoreAt Instant // when it last began to restore
 	standing  Standing
 
 	round      uint64
@@ -97,7 +95,7 @@ func (l *leader) serving() bool { return l.committed != 0 && !l.stopped }
 
 // accepting reports whether a write may take a revision now.
 func (l *leader) accepting() bool {
-	return l.serving() && l.leased() && !l.draining && l.log.sizeAfter(l.keptAfter()) < l.BacklogBytes
+	return l.serving() && l.leased() && !l.draining && l.backlogBytes() < l.BacklogBytes
 }
 
 // queueing reports whether writes should wait at the leader for room in a backlog
@@ -216,8 +214,9 @@ func (l *leader) streamTo(p *peer, news Append, heartbeat bool) {
 	due := heartbeat || p.told.Epoch == 0 || live && (p.headSent != l.head.Counter || !news.sameNews(&p.told))
 	for {
 		// What is on its way can no longer be weighed once some of it has been trimmed.
+		// The oldest entry does not count, or large ones would go one to a round trip.
 		room := live && p.streaming && p.sent < last &&
-			p.received >= l.log.base.Index && l.log.offset(p.sent)-l.log.offset(p.received) < l.WindowBytes
+			p.received >= l.log.base.Index && l.log.offset(p.sent)-l.log.offset(p.received+1) < l.WindowBytes
 		if !room && !due {
 			return
 		}
@@ -248,9 +247,6 @@ func (l *leader) receiveAck(p *peer, a *Ack) {
 	if a.Matched > p.ack.Matched || a.Matched == l.log.last().Index || !p.streaming {
 		p.movedAt, p.failures = l.now, 0
 	}
-	if a.Restoring && a.Settled > p.ack.Settled {
-		l.pinFor(p)
-	}
 	p.ack, p.liveUntil, p.heardAt = *a, l.now+l.Silence, l.now
 	p.synced = max(p.synced, min(a.Synced, l.log.last().Index))
 	if a.Probe > p.probe {
@@ -258,8 +254,6 @@ func (l *leader) receiveAck(p *peer, a *Ack) {
 	}
 	switch {
 	case a.Round != p.round:
-	case a.Restoring:
-		p.streaming = false
 	case a.Gap || !p.streaming:
 		l.rewind(p, a)
 	default:

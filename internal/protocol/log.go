@@ -137,9 +137,17 @@ func (m *Machine) accept(entries []*entry.Entry) {
 	for _, e := range entries {
 		if !m.log.contains(e.Position) {
 			m.dropAfter(e.Index - 1)
-			m.log.append(m.app.Stage(e), m.now)
+			m.log.append(m.stage(e), m.now)
 		}
 	}
+}
+
+// stage applies e, unless there is no state yet to apply it to.
+func (m *Machine) stage(e *entry.Entry) entry.Record {
+	if m.restore.needed {
+		return entry.Record{Entry: e}
+	}
+	return m.app.Stage(e)
 }
 
 func (m *Machine) dropAfter(index entry.Index) {
@@ -150,6 +158,8 @@ func (m *Machine) dropAfter(index entry.Index) {
 		panic(fmt.Sprintf("protocol: dropping the log after %d, but it is committed through %d", index, m.settled))
 	}
 	m.log.dropAfter(index)
-	m.app.DropAfter(index)
+	if !m.restore.needed {
+		m.app.DropAfter(index)
+	}
 	m.disk.synced = min(m.disk.synced, index)
 }

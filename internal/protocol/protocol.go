@@ -79,9 +79,13 @@ type App interface {
 	Show(index entry.Index)
 	// Stamp returns the stamp for the next entry.
 	Stamp() entry.Stamp
-	// Load reads the head and the state at its tip from the bucket, as Env would.
-	// Calling adopt replaces everything staged with that state.
-	Load(done func(v head.Version, adopt func(), err error))
+	// Defer takes a flushed entry that leaves the log during a restore, and the
+	// position that it follows. The app may drop it, at the cost of another restore.
+	Defer(after entry.Position, e *entry.Entry)
+	// Load reads the head and the state at its tip from the bucket, as Env would, and
+	// applies the deferred entries that go on from there. Calling adopt drops everything
+	// staged, and returns the position of the newest committed state that the app has.
+	Load(done func(v head.Version, adopt func() entry.Position, err error))
 }
 
 // A Start is what a process finds when it starts.
@@ -173,13 +177,16 @@ func New(cfg Config, env Env, app App, logger *slog.Logger, start Start, now Now
 		now: now.Instant, wall: now.Wall,
 		log:        log{base: start.Base},
 		remembered: start.Incarnations,
-		restore:    restore{needed: true},
+		restore:    restore{needed: true, from: start.Head.Tip},
 		directory:  directory{record: head.Node{Member: cfg.Self, Serial: 1}},
 		// An answer meant for an earlier process on this node must match no attempt.
 		attempts: uint64(cfg.Self.Incarnation),
 	}
 	for _, e := range start.Entries {
 		m.log.append(entry.Record{Entry: e}, m.now)
+	}
+	if m.log.contains(start.Head.Tip) {
+		m.log.trimTo(0, start.Head.Tip.Index) // the disk gives up flushed entries only a segment at a time
 	}
 	m.disk = disk{synced: m.log.last().Index}
 	if start.DiskFailed {
@@ -305,20 +312,19 @@ func (m *Machine) see(epoch entry.Epoch) {
 
 // show passes on what a leader, this one or another, says is committed.
 func (m *Machine) show(index entry.Index) {
-	if index <= m.shown || m.restore.needed {
-		return
+	m.settled = max(m.settled, index)
+	if index > m.shown && !m.restore.needed {
+		m.shown = index
+		m.app.Show(index)
 	}
-	m.shown, m.settled = index, max(m.settled, index)
-	m.app.Show(index)
 }
 
 func (m *Machine) trimLog() {
-	switch {
-	case m.leader != nil:
-		m.log.trimTo(m.RecentBytes, min(m.disposable(), m.leader.keptAfter()))
-	case !m.restore.needed:
-		m.log.trimTo(m.RecentBytes, m.disposable())
+	for m.restore.needed && m.log.base.Index < m.disposable() {
+		m.app.Defer(m.log.base, m.log.items[0].Entry)
+		m.log.trimTo(0, m.log.base.Index+1)
 	}
+	m.log.trimTo(m.RecentBytes, m.disposable())
 }
 
 // disposable returns how far a log may be trimmed: what is in the bucket, and

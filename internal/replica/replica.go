@@ -53,6 +53,7 @@ type Replica struct {
 	settled *store.State // the newest that is known to be committed, or nil
 	shown   bool         // clients have been shown it
 	staged  []staged     // the entries after it
+	run     *store.Run   // the entries that were deferred during a restore, or nil
 
 	origin
 	decider
@@ -159,8 +160,50 @@ func (a *app) Stamp() entry.Stamp {
 	return entry.Stamp{Wall: r.now.Wall, Clock: r.clock.Milliseconds()}
 }
 
-func (a *app) Load(done func(head.Version, func(), error)) {
+// Defer keeps only each key's last change, so the run is about as large as the keys that
+// were written, however long the restore takes. A node has memory for two states at the
+// quota. One is being loaded, and the run gets what the one that it has leaves of the other.
+func (a *app) Defer(after entry.Position, e *entry.Entry) {
+	room := a.Quota.Bytes
+	if a.settled != nil {
+		if e.Index <= a.settled.Position().Index {
+			return
+		}
+		room -= a.settled.Bytes()
+	}
+	if a.run == nil || a.run.Last() != after || a.Quota.Bytes > 0 && a.run.Bytes() > max(room, 0)+a.RecentBytes {
+		a.run = store.NewRun(after)
+	}
+	a.run.Add(e)
+}
+
+func (a *app) Load(done func(head.Version, func() entry.Position, error)) {
 	a.env.Restore(a.settled, func(state *store.State, v head.Version, err error) {
-		done(v, func() { a.settled, a.shown, a.staged, a.prepared = state, false, nil, staged{} }, err)
+		adopt := func() entry.Position {
+			if run := a.takeRun(state); run != nil { // what has come since the long one was taken
+				state = state.ApplyRun(run)
+			}
+			if a.settled == nil || state.Position().Index > a.settled.Position().Index {
+				a.settled, a.shown = state, false
+			}
+			a.staged, a.prepared = nil, staged{}
+			return a.settled.Position()
+		}
+		if run := a.takeRun(state); run != nil {
+			a.env.Compute(func() { state = state.ApplyRun(run) }, func() { done(v, adopt, nil) })
+		} else {
+			done(v, adopt, err)
+		}
 	})
+}
+
+// takeRun returns the deferred entries that go on from state, which may be nil. If they
+// start later, they stay for the next restore.
+func (a *app) takeRun(state *store.State) *store.Run {
+	run := a.run
+	if run == nil || state == nil || state.Position().Index < run.After().Index {
+		return nil
+	}
+	a.run = nil
+	return run.From(state.Position())
 }

@@ -60,6 +60,19 @@ func (r *Run) Add(e *entry.Entry) {
 	}
 }
 
+// From returns the rest of r after p, or nil if r does not pass through p. The rest keeps
+// r's changes. Those from before p are still their keys' last, so they alter no state at p.
+func (r *Run) From(p entry.Position) *Run {
+	if p == r.after {
+		return r
+	}
+	i := slices.IndexFunc(r.steps, func(s step) bool { return s.Position == p })
+	if i < 0 {
+		return nil
+	}
+	return &Run{after: p, steps: r.steps[i+1:], changes: r.changes, bytes: r.bytes}
+}
+
 // Extend adds the next run.
 func (r *Run) Extend(next *Run) {
 	mustStartAt(next, r.Last())

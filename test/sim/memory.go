@@ -19,9 +19,6 @@ const memoryInterval = 500 * ms
 // keys: entries, the values that they replaced, and chunks on their way up.
 func (w *world) checkMemory() {
 	for _, p := range w.processes() {
-		if p.shown == nil {
-			continue // until its restore ends it holds all that its disk did, flushed or not
-		}
 		held, uploading := reachableBytes(p.replica), p.uploadingBytes()
 		if held+uploading > w.memoryBytes {
 			w.fail("out of memory: beside its live keys %v holds %d bytes of records and %d of uploads, and has room for %d",

@@ -80,7 +80,7 @@ var mistakes = []mistake{
 			m.leader.commit()
 			m.leader.stepDown("too late")`}}},
 	{name: "a follower shows what it loaded from the bucket", seed: 248, edits: []edit{
-		{"protocol/restore.go", "r.needed, r.loaded = false, true", "r.needed, r.loaded = false, true; m.show(v.Tip.Index)"}}},
+		{"protocol/restore.go", "m.restore.needed = false", "m.restore.needed = false; m.show(at.Index)"}}},
 
 	// And some for the checks that those do not call on.
 	{name: "rule d without its margin", story: "TestASlowClockDoesNotOutlastATakeoverWithoutVoters", edits: []edit{
@@ -124,8 +124,10 @@ var mistakes = []mistake{
 		{"replica/decide.go", " - req.Age", ""}}},
 	{name: "the leader's own writes take all the room in the backlog", story: "TestFollowersGetAShareOfAFullBacklog", edits: []edit{
 		{"protocol/lead.go", "l.now < l.admittedAt+l.Patience", "false"}}},
-	{name: "the log is not kept for a voter that is restoring", story: "TestAVoterThatWasAwayCatchesUp", edits: []edit{
-		{"protocol/pin.go", "if wanted && ", "if false && wanted && "}}},
+	{name: "the writes during a restore are dropped", story: "TestAVoterThatWasAwayCatchesUp", edits: []edit{
+		{"protocol/protocol.go", "m.app.Defer(m.log.base, m.log.items[0].Entry)", ""}}},
+	{name: "the writes during a restore are kept without a bound", story: "TestAFollowerWithNoRoomForTheWrites", edits: []edit{
+		{"replica/replica.go", "a.Quota.Bytes > 0 && ", "false && "}}},
 	{name: "a repeat is turned away", story: "TestOverloadTurnsAwayNoWriteThatALeaderMayHaveTaken", edits: []edit{
 		{"replica/decide.go", "if a.Proposal.Repeat {", "if false {"}}},
 	{name: "a voter relays from a log that is not the leader's", story: "TestAVoterRelaysOnlyTheLeadersEntries", edits: []edit{
@@ -148,7 +150,7 @@ var mistakes = []mistake{
 		{"protocol/lease.go", "min(m.now+permitLength, l.leaseEnd)", "min(m.now+m.LeaderTimeout, l.leaseEnd)"},
 		{"protocol/lease.go", "gap < permitLength || ", "gap < m.LeaderTimeout || "}}},
 	{name: "the backlog ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory", edits: []edit{
-		{"protocol/lead.go", "l.log.sizeAfter(l.keptAfter())", "l.log.bytesAfter(l.keptAfter())"}}},
+		{"protocol/lead.go", "l.backlogBytes() < l.BacklogBytes", "l.log.bytesAfter(l.head.Tip.Index) < l.BacklogBytes"}}},
 	{name: "the recent log ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory", edits: []edit{
 		{"protocol/log.go", "l.sizeAfter(l.base.Index) > size", "l.bytesAfter(l.base.Index) > size"}}},
 	{name: "all chunks are built at once", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory", edits: []edit{

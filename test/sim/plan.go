@@ -95,11 +95,6 @@ func drawPlan(d dice) plan {
 	p.encoded = d.chance(0.2)
 	p.requestGap = pick(d, 25*ms, 80*ms, 250*ms)
 	p.valueBytes = pick(d, 8, 8, 300, 300, 3<<10)
-	// As with the shipped limits, a chunk and a window hold ten of the largest values. With
-	// one value in each, no restore or stream could gain on the writes.
-	if p.valueBytes > 1<<10 {
-		c.ChunkBytes, c.WindowBytes = max(c.ChunkBytes, 32<<10), max(c.WindowBytes, 32<<10)
-	}
 	p.keyCount = pick(d, 6, 6, 24)
 	p.deleteShare = pick(d, 0, 0.1, 0.4)
 	p.grantsLeases = d.chance(0.4)
