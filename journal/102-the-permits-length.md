@@ -1,4 +1,4 @@
-Decision: the permit lasts 100 ms whatever the flags say, and a stalled leader gets it back from its followers. 2027-01-05. Stands.
+Decision: the permit lasts 100 ms whatever the flags say, and a stalled leader gets it back from its followers. 2027-01-05. Stands, but [192](192-a-leader-that-keeps-stalling.md) made it 130 ms.
 
 # The permit's length
 

@@ -1,4 +1,4 @@
-While the backlog stays full, writes queue at the leader, and the log is pinned briefly for a voter that is catching up. 2027-01-05. Stands.
+While the backlog stays full, writes queue at the leader, and the log is pinned briefly for a voter that is catching up. 2027-01-05. The queue stands; [191](191-following-while-restoring.md) replaced the pin.
 
 # A backlog that stays full
 

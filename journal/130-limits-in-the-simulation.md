@@ -84,3 +84,4 @@ A thousand seeds took 25 core-seconds before and take 41 now, run side by side o
 - Five of about 70,000 fresh seeds (218434, 220033, 226597, 308225 and 327631) had a node that never caught up. Their plans could not be met: values of 3 KB with chunks of 4 KB or a window of 2 KB,
   so that a chunk or a round trip carried one write. In four a restore read 13 chunks a second, two at a time, while the leader made 24. Plans with such values now have
   chunks and windows that hold ten, as the shipped limits do. The system was not changed, and a node whose restore is slower than the writes still does not catch up while they last.
+- [191](191-following-while-restoring.md) has since mended the system, and put back both those plans and the memory check of a process that has just started.

@@ -20,6 +20,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [102](102-the-permits-length.md) The permit's length: a constant, and stalls that cost a round trip
 - [125](125-two-signs-of-a-death.md) The deathwatch acts on either sign of a death
 - [190](190-renewals-through-a-lagging-follower.md) Renewals through a follower that is far behind
+- [192](192-a-leader-that-keeps-stalling.md) A leader that keeps stalling
 
 ## Clients, and a machine that dies
 
@@ -73,6 +74,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [122](122-large-deletions.md) Large deletions run beside the steps
 - [165](165-a-lease-that-fits-one-revision.md) A lease that fits one revision
 - [123](123-a-backlog-that-stays-full.md) A backlog that stays full
+- [191](191-following-while-restoring.md) Following the leader while restoring
 - [160](160-what-the-budget-missed.md) What the memory budget missed
 - [161](161-a-place-in-line.md) A write that is handed back keeps its place in line
 - [162](162-a-small-nodes-reserve.md) A small node keeps a larger reserve, and so has a smaller quota
