@@ -160,7 +160,7 @@ func TestKeeperDeletesOnlyWhatNoHeadCanName(t *testing.T) {
 	spared := append(slices.DeleteFunc(l.names(""), func(name string) bool { return slices.Contains(doomed, name) }),
 		ChunkName(head.Chunk{Cluster: l.head.Cluster, Epoch: 3, Last: tip}),
 		metaName(head.Snapshot{Cluster: l.head.Cluster, Epoch: 3, At: tip}),
-		"chunks/notes.txt", "nodes/a")
+		folder(chunksPrefix, l.head.Cluster)+"notes.txt", NodeName(l.head.Cluster, "a"))
 	doomed = append(doomed, junk...)
 	for _, name := range slices.Concat(junk, spared[len(spared)-4:]) {
 		l.replace(name, []byte("x"))
