@@ -80,7 +80,7 @@ func TestALostHeadIsRebuiltWithAllThatSurvives(t *testing.T) {
 			SnapshotChunks: draw("snapshot chunks", 2, 7, 0), FoldChunks: draw("fold", 1, 3, 0),
 		})
 		l.run(1, 3)
-		old, saves := l.contents(headName), draw("saves", 0, 1) == 1
+		old, saves, unproven := l.contents(headName), draw("saves", 0, 1) == 1, false
 		for range 3 {
 			l.inline = saves && draw("inline", 0, 1) == 1
 			if draw("takeover", 0, 1) == 1 {
@@ -91,7 +91,11 @@ func TestALostHeadIsRebuiltWithAllThatSurvives(t *testing.T) {
 				}
 				must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, l.head.Tip, records))
 				l.takeOver()
-				l.putRecord()
+				if draw("record", 0, 1) == 1 {
+					l.putRecord()
+				} else if l.inline {
+					unproven = true // so far only the saved log shows that this epoch was won here
+				}
 			}
 			l.run(draw("seconds", 1, 7, 20), draw("writes", 1, 4))
 		}
@@ -106,8 +110,43 @@ func TestALostHeadIsRebuiltWithAllThatSurvives(t *testing.T) {
 		}
 		loss := rapid.SampledFrom(losses).Draw(r, "loss")
 		l.replace(headName, map[head.Loss][]byte{head.Damaged: old[1:], head.RolledBack: old}[loss])
+		if unproven {
+			found, _ := l.reader().CurrentHead(l.ctx)
+			if _, err := l.reader().FindRemains(l.ctx, l.head.Cluster, found); errors.Is(err, ErrBranched) {
+				l.putRecord()
+			}
+		}
 		l.wantRebuilt(loss, last)
 	})
+}
+
+// The command advises starting the nodes, and an operator may do so while its question is on the screen.
+func TestARebuildRefusesIfTheBucketHasGainedHistorySinceItsPlan(t *testing.T) {
+	for name, gain := range map[string]func(l *leader, lost []byte){
+		"a node saves its log": func(l *leader, _ []byte) {
+			l.append(entry.Body{})
+			l.saveLog(l.head.Tip.Index, nil)
+		},
+		"the head is put back, used and lost again": func(l *leader, lost []byte) {
+			l.replace(headName, lost)
+			l.run(1, 3)
+			l.replace(headName, nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLeader(t, small, Policy{})
+			l.run(2, 3)
+			lost := l.contents(headName)
+			l.replace(headName, nil)
+			remains := must(l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{}))
+			gain(l, lost)
+			before := l.names("")
+			if _, err := l.reader().Rebuild(l.ctx, remains, l.head.Head); err == nil || !slices.Equal(l.names(""), before) {
+				t.Fatalf("got %v, and the bucket has %v", err, l.names(""))
+			}
+			l.wantRebuilt(head.Missing, l.State().Position().Index)
+		})
+	}
 }
 
 func TestARebuiltHeadKeepsTheRestorablePast(t *testing.T) {

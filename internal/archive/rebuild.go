@@ -54,6 +54,7 @@ type Remains struct {
 	epoch   entry.Epoch  // the highest of which there is a trace
 	highest int64        // revision of which there is a trace
 	state   *store.State // at the manifest's tip
+	sources []string     // the names of the objects and logs that there were
 }
 
 // FindRemains works out what Rebuild would keep of a cluster, and loads it to be sure
@@ -67,7 +68,7 @@ func (a *Archive) FindRemains(ctx context.Context, cluster uint64, over head.Ver
 	if err != nil {
 		return nil, err
 	}
-	b := rebuilder{Archive: a, Remains: Remains{Cluster: cluster, Logs: e.logs, over: over}}
+	b := rebuilder{Archive: a, Remains: Remains{Cluster: cluster, Logs: e.logs, over: over, sources: sourceNames(objects, e.logs)}}
 	if err := b.readLogs(ctx); err != nil {
 		return nil, err
 	}
@@ -98,6 +99,9 @@ func (a *Archive) Rebuild(ctx context.Context, r *Remains, defaults head.Head) (
 		Lease: defaults.Lease, Replicas: defaults.Replicas, Quorum: defaults.Quorum,
 	}
 	h.Counter = uint64(h.Epoch) * countersPerEpoch
+	if err := a.checkSources(ctx, r); err != nil {
+		return head.Head{}, err
+	}
 	if err := a.saveHead(ctx, r.over.ETag, fmt.Sprintf("%shead.e%d", folder(logsPrefix, h.Cluster), h.Epoch)); err != nil {
 		return head.Head{}, err
 	}
@@ -109,6 +113,30 @@ func (a *Archive) Rebuild(ctx context.Context, r *Remains, defaults head.Head) (
 		h.Manifest = h.Amend(head.Amendment{Index: x})
 	}
 	return a.putRecovered(ctx, h, r.over.ETag, r.state, r.Tail, r.highest)
+}
+
+func sourceNames(objects []dataObject, logs []head.SavedLog) (names []string) {
+	for _, o := range objects {
+		names = append(names, o.Name)
+	}
+	for _, l := range logs {
+		names = append(names, savedLogName(l))
+	}
+	return names
+}
+
+// checkSources fails if the bucket no longer has just what r was worked out from. The
+// head cannot show that: a node saves its log without one, and a missing head has no ETag.
+func (a *Archive) checkSources(ctx context.Context, r *Remains) error {
+	logs, err := a.SavedLogs(ctx, r.Cluster)
+	if err != nil {
+		return err
+	}
+	objects, err := a.listData(ctx, r.Cluster)
+	if err == nil && !slices.Equal(sourceNames(objects, logs), r.sources) {
+		return errors.New("the bucket's objects or saved logs have changed since this plan was made, so nothing was done: run the command again")
+	}
+	return err
 }
 
 // saveHead copies the head, if there is one, to name. It must still have that ETag.
