@@ -171,7 +171,7 @@ func (l *leader) renew(next head.Head, landed func()) {
 	probe := l.newProbe()
 	l.putHead(next, 1, func(p *headPut, ok bool) {
 		if ok && l == l.leader {
-			l.leaseEnd = p.firstSent + next.Lease
+			l.leaseEnd, l.backedAt = p.firstSent+next.Lease, l.now
 			l.headVouches(probe)
 			l.noteRenewal(l.now - p.firstSent)
 			landed()

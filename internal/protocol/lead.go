@@ -16,6 +16,7 @@ type leader struct {
 	opening   entry.Index // the epoch's first entry
 	committed entry.Index // 0 until that is committed
 	leaseEnd  Instant
+	backedAt  Instant     // when a quorum last answered, or a put of the head landed
 	stopped   bool        // for good: it is releasing the lease
 	admitted  entry.Index // the last entry that the backlog had room for
 
@@ -50,7 +51,7 @@ type progress struct {
 
 // lead begins the epoch that a put first sent at leaseStart has won.
 func (m *Machine) lead(leaseStart Instant) {
-	l := &leader{Machine: m, since: m.now, leaseEnd: leaseStart + m.head.Lease}
+	l := &leader{Machine: m, since: m.now, backedAt: m.now, leaseEnd: leaseStart + m.head.Lease}
 	l.flusher = flusher{uploader: uploader{cut: m.head.Tip, headTook: m.now - leaseStart}, lastPut: leaseStart}
 	l.setWindow(2 * m.ChunkBytes) // so that a chunk is not cut short of ChunkBytes until the link proves slow
 	m.leader, m.led = l, m.epoch
@@ -79,6 +80,9 @@ func (m *Machine) ProposeEntry(e *entry.Entry) {
 }
 
 func (l *leader) settle() {
+	if len(l.head.Voters) == 0 || l.quorate() {
+		l.backedAt = l.now
+	}
 	l.clearStall()
 	l.commit()
 	l.planVoters()

@@ -70,11 +70,15 @@ func (l *leader) clearStall() {
 }
 
 // mayPutHead is false from a stall or a lapse of the lease until a later read
-// has shown what became of the head, or until clearStall.
+// has shown what became of the head, or until clearStall. It is likewise false once
+// a leader has been without its voters and the bucket for long enough to be replaced.
 func (m *Machine) mayPutHead() bool {
 	doubted := m.stalled
 	if l := m.leader; l != nil && !l.leased() {
 		doubted = max(doubted, l.leaseEnd)
+	}
+	if l := m.leader; l != nil && l.now >= l.backedAt+l.Silence {
+		doubted = max(doubted, l.backedAt+l.Silence)
 	}
 	return m.headReads.answered >= doubted
 }

@@ -87,7 +87,7 @@ func TestAPausedLeaderDoesNotGoOnFromTheHeadThatItLastKnew(t *testing.T) {
 	}
 }
 
-// This leader has not stalled, and its lease has not lapsed, so it doubts nothing.
+// The other nodes can tell it before the bucket can, and even if their records were put back too.
 func TestHaltedNodesDeposeALeaderThatWasCutOff(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		old := w.holder()
@@ -100,6 +100,7 @@ func TestHaltedNodesDeposeALeaderThatWasCutOff(t *testing.T) {
 		w.runFor(4 * second)
 		healPeers()
 		w.runFor(2 * second)
+		w.expect(old.process.replica.Route().Leader != old.name, "the old leader has stepped down")
 		healBucket()
 		w.await(2*requestTimeout, func() string {
 			if old.process.replica.Halted() == nil {
@@ -107,6 +108,30 @@ func TestHaltedNodesDeposeALeaderThatWasCutOff(t *testing.T) {
 			}
 			return ""
 		})
+		w.replaceHead(newest)
+	})
+}
+
+// The old leader's put finds the head that it expects, and no node tells it otherwise.
+func TestALeaderThatWasCutOffDoesNotGoOnFromTheHeadThatItLastKnew(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old := w.holder()
+		w.afterRenewal()
+		w.until("no put of the head is under way", func() bool { return old.process.head.Counter == w.head.Counter })
+		healPeers, healBucket := w.isolate(old), old.cutFromBucket()
+		w.awaitService(2*second, w.others(old)...)
+		w.runFor(second) // for the successor's record
+		newest := w.head
+		w.replaceHead(head.Version{Head: old.process.head})
+		w.runFor(2 * second)
+		healBucket()
+		w.await(2*requestTimeout, func() string {
+			if old.process.replica.Halted() == nil {
+				return "the old leader has not halted"
+			}
+			return ""
+		})
+		healPeers()
 		w.replaceHead(newest)
 	})
 }

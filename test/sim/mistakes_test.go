@@ -182,6 +182,8 @@ var mistakes = []mistake{
 		{"head/mark.go", "if older || different || k.rivals(h) {", "if false && (older || different) {"}}},
 	{name: "a leader that wakes checks the head against its own memory alone", story: "TestAPausedLeaderDoesNotGoOnFromTheHeadThatItLastKnew", edits: []edit{
 		{"protocol/halt.go", "if m.mayPutHead() {", "if true {"}}},
+	{name: "a leader that was cut off checks the head against its own memory alone", story: "TestALeaderThatWasCutOffDoesNotGoOnFromTheHeadThatItLastKnew", edits: []edit{
+		{"protocol/lease.go", "l != nil && l.now >= l.backedAt+l.Silence", "false"}}},
 	{name: "a halted node tells an earlier leader nothing", story: "TestHaltedNodesDeposeALeaderThatWasCutOff", edits: []edit{
 		{"protocol/protocol.go", "ok && a.Epoch < m.epoch", "ok && a.Epoch < 0"}}},
 	{name: "a takeover without voters drops its own log", story: "TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds", edits: []edit{
