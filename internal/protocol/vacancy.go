@@ -81,7 +81,7 @@ func (m *Machine) fillVacancy() {
 }
 
 func (m *Machine) stands() bool {
-	return !m.restore.needed && m.now >= m.outUntil && (!m.departure.wanted || m.needed())
+	return !m.restore.needed && !m.tooSmall(m.Self) && m.now >= m.outUntil && (!m.departure.wanted || m.needed())
 }
 
 func (m *Machine) ownStance() *Stance {
@@ -198,6 +198,8 @@ func (m *Machine) waitingFor() string {
 	switch {
 	case m.restore.needed:
 		return "this node's restore from the bucket"
+	case m.tooSmall(m.Self):
+		return "a node with enough memory for the live data"
 	case m.put != nil || m.now > m.headReads.answered+2*m.Patience:
 		return "the bucket to answer"
 	case m.anyoneSays(false):

@@ -73,11 +73,13 @@ func (l *leader) fit(p *peer) bool {
 	if l.inForce(p.member) {
 		return silentFor < l.voterTimeout() && l.waited(max(p.synced, l.opening-1)) < 2*l.Patience
 	}
-	if l.TooSmall != nil && l.TooSmall(p.member) {
+	if l.tooSmall(p.member) {
 		return false
 	}
 	return silentFor < l.commonSilence && l.waited(p.synced) < l.Silence
 }
+
+func (m *Machine) tooSmall(process head.Member) bool { return m.TooSmall != nil && m.TooSmall(process) }
 
 // voterTimeout is how long a silent voter keeps its vote. Where one seal closes the
 // epoch, a voter that is cut off counts on being dropped within timeToDropVoter,

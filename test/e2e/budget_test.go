@@ -169,6 +169,25 @@ func TestASpareThatIsTooSmallForTheDataDoesNotVoteAndSaysWhy(t *testing.T) {
 	awaitMetric(t, spare, `cairn_quota_used_ratio 0\.0\d+`)
 	requireMatches(t, cairn(t, "status", "--bucket", c.BucketURL()), `^quota +\d% of`, `^n3 .*does not fit in its --memory-bytes`)
 
+	// A leader always votes, so the spare must not take the lease either.
+	for _, n := range c.Others(spare) {
+		must(t, n.Stop(ctx))
+	}
+	must(t, cluster.Await(ctx, "the spare to refuse the lease", func(ctx context.Context) error {
+		if h, err := c.Head(ctx); err == nil && h.Holder.Name == spare.Name {
+			t.Fatal("the spare has taken the lease")
+		}
+		if !strings.Contains(spare.Log(), "a node with enough memory") {
+			return errors.New("its log does not say what it waits for")
+		}
+		return nil
+	}))
+	for _, n := range c.Others(spare) {
+		must(t, n.Start())
+	}
+	must(t, errorOf(c.AwaitHead(ctx, "three voters", func(h head.Head) bool { return len(h.Voters) == 3 })))
+	must(t, errorOf(client.Put(ctx, "yet another", "key")))
+
 	must(t, errorOf(client.Delete(ctx, "/keys/", clientv3.WithPrefix())))
 	must(t, leader.Stop(ctx))
 	must(t, errorOf(c.AwaitHead(ctx, "the spare's vote, now that the data fits", func(h head.Head) bool { return h.Voters.Names(spare.Name) })))
