@@ -120,7 +120,7 @@ func (s *Start) Mark(cluster uint64) head.Mark {
 // even with no input. It is not safe for concurrent use.
 type Machine struct {
 	Config
-	// TooSmall, unless it is nil, reports whether a process lacks the memory to become a voter.
+	// TooSmall, unless it is nil, reports whether a process lacks the memory to vote or to lead.
 	TooSmall func(head.Member) bool
 
 	env    Env
@@ -241,6 +241,9 @@ func (m *Machine) Settle() {
 		m.acknowledge()
 		m.fillVacancy()
 		m.depart()
+		if !m.mayPutHead() {
+			m.readHead(m.Patience) // now, so that a later takeover need not wait for it
+		}
 	}
 	m.trimLog()
 	m.drivePut()

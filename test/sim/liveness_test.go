@@ -49,6 +49,23 @@ func TestALeaderThatIsOnlyBusyIsGivenLonger(t *testing.T) {
 	})
 }
 
+// A process that has stalled must read the records and the head before it may bid.
+func TestAFollowersOldStallDoesNotSlowItsTakeover(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old := w.holder()
+		for _, n := range w.others(old) {
+			n.process.pause()
+			w.runFor(600 * ms)
+			n.process.resume()
+			w.runFor(3 * second)
+		}
+		w.longestGap = 0
+		old.kill()
+		w.expectGap(3*second, 250*ms)
+		old.start()
+	})
+}
+
 func TestEveryNodeSeesThatAFollowerIsSilent(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		victim := w.follower()
