@@ -1,4 +1,4 @@
-After a stall or a lapse of its lease, a process reads the nodes' records before it trusts the head. 2027-01-05. Stands.
+After a stall or a lapse of its lease, a process reads the nodes' records before it trusts the head. 2027-01-05. Stands, and [page 195](195-attacking-the-fixes.md) extends it to a leader that is cut off.
 
 # A paused leader whose own head is put back
 

@@ -1,4 +1,4 @@
-Decision: a learner gets no vote while the data would not fit its quota, and every node reports the quota that is in force. 2027-01-05. Stands.
+Decision: a learner gets no vote while the data would not fit its quota, and every node reports the quota that is in force. 2027-01-05. Stands, and since [page 195](195-attacking-the-fixes.md) such a node does not take the lease either.
 
 # A spare that is too small
 

@@ -150,6 +150,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [180](180-the-clusters-id-in-every-name.md) The cluster's id in every object's name, and what becomes of an older bucket
 - [181](181-a-recovery-that-refuses.md) A recovery that refuses to guess, and can be interrupted anywhere
 - [182](182-its-own-head-put-back.md) A paused leader whose own head is put back
+- [195](195-attacking-the-fixes.md) Attacking the fixes: a cut-off leader, an old stall, a stale plan and a spare that leads
 - [110](110-announced-bytes-and-the-anonymous.md) Bytes as they arrive, and little for the anonymous
 - [111](111-work-before-authentication.md) Work before authentication
 - [112](112-costly-requests-take-turns.md) Costly requests take turns
