@@ -14,6 +14,8 @@ found its own head when the bucket came back, and answered a stale read, in the 
 | **Treat 500 ms without voters or a landed put as a stall** | It uses the read that follows a stall, and one read ends it however slow that is. |
 
 Only the last was built. The gap is now the first second of the cut, where it was the whole lease. [The guide](../docs/recovery.md#what-cannot-be-noticed) says so.
+With real processes we put the head back, and ended the outage, 0.5, 1, 1.5 and 2 s after the successor's first write. Before, the old leader confirmed a
+used revision in all four. Now it halts in the last three, and still confirms one in the first.
 
 ## An old stall made a takeover three times as long
 
@@ -47,6 +49,11 @@ Each was one or two runs with real processes.
 - **A full key lease** refused `ignore_lease`, `ignore_value`, a move from another lease, a larger value and a nested transaction, also after a restart.
   Sixteen writers at once did not overfill it, and it was revoked at one revision.
 - **Another cluster** took the three addresses one by one. No put or event crossed, through the proxy or the package, and both went on when their cluster returned.
+- **A follower that restored** at 12 MB/s, under writes, deletions and leases and through the leader's death, was ready in 11 s with the same keys as the others.
+- **A leader that ran for 50 ms between stalls** of 100 or 150 ms kept its lease for 30 s. The longest gap in the writes was 160 ms with voters, and 610 ms without.
+- **Six replacements** of nodes, with the same names and new addresses, cost the proxy no write. **Half a body,** sent 360 times to a node and to a proxy, left no descriptor open.
+
+We could not repeat the report's `ss -K`, which our kernel refuses. The deaf watches rest on the tests of [page 170](170-watches-that-went-deaf.md).
 
 ## Two tests that had grown weaker
 
