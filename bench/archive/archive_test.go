@@ -2,6 +2,8 @@ package archive
 
 import (
 	"context"
+	"encoding/binary"
+	"flag"
 	"fmt"
 	"runtime"
 	"runtime/metrics"
@@ -106,10 +108,13 @@ type writer struct {
 	head     head.Version
 	state    *store.State
 	pending  []entry.Record
+	fleet    *workload.Fleet
+	// keyAt has the key that each revision wrote. The revision is its value's tag.
+	keyAt []workload.Key
 }
 
-func newWriter(b *testing.B) *writer {
-	w := &writer{ctx: b.Context(), emulator: emulatortest.Start(b, emulator.Settings{}), state: store.Empty()}
+func newWriter(b *testing.B, fleet *workload.Fleet) *writer {
+	w := &writer{ctx: b.Context(), emulator: emulatortest.Start(b, emulator.Settings{}), state: store.Empty(), fleet: fleet, keyAt: make([]workload.Key, 2)}
 	w.bucket = must(s3.Open(w.ctx, w.emulator.URL("bench")))
 	w.archive = archive.New(w.bucket, archive.Options{})
 	w.head.Head = head.Head{Epoch: 1, Lease: time.Second, Manifest: head.Manifest{Tip: entry.Origin}}
@@ -118,7 +123,7 @@ func newWriter(b *testing.B) *writer {
 }
 
 func put(s *store.State, key, value []byte) (*store.State, entry.Record) {
-	kv := entry.KeyValue{Key: key, Value: value, CreateRevision: s.Revision() + 1, Version: 1}
+	kv := entry.KeyValue{Key: key, Value: entry.ValueOf(value), CreateRevision: s.Revision() + 1, Version: 1}
 	if old := s.Get(key); old != nil {
 		kv.CreateRevision, kv.Version = old.CreateRevision, old.Version+1
 	}
@@ -128,9 +133,30 @@ func put(s *store.State, key, value []byte) (*store.State, entry.Record) {
 func (w *writer) put(key, value []byte) {
 	var record entry.Record
 	w.state, record = put(w.state, key, value)
+	_ = w.load(w.ctx, record.Previous)
 	if w.pending = append(w.pending, record); len(w.pending) == workload.PeakRate {
 		w.flush()
 	}
+}
+
+func (w *writer) write(k workload.Key) (bytes int64) {
+	value := w.fleet.AppendValue(nil, k, workload.Tag(len(w.keyAt)))
+	w.keyAt = append(w.keyAt, k)
+	w.put(w.fleet.Name(k), value)
+	return int64(len(value))
+}
+
+func (w *writer) load(_ context.Context, kvs []*entry.KeyValue) error {
+	for i, kv := range kvs {
+		if kv.NeedsLoading() {
+			kvs[i] = kv.WithValue(w.fleet.AppendValue(nil, w.keyAt[kv.ModRevision], workload.Tag(kv.ModRevision)))
+		}
+	}
+	return nil
+}
+
+func (w *writer) Retain() (func(context.Context, []*entry.KeyValue) error, func()) {
+	return w.load, func() {}
 }
 
 func (w *writer) flush() {
@@ -143,7 +169,7 @@ func (w *writer) flush() {
 // publish puts the head, and gives the emulator its usual latency and failures.
 func (w *writer) publish() {
 	w.head.Counter++
-	must(w.archive.PutHead(w.ctx, w.head.Head, ""))
+	must(w.archive.PutHead(w.ctx, w.head.Head, w.head.ETag))
 	if err := w.emulator.Set(w.ctx, emulator.Defaults()); err != nil {
 		panic(err)
 	}
@@ -164,14 +190,17 @@ func timed(b *testing.B, unit string, do func()) {
 	b.ReportMetric(time.Since(start).Seconds(), unit)
 }
 
-// BenchmarkRestore restores the fleet at the worst moment, when the chunks since
-// the snapshot weigh as much as it. It needs about 16 GB of memory and 6 GB of disk.
-func BenchmarkRestore(b *testing.B) {
-	w, fleet := newWriter(b), workload.New("/fleet/", 1)
-	var value []byte
-	for k := range workload.Key(fleet.Keys()) {
-		value = fleet.AppendValue(value[:0], k, 0)
-		w.put(fleet.Name(k), value)
+var (
+	scale  = flag.Float64("scale", 1, "the size of the fleet, for Refill and Restore")
+	behind = flag.Float64("behind", 4, "how much the chunks since the snapshot weigh beside it, for Refill and Restore")
+)
+
+// BenchmarkRefill gets the fleet's keys and then all its values from the bucket, just before a
+// snapshot is due. It needs 12 GB of disk.
+func BenchmarkRefill(b *testing.B) {
+	w := newWriter(b, workload.New("/fleet/", *scale))
+	for k := range workload.Key(w.fleet.Keys()) {
+		w.write(k)
 	}
 	w.flush()
 	keeper := archive.NewKeeper(w.archive, w, archive.Policy{})
@@ -182,66 +211,117 @@ func BenchmarkRestore(b *testing.B) {
 			}
 		}
 	})
-	snapshot := w.head.Snapshots[0]
-	traffic := fleet.Traffic(1)
-	for weight := int64(0); weight < snapshot.Weight; weight += int64(len(value)) {
-		k := nextWrite(traffic)
-		value = fleet.AppendValue(value[:0], k, workload.Tag(weight))
-		w.put(fleet.Name(k), value)
+	snapshot, before, traffic := w.head.Snapshots[0], w.storedBytes("chunks/"), w.fleet.Traffic(1)
+	for weight := int64(0); float64(weight) < *behind*float64(snapshot.Weight); {
+		weight += w.write(nextWrite(traffic))
 	}
 	w.flush()
+	writes := float64(w.head.Tip.Index - snapshot.At.Index)
+	b.ReportMetric((w.storedBytes("chunks/")-before)/writes, "chunk-bytes/write")
+	b.ReportMetric(w.storedBytes("snapshots/")/writes, "snapshot-bytes/write")
 	w.publish()
-	w.state = nil
-	runtime.GC()
 
-	timed(b, "s-downloading", func() { b.ReportMetric(w.download(snapshot), "GB-downloaded") })
-	runtime.GC()
+	counted := &counter{Bucket: w.bucket}
+	reader := archive.New(counted, archive.Options{})
+	var keys []*entry.KeyValue
+	_ = w.restore(b, reader).Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
+		keys = append(keys, kv)
+		return true
+	})
+	counted.report(b, "restoring")
+	b.ReportMetric(peakHeapGB(func() {
+		timed(b, "s-refilling", func() {
+			if err := reader.ReadValues(w.ctx, w.head.Manifest, keys, func(int, []byte) {}); err != nil {
+				b.Error(err)
+			}
+		})
+	}), "GB-peak-refilling")
+	counted.report(b, "refilling")
+}
 
-	var state *store.State
-	reader := archive.New(w.bucket, archive.Options{})
+// BenchmarkRestore gets the fleet's keys just before a snapshot is due. A restore reads no large
+// value, so to fit ten fleets on a disk these are zeros, and those in chunks are shorter. There
+// are as many keys, entries, parts and chunks as there would be.
+func BenchmarkRestore(b *testing.B) {
+	const chunkBytes, shortValueBytes = 16 << 20, 1500
+	w := newWriter(b, workload.New("/fleet/", *scale))
+	zeros := make([]byte, w.fleet.Bytes()/int64(w.fleet.Keys()))
+	seed := store.Seed{Revision: int64(w.fleet.Keys()) + 1}
+	for k := range workload.Key(w.fleet.Keys()) {
+		seed.Keys = append(seed.Keys, &entry.KeyValue{
+			Key: w.fleet.Name(k), Value: entry.ValueOf(zeros), CreateRevision: int64(k) + 2, ModRevision: int64(k) + 2, Version: 1,
+		})
+	}
+	must(w.archive.Found(w.ctx, w.head.Head, must(seed.State()), entry.Body{}))
+	w.head = must(w.archive.CurrentHead(w.ctx))
+
+	chunks := make([]head.Chunk, int(*behind*float64(w.fleet.Bytes())/chunkBytes))
+	at, traffic := w.head.Tip, w.fleet.Traffic(1)
+	var uploads errgroup.Group
+	uploads.SetLimit(8)
+	for i := range chunks {
+		after, records := at, make([]entry.Record, chunkBytes/len(zeros))
+		for j := range records {
+			kv := entry.KeyValue{Key: w.fleet.Name(nextWrite(traffic)), Value: entry.ValueOf(zeros[:shortValueBytes]), CreateRevision: 2, Version: 2}
+			binary.LittleEndian.PutUint64(zeros, uint64(at.Index))
+			e := entry.Next(at, w.head.Epoch, entry.Stamp{}, entry.Body{Changes: []entry.KeyValue{kv}})
+			records[j], at = entry.Record{Entry: e, Previous: make([]*entry.KeyValue, 1)}, e.Position
+		}
+		uploads.Go(func() (err error) {
+			chunks[i], err = w.archive.PutChunk(w.ctx, w.head.Cluster, w.head.Epoch, after, records)
+			return err
+		})
+	}
+	w.head.Manifest = w.head.Extend(must(chunks, uploads.Wait()))
+	w.publish()
+
+	counted := &counter{Bucket: w.bucket}
+	state := w.restore(b, archive.New(counted, archive.Options{}))
+	counted.report(b, "restoring")
+	b.ReportMetric(float64(state.Keys())/1e6, "M-keys")
+	b.ReportMetric(float64(at.Index)/1e6, "M-entries")
+}
+
+func (w *writer) restore(b *testing.B, reader *archive.Archive) (state *store.State) {
+	w.state, w.fleet = nil, nil
+	runtime.GC()
+	cpu := cpuTime()
 	b.ReportMetric(peakHeapGB(func() {
 		timed(b, "s-restoring", func() {
 			var err error
 			if state, _, err = reader.Restore(w.ctx, nil); err != nil {
-				b.Fatal(err)
+				panic(err)
 			}
 		})
-	}), "GB-peak")
+	}), "GB-peak-restoring")
+	b.ReportMetric((cpuTime() - cpu).Seconds(), "cpu-s-restoring")
 	runtime.GC()
 	b.ReportMetric(heapGB(), "GB-at-rest")
-	b.ReportMetric(float64(state.Bytes())/1e9, "GB-of-data")
+	return state
 }
 
-// download is the floor for a restore: it gets the same objects, 64 at a time,
-// and drops them. It returns their gigabytes.
-func (w *writer) download(s head.Snapshot) float64 {
-	var names []string
-	for i := range s.Parts {
-		names = append(names, fmt.Sprintf("%s%06d", archive.SnapshotName(s), i))
+func (w *writer) storedBytes(prefix string) (bytes float64) {
+	for _, o := range must(w.bucket.List(w.ctx, prefix)) {
+		bytes += float64(o.Bytes)
 	}
-	for _, c := range must(w.archive.AllChunks(w.ctx, w.head.Manifest)) {
-		if c.Last.Index > s.At.Index {
-			names = append(names, archive.ChunkName(c))
-		}
-	}
-	var (
-		all   errgroup.Group
-		bytes atomic.Int64
-	)
-	all.SetLimit(64)
-	for _, name := range names {
-		all.Go(func() (err error) {
-			for range 5 {
-				var data []byte
-				if data, _, err = w.bucket.Get(w.ctx, name); err == nil {
-					bytes.Add(int64(len(data)))
-					break
-				}
-			}
-			return err
-		})
-	}
-	return float64(must(&bytes, all.Wait()).Load()) / 1e9
+	return bytes
+}
+
+// A counter counts the ranged requests to a bucket, which are all but a few.
+type counter struct {
+	bucket.Bucket
+	requests, bytes atomic.Int64
+}
+
+func (c *counter) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	c.requests.Add(1)
+	c.bytes.Add(length)
+	return c.Bucket.GetRange(ctx, name, offset, length)
+}
+
+func (c *counter) report(b *testing.B, job string) {
+	b.ReportMetric(float64(c.requests.Swap(0)), "requests-"+job)
+	b.ReportMetric(float64(c.bytes.Swap(0))/1e9, "GB-"+job)
 }
 
 func heapGB() float64 {
@@ -268,7 +348,8 @@ func peakHeapGB(do func()) (peak float64) {
 // BenchmarkHour indexes an hour of peak writes, without their values, and loads
 // the key index on a cold node.
 func BenchmarkHour(b *testing.B) {
-	w, fleet := newWriter(b), workload.New("/fleet/", 1)
+	fleet := workload.New("/fleet/", 1)
+	w := newWriter(b, fleet)
 	keeper := archive.NewKeeper(w.archive, w, archive.Policy{SnapshotBytes: 1 << 60, SnapshotChunks: 1 << 30})
 	traffic := fleet.Traffic(1)
 	var (

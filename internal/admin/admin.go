@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/status"
@@ -61,9 +62,9 @@ type Config struct {
 type Limits struct {
 	Quota           store.Quota
 	BacklogBytesMax int64
-	// Smallest names the node whose memory sets the quota, unless a flag does.
+	// Smallest names the node whose memory or disk sets the quota, unless a flag does.
 	Smallest string
-	// TooSmall says that this node has too little memory for the live data to become a voter.
+	// TooSmall says that this node has too little memory or disk for the live data to become a voter.
 	TooSmall bool
 }
 
@@ -72,6 +73,7 @@ type Sources struct {
 	Status  func() protocol.Status
 	Limits  func() Limits
 	State   func() *store.State // nil until it is restored
+	Values  func() history.ValueStats
 	Watches func() watch.Stats
 	Usage   func() []quota.Usage
 	Records func(ctx context.Context, known []string) ([]head.Node, error)

@@ -25,6 +25,7 @@ func (g gauges) Collect(metrics chan<- prometheus.Metric) {
 		return // zeroes would look like a cluster that had lost everything
 	}
 	out.store(v)
+	out.values(v)
 	out.bucket(v)
 	out.limits(v)
 	if !v.ReadOnly {
@@ -49,6 +50,13 @@ func (out emitter) replication(v *view) {
 			out.labelled("follower_lag_entries", "At the leader, entries that a live follower's disk lacks.", float64(v.lag(f)), "follower", f.Name)
 		}
 	}
+}
+
+func (out emitter) values(v *view) {
+	out.gauge("value_cache_disk_bytes", "Bytes that the cache of large values takes on the local disk.", float64(v.values.DiskBytes))
+	out.gauge("value_cache_memory_bytes", "Bytes of values that are in memory because the disk could not take them.", float64(v.values.MemoryBytes))
+	out.emit(prometheus.CounterValue, "value_cache_lost_total", "Values that the cache found damaged or gone, or gave up for want of room.", float64(v.values.Lost), nil)
+	out.emit(prometheus.CounterValue, "values_from_bucket_total", "Values that a request had to wait for the bucket for.", float64(v.values.FromBucket), nil)
 }
 
 func (out emitter) bucket(v *view) {

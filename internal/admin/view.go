@@ -5,6 +5,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/status"
@@ -20,6 +21,7 @@ type view struct {
 	Limits
 	started bool
 	state   *store.State
+	values  history.ValueStats
 	watches watch.Stats
 	usage   []quota.Usage
 }
@@ -28,6 +30,7 @@ func (s *Server) look() *view {
 	v := &view{Config: s.config}
 	if sources := s.sources.Load(); sources != nil {
 		v.started, v.Status, v.state = true, sources.Status(), sources.State()
+		v.values = sources.Values()
 		v.Limits, v.watches, v.usage = sources.Limits(), sources.Watches(), sources.Usage()
 	}
 	v.state = cmp.Or(v.state, store.Empty())
@@ -59,6 +62,8 @@ func (v *view) notReady() string {
 		return v.HeadLost.Error() + ". " + head.Remedy
 	case v.DiskFailed:
 		return "the local log cannot be written"
+	case v.Ready && !v.values.Warm:
+		return "loading values from the bucket"
 	case v.Ready:
 		return ""
 	case v.TooSmall:
@@ -82,7 +87,7 @@ func (s *Server) report(v *view) *status.Report {
 		Name: v.Name, Version: version.String(), Role: v.role(), NotReady: v.notReady(), Epoch: v.Head.Epoch,
 		Committed: v.state.Revision(), Flushed: v.Head.Tip.Revision, BacklogBytes: v.BacklogBytes,
 		Keys: v.state.Keys(), Bytes: v.state.Bytes(), Watchers: v.watches.Watchers, Lagging: v.watches.Lagging,
-		Quota: status.Quota{Bytes: v.Quota.Bytes, Used: v.Quota.Used(v.state), Smallest: v.Smallest},
+		Quota: status.Quota{Bytes: v.Quota.Bytes, KeysBytes: v.Quota.MemoryBytes, Used: v.Quota.Used(v.state), Smallest: v.Smallest},
 		Lags:  map[string]entry.Index{}, Writes: bins(s.writes),
 	}
 	if v.started {

@@ -105,7 +105,7 @@ func (a *Archive) lastStamp(ctx context.Context, c head.Chunk) (entry.Stamp, err
 	if err != nil {
 		return entry.Stamp{}, err
 	}
-	records, err := packed.entries(new(Scratch))
+	records, err := packed.Records(nil)
 	if err != nil {
 		return entry.Stamp{}, err
 	}

@@ -75,11 +75,10 @@ const (
 
 // An Archive is one cluster's bucket. It is safe for concurrent use.
 type Archive struct {
-	bucket   bucket.Bucket
-	opts     Options
-	cache    *diskCache
-	unpacked unpacked
-	tables   *lru[string, *table] // by object name
+	bucket bucket.Bucket
+	opts   Options
+	cache  *diskCache
+	tables *lru[string, *table] // by object name
 
 	packers   spares[packer] // of chunks
 	fetching  budget         // for the downloads of history, by all callers together
@@ -246,7 +245,8 @@ func (a *Archive) ReadNode(ctx context.Context, cluster uint64, name string) (he
 }
 
 // PutChunk makes one attempt to upload the records that follow after, of which
-// there must be some. Repeating it writes the same bytes to the same name.
+// there must be some. Of their large previous values it stores those that are loaded, if
+// the record StoresPrevious. Repeating it never writes other bytes to the same name.
 func (a *Archive) PutChunk(ctx context.Context, cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record) (head.Chunk, error) {
 	p := a.packers.take()
 	footer := p.packChunk(cluster, epoch, after, records, a.opts.BlockBytes)

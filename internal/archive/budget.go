@@ -20,6 +20,9 @@ func (o *Options) partBytes() int {
 	return int(min(o.TransferBytes, DefaultTransferBytes) / 4 / partsInFlight)
 }
 
+// spanBytes bounds one request for values, so that half of TransferBytes keeps many in flight.
+func (o *Options) spanBytes() int64 { return o.TransferBytes / 64 }
+
 // packerBytes is the largest packer that is kept. It has room for a part that does not compress.
 func (o *Options) packerBytes() int64 { return int64(o.partBytes()) * 3 / 2 }
 
@@ -58,4 +61,18 @@ func (b budget) acquire(ctx context.Context, bytes int64) (release func(), err e
 		return nil, err
 	}
 	return func() { b.free.Release(bytes) }, nil
+}
+
+// largeBlockBytes is more than a reader of history decodes ahead of itself. A record is never
+// split, so a block is larger if it ends with a long entry, or with a deletion of many keys.
+const largeBlockBytes = 4 * wholeBytesMax
+
+// Admit waits until p may be decoded. Large blocks share a budget, so that many readers
+// of one take turns. The reader calls release once it has done with the records, and
+// must not call Admit again before.
+func (a *Archive) Admit(ctx context.Context, p Packed) (release func(), err error) {
+	if p.DecodedBytes() <= largeBlockBytes {
+		return func() {}, nil
+	}
+	return a.decoding.acquire(ctx, int64(p.DecodedBytes()))
 }

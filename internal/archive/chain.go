@@ -79,12 +79,12 @@ func (a *Archive) passesThrough(ctx context.Context, chunks []head.Chunk, index 
 	return found, err
 }
 
-// visitChunk passes c's records to yield, without the previous values. It must not keep them.
+// visitChunk passes c's records to yield, which must not keep them.
 func (a *Archive) visitChunk(ctx context.Context, c head.Chunk, yield func(entry.Record)) error {
 	blocks, err := a.DownloadChunk(ctx, c, nil)
 	if err != nil {
 		return err
 	}
 	var scratch Scratch
-	return a.walkChunk(c, blocks, func(b Packed) ([]entry.Record, error) { return b.entries(&scratch) }, yield)
+	return a.walkChunk(c, blocks, func(b Packed) ([]entry.Record, error) { return b.Records(&scratch) }, yield)
 }

@@ -6,30 +6,39 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 )
 
-// A chunk is a section for each block, one for the footer, and the footer's
-// offset in 8 bytes. A block is a run of records:
+// A chunk is a section for each block, perhaps some of summaries, one for the footer,
+// and the footer's offset in 8 bytes. A block is a run of records:
 //
 //	entry     verbatim, behind its length
 //	for each of its changes:
-//	  uvarint   version of the previous value; 0 if there was none, or else
-//	  value     behind its length
-//	  uvarints  create revision, mod revision, lease
+//	  the previous version, as entry.AppendVersion writes it, and if its value is large:
+//	  byte      1 if the value's bytes follow
 //
 // A previous value is in the same block as its successor, which it mostly
-// resembles, so it compresses to little. The footer is the chunk's After, its
-// layout, and its keys.
+// resembles, so it compresses to little. The summaries are those of all the entries,
+// each behind its length, and are all that a restore reads. The footer is the chunk's
+// After, its layout, and its keys.
 
-const trailerBytes = 8
+const (
+	trailerBytes = 8
+	// A chunk has summaries if its blocks are at least summaryGain times as large. Otherwise
+	// a restore reads the blocks, and little is stored twice.
+	summaryGain = 8
+	// versionBytesUsual is what a previous version takes beside its value.
+	versionBytesUsual = 24
+)
 
 // packChunk builds a chunk's object, and returns its footer, decoded.
 func (p *packer) packChunk(cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record, blockBytes int) *table {
 	last := records[len(records)-1]
-	l := layout{Chunk: head.Chunk{Cluster: cluster, Epoch: epoch, After: after, Last: last.Position, Wall: last.Wall}}
+	l := layout{Chunk: head.Chunk{Cluster: cluster, Epoch: epoch, After: after, Last: last.Position, Wall: last.Wall, Omitted: omitted(records)}}
 	for _, r := range records {
 		if !r.Follows(after) {
 			panic(fmt.Sprintf("archive: entry %v does not follow %v in a chunk", r.Position, after))
@@ -39,26 +48,51 @@ func (p *packer) packChunk(cluster uint64, epoch entry.Epoch, after entry.Positi
 	}
 
 	p.begin(ChunkName(l.Chunk), l.Weight)
-	keys := keysOf(records)
+	var rawBytes, summaryBytes int
 	for i, r := range records {
-		if int64(len(r.Bytes()))+r.ReplacedBytes() > wholeBytesMax {
-			p.endLargeBlock(r, len(keys)+len(keys)/4)
-		} else {
-			p.block = appendRecord(p.block, r)
-			if len(p.block) < blockBytes && i < len(records)-1 {
-				continue
-			}
+		p.block, summaryBytes = appendRecord(p.block, r), summaryBytes+len(r.Summary())
+		if len(p.block) >= blockBytes || i == len(records)-1 {
+			rawBytes += len(p.block)
 			p.endBlock()
+			l.blocks = append(l.blocks, blockEnd{revision: r.Revision, offset: int64(len(p.object))})
 		}
-		l.blocks = append(l.blocks, blockEnd{revision: r.Revision, offset: int64(len(p.object))})
+	}
+
+	l.Summary = int64(len(p.object))
+	if rawBytes >= max(summaryGain*summaryBytes, blockBytes) {
+		for i, r := range records {
+			if p.block = codec.AppendBytes(p.block, r.Summary()); len(p.block) >= blockBytes || i == len(records)-1 {
+				p.endBlock()
+			}
+		}
 	}
 
 	l.Footer = int64(len(p.object))
+	keys := keysOf(records)
 	p.block = append(l.append(entry.AppendPosition(p.block, l.After)), keys...)
 	p.endBlock()
 	p.object = binary.LittleEndian.AppendUint64(p.object, uint64(l.Footer))
 	l.Bytes = int64(len(p.object))
 	return &table{chunks: []layout{l}, keys: keys}
+}
+
+// omitted returns the Omitted of the chunk that holds the records.
+func omitted(records []entry.Record) uint64 {
+	var places []byte
+	for i, r := range records {
+		if !r.StoresPrevious() {
+			continue
+		}
+		for j, previous := range r.Previous {
+			if previous.NeedsLoading() {
+				places = appendNumbers(places, int64(i), int64(j))
+			}
+		}
+	}
+	if places == nil {
+		return 0
+	}
+	return xxhash.Sum64(places)>>1 | 1 // never 0, and of no more digits than a name admits
 }
 
 // decodeFooter decodes the footer of a chunk whose object has that many bytes.
@@ -74,43 +108,30 @@ func decodeFooter(s section, objectBytes int64) (*table, error) {
 }
 
 func appendRecord(b []byte, r entry.Record) []byte {
+	// Growing by steps would leave much garbage, for a deletion of many keys.
+	b = slices.Grow(b, len(r.Bytes())+int(r.ReplacedBytes())+len(r.Previous)*versionBytesUsual)
 	b = codec.AppendBytes(b, r.Bytes())
-	for i := range r.Changes {
-		b = appendPrevious(b, r.Previous[i])
+	stores := r.StoresPrevious()
+	for _, previous := range r.Previous {
+		b = entry.AppendVersion(b, previous)
+		if previous == nil || !previous.Value.Large() {
+			continue
+		}
+		stored := stores && previous.Value.Loaded()
+		if b = codec.AppendBool(b, stored); stored {
+			b = append(b, previous.Value.Bytes()...)
+		}
 	}
 	return b
 }
 
-func appendPrevious(b []byte, previous *entry.KeyValue) []byte {
-	if previous == nil {
-		return append(b, 0)
-	}
-	return appendVersion(b, previous)
-}
-
-// appendVersion appends all of a live key's version but the key.
-func appendVersion(b []byte, kv *entry.KeyValue) []byte {
-	b = binary.AppendUvarint(b, uint64(kv.Version))
-	b = codec.AppendBytes(b, kv.Value)
-	b = binary.AppendUvarint(b, uint64(kv.CreateRevision))
-	b = binary.AppendUvarint(b, uint64(kv.ModRevision))
-	return binary.AppendUvarint(b, uint64(kv.Lease))
-}
-
-// readVersion reads what appendVersion wrote into kv and returns that, or nil for
-// the 0 that stands for it.
-func readVersion(r *codec.Reader, key []byte, kv *entry.KeyValue) *entry.KeyValue {
-	version := int64(r.Uvarint())
-	if version == 0 {
+// readPrevious reads what appendRecord wrote of a previous version into kv, and returns that or nil.
+func readPrevious(r *codec.Reader, key []byte, kv *entry.KeyValue) *entry.KeyValue {
+	if entry.ReadVersion(r, key, kv) == nil {
 		return nil
 	}
-	*kv = entry.KeyValue{
-		Key:            key,
-		Version:        version,
-		Value:          r.Bytes(),
-		CreateRevision: int64(r.Uvarint()),
-		ModRevision:    int64(r.Uvarint()),
-		Lease:          int64(r.Uvarint()),
+	if kv.Value.Large() && r.Bool() {
+		*kv = *kv.WithValue(r.Take(kv.Value.Len()))
 	}
 	return kv
 }
@@ -139,7 +160,7 @@ func (s *Scratch) decodeRecords(ownEntries bool) ([]entry.Record, error) {
 		s.versions, s.previous = slices.Grow(s.versions, len(e.Changes)), slices.Grow(s.previous, len(e.Changes))
 		for i := range e.Changes {
 			s.versions = append(s.versions, entry.KeyValue{})
-			s.previous = append(s.previous, readVersion(&r, e.Changes[i].Key, &s.versions[len(s.versions)-1]))
+			s.previous = append(s.previous, readPrevious(&r, e.Changes[i].Key, &s.versions[len(s.versions)-1]))
 			record.Previous = slices.Clip(s.previous[first:])
 		}
 		s.records = append(s.records, record)
@@ -176,7 +197,8 @@ type Packed struct {
 func (p Packed) DecodedBytes() int { return p.section.rawBytes() }
 
 // Records decodes the block into new memory or, if scratch is not nil, into that,
-// which can be used again once the records are done with.
+// which can be used again once the records are done with. A large previous value is
+// loaded only if the chunk stores it.
 func (p Packed) Records(scratch *Scratch) ([]entry.Record, error) {
 	if scratch == nil {
 		scratch = new(Scratch)

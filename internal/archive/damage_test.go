@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -46,6 +47,8 @@ func TestDamageIsNamedAndNeverGivesAWrongAnswer(t *testing.T) {
 				}
 			}
 			wantNilOrBlames(t, l.readHistory(l.reader(), m, m.FirstRevision(), m.Tip.Revision), name)
+			_, err := l.readValues(l.reader(), m, l.retainedVersions())
+			wantNilOrBlames(t, err, name)
 			if report, err := l.reader().Verify(l.ctx); err != nil || len(report.Damaged) != 1 || report.Damaged[0].Object != name {
 				t.Fatalf("with %s damaged, verify found %v: %v", name, report.Damaged, err)
 			}
@@ -59,7 +62,7 @@ func TestKeeperReplacesADamagedSnapshot(t *testing.T) {
 	l.run(5, 4)
 	l.run(3, 0)
 	bad := partName(l.head.Snapshots[0], 0)
-	l.flipByte(bad, 20)
+	l.flipByte(bad, int64(len(l.contents(bad))-20))
 	if _, _, err := l.archive.Restore(l.ctx, nil); err != nil {
 		t.Fatal(err)
 	}
@@ -120,6 +123,21 @@ func TestKeeperRebuildsLostIndexesFromTheChunksThatWereNamed(t *testing.T) {
 	l.wantReadable()
 }
 
+// rewriteSnapshot writes the second one again, with every key changed by spoil.
+func (l *leader) rewriteSnapshot(spoil func(*entry.KeyValue)) string {
+	s := l.head.Snapshots[1]
+	w := l.archive.newSnapshotWriter(l.states[s.At.Index], func(_ context.Context, kvs []*entry.KeyValue) error {
+		l.load(kvs)
+		for i := range kvs {
+			kvs[i] = kvs[i].Clone()
+			spoil(kvs[i])
+		}
+		return nil
+	}, s.Cluster, s.Epoch, s.Serial)
+	must(w.write(l.ctx, s.Weight+1))
+	return SnapshotName(s)
+}
+
 // These objects have good checksums: they are what a bug in the writer would leave.
 func TestVerifyCatchesObjectsThatDisagreeWithHistory(t *testing.T) {
 	for name, spoil := range map[string]func(*leader) string{
@@ -129,15 +147,23 @@ func TestVerifyCatchesObjectsThatDisagreeWithHistory(t *testing.T) {
 			l.flush()
 			return ChunkName(l.head.Chunks[len(l.head.Chunks)-1])
 		},
-		"snapshot": func(l *leader) string {
-			s := l.head.Snapshots[1]
-			name := partName(s, 0)
-			keys := must(decodePart(must(splitSections(name, 0, l.contents(name)))))
-			keys[0].ModRevision--
-			var p packer
-			p.packPart(part{name: name, keys: keys}, 100)
-			l.replace(name, p.object)
-			return SnapshotName(s)
+		"large previous value": func(l *leader) string {
+			l.put("large", 300)
+			l.put("large", 300)
+			previous := l.records[len(l.records)-1].Previous
+			previous[0] = previous[0].WithValue(make([]byte, 300))
+			l.flush()
+			return ChunkName(l.head.Chunks[len(l.head.Chunks)-1])
+		},
+		"snapshot's key": func(l *leader) string {
+			return l.rewriteSnapshot(func(kv *entry.KeyValue) { kv.CreateRevision++ })
+		},
+		"snapshot's value": func(l *leader) string {
+			return l.rewriteSnapshot(func(kv *entry.KeyValue) {
+				if kv.Value.Large() {
+					*kv = *kv.WithValue(make([]byte, kv.Value.Len()))
+				}
+			})
 		},
 		"index": func(l *leader) string {
 			x := &l.head.Index
@@ -189,8 +215,14 @@ func FuzzBlock(f *testing.F) {
 }
 
 func FuzzPart(f *testing.F) {
-	f.Add(appendVersion(codec.AppendBytes(nil, "key"), &entry.KeyValue{Value: []byte("value"), Version: 1}))
-	f.Fuzz(func(_ *testing.T, raw []byte) { _, _ = appendKeys(nil, raw) })
+	f.Add(entry.AppendVersion(codec.AppendBytes(nil, "key"), &entry.KeyValue{Value: entry.ValueOf([]byte("value")), Version: 1}))
+	f.Add(appendNumbers(codec.AppendBytes(nil, "key"), 1, 2, 3))
+	f.Fuzz(func(_ *testing.T, raw []byte) {
+		s := must(splitSections("", 0, appendSection(nil, "", raw)))[0]
+		_, _ = decodeKeys([]section{s})
+		_, _ = decodeValueBlocks(s)
+		_, _ = decodePartLayouts([]section{s, s}, 1)
+	})
 }
 
 func FuzzTables(f *testing.F) {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sort"
 	"sync"
 	"testing"
 	"time"
@@ -110,6 +111,9 @@ type leader struct {
 	states    []*store.State // by index
 	records   []entry.Record // by index - 1
 	inline    bool           // flush leaves chunks inside the head
+	omit      bool           // flush has no previous value at hand
+	retained  int            // calls of Retain that have not been released
+	failLoad  error          // if set, a snapshot's load returns it
 	failAmend error          // if set, Amend lands and then returns it
 }
 
@@ -187,7 +191,11 @@ func (l *leader) write() {
 	case 2:
 		l.do(store.Put(&pb.PutRequest{Key: key(n), Lease: int64(1 + n%4)}))
 	default:
-		value := bytes.Repeat(fmt.Append(nil, l.random.Uint32()), l.random.IntN(10))
+		repeats := l.random.IntN(10)
+		if repeats >= 7 {
+			repeats *= 5 // which makes it large
+		}
+		value := bytes.Repeat(fmt.Append(nil, l.random.Uint32()), repeats)
 		l.do(store.Put(&pb.PutRequest{Key: key(n), Value: value}))
 	}
 }
@@ -196,6 +204,11 @@ func (l *leader) flush() {
 	pending := l.records[l.head.Tip.Index:]
 	if len(pending) == 0 {
 		return
+	}
+	for _, r := range pending {
+		if r.StoresPrevious() && !l.omit {
+			l.load(r.Previous)
+		}
 	}
 	c := l.archive.InlineChunk(l.head.Cluster, l.head.Epoch, l.head.Tip, pending)
 	for err := errFlaky; err != nil && !l.inline; {
@@ -222,6 +235,28 @@ func (l *leader) run(seconds, writes int) {
 
 func (l *leader) Head() head.Head     { return l.head.Head }
 func (l *leader) State() *store.State { return l.states[len(l.states)-1] }
+
+// valueOf returns a large value as it was written.
+func (l *leader) valueOf(kv *entry.KeyValue) []byte {
+	i := sort.Search(len(l.records), func(i int) bool { return l.records[i].Revision >= kv.ModRevision })
+	return l.records[i].Changes[kv.ValueID().Ordinal].Value.Bytes()
+}
+
+func (l *leader) load(kvs []*entry.KeyValue) {
+	for i, kv := range kvs {
+		if kv.NeedsLoading() {
+			kvs[i] = kv.WithValue(l.valueOf(kv))
+		}
+	}
+}
+
+func (l *leader) Retain() (func(context.Context, []*entry.KeyValue) error, func()) {
+	l.retained++
+	return func(_ context.Context, kvs []*entry.KeyValue) error {
+		l.load(kvs)
+		return l.failLoad
+	}, func() { l.retained-- }
+}
 
 func (l *leader) Amend(_ context.Context, a head.Amendment) error {
 	if a.Needs > l.head.Tip.Index {
@@ -267,7 +302,7 @@ func (l *leader) flipByte(name string, offset int64) {
 func dump(s *store.State) []byte {
 	b := fmt.Append(s.AppendMeta(nil), s.Bytes())
 	_ = s.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
-		b = appendVersion(append(b, kv.Key...), kv)
+		b = entry.AppendVersion(append(b, kv.Key...), kv)
 		return true
 	})
 	for lease := range s.Leases() {
@@ -290,6 +325,37 @@ func (l *leader) wantRestorable(from *store.State) {
 		l.t.Fatal(err)
 	}
 	l.wantState(state, v.Tip.Index)
+}
+
+// readValues fails the test on a wrong or repeated value, or if some are missing without
+// an error. It returns how many large ones are missing.
+func (l *leader) readValues(a *Archive, m head.Manifest, kvs []*entry.KeyValue) (missing int, err error) {
+	l.t.Helper()
+	got := make([][]byte, len(kvs))
+	err = a.ReadValues(l.ctx, m, kvs, func(i int, value []byte) { got[i] = append(got[i], value...) })
+	for i, kv := range kvs {
+		switch large := kv != nil && kv.Value.Large(); {
+		case large && got[i] == nil:
+			missing++
+		case got[i] != nil && (!large || !bytes.Equal(got[i], l.valueOf(kv))):
+			l.t.Fatalf("got %q for %v", got[i], kv)
+		}
+	}
+	if (missing > 0) != (err != nil) {
+		l.t.Fatalf("%d values are missing, and the error is %v", missing, err)
+	}
+	return missing, err
+}
+
+// retainedVersions returns every version that a read of the retained history can come across.
+func (l *leader) retainedVersions() []*entry.KeyValue {
+	kvs := allKeys(l.states[l.head.Floor.Index])
+	for _, r := range l.records[l.head.Floor.Index:l.head.Tip.Index] {
+		for i := range r.Changes {
+			kvs = append(kvs, r.Changes[i].Unloaded())
+		}
+	}
+	return kvs
 }
 
 func (l *leader) wantRecord(got entry.Record) {
@@ -371,6 +437,9 @@ func (l *leader) wantReadable() {
 	l.t.Helper()
 	from := max(l.states[l.head.Tip.Index].Compacted(), 2)
 	if err := l.readHistory(l.reader(), l.head.Manifest, from, l.head.Tip.Revision); err != nil {
+		l.t.Fatal(err)
+	}
+	if _, err := l.readValues(l.reader(), l.head.Manifest, l.retainedVersions()); err != nil {
 		l.t.Fatal(err)
 	}
 }

@@ -51,16 +51,25 @@ func (a *Archive) Fork(ctx context.Context, to *Archive, at Moment, cluster uint
 	if err != nil {
 		return nil, head.Head{}, err
 	}
+	values, err := a.spoolValues(ctx, source.Manifest, allKeys(state))
+	if err != nil {
+		return nil, head.Head{}, err
+	}
+	defer values.file.Close()
 	h := head.Head{Cluster: cluster, Lease: source.Lease, Replicas: source.Replicas, Quorum: source.Quorum}
-	h, err = to.Found(ctx, h, state, entry.Body{JumpTo: source.Tip.Revision + forkJump})
+	h, err = to.found(ctx, h, state, values.load, entry.Body{JumpTo: source.Tip.Revision + forkJump})
 	return state, h, err
 }
 
 // Found makes a cluster in an empty archive: its history is state, followed by
 // one entry with that body. Of h it takes Cluster, Lease, Replicas and Quorum.
 // The head that it writes is released and has no voters, so any node may take it
-// at once.
+// at once. The state must have its large values loaded, as a Seed's has.
 func (a *Archive) Found(ctx context.Context, h head.Head, state *store.State, body entry.Body) (head.Head, error) {
+	return a.found(ctx, h, state, func(context.Context, []*entry.KeyValue) error { return nil }, body)
+}
+
+func (a *Archive) found(ctx context.Context, h head.Head, state *store.State, load loader, body entry.Body) (head.Head, error) {
 	at, now := state.Position(), a.opts.Now().UnixMilli()
 	h = head.Head{
 		Cluster: h.Cluster, Lease: h.Lease, Replicas: h.Replicas, Quorum: h.Quorum,
@@ -68,21 +77,30 @@ func (a *Archive) Found(ctx context.Context, h head.Head, state *store.State, bo
 		Manifest: head.Manifest{Tip: at},
 	}
 	if at.Index > 0 {
-		w := a.newSnapshotWriter(state, h.Cluster, h.Epoch, 0)
-		progress := a.newProgress("writing a snapshot", int(w.Weight)/a.opts.PartBytes+1)
-		for done := false; !done; progress.reach(w.Parts) {
-			var err error
-			if done, err = w.write(ctx, 0); err != nil {
-				return head.Head{}, err
-			}
+		snapshot, err := a.PutSnapshot(ctx, h, state, load)
+		if err != nil {
+			return head.Head{}, err
 		}
-		h.Floor, h.Snapshots = at, []head.Snapshot{w.Snapshot}
+		h.Floor, h.Snapshots = at, []head.Snapshot{snapshot}
 	}
 
 	if err := a.extend(ctx, &h, []entry.Record{lastWord(&h, state, body)}); err != nil {
 		return head.Head{}, err
 	}
 	return h, a.putFirstHead(ctx, h)
+}
+
+// PutSnapshot writes all of a snapshot at once, for a head of h's cluster and epoch to name.
+func (a *Archive) PutSnapshot(ctx context.Context, h head.Head, state *store.State, load loader) (head.Snapshot, error) {
+	w := a.newSnapshotWriter(state, load, h.Cluster, h.Epoch, 0)
+	progress := a.newProgress("writing a snapshot", int(w.Weight)/a.opts.PartBytes+1)
+	for done := false; !done; progress.reach(w.Parts) {
+		var err error
+		if done, err = w.write(ctx, 0); err != nil {
+			return head.Snapshot{}, err
+		}
+	}
+	return w.Snapshot, nil
 }
 
 // lastWord returns the entry after state, and the only one of h's epoch.

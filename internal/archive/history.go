@@ -106,17 +106,16 @@ func (a *Archive) DownloadChunk(ctx context.Context, c head.Chunk, buffer []byte
 func (a *Archive) CacheBytes() int64 { return a.opts.CacheBytes }
 
 func (a *Archive) packedBlocks(c head.Chunk, sections []section) ([]Packed, error) {
-	blocks, footer := sections[:len(sections)-1], sections[len(sections)-1]
-	t, err := source{chunk: c}.decodeTable(footer)
-	if err == nil && (len(blocks) == 0 || len(t.chunks[0].blocks) != len(blocks)) {
+	t, err := source{chunk: c}.decodeTable(sections[len(sections)-1])
+	if err == nil && (len(t.chunks[0].blocks) == 0 || len(t.chunks[0].blocks) >= len(sections)) {
 		err = fmt.Errorf("%w: the footer miscounts the blocks", codec.ErrCorrupt)
 	}
 	if err != nil {
 		return nil, a.damaged(ChunkName(c), err)
 	}
-	packed := make([]Packed, len(blocks))
-	for i, s := range blocks {
-		packed[i] = Packed{t.chunks[0].block(i), s}
+	packed := make([]Packed, len(t.chunks[0].blocks))
+	for i := range packed {
+		packed[i] = Packed{t.chunks[0].block(i), sections[i]}
 	}
 	return packed, nil
 }

@@ -54,7 +54,7 @@ func TestInlineChunksLeaveTheHeadOnceTheyAreHeavyOrThereAreVoters(t *testing.T) 
 			for i := range noise {
 				noise[i] = byte(l.random.Uint32())
 			}
-			l.append(entry.Body{Changes: []entry.KeyValue{{Key: []byte("noise"), Value: noise, Version: 1}}})
+			l.append(entry.Body{Changes: []entry.KeyValue{{Key: []byte("noise"), Value: entry.ValueOf(noise), Version: 1}}})
 		},
 	} {
 		l := newLeader(t, small, Policy{})

@@ -20,6 +20,10 @@ type Holder interface {
 	Head() head.Head
 	// State returns its newest committed state.
 	State() *store.State
+	// Retain keeps the values of every state that State returns from now on within reach
+	// of load, until release. load replaces each of kvs that needs loading with a copy that
+	// has its value. A few calls of it may run at once, unless Parallelism is 1.
+	Retain() (load func(ctx context.Context, kvs []*entry.KeyValue) error, release func())
 	// Amend returns once a head that includes the amendment has landed. An error
 	// means that it was deposed, or that ctx ended.
 	Amend(context.Context, head.Amendment) error
@@ -45,8 +49,8 @@ type Policy struct {
 	// DeleteGrace is the least time for which an object outlives its last head,
 	// so that readers of that head can finish.
 	DeleteGrace time.Duration
-	// A snapshot is due when the chunks since the last weigh as much as it does
-	// and at least SnapshotBytes, or when there are SnapshotChunks of them.
+	// A snapshot is due when the chunks since the last weigh as much as it does and at least
+	// SnapshotBytes, or when there are SnapshotChunks of them. A large one waits for more.
 	SnapshotBytes  int64
 	SnapshotChunks int
 	// FoldChunks is how many chunks the head names before they move to an index.
@@ -57,10 +61,18 @@ const (
 	defaultSnapshotChunks = 1024
 	defaultFoldChunks     = 16
 
-	// snapshotSteps is how many steps a large snapshot is spread over. More
-	// would be gentler, but a value that is replaced before it has been written
-	// stays in memory until then.
-	snapshotSteps = 32
+	// A large snapshot costs about as much to write as chunks of the same weight. It waits
+	// until they weigh chunksPerSnapshot times as much, not counting its first
+	// DefaultSnapshotBytes. A node that has lost its values may read all those chunks.
+	chunksPerSnapshot = 4
+	// It waits no longer than for replayEntriesMax, which a restore applies in about ten seconds.
+	replayEntriesMax = 12_000_000
+	// It also waits for one more chunk than SnapshotChunks for each bytesPerChunk that it weighs.
+	bytesPerChunk = 8 << 20
+
+	// snapshotSteps is how many steps a large snapshot is spread over. More would be
+	// gentler, but all that is written meanwhile adds to what a restore replays.
+	snapshotSteps = 128
 	// The flush is behind when an entry takes longer than flushLagMax to reach the
 	// bucket, several times what it should. A snapshot then takes a step only once
 	// in snapshotRest, and leaves the link to the chunks.
@@ -86,12 +98,14 @@ type Keeper struct {
 	// nobody knows what is garbage.
 	inDoubt  *head.Amendment
 	snapshot *snapshotWriter // in progress, or nil
+	release  func()          // of what the holder retains for it
 
 	tip      entry.Position // the flushed one
 	tipSince time.Time
 
 	compactAt, rebuildAt time.Time // not before
 	snapshotAt           time.Time // not before, while the flush is behind
+	retryAt              time.Time // not before, since a snapshot was given up
 	flush                flushLag
 	ages
 	sweeper
@@ -152,17 +166,26 @@ func (k *Keeper) takeSnapshot(ctx context.Context) error {
 	}
 	defer func() { k.snapshotAt = now().Add(snapshotRest) }()
 	if k.snapshot == nil {
-		state := k.holder.State()
-		if due, err := k.snapshotDue(ctx, h.Manifest, state); !due {
+		if now().Before(k.retryAt) {
+			return nil
+		}
+		if due, err := k.snapshotDue(ctx, h.Manifest, k.holder.State()); !due {
 			return err
 		}
-		k.snapshot = k.archive.newSnapshotWriter(state, h.Cluster, h.Epoch, k.nextSerial())
+		var load loader
+		load, k.release = k.holder.Retain()
+		k.snapshot = k.archive.newSnapshotWriter(k.holder.State(), load, h.Cluster, h.Epoch, k.nextSerial())
 	}
 	if done, err := k.snapshot.write(ctx, k.snapshot.Weight/snapshotSteps); !done {
+		if isDamage(err) || errors.Is(err, ErrNotRetained) {
+			// A value is lost, so only a state in which its key has changed can be written.
+			k.endSnapshot()
+			k.retryAt, k.swept = now().Add(snapshotRest), false
+		}
 		return err
 	}
 	s := k.snapshot.Snapshot
-	k.snapshot = nil
+	k.endSnapshot()
 	// One at the same position is there only if it is damaged.
 	kept := slices.DeleteFunc(slices.Clone(h.Snapshots), func(old head.Snapshot) bool { return old.At == s.At })
 	if err := k.amend(ctx, head.Amendment{Needs: s.At.Index, Snapshots: thin(append(kept, s))}); err != nil {
@@ -172,6 +195,16 @@ func (k *Keeper) takeSnapshot(ctx context.Context) error {
 	k.archive.opts.Logger.Info("took a snapshot", "revision", s.At.Revision, "bytes", s.Weight, "parts", s.Parts)
 	return nil
 }
+
+func (k *Keeper) endSnapshot() {
+	if k.snapshot != nil {
+		k.release()
+		k.snapshot, k.release = nil, nil
+	}
+}
+
+// Close gives up a snapshot that is in progress. Call it once the last Step has returned.
+func (k *Keeper) Close() { k.endSnapshot() }
 
 // A flushLag times one committed entry after another on its way to the bucket.
 type flushLag struct {
@@ -209,8 +242,16 @@ func (k *Keeper) snapshotDue(ctx context.Context, m head.Manifest, state *store.
 	for _, c := range chunks {
 		weight += c.Weight
 	}
-	due := weight >= max(newest.Weight, k.policy.SnapshotBytes) || len(chunks) >= k.policy.SnapshotChunks
-	return due || isDamage(err), err
+	return k.policy.isDue(newest, len(chunks), weight, state.Position().Index-newest.At.Index) || isDamage(err), err
+}
+
+// isDue reports whether another snapshot is worth writing, given what has come since the newest.
+func (p Policy) isDue(newest head.Snapshot, chunks int, weight int64, entries entry.Index) bool {
+	if chunks >= p.SnapshotChunks+int(newest.Weight/bytesPerChunk) {
+		return true
+	}
+	return weight >= max(newest.Weight, p.SnapshotBytes) &&
+		(weight >= chunksPerSnapshot*(newest.Weight-DefaultSnapshotBytes) || entries >= replayEntriesMax)
 }
 
 // thin drops, from a list that is too long, the snapshot whose neighbours are

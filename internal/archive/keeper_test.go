@@ -45,7 +45,7 @@ func TestSizesAndFailuresNeverChangeAnAnswer(t *testing.T) {
 			return nil
 		})
 		for range 3 {
-			l.inline = draw("inline", 0, 1) == 1
+			l.inline, l.omit = draw("inline", 0, 1) == 1, draw("omit", 0, 1) == 1
 			l.run(draw("seconds", 1, 7, 25), draw("writes", 0, 1, 4))
 			if draw("takeover", 0, 1) == 1 {
 				l.takeOver()

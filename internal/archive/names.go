@@ -35,7 +35,11 @@ func rangeName(first entry.Index, last entry.Position, writer entry.Epoch) strin
 
 // ChunkName returns the name of c's object.
 func ChunkName(c head.Chunk) string {
-	return folder(chunksPrefix, c.Cluster) + rangeName(c.After.Index+1, c.Last, c.Epoch)
+	name := folder(chunksPrefix, c.Cluster) + rangeName(c.After.Index+1, c.Last, c.Epoch)
+	if c.Omitted != 0 {
+		return fmt.Sprintf("%s.%d", name, c.Omitted)
+	}
+	return name
 }
 
 // IndexName returns the name of x's object.
@@ -69,7 +73,12 @@ type label struct {
 	first, last entry.Index
 	checksum    entry.Checksum // of the last entry
 	writer      entry.Epoch
-	serial      uint64
+	serial      uint64 // or a chunk's Omitted
+}
+
+func (l label) withoutSerial() label {
+	l.serial = 0
+	return l
 }
 
 var labelPattern = regexp.MustCompile(`^([a-z]+/)[0-9a-f]{16}/(\d{16,19})-(\d{16,19})\.([0-9a-f]{16})\.e(\d{1,19})(?:\.(\d{1,19})(?:/meta|/\d+)?)?$`)

@@ -227,7 +227,7 @@ func (b *rebuilder) describeSnapshot(ctx context.Context, name string, s *head.S
 	if err != nil {
 		return err
 	}
-	if err := checkPartCount(sections, s.Parts); err != nil {
+	if _, err := decodePartLayouts(sections, s.Parts); err != nil {
 		return err
 	}
 	meta, err := sections[0].unpack(nil)

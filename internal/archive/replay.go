@@ -12,15 +12,15 @@ import (
 )
 
 const (
-	// A run is applied once it weighs a part in runShare of the state, and at least
-	// runBytesMin. Until then the values that it replaces stay in memory too.
+	// A run is applied once it takes a part in runShare of the state's memory, and at least
+	// runBytesMin. Until then the versions that it replaces stay in memory too.
 	runShare    = 8
 	runBytesMin = 16 << 20
 )
 
 // replay applies the entries after r.state, up to the moment.
 func (r *restorer) replay(ctx context.Context, m head.Manifest) error {
-	return r.replayOnto(ctx, m, r.state.Position(), r.state.Bytes(), func() bool { return true })
+	return r.replayOnto(ctx, m, r.state.Position(), r.state.MemoryBytes(), func() bool { return true })
 }
 
 // loadAndReplay makes s the state, and replays. The chunks are read while s loads.
@@ -37,15 +37,15 @@ func (r *restorer) loadAndReplay(ctx context.Context, m head.Manifest, s head.Sn
 			return loadErr
 		},
 		func(ctx context.Context) error {
-			return r.replayOnto(ctx, m, s.At, s.Weight, func() bool { <-loaded; return loadErr == nil })
+			return r.replayOnto(ctx, m, s.At, min(s.Weight, r.opts.TransferBytes), func() bool { <-loaded; return loadErr == nil })
 		},
 	}
 	_, replayErr = collect(ctx, r.Archive, jobs, func(ctx context.Context, job func(context.Context) error) (any, error) { return nil, job(ctx) })
 	return loadErr, replayErr
 }
 
-// replayOnto is replay for a state that is known so far by its position and
-// weight. ready waits for r.state to be that state, and is false if it never will.
+// replayOnto is replay for a state that is known so far by its position and a guess at its
+// memory. ready waits for r.state to be that state, and is false if it never will.
 func (r *restorer) replayOnto(ctx context.Context, m head.Manifest, from entry.Position, weight int64, ready func() bool) error {
 	chunks, err := r.chunksAfter(ctx, m, from.Index)
 	if err != nil {
@@ -55,7 +55,7 @@ func (r *restorer) replayOnto(ctx context.Context, m head.Manifest, from entry.P
 	apply := func() {
 		if ready() {
 			r.state = r.state.ApplyRun(run)
-			weight = r.state.Bytes()
+			weight = r.state.MemoryBytes()
 		}
 		run = store.NewRun(run.Last())
 	}
@@ -68,7 +68,7 @@ func (r *restorer) replayOnto(ctx context.Context, m head.Manifest, from entry.P
 		}
 	}
 	held := queue[min(decodeAhead, len(queue)):]
-	err = pipeline(ctx, r.Archive, queue, func(c queuedChunk) int64 { return c.Bytes }, func(ctx context.Context, c queuedChunk) (excerpt, error) {
+	err = pipeline(ctx, r.Archive, queue, func(c queuedChunk) int64 { return replayBytes(c.Chunk) }, func(ctx context.Context, c queuedChunk) (excerpt, error) {
 		return r.readExcerpt(ctx, c, from.Index, buffers)
 	}, func(x excerpt) error {
 		if len(held) > 0 {
@@ -100,38 +100,96 @@ type queuedChunk struct {
 	turn chan struct{} // closed once it may be decoded
 }
 
+func (c queuedChunk) awaitTurn(ctx context.Context) error {
+	select {
+	case <-c.turn:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func hasSummaries(c head.Chunk) bool { return c.Summary < c.Footer }
+
+// replayBytes returns how much of c a replay downloads.
+func replayBytes(c head.Chunk) int64 {
+	if hasSummaries(c) {
+		return c.Footer - c.Summary
+	}
+	return c.Bytes
+}
+
 // An excerpt is the entries of one chunk that a replay needs.
 type excerpt struct {
 	*store.Run
 	reached bool // the next is past the moment
 }
 
+// readExcerpt reads c's summaries or, if it has none, its blocks.
 func (r *restorer) readExcerpt(ctx context.Context, c queuedChunk, after entry.Index, buffers buffers) (excerpt, error) {
-	buffer := buffers.take(c.Bytes)
+	buffer := buffers.take(replayBytes(c.Chunk))
 	defer buffers.keep(buffer)
-	blocks, err := r.DownloadChunk(ctx, c.Chunk, buffer)
-	if err != nil {
-		return excerpt{}, err
-	}
-	select {
-	case <-c.turn:
-	case <-ctx.Done():
-		return excerpt{}, ctx.Err()
-	}
 	x := excerpt{Run: store.NewRun(c.After)}
+	add := func(e *entry.Entry) {
+		if e.Index <= after {
+			x.Run = store.NewRun(e.Position)
+		} else if x.reached = x.reached || !r.includes(e.Position); !x.reached {
+			x.Add(e)
+		}
+	}
+	if hasSummaries(c.Chunk) {
+		_, sections, err := r.download(ctx, chunkObject(c.Chunk), c.Summary, c.Footer-c.Summary, buffer)
+		if err == nil {
+			err = c.awaitTurn(ctx)
+		}
+		if err == nil {
+			err = r.walkSummaries(c.Chunk, sections, add)
+		}
+		return x, err
+	}
+	blocks, err := r.DownloadChunk(ctx, c.Chunk, buffer)
+	if err == nil {
+		err = c.awaitTurn(ctx)
+	}
+	if err != nil {
+		return x, err
+	}
 	var scratch Scratch
 	decode := func(b Packed) ([]entry.Record, error) {
 		giveWay(len(scratch.raw))
-		return b.entries(&scratch)
+		return b.Records(&scratch)
 	}
-	err = r.walkChunk(c.Chunk, blocks, decode, func(record entry.Record) {
-		if record.Index <= after {
-			x.Run = store.NewRun(record.Position)
-		} else if x.reached = x.reached || !r.includes(record.Position); !x.reached {
-			x.Add(record.Entry)
-		}
-	})
+	err = r.walkChunk(c.Chunk, blocks, decode, func(record entry.Record) { add(record.Entry) })
 	return x, err
+}
+
+// walkSummaries is walkChunk for c's summaries. yield must not keep the entries.
+func (a *Archive) walkSummaries(c head.Chunk, sections []section, yield func(*entry.Entry)) (err error) {
+	var (
+		raw []byte
+		e   entry.Entry
+	)
+	at := c.After
+	for _, s := range sections {
+		if raw, err = s.unpack(raw); err != nil {
+			return a.damaged(ChunkName(c), err)
+		}
+		for r := codec.NewReader(raw); r.Len() > 0; at = e.Position {
+			if _, err := e.DecodeSummary(r.Bytes()); err != nil || !e.Follows(at) {
+				return a.unchained(c)
+			}
+			yield(&e)
+		}
+		giveWay(len(raw))
+	}
+	if at != c.Last {
+		return a.unchained(c)
+	}
+	return nil
+}
+
+func (a *Archive) unchained(c head.Chunk) error {
+	return a.damaged(ChunkName(c), fmt.Errorf("%w: its entries do not lead from %v to %v", codec.ErrCorrupt, c.After, c.Last))
 }
 
 // Records passes yield every retained record, from the one after m's floor
@@ -190,7 +248,7 @@ func (a *Archive) walkChunk(c head.Chunk, blocks []Packed, decode func(Packed) (
 		chained = chained && at.Revision == b.Last
 	}
 	if !chained || at != c.Last {
-		return a.damaged(ChunkName(c), fmt.Errorf("%w: its entries do not lead from %v to %v", codec.ErrCorrupt, c.After, c.Last))
+		return a.unchained(c)
 	}
 	return nil
 }

@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// requestWeight is how many bytes could be loaded in the time that one more
-	// request adds to a restore, many being in flight.
-	requestWeight = 1 << 20
+	// requestWeight is how many keys could be loaded, or entries replayed, in the time
+	// that one more request adds to a restore, many being in flight.
+	requestWeight = 1000
 	// restorePause separates attempts to restore while the bucket is failing.
 	restorePause = time.Second
 )
@@ -157,13 +157,11 @@ func (r *restorer) reach(ctx context.Context, m head.Manifest) error {
 	return r.replay(ctx, m)
 }
 
-// isNear reports whether the chunks from r.state to s cost less than s.
+// isNear reports whether the chunks from r.state to s cost less than s. A restore reads
+// no large value, so what counts is entries and keys. s is taken to have as many as r.state.
 func (r *restorer) isNear(ctx context.Context, m head.Manifest, s head.Snapshot) bool {
 	from := r.state.Position().Index
 	chunks, err := r.chunks(ctx, m, func(after, last entry.Position) bool { return last.Index > from && after.Index < s.At.Index })
-	var cost int64
-	for _, c := range chunks {
-		cost += c.Weight + requestWeight
-	}
-	return err == nil && cost <= s.Weight+int64(1+s.Parts)*requestWeight
+	entries := int(s.At.Index - min(from, s.At.Index))
+	return err == nil && entries+len(chunks)*requestWeight <= r.state.Keys()+(1+s.Parts)*requestWeight
 }

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"strings"
@@ -176,6 +175,9 @@ func TestForkIsANewClusterHoweverOftenItIsInterrupted(t *testing.T) {
 	if err != nil || state.Compacted() != h.Tip.Revision || state.Bytes() != l.states[forked.Position().Index].Bytes() {
 		t.Fatal(state, err)
 	}
+	if _, err := l.readValues(to, h.Manifest, allKeys(state)); err != nil {
+		t.Error(err)
+	}
 	if report := must(to.Verify(l.ctx)); len(report.Damaged) > 0 {
 		t.Error(report.Damaged)
 	}
@@ -211,7 +213,7 @@ func TestFoundingSurvivesALostReply(t *testing.T) {
 func TestALongReplayIsAppliedInSeveralRuns(t *testing.T) {
 	l := newLeader(t, Options{}, Policy{SnapshotBytes: 1 << 40})
 	for i := range 3 * l.archive.opts.decodeAhead() {
-		l.do(store.Put(&pb.PutRequest{Key: key(100 + i%25), Value: bytes.Repeat([]byte{byte(i)}, runBytesMin/10)}))
+		l.do(store.Put(&pb.PutRequest{Key: append(key(100+i%25), make([]byte, runBytesMin/10)...)}))
 		l.run(1, 20)
 	}
 	l.wantRestorable(nil)

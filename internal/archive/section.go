@@ -24,10 +24,13 @@ import (
 // Hashing the name and offset makes sound bytes in the wrong place count as damage.
 
 const (
-	formatVersion      = 2
+	formatVersion      = 3
 	sectionHeaderBytes = 5
+	sectionFrameBytes  = sectionHeaderBytes + 8 // all but the payload
 	// wholeBytesMax has room for the largest value beside the one that it replaced.
 	wholeBytesMax = 4 << 20
+	// pieceBytes is how much of a longer section is compressed at a time.
+	pieceBytes = defaultBlockBytes
 )
 
 // A section is the payload of one whose checksum has passed.
@@ -41,28 +44,15 @@ func appendSection(object []byte, name string, raw []byte) []byte {
 	if len(raw) > wholeBytesMax {
 		atOnce = pieceBytes
 	}
-	object = beginSection(object, len(raw))
+	object = binary.AppendUvarint(append(object, formatVersion, 0, 0, 0, 0), uint64(len(raw)))
 	for piece := range slices.Chunk(raw, atOnce) {
-		object = appendPiece(object, piece)
+		// Pieces join up once their own lengths are cut off.
+		object = slices.Grow(object, s2.MaxEncodedLen(len(piece)))
+		packed := s2.Encode(object[len(object):cap(object)], piece)
+		_, n := binary.Uvarint(packed)
+		object = append(object, packed[n:]...)
+		giveWay(len(piece))
 	}
-	return endSection(object, name, start)
-}
-
-func beginSection(object []byte, rawBytes int) []byte {
-	return binary.AppendUvarint(append(object, formatVersion, 0, 0, 0, 0), uint64(rawBytes))
-}
-
-// appendPiece compresses a piece of an s2 block. Pieces join up once their own lengths are cut off.
-func appendPiece(b, piece []byte) []byte {
-	b = slices.Grow(b, s2.MaxEncodedLen(len(piece)))
-	packed := s2.Encode(b[len(b):cap(b)], piece)
-	_, n := binary.Uvarint(packed)
-	giveWay(len(piece))
-	return append(b, packed[n:]...)
-}
-
-// endSection completes the section that begins at start.
-func endSection(object []byte, name string, start int) []byte {
 	binary.LittleEndian.PutUint32(object[start+1:], uint32(len(object)-start-sectionHeaderBytes))
 	return binary.LittleEndian.AppendUint64(object, sectionChecksum(name, int64(start), object[start:]))
 }

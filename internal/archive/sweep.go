@@ -21,6 +21,8 @@ import (
 //   - its own index or snapshot, other than the one it is working on: it never
 //     uses a name twice.
 //
+// Two attempts at one chunk may have omitted different previous values. Rebuilding the
+// indexes could name either, so both stay for as long as one is named.
 // Objects of a later epoch, and names that Cairn did not make, are left alone. So is
 // all from before a recovery, for as long as the history before it can be restored:
 // an operator may want what the recovery passed over.
@@ -81,9 +83,15 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	kept := map[label]bool{}
+	for _, o := range listed {
+		if _, live := named[o.Name]; live && o.kind == chunksPrefix {
+			kept[o.withoutSerial()] = true
+		}
+	}
 	for _, o := range listed {
 		bytes, live := named[o.Name]
-		if !live && k.mayDelete(o, h) {
+		if !live && k.mayDelete(o, h) && !kept[o.withoutSerial()] {
 			k.garbage = append(k.garbage, o.Name)
 		}
 		if !live || bytes == 0 || bytes == o.Bytes {

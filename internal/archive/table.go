@@ -11,7 +11,8 @@ import (
 )
 
 // A table is the contents page of a gapless run of chunks: one chunk's footer,
-// or the first section of an index. It is immutable.
+// or the first section of an index. Or it is that of a snapshot, or of one of its
+// parts. It is immutable.
 type table struct {
 	// earlier lists the indexes that were live before this one, oldest first.
 	// Only the newest index's list counts.
@@ -20,6 +21,9 @@ type table struct {
 	// keys is set in a footer. An index's keys are a section of their own,
 	// because few readers want them.
 	keys keyList
+
+	parts       []partLayout // of a snapshot
+	valueBlocks []valueBlock // of a part
 }
 
 // A layout says where a chunk's blocks are.
@@ -46,6 +50,12 @@ func (t *table) size() int64 {
 	for _, l := range t.chunks {
 		size += int(unsafe.Sizeof(l)) + len(l.blocks)*int(unsafe.Sizeof(blockEnd{}))
 	}
+	for _, p := range t.parts {
+		size += int(unsafe.Sizeof(p)) + len(p.firstKey)
+	}
+	for _, b := range t.valueBlocks {
+		size += int(unsafe.Sizeof(b)) + len(b.firstKey)
+	}
 	return int64(size)
 }
 
@@ -70,7 +80,7 @@ func (l *layout) block(i int) Block {
 // chunk's own footer cannot know.
 func (l *layout) append(b []byte) []byte {
 	b = entry.AppendPosition(b, l.Last)
-	b = appendNumbers(b, int64(l.Cluster), int64(l.Epoch), l.Wall, l.Weight, l.Footer, int64(len(l.blocks)))
+	b = appendNumbers(b, int64(l.Cluster), int64(l.Epoch), l.Wall, l.Weight, l.Summary, l.Footer, int64(l.Omitted), int64(len(l.blocks)))
 	for i := range l.blocks {
 		block := l.block(i)
 		b = appendNumbers(b, block.Last-block.After, block.Bytes)
@@ -86,7 +96,9 @@ func readLayout(r *codec.Reader, after entry.Position) layout {
 		Epoch:   entry.Epoch(r.Uvarint()),
 		Wall:    int64(r.Uvarint()),
 		Weight:  int64(r.Uvarint()),
+		Summary: int64(r.Uvarint()),
 		Footer:  int64(r.Uvarint()),
+		Omitted: r.Uvarint(),
 	}}
 	l.blocks = make([]blockEnd, r.Count())
 	end := blockEnd{revision: after.Revision}
@@ -95,7 +107,7 @@ func readLayout(r *codec.Reader, after entry.Position) layout {
 		end.offset += int64(r.Uvarint())
 		l.blocks[i] = end
 	}
-	if len(l.blocks) > 0 && end != (blockEnd{l.Last.Revision, l.Footer}) {
+	if len(l.blocks) > 0 && end != (blockEnd{l.Last.Revision, l.Summary}) {
 		r.Fail("a chunk's blocks do not end where it does")
 	}
 	return l

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,9 +25,9 @@ type Report struct {
 }
 
 // Verify reads all that the head names, and checks it against the rest: it
-// replays the history from the floor, and compares every previous value, footer,
-// index and snapshot with what the replay says they should be. It goes on past
-// damage, and returns an error only if it could not finish.
+// replays the history from the floor, and compares every previous value, summary, footer,
+// index and snapshot with what the replay says they should be. Every value is checked against
+// its checksum. It goes on past damage, and returns an error only if it could not finish.
 func (a *Archive) Verify(ctx context.Context) (Report, error) {
 	h, err := a.ExistingHead(ctx)
 	if err != nil {
@@ -172,6 +173,13 @@ type downloadedChunk struct {
 
 func (v *verifier) downloadAndCheckChunk(ctx context.Context, c head.Chunk) ([]Packed, keyList, error) {
 	blocks, err := v.DownloadChunk(ctx, c, nil)
+	if err == nil && hasSummaries(c) {
+		// Summaries that lead to the same last checksum as the entries are those of the entries.
+		var sections []section
+		if sections, err = v.fetch(ctx, chunkObject(c), c.Summary, c.Footer-c.Summary); err == nil {
+			err = v.walkSummaries(c, sections, func(*entry.Entry) {})
+		}
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -196,15 +204,9 @@ func (v *verifier) apply(r entry.Record) bool {
 	}
 	var want entry.Record
 	v.state, want = v.state.Apply(r.Entry)
-	return slices.EqualFunc(r.Previous, want.Previous, sameVersion)
-}
-
-func sameVersion(x, y *entry.KeyValue) bool {
-	if x == nil || y == nil {
-		return x == y
-	}
-	return bytes.Equal(x.Key, y.Key) && bytes.Equal(x.Value, y.Value) && x.Version == y.Version &&
-		x.CreateRevision == y.CreateRevision && x.ModRevision == y.ModRevision && x.Lease == y.Lease
+	return slices.EqualFunc(r.Previous, want.Previous, func(stored, want *entry.KeyValue) bool {
+		return stored.Equal(want) && (stored == nil || !stored.Value.Large() || !stored.Value.Loaded() || stored.ValueID().Matches(stored.Value.Bytes()))
+	})
 }
 
 // checkSnapshots checks those up to the entry that the history has reached.
@@ -215,7 +217,13 @@ func (v *verifier) checkSnapshots(ctx context.Context, reached entry.Index) erro
 		var err error
 		if v.state != nil {
 			err = v.compareSnapshot(ctx, s)
-		} else if v.state, err = v.LoadSnapshot(ctx, s); s.At.Index < reached {
+		} else {
+			v.state, err = v.LoadSnapshot(ctx, s)
+		}
+		if err == nil {
+			err = v.checkValues(ctx, s)
+		}
+		if s.At.Index < reached {
 			v.state = nil // it lies within a bad chunk
 		}
 		if err := v.note(err, &v.report.Snapshots); err != nil {
@@ -234,7 +242,7 @@ func (v *verifier) compareSnapshot(ctx context.Context, s head.Snapshot) error {
 	)
 	meta, err := v.readSnapshot(ctx, s, func(keys []*entry.KeyValue) error {
 		for _, kv := range keys {
-			if count > 0 && bytes.Compare(last, kv.Key) >= 0 || !sameVersion(kv, v.state.Get(kv.Key)) {
+			if count > 0 && bytes.Compare(last, kv.Key) >= 0 || !kv.Equal(v.state.Get(kv.Key)) {
 				return mismatch
 			}
 			count, last = count+1, kv.Key
@@ -243,6 +251,27 @@ func (v *verifier) compareSnapshot(ctx context.Context, s head.Snapshot) error {
 	})
 	if err == nil && (count != v.state.Keys() || !bytes.Equal(meta, v.state.AppendMeta(nil))) {
 		return mismatch
+	}
+	return err
+}
+
+// checkValues checks that s has every large value of the state, where its tables say.
+func (v *verifier) checkValues(ctx context.Context, s head.Snapshot) error {
+	_, contents, err := v.readMeta(ctx, s)
+	if err != nil {
+		return err
+	}
+	// The search would pass over the table of a part that has no large value.
+	if _, err := collect(ctx, v.Archive, partsOf(s, contents), func(ctx context.Context, p part) (int, error) {
+		blocks, err := v.valueBlocks(ctx, snapshotObject(s, p.name), p.partLayout)
+		return len(blocks), err
+	}); err != nil {
+		return err
+	}
+	search := v.newSearch(allKeys(v.state), func(int, []byte) {})
+	err = search.inSnapshot(ctx, s, search.missing(0, s.At.Revision))
+	if err = cmp.Or(err, search.damage); err == nil && len(search.missing(0, s.At.Revision)) > 0 {
+		return disagrees(SnapshotName(s), "the checksums of its own values")
 	}
 	return err
 }

@@ -45,18 +45,6 @@ func (p Position) String() string {
 	return fmt.Sprintf("%d/%d@%d", p.Epoch, p.Index, p.Revision)
 }
 
-// A KeyValue is one version of a key, with etcd's meaning for each field.
-type KeyValue struct {
-	Key, Value     []byte
-	CreateRevision int64
-	ModRevision    int64
-	Version        int64 // 0 in a deletion, which has only Key and ModRevision
-	Lease          int64
-}
-
-// Deleted reports whether kv records the key's deletion.
-func (kv *KeyValue) Deleted() bool { return kv.Version == 0 }
-
 // A Body is what an entry does. The entry that opens an epoch has an empty one.
 type Body struct {
 	// Changes all take the next revision, in this order.
@@ -98,11 +86,19 @@ func (e *Entry) Follows(p Position) bool {
 // Bytes returns e's encoding, which must not be modified.
 func (e *Entry) Bytes() []byte { return e.encoded }
 
-// A Record is an entry with what it replaced. It is the unit of history: it
-// serves a prev_kv watch by itself, and can be undone.
+// Value returns the bytes of a large value, if it is one that e writes.
+func (e *Entry) Value(id ValueID) ([]byte, bool) {
+	if int(id.Ordinal) >= len(e.Changes) {
+		return nil, false
+	}
+	kv := &e.Changes[id.Ordinal]
+	return kv.Value.bytes, kv.ValueID() == id && kv.Value.Loaded()
+}
+
+// A Record is an entry with what it replaced. It is the unit of history, and can be undone.
 type Record struct {
 	*Entry
-	// Previous[i] is the version that Changes[i] replaced, or nil.
+	// Previous[i] is the version that Changes[i] replaced, or nil. Its value may not be loaded.
 	Previous []*KeyValue
 }
 
@@ -112,29 +108,52 @@ const (
 	// OverheadBytes is an Entry and the places that refer to it.
 	OverheadBytes = 512
 	// versionOverheadBytes is a KeyValue and a pointer to it.
-	versionOverheadBytes = 96
+	versionOverheadBytes = 104
 )
 
-// Size estimates the memory that r keeps alive: the entry, and the keys and values
-// that it replaced. Every limit on records in memory counts this size. It takes
-// time in proportion to the number of changes.
+// storedPreviousBytesMax bounds the large values that are stored with the record which
+// replaced them. It has room for the largest value that a client can put by default.
+const storedPreviousBytesMax = 2 << 20
+
+// StoresPrevious reports whether the large values that r replaced are few enough to be
+// stored beside it in the bucket. There they compress to little, and let r serve a prev_kv
+// watch by itself. But one deletion can replace a hundred times as much.
+func (r Record) StoresPrevious() bool {
+	_, large := r.replacedBytes()
+	return large <= storedPreviousBytesMax
+}
+
+// ReplacedBytes returns the size of the previous values that may be stored with r.
+func (r Record) ReplacedBytes() int64 {
+	small, large := r.replacedBytes()
+	if large > storedPreviousBytesMax {
+		return small
+	}
+	return small + large
+}
+
+func (r Record) replacedBytes() (small, large int64) {
+	for _, previous := range r.Previous {
+		switch {
+		case previous == nil:
+		case previous.Value.Large():
+			large += int64(previous.Value.Len())
+		default:
+			small += int64(previous.Value.Len())
+		}
+	}
+	return small, large
+}
+
+// Size estimates the memory that r takes on its way to the bucket: the entry, and what
+// is stored of the versions that it replaced. Every limit on records in memory counts
+// this size. It takes time in proportion to the number of changes.
 func (r Record) Size() int64 {
 	size := OverheadBytes + len(r.encoded) + len(r.Changes)*versionOverheadBytes
 	for _, previous := range r.Previous {
 		if previous != nil {
-			size += versionOverheadBytes + len(previous.Key) + len(previous.Value)
+			size += versionOverheadBytes + len(previous.Key)
 		}
 	}
-	return int64(size)
-}
-
-// ReplacedBytes returns the size of the previous values. Deletions make it vastly
-// more than the entry's own.
-func (r Record) ReplacedBytes() (bytes int64) {
-	for _, previous := range r.Previous {
-		if previous != nil {
-			bytes += int64(len(previous.Value))
-		}
-	}
-	return bytes
+	return int64(size) + r.ReplacedBytes()
 }

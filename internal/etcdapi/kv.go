@@ -22,8 +22,12 @@ import (
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
-// rangeStreamBytes is about how much one message of a RangeStream carries.
-const rangeStreamBytes = 1 << 20
+const (
+	// rangeStreamBytes is about how much one message of a RangeStream carries.
+	rangeStreamBytes = 1 << 20
+	// keyFieldsBytes is about what a key's revisions and the rest take of it.
+	keyFieldsBytes = 16
+)
 
 type kvService struct {
 	pb.UnsafeKVServer
@@ -48,7 +52,7 @@ func (s kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	work.addRange(r)
 	var response *pb.RangeResponse
 	err = readInTurn(ctx, work, func() (err error) {
-		response, err = store.Range(view, r, scale)
+		response, err = store.Range(view, r, s.history.Loader(ctx), scale)
 		return err
 	})
 	if err != nil {
@@ -120,7 +124,7 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 	}
 	scale := newScale(stream.Context())
 	hold := s.history.Hold(view)
-	last, err := streamRange(stream.Context(), hold, r, scale, send)
+	last, err := streamRange(stream.Context(), hold, r, s.history.Loader(stream.Context()), scale, send)
 	hold.Release()
 	scale.clear()
 	if err != nil {
@@ -132,14 +136,14 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 
 // streamRange sends all but the last part of the answer to r, and returns that. It
 // has no view of its own while it waits for the client.
-func streamRange(ctx context.Context, hold *history.Hold, r *pb.RangeRequest, scale store.Scale, send func(*pb.RangeResponse) error) (*pb.RangeResponse, error) {
+func streamRange(ctx context.Context, hold *history.Hold, r *pb.RangeRequest, load store.Loader, scale store.Scale, send func(*pb.RangeResponse) error) (*pb.RangeResponse, error) {
 	view, err := hold.View(ctx)
 	if err != nil {
 		return nil, readError(err)
 	}
 	// A sort target without an order slips past etcd's check, and is sorted there.
 	if r.CountOnly || r.SortTarget != pb.RangeRequest_KEY {
-		whole, err := store.Range(view, r, scale)
+		whole, err := store.Range(view, r, load, scale)
 		if err != nil {
 			return nil, readError(err)
 		}
@@ -156,7 +160,7 @@ func streamRange(ctx context.Context, hold *history.Hold, r *pb.RangeRequest, sc
 	}
 
 	for left := wanted; ; {
-		part, err := readPart(ctx, hold, keys, left, r.KeysOnly)
+		part, err := readPart(ctx, hold, keys, left, r.KeysOnly, load)
 		if err != nil {
 			return nil, readError(err)
 		}
@@ -172,20 +176,24 @@ func streamRange(ctx context.Context, hold *history.Hold, r *pb.RangeRequest, sc
 }
 
 // readPart returns as many of the first keys as fill one message, but at most limit.
-func readPart(ctx context.Context, hold *history.Hold, keys entry.KeyRange, limit int, keysOnly bool) (*pb.RangeResponse, error) {
+func readPart(ctx context.Context, hold *history.Hold, keys entry.KeyRange, limit int, keysOnly bool, load store.Loader) (*pb.RangeResponse, error) {
 	view, err := hold.View(ctx)
 	if err != nil {
 		return nil, err
 	}
-	part, bytes := new(pb.RangeResponse), 0
+	var kvs []*entry.KeyValue
+	bytes := 0
 	err = view.Ascend(keys, func(kv *entry.KeyValue) bool {
-		message := store.Message(kv)
-		if keysOnly { // a key shares its memory with the value
-			message.Key, message.Value = slices.Clone(kv.Key), nil
+		kvs, bytes = append(kvs, kv), bytes+len(kv.Key)+keyFieldsBytes
+		if !keysOnly {
+			bytes += kv.Value.Len()
 		}
-		part.Kvs, bytes = append(part.Kvs, message), bytes+proto.Size(message)
-		return len(part.Kvs) < limit && bytes < rangeStreamBytes
+		return len(kvs) < limit && bytes < rangeStreamBytes
 	})
+	part := new(pb.RangeResponse)
+	if err == nil {
+		part.Kvs, err = store.Messages(kvs, keysOnly, load)
+	}
 	return part, err
 }
 
@@ -271,8 +279,11 @@ func (s *Server) query(ctx context.Context, r *pb.TxnRequest, serializable bool)
 	work := s.costOf(state, r)
 	work.read, work.readsPast = 0, false // deciding only compares
 	var v store.Verdict
-	err = readInTurn(ctx, work, func() error {
-		v, _ = state.Decide(store.Proposal{Command: command, Caller: auth.Node}, state.Stamp())
+	err = readInTurn(ctx, work, func() (err error) {
+		v, _, err = state.DecideLoading(store.Proposal{Command: command, Caller: auth.Node}, state.Stamp(), s.history.Loader(ctx))
+		if err != nil {
+			return readError(err)
+		}
 		return nil
 	})
 	if err != nil {
@@ -301,7 +312,7 @@ func (s *Server) answer(ctx context.Context, r *pb.TxnRequest, v store.Verdict, 
 	}
 	var response *pb.TxnResponse
 	err := readInTurn(ctx, s.costOf(s.history.Current(), r), func() (err error) {
-		response, err = store.Answer(r, v, func(revision int64) (store.View, error) { return s.viewAt(ctx, known, revision) }, scale)
+		response, err = store.Answer(r, v, func(revision int64) (store.View, error) { return s.viewAt(ctx, known, revision) }, s.history.Loader(ctx), scale)
 		return err
 	})
 	if err != nil {

@@ -84,10 +84,14 @@ func (s electionService) elected(ctx context.Context, q queue) (*v3electionpb.Le
 	}
 	response := &v3electionpb.LeaderResponse{Header: s.header(state.Revision())}
 	first, err := q.first(ctx, state)
-	if first != nil {
-		response.Kv = store.Message(first)
+	if err != nil || first == nil {
+		return response, err
 	}
-	return response, err
+	if first, err = s.history.Loader(ctx).One(first); err != nil {
+		return nil, readError(err)
+	}
+	response.Kv = store.Message(first)
+	return response, nil
 }
 
 // Observe sends all that a winner proclaims. Like etcd's, it may miss a winner

@@ -3,7 +3,6 @@ package etcdapi
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"hash/crc32"
 
@@ -68,22 +67,18 @@ func (s *Server) alarms(state *store.State) []*pb.AlarmMember {
 	return []*pb.AlarmMember{{MemberID: cmp.Or(cluster.Leader, cluster.Self), Alarm: pb.AlarmType_NOSPACE}}
 }
 
-// HashKV hashes the keys that are live at a revision. Nodes agree on the result,
-// but etcd, which hashes its history too, gives another.
+// HashKV hashes the keys that are live at a revision, and takes a large value by its
+// checksum. Nodes agree on the result, but etcd, which hashes its history too, gives another.
 func (s maintenanceService) HashKV(ctx context.Context, r *pb.HashKVRequest) (*pb.HashKVResponse, error) {
 	state, view, err := s.read(ctx, r.Revision, true, rootOnly)
 	if err != nil {
 		return nil, err
 	}
 	hash := crc32.New(crc32.MakeTable(crc32.Castagnoli))
-	var prefix []byte
+	var version []byte
 	err = view.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
-		prefix = codec.AppendBytes(prefix[:0], kv.Key)
-		for _, v := range [...]int64{kv.CreateRevision, kv.ModRevision, kv.Version, kv.Lease, int64(len(kv.Value))} {
-			prefix = binary.AppendVarint(prefix, v)
-		}
-		hash.Write(prefix)
-		hash.Write(kv.Value)
+		version = entry.AppendVersion(codec.AppendBytes(version[:0], kv.Key), kv)
+		hash.Write(version)
 		return ctx.Err() == nil
 	})
 	if err = cmp.Or(err, ctx.Err()); err != nil {
@@ -157,7 +152,8 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 		return err
 	}
 	revision := state.Revision() // a slow client must not keep the whole state alive
-	err = etcdsnap.Write(ctx, state, s.options.ScratchDir, func(piece []byte, remaining int64) error {
+	defer s.history.Retain()()
+	err = etcdsnap.Write(ctx, state, s.history.Loader(ctx), s.options.ScratchDir, func(piece []byte, remaining int64) error {
 		return cmp.Or(ctx.Err(), stream.Send(&pb.SnapshotResponse{Header: s.header(revision), RemainingBytes: uint64(remaining), Blob: piece}))
 	})
 	if err != nil {

@@ -1,7 +1,6 @@
 package etcdapi
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -195,9 +194,10 @@ func (q queue) follow(ctx context.Context, r watch.Request, f func(*mvccpb.Event
 		if err := q.checkWatch(ctx, q.keys); err != nil {
 			return err
 		}
-		for _, event := range r.Events {
+		encoded, _, _ := stream.AppendEvents(ctx, nil, r.Events) // all of them, as they have no previous values
+		for _, event := range encoded {
 			var decoded pb.WatchResponse
-			if err := proto.Unmarshal(bytes.Join(event.AppendPieces(nil), nil), &decoded); err != nil {
+			if err := proto.Unmarshal(event, &decoded); err != nil {
 				return err
 			}
 			if err := f(decoded.Events[0]); err != nil {

@@ -157,7 +157,9 @@ func (w *watchSender) TrySend(r *watch.Response) bool {
 		return false
 	}
 	defer w.forget()
-	return w.TryWrite(w.splice(r.Events)...)
+	w.encodeHead()
+	w.pieces, _, _ = w.stream.AppendEvents(w.ctx, w.pieces, r.Events)
+	return w.TryWrite(w.pieces...)
 }
 
 func (w *watchSender) send(r *watch.Response) error {
@@ -166,28 +168,37 @@ func (w *watchSender) send(r *watch.Response) error {
 		n := w.fitting(r, events)
 		more = n < len(events)
 		w.head.Fragment = more
-		err, events = w.write(w.splice(events[:n])), events[n:]
-		w.forget()
+		err, events = w.write(events[:n]), events[n:]
 	}
 	return err
 }
 
 // write sends one message. The gateway takes in the whole of it whether or not its own
 // client reads, so there a large one must first find room among the bytes in flight.
-func (w *watchSender) write(pieces [][]byte) error {
-	var size int64
-	if connectionOf(w.ctx) == nil {
-		for _, piece := range pieces {
-			size += int64(len(piece))
-		}
+func (w *watchSender) write(events []watch.Event) error {
+	defer w.forget()
+	w.encodeHead()
+	size := len(w.encoded)
+	for _, event := range events {
+		size += event.Len()
 	}
-	if size >= largeResponseBytes {
-		if !w.awaitRoom(w.ctx, w.Account(), jsonFactor*size) {
+	if cost := jsonFactor * int64(size); size >= largeResponseBytes && connectionOf(w.ctx) == nil {
+		if !w.awaitRoom(w.ctx, w.Account(), cost) {
 			return limitError(errors.New("too many bytes in flight to send these events as JSON (--max-inflight-bytes)"))
 		}
-		defer w.Account().Release(quota.Bytes, jsonFactor*size)
+		defer w.Account().Release(quota.Bytes, cost)
 	}
-	return w.Write(pieces...)
+	for {
+		var err error
+		if w.pieces, events, err = w.stream.AppendEvents(w.ctx, w.pieces, events); err != nil {
+			w.Abort() // the client has part of a revision, and will ask for it again
+			return err
+		}
+		if err := w.WritePart(size, w.pieces...); err != nil || len(events) == 0 {
+			return err
+		}
+		w.forget()
+	}
 }
 
 // begin fills in the head, or returns the error that ends the stream.
@@ -213,13 +224,10 @@ func (w *watchSender) begin(r *watch.Response) error {
 	return nil
 }
 
-func (w *watchSender) splice(events []watch.Event) [][]byte {
+// encodeHead makes the head the first piece of a message.
+func (w *watchSender) encodeHead() {
 	w.encoded, _ = proto.MarshalOptions{}.MarshalAppend(w.encoded[:0], &w.head) // its one string is ours
-	w.pieces = append(slices.Grow(w.pieces, 1+len(events)), w.encoded)
-	for _, event := range events {
-		w.pieces = event.AppendPieces(w.pieces)
-	}
-	return w.pieces
+	w.pieces = append(w.pieces, w.encoded)
 }
 
 func (w *watchSender) forget() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -97,6 +98,42 @@ func TestALargeRevisionIsSplitOnlyIfTheWatchAsked(t *testing.T) {
 		}
 		if !slices.Equal(got, want) {
 			t.Errorf("with fragment %v, responses had %v events, want %v", fragment, got, want)
+		}
+	}
+}
+
+func TestTheStockClientGetsAllOfARevisionsPreviousValuesOrTheCompaction(t *testing.T) {
+	for _, compact := range []bool{false, true} {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+		valueOf := func(key string) string { return strings.Repeat(key, 1200<<10/len(key)) } // which is a piece by itself
+		n.Put("b", valueOf("b"))
+		n.Flush()
+		f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{})
+		responses := f.Watch(t.Context(), "", clientv3.WithPrefix(), clientv3.WithPrevKV())
+		n.Put("a0", valueOf("a0")) // the hub loads this, the stream the next, and only the last needs the bucket
+		<-responses
+		n.Put("a1", valueOf("a1"))
+		<-responses
+
+		asked, answer := make(chan struct{}), make(chan struct{})
+		noteAsked := sync.OnceFunc(func() { close(asked) })
+		n.Bucket.Disturb(func() error { noteAsked(); <-answer; return nil })
+		n.Delete("a", "c")
+		if <-asked; compact {
+			n.Flush()
+			n.Compact(n.Put("c", ""))
+			n.Expire(n.Revision())
+		}
+		close(answer)
+
+		r := <-responses
+		if compact && (r.CompactRevision != n.Revision() || len(r.Events) > 0) || !compact && len(r.Events) != 3 {
+			t.Fatalf("with compaction %v: %d events, and %v", compact, len(r.Events), r.Err())
+		}
+		for _, e := range r.Events {
+			if string(e.PrevKv.Value) != valueOf(string(e.Kv.Key)) {
+				t.Errorf("%s has another previous value", e.Kv.Key)
+			}
 		}
 	}
 }

@@ -30,7 +30,7 @@ func sample(keys, valueBytes int) *store.State {
 	seed := store.Seed{Revision: 1000, Leases: []store.Lease{{ID: 7, TTL: 60}, {ID: -7, TTL: 5}}}
 	for i := range int64(keys) {
 		seed.Keys = append(seed.Keys, &entry.KeyValue{
-			Key: fmt.Append(nil, "key-", i), Value: bytes.Repeat([]byte{byte(i)}, valueBytes),
+			Key: fmt.Append(nil, "key-", i), Value: entry.ValueOf(bytes.Repeat([]byte{byte(i)}, valueBytes)),
 			CreateRevision: 2, ModRevision: 900 - i%7, Version: 1 + i, Lease: 7 * (i%3 - 1),
 		})
 	}
@@ -39,7 +39,21 @@ func sample(keys, valueBytes int) *store.State {
 
 func save(t *testing.T, state *store.State) (file []byte) {
 	dir := t.TempDir()
-	if err := Write(t.Context(), state, dir, func(piece []byte, _ int64) error {
+	// Write gets what a node has: a state without its large values.
+	var keys []*entry.KeyValue
+	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
+		keys = append(keys, kv.Unloaded())
+		return true
+	})
+	load := func(kvs []*entry.KeyValue) error {
+		for i, kv := range kvs {
+			if kv.NeedsLoading() {
+				kvs[i] = state.Get(kv.Key)
+			}
+		}
+		return nil
+	}
+	if err := Write(t.Context(), must(store.Load(state.AppendMeta(nil), [][]*entry.KeyValue{keys})), load, dir, func(piece []byte, _ int64) error {
 		if named := must(os.ReadDir(dir)); len(named) > 0 {
 			t.Errorf("a crash would leave %v behind", named)
 		}
@@ -99,7 +113,7 @@ func TestADamagedFileIsRefused(t *testing.T) {
 func TestWritingStopsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if err := Write(ctx, sample(10, 10), t.TempDir(), nil); !errors.Is(err, context.Canceled) {
+	if err := Write(ctx, sample(10, 10), func([]*entry.KeyValue) error { return nil }, t.TempDir(), nil); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -161,7 +161,7 @@ func (r *reader) readKeys(ctx context.Context, keys *bbolt.Bucket) error {
 		// A version with no key is how `etcdutl snapshot restore` bumps the revision.
 		if !deletion && len(kv.Key) > 0 && !seen[string(kv.Key)] {
 			r.seed.Keys = append(r.seed.Keys, &entry.KeyValue{
-				Key: kv.Key, Value: kv.Value, CreateRevision: kv.CreateRevision, ModRevision: revision, Version: kv.Version, Lease: kv.Lease,
+				Key: kv.Key, Value: entry.ValueOf(kv.Value), CreateRevision: kv.CreateRevision, ModRevision: revision, Version: kv.Version, Lease: kv.Lease,
 			})
 		}
 		seen[string(kv.Key)] = true

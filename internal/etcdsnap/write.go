@@ -29,7 +29,7 @@ const (
 //
 // The database is first built in dir, in a file that has no name and so cannot
 // be left behind. It names no storage version, which etcd reads as 3.5.
-func Write(ctx context.Context, state *store.State, dir string, send func(piece []byte, remaining int64) error) error {
+func Write(ctx context.Context, state *store.State, load store.Loader, dir string, send func(piece []byte, remaining int64) error) error {
 	f, err := os.CreateTemp(dir, "snapshot-")
 	if err != nil {
 		return err
@@ -40,7 +40,7 @@ func Write(ctx context.Context, state *store.State, dir string, send func(piece 
 	if err != nil {
 		return err
 	}
-	remaining, err := build(ctx, db, state)
+	remaining, err := build(ctx, db, state, load)
 	if err := errors.Join(err, unlinkErr, db.Close()); err != nil {
 		return err
 	}
@@ -65,7 +65,7 @@ func Write(ctx context.Context, state *store.State, dir string, send func(piece 
 }
 
 // build fills an empty database, and returns its size.
-func build(ctx context.Context, db *bbolt.DB, state *store.State) (size int64, err error) {
+func build(ctx context.Context, db *bbolt.DB, state *store.State, load store.Loader) (size int64, err error) {
 	keys := make([]*entry.KeyValue, 0, state.Keys()+1)
 	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool { // a State never fails
 		keys = append(keys, kv)
@@ -81,7 +81,7 @@ func build(ctx context.Context, db *bbolt.DB, state *store.State) (size int64, e
 	if newest := state.Revision(); newest > entry.Origin.Revision && (len(keys) == 0 || keys[len(keys)-1].ModRevision < newest) {
 		keys = append(keys, &entry.KeyValue{ModRevision: newest})
 	}
-	w := keyWriter{keys: keys}
+	w := keyWriter{keys: keys, load: load}
 	for err == nil && len(w.keys) > 0 {
 		err = errors.Join(ctx.Err(), db.Update(w.putSome))
 	}
@@ -118,15 +118,24 @@ func putAllButKeys(tx *bbolt.Tx, state *store.State) error {
 
 type keyWriter struct {
 	keys     []*entry.KeyValue // still to write, oldest first
-	revision int64             // of the last one written
-	place    int               // within that revision
+	load     store.Loader
+	revision int64 // of the last one written
+	place    int   // within that revision
 }
 
 func (w *keyWriter) putSome(tx *bbolt.Tx) error {
 	b := tx.Bucket(keyBucket)
 	b.FillPercent = 1 // nothing will be inserted between them
-	for written := 0; len(w.keys) > 0 && written < commitBytes; w.keys = w.keys[1:] {
-		kv := w.keys[0]
+	n := 0
+	for bytes := 0; n < len(w.keys) && bytes < commitBytes; n++ {
+		bytes += revisionKeyBytes + len(w.keys[n].Key) + w.keys[n].Value.Len()
+	}
+	some := slices.Clone(w.keys[:n])
+	if err := w.load(some); err != nil {
+		return err
+	}
+	w.keys = w.keys[n:]
+	for _, kv := range some {
 		if w.place++; kv.ModRevision != w.revision {
 			w.revision, w.place = kv.ModRevision, 0
 		}
@@ -137,7 +146,6 @@ func (w *keyWriter) putSome(tx *bbolt.Tx) error {
 		if err := b.Put(revisionKey(w.revision, w.place), value); err != nil {
 			return err
 		}
-		written += revisionKeyBytes + len(value)
 	}
 	return nil
 }

@@ -36,8 +36,14 @@ type Chunk struct {
 	Last    entry.Position `json:"last"`
 	Wall    int64          `json:"wall"`   // of the last entry
 	Weight  int64          `json:"weight"` // bytes of entries, uncompressed and without previous values
-	Footer  int64          `json:"footer"` // the offset at which its blocks end
-	Bytes   int64          `json:"bytes"`
+	// Summary is the offset at which its blocks end, and Footer that at which the
+	// summaries of its entries do. They are equal if it has no summaries.
+	Summary int64 `json:"summary"`
+	Footer  int64 `json:"footer"`
+	Bytes   int64 `json:"bytes"`
+	// Omitted is a hash of which previous values its writer did not have at hand, or 0
+	// if it had all. It is part of the name, so one name never stands for two objects.
+	Omitted uint64 `json:"omitted,string,omitempty"`
 	// Inline, if not empty, is the whole object, which the bucket may lack until
 	// the chunk moves to an index. One put thus both stores and names a few writes.
 	Inline Inline `json:"inline,omitempty"`

@@ -18,6 +18,8 @@ type Node struct {
 	PeerKey string `json:"peer_key"`
 	// MemoryBytes is the process's --memory-bytes.
 	MemoryBytes int64 `json:"memory_bytes"`
+	// DiskBytes is the size of the file system that has its --data-dir.
+	DiskBytes int64 `json:"disk_bytes"`
 	// Serial grows with each record that this incarnation writes.
 	Serial uint64 `json:"serial"`
 	// Against, if not 0, petitions that epoch's holder to give way.

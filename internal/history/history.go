@@ -6,6 +6,9 @@
 // it. An index of the revisions that changed each key says which part of the
 // bucket a narrow reader needs. Nothing above the published state is ever shown,
 // whatever the bucket holds.
+//
+// States name their large values and do not hold them. Load finds the bytes: see
+// values.go, and cache.go for how they are kept on the local disk.
 package history
 
 import (
@@ -24,6 +27,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/values"
 	"github.com/cairn-kv/cairn/internal/wait"
 )
 
@@ -40,7 +44,9 @@ type Options struct {
 	// a quarter. The default is 480 MiB, which lets one read about 800 MB/s from S3. Reads of old revisions may hold twice
 	// as much in their own buffers, and wait for each other beyond that.
 	ReadAheadBytes int64
-	Logger         *slog.Logger
+	// Values is the local cache, which Run runs. By default there is one that holds nothing.
+	Values *values.Cache
+	Logger *slog.Logger
 }
 
 const (
@@ -76,11 +82,12 @@ type History struct {
 	searching   *semaphore.Weighted // is held by whoever reads the bucket's indexes in its stead
 	decoders    *semaphore.Weighted // bounds the cores that decompress history
 	pastReaders *semaphore.Weighted // bounds the buffers of those who read old revisions from the bucket
-	largeFetch  *semaphore.Weighted // is held by whoever has an object of over largeFetchBytes in memory
 	readAhead   *semaphore.Weighted // bounds the bytes fetched ahead of all readers
 	mapped      atomic.Int64        // the bytes in their arenas
 
 	prefetched prefetched
+	diskReads  chan struct{} // has an element for each value that is being read from the disk
+	upkeep
 }
 
 // New returns a History over a. It has no state until the first Reset.
@@ -89,12 +96,14 @@ func New(a *archive.Archive, o Options) *History {
 	o.IndexBytes = cmp.Or(o.IndexBytes, 1<<30)
 	o.ReadAheadBytes = cmp.Or(o.ReadAheadBytes, 480<<20)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.Values == nil {
+		o.Values = values.Open(values.Options{})
+	}
 	readAhead := semaphore.NewWeighted(o.ReadAheadBytes)
-	return &History{
+	h := &History{
 		archive:     a,
 		options:     o,
 		holds:       map[*Hold]struct{}{},
-		largeFetch:  semaphore.NewWeighted(1),
 		advanced:    make(chan struct{}, 1),
 		indexing:    semaphore.NewWeighted(1),
 		pastReaders: semaphore.NewWeighted(max(2*o.ReadAheadBytes, readerBytesMax)),
@@ -103,7 +112,10 @@ func New(a *archive.Archive, o Options) *History {
 		readAhead:   readAhead,
 
 		prefetched: prefetched{budget: readAhead, bytesMax: o.ReadAheadBytes / 4},
+		diskReads:  make(chan struct{}, diskReadsMax),
 	}
+	h.retainers.Store(new(atomic.Int64))
+	return h
 }
 
 // Publish shows the next committed entry, and the state that it led to. It never
@@ -189,11 +201,14 @@ func (h *History) bounds() (m head.Manifest, inMemory int64) {
 	return h.head.Manifest, h.recent.from
 }
 
-// Run keeps the index up to date, and frees what readers no longer use, until
+// Run keeps the index and the cache of values up to date, and frees what readers no longer use, until
 // ctx ends.
 func (h *History) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
+	for _, loop := range []func(context.Context){h.options.Values.Run, h.copyValues, h.tendValues} {
+		loops.Go(func() { loop(ctx) })
+	}
 	// Loading the index can take long, and memory must be freed meanwhile.
 	loops.Go(func() {
 		h.repeat(ctx, func() time.Duration {

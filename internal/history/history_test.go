@@ -25,15 +25,24 @@ import (
 var everything = entry.KeyRange{Start: []byte{0}}
 
 // list returns at most limit keys of r, and how many there are.
-func list(v store.View, r entry.KeyRange, limit int) (kvs []entry.KeyValue, count int, err error) {
+func list(v store.View, r entry.KeyRange, limit int) (kvs []*entry.KeyValue, count int, err error) {
 	err = v.Ascend(r, func(kv *entry.KeyValue) bool {
-		kvs = append(kvs, *kv)
+		kvs = append(kvs, kv)
 		return len(kvs) < limit
 	})
 	if err == nil {
 		count, err = v.Count(r)
 	}
 	return kvs, count, err
+}
+
+// expected returns what list should, with the values that were written.
+func expected(n *historytest.Node, revision int64, r entry.KeyRange, limit int) []*entry.KeyValue {
+	kvs, _, _ := list(n.States[revision], r, limit)
+	for i, kv := range kvs {
+		kvs[i] = n.Loaded(kv)
+	}
+	return kvs
 }
 
 func read(t *testing.T, n *historytest.Node, revision int64, r entry.KeyRange, limit int) error {
@@ -43,10 +52,14 @@ func read(t *testing.T, n *historytest.Node, revision int64, r entry.KeyRange, l
 		return err
 	}
 	got, count, err := list(view, r, limit)
+	if err == nil {
+		err = n.History.Load(t.Context(), got)
+	}
 	if err != nil {
 		return err
 	}
-	want, wantCount, _ := list(n.States[revision], r, limit)
+	want := expected(n, revision, r, limit)
+	wantCount, _ := n.States[revision].Count(r)
 	if view.Revision() != revision || count != wantCount || !reflect.DeepEqual(got, want) {
 		t.Fatalf("%q at %d of %d: got %d keys at %d, %v; want %d, %v", r, revision, n.Revision(), count, view.Revision(), got, wantCount, want)
 	}
@@ -164,8 +177,8 @@ func TestRecordsStayInMemoryUntilAHeadCoversThem(t *testing.T) {
 func TestReplacedValuesAreFreed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := historytest.Start(t, historytest.Options{RecentBytes: 64 << 10, Forgetful: true})
-		revision := n.Put("a", strings.Repeat("x", 1000))
-		value := weak.Make(&n.History.Current().Get([]byte("a")).Value[0])
+		revision := n.Put("a", strings.Repeat("x", entry.SmallValueBytesMax))
+		value := weak.Make(&n.History.Current().Get([]byte("a")).Value.Bytes()[0])
 		fill(n, 30, 1)
 		if _, err := n.History.At(t.Context(), revision); err != nil { // keeps a view
 			t.Fatal(err)
@@ -335,7 +348,7 @@ func TestAScanReadsABoundedWayAheadOfItsReader(t *testing.T) {
 		var visited int64
 		_, err := n.History.Scan(t.Context(), first, func(records []entry.Record) func() bool {
 			return func() bool {
-				if r := records[0]; r.Revision != first+visited || !bytes.Equal(r.Changes[0].Value, noise[visited:][:valueBytes]) {
+				if r := records[0]; r.Revision != first+visited || !bytes.Equal(r.Changes[0].Value.Bytes(), noise[visited:][:valueBytes]) {
 					t.Fatalf("record %d is wrong", visited)
 				}
 				if visited++; visited == chunks/5 {

@@ -433,7 +433,7 @@ func (b *batch) fetch() error {
 // fill takes a copy of kv if that version is missing.
 func (b *batch) fill(version missingVersion, kv *entry.KeyValue) {
 	if i, ok := b.missing[version]; ok {
-		b.held[i].kv = detach(kv)
+		b.held[i].kv = kv.Clone()
 		delete(b.missing, version)
 	}
 }
@@ -449,11 +449,4 @@ func replaced(records []entry.Record) iter.Seq2[missingVersion, *entry.KeyValue]
 			}
 		}
 	}
-}
-
-// detach returns a copy of kv that shares no memory with the block that it came in.
-func detach(kv *entry.KeyValue) *entry.KeyValue {
-	own := *kv
-	own.Key, own.Value = bytes.Clone(own.Key), bytes.Clone(own.Value)
-	return &own
 }

@@ -42,7 +42,7 @@ const (
 )
 
 func versionBytes(kv *entry.KeyValue) int64 {
-	return int64(versionOverheadBytes + 2*len(kv.Key) + len(kv.Value))
+	return int64(versionOverheadBytes + 2*len(kv.Key) + kv.Value.Len())
 }
 
 // prefetched holds old versions, for all lists, until they are read.
@@ -149,7 +149,7 @@ func (b *batch) prefetch() {
 		_ = h.read(ctx, fetches, revisions[0], revisions[len(revisions)-1], inOrderVisitor(func(records []entry.Record) {
 			for version, kv := range replaced(records) {
 				if wanted[version] {
-					h.prefetched.put(version, detach(kv))
+					h.prefetched.put(version, kv.Clone())
 				} else {
 					b.fill(version, kv)
 				}

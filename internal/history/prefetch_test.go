@@ -29,7 +29,7 @@ type rewritten struct {
 func rewrittenKey(i int) string { return fmt.Sprintf("key/%06d", i) }
 
 func rewrite(t testing.TB, o historytest.Options, keys, valueBytes, chunkKeys int) rewritten {
-	o.RecentBytes = 1
+	o.RecentBytes, o.WholeChunks = 1, true
 	n := rewritten{Node: historytest.Start(t, o)}
 	for round := range 2 {
 		n.revision = n.Revision()
@@ -58,7 +58,10 @@ func (n rewritten) page(ctx context.Context, first, keys int) error {
 	}
 	r := entry.KeyRange{Start: []byte(rewrittenKey(first))}
 	got, _, err := list(view, r, keys+1)
-	if want, _, _ := list(n.States[n.revision], r, keys+1); err == nil && !reflect.DeepEqual(got, want) {
+	if err == nil {
+		err = n.History.Load(ctx, got)
+	}
+	if err == nil && !reflect.DeepEqual(got, expected(n.Node, n.revision, r, keys+1)) {
 		return fmt.Errorf("the page from key %d is wrong", first)
 	}
 	return err

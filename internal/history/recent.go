@@ -65,8 +65,8 @@ func (r *recent) since(revision int64) ([]entry.Record, *store.State) {
 	return p.records[revision-p.records[0].Revision : len(p.records) : len(p.records)], p.after
 }
 
-// weigh estimates the memory that a record keeps alive. A value is counted again
-// by the record that replaces it, so the estimate errs on the high side.
+// weigh estimates the memory that a record keeps alive. It errs on the high side: of
+// the large values that the record replaced it keeps only the names.
 func weigh(record entry.Record) int64 { return record.Size() + pageShareBytes }
 
 // statesMax is how many of the newest revisions have their states at hand: about

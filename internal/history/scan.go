@@ -18,9 +18,6 @@ const (
 	// A reader may always fetch ownReadAheadBytes ahead of itself. While the bucket
 	// keeps it waiting that grows, out of Options.ReadAheadBytes for all readers.
 	ownReadAheadBytes = 16 << 20
-	// largeFetchBytes is twice the default --chunk-bytes, so it takes a huge deletion
-	// to pass it. Readers take turns with such an object, and do not fetch it ahead.
-	largeFetchBytes = 2 * ownReadAheadBytes
 	// cachedScanBytesMax is the longest scan whose chunks go into the disk cache.
 	cachedScanBytesMax = 1 << 30
 	// fetchesMax bounds one reader's requests in flight.
@@ -33,9 +30,6 @@ const (
 	decodeAheadBytesMax = 12 << 20
 )
 
-// LastingBytes is the largest block whose memory a reader uses again.
-const LastingBytes = decodeAheadBytesMax / 4
-
 // ownBytes scales down a buffer that every reader has, for a node with little memory.
 // A few stalled watchers are enough to have a dozen readers at once.
 func (o *Options) ownBytes(most int64) int64 {
@@ -46,7 +40,7 @@ func (o *Options) ownBytes(most int64) int64 {
 // A Visitor is given runs of records that have changes, several at once and in
 // any order, to do what can be done in parallel. The functions that it returns are
 // called in order, until one returns false. The records' memory is used again
-// after that call, unless one has replaced more than LastingBytes.
+// after that call.
 type Visitor func([]entry.Record) (inOrder func() bool)
 
 // inOrderVisitor returns a Visitor that does nothing in parallel, and never stops early.
@@ -114,8 +108,8 @@ func (h *History) tooLongToCache(bytes int64) bool {
 }
 
 func (h *History) fetchOfChunk(c head.Chunk, through int64, streamed bool) fetch {
-	// A reader keeps its buffers to the end, which would outlast its turn with a large object.
-	buffered := streamed && c.Bytes <= largeFetchBytes
+	// A reader keeps its slabs to the end, so one unusual chunk must not set their size.
+	buffered := streamed && c.Bytes <= 2*slabBytesMin
 	return fetch{min(c.Last.Revision, through), c.Bytes, buffered, func(ctx context.Context, buffer []byte) ([]archive.Packed, error) {
 		if streamed {
 			return h.archive.DownloadChunk(ctx, c, buffer)
@@ -282,7 +276,7 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 				return errStopped
 			}
 			background.Yield()
-			if held -= d.bytes; d.bytes <= min(heldMax/4, LastingBytes) { // or in time all would be that large
+			if held -= d.bytes; d.bytes <= heldMax/4 { // or in time all would be that large
 				scratches = append(scratches, d.scratch)
 			}
 			if d.slab != nil {
@@ -318,7 +312,7 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 			}
 			defer h.decoders.Release(1)
 			background.Yield()
-			records, err := h.archive.Decode(b.Packed, d.scratch)
+			records, err := b.Records(d.scratch)
 			records = slices.DeleteFunc(records, func(r entry.Record) bool {
 				return len(r.Changes) == 0 || r.Revision < from || r.Revision > through
 			})
@@ -351,7 +345,6 @@ func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena)
 		var (
 			running         inOrder[[]block]
 			ahead, borrowed int64
-			turns           int64 // of largeFetch, that it holds
 		)
 		own := h.options.ownBytes(ownReadAheadBytes)
 		ctx, cancel := context.WithCancel(ctx)
@@ -359,18 +352,10 @@ func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena)
 			cancel()
 			running.abandon()
 			h.readAhead.Release(borrowed)
-			h.largeFetch.Release(turns)
 		}()
 		for done, f := range fetches {
-			if f.bytes > largeFetchBytes {
-				if err := h.largeFetch.Acquire(ctx, 1); err != nil {
-					yield(block{}, err)
-					return
-				}
-				turns = 1
-			}
 			for _, next := range fetches[done+running.len():] {
-				if running.len() == fetchesMax || ahead >= own+borrowed || running.len() > 0 && next.bytes > largeFetchBytes {
+				if running.len() == fetchesMax || ahead >= own+borrowed {
 					break
 				}
 				ahead += next.bytes
@@ -395,8 +380,6 @@ func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena)
 					return
 				}
 			}
-			h.largeFetch.Release(turns)
-			turns = 0
 		}
 	}
 }

@@ -17,6 +17,9 @@ import (
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
+// printBytes bounds the values of a snapshot that are in memory at once.
+const printBytes = 64 << 20
+
 // An Inspector prints parts of one version of an archive.
 type Inspector struct {
 	archive *archive.Archive
@@ -98,7 +101,7 @@ func (in *Inspector) Snapshot(ctx context.Context, which string) error {
 			return err
 		}
 		in.printSnapshot(s)
-		return in.printState(state)
+		return in.printState(ctx, s, state)
 	}
 	return fmt.Errorf("no live snapshot has the name %q, or is at or before that revision", which)
 }
@@ -156,27 +159,54 @@ func (in *Inspector) printEntry(e *entry.Entry) {
 	}
 }
 
-func (in *Inspector) printState(state *store.State) error {
+func (in *Inspector) printState(ctx context.Context, s head.Snapshot, state *store.State) error {
 	fmt.Fprintf(in.out, "%d keys, compacted to revision %d\n", state.Keys(), state.Compacted())
 	for lease := range state.Leases() {
 		fmt.Fprintf(in.out, "  lease %x, ttl %d s\n", lease.ID, lease.TTL)
 	}
-	return state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
-		_, err := fmt.Fprintln(in.out, " ", in.describe(kv))
+	var (
+		some  []*entry.KeyValue
+		bytes int
+		err   error
+	)
+	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool { // a State never fails
+		if some, bytes = append(some, kv), bytes+len(kv.Key)+kv.Value.Len(); bytes >= printBytes {
+			err, some, bytes = in.printKeys(ctx, s, some), some[:0], 0
+		}
 		return err == nil
 	})
+	if err != nil {
+		return err
+	}
+	return in.printKeys(ctx, s, some)
+}
+
+// printKeys prints some of s's keys, with the values that s itself holds.
+func (in *Inspector) printKeys(ctx context.Context, s head.Snapshot, kvs []*entry.KeyValue) error {
+	if in.values {
+		alone := head.Manifest{Floor: s.At, Tip: s.At, Snapshots: []head.Snapshot{s}}
+		if err := in.archive.LoadValues(ctx, alone, kvs); err != nil {
+			return err
+		}
+	}
+	for _, kv := range kvs {
+		if _, err := fmt.Fprintln(in.out, " ", in.describe(kv)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (in *Inspector) describe(kv *entry.KeyValue) string {
 	if kv.Deleted() {
 		return fmt.Sprintf("%q deleted", kv.Key)
 	}
-	text := fmt.Sprintf("%q version %d, created %d, modified %d, %d bytes", kv.Key, kv.Version, kv.CreateRevision, kv.ModRevision, len(kv.Value))
+	text := fmt.Sprintf("%q version %d, created %d, modified %d, %d bytes", kv.Key, kv.Version, kv.CreateRevision, kv.ModRevision, kv.Value.Len())
 	if kv.Lease != 0 {
 		text += fmt.Sprintf(", lease %x", kv.Lease)
 	}
 	if in.values {
-		text += fmt.Sprintf(": %q", kv.Value)
+		text += fmt.Sprintf(": %q", kv.Value.Bytes())
 	}
 	return text
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"path/filepath"
+	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/pbnjay/memory"
@@ -37,11 +39,13 @@ const (
 // A budget holds the shares of --memory-bytes that have no other place in Config.
 type budget struct {
 	quota          store.Quota
+	diskBytes      int64
 	backlogGiven   int64 // --backlog-bytes, or 0
 	indexBytes     int64
 	readAheadBytes int64
 	transferBytes  int64
 	parcelBytes    int64
+	valueBytes     int64
 	// doubt is why the default of --memory-bytes may be more than the node can have.
 	doubt error
 }
@@ -60,12 +64,15 @@ func (c *Config) splitMemory() {
 	p := &c.Protocol
 
 	c.budget.backlogGiven = p.BacklogBytes
-	c.budget.quota, p.BacklogBytes = c.limitsFor(c.MemoryBytes)
+	c.budget.diskBytes = diskBytes(c.DataDir)
+	c.budget.quota, p.BacklogBytes = c.limitsFor(c.capacity())
 
 	// The backlog and the recent records are the same records, so only the larger
 	// counts. Views of the past may keep as much again as the recent ones.
 	p.RecentBytes = cmp.Or(p.RecentBytes, share(16, 512*mib))
 	c.budget.indexBytes = share(32, math.MaxInt64)
+	// Large values stay in memory only while the disk cannot take them.
+	c.budget.valueBytes = share(16, math.MaxInt64)
 
 	// To and from the bucket, and the other nodes.
 	p.ChunkBytes = cmp.Or(p.ChunkBytes, share(64, 16*mib))
@@ -85,18 +92,34 @@ func (c *Config) splitMemory() {
 	}
 }
 
-// limitsFor returns the two limits that a leader sets for every node, as they must be
-// for one with so much memory. A flag that was given overrules each.
-func (c *Config) limitsFor(memoryBytes int64) (q store.Quota, backlogBytes int64) {
-	// Live data gets under half, because a node that has fallen far behind loads a
-	// snapshot while it still serves from the state that it had. Likewise, watchers
-	// that replay a huge deletion need all its values, while the store may be full again.
-	base := min(max(memoryBytes/5*3, baseBytesMin), baseBytesMax)
-	fits := (memoryBytes - base) / 16 * 7
-	q = store.Quota{Bytes: cmp.Or(c.QuotaBytes, fits), MemoryBytes: fits}
-	if c.QuotaBytes > fits {
-		q.MemoryBytes = 0 // the operator has overruled the estimate
+// A capacity is what a node has to keep data in.
+type capacity struct{ memoryBytes, diskBytes int64 }
+
+func (c *Config) capacity() capacity { return capacity{c.MemoryBytes, c.budget.diskBytes} }
+
+// diskBytes returns the size of the file system that has dir, or will once it is made.
+// It returns 0 if there is no telling.
+func diskBytes(dir string) int64 {
+	var stat syscall.Statfs_t
+	for ; dir != "" && syscall.Statfs(dir, &stat) != nil; dir = filepath.Dir(dir) {
+		if dir == filepath.Dir(dir) {
+			return 0
+		}
 	}
+	return int64(stat.Blocks) * int64(stat.Bsize)
+}
+
+// limitsFor returns the two limits that a leader sets for every node, as they must be
+// for one of that capacity. The flags overrule all but the memory for the keys.
+func (c *Config) limitsFor(node capacity) (q store.Quota, backlogBytes int64) {
+	// The keys get under half of the memory, because a node that has fallen far behind
+	// loads a snapshot while it still serves from the state that it had.
+	memoryBytes := node.memoryBytes
+	base := min(max(memoryBytes/5*3, baseBytesMin), baseBytesMax)
+	q.MemoryBytes = (memoryBytes - base) / 16 * 7
+	// Values that do not compress take half as much again in the cache, with its garbage.
+	// The log and the history that was read from the bucket need the rest of the disk.
+	q.Bytes = cmp.Or(c.QuotaBytes, max(node.diskBytes/2, q.MemoryBytes))
 	backlogBytes = min(memoryBytes/8, 1536*mib)
 	if memoryBytes < smallNodeBytes {
 		backlogBytes /= 2
@@ -122,11 +145,8 @@ func defaultMemory(machineBytes uint64, cgroupLimit func() (uint64, error)) (byt
 
 func (c *Config) logBudget(logger *slog.Logger) {
 	logger.Info("dividing the memory", "memory_bytes", c.MemoryBytes, "quota_backend_bytes", c.budget.quota.Bytes,
-		"backlog_bytes", c.Protocol.BacklogBytes, "recent_bytes", c.Protocol.RecentBytes)
+		"keys_memory_bytes", c.budget.quota.MemoryBytes, "backlog_bytes", c.Protocol.BacklogBytes, "recent_bytes", c.Protocol.RecentBytes)
 	if c.budget.doubt != nil {
 		logger.Warn("the default of --memory-bytes may be more than this node can have", "error", c.budget.doubt)
-	}
-	if c.budget.quota.MemoryBytes == 0 {
-		logger.Warn("--quota-backend-bytes allows more live data than safely fits in --memory-bytes; this node may run out of memory before writes are refused")
 	}
 }

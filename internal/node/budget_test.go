@@ -14,7 +14,7 @@ func TestTheSharesFitTheMemoryAtEverySize(t *testing.T) {
 		c := Config{MemoryBytes: memory}
 		c.splitMemory()
 		p, b := &c.Protocol, &c.budget
-		always := b.quota.MemoryBytes + b.indexBytes + p.RecentBytes
+		always := b.quota.MemoryBytes + b.indexBytes + b.valueBytes + p.RecentBytes
 		for what, bytes := range map[string]int64{
 			"a leader under heavy writes": always + p.BacklogBytes + p.UploadBytes + b.transferBytes + b.parcelBytes + c.API.Limits[quota.Bytes],
 			"a node in a storm":           always + p.RecentBytes + 3*b.readAheadBytes + 3*c.Watch.QueuedBytes + c.API.Limits[quota.Bytes],
@@ -27,12 +27,13 @@ func TestTheSharesFitTheMemoryAtEverySize(t *testing.T) {
 	}
 }
 
-func TestFourGigabytesFitANodeOfTheDocumentedSizeWithoutAWarning(t *testing.T) {
-	const liveBytes, keys = 4.06e9, 600_000
-	c := Config{MemoryBytes: 12 << 30}
-	c.splitMemory()
-	if used := (liveBytes + keys*320) / float64(c.budget.quota.MemoryBytes); used >= quotaWarningShare {
-		t.Errorf("they take %.0f%% of the quota", 100*used)
+func TestTheDocumentedSizesFitWithoutAWarning(t *testing.T) {
+	const keyBytes, valueBytes = 64, 6700
+	for keys, node := range map[int64]capacity{600_000: {2 << 30, 16 << 30}, 6_000_000: {12 << 30, 100 << 30}, 140_000: {512 * mib, 4 << 30}} {
+		q, _ := new(Config).limitsFor(node)
+		if used := max(float64(keys*(keyBytes+224))/float64(q.MemoryBytes), float64(keys*valueBytes)/float64(q.Bytes)); used >= quotaWarningShare {
+			t.Errorf("%d keys take %.0f%% of the quota of %+v", keys, 100*used, node)
+		}
 	}
 }
 
@@ -40,7 +41,7 @@ func TestALimitThatWasGivenIsKept(t *testing.T) {
 	c := Config{MemoryBytes: 512 * mib, QuotaBytes: 8 << 30}
 	c.Protocol.BacklogBytes, c.API.Limits[quota.Watches] = 7, 9
 	c.splitMemory()
-	if q := c.budget.quota; q.Bytes != 8<<30 || q.MemoryBytes != 0 || c.Protocol.BacklogBytes != 7 || c.API.Limits[quota.Watches] != 9 {
+	if q := c.budget.quota; q.Bytes != 8<<30 || q.MemoryBytes == 0 || c.Protocol.BacklogBytes != 7 || c.API.Limits[quota.Watches] != 9 {
 		t.Errorf("the quota is %+v, the backlog %d, and the limits %v", q, c.Protocol.BacklogBytes, c.API.Limits)
 	}
 }

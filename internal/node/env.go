@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/peer"
 	"github.com/cairn-kv/cairn/internal/protocol"
@@ -63,6 +64,16 @@ func (e *env) Publish(state *store.State, record entry.Record) { e.history.Publi
 
 func (e *env) Reset(state *store.State) { e.history.Reset(state) }
 
+func (e *env) Find(id entry.ValueID) ([]byte, bool) { return e.history.Find(id) }
+
+func (e *env) Load(versions []*entry.KeyValue, done func(error)) {
+	ask(e, func(_ any, err error) { done(err) }, func(ctx context.Context) (any, error) {
+		ctx, cancel := context.WithTimeout(ctx, etcdapi.DefaultWriteTimeout)
+		defer cancel()
+		return nil, e.history.Load(ctx, versions)
+	})
+}
+
 func (e *env) Elapsed() time.Duration { return time.Since(e.began) }
 
 func (e *env) Compute(work, done func()) {
@@ -91,17 +102,25 @@ func (e *env) PutHead(h head.Head, over string, done func(string, error)) {
 	})
 }
 
+// previousValuesTimeout is how long a chunk waits for the disk to give it the values
+// that its records replaced. It only names those that come later.
+const previousValuesTimeout = 250 * time.Millisecond
+
 func (e *env) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, done func(head.Chunk, error)) func() {
 	ctx, cancel := context.WithCancel(e.permit.guardData(e.running, epoch))
+	var patience time.Duration // in bucket mode, writes wait for this chunk
+	if len(e.head.Load().Voters) > 0 {
+		patience = previousValuesTimeout
+	}
 	ask(e, done, func(context.Context) (head.Chunk, error) {
 		defer cancel()
-		return e.archive.PutChunk(ctx, e.peers.Cluster, epoch, after, records)
+		return e.archive.PutChunk(ctx, e.peers.Cluster, epoch, after, e.history.WithPrevious(records, patience))
 	})
 	return cancel
 }
 
 func (e *env) InlineChunk(epoch entry.Epoch, after entry.Position, records []entry.Record) head.Chunk {
-	return e.archive.InlineChunk(e.peers.Cluster, epoch, after, records)
+	return e.archive.InlineChunk(e.peers.Cluster, epoch, after, e.history.WithPrevious(records, 0))
 }
 
 func (e *env) UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func(error)) {
@@ -119,7 +138,7 @@ func (e *env) SaveLog(log head.SavedLog, entries []*entry.Entry, done func(error
 func (e *env) PutNode(n head.Node, done func(error)) {
 	n.PeerAddress, n.ClientURL, n.PeerKey = e.peers.Self.Address, e.peers.Self.ClientURL, e.peers.Credentials.Fingerprint()
 	n.HTTPAddress = reachable(e.admin.Addr(), n.PeerAddress)
-	n.MemoryBytes = e.MemoryBytes
+	n.MemoryBytes, n.DiskBytes = e.MemoryBytes, e.budget.diskBytes
 	ask(e, func(_ any, err error) { done(err) }, func(ctx context.Context) (any, error) {
 		return nil, e.archive.PutNode(ctx, n)
 	})

@@ -40,6 +40,7 @@ func (m *member) tendKeeper() {
 	ctx, m.keeper.stop = context.WithCancel(m.permit.guardData(m.running, epoch))
 	k := archive.NewKeeper(m.archive, &holder{m, epoch, m.head.Load()}, m.Policy)
 	m.tasks.Go(func() {
+		defer k.Close()
 		every(ctx, keeperInterval, func() {
 			if err := k.Step(ctx); err != nil && ctx.Err() == nil {
 				m.logger.Warn("housekeeping in the bucket failed, and will be tried again", "error", err)
@@ -64,6 +65,10 @@ func (h *holder) Head() head.Head {
 }
 
 func (h *holder) State() *store.State { return h.m.history.Current() }
+
+func (h *holder) Retain() (load func(context.Context, []*entry.KeyValue) error, release func()) {
+	return h.m.history.Load, h.m.history.Retain()
+}
 
 func (h *holder) Amend(ctx context.Context, a head.Amendment) error {
 	landed := make(chan error, 1)

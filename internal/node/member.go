@@ -69,7 +69,7 @@ func newMember(p *parts, log *wal.Log, start protocol.Start, peers peer.Config) 
 		stopped:     make(chan struct{}),
 		stepping:    true, // until run begins
 		outboxes:    map[string]*peer.Batch{},
-		roster:      newRoster(peers.Self, p.MemoryBytes),
+		roster:      newRoster(peers.Self, p.capacity()),
 	}
 	m.peers.Cluster, m.peers.Logger = start.Head.Cluster, p.logger
 	m.peers.PauseMax = p.Protocol.LeaderTimeout

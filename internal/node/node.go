@@ -24,6 +24,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/values"
 	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/internal/wal"
 	"github.com/cairn-kv/cairn/internal/watch"
@@ -144,14 +145,17 @@ func listen(flag, address string) (*net.TCPListener, error) {
 // openHistory must wait until the data directory is locked: it empties the cache.
 func (p *parts) openHistory() {
 	options := archive.Options{TransferBytes: p.budget.transferBytes, Logger: p.logger, Damaged: p.noteDamage}
+	cache := values.Options{MemoryBytes: p.budget.valueBytes, Logger: p.logger}
 	if p.DataDir != "" {
 		options.CacheDir, options.CacheBytes = filepath.Join(p.DataDir, "cache"), p.CacheBytes
 		options.DiskFreeBytes = func() (int64, error) { return wal.OS.FreeBytes(p.DataDir) }
+		cache.Dir, cache.DiskFreeBytes = filepath.Join(p.DataDir, "values"), options.DiskFreeBytes
 	}
 	p.archive = archive.New(p.bucket, options)
 	// History and the log hold the same records, so one limit does for both.
 	p.history = history.New(p.archive, history.Options{
-		RecentBytes: p.Protocol.RecentBytes, IndexBytes: p.budget.indexBytes, ReadAheadBytes: p.budget.readAheadBytes, Logger: p.logger,
+		RecentBytes: p.Protocol.RecentBytes, IndexBytes: p.budget.indexBytes, ReadAheadBytes: p.budget.readAheadBytes,
+		Values: values.Open(cache), Logger: p.logger,
 	})
 }
 
@@ -169,7 +173,7 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	p.API.ObserveRead, p.API.ObserveDenial = p.admin.ObserveRead, p.admin.ObserveDenial
 	api := etcdapi.New(r, p.history, hub, p.API)
 	p.admin.Show(&admin.Sources{
-		Status: r.Status, Limits: r.limits, State: p.history.Current, Watches: hub.Stats, Usage: api.Usage,
+		Status: r.Status, Limits: r.limits, State: p.history.Current, Values: p.history.ValueStats, Watches: hub.Stats, Usage: api.Usage,
 		Records: func(ctx context.Context, known []string) ([]head.Node, error) {
 			return p.archive.ReadNodes(ctx, r.Cluster().ID, known)
 		},
@@ -210,7 +214,7 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 func (p *parts) govern(ctx context.Context) {
 	governor.Run(ctx, p.MemoryBytes, func() int64 {
 		if state := p.history.Current(); state != nil {
-			return state.Bytes()
+			return state.MemoryBytes()
 		}
 		return 0
 	}, p.history.MappedBytes)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/admin"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/internal/wait"
 )
 
@@ -29,13 +30,23 @@ const (
 // can hold. Otherwise a leader with more memory than its followers would kill them, as it
 // might halfway through giving each node more. Every node works out the same limits.
 func (m *member) fitSmallestVoter(h *head.Head) (l admin.Limits) {
-	var least int64
+	l.Quota, l.BacklogBytesMax = m.limitsFor(m.capacity())
+	state, mostUsed := cmp.Or(m.replica.Settled(), store.Empty()), -1.0
 	for _, node := range slices.Concat([]head.Member{h.Holder}, h.Voters) {
-		if bytes, known := m.roster.memory[node]; known && (least == 0 || bytes < least) {
-			least, l.Smallest = bytes, node.Name
+		c, known := m.roster.capacity[node]
+		if !known {
+			continue
+		}
+		q, backlogBytes := m.limitsFor(c)
+		if mostUsed < 0 {
+			l.Quota, l.BacklogBytesMax = q, backlogBytes
+		}
+		l.Quota = store.Quota{Bytes: min(l.Quota.Bytes, q.Bytes), MemoryBytes: min(l.Quota.MemoryBytes, q.MemoryBytes)}
+		l.BacklogBytesMax = min(l.BacklogBytesMax, backlogBytes)
+		if used := q.Used(state); used > mostUsed {
+			mostUsed, l.Smallest = used, node.Name
 		}
 	}
-	l.Quota, l.BacklogBytesMax = m.limitsFor(cmp.Or(least, m.MemoryBytes))
 	m.replica.Quota, m.replica.BacklogBytes = l.Quota, l.BacklogBytesMax
 	l.TooSmall = m.tooSmall(m.roster.self.Member)
 	if m.QuotaBytes != 0 {
@@ -48,11 +59,12 @@ func (m *member) fitSmallestVoter(h *head.Head) (l admin.Limits) {
 // data. A process passes if the quota in force is nearly full too, so that a machine with
 // a few pages less than the others can rejoin a full store.
 func (m *member) tooSmall(process head.Member) bool {
-	state, bytes := m.replica.Settled(), m.roster.memory[process]
-	if state == nil || bytes == 0 {
+	state := m.replica.Settled()
+	c, known := m.roster.capacity[process]
+	if state == nil || !known {
 		return false
 	}
-	lowered, _ := m.limitsFor(bytes)
+	lowered, _ := m.limitsFor(c)
 	return lowered.Full(state) && m.replica.Quota.Used(state) < quotaWarningShare*lowered.Used(state)
 }
 
@@ -70,7 +82,7 @@ func (p *parts) warnOfQuota(ctx context.Context, r role) {
 		facts := []any{"used", fmt.Sprintf("%.0f%%", 100*used), "live_bytes", state.Bytes(), "keys", state.Keys(), "quota_backend_bytes", limits.Quota.Bytes, "smallest_voter", limits.Smallest}
 		if used >= quotaWarningShare && now.Sub(warnedAt) >= quotaReminderInterval {
 			warnedAt = now
-			p.logger.Warn("the live data takes most of its quota; delete keys, or raise --memory-bytes or --quota-backend-bytes", facts...)
+			p.logger.Warn("the live data takes most of its quota; delete keys, or give the nodes more --memory-bytes, a larger disk or a higher --quota-backend-bytes", facts...)
 		}
 		if used >= 1 && now.Sub(alarmedAt) >= quotaReminderInterval {
 			alarmedAt = now
@@ -78,7 +90,7 @@ func (p *parts) warnOfQuota(ctx context.Context, r role) {
 		}
 		if limits.TooSmall && now.Sub(tooSmallAt) >= quotaReminderInterval {
 			tooSmallAt = now
-			p.logger.Error("this node cannot vote, since the live data does not fit in its --memory-bytes; give it as much as the voters have", facts...)
+			p.logger.Error("this node cannot vote, since the live data does not fit in its --memory-bytes or its disk; give it as much as the voters have", facts...)
 		}
 	})
 }

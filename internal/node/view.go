@@ -39,20 +39,20 @@ type view struct {
 
 // A roster is who else has introduced itself, and who still listens.
 type roster struct {
-	self   peer.Identity
-	others map[string]peer.Identity
-	up     map[string]bool
-	memory map[head.Member]int64 // each process's --memory-bytes, once its record has been read
+	self     peer.Identity
+	others   map[string]peer.Identity
+	up       map[string]bool
+	capacity map[head.Member]capacity // of each process, once its record has been read
 }
 
-func newRoster(self peer.Identity, memoryBytes int64) roster {
-	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}, memory: map[head.Member]int64{self.Member: memoryBytes}}
+func newRoster(self peer.Identity, own capacity) roster {
+	return roster{self: self, others: map[string]peer.Identity{}, up: map[string]bool{}, capacity: map[head.Member]capacity{self.Member: own}}
 }
 
 // note takes in what a process has published about itself.
 func (r *roster) note(record head.Node) {
 	if record.MemoryBytes >= memoryBytesMin { // `cairn recover` gives none
-		r.memory[record.Member] = record.MemoryBytes
+		r.capacity[record.Member] = capacity{record.MemoryBytes, record.DiskBytes}
 	}
 }
 
@@ -96,7 +96,7 @@ func (m *member) publishView() {
 	old := m.view.Load()
 	// After a takeover no node is ready until the voters are settled, which can take a second.
 	// Clients must not wait for that to learn where the cluster has gone.
-	v.caughtUp = s.Ready || old != nil && old.caughtUp && !s.Restoring
+	v.caughtUp = s.Ready && m.history.Warm() || old != nil && old.caughtUp && !s.Restoring
 	v.cluster.Ready = s.Serves && v.caughtUp
 	if v.abreastAt = v.at; old != nil && s.Leader == "" && (s.Head.Epoch > s.Last.Epoch || s.Head.Tip.Compare(s.Last) > 0) {
 		v.abreastAt, v.cluster.LeftBehind = old.abreastAt, v.at >= old.abreastAt+leftBehindAfter

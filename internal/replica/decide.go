@@ -105,7 +105,7 @@ func hasRoomFor(route protocol.Route, p *store.Proposal) bool {
 func (r *Replica) admit(from head.Member, req *Request) {
 	switch a := (arrival{req, from, r.now.Instant, r.now.Instant - req.Age}); {
 	case req.Proposal == nil, urgent(req.Proposal) && !r.computing:
-		r.decide(from, req)
+		r.decide(a, nil)
 	case urgent(req.Proposal) && len(r.deferred) < waitingMax:
 		r.deferred = append(r.deferred, a)
 	case r.waiting.len() >= waitingMax:
@@ -126,8 +126,13 @@ func (r *Replica) decideWaiting() {
 		return
 	}
 	for end := r.env.Elapsed() + stint; ; {
-		a := r.waiting.pop(r.waited() >= r.Heartbeat/10)
-		r.decide(a.from, a.Request)
+		if len(r.loaded) > 0 {
+			p := pop(&r.loaded)
+			r.operandBytes -= p.bytes
+			r.decide(p.arrival, p.versions)
+		} else {
+			r.decide(r.waiting.pop(r.waited() >= r.Heartbeat/10), nil)
+		}
 		if !r.mayDecide() || r.env.Elapsed() >= end {
 			return
 		}
@@ -154,7 +159,9 @@ func (r *Replica) rotate() {
 }
 
 // mayDecide reports whether a write waits, and for nothing but its turn.
-func (r *Replica) mayDecide() bool { return r.waiting.len() > 0 && !r.computing && !r.Route().Queueing }
+func (r *Replica) mayDecide() bool {
+	return r.waiting.len()+len(r.loaded) > 0 && !r.computing && !r.Route().Queueing
+}
 
 // waited returns how long the first write in line has been there.
 func (r *Replica) waited() time.Duration {
@@ -186,8 +193,9 @@ func (r *Replica) reply(to head.Member, req *Request, reply Reply) {
 	}
 }
 
-func (r *Replica) decide(from head.Member, req *Request) {
-	route := r.Route()
+// decide decides a request, given the values that were loaded for it, if any.
+func (r *Replica) decide(a arrival, loaded []*entry.KeyValue) {
+	from, req, route := a.from, a.Request, r.Route()
 	if route.Leader != r.Self.Name || route.Epoch != req.Epoch || !hasRoomFor(route, req.Proposal) {
 		r.reply(from, req, Reply{Busy: true})
 		return
@@ -196,9 +204,16 @@ func (r *Replica) decide(from head.Member, req *Request) {
 	case p == nil:
 		r.answer(from, req, store.Verdict{}, false)
 	case r.newest().Exceeds(&p.Command, r.StepKeys):
-		r.decideLarge(from, req)
+		r.decideLarge(a, loaded)
 	default:
-		verdict, body := r.newest().DecideWithin(r.Quota, *p, r.stamp())
+		r.operands.Loaded = loaded
+		verdict, body := r.newest().DecideWithin(r.Quota, &r.operands, *p, r.stamp())
+		needed := r.operands.Needed
+		r.operands = store.Operands{Find: r.operands.Find}
+		if verdict.Refusal == store.ValuesMissing {
+			r.park(a, needed)
+			return
+		}
 		if body != nil {
 			r.Propose(*body)
 		}

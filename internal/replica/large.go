@@ -1,8 +1,9 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -61,21 +62,25 @@ func (r *Replica) proposeLarge(build func(*store.State, entry.Stamp) *entry.Body
 	})
 }
 
-func (r *Replica) decideLarge(from head.Member, req *Request) {
+func (r *Replica) decideLarge(a arrival, loaded []*entry.KeyValue) {
 	var (
 		verdict store.Verdict
 		logged  bool
 	)
-	proposal, quota := *req.Proposal, r.Quota
+	proposal, quota, entries := *a.Proposal, r.Quota, slices.Clone(r.staged)
+	operands := store.Operands{Loaded: loaded, Find: func(id entry.ValueID) ([]byte, bool) { return r.findIn(entries, id) }}
 	r.proposeLarge(func(s *store.State, now entry.Stamp) (body *entry.Body) {
-		verdict, body = s.DecideWithin(quota, proposal, now)
+		verdict, body = s.DecideWithin(quota, &operands, proposal, now)
 		logged = body != nil
 		return body
 	}, func(holds bool) {
-		if holds {
-			r.answer(from, req, verdict, logged)
-		} else {
-			r.reply(from, req, Reply{Busy: true})
+		switch {
+		case !holds:
+			r.reply(a.from, a.Request, Reply{Busy: true})
+		case verdict.Refusal == store.ValuesMissing:
+			r.park(a, operands.Needed)
+		default:
+			r.answer(a.from, a.Request, verdict, logged)
 		}
 	})
 }

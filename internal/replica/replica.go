@@ -36,6 +36,11 @@ type Env interface {
 	// Compute runs work, which is long and touches nothing that a step does, beside
 	// the steps. Then done is called as an input.
 	Compute(work, done func())
+	// Find returns a large value of a published entry, if that is in memory. The work
+	// of Compute may call it too.
+	Find(entry.ValueID) ([]byte, bool)
+	// Load is a store.Loader that runs beside the steps. Then done is called as an input.
+	Load(versions []*entry.KeyValue, done func(error))
 	// Elapsed returns how long the present step has taken so far.
 	Elapsed() time.Duration
 }
@@ -58,6 +63,7 @@ type Replica struct {
 	origin
 	decider
 	largeWork
+	operandLoader
 }
 
 type staged struct {
@@ -69,6 +75,7 @@ type staged struct {
 // it restores from the bucket.
 func New(cfg protocol.Config, env Env, logger *slog.Logger, start protocol.Start, now protocol.Now) *Replica {
 	r := &Replica{env: env, now: now, origin: newOrigin(cfg.Self)}
+	r.operands.Find = func(id entry.ValueID) ([]byte, bool) { return r.findIn(r.staged, id) }
 	r.Machine = protocol.New(cfg, env, (*app)(r), logger, start, now)
 	return r
 }
@@ -86,6 +93,7 @@ func (r *Replica) Step(now protocol.Now, input func()) (more bool) {
 	}
 	r.dispatch()
 	r.decideWaiting()
+	r.loadOperands()
 	r.Settle()
 	for r.dispatch() {
 		r.Settle()

@@ -49,6 +49,7 @@ type Call struct {
 	// These are for sending.
 	begun    bool // the response's headers are written
 	torn     bool // part of a message is
+	toCome   int  // bytes of the message that WritePart has yet to be given; belongs to whoever sends
 	window   int
 	place    *list.Element // in the connection's line
 	writable chan struct{}

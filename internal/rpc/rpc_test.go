@@ -241,6 +241,37 @@ func TestAStreamThatIsNotReadRefusesShortcutsAndHoldsUpNoOther(t *testing.T) {
 	}
 }
 
+func TestAMessageInPartsArrivesWholeOrNotAtAllAndHoldsUpNoOtherCall(t *testing.T) {
+	want := noise(100_000)
+	encoded, halfWay, goOn := must(proto.Marshal(want)), make(chan bool), make(chan bool)
+	conn := serve(t, service{stream: func(call *rpc.Call) error {
+		for {
+			err := call.WritePart(len(encoded), encoded[:7], encoded[7:50_000])
+			call.Flush()
+			halfWay <- call.TryWrite(nil)
+			if err != nil || !<-goOn {
+				call.Abort()
+				return err
+			}
+			_ = call.WritePart(len(encoded), encoded[50_000:]) // the client looks at the outcome
+		}
+	}}).dial(grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(1<<20))
+	stream := openStream(t.Context(), conn)
+	for _, finish := range []bool{true, false} {
+		if <-halfWay {
+			t.Error("a message was written inside another")
+		}
+		if err := conn.Invoke(t.Context(), unaryPath, noise(1000), new(message)); err != nil {
+			t.Error(err)
+		}
+		goOn <- finish
+		got := new(message)
+		if err := stream.RecvMsg(got); finish && !proto.Equal(got, want) || !finish && status.Code(err) != codes.Internal {
+			t.Fatalf("got %d bytes, and %v", len(got.Value), err)
+		}
+	}
+}
+
 func TestShutdownLetsCallsFinishAndTakesNoMore(t *testing.T) {
 	entered, finish := make(chan struct{}), make(chan struct{})
 	f := serve(t, service{unary: func(_ context.Context, m *message) (*message, error) {

@@ -19,13 +19,18 @@ type outgoing struct {
 	left    int
 }
 
-func newOutgoing(pieces [][]byte) (m outgoing) {
-	for _, piece := range pieces {
-		m.left += len(piece)
-	}
-	binary.BigEndian.PutUint32(m.prefix[1:], uint32(m.left))
-	m.rest, m.left = pieces, prefixBytes+m.left
+// newOutgoing begins a message of size bytes with pieces.
+func newOutgoing(size int, pieces [][]byte) outgoing {
+	m := outgoing{rest: pieces, left: prefixBytes + lengthOf(pieces)}
+	binary.BigEndian.PutUint32(m.prefix[1:], uint32(size))
 	return m
+}
+
+func lengthOf(pieces [][]byte) (n int) {
+	for _, piece := range pieces {
+		n += len(piece)
+	}
+	return n
 }
 
 // appendTo moves n of its bytes to b.
@@ -73,10 +78,20 @@ func encodingError(err error) error {
 
 // Write copies a message that is encoded already, in pieces, waiting for room as it
 // goes. Its end stays behind until a Flush.
-func (c *Call) Write(pieces ...[]byte) error {
-	m := newOutgoing(pieces)
-	if m.left > math.MaxInt32 {
-		return status.Errorf(codes.ResourceExhausted, "a response of %d bytes is too large to send", m.left)
+func (c *Call) Write(pieces ...[]byte) error { return c.WritePart(lengthOf(pieces), pieces...) }
+
+// WritePart is Write for the next part of a message of size bytes. Nothing else may be
+// written until all its parts are. If they cannot be, the call must be aborted.
+func (c *Call) WritePart(size int, pieces ...[]byte) error {
+	if prefixBytes+size > math.MaxInt32 {
+		return status.Errorf(codes.ResourceExhausted, "a response of %d bytes is too large to send", size)
+	}
+	m := outgoing{written: prefixBytes, rest: pieces, left: lengthOf(pieces)}
+	if c.toCome == 0 {
+		m, c.toCome = newOutgoing(size, pieces), size
+	}
+	if c.toCome -= lengthOf(pieces); c.toCome < 0 {
+		panic("rpc: a message is longer than announced")
 	}
 	return c.write(m)
 }
@@ -97,7 +112,7 @@ func (c *Call) write(m outgoing) error {
 
 // TryWrite is Write if that would not wait. Otherwise it writes nothing, and reports false.
 func (c *Call) TryWrite(pieces ...[]byte) bool {
-	m := newOutgoing(pieces)
+	m := newOutgoing(lengthOf(pieces), pieces)
 	if !c.conn.lockSoon() {
 		return false
 	}
@@ -212,5 +227,5 @@ func (c *Call) writeData(m *outgoing, n int) {
 		conn.beginFrame(http2.FrameData, 0, c.id, length)
 		conn.out.bytes = m.appendTo(conn.out.bytes, length)
 	}
-	c.torn = m.left > 0
+	c.torn = m.left > 0 || c.toCome > 0
 }

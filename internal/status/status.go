@@ -70,9 +70,11 @@ type Report struct {
 // A Quota is the limit in force on the live data.
 type Quota struct {
 	Bytes int64 `json:"bytes"`
+	// KeysBytes bounds the memory of the keys and their small values.
+	KeysBytes int64 `json:"keys_bytes"`
 	// Used is the share that is taken. From 1 on, writes that add data are refused.
 	Used float64 `json:"used"`
-	// Smallest names the node whose memory sets the quota, unless a flag does.
+	// Smallest names the node whose memory or disk sets the quota, unless a flag does.
 	Smallest string `json:"smallest,omitempty"`
 }
 

@@ -45,7 +45,7 @@ func (c *Cluster) WriteTable(w io.Writer) error {
 }
 
 func (q *Quota) String() string {
-	text := fmt.Sprintf("%d%% of %.1f MB", int(100*q.Used), float64(q.Bytes)/1e6)
+	text := fmt.Sprintf("%d%% of %.1f MB in all or %.1f MB in memory", int(100*q.Used), float64(q.Bytes)/1e6, float64(q.KeysBytes)/1e6)
 	if q.Smallest != "" {
 		text += ", which is what fits in " + q.Smallest
 	}

@@ -13,7 +13,7 @@ import (
 // It asks at for the keys that the transaction saw, unless it needs none, and
 // for any older revision that it reads. Headers carry only revisions. Only ranges
 // are weighed: the rest is bounded by what one revision may replace.
-func Answer(txn *pb.TxnRequest, v Verdict, at func(revision int64) (View, error), scale Scale) (*pb.TxnResponse, error) {
+func Answer(txn *pb.TxnRequest, v Verdict, at func(revision int64) (View, error), load Loader, scale Scale) (*pb.TxnResponse, error) {
 	ops := branch(txn, v.Succeeded)
 	response := &pb.TxnResponse{Header: header(v.Result()), Succeeded: v.Succeeded}
 	if !slices.ContainsFunc(ops, readsKeys) {
@@ -27,7 +27,7 @@ func Answer(txn *pb.TxnRequest, v Verdict, at func(revision int64) (View, error)
 	if err != nil {
 		return nil, err
 	}
-	a := answerer{draft: draft{base: base}, at: at, scale: scale}
+	a := answerer{draft: draft{base: base, operand: load.One}, at: at, load: load, scale: scale}
 	if response.Responses, err = a.answerAll(ops); err != nil {
 		return nil, err
 	}
@@ -55,7 +55,7 @@ func Replaced(v Verdict, previous []*entry.KeyValue) *State {
 	var edits []keyEdit
 	for _, kv := range previous {
 		if kv != nil {
-			edits = append(edits, keyEdit{item: detached(kv)})
+			edits = append(edits, keyEdit{item: kv.Clone()})
 		}
 	}
 	s := &State{position: entry.Position{Revision: v.Revision}}
@@ -79,6 +79,7 @@ func putResponse(revision int64, previous *mvccpb.KeyValue) *pb.ResponseOp {
 type answerer struct {
 	draft
 	at    func(revision int64) (View, error)
+	load  Loader
 	scale Scale
 }
 
@@ -114,7 +115,7 @@ func (a *answerer) answerRange(r *pb.RangeRequest) (_ *pb.ResponseOp, err error)
 	case r.Revision <= 0 && len(a.changes) > 0:
 		view = &a.draft
 	}
-	response, err := Range(view, r, a.scale)
+	response, err := Range(view, r, a.load, a.scale)
 	if err != nil {
 		return nil, err
 	}
@@ -124,23 +125,26 @@ func (a *answerer) answerRange(r *pb.RangeRequest) (_ *pb.ResponseOp, err error)
 
 func (a *answerer) answerPut(r *pb.PutRequest) (*pb.ResponseOp, error) {
 	previous, err := a.put(r)
-	if previous == nil || !r.PrevKv {
+	if err != nil || previous == nil || !r.PrevKv {
 		return putResponse(a.Revision(), nil), err
 	}
-	return putResponse(a.Revision(), Message(previous)), err
+	if previous, err = a.load.One(previous); err != nil {
+		return nil, err
+	}
+	return putResponse(a.Revision(), Message(previous)), nil
 }
 
 func (a *answerer) answerDeleteRange(r *pb.DeleteRangeRequest) (*pb.ResponseOp, error) {
 	deleted, err := a.deleteRange(r)
 	response := &pb.DeleteRangeResponse{Header: header(a.Revision()), Deleted: int64(len(deleted))}
-	if r.PrevKv {
-		response.PrevKvs = messages(deleted)
+	if err == nil && r.PrevKv {
+		response.PrevKvs, err = Messages(deleted, false, a.load)
 	}
 	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: response}}, err
 }
 
 func (a *answerer) answerTxn(txn *pb.TxnRequest) (*pb.ResponseOp, error) {
-	succeeded, err := allHold(a.base, txn.GetCompare())
+	succeeded, err := a.allHold(txn.GetCompare())
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,7 @@ const (
 	// ChangeBytesMax bounds the encoded changes of one entry.
 	ChangeBytesMax = 47 << 20
 	// PreviousBytesMax bounds the keys and values that one entry replaces, which
-	// history stores, and reads back, as one record.
+	// a client that asks for prev_kv gets in one response.
 	PreviousBytesMax = 256 << 20
 )
 
@@ -47,20 +47,21 @@ func deletionSize(kv *entry.KeyValue) (size entrySize) {
 	return size
 }
 
-// Decide is DecideWithin for a store without a quota.
+// Decide is DecideWithin for a store without a quota, and a command without operands.
 func (s *State) Decide(p Proposal, now entry.Stamp) (Verdict, *entry.Body) {
-	return s.DecideWithin(Quota{}, p, now)
+	return s.DecideWithin(Quota{}, new(Operands), p, now)
 }
 
 // DecideWithin evaluates p. It returns the body of the entry that carries p out, or
 // nil if there is nothing to log. The verdict holds once that entry, or without
-// one s itself, is committed.
+// one s itself, is committed. ValuesMissing is no verdict: it asks the caller to load
+// the operands that are Needed, and to try again.
 //
 // A request with an id is carried out at most once, and a remembered one gets
 // its first verdict again, even if its caller has since lost the right to make
 // it. The first copy of a request that changes nothing leaves no trace. A repeat
 // must, or a first copy that arrived after it could contradict its answer.
-func (s *State) DecideWithin(quota Quota, p Proposal, now entry.Stamp) (Verdict, *entry.Body) {
+func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now entry.Stamp) (Verdict, *entry.Body) {
 	var fx effects
 	if !p.Command.Idempotent() {
 		fx.id = p.ID
@@ -72,7 +73,10 @@ func (s *State) DecideWithin(quota Quota, p Proposal, now entry.Stamp) (Verdict,
 		}
 	}
 
-	v, changes := s.evaluate(p.Caller, &p.Command, now, &fx)
+	v, changes := s.evaluate(p.Caller, &p.Command, operands, now, &fx)
+	if v.Refusal == ValuesMissing {
+		return v, nil
+	}
 	if v.Refusal == Accepted && !quota.admits(s, p.Command.Kind, changes) {
 		v, changes, fx.leases = Verdict{Revision: v.Revision, Refusal: NoSpace}, nil, nil
 	}
@@ -128,14 +132,14 @@ func (s *State) recall(id RequestID) (v Verdict, settled bool) {
 }
 
 // evaluate returns c's verdict and changes, and adds its other effects to fx.
-func (s *State) evaluate(caller auth.Caller, c *Command, now entry.Stamp, fx *effects) (v Verdict, changes []entry.KeyValue) {
+func (s *State) evaluate(caller auth.Caller, c *Command, operands *Operands, now entry.Stamp, fx *effects) (v Verdict, changes []entry.KeyValue) {
 	v.Revision = s.Revision()
 	if v.Refusal = denial(s.Permit(caller, c)); v.Refusal != Accepted {
 		return v, nil
 	}
 	switch c.Kind {
 	case KindTxn:
-		changes, v.Succeeded, v.Refusal = s.transact(c.Txn)
+		changes, v.Succeeded, v.Refusal = s.transact(c.Txn, operands)
 	case KindCompact:
 		v.Refusal = s.compact(c.Revision, fx)
 	case KindGrant:

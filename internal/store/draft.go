@@ -13,7 +13,10 @@ import (
 // under its changes so far. Deciding and answering both run the transaction on
 // one, so they cannot disagree.
 type draft struct {
-	base    View
+	base View
+	// operand loads a value that the transaction compares or puts again. It may
+	// leave it unloaded, and the draft is then good for nothing.
+	operand func(*entry.KeyValue) (*entry.KeyValue, error)
 	changes []entry.KeyValue
 	size    entrySize
 	walked  int // the keys that its ranges have passed over, deleted ones too
@@ -122,11 +125,16 @@ func (d *draft) put(r *pb.PutRequest) (*entry.KeyValue, error) {
 	if err != nil {
 		return nil, err
 	}
-	kv := entry.KeyValue{Key: r.Key, Value: r.Value, Lease: r.Lease, CreateRevision: d.base.Revision() + 1, Version: 1}
+	kv := entry.KeyValue{Key: r.Key, Value: entry.ValueOf(r.Value), Lease: r.Lease, CreateRevision: d.base.Revision() + 1, Version: 1}
 	if previous != nil {
 		kv.CreateRevision, kv.Version = previous.CreateRevision, previous.Version+1
 	} else if r.IgnoreValue || r.IgnoreLease {
 		return nil, KeyNotFound
+	}
+	if r.IgnoreValue && previous.ModRevision <= d.base.Revision() { // or it is the draft's own
+		if previous, err = d.operand(previous); err != nil {
+			return nil, err
+		}
 	}
 	if r.IgnoreValue {
 		kv.Value = previous.Value

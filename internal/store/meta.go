@@ -12,7 +12,7 @@ import (
 )
 
 // metaVersion numbers the format in docs/formats/store-meta.md.
-const metaVersion = 3
+const metaVersion = 4
 
 // AppendMeta appends all of s but its keys. Equal states give equal bytes.
 func (s *State) AppendMeta(b []byte) []byte {
@@ -90,6 +90,7 @@ func (s *State) loadKeys(keys []*entry.KeyValue) error {
 			return fmt.Errorf("%w: key %d is deleted or out of order", codec.ErrCorrupt, i)
 		}
 		s.bytes += weight(kv)
+		s.resident += residentBytes(kv)
 		growth.add(nil, kv)
 		if kv.Lease != 0 {
 			leased[kv.Lease] = append(leased[kv.Lease], attachment{kv.Lease, string(kv.Key)})

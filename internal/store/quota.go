@@ -9,9 +9,9 @@ import (
 
 // What a node spends on a key or a key lease, beside the bytes of keys and values.
 const (
-	// keyOverheadBytes is a KeyValue, its place in the trees, and the rest of the
-	// entry that wrote it, which the state keeps.
-	keyOverheadBytes = 320
+	// keyOverheadBytes is a KeyValue, its place in the trees, and a large value's place
+	// in the index of the local cache.
+	keyOverheadBytes = 224
 	// leaseOverheadBytes is a Lease in two trees whose nodes may be half empty.
 	leaseOverheadBytes = 128
 )
@@ -25,16 +25,20 @@ const (
 type Quota struct {
 	// Bytes bounds the keys and values.
 	Bytes int64
-	// MemoryBytes bounds them together with what each key and key lease costs in
-	// memory, which for small keys is most of it.
+	// MemoryBytes bounds what is kept in memory: the keys, the small values, and the
+	// structures for each key and key lease.
 	MemoryBytes int64
 }
 
 // A usage is the amounts that a Quota bounds.
-type usage struct{ bytes, keys, leases int64 }
+type usage struct{ bytes, resident, keys, leases int64 }
+
+func (s *State) usage() usage {
+	return usage{s.bytes, s.resident, int64(s.Keys()), int64(s.leases.byID.len())}
+}
 
 func (u usage) memoryBytes() int64 {
-	return u.bytes + u.keys*keyOverheadBytes + u.leases*leaseOverheadBytes
+	return u.resident + u.keys*keyOverheadBytes + u.leases*leaseOverheadBytes
 }
 
 func (q Quota) share(u usage) (share float64) {
@@ -48,9 +52,7 @@ func (q Quota) share(u usage) (share float64) {
 }
 
 // Used returns the share of q that s takes. From 1 on, s is full.
-func (q Quota) Used(s *State) float64 {
-	return q.share(usage{s.bytes, int64(s.Keys()), int64(s.leases.byID.len())})
-}
+func (q Quota) Used(s *State) float64 { return q.share(s.usage()) }
 
 // Full reports whether s has reached q.
 func (q Quota) Full(s *State) bool { return q.Used(s) >= 1 }
@@ -65,6 +67,7 @@ func (q Quota) admits(s *State, kind Kind, changes []entry.KeyValue) bool {
 	for i := range changes {
 		if !changes[i].Deleted() {
 			written.bytes += weight(&changes[i])
+			written.resident += residentBytes(&changes[i])
 			written.keys++
 		}
 	}
@@ -79,6 +82,7 @@ func (q Quota) admits(s *State, kind Kind, changes []entry.KeyValue) bool {
 func (s *State) growth(changes []entry.KeyValue) (u usage) {
 	for old, current := range s.netChanges(changes) {
 		u.bytes += weight(current) - weight(old)
+		u.resident += residentBytes(current) - residentBytes(old)
 		if old == nil {
 			u.keys++
 		}

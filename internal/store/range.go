@@ -26,10 +26,18 @@ const (
 
 // Range answers r from v, whatever revision r names. The response has no header,
 // and shares the bytes of its keys and values with v.
-func Range(v View, r *pb.RangeRequest, scale Scale) (*pb.RangeResponse, error) {
+func Range(v View, r *pb.RangeRequest, load Loader, scale Scale) (*pb.RangeResponse, error) {
 	kvs, count, err := selectKeys(v, r, scale)
 	if err != nil {
 		return nil, err
+	}
+	if r.SortTarget == pb.RangeRequest_VALUE {
+		if err := scale.Weigh(UnloadedBytes(kvs)); err != nil {
+			return nil, err
+		}
+		if err := load(kvs); err != nil {
+			return nil, err
+		}
 	}
 	sortKeys(kvs, r)
 	response := &pb.RangeResponse{Count: int64(count)}
@@ -39,19 +47,14 @@ func Range(v View, r *pb.RangeRequest, scale Scale) (*pb.RangeResponse, error) {
 	size := int64(messageBytes)
 	for _, kv := range kvs {
 		if size += int64(messageBytes + len(kv.Key)); !r.KeysOnly {
-			size += int64(len(kv.Value))
+			size += int64(kv.Value.Len())
 		}
 	}
 	if err := scale.Weigh(size); err != nil {
 		return nil, err
 	}
-	response.Kvs = messages(kvs)
-	if r.KeysOnly {
-		for _, kv := range response.Kvs {
-			kv.Value = nil
-		}
-	}
-	return response, nil
+	response.Kvs, err = Messages(kvs, r.KeysOnly, load)
+	return response, err
 }
 
 // selectKeys returns the keys that r may answer with, one more than its limit if
@@ -74,7 +77,7 @@ func selectKeys(v View, r *pb.RangeRequest, scale Scale) ([]*entry.KeyValue, int
 			within(kv.CreateRevision, r.MinCreateRevision, r.MaxCreateRevision) {
 			if !resident {
 				kv = needed(kv, r)
-				size += weight(kv)
+				size += weight(kv) - UnloadedBytes([]*entry.KeyValue{kv})
 			}
 			kvs = append(kvs, kv)
 		}
@@ -93,7 +96,7 @@ func needed(kv *entry.KeyValue, r *pb.RangeRequest) *entry.KeyValue {
 		return kv
 	}
 	bare := *kv
-	bare.Value = nil
+	bare.Value = entry.Value{}
 	return &bare
 }
 
@@ -129,7 +132,7 @@ func sortKeys(kvs []*entry.KeyValue, r *pb.RangeRequest) {
 	case pb.RangeRequest_MOD:
 		compare = func(a, b *entry.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) }
 	case pb.RangeRequest_VALUE:
-		compare = func(a, b *entry.KeyValue) int { return bytes.Compare(a.Value, b.Value) }
+		compare = func(a, b *entry.KeyValue) int { return bytes.Compare(a.Value.Bytes(), b.Value.Bytes()) }
 	}
 	switch {
 	case r.SortOrder == pb.RangeRequest_DESCEND:
@@ -139,18 +142,29 @@ func sortKeys(kvs []*entry.KeyValue, r *pb.RangeRequest) {
 	}
 }
 
-// Message returns kv as etcd sends it. The two share their bytes.
+// Message returns kv, whose value must be loaded, as etcd sends it. The two share their bytes.
 func Message(kv *entry.KeyValue) *mvccpb.KeyValue {
-	return &mvccpb.KeyValue{
-		Key: kv.Key, Value: kv.Value,
-		CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version, Lease: kv.Lease,
-	}
+	message := keyMessage(kv)
+	message.Value = kv.Value.Bytes()
+	return message
 }
 
-func messages(kvs []*entry.KeyValue) []*mvccpb.KeyValue {
+func keyMessage(kv *entry.KeyValue) *mvccpb.KeyValue {
+	return &mvccpb.KeyValue{Key: kv.Key, CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version, Lease: kv.Lease}
+}
+
+// Messages returns kvs as etcd sends them. Unless keysOnly, it loads them first.
+func Messages(kvs []*entry.KeyValue, keysOnly bool, load Loader) ([]*mvccpb.KeyValue, error) {
+	message := keyMessage
+	if !keysOnly {
+		if err := load(kvs); err != nil {
+			return nil, err
+		}
+		message = Message
+	}
 	out := make([]*mvccpb.KeyValue, len(kvs))
 	for i, kv := range kvs {
-		out[i] = Message(kv)
+		out[i] = message(kv)
 	}
-	return out
+	return out, nil
 }

@@ -56,7 +56,7 @@ func (r *Run) Add(e *entry.Entry) {
 	mustFollow(e, r.Last())
 	r.addStep(step{e.Position, e.Stamp, e.JumpTo, slices.Clone(e.Effects)})
 	for i := range e.Changes {
-		r.addChange(string(e.Changes[i].Key), detached(&e.Changes[i]))
+		r.addChange(string(e.Changes[i].Key), e.Changes[i].Unloaded())
 	}
 }
 
@@ -93,7 +93,7 @@ func (r *Run) addChange(key string, kv *entry.KeyValue) {
 	if old == nil {
 		r.bytes += changeOverheadBytes
 	}
-	r.changes[key], r.bytes = kv, r.bytes+weight(kv)-weight(old)
+	r.changes[key], r.bytes = kv, r.bytes+residentBytes(kv)-residentBytes(old)
 }
 
 // ApplyRun returns the state after r, which must start at s.

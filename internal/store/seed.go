@@ -20,7 +20,8 @@ type Seed struct {
 	Wall     int64
 }
 
-// State returns the state after that first entry, which keeps the keys. All
+// State returns the state after that first entry, which keeps the keys and, unlike any other
+// state, their large values. All
 // before its revision is compacted, and each key lease has its whole time to live.
 func (seed *Seed) State() (*State, error) {
 	s := Empty()
@@ -31,7 +32,17 @@ func (seed *Seed) State() (*State, error) {
 		fx.leases = append(fx.leases, edit[Lease]{item: leaseFrom(s.stamp, l.ID, max(l.TTL, LeaseTTLMin))})
 	}
 	s.applyEffects(&fx)
-	if err := s.loadKeys(slices.SortedFunc(slices.Values(seed.Keys), byKey)); err != nil {
+	keys := slices.SortedFunc(slices.Values(seed.Keys), byKey)
+	written := map[int64]int{} // how many large values each revision has
+	for i, kv := range keys {
+		if kv.Value.Large() {
+			named := *kv
+			named.Value = entry.ValueAt(written[kv.ModRevision], kv.Value.Bytes())
+			keys[i] = &named
+			written[kv.ModRevision]++
+		}
+	}
+	if err := s.loadKeys(keys); err != nil {
 		return nil, err
 	}
 	for _, l := range seed.Leases {

@@ -6,6 +6,8 @@
 // the client asked builds etcd's response from the Verdict and its own copy of
 // the keys that the command saw (Answer), away from the write path.
 //
+// A state holds the keys and their small values. It only names the large ones: see values.go.
+//
 // The package is deterministic: it has no clock, randomness, I/O or goroutine.
 package store
 
@@ -36,7 +38,8 @@ type State struct {
 	epochBegan int64 // the clock at the first entry of position's epoch
 	compacted  int64
 	keys       tree[*entry.KeyValue]
-	bytes      int64
+	bytes      int64 // of the keys and values
+	resident   int64 // the same, without the large values
 	leases     leaseTable
 	requests   requestTable
 	policy     *auth.Policy
@@ -65,6 +68,9 @@ func (s *State) Compacted() int64 { return max(s.compacted, 0) }
 
 // Bytes returns the size of the live keys and their values.
 func (s *State) Bytes() int64 { return s.bytes }
+
+// MemoryBytes estimates the memory that s takes for its keys and key leases.
+func (s *State) MemoryBytes() int64 { return s.usage().memoryBytes() }
 
 // Keys returns the number of live keys.
 func (s *State) Keys() int { return s.keys.len() }
@@ -136,9 +142,8 @@ func byKey(a, b *entry.KeyValue) int { return bytes.Compare(a.Key, b.Key) }
 
 type keyEdit = edit[*entry.KeyValue]
 
-// Apply returns the state after e, which must follow s, and e's record. If e has
-// a single change the state keeps e's bytes, which should therefore not be part
-// of a larger buffer.
+// Apply returns the state after e, which must follow s, and e's record. The state
+// keeps none of e's memory, and has no large value loaded.
 //
 // An entry can change one key twice (etcd's check for that has gaps). As in
 // etcd's watches, each change's Previous is then the version before the entry,
@@ -159,8 +164,8 @@ func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
 		if kv.Version != 1 && !inOrder {
 			record.Previous[i] = s.Get(kv.Key)
 		}
-		if len(e.Changes) > 1 && !kv.Deleted() {
-			kv = detached(kv)
+		if !kv.Deleted() {
+			kv = kv.Unloaded()
 		}
 		edits = append(edits, keyEdit{kv, kv.Deleted()})
 	}
@@ -207,6 +212,7 @@ func (s *State) editKeys(edits []keyEdit, replaced []*entry.KeyValue) {
 			replaced[0], replaced = old, replaced[1:]
 		}
 		s.bytes += weight(current) - weight(old)
+		s.resident += residentBytes(current) - residentBytes(old)
 		if attachments == nil && old != nil && old.Lease != 0 && current == nil {
 			attachments = make([]edit[attachment], 0, len(edits)) // it may be a whole lease's keys
 		}
@@ -217,23 +223,20 @@ func (s *State) editKeys(edits []keyEdit, replaced []*entry.KeyValue) {
 	s.leases.attached = s.leases.attached.with(attachments, byLeaseAndKey, nil)
 }
 
-// detached copies kv out of its entry, so that one long-lived key doesn't keep
-// all that was written with it in memory.
-func detached(kv *entry.KeyValue) *entry.KeyValue {
-	own := *kv
-	both := slices.Concat(kv.Key, kv.Value)
-	own.Key = both[:len(kv.Key):len(kv.Key)]
-	if len(kv.Value) > 0 {
-		own.Value = both[len(kv.Key):]
-	}
-	return &own
-}
-
+// weight returns the size of a key and its value.
 func weight(kv *entry.KeyValue) int64 {
 	if kv == nil {
 		return 0
 	}
-	return int64(len(kv.Key) + len(kv.Value))
+	return int64(len(kv.Key) + kv.Value.Len())
+}
+
+// residentBytes returns the part of kv's weight that a state keeps in memory.
+func residentBytes(kv *entry.KeyValue) int64 {
+	if kv != nil && kv.Value.Large() {
+		return int64(len(kv.Key))
+	}
+	return weight(kv)
 }
 
 // Undo returns the keys as they were before records, which are the newest that

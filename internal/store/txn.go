@@ -11,9 +11,13 @@ import (
 
 // transact evaluates a transaction's compares and writes. Of its reads it checks
 // only the revisions: they are Answer's work.
-func (s *State) transact(txn *pb.TxnRequest) (changes []entry.KeyValue, succeeded bool, refusal Refusal) {
-	d := draft{base: s}
+func (s *State) transact(txn *pb.TxnRequest, operands *Operands) (changes []entry.KeyValue, succeeded bool, refusal Refusal) {
+	operands.begin()
+	d := draft{base: s, operand: operands.load}
 	succeeded, err := s.run(&d, txn)
+	if operands.anyLacks {
+		return nil, false, ValuesMissing // even an error may come of a compare that was only taken to hold
+	}
 	if err != nil {
 		return nil, false, err.(Refusal) // a State fails in no other way
 	}
@@ -34,7 +38,7 @@ func (s *State) run(d *draft, txn *pb.TxnRequest) (succeeded bool, err error) {
 		return false, TooLarge
 	}
 	// As in etcd, nested compares too see none of the transaction's own writes.
-	succeeded, err = allHold(s, txn.GetCompare())
+	succeeded, err = d.allHold(txn.GetCompare())
 	for _, op := range branch(txn, succeeded) {
 		if err != nil {
 			break
@@ -53,7 +57,7 @@ func (s *State) run(d *draft, txn *pb.TxnRequest) (succeeded bool, err error) {
 			var previous *entry.KeyValue
 			previous, err = d.put(op.RequestPut)
 			if err == nil && op.RequestPut.IgnoreValue {
-				err = d.keep(previous.Value)
+				err = d.keep(previous.Value.Len())
 			}
 		case *pb.RequestOp_RequestDeleteRange:
 			if _, err = d.deleteRange(op.RequestDeleteRange); d.walked > s.walkMax() {
@@ -71,9 +75,9 @@ func (s *State) run(d *draft, txn *pb.TxnRequest) (succeeded bool, err error) {
 // otherwise have every node copy, send and log 47 MiB in one step.
 const KeptBytesMax = 8 << 20
 
-func (d *draft) keep(value []byte) error {
-	d.kept += len(value)
-	if d.kept > max(KeptBytesMax, len(value)) {
+func (d *draft) keep(valueBytes int) error {
+	d.kept += valueBytes
+	if d.kept > max(KeptBytesMax, valueBytes) {
 		return TooLarge
 	}
 	return nil
@@ -106,33 +110,54 @@ func branch(txn *pb.TxnRequest, succeeded bool) []*pb.RequestOp {
 	return txn.GetFailure()
 }
 
-func allHold(v View, compares []*pb.Compare) (bool, error) {
+// allHold compares the keys that the transaction began with.
+func (d *draft) allHold(compares []*pb.Compare) (bool, error) {
 	for _, c := range compares {
-		if ok, err := holds(v, c); !ok || err != nil {
+		if ok, err := d.holds(c); !ok || err != nil {
 			return false, err
 		}
 	}
 	return true, nil
 }
 
-func holds(v View, c *pb.Compare) (bool, error) {
+func (d *draft) holds(c *pb.Compare) (bool, error) {
 	if len(c.RangeEnd) == 0 {
-		kv, err := lookup(v, c.Key)
-		return holdsFor(kv, c), err
+		kv, err := lookup(d.base, c.Key)
+		if err != nil {
+			return false, err
+		}
+		return d.holdsFor(kv, c)
 	}
 	empty, all := true, true
-	err := v.Ascend(entry.RangeOf(c.Key, c.RangeEnd), func(kv *entry.KeyValue) bool {
-		empty, all = false, holdsFor(kv, c)
+	var failure error
+	err := d.base.Ascend(entry.RangeOf(c.Key, c.RangeEnd), func(kv *entry.KeyValue) bool {
+		empty = false
+		all, failure = d.holdsFor(kv, c)
 		return all
 	})
-	if empty {
-		return holdsFor(nil, c), err
+	if err == nil && empty {
+		return d.holdsFor(nil, c)
 	}
-	return all, err
+	return all, cmp.Or(err, failure)
 }
 
-// holdsFor compares one key. A missing one has zeros, and no value at all.
-func holdsFor(kv *entry.KeyValue, c *pb.Compare) bool {
+// holdsFor compares one key, which may be nil. It loads the value only if its size does not settle the matter.
+func (d *draft) holdsFor(kv *entry.KeyValue, c *pb.Compare) (bool, error) {
+	if c.Target != pb.Compare_VALUE || !kv.NeedsLoading() {
+		return compare(kv, c), nil
+	}
+	if equality := c.Result == pb.Compare_EQUAL || c.Result == pb.Compare_NOT_EQUAL; equality && kv.Value.Len() != len(c.GetValue()) {
+		return c.Result == pb.Compare_NOT_EQUAL, nil
+	}
+	kv, err := d.operand(kv)
+	if err != nil {
+		return false, err
+	}
+	return kv.NeedsLoading() || compare(kv, c), nil
+}
+
+// compare compares one key. A missing one has zeros, and no value at all.
+func compare(kv *entry.KeyValue, c *pb.Compare) bool {
 	if kv == nil {
 		if c.Target == pb.Compare_VALUE {
 			return false
@@ -142,7 +167,7 @@ func holdsFor(kv *entry.KeyValue, c *pb.Compare) bool {
 	var order int
 	switch c.Target {
 	case pb.Compare_VALUE:
-		order = bytes.Compare(kv.Value, c.GetValue())
+		order = bytes.Compare(kv.Value.Bytes(), c.GetValue())
 	case pb.Compare_CREATE:
 		order = cmp.Compare(kv.CreateRevision, c.GetCreateRevision())
 	case pb.Compare_MOD:

@@ -38,23 +38,24 @@ const (
 	SinceAhead
 	NoSpace
 	LeaseFull
+	ValuesMissing // is never stored or sent: see DecideWithin
 	// The rest are package auth's, in its order.
-	refusalEnd = LeaseFull + Refusal(auth.Refusals)
+	refusalEnd = ValuesMissing + Refusal(auth.Refusals)
 )
 
 func denial(r auth.Refusal) Refusal {
 	if r == auth.Allowed {
 		return Accepted
 	}
-	return LeaseFull + Refusal(r)
+	return ValuesMissing + Refusal(r)
 }
 
 // Denial returns the refusal of package auth that r stands for, if any.
 func (r Refusal) Denial() auth.Refusal {
-	if r <= LeaseFull {
+	if r <= ValuesMissing {
 		return auth.Allowed
 	}
-	return auth.Refusal(r - LeaseFull)
+	return auth.Refusal(r - ValuesMissing)
 }
 
 var refusalTexts = [...]string{
@@ -72,6 +73,7 @@ var refusalTexts = [...]string{
 	SinceAhead:       "the request's id names a revision that the cluster has not reached",
 	NoSpace:          "the live data has reached its quota",
 	LeaseFull:        "the key lease would hold more than one revision can delete: spread its keys over several leases",
+	ValuesMissing:    "the values that the request needs have not been loaded",
 }
 
 func (r Refusal) Error() string {

@@ -12,7 +12,7 @@ import (
 
 const (
 	magic   = "cairnwal"
-	version = 2
+	version = 3
 
 	incarnationsMax = 1024
 )

@@ -75,10 +75,15 @@ func (f *fleet) connect(n int, request func() Request, got func(*Response)) {
 	s := f.hub.NewStream()
 	historytest.Background(f.b, func(ctx context.Context) {
 		defer s.Close()
+		var parts [][]byte
 		_ = s.Send(ctx, func(r *Response) error {
 			f.events.Add(r.bytes)
+			var err error
+			for events := r.Events; len(events) > 0 && err == nil; {
+				parts, events, err = s.AppendEvents(ctx, parts[:0], events)
+			}
 			got(r)
-			return nil
+			return err
 		})
 	})
 	for range n {

@@ -11,6 +11,7 @@ import (
 // has room, which saves waking the stream's goroutine for each.
 type Shortcut interface {
 	// TrySend sends all of r, or nothing. It is never concurrent with Send's function.
+	// One call of Stream.AppendEvents encodes all of r's events, without waiting or failing.
 	TrySend(r *Response) bool
 	// Flush follows each run of responses, however they were sent. Any goroutine may call it.
 	Flush()
@@ -113,8 +114,10 @@ func (s *Stream) trySending() bool {
 	if s.over || s.done < len(s.batch) {
 		return false
 	}
-	for s.take(); s.done < len(s.batch) && s.Shortcut.TrySend(&s.batch[s.done]); {
-		s.finish()
+	for s.take(); s.done < len(s.batch); s.finish() {
+		if r := &s.batch[s.done]; r.needsValues || r.isDropped() || !s.Shortcut.TrySend(r) {
+			return false
+		}
 	}
-	return s.done == len(s.batch)
+	return true
 }

@@ -24,8 +24,8 @@ type Event = *event
 
 type event struct {
 	bytes []byte
-	// value, if not nil, is the end of the encoding: a previous value that was not copied. See sharedEvents.
-	value []byte
+	// previous, if not nil, needs loading. Its value is the end of the encoding, after bytes.
+	previous *entry.KeyValue
 	// holders has their number in its low half, and in its high half how many are outboxes.
 	holders atomic.Int64
 }
@@ -34,14 +34,23 @@ type event struct {
 const outboxHolder = 1<<32 + 1
 
 // Len returns the length of the encoding.
-func (e *event) Len() int { return len(e.bytes) + len(e.value) }
-
-// AppendPieces appends the pieces of the encoding, which must not be modified.
-func (e *event) AppendPieces(pieces [][]byte) [][]byte {
-	if e.value == nil {
-		return append(pieces, e.bytes)
+func (e *event) Len() int {
+	if e.previous == nil {
+		return len(e.bytes)
 	}
-	return append(pieces, e.bytes, e.value)
+	return len(e.bytes) + e.previous.Value.Len()
+}
+
+// referenceBytes is a KeyValue without its key and value.
+const referenceBytes = 96
+
+// memoryBytes returns what e keeps alive.
+func (e *event) memoryBytes() int64 {
+	size := cap(e.bytes) + overheadBytes
+	if e.previous != nil {
+		size += referenceBytes + len(e.previous.Key)
+	}
+	return int64(size)
 }
 
 // Events of up to 1<<pooledShiftMax bytes are used again, in four sizes to each
@@ -77,7 +86,7 @@ func newEvent(n int) (e Event) {
 func enqueue(events []Event) (bytes int64) {
 	for _, e := range events {
 		if e.holders.Add(outboxHolder)>>32 == 1 {
-			bytes += int64(cap(e.bytes)+len(e.value)) + overheadBytes
+			bytes += e.memoryBytes()
 		}
 	}
 	return bytes
@@ -86,7 +95,7 @@ func enqueue(events []Event) (bytes int64) {
 // dequeue undoes enqueue, and returns the size of those that no other outbox has.
 func dequeue(events []Event) (bytes int64) {
 	for _, e := range events {
-		own := int64(cap(e.bytes)+len(e.value)) + overheadBytes
+		own := e.memoryBytes()
 		if e.drop(outboxHolder)>>32 == 0 {
 			bytes += own
 		}
@@ -110,7 +119,7 @@ func (e *event) drop(holder int64) (left int64) {
 		panic("watch: an event is freed too often")
 	case left == 0:
 		if pool, _ := poolFor(cap(e.bytes)); pool != nil {
-			e.bytes = e.bytes[:0]
+			e.bytes, e.previous = e.bytes[:0], nil
 			pool.Put(e)
 		}
 	}
@@ -133,36 +142,25 @@ const (
 	kvLease          = 6
 )
 
-// encodeEvent encodes the change to kv. The previous version may be nil.
+// encodeEvent encodes the change to kv. The previous version may be nil, or need loading.
 func encodeEvent(kv, previous *entry.KeyValue) Event {
 	deleted := typeOf(kv)
 	kvSize, previousSize := sizeKeyValue(kv), sizeKeyValue(previous)
 	size := sizeInt(deleted) + sizeBytes(kvSize) + sizeBytes(previousSize)
 
-	e := newEvent(sizeBytes(size))
+	var e Event
+	if previous.NeedsLoading() {
+		e = newEvent(sizeBytes(size) - previous.Value.Len())
+		e.previous = previous.Clone()
+	} else {
+		e = newEvent(sizeBytes(size))
+	}
 	b := appendInt(appendLength(e.bytes, responseEvents, size), eventType, deleted)
 	b = appendKeyValue(appendLength(b, eventKV, kvSize), kv)
 	if previous != nil {
 		b = appendKeyValue(appendLength(b, eventPrevKV, previousSize), previous)
 	}
 	e.bytes = b
-	return e
-}
-
-// encodeWithoutCopy is encodeEvent, but the event shares the previous value, which
-// must never change. It must not be freed by its last holder.
-func encodeWithoutCopy(kv, previous *entry.KeyValue) Event {
-	kvSize, previousSize := sizeKeyValue(kv), sizeKeyValue(previous)
-	size := sizeInt(typeOf(kv)) + sizeBytes(kvSize) + sizeBytes(previousSize)
-	rest := *previous
-	rest.Value = nil
-
-	b := make([]byte, 0, sizeBytes(size)-len(previous.Value))
-	b = appendInt(appendLength(b, responseEvents, size), eventType, typeOf(kv))
-	b = appendKeyValue(appendLength(b, eventKV, kvSize), kv)
-	b = appendKeyValue(appendLength(b, eventPrevKV, previousSize), &rest)
-	e := &event{bytes: appendLength(b, kvValue, len(previous.Value)), value: previous.Value}
-	e.holders.Store(1)
 	return e
 }
 
@@ -179,15 +177,19 @@ func sizeKeyValue(kv *entry.KeyValue) int {
 		return 0
 	}
 	return sizeBytes(len(kv.Key)) + sizeInt(kv.CreateRevision) + sizeInt(kv.ModRevision) +
-		sizeInt(kv.Version) + sizeBytes(len(kv.Value)) + sizeInt(kv.Lease)
+		sizeInt(kv.Version) + sizeBytes(kv.Value.Len()) + sizeInt(kv.Lease)
 }
 
+// appendKeyValue stops just before a value that needs loading. Protobuf lets that field come last.
 func appendKeyValue(b []byte, kv *entry.KeyValue) []byte {
 	b = append(appendLength(b, kvKey, len(kv.Key)), kv.Key...)
 	b = appendInt(b, kvCreateRevision, kv.CreateRevision)
 	b = appendInt(b, kvModRevision, kv.ModRevision)
 	b = appendInt(b, kvVersion, kv.Version)
-	b = append(appendLength(b, kvValue, len(kv.Value)), kv.Value...)
+	if kv.NeedsLoading() {
+		return appendLength(appendInt(b, kvLease, kv.Lease), kvValue, kv.Value.Len())
+	}
+	b = append(appendLength(b, kvValue, kv.Value.Len()), kv.Value.Bytes()...)
 	return appendInt(b, kvLease, kv.Lease)
 }
 

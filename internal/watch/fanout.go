@@ -35,9 +35,9 @@ func (g *group) overlaps(record entry.Record) []overlap {
 // deliverOversize delivers a record that has too many matches for a plan. It lists
 // one member's events at a time, and only once that member's stream has room.
 func (g *group) deliverOversize(record entry.Record, compacted int64, offer offer) {
-	changes, shared := make([]change, len(record.Changes)), g.shared.of(record)
+	changes, loader := make([]change, len(record.Changes)), atHandLoader{g.history, atHandBytesMax}
 	for i := range changes {
-		changes[i] = changeOf(record, i, compacted, shared)
+		changes[i] = changeOf(record, i, compacted)
 	}
 	var (
 		wanted []int
@@ -48,7 +48,7 @@ func (g *group) deliverOversize(record entry.Record, compacted int64, offer offe
 		slices.Sort(wanted)
 		owed = owed[:0]
 		for _, i := range wanted {
-			owed = append(owed, changes[i].event(m.PrevKV))
+			owed = append(owed, changes[i].event(m.PrevKV, &loader))
 		}
 		return owed
 	}

@@ -1,17 +1,12 @@
 package watch
 
 import (
-	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -113,33 +108,4 @@ func TestAProgressRequestCostsTheSameHoweverManyWatchesThereAre(t *testing.T) {
 			t.Errorf("%d responses", len(c.got))
 		}
 	})
-}
-
-func TestALargeRevisionsEventsAreSharedForAsLongAsTheyAreHeld(t *testing.T) {
-	s := &NewHub(nil, Options{}).shared
-	kv, previous := &entry.KeyValue{Key: []byte("a"), ModRevision: 3}, &entry.KeyValue{Key: []byte("a"), ModRevision: 2, Version: 1}
-	first := s.event(kv, previous, 0, 1)
-	s.sweep()
-	second, bare := s.event(kv, previous, 0, 1), s.event(kv, nil, 0, 1)
-	if second != first || bare == first {
-		t.Errorf("the events are %p, %p, and without the previous value %p", first, second, bare)
-	}
-	free([]Event{first, second, bare})
-	if s.sweep(); len(s.revisions) != 0 {
-		t.Error("events that nobody holds are kept")
-	}
-}
-
-func TestAnEventThatSharesItsPreviousValueDecodesAsOneThatCopiesIt(t *testing.T) {
-	for _, value := range []string{"", "v", strings.Repeat("v", 20_000)} {
-		previous := &entry.KeyValue{Key: []byte("a"), Value: []byte(value), CreateRevision: 1, ModRevision: 2, Version: 2, Lease: 9}
-		for _, kv := range []*entry.KeyValue{{Key: []byte("a"), ModRevision: 3}, {Key: []byte("a"), Value: []byte("w"), ModRevision: 3, Version: 3}} {
-			var got, want pb.WatchResponse
-			shared, copied := encodeWithoutCopy(kv, previous), encodeEvent(kv, previous)
-			err := errors.Join(proto.Unmarshal(slices.Concat(shared.AppendPieces(nil)...), &got), proto.Unmarshal(copied.bytes, &want))
-			if err != nil || !proto.Equal(&got, &want) || shared.Len() != copied.Len() {
-				t.Errorf("with a value of %d bytes they differ: %v", len(value), err)
-			}
-		}
-	}
 }

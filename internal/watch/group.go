@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/history"
 )
 
 // A member keeps room for owedKeptMax events between revisions, and a plan for
@@ -21,7 +22,7 @@ type group struct {
 	members map[*watcher]*member
 	// matchesMax bounds a plan, beyond one match for each member.
 	matchesMax int
-	shared     *sharedEvents
+	history    *history.History
 
 	planning sync.RWMutex // guards the next two, and the intervals, against plan
 	ranges   *interval
@@ -43,7 +44,7 @@ type member struct {
 }
 
 func (h *Hub) newGroup(next int64) *group {
-	return &group{next: next, matchesMax: h.options.MatchesMax, shared: &h.shared, members: make(map[*watcher]*member)}
+	return &group{next: next, matchesMax: h.options.MatchesMax, history: h.history, members: make(map[*watcher]*member)}
 }
 
 // add takes over w, whose cursor must not be behind the group's.
@@ -102,6 +103,7 @@ type plan struct {
 	// oversize says that there is one record, with too many matches to list as debts.
 	oversize  bool
 	compacted int64
+	loader    atHandLoader
 	matches   int // pairs of a change and a member, whether or not that is owed it
 	added     int // the group's count then: a plan knows nothing of later members
 	debts     []debt
@@ -121,6 +123,7 @@ func (g *group) plan(p *plan, records []entry.Record, compacted int64) {
 	g.planning.RLock()
 	defer g.planning.RUnlock()
 	p.records, p.added, p.compacted, p.matches, p.oversize = records, g.added, compacted, 0, false
+	p.loader = atHandLoader{g.history, atHandBytesMax}
 	for n, record := range records {
 		debts := len(p.debts)
 		if !g.planRecord(p, record) {
@@ -133,18 +136,17 @@ func (g *group) plan(p *plan, records []entry.Record, compacted int64) {
 
 // planRecord adds a record's debts to p, and reports whether all of them fit.
 func (g *group) planRecord(p *plan, record entry.Record) bool {
-	shared := g.shared.of(record)
 	for i := range record.Changes {
 		if p.matches > g.matchesMax+len(g.members) {
 			return false
 		}
-		c := changeOf(record, i, p.compacted, shared)
+		c := changeOf(record, i, p.compacted)
 		p.hits = g.ranges.containing(c.kv.Key, p.hits[:0])
 		for _, in := range p.hits {
 			p.matches += len(in.members)
 			for _, m := range in.members {
 				if record.Revision >= m.from && !m.filters(c.kv) {
-					p.debts = append(p.debts, debt{m, record.Revision, c.event(m.PrevKV)})
+					p.debts = append(p.debts, debt{m, record.Revision, c.event(m.PrevKV, &p.loader)})
 				}
 			}
 		}
@@ -207,13 +209,12 @@ func (g *group) carryOut(p *plan, offer offer) (delivered int) {
 // A change is encoded when the first watcher needs it, and only once.
 type change struct {
 	kv, previous *entry.KeyValue
-	eventPair
-	shared    *sharedEvents // or nil
-	index, of int           // its place among the record's changes, and their number
+	// These are its two encodings. Either may not have been made.
+	bare, withPrevious Event
 }
 
-func changeOf(record entry.Record, i int, compacted int64, shared *sharedEvents) change {
-	c := change{kv: &record.Changes[i], shared: shared, index: i, of: len(record.Changes)}
+func changeOf(record entry.Record, i int, compacted int64) change {
+	c := change{kv: &record.Changes[i]}
 	// What the compaction revision replaced is compacted, and etcd leaves it out.
 	if record.Revision > compacted {
 		c.previous = record.Previous[i]
@@ -231,17 +232,13 @@ func (c *change) appendEncoded(events []Event) []Event {
 	return events
 }
 
-func (c *change) event(withPrevious bool) Event {
+func (c *change) event(withPrevious bool, loader *atHandLoader) Event {
 	event, previous := &c.bare, (*entry.KeyValue)(nil)
 	if withPrevious && c.previous != nil {
 		event, previous = &c.withPrevious, c.previous
 	}
-	switch {
-	case *event != nil:
-	case c.shared != nil:
-		*event = c.shared.event(c.kv, previous, c.index, c.of)
-	default:
-		*event = encodeEvent(c.kv, previous)
+	if *event == nil {
+		*event = encodeEvent(c.kv, loader.load(previous))
 	}
 	return *event
 }

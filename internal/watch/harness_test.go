@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -56,13 +57,21 @@ type client struct {
 	*Stream
 	rig rig
 
-	mu       sync.Mutex // guards all below
-	got      []Response
-	unsent   []Response // wait for a Flush, if it has a shortcut
-	lastAt   time.Time
-	requests map[int64]Request
-	delay    time.Duration // before it reads each response
-	resume   chan struct{} // if not nil, it reads nothing until this is closed
+	mu        sync.Mutex // guards all below
+	got       []response
+	unsent    []response // wait for a Flush, if it has a shortcut
+	lastAt    time.Time
+	overtaken bool  // compaction had passed the response that it could not finish
+	broken    error // ended the stream
+	requests  map[int64]Request
+	delay     time.Duration // before it reads each response
+	resume    chan struct{} // if not nil, it reads nothing until this is closed
+}
+
+// A response is one that a client has read.
+type response struct {
+	Response
+	events []*mvccpb.Event
 }
 
 func (r rig) connect() *client {
@@ -72,7 +81,10 @@ func (r rig) connect() *client {
 	}
 	historytest.Background(r.t, func(ctx context.Context) {
 		defer c.Close()
-		_ = c.Send(ctx, func(response *Response) error { return c.read(ctx, response) })
+		err := c.Send(ctx, func(response *Response) error { return c.read(ctx, response) })
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.broken = err
 	})
 	return c
 }
@@ -93,10 +105,14 @@ func (c *client) read(ctx context.Context, r *Response) error {
 	if delay > 0 {
 		_ = wait.Sleep(ctx, delay)
 	}
+	got, err := c.decode(ctx, r)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	hold(r.Events)
-	if c.unsent = append(c.unsent, *r); c.Shortcut == nil {
+	if err != nil {
+		c.overtaken = errors.Is(err, store.Compacted) && r.firstRevision < c.rig.History.Current().Compacted()
+		return err
+	}
+	if c.unsent = append(c.unsent, got); c.Shortcut == nil {
 		c.flush()
 	}
 	return ctx.Err()
@@ -110,8 +126,8 @@ func (c *client) TrySend(r *Response) bool {
 	if c.resume != nil || c.delay > 0 || rand.N(4) == 0 {
 		return false
 	}
-	hold(r.Events)
-	c.unsent = append(c.unsent, *r)
+	got, _ := c.decode(c.rig.t.Context(), r)
+	c.unsent = append(c.unsent, got)
 	return true
 }
 
@@ -124,13 +140,6 @@ func (c *client) Flush() {
 func (c *client) flush() {
 	if len(c.unsent) > 0 {
 		c.got, c.unsent, c.lastAt = append(c.got, c.unsent...), nil, time.Now()
-	}
-}
-
-// hold keeps events from being used again.
-func hold(events []Event) {
-	for _, e := range events {
-		e.holders.Add(1)
 	}
 }
 
@@ -161,7 +170,9 @@ func (c *client) watch(r Request) int64 {
 }
 
 func (c *client) must(err error) {
-	if err != nil {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err != nil && !c.overtaken {
 		c.rig.t.Fatal(err)
 	}
 }
@@ -170,14 +181,24 @@ func prefix(p string) entry.KeyRange {
 	return entry.KeyRange{Start: []byte(p), End: []byte(p + "\xff")}
 }
 
-func decode(t testing.TB, events []Event) []*mvccpb.Event {
-	var r pb.WatchResponse
-	for _, e := range events {
-		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(slices.Concat(e.AppendPieces(nil)...), &r); err != nil {
-			t.Fatal(err)
+func (c *client) decode(ctx context.Context, r *Response) (response, error) {
+	var encoded []byte
+	for events := r.Events; len(events) > 0; {
+		parts, rest, err := c.AppendEvents(ctx, [][]byte{encoded}, events)
+		if err != nil {
+			return response{}, err
 		}
+		encoded, events = slices.Concat(parts...), rest
 	}
-	return r.Events
+	length := 0
+	for _, e := range r.Events {
+		length += e.Len()
+	}
+	var decoded pb.WatchResponse
+	if err := proto.Unmarshal(encoded, &decoded); err != nil || length != len(encoded) {
+		c.rig.t.Errorf("events of %d bytes were announced as %d: %v", len(encoded), length, err)
+	}
+	return response{*r, decoded.Events}, nil
 }
 
 // expect waits for all to settle, and compares the responses since it was last
@@ -189,14 +210,14 @@ func (c *client) expect(want ...string) {
 	defer c.mu.Unlock()
 	var got []string
 	for _, r := range c.got {
-		got = append(got, describe(c.rig.t, r)...)
+		got = append(got, describe(r)...)
 	}
 	if c.got = nil; !slices.Equal(got, want) {
 		c.rig.t.Fatalf("got  %q\nwant %q", got, want)
 	}
 }
 
-func describe(t testing.TB, r Response) (lines []string) {
+func describe(r response) (lines []string) {
 	switch {
 	case r.Created && r.Canceled:
 		return []string{fmt.Sprintf("%d refused: %s", r.ID, r.Reason)}
@@ -209,7 +230,7 @@ func describe(t testing.TB, r Response) (lines []string) {
 	case len(r.Events) == 0:
 		return []string{fmt.Sprintf("%d progress %d", r.ID, r.Revision)}
 	}
-	for _, e := range decode(t, r.Events) {
+	for _, e := range r.events {
 		line := fmt.Sprintf("%d %s %s@%d", r.ID, e.Type, e.Kv.Key, e.Kv.ModRevision)
 		if e.PrevKv != nil {
 			line += fmt.Sprintf(" was @%d", e.PrevKv.ModRevision)
@@ -248,12 +269,16 @@ type ledger struct {
 }
 
 // verify checks all that the client got against the model. Each watch must have
-// had all of its events, unless it was canceled or fairly found compacted.
+// had all of its events, unless it was canceled or fairly found compacted, or
+// compaction overtook the stream in the middle of a response.
 func (c *client) verify() {
 	t := c.rig.t
 	t.Helper()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.broken != nil && !c.overtaken {
+		t.Fatalf("the stream ended: %v", c.broken)
+	}
 	ledgers := make(map[int64]*ledger)
 	for _, r := range c.got {
 		switch l, request := ledgers[r.ID], c.requests[r.ID]; {
@@ -275,20 +300,20 @@ func (c *client) verify() {
 			}
 			l.ended = true
 		case l.ended:
-			t.Fatalf("watch %d got %q after its end", r.ID, describe(t, r))
+			t.Fatalf("watch %d got %q after its end", r.ID, describe(r))
 		default:
 			l.receive(t, r, c.rig.History.Current().Compacted())
 		}
 	}
 	for id := range c.requests {
-		if l := ledgers[id]; l == nil || !l.ended && len(l.owed) > 0 {
+		if l := ledgers[id]; c.broken == nil && (l == nil || !l.ended && len(l.owed) > 0) {
 			t.Fatalf("watch %d (%+v) is still owed something: %+v", id, c.requests[id], l)
 		}
 	}
 }
 
-func (l *ledger) receive(t *testing.T, r Response, compacted int64) {
-	for _, got := range decode(t, r.Events) {
+func (l *ledger) receive(t *testing.T, r response, compacted int64) {
+	for _, got := range r.events {
 		if len(l.owed) == 0 {
 			t.Fatalf("watch %d got the extra event %v", r.ID, got)
 		}

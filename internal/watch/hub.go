@@ -45,7 +45,7 @@ type Options struct {
 	StreamBytes int64
 	// QueuedBytes is how much all outboxes together may hold before each is held
 	// to a sixteenth of its size. Their memory, in which an event that many hold counts
-	// once, is about three times as much at most: see memory. The default is 256 MiB.
+	// once, is about 3.5 times as much: see memory. The default is 256 MiB.
 	QueuedBytes int64
 	// MatchesMax is how many pairs of a change and a watcher are listed at once, and how
 	// many the hub works through in one turn before it sheds the clients that have most.
@@ -77,7 +77,6 @@ type Hub struct {
 	history     *history.History
 	options     Options
 	replay      *replayer
-	shared      sharedEvents
 	live        *group // belongs to Run's goroutine
 	tasks       chan task
 	due         []*Stream // have new events; belongs to Run's goroutine
@@ -101,7 +100,6 @@ func NewHub(h *history.History, o Options) *Hub {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	hub := &Hub{
 		history: h, options: o, tasks: make(chan task, tasksMax),
-		shared:  sharedEvents{bytesMin: int64(liveShare) * o.StreamBytes, revisions: map[int64]*sharedRevision{}},
 		started: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	hub.memory.limit = o.QueuedBytes
@@ -140,7 +138,6 @@ func (h *Hub) Run(ctx context.Context) {
 	h.live = h.newGroup(h.history.Current().Revision() + 1)
 	close(h.started)
 	h.helpers.Go(func() { h.replay.run(ctx) })
-	h.helpers.Go(func() { h.shared.run(ctx) })
 	for lane := range lanes {
 		h.routes[lane] = route{lane, make(chan *Stream, routeMax)}
 		defer close(h.routes[lane].streams)
@@ -335,13 +332,14 @@ func bytesFor(w *watcher, record entry.Record) (size int64) {
 	return size
 }
 
-// eventsFor returns what w is owed of the record.
+// eventsFor returns what w is owed of the record. Nobody shares these events, so
+// it leaves their previous values to the stream.
 func eventsFor(w *watcher, record entry.Record, compacted int64) []Event {
 	var events []Event
 	for i := range record.Changes {
 		if kv := &record.Changes[i]; w.Range.Contains(kv.Key) && !w.filters(kv) {
-			c := changeOf(record, i, compacted, nil)
-			events = append(events, c.event(w.PrevKV))
+			c := changeOf(record, i, compacted)
+			events = append(events, c.event(w.PrevKV, new(atHandLoader)))
 		}
 	}
 	return events

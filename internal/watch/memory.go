@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -14,19 +15,25 @@ import (
 // outboxes. So their memory is also bounded as a whole. Once their events, or their lists of
 // them, take Options.QueuedBytes, more come out of a reserve of which each client has a
 // share. A stream that can get none has its watchers parked until it can.
+//
+// The values that streams load in order to send have a reserve to themselves, so that full
+// outboxes can always be emptied. Half of it is open to all, and the rest goes by shares.
 
 const (
 	// Beside the event itself, which streams share, each has a pointer to it in a
 	// slice that may be half empty, and a slice header while it is being sent.
 	listedEventBytes = 40
 	// responseBytes is a Response in a queue that may be half empty.
-	responseBytes = 256
+	responseBytes = 320
 
 	// Small revisions have a reserve of their own, so that large ones cannot hold them up.
 	smallRevisionBytes = 32 << 10
 	// Each reserve is QueuedBytes/reserveDivisor, and has room for reserveClients greedy ones.
 	reserveDivisor = 2
 	reserveClients = 8
+	// A piece of values takes 1/pieceDivisor of what is left of their reserve's open half. That is
+	// 1 MiB at first by default, and less the more streams hold one.
+	pieceDivisor = 64
 	// A stream gets nothing from a reserve once one response has taken it stuckAfter to send.
 	stuckAfter = 100 * time.Millisecond
 	// While memory is short, a stream's requests wait once it holds this much: 16 answers.
@@ -45,6 +52,8 @@ const (
 	small sizeClass = iota
 	large
 	sizeClasses
+	// pieces is the reserve for loaded values, whatever their size.
+	pieces = sizeClasses
 )
 
 func classOf(size int64) sizeClass {
@@ -63,7 +72,7 @@ type memory struct {
 	waiting       atomic.Int64 // streams
 
 	mu       sync.Mutex // guards reserves
-	reserves [sizeClasses]reserve
+	reserves [pieces + 1]reserve
 }
 
 type reserve struct {
@@ -94,6 +103,11 @@ func (m *memory) clientShare() int64 { return m.limit / reserveDivisor / reserve
 func (m *memory) canLend(client *quota.Account, class sizeClass) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	return m.hasShare(client, class)
+}
+
+// hasShare is canLend for a caller that has the lock.
+func (m *memory) hasShare(client *quota.Account, class sizeClass) bool {
 	r := &m.reserves[class]
 	return r.lent <= m.limit/reserveDivisor && r.byClient[client] <= m.clientShare()
 }
@@ -102,7 +116,10 @@ func (m *memory) canLend(client *quota.Account, class sizeClass) bool {
 func (m *memory) lend(client *quota.Account, class sizeClass, n int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	r := &m.reserves[class]
+	m.reserves[class].lend(client, n)
+}
+
+func (r *reserve) lend(client *quota.Account, n int64) {
 	if r.byClient == nil {
 		r.byClient = map[*quota.Account]int64{}
 	}
@@ -112,9 +129,47 @@ func (m *memory) lend(client *quota.Account, class sizeClass, n int64) {
 	}
 }
 
-// ShortOfMemory reports whether the outboxes hold all that they may. The hub cannot end a
+// openBytes returns what is left of the open half of the pieces' reserve. It needs the lock.
+func (m *memory) openBytes() int64 { return m.limit/reserveDivisor/2 - m.reserves[pieces].lent }
+
+func (m *memory) pieceBytesMax() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.openBytes() / pieceDivisor
+}
+
+// awaitPiece takes n bytes from the pieces' reserve, unless ctx ends first.
+func (m *memory) awaitPiece(ctx context.Context, client *quota.Account, n int64) error {
+	m.waiting.Add(1)
+	defer m.waiting.Add(-1)
+	for !m.takePiece(client, n) {
+		if err := wait.Sleep(ctx, m.retryDelay()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *memory) takePiece(client *quota.Account, n int64) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.openBytes() < 0 && !m.hasShare(client, pieces) {
+		return false
+	}
+	m.reserves[pieces].lend(client, n)
+	return true
+}
+
+// retryDelay is for a stream that is counted as waiting.
+func (m *memory) retryDelay() time.Duration {
+	return retryMin + rand.N(time.Duration(m.waiting.Load())*retryPerStream)
+}
+
+// ShortOfMemory reports whether the streams hold all that they may. The hub cannot end a
 // stream whose client has stopped reading, so its caller should.
-func (h *Hub) ShortOfMemory() bool { return h.memory.short(need{anyNew: true}) }
+func (h *Hub) ShortOfMemory() bool {
+	return h.memory.short(need{anyNew: true}) || h.memory.pieceBytesMax() < 0
+}
 
 // mayTake is findMemory for a caller that does not have the stream's lock.
 func (s *Stream) mayTake(n need) bool {
@@ -146,7 +201,7 @@ func (s *Stream) findMemory(n need) bool {
 
 func (s *Stream) retryLater(n need) {
 	m := &s.hub.memory
-	time.AfterFunc(retryMin+rand.N(time.Duration(m.waiting.Load())*retryPerStream), func() {
+	time.AfterFunc(m.retryDelay(), func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if !s.closed && !s.hasMemory(n) {

@@ -106,4 +106,8 @@ func TestStreamsThatNeverReadStayWithinTheLimitAndStopNobody(t *testing.T) {
 	}
 }
 
-func (m *memory) held() int64 { return m.events.Load() + m.lists.Load() }
+func (m *memory) held() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.events.Load() + m.lists.Load() + m.reserves[pieces].lent
+}

@@ -15,8 +15,8 @@ import (
 type Response struct {
 	ID       int64
 	Revision int64
-	// Events are all that the watch gets of one or more revisions. Their
-	// memory is used again once the response is sent.
+	// Events are all that the watch gets of one or more revisions. Stream.AppendEvents
+	// has their encodings, whose memory is used again once the response is sent.
 	Events []Event
 	// Range is the watch's, if there are events.
 	Range *entry.KeyRange
@@ -31,8 +31,14 @@ type Response struct {
 	// Damage says that history which the watch needs cannot be read.
 	Damage error
 
-	bytes int64
+	watcher       *watcher // nil if it answers a request, or is for the whole stream
+	firstRevision int64    // of the events
+	needsValues   bool     // some event's previous value needs loading
+	bytes         int64
 }
+
+// isDropped reports whether r's watch has ended before it. It is for whoever sends.
+func (r *Response) isDropped() bool { return r.watcher != nil && r.watcher.cutOff }
 
 // overheadBytes is charged for each response and event, beside its encoding.
 const overheadBytes = 64
@@ -103,7 +109,7 @@ func (s *Stream) sendAll(ctx context.Context, send func(*Response) error) error 
 		if s.done == len(s.batch) {
 			s.take()
 			taken = true
-		} else if err := send(&s.batch[s.done]); err != nil {
+		} else if err := s.sendNext(ctx, send); err != nil {
 			return err
 		} else {
 			bytes += s.batch[s.done].bytes
@@ -185,9 +191,10 @@ func (s *Stream) pushEvents(w *watcher, revision int64, events []Event, share sh
 	case len(events) == 0:
 		return true
 	}
-	var size int64
+	size, needsValues := int64(0), false
 	for _, e := range events {
 		size += int64(e.Len()) + overheadBytes
+		needsValues = needsValues || e.previous != nil
 	}
 	needed := need{size, slices.ContainsFunc(events, Event.isNew)}
 	if !s.findMemory(needed) {
@@ -197,12 +204,13 @@ func (s *Stream) pushEvents(w *watcher, revision int64, events []Event, share sh
 	lists := listedEventBytes * int64(len(events))
 	if w.last < s.open || s.queue[w.last-s.first].bytes+size > s.hub.options.StreamBytes/4 {
 		w.last = s.first + uint64(len(s.queue))
-		s.queue = append(s.queue, Response{ID: w.ID, Range: &w.Range, MayFragment: w.Fragment})
+		s.queue = append(s.queue, Response{ID: w.ID, Range: &w.Range, MayFragment: w.Fragment, watcher: w, firstRevision: revision})
 		lists += responseBytes
 	}
 	s.hub.memory.add(enqueue(events), lists)
 	r := &s.queue[w.last-s.first]
 	r.Revision, r.Events = revision, append(r.Events, events...)
+	r.needsValues = r.needsValues || needsValues
 	s.charge(r, size)
 	w.quiet = false
 	return true

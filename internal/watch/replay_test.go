@@ -237,7 +237,7 @@ func TestALostChunkEndsOnlyTheWatchesThatNeedIt(t *testing.T) {
 			r.t.Errorf("the damage is %v", last.Damage)
 		}
 		before.expect("1 created at 42", "1 PUT a@2", "1 canceled")
-		if after.verify(); slices.ContainsFunc(after.got, func(r Response) bool { return r.Canceled }) {
+		if after.verify(); slices.ContainsFunc(after.got, func(r response) bool { return r.Canceled }) {
 			r.t.Error("a watch was ended that needs nothing of the chunk")
 		}
 	})

@@ -67,6 +67,10 @@ type watcher struct {
 	// ended is set under the stream's lock; nothing is queued for it afterwards.
 	ended atomic.Bool
 
+	// cutOff says that its last response has been sent ahead of others, which must be dropped.
+	// It belongs to whoever sends.
+	cutOff bool
+
 	// The stream's lock guards these.
 	last  uint64        // the sequence number of its newest response with events
 	quiet bool          // it has had no events since notices were last due
@@ -91,10 +95,11 @@ type Stream struct {
 	awaitsTurn    atomic.Bool
 	waitsIn       [lanes]atomic.Bool
 
-	sending sync.Mutex // is held by whoever sends, and guards the next three
+	sending sync.Mutex // is held by whoever sends, and guards the next four
 	batch   []Response // that have left the queue
 	done    int        // how many of them are sent
-	over    bool       // Send has returned
+	piece   piece
+	over    bool // Send has returned
 
 	mu       sync.Mutex // guards all below
 	watchers map[int64]*watcher
@@ -330,7 +335,7 @@ func (s *Stream) dismiss(w *watcher, last Response) {
 func (s *Stream) endWith(w *watcher, last Response) {
 	if !w.ended.Load() {
 		s.end(w)
-		last.ID, last.Canceled = w.ID, true
+		last.ID, last.Canceled, last.watcher = w.ID, true, w
 		s.push(last)
 	}
 }
@@ -374,7 +379,7 @@ func (s *Stream) notify(live *group) {
 	room := s.mayAnswer()
 	for _, w := range s.watchers {
 		if room && w.Progress && w.quiet && !w.startsAfter(revision) && !w.ended.Load() && w.live {
-			s.push(Response{ID: w.ID, Revision: revision})
+			s.push(Response{ID: w.ID, Revision: revision, watcher: w})
 		}
 		w.quiet = true
 	}

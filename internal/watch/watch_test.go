@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -134,7 +135,7 @@ func TestEventsAreEncodedAsProtobufWould(t *testing.T) {
 	number := func() int64 { return int64(random.Uint64()) >> random.IntN(64) }
 	version := func() *entry.KeyValue {
 		return &entry.KeyValue{
-			Key: []byte("k"), Value: make([]byte, random.IntN(1<<random.IntN(17))),
+			Key: []byte("k"), Value: entry.ValueOf(make([]byte, random.IntN(1<<random.IntN(17)))),
 			CreateRevision: number(), ModRevision: number(), Version: number(), Lease: number(),
 		}
 	}
@@ -147,6 +148,14 @@ func TestEventsAreEncodedAsProtobufWould(t *testing.T) {
 		want, _ := proto.Marshal(&pb.WatchResponse{Events: owed([]entry.Record{record}, Request{PrevKV: true}, 0)})
 		if got := encodeEvent(&record.Changes[0], record.Previous[0]).bytes; !bytes.Equal(got, want) || cap(got) > len(got)*13/10 {
 			t.Fatalf("got %x in %d bytes, want %x", got, cap(got), want)
+		}
+		if previous := record.Previous[0]; previous != nil && previous.Value.Large() {
+			e := encodeEvent(&record.Changes[0], previous.Unloaded())
+			var decoded pb.WatchResponse
+			err := proto.Unmarshal(slices.Concat(e.bytes, previous.Value.Bytes()), &decoded)
+			if got, _ := proto.Marshal(&decoded); err != nil || !bytes.Equal(got, want) || e.Len() != len(want) {
+				t.Fatalf("with its previous value last, got %x, want %x: %v", got, want, err)
+			}
 		}
 	}
 }

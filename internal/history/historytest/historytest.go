@@ -4,9 +4,11 @@
 package historytest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +24,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/values"
 	"github.com/cairn-kv/cairn/internal/wait"
 )
 
@@ -31,7 +34,11 @@ type Options struct {
 	RecentBytes    int64
 	IndexBytes     int64
 	BlockBytes     int
-	// Forgetful nodes keep nothing for States and Records, as a benchmark needs.
+	// Values configures the cache of large values. By default it holds none.
+	Values values.Options
+	// WholeChunks have the previous values that the cache lacks too.
+	WholeChunks bool
+	// Forgetful nodes keep nothing for States, Records and Expire, as a benchmark needs.
 	Forgetful bool
 }
 
@@ -49,7 +56,9 @@ type Node struct {
 	state     *store.State
 	head      head.Version
 	unflushed []entry.Record
-	absent    bool // History is not told of commits
+	flushed   map[entry.Index]*store.State // at the end of each chunk
+	stop      func()                       // ends History's Run
+	absent    bool                         // History is not told of commits
 
 	mu      sync.Mutex // guards records
 	records []entry.Record
@@ -59,20 +68,29 @@ type Node struct {
 func Start(t testing.TB, o Options) *Node {
 	n := &Node{t: t, options: o, Bucket: &Bucket{Bucket: memory.New(time.Now)}, state: store.Empty()}
 	n.archive = archive.New(n.Bucket, archive.Options{BlockBytes: o.BlockBytes})
+	n.flushed = map[entry.Index]*store.State{}
 	n.States = map[int64]*store.State{n.state.Revision(): n.state}
 	n.head.Head = head.Head{Epoch: 1, Quorum: 1, Lease: time.Second, Manifest: head.Manifest{Tip: entry.Origin}}
+	n.stop = func() {}
+	t.Cleanup(func() { n.stop() })
 	n.Restart()
 	return n
 }
 
 // Restart flushes, and replaces History with one that has only the bucket.
 func (n *Node) Restart() {
+	n.stop()
 	n.History = history.New(archive.New(n.Bucket, archive.Options{}), history.Options{
 		RecentBytes: n.options.RecentBytes, IndexBytes: n.options.IndexBytes, ReadAheadBytes: n.options.ReadAheadBytes,
+		Values: values.Open(n.options.Values),
 	})
 	n.Flush()
 	n.History.Reset(n.state)
-	Background(n.t, n.History.Run)
+	ctx, cancel := context.WithCancel(n.t.Context())
+	var running sync.WaitGroup
+	h := n.History
+	running.Go(func() { h.Run(ctx) })
+	n.stop = func() { cancel(); running.Wait() }
 }
 
 // Background calls run with a context that ends with the test, which waits for it.
@@ -85,11 +103,22 @@ func Background(t testing.TB, run func(context.Context)) {
 // Revision returns the newest revision.
 func (n *Node) Revision() int64 { return n.state.Revision() }
 
-// Records returns the records that have changes, oldest first.
+// Records returns the records that have changes, oldest first, with their previous values loaded.
 func (n *Node) Records() []entry.Record {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.records
+}
+
+// Loaded returns kv, which may be nil, with the value that was written. It does not ask History.
+func (n *Node) Loaded(kv *entry.KeyValue) *entry.KeyValue {
+	if !kv.NeedsLoading() {
+		return kv
+	}
+	records := n.Records()
+	i, _ := slices.BinarySearchFunc(records, kv.ModRevision, func(r entry.Record, revision int64) int { return cmp.Compare(r.Revision, revision) })
+	value, _ := records[i].Value(kv.ValueID())
+	return kv.WithValue(value)
 }
 
 // Do commits a command, and returns the revision after it.
@@ -115,8 +144,12 @@ func (n *Node) commit(body entry.Body) {
 	if !n.options.Forgetful {
 		n.States[state.Revision()] = state
 		if len(record.Changes) > 0 {
+			previous := slices.Clone(record.Previous)
+			for i, kv := range previous {
+				previous[i] = n.Loaded(kv)
+			}
 			n.mu.Lock()
-			n.records = append(n.records, record)
+			n.records = append(n.records, entry.Record{Entry: record.Entry, Previous: previous})
 			n.mu.Unlock()
 		}
 	}
@@ -167,6 +200,9 @@ func Range(r *rand.Rand) entry.KeyRange {
 // Scribble commits a put, a deletion, several puts at once, or no change at all.
 func (n *Node) Scribble(r *rand.Rand) {
 	value := strings.Repeat(fmt.Sprint(n.Revision()), r.IntN(20))
+	if r.IntN(4) == 0 {
+		value += strings.Repeat("large", entry.SmallValueBytesMax/4)
+	}
 	switch key := Key(r); r.IntN(10) {
 	case 0:
 		n.Delete(key, "")
@@ -189,11 +225,18 @@ func (n *Node) Scribble(r *rand.Rand) {
 // Flush puts what has been committed in the bucket, and tells History.
 func (n *Node) Flush() {
 	if len(n.unflushed) > 0 {
-		chunk, err := n.archive.PutChunk(n.t.Context(), n.head.Cluster, n.head.Epoch, n.head.Tip, n.unflushed)
+		records := n.History.WithPrevious(n.unflushed, time.Minute)
+		for i := 0; n.options.WholeChunks && i < len(records); i++ {
+			_ = n.load(n.t.Context(), records[i].Previous)
+		}
+		chunk, err := n.archive.PutChunk(n.t.Context(), n.head.Cluster, n.head.Epoch, n.head.Tip, records)
 		if err != nil {
 			n.t.Fatal(err)
 		}
 		n.head.Manifest, n.unflushed = n.head.Extend([]head.Chunk{chunk}), nil
+		if !n.options.Forgetful {
+			n.flushed[chunk.Last.Index] = n.state
+		}
 	}
 	n.putHead()
 	n.History.SetHead(n.head.Head)
@@ -220,15 +263,26 @@ func (n *Node) Away(meanwhile func()) {
 // Chunks returns the chunks that the head names.
 func (n *Node) Chunks() []head.Chunk { return n.head.Chunks }
 
-// Expire deletes the chunks that end before revision, without telling History.
+// Expire puts a snapshot in place of the chunks that end before revision, without telling History.
 func (n *Node) Expire(revision int64) {
 	for _, c := range n.head.Chunks {
 		if c.Last.Revision < revision {
-			n.head.Manifest = n.head.Amend(head.Amendment{Floor: c.Last, Snapshots: []head.Snapshot{{At: c.Last}}})
+			snapshot, err := n.archive.PutSnapshot(n.t.Context(), n.head.Head, n.flushed[c.Last.Index], n.load)
+			if err != nil {
+				n.t.Fatal(err)
+			}
+			n.head.Manifest = n.head.Amend(head.Amendment{Floor: c.Last, Snapshots: []head.Snapshot{snapshot}})
 			n.putHead()
 			n.Lose(c)
 		}
 	}
+}
+
+func (n *Node) load(_ context.Context, kvs []*entry.KeyValue) error {
+	for i, kv := range kvs {
+		kvs[i] = n.Loaded(kv)
+	}
+	return nil
 }
 
 // Lose deletes a chunk, whatever the head says.

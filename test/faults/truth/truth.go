@@ -24,11 +24,14 @@ type Reader struct {
 	archive *archive.Archive
 	head    head.Head
 	last    entry.Position // of the last entry read
+	// written has every large value of the History. A chunk may only refer to a previous
+	// value, and by then the bucket may have dropped the chunk that wrote it.
+	written map[entry.ValueID]record.Digest
 }
 
 // NewReader returns a Reader that has read nothing yet.
 func NewReader(b bucket.Bucket) *Reader {
-	return &Reader{archive: archive.New(b, archive.Options{}), last: entry.Origin}
+	return &Reader{archive: archive.New(b, archive.Options{}), last: entry.Origin, written: map[entry.ValueID]record.Digest{}}
 }
 
 // Follow reads on until enough says so of the revision that it has reached.
@@ -88,27 +91,42 @@ func (r *Reader) read(ctx context.Context, chunk head.Chunk) error {
 			return err
 		}
 		for _, e := range records {
-			if len(e.Changes) > 0 {
-				r.History = append(r.History, commitOf(e))
+			if len(e.Changes) == 0 {
+				continue
 			}
+			commit, err := r.commitOf(e)
+			if err != nil {
+				return err
+			}
+			r.History = append(r.History, commit)
 		}
 	}
 	r.last, r.Chunks = chunk.Last, append(r.Chunks, chunk)
 	return nil
 }
 
-func commitOf(e entry.Record) record.Commit {
+func (r *Reader) commitOf(e entry.Record) (record.Commit, error) {
 	commit := record.Commit{Revision: e.Revision, Epoch: uint64(e.Epoch)}
 	for i := range e.Changes {
-		commit.Changes = append(commit.Changes, kvOf(&e.Changes[i]))
-		commit.Previous = append(commit.Previous, kvOf(e.Previous[i]))
+		kv, previous := &e.Changes[i], e.Previous[i]
+		if previous.NeedsLoading() && r.written[previous.ValueID()] == 0 {
+			return commit, fmt.Errorf("revision %d replaces %v, which was never written", e.Revision, previous.ValueID())
+		}
+		commit.Changes, commit.Previous = append(commit.Changes, r.kvOf(kv)), append(commit.Previous, r.kvOf(previous))
+		if kv.Value.Large() {
+			r.written[kv.ValueID()] = commit.Changes[i].Value
+		}
 	}
-	return commit
+	return commit, nil
 }
 
-func kvOf(kv *entry.KeyValue) record.KV {
+func (r *Reader) kvOf(kv *entry.KeyValue) record.KV {
 	if kv == nil {
 		return record.KV{}
 	}
-	return record.KV{Key: string(kv.Key), Value: record.DigestOf(kv.Value), Create: kv.CreateRevision, Mod: kv.ModRevision, Version: kv.Version, Lease: kv.Lease}
+	value := r.written[kv.ValueID()]
+	if kv.Value.Loaded() {
+		value = record.DigestOf(kv.Value.Bytes())
+	}
+	return record.KV{Key: string(kv.Key), Value: value, Create: kv.CreateRevision, Mod: kv.ModRevision, Version: kv.Version, Lease: kv.Lease}
 }

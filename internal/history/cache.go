@@ -1,0 +1,196 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/background"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/values"
+)
+
+// Two loops keep the cache of values close to what the present state names. One copies
+// each new value into it. The other now and then marks what is in use, has the rest
+// swept, and fetches from the bucket what is in use but missing. That is also how an
+// empty node comes by its values, and how a damaged cache heals.
+
+const (
+	// copyInterval is the pause between copies while there are writes. It keeps each small.
+	copyInterval = 10 * time.Millisecond
+	// refillRetryInterval is the pause after a refill has failed, which is logged once in warningInterval.
+	refillRetryInterval = 2 * time.Second
+	warningInterval     = time.Minute
+	// retainMax is how long Retain can put off a sweep, while the disk fills with garbage.
+	retainMax = 5 * time.Minute
+	// keysBetweenYields is about a millisecond of marking.
+	keysBetweenYields = 4096
+)
+
+// upkeep is what the two loops share with the rest of a History.
+type upkeep struct {
+	refillDue atomic.Bool // values may be missing, though the cache has lost none
+	warm      atomic.Bool
+	// retainers counts those who have called Retain since the last sweep was planned.
+	retainers        atomic.Pointer[atomic.Int64]
+	valuesFromBucket atomic.Int64
+}
+
+// ValueStats describe the large values that a node has.
+type ValueStats struct {
+	values.Stats
+	// FromBucket counts those that a caller had to wait for the bucket for.
+	FromBucket int64
+	Warm       bool
+}
+
+// ValueStats returns the present figures.
+func (h *History) ValueStats() ValueStats {
+	return ValueStats{h.options.Values.Stats(), h.valuesFromBucket.Load(), h.Warm()}
+}
+
+// Warm reports whether the first attempt to fill the cache has ended.
+func (h *History) Warm() bool { return h.warm.Load() }
+
+// Retain keeps the values of the present state in the cache for a while after they
+// are replaced, for a caller that is about to read them all.
+func (h *History) Retain() (release func()) {
+	count := h.retainers.Load()
+	count.Add(1)
+	return func() { count.Add(-1) }
+}
+
+// copyValues puts the values of each published record into the cache, until ctx ends.
+func (h *History) copyValues(ctx context.Context) {
+	var next int64
+	h.repeat(ctx, func() time.Duration {
+		pause := upkeepInterval
+		for ctx.Err() == nil {
+			records, inMemory := h.Recent(next)
+			if !inMemory { // the node has skipped ahead, or this loop has fallen behind
+				_, next = h.bounds()
+				h.refillDue.Store(true)
+				continue
+			}
+			if len(records) == 0 {
+				break
+			}
+			for _, record := range records {
+				for i := range record.Changes {
+					if kv := &record.Changes[i]; kv.Value.Large() {
+						h.options.Values.Put(kv.ValueID(), kv.Value.Bytes())
+						pause = copyInterval
+					}
+				}
+			}
+			next += int64(len(records))
+		}
+		return pause
+	})
+}
+
+// A plannedSweep waits for those who retained values before its marking began.
+type plannedSweep struct {
+	*values.Marking
+	retainers *atomic.Int64
+	deadline  time.Time
+}
+
+// tendValues marks, sweeps and refills the cache, until ctx ends.
+func (h *History) tendValues(ctx context.Context) {
+	cache := h.options.Values
+	<-cache.Opened()
+	var planned *plannedSweep
+	var warnedAt time.Time
+	h.repeat(ctx, func() time.Duration {
+		var missing []*entry.KeyValue
+		if h.refillDue.Swap(false) || cache.Due() || !h.Warm() {
+			marking := cache.Mark()
+			missing = h.mark(marking)
+			if planned == nil {
+				planned = &plannedSweep{marking, h.retainers.Swap(new(atomic.Int64)), time.Now().Add(retainMax)}
+			}
+		}
+		if len(missing) == 0 {
+			h.warm.Store(true)
+		}
+		if planned != nil && (planned.retainers.Load() == 0 || time.Now().After(planned.deadline)) {
+			planned.Sweep(ctx)
+			planned = nil
+		}
+		err := h.refill(ctx, missing)
+		h.warm.Store(true)
+		if err == nil || ctx.Err() != nil {
+			return upkeepInterval
+		}
+		if time.Since(warnedAt) >= warningInterval {
+			warnedAt = time.Now()
+			h.options.Logger.Warn("cannot fill the local cache of values from the bucket", "error", err)
+		}
+		if err != errCacheFull { // or the cache will say when it has room again
+			h.refillDue.Store(true)
+		}
+		return refillRetryInterval
+	})
+}
+
+// mark keeps the values of the present state, and returns the versions whose values
+// neither the cache nor a recent record has. It also keeps the values that recent records
+// have replaced, which their chunks and their watchers will want.
+func (h *History) mark(marking *values.Marking) (missing []*entry.KeyValue) {
+	state, walked := h.Current(), 0
+	_, inMemory := h.bounds()
+	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
+		if kv.Value.Large() && !marking.Keep(kv.ValueID()) {
+			if value, found := h.Find(kv.ValueID()); found {
+				h.options.Values.Put(kv.ValueID(), value)
+			} else {
+				missing = append(missing, kv)
+			}
+		}
+		if walked++; walked%keysBetweenYields == 0 {
+			background.Yield()
+		}
+		return true
+	})
+	for next := inMemory; next <= state.Revision(); {
+		records, _ := h.Recent(next)
+		if len(records) == 0 {
+			_, next = h.bounds()
+		}
+		for _, record := range records {
+			for _, previous := range record.Previous {
+				if previous.NeedsLoading() {
+					marking.Keep(previous.ValueID())
+				}
+			}
+		}
+		next += int64(len(records))
+	}
+	return missing
+}
+
+var errCacheFull = errors.New("the local disk has no room for them all, so the rest are read from the bucket when they are needed")
+
+// refill puts values from the bucket into the cache, for as long as that has room.
+func (h *History) refill(ctx context.Context, missing []*entry.KeyValue) error {
+	if len(missing) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	began := time.Now()
+	err := h.readValues(ctx, missing, func(i int, value []byte) {
+		if !h.options.Values.Put(missing[i].ValueID(), value) {
+			cancel(errCacheFull)
+		}
+	})
+	if errors.Is(context.Cause(ctx), errCacheFull) {
+		return errCacheFull
+	}
+	if err == nil {
+		h.options.Logger.Info("filled the local cache of values from the bucket", "values", len(missing), "took", time.Since(began).Round(time.Millisecond))
+	}
+	return err
+}

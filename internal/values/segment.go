@@ -1,0 +1,286 @@
+package values
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/background"
+)
+
+const (
+	recordsSuffix = ".records1"
+	listSuffix    = ".list1"
+	probeName     = "probe"
+)
+
+var errNotAtHand = errors.New("the read would wait for the disk")
+
+// A segment is a file of records, with a second file that lists them for the next process.
+type segment struct {
+	number    uint32
+	path      string // without a suffix
+	file      *os.File
+	diskBytes atomic.Int64 // of both files
+	sealed    atomic.Bool
+
+	mu      sync.RWMutex // guards what follows, which only the segment's writer changes
+	written int64
+	tail    []byte // the records beyond written
+}
+
+func (s *segment) setTail(written int64, tail []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.written, s.tail = written, tail
+}
+
+// read fills b with the record at p.
+func (c *Cache) read(p place, b []byte, mayWait bool) error {
+	s, offset := c.segment(p.segment), int64(p.offset)
+	if s == nil {
+		return os.ErrNotExist
+	}
+	s.mu.RLock()
+	at := offset - s.written
+	inTail := at >= 0 && at < int64(len(s.tail))
+	if inTail {
+		copy(b, s.tail[at:])
+	}
+	s.mu.RUnlock()
+	switch {
+	case inTail:
+		return nil
+	case !mayWait:
+		return readAtHand(s.file, b, offset)
+	}
+	_, err := s.file.ReadAt(b, offset)
+	return err
+}
+
+func (c *Cache) segment(number uint32) *segment {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.segments[number]
+}
+
+func (c *Cache) allSegments() []*segment {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return slices.Collect(maps.Values(c.segments))
+}
+
+// newPrefix makes the names of files sort by age.
+func newPrefix() string { return fmt.Sprintf("%016x-", time.Now().UnixNano()) }
+
+func (c *Cache) nextNumber() uint32 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.numbered++
+	return c.numbered
+}
+
+func (c *Cache) openSegment(number uint32, path string, flags int) (*segment, error) {
+	file, err := os.OpenFile(path+recordsSuffix, flags|os.O_RDWR|noAccessTime, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	if c.segments == nil {
+		c.mu.Unlock()
+		return nil, errors.Join(os.ErrClosed, file.Close())
+	}
+	defer c.mu.Unlock()
+	c.segments[number] = &segment{number: number, path: path, file: file}
+	return c.segments[number], nil
+}
+
+func (c *Cache) createSegment() (s *segment, list *os.File, err error) {
+	number := c.nextNumber()
+	path := filepath.Join(c.options.Dir, fmt.Sprintf("%s%08x", c.prefix, number))
+	if err = os.MkdirAll(c.options.Dir, 0o700); err != nil {
+		return nil, nil, err
+	}
+	if list, err = os.OpenFile(path+listSuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		return nil, nil, err
+	}
+	if s, err = c.openSegment(number, path, os.O_CREATE|os.O_EXCL); err != nil {
+		_ = list.Close()
+		removeFiles(path)
+		return nil, nil, err
+	}
+	return s, list, nil
+}
+
+func removeFiles(path string) {
+	_ = os.Remove(path + listSuffix)
+	_ = os.Remove(path + recordsSuffix)
+}
+
+// remove deletes a segment, unless that has been done or Run has ended.
+func (c *Cache) remove(s *segment) {
+	c.mu.Lock()
+	_, found := c.segments[s.number]
+	delete(c.segments, s.number)
+	c.mu.Unlock()
+	if found {
+		// Otherwise the work of freeing the blocks could fall to a reader that cannot wait.
+		_ = s.file.Truncate(0)
+		removeFiles(s.path)
+		_ = s.file.Close()
+	}
+}
+
+// drop removes segments whose values may still be wanted.
+func (c *Cache) drop(segments []*segment, why string) {
+	if len(segments) == 0 {
+		return
+	}
+	dropped := map[uint32]bool{}
+	for _, s := range segments {
+		dropped[s.number] = true
+		c.remove(s)
+	}
+	var lost int64
+	c.index.filter(func(_ key, at slot) bool {
+		if dropped[at.segment] {
+			lost++
+		}
+		return !dropped[at.segment]
+	})
+	c.lost.Add(lost)
+	c.due.Store(true)
+	c.options.Logger.Warn("dropped cached values, which will be read from the bucket", "values", lost, "reason", why)
+}
+
+// load indexes the segments of earlier processes, newest first, and removes those that are unreadable.
+func (c *Cache) load(ctx context.Context) {
+	files, _ := os.ReadDir(c.options.Dir)
+	for _, f := range slices.Backward(files) {
+		if ctx.Err() != nil {
+			return
+		}
+		suffix := filepath.Ext(f.Name())
+		path := filepath.Join(c.options.Dir, strings.TrimSuffix(f.Name(), suffix))
+		switch {
+		case strings.HasPrefix(f.Name(), c.prefix):
+		case suffix == recordsSuffix:
+			c.loadSegment(path)
+			c.due.Store(true)
+			background.Yield()
+		case suffix == listSuffix && fileBytes(path+recordsSuffix) < 0:
+			removeFiles(path)
+		}
+	}
+}
+
+func (c *Cache) loadSegment(path string) {
+	s, err := c.openSegment(c.nextNumber(), path, 0)
+	if err != nil {
+		removeFiles(path)
+		return
+	}
+	var listings []byte
+	if list, err := os.Open(path + listSuffix); err == nil {
+		listings, _ = io.ReadAll(io.LimitReader(list, segmentBytes))
+		_ = list.Close()
+	}
+	size := max(0, fileBytes(path+recordsSuffix))
+	s.setTail(size, nil)
+	s.diskBytes.Store(size + int64(len(listings)))
+	for ; len(listings) >= listingBytes; listings = listings[listingBytes:] {
+		k, p := readListing(listings, s.number)
+		if p.length > 0 && p.offset < segmentBytes && int64(p.offset)+int64(p.length) <= size && !c.keep(k) {
+			c.index.set(k, nowhere, p)
+		}
+	}
+	s.sealed.Store(true)
+}
+
+// fileBytes returns a file's size, or -1 if it cannot be found.
+func fileBytes(path string) int64 {
+	info, err := os.Stat(path)
+	if err != nil {
+		return -1
+	}
+	return info.Size()
+}
+
+func (c *Cache) freeBytes() int64 {
+	if c.options.DiskFreeBytes != nil {
+		if free, err := c.options.DiskFreeBytes(); err == nil {
+			return free
+		}
+	}
+	return math.MaxInt64
+}
+
+// trim drops the oldest segments until the local log has its headroom.
+func (c *Cache) trim() {
+	free := c.freeBytes()
+	if free >= headroomBytes {
+		return
+	}
+	c.diskFailed(errFull)
+	segments := c.allSegments()
+	slices.SortFunc(segments, func(a, b *segment) int { return strings.Compare(a.path, b.path) })
+	n := 0
+	for ; n < len(segments) && free < headroomBytes; n++ {
+		free += segments[n].diskBytes.Load()
+	}
+	c.drop(segments[:n], "the local log needs the space")
+}
+
+// check drops the segments that were deleted or cut short, and tries an unusable disk again.
+func (c *Cache) check() {
+	c.drop(slices.DeleteFunc(c.allSegments(), func(s *segment) bool {
+		s.mu.RLock()
+		written := s.written
+		s.mu.RUnlock()
+		return fileBytes(s.path+recordsSuffix) >= written || c.segment(s.number) == nil
+	}), "their files are gone or cut short")
+
+	if !c.diskUnusable.Load() || c.freeBytes() < putFreeBytesMin+segmentBytes {
+		return
+	}
+	probe := filepath.Join(c.options.Dir, probeName)
+	err := errors.Join(os.MkdirAll(c.options.Dir, 0o700), os.WriteFile(probe, make([]byte, 2*pieceBytes), 0o600))
+	_ = os.Remove(probe)
+	if err == nil {
+		c.diskUnusable.Store(false)
+		c.options.Logger.Info("the disk takes cached values again")
+		if c.refused.Swap(false) || c.index.memoryBytes.Load() > 0 {
+			c.due.Store(true)
+		}
+	}
+}
+
+func (c *Cache) diskFailed(err error) {
+	if !c.diskUnusable.Swap(true) {
+		c.options.Logger.Warn("the disk takes no more cached values", "error", err)
+	}
+}
+
+func (c *Cache) close() {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.writer.seal()
+	c.diskUnusable.Store(true)
+	c.mu.Lock()
+	segments := c.segments
+	c.segments = nil
+	c.mu.Unlock()
+	for _, s := range segments {
+		_ = s.file.Close()
+	}
+}

@@ -1,0 +1,187 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/background"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/history"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
+)
+
+// A record may have only a reference to a value that it replaced. Whoever encodes the event
+// loads the value if that is at hand. Otherwise the event keeps the reference, and each
+// stream's own goroutine loads it just before sending, a piece of its outbox at a time. So
+// only the streams that want a value wait for it, and no revision is in memory whole.
+
+// atHandBytesMax is how much one plan loads. It has room for the largest value that a client
+// can put by default, and keeps a large deletion from holding up the hub.
+const atHandBytesMax = 2 << 20
+
+// An atHandLoader loads values without waiting, until its budget is spent. The zero value loads none.
+type atHandLoader struct {
+	history *history.History
+	budget  int
+}
+
+func (l *atHandLoader) load(kv *entry.KeyValue) *entry.KeyValue {
+	if !kv.NeedsLoading() || kv.Value.Len() > l.budget {
+		return kv
+	}
+	l.budget -= kv.Value.Len()
+	return l.history.LoadAtHand(kv)
+}
+
+// A piece is the previous values that a stream sends next, in their order.
+type piece struct {
+	kvs   []*entry.KeyValue
+	bytes int64 // that it has from the hub's memory, also for values that have left kvs
+}
+
+// add takes in the references among events, up to bytesMax but at least one. It reports whether all fit.
+func (p *piece) add(events []Event, bytesMax int64) bool {
+	for _, e := range events {
+		if e.previous == nil {
+			continue
+		}
+		size := int64(e.previous.Value.Len())
+		if len(p.kvs) > 0 && p.bytes+size > bytesMax {
+			return false
+		}
+		p.kvs, p.bytes = append(p.kvs, e.previous), p.bytes+size
+	}
+	return true
+}
+
+// AppendEvents appends to parts the encodings of one or more events, and returns the events
+// that are left. It is for Send's function, which must pass each event once and in order, and
+// have done with the parts before it calls again. It may wait for values. If it fails, the
+// response cannot be finished, and the client must resume its watches on another stream.
+func (s *Stream) AppendEvents(ctx context.Context, parts [][]byte, events []Event) (_ [][]byte, rest []Event, _ error) {
+	for i, e := range events {
+		if e.previous == nil {
+			parts = append(parts, e.bytes)
+			continue
+		}
+		if len(s.piece.kvs) == 0 {
+			if i > 0 {
+				return parts, events[i:], nil
+			}
+			if err := s.loadPiece(ctx, events, nil); err != nil {
+				return parts, events, err
+			}
+		}
+		kv := s.piece.kvs[0]
+		if kv.ValueID() != e.previous.ValueID() {
+			panic(fmt.Sprintf("watch: %v is loaded in place of %v", kv.ValueID(), e.previous.ValueID()))
+		}
+		parts, s.piece.kvs = append(parts, e.bytes, kv.Value.Bytes()), s.piece.kvs[1:]
+	}
+	return parts, nil, nil
+}
+
+// sendNext sends the batch's next response. If its first piece is lost, the watch ends there instead.
+func (s *Stream) sendNext(ctx context.Context, send func(*Response) error) error {
+	r := &s.batch[s.done]
+	if r.isDropped() {
+		return nil
+	}
+	if r.needsValues && len(s.piece.kvs) == 0 {
+		later := s.batch[s.done+1:]
+		err := s.loadPiece(ctx, r.Events, later)
+		if isLost(err) && len(later) > 0 { // the lost value may be another response's
+			err = s.loadPiece(ctx, r.Events, nil)
+		}
+		if isLost(err) {
+			return send(s.endBefore(r, err))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	err := send(r)
+	if err != nil || len(s.piece.kvs) == 0 {
+		s.freePiece()
+	}
+	return err
+}
+
+// isLost reports whether err says that a value is gone for good.
+func isLost(err error) bool {
+	return errors.Is(err, store.Compacted) || errors.As(err, new(*archive.DamageError))
+}
+
+// endBefore ends the watch whose response r needs a lost value. It returns the response that
+// takes r's place, and so comes before any notice that would claim r's events as delivered.
+func (s *Stream) endBefore(r *Response, lost error) *Response {
+	w := r.watcher
+	w.cutOff = true
+	s.mu.Lock()
+	s.end(w)
+	s.mu.Unlock()
+	s.hub.post(task{place: w})
+
+	last := &Response{ID: w.ID, Canceled: true}
+	if damage, ok := errors.AsType[*archive.DamageError](lost); ok {
+		last.Damage = damage
+	} else {
+		// A node that lags can find a value gone from the bucket before it hears of the compaction.
+		// The bucket keeps what the compaction revision replaced, so that revision is a later one.
+		last.CompactRevision = max(s.hub.history.Oldest(), r.firstRevision+1)
+	}
+	return last
+}
+
+// loadPiece loads the first values that events need. If there is room it adds those of whole
+// later responses, since a request to the bucket takes about as long for many as for one.
+// It fails only if a value is lost or ctx ends.
+func (s *Stream) loadPiece(ctx context.Context, events []Event, later []Response) error {
+	s.freePiece()
+	if s.Shortcut != nil {
+		s.Shortcut.Flush()
+	}
+	background.Yield()
+	memory := &s.hub.memory
+	var p piece
+	bytesMax := memory.pieceBytesMax()
+	fits := p.add(events, bytesMax)
+	for i := 0; fits && i < len(later); i++ {
+		if more := p; later[i].needsValues && !later[i].isDropped() {
+			if fits = more.add(later[i].Events, bytesMax); fits {
+				p = more
+			}
+		}
+	}
+	if memory.awaitPiece(ctx, s.Account, p.bytes) != nil {
+		return context.Cause(ctx)
+	}
+	s.piece = p
+	for first := true; ; first = false {
+		err := s.hub.history.Load(ctx, p.kvs)
+		switch {
+		case err == nil:
+			return nil
+		case ctx.Err() != nil:
+			s.freePiece()
+			return context.Cause(ctx)
+		case isLost(err):
+			s.hub.options.Logger.Warn("a watch needs a previous value that is gone", "error", err)
+			s.freePiece()
+			return err
+		case first:
+			s.hub.options.Logger.Warn("a watch stream is waiting for the bucket", "error", err)
+		}
+		_ = wait.Sleep(ctx, patience)
+	}
+}
+
+func (s *Stream) freePiece() {
+	if s.piece.bytes > 0 {
+		s.hub.memory.lend(s.Account, pieces, -s.piece.bytes)
+		s.piece = piece{}
+	}
+}

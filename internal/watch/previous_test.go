@@ -1,0 +1,250 @@
+package watch
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/history/historytest"
+	"github.com/cairn-kv/cairn/internal/quota"
+)
+
+// withValuesInTheBucket runs a test on a node that keeps no value once it is flushed.
+func withValuesInTheBucket(t *testing.T, o Options, test func(rig)) {
+	t.Parallel()
+	run(t, historytest.Options{RecentBytes: 1}, o, test)
+}
+
+// putLarge puts a value of about so many bytes that is like no other.
+func (r rig) putLarge(key string, bytes int) int64 {
+	unit := fmt.Sprintf("%8d", r.Revision())
+	return r.Put(key, strings.Repeat(unit, bytes/len(unit)))
+}
+
+// breakBucket makes reads fail until mend is called.
+func (r rig) breakBucket() (mend func()) {
+	r.Bucket.Disturb(func() error { return errors.New("outage") })
+	return func() { r.Bucket.Disturb(func() error { return nil }) }
+}
+
+// piecesBytes looks at the values that streams have loaded, and does not go by the hub's own count.
+// All the streams must be waiting.
+func piecesBytes(clients []*client) (bytes int) {
+	for _, c := range clients {
+		for _, kv := range c.piece.kvs {
+			bytes += len(kv.Value.Bytes())
+		}
+	}
+	return bytes
+}
+
+func TestOnlyTheStreamsThatWantAPreviousValueWaitForIt(t *testing.T) {
+	withValuesInTheBucket(t, Options{}, func(r rig) {
+		r.putLarge("a", 1000)
+		r.Flush()
+		r.putLarge("b", 1000)
+		mend := r.breakBucket()
+		waits, bare, atHand := r.connect(), r.connect(), r.connect()
+		waits.watch(Request{Range: prefix(""), PrevKV: true})
+		bare.watch(Request{Range: prefix("")})
+		atHand.watch(Request{Range: prefix("b"), PrevKV: true})
+		settle()
+		r.putLarge("a", 1000)
+		settle()
+		r.putLarge("b", 1000)
+		waits.must(waits.RequestProgress(r.t.Context()))
+		bare.expect("1 created at 3", "1 PUT a@4", "1 PUT b@5")
+		atHand.expect("1 created at 3", "1 PUT b@5 was @3")
+		waits.expect("1 created at 3")
+		mend()
+		waits.expect("1 PUT a@4 was @2", "1 PUT b@5 was @3", "-1 progress 5")
+	})
+}
+
+func TestAStreamThatWaitsForAValueHasSentAllBeforeIt(t *testing.T) {
+	withValuesInTheBucket(t, Options{StreamBytes: 4 << 10}, func(r rig) {
+		r.putLarge("a", 1000)
+		r.Flush()
+		r.breakBucket()
+		c := r.connect()
+		c.setReading(false)
+		c.watch(Request{Range: prefix(""), PrevKV: true})
+		settle()
+		r.putLarge("b", 1000)
+		r.Delete("a", "")
+		settle()
+		c.setReading(true)
+		c.expect("1 created at 2", "1 PUT b@3")
+	})
+}
+
+func TestAValueThatIsAtHandIsLoadedOnceAndOnlyIfItIsWanted(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
+		r.putLarge("a", 1000)
+		r.putLarge("b", 1000)
+		r.putLarge("a", 1000)
+		r.putLarge("b", 1000)
+		records, _ := r.History.Recent(4)
+		g, stream := r.hub.newGroup(4), r.hub.NewStream()
+		for _, request := range []Request{{Range: prefix("")}, {Range: prefix("a"), PrevKV: true}, {Range: prefix("a"), PrevKV: true}} {
+			g.add(&watcher{Request: request, stream: stream, next: g.next})
+		}
+		g.plan(&g.own, records, 0)
+		if loaded := atHandBytesMax - g.own.loader.budget; loaded != 1000 {
+			r.t.Errorf("%d bytes were loaded", loaded)
+		}
+		if slices.ContainsFunc(g.own.events, func(e Event) bool { return e.previous != nil }) {
+			r.t.Error("a value was left to the streams")
+		}
+	})
+}
+
+func TestAStreamLoadsTheValuesOfManyResponsesAtOnce(t *testing.T) {
+	const keys = 100
+	withValuesInTheBucket(t, Options{}, func(r rig) {
+		c := r.connect()
+		for i := range keys {
+			r.putLarge(machine(i), 1000)
+		}
+		r.Flush()
+		for i := range keys {
+			c.watch(Request{Range: prefix(machine(i)), PrevKV: true})
+		}
+		settle()
+		r.Bucket.Disturb(func() error { time.Sleep(bucketLatency); return nil })
+		start := time.Now()
+		r.Delete("machine/", "machine0")
+		settle()
+		if took := c.finished(start); took > keys/5*bucketLatency {
+			r.t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestALostPreviousValueEndsOnlyTheWatchThatNeedsIt(t *testing.T) {
+	for last, lose := range map[string]func(rig){
+		"2 compacted to 6": func(r rig) {
+			r.Compact(6)
+			r.Expire(6)
+		},
+		"2 canceled": func(r rig) { r.Lose(r.Chunks()[0]) },
+	} {
+		t.Run(last, func(t *testing.T) {
+			withValuesInTheBucket(t, Options{ProgressInterval: time.Minute}, func(r rig) {
+				r.putLarge("b", 1000)
+				r.Flush()
+				r.putLarge("a", 1000)
+				r.Flush()
+				lost := archive.ChunkName(r.Chunks()[0])
+				c := r.connect()
+				c.setReading(false)
+				c.watch(Request{Range: prefix("a"), PrevKV: true})
+				c.watch(Request{Range: prefix("b"), PrevKV: true, Progress: true})
+				c.watch(Request{Range: prefix("b")})
+				time.Sleep(time.Second)
+				r.Put("a0", "")
+				r.putLarge("b", 1000)
+				r.Flush()
+				r.putLarge("a", 1000)
+				settle() // a notice for the second watch now lies between its events
+				r.putLarge("b", 1000)
+				c.must(c.RequestProgress(r.t.Context()))
+				time.Sleep(time.Second)
+				lose(r)
+				c.setReading(true)
+				settle()
+				for _, got := range c.got {
+					if got.Canceled && got.CompactRevision == 0 && !strings.Contains(fmt.Sprint(got.Damage), lost) {
+						r.t.Errorf("the damage is %v", got.Damage)
+					}
+				}
+				c.got = slices.DeleteFunc(c.got, func(r response) bool { return r.Created })
+				r.putLarge("b", 1000)
+				settle()
+				var second, others []string
+				for _, got := range c.got {
+					if got.ID == 2 {
+						second = append(second, describe(got)...)
+					} else {
+						others = append(others, describe(got)...)
+					}
+				}
+				want := []string{"1 PUT a0@4", "1 PUT a@6 was @3", "3 PUT b@5", "3 PUT b@7", "-1 progress 7", "3 PUT b@8"}
+				if !slices.Equal(second, []string{last}) || !slices.Equal(others, want) {
+					r.t.Errorf("the second watch got %q, and the others %q", second, others)
+				}
+				if stats := r.hub.Stats(); stats.Watchers != 2 || stats.Lagging != 0 || r.hub.memory.held() != 0 {
+					r.t.Errorf("left over: %+v", stats)
+				}
+			})
+		})
+	}
+}
+
+func TestAValueThatIsLostInTheMiddleOfARevisionEndsTheStream(t *testing.T) {
+	withValuesInTheBucket(t, Options{QueuedBytes: 256 << 10}, func(r rig) {
+		r.putLarge("b", 1000)
+		r.Flush()
+		r.putLarge("a", 1000)
+		r.Flush()
+		c := r.connect()
+		c.watch(Request{Range: prefix(""), PrevKV: true})
+		c.expect("1 created at 3")
+		c.setReading(false)
+		r.Delete("a", "c")
+		settle() // the stream has loaded the first value
+		r.Flush()
+		r.Compact(r.Put("c", ""))
+		r.Expire(r.Revision())
+		c.setReading(true)
+		if c.expect(); !c.overtaken || r.hub.memory.held() != 0 {
+			r.t.Errorf("the stream ended with %v, and %d bytes are held", c.broken, r.hub.memory.held())
+		}
+	})
+}
+
+func TestSlowWatchersOfAHugeDeletionHoldLittleOfItAndStopNobody(t *testing.T) {
+	const watchers, keys, valueBytes, limit = 100, 400, 16 << 10, 2 << 20
+	withValuesInTheBucket(t, Options{QueuedBytes: limit}, func(r rig) {
+		for i := range keys {
+			if r.putLarge(machine(i), valueBytes); i%20 == 19 {
+				r.Flush()
+			}
+		}
+		ledger := quota.NewLedger(quota.Limits{})
+		reader := r.connect()
+		reader.Account = ledger.User("reader")
+		reader.watch(Request{Range: prefix("machine"), PrevKV: true})
+		slow := make([]*client, watchers)
+		for i := range slow {
+			slow[i] = r.connect()
+			slow[i].Account = ledger.User("slow")
+			slow[i].watch(Request{Range: prefix("machine"), PrevKV: true})
+		}
+		settle()
+		for _, c := range slow {
+			c.setReading(false)
+		}
+		var reads atomic.Int64
+		r.Bucket.Disturb(func() error {
+			if reads.Add(1)%100 == 0 {
+				return errors.New("internal error")
+			}
+			return nil
+		})
+		r.Delete("machine/", "machine0")
+		settle()
+		reader.verify()
+		if bytes := piecesBytes(slow); bytes == 0 || bytes > limit/2 || !r.hub.ShortOfMemory() {
+			r.t.Errorf("the streams have loaded %d bytes", bytes)
+		}
+		if bytes := outboxBytes(slow); bytes > keys*valueBytes/10 {
+			r.t.Errorf("the outboxes hold %d bytes", bytes)
+		}
+	})
+}
