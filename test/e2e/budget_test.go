@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
@@ -29,6 +30,15 @@ func putMegabytes(t *testing.T, client *clientv3.Client, megabytes int) {
 	must(t, inParallel(clustertest.Context(t), 4, megabytes, func(ctx context.Context, i int) error {
 		return putMany(ctx, client, i*megabyteKeys, megabyteKeys, 1_000_000/megabyteKeys)
 	}))
+}
+
+// putInMemory writes keys whose values are small enough to stay in memory, and which
+// count for about so many megabytes of it.
+func putInMemory(ctx context.Context, client *clientv3.Client, megabytes int) error {
+	const keysPerTxn, txnsPerMegabyte = 100, 20
+	return inParallel(ctx, 8, megabytes*txnsPerMegabyte, func(ctx context.Context, i int) error {
+		return putMany(ctx, client, i*keysPerTxn, keysPerTxn, entry.SmallValueBytesMax)
+	})
 }
 
 // dialSlowly returns a connection that takes in little more than its caller reads.
@@ -132,10 +142,7 @@ func TestALeaderLetsInNoMoreDataThanItsSmallestVoterHolds(t *testing.T) {
 	t.Parallel()
 	c, big := startUneven(t, 256)
 	client, ctx := clustertest.Client(t, big.ClientAddress), clustertest.Context(t)
-	err := inParallel(ctx, 4, 300, func(ctx context.Context, i int) error {
-		return putMany(ctx, client, i*megabyteKeys, megabyteKeys, 1_000_000/megabyteKeys)
-	})
-	if !errors.Is(err, rpctypes.ErrNoSpace) {
+	if err := putInMemory(ctx, client, 300); !errors.Is(err, rpctypes.ErrNoSpace) {
 		t.Fatalf("writing more than the followers' memory ended with %v", err)
 	}
 	if list, err := client.AlarmList(ctx); err != nil || len(list.Alarms) != 1 {
@@ -143,7 +150,7 @@ func TestALeaderLetsInNoMoreDataThanItsSmallestVoterHolds(t *testing.T) {
 	}
 	awaitMetric(t, big, `cairn_quota_used_ratio 1(\.\d+)?`)
 	awaitMetric(t, big, `cairn_backlog_limit_bytes 1.6777216e\+07`)
-	requireMatches(t, cairn(t, "status", "--bucket", c.BucketURL()), `^quota +1\d\d% of 29.4 MB, which is what fits in n1.*NOSPACE`)
+	requireMatches(t, cairn(t, "status", "--bucket", c.BucketURL()), `^quota +1\d\d% of .* or 29.4 MB in memory, which is what fits in n1.*NOSPACE`)
 }
 
 func TestASpareThatIsTooSmallForTheDataDoesNotVoteAndSaysWhy(t *testing.T) {
@@ -155,7 +162,7 @@ func TestASpareThatIsTooSmallForTheDataDoesNotVoteAndSaysWhy(t *testing.T) {
 	must(t, err)
 	must(t, spare.AwaitReady(ctx))
 	client := clustertest.Client(t, spare.ClientAddress)
-	putMegabytes(t, client, megabytes)
+	must(t, putInMemory(ctx, client, megabytes))
 
 	leader, err := c.Leader(ctx)
 	must(t, err)
@@ -212,10 +219,7 @@ func TestANodeThatStartsWithTooLittleMemoryForTheDataSaysSo(t *testing.T) {
 	t.Parallel()
 	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 1, Flags: []string{"--memory-bytes", "4GiB"}}), clustertest.Context(t)
 	client := clustertest.Client(t, c.Endpoints()...)
-	const megabytes = 300
-	must(t, inParallel(ctx, 32, megabytes, func(ctx context.Context, i int) error {
-		return putMany(ctx, client, i*megabyteKeys, megabyteKeys, 1_000_000/megabyteKeys)
-	}))
+	must(t, putInMemory(ctx, client, 300))
 	for _, flags := range [][]string{{"--memory-bytes", "256MiB"}, {"--memory-bytes", "256MiB", "--read-only"}} {
 		small, err := c.AddNode(flags...)
 		must(t, err)

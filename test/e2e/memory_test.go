@@ -15,6 +15,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -50,8 +52,8 @@ func inParallel(ctx context.Context, writers, n int, write func(ctx context.Cont
 
 // startWithMemory starts three nodes with so many mebibytes each. The test fails if
 // one of them has ever held more by its end.
-func startWithMemory(t *testing.T, mebibytes int) *cluster.Cluster {
-	c := clustertest.Start(t, cluster.Config{Nodes: 3, Flags: []string{"--memory-bytes", fmt.Sprint(mebibytes, "MiB")}})
+func startWithMemory(t *testing.T, mebibytes int, flags ...string) *cluster.Cluster {
+	c := clustertest.Start(t, cluster.Config{Nodes: 3, Flags: append(flags, "--memory-bytes", fmt.Sprint(mebibytes, "MiB"))})
 	if strings.HasSuffix(c.Nodes()[0].Binary, "-race") {
 		t.Skip("the race detector takes several times the memory of the program")
 	}
@@ -88,10 +90,11 @@ func TestManyListsOfThePastStayWithinTheMemory(t *testing.T) {
 }
 
 func TestTooMuchDataIsRefusedBeforeItKillsANodeAndCanBeDeleted(t *testing.T) {
-	for name, valueBytes := range map[string]int{"large values": 10_000, "tiny keys": 0} {
+	for name, valueBytes := range map[string]int{"large values": 10_000, "small values": entry.SmallValueBytesMax, "tiny keys": 0} {
 		t.Run(name, func(t *testing.T) {
 			const keysPerTxn = 50
-			c, ctx := startWithMemory(t, 512), clustertest.Context(t)
+			// By default large values could fill half of the disk.
+			c, ctx := startWithMemory(t, 512, "--quota-backend-bytes", "600MiB"), clustertest.Context(t)
 			client := clustertest.Client(t, c.Endpoints()...)
 			err := inParallel(ctx, 16, 2<<30/(keysPerTxn*(valueBytes+500)), func(ctx context.Context, i int) error {
 				return putMany(ctx, client, i*keysPerTxn, keysPerTxn, valueBytes)
@@ -104,11 +107,18 @@ func TestTooMuchDataIsRefusedBeforeItKillsANodeAndCanBeDeleted(t *testing.T) {
 			restarted.Kill()
 			must(t, restarted.Start())
 			must(t, c.AwaitReady(ctx))
-			deleted, err := client.Delete(ctx, "/keys/", clientv3.WithPrefix())
-			must(t, err)
-			t.Logf("it held %d keys", deleted.Deleted)
-			must(t, putMany(ctx, client, 0, keysPerTxn, valueBytes))
-			awaitFlushed(t, c, deleted.Header.Revision)
+			// One revision can delete only so much.
+			perDeletion := store.PreviousBytesMax / (valueBytes + 100)
+			for first := 0; ; first += perDeletion {
+				deleted, err := client.Delete(ctx, "/keys/", clientv3.WithRange(fmt.Sprintf("/keys/%012d", first+perDeletion)))
+				must(t, err)
+				if deleted.Deleted == 0 {
+					must(t, putMany(ctx, client, 0, keysPerTxn, valueBytes))
+					awaitFlushed(t, c, deleted.Header.Revision)
+					return
+				}
+				t.Logf("it deleted %d keys", deleted.Deleted)
+			}
 		})
 	}
 }
