@@ -104,6 +104,26 @@ func TestAValueThatIsAtHandIsLoadedOnceAndOnlyIfItIsWanted(t *testing.T) {
 	})
 }
 
+func TestTheHubLoadsLittleOfALargeDeletionThoughAllIsAtHand(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
+		for i := range 8 {
+			r.putLarge(machine(i), atHandBytesMax/2)
+		}
+		c := r.connect()
+		c.watch(Request{Range: prefix("machine"), PrevKV: true})
+		settle()
+		c.setReading(false)
+		r.Delete("machine/", "machine0")
+		settle()
+		if bytes := outboxBytes([]*client{c}); bytes > 2*atHandBytesMax {
+			r.t.Errorf("the outbox holds %d bytes", bytes)
+		}
+		c.setReading(true)
+		settle()
+		c.verify()
+	})
+}
+
 func TestAStreamLoadsTheValuesOfManyResponsesAtOnce(t *testing.T) {
 	const keys = 100
 	withValuesInTheBucket(t, Options{}, func(r rig) {
