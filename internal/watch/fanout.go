@@ -35,9 +35,10 @@ func (g *group) overlaps(record entry.Record) []overlap {
 // deliverOversize delivers a record that has too many matches for a plan. It lists
 // one member's events at a time, and only once that member's stream has room.
 func (g *group) deliverOversize(record entry.Record, compacted int64, offer offer) {
-	changes, loader := make([]change, len(record.Changes)), atHandLoader{g.history, atHandBytesMax}
+	changes, shared := make([]change, len(record.Changes)), g.shared.of(record)
+	loader := atHandLoader{g.history, atHandBytesMax}
 	for i := range changes {
-		changes[i] = changeOf(record, i, compacted)
+		changes[i] = changeOf(record, i, compacted, shared)
 	}
 	var (
 		wanted []int

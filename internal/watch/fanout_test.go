@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -108,4 +109,19 @@ func TestAProgressRequestCostsTheSameHoweverManyWatchesThereAre(t *testing.T) {
 			t.Errorf("%d responses", len(c.got))
 		}
 	})
+}
+
+func TestALargeRevisionsEventsAreSharedForAsLongAsTheyAreHeld(t *testing.T) {
+	s := &NewHub(nil, Options{}).shared
+	kv, previous := &entry.KeyValue{Key: []byte("a"), ModRevision: 3}, &entry.KeyValue{Key: []byte("a"), ModRevision: 2, Version: 1}
+	first := s.event(kv, previous, 0, 1)
+	s.sweep()
+	second, bare := s.event(kv, previous, 0, 1), s.event(kv, nil, 0, 1)
+	if second != first || bare == first {
+		t.Errorf("the events are %p, %p, and without the previous value %p", first, second, bare)
+	}
+	free([]Event{first, second, bare})
+	if s.sweep(); len(s.revisions) != 0 {
+		t.Error("events that nobody holds are kept")
+	}
 }

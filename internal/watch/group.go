@@ -23,6 +23,7 @@ type group struct {
 	// matchesMax bounds a plan, beyond one match for each member.
 	matchesMax int
 	history    *history.History
+	shared     *sharedEvents
 
 	planning sync.RWMutex // guards the next two, and the intervals, against plan
 	ranges   *interval
@@ -44,7 +45,7 @@ type member struct {
 }
 
 func (h *Hub) newGroup(next int64) *group {
-	return &group{next: next, matchesMax: h.options.MatchesMax, history: h.history, members: make(map[*watcher]*member)}
+	return &group{next: next, matchesMax: h.options.MatchesMax, history: h.history, shared: &h.shared, members: make(map[*watcher]*member)}
 }
 
 // add takes over w, whose cursor must not be behind the group's.
@@ -136,11 +137,12 @@ func (g *group) plan(p *plan, records []entry.Record, compacted int64) {
 
 // planRecord adds a record's debts to p, and reports whether all of them fit.
 func (g *group) planRecord(p *plan, record entry.Record) bool {
+	shared := g.shared.of(record)
 	for i := range record.Changes {
 		if p.matches > g.matchesMax+len(g.members) {
 			return false
 		}
-		c := changeOf(record, i, p.compacted)
+		c := changeOf(record, i, p.compacted, shared)
 		p.hits = g.ranges.containing(c.kv.Key, p.hits[:0])
 		for _, in := range p.hits {
 			p.matches += len(in.members)
@@ -209,12 +211,13 @@ func (g *group) carryOut(p *plan, offer offer) (delivered int) {
 // A change is encoded when the first watcher needs it, and only once.
 type change struct {
 	kv, previous *entry.KeyValue
-	// These are its two encodings. Either may not have been made.
-	bare, withPrevious Event
+	eventPair
+	shared    *sharedEvents // or nil
+	index, of int           // its place among the record's changes, and their number
 }
 
-func changeOf(record entry.Record, i int, compacted int64) change {
-	c := change{kv: &record.Changes[i]}
+func changeOf(record entry.Record, i int, compacted int64, shared *sharedEvents) change {
+	c := change{kv: &record.Changes[i], shared: shared, index: i, of: len(record.Changes)}
 	// What the compaction revision replaced is compacted, and etcd leaves it out.
 	if record.Revision > compacted {
 		c.previous = record.Previous[i]
@@ -237,7 +240,11 @@ func (c *change) event(withPrevious bool, loader *atHandLoader) Event {
 	if withPrevious && c.previous != nil {
 		event, previous = &c.withPrevious, c.previous
 	}
-	if *event == nil {
+	switch {
+	case *event != nil:
+	case c.shared != nil:
+		*event = c.shared.event(c.kv, previous, c.index, c.of)
+	default:
 		*event = encodeEvent(c.kv, loader.load(previous))
 	}
 	return *event

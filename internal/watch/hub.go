@@ -77,6 +77,7 @@ type Hub struct {
 	history     *history.History
 	options     Options
 	replay      *replayer
+	shared      sharedEvents
 	live        *group // belongs to Run's goroutine
 	tasks       chan task
 	due         []*Stream // have new events; belongs to Run's goroutine
@@ -100,6 +101,7 @@ func NewHub(h *history.History, o Options) *Hub {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	hub := &Hub{
 		history: h, options: o, tasks: make(chan task, tasksMax),
+		shared:  sharedEvents{bytesMin: int64(liveShare) * o.StreamBytes, revisions: map[int64][]eventPair{}},
 		started: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	hub.memory.limit = o.QueuedBytes
@@ -138,6 +140,7 @@ func (h *Hub) Run(ctx context.Context) {
 	h.live = h.newGroup(h.history.Current().Revision() + 1)
 	close(h.started)
 	h.helpers.Go(func() { h.replay.run(ctx) })
+	h.helpers.Go(func() { h.shared.run(ctx) })
 	for lane := range lanes {
 		h.routes[lane] = route{lane, make(chan *Stream, routeMax)}
 		defer close(h.routes[lane].streams)
@@ -338,7 +341,7 @@ func eventsFor(w *watcher, record entry.Record, compacted int64) []Event {
 	var events []Event
 	for i := range record.Changes {
 		if kv := &record.Changes[i]; w.Range.Contains(kv.Key) && !w.filters(kv) {
-			c := changeOf(record, i, compacted)
+			c := changeOf(record, i, compacted, nil)
 			events = append(events, c.event(w.PrevKV, new(atHandLoader)))
 		}
 	}

@@ -31,9 +31,11 @@ const (
 	// Each reserve is QueuedBytes/reserveDivisor, and has room for reserveClients greedy ones.
 	reserveDivisor = 2
 	reserveClients = 8
-	// A piece of values takes 1/pieceDivisor of what is left of their reserve's open half. That is
-	// 1 MiB at first by default, and less the more streams hold one.
-	pieceDivisor = 64
+	// A response's first piece of values takes 1/firstPieceDivisor of what is left of their reserve's
+	// open half, which is 1 MiB by default if nobody has any. Pieces then double as the client
+	// reads them, up to 1/pieceDivisor, since each may cost a round of requests to the bucket.
+	firstPieceDivisor = 64
+	pieceDivisor      = 8
 	// A stream gets nothing from a reserve once one response has taken it stuckAfter to send.
 	stuckAfter = 100 * time.Millisecond
 	// While memory is short, a stream's requests wait once it holds this much: 16 answers.
@@ -132,10 +134,12 @@ func (r *reserve) lend(client *quota.Account, n int64) {
 // openBytes returns what is left of the open half of the pieces' reserve. It needs the lock.
 func (m *memory) openBytes() int64 { return m.limit/reserveDivisor/2 - m.reserves[pieces].lent }
 
-func (m *memory) pieceBytesMax() int64 {
+// pieceBytesMax returns the size of a piece that follows one of so many bytes, or none.
+// It is negative if the open half is overdrawn.
+func (m *memory) pieceBytesMax(before int64) int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.openBytes() / pieceDivisor
+	return min(max(m.openBytes()/firstPieceDivisor, 2*before), m.openBytes()/pieceDivisor)
 }
 
 // awaitPiece takes n bytes from the pieces' reserve, unless ctx ends first.
@@ -168,7 +172,7 @@ func (m *memory) retryDelay() time.Duration {
 // ShortOfMemory reports whether the streams hold all that they may. The hub cannot end a
 // stream whose client has stopped reading, so its caller should.
 func (h *Hub) ShortOfMemory() bool {
-	return h.memory.short(need{anyNew: true}) || h.memory.pieceBytesMax() < 0
+	return h.memory.short(need{anyNew: true}) || h.memory.pieceBytesMax(0) < 0
 }
 
 // mayTake is findMemory for a caller that does not have the stream's lock.

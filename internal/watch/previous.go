@@ -19,7 +19,8 @@ import (
 // only the streams that want a value wait for it, and no revision is in memory whole.
 
 // atHandBytesMax is how much one plan loads. It has room for the largest value that a client
-// can put by default, and keeps a large deletion from holding up the hub.
+// can put by default, and keeps any record from holding up the hub. The events of a large
+// record (see sharedEvents) leave all their values to the streams.
 const atHandBytesMax = 2 << 20
 
 // An atHandLoader loads values without waiting, until its budget is spent. The zero value loads none.
@@ -140,6 +141,7 @@ func (s *Stream) endBefore(r *Response, lost error) *Response {
 // later responses, since a request to the bucket takes about as long for many as for one.
 // It fails only if a value is lost or ctx ends.
 func (s *Stream) loadPiece(ctx context.Context, events []Event, later []Response) error {
+	before := s.piece.bytes
 	s.freePiece()
 	if s.Shortcut != nil {
 		s.Shortcut.Flush()
@@ -147,7 +149,7 @@ func (s *Stream) loadPiece(ctx context.Context, events []Event, later []Response
 	background.Yield()
 	memory := &s.hub.memory
 	var p piece
-	bytesMax := memory.pieceBytesMax()
+	bytesMax := memory.pieceBytesMax(before)
 	fits := p.add(events, bytesMax)
 	for i := 0; fits && i < len(later); i++ {
 		if more := p; later[i].needsValues && !later[i].isDropped() {

@@ -106,8 +106,8 @@ func TestAValueThatIsAtHandIsLoadedOnceAndOnlyIfItIsWanted(t *testing.T) {
 
 func TestTheHubLoadsLittleOfALargeDeletionThoughAllIsAtHand(t *testing.T) {
 	run(t, historytest.Options{}, Options{}, func(r rig) {
-		for i := range 8 {
-			r.putLarge(machine(i), atHandBytesMax/2)
+		for i := range sharedChangesMin - 1 {
+			r.putLarge(machine(i), atHandBytesMax*3/4)
 		}
 		c := r.connect()
 		c.watch(Request{Range: prefix("machine"), PrevKV: true})
@@ -115,7 +115,7 @@ func TestTheHubLoadsLittleOfALargeDeletionThoughAllIsAtHand(t *testing.T) {
 		c.setReading(false)
 		r.Delete("machine/", "machine0")
 		settle()
-		if bytes := outboxBytes([]*client{c}); bytes > 2*atHandBytesMax {
+		if bytes := outboxBytes([]*client{c}); bytes > atHandBytesMax {
 			r.t.Errorf("the outbox holds %d bytes", bytes)
 		}
 		c.setReading(true)
@@ -224,6 +224,26 @@ func TestAValueThatIsLostInTheMiddleOfARevisionEndsTheStream(t *testing.T) {
 		c.setReading(true)
 		if c.expect(); !c.overtaken || r.hub.memory.held() != 0 {
 			r.t.Errorf("the stream ended with %v, and %d bytes are held", c.broken, r.hub.memory.held())
+		}
+	})
+}
+
+func TestWatchersThatReplayALargeDeletionOneAfterAnotherShareItsEvents(t *testing.T) {
+	withValuesInTheBucket(t, Options{}, func(r rig) {
+		for i := range 300 {
+			r.putLarge(machine(i), 8<<10)
+		}
+		deleted := r.Delete("machine/", "machine0")
+		r.Flush()
+		clients := make([]*client, 8)
+		for i := range clients {
+			clients[i] = r.connect()
+			clients[i].setReading(false)
+			clients[i].watch(Request{Range: prefix("machine"), PrevKV: true, Start: deleted})
+			time.Sleep(time.Minute)
+		}
+		if one, all := outboxBytes(clients[:1]), outboxBytes(clients); all > 3*one {
+			r.t.Errorf("one outbox holds %d bytes, and all hold %d", one, all)
 		}
 	})
 }
