@@ -67,7 +67,7 @@ func (v *view) notReady() string {
 	case v.Ready:
 		return ""
 	case v.TooSmall:
-		return "cannot vote: the live data does not fit in its --memory-bytes"
+		return "cannot vote: the live data does not fit in its --memory-bytes or its disk"
 	case v.Restoring:
 		return "restoring from the bucket"
 	case v.WaitingFor != "":

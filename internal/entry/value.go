@@ -119,6 +119,13 @@ func (kv *KeyValue) Unloaded() *KeyValue {
 	return bare.Clone()
 }
 
+// WithoutValue is Clone with an empty value, for a reader that wants only keys.
+func (kv *KeyValue) WithoutValue() *KeyValue {
+	bare := *kv
+	bare.Value = Value{}
+	return bare.Clone()
+}
+
 // Equal reports whether two versions are the same, loaded or not. Either may be nil.
 func (kv *KeyValue) Equal(other *KeyValue) bool {
 	if kv == nil || other == nil {

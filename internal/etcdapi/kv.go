@@ -184,10 +184,10 @@ func readPart(ctx context.Context, hold *history.Hold, keys entry.KeyRange, limi
 	var kvs []*entry.KeyValue
 	bytes := 0
 	err = view.Ascend(keys, func(kv *entry.KeyValue) bool {
-		kvs, bytes = append(kvs, kv), bytes+len(kv.Key)+keyFieldsBytes
-		if !keysOnly {
-			bytes += kv.Value.Len()
+		if keysOnly {
+			kv = kv.WithoutValue()
 		}
+		kvs, bytes = append(kvs, kv), bytes+len(kv.Key)+kv.Value.Len()+keyFieldsBytes
 		return len(kvs) < limit && bytes < rangeStreamBytes
 	})
 	part := new(pb.RangeResponse)

@@ -95,9 +95,7 @@ func needed(kv *entry.KeyValue, r *pb.RangeRequest) *entry.KeyValue {
 	if !r.KeysOnly || r.SortTarget == pb.RangeRequest_VALUE {
 		return kv
 	}
-	bare := *kv
-	bare.Value = entry.Value{}
-	return &bare
+	return kv.WithoutValue()
 }
 
 // StopsAtLimit reports whether r's limit ends the walk over its keys. Given a sort target
