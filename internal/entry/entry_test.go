@@ -9,11 +9,17 @@ import (
 	"github.com/cairn-kv/cairn/internal/codec"
 )
 
+func filled(b byte, n int) []byte { return bytes.Repeat([]byte{b}, n) }
+
+// sample has large values at ordinals 2 and 4.
 func sample(after Position) *Entry {
 	return Next(after, 3, Stamp{Wall: 1e12, Clock: 7}, Body{
 		Changes: []KeyValue{
-			{Key: []byte("a"), Value: []byte("value"), CreateRevision: 2, Version: 4, Lease: -9},
+			{Key: []byte("a"), Value: ValueOf([]byte("value")), CreateRevision: 2, Version: 4, Lease: -9},
 			{Key: []byte("gone")},
+			{Key: []byte("b"), Value: ValueOf(filled('b', SmallValueBytesMax+1)), CreateRevision: 2, Version: 1},
+			{Key: []byte("c"), Value: ValueOf(filled('c', SmallValueBytesMax)), CreateRevision: 2, Version: 1},
+			{Key: []byte("d"), Value: ValueOf(filled('d', SmallValueBytesMax+1)), CreateRevision: 2, Version: 1},
 		},
 		Effects: []byte{1, 2},
 	})
@@ -25,7 +31,7 @@ func TestAnEntryDecodesToItself(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(got, e) {
 		t.Fatalf("got %+v, %v; want %+v", got, err, e)
 	}
-	if kv := got.Changes[0]; kv.Lease != -9 || kv.ModRevision != 2 || string(kv.Value) != "value" || !got.Changes[1].Deleted() {
+	if kv := got.Changes[0]; kv.Lease != -9 || kv.ModRevision != 2 || string(kv.Value.Bytes()) != "value" || !got.Changes[1].Deleted() {
 		t.Errorf("changes came back as %+v", got.Changes)
 	}
 }
@@ -82,7 +88,12 @@ func TestRangesFollowEtcd(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(sample(Origin).Bytes())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if _, err := new(Entry).parse(b); err != nil && !errors.Is(err, codec.ErrCorrupt) {
+		e := new(Entry)
+		err := e.parseSummary(summaryOf(b))
+		if err == nil {
+			err = e.attachValues(b)
+		}
+		if err != nil && !errors.Is(err, codec.ErrCorrupt) {
 			t.Fatal(err)
 		}
 	})

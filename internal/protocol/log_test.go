@@ -8,7 +8,7 @@ import (
 
 func TestTheBacklogCountsWhatItsEntriesReplaced(t *testing.T) {
 	const entries, valueBytes = 10, 1 << 20
-	previous := &entry.KeyValue{Key: []byte("k"), Value: make([]byte, valueBytes), Version: 1}
+	previous := &entry.KeyValue{Key: []byte("k"), Value: entry.ValueOf(make([]byte, valueBytes)), Version: 1}
 	stage := func(e *entry.Entry) entry.Record {
 		return entry.Record{Entry: e, Previous: []*entry.KeyValue{previous}}
 	}

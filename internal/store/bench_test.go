@@ -19,7 +19,7 @@ func BenchmarkSwap(b *testing.B) {
 			l, keys := newLeader(), manyKeys(benchKeys, make([]byte, 64), 0)
 			l.load(keys)
 			revisions := make([]int64, benchKeys)
-			p := Proposal{Command: swap(nil, 0, keys[0].Value)}
+			p := Proposal{Command: swap(nil, 0, keys[0].Value.Bytes())}
 			compare, put := p.Command.Txn.Compare[0], p.Command.Txn.Success[0].GetRequestPut()
 			seen := compare.TargetUnion.(*pb.Compare_ModRevision)
 			b.ReportAllocs()

@@ -64,7 +64,7 @@ func TestAKeyDoesNotKeepALargeEntryAlive(t *testing.T) {
 	both.Txn.Success = append(both.Txn.Success, put("b", "second").Txn.Success...)
 	l.do(both)
 	clear(l.records[0].Bytes())
-	if kv := l.Get([]byte("b")); kv == nil || string(kv.Value) != "second" {
+	if kv := l.Get([]byte("b")); kv == nil || string(kv.Value.Bytes()) != "second" {
 		t.Fatal("the key's bytes are the entry's")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -31,6 +32,13 @@ func (m keyMap) in(key, end []byte) (kvs []*entry.KeyValue) {
 		}
 	}
 	return kvs
+}
+
+func messages(kvs []*entry.KeyValue) (out []*mvccpb.KeyValue) {
+	for _, kv := range kvs {
+		out = append(out, Message(kv))
+	}
+	return out
 }
 
 func (m *model) revision() int64 { return int64(len(m.past) - 1) }
@@ -69,7 +77,7 @@ func (t *modelTxn) txn(r *pb.TxnRequest) *pb.TxnResponse {
 		for _, kv := range kvs {
 			order := [...]int{
 				cmp.Compare(kv.Version, c.GetVersion()), cmp.Compare(kv.CreateRevision, c.GetCreateRevision()),
-				cmp.Compare(kv.ModRevision, c.GetModRevision()), bytes.Compare(kv.Value, c.GetValue()), cmp.Compare(kv.Lease, c.GetLease()),
+				cmp.Compare(kv.ModRevision, c.GetModRevision()), bytes.Compare(kv.Value.Bytes(), c.GetValue()), cmp.Compare(kv.Lease, c.GetLease()),
 			}[c.Target]
 			response.Succeeded = response.Succeeded && [...]bool{order == 0, order > 0, order < 0, order != 0}[c.Result]
 		}
@@ -103,8 +111,11 @@ func (t *modelTxn) read(r *pb.RangeRequest) *pb.RangeResponse {
 	kvs = slices.DeleteFunc(kvs, func(kv *mvccpb.KeyValue) bool {
 		return r.CountOnly || kv.ModRevision < r.MinModRevision || r.MaxCreateRevision > 0 && kv.CreateRevision > r.MaxCreateRevision
 	})
-	if r.SortOrder == pb.RangeRequest_DESCEND {
+	switch r.SortTarget {
+	case pb.RangeRequest_VERSION:
 		slices.SortStableFunc(kvs, func(a, b *mvccpb.KeyValue) int { return cmp.Compare(b.Version, a.Version) })
+	case pb.RangeRequest_VALUE:
+		slices.SortStableFunc(kvs, func(a, b *mvccpb.KeyValue) int { return bytes.Compare(a.Value, b.Value) })
 	}
 	if response.More = r.Limit > 0 && len(kvs) > int(r.Limit); response.More {
 		kvs = kvs[:r.Limit]
@@ -128,7 +139,7 @@ func (t *modelTxn) put(r *pb.PutRequest) *pb.PutResponse {
 		response.PrevKv = Message(&kv)
 	}
 	if !r.IgnoreValue {
-		kv.Value = r.Value
+		kv.Value = entry.ValueOf(r.Value)
 	}
 	if !r.IgnoreLease {
 		kv.Lease = r.Lease
@@ -192,6 +203,15 @@ func (d dice) upTo(n int64) int64 { return rapid.Int64Range(0, n).Draw(d.T, "n")
 func (d dice) rarely() bool       { return d.upTo(7) == 5 }
 func (d dice) word() []byte       { return []byte{byte('a' + d.upTo(7))} }
 
+// value is often on either side of the longest small value, and then differs from others only at its end.
+func (d dice) value() []byte {
+	padding := [...]int{0, entry.SmallValueBytesMax - 1, entry.SmallValueBytesMax, entry.SmallValueBytesMax, entry.SmallValueBytesMax, 300}[d.upTo(5)]
+	if padding == 0 {
+		return d.word()
+	}
+	return append(bytes.Repeat([]byte{'d'}, padding), byte('a'+d.upTo(1)))
+}
+
 func (d dice) end() []byte { return [...][]byte{nil, nil, {0}, d.word()}[d.upTo(3)] }
 
 func (d dice) rarelyUpTo(n int64) int64 {
@@ -217,11 +237,14 @@ func (d dice) txn(depth int) *pb.TxnRequest {
 	r := new(pb.TxnRequest)
 	for range d.upTo(2) {
 		c := &pb.Compare{Key: d.word(), RangeEnd: d.end(), Target: pb.Compare_CompareTarget(d.upTo(4)), Result: pb.Compare_CompareResult(d.upTo(3))}
+		if d.upTo(2) == 1 {
+			c.Target = pb.Compare_VALUE
+		}
 		c.TargetUnion = [...]*pb.Compare{
 			{TargetUnion: &pb.Compare_Version{Version: d.upTo(2)}},
 			{TargetUnion: &pb.Compare_CreateRevision{CreateRevision: d.upTo(d.revision)}},
 			{TargetUnion: &pb.Compare_ModRevision{ModRevision: d.upTo(d.revision)}},
-			{TargetUnion: &pb.Compare_Value{Value: d.word()}},
+			{TargetUnion: &pb.Compare_Value{Value: d.value()}},
 			{TargetUnion: &pb.Compare_Lease{Lease: d.upTo(2)}},
 		}[c.Target].TargetUnion
 		r.Compare = append(r.Compare, c)
@@ -245,11 +268,13 @@ func (d dice) op(depth int) *pb.RequestOp {
 		}
 		if d.rarely() {
 			r.SortTarget, r.SortOrder = pb.RangeRequest_VERSION, pb.RangeRequest_DESCEND
+		} else if d.rarely() {
+			r.SortTarget, r.SortOrder = pb.RangeRequest_VALUE, pb.RangeRequest_ASCEND
 		}
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: r}}
 	}
 	return Put(&pb.PutRequest{
-		Key: d.word(), Value: d.word(), Lease: d.rarelyUpTo(2), PrevKv: d.upTo(1) == 1, IgnoreValue: d.rarely(), IgnoreLease: d.rarely(),
+		Key: d.word(), Value: d.value(), Lease: d.rarelyUpTo(2), PrevKv: d.upTo(1) == 1, IgnoreValue: d.rarely(), IgnoreLease: d.rarely(),
 	}).Txn.Success[0]
 }
 
@@ -263,12 +288,13 @@ func TestStoreAgreesWithANaiveModel(t *testing.T) {
 				t.Fatal(err)
 			}
 			want, wantResponse := m.do(p.Command)
+			checkDecidesAlikeWithFewValues(d, l, p)
 			v := l.propose(p)
 			if v.Refusal != want.refusal || v.Result() != m.revision() || l.Revision() != m.revision() {
 				t.Fatalf("%v: verdict %+v, want %v at %d", p, v, want.refusal, m.revision())
 			}
 			if wantResponse != nil {
-				if response, err := Answer(p.Command.Txn, v, l.at, weightless{}); err != nil || !proto.Equal(response, wantResponse) {
+				if response, err := Answer(p.Command.Txn, v, l.at, l.loadValues, weightless{}); err != nil || !proto.Equal(response, wantResponse) {
 					t.Fatalf("%v:\n got %v, %v\nwant %v", p.Command.Txn, response, err, wantResponse)
 				}
 			}
@@ -284,15 +310,64 @@ func TestStoreAgreesWithANaiveModel(t *testing.T) {
 	})
 }
 
+// checkDecidesAlikeWithFewValues decides p as a leader does that has only some values in
+// memory, and other ones at each attempt. It must end as one does that has them all.
+func checkDecidesAlikeWithFewValues(d dice, l *leader, p Proposal) {
+	want, wantBody := l.DecideWithin(Quota{}, &Operands{Find: l.find}, p, l.now)
+	operands := Operands{Find: func(id entry.ValueID) ([]byte, bool) {
+		if d.rarely() {
+			return l.find(id)
+		}
+		return nil, false
+	}}
+	for range 100 {
+		v, body := l.DecideWithin(Quota{}, &operands, p, l.now)
+		if v.Refusal != ValuesMissing {
+			if !reflect.DeepEqual(v, want) || !bytes.Equal(l.encode(body), l.encode(wantBody)) {
+				d.Fatalf("%v: %+v and %+v, but with all values %+v and %+v", p, v, body, want, wantBody)
+			}
+			return
+		}
+		if body != nil || v.Wrote || len(operands.Needed) == 0 {
+			d.Fatalf("%v lacks %d values, and gives %+v and %+v", p, len(operands.Needed), v, body)
+		}
+		if operands.Loaded = operands.Needed; l.loadValues(operands.Loaded) != nil {
+			d.Fatalf("%v needs a value that was never written", p)
+		}
+	}
+	d.Fatalf("%v is never decided", p)
+}
+
+func (l *leader) encode(body *entry.Body) []byte {
+	if body == nil {
+		return nil
+	}
+	return entry.Next(l.Position(), l.epoch, l.now, *body).Bytes()
+}
+
 func checkHistory(t *rapid.T, l *leader, m *model) {
 	for revision := int64(1); revision <= m.revision(); revision++ {
 		view, _ := l.at(revision)
-		got, want := messages(allKeys(view)), messages(m.past[revision].in(nil, []byte{0}))
+		got, err := Messages(allKeys(view), false, l.loadValues)
+		if err != nil {
+			t.Fatal(err)
+		}
+		want := messages(m.past[revision].in(nil, []byte{0}))
 		if view.Revision() != revision || !proto.Equal(&pb.RangeResponse{Kvs: got}, &pb.RangeResponse{Kvs: want}) {
 			t.Fatalf("at %d: revision %d has %v, want %v", revision, view.Revision(), got, want)
 		}
 	}
-	if live := len(m.past[m.revision()]); l.Keys() != live || l.Bytes() != int64(2*live) {
-		t.Fatalf("%d keys weigh %d bytes, want %d of 2 bytes each", l.Keys(), l.Bytes(), live)
+	live := m.past[m.revision()]
+	var all, resident int64
+	for key, kv := range live {
+		all, resident = all+int64(len(key)+kv.Value.Len()), resident+int64(len(key))
+		if kv.Value.Len() <= entry.SmallValueBytesMax {
+			resident += int64(kv.Value.Len())
+		} else if !l.Get(kv.Key).NeedsLoading() {
+			t.Fatalf("the state holds the large value of %s", key)
+		}
+	}
+	if l.Keys() != len(live) || l.Bytes() != all || l.resident != resident {
+		t.Fatalf("%d keys weigh %d bytes, %d of them in memory; want %d, %d and %d", l.Keys(), l.Bytes(), l.resident, len(live), all, resident)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func (l *leader) within(q Quota, p Proposal) Refusal {
-	v, body := l.DecideWithin(q, p, l.now)
+	v, body := l.DecideWithin(q, new(Operands), p, l.now)
 	l.log(body)
 	return v.Refusal
 }

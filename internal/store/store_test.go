@@ -29,9 +29,42 @@ func (l *leader) log(body *entry.Body) {
 }
 
 func (l *leader) propose(p Proposal) Verdict {
-	v, body := l.Decide(p, l.now)
+	v, body := l.decide(p)
 	l.log(body)
 	return v
+}
+
+func (l *leader) decide(p Proposal) (Verdict, *entry.Body) {
+	v, body, err := l.DecideLoading(p, l.now, l.loadValues)
+	if err != nil {
+		panic(err)
+	}
+	return v, body
+}
+
+// find returns any large value that l has logged.
+func (l *leader) find(id entry.ValueID) ([]byte, bool) {
+	for _, r := range l.records {
+		if value, found := r.Value(id); found {
+			return value, true
+		}
+	}
+	return nil, false
+}
+
+// loadValues is a Loader.
+func (l *leader) loadValues(kvs []*entry.KeyValue) error {
+	for i, kv := range kvs {
+		if !kv.NeedsLoading() {
+			continue
+		}
+		value, found := l.find(kv.ValueID())
+		if !found {
+			return fmt.Errorf("no entry has %v", kv.ValueID())
+		}
+		kvs[i] = kv.WithValue(value)
+	}
+	return nil
 }
 
 func (l *leader) do(c Command) Verdict { return l.propose(Proposal{Command: c}) }
@@ -92,7 +125,7 @@ func allKeys(v View) (kvs []*entry.KeyValue) {
 func manyKeys(n int, value []byte, leases int) []*entry.KeyValue {
 	kvs := make([]*entry.KeyValue, n)
 	for i := range kvs {
-		kvs[i] = &entry.KeyValue{Key: fmt.Appendf(nil, "/registry/tasks/%09d", i), Value: value, CreateRevision: 1, ModRevision: 1, Version: 1}
+		kvs[i] = &entry.KeyValue{Key: fmt.Appendf(nil, "/registry/tasks/%09d", i), Value: entry.ValueOf(value), CreateRevision: 1, ModRevision: 1, Version: 1}
 		if leases > 0 {
 			kvs[i].Lease = int64(1 + i%leases)
 		}

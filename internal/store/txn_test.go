@@ -69,7 +69,7 @@ func TestAnAnswerReadsNothingNewerThanItsVerdict(t *testing.T) {
 	v := l.do(put("own", ""))
 	later := l.do(put("secret", "")).Result()
 	peek := only(&pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("secret"), Revision: later}}})
-	if response, err := Answer(peek.Txn, v, l.at, weightless{}); !errors.Is(err, FutureRevision) {
+	if response, err := Answer(peek.Txn, v, l.at, l.loadValues, weightless{}); !errors.Is(err, FutureRevision) {
 		t.Error(response, err)
 	}
 }
@@ -104,7 +104,7 @@ func TestATransactionCannotCopyOrCompareLargeValuesOverAndOver(t *testing.T) {
 		return Command{Kind: KindTxn, Txn: txn}
 	}
 	compare := func(n int) Command {
-		all := &pb.Compare{Key: []byte{0}, RangeEnd: []byte{0}, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: keys[0].Value}}
+		all := &pb.Compare{Key: []byte{0}, RangeEnd: []byte{0}, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: keys[0].Value.Bytes()}}
 		return Command{Kind: KindTxn, Txn: &pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{all}, n)}}
 	}
 	for i, c := range []struct {
@@ -114,7 +114,7 @@ func TestATransactionCannotCopyOrCompareLargeValuesOverAndOver(t *testing.T) {
 		{keep(keys[:16]...), Accepted}, {keep(keys[:17]...), TooLarge}, {keep(l.Get([]byte("huge"))), Accepted},
 		{compare(1), Accepted}, {compare(8), TooLarge},
 	} {
-		if v, _ := l.Decide(Proposal{Command: c.Command}, l.now); v.Refusal != c.want {
+		if v, _ := l.decide(Proposal{Command: c.Command}); v.Refusal != c.want {
 			t.Errorf("case %d: %v", i, v.Refusal)
 		}
 	}

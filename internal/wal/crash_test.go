@@ -26,7 +26,7 @@ func run(r *rand.Rand, after entry.Position, n int) []*entry.Entry {
 		for i := range r.IntN(len(value)) {
 			value[i] = byte(r.Uint32())
 		}
-		change := entry.KeyValue{Key: fmt.Append(nil, r.Uint64()), Value: value, Version: 1}
+		change := entry.KeyValue{Key: fmt.Append(nil, r.Uint64()), Value: entry.ValueOf(value), Version: 1}
 		entries[i] = entry.Next(after, 1, entry.Stamp{}, entry.Body{Changes: []entry.KeyValue{change}})
 		after = entries[i].Position
 	}
