@@ -36,7 +36,7 @@ func putMegabytes(t *testing.T, client *clientv3.Client, megabytes int) {
 // count for about so many megabytes of it.
 func putInMemory(ctx context.Context, client *clientv3.Client, megabytes int) error {
 	const keysPerTxn, txnsPerMegabyte = 100, 20
-	return inParallel(ctx, 8, megabytes*txnsPerMegabyte, func(ctx context.Context, i int) error {
+	return inParallel(ctx, 256, megabytes*txnsPerMegabyte, func(ctx context.Context, i int) error {
 		return putMany(ctx, client, i*keysPerTxn, keysPerTxn, entry.SmallValueBytesMax)
 	})
 }
