@@ -66,7 +66,8 @@ type Options struct {
 }
 
 const (
-	defaultParallelism = 64
+	// A restore makes thousands of small requests, each of which may take 300 ms.
+	defaultParallelism = 256
 	defaultBlockBytes  = 256 << 10
 
 	// chunkPackers is how many chunks can be on their way up without making garbage.

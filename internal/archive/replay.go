@@ -13,8 +13,8 @@ import (
 
 const (
 	// A run is applied once it takes a part in runShare of the state's memory, and at least
-	// runBytesMin. Until then the versions that it replaces stay in memory too.
-	runShare    = 8
+	// runBytesMin. Shorter ones would each copy most of the tree.
+	runShare    = 4
 	runBytesMin = 16 << 20
 )
 
@@ -69,7 +69,9 @@ func (r *restorer) replayOnto(ctx context.Context, m head.Manifest, from entry.P
 	}
 	held := queue[min(decodeAhead, len(queue)):]
 	err = pipeline(ctx, r.Archive, queue, func(c queuedChunk) int64 { return replayBytes(c.Chunk) }, func(ctx context.Context, c queuedChunk) (excerpt, error) {
-		return r.readExcerpt(ctx, c, from.Index, buffers)
+		x, err := r.readExcerpt(ctx, c, from.Index, buffers)
+		x.Sort()
+		return x, err
 	}, func(x excerpt) error {
 		if len(held) > 0 {
 			close(held[0].turn)

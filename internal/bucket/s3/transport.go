@@ -18,8 +18,8 @@ import (
 
 const (
 	// idleConnectionsMax is how many connections stay warm between requests. A
-	// restore has about 64 requests in flight.
-	idleConnectionsMax = 128
+	// restore has up to 256 requests in flight.
+	idleConnectionsMax = 256
 	// idleTimeout is under the 20 s or so after which S3 closes an idle
 	// connection: a put that meets that close cannot be sent again.
 	idleTimeout = 15 * time.Second
