@@ -192,7 +192,7 @@ func timed(b *testing.B, unit string, do func()) {
 
 var (
 	scale  = flag.Float64("scale", 1, "the size of the fleet, for Refill and Restore")
-	behind = flag.Float64("behind", 4, "how much the chunks since the snapshot weigh beside it, for Refill and Restore")
+	behind = flag.Float64("behind", 4, "how many times the snapshot the chunks since weigh, for Refill and Restore")
 )
 
 // BenchmarkRefill gets the fleet's keys and then all its values from the bucket, just before a

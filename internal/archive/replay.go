@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -52,12 +53,22 @@ func (r *restorer) replayOnto(ctx context.Context, m head.Manifest, from entry.P
 		return err
 	}
 	run := store.NewRun(from)
+	// One run is applied while the next is read.
+	var (
+		applying sync.WaitGroup
+		applied  = weight // the state's memory, once applying is done
+	)
+	defer applying.Wait()
 	apply := func() {
-		if ready() {
-			r.state = r.state.ApplyRun(run)
-			weight = r.state.MemoryBytes()
-		}
-		run = store.NewRun(run.Last())
+		applying.Wait()
+		full := run
+		run, weight = store.NewRun(run.Last()), applied
+		r.start(&applying, func() {
+			if ready() {
+				r.state = r.state.ApplyRun(full)
+				applied = r.state.MemoryBytes()
+			}
+		})
 	}
 	progress, buffers := r.newProgress("replaying chunks", len(chunks)), r.newBuffers()
 	decodeAhead := r.opts.decodeAhead()

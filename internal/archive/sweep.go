@@ -155,15 +155,10 @@ func (k *Keeper) listWhileFolding(ctx context.Context) ([]dataObject, error) {
 		lister  sync.WaitGroup
 	)
 	listing, listed := context.WithCancel(ctx)
-	list := func() {
+	a.start(&lister, func() {
 		defer listed()
 		objects, listErr = a.listData(listing, cluster)
-	}
-	if a.opts.Parallelism == 1 {
-		list()
-	} else {
-		lister.Go(list)
-	}
+	})
 	var foldErr error
 	for foldErr == nil && listing.Err() == nil && a.opts.Sleep(listing, time.Second) == nil {
 		foldErr = k.fold(ctx)

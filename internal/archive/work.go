@@ -65,6 +65,15 @@ func withRestoreRetries(ctx context.Context) context.Context {
 	return context.WithValue(ctx, restoreRetriesKey{}, true)
 }
 
+// start runs job beside its caller or, with a Parallelism of 1, before it returns.
+func (a *Archive) start(group *sync.WaitGroup, job func()) {
+	if a.opts.Parallelism == 1 {
+		job()
+	} else {
+		group.Go(job)
+	}
+}
+
 // pipeline runs work on the items in parallel, and passes the results to use in
 // order, on the caller's goroutine, until either fails. It runs ahead of use by
 // at most Parallelism items and, if weigh is not nil, TransferBytes. An item that
@@ -96,15 +105,10 @@ func pipeline[I, R any](ctx context.Context, a *Archive, items []I, weigh func(I
 				break
 			}
 			items, tasks, weight = items[1:], append(tasks, t), weight+t.weight
-			run := func() {
+			a.start(&workers, func() {
 				defer close(t.done)
 				t.result, t.err = work(ctx, item)
-			}
-			if a.opts.Parallelism == 1 {
-				run()
-			} else {
-				workers.Go(run)
-			}
+			})
 		}
 		t := tasks[0]
 		<-t.done
