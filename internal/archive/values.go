@@ -33,7 +33,7 @@ const gapBytesMax = 256 << 10
 // If some are in no sound object it returns a *DamageError if it met damage, and else
 // ErrNotRetained.
 //
-// A call reads each block at most once, and holds at most half of TransferBytes and a few
+// A call reads each block at most once, and holds about TransferBytes and a few
 // dozen bytes for each of kvs. So pass all that are wanted in one call, best in key order:
 // the newer values of any range of keys are spread over all the chunks since the last snapshot.
 func (a *Archive) ReadValues(ctx context.Context, m head.Manifest, kvs []*entry.KeyValue, yield func(i int, value []byte)) error {
