@@ -38,6 +38,6 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(loadCommand(), compareCommand(), failoverCommand(), deadCommand(), idleCommand(), idleClientsCommand(),
-		stormCommand(), retentionCommand(), plotCommand(), relayCommand())
+		heartbeatsCommand(), stormCommand(), retentionCommand(), plotCommand(), relayCommand())
 	return root
 }

@@ -8,6 +8,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ const (
 	// inFlightMax bounds the requests of an open loop. At the bound arrivals wait,
 	// which counts in their latency and shows as the generator's lag.
 	inFlightMax = 20_000
-	// floodWriters is how many writers write as fast as they can.
+	// floodWriters is the default for Config.FloodWriters.
 	floodWriters = 512
 	// connectionsPerEndpoint carry the writes and reads.
 	connectionsPerEndpoint = 16
@@ -50,6 +51,8 @@ type Config struct {
 	AttemptTimeout time.Duration
 	// Patience is how long to wait with nothing at all arriving before calling the rest lost.
 	Patience time.Duration
+	// FloodWriters is how many writers Fill and Flood have, if not the default.
+	FloodWriters int
 	// StockClient uses gRPC's client for everything, with its own flow control, as
 	// etcd's Go client does. That costs the generator and the servers more.
 	StockClient bool
@@ -100,6 +103,7 @@ func New(ctx context.Context, c Config) (*Generator, error) {
 	if len(c.WatchEndpoints) == 0 {
 		c.WatchEndpoints = c.Endpoints
 	}
+	c.FloodWriters = cmp.Or(c.FloodWriters, floodWriters)
 	g := &Generator{
 		Config: c, began: time.Now(), ledger: newLedger(c.Fleet), traffic: c.Fleet.Traffic(c.Seed),
 		fanOut: make([]int32, len(c.Fleet.Machines())+1),
@@ -188,7 +192,8 @@ func (g *Generator) Fill() error {
 	return g.flood(g.Fleet.Keys(), func() workload.Key { k++; return k })
 }
 
-// Flood makes n of the workload's writes, as fast as the servers allow.
+// Flood makes n of the workload's writes, as fast as the servers allow. It returns
+// once they have reached their timed watchers.
 func (g *Generator) Flood(n int) error {
 	return g.flood(n, func() workload.Key {
 		for {
@@ -201,9 +206,9 @@ func (g *Generator) Flood(n int) error {
 
 func (g *Generator) flood(n int, next func() workload.Key) error {
 	g.fitProcessors(bulkRate)
-	keys := make(chan workload.Key, floodWriters)
+	keys := make(chan workload.Key, g.FloodWriters)
 	var writers sync.WaitGroup
-	for range floodWriters {
+	for range g.FloodWriters {
 		writers.Go(func() {
 			for k := range keys {
 				g.check(g.compareAndSet(g.begin(k, g.Now())))
@@ -215,7 +220,7 @@ func (g *Generator) flood(n int, next func() workload.Key) error {
 	}
 	close(keys)
 	writers.Wait()
-	return g.err()
+	return g.awaitDelivery()
 }
 
 // Run plays the workload, open loop, at rate writes a second for as long as
@@ -263,7 +268,7 @@ func (g *Generator) Run(rate float64, during func(context.Context) error) (*Reco
 		}
 	}
 	requests.Wait()
-	if err := g.await("writes never reached all their watchers", g.undelivered.Load); err != nil {
+	if err := g.awaitDelivery(); err != nil {
 		return nil, err
 	}
 	r.failures = g.failures.Load() - failures
@@ -271,6 +276,10 @@ func (g *Generator) Run(rate float64, during func(context.Context) error) (*Reco
 		r.writes = append(r.writes, g.ledger.at(id))
 	}
 	return r, nil
+}
+
+func (g *Generator) awaitDelivery() error {
+	return g.await("writes never reached all their watchers", g.undelivered.Load)
 }
 
 // For returns a during, for Run, that only waits.

@@ -96,6 +96,11 @@ func NewWithTasks(prefix string, scale float64, tasks int) *Fleet {
 	return f
 }
 
+// NewHeartbeats returns a fleet of that many machines without tasks. Its traffic is heartbeats alone.
+func NewHeartbeats(prefix string, keys int) *Fleet {
+	return NewWithTasks(prefix, float64(keys)/machines, 0)
+}
+
 func (f *Fleet) scaled(n int) int { return max(1, int(math.Round(float64(n)*f.scale))) }
 
 func (f *Fleet) appendMachinePrefix(b []byte, m int) []byte {

@@ -54,7 +54,7 @@ func (t *Traffic) Next() Op {
 		return Op{t.fleet.settings(), 1}
 	}
 	switch n := t.random.IntN(arrivals); {
-	case n < heartbeats:
+	case n < heartbeats || t.fleet.tasks == 0:
 		t.beats++
 		return Op{t.fleet.heartbeat(scatter(t.beats, t.fleet.machines)), 1}
 	case n < heartbeats+updates:
