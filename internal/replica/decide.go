@@ -38,6 +38,8 @@ type Reply struct {
 	Serial uint64
 	// Busy says that the request was not looked at.
 	Busy bool
+	// Parked says that the write has arrived, and waits for a value. Another reply may follow.
+	Parked bool
 	// Committed is an index that covers all that the request saw and did.
 	Committed entry.Index
 	Verdict   store.Verdict
@@ -128,7 +130,7 @@ func (r *Replica) decideWaiting() {
 	for end := r.env.Elapsed() + stint; ; {
 		if len(r.loaded) > 0 {
 			p := pop(&r.loaded)
-			r.operandBytes -= p.bytes
+			r.operandBytes -= p.bytes()
 			r.decide(p.arrival, p.versions)
 		} else {
 			r.decide(r.waiting.pop(r.waited() >= r.Heartbeat/10), nil)

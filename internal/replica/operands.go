@@ -12,23 +12,27 @@ import (
 // write steps aside while they are loaded, and is then decided afresh. The writes
 // behind it go on meanwhile.
 //
-// A write that cannot be served in time gets no reply, and its sender repeats it. Busy
-// would have the sender hold back all its other writes too.
+// The sender is told that the write is parked, or it would take the link for full or slow.
+// A write that cannot be served in time gets no other reply, and its sender repeats it.
+// Busy would have the sender hold back all its other writes too.
 
 // operandLoader holds the writes that have stepped aside.
 type operandLoader struct {
-	unloaded     []parked // wait for memory to load into
-	loaded       []parked // wait to be decided, before the line
-	operandBytes int64    // of the writes that are loading or loaded
+	unloaded      []parked // wait for memory to load into
+	unloadedBytes int64    // of their requests
+	loaded        []parked // wait to be decided, before the line
+	operandBytes  int64    // of the writes that are loading or loaded
 	// operands serves each decision in a step, so that none has to allocate its own.
 	operands store.Operands
 }
 
 type parked struct {
 	arrival
-	versions []*entry.KeyValue
-	bytes    int64 // of their values
+	versions                 []*entry.KeyValue
+	requestBytes, valueBytes int64
 }
+
+func (p parked) bytes() int64 { return p.requestBytes + p.valueBytes }
 
 // findIn returns a value that one of these entries or a published one wrote, if that is in memory.
 func (r *Replica) findIn(entries []staged, id entry.ValueID) ([]byte, bool) {
@@ -41,10 +45,13 @@ func (r *Replica) findIn(entries []staged, id entry.ValueID) ([]byte, bool) {
 	return r.env.Find(id)
 }
 
-// park sets a write aside until the values of these versions are loaded.
+// park sets a write aside until the values of these versions are loaded. It forgets
+// the write if Config.WindowBytes of others wait for their loads to start.
 func (r *Replica) park(a arrival, versions []*entry.KeyValue) {
-	if len(r.unloaded) < waitingMax {
-		r.unloaded = append(r.unloaded, parked{a, versions, store.UnloadedBytes(versions)})
+	r.reply(a.from, a.Request, Reply{Parked: true})
+	if r.unloadedBytes < r.WindowBytes {
+		p := parked{a, versions, entry.OverheadBytes + int64(a.Proposal.Command.Size()), store.UnloadedBytes(versions)}
+		r.unloaded, r.unloadedBytes = append(r.unloaded, p), r.unloadedBytes+p.requestBytes
 	}
 }
 
@@ -53,17 +60,17 @@ func (r *Replica) loadOperands() {
 	for len(r.unloaded) > 0 {
 		p := r.unloaded[0]
 		repeated := r.now.Instant-p.at >= r.Patience
-		if !repeated && r.operandBytes > 0 && r.operandBytes+p.bytes > r.WindowBytes {
+		if !repeated && r.operandBytes > 0 && r.operandBytes+p.bytes() > r.WindowBytes {
 			return
 		}
-		pop(&r.unloaded)
+		r.unloadedBytes -= pop(&r.unloaded).requestBytes
 		if repeated {
 			continue
 		}
-		r.operandBytes += p.bytes
+		r.operandBytes += p.bytes()
 		r.env.Load(p.versions, func(err error) {
 			if err != nil {
-				r.operandBytes -= p.bytes
+				r.operandBytes -= p.bytes()
 				return
 			}
 			r.loaded = append(r.loaded, p)

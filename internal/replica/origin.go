@@ -37,6 +37,7 @@ type Call struct {
 	arrival   uint64 // numbers the writes as they were submitted
 	serial    uint64 // of the last attempt, or 0
 	awaited   bool   // that attempt is among the sent
+	parked    bool   // and it waits at the leader for a value, so it takes up no link
 	sentAt    protocol.Instant
 	arrivedAt protocol.Instant
 	unsettled int         // attempts that a leader may have decided, or may yet
@@ -142,8 +143,10 @@ func (o *origin) recall(c *Call) {
 		return
 	}
 	delete(o.sent, c.serial)
-	c.awaited = false
-	o.sentBytes -= c.bytes
+	if !c.parked {
+		o.sentBytes -= c.bytes
+	}
+	c.awaited, c.parked = false, false
 	if c.proposal == nil {
 		o.barriers--
 	}
@@ -207,7 +210,7 @@ func (r *Replica) mayForward(leader string) bool {
 // even come back as an entry. One that has is waiting for a disk or the bucket.
 func (r *Replica) linkIsSlow(sentBy protocol.Instant) (slow bool) {
 	for _, c := range r.sent {
-		if c.sentAt > sentBy || urgent(c.proposal) {
+		if c.sentAt > sentBy || c.parked || urgent(c.proposal) {
 			continue
 		}
 		if r.newest().Remembers(c.proposal.ID) {
@@ -312,6 +315,10 @@ func (r *Replica) receiveReply(reply *Reply) {
 	case c == nil:
 	case c.over:
 		r.drop(c)
+	case reply.Parked:
+		if !c.parked {
+			c.parked, r.sentBytes = true, r.sentBytes-c.bytes
+		}
 	case reply.Busy:
 		c.unsettled--
 		r.hold(c)

@@ -123,7 +123,7 @@ func (c *coder) message(m protocol.Message) byte {
 	case *replica.Reply:
 		numbers(c, &m.Serial)
 		numbers(c, &m.Committed)
-		c.flags(&m.Busy)
+		c.flags(&m.Busy, &m.Parked)
 		c.verdict(&m.Verdict)
 		return 10
 	case *Damage:
