@@ -78,13 +78,13 @@ func (p *process) PutChunk(epoch entry.Epoch, after entry.Position, records []en
 	ctx, cancel := context.WithCancel(p.guardData(epoch))
 	ask(p, done, func() (head.Chunk, error) {
 		defer cancel()
-		return p.archive.PutChunk(ctx, p.head.Cluster, epoch, after, records)
+		return p.archive.PutChunk(ctx, p.head.Cluster, epoch, after, p.withPrevious(records))
 	})
 	return cancel
 }
 
 func (p *process) InlineChunk(epoch entry.Epoch, after entry.Position, records []entry.Record) head.Chunk {
-	return p.archive.InlineChunk(p.head.Cluster, epoch, after, records)
+	return p.archive.InlineChunk(p.head.Cluster, epoch, after, p.withPrevious(records))
 }
 
 func (p *process) UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func(error)) {
@@ -165,6 +165,10 @@ func (h *holder) Head() head.Head {
 }
 
 func (h *holder) State() *store.State { return h.p.shown }
+
+func (h *holder) Retain() (load func(context.Context, []*entry.KeyValue) error, release func()) {
+	return h.p.loadValues, func() {}
+}
 
 func (h *holder) Amend(_ context.Context, a head.Amendment) error {
 	result := context.Canceled

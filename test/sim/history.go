@@ -15,12 +15,15 @@ import (
 // it when any node shows it to clients or a head names it, and from then on all
 // must agree. A confirmed write has been shown, so none can be lost unnoticed.
 type history struct {
-	states     []*store.State  // by index
-	shown      entry.Index     // the highest that a client could have seen
-	epochBegan []time.Duration // when each epoch's first head landed
+	states     []*store.State           // by index
+	values     map[entry.ValueID][]byte // the large ones
+	shown      entry.Index              // the highest that a client could have seen
+	epochBegan []time.Duration          // when each epoch's first head landed
 }
 
-func (w *world) openHistory() { w.states = []*store.State{store.Empty()} }
+func (w *world) openHistory() {
+	w.states, w.values = []*store.State{store.Empty()}, map[entry.ValueID][]byte{}
+}
 
 func (w *world) newest() *store.State { return w.states[len(w.states)-1] }
 
@@ -39,17 +42,17 @@ func (w *world) agree(who string, r entry.Record) {
 		w.fail("two histories: %s has %v where %v was shown or flushed", who, r.Position, have)
 	}
 	for i := range r.Changes {
-		if key := r.Changes[i].Key; !sameVersion(r.Previous[i], w.states[r.Index-1].Get(key)) {
+		if key := r.Changes[i].Key; !w.sameVersion(r.Previous[i], w.states[r.Index-1].Get(key)) {
 			w.fail("%s has the wrong previous value of %s at %v", who, key, r.Position)
 		}
 	}
 }
 
-func sameVersion(a, b *entry.KeyValue) bool {
+func (w *world) sameVersion(a, b *entry.KeyValue) bool {
 	if a == nil || b == nil {
 		return a == b
 	}
-	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && a.Lease == b.Lease &&
+	return bytes.Equal(a.Key, b.Key) && bytes.Equal(w.valueOf(a), w.valueOf(b)) && a.Lease == b.Lease &&
 		a.CreateRevision == b.CreateRevision && a.ModRevision == b.ModRevision && a.Version == b.Version
 }
 
@@ -60,6 +63,7 @@ func (w *world) extend(who string, e *entry.Entry) {
 	}
 	after, _ := before.Apply(e)
 	w.states = append(w.states, after)
+	w.noteValues(e)
 	w.checkEntry(before, e)
 }
 
@@ -72,7 +76,7 @@ func (w *world) checkRestored(who string, s *store.State) {
 	want := w.states[at.Index]
 	same := bytes.Equal(s.AppendMeta(nil), want.AppendMeta(nil)) && s.Keys() == want.Keys()
 	_ = s.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
-		same = same && sameVersion(kv, want.Get(kv.Key))
+		same = same && w.sameVersion(kv, want.Get(kv.Key))
 		return same
 	})
 	for l := range want.Leases() {
@@ -90,6 +94,7 @@ func (p *process) Publish(state *store.State, record entry.Record) {
 	}
 	p.w.agree(p.node.name, record)
 	p.checkMayCommit(record.Entry)
+	p.keepRecent(record)
 	p.shown, p.w.shown = state, max(p.w.shown, record.Index)
 }
 
@@ -100,7 +105,7 @@ func (p *process) Reset(state *store.State) {
 		p.w.fail("%v jumps to %v, which is backwards or past the tip that it knows", p.self, at)
 	}
 	p.w.checkRestored(p.node.name, state)
-	p.shown, p.w.shown = state, max(p.w.shown, at.Index)
+	p.shown, p.recent, p.w.shown = state, nil, max(p.w.shown, at.Index)
 }
 
 // headLanded checks that the bucket stays an exact prefix of the history.
@@ -151,6 +156,7 @@ func (w *world) checkBucket() {
 		w.fail("the bucket cannot be restored from: %v", err)
 	}
 	w.checkRestored("a copy of the bucket", state)
+	w.checkValues("a copy of the bucket", state, func(entry.ValueID) ([]byte, bool) { return nil, false })
 }
 
 // conduct is what promise 4 holds a process to, all in true time.

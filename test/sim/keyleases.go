@@ -103,7 +103,7 @@ func (w *world) checkNotEarly(l *keyLease) {
 // at revision and lacked the key lease that x needs.
 func (w *world) checkLeaseWasMissing(x *write, revision int64) {
 	for _, s := range w.states[x.seen.Index:] {
-		if _, alive := s.Lease(x.needsLease()); !alive && s.Revision() == revision && x.needsLease() != 0 && x.compareHolds(s) {
+		if _, alive := s.Lease(x.needsLease()); !alive && s.Revision() == revision && x.needsLease() != 0 && w.compareHolds(x, s) {
 			return
 		}
 	}

@@ -191,7 +191,29 @@ var mistakes = []mistake{
 	{name: "only the bucket can clear a stall", story: "TestALeaderThatKeepsStallingGoesOnFlushingToASlowBucket", edits: []edit{
 		{"protocol/lead.go", "l.clearStall()", ""}}},
 
+	// Those of large values, which no state holds.
+	{name: "a decision goes ahead on a missing value", seed: 1, edits: []edit{
+		{"store/txn.go", "if operands.anyLacks {", "if operands.anyLacks && err != nil {"}}},
+	{name: "values of one length are taken to be equal", seed: 1, edits: []edit{
+		{"store/txn.go", "equality && kv.Value.Len() != len(c.GetValue()) {", "equality && kv.Value.Len() == len(c.GetValue()) { return c.Result == pb.Compare_EQUAL, nil } else if equality {"}}},
+	{name: "a loaded value is taken for its successor", seed: 1, edits: []edit{
+		{"store/values.go", "op := o.known[id]", "op := o.known[id]; for _, l := range o.Loaded { if string(l.Key) == string(kv.Key) { op.value = l.Value.Bytes() } }"}}},
+	{name: "a missing value is sent as the verdict on a large write", seed: 1, edits: []edit{
+		{"replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},
+	{name: "a chunk's name ignores what it omits", seed: 1, edits: []edit{
+		{"archive/names.go", "if c.Omitted != 0 {", "if false {"}}},
+	{name: "only the newest snapshot is searched for a value", seed: 1, edits: []edit{
+		{"archive/values.go", "older = older[:n-1]", "older = nil"}}},
+	{name: "the oldest retained revision is not searched for a value", seed: 1, edits: []edit{
+		{"archive/values.go", "s.missing(m.FirstRevision(), m.Tip.Revision)", "s.missing(m.FirstRevision()+1, m.Tip.Revision)"}}},
+	{name: "a leader keeps every write that waits for a value", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
+		{"replica/operands.go", "if r.unloadedBytes < r.WindowBytes {", "if true {"}}},
+	{name: "a leader loads all values at once", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
+		{"replica/operands.go", "r.operandBytes > 0 && ", "false && "}}},
+
 	// And the bugs that the simulation has found, put back.
+	{name: "a write that waits for a value counts as taking up the link", story: "TestAWriteThatWaitsForAValueHoldsUpNoOther", edits: []edit{
+		{"replica/operands.go", "r.reply(a.from, a.Request, Reply{Parked: true})", ""}}},
 	{name: "key leases stand still while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{
 		{"protocol/config.go", "return c.BacklogBytes / 8", "return 0"}}},
 	{name: "a follower holds renewals back while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{

@@ -49,6 +49,12 @@ type plan struct {
 	valueBytes   int
 	deleteShare  float64 // of the writes
 	grantsLeases bool    // and attaches keys to them, and revokes some
+
+	// operandShare of the writes compare a value, and as many put one again.
+	operandShare    float64
+	lostShare       float64       // the chance that a cache lacks a value when it is asked
+	loadTime        time.Duration // of a write's values, before the bucket is asked for any
+	failedLoadShare float64
 }
 
 // usualPlan is a cluster with the shipped settings, in one region.
@@ -111,6 +117,14 @@ func drawPlan(d dice) plan {
 	}
 	c.StepKeys, p.computeTime = pick(d, 1, 3, c.StepKeys), pick(d, ms, 20*ms)
 	return p
+}
+
+// drawValues has dice of its own, so that a seed in which it changes nothing runs as it would without it.
+func (p *plan) drawValues(d dice) {
+	if d.chance(0.5) {
+		p.operandShare, p.lostShare = pick(d, 0.05, 0.3), pick(d, 0.1, 0.5, 1)
+		p.loadTime, p.failedLoadShare = pick(d, ms, ms, 50*ms, second), pick(d, 0, 0, 0.2)
+	}
 }
 
 // memoryNeeded returns what the limits let a process hold beside its live keys. The

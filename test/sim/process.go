@@ -49,7 +49,8 @@ type process struct {
 	keeper    keeper
 	calls     []*call
 
-	shown *store.State // what its clients see, or nil
+	shown  *store.State   // what its clients see, or nil
+	recent []entry.Record // that it has published, and that the bucket may lack
 	conduct
 }
 

@@ -46,7 +46,9 @@ func TestMain(m *testing.M) {
 
 func runSeed(seed uint64, trace io.Writer) (*world, error) {
 	d := newDice(seed)
-	w := newWorld(drawPlan(d), d, trace)
+	p := drawPlan(d)
+	p.drawValues(newDice(^seed))
+	w := newWorld(p, d, trace)
 	w.messages = *messages
 	return w, w.play(swarm)
 }

@@ -7,7 +7,8 @@
 // A seed draws a plan (plan.go), under which clients work (clients.go) while
 // faults strike (faults.go). Then the faults end, and the cluster must mend by
 // itself (run.go). The promises are checked all along (history.go, clients.go,
-// bucket.go). process.go stands in for package node, and network.go for peer.
+// bucket.go). process.go stands in for package node, network.go for peer, and
+// values.go for history.
 //
 // docs/simulation.md says what is modelled, and what is not.
 package sim
@@ -32,7 +33,9 @@ const (
 
 // A world is one run. Only one goroutine or coroutine of it runs at a time.
 type world struct {
-	computed int // the jobs that have begun beside the steps
+	computed  int           // the jobs that have begun beside the steps
+	loads     int           // and the loads of values for writes
+	loadsHang time.Duration // until then
 
 	plan
 	dice
@@ -57,6 +60,7 @@ func newWorld(p plan, d dice, trace io.Writer) *world {
 		w.nodes = append(w.nodes, newNode(w, i))
 	}
 	w.every(watchdogInterval, w.watchStreams)
+	w.every(valuesInterval, w.checkValuesOfOne)
 	if p.heartbeats {
 		w.every(heartbeatInterval, w.passHeartbeats)
 	}

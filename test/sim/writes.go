@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,16 +20,17 @@ import (
 // compare holds; or else it is the revocation of a key lease.
 //
 // The checks must find it again in the history. A value that it puts starts with
-// its number. A write that puts nothing has that number in its request id.
+// its number. A write that puts no value of its own has that number in its request id.
 type write struct {
 	number   int
 	proposal store.Proposal
 
-	key     []byte // that it compares
-	expects int64  // the key's mod revision, or -1
-	deletes *pb.DeleteRangeRequest
-	puts    *pb.PutRequest
-	revokes int64 // a key lease, or 0
+	key           []byte      // that it compares
+	expects       int64       // the key's mod revision, or -1
+	comparesValue *pb.Compare // of one key or a range, or nil
+	deletes       *pb.DeleteRangeRequest
+	puts          *pb.PutRequest
+	revokes       int64 // a key lease, or 0
 
 	began time.Duration
 	seen  entry.Position // the highest that was shown by then
@@ -54,7 +56,27 @@ func (w *world) newWrite(p *process) *write {
 	if p.shown != nil && w.chance(0.5) {
 		x.expects = modRevision(pick(w.dice, p.shown, w.states[w.shown]), x.key)
 	}
+	if p.shown != nil && w.chance(w.operandShare) {
+		x.comparesValue = w.drawValueCompare(pick(w.dice, p.shown, w.states[w.shown]), i)
+	}
+	if x.puts != nil {
+		x.puts.IgnoreValue = w.chance(w.operandShare)
+	}
 	return w.begin(x, w.chance(0.3))
+}
+
+// drawValueCompare compares with a key's value in s, or with one that differs only in its last byte.
+func (w *world) drawValueCompare(s *store.State, key int) *pb.Compare {
+	value := numberedValue(0, w.valueBytes)
+	if kv := s.Get(keyName(key)); kv != nil {
+		value = bytes.Clone(w.valueOf(kv))
+	}
+	value[len(value)-1] += pick[byte](w.dice, 0, 0, 1)
+	return &pb.Compare{
+		Key: keyName(key), RangeEnd: pick(w.dice, nil, nil, keyName(key+4)),
+		Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: value},
+		Result: pick(w.dice, pb.Compare_EQUAL, pb.Compare_EQUAL, pb.Compare_NOT_EQUAL, pb.Compare_LESS),
+	}
 }
 
 // drawDeletion returns one that starts at a key, or just before it. Many find nothing.
@@ -71,7 +93,7 @@ func (w *world) drawDeletion(from int) *pb.DeleteRangeRequest {
 func (w *world) begin(x *write, withID bool) *write {
 	x.number, x.began, x.seen = len(w.writes), w.now, w.states[w.shown].Position()
 	w.writes = append(w.writes, x)
-	if withID || x.puts == nil {
+	if withID || x.puts == nil || x.puts.IgnoreValue {
 		x.proposal.ID.Since = x.seen.Revision
 		binary.LittleEndian.PutUint64(x.proposal.ID.Nonce[8:], uint64(x.number)+1)
 	}
@@ -83,11 +105,16 @@ func (w *world) begin(x *write, withID bool) *write {
 	if x.expects >= 0 {
 		txn.Compare = []*pb.Compare{{Key: x.key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: x.expects}}}
 	}
+	if x.comparesValue != nil {
+		txn.Compare = append(txn.Compare, x.comparesValue)
+	}
 	if x.deletes != nil {
 		txn.Success = store.DeleteRange(x.deletes).Txn.Success
 	}
 	if x.puts != nil {
-		x.puts.Value = numberedValue(x.number, w.valueBytes)
+		if !x.puts.IgnoreValue {
+			x.puts.Value = numberedValue(x.number, w.valueBytes)
+		}
 		txn.Success = append(txn.Success, store.Put(x.puts).Txn.Success...)
 	}
 	x.proposal.Command = store.Command{Kind: store.KindTxn, Txn: txn}
@@ -110,7 +137,7 @@ func (w *world) writeIn(e *entry.Entry) *write {
 		return w.writes[binary.LittleEndian.Uint64(id.Nonce[8:])-1]
 	}
 	if n := len(e.Changes); n > 0 && !e.Changes[n-1].Deleted() {
-		return w.writes[binary.LittleEndian.Uint64(e.Changes[n-1].Value)]
+		return w.writes[binary.LittleEndian.Uint64(e.Changes[n-1].Value.Bytes())]
 	}
 	return nil
 }
@@ -122,15 +149,33 @@ func modRevision(s *store.State, key []byte) int64 {
 	return 0
 }
 
-func (x *write) compareHolds(s *store.State) bool {
-	return x.expects < 0 || x.expects == modRevision(s, x.key)
+func (w *world) compareHolds(x *write, s *store.State) bool {
+	if x.expects >= 0 && x.expects != modRevision(s, x.key) {
+		return false
+	}
+	c := x.comparesValue
+	if c == nil {
+		return true
+	}
+	some, all := false, true
+	_ = s.Ascend(entry.RangeOf(c.Key, c.RangeEnd), func(kv *entry.KeyValue) bool {
+		order := bytes.Compare(w.valueOf(kv), c.GetValue())
+		some, all = true, [...]bool{pb.Compare_EQUAL: order == 0, pb.Compare_LESS: order < 0, pb.Compare_NOT_EQUAL: order != 0}[c.Result]
+		return all
+	})
+	return some && all
+}
+
+// keepsNothing reports whether x puts a value again that s does not have.
+func (x *write) keepsNothing(s *store.State) bool {
+	return x.puts.GetIgnoreValue() && s.Get(x.puts.Key) == nil
 }
 
 // needsLease returns the key lease without which x must be refused, or 0.
 func (x *write) needsLease() int64 { return max(x.revokes, x.puts.GetLease()) }
 
 // changes returns what x does to s if it is carried out.
-func (x *write) changes(s *store.State) (changes []entry.KeyValue) {
+func (w *world) changes(x *write, s *store.State) (changes []entry.KeyValue) {
 	if x.revokes != 0 {
 		return deletions(s, func(kv *entry.KeyValue) bool { return kv.Lease == x.revokes })
 	}
@@ -139,9 +184,12 @@ func (x *write) changes(s *store.State) (changes []entry.KeyValue) {
 		changes = deletions(s, func(kv *entry.KeyValue) bool { return doomed.Contains(kv.Key) })
 	}
 	if p := x.puts; p != nil {
-		kv := entry.KeyValue{Key: p.Key, Value: p.Value, Lease: p.Lease, CreateRevision: s.Revision() + 1, ModRevision: s.Revision() + 1, Version: 1}
+		kv := entry.KeyValue{Key: p.Key, Value: entry.ValueOf(p.Value), Lease: p.Lease, CreateRevision: s.Revision() + 1, ModRevision: s.Revision() + 1, Version: 1}
 		if previous := s.Get(p.Key); previous != nil {
 			kv.CreateRevision, kv.Version = previous.CreateRevision, previous.Version+1
+			if p.IgnoreValue {
+				kv.Value = entry.ValueOf(w.valueOf(previous))
+			}
 		}
 		changes = append(changes, kv)
 	}
@@ -203,13 +251,15 @@ func (p *process) checkVerdict(x *write, v store.Verdict) {
 	case v.Refusal == store.LeaseNotFound:
 		w.checkLeaseWasMissing(x, v.Revision)
 		w.deny(x, "told that its key lease is gone")
+	case v.Refusal == store.KeyNotFound && x.keepsNothing(w.atRevision(v.Revision)) && w.compareHolds(x, w.atRevision(v.Revision)):
+		w.deny(x, "told that its key has no value to keep")
 	case v.Refusal != store.Accepted:
 		w.fail("%v refuses write %d: %v", p.self, x.number, v.Refusal)
-	case v.Succeeded != x.compareHolds(w.atRevision(v.Revision)):
+	case v.Succeeded != w.compareHolds(x, w.atRevision(v.Revision)):
 		w.fail("write %d was answered with %+v, which is not what its compare gives at that revision", x.number, v)
 	case !v.Succeeded:
 		w.deny(x, "told that its compare failed")
-	case !v.Wrote && len(x.changes(w.atRevision(v.Revision))) > 0:
+	case !v.Wrote && len(w.changes(x, w.atRevision(v.Revision))) > 0:
 		w.fail("write %d was told that it found nothing to delete at revision %d, where there was something", x.number, v.Revision)
 	case !v.Wrote && x.revokes == 0:
 		w.deny(x, "told that it deleted nothing")
@@ -235,13 +285,13 @@ func (w *world) checkEntry(before *store.State, e *entry.Entry) {
 	switch {
 	case x != nil && (len(e.Changes) > 0 || ended != nil):
 		w.checkApplied(x, before, e, ended)
-		want = x.changes(before)
+		want = w.changes(x, before)
 	case ended != nil:
 		ended.expired = w.now
 		w.checkNotEarly(ended)
 		want = deletions(before, func(kv *entry.KeyValue) bool { return kv.Lease == ended.id })
 	}
-	if !slices.EqualFunc(e.Changes, want, func(a, b entry.KeyValue) bool { return sameVersion(&a, &b) }) {
+	if !slices.EqualFunc(e.Changes, want, func(a, b entry.KeyValue) bool { return w.sameVersion(&a, &b) }) {
 		w.fail("%v makes the changes %s, and should make %s", e.Position, describeChanges(e.Changes), describeChanges(want))
 	}
 }
@@ -252,8 +302,10 @@ func (w *world) checkApplied(x *write, before *store.State, e *entry.Entry, ende
 	switch {
 	case x.revision != 0:
 		w.fail("write %d was applied twice, at revisions %d and %d", x.number, x.revision, e.Revision)
-	case !x.compareHolds(before):
+	case !w.compareHolds(x, before):
 		w.fail("write %d took revision %d although its compare failed", x.number, e.Revision)
+	case x.keepsNothing(before):
+		w.fail("write %d took revision %d although its key had no value to keep", x.number, e.Revision)
 	case x.needsLease() != 0 && !leased:
 		w.fail("write %d took revision %d although key lease %d was gone", x.number, e.Revision, x.needsLease())
 	case ended == nil && x.revokes != 0 || ended != nil && ended.id != x.revokes:

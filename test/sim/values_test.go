@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+)
+
+// coldPlan has nodes whose caches have no value.
+func coldPlan() plan {
+	p := scaledPlan(128)
+	p.lostShare, p.loadTime, p.requestGap = 1, ms, 10*ms
+	return p
+}
+
+// putCold puts a value that no client touches, and runs until only the bucket has it.
+func (w *world) putCold(key []byte, valueBytes int) []byte {
+	x := &write{expects: -1, puts: &pb.PutRequest{Key: key}}
+	w.valueBytes, valueBytes = valueBytes, w.valueBytes
+	w.holder().process.write(w.begin(x, true), ages)
+	w.valueBytes = valueBytes
+	w.until("it is applied", func() bool { return x.revision != 0 })
+	w.until("the leader has forgotten it", func() bool {
+		_, found := w.holder().process.Find(w.newest().Get(key).ValueID())
+		return w.head.Tip.Revision >= x.revision && !found
+	})
+	return x.puts.Value
+}
+
+// swapValue puts a key if it has a value.
+func (w *world) swapValue(through *node, key, value []byte) *write {
+	compare := &pb.Compare{Key: key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: value}}
+	x := w.begin(&write{expects: -1, comparesValue: compare, puts: &pb.PutRequest{Key: key}}, false)
+	through.process.write(x, time.Hour)
+	return x
+}
+
+// The write that waits is larger than all that a follower forwards on a slow link.
+func TestAWriteThatWaitsForAValueHoldsUpNoOther(t *testing.T) {
+	tell(t, coldPlan(), func(w *world) {
+		key := []byte("cold")
+		for _, through := range []*node{w.holder(), w.follower()} {
+			value := w.putCold(key, int(w.config.WindowBytes/8))
+			w.loadsHang = w.now + 4*w.config.Patience
+			waiting := w.swapValue(through, key, value)
+			for w.now < w.loadsHang-100*ms {
+				other := w.newWrite(through.process)
+				through.process.write(other, ages)
+				w.runFor(100 * ms)
+				w.expect(other.answered, "another write at the same node is answered at once")
+				w.expect(!waiting.answered && waiting.revision == 0, "the write waits for its value")
+			}
+			w.until("it is answered", func() bool { return waiting.answered })
+			w.expect(waiting.revision != 0, "it is applied")
+		}
+	})
+}
+
+func TestOfTheWritesThatWaitedForOneValueOnlyOneSwapsIt(t *testing.T) {
+	tell(t, coldPlan(), func(w *world) {
+		key := []byte("cold")
+		for _, kill := range []bool{false, true} {
+			value, leader := w.putCold(key, 1000), w.holder()
+			w.loadsHang = w.now + w.between(100*ms, 8*second)
+			var swaps []*write
+			for _, n := range w.others(leader) {
+				swaps = append(swaps, w.swapValue(n, key, value))
+			}
+			if w.runFor(50 * ms); kill {
+				leader.kill()
+				leader.start()
+			}
+			w.until("both are answered", func() bool { return swaps[0].answered && swaps[1].answered })
+			w.expect((swaps[0].revision == 0) != (swaps[1].revision == 0), "just one is applied")
+		}
+	})
+}
+
+// A follower goes on forwarding while its writes wait, so the leader needs a bound of its own.
+func TestALeaderHoldsFewOfTheWritesThatWaitForValues(t *testing.T) {
+	tell(t, coldPlan(), func(w *world) {
+		const writes = 100
+		key := []byte("cold")
+		value, before := w.putCold(key, 1000), w.loads
+		w.loadsHang, w.idle, w.valueBytes = w.now+second, true, int(w.config.WindowBytes/8)
+		var swaps []*write
+		for range writes {
+			swaps = append(swaps, w.swapValue(w.follower(), key, value))
+		}
+		w.valueBytes = 100
+		w.runFor(900 * ms)
+		w.expect(w.loads-before < 10, "the writes that are loading fit in a window")
+		w.runFor(second)
+		answered := 0
+		for _, x := range swaps {
+			if x.answered {
+				answered++
+			}
+		}
+		w.expect(answered > 0 && answered < 20, "those that it kept in line fit in another")
+		for _, x := range swaps {
+			w.until("the rest are answered when they are repeated", func() bool { return x.answered })
+		}
+		w.idle = false
+	})
+}
