@@ -7,6 +7,6 @@
 //
 //	go test ./test/faults -v -timeout 0 -full
 //
-// Add -seed N for another draw of the random mixes. For a cluster on other
-// machines, see cmd/witness.
+// Add -seed N for another draw of the random mixes, and -cold to keep destroying the
+// values that the nodes have cached. For a cluster on other machines, see cmd/witness.
 package faults

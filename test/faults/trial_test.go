@@ -63,6 +63,7 @@ type setup struct {
 	nodes, replicas int // 0 means 3
 	flags           []string
 	keepHistory     bool   // no client compacts
+	cold            bool   // values are seldom at hand, and some writes compare them
 	binary          string // if not this build
 	// routes, if not nil, gives the clients their ways to the cluster, in place of one node each.
 	routes     func(*trial) []load.Route
@@ -92,6 +93,9 @@ func begin(t *testing.T, s setup) *trial {
 	flags := slices.Concat(
 		[]string{"--restore-period", "5s", "--delete-grace", "2s", "--watch-progress-notify-interval", "1s"},
 		sized([]string{"--snapshot-bytes", "100000", "--recent-bytes", "100000"}, nil), s.flags)
+	if s.cold = s.cold || *cold; s.cold {
+		flags = append(flags, "--recent-bytes", "10000")
+	}
 	if s.quotaBytes != 0 {
 		flags = append(flags, "--quota-backend-bytes", strconv.Itoa(s.quotaBytes))
 	}
@@ -103,6 +107,10 @@ func begin(t *testing.T, s setup) *trial {
 	size.Keys = cmp.Or(s.keys, size.Keys)
 	if s.keepHistory {
 		size.CompactBehind = 0
+	}
+	if s.cold {
+		size.ValueSwaps = size.Writes / 3
+		tr.keepRotting()
 	}
 	var err error
 	if s.routes == nil {

@@ -108,10 +108,11 @@ var lies = map[string]map[string]func(*story){
 		"a wrong previous value": func(s *story) { s.history[1].Previous[0].Value++ },
 	},
 	"confirmed writes are kept": {
-		"the tail is lost":          func(s *story) { s.history = s.history[:3] },
-		"a write is overwritten":    func(s *story) { s.history[1].Changes[0].Value++ },
-		"a revision is given twice": func(s *story) { s.Ops = append(s.Ops, new(*s.swap)) },
-		"a false compare passes":    func(s *story) { s.swap.If = []record.Compare{{Key: a, Mod: 1}} },
+		"the tail is lost":             func(s *story) { s.history = s.history[:3] },
+		"a write is overwritten":       func(s *story) { s.history[1].Changes[0].Value++ },
+		"a revision is given twice":    func(s *story) { s.Ops = append(s.Ops, new(*s.swap)) },
+		"a false value compare passes": func(s *story) { s.swap.If = []record.Compare{{Key: a, Mod: 2, Value: s.swap.Then[0].Value}} },
+		"a false compare passes":       func(s *story) { s.swap.If = []record.Compare{{Key: a, Mod: 1}} },
 		"resolved to the wrong revision": func(s *story) {
 			s.lostSwap.Resolved, s.lostSwap.Outcome, s.lostSwap.Revision = true, record.Confirmed, 3
 		},
@@ -135,6 +136,7 @@ var lies = map[string]map[string]func(*story){
 		"a wrong past value":            func(s *story) { s.pastRead.Results = s.read.Results },
 		"a wrong count":                 func(s *story) { s.read.Results[0].Count++ },
 		"no results":                    func(s *story) { s.failedSwap.Results = nil },
+		"a true value compare fails":    func(s *story) { s.failedSwap.If = []record.Compare{{Key: a, Value: s.swap.Then[0].Value}} },
 		"a true compare fails":          func(s *story) { s.failedSwap.If = []record.Compare{{Key: a, Mod: 3}} },
 		"a revision that was then lost": func(s *story) { s.staleRead.Revision = 8 },
 	},

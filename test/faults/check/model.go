@@ -75,7 +75,12 @@ type effect struct {
 func (m *model) evaluate(op *record.Op, revision int64) effect {
 	e, steps := effect{succeeded: true}, op.Then
 	for _, compare := range op.If {
-		if m.get(compare.Key, revision).Mod != compare.Mod {
+		kv := m.get(compare.Key, revision)
+		holds := kv.Mod == compare.Mod
+		if compare.Value != 0 {
+			holds = kv.Value == compare.Value
+		}
+		if !holds {
 			e.succeeded, steps = false, op.Else
 		}
 	}

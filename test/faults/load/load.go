@@ -28,6 +28,7 @@ import (
 type Size struct {
 	Writes, Reads  int // about a fifth of the writes lose their compare
 	WritesWithIDs  int // more writes, which are repeated or resolved; only Cairn can
+	ValueSwaps     int // more writes, which compare a value that was just read
 	Keys           int
 	ValueBytes     int           // the mean of a long-tailed distribution
 	NarrowWatchers int           // on each endpoint, beside one of each other kind

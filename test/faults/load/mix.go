@@ -42,6 +42,9 @@ func (l *Load) startSenders(e *endpoint) {
 	if l.size.WritesWithIDs > 0 {
 		l.senders.Go(func() { l.pace(l.size.WritesWithIDs, func() { l.sendImpatiently(e, l.singleWrite()) }) })
 	}
+	if l.size.ValueSwaps > 0 {
+		l.senders.Go(func() { l.pace(l.size.ValueSwaps, func() { l.swapValue(e) }) })
+	}
 	l.senders.Go(func() { l.useLeases(e) })
 	for i := range registers {
 		l.senders.Go(func() { l.useRegister(e, fmt.Sprint(record.Registers, i)) })
@@ -153,6 +156,25 @@ func (l *Load) compareAndSet(keys ...string) *request {
 		r.Else = append(r.Else, record.Step{Kind: record.Get, Range: record.Range{Key: key}})
 	}
 	return r
+}
+
+// swapValue reads a key, and puts it if it still has that value. Now and then it
+// compares with one that differs in a single byte.
+func (l *Load) swapValue(e *endpoint) {
+	key := taskKey(l.uneven())
+	read := get(record.Range{Key: key}, 0)
+	if l.send(e, read); len(read.found) == 0 {
+		return
+	}
+	if rand.N(3) == 0 {
+		read.found[rand.N(len(read.found))] ^= 0x80
+	}
+	r, digest := l.compareAndSet(key), record.DigestOf(read.found)
+	r.If[0], r.values[digest] = record.Compare{Key: key, Value: digest}, string(read.found)
+	l.mu.Lock()
+	l.record.ValueBytes[digest] = len(read.found)
+	l.mu.Unlock()
+	l.send(e, r)
 }
 
 func (l *Load) touchEveryRange() *request {

@@ -15,10 +15,11 @@ import (
 	"github.com/cairn-kv/cairn/test/faults/record"
 )
 
-// A request is an operation yet to be sent, with the values that it puts.
+// A request is an operation yet to be sent, with the values that it puts or compares.
 type request struct {
 	record.Op
 	values map[record.Digest]string
+	found  []byte // the first value that a Get returned
 }
 
 // send performs and records a request.
@@ -100,6 +101,9 @@ func (r *request) perform(ctx context.Context, client *clientv3.Client) error {
 		}
 		result, header := resultOf((*pb.RangeResponse)(response.Get()), (*pb.PutResponse)(response.Put()), (*pb.DeleteRangeResponse)(response.Del()))
 		r.Revision, r.Succeeded, r.Results = header.GetRevision(), true, []record.Result{result}
+		if kvs := (*pb.RangeResponse)(response.Get()).GetKvs(); len(kvs) > 0 {
+			r.found = kvs[0].Value
+		}
 	case record.Compact:
 		_, err := client.Compact(ctx, r.At)
 		return err
@@ -138,7 +142,11 @@ func (r *request) answerTxn(response *clientv3.TxnResponse) {
 func (r *request) compares() []clientv3.Cmp {
 	var compares []clientv3.Cmp
 	for _, c := range r.If {
-		compares = append(compares, clientv3.Compare(clientv3.ModRevision(c.Key), "=", c.Mod))
+		compare := clientv3.Compare(clientv3.ModRevision(c.Key), "=", c.Mod)
+		if c.Value != 0 {
+			compare = clientv3.Compare(clientv3.Value(c.Key), "=", r.values[c.Value])
+		}
+		compares = append(compares, compare)
 	}
 	return compares
 }

@@ -95,9 +95,11 @@ type Step struct {
 }
 
 // A Compare holds if the key was last changed at Mod, or is absent and Mod is 0.
+// One that has a Value holds if the key has that.
 type Compare struct {
-	Key string
-	Mod int64
+	Key   string
+	Mod   int64
+	Value Digest
 }
 
 // A Result is what a step found: the keys that it read, replaced or deleted.
