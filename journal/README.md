@@ -66,6 +66,8 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [34](34-what-the-collector-marks.md) What the collector marks, and how often
 - [35](35-loading.md) Loading, and the first touch of memory
 - [36](36-snapshots-beside-writes.md) Do snapshots show in the writes' p99?
+- [202](202-values-in-the-bucket.md) Values in the bucket, and a restore that reads none
+- [203](203-fewer-snapshots.md) Fewer snapshots
 - [101](101-whose-object.md) Whose object is it? Deleting only what the checksum chain ties to this cluster
 - [103](103-wrong-clocks.md) Wrong wall clocks, against retention and `restore --time`
 - [118](118-one-huge-entry.md) One huge entry, and one budget for the archive

@@ -65,7 +65,7 @@ const (
 	// until they weigh chunksPerSnapshot times as much, not counting its first
 	// DefaultSnapshotBytes. A node that has lost its values may read all those chunks.
 	chunksPerSnapshot = 4
-	// It waits no longer than for replayEntriesMax, which a restore applies in about ten seconds.
+	// It waits no longer than for replayEntriesMax, since the time of a restore follows the entries.
 	replayEntriesMax = 12_000_000
 	// It also waits for one more chunk than SnapshotChunks for each bytesPerChunk that it weighs.
 	bytesPerChunk = 8 << 20
