@@ -17,6 +17,11 @@ func withDescriptor(f *os.File, do func(fd int)) error {
 	return raw.Control(func(fd uintptr) { do(int(fd)) })
 }
 
+// stopReadAhead keeps two reads that happen to be neighbours from fetching megabytes.
+func stopReadAhead(f *os.File) {
+	_ = withDescriptor(f, func(fd int) { _ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) })
+}
+
 // readAtHand fills b from the page cache. A file system that cannot do that has nothing
 // at hand, except for tmpfs, which has everything.
 func readAtHand(f *os.File, b []byte, offset int64) error {

@@ -6,6 +6,8 @@ import "os"
 
 const noAccessTime = 0
 
+func stopReadAhead(*os.File) {}
+
 // readAtHand finds nothing, since only Linux can read on condition that it need not wait.
 func readAtHand(*os.File, []byte, int64) error { return errNotAtHand }
 

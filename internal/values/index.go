@@ -98,20 +98,19 @@ func (x *index) set(k key, from, to place) bool {
 	return x.setLocked(s, k, from, to)
 }
 
-// setInMemory is set with a copy of the record as the destination. It fails if there is no room.
-func (x *index) setInMemory(k key, from place, record []byte) bool {
+// put keeps a copy of a record in memory, unless the limit has been reached.
+func (x *index) put(k key, record []byte) bool {
 	cost := int64(len(record)) + memoryOverheadBytes
-	if x.memoryBytes.Add(cost) <= x.memoryBytesMax {
-		record = bytes.Clone(record)
-		s := x.lock(k)
-		defer s.mu.Unlock()
-		if x.setLocked(s, k, from, place{inMemory, 0, uint32(len(record))}) {
-			s.records[k] = record
-			return true
-		}
+	if x.memoryBytes.Add(cost)-cost >= x.memoryBytesMax {
+		x.memoryBytes.Add(-cost)
+		return false
 	}
-	x.memoryBytes.Add(-cost)
-	return false
+	record = bytes.Clone(record)
+	s := x.lock(k)
+	defer s.mu.Unlock()
+	x.setLocked(s, k, nowhere, place{inMemory, 0, uint32(len(record))})
+	s.records[k] = record
+	return true
 }
 
 func (x *index) setLocked(s *shard, k key, from, to place) bool {

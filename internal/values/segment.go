@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,39 +31,20 @@ type segment struct {
 	path      string // without a suffix
 	file      *os.File
 	diskBytes atomic.Int64 // of both files
+	written   atomic.Int64 // bytes of records
 	sealed    atomic.Bool
-
-	mu      sync.RWMutex // guards what follows, which only the segment's writer changes
-	written int64
-	tail    []byte // the records beyond written
-}
-
-func (s *segment) setTail(written int64, tail []byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.written, s.tail = written, tail
 }
 
 // read fills b with the record at p.
 func (c *Cache) read(p place, b []byte, mayWait bool) error {
-	s, offset := c.segment(p.segment), int64(p.offset)
-	if s == nil {
-		return os.ErrNotExist
-	}
-	s.mu.RLock()
-	at := offset - s.written
-	inTail := at >= 0 && at < int64(len(s.tail))
-	if inTail {
-		copy(b, s.tail[at:])
-	}
-	s.mu.RUnlock()
+	s := c.segment(p.segment)
 	switch {
-	case inTail:
-		return nil
+	case s == nil:
+		return os.ErrNotExist
 	case !mayWait:
-		return readAtHand(s.file, b, offset)
+		return readAtHand(s.file, b, int64(p.offset))
 	}
-	_, err := s.file.ReadAt(b, offset)
+	_, err := s.file.ReadAt(b, int64(p.offset))
 	return err
 }
 
@@ -95,6 +75,7 @@ func (c *Cache) openSegment(number uint32, path string, flags int) (*segment, er
 	if err != nil {
 		return nil, err
 	}
+	stopReadAhead(file)
 	c.mu.Lock()
 	if c.segments == nil {
 		c.mu.Unlock()
@@ -196,7 +177,7 @@ func (c *Cache) loadSegment(path string) {
 		_ = list.Close()
 	}
 	size := max(0, fileBytes(path+recordsSuffix))
-	s.setTail(size, nil)
+	s.written.Store(size)
 	s.diskBytes.Store(size + int64(len(listings)))
 	for ; len(listings) >= listingBytes; listings = listings[listingBytes:] {
 		k, p := readListing(listings, s.number)
@@ -244,9 +225,7 @@ func (c *Cache) trim() {
 // check drops the segments that were deleted or cut short, and tries an unusable disk again.
 func (c *Cache) check() {
 	c.drop(slices.DeleteFunc(c.allSegments(), func(s *segment) bool {
-		s.mu.RLock()
-		written := s.written
-		s.mu.RUnlock()
+		written := s.written.Load() // before the size, which grows first
 		return fileBytes(s.path+recordsSuffix) >= written || c.segment(s.number) == nil
 	}), "their files are gone or cut short")
 
@@ -259,9 +238,12 @@ func (c *Cache) check() {
 	if err == nil {
 		c.diskUnusable.Store(false)
 		c.options.Logger.Info("the disk takes cached values again")
-		if c.refused.Swap(false) || c.index.memoryBytes.Load() > 0 {
-			c.due.Store(true)
-		}
+		c.index.filter(func(k key, at slot) bool {
+			if at.segment == inMemory {
+				c.queue.add(k, int(at.length))
+			}
+			return true
+		})
 	}
 }
 
@@ -272,6 +254,7 @@ func (c *Cache) diskFailed(err error) {
 }
 
 func (c *Cache) close() {
+	c.drain()
 	c.writing.Lock()
 	defer c.writing.Unlock()
 	c.writer.seal()

@@ -21,8 +21,8 @@ const (
 
 	// A segment with less than this in use is always rewritten, so that small files don't pile up.
 	liveBytesMin = segmentBytes / 16
-	// After each piece or deletion Sweep rests as long as it worked, and at least this long.
-	restMin = time.Millisecond
+	// Sweep rests as long as it has worked, after each deletion and after this much copying.
+	workMin = time.Millisecond
 )
 
 // Due reports whether a marking is worth its cost.
@@ -45,6 +45,7 @@ type Marking struct {
 }
 
 // Mark begins a marking. The caller then takes its current state, and calls Keep for each of its large values.
+// That includes any value that it has put and that the state does not have yet.
 func (c *Cache) Mark() *Marking {
 	c.due.Store(false)
 	c.putValues.Store(0)
@@ -56,12 +57,14 @@ func (c *Cache) Mark() *Marking {
 func (m *Marking) Keep(id entry.ValueID) (held bool) { return m.cache.keep(keyOf(id)) }
 
 // Sweep forgets what was put before Mark and not kept, and reclaims the space.
-// It also moves to the disk the values that are in memory, if it can.
 func (m *Marking) Sweep(ctx context.Context) {
 	c := m.cache
 	c.sweeping.Lock()
 	defer c.sweeping.Unlock()
-	c.withWriter((*writer).seal)
+	c.drain()
+	c.writing.Lock()
+	c.writer.seal()
+	c.writing.Unlock()
 	sealed := slices.DeleteFunc(c.allSegments(), func(s *segment) bool { return !s.sealed.Load() })
 
 	memoryBefore := c.index.memoryBytes.Load()
@@ -102,24 +105,19 @@ func (c *Cache) sparsest(segments []*segment, live map[uint32]int64) (chosen []*
 	return chosen
 }
 
-type survivor struct {
-	key   key
-	place place
-}
-
-// rewrite moves the live records out of the segments and out of memory. They get segments
+// rewrite moves the live records out of the segments, and removes those. The records get segments
 // of their own, since a value that has lasted is likely to last longer than a new one.
 func (c *Cache) rewrite(ctx context.Context, segments []*segment) {
-	survivors := map[uint32][]survivor{}
+	if len(segments) == 0 {
+		return
+	}
+	survivors := map[uint32][]located{}
 	for _, s := range segments {
 		survivors[s.number] = nil
 	}
-	if !c.diskUnusable.Load() {
-		survivors[inMemory] = nil
-	}
 	c.index.filter(func(k key, at slot) bool {
 		if list, chosen := survivors[at.segment]; chosen {
-			survivors[at.segment] = append(list, survivor{k, at.place()})
+			survivors[at.segment] = append(list, located{k, at.place()})
 		}
 		return true
 	})
@@ -133,47 +131,43 @@ func (c *Cache) rewrite(ctx context.Context, segments []*segment) {
 		c.remove(s)
 		r.rest(ctx)
 	}
-	r.move(ctx, survivors[inMemory])
 }
 
 // A rewriter is a writer that leaves the disk to others at least half of the time.
 type rewriter struct {
 	writer writer
 	rested time.Time
-	moved  int // bytes since then
-	record []byte
+	piece  []byte
 }
 
-// move reports whether all the survivors have left their places.
-func (r *rewriter) move(ctx context.Context, survivors []survivor) bool {
+// move reports whether all the survivors, which are in one segment, have left it.
+func (r *rewriter) move(ctx context.Context, survivors []located) bool {
 	c := r.writer.cache
-	slices.SortFunc(survivors, func(a, b survivor) int { return cmp.Compare(a.place.offset, b.place.offset) })
-	for _, v := range survivors {
-		p, record := c.index.find(v.key)
-		if p != v.place {
-			continue
+	slices.SortFunc(survivors, func(a, b located) int { return cmp.Compare(a.place.offset, b.place.offset) })
+	for len(survivors) > 0 && ctx.Err() == nil {
+		// One read takes all the records that start within a piece of the first.
+		span, n := survivors[0].place, 0
+		for ; n < len(survivors) && survivors[n].place.offset-span.offset < pieceBytes; n++ {
+			span.length = max(span.length, survivors[n].place.offset-span.offset+survivors[n].place.length)
 		}
-		if record == nil {
-			r.record = slices.Grow(r.record[:0], int(p.length))[:p.length]
-			record = r.record
-			if c.read(p, record, true) != nil {
-				c.lose(v.key, p)
-				continue
+		r.piece = slices.Grow(r.piece[:0], int(span.length))[:span.length]
+		err := c.read(span, r.piece, true)
+		for _, v := range survivors[:n] {
+			if err != nil {
+				c.lose(v.key, v.place)
+			} else if !r.writer.add(v.key, v.place, r.piece[v.place.offset-span.offset:][:v.place.length]) {
+				return false
 			}
 		}
-		if ctx.Err() != nil || !r.writer.append(v.key, record, p) {
-			return false
-		}
-		r.moved += len(record)
-		if r.moved >= pieceBytes {
+		survivors = survivors[n:]
+		if time.Since(r.rested) >= workMin {
 			r.rest(ctx)
 		}
 	}
-	r.writer.flush()
-	return ctx.Err() == nil
+	return r.writer.flush() && ctx.Err() == nil
 }
 
 func (r *rewriter) rest(ctx context.Context) {
-	_ = wait.Sleep(ctx, max(restMin, time.Since(r.rested)))
-	r.rested, r.moved = time.Now(), 0
+	_ = wait.Sleep(ctx, time.Since(r.rested))
+	r.rested = time.Now()
 }

@@ -2,15 +2,13 @@
 // The bucket has every value, so this is only a cache. It may lose anything at any
 // time, and it has one promise: it never returns wrong bytes.
 //
-// A value is compressed into a record and appended to a segment file, or kept in memory
-// if the disk cannot take it. An index in memory says where each record is, and the page
-// cache does the rest. Sweep rewrites the segments that are mostly garbage. Nothing is
-// synced. docs/formats/values.md has the files, and journal/201 the measurements.
+// A value is compressed into a record, which waits in memory until it has been appended to
+// a segment file. An index in memory says where each record is, and the page cache does the
+// rest. Sweep rewrites the segments that are mostly garbage. Nothing is synced.
+// docs/formats/values.md has the files, and journal/201 the measurements.
 //
-// The package starts no goroutine. Callers do their own I/O, and Run does the upkeep.
-//
-// The locks are taken in this order: Cache.sweeping, Cache.writing, shard.mu, Cache.mu,
-// segment.mu. Only the first two are held across I/O, and no reader takes them.
+// The locks are taken in this order: Cache.sweeping, Cache.writing, shard.mu, and then queue.mu
+// or Cache.mu. Only the first two are held across I/O, and Put and the readers take neither.
 //
 //  1. Every answer is checked against its ValueID, so neither files nor index are trusted.
 //  2. A segment's number is never used again, and its records never change. A reader that
@@ -42,12 +40,14 @@ const (
 	trimInterval  = 100 * time.Millisecond
 	// checkInterval is how often every file is looked for, which takes milliseconds.
 	checkInterval = time.Second
+	// With less memory than this, a cache could not keep its disk busy.
+	memoryBytesMin = 4 * pieceBytes
 )
 
 // Options configure a Cache.
 type Options struct {
 	Dir           string                // "" means no disk
-	MemoryBytes   int64                 // room for values that the disk cannot take
+	MemoryBytes   int64                 // room for values that are not on the disk; the last one may go beyond it
 	DiskFreeBytes func() (int64, error) // may be nil
 	Logger        *slog.Logger          // may be nil
 }
@@ -66,6 +66,7 @@ type Cache struct {
 	prefix  string // of the names of this process's files
 	opened  chan struct{}
 	index   index
+	queue   queue
 
 	sweeping sync.Mutex // is held throughout Sweep
 	writing  sync.Mutex // guards writer
@@ -89,8 +90,12 @@ func Open(o Options) *Cache {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
+	if o.Dir != "" {
+		o.MemoryBytes = max(o.MemoryBytes, memoryBytesMin)
+	}
 	c := &Cache{options: o, prefix: newPrefix(), opened: make(chan struct{}), segments: map[uint32]*segment{}}
 	c.index.init(o.MemoryBytes)
+	c.queue.filled = make(chan struct{}, 1)
 	c.writer = writer{cache: c, freeBytesMin: putFreeBytesMin}
 	c.diskUnusable.Store(o.Dir == "")
 	return c
@@ -103,26 +108,22 @@ func (c *Cache) Run(ctx context.Context) {
 		<-ctx.Done()
 		return
 	}
+	var draining sync.WaitGroup
+	draining.Go(func() { c.keepDraining(ctx) })
 	c.load(ctx)
 	close(c.opened)
 	for tick := 1; wait.Sleep(ctx, trimInterval) == nil; tick++ {
 		c.trim()
-		c.withWriter((*writer).flush)
 		if tick%int(checkInterval/trimInterval) == 0 {
 			c.check()
 		}
 	}
+	draining.Wait()
 	c.close()
 }
 
 // Opened is closed once Run has indexed what an earlier process left.
 func (c *Cache) Opened() <-chan struct{} { return c.opened }
-
-func (c *Cache) withWriter(do func(*writer)) {
-	c.writing.Lock()
-	defer c.writing.Unlock()
-	do(&c.writer)
-}
 
 // buffers holds space for one record.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -139,7 +140,8 @@ func releaseBuffer(b *[]byte) {
 	}
 }
 
-// Put keeps a copy of value, or reports that there is no room. It may wait for the disk.
+// Put keeps a copy of value, or reports that there is no room. It never waits for the disk.
+// After a refusal, a marking becomes due once there is room again.
 func (c *Cache) Put(id entry.ValueID, value []byte) bool {
 	k := keyOf(id)
 	if c.keep(k) {
@@ -151,11 +153,10 @@ func (c *Cache) Put(id entry.ValueID, value []byte) bool {
 	if len(record) >= len(value) {
 		record = value
 	}
-	held := false
-	if !c.diskUnusable.Load() {
-		c.withWriter(func(w *writer) { held = w.append(k, record, nowhere) })
+	held := c.index.put(k, record)
+	if held && !c.diskUnusable.Load() {
+		c.queue.add(k, len(record))
 	}
-	held = held || c.index.setInMemory(k, nowhere, record)
 
 	// A refusal counts too, since garbage may be what fills the cache. It counts for little,
 	// or one value that can never fit would keep a marking due for ever.
@@ -167,6 +168,14 @@ func (c *Cache) Put(id entry.ValueID, value []byte) bool {
 	c.putValues.Add(1)
 	c.putBytes.Add(counted)
 	return held
+}
+
+// Fill is Put for bulk work, which could outrun the disk. It waits for the disk instead, and so leaves the memory to Put.
+func (c *Cache) Fill(id entry.ValueID, value []byte) bool {
+	if c.queue.hasPiece() || c.index.memoryBytes.Load() >= c.options.MemoryBytes {
+		c.drain()
+	}
+	return c.Put(id, value)
 }
 
 // keep protects a value from the markings so far, and reports whether it is held.

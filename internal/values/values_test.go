@@ -46,7 +46,7 @@ func start(t testing.TB, o Options) (c *Cache, stop func()) {
 func put(t testing.TB, c *Cache, from, to int) {
 	t.Helper()
 	for n := from; n < to; n++ {
-		if !c.Put(sample(n)) {
+		if !c.Fill(sample(n)) {
 			t.Fatalf("value %d was refused", n)
 		}
 	}
@@ -83,7 +83,7 @@ func collect(c *Cache, from, to, step int) {
 	m := c.Mark()
 	for n := from; n < to; n += step {
 		if id, b := sample(n); !m.Keep(id) {
-			c.Put(id, b)
+			c.Fill(id, b)
 		}
 	}
 	m.Sweep(context.Background())
@@ -126,13 +126,14 @@ func TestValuesOfEverySizeOutliveTheProcess(t *testing.T) {
 	huge := make([]byte, segmentBytes+1000)
 	rand.NewChaCha8([32]byte{}).Read(huge)
 	put(t, c, 0, 500)
-	c.Put(idOf(-1, huge), huge)
+	c.Fill(idOf(-1, huge), huge)
 	put(t, c, 400, 1000)
 	wantHits(t, c, 0, 1100, 1000)
 	stop()
 
 	c = Open(o)
 	put(t, c, 1000, 1200) // before the earlier files are indexed
+	c.drain()
 	c.load(t.Context())
 	defer c.close()
 	wantHits(t, c, 0, 1200, 1200)
@@ -151,7 +152,7 @@ func TestAnotherClustersValuesAreMissesAndAreSwept(t *testing.T) {
 	for n := range 200 {
 		_, b := sample(n)
 		b[0]++
-		c.Put(idOf(n, b), b)
+		c.Fill(idOf(n, b), b)
 	}
 	stop()
 	c, _ = start(t, o)
@@ -196,7 +197,7 @@ func TestDamageCostsOnlyMissesAndHeals(t *testing.T) {
 			o := Options{Dir: filepath.Join(t.TempDir(), "values")}
 			c, stop := start(t, o)
 			put(t, c, 0, count)
-			c.withWriter((*writer).flush)
+			c.drain()
 			if !tc.running {
 				stop()
 			}
@@ -275,7 +276,7 @@ func TestNoValueIsMissedWhileItIsMoved(t *testing.T) {
 	for range 3 {
 		others.Go(func() {
 			for n := 20; !done.Load(); n++ {
-				c.Put(sample(n))
+				c.Fill(sample(n))
 				if got := hits(t, c, 0, 20); got != 20 {
 					t.Errorf("%d of 20 values are held", got)
 					return
@@ -296,8 +297,8 @@ func TestNoValueIsMissedWhileItIsMoved(t *testing.T) {
 // fill puts values until one is refused, and returns that one's number.
 func fill(t *testing.T, c *Cache, from int) int {
 	t.Helper()
-	for n := from; n < from+10000; n++ {
-		if !c.Put(sample(n)) {
+	for n := from; n < from+20000; n++ {
+		if !c.Fill(sample(n)) {
 			return n
 		}
 	}
@@ -310,7 +311,7 @@ func TestWithoutADiskValuesStayWithinMemory(t *testing.T) {
 	c, _ := start(t, Options{MemoryBytes: 1 << 20})
 	n := fill(t, c, 0)
 	wantHits(t, c, 0, n+1, n)
-	if s := c.Stats(); s.MemoryBytes > 1<<20 || s.MemoryBytes < 1<<20-6000 || !c.Due() {
+	if s := c.Stats(); s.MemoryBytes < 1<<20 || s.MemoryBytes > 1<<20+6000 || !c.Due() {
 		t.Fatalf("%+v; due: %v", s, c.Due())
 	}
 	collect(c, 0, n+1, 1)
@@ -355,8 +356,10 @@ func TestAFailedWriteLeavesItsValuesInMemory(t *testing.T) {
 	c := Open(Options{Dir: t.TempDir(), MemoryBytes: 2 << 20})
 	defer c.close()
 	put(t, c, 0, 100)
+	c.drain()
 	_ = c.writer.list.Close()
 	put(t, c, 100, 400)
+	c.drain()
 	wantHits(t, c, 0, 400, 400)
 	if s := c.Stats(); s.MemoryBytes == 0 || s.Lost != 0 {
 		t.Errorf("%+v", s)
@@ -380,12 +383,37 @@ func TestTheLogGetsItsHeadroom(t *testing.T) {
 	}
 
 	capacity.Store(headroomBytes + 1000)
-	await(t, "the space is given back", func() bool { return dirBytes(dir) == 0 && c.Stats().Values == 0 })
-	if c.Put(sample(0)) {
+	await(t, "the space is given back", func() bool { return dirBytes(dir) == 0 && c.Stats().Lost > 0 })
+	collect(c, 0, 0, 1)
+	put(t, c, 0, 1)
+	c.check()
+	c.drain()
+	if dirBytes(dir) != 0 {
 		t.Error("a value was put in the headroom")
 	}
 	capacity.Store(1 << 40)
-	await(t, "the disk is used again", func() bool { return c.Put(sample(0)) })
+	await(t, "the disk is used again", func() bool { return c.Stats().MemoryBytes == 0 })
+	wantHits(t, c, 0, 1, 1)
+}
+
+func TestPutAndTheReadersDoNotWaitForADiskThatHangs(t *testing.T) {
+	t.Parallel()
+	hung := make(chan struct{})
+	resume := sync.OnceFunc(func() { close(hung) })
+	defer resume()
+	c, _ := start(t, Options{Dir: t.TempDir(), DiskFreeBytes: func() (int64, error) { <-hung; return 1 << 40, nil }})
+	n := 0
+	for c.Put(sample(n)) {
+		n++
+	}
+	wantHits(t, c, 0, n+1, n)
+	if c.Due() {
+		t.Error("a marking is due though there is no room")
+	}
+	resume()
+	await(t, "a marking is due", c.Due)
+	collect(c, 0, n+1, 1)
+	wantHits(t, c, 0, n+1, n+1)
 }
 
 func FuzzFilesNeverGiveWrongBytes(f *testing.F) {
