@@ -24,7 +24,6 @@ import (
 )
 
 var (
-	engine = flag.String("engine", "", "the candidate, if not the segment files")
 	scale  = flag.Float64("scale", 1, "of the fleet; 1 is 600,000 keys and 4 GB")
 	rate   = flag.Int("rate", 30_000, "large values written a second")
 	length = flag.Duration("length", 30*time.Second, "of the warm phase; the cold one is half as long")
@@ -54,7 +53,7 @@ type node struct {
 }
 
 func (n *node) open() {
-	n.cache = values.Open(values.Options{Engine: values.Engine(*engine), Dir: n.dir, MemoryBytes: 64 << 20})
+	n.cache = values.Open(values.Options{Dir: n.dir, MemoryBytes: 64 << 20})
 	n.stop = start(n.cache.Run)
 	<-n.cache.Opened()
 }

@@ -27,9 +27,6 @@ const (
 
 // Due reports whether a marking is worth its cost.
 func (c *Cache) Due() bool {
-	if c.pebble != nil {
-		return c.pebble.due()
-	}
 	return c.due.Load() || c.putBytes.Load() > c.dueBytes() ||
 		c.putValues.Load() > max(dueValuesMin, c.index.values.Load()/dueDivisor)
 }
@@ -57,20 +54,11 @@ func (c *Cache) Mark() *Marking {
 }
 
 // Keep protects a value from Sweep, and reports whether the cache holds it. It does no I/O.
-func (m *Marking) Keep(id entry.ValueID) (held bool) {
-	if p := m.cache.pebble; p != nil {
-		return p.keep(id)
-	}
-	return m.cache.keep(keyOf(id))
-}
+func (m *Marking) Keep(id entry.ValueID) (held bool) { return m.cache.keep(keyOf(id)) }
 
 // Sweep forgets what was put before Mark and not kept, and reclaims the space.
 func (m *Marking) Sweep(ctx context.Context) {
 	c := m.cache
-	if c.pebble != nil {
-		c.pebble.sweep(m.mark)
-		return
-	}
 	c.sweeping.Lock()
 	defer c.sweeping.Unlock()
 	c.drain()

@@ -46,7 +46,6 @@ const (
 
 // Options configure a Cache.
 type Options struct {
-	Engine        Engine
 	Dir           string                // "" means no disk
 	MemoryBytes   int64                 // room for values that are not on the disk; the last one may go beyond it
 	DiskFreeBytes func() (int64, error) // may be nil
@@ -67,7 +66,6 @@ type Cache struct {
 	prefix  string // of the names of this process's files
 	opened  chan struct{}
 	index   index
-	pebble  *pebbleCache // if set, it does all the work
 	queue   queue
 
 	sweeping sync.Mutex // is held throughout Sweep
@@ -98,9 +96,6 @@ func Open(o Options) *Cache {
 	c := &Cache{options: o, prefix: newPrefix(), opened: make(chan struct{}), segments: map[uint32]*segment{}}
 	c.index.init(o.MemoryBytes)
 	c.queue.filled = make(chan struct{}, 1)
-	if o.Engine == Pebble || o.Engine == PebbleInline {
-		c.pebble = newPebbleCache(c)
-	}
 	c.writer = writer{cache: c, freeBytesMin: putFreeBytesMin}
 	c.diskUnusable.Store(o.Dir == "")
 	return c
@@ -108,10 +103,6 @@ func Open(o Options) *Cache {
 
 // Run indexes what an earlier process left, and then looks after the files until ctx ends.
 func (c *Cache) Run(ctx context.Context) {
-	if c.pebble != nil {
-		c.pebble.run(ctx)
-		return
-	}
 	if c.options.Dir == "" {
 		close(c.opened)
 		<-ctx.Done()
@@ -152,9 +143,6 @@ func releaseBuffer(b *[]byte) {
 // Put keeps a copy of value, or reports that there is no room. It never waits for the disk.
 // After a refusal, a marking becomes due once there is room again.
 func (c *Cache) Put(id entry.ValueID, value []byte) bool {
-	if c.pebble != nil {
-		return c.pebble.put(id, value)
-	}
 	k := keyOf(id)
 	if c.keep(k) {
 		return true
@@ -184,9 +172,6 @@ func (c *Cache) Put(id entry.ValueID, value []byte) bool {
 
 // Fill is Put for bulk work, which could outrun the disk. It waits for the disk instead, and so leaves the memory to Put.
 func (c *Cache) Fill(id entry.ValueID, value []byte) bool {
-	if c.pebble != nil {
-		return c.pebble.fill(id, value)
-	}
 	if c.queue.hasPiece() || c.index.memoryBytes.Load() >= c.options.MemoryBytes {
 		c.drain()
 	}
@@ -206,9 +191,6 @@ func (c *Cache) Get(id entry.ValueID) ([]byte, bool) { return c.get(id, true) }
 func (c *Cache) GetAtHand(id entry.ValueID) ([]byte, bool) { return c.get(id, false) }
 
 func (c *Cache) get(id entry.ValueID, mayWait bool) ([]byte, bool) {
-	if c.pebble != nil {
-		return c.pebble.get(id, mayWait)
-	}
 	k := keyOf(id)
 	for {
 		p, record := c.index.find(k)
@@ -263,9 +245,6 @@ func (c *Cache) lose(k key, p place) bool {
 
 // Stats returns the present figures.
 func (c *Cache) Stats() Stats {
-	if c.pebble != nil {
-		return c.pebble.stats()
-	}
 	stats := Stats{Values: c.index.values.Load(), MemoryBytes: c.index.memoryBytes.Load(), Lost: c.lost.Load()}
 	for _, s := range c.allSegments() {
 		stats.DiskBytes += s.diskBytes.Load()

@@ -162,7 +162,7 @@ func (w *writer) write() (err error) {
 		offset += source.place.length
 	}
 	s.diskBytes.Add(int64(len(w.records) + len(listings)))
-	if err := writePieces(s.file, w.records, start, w.cache.options.Engine != Unpaced); err != nil {
+	if err := writePieces(s.file, w.records, start); err != nil {
 		return err
 	}
 	if _, err := w.list.Write(listings); err != nil {
@@ -178,14 +178,14 @@ func (w *writer) write() (err error) {
 
 // writePieces hands each piece to the disk as it is completed. Left to itself, the kernel would
 // gather hundreds of megabytes and write them at once, and the local log's syncs would wait.
-func writePieces(f *os.File, b []byte, at int64, paced bool) error {
+func writePieces(f *os.File, b []byte, at int64) error {
 	for len(b) > 0 {
 		n, err := f.WriteAt(b[:min(int64(len(b)), pieceBytes-at%pieceBytes)], at)
 		if err != nil {
 			return err
 		}
 		at, b = at+int64(n), b[n:]
-		if paced && at%pieceBytes == 0 {
+		if at%pieceBytes == 0 {
 			writeBack(f, at-pieceBytes, pieceBytes)
 		}
 	}
@@ -198,10 +198,8 @@ func (w *writer) seal() {
 	if s == nil {
 		return
 	}
-	if w.cache.options.Engine != Unpaced {
-		writeBack(s.file, s.written.Load()/pieceBytes*pieceBytes, 0)
-		writeBack(w.list, 0, 0)
-	}
+	writeBack(s.file, s.written.Load()/pieceBytes*pieceBytes, 0)
+	writeBack(w.list, 0, 0)
 	_ = w.list.Close()
 	w.segment, w.list = nil, nil
 	s.sealed.Store(true)
