@@ -59,7 +59,7 @@ func Replaced(v Verdict, previous []*entry.KeyValue) *State {
 		}
 	}
 	s := &State{position: entry.Position{Revision: v.Revision}}
-	s.keys = s.keys.with(edits, byKey, nil)
+	s.keys = s.keys.with(edits, nil)
 	return s
 }
 

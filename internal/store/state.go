@@ -14,7 +14,6 @@ package store
 import (
 	"bytes"
 	"fmt"
-	"runtime"
 	"slices"
 
 	"github.com/cairn-kv/cairn/internal/auth"
@@ -37,7 +36,7 @@ type State struct {
 	stamp      entry.Stamp
 	epochBegan int64 // the clock at the first entry of position's epoch
 	compacted  int64
-	keys       tree[*entry.KeyValue]
+	keys       keyTree
 	bytes      int64 // of the keys and values
 	resident   int64 // the same, without the large values
 	leases     leaseTable
@@ -76,42 +75,7 @@ func (s *State) MemoryBytes() int64 { return s.usage().memoryBytes() }
 func (s *State) Keys() int { return s.keys.len() }
 
 // Get returns the key's live version, or nil.
-func (s *State) Get(key []byte) *entry.KeyValue {
-	n, probe := s.keys.root, seekKey(key)
-	if n == nil {
-		return nil
-	}
-	for n.children != nil {
-		fetchKeys(n)
-		n = n.children[n.childFor(probe)]
-	}
-	fetchKeys(n)
-	if i, found := search(n.items, probe); found {
-		return n.items[i]
-	}
-	return nil
-}
-
-// fetchKeys brings the keys that a search of n may compare into the processor's
-// cache. Each is three pointers away, and the search would wait for memory a dozen
-// times in a row. These loads do not depend on each other, so they overlap.
-func fetchKeys(n *node[*entry.KeyValue]) {
-	if n.size > 1<<14 {
-		return // it is near the root, and in the cache already
-	}
-	var sum byte
-	for _, child := range n.children {
-		if key := child.first.Key; len(key) > 0 {
-			sum += key[len(key)-1]
-		}
-	}
-	for _, kv := range n.items {
-		if key := kv.Key; len(key) > 0 {
-			sum += key[len(key)-1]
-		}
-	}
-	runtime.KeepAlive(sum)
-}
+func (s *State) Get(key []byte) *entry.KeyValue { return s.keys.find(key) }
 
 // Count implements View, without visiting the keys. It never fails.
 func (s *State) Count(r entry.KeyRange) (int, error) {
@@ -124,7 +88,7 @@ func (s *State) Count(r entry.KeyRange) (int, error) {
 
 // Ascend implements View. It never fails.
 func (s *State) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) error {
-	ascendKeys(s.keys, r, yield)
+	ascendKeys(s.keys.tree, r, yield)
 	return nil
 }
 
@@ -140,8 +104,6 @@ func seekKey(key []byte) func(*entry.KeyValue) int {
 
 func byKey(a, b *entry.KeyValue) int { return bytes.Compare(a.Key, b.Key) }
 
-type keyEdit = edit[*entry.KeyValue]
-
 // Apply returns the state after e, which must follow s, and e's record. The state
 // keeps none of e's memory, and has no large value loaded.
 //
@@ -155,9 +117,9 @@ func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
 	if len(e.Changes) > 0 {
 		record.Previous = make([]*entry.KeyValue, len(e.Changes))
 	}
-	// The tree reports what it replaces in key order. A range's deletions are in that
-	// order already, so their previous versions need not be looked up one by one.
-	inOrder := len(e.Changes) > 1 && strictlyAscending(e.Changes)
+	// The tree reports what it replaces in key order. A single change and a range's deletions
+	// are in that order already, so their previous versions need not be looked up.
+	inOrder := strictlyAscending(e.Changes)
 	edits := slices.Grow(make([]keyEdit, 0, 1), len(e.Changes))
 	for i := range e.Changes {
 		kv := &e.Changes[i]
@@ -207,7 +169,7 @@ func (s *State) advance(e step) {
 func (s *State) editKeys(edits []keyEdit, replaced []*entry.KeyValue) {
 	var attachments []edit[attachment]
 	growth := leaseGrowth{}
-	s.keys = s.keys.with(edits, byKey, func(old, current *entry.KeyValue) {
+	s.keys = s.keys.with(edits, func(old, current *entry.KeyValue) {
 		if len(replaced) > 0 {
 			replaced[0], replaced = old, replaced[1:]
 		}
@@ -255,6 +217,6 @@ func (s *State) Undo(records []entry.Record) *State {
 			past.position.Revision = record.Revision - 1
 		}
 	}
-	past.keys = s.keys.with(edits, byKey, nil)
+	past.keys = s.keys.with(edits, nil)
 	return past
 }

@@ -20,6 +20,7 @@ type node[T any] struct {
 	size     int
 	items    []T
 	children []*node[T]
+	critical criticalBits // only a keyTree has them
 }
 
 // An edit adds or replaces an item, or removes it.
