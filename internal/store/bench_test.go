@@ -17,7 +17,11 @@ func BenchmarkSwap(b *testing.B) {
 	for _, name := range []string{"anonymous", "identified"} {
 		b.Run(name, func(b *testing.B) {
 			l, keys := newLeader(), manyKeys(benchKeys, make([]byte, 64), 0)
-			l.load(keys)
+			owned := make([]*entry.KeyValue, benchKeys)
+			for _, i := range rand.Perm(benchKeys) { // as writes leave them in memory
+				owned[i] = keys[i].Unloaded()
+			}
+			l.load(owned)
 			revisions := make([]int64, benchKeys)
 			p := Proposal{Command: swap(nil, 0, keys[0].Value.Bytes())}
 			compare, put := p.Command.Txn.Compare[0], p.Command.Txn.Success[0].GetRequestPut()
