@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
+	"reflect"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -101,13 +101,36 @@ func (kv *KeyValue) WithValue(b []byte) *KeyValue {
 
 // Clone returns a copy of kv that keeps alive nothing which kv was read from.
 func (kv *KeyValue) Clone() *KeyValue {
-	own := *kv
-	both := slices.Concat(kv.Key, kv.Value.bytes)
+	own, both := newKeyValue(len(kv.Key) + len(kv.Value.bytes))
+	*own, both = *kv, append(append(both, kv.Key...), kv.Value.bytes...)
 	own.Key = both[:len(kv.Key):len(kv.Key)]
 	if len(kv.Value.bytes) > 0 {
 		own.Value.bytes = both[len(kv.Key):]
 	}
-	return &own
+	return own
+}
+
+// newKeyValue returns a KeyValue and an empty slice with room for so many bytes. Most
+// share an allocation, so the collector has one object to mark for each key, and a
+// search finds the key's bytes beside the pointer to them.
+func newKeyValue(bytes int) (*KeyValue, []byte) {
+	if i := (bytes - 1) / 32; i < len(withRoom) {
+		return withRoom[i]()
+	}
+	return new(KeyValue), make([]byte, 0, bytes)
+}
+
+var withRoom = [...]func() (*KeyValue, []byte){
+	newWith[[32]byte], newWith[[64]byte], newWith[[96]byte], newWith[[128]byte], newWith[[160]byte], newWith[[192]byte],
+	newWith[[224]byte], newWith[[256]byte], newWith[[288]byte], newWith[[320]byte], newWith[[352]byte], newWith[[384]byte],
+}
+
+func newWith[Array any]() (*KeyValue, []byte) {
+	both := new(struct {
+		kv   KeyValue
+		room Array
+	})
+	return &both.kv, reflect.ValueOf(&both.room).Elem().Bytes()[:0]
 }
 
 // Unloaded is Clone without the bytes of a large value. It is how a state keeps a version.
