@@ -17,6 +17,7 @@ type draft struct {
 	// operand loads a value that the transaction compares or puts again. It may
 	// leave it unloaded, and the draft is then good for nothing.
 	operand func(*entry.KeyValue) (*entry.KeyValue, error)
+	found   *entry.KeyValue // the last that original returned: a compare-and-set asks twice
 	changes []entry.KeyValue
 	size    entrySize
 	walked  int // the keys that its ranges have passed over, deleted ones too
@@ -90,11 +91,19 @@ func (d *draft) get(key []byte) (*entry.KeyValue, error) {
 	change, changed := d.index().get(seekKey(key))
 	switch {
 	case !changed:
-		return lookup(d.base, key)
+		return d.original(key)
 	case change.Deleted():
 		return nil, nil
 	}
 	return change, nil
+}
+
+// original returns the version of a key that the transaction began with, or nil.
+func (d *draft) original(key []byte) (_ *entry.KeyValue, err error) {
+	if d.found == nil || !bytes.Equal(d.found.Key, key) {
+		d.found, err = lookup(d.base, key)
+	}
+	return d.found, err
 }
 
 // lookup returns a key's version in v, or nil.

@@ -122,7 +122,7 @@ func (d *draft) allHold(compares []*pb.Compare) (bool, error) {
 
 func (d *draft) holds(c *pb.Compare) (bool, error) {
 	if len(c.RangeEnd) == 0 {
-		kv, err := lookup(d.base, c.Key)
+		kv, err := d.original(c.Key)
 		if err != nil {
 			return false, err
 		}
