@@ -133,7 +133,7 @@ func put(s *store.State, key, value []byte) (*store.State, entry.Record) {
 func (w *writer) put(key, value []byte) {
 	var record entry.Record
 	w.state, record = put(w.state, key, value)
-	_ = w.load(w.ctx, record.Previous)
+	_ = w.load(w.ctx, record.Previous, nil)
 	if w.pending = append(w.pending, record); len(w.pending) == workload.PeakRate {
 		w.flush()
 	}
@@ -146,7 +146,7 @@ func (w *writer) write(k workload.Key) (bytes int64) {
 	return int64(len(value))
 }
 
-func (w *writer) load(_ context.Context, kvs []*entry.KeyValue) error {
+func (w *writer) load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 	for i, kv := range kvs {
 		if kv.NeedsLoading() {
 			kvs[i] = kv.WithValue(w.fleet.AppendValue(nil, w.keyAt[kv.ModRevision], workload.Tag(kv.ModRevision)))
@@ -155,7 +155,7 @@ func (w *writer) load(_ context.Context, kvs []*entry.KeyValue) error {
 	return nil
 }
 
-func (w *writer) Retain() (func(context.Context, []*entry.KeyValue) error, func()) {
+func (w *writer) Retain() (archive.Loader, func()) {
 	return w.load, func() {}
 }
 

@@ -126,7 +126,7 @@ func TestKeeperRebuildsLostIndexesFromTheChunksThatWereNamed(t *testing.T) {
 // rewriteSnapshot writes the second one again, with every key changed by spoil.
 func (l *leader) rewriteSnapshot(spoil func(*entry.KeyValue)) string {
 	s := l.head.Snapshots[1]
-	w := l.archive.newSnapshotWriter(l.states[s.At.Index], func(_ context.Context, kvs []*entry.KeyValue) error {
+	w := l.archive.newSnapshotWriter(l.states[s.At.Index], func(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 		l.load(kvs)
 		for i := range kvs {
 			kvs[i] = kvs[i].Clone()

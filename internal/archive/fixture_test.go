@@ -250,9 +250,9 @@ func (l *leader) load(kvs []*entry.KeyValue) {
 	}
 }
 
-func (l *leader) Retain() (func(context.Context, []*entry.KeyValue) error, func()) {
+func (l *leader) Retain() (Loader, func()) {
 	l.retained++
-	return func(_ context.Context, kvs []*entry.KeyValue) error {
+	return func(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 		l.load(kvs)
 		return l.failLoad
 	}, func() { l.retained-- }

@@ -66,10 +66,10 @@ func (a *Archive) Fork(ctx context.Context, to *Archive, at Moment, cluster uint
 // The head that it writes is released and has no voters, so any node may take it
 // at once. The state must have its large values loaded, as a Seed's has.
 func (a *Archive) Found(ctx context.Context, h head.Head, state *store.State, body entry.Body) (head.Head, error) {
-	return a.found(ctx, h, state, func(context.Context, []*entry.KeyValue) error { return nil }, body)
+	return a.found(ctx, h, state, func(context.Context, []*entry.KeyValue, []byte) error { return nil }, body)
 }
 
-func (a *Archive) found(ctx context.Context, h head.Head, state *store.State, load loader, body entry.Body) (head.Head, error) {
+func (a *Archive) found(ctx context.Context, h head.Head, state *store.State, load Loader, body entry.Body) (head.Head, error) {
 	at, now := state.Position(), a.opts.Now().UnixMilli()
 	h = head.Head{
 		Cluster: h.Cluster, Lease: h.Lease, Replicas: h.Replicas, Quorum: h.Quorum,
@@ -91,7 +91,7 @@ func (a *Archive) found(ctx context.Context, h head.Head, state *store.State, lo
 }
 
 // PutSnapshot writes all of a snapshot at once, for a head of h's cluster and epoch to name.
-func (a *Archive) PutSnapshot(ctx context.Context, h head.Head, state *store.State, load loader) (head.Snapshot, error) {
+func (a *Archive) PutSnapshot(ctx context.Context, h head.Head, state *store.State, load Loader) (head.Snapshot, error) {
 	w := a.newSnapshotWriter(state, load, h.Cluster, h.Epoch, 0)
 	progress := a.newProgress("writing a snapshot", int(w.Weight)/a.opts.PartBytes+1)
 	for done := false; !done; progress.reach(w.Parts) {

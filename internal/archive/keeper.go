@@ -21,9 +21,8 @@ type Holder interface {
 	// State returns its newest committed state.
 	State() *store.State
 	// Retain keeps the values of every state that State returns from now on within reach
-	// of load, until release. load replaces each of kvs that needs loading with a copy that
-	// has its value. A few calls of it may run at once, unless Parallelism is 1.
-	Retain() (load func(ctx context.Context, kvs []*entry.KeyValue) error, release func())
+	// of load, until release.
+	Retain() (load Loader, release func())
 	// Amend returns once a head that includes the amendment has landed. An error
 	// means that it was deposed, or that ctx ended.
 	Amend(context.Context, head.Amendment) error
@@ -172,7 +171,7 @@ func (k *Keeper) takeSnapshot(ctx context.Context) error {
 		if due, err := k.snapshotDue(ctx, h.Manifest, k.holder.State()); !due {
 			return err
 		}
-		var load loader
+		var load Loader
 		load, k.release = k.holder.Retain()
 		k.snapshot = k.archive.newSnapshotWriter(k.holder.State(), load, h.Cluster, h.Epoch, k.nextSerial())
 	}

@@ -44,14 +44,17 @@ type valueBlock struct {
 	offset, bytes int64
 }
 
-// A loader replaces each of kvs that needs loading with a copy that has its value.
-type loader = func(ctx context.Context, kvs []*entry.KeyValue) error
+// A Loader replaces each of kvs that needs loading with a copy that has its value. It may
+// use the memory of buffer for that.
+type Loader = func(ctx context.Context, kvs []*entry.KeyValue, buffer []byte) error
 
 // A snapshotWriter uploads a state a few parts at a time, so that its caller
 // can pace it and do other work between. Only those parts' values are in memory.
 type snapshotWriter struct {
 	archive *Archive
-	load    loader
+	load    Loader
+	packing sync.Mutex // guards buffer
+	buffer  []byte     // for the values of one part
 	packers spares[packer]
 	// Parts counts those written so far.
 	head.Snapshot
@@ -62,12 +65,27 @@ type snapshotWriter struct {
 	layouts []byte // its second, before compression
 }
 
-func (a *Archive) newSnapshotWriter(state *store.State, load loader, cluster uint64, epoch entry.Epoch, serial uint64) *snapshotWriter {
+func (a *Archive) newSnapshotWriter(state *store.State, load Loader, cluster uint64, epoch entry.Epoch, serial uint64) *snapshotWriter {
 	s := head.Snapshot{Cluster: cluster, Epoch: epoch, Serial: serial, At: state.Position(), Wall: state.Stamp().Wall, Weight: state.Bytes()}
 	return &snapshotWriter{
 		archive: a, load: load, packers: make(spares[packer], partsInFlight), Snapshot: s,
 		keys: allKeys(state), meta: appendSection(nil, metaName(s), state.AppendMeta(nil)),
 	}
+}
+
+// pack builds a part's object. Parts upload together but are packed in turn, which keeps
+// a snapshot to one core, and to one part's values in memory.
+func (w *snapshotWriter) pack(ctx context.Context, p *part, into *packer) error {
+	w.packing.Lock()
+	defer w.packing.Unlock()
+	loaded := slices.Clone(p.keys)
+	w.buffer = slices.Grow(w.buffer, int(store.UnloadedBytes(loaded)))
+	if err := w.load(ctx, loaded, w.buffer); err != nil {
+		return fmt.Errorf("load the values of %s: %w", p.name, err)
+	}
+	into.begin(p.name, int64(p.weight))
+	p.partLayout = into.packPart(loaded, w.archive.opts.BlockBytes)
+	return nil
 }
 
 func allKeys(state *store.State) []*entry.KeyValue {
@@ -84,18 +102,11 @@ func allKeys(state *store.State) []*entry.KeyValue {
 func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err error) {
 	a := w.archive
 	for goal := w.written + bytes; ; {
-		// Parts upload together but compress in turn, which keeps this to one core.
-		var compressing sync.Mutex
 		err := pipeline(ctx, a, w.cut(), nil, func(ctx context.Context, p part) (part, error) {
-			loaded := slices.Clone(p.keys)
-			if err := w.load(ctx, loaded); err != nil {
-				return p, fmt.Errorf("load the values of %s: %w", p.name, err)
-			}
 			packer, attempts := w.packers.take(), 0
-			compressing.Lock()
-			packer.begin(p.name, int64(p.weight))
-			p.partLayout = packer.packPart(loaded, a.opts.BlockBytes)
-			compressing.Unlock()
+			if err := w.pack(ctx, &p, &packer); err != nil {
+				return p, err
+			}
 			err := a.retry(ctx, func() error { attempts++; return a.put(ctx, p.name, packer.object) })
 			if err == nil && attempts == 1 {
 				packer.retire(w.packers, a.opts.packerBytes())

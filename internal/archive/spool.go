@@ -75,8 +75,8 @@ func (s *spool) fill(ctx context.Context, a *Archive, m head.Manifest) error {
 	}
 }
 
-// load is a loader for consecutive ones of s's keys.
-func (s *spool) load(_ context.Context, kvs []*entry.KeyValue) error {
+// load is a Loader for consecutive ones of s's keys.
+func (s *spool) load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 	if len(kvs) == 0 {
 		return nil
 	}

@@ -183,7 +183,7 @@ func TestAForkFollowsASourceThatMovesOn(t *testing.T) {
 	l.replace(ChunkName(before.Chunks[3]), nil)
 	values := must(a.spoolValues(l.ctx, before, keys))
 	defer values.file.Close()
-	if err := values.load(l.ctx, slices.Clone(keys[7:])); err != nil {
+	if err := values.load(l.ctx, slices.Clone(keys[7:]), nil); err != nil {
 		t.Error(err)
 	}
 }

@@ -182,7 +182,7 @@ func (h *History) refill(ctx context.Context, missing []*entry.KeyValue) error {
 	defer cancel(nil)
 	began := time.Now()
 	err := h.readValues(ctx, missing, func(i int, value []byte) {
-		if !h.options.Values.Put(missing[i].ValueID(), value) {
+		if !h.options.Values.Fill(missing[i].ValueID(), value) {
 			cancel(errCacheFull)
 		}
 	})

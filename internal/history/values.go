@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/background"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -24,6 +25,8 @@ const (
 	diskReadsMax = 64
 	// oneLoadsDiskReadsMax is one caller's share of them.
 	oneLoadsDiskReadsMax = 16
+	// bytesBetweenYields takes about a quarter of a millisecond to load.
+	bytesBetweenYields = 256 << 10
 	// diskTimeout is how long the disk may answer nothing before the bucket is asked instead.
 	diskTimeout = time.Second
 )
@@ -37,13 +40,14 @@ func (h *History) Find(id entry.ValueID) ([]byte, bool) {
 }
 
 // LoadAtHand returns kv with its value, if that takes no waiting, and otherwise kv, which may be nil.
-func (h *History) LoadAtHand(kv *entry.KeyValue) *entry.KeyValue {
+// The value may be in the memory of buffer, if that has room.
+func (h *History) LoadAtHand(kv *entry.KeyValue, buffer []byte) *entry.KeyValue {
 	if !kv.NeedsLoading() {
 		return kv
 	}
 	value, found := h.Find(kv.ValueID())
 	if !found {
-		value, found = h.options.Values.GetAtHand(kv.ValueID())
+		value, found = h.options.Values.GetAtHand(kv.ValueID(), buffer)
 	}
 	if !found {
 		return kv
@@ -59,7 +63,12 @@ func (h *History) Loader(ctx context.Context) store.Loader {
 // Load is a store.Loader for the versions that this node has shown. It fails with
 // store.Compacted if one has been replaced, and the bucket no longer has it.
 func (h *History) Load(ctx context.Context, kvs []*entry.KeyValue) error {
-	missing := h.loadLocal(ctx, kvs)
+	return h.LoadInto(ctx, kvs, nil)
+}
+
+// LoadInto is Load for bulk work, which would make much garbage. It uses the memory of buffer as far as that goes.
+func (h *History) LoadInto(ctx context.Context, kvs []*entry.KeyValue, buffer []byte) error {
+	missing := h.loadLocal(ctx, kvs, buffer)
 	if len(missing) == 0 {
 		return nil
 	}
@@ -74,8 +83,9 @@ func (h *History) Load(ctx context.Context, kvs []*entry.KeyValue) error {
 }
 
 // WithPrevious returns a copy of records, with those of their previous values that a chunk
-// stores, as far as this node has them. It waits for the disk for so long at most.
-func (h *History) WithPrevious(records []entry.Record, timeout time.Duration) []entry.Record {
+// stores, as far as this node has them. It waits for the disk for so long at most. It uses the
+// memory of *buffer, which it grows to fit.
+func (h *History) WithPrevious(records []entry.Record, timeout time.Duration, buffer *[]byte) []entry.Record {
 	records = slices.Clone(records)
 	var previous []*entry.KeyValue
 	for _, r := range records {
@@ -85,7 +95,8 @@ func (h *History) WithPrevious(records []entry.Record, timeout time.Duration) []
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	h.loadLocal(ctx, previous)
+	*buffer = slices.Grow((*buffer)[:0], int(store.UnloadedBytes(previous)))
+	h.loadLocal(ctx, previous, *buffer)
 	for i, r := range records {
 		if r.StoresPrevious() {
 			records[i].Previous, previous = previous[:len(r.Previous)], previous[len(r.Previous):]
@@ -95,11 +106,22 @@ func (h *History) WithPrevious(records []entry.Record, timeout time.Duration) []
 }
 
 // loadLocal returns the places in kvs that still need loading.
-func (h *History) loadLocal(ctx context.Context, kvs []*entry.KeyValue) (missing []int) {
+func (h *History) loadLocal(ctx context.Context, kvs []*entry.KeyValue, buffer []byte) (missing []int) {
+	buffer = buffer[:cap(buffer)]
+	var sinceYield int
 	for i, kv := range kvs {
-		if kvs[i] = h.LoadAtHand(kv); kvs[i].NeedsLoading() {
+		if !kv.NeedsLoading() {
+			continue
+		}
+		if sinceYield >= bytesBetweenYields {
+			background.Yield()
+			sinceYield = 0
+		}
+		n := min(kv.Value.Len(), len(buffer))
+		if kvs[i] = h.LoadAtHand(kv, buffer[:n:n]); kvs[i].NeedsLoading() {
 			missing = append(missing, i)
 		}
+		buffer, sinceYield = buffer[n:], sinceYield+kv.Value.Len()
 	}
 	if len(missing) > 0 && ctx.Err() == nil {
 		h.loadFromDisk(ctx, kvs, missing)

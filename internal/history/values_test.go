@@ -96,7 +96,7 @@ func TestAValueThatOnlyTheBucketHasWaitsForIt(t *testing.T) {
 		down := errors.New("down")
 		n.Bucket.Disturb(func() error { return down })
 		kv := n.History.Current().Get([]byte("key/0001"))
-		if !n.History.LoadAtHand(kv).NeedsLoading() {
+		if !n.History.LoadAtHand(kv, nil).NeedsLoading() {
 			t.Fatal("a node without a cache has the value at hand")
 		}
 		if err := n.History.Load(t.Context(), []*entry.KeyValue{kv}); !errors.Is(err, down) {

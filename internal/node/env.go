@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -106,6 +107,9 @@ func (e *env) PutHead(h head.Head, over string, done func(string, error)) {
 // that its records replaced. It only names those that come later.
 const previousValuesTimeout = 250 * time.Millisecond
 
+// previousValues holds memory for those values.
+var previousValues = sync.Pool{New: func() any { return new([]byte) }}
+
 func (e *env) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, done func(head.Chunk, error)) func() {
 	ctx, cancel := context.WithCancel(e.permit.guardData(e.running, epoch))
 	var patience time.Duration // in bucket mode, writes wait for this chunk
@@ -114,13 +118,15 @@ func (e *env) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.
 	}
 	ask(e, done, func(context.Context) (head.Chunk, error) {
 		defer cancel()
-		return e.archive.PutChunk(ctx, e.peers.Cluster, epoch, after, e.history.WithPrevious(records, patience))
+		buffer := previousValues.Get().(*[]byte)
+		defer previousValues.Put(buffer)
+		return e.archive.PutChunk(ctx, e.peers.Cluster, epoch, after, e.history.WithPrevious(records, patience, buffer))
 	})
 	return cancel
 }
 
 func (e *env) InlineChunk(epoch entry.Epoch, after entry.Position, records []entry.Record) head.Chunk {
-	return e.archive.InlineChunk(e.peers.Cluster, epoch, after, e.history.WithPrevious(records, 0))
+	return e.archive.InlineChunk(e.peers.Cluster, epoch, after, e.history.WithPrevious(records, 0, new([]byte)))
 }
 
 func (e *env) UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func(error)) {

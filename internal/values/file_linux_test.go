@@ -18,7 +18,7 @@ func TestAValueIsAtHandOnlyWhileThePageCacheHasIt(t *testing.T) {
 	atHand := func() (found int) {
 		for n := range count {
 			id, _ := sample(n)
-			if _, ok := c.GetAtHand(id); ok {
+			if _, ok := c.GetAtHand(id, nil); ok {
 				found++
 			}
 		}

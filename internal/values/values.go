@@ -19,7 +19,6 @@
 package values
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -185,19 +184,22 @@ func (c *Cache) keep(k key) bool {
 }
 
 // Get returns a value in fresh memory. It may wait for the disk.
-func (c *Cache) Get(id entry.ValueID) ([]byte, bool) { return c.get(id, true) }
+func (c *Cache) Get(id entry.ValueID) ([]byte, bool) { return c.get(id, nil, true) }
 
 // GetAtHand is Get for a caller that cannot wait. It misses a value that is only on the disk.
-func (c *Cache) GetAtHand(id entry.ValueID) ([]byte, bool) { return c.get(id, false) }
+// It uses the memory of buffer if that has room.
+func (c *Cache) GetAtHand(id entry.ValueID, buffer []byte) ([]byte, bool) {
+	return c.get(id, buffer, false)
+}
 
-func (c *Cache) get(id entry.ValueID, mayWait bool) ([]byte, bool) {
+func (c *Cache) get(id entry.ValueID, into []byte, mayWait bool) ([]byte, bool) {
 	k := keyOf(id)
 	for {
 		p, record := c.index.find(k)
 		if p == nowhere {
 			return nil, false
 		}
-		value, err := c.value(id, p, record, mayWait)
+		value, err := c.value(id, p, record, into, mayWait)
 		if err == nil || err == errNotAtHand {
 			return value, err == nil
 		}
@@ -210,7 +212,7 @@ func (c *Cache) get(id entry.ValueID, mayWait bool) ([]byte, bool) {
 var errDamaged = errors.New("the record is not the value")
 
 // value returns the checked value at p. The record is nil unless p is in memory.
-func (c *Cache) value(id entry.ValueID, p place, record []byte, mayWait bool) (value []byte, err error) {
+func (c *Cache) value(id entry.ValueID, p place, record, into []byte, mayWait bool) (value []byte, err error) {
 	if p.length > id.Size {
 		return nil, errDamaged
 	}
@@ -223,9 +225,9 @@ func (c *Cache) value(id entry.ValueID, p place, record []byte, mayWait bool) (v
 		}
 	}
 	if p.length == id.Size {
-		value = bytes.Clone(record)
+		value = append(into[:0], record...)
 	} else if size, _ := s2.DecodedLen(record); size == int(id.Size) {
-		value, err = s2.Decode(nil, record)
+		value, err = s2.Decode(into[:cap(into)], record)
 	}
 	if err != nil || !id.Matches(value) {
 		return nil, errDamaged

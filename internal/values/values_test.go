@@ -57,7 +57,7 @@ func hits(t testing.TB, c *Cache, from, to int) (found int) {
 	t.Helper()
 	for n := from; n < to; n++ {
 		id, want := sample(n)
-		if got, ok := c.GetAtHand(id); ok && !bytes.Equal(got, want) {
+		if got, ok := c.GetAtHand(id, nil); ok && !bytes.Equal(got, want) {
 			t.Errorf("value %d is wrong at hand", n)
 		}
 		if got, ok := c.Get(id); ok {

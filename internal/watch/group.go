@@ -245,7 +245,7 @@ func (c *change) event(withPrevious bool, loader *atHandLoader) Event {
 	case c.shared != nil:
 		*event = c.shared.event(c.kv, previous, c.index, c.of)
 	default:
-		*event = encodeEvent(c.kv, loader.load(previous))
+		*event = loader.encode(c.kv, previous)
 	}
 	return *event
 }

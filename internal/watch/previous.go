@@ -29,12 +29,15 @@ type atHandLoader struct {
 	budget  int
 }
 
-func (l *atHandLoader) load(kv *entry.KeyValue) *entry.KeyValue {
-	if !kv.NeedsLoading() || kv.Value.Len() > l.budget {
-		return kv
+// encode is encodeEvent, with the previous value if that can be loaded.
+func (l *atHandLoader) encode(kv, previous *entry.KeyValue) Event {
+	if !previous.NeedsLoading() || previous.Value.Len() > l.budget {
+		return encodeEvent(kv, previous)
 	}
-	l.budget -= kv.Value.Len()
-	return l.history.LoadAtHand(kv)
+	l.budget -= previous.Value.Len()
+	scratch := newEvent(previous.Value.Len()) // for its memory, which is used again
+	defer scratch.drop(1)
+	return encodeEvent(kv, l.history.LoadAtHand(previous, scratch.bytes))
 }
 
 // A piece is the previous values that a stream sends next, in their order.

@@ -166,8 +166,8 @@ func (h *holder) Head() head.Head {
 
 func (h *holder) State() *store.State { return h.p.shown }
 
-func (h *holder) Retain() (load func(context.Context, []*entry.KeyValue) error, release func()) {
-	return h.p.loadValues, func() {}
+func (h *holder) Retain() (load archive.Loader, release func()) {
+	return func(ctx context.Context, kvs []*entry.KeyValue, _ []byte) error { return h.p.loadValues(ctx, kvs) }, func() {}
 }
 
 func (h *holder) Amend(_ context.Context, a head.Amendment) error {

@@ -225,9 +225,9 @@ func (n *Node) Scribble(r *rand.Rand) {
 // Flush puts what has been committed in the bucket, and tells History.
 func (n *Node) Flush() {
 	if len(n.unflushed) > 0 {
-		records := n.History.WithPrevious(n.unflushed, time.Minute)
+		records := n.History.WithPrevious(n.unflushed, time.Minute, new([]byte))
 		for i := 0; n.options.WholeChunks && i < len(records); i++ {
-			_ = n.load(n.t.Context(), records[i].Previous)
+			_ = n.load(n.t.Context(), records[i].Previous, nil)
 		}
 		chunk, err := n.archive.PutChunk(n.t.Context(), n.head.Cluster, n.head.Epoch, n.head.Tip, records)
 		if err != nil {
@@ -278,7 +278,7 @@ func (n *Node) Expire(revision int64) {
 	}
 }
 
-func (n *Node) load(_ context.Context, kvs []*entry.KeyValue) error {
+func (n *Node) load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 	for i, kv := range kvs {
 		kvs[i] = n.Loaded(kv)
 	}
