@@ -133,6 +133,7 @@ func (a *app) Stage(e *entry.Entry) entry.Record {
 		next.state, next.record = (*Replica)(a).newest().Apply(e)
 	}
 	a.staged = append(a.staged, next)
+	(*Replica)(a).keepSuccessors(e)
 	return next.record
 }
 

@@ -33,8 +33,8 @@ type Operands struct {
 	Find func(entry.ValueID) ([]byte, bool)
 	// Loaded is what an earlier decision needed.
 	Loaded []*entry.KeyValue
-	// Needed is set by a decision, to the versions that it used and that Find lacked.
-	// None of them is loaded.
+	// Needed is set by a decision, to the versions that it used. Those that it had are
+	// loaded, since Find may no longer have them once the rest are.
 	Needed []*entry.KeyValue
 
 	known    map[entry.ValueID]operand
@@ -70,23 +70,26 @@ func (o *Operands) load(kv *entry.KeyValue) (*entry.KeyValue, error) {
 	}
 	id := kv.ValueID()
 	op := o.known[id]
-	if !op.used {
+	first := !op.used
+	if first {
 		if o.bytes += int64(id.Size); o.bytes > OperandBytesMax {
 			return nil, TooLarge
 		}
 		if value, found := o.find(id); found {
 			op.value = value
-		} else {
-			o.Needed = append(o.Needed, kv)
 		}
 		op.used = true
 		o.note(id, op)
 	}
 	if op.value == nil {
 		o.anyLacks = true
-		return kv, nil
+	} else {
+		kv = kv.WithValue(op.value)
 	}
-	return kv.WithValue(op.value), nil
+	if first {
+		o.Needed = append(o.Needed, kv)
+	}
+	return kv, nil
 }
 
 func (o *Operands) find(id entry.ValueID) ([]byte, bool) {
