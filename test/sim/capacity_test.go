@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -105,19 +106,29 @@ func (w *world) carryOut(writes []*write) {
 	}
 }
 
-// A range deletion is a small request and a small entry, but the values that it
-// replaces stay in memory until they have gone up in a chunk.
+// A range deletion is a small request and a small entry, but the values that it replaces
+// go up in a chunk. Small ones stay in memory until then, and large ones are loaded for it.
 func TestDeletingMostOfTheDataAtOnceFitsInMemory(t *testing.T) {
-	const (
-		scale      = 512
-		ranges     = 20
-		rangeKeys  = 36_000 / scale
-		valueBytes = 6700
-	)
-	p := scaledPlan(scale)
-	p.bucketBytesPerSecond = 200e6 / scale
+	t.Parallel()
 	// One deletion may overshoot the backlog's limit, and one the limit on uploads.
-	p.memoryBytes = p.config.BacklogBytes + p.config.UploadBytes + 2*rangeKeys*valueBytes
+	t.Run("small", func(t *testing.T) {
+		const scale, rangeKeys = 8192, 115
+		p := scaledPlan(scale)
+		p.bucketBytesPerSecond = 200_000_000 / 2048
+		p.memoryBytes = p.config.BacklogBytes + p.config.UploadBytes + 2*rangeKeys*entry.SmallValueBytesMax
+		tellOfDeletions(t, p, rangeKeys, entry.SmallValueBytesMax)
+	})
+	t.Run("large", func(t *testing.T) {
+		const scale, rangeKeys, valueBytes = 512, 36_000 / 512, 6700
+		p := scaledPlan(scale)
+		p.bucketBytesPerSecond = 200e6 / scale
+		p.memoryBytes = p.config.BacklogBytes + p.config.UploadBytes + 2*rangeKeys*valueBytes
+		tellOfDeletions(t, p, rangeKeys, valueBytes)
+	})
+}
+
+func tellOfDeletions(t *testing.T, p plan, rangeKeys, valueBytes int) {
+	const ranges = 20
 	tell(t, p, func(w *world) {
 		w.idle, w.valueBytes = true, valueBytes
 		var deletions []*write
@@ -130,6 +141,9 @@ func TestDeletingMostOfTheDataAtOnceFitsInMemory(t *testing.T) {
 			deletions = append(deletions, &write{expects: -1, deletes: &pb.DeleteRangeRequest{Key: keyName(first), RangeEnd: keyName(first + rangeKeys)}})
 		}
 		w.expectFlushing(15*second, w.allFlushed)
+		if valueBytes > entry.SmallValueBytesMax {
+			w.memoryBytes = w.config.RecentBytes + w.config.UploadBytes + int64(2*rangeKeys*valueBytes) // the backlog holds none of them
+		}
 		w.carryOut(deletions)
 		w.expectFlushing(15*second, w.allFlushed)
 		w.idle, w.valueBytes = false, 100

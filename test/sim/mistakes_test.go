@@ -149,11 +149,11 @@ var mistakes = []mistake{
 	{name: "the permit lasts the node's own leader timeout", seed: 1423, edits: []edit{
 		{"protocol/lease.go", "min(m.now+permitLength, l.leaseEnd)", "min(m.now+m.LeaderTimeout, l.leaseEnd)"},
 		{"protocol/lease.go", "gap < permitLength || ", "gap < m.LeaderTimeout || "}}},
-	{name: "the backlog ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory", edits: []edit{
+	{name: "the backlog ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/small", edits: []edit{
 		{"protocol/lead.go", "l.backlogBytes() < l.BacklogBytes", "l.log.bytesAfter(l.head.Tip.Index) < l.BacklogBytes"}}},
-	{name: "the recent log ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory", edits: []edit{
+	{name: "the recent log ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/small", edits: []edit{
 		{"protocol/log.go", "l.sizeAfter(l.base.Index) > size", "l.bytesAfter(l.base.Index) > size"}}},
-	{name: "all chunks are built at once", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory", edits: []edit{
+	{name: "all chunks are built at once", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/large", edits: []edit{
 		{"protocol/upload.go", "return uploading == 0 || ", "return true || "}}},
 	{name: "all uploads share the link at once", story: "TestWritesThatOutrunTheLinkToTheBucketAreStillFlushed", edits: []edit{
 		{"protocol/upload.go", "return uploading == 0 || ", "return true || "},
@@ -212,6 +212,8 @@ var mistakes = []mistake{
 		{"replica/operands.go", "r.operandBytes > 0 && ", "false && "}}},
 
 	// And the bugs that the simulation has found, put back.
+	{name: "a write waits for one value of a busy key after another", story: "TestAWriteThatNeedsTheValuesOfBusyKeys", edits: []edit{
+		{"replica/decide.go", "r.withSuccessors(p.versions)", "p.versions"}}},
 	{name: "a write that waits for a value counts as taking up the link", story: "TestAWriteThatWaitsForAValueHoldsUpNoOther", edits: []edit{
 		{"replica/operands.go", "r.reply(a.from, a.Request, Reply{Parked: true})", ""}}},
 	{name: "key leases stand still while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{

@@ -77,6 +77,24 @@ func TestOfTheWritesThatWaitedForOneValueOnlyOneSwapsIt(t *testing.T) {
 	})
 }
 
+// Each value of these keys is replaced, and its successor leaves memory, before any load of it ends.
+func TestAWriteThatNeedsTheValuesOfBusyKeysIsNotPutOffForEver(t *testing.T) {
+	p := coldPlan()
+	p.loadTime, p.config.FlushInterval, p.bucketLatency = 2*second, 100*ms, 10*ms
+	tell(t, p, func(w *world) {
+		w.putCold([]byte("cold0"), 1000)
+		w.putCold([]byte("cold1"), 1000)
+		compare := &pb.Compare{Key: []byte("cold"), RangeEnd: []byte("cole"), Target: pb.Compare_VALUE, Result: pb.Compare_NOT_EQUAL, TargetUnion: &pb.Compare_Value{Value: make([]byte, 1000)}}
+		x := w.begin(&write{expects: -1, comparesValue: compare, puts: &pb.PutRequest{Key: keyName(0)}}, false)
+		w.follower().process.write(x, time.Hour)
+		for end := w.now + 5*second; x.revision == 0; {
+			w.expect(w.now < end, "one load is enough")
+			w.putCold([]byte("cold0"), 1000)
+			w.putCold([]byte("cold1"), 1000)
+		}
+	})
+}
+
 // A follower goes on forwarding while its writes wait, so the leader needs a bound of its own.
 func TestALeaderHoldsFewOfTheWritesThatWaitForValues(t *testing.T) {
 	tell(t, coldPlan(), func(w *world) {
