@@ -41,6 +41,10 @@ func (s kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	if err := validateRange(r); err != nil {
 		return nil, err
 	}
+	return s.readRange(ctx, r)
+}
+
+func (s *Server) readRange(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
 	state, view, err := s.read(ctx, r.Revision, r.Serializable, mayRead(r.Key, r.RangeEnd))
 	if err != nil {
 		return nil, err
@@ -55,11 +59,21 @@ func (s kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 		response, err = store.Range(view, r, s.history.Loader(ctx), scale)
 		return err
 	})
+	if r.Revision <= 0 && s.overtaken(revision, err) {
+		return s.readRange(ctx, r)
+	}
 	if err != nil {
 		return nil, readError(err)
 	}
 	response.Header = s.header(revision)
 	return response, nil
+}
+
+// overtaken reports whether a read of what was the present failed because the bucket has
+// dropped its values since. Its client named no revision, so it is made again.
+func (s *Server) overtaken(revision int64, err error) bool {
+	compacted := errors.Is(err, store.Compacted) || errors.Is(err, rpctypes.ErrGRPCCompacted)
+	return compacted && s.history.Current().Revision() > revision
 }
 
 // read returns a current state that allows the call, and the keys at revision if
@@ -286,6 +300,9 @@ func (s *Server) query(ctx context.Context, r *pb.TxnRequest, serializable bool)
 		}
 		return nil
 	})
+	if s.overtaken(state.Revision(), err) {
+		return s.query(ctx, r, serializable)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -296,6 +313,9 @@ func (s *Server) query(ctx context.Context, r *pb.TxnRequest, serializable bool)
 		return nil, readError(v.Err())
 	}
 	response, err := s.answer(ctx, r, v, state)
+	if s.overtaken(state.Revision(), err) {
+		return s.query(ctx, r, serializable)
+	}
 	if err != nil {
 		return nil, readError(err)
 	}

@@ -87,7 +87,11 @@ func (s electionService) elected(ctx context.Context, q queue) (*v3electionpb.Le
 	if err != nil || first == nil {
 		return response, err
 	}
-	if first, err = s.history.Loader(ctx).One(first); err != nil {
+	first, err = s.history.Loader(ctx).One(first)
+	if s.overtaken(state.Revision(), err) {
+		return s.elected(ctx, q)
+	}
+	if err != nil {
 		return nil, readError(err)
 	}
 	response.Kv = store.Message(first)
