@@ -3,6 +3,7 @@ package history
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -59,6 +60,28 @@ func (h *History) Retain() (release func()) {
 	count := h.retainers.Load()
 	count.Add(1)
 	return func() { count.Add(-1) }
+}
+
+// CacheValues brings the values of kvs into the cache, as far as that has room. It is for
+// a caller that will load many, but can hold only a few at a time: one pass over the bucket
+// is far quicker than a round of requests for each few. It fails as Load does.
+func (h *History) CacheValues(ctx context.Context, kvs []*entry.KeyValue) error {
+	isLocal := func(kv *entry.KeyValue) bool {
+		_, recent := h.Find(kv.ValueID())
+		return h.options.Values.Keep(kv.ValueID()) || recent
+	}
+	if kvs = slices.DeleteFunc(slices.Clone(kvs), isLocal); len(kvs) == 0 {
+		return nil
+	}
+	// Callers take turns, since they mostly want the same values.
+	if err := h.caching.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer h.caching.Release(1)
+	if err := h.fill(ctx, slices.DeleteFunc(kvs, isLocal)); err != errCacheFull {
+		return err
+	}
+	return nil
 }
 
 // copyValues puts the values of each published record into the cache, until ctx ends.
@@ -173,14 +196,23 @@ func (h *History) mark(marking *values.Marking) (missing []*entry.KeyValue) {
 
 var errCacheFull = errors.New("the local disk has no room for them all, so the rest are read from the bucket when they are needed")
 
-// refill puts values from the bucket into the cache, for as long as that has room.
+// refill is fill for the values of the present state.
 func (h *History) refill(ctx context.Context, missing []*entry.KeyValue) error {
+	began := time.Now()
+	err := h.fill(ctx, missing)
+	if err == nil && len(missing) > 0 {
+		h.options.Logger.Info("filled the local cache of values from the bucket", "values", len(missing), "took", time.Since(began).Round(time.Millisecond))
+	}
+	return err
+}
+
+// fill puts values from the bucket into the cache, for as long as that has room.
+func (h *History) fill(ctx context.Context, missing []*entry.KeyValue) error {
 	if len(missing) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	began := time.Now()
 	err := h.readValues(ctx, missing, func(i int, value []byte) {
 		if !h.options.Values.Fill(missing[i].ValueID(), value) {
 			cancel(errCacheFull)
@@ -188,9 +220,6 @@ func (h *History) refill(ctx context.Context, missing []*entry.KeyValue) error {
 	})
 	if errors.Is(context.Cause(ctx), errCacheFull) {
 		return errCacheFull
-	}
-	if err == nil {
-		h.options.Logger.Info("filled the local cache of values from the bucket", "values", len(missing), "took", time.Since(began).Round(time.Millisecond))
 	}
 	return err
 }

@@ -80,6 +80,7 @@ type History struct {
 	index       keyIndex
 	indexing    *semaphore.Weighted // is held by whoever extends the index
 	searching   *semaphore.Weighted // is held by whoever reads the bucket's indexes in its stead
+	caching     *semaphore.Weighted // is held by whoever reads the bucket for CacheValues
 	decoders    *semaphore.Weighted // bounds the cores that decompress history
 	pastReaders *semaphore.Weighted // bounds the buffers of those who read old revisions from the bucket
 	readAhead   *semaphore.Weighted // bounds the bytes fetched ahead of all readers
@@ -107,6 +108,7 @@ func New(a *archive.Archive, o Options) *History {
 		advanced:    make(chan struct{}, 1),
 		indexing:    semaphore.NewWeighted(1),
 		pastReaders: semaphore.NewWeighted(max(2*o.ReadAheadBytes, readerBytesMax)),
+		caching:     semaphore.NewWeighted(1),
 		searching:   semaphore.NewWeighted(1),
 		decoders:    semaphore.NewWeighted(int64(min(max(1, runtime.GOMAXPROCS(0)/4), decodersMax))),
 		readAhead:   readAhead,

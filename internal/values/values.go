@@ -177,6 +177,9 @@ func (c *Cache) Fill(id entry.ValueID, value []byte) bool {
 	return c.Put(id, value)
 }
 
+// Keep protects a value from the markings so far, and reports whether it is held. It does no I/O.
+func (c *Cache) Keep(id entry.ValueID) bool { return c.keep(keyOf(id)) }
+
 // keep protects a value from the markings so far, and reports whether it is held.
 func (c *Cache) keep(k key) bool {
 	p := c.index.mark(k)

@@ -97,12 +97,16 @@ func carry(streams []*Stream) []*Stream {
 		}
 	}
 	for _, s := range streams {
-		if s.Shortcut != nil {
-			s.Shortcut.Flush()
-		}
+		s.flush()
 	}
 	clear(streams)
 	return streams[:0]
+}
+
+func (s *Stream) flush() {
+	if s.Shortcut != nil {
+		s.Shortcut.Flush()
+	}
 }
 
 // trySending reports false if it leaves anything for the stream's own goroutine.

@@ -34,6 +34,7 @@ type Response struct {
 	watcher       *watcher // nil if it answers a request, or is for the whole stream
 	firstRevision int64    // of the events
 	needsValues   bool     // some event's previous value needs loading
+	cached        bool     // those values have been brought to the local disk, if it had room
 	bytes         int64
 }
 
@@ -90,9 +91,7 @@ func (s *Stream) Send(ctx context.Context, send func(*Response) error) error {
 		err := s.sendAll(ctx, send)
 		s.over = err != nil
 		s.sending.Unlock()
-		if s.Shortcut != nil {
-			s.Shortcut.Flush()
-		}
+		s.flush()
 		if err != nil {
 			return err
 		}
@@ -105,6 +104,7 @@ func (s *Stream) sendAll(ctx context.Context, send func(*Response) error) error 
 		return context.Cause(ctx)
 	}
 	s.resumeParked()
+	defer s.releaseValues()
 	for taken, bytes := false, int64(0); s.done < len(s.batch) || !taken; {
 		if s.done == len(s.batch) {
 			s.take()

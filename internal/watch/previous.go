@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/background"
@@ -75,6 +76,7 @@ func (s *Stream) AppendEvents(ctx context.Context, parts [][]byte, events []Even
 			if i > 0 {
 				return parts, events[i:], nil
 			}
+			s.flush()
 			if err := s.loadPiece(ctx, events, nil); err != nil {
 				return parts, events, err
 			}
@@ -88,17 +90,17 @@ func (s *Stream) AppendEvents(ctx context.Context, parts [][]byte, events []Even
 	return parts, nil, nil
 }
 
-// sendNext sends the batch's next response. If its first piece is lost, the watch ends there instead.
+// sendNext sends the batch's next response. If a value is found lost before it is begun, the watch ends there instead.
 func (s *Stream) sendNext(ctx context.Context, send func(*Response) error) error {
 	r := &s.batch[s.done]
 	if r.isDropped() {
 		return nil
 	}
 	if r.needsValues && len(s.piece.kvs) == 0 {
-		later := s.batch[s.done+1:]
-		err := s.loadPiece(ctx, r.Events, later)
-		if isLost(err) && len(later) > 0 { // the lost value may be another response's
-			err = s.loadPiece(ctx, r.Events, nil)
+		responses := s.batch[s.done:]
+		err := s.prepare(ctx, responses)
+		if isLost(err) && len(responses) > 1 { // the lost value may be another response's
+			err = s.prepare(ctx, responses[:1])
 		}
 		if isLost(err) {
 			return send(s.endBefore(r, err))
@@ -140,15 +142,42 @@ func (s *Stream) endBefore(r *Response, lost error) *Response {
 	return last
 }
 
+// prepare loads the first piece of some responses. If their values take more than
+// one, it first has them all brought to the local disk.
+func (s *Stream) prepare(ctx context.Context, responses []Response) error {
+	s.flush()
+	var all piece
+	for i := 0; i < len(responses) && !responses[i].cached; i++ {
+		if r := &responses[i]; r.needsValues && !r.isDropped() {
+			all.add(r.Events, math.MaxInt64)
+		}
+	}
+	if len(all.kvs) > 1 && all.bytes > s.hub.memory.pieceBytesMax(0) {
+		if s.retained == nil {
+			s.retained = s.hub.history.Retain()
+		}
+		if err := s.retry(ctx, s.hub.history.CacheValues, all.kvs); err != nil {
+			return err
+		}
+		for i := range responses {
+			responses[i].cached = true
+		}
+	}
+	return s.loadPiece(ctx, responses[0].Events, responses[1:])
+}
+
+func (s *Stream) releaseValues() {
+	if s.retained != nil {
+		s.retained()
+		s.retained = nil
+	}
+}
+
 // loadPiece loads the first values that events need. If there is room it adds those of whole
 // later responses, since a request to the bucket takes about as long for many as for one.
-// It fails only if a value is lost or ctx ends.
 func (s *Stream) loadPiece(ctx context.Context, events []Event, later []Response) error {
 	before := s.piece.bytes
 	s.freePiece()
-	if s.Shortcut != nil {
-		s.Shortcut.Flush()
-	}
 	background.Yield()
 	memory := &s.hub.memory
 	var p piece
@@ -165,17 +194,23 @@ func (s *Stream) loadPiece(ctx context.Context, events []Event, later []Response
 		return context.Cause(ctx)
 	}
 	s.piece = p
+	err := s.retry(ctx, s.hub.history.Load, p.kvs)
+	if err != nil {
+		s.freePiece()
+	}
+	return err
+}
+
+// retry calls load until it succeeds, a value is lost or ctx ends.
+func (s *Stream) retry(ctx context.Context, load func(context.Context, []*entry.KeyValue) error, kvs []*entry.KeyValue) error {
 	for first := true; ; first = false {
-		err := s.hub.history.Load(ctx, p.kvs)
-		switch {
+		switch err := load(ctx, kvs); {
 		case err == nil:
 			return nil
 		case ctx.Err() != nil:
-			s.freePiece()
 			return context.Cause(ctx)
 		case isLost(err):
 			s.hub.options.Logger.Warn("a watch needs a previous value that is gone", "error", err)
-			s.freePiece()
 			return err
 		case first:
 			s.hub.options.Logger.Warn("a watch stream is waiting for the bucket", "error", err)

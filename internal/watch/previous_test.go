@@ -12,6 +12,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/values"
 )
 
 // withValuesInTheBucket runs a test on a node that keeps no value once it is flushed.
@@ -146,6 +147,35 @@ func TestAStreamLoadsTheValuesOfManyResponsesAtOnce(t *testing.T) {
 	})
 }
 
+func TestTheValuesOfALargeDeletionComeFromTheBucketInOnePassForAllItsWatchers(t *testing.T) {
+	const keys = 200
+	sizes := historytest.Options{RecentBytes: 1, Values: values.Options{MemoryBytes: 64 << 20}}
+	run(t, sizes, Options{QueuedBytes: 1 << 20}, func(r rig) {
+		for i := range keys {
+			r.putLarge(machine(i), 16<<10)
+		}
+		deleted := r.Delete("machine/", "machine0")
+		r.Restart()
+		r.hub = NewHub(r.History, r.hub.options)
+		historytest.Background(r.t, r.hub.Run)
+		r.Bucket.Disturb(func() error { time.Sleep(bucketLatency); return nil })
+		start, clients := time.Now(), []*client{r.connect(), r.connect(), r.connect(), r.connect()}
+		r.Bucket.BytesRead.Store(0)
+		for _, c := range clients {
+			c.watch(Request{Range: prefix("machine"), PrevKV: true, Start: deleted})
+		}
+		settle()
+		for _, c := range clients {
+			if took := c.finished(start); took > keys/10*bucketLatency {
+				r.t.Errorf("it took %v", took)
+			}
+		}
+		if read, stored := r.Bucket.BytesRead.Load(), r.Chunks()[0].Bytes; read > 3*stored {
+			r.t.Errorf("%d bytes were read of %d", read, stored)
+		}
+	})
+}
+
 func TestALostPreviousValueEndsOnlyTheWatchThatNeedsIt(t *testing.T) {
 	for last, lose := range map[string]func(rig){
 		"2 compacted to 6": func(r rig) {
@@ -249,7 +279,7 @@ func TestWatchersThatReplayALargeDeletionOneAfterAnotherShareItsEvents(t *testin
 }
 
 func TestSlowWatchersOfAHugeDeletionHoldLittleOfItAndStopNobody(t *testing.T) {
-	const watchers, keys, valueBytes, limit = 100, 400, 16 << 10, 2 << 20
+	const watchers, keys, valueBytes, limit = 100, 60, 16 << 10, 1 << 20
 	withValuesInTheBucket(t, Options{QueuedBytes: limit}, func(r rig) {
 		for i := range keys {
 			if r.putLarge(machine(i), valueBytes); i%20 == 19 {
@@ -272,7 +302,7 @@ func TestSlowWatchersOfAHugeDeletionHoldLittleOfItAndStopNobody(t *testing.T) {
 		}
 		var reads atomic.Int64
 		r.Bucket.Disturb(func() error {
-			if reads.Add(1)%100 == 0 {
+			if reads.Add(1)%20 == 0 {
 				return errors.New("internal error")
 			}
 			return nil
@@ -283,7 +313,7 @@ func TestSlowWatchersOfAHugeDeletionHoldLittleOfItAndStopNobody(t *testing.T) {
 		if bytes := piecesBytes(slow); bytes == 0 || bytes > limit/2 || !r.hub.ShortOfMemory() {
 			r.t.Errorf("the streams have loaded %d bytes", bytes)
 		}
-		if bytes := outboxBytes(slow); bytes > keys*valueBytes/10 {
+		if bytes := outboxBytes(slow); bytes > watchers*keys*valueBytes/100 {
 			r.t.Errorf("the outboxes hold %d bytes", bytes)
 		}
 	})

@@ -95,11 +95,12 @@ type Stream struct {
 	awaitsTurn    atomic.Bool
 	waitsIn       [lanes]atomic.Bool
 
-	sending sync.Mutex // is held by whoever sends, and guards the next four
-	batch   []Response // that have left the queue
-	done    int        // how many of them are sent
-	piece   piece
-	over    bool // Send has returned
+	sending  sync.Mutex // is held by whoever sends, and guards the next five
+	batch    []Response // that have left the queue
+	done     int        // how many of them are sent
+	piece    piece
+	retained func() // lets the local disk drop the batch's values; may be nil
+	over     bool   // Send has returned
 
 	mu       sync.Mutex // guards all below
 	watchers map[int64]*watcher
