@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -91,6 +92,16 @@ func (h *History) WithPrevious(records []entry.Record, timeout time.Duration, bu
 	for _, r := range records {
 		if r.StoresPrevious() {
 			previous = append(previous, r.Previous...)
+		}
+	}
+	// A busy key is written twice in one chunk, and the first write may not be published yet.
+	for i, kv := range previous {
+		if !kv.NeedsLoading() {
+			continue
+		}
+		writer := sort.Search(len(records), func(i int) bool { return records[i].Revision >= kv.ModRevision })
+		if value, found := records[writer].Value(kv.ValueID()); found {
+			previous[i] = kv.WithValue(value)
 		}
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)

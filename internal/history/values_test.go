@@ -144,3 +144,15 @@ func TestReplacedValuesLeaveTheDiskUnlessTheyAreRetained(t *testing.T) {
 		}
 	})
 }
+
+func TestAChunkStoresThePreviousValuesThatItsOwnUnpublishedRecordsWrote(t *testing.T) {
+	n := historytest.Start(t, historytest.Options{})
+	n.Away(func() {
+		for _, letter := range []string{"x", "y", "z"} {
+			n.Put("busy", strings.Repeat(letter, 1000))
+		}
+	})
+	if n.Chunks()[0].Omitted != 0 {
+		t.Error("the chunk omits a previous value")
+	}
+}
