@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/background"
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/internal/values"
 )
 
@@ -25,6 +26,9 @@ const (
 	warningInterval     = time.Minute
 	// retainMax is how long Retain can put off a sweep, while the disk fills with garbage.
 	retainMax = 5 * time.Minute
+	// Callers of CacheValues who lack more than cacheAloneBytesMax take turns, since they
+	// mostly want the same values: those of one large deletion.
+	cacheAloneBytesMax = 2 << 20
 	// keysBetweenYields is about a millisecond of marking.
 	keysBetweenYields = 4096
 )
@@ -70,15 +74,15 @@ func (h *History) CacheValues(ctx context.Context, kvs []*entry.KeyValue) error 
 		_, recent := h.Find(kv.ValueID())
 		return h.options.Values.Keep(kv.ValueID()) || recent
 	}
-	if kvs = slices.DeleteFunc(slices.Clone(kvs), isLocal); len(kvs) == 0 {
-		return nil
+	kvs = slices.DeleteFunc(slices.Clone(kvs), isLocal)
+	if store.UnloadedBytes(kvs) > cacheAloneBytesMax {
+		if err := h.caching.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer h.caching.Release(1)
+		kvs = slices.DeleteFunc(kvs, isLocal)
 	}
-	// Callers take turns, since they mostly want the same values.
-	if err := h.caching.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer h.caching.Release(1)
-	if err := h.fill(ctx, slices.DeleteFunc(kvs, isLocal)); err != errCacheFull {
+	if err := h.fill(ctx, kvs); err != errCacheFull {
 		return err
 	}
 	return nil

@@ -80,7 +80,7 @@ type History struct {
 	index       keyIndex
 	indexing    *semaphore.Weighted // is held by whoever extends the index
 	searching   *semaphore.Weighted // is held by whoever reads the bucket's indexes in its stead
-	caching     *semaphore.Weighted // is held by whoever reads the bucket for CacheValues
+	caching     *semaphore.Weighted // is held by whoever reads much from the bucket for CacheValues
 	decoders    *semaphore.Weighted // bounds the cores that decompress history
 	pastReaders *semaphore.Weighted // bounds the buffers of those who read old revisions from the bucket
 	readAhead   *semaphore.Weighted // bounds the bytes fetched ahead of all readers
