@@ -2,7 +2,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -121,8 +120,7 @@ func (c *coder) proposal(p **store.Proposal) {
 		c.check(err)
 		*p = &proposal
 	} else {
-		const idBytesMax = 32
-		c.out = (*p).Append(slices.Grow(c.out, idBytesMax+(*p).Command.Size()))
+		c.out = (*p).Append(c.out)
 	}
 }
 
