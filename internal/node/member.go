@@ -162,7 +162,7 @@ func (m *member) step() (more bool) {
 	})
 	clear(inputs)
 	m.spare = inputs[:0]
-	m.carryOut()
+	m.carryOut(more)
 	m.refreshView(at.Instant)
 	if m.replica.Superseded() {
 		m.end(errSuperseded)
@@ -175,10 +175,11 @@ func (m *member) step() (more bool) {
 }
 
 // carryOut sends what a step left in the outboxes, and starts its requests.
-func (m *member) carryOut() {
+func (m *member) carryOut(writesWait bool) {
 	for name, batch := range m.outboxes {
 		// Writing to a dozen learners would take half of a leader's steps, and no commit waits for them.
-		if len(m.outboxes) > 1 && !m.votes(name) {
+		// While writes wait to be decided, compressing and encrypting are better done on another core.
+		if writesWait || len(m.outboxes) > 1 && !m.votes(name) {
 			m.transport.Queue(name, batch)
 		} else {
 			m.transport.Send(name, batch)
