@@ -26,7 +26,6 @@ type (
 
 // criticalBits has at i the critical bit of a node's keys i and i+1.
 type criticalBits struct {
-	first []byte // the first key
 	at    [fanout - 1]uint32
 	known bool // false only in a node that no state has yet
 }
@@ -85,12 +84,7 @@ func floor(n *keyNode, key []byte) (i int, found bool) {
 			}
 		}
 	}
-	var bit uint32
-	if n.children == nil {
-		bit = criticalBit(key, n.items[i].Key)
-	} else {
-		bit = criticalBit(key, n.children[i].critical.first)
-	}
+	bit := criticalBit(key, slot(n, i).Key)
 	if bit == noBit {
 		return i, true
 	}
@@ -131,7 +125,6 @@ func noteCriticalBits(n, old *keyNode) {
 		}
 		n.critical.known = true
 	}
-	n.critical.first = n.first.Key
 	for i, child := range n.children {
 		if old == nil {
 			noteCriticalBits(child, nil)
@@ -189,9 +182,6 @@ func replace(n *keyNode, kv *entry.KeyValue) (next *keyNode, old *entry.KeyValue
 		next, items := copyNode(n, n.items)
 		items[i] = kv
 		next.items, next.first = items, items[0]
-		if i == 0 {
-			next.critical.first = kv.Key
-		}
 		return next, n.items[i]
 	case n.children == nil || i < 0:
 		return nil, nil
@@ -202,7 +192,7 @@ func replace(n *keyNode, kv *entry.KeyValue) (next *keyNode, old *entry.KeyValue
 	}
 	next, children := copyNode(n, n.children)
 	if next.children, children[i] = children, child; i == 0 {
-		next.first, next.critical.first = child.first, child.critical.first
+		next.first = child.first
 	}
 	return next, old
 }
