@@ -12,7 +12,7 @@ type tree[T any] struct{ root *node[T] }
 
 // fanout is the most items or children in a node. Every write copies a node on
 // each level, so it is small: see journal/23-the-tree.md.
-const fanout = 32
+const fanout = 16
 
 // A node is never empty. A leaf has items; any other node has children.
 type node[T any] struct {
