@@ -199,9 +199,6 @@ func replace(n *keyNode, kv *entry.KeyValue) (next *keyNode, old *entry.KeyValue
 
 // copyNode copies n and its slots into one allocation, where they are also read together.
 func copyNode[E any](n *keyNode, slots []*E) (*keyNode, []*E) {
-	if n.size > 4096 { // wrong: this only measures what editing a batch's shared nodes in place could save
-		return n, slots
-	}
 	both := &struct {
 		node  keyNode
 		slots [fanout]*E
