@@ -14,7 +14,7 @@ const (
 	pagesMin = 32
 	// pageShareBytes is charged to a record for its share of the tree nodes that
 	// its page's state keeps alive.
-	pageShareBytes = 512
+	pageShareBytes = 768
 )
 
 // recent holds the records of the newest revisions, without a gap. They come in

@@ -199,6 +199,13 @@ func replace(n *keyNode, kv *entry.KeyValue) (next *keyNode, old *entry.KeyValue
 
 // copyNode copies n and its slots into one allocation, where they are also read together.
 func copyNode[E any](n *keyNode, slots []*E) (*keyNode, []*E) {
+	if len(slots) <= fanout/2 { // as keys that were written in order leave every node
+		both := &struct {
+			node  keyNode
+			slots [fanout / 2]*E
+		}{node: *n}
+		return &both.node, append(both.slots[:0], slots...)
+	}
 	both := &struct {
 		node  keyNode
 		slots [fanout]*E
