@@ -35,11 +35,12 @@ type Response struct {
 	firstRevision int64    // of the events
 	needsValues   bool     // some event's previous value needs loading
 	cached        bool     // those values have been brought to the local disk, if it had room
+	withdrawn     bool     // it is a notice that must no longer be sent
 	bytes         int64
 }
 
-// isDropped reports whether r's watch has ended before it. It is for whoever sends.
-func (r *Response) isDropped() bool { return r.watcher != nil && r.watcher.cutOff }
+// isDropped reports whether r is withdrawn, or its watch has ended before it. It is for whoever sends.
+func (r *Response) isDropped() bool { return r.withdrawn || r.watcher != nil && r.watcher.cutOff }
 
 // overheadBytes is charged for each response and event, beside its encoding.
 const overheadBytes = 64

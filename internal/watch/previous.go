@@ -128,6 +128,8 @@ func (s *Stream) endBefore(r *Response, lost error) *Response {
 	w.cutOff = true
 	s.mu.Lock()
 	s.end(w)
+	withdrawNotices(s.batch[s.done:])
+	withdrawNotices(s.queue)
 	s.mu.Unlock()
 	s.hub.post(task{place: w})
 
@@ -170,6 +172,16 @@ func (s *Stream) releaseValues() {
 	if s.retained != nil {
 		s.retained()
 		s.retained = nil
+	}
+}
+
+// withdrawNotices drops the answers to progress requests. Like answerProgress, it keeps them from a client
+// that has yet to cancel an ended watch: etcd's Go client panics if one comes just after such an end.
+func withdrawNotices(responses []Response) {
+	for i := range responses {
+		if r := &responses[i]; r.ID == NoID && !r.Created && !r.Checkpoint {
+			r.withdrawn = true
+		}
 	}
 }
 

@@ -224,7 +224,7 @@ func TestALostPreviousValueEndsOnlyTheWatchThatNeedsIt(t *testing.T) {
 						others = append(others, describe(got)...)
 					}
 				}
-				want := []string{"1 PUT a0@4", "1 PUT a@6 was @3", "3 PUT b@5", "3 PUT b@7", "-1 progress 7", "3 PUT b@8"}
+				want := []string{"1 PUT a0@4", "1 PUT a@6 was @3", "3 PUT b@5", "3 PUT b@7", "3 PUT b@8"} // and no notice, which would crash etcd's client
 				if !slices.Equal(second, []string{last}) || !slices.Equal(others, want) {
 					r.t.Errorf("the second watch got %q, and the others %q", second, others)
 				}
