@@ -128,6 +128,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [151](151-what-reading-the-failover-found.md) What reading the failover code found
 - [152](152-routes-on-starved-cores.md) On starved cores the pool left node after node
 - [144](144-two-failures-under-the-race-detector.md) Two failures in the first whole run under the race detector
+- [208](208-testing-without-values-at-hand.md) Testing without values at hand
 
 ## Compatibility
 

@@ -32,13 +32,13 @@ const searchSeeds = 20_000
 
 var mistakes = []mistake{
 	// Those that a model of the protocol caught.
-	{name: "put before sealing", seed: 79, edits: []edit{
+	{name: "put before sealing", seed: 85, edits: []edit{
 		{"protocol/takeover.go", "m.sealed, m.source = m.epoch, nil", ""}}},
-	{name: "one seal too few", seed: 156, edits: []edit{
+	{name: "one seal too few", seed: 167, edits: []edit{
 		{"head/head.go", "len(h.Voters) - h.Quorum + 1", "max(1, len(h.Voters)-h.Quorum)"}}},
-	{name: "no incarnations", seed: 84, edits: []edit{
+	{name: "no incarnations", seed: 109, edits: []edit{
 		{"protocol/takeover.go", "h.Voters.Contains(r.from)", "m.sealFor(r.from.Name, &attempt{}).Voter != 0"}}},
-	{name: "a takeover changes the voters", seed: 1174, edits: []edit{
+	{name: "a takeover changes the voters", seed: 1189, edits: []edit{
 		{"protocol/takeover.go", "next.Epoch, next.Holder,", `
 			live := head.Voters{m.Self}
 			for _, p := range m.peers {
@@ -50,17 +50,17 @@ var mistakes = []mistake{
 				next.Voters = live
 			}
 			next.Epoch, next.Holder,`}}},
-	{name: "serving before the opening entry is committed", seed: 9, edits: []edit{
+	{name: "serving before the opening entry is committed", seed: 29, edits: []edit{
 		{"protocol/lead.go", "index < l.opening || ", ""}}},
 	{name: "the bucket does not win", seed: 1201, edits: []edit{
 		{"protocol/takeover.go", "if !m.log.contains(m.head.Tip) {", "if m.log.last().Index < m.head.Tip.Index {"},
 		{"protocol/takeover.go", "r.HoldsTip && ", ""}}},
-	{name: "no phase with both voter sets", seed: 447, edits: []edit{
+	{name: "no phase with both voter sets", seed: 1647, edits: []edit{
 		{"protocol/lead.go", "held = min(held, l.held(l.change.voters))", ""},
 		{"protocol/vouch.go", " && (l.change == nil || l.vouchedBy(l.change.voters, w))", ""}}},
-	{name: "new voters need not hold the log", seed: 1047, edits: []edit{
+	{name: "new voters need not hold the log", seed: 1270, edits: []edit{
 		{"protocol/flush.go", " && max(tip, l.held(l.change.voters)) >= l.change.through", ""}}},
-	{name: "rule c with only r answers", seed: 749, edits: []edit{
+	{name: "rule c with only r answers", seed: 1319, edits: []edit{
 		{"protocol/takeover.go", "answered == len(h.Voters) && ", ""}}},
 	{name: "rule c with old answers", story: "TestAnOldAnswerDoesNotCloseAnEpoch", edits: []edit{
 		{"protocol/takeover.go", "a.counter != m.head.Counter || ", ""},
@@ -70,16 +70,16 @@ var mistakes = []mistake{
 		{"protocol/takeover.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
 	{name: "a timed read while leaving bucket mode", story: "TestALeaseVouchesForNoReadWhileLeavingBucketMode", edits: []edit{
 		{"protocol/vouch.go", "(l.change == nil || l.vouchedBy(", "(l.change == nil || len(l.head.Voters) == 0 || l.vouchedBy("}}},
-	{name: "a lease timed from a retry", seed: 35, edits: []edit{
+	{name: "a lease timed from a retry", seed: 42, edits: []edit{
 		{"protocol/lease.go", "p.sendAt = m.now + m.Patience", "p.sendAt, p.firstSent = m.now+m.Patience, m.now"}}},
 	{name: "a winner whose reply came late leads anyway", story: "TestAWinnerThatHasSealedItsEpochDoesNotLead", edits: []edit{
 		{"protocol/takeover.go", " || m.sealed >= next.Epoch", ""}}},
-	{name: "an old leader adopts its successor's flushed tip", seed: 197, edits: []edit{
+	{name: "an old leader adopts its successor's flushed tip", seed: 230, edits: []edit{
 		{"protocol/lease.go", `m.leader.stepDown("another node has written the head")`, `
 			m.head.Tip.Index = max(m.head.Tip.Index, min(v.Tip.Index, m.log.last().Index))
 			m.leader.commit()
 			m.leader.stepDown("too late")`}}},
-	{name: "a follower shows what it loaded from the bucket", seed: 248, edits: []edit{
+	{name: "a follower shows what it loaded from the bucket", seed: 323, edits: []edit{
 		{"protocol/restore.go", "m.restore.needed = false", "m.restore.needed = false; m.show(at.Index)"}}},
 
 	// And some for the checks that those do not call on.
@@ -91,24 +91,24 @@ var mistakes = []mistake{
 		{"store/decide.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
 	{name: "a key stays attached to a lease that it has left", seed: 7, edits: []edit{
 		{"store/lease.go", "old.Lease != 0 {\n\t\tedits", "old.Lease != 0 && current == nil {\n\t\tedits"}}},
-	{name: "a key is attached to a lease that is gone", seed: 15, edits: []edit{
+	{name: "a key is attached to a lease that is gone", seed: 16, edits: []edit{
 		{"store/txn.go", "s.Lease(id); !alive {", "s.Lease(id); !alive && false {"}}},
-	{name: "a repeat that deletes nothing is not fenced", seed: 390, edits: []edit{
+	{name: "a repeat that deletes nothing is not fenced", seed: 477, edits: []edit{
 		{"store/decide.go", "fences := identified && ", "fences := identified && !v.Succeeded && "}}},
-	{name: "acknowledging before the sync", seed: 571, edits: []edit{
+	{name: "acknowledging before the sync", seed: 1478, edits: []edit{
 		{"protocol/follow.go", "min(s.matched, m.disk.synced)", "s.matched"},
 		{"protocol/lead.go", "index = l.disk.synced", "index = l.log.last().Index"}}},
-	{name: "a woken leader uploads before it reads the head", seed: 128, edits: []edit{
+	{name: "a woken leader uploads before it reads the head", seed: 130, edits: []edit{
 		{"protocol/lease.go", "m.stalled = m.now", ""}}},
 	{name: "a failed compare does not wait for what it saw", seed: 8, edits: []edit{
 		{"replica/decide.go", "through = r.newest().Position().Index", ""}}},
-	{name: "a repeat takes a new id", seed: 25, edits: []edit{
+	{name: "a repeat takes a new id", seed: 26, edits: []edit{
 		{"replica/origin.go", "if id.IsZero() {", "if id.IsZero() || c.unsettled > 0 {"}}},
-	{name: "an unknown outcome is called a refusal", seed: 20, edits: []edit{
+	{name: "an unknown outcome is called a refusal", seed: 25, edits: []edit{
 		{"replica/origin.go", "if c.unsettled == 0 {", `if c.unsettled == 0 || r.Route().Leader == "" {`}}},
 	{name: "a resolved request is not fenced", seed: 229, edits: []edit{
 		{"store/decide.go", "fences := identified && ", "fences := false && "}}},
-	{name: "the key leases' clock runs fast", seed: 16, edits: []edit{
+	{name: "the key leases' clock runs fast", seed: 17, edits: []edit{
 		{"replica/decide.go", "r.clock += min(elapsed, r.Silence)", "r.clock += min(elapsed, r.Silence) * 9 / 8"}}},
 	{name: "a step decides all that waits", story: "TestOverloadLevelsOff", edits: []edit{
 		{"replica/decide.go", "stint = time.Millisecond", "stint = time.Hour"}}},
@@ -138,9 +138,9 @@ var mistakes = []mistake{
 		{"protocol/relay.go", " && (a.After.Index < p.sent || p.received < p.sent)", ""}}},
 	{name: "a failed relay is kept", story: "TestALearnerOutlastsItsRelay", edits: []edit{
 		{"protocol/relay.go", "p.movedAt+5*l.Heartbeat/2", "p.movedAt+time.Hour"}}},
-	{name: "the keeper deletes a chunk that is about to be named", seed: 21, edits: []edit{
+	{name: "the keeper deletes a chunk that is about to be named", seed: 25, edits: []edit{
 		{"archive/sweep.go", "return o.last <= h.Tip.Index", "return true"}}},
-	{name: "an inline chunk is folded without being uploaded", seed: 2, edits: []edit{
+	{name: "an inline chunk is folded without being uploaded", seed: 3, edits: []edit{
 		{"archive/fold.go", "a.UploadInline(ctx, folded)", "a.UploadInline(ctx, nil)"}}},
 
 	// Those that review found in real clusters, and that the simulation could not then see.
@@ -192,17 +192,17 @@ var mistakes = []mistake{
 		{"protocol/lead.go", "l.clearStall()", ""}}},
 
 	// Those of large values, which no state holds.
-	{name: "a decision goes ahead on a missing value", seed: 1, edits: []edit{
+	{name: "a decision goes ahead on a missing value", seed: 3, edits: []edit{
 		{"store/txn.go", "if operands.anyLacks {", "if operands.anyLacks && err != nil {"}}},
-	{name: "values of one length are taken to be equal", seed: 1, edits: []edit{
+	{name: "values of one length are taken to be equal", seed: 3, edits: []edit{
 		{"store/txn.go", "equality && kv.Value.Len() != len(c.GetValue()) {", "equality && kv.Value.Len() == len(c.GetValue()) { return c.Result == pb.Compare_EQUAL, nil } else if equality {"}}},
-	{name: "a loaded value is taken for its successor", seed: 1, edits: []edit{
+	{name: "a loaded value is taken for its successor", seed: 31, edits: []edit{
 		{"store/values.go", "op := o.known[id]", "op := o.known[id]; for _, l := range o.Loaded { if string(l.Key) == string(kv.Key) { op.value = l.Value.Bytes() } }"}}},
-	{name: "a missing value is sent as the verdict on a large write", seed: 1, edits: []edit{
+	{name: "a missing value is sent as the verdict on a large write", seed: 3, edits: []edit{
 		{"replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},
-	{name: "a chunk's name ignores what it omits", seed: 1, edits: []edit{
+	{name: "a chunk's name ignores what it omits", seed: 120, edits: []edit{
 		{"archive/names.go", "if c.Omitted != 0 {", "if false {"}}},
-	{name: "only the newest snapshot is searched for a value", seed: 1, edits: []edit{
+	{name: "only the newest snapshot is searched for a value", seed: 70, edits: []edit{
 		{"archive/values.go", "older = older[:n-1]", "older = nil"}}},
 	{name: "the oldest retained revision is not searched for a value", seed: 1, edits: []edit{
 		{"archive/values.go", "s.missing(m.FirstRevision(), m.Tip.Revision)", "s.missing(m.FirstRevision()+1, m.Tip.Revision)"}}},
