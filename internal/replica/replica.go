@@ -169,18 +169,17 @@ func (a *app) Stamp() entry.Stamp {
 	return entry.Stamp{Wall: r.now.Wall, Clock: r.clock.Milliseconds()}
 }
 
-// Defer keeps only each key's last change, so the run is about as large as the keys that
-// were written, however long the restore takes. A node has memory for two states at the
+// Defer keeps an entry without its large values. A node has memory for two states at the
 // quota. One is being loaded, and the run gets what the one that it has leaves of the other.
 func (a *app) Defer(after entry.Position, e *entry.Entry) {
-	room := a.Quota.Bytes
+	room := a.Quota.MemoryBytes
 	if a.settled != nil {
 		if e.Index <= a.settled.Position().Index {
 			return
 		}
-		room -= a.settled.Bytes()
+		room -= a.settled.MemoryBytes()
 	}
-	if a.run == nil || a.run.Last() != after || a.Quota.Bytes > 0 && a.run.Bytes() > max(room, 0)+a.RecentBytes {
+	if a.run == nil || a.run.Last() != after || a.Quota.MemoryBytes > 0 && a.run.Bytes() > max(room, 0)+a.RecentBytes {
 		a.run = store.NewRun(after)
 	}
 	a.run.Add(e)

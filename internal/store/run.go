@@ -55,7 +55,7 @@ func (r *Run) Bytes() int64 { return r.bytes }
 // Add adds the next entry, of whose memory it keeps none.
 func (r *Run) Add(e *entry.Entry) {
 	mustFollow(e, r.Last())
-	r.addStep(step{e.Position, e.Stamp, e.JumpTo, slices.Clone(e.Effects)})
+	r.steps = append(r.steps, step{e.Position, e.Stamp, e.JumpTo, slices.Clone(e.Effects)})
 	var version [entry.SmallValueBytesMax + 64]byte
 	before := len(r.unsorted)
 	for i := range e.Changes {
@@ -66,7 +66,7 @@ func (r *Run) Add(e *entry.Entry) {
 		}
 		r.unsorted = codec.AppendBytes(r.unsorted, entry.AppendVersion(version[:0], kv))
 	}
-	r.bytes += int64(len(r.unsorted) - before)
+	r.bytes += int64(stepOverheadBytes + len(e.Effects) + len(r.unsorted) - before)
 }
 
 // Sort does now what Extend or ApplyRun would otherwise do for the entries that were added.
@@ -87,7 +87,7 @@ func (r *Run) Sort() {
 }
 
 // From returns the rest of r after p, or nil if r does not pass through p. The rest keeps
-// r's changes. Those from before p are still their keys' last, so they alter no state at p.
+// r's changes. Each key's last counts, so those from before p alter no state at p.
 func (r *Run) From(p entry.Position) *Run {
 	if p == r.after {
 		return r
@@ -107,17 +107,6 @@ func (r *Run) Extend(next *Run) {
 	r.Sort()
 	next.Sort()
 	r.steps, r.lists, r.bytes = append(r.steps, next.steps...), append(r.lists, next.lists...), r.bytes+next.bytes
-}
-
-func (r *Run) addStep(s step) {
-	// A step that only moves the position and the stamp on is made needless by the next.
-	if n := len(r.steps); n >= 2 {
-		if last := &r.steps[n-1]; last.Epoch == r.steps[n-2].Epoch && last.jumpTo == 0 && len(last.effects) == 0 {
-			*last, r.bytes = s, r.bytes+int64(len(s.effects))
-			return
-		}
-	}
-	r.steps, r.bytes = append(r.steps, s), r.bytes+stepOverheadBytes+int64(len(s.effects))
 }
 
 // A change is one of a run's.

@@ -127,7 +127,7 @@ var mistakes = []mistake{
 	{name: "the writes during a restore are dropped", story: "TestAVoterThatWasAwayCatchesUp", edits: []edit{
 		{"protocol/protocol.go", "m.app.Defer(m.log.base, m.log.items[0].Entry)", ""}}},
 	{name: "the writes during a restore are kept without a bound", story: "TestAFollowerWithNoRoomForTheWrites", edits: []edit{
-		{"replica/replica.go", "a.Quota.Bytes > 0 && ", "false && "}}},
+		{"replica/replica.go", "a.Quota.MemoryBytes > 0 && ", "false && "}}},
 	{name: "a repeat is turned away", story: "TestOverloadTurnsAwayNoWriteThatALeaderMayHaveTaken", edits: []edit{
 		{"replica/decide.go", "if a.Proposal.Repeat {", "if false {"}}},
 	{name: "a voter relays from a log that is not the leader's", story: "TestAVoterRelaysOnlyTheLeadersEntries", edits: []edit{

@@ -41,7 +41,7 @@ func TestAFollowerWithNoRoomForTheWritesOfItsRestoreRestoresAgain(t *testing.T) 
 	tell(t, p, func(w *world) {
 		w.runFor(10 * second)
 		away := w.follower().process
-		away.replica.Quota = store.Quota{Bytes: away.shown.Bytes()}
+		away.replica.Quota = store.Quota{MemoryBytes: away.shown.MemoryBytes()}
 		away.pause()
 		away.node.limitBucketLink(15_000_000 / scale)
 		w.runFor(10 * second)
