@@ -94,6 +94,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [48](48-reading-ahead.md) Reading ahead: how far, and into what
 - [49](49-damage-and-watches.md) Which watches a damaged chunk ends
 - [127](127-listing-the-past.md) A list of the past fetches ahead for its later pages
+- [205](205-previous-values-for-watchers.md) Previous values for watchers, a piece at a time
 
 ## Measuring, and scale
 

@@ -17,7 +17,7 @@ func TestTheSharesFitTheMemoryAtEverySize(t *testing.T) {
 		always := b.quota.MemoryBytes + b.indexBytes + b.valueBytes + p.RecentBytes
 		for what, bytes := range map[string]int64{
 			"a leader under heavy writes": always + p.BacklogBytes + p.UploadBytes + b.transferBytes + b.parcelBytes + c.API.Limits[quota.Bytes],
-			"a node in a storm":           always + p.RecentBytes + 3*b.readAheadBytes + 3*c.Watch.QueuedBytes + c.API.Limits[quota.Bytes],
+			"a node in a storm":           always + p.RecentBytes + 3*b.readAheadBytes + 7*c.Watch.QueuedBytes/2 + c.API.Limits[quota.Bytes],
 			"a node that is catching up":  2*b.quota.MemoryBytes + p.RecentBytes + b.transferBytes,
 		} {
 			if bytes > memory {
