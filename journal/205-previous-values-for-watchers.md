@@ -37,6 +37,7 @@ to the local disk, in one pass that serves its other watchers too. That also fin
 ordinary replay waiting about 400 ms for 1 to 10 values in every full outbox. About half of the chunks had omitted a previous value. A leader
 cuts a chunk before its last entries are published, so a key that was written twice in one chunk had its first value nowhere that history
 looked. It now looks in the chunk itself, and in the next run 2 of the first 348 chunks omitted one.
+That run passed, and no node of 512 MiB held over 443.
 
 ## What is not covered
 

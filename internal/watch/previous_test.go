@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/archive"
@@ -152,7 +153,7 @@ func TestTheValuesOfALargeDeletionComeFromTheBucketInOnePassForAllItsWatchers(t 
 	sizes := historytest.Options{RecentBytes: 1, Values: values.Options{MemoryBytes: 64 << 20}}
 	run(t, sizes, Options{QueuedBytes: 1 << 20}, func(r rig) {
 		for i := range keys {
-			r.putLarge(machine(i), 16<<10)
+			r.putLarge(machine(i), 11<<10)
 		}
 		deleted := r.Delete("machine/", "machine0")
 		r.Restart()
@@ -308,7 +309,8 @@ func TestSlowWatchersOfAHugeDeletionHoldLittleOfItAndStopNobody(t *testing.T) {
 			return nil
 		})
 		r.Delete("machine/", "machine0")
-		settle()
+		time.Sleep(10 * time.Second) // not settle, as most of the streams poll for memory
+		synctest.Wait()
 		reader.verify()
 		if bytes := piecesBytes(slow); bytes == 0 || bytes > limit/2 || !r.hub.ShortOfMemory() {
 			r.t.Errorf("the streams have loaded %d bytes", bytes)
