@@ -31,3 +31,7 @@ the log no longer holds large previous values. It now runs with small values aga
 
 **Values can now really be lost.** Under `-cold`, the story that damages a chunk destroys the only other copies of its values too. The requests that
 need them fail, and say so. The story passed, but took 91 s, probably because no snapshot can be taken until the load has replaced them all.
+
+**Still slow.** Under `-cold`, `TestSmallNodesKeepEveryPromiseWithinTheirMemory` ran out of time once, with `prev_kv` watchers going through
+large deletions whose values were all in the bucket. After a stream began to fetch those in one pass it passed, but in 115 s, which is near its limit.
+The one pass fills the cache, which `-cold` then destroys.

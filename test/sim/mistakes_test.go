@@ -207,7 +207,7 @@ var mistakes = []mistake{
 	{name: "the oldest retained revision is not searched for a value", seed: 1, edits: []edit{
 		{"archive/values.go", "s.missing(m.FirstRevision(), m.Tip.Revision)", "s.missing(m.FirstRevision()+1, m.Tip.Revision)"}}},
 	{name: "a leader keeps every write that waits for a value", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
-		{"replica/operands.go", "if r.unloadedBytes < r.WindowBytes {", "if true {"}}},
+		{"replica/operands.go", "if r.unloadedBytes >= r.WindowBytes {", "if false {"}}},
 	{name: "a leader loads all values at once", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
 		{"replica/operands.go", "r.operandBytes > 0 && ", "false && "}}},
 
