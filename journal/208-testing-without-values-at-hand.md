@@ -26,7 +26,8 @@ watch that the server canceled without a compaction revision. The hub never queu
 previous value does so ahead of what is queued already. Those notices are now withdrawn. The first guess was the wrong story, the one about
 damaged objects; running without it brought the same panic.
 
-**One story had to change.** The one about memory under large deletions no longer caught three planted mistakes, because
+**Two stories had to change.** The one about a follower with no room for the writes of its restore now has small values, since large ones take no room.
+The one about memory under large deletions no longer caught three planted mistakes, because
 the log no longer holds large previous values. It now runs with small values against the old bound, and with large ones against a tighter one.
 
 **Values can now really be lost.** Under `-cold`, the story that damages a chunk destroys the only other copies of its values too. The requests that

@@ -35,7 +35,7 @@ func TestARestartedFollowerCatchesUpThoughTheBucketIsSlowerThanTheWrites(t *test
 
 // Its state takes all of its quota, so it has room to defer only a few seconds of the writes.
 func TestAFollowerWithNoRoomForTheWritesOfItsRestoreRestoresAgain(t *testing.T) {
-	const scale = 512
+	const scale = 2048 // at which the values are small, and so take memory
 	p := smallNodePlan(scale)
 	p.config.RecentBytes /= 16
 	tell(t, p, func(w *world) {
