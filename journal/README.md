@@ -56,6 +56,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [105](105-what-a-repeat-is-told.md) What Resolve and a repeat are told
 - [108](108-receipts-without-a-write.md) Receipts without a write
 - [23](23-the-tree.md) A tree of our own for the keys
+- [210](210-one-key-for-each-node.md) A search reads one key for each node
 
 ## The archive, and memory
 
