@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,11 +18,7 @@ func BenchmarkSwap(b *testing.B) {
 	for _, name := range []string{"anonymous", "identified"} {
 		b.Run(name, func(b *testing.B) {
 			l, keys := newLeader(), manyKeys(benchKeys, make([]byte, 64), 0)
-			owned := make([]*entry.KeyValue, benchKeys)
-			for _, i := range rand.Perm(benchKeys) { // as writes leave them in memory
-				owned[i] = keys[i].Unloaded()
-			}
-			l.load(owned)
+			l.load(scattered(keys))
 			revisions := make([]int64, benchKeys)
 			p := Proposal{Command: swap(nil, 0, keys[0].Value.Bytes())}
 			compare, put := p.Command.Txn.Compare[0], p.Command.Txn.Success[0].GetRequestPut()
@@ -39,6 +36,27 @@ func BenchmarkSwap(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkCreateAndDelete is a leader's work for a new key in a random place, and for its deletion.
+func BenchmarkCreateAndDelete(b *testing.B) {
+	l, keys := newLeader(), manyKeys(benchKeys, make([]byte, 64), 0)
+	l.load(scattered(keys))
+	for b.Loop() {
+		key := append(slices.Clip(keys[rand.N(benchKeys)].Key), 'x')
+		l.do(Put(&pb.PutRequest{Key: key}))
+		l.do(DeleteRange(&pb.DeleteRangeRequest{Key: key}))
+		l.records = l.records[:0]
+	}
+}
+
+// scattered returns copies of keys that lie in memory as writes leave them, in no order.
+func scattered(keys []*entry.KeyValue) []*entry.KeyValue {
+	copies := make([]*entry.KeyValue, len(keys))
+	for _, i := range rand.Perm(len(keys)) {
+		copies[i] = keys[i].Unloaded()
+	}
+	return copies
 }
 
 // BenchmarkStaleID looks for an id whose sender last saw the oldest revision.
