@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/cairn-kv/cairn/internal/entry"
 )
@@ -160,10 +161,14 @@ func (t keyTree) find(key []byte) *entry.KeyValue {
 
 // with is tree's.
 func (t keyTree) with(edits []keyEdit, changed func(old, current *entry.KeyValue)) keyTree {
-	if len(edits) == 1 && !edits[0].remove && t.root != nil {
-		if root, old := replace(t.root, edits[0].item); old != nil {
+	if len(edits) == 1 && t.root != nil {
+		current := edits[0].item
+		if edits[0].remove {
+			current = nil
+		}
+		if root, old := editLeaf(t.root, edits[0]); root != nil {
 			if changed != nil {
-				changed(old, edits[0].item)
+				changed(old, current)
 			}
 			return keyTree{tree[*entry.KeyValue]{root}}
 		}
@@ -173,27 +178,42 @@ func (t keyTree) with(edits []keyEdit, changed func(old, current *entry.KeyValue
 	return keyTree{next}
 }
 
-// replace returns a copy of n with kv in place of its key's old version, or nils if it
-// has none. Most writes are such, and they change no node's size or critical bits.
-func replace(n *keyNode, kv *entry.KeyValue) (next *keyNode, old *entry.KeyValue) {
-	i, found := floor(n, kv.Key)
+// editLeaf returns a copy of n after e, and the version that e replaced. It serves the
+// usual write, which leaves every leaf its first key and splits or joins none, and so
+// changes no critical bit above the leaf. For any other it returns nils.
+func editLeaf(n *keyNode, e keyEdit) (next *keyNode, old *entry.KeyValue) {
+	i, found := floor(n, e.item.Key)
+	if i < 0 {
+		return nil, nil
+	}
+	if n.children != nil {
+		child, old := editLeaf(n.children[i], e)
+		if child == nil {
+			return nil, nil
+		}
+		next, children := copyNode(n, n.children)
+		if next.children, children[i] = children, child; i == 0 {
+			next.first = child.first
+		}
+		next.size += child.size - n.children[i].size
+		return next, old
+	}
+	var items []*entry.KeyValue
 	switch {
-	case n.children == nil && found:
-		next, items := copyNode(n, n.items)
-		items[i] = kv
+	case found && !e.remove:
+		next, items = copyNode(n, n.items)
+		items[i] = e.item
 		next.items, next.first = items, items[0]
 		return next, n.items[i]
-	case n.children == nil || i < 0:
+	case found && i > 0 && n.size > fanout/2:
+		items, old = slices.Concat(n.items[:i], n.items[i+1:]), n.items[i]
+	case !found && !e.remove && n.size < fanout:
+		items = slices.Concat(n.items[:i+1], []*entry.KeyValue{e.item}, n.items[i+1:])
+	default:
 		return nil, nil
 	}
-	child, old := replace(n.children[i], kv)
-	if old == nil {
-		return nil, nil
-	}
-	next, children := copyNode(n, n.children)
-	if next.children, children[i] = children, child; i == 0 {
-		next.first = child.first
-	}
+	next = &keyNode{first: items[0], size: len(items), items: items}
+	noteCriticalBits(next, nil)
 	return next, old
 }
 

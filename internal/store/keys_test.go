@@ -39,8 +39,8 @@ func TestKeyTreeFindsWhatAMapDoesInEveryVersion(t *testing.T) {
 			}
 			before := wanted[len(wanted)-1]
 			current = current.with(edits, func(old, kv *entry.KeyValue) {
-				if kv != nil && old != before[string(kv.Key)] {
-					t.Fatalf("%q is said to have replaced %v", kv.Key, old)
+				if len(edits) == 1 && (old != before[pool[from]] || kv != live[pool[from]]) {
+					t.Fatalf("%q is said to have gone from %v to %v", pool[from], old, kv)
 				}
 			})
 			trees, wanted = append(trees, current), append(wanted, maps.Clone(live))
@@ -48,6 +48,11 @@ func TestKeyTreeFindsWhatAMapDoesInEveryVersion(t *testing.T) {
 		for i, tree := range trees {
 			if tree.len() != len(wanted[i]) {
 				t.Fatalf("tree %d has %d keys, want %d", i, tree.len(), len(wanted[i]))
+			}
+			for rank, key := range slices.Sorted(maps.Keys(wanted[i])) {
+				if got := tree.rank(seekKey([]byte(key))); got != rank {
+					t.Fatalf("tree %d has %d keys before %q, want %d", i, got, key, rank)
+				}
 			}
 			for _, key := range pool {
 				if got := tree.find([]byte(key)); got != wanted[i][key] {
