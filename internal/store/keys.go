@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/cairn-kv/cairn/internal/entry"
 )
@@ -161,14 +160,10 @@ func (t keyTree) find(key []byte) *entry.KeyValue {
 
 // with is tree's.
 func (t keyTree) with(edits []keyEdit, changed func(old, current *entry.KeyValue)) keyTree {
-	if len(edits) == 1 && t.root != nil {
-		current := edits[0].item
-		if edits[0].remove {
-			current = nil
-		}
-		if root, old := editLeaf(t.root, edits[0]); root != nil {
+	if len(edits) == 1 && !edits[0].remove && t.root != nil {
+		if root, old := replace(t.root, edits[0].item); old != nil {
 			if changed != nil {
-				changed(old, current)
+				changed(old, edits[0].item)
 			}
 			return keyTree{tree[*entry.KeyValue]{root}}
 		}
@@ -178,42 +173,27 @@ func (t keyTree) with(edits []keyEdit, changed func(old, current *entry.KeyValue
 	return keyTree{next}
 }
 
-// editLeaf returns a copy of n after e, and the version that e replaced. It serves the
-// usual write, which leaves every leaf its first key and splits or joins none, and so
-// changes no critical bit above the leaf. For any other it returns nils.
-func editLeaf(n *keyNode, e keyEdit) (next *keyNode, old *entry.KeyValue) {
-	i, found := floor(n, e.item.Key)
-	if i < 0 {
-		return nil, nil
-	}
-	if n.children != nil {
-		child, old := editLeaf(n.children[i], e)
-		if child == nil {
-			return nil, nil
-		}
-		next, children := copyNode(n, n.children)
-		if next.children, children[i] = children, child; i == 0 {
-			next.first = child.first
-		}
-		next.size += child.size - n.children[i].size
-		return next, old
-	}
-	var items []*entry.KeyValue
+// replace returns a copy of n with kv in place of its key's old version, or nils if it
+// has none. Most writes are such, and they change no node's size or critical bits.
+func replace(n *keyNode, kv *entry.KeyValue) (next *keyNode, old *entry.KeyValue) {
+	i, found := floor(n, kv.Key)
 	switch {
-	case found && !e.remove:
-		next, items = copyNode(n, n.items)
-		items[i] = e.item
+	case n.children == nil && found:
+		next, items := copyNode(n, n.items)
+		items[i] = kv
 		next.items, next.first = items, items[0]
 		return next, n.items[i]
-	case found && i > 0 && n.size > fanout/2:
-		items, old = slices.Concat(n.items[:i], n.items[i+1:]), n.items[i]
-	case !found && !e.remove && n.size < fanout:
-		items = slices.Concat(n.items[:i+1], []*entry.KeyValue{e.item}, n.items[i+1:])
-	default:
+	case n.children == nil || i < 0:
 		return nil, nil
 	}
-	next = &keyNode{first: items[0], size: len(items), items: items}
-	noteCriticalBits(next, nil)
+	child, old := replace(n.children[i], kv)
+	if old == nil {
+		return nil, nil
+	}
+	next, children := copyNode(n, n.children)
+	if next.children, children[i] = children, child; i == 0 {
+		next.first = child.first
+	}
 	return next, old
 }
 
