@@ -33,7 +33,9 @@ eight bytes after any common prefix. Critical bits take four bytes a key, whatev
 
 **The price.** A node is 64 bytes larger. A key takes about 138 bytes beside its own, where it took 122, which is within what the quota
 charges. The states of history's pages keep about 850 bytes alive for each write, where they kept 640, so a recent record is charged 256 more.
-Creating or deleting a key works out its leaf's bits again, which we have not timed. Loading 600,000 keys took 0.43 s where it took 0.36.
+Loading 600,000 keys took 0.43 s where it took 0.36. Creating a key and deleting it (`-bench CreateAndDelete`) took 16.4 to 18.1 us where it
+took 14.2 to 15.5, since each works out its leaf's bits again. "store: create and delete most keys in one descent too" cut that
+loss from 15% to 9%, which was not worth its 30 lines.
 
 Two more changes came from the profile, and were not timed apart. While writes wait, a step leaves compressing and encrypting to the streams'
 own goroutines. And a follower no longer measures a forwarded transaction twice in its step.
