@@ -40,6 +40,8 @@ type visit struct {
 	rates      []float64
 	takeover   bool
 	generators int64
+	usePackage bool
+	listAfter  time.Duration
 
 	result run
 	table  table
@@ -50,6 +52,10 @@ func loadCommand() *cobra.Command {
 	cmd := v.command("load", "Play the workload against servers that are already running", func(ctx context.Context) error {
 		for i := range v.endpoints {
 			v.endpoints[i] = strings.TrimPrefix(v.endpoints[i], "http://")
+		}
+		if v.usePackage {
+			v.load.Connect = func() (load.Conn, error) { return clientKind{connect: packageClient}.dial(v.endpoints) }
+			v.load.AttemptTimeout = v.load.Patience
 		}
 		v.report.Runs = []*run{&v.result}
 		if err := v.withGenerator(ctx, v.endpoints, v.play); err != nil {
@@ -66,6 +72,9 @@ func loadCommand() *cobra.Command {
 	f.Float64SliceVar(&v.rates, "then", nil, "more rates to measure, after --rate")
 	f.BoolVar(&v.takeover, "takeover", false, "at the end, keep up --rate until you have struck the leader, and measure that")
 	f.Int64Var(&v.generators, "generators", 1, "how many generators move in step: each with its own --prefix, all with one new --seed")
+	f.BoolVar(&v.usePackage, "package-client", false, "connect through package client, which chooses the nodes and repeats calls itself")
+	f.DurationVar(&v.listAfter, "list-after", 0, "so long into the last rate, list all of the fleet's keys in pages (default: never)")
+	cmd.MarkFlagsMutuallyExclusive("package-client", "watch-endpoints")
 	return cmd
 }
 
@@ -82,7 +91,11 @@ func (v *visit) play(g *load.Generator, loading time.Duration) error {
 		if err := v.meet(g, fmt.Sprint("rate", i)); err != nil {
 			return err
 		}
-		if err := v.measure(g, rate); err != nil {
+		during := load.For(v.duration)
+		if v.listAfter > 0 && i == len(v.rates) {
+			during = v.listing(g)
+		}
+		if err := v.measure(g, rate, during); err != nil {
 			return err
 		}
 	}
@@ -99,10 +112,25 @@ func (v *visit) meet(g *load.Generator, stage string) error {
 	return g.Meet(fmt.Sprint(v.load.Seed, "-", stage), v.generators)
 }
 
-func (v *visit) measure(g *load.Generator, rate float64) error {
+// listing lasts for the duration, or until a list of everything has ended if that is later.
+func (v *visit) listing(g *load.Generator) func(context.Context) error {
+	return func(ctx context.Context) error {
+		if err := wait.Sleep(ctx, v.listAfter); err != nil {
+			return err
+		}
+		began := time.Now()
+		if err := g.List(ctx, g.Fleet.All(), 0, listPageKeys); err != nil {
+			return err
+		}
+		v.table.addf("list", "%.1f s", time.Since(began).Seconds())
+		return wait.Sleep(ctx, v.duration-v.listAfter-time.Since(began))
+	}
+}
+
+func (v *visit) measure(g *load.Generator, rate float64, during func(context.Context) error) error {
 	log.Printf("  measuring %.0f writes a second for %v", rate, v.duration)
 	cores := system.MeterCores(os.Getpid())
-	record, err := g.Run(rate, load.For(v.duration))
+	record, err := g.Run(rate, during)
 	if err != nil {
 		return err
 	}
@@ -111,7 +139,7 @@ func (v *visit) measure(g *load.Generator, rate float64) error {
 		v.result.Steady, v.result.Usage = s, usage
 	}
 	v.result.Ramp = append(v.result.Ramp, rampStep{rate, s.Summary, usage})
-	log.Printf("  offered %.0f, confirmed %.0f a second; last watcher %v", rate, s.Rate, s.LastWatcher)
+	log.Printf("  offered %.0f, confirmed %.0f a second; confirm %v; last watcher %v", rate, s.Rate, s.Confirm, s.LastWatcher)
 	v.addStretch(fmt.Sprintf("at %.0f: ", rate), s)
 	v.table.addf(fmt.Sprintf("at %.0f: generator's CPU", rate), "%.1f cores", usage.GeneratorCores)
 	return nil
