@@ -155,7 +155,7 @@ func (w *writer) load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error 
 	return nil
 }
 
-func (w *writer) Retain() (archive.Loader, func()) {
+func (w *writer) Retain(*store.State) (archive.Loader, func()) {
 	return w.load, func() {}
 }
 

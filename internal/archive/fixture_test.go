@@ -250,7 +250,7 @@ func (l *leader) load(kvs []*entry.KeyValue) {
 	}
 }
 
-func (l *leader) Retain() (Loader, func()) {
+func (l *leader) Retain(*store.State) (Loader, func()) {
 	l.retained++
 	return func(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 		l.load(kvs)

@@ -20,9 +20,8 @@ type Holder interface {
 	Head() head.Head
 	// State returns its newest committed state.
 	State() *store.State
-	// Retain keeps the values of every state that State returns from now on within reach
-	// of load, until release.
-	Retain() (load Loader, release func())
+	// Retain keeps the values of a state that State has just returned within reach of load, until release.
+	Retain(*store.State) (load Loader, release func())
 	// Amend returns once a head that includes the amendment has landed. An error
 	// means that it was deposed, or that ctx ended.
 	Amend(context.Context, head.Amendment) error
@@ -172,8 +171,9 @@ func (k *Keeper) takeSnapshot(ctx context.Context) error {
 			return err
 		}
 		var load Loader
-		load, k.release = k.holder.Retain()
-		k.snapshot = k.archive.newSnapshotWriter(k.holder.State(), load, h.Cluster, h.Epoch, k.nextSerial())
+		state := k.holder.State()
+		load, k.release = k.holder.Retain(state)
+		k.snapshot = k.archive.newSnapshotWriter(state, load, h.Cluster, h.Epoch, k.nextSerial())
 	}
 	if done, err := k.snapshot.write(ctx, k.snapshot.Weight/snapshotSteps); !done {
 		if isDamage(err) || errors.Is(err, ErrNotRetained) {

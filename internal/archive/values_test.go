@@ -29,7 +29,7 @@ func (l *leader) put(key string, bytes int) {
 
 func (l *leader) takeSnapshot() head.Snapshot {
 	l.flush()
-	load, _ := l.Retain()
+	load, _ := l.Retain(l.State())
 	w := l.archive.newSnapshotWriter(l.State(), load, l.head.Cluster, l.head.Epoch, l.keeper.nextSerial())
 	must(w.write(l.ctx, w.Weight+1))
 	_ = l.Amend(l.ctx, head.Amendment{Snapshots: append(slices.Clone(l.head.Snapshots), w.Snapshot)})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,7 @@ type upkeep struct {
 	warm      atomic.Bool
 	// retainers counts those who have called Retain since the last sweep was planned.
 	retainers        atomic.Pointer[atomic.Int64]
+	pinned           sync.Map // its keys are the *[]entry.ValueID of Pin
 	valuesFromBucket atomic.Int64
 }
 
@@ -58,12 +60,37 @@ func (h *History) ValueStats() ValueStats {
 // Warm reports whether the first attempt to fill the cache has ended.
 func (h *History) Warm() bool { return h.warm.Load() }
 
-// Retain keeps the values of the present state in the cache for a while after they
-// are replaced, for a caller that is about to read them all.
+// Retain keeps every value in the cache for a while, for a caller that is about to read many replaced ones.
 func (h *History) Retain() (release func()) {
 	count := h.retainers.Load()
 	count.Add(1)
 	return func() { count.Add(-1) }
+}
+
+// Pin keeps the values of a state in the cache until release, for a caller that reads them all.
+// That can take a quarter of an hour, and unlike Retain it lets other garbage be swept meanwhile.
+func (h *History) Pin(state *store.State) (release func()) {
+	defer h.Retain()()
+	ids := make([]entry.ValueID, 0, state.Keys())
+	eachLarge(state, func(kv *entry.KeyValue) {
+		h.options.Values.Keep(kv.ValueID())
+		ids = append(ids, kv.ValueID())
+	})
+	h.pinned.Store(&ids, nil)
+	return func() { h.pinned.Delete(&ids) }
+}
+
+func eachLarge(state *store.State, do func(*entry.KeyValue)) {
+	walked := 0
+	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
+		if kv.Value.Large() {
+			do(kv)
+		}
+		if walked++; walked%keysBetweenYields == 0 {
+			background.Yield()
+		}
+		return true
+	})
 }
 
 // CacheValues brings the values of kvs into the cache, as far as that has room. It is for
@@ -164,24 +191,11 @@ func (h *History) tendValues(ctx context.Context) {
 
 // mark keeps the values of the present state, and returns the versions whose values
 // neither the cache nor a recent record has. It also keeps the values that recent records
-// have replaced, which their chunks and their watchers will want.
+// have replaced, which their chunks and their watchers will want, and the pinned ones.
 func (h *History) mark(marking *values.Marking) (missing []*entry.KeyValue) {
-	state, walked := h.Current(), 0
-	_, inMemory := h.bounds()
-	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
-		if kv.Value.Large() && !marking.Keep(kv.ValueID()) {
-			if value, found := h.Find(kv.ValueID()); found {
-				h.options.Values.Put(kv.ValueID(), value)
-			} else {
-				missing = append(missing, kv)
-			}
-		}
-		if walked++; walked%keysBetweenYields == 0 {
-			background.Yield()
-		}
-		return true
-	})
-	for next := inMemory; next <= state.Revision(); {
+	state := h.Current()
+	// These come first, since they may have left memory by the end of the walk.
+	for _, next := h.bounds(); next <= state.Revision(); {
 		records, _ := h.Recent(next)
 		if len(records) == 0 {
 			_, next = h.bounds()
@@ -194,6 +208,24 @@ func (h *History) mark(marking *values.Marking) (missing []*entry.KeyValue) {
 			}
 		}
 		next += int64(len(records))
+	}
+	eachLarge(state, func(kv *entry.KeyValue) {
+		if marking.Keep(kv.ValueID()) {
+			return
+		}
+		if value, found := h.Find(kv.ValueID()); found {
+			h.options.Values.Put(kv.ValueID(), value)
+		} else {
+			missing = append(missing, kv)
+		}
+	})
+	for ids := range h.pinned.Range {
+		for piece := range slices.Chunk(*ids.(*[]entry.ValueID), keysBetweenYields) {
+			for _, id := range piece {
+				marking.Keep(id)
+			}
+			background.Yield()
+		}
 	}
 	return missing
 }

@@ -145,6 +145,27 @@ func TestReplacedValuesLeaveTheDiskUnlessTheyAreRetained(t *testing.T) {
 	})
 }
 
+func TestPinnedValuesStayForAsLongAsItTakesWhileOtherGarbageGoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keys, valueBytes, rounds = 64, 256 << 10, 12
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Forgetful: true, Values: values.Options{Dir: t.TempDir()}})
+		fillLarge(n, keys, valueBytes)
+		defer n.History.Pin(n.History.Current())()
+		first := n.History.Current().Get([]byte("key/0000"))
+		for range rounds {
+			fillLarge(n, keys, valueBytes)
+		}
+		time.Sleep(10 * time.Second)
+		if stats := n.History.ValueStats(); stats.Values > 6*keys {
+			t.Errorf("of %d live values, and as many pinned: %+v", keys, stats)
+		}
+		time.Sleep(10 * time.Minute)
+		if err := n.History.Load(t.Context(), []*entry.KeyValue{first}); err != nil || n.History.ValueStats().FromBucket > 0 {
+			t.Errorf("a pinned value: %v, %+v", err, n.History.ValueStats())
+		}
+	})
+}
+
 func TestAChunkStoresThePreviousValuesThatItsOwnUnpublishedRecordsWrote(t *testing.T) {
 	n := historytest.Start(t, historytest.Options{})
 	n.Away(func() {

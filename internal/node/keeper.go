@@ -66,8 +66,8 @@ func (h *holder) Head() head.Head {
 
 func (h *holder) State() *store.State { return h.m.history.Current() }
 
-func (h *holder) Retain() (load archive.Loader, release func()) {
-	return h.m.history.LoadInto, h.m.history.Retain()
+func (h *holder) Retain(state *store.State) (load archive.Loader, release func()) {
+	return h.m.history.LoadInto, h.m.history.Pin(state)
 }
 
 func (h *holder) Amend(ctx context.Context, a head.Amendment) error {

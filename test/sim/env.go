@@ -166,7 +166,7 @@ func (h *holder) Head() head.Head {
 
 func (h *holder) State() *store.State { return h.p.shown }
 
-func (h *holder) Retain() (load archive.Loader, release func()) {
+func (h *holder) Retain(*store.State) (load archive.Loader, release func()) {
 	return func(ctx context.Context, kvs []*entry.KeyValue, _ []byte) error { return h.p.loadValues(ctx, kvs) }, func() {}
 }
 
