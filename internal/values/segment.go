@@ -209,6 +209,7 @@ func (c *Cache) freeBytes() int64 {
 // trim drops the oldest segments until the local log has its headroom.
 func (c *Cache) trim() {
 	free := c.freeBytes()
+	c.roomBytes.Store(max(0, free-putFreeBytesMin))
 	if free >= headroomBytes {
 		return
 	}

@@ -13,7 +13,8 @@ import (
 const (
 	// A marking is due when a fifth of what is held is new, and Sweep leaves garbage of a
 	// quarter of what is live. So the files stay within about 1.5 times the live records.
-	// While the disk is unusable, room is worth more than work, and both shares are smaller.
+	// On a disk too small for that, room is worth more than work, and both shares fall as far as a
+	// sixteenth: a marking is due when half of the room is gone, and garbage keeps a quarter of it.
 	dueDivisor, garbageDivisor = 5, 4
 	shortDivisor               = 16
 	// Less than this is not worth a marking, however little is live.
@@ -35,7 +36,8 @@ func (c *Cache) dueBytes() int64 {
 	if c.diskUnusable.Load() {
 		return max(pieceBytes, c.index.recordBytes.Load(), c.options.MemoryBytes) / shortDivisor
 	}
-	return max(dueBytesMin, c.index.recordBytes.Load()/dueDivisor)
+	held := c.index.recordBytes.Load()
+	return max(dueBytesMin, held/shortDivisor, min(held/dueDivisor, c.roomBytes.Load()))
 }
 
 // A Marking tells the values that a state needs from garbage. It may be abandoned, and may overlap another.
@@ -85,16 +87,17 @@ func (m *Marking) Sweep(ctx context.Context) {
 
 // sparsest returns the segments to rewrite, those with the most garbage first.
 func (c *Cache) sparsest(segments []*segment, live map[uint32]int64) (chosen []*segment) {
-	divisor := int64(garbageDivisor)
-	if c.diskUnusable.Load() {
-		divisor = shortDivisor
-	}
 	garbage := func(s *segment) int64 { return s.diskBytes.Load() - live[s.number] }
 	share := func(s *segment) float64 { return float64(live[s.number]) / float64(1+s.diskBytes.Load()) }
-	var excess int64
+	var excess, liveBytes int64
 	for _, s := range segments {
-		excess += garbage(s) - live[s.number]/divisor
+		excess, liveBytes = excess+garbage(s), liveBytes+live[s.number]
 	}
+	allowed := min(liveBytes/garbageDivisor, excess/garbageDivisor+c.roomBytes.Load()/garbageDivisor)
+	if c.diskUnusable.Load() {
+		allowed = 0
+	}
+	excess -= max(allowed, liveBytes/shortDivisor)
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(share(a), share(b)) })
 	for _, s := range segments {
 		if excess > 0 || live[s.number] < liveBytesMin {

@@ -22,6 +22,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -78,6 +79,7 @@ type Cache struct {
 	diskUnusable atomic.Bool // the disk was full or failed, and no probe has succeeded since
 	refused      atomic.Bool // a Put was refused, and room has not come back since
 	lost         atomic.Int64
+	roomBytes    atomic.Int64 // that Put could still take of the disk, at the last trim
 
 	// These decide whether a marking is due. Mark resets them.
 	due                 atomic.Bool
@@ -96,6 +98,7 @@ func Open(o Options) *Cache {
 	c.index.init(o.MemoryBytes)
 	c.queue.filled = make(chan struct{}, 1)
 	c.writer = writer{cache: c, freeBytesMin: putFreeBytesMin}
+	c.roomBytes.Store(math.MaxInt64)
 	c.diskUnusable.Store(o.Dir == "")
 	return c
 }

@@ -430,3 +430,24 @@ func FuzzFilesNeverGiveWrongBytes(f *testing.F) {
 		wantHits(t, c, 1, 2, 1)
 	})
 }
+
+func TestGarbageIsSweptBeforeItFillsATightDisk(t *testing.T) {
+	t.Parallel()
+	const liveBytes, roomBytes = 100 * segmentBytes, 10 * segmentBytes
+	c := Open(Options{Dir: t.TempDir(), DiskFreeBytes: func() (int64, error) { return putFreeBytesMin + roomBytes, nil }})
+	c.trim()
+	c.index.recordBytes.Store(liveBytes)
+	if c.putBytes.Store(roomBytes + 1); !c.Due() {
+		t.Error("no marking is due, though as much again would fill the disk")
+	}
+
+	segments, live := make([]*segment, 120), map[uint32]int64{}
+	for i := range segments {
+		segments[i] = &segment{number: uint32(i)}
+		segments[i].diskBytes.Store(segmentBytes)
+		live[uint32(i)] = liveBytes / int64(len(segments))
+	}
+	if chosen := c.sparsest(segments, live); len(chosen) < len(segments)/2 {
+		t.Errorf("%d segments are rewritten, though garbage takes twice the room that is left", len(chosen))
+	}
+}
