@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// trimBlocksMax is how many blocks of keys one call of trim visits.
-	trimBlocksMax = 256
 	// Measuring the index visits every block, so it is done only this many times
 	// while as much as the budget is added.
 	measuresPerBudget = 8
@@ -28,7 +26,7 @@ const (
 // from further back scan, and reads from there ask the bucket's indexes.
 type keyIndex struct {
 	mu   sync.RWMutex // guards all below; the write path never takes it
-	keys packedKeys
+	keys keyGroups
 	// It has every change from revision from through through, and perhaps others.
 	from, through int64
 	// damage, if not nil, is why from is later than history's start.
@@ -104,7 +102,7 @@ func (x *keyIndex) trim(oldest int64) (done bool) {
 	if x.sweepKey == nil {
 		x.sweepBelow = x.from
 	}
-	x.sweepKey = x.keys.trim(x.sweepBelow, x.sweepKey, trimBlocksMax)
+	x.sweepKey = x.keys.trim(x.sweepBelow, x.sweepKey)
 	return false
 }
 

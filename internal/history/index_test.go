@@ -20,9 +20,15 @@ func TestCompactionEmptiesTheIndexAFewKeysAtATime(t *testing.T) {
 		x.addChanges(fmt.Append(nil, i), []archive.Change{{Revision: 2 + i}})
 	}
 	x.addChanges([]byte("0"), []archive.Change{{Revision: 2 + keys}})
-	for left := len(x.keys.blocks); left > 1; left = len(x.keys.blocks) {
-		if x.trim(2 + keys); len(x.keys.blocks) == left || len(x.keys.blocks) < left-trimBlocksMax {
-			t.Fatalf("one trim left %d blocks of %d", len(x.keys.blocks), left)
+	blocks := func() (n int) {
+		for _, p := range x.keys.groups {
+			n += len(p.blocks)
+		}
+		return n
+	}
+	for left := blocks(); left > 1; left = blocks() {
+		if x.trim(2 + keys); blocks() == left || blocks() < left-groupBlocksMax {
+			t.Fatalf("one trim left %d blocks of %d", blocks(), left)
 		}
 	}
 	if left := slices.Collect(x.keys.from(nil)); len(left) != 1 || left[0].after(0).revision != 2+keys {
@@ -32,13 +38,13 @@ func TestCompactionEmptiesTheIndexAFewKeysAtATime(t *testing.T) {
 
 func TestPackedKeysHoldWhatAMapWould(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	var p packedKeys
-	want := map[string][]mark{}
+	var p keyGroups
+	want, mostGroups := map[string][]mark{}, 0
 	for revision := int64(2); revision < 60_000; revision++ {
 		// Some keys outgrow a block by their changes, and some by their names.
 		n := random.IntN(1 + random.IntN(1+random.IntN(3000))*random.IntN(2))
 		key := fmt.Sprint(n * 7919 % 3001)
-		if n%200 == 199 {
+		if n%4 == 3 {
 			key += strings.Repeat("x", keyBlockBytesMax)
 		}
 		m := mark{revision << 6, random.IntN(2) == 0}
@@ -57,8 +63,9 @@ func TestPackedKeysHoldWhatAMapWould(t *testing.T) {
 		if revision%5000 != 0 {
 			continue
 		}
+		mostGroups = max(mostGroups, len(p.groups))
 		oldest := random.Int64N(revision << 6)
-		for next := p.trim(oldest, nil, 3); next != nil; next = p.trim(oldest, next, 3) {
+		for next := p.trim(oldest, nil); next != nil; next = p.trim(oldest, next) {
 		}
 		for key, marks := range want {
 			if want[key] = slices.DeleteFunc(marks, func(m mark) bool { return m.revision < oldest }); len(want[key]) == 0 {
@@ -75,6 +82,9 @@ func TestPackedKeysHoldWhatAMapWould(t *testing.T) {
 		if len(keys) > 0 {
 			t.Fatalf("at %d, %d keys are missing", revision, len(keys))
 		}
+	}
+	if mostGroups < 3 {
+		t.Errorf("there were never more than %d groups", mostGroups)
 	}
 }
 

@@ -127,6 +127,8 @@ func (p *packedKeys) size() (size int64) {
 	return size
 }
 
+func (p *packedKeys) firstKey() []byte { return p.blocks[0].at(0).key }
+
 // find returns the block that has key, if any has.
 func (p *packedKeys) find(key []byte) int {
 	return max(0, sort.Search(len(p.blocks), func(i int) bool { return bytes.Compare(p.blocks[i].at(0).key, key) > 0 })-1)
@@ -189,17 +191,11 @@ func (p *packedKeys) split(i int) {
 	p.split(i)
 }
 
-// trim forgets the changes before oldest in at most so many blocks, from the one
-// with start. It returns the key to go on from, or nil at the end.
-func (p *packedKeys) trim(oldest int64, start []byte, blocks int) (next []byte) {
-	from := p.find(start)
-	to := min(from+blocks, len(p.blocks))
-	if to < len(p.blocks) {
-		next = bytes.Clone(p.blocks[to].at(0).key)
-	}
-	kept := p.blocks[:from]
+// trim forgets the changes before oldest.
+func (p *packedKeys) trim(oldest int64) {
+	kept := p.blocks[:0]
 	var marks []mark
-	for _, b := range p.blocks[from:to] {
+	for _, b := range p.blocks {
 		// A key only shrinks, so the block can be written again over what has been read.
 		trimmed := b[:0]
 		for k := range b.all() {
@@ -221,6 +217,5 @@ func (p *packedKeys) trim(oldest int64, start []byte, blocks int) (next []byte) 
 			kept = append(kept, trimmed)
 		}
 	}
-	p.blocks = slices.Delete(p.blocks, len(kept), to)
-	return next
+	p.blocks = slices.Delete(p.blocks, len(kept), len(p.blocks))
 }
