@@ -109,9 +109,11 @@ const (
 
 // garbagePercent keeps garbage near a fixed amount rather than, as Go would, to as
 // much again as the live heap. It gives way to the buffers of a storm or a snapshot,
-// and takes at most a quarter of the memory.
+// and takes at most a quarter of the memory. Every collection marks every key, so with
+// millions of them garbage gets twice what they take, which bounds the cost of a write.
 func garbagePercent(memoryBytes, liveBytes, dataBytes int64) int {
-	garbage := min(max(spareBytes-(liveBytes-dataBytes), garbageBytesMin), garbageBytesMax, memoryBytes/4)
+	garbage := min(max(spareBytes-(liveBytes-dataBytes), garbageBytesMin), garbageBytesMax)
+	garbage = min(max(garbage, 2*dataBytes), memoryBytes/4)
 	return int(min(max(100*garbage/(liveBytes+1), garbagePercentMin), garbagePercentMax))
 }
 
