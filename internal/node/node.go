@@ -148,14 +148,18 @@ func (p *parts) openHistory() {
 	cache := values.Options{MemoryBytes: p.budget.valueBytes, Logger: p.logger}
 	if p.DataDir != "" {
 		options.CacheDir, options.CacheBytes = filepath.Join(p.DataDir, "cache"), p.CacheBytes
-		options.DiskFreeBytes = func() (int64, error) { return wal.OS.FreeBytes(p.DataDir) }
-		cache.Dir, cache.DiskFreeBytes = filepath.Join(p.DataDir, "values"), options.DiskFreeBytes
+		cache.Dir = filepath.Join(p.DataDir, "values")
+		cache.DiskFreeBytes = func() (int64, error) { return wal.OS.FreeBytes(p.DataDir) }
+	}
+	local := values.Open(cache)
+	if p.DataDir != "" {
+		options.DiskFreeBytes = local.SpareBytes
 	}
 	p.archive = archive.New(p.bucket, options)
 	// History and the log hold the same records, so one limit does for both.
 	p.history = history.New(p.archive, history.Options{
 		RecentBytes: p.Protocol.RecentBytes, IndexBytes: p.budget.indexBytes, ReadAheadBytes: p.budget.readAheadBytes,
-		Values: values.Open(cache), Logger: p.logger,
+		Values: local, Logger: p.logger,
 	})
 }
 

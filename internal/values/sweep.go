@@ -40,6 +40,16 @@ func (c *Cache) dueBytes() int64 {
 	return max(dueBytesMin, held/shortDivisor, min(held/dueDivisor, c.roomBytes.Load()))
 }
 
+// SpareBytes is Options.DiskFreeBytes for a cache that matters less, and that leaves the log the same
+// headroom. It leaves out what this one needs to take values from one marking to the next.
+func (c *Cache) SpareBytes() (int64, error) {
+	free, err := c.options.DiskFreeBytes()
+	if held := c.index.recordBytes.Load(); held > 0 {
+		free -= putFreeBytesMin + segmentBytes - headroomBytes + held/dueDivisor
+	}
+	return free, err
+}
+
 // A Marking tells the values that a state needs from garbage. It may be abandoned, and may overlap another.
 type Marking struct {
 	cache *Cache

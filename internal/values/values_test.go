@@ -451,3 +451,15 @@ func TestGarbageIsSweptBeforeItFillsATightDisk(t *testing.T) {
 		t.Errorf("%d segments are rewritten, though garbage takes twice the room that is left", len(chosen))
 	}
 }
+
+func TestAnotherCacheIsToldToLeaveRoomForValues(t *testing.T) {
+	t.Parallel()
+	c := Open(Options{Dir: t.TempDir(), DiskFreeBytes: func() (int64, error) { return putFreeBytesMin, nil }})
+	if spare, _ := c.SpareBytes(); spare != putFreeBytesMin {
+		t.Errorf("an empty cache leaves %d bytes of %d", spare, putFreeBytesMin)
+	}
+	c.Put(sample(0))
+	if spare, _ := c.SpareBytes(); spare >= headroomBytes {
+		t.Errorf("%d bytes are spare, though the disk takes no more values", spare)
+	}
+}
