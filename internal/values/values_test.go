@@ -463,3 +463,19 @@ func TestAnotherCacheIsToldToLeaveRoomForValues(t *testing.T) {
 		t.Errorf("%d bytes are spare, though the disk takes no more values", spare)
 	}
 }
+
+func TestGarbageIsSweptThoughTheLogHasTakenAllButItsHeadroom(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	var capacity atomic.Int64
+	capacity.Store(1 << 40)
+	c, _ := start(t, Options{Dir: dir, DiskFreeBytes: func() (int64, error) { return capacity.Load() - dirBytes(dir), nil }})
+	put(t, c, 0, 4000)
+	c.drain()
+	before := dirBytes(dir)
+	capacity.Store(before + headroomBytes + segmentBytes/2)
+	collect(c, 0, 4000, 5)
+	if dirBytes(dir) > before/2 || c.Stats().Lost != 0 {
+		t.Errorf("%d bytes of files are left of %d; %+v", dirBytes(dir), before, c.Stats())
+	}
+}

@@ -20,10 +20,10 @@ const (
 	// A listing is a key, an offset and a length in a segment's list file.
 	listingBytes = 16
 
-	// A segment is begun only with so much of the disk free. Sweep may go further than Put,
-	// since it frees more than it takes. Neither goes so far that trim would undo its work.
-	sweepFreeBytesMin = headroomBytes + 2*segmentBytes
-	putFreeBytesMin   = sweepFreeBytesMin + 2*segmentBytes
+	// A segment is begun only with so much of the disk free. Put stops well before trim would undo
+	// its work. Sweep frees more than it takes, so it may begin with whatever trim leaves.
+	sweepFreeBytesMin = headroomBytes - segmentBytes
+	putFreeBytesMin   = headroomBytes + 4*segmentBytes
 )
 
 var errFull = errors.New("the disk is nearly full")
