@@ -155,8 +155,8 @@ func (w *writer) load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error 
 	return nil
 }
 
-func (w *writer) Retain(*store.State) (archive.Loader, func()) {
-	return w.load, func() {}
+func (w *writer) Retain(*store.State) (archive.Loader, func(int)) {
+	return w.load, func(int) {}
 }
 
 func (w *writer) flush() {

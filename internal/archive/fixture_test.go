@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -250,12 +251,16 @@ func (l *leader) load(kvs []*entry.KeyValue) {
 	}
 }
 
-func (l *leader) Retain(*store.State) (Loader, func()) {
+func (l *leader) Retain(*store.State) (Loader, func(int)) {
 	l.retained++
 	return func(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
-		l.load(kvs)
-		return l.failLoad
-	}, func() { l.retained-- }
+			l.load(kvs)
+			return l.failLoad
+		}, func(keys int) {
+			if keys == math.MaxInt {
+				l.retained--
+			}
+		}
 }
 
 func (l *leader) Amend(_ context.Context, a head.Amendment) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"time"
@@ -20,8 +21,9 @@ type Holder interface {
 	Head() head.Head
 	// State returns its newest committed state.
 	State() *store.State
-	// Retain keeps the values of a state that State has just returned within reach of load, until release.
-	Retain(*store.State) (load Loader, release func())
+	// Retain keeps the values of a state that State has just returned within reach of load.
+	// release lets go of those of its first so many keys, and in the end is called with math.MaxInt.
+	Retain(*store.State) (load Loader, release func(keys int))
 	// Amend returns once a head that includes the amendment has landed. An error
 	// means that it was deposed, or that ctx ended.
 	Amend(context.Context, head.Amendment) error
@@ -96,7 +98,7 @@ type Keeper struct {
 	// nobody knows what is garbage.
 	inDoubt  *head.Amendment
 	snapshot *snapshotWriter // in progress, or nil
-	release  func()          // of what the holder retains for it
+	release  func(keys int)  // of what the holder retains for it
 
 	tip      entry.Position // the flushed one
 	tipSince time.Time
@@ -176,6 +178,7 @@ func (k *Keeper) takeSnapshot(ctx context.Context) error {
 		k.snapshot = k.archive.newSnapshotWriter(state, load, h.Cluster, h.Epoch, k.nextSerial())
 	}
 	if done, err := k.snapshot.write(ctx, k.snapshot.Weight/snapshotSteps); !done {
+		k.release(k.snapshot.keysWritten)
 		if isDamage(err) || errors.Is(err, ErrNotRetained) {
 			// A value is lost, so only a state in which its key has changed can be written.
 			k.endSnapshot()
@@ -197,7 +200,7 @@ func (k *Keeper) takeSnapshot(ctx context.Context) error {
 
 func (k *Keeper) endSnapshot() {
 	if k.snapshot != nil {
-		k.release()
+		k.release(math.MaxInt)
 		k.snapshot, k.release = nil, nil
 	}
 }

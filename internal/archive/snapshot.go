@@ -58,7 +58,8 @@ type snapshotWriter struct {
 	packers spares[packer]
 	// Parts counts those written so far.
 	head.Snapshot
-	written int64 // of Weight
+	written     int64 // of Weight
+	keysWritten int
 	// What is left to write. The state itself would be a second tree for the collector to mark.
 	keys    []*entry.KeyValue
 	meta    []byte // its object's first section
@@ -115,6 +116,7 @@ func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err
 		}, func(p part) error {
 			w.layouts = appendNumbers(codec.AppendBytes(w.layouts, p.firstKey), p.tableAt, p.keysAt, p.bytes)
 			clear(p.keys)
+			w.keysWritten += len(p.keys)
 			w.Parts, w.written, w.keys = w.Parts+1, w.written+int64(p.weight), w.keys[len(p.keys):]
 			return nil
 		})

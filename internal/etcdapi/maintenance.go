@@ -152,7 +152,7 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 		return err
 	}
 	revision := state.Revision() // a slow client must not keep the whole state alive
-	defer s.history.Pin(state)()
+	defer s.history.Pin(state)(state.Keys())
 	err = etcdsnap.Write(ctx, state, s.history.Loader(ctx), s.options.ScratchDir, func(piece []byte, remaining int64) error {
 		return cmp.Or(ctx.Err(), stream.Send(&pb.SnapshotResponse{Header: s.header(revision), RemainingBytes: uint64(remaining), Blob: piece}))
 	})

@@ -40,7 +40,7 @@ type upkeep struct {
 	warm      atomic.Bool
 	// retainers counts those who have called Retain since the last sweep was planned.
 	retainers        atomic.Pointer[atomic.Int64]
-	pinned           sync.Map // its keys are the *[]entry.ValueID of Pin
+	pinned           sync.Map // its keys are each a *pin
 	valuesFromBucket atomic.Int64
 }
 
@@ -67,24 +67,36 @@ func (h *History) Retain() (release func()) {
 	return func() { count.Add(-1) }
 }
 
-// Pin keeps the values of a state in the cache until release, for a caller that reads them all.
-// That can take a quarter of an hour, and unlike Retain it lets other garbage be swept meanwhile.
-func (h *History) Pin(state *store.State) (release func()) {
-	defer h.Retain()()
-	ids := make([]entry.ValueID, 0, state.Keys())
-	eachLarge(state, func(kv *entry.KeyValue) {
-		h.options.Values.Keep(kv.ValueID())
-		ids = append(ids, kv.ValueID())
-	})
-	h.pinned.Store(&ids, nil)
-	return func() { h.pinned.Delete(&ids) }
+// A pin has an element for each key of a state, which is zero if the value is small.
+type pin struct {
+	ids      []entry.ValueID
+	released atomic.Int64
 }
 
-func eachLarge(state *store.State, do func(*entry.KeyValue)) {
+// Pin keeps the values of a state in the cache, for a caller that reads them all in order. That can
+// take a quarter of an hour, and unlike Retain it lets other garbage be swept meanwhile. release lets
+// go of the values of the first so many keys. The last call must be for all of them, or more.
+func (h *History) Pin(state *store.State) (release func(keys int)) {
+	defer h.Retain()()
+	p := &pin{ids: make([]entry.ValueID, state.Keys())}
+	eachLarge(state, func(i int, kv *entry.KeyValue) {
+		p.ids[i] = kv.ValueID()
+		h.options.Values.Keep(p.ids[i])
+	})
+	h.pinned.Store(p, nil)
+	return func(keys int) {
+		if p.released.Store(int64(min(keys, len(p.ids)))); keys >= len(p.ids) {
+			h.pinned.Delete(p)
+		}
+	}
+}
+
+// eachLarge passes do the keys that have large values, with their places among all keys.
+func eachLarge(state *store.State, do func(int, *entry.KeyValue)) {
 	walked := 0
 	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
 		if kv.Value.Large() {
-			do(kv)
+			do(walked, kv)
 		}
 		if walked++; walked%keysBetweenYields == 0 {
 			background.Yield()
@@ -209,7 +221,7 @@ func (h *History) mark(marking *values.Marking) (missing []*entry.KeyValue) {
 		}
 		next += int64(len(records))
 	}
-	eachLarge(state, func(kv *entry.KeyValue) {
+	eachLarge(state, func(_ int, kv *entry.KeyValue) {
 		if marking.Keep(kv.ValueID()) {
 			return
 		}
@@ -219,10 +231,13 @@ func (h *History) mark(marking *values.Marking) (missing []*entry.KeyValue) {
 			missing = append(missing, kv)
 		}
 	})
-	for ids := range h.pinned.Range {
-		for piece := range slices.Chunk(*ids.(*[]entry.ValueID), keysBetweenYields) {
+	for key := range h.pinned.Range {
+		p := key.(*pin)
+		for piece := range slices.Chunk(p.ids[p.released.Load():], keysBetweenYields) {
 			for _, id := range piece {
-				marking.Keep(id)
+				if id.Size > 0 {
+					marking.Keep(id)
+				}
 			}
 			background.Yield()
 		}

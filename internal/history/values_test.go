@@ -150,8 +150,8 @@ func TestPinnedValuesStayForAsLongAsItTakesWhileOtherGarbageGoes(t *testing.T) {
 		const keys, valueBytes, rounds = 64, 256 << 10, 12
 		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Forgetful: true, Values: values.Options{Dir: t.TempDir()}})
 		fillLarge(n, keys, valueBytes)
-		defer n.History.Pin(n.History.Current())()
-		first := n.History.Current().Get([]byte("key/0000"))
+		n.History.Pin(n.History.Current())(1)
+		released, first := n.History.Current().Get([]byte("key/0000")), n.History.Current().Get([]byte("key/0001"))
 		for range rounds {
 			fillLarge(n, keys, valueBytes)
 		}
@@ -162,6 +162,9 @@ func TestPinnedValuesStayForAsLongAsItTakesWhileOtherGarbageGoes(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		if err := n.History.Load(t.Context(), []*entry.KeyValue{first}); err != nil || n.History.ValueStats().FromBucket > 0 {
 			t.Errorf("a pinned value: %v, %+v", err, n.History.ValueStats())
+		}
+		if err := n.History.Load(t.Context(), []*entry.KeyValue{released}); err != nil || n.History.ValueStats().FromBucket != 1 {
+			t.Errorf("a released value: %v, %+v", err, n.History.ValueStats())
 		}
 	})
 }

@@ -66,7 +66,7 @@ func (h *holder) Head() head.Head {
 
 func (h *holder) State() *store.State { return h.m.history.Current() }
 
-func (h *holder) Retain(state *store.State) (load archive.Loader, release func()) {
+func (h *holder) Retain(state *store.State) (load archive.Loader, release func(keys int)) {
 	return h.m.history.LoadInto, h.m.history.Pin(state)
 }
 

@@ -166,8 +166,8 @@ func (h *holder) Head() head.Head {
 
 func (h *holder) State() *store.State { return h.p.shown }
 
-func (h *holder) Retain(*store.State) (load archive.Loader, release func()) {
-	return func(ctx context.Context, kvs []*entry.KeyValue, _ []byte) error { return h.p.loadValues(ctx, kvs) }, func() {}
+func (h *holder) Retain(*store.State) (load archive.Loader, release func(int)) {
+	return func(ctx context.Context, kvs []*entry.KeyValue, _ []byte) error { return h.p.loadValues(ctx, kvs) }, func(int) {}
 }
 
 func (h *holder) Amend(_ context.Context, a head.Amendment) error {
