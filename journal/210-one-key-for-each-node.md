@@ -39,3 +39,14 @@ loss from 15% to 9%, which was not worth its 30 lines.
 
 Two more changes came from the profile, and were not timed apart. While writes wait, a step leaves compressing and encrypting to the streams'
 own goroutines. And a follower no longer measures a forwarded transaction twice in its step.
+
+**Where it stands.** `go run ./bench heartbeats --writes 1000000 --cairn-flag=--memory-bytes=12GiB`, three runs of each in turn on a quiet
+32-core EPYC, with the nodes profiled for 5 s of each. Before is "bench: measure heartbeats alone". Some forty commits to other parts lie between the two.
+
+| | writes a second | nodes' CPU a write, us | leader's step a write, us |
+|---|---|---|---|
+| before | 52,629; 54,293; 53,441 | 231; 223; 226 | about 20 |
+| after | 75,412; 79,474; 78,038 | 187; 177; 180 | about 13 |
+
+That is short of the 100,000 that we want. The leader's step still takes a whole core, and a third of it is the search. Next we would overlap
+the searches of the writes that wait. We have not measured 6,000,000 keys.

@@ -67,6 +67,8 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [34](34-what-the-collector-marks.md) What the collector marks, and how often
 - [35](35-loading.md) Loading, and the first touch of memory
 - [36](36-snapshots-beside-writes.md) Do snapshots show in the writes' p99?
+- [200](200-values-leave-the-heap.md) Large values leave the heap
+- [201](201-where-values-live.md) Where large values live: our own files against Pebble
 - [202](202-values-in-the-bucket.md) Values in the bucket, and a restore that reads none
 - [203](203-fewer-snapshots.md) Fewer snapshots
 - [101](101-whose-object.md) Whose object is it? Deleting only what the checksum chain ties to this cluster

@@ -25,7 +25,7 @@ const (
 	// refillRetryInterval is the pause after a refill has failed, which is logged once in warningInterval.
 	refillRetryInterval = 2 * time.Second
 	warningInterval     = time.Minute
-	// retainMax is how long Retain can put off a sweep, while the disk fills with garbage.
+	// retainMax is how long readers can put off a sweep, while the disk fills with garbage.
 	retainMax = 5 * time.Minute
 	// Callers of CacheValues who lack more than cacheAloneBytesMax take turns, since they
 	// mostly want the same values: those of one large deletion.
@@ -156,10 +156,12 @@ func (h *History) copyValues(ctx context.Context) {
 	})
 }
 
-// A plannedSweep waits for those who retained values before its marking began.
+// A plannedSweep waits for those who retained values before its marking began, and for the
+// lists that are paging through an earlier state.
 type plannedSweep struct {
 	*values.Marking
 	retainers *atomic.Int64
+	published int64 // History's
 	deadline  time.Time
 }
 
@@ -173,15 +175,18 @@ func (h *History) tendValues(ctx context.Context) {
 		var missing []*entry.KeyValue
 		if h.refillDue.Swap(false) || cache.Due() || !h.Warm() {
 			marking := cache.Mark()
+			h.mu.Lock()
+			published := h.published
+			h.mu.Unlock()
 			missing = h.mark(marking)
 			if planned == nil {
-				planned = &plannedSweep{marking, h.retainers.Swap(new(atomic.Int64)), time.Now().Add(retainMax)}
+				planned = &plannedSweep{marking, h.retainers.Swap(new(atomic.Int64)), published, time.Now().Add(retainMax)}
 			}
 		}
 		if len(missing) == 0 {
 			h.warm.Store(true)
 		}
-		if planned != nil && (planned.retainers.Load() == 0 || time.Now().After(planned.deadline)) {
+		if planned != nil && (planned.retainers.Load() == 0 && !h.hasViewBefore(planned.published) || time.Now().After(planned.deadline)) {
 			planned.Sweep(ctx)
 			planned = nil
 		}

@@ -75,7 +75,7 @@ type History struct {
 	kept      keptViews
 	holds     map[*Hold]struct{} // those that have a view
 	base      sharedBase
-	published int64 // the weight of all records so far
+	published int64 // what all records so far have displaced
 
 	index       keyIndex
 	indexing    *semaphore.Weighted // is held by whoever extends the index
@@ -136,7 +136,7 @@ func (h *History) Publish(state *store.State, record entry.Record) {
 	}
 	weight, budget := weigh(record), h.options.RecentBytes
 	h.mu.Lock()
-	h.published += weight
+	h.published += displaced(record)
 	h.recent.add(record, state, weight, budget)
 	h.recent.trim(budget, h.head.Tip.Revision)
 	h.newest.add(state, weight, budget/4)

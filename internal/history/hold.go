@@ -8,8 +8,8 @@ import (
 
 // A Hold is the keys at one revision, for a reader that goes at its client's pace.
 //
-// A view keeps alive every value that is replaced while it exists, up to a copy of
-// the data. A Hold lets go of its view once that has become costly, and then reads
+// A view keeps alive every version that is replaced while it exists, up to a copy of
+// the keys and their small values. A Hold lets go of its view once that has become costly, and then reads
 // on as any read of an old revision does.
 type Hold struct {
 	history  *History

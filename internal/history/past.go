@@ -21,7 +21,7 @@ import (
 const (
 	// A view that took work to make is kept for the list that is paging through it:
 	// at most keptViewsMax of them, each until it has been idle for keptViewIdle,
-	// or keeps alive about twice Options.RecentBytes of values replaced since.
+	// or keeps alive about twice Options.RecentBytes of versions replaced since.
 	keptViewsMax = 16
 	keptViewIdle = 30 * time.Second
 	// baseSharedFor is longer than most reads of the past take, so few bases are alive at once.
@@ -145,6 +145,18 @@ func (h *History) expireViews(now time.Time) {
 			hold.letGo()
 		}
 	}
+}
+
+// hasViewBefore reports whether a view is in use that is older than a reading of h.published.
+func (h *History) hasViewBefore(published int64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for hold := range h.holds {
+		if hold.published < published {
+			return true
+		}
+	}
+	return slices.ContainsFunc(h.kept, func(p *past) bool { return p.published < published })
 }
 
 // A difference is the keys of a range that changed between a past's revision and

@@ -69,6 +69,22 @@ func (r *recent) since(revision int64) ([]entry.Record, *store.State) {
 // the large values that the record replaced it keeps only the names.
 func weigh(record entry.Record) int64 { return record.Size() + pageShareBytes }
 
+// displaced estimates what a state from before a record keeps alive because of it: the
+// versions that it replaced, which are without their large values, and nodes of the tree.
+func displaced(record entry.Record) int64 {
+	const versionBytes = 128
+	bytes := int64(pageShareBytes)
+	for _, previous := range record.Previous {
+		if previous == nil {
+			continue
+		}
+		if bytes += versionBytes + int64(len(previous.Key)); !previous.Value.Large() {
+			bytes += int64(previous.Value.Len())
+		}
+	}
+	return bytes
+}
+
 // statesMax is how many of the newest revisions have their states at hand: about
 // a second's worth, which is ample for answering the writes that made them.
 const statesMax = 4096

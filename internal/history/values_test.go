@@ -180,3 +180,22 @@ func TestAChunkStoresThePreviousValuesThatItsOwnUnpublishedRecordsWrote(t *testi
 		t.Error("the chunk omits a previous value")
 	}
 }
+
+func TestAPagedListNeedsNoBucketThoughManyLargeValuesAreReplacedMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keys, valueBytes, rounds = 64, 256 << 10, 8
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1 << 20, Values: values.Options{Dir: t.TempDir(), MemoryBytes: 64 << 20}})
+		fillLarge(n, keys, valueBytes)
+		revision := n.Put("first", "")
+		for range 300 { // so that its state is no longer among the newest
+			n.Put("other", "")
+		}
+		for range rounds {
+			mustRead(t, n, revision, everything, keys)
+			fillLarge(n, keys, valueBytes)
+		}
+		if reads := n.Bucket.Reads.Load(); reads > 0 {
+			t.Fatalf("%d reads of the bucket", reads)
+		}
+	})
+}

@@ -30,10 +30,10 @@ func fullSnapshot(t *testing.T) (file string, last *entry.KeyValue) {
 	seed, random := store.Seed{Revision: fullKeys + 1}, rand.NewChaCha8([32]byte{})
 	for revision := int64(2); revision <= seed.Revision; revision++ {
 		last = &entry.KeyValue{
-			Key: fmt.Appendf(nil, "/k/%016x", random.Uint64()), Value: make([]byte, fullValueBytes),
+			Key: fmt.Appendf(nil, "/k/%016x", random.Uint64()), Value: entry.ValueOf(make([]byte, fullValueBytes)),
 			CreateRevision: revision, ModRevision: revision, Version: 1,
 		}
-		random.Read(last.Value)
+		random.Read(last.Value.Bytes())
 		seed.Keys = append(seed.Keys, last)
 	}
 	state, err := seed.State()
@@ -41,7 +41,7 @@ func fullSnapshot(t *testing.T) (file string, last *entry.KeyValue) {
 	f, err := os.Create(filepath.Join(t.TempDir(), "full.db"))
 	require.NoError(t, err)
 	defer f.Close()
-	require.NoError(t, etcdsnap.Write(t.Context(), state, t.TempDir(), func(piece []byte, _ int64) error {
+	require.NoError(t, etcdsnap.Write(t.Context(), state, func([]*entry.KeyValue) error { return nil }, t.TempDir(), func(piece []byte, _ int64) error {
 		_, err := f.Write(piece)
 		return err
 	}))
@@ -81,6 +81,6 @@ func TestTheRoundTripAtFullSize(t *testing.T) {
 	require.EqualValues(t, fullKeys, count.Count)
 	got, err := etcd.Get(t.Context(), string(last.Key))
 	require.NoError(t, err)
-	require.Equal(t, last.Value, got.Kvs[0].Value)
+	require.Equal(t, last.Value.Bytes(), got.Kvs[0].Value)
 	require.Equal(t, last.ModRevision, got.Header.Revision)
 }

@@ -90,7 +90,7 @@ func asTransaction(changes []entry.KeyValue) model.EtcdRequest {
 	for _, kv := range changes {
 		op := model.EtcdOperation{Type: model.DeleteOperation, Delete: model.DeleteOptions{Key: string(kv.Key)}}
 		if !kv.Deleted() {
-			op = model.EtcdOperation{Type: model.PutOperation, Put: model.PutOptions{Key: string(kv.Key), Value: model.ToValueOrHash(string(kv.Value)), LeaseID: kv.Lease}}
+			op = model.EtcdOperation{Type: model.PutOperation, Put: model.PutOptions{Key: string(kv.Key), Value: model.ToValueOrHash(string(kv.Value.Bytes())), LeaseID: kv.Lease}}
 		}
 		txn.OperationsOnSuccess = append(txn.OperationsOnSuccess, op)
 	}

@@ -1,0 +1,1 @@
+# Large values leave the heap
