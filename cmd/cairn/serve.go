@@ -93,7 +93,7 @@ const fromMemory = " (default: from --memory-bytes)"
 
 func memoryFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	sizeFlag(flags, &cfg.MemoryBytes, "memory-bytes", 0, "memory that this node keeps within; its queues, caches and collector follow (default: the cgroup's limit, or the machine's memory)")
-	sizeFlag(flags, &cfg.QuotaBytes, "quota-backend-bytes", 0, "live keys and values at which writes that add more are refused with NOSPACE (default: what fits in --memory-bytes)")
+	sizeFlag(flags, &cfg.QuotaBytes, "quota-backend-bytes", 0, "live keys and values at which writes that add more are refused with NOSPACE (default: half of the disk of --data-dir)")
 }
 
 func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
