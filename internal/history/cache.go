@@ -163,6 +163,7 @@ type plannedSweep struct {
 	retainers *atomic.Int64
 	published int64 // History's
 	deadline  time.Time
+	outdated  bool // there has been a later marking, whose garbage this sweep will leave
 }
 
 // tendValues marks, sweeps and refills the cache, until ctx ends.
@@ -170,25 +171,38 @@ func (h *History) tendValues(ctx context.Context) {
 	cache := h.options.Values
 	<-cache.Opened()
 	var planned *plannedSweep
+	var markAgain bool
 	var warnedAt time.Time
+	// A sweep can take a minute, and readers would meanwhile go to the bucket for each missing value.
+	var sweeps sync.WaitGroup
+	var sweeping atomic.Bool
+	defer sweeps.Wait()
 	h.repeat(ctx, func() time.Duration {
 		var missing []*entry.KeyValue
-		if h.refillDue.Swap(false) || cache.Due() || !h.Warm() {
+		if h.refillDue.Swap(false) || (markAgain || cache.Due()) && !sweeping.Load() || !h.Warm() {
+			markAgain = false
 			marking := cache.Mark()
 			h.mu.Lock()
 			published := h.published
 			h.mu.Unlock()
 			missing = h.mark(marking)
 			if planned == nil {
-				planned = &plannedSweep{marking, h.retainers.Swap(new(atomic.Int64)), published, time.Now().Add(retainMax)}
+				planned = &plannedSweep{marking, h.retainers.Swap(new(atomic.Int64)), published, time.Now().Add(retainMax), false}
+			} else {
+				planned.outdated = true
 			}
 		}
 		if len(missing) == 0 {
 			h.warm.Store(true)
 		}
-		if planned != nil && (planned.retainers.Load() == 0 && !h.hasViewBefore(planned.published) || time.Now().After(planned.deadline)) {
-			planned.Sweep(ctx)
-			planned = nil
+		if planned != nil && !sweeping.Load() && (planned.retainers.Load() == 0 && !h.hasViewBefore(planned.published) || time.Now().After(planned.deadline)) {
+			marking := planned.Marking
+			markAgain, planned = planned.outdated, nil
+			sweeping.Store(true)
+			sweeps.Go(func() {
+				defer sweeping.Store(false)
+				marking.Sweep(ctx)
+			})
 		}
 		err := h.refill(ctx, missing)
 		h.warm.Store(true)

@@ -1,12 +1,15 @@
 package history_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -196,6 +199,32 @@ func TestAPagedListNeedsNoBucketThoughManyLargeValuesAreReplacedMeanwhile(t *tes
 		}
 		if reads := n.Bucket.Reads.Load(); reads > 0 {
 			t.Fatalf("%d reads of the bucket", reads)
+		}
+	})
+}
+
+func TestMissingValuesAreFetchedThoughASweepIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sweeping atomic.Bool
+		finish := make(chan struct{})
+		defer close(finish)
+		// A sweep asks for the free space before it copies anything.
+		free := func() (int64, error) {
+			if bytes.Contains(debug.Stack(), []byte("(*rewriter)")) {
+				sweeping.Store(true)
+				<-finish
+			}
+			return 1 << 40, nil
+		}
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Values: values.Options{Dir: t.TempDir(), DiskFreeBytes: free}})
+		fillLarge(n, 50, 1000)
+		if !sweeping.Load() {
+			t.Fatal("no sweep is under way")
+		}
+		n.Away(func() { n.Put("missed", strings.Repeat("x", 1000)) })
+		time.Sleep(10 * time.Second)
+		if reads := readsFor(t, n); reads != 0 {
+			t.Errorf("%d reads of the bucket", reads)
 		}
 	})
 }
