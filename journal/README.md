@@ -108,6 +108,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [56](56-what-gives-way.md) What gives way at ten times the load
 - [57](57-overload.md) Overload that levels off
 - [58](58-off-the-leaders-link.md) Taking followers off the leader
+- [215](215-six-million-keys.md) 6,000,000 keys on separate machines
 - [59](59-a-paused-follower.md) Why a paused follower cost more than a killed one
 
 ## Faults
