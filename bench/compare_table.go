@@ -29,6 +29,8 @@ var figures = []figure{
 	{"  read p50", "", func(r *run) float64 { return orZero(r.Steady).Read.P50 }},
 	{"  read p99", "", func(r *run) float64 { return orZero(r.Steady).Read.P99 }},
 	{"  generator's lag p99", "", func(r *run) float64 { return orZero(r.Steady).Lag.P99 }},
+	{"a broadcast to its last watcher, p50, ms", "broadcast_ms", func(r *run) float64 { return orZero(r.Steady).Broadcast.P50 }},
+	{"  max", "", func(r *run) float64 { return orZero(r.Steady).Broadcast.Max }},
 	{"p99 across a leader kill, ms", "kill_p99_ms", func(r *run) float64 { return orZero(r.Kill).LastWatcher.P99 }},
 	{"  max", "", func(r *run) float64 { return orZero(r.Kill).LastWatcher.Max }},
 	{"  longest gap between confirmations", "", func(r *run) float64 { return orZero(r.Kill).LongestGap }},

@@ -66,6 +66,7 @@ func (o *options) addSystemFlags(cmd *cobra.Command) {
 	f.StringVar(&s.Dir, "dir", os.TempDir(), "where the servers keep their data, which is deleted afterwards")
 	f.BoolVar(&o.anyDisk, "no-disk-check", false, "run even if, with the servers' defaults, the data would not fit")
 	f.IntVar(&s.Nodes, "nodes", 3, "how many nodes to run")
+	f.IntVar(&s.Cores, "cores", 0, "hold each node to so many cores of its own, with taskset (default: all share the machine)")
 	f.IntVar(&s.Cairn.Replicas, "replicas", 3, "Cairn's --replicas")
 	f.StringVar(&s.Cairn.Binary, "cairn-binary", "", "the cairn command (default: built from this source)")
 	f.StringArrayVar(&s.Cairn.Flags, "cairn-flag", nil, "one more flag for each Cairn node, as --cairn-flag=--lease=5s")

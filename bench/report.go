@@ -70,6 +70,7 @@ func (t *table) addf(name, format string, a ...any) { t.add(name, fmt.Sprintf(fo
 func (t *table) addSummary(when string, s load.Summary) {
 	t.addf(when+"writes", "%.0f a second for %.1f s; %d conflicts and %d errors retried", s.Rate, s.Seconds, s.Conflicts, s.Failures)
 	t.add(when+"last watcher", s.LastWatcher.String())
+	t.add(when+"broadcast", s.Broadcast.String())
 	t.add(when+"confirm", s.Confirm.String())
 	t.add(when+"read", s.Read.String())
 	t.add(when+"generator's lag", s.Lag.String())

@@ -227,7 +227,7 @@ func (g *Generator) flood(n int, next func() workload.Key) error {
 // during takes. It returns once every write has reached its timed watchers.
 func (g *Generator) Run(rate float64, during func(context.Context) error) (*Record, error) {
 	g.fitProcessors(rate)
-	r := &Record{From: g.Now()}
+	r := &Record{From: g.Now(), settings: g.Fleet.Settings()}
 	first, failures := g.ledger.count.Load()+1, g.failures.Load()
 	var end atomic.Int64
 	var requests sync.WaitGroup

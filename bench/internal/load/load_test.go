@@ -183,3 +183,15 @@ func TestLatencyRunsToTheLastWatcher(t *testing.T) {
 		t.Fatalf("p99 is %v ms, want 9", got)
 	}
 }
+
+func TestBroadcastsAreAlsoTimedApart(t *testing.T) {
+	r := &Record{To: time.Minute, settings: fleet.Settings()}
+	for key, took := range map[workload.Key]time.Duration{0: 50, 1: 2, fleet.Settings(): 30} {
+		w := &write{key: key}
+		w.delivered.Store(int64(took * time.Millisecond))
+		r.writes = append(r.writes, w)
+	}
+	if s := r.Between(0, time.Second).Summary(); s.Broadcast.Count != 1 || s.Broadcast.Max != 30 || s.LastWatcher.Count != 3 {
+		t.Fatalf("%+v", s)
+	}
+}

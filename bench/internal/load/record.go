@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"github.com/cairn-kv/cairn/bench/internal/workload"
 )
 
 // A Record is the writes and reads that were due between two times.
@@ -14,6 +16,7 @@ type Record struct {
 	writes   []*write // in the order that they were due
 	reads    []readSample
 	failures int64
+	settings workload.Key
 }
 
 type readSample struct{ due, took time.Duration }
@@ -49,8 +52,10 @@ type Summary struct {
 	// Rate is the writes confirmed within the record's time, per second.
 	Rate        float64 `json:"writes_per_second"`
 	LastWatcher Latency `json:"last_watcher"`
-	Confirm     Latency `json:"confirm"`
-	Read        Latency `json:"read"`
+	// Broadcast is LastWatcher for only the writes that every connection watches.
+	Broadcast Latency `json:"broadcast"`
+	Confirm   Latency `json:"confirm"`
+	Read      Latency `json:"read"`
 	// Lag ends when the generator began to send a write.
 	Lag Latency `json:"generator_lag"`
 	// Conflicts counts compares that failed and were tried again.
@@ -64,7 +69,7 @@ func (r *Record) Between(from, to time.Duration) *Record {
 	index := func(t time.Duration) int {
 		return sort.Search(len(r.writes), func(i int) bool { return r.writes[i].due >= t })
 	}
-	return &Record{from, to, r.writes[index(from):index(to)], r.reads, r.failures}
+	return &Record{from, to, r.writes[index(from):index(to)], r.reads, r.failures, r.settings}
 }
 
 // Where returns the record with only those writes whose due times pass a test.
@@ -77,12 +82,15 @@ func (r *Record) Where(keep func(due time.Duration) bool) *Record {
 // Summary returns the record's figures.
 func (r *Record) Summary() Summary {
 	s := Summary{Seconds: (r.To - r.From).Seconds(), Failures: r.failures}
-	var lastWatcher, confirm, lag, reads []time.Duration
+	var lastWatcher, broadcast, confirm, lag, reads []time.Duration
 	for _, w := range r.writes {
 		confirmed := time.Duration(w.confirmed.Load())
 		confirm, lag = append(confirm, confirmed-w.due), append(lag, w.sent-w.due)
 		if delivered := time.Duration(w.delivered.Load()); delivered != 0 {
 			lastWatcher = append(lastWatcher, delivered-w.due)
+			if w.key == r.settings {
+				broadcast = append(broadcast, delivered-w.due)
+			}
 		}
 		if confirmed <= r.To {
 			s.Rate += 1 / s.Seconds
@@ -95,6 +103,7 @@ func (r *Record) Summary() Summary {
 		}
 	}
 	s.LastWatcher, s.Confirm, s.Lag, s.Read = Summarize(lastWatcher), Summarize(confirm), Summarize(lag), Summarize(reads)
+	s.Broadcast = Summarize(broadcast)
 	return s
 }
 

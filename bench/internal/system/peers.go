@@ -38,11 +38,7 @@ func (s *System) startEtcd(c Config) (err error) {
 		name, peer, _ := strings.Cut(member, "=")
 		client, dir := "http://"+s.Endpoints[i], filepath.Join(s.dir, name)
 		s.dataDirs = append(s.dataDirs, dir)
-		var launcher []string
-		if c.Machines {
-			launcher = s.Machines[i].launcher()
-		}
-		if err := s.spawnNode(name, append(launcher, c.EtcdBinary, "--name", name, "--data-dir", dir,
+		if err := s.spawnNode(name, append(s.launcher(i), c.EtcdBinary, "--name", name, "--data-dir", dir,
 			"--listen-client-urls", client, "--advertise-client-urls", client,
 			"--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer,
 			"--initial-cluster", strings.Join(members, ","),

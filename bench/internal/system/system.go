@@ -38,6 +38,8 @@ type Config struct {
 	EtcdBinary string         // if empty, the one that test/etcd pins is built
 	// Machines gives each node a network namespace. It needs EnterNamespace.
 	Machines bool
+	// Cores, unless it is 0, is how many cores each node has to itself. It can use no others.
+	Cores int
 }
 
 // A Process is one node of a system.
@@ -66,6 +68,9 @@ type System struct {
 
 // Start returns once every node serves.
 func Start(ctx context.Context, name string, c Config) (*System, error) {
+	if err := c.reserveCores(); err != nil {
+		return nil, err
+	}
 	dir, err := os.MkdirTemp(c.Dir, "bench-"+name+"-")
 	if err != nil {
 		return nil, err
@@ -110,9 +115,10 @@ func (s *System) startCairn(ctx context.Context, c Config) (err error) {
 		if err != nil {
 			return err
 		}
+		n.Launcher = s.launcher(i)
 		if c.Machines {
 			m := s.Machines[i]
-			n.Launcher, n.ClientAddress, n.PeerAddress, n.HTTPAddress = m.launcher(), m.clientAddress(), m.peerAddress(), m.httpAddress()
+			n.ClientAddress, n.PeerAddress, n.HTTPAddress = m.clientAddress(), m.peerAddress(), m.httpAddress()
 			n.Flags = append(n.Flags, "--insecure-listen", "--client-listen", n.ClientAddress, "--http-listen", n.HTTPAddress,
 				"--peer-listen", n.PeerAddress, "--peer-advertise", n.PeerAddress)
 		}

@@ -122,16 +122,17 @@ func (f *Fleet) MachineOf(k Key) int { return int(k) / (1 + f.tasks) }
 // heartbeat returns a machine's first key.
 func (f *Fleet) heartbeat(machine int) Key { return Key(machine * (1 + f.tasks)) }
 
-func (f *Fleet) settings() Key { return f.heartbeat(f.machines) }
+// Settings returns the key that every connection watches. A write of it is a broadcast.
+func (f *Fleet) Settings() Key { return f.heartbeat(f.machines) }
 
 // Name returns k's name. The caller must not change it.
 func (f *Fleet) Name(k Key) []byte {
-	width := (len(f.names) - len(f.prefix+"settings")) / int(f.settings())
+	width := (len(f.names) - len(f.prefix+"settings")) / int(f.Settings())
 	return f.names[int(k)*width : min(int(k+1)*width, len(f.names))]
 }
 
 // All spans every key.
-func (f *Fleet) All() Span { return Span{[]byte(f.prefix), 0, f.settings() + 1} }
+func (f *Fleet) All() Span { return Span{[]byte(f.prefix), 0, f.Settings() + 1} }
 
 // Machines returns a span for each machine.
 func (f *Fleet) Machines() []Span { return f.spans(1, "") }
@@ -176,7 +177,7 @@ func (f *Fleet) Watches() (watches []Watch) {
 		watches = append(watches, Watch{Span: each[i*len(each)/narrow]})
 	}
 	for range f.Connections() {
-		watches = append(watches, Watch{Span: Span{f.Name(f.settings()), f.settings(), f.settings() + 1}})
+		watches = append(watches, Watch{Span: Span{f.Name(f.Settings()), f.Settings(), f.Settings() + 1}})
 	}
 	return watches
 }

@@ -51,7 +51,7 @@ func (t *Traffic) Gap(rate float64) time.Duration {
 // Next returns the next arrival.
 func (t *Traffic) Next() Op {
 	if t.count++; t.count%settingsEvery == 0 {
-		return Op{t.fleet.settings(), 1}
+		return Op{t.fleet.Settings(), 1}
 	}
 	switch n := t.random.IntN(arrivals); {
 	case n < heartbeats || t.fleet.tasks == 0:
