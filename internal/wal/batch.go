@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/s2"
@@ -30,11 +29,6 @@ const (
 	batchBytesMax = 4 << 20
 	// entryBytesMax bounds what a reader must be ready to decompress.
 	entryBytesMax = 256 << 20
-
-	// A batch is compressed in up to piecesMax pieces, if it has pieceBytesMin for each.
-	piecesMax          = 4
-	pieceBytesMin      = 64 << 10
-	pieceOverheadBytes = 16
 )
 
 // A batch is a header, a payload and, in one that is being written, padding.
@@ -96,7 +90,6 @@ func (b batch) entries() ([]*entry.Entry, error) {
 // An encoder makes batches in buffers that it reuses.
 type encoder struct {
 	plain, blocks []byte
-	pieces        [piecesMax][]byte
 }
 
 // encode makes an unsealed batch of the first n entries, at least one. The
@@ -106,13 +99,13 @@ func (c *encoder) encode(entries []*entry.Entry) (b batch, n int) {
 	for ; n < len(entries) && len(c.plain) < batchBytesMax; n++ {
 		c.plain = codec.AppendBytes(c.plain, entries[n].Bytes())
 	}
-	if need := wholeBlocks(headerBytes + s2.MaxEncodedLen(len(c.plain)) + piecesMax*pieceOverheadBytes); need > len(c.blocks) {
+	if need := wholeBlocks(headerBytes + s2.MaxEncodedLen(len(c.plain))); need > len(c.blocks) {
 		c.blocks = make([]byte, max(need, min(2*need, batchBytesMax)))
 	}
 	b = c.blocks
 	length, compressed := len(c.plain), uint32(0)
 	if headerBytes+length > blockBytes { // or else there is no block to save
-		length, compressed = c.compress(b[headerBytes:]), 1
+		length, compressed = len(s2.Encode(b[headerBytes:], c.plain)), 1
 	} else {
 		copy(b[headerBytes:], c.plain)
 	}
@@ -125,31 +118,6 @@ func (c *encoder) encode(entries []*entry.Entry) (b batch, n int) {
 		*c = encoder{}
 	}
 	return b, n
-}
-
-// compress writes c.plain to dst as one s2 block, and returns its length.
-//
-// Compressing takes longer than the disk does, and all that arrives meanwhile
-// waits for it. So the pieces of a large batch are compressed side by side.
-func (c *encoder) compress(dst []byte) int {
-	n := min(len(c.plain)/pieceBytesMin, piecesMax)
-	if n < 2 {
-		return len(s2.Encode(dst, c.plain))
-	}
-	var others sync.WaitGroup
-	piece := func(i int) {
-		c.pieces[i] = s2.Encode(c.pieces[i][:cap(c.pieces[i])], c.plain[len(c.plain)*i/n:len(c.plain)*(i+1)/n])
-	}
-	for i := 1; i < n; i++ {
-		others.Go(func() { piece(i) })
-	}
-	piece(0)
-	others.Wait()
-	whole, err := s2.ConcatBlocks(dst[:0], c.pieces[:n]...)
-	if err != nil || &whole[0] != &dst[0] {
-		panic(fmt.Sprintf("wal: cannot join the pieces of a batch in its buffer: %v", err))
-	}
-	return len(whole)
 }
 
 func wholeBlocks(n int) int { return (n + blockBytes - 1) / blockBytes * blockBytes }
