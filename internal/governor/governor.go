@@ -1,5 +1,5 @@
-// Package governor fits Go's runtime to a node: a heap of gigabytes that is mostly
-// values, and a load that usually needs a core or two but sometimes all of them.
+// Package governor fits Go's runtime to a node: a heap that must stay within
+// its memory, and a load that usually needs a core or two but sometimes all of them.
 // GOGC, GOMEMLIMIT or GOMAXPROCS in the environment turns the matching part off.
 package governor
 
@@ -32,9 +32,8 @@ var (
 )
 
 // Run governs the whole process until ctx ends, and has the collector keep it
-// within memoryBytes. dataBytes tells the size of the live keys and values, and
-// mappedBytes that of buffers outside the heap.
-func Run(ctx context.Context, memoryBytes int64, dataBytes, mappedBytes func() int64) {
+// within memoryBytes. mappedBytes tells the size of buffers outside the heap.
+func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	percent := 0 // unknown: an earlier Run may have set it
 	procs := processors{most: runtime.GOMAXPROCS(0)}
@@ -49,7 +48,7 @@ func Run(ctx context.Context, memoryBytes int64, dataBytes, mappedBytes func() i
 
 	var growth sync.WaitGroup
 	defer growth.Wait()
-	var liveBytes, mapped, limit int64
+	var limit int64
 	large := false
 	ticks := time.NewTicker(interval)
 	defer ticks.Stop()
@@ -60,10 +59,7 @@ func Run(ctx context.Context, memoryBytes int64, dataBytes, mappedBytes func() i
 		case <-ticks.C:
 		}
 		metrics.Read(live)
-		// Only just after a collection can garbage be given less room without a rush.
-		if now := int64(live[0].Value.Uint64()); now != liveBytes {
-			liveBytes, mapped = now, mappedBytes()
-		}
+		liveBytes := int64(live[0].Value.Uint64())
 		if !large && liveBytes > largeHeapBytes && memoryBytes >= largeMemoryBytes {
 			large = true
 			reserveOnce.Do(func() { reserved = reserveHugePages() })
@@ -74,7 +70,7 @@ func Run(ctx context.Context, memoryBytes int64, dataBytes, mappedBytes func() i
 			debug.SetMemoryLimit(next)
 			limit = next
 		}
-		if next := garbagePercent(memoryBytes, liveBytes, dataBytes()-mapped); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
+		if next := garbagePercent(memoryBytes, liveBytes); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
 			debug.SetGCPercent(next)
 			percent = next
 		}
@@ -99,21 +95,15 @@ func cpuTime() time.Duration {
 }
 
 const (
-	// Garbage gets what all else that is not data leaves of spareBytes, within limits.
-	spareBytes        = 2560 << 20
-	garbageBytesMin   = 640 << 20
-	garbageBytesMax   = 1280 << 20
+	garbageBytesMin   = 1280 << 20
 	garbagePercentMin = 10
 	garbagePercentMax = 400
 )
 
-// garbagePercent keeps garbage near a fixed amount rather than, as Go would, to as
-// much again as the live heap. It gives way to the buffers of a storm or a snapshot,
-// and takes at most a quarter of the memory. Every collection marks every key, so with
-// millions of them garbage gets twice what they take, which bounds the cost of a write.
-func garbagePercent(memoryBytes, liveBytes, dataBytes int64) int {
-	garbage := min(max(spareBytes-(liveBytes-dataBytes), garbageBytesMin), garbageBytesMax)
-	garbage = min(max(garbage, 2*dataBytes), memoryBytes/4)
+// garbagePercent gives garbage as much room as the live heap, as Go would, but more to
+// a small heap, which is then collected less often. It takes at most a quarter of the memory.
+func garbagePercent(memoryBytes, liveBytes int64) int {
+	garbage := min(max(liveBytes, garbageBytesMin), memoryBytes/4)
 	return int(min(max(100*garbage/(liveBytes+1), garbagePercentMin), garbagePercentMax))
 }
 

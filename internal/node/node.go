@@ -216,12 +216,7 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 }
 
 func (p *parts) govern(ctx context.Context) {
-	governor.Run(ctx, p.MemoryBytes, func() int64 {
-		if state := p.history.Current(); state != nil {
-			return state.MemoryBytes()
-		}
-		return 0
-	}, p.history.MappedBytes)
+	governor.Run(ctx, p.MemoryBytes, p.history.MappedBytes)
 }
 
 // every calls f at each interval until ctx ends.
