@@ -32,14 +32,16 @@ var (
 )
 
 // Run governs the whole process until ctx ends, and has the collector keep it
-// within memoryBytes. mappedBytes tells the size of buffers outside the heap.
-func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
+// within memoryBytes.
+func Run(ctx context.Context, memoryBytes int64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	percent := 0 // unknown: an earlier Run may have set it
 	procs := processors{most: runtime.GOMAXPROCS(0)}
 	procs.now = procs.most
 	_, fixedGC := os.LookupEnv("GOGC")
-	_, fixedLimit := os.LookupEnv("GOMEMLIMIT")
+	if _, fixed := os.LookupEnv("GOMEMLIMIT"); !fixed {
+		debug.SetMemoryLimit(runtimeLimit(memoryBytes))
+	}
 	if _, fixed := os.LookupEnv("GOMAXPROCS"); fixed {
 		procs.most = 0
 	} else {
@@ -48,7 +50,6 @@ func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
 
 	var growth sync.WaitGroup
 	defer growth.Wait()
-	var limit int64
 	large := false
 	ticks := time.NewTicker(interval)
 	defer ticks.Stop()
@@ -66,10 +67,6 @@ func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
 			growth.Go(func() { reserved.prefault(ctx) })
 		}
 		// Each setting stops the world, so small changes are not worth making.
-		if next := runtimeLimit(memoryBytes, mappedBytes()); !fixedLimit && max(next-limit, limit-next) > memoryBytes/50 {
-			debug.SetMemoryLimit(next)
-			limit = next
-		}
 		if next := garbagePercent(memoryBytes, liveBytes); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
 			debug.SetGCPercent(next)
 			percent = next
@@ -84,8 +81,8 @@ func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
 
 // runtimeLimit returns how much memory Go's runtime may take. The limit is soft, so
 // it leaves a tenth for what is allocated during a collection, and for the kernel.
-func runtimeLimit(memoryBytes, mappedBytes int64) int64 {
-	return max(memoryBytes-memoryBytes/10-programBytes-mappedBytes, memoryBytes/2)
+func runtimeLimit(memoryBytes int64) int64 {
+	return memoryBytes - memoryBytes/10 - programBytes
 }
 
 func cpuTime() time.Duration {
