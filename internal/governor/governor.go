@@ -18,18 +18,14 @@ const (
 	interval = 100 * time.Millisecond
 	// largeHeapBytes is where huge pages begin to be worth their cost.
 	largeHeapBytes = 64 << 20
-	// largeMemoryBytes is the least memory that can spare what huge pages and
-	// prefaulting take unknown to the runtime: up to aheadBytesMax.
+	// largeMemoryBytes is the least memory that can spare what huge pages take unknown to the runtime.
 	largeMemoryBytes = 4 << 30
 	// programBytes is the executable's own pages, which the runtime does not count.
 	programBytes = 32 << 20
 )
 
 // The heap's address space is reserved once in a process, however often Run is called.
-var (
-	reserveOnce sync.Once
-	reserved    reserve
-)
+var reserveOnce sync.Once
 
 // Run governs the whole process until ctx ends, and has the collector keep it
 // within memoryBytes.
@@ -48,9 +44,6 @@ func Run(ctx context.Context, memoryBytes int64) {
 		defer runtime.SetDefaultGOMAXPROCS()
 	}
 
-	var growth sync.WaitGroup
-	defer growth.Wait()
-	large := false
 	ticks := time.NewTicker(interval)
 	defer ticks.Stop()
 	for at, used := time.Now(), cpuTime(); ; {
@@ -61,10 +54,8 @@ func Run(ctx context.Context, memoryBytes int64) {
 		}
 		metrics.Read(live)
 		liveBytes := int64(live[0].Value.Uint64())
-		if !large && liveBytes > largeHeapBytes && memoryBytes >= largeMemoryBytes {
-			large = true
-			reserveOnce.Do(func() { reserved = reserveHugePages() })
-			growth.Go(func() { reserved.prefault(ctx) })
+		if liveBytes > largeHeapBytes && memoryBytes >= largeMemoryBytes {
+			reserveOnce.Do(reserveHugePages)
 		}
 		// Each setting stops the world, so small changes are not worth making.
 		if next := garbagePercent(memoryBytes, liveBytes); !fixedGC && (next < percent*9/10 || next > percent*11/10) {

@@ -3,13 +3,11 @@
 package governor
 
 import (
-	"cmp"
 	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"strings"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,37 +29,26 @@ const (
 //
 // Go cannot be told where to put its heap. So this allocates address space that
 // it never touches, marks it, and hands it back for the runtime to use again.
-func reserveHugePages() (r reserve) {
+func reserveHugePages() {
 	var system unix.Sysinfo_t
 	if !setting(hugePagesSetting, "[madvise]") && !setting(hugePagesSetting, "[always]") ||
 		setting("/proc/sys/vm/overcommit_memory", "2") || limited(unix.RLIMIT_AS) || limited(unix.RLIMIT_DATA) ||
 		strings.Contains(os.Getenv("GODEBUG"), "disablethp=1") || unix.Sysinfo(&system) != nil {
-		return r
+		return
 	}
 	// The runtime would take the untouched pieces for memory in use, and collect.
 	percent, limit := debug.SetGCPercent(-1), debug.SetMemoryLimit(math.MaxInt64)
 	size := min(int64(system.Totalram)*int64(system.Unit), limit, reserveBytesMax)
-	backed, released := heapBytes()
-	before := backed + released
 	pieces := make([][]byte, size/pieceBytes)
 	for i := range pieces {
 		pieces[i] = make([]byte, pieceBytes)
 		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE) // a refusal leaves small pages
-		start := uintptr(unsafe.Pointer(&pieces[i][0]))
-		r.start, r.end = min(cmp.Or(r.start, start), start), max(r.end, start+pieceBytes)
 	}
-	// What a restore allocated meanwhile lies among the pieces, far above where the
-	// heap will go on from.
-	backed, released = heapBytes()
-	after := backed + released
-	stranded := after - min(after, before+uintptr(len(pieces))*pieceBytes)
-	r.heap = r.end - after - stranded
 	clear(pieces)
 	runtime.KeepAlive(pieces)
 	debug.FreeOSMemory()
 	debug.SetGCPercent(percent)
 	debug.SetMemoryLimit(limit)
-	return r
 }
 
 func setting(path, value string) bool {
