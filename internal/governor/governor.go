@@ -9,23 +9,15 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync"
 	"syscall"
 	"time"
 )
 
 const (
 	interval = 100 * time.Millisecond
-	// largeHeapBytes is where huge pages begin to be worth their cost.
-	largeHeapBytes = 64 << 20
-	// largeMemoryBytes is the least memory that can spare what huge pages take unknown to the runtime.
-	largeMemoryBytes = 4 << 30
 	// programBytes is the executable's own pages, which the runtime does not count.
 	programBytes = 32 << 20
 )
-
-// The heap's address space is reserved once in a process, however often Run is called.
-var reserveOnce sync.Once
 
 // Run governs the whole process until ctx ends, and has the collector keep it
 // within memoryBytes.
@@ -54,9 +46,6 @@ func Run(ctx context.Context, memoryBytes int64) {
 		}
 		metrics.Read(live)
 		liveBytes := int64(live[0].Value.Uint64())
-		if liveBytes > largeHeapBytes && memoryBytes >= largeMemoryBytes {
-			reserveOnce.Do(reserveHugePages)
-		}
 		// Each setting stops the world, so small changes are not worth making.
 		if next := garbagePercent(memoryBytes, liveBytes); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
 			debug.SetGCPercent(next)
