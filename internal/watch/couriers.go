@@ -3,7 +3,6 @@ package watch
 import (
 	"runtime"
 
-	"github.com/cairn-kv/cairn/internal/background"
 	"github.com/cairn-kv/cairn/internal/wait"
 )
 
@@ -22,8 +21,6 @@ const (
 	ownMax = 8
 	// promptMax is how many of a revision's watchers are served before the rest, its crowd.
 	promptMax = 32
-	// A crowd is rare if this many revisions have gone by without one.
-	rareAfter = 200
 
 	// satchelMax is how many streams a courier serves between flushes.
 	satchelMax = 8
@@ -36,15 +33,12 @@ type lane int
 
 const (
 	promptLane lane = iota
-	// A rare crowd goes gently: served at full speed, it would hold up the dozens of
-	// writes that come meanwhile. Where crowds are common, they are the work.
-	rareCrowdLane
 	crowdLane
 	lanes
 )
 
 // couriers leave processors idle for a crowd, since Go polls the network only on an idle one.
-var couriers = [lanes]int{promptLane: 8, rareCrowdLane: 1, crowdLane: 4}
+var couriers = [lanes]int{promptLane: 8, crowdLane: 4}
 
 // A route is the streams that have live events, and wait for one of some couriers
 // to send them. What a stream gets meanwhile shares that one write.
@@ -78,11 +72,7 @@ func (r route) serve() {
 				}
 			}
 		}
-		switch satchel = carry(satchel); {
-		case len(r.streams) == 0:
-		case r.lane == rareCrowdLane:
-			background.Yield()
-		default:
+		if satchel = carry(satchel); len(r.streams) > 0 {
 			runtime.Gosched()
 		}
 	}

@@ -81,7 +81,6 @@ type Hub struct {
 	live        *group // belongs to Run's goroutine
 	tasks       chan task
 	due         []*Stream // have new events; belongs to Run's goroutine
-	crowdAt     int64     // the last revision that had a crowd; so does this
 	routes      [lanes]route
 	checkpoints checkpoints
 	memory      memory
@@ -217,10 +216,7 @@ func (h *Hub) deliver(record []entry.Record, earlier int) (matches int) {
 		h.live.plan(p, record, 0)
 	}
 	matches = p.matches
-	offered, crowd := 0, crowdLane
-	if record[0].Revision-h.crowdAt > rareAfter {
-		crowd = rareCrowdLane
-	}
+	offered := 0
 	h.live.carryOut(p, func(w *watcher, revision int64, events []Event) bool {
 		s := w.stream
 		if !s.queueEvents(w, revision, events, liveShare) {
@@ -229,8 +225,7 @@ func (h *Hub) deliver(record []entry.Record, earlier int) (matches int) {
 		switch offered++; {
 		case s.due:
 		case offered > promptMax:
-			h.crowdAt = revision
-			h.routes[crowd].join(s)
+			h.routes[crowdLane].join(s)
 		case len(h.due) == ownMax:
 			h.routes[promptLane].join(s)
 		default:
