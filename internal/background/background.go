@@ -1,66 +1,52 @@
 // Package background keeps bulk work out of the way of requests.
 //
-// Go looks at the network only when a processor is idle, or else every 10 ms. So
-// bulk work pauses now and then until it has, at points where the work holds nothing
-// that a request needs. See journal/47-giving-way.md.
+// On a busy machine Linux often wakes a thread on a core that is taken, though
+// others are idle, and it then waits out the running thread's slice of some
+// milliseconds. A write meets that chance at each of a dozen wake-ups. Giving bulk
+// work a low priority would be unsafe in Go: a starved thread holds up its locks,
+// and every collection. So the work offers its core, at points where it holds
+// nothing that a request needs.
+//
+// Go has the same fault in its own way: it looks at the network only when a
+// processor is idle, or else every 10 ms. See journal/47-giving-way.md.
 package background
 
 import (
-	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// pollInterval is how long bulk work may keep Go from looking at the network.
-const pollInterval = time.Millisecond
+// While yields take longer than crowded on average, the core is going to other
+// bulk work. The average is over about the last memory of them.
+const (
+	crowded = time.Millisecond
+	memory  = 256
+)
 
 var (
 	began = time.Now()
-
-	polling  sync.RWMutex // is held by the one goroutine that waits for the poller
-	nextPoll atomic.Int64 // since began
-
-	pipe = sync.OnceValues(func() (r, w *os.File) {
-		r, w, _ = os.Pipe() // if it fails, so does SyscallConn
-		return r, w
-	})
+	// Both are durations, and an update that is lost to a race does no harm.
+	mean, resume atomic.Int64
 )
+
+// Yield lets whatever waits for this processor or core run first. Call it after
+// each fraction of a millisecond of work. Work that never yields cannot starve it:
+// where it has had to wait long, it does nothing for as long again.
+func Yield() {
+	yieldProcessor()
+	yieldCore()
+}
 
 func now() int64 { return int64(time.Since(began)) }
 
-// Yield holds all bulk work, now and then, until Go has polled the network. Call it
-// after each fraction of a millisecond of work. Work that never yields cannot starve
-// it: where it has had to wait long, it does nothing for as long again.
-func Yield() {
+func yieldCore() {
 	before := now()
-	if before < nextPoll.Load() || !polling.TryLock() {
-		polling.RLock()
-		defer polling.RUnlock()
+	if before < resume.Load() {
 		return
 	}
-	defer polling.Unlock()
-	awaitPoll()
-	after := now()
-	nextPoll.Store(after + max(int64(pollInterval), after-before))
-}
-
-// awaitPoll sends itself a byte by way of the poller.
-func awaitPoll() {
-	r, w := pipe()
-	raw, err := r.SyscallConn()
-	if err != nil {
-		return
-	}
-	var b [1]byte
-	written := false
-	if raw.Read(func(uintptr) (done bool) {
-		if done = written; !done {
-			_, err = w.Write(b[:])
-			written = true
-		}
-		return done || err != nil
-	}) == nil && err == nil {
-		_, _ = r.Read(b[:])
+	yield()
+	took := now() - before
+	if mean.Add((took-mean.Load())/memory) > int64(crowded) {
+		resume.Store(before + 2*took)
 	}
 }

@@ -29,7 +29,7 @@ const currentWithin = time.Second
 const checkersMax = 10
 
 // checkers has a place for each link that is at work. They stand for other
-// machines, so they let Go poll the network for the timed ones too.
+// machines, so they give way in this one's kernel too.
 type checkers chan struct{}
 
 func (c checkers) Lock() { c <- struct{}{} }
