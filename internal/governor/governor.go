@@ -20,16 +20,15 @@ const (
 )
 
 // Run governs the whole process until ctx ends, and has the collector keep it
-// within memoryBytes.
-func Run(ctx context.Context, memoryBytes int64) {
+// within memoryBytes. mappedBytes tells the size of buffers outside the heap.
+func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	percent := 0 // unknown: an earlier Run may have set it
 	procs := processors{most: runtime.GOMAXPROCS(0)}
 	procs.now = procs.most
 	_, fixedGC := os.LookupEnv("GOGC")
-	if _, fixed := os.LookupEnv("GOMEMLIMIT"); !fixed {
-		debug.SetMemoryLimit(runtimeLimit(memoryBytes))
-	}
+	_, fixedLimit := os.LookupEnv("GOMEMLIMIT")
+	var limit int64
 	if _, fixed := os.LookupEnv("GOMAXPROCS"); fixed {
 		procs.most = 0
 	} else {
@@ -47,6 +46,10 @@ func Run(ctx context.Context, memoryBytes int64) {
 		metrics.Read(live)
 		liveBytes := int64(live[0].Value.Uint64())
 		// Each setting stops the world, so small changes are not worth making.
+		if next := runtimeLimit(memoryBytes, mappedBytes()); !fixedLimit && max(next-limit, limit-next) > memoryBytes/50 {
+			debug.SetMemoryLimit(next)
+			limit = next
+		}
 		if next := garbagePercent(memoryBytes, liveBytes); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
 			debug.SetGCPercent(next)
 			percent = next
@@ -61,8 +64,8 @@ func Run(ctx context.Context, memoryBytes int64) {
 
 // runtimeLimit returns how much memory Go's runtime may take. The limit is soft, so
 // it leaves a tenth for what is allocated during a collection, and for the kernel.
-func runtimeLimit(memoryBytes int64) int64 {
-	return memoryBytes - memoryBytes/10 - programBytes
+func runtimeLimit(memoryBytes, mappedBytes int64) int64 {
+	return max(memoryBytes-memoryBytes/10-programBytes-mappedBytes, memoryBytes/2)
 }
 
 func cpuTime() time.Duration {

@@ -84,6 +84,7 @@ type History struct {
 	decoders    *semaphore.Weighted // bounds the cores that decompress history
 	pastReaders *semaphore.Weighted // bounds the buffers of those who read old revisions from the bucket
 	readAhead   *semaphore.Weighted // bounds the bytes fetched ahead of all readers
+	mapped      atomic.Int64        // the bytes in their arenas
 
 	prefetched prefetched
 	diskReads  chan struct{} // has an element for each value that is being read from the disk

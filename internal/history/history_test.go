@@ -357,11 +357,14 @@ func TestAScanReadsABoundedWayAheadOfItsReader(t *testing.T) {
 						t.Fatalf("%d bytes were read for a reader that has had %d", read, visited*chunkBytes)
 					}
 				}
+				if mapped := n.History.MappedBytes(); mapped > aheadBytesMax {
+					t.Fatalf("%d bytes are mapped at record %d", mapped, visited)
+				}
 				return true
 			}
 		})
-		if err != nil || visited < chunks-1 {
-			t.Fatalf("visited %d records: %v", visited, err)
+		if err != nil || visited < chunks-1 || n.History.MappedBytes() != 0 {
+			t.Fatalf("visited %d records, and kept %d bytes: %v", visited, n.History.MappedBytes(), err)
 		}
 	})
 }

@@ -214,8 +214,8 @@ func (h *History) coalesce(blocks []archive.Block) (fetches []fetch) {
 // only returns a fetch that drops all but the wanted blocks of a chunk before they are decoded.
 func (f fetch) only(wanted []archive.Block) fetch {
 	all := f.do
-	f.do = func(ctx context.Context) ([]archive.Packed, error) {
-		packed, err := all(ctx)
+	f.do = func(ctx context.Context, buffer []byte) ([]archive.Packed, error) {
+		packed, err := all(ctx, buffer)
 		return slices.DeleteFunc(packed, func(p archive.Packed) bool {
 			return !slices.ContainsFunc(wanted, func(b archive.Block) bool { return b.Offset == p.Offset })
 		}), err

@@ -108,16 +108,18 @@ func (h *History) tooLongToCache(bytes int64) bool {
 }
 
 func (h *History) fetchOfChunk(c head.Chunk, through int64, streamed bool) fetch {
-	return fetch{min(c.Last.Revision, through), c.Bytes, func(ctx context.Context) ([]archive.Packed, error) {
+	// A reader keeps its slabs to the end, so one unusual chunk must not set their size.
+	buffered := streamed && c.Bytes <= 2*slabBytesMin
+	return fetch{min(c.Last.Revision, through), c.Bytes, buffered, func(ctx context.Context, buffer []byte) ([]archive.Packed, error) {
 		if streamed {
-			return h.archive.DownloadChunk(ctx, c, nil)
+			return h.archive.DownloadChunk(ctx, c, buffer)
 		}
 		return h.archive.FetchChunk(ctx, c)
 	}}
 }
 
 func (h *History) fetchOfBlock(b archive.Block, through int64) fetch {
-	return fetch{min(b.Last, through), b.Bytes, func(ctx context.Context) ([]archive.Packed, error) {
+	return fetch{min(b.Last, through), b.Bytes, false, func(ctx context.Context, _ []byte) ([]archive.Packed, error) {
 		packed, err := h.archive.FetchBlock(ctx, b)
 		return []archive.Packed{packed}, err
 	}}
@@ -219,13 +221,27 @@ func (h *History) readHead(ctx context.Context) error {
 
 // A fetch is one request to the bucket.
 type fetch struct {
-	last  int64 // the last revision that is wanted of it
-	bytes int64
-	do    func(context.Context) ([]archive.Packed, error)
+	last     int64 // the last revision that is wanted of it
+	bytes    int64
+	buffered bool // do can use a buffer of that size
+	do       func(ctx context.Context, buffer []byte) ([]archive.Packed, error)
 }
 
-func (f fetch) run(ctx context.Context) ([]archive.Packed, error) {
-	blocks, err := f.do(ctx)
+// A block is one that has been downloaded. Its reader has done with the slab
+// that comes with it, if any.
+type block struct {
+	archive.Packed
+	slab []byte
+}
+
+func (f fetch) run(ctx context.Context, buffer, slab []byte) ([]block, error) {
+	packed, err := f.do(ctx, buffer)
+	blocks := make([]block, len(packed))
+	for i, p := range packed {
+		if blocks[i].Packed = p; i == 0 {
+			blocks[i].slab = slab
+		}
+	}
 	return blocks, gapThrough(f.last, err)
 }
 
@@ -233,11 +249,12 @@ type decoded struct {
 	visit   func() bool
 	scratch *archive.Scratch
 	bytes   int
+	slab    []byte
 }
 
 // read visits the revisions from from through through that the fetches bring.
 // Downloads run far ahead, since they are slow and compressed; decoding runs only
-// a little ahead. It uses its buffers again, since each collection that their
+// a little ahead. Both use their buffers again, since each collection that their
 // garbage caused would slow the writes.
 func (h *History) read(ctx context.Context, fetches []fetch, from, through int64, visit Visitor) error {
 	var (
@@ -245,7 +262,9 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 		held      int // bytes, of those
 		heldMax   = int(h.options.ownBytes(decodeAheadBytesMax))
 		scratches []*archive.Scratch
+		buffers   = h.newArena(fetches)
 	)
+	defer buffers.close()
 	defer decoding.abandon()
 	drainTo := func(n int) error {
 		for decoding.len() > n || held > heldMax {
@@ -260,11 +279,14 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 			if held -= d.bytes; d.bytes <= heldMax/4 { // or in time all would be that large
 				scratches = append(scratches, d.scratch)
 			}
+			if d.slab != nil {
+				buffers.spare = append(buffers.spare, d.slab)
+			}
 		}
 		return nil
 	}
 
-	for b, err := range h.download(ctx, fetches) {
+	for b, err := range h.download(ctx, fetches, buffers) {
 		if err != nil {
 			// The reader gets all that came before, so that it knows where it stopped.
 			if earlier := drainTo(0); earlier != nil {
@@ -275,11 +297,11 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 		if b.Last < from || b.After >= through {
 			continue
 		}
-		release, err := h.archive.Admit(ctx, b)
+		release, err := h.archive.Admit(ctx, b.Packed)
 		if err != nil {
 			return err
 		}
-		d := decoded{scratch: new(archive.Scratch), bytes: b.DecodedBytes()}
+		d := decoded{scratch: new(archive.Scratch), bytes: b.DecodedBytes(), slab: b.slab}
 		held += d.bytes
 		if n := len(scratches); n > 0 {
 			d.scratch, scratches = scratches[n-1], scratches[:n-1]
@@ -318,10 +340,10 @@ func (h *History) explain(ctx context.Context, err error) error {
 }
 
 // download yields the blocks that the fetches bring, in order.
-func (h *History) download(ctx context.Context, fetches []fetch) iter.Seq2[archive.Packed, error] {
-	return func(yield func(archive.Packed, error) bool) {
+func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena) iter.Seq2[block, error] {
+	return func(yield func(block, error) bool) {
 		var (
-			running         inOrder[[]archive.Packed]
+			running         inOrder[[]block]
 			ahead, borrowed int64
 		)
 		own := h.options.ownBytes(ownReadAheadBytes)
@@ -337,11 +359,15 @@ func (h *History) download(ctx context.Context, fetches []fetch) iter.Seq2[archi
 					break
 				}
 				ahead += next.bytes
-				running.start(func() ([]archive.Packed, error) { return next.run(ctx) })
+				var buffer, slab []byte
+				if next.buffered {
+					buffer, slab = buffers.cut(next.bytes)
+				}
+				running.start(func() ([]block, error) { return next.run(ctx, buffer, slab) })
 			}
 			blocks, waited, err := running.next()
 			if err != nil {
-				yield(archive.Packed{}, err)
+				yield(block{}, err)
 				return
 			}
 			more := min(3*(own+borrowed), h.options.ReadAheadBytes*3/4-borrowed)

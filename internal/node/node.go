@@ -215,7 +215,9 @@ func (p *parts) serve(ctx context.Context, r role, clients net.Listener) error {
 	return errors.Join(failure, r.leave(leaving))
 }
 
-func (p *parts) govern(ctx context.Context) { governor.Run(ctx, p.MemoryBytes) }
+func (p *parts) govern(ctx context.Context) {
+	governor.Run(ctx, p.MemoryBytes, p.history.MappedBytes)
+}
 
 // every calls f at each interval until ctx ends.
 func every(ctx context.Context, interval time.Duration, f func()) {
