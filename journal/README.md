@@ -66,6 +66,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [33](33-deleting-and-damage.md) Deleting, and living with damage
 - [34](34-what-the-collector-marks.md) What the collector marks, and how often
 - [35](35-loading.md) Loading, and the first touch of memory
+- [220](220-what-was-bought-for-the-benchmark.md) Taking away what was bought for the benchmark, or for a heap of values
 - [36](36-snapshots-beside-writes.md) Do snapshots show in the writes' p99?
 - [200](200-values-leave-the-heap.md) Large values leave the heap
 - [201](201-where-values-live.md) Where large values live: our own files against Pebble
