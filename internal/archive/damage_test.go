@@ -158,6 +158,13 @@ func TestVerifyCatchesObjectsThatDisagreeWithHistory(t *testing.T) {
 		"snapshot's key": func(l *leader) string {
 			return l.rewriteSnapshot(func(kv *entry.KeyValue) { kv.CreateRevision++ })
 		},
+		"snapshot's revision": func(l *leader) string {
+			return l.rewriteSnapshot(func(kv *entry.KeyValue) {
+				if !kv.Value.Large() {
+					kv.ModRevision--
+				}
+			})
+		},
 		"snapshot's value": func(l *leader) string {
 			return l.rewriteSnapshot(func(kv *entry.KeyValue) {
 				if kv.Value.Large() {

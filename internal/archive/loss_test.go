@@ -93,6 +93,7 @@ func TestALostHeadIsRebuiltWithAllThatSurvives(t *testing.T) {
 				l.takeOver()
 				if draw("record", 0, 1) == 1 {
 					l.putRecord()
+					unproven = false
 				} else if l.inline {
 					unproven = true // so far only the saved log shows that this epoch was won here
 				}

@@ -201,14 +201,15 @@ func TestARequestIDIsItsSendersAlone(t *testing.T) {
 func TestTheLeaderHasTheLastWord(t *testing.T) {
 	newPassword := auth.Change{Op: auth.ChangePassword, User: "alice", Secret: []byte("new")}
 	for name, c := range map[string]struct {
-		change auth.Change
-		repeat bool
-		want   error
+		change         auth.Change
+		repeat, prevKV bool
+		want           error
 	}{
-		"a revoked role":          {revokeAlice, false, rpctypes.ErrGRPCPermissionDenied},
-		"a new password":          {newPassword, false, rpctypes.ErrGRPCInvalidAuthToken},
-		"a repeat is not shown":   {revokeAlice, true, outcome.Applied(2, rpctypes.ErrGRPCPermissionDenied)},
-		"authentication comes on": {enable, false, nil},
+		"a revoked role":             {revokeAlice, false, false, rpctypes.ErrGRPCPermissionDenied},
+		"a new password":             {newPassword, false, false, rpctypes.ErrGRPCInvalidAuthToken},
+		"a repeat is shown no value": {revokeAlice, true, true, outcome.Applied(2, rpctypes.ErrGRPCPermissionDenied)},
+		"a plain repeat is answered": {revokeAlice, true, false, nil},
+		"authentication comes on":    {enable, false, false, nil},
 	} {
 		node := populated(t)
 		administer(node, enable)
@@ -228,7 +229,7 @@ func TestTheLeaderHasTheLastWord(t *testing.T) {
 			administer(node, auth.Change{Op: auth.Disable})
 		}
 		pending.Store(true)
-		err := failure(pb.NewKVClient(dialFrom(t, 1, f.address)).Put(ctx, &pb.PutRequest{Key: []byte("alice/a"), PrevKv: c.repeat}))
+		err := failure(pb.NewKVClient(dialFrom(t, 1, f.address)).Put(ctx, &pb.PutRequest{Key: []byte("alice/a"), PrevKv: c.prevKV}))
 		if written := node.History.Current().Keys() > 0; !errors.Is(err, c.want) || written != (c.want == nil || c.repeat) {
 			t.Errorf("%s: %v, and written: %v", name, err, written)
 		}

@@ -107,13 +107,17 @@ func TestARepeatWithAStaleTokenLearnsOnlyOfItsSendersWrite(t *testing.T) {
 	written := must(f.kv().Put(outcome.Attach(alice, requestID(1), false), putOf("alice/a"))).Header.Revision
 	administer(f.node, auth.Change{Op: auth.ChangePassword, User: "alice", Secret: []byte("new")})
 	conn := dialFrom(t, 1, f.address)
-	repeat := func(ctx context.Context, n byte) error {
-		return conn.Invoke(repeatOf(ctx, n), "/etcdserverpb.KV/Put", &pb.PutRequest{Key: []byte("alice/a"), PrevKv: true}, new(pb.PutResponse))
+	repeat := func(ctx context.Context, n byte, prevKV bool) error {
+		return conn.Invoke(repeatOf(ctx, n), "/etcdserverpb.KV/Put", &pb.PutRequest{Key: []byte("alice/a"), PrevKv: prevKV}, new(pb.PutResponse))
 	}
 	for i, c := range []struct{ got, want error }{
-		{repeat(alice, 1), outcome.Applied(written, rpctypes.ErrGRPCInvalidAuthToken)},
-		{repeat(alice, 2), rpctypes.ErrGRPCInvalidAuthToken},
-		{repeat(t.Context(), 1), rpctypes.ErrGRPCUserEmpty},
+		{repeat(alice, 1, true), outcome.Applied(written, rpctypes.ErrGRPCInvalidAuthToken)},
+		{repeat(alice, 2, true), rpctypes.ErrGRPCInvalidAuthToken},
+		{repeat(t.Context(), 1, true), rpctypes.ErrGRPCUserEmpty},
+		// A response without values is built in another way, and its sender may have it.
+		{repeat(alice, 1, false), nil},
+		{repeat(alice, 2, false), rpctypes.ErrGRPCInvalidAuthToken},
+		{repeat(t.Context(), 1, false), rpctypes.ErrGRPCUserEmpty},
 	} {
 		if !errors.Is(c.got, c.want) {
 			t.Errorf("repeat %d: %v, want %v", i, c.got, c.want)

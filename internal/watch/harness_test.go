@@ -269,9 +269,30 @@ type ledger struct {
 }
 
 // verify checks all that the client got against the model. Each watch must have
-// had all of its events, unless it was canceled or fairly found compacted, or
-// compaction overtook the stream in the middle of a response.
+// had all of its events, unless it was canceled or fairly found compacted.
 func (c *client) verify() {
+	c.rig.t.Helper()
+	if unfinished := c.audit(); len(unfinished) > 0 || c.overtaken {
+		c.rig.t.Fatalf("the stream ended with %v, and these watches are still owed something: %+v", c.broken, unfinished)
+	}
+}
+
+// verifyResuming is verify for a stream that compaction may have overtaken in the middle
+// of a response. Its watches are then resumed on another, which owes them the rest.
+func (c *client) verifyResuming() {
+	c.rig.t.Helper()
+	if unfinished := c.audit(); c.overtaken {
+		c = c.rig.connect()
+		for _, r := range unfinished {
+			c.watch(r)
+		}
+		settle()
+	}
+	c.verify()
+}
+
+// audit checks the responses so far, and returns requests for all that is still owed.
+func (c *client) audit() (unfinished []Request) {
 	t := c.rig.t
 	t.Helper()
 	c.mu.Lock()
@@ -305,11 +326,15 @@ func (c *client) verify() {
 			l.receive(t, r, c.rig.History.Current().Compacted())
 		}
 	}
-	for id := range c.requests {
-		if l := ledgers[id]; c.broken == nil && (l == nil || !l.ended && len(l.owed) > 0) {
-			t.Fatalf("watch %d (%+v) is still owed something: %+v", id, c.requests[id], l)
+	for id, r := range c.requests {
+		if l := ledgers[id]; l == nil {
+			unfinished = append(unfinished, r)
+		} else if !l.ended && len(l.owed) > 0 {
+			r.Start = l.through + 1
+			unfinished = append(unfinished, r)
 		}
 	}
+	return unfinished
 }
 
 func (l *ledger) receive(t *testing.T, r response, compacted int64) {

@@ -256,6 +256,9 @@ func TestAValueThatIsLostInTheMiddleOfARevisionEndsTheStream(t *testing.T) {
 		if c.expect(); !c.overtaken || r.hub.memory.held() != 0 {
 			r.t.Errorf("the stream ended with %v, and %d bytes are held", c.broken, r.hub.memory.held())
 		}
+		resumed := r.connect()
+		resumed.watch(Request{Range: prefix(""), PrevKV: true, Start: 4})
+		resumed.expect("1 created at 5", "1 compacted to 5")
 	})
 }
 

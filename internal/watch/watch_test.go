@@ -97,7 +97,7 @@ func torment(r rig, random *rand.Rand) {
 	}
 	settle()
 	for _, c := range clients {
-		c.verify()
+		c.verifyResuming()
 	}
 	if stats := r.hub.Stats(); stats.Lagging != 0 || stats.QueuedBytes != 0 || r.hub.memory.held() != 0 {
 		r.t.Fatalf("left over: %+v", stats)

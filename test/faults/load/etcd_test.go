@@ -25,6 +25,7 @@ func TestEtcdKeepsEveryPromiseThatIsChecked(t *testing.T) {
 	events := clustertest.Client(t, address).Watch(ctx, "/", clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithRev(1))
 	size := Small
 	size.Writes, size.Reads, size.WritesWithIDs, size.CompactBehind = 300, 150, 0, 3*time.Second
+	size.ValueSwaps = 50
 	l, err := Start([]string{address}, size)
 	if err != nil {
 		t.Fatal(err)
