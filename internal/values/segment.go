@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,7 @@ type segment struct {
 	diskBytes atomic.Int64 // of both files
 	written   atomic.Int64 // bytes of records
 	sealed    atomic.Bool
+	damaged   atomic.Bool // a read has failed, so its other records are in doubt too
 }
 
 // read fills b with the record at p.
@@ -223,14 +225,57 @@ func (c *Cache) trim() {
 	c.drop(segments[:n], "the local log needs the space")
 }
 
+// A disk that loses what was written since its last loss, lossesMax times within restInterval
+// of each other, is left alone for that long. Otherwise a node would download its values for ever.
+const (
+	lossesMax    = 3
+	restInterval = time.Minute
+)
+
+// losses counts those.
+type losses struct {
+	mu       sync.Mutex // guards the rest
+	count    int
+	at       time.Time
+	numbered uint32 // the Cache's, at the last one
+}
+
+// dropLost drops the segments that isLost picks, and counts that against the disk.
+func (c *Cache) dropLost(isLost func(*segment) bool, why string) {
+	lost := slices.DeleteFunc(c.allSegments(), func(s *segment) bool { return !isLost(s) })
+	c.drop(lost, why)
+	l := &c.losses
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !slices.ContainsFunc(lost, func(s *segment) bool { return s.number > l.numbered }) {
+		return
+	}
+	if time.Since(l.at) > restInterval {
+		l.count = 0
+	}
+	c.mu.RLock()
+	l.count, l.at, l.numbered = l.count+1, time.Now(), c.numbered
+	c.mu.RUnlock()
+	if l.count >= lossesMax {
+		c.diskFailed(errors.New("it keeps losing them"))
+	}
+}
+
+// resting reports whether the disk is being left alone.
+func (l *losses) resting() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.count >= lossesMax && time.Since(l.at) <= restInterval
+}
+
 // check drops the segments that were deleted or cut short, and tries an unusable disk again.
 func (c *Cache) check() {
-	c.drop(slices.DeleteFunc(c.allSegments(), func(s *segment) bool {
+	c.dropLost(func(s *segment) bool {
 		written := s.written.Load() // before the size, which grows first
-		return fileBytes(s.path+recordsSuffix) >= written || c.segment(s.number) == nil
-	}), "their files are gone or cut short")
+		return fileBytes(s.path+recordsSuffix) < written && c.segment(s.number) != nil
+	}, "their files are gone or cut short")
 
-	if !c.diskUnusable.Load() || c.freeBytes() < putFreeBytesMin+segmentBytes {
+	if !c.diskUnusable.Load() || c.losses.resting() || c.freeBytes() < putFreeBytesMin+segmentBytes {
 		return
 	}
 	probe := filepath.Join(c.options.Dir, probeName)

@@ -67,6 +67,7 @@ type Cache struct {
 	opened  chan struct{}
 	index   index
 	queue   queue
+	losses  losses
 
 	sweeping sync.Mutex // is held throughout Sweep
 	writing  sync.Mutex // guards writer
@@ -116,6 +117,7 @@ func (c *Cache) Run(ctx context.Context) {
 	close(c.opened)
 	for tick := 1; wait.Sleep(ctx, trimInterval) == nil; tick++ {
 		c.trim()
+		c.dropLost(func(s *segment) bool { return s.damaged.Load() }, "their files are damaged")
 		if tick%int(checkInterval/trimInterval) == 0 {
 			c.check()
 		}
@@ -241,10 +243,13 @@ func (c *Cache) value(id entry.ValueID, p place, record, into []byte, mayWait bo
 	return value, nil
 }
 
-// lose forgets a value if it is still at p, and reports whether it was.
+// lose forgets a value if it is still at p, and reports whether it was. Run then drops the rest of its segment.
 func (c *Cache) lose(k key, p place) bool {
 	if !c.index.set(k, p, nowhere) {
 		return false
+	}
+	if s := c.segment(p.segment); s != nil {
+		s.damaged.Store(true)
 	}
 	c.lost.Add(1)
 	c.due.Store(true)

@@ -6,9 +6,11 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -212,13 +214,16 @@ func TestDamageCostsOnlyMissesAndHeals(t *testing.T) {
 			if hits(t, c, 0, count) == count {
 				t.Fatal("the damage cost nothing")
 			}
+			awaitDrops(t, c)
 			collect(c, 0, count, 1)
 			wantHits(t, c, 0, count, count)
+			await(t, "the values are on the disk", func() bool { return c.Stats().MemoryBytes == 0 })
 			stop()
 			c, _ = start(t, o)
 			if tc.running {
 				// Rot in a list is found only now.
 				hits(t, c, 0, count)
+				awaitDrops(t, c)
 				collect(c, 0, count, 1)
 			}
 			wantHits(t, c, 0, count, count)
@@ -227,6 +232,39 @@ func TestDamageCostsOnlyMissesAndHeals(t *testing.T) {
 			}
 		})
 	}
+}
+
+func awaitDrops(t *testing.T, c *Cache) {
+	t.Helper()
+	await(t, "the damaged segments are dropped", func() bool {
+		return !slices.ContainsFunc(c.allSegments(), func(s *segment) bool { return s.damaged.Load() })
+	})
+}
+
+func TestADiskThatKeepsLosingValuesIsLeftAloneForAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count = 100
+		o := Options{Dir: t.TempDir(), MemoryBytes: 4 << 20}
+		c, _ := start(t, o)
+		rotAndRefill := func() {
+			collect(c, 0, count, 1)
+			time.Sleep(2 * checkInterval)
+			eachFile(t, o.Dir, recordsSuffix, func(path string, b []byte) error { return os.WriteFile(path, make([]byte, len(b)), 0o600) })
+			hits(t, c, 0, 1)
+			time.Sleep(2 * checkInterval)
+		}
+		for range lossesMax {
+			if rotAndRefill(); c.Stats().Values != 0 {
+				t.Fatalf("one failed read left %+v", c.Stats())
+			}
+		}
+		rotAndRefill()
+		wantHits(t, c, 0, count, count)
+		time.Sleep(restInterval)
+		if stats := c.Stats(); stats.MemoryBytes != 0 || stats.Values != count {
+			t.Fatalf("once the disk has rested: %+v", stats)
+		}
+	})
 }
 
 func TestSweepKeepsWhatIsKeptOrNewAndReclaimsTheRest(t *testing.T) {
