@@ -99,6 +99,7 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [49](49-damage-and-watches.md) Which watches a damaged chunk ends
 - [127](127-listing-the-past.md) A list of the past fetches ahead for its later pages
 - [205](205-previous-values-for-watchers.md) Previous values for watchers, a piece at a time
+- [206](206-replaying-chunks-that-omit-values.md) Replaying chunks that omit their previous values
 
 ## Measuring, and scale
 

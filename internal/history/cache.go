@@ -30,6 +30,11 @@ const (
 	// Callers of CacheValues who lack more than cacheAloneBytesMax take turns, since they
 	// mostly want the same values: those of one large deletion.
 	cacheAloneBytesMax = 2 << 20
+	// CacheOmitted looks ahead for about ten seconds of a busy cluster's writes, or until
+	// omittedGapMax revisions in a row have omitted nothing.
+	omittedValuesMax = 32 << 10
+	omittedBytesMax  = 256 << 20
+	omittedGapMax    = 1024
 	// keysBetweenYields is about a millisecond of marking.
 	keysBetweenYields = 4096
 )
@@ -125,6 +130,33 @@ func (h *History) CacheValues(ctx context.Context, kvs []*entry.KeyValue) error 
 		return err
 	}
 	return nil
+}
+
+// CacheOmitted brings into the cache the previous values that the chunks omit from revision from on,
+// and returns how far it got. A leader whose own cache was cold omits nearly all. They lie all over
+// the bucket, so a replay that fetched them as it came to them would read each block dozens of times.
+// It reports no failure: whoever needs a value will ask for it again.
+func (h *History) CacheOmitted(ctx context.Context, from int64) (through int64) {
+	var omitted []*entry.KeyValue
+	var bytes int64
+	last := from // that omitted one
+	_, _ = h.Scan(ctx, from, func(records []entry.Record) func() bool {
+		return func() bool {
+			for _, r := range records {
+				if through = r.Revision; !r.StoresPrevious() {
+					continue
+				}
+				for _, kv := range r.Previous {
+					if kv.NeedsLoading() {
+						omitted, bytes, last = append(omitted, kv.Clone()), bytes+int64(kv.Value.Len()), r.Revision
+					}
+				}
+			}
+			return len(omitted) < omittedValuesMax && bytes < omittedBytesMax && through-last < omittedGapMax
+		}
+	})
+	_ = h.CacheValues(ctx, omitted)
+	return through
 }
 
 // copyValues puts the values of each published record into the cache, until ctx ends.

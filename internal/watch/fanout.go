@@ -36,7 +36,7 @@ func (g *group) overlaps(record entry.Record) []overlap {
 // one member's events at a time, and only once that member's stream has room.
 func (g *group) deliverOversize(record entry.Record, compacted int64, offer offer) {
 	changes, shared := make([]change, len(record.Changes)), g.shared.of(record)
-	loader := atHandLoader{g.history, atHandBytesMax}
+	loader := atHandLoader{history: g.history, budget: atHandBytesMax}
 	for i := range changes {
 		changes[i] = changeOf(record, i, compacted, shared)
 	}

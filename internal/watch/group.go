@@ -124,7 +124,7 @@ func (g *group) plan(p *plan, records []entry.Record, compacted int64) {
 	g.planning.RLock()
 	defer g.planning.RUnlock()
 	p.records, p.added, p.compacted, p.matches, p.oversize = records, g.added, compacted, 0, false
-	p.loader = atHandLoader{g.history, atHandBytesMax}
+	p.loader = atHandLoader{history: g.history, budget: atHandBytesMax}
 	for n, record := range records {
 		debts := len(p.debts)
 		if !g.planRecord(p, record) {

@@ -48,6 +48,7 @@ type pass struct {
 	late     []*watcher // have boarded behind the group, which has to turn back
 	turned   time.Time  // when it set out, or last turned back
 	swept    time.Time
+	omitted  omitted
 }
 
 func newPass(r *replayer, first *watcher, fromMemory bool) *pass {
@@ -62,6 +63,7 @@ func newPass(r *replayer, first *watcher, fromMemory bool) *pass {
 }
 
 func (p *pass) run(ctx context.Context) {
+	defer p.omitted.close()
 	if !p.fromMemory {
 		p.gather(ctx)
 	}
@@ -225,27 +227,33 @@ var plans = sync.Pool{New: func() any { return new(plan) }}
 func (p *pass) readBucket(ctx context.Context) {
 	p.hub.options.Logger.Debug("replaying from the bucket", "from", p.next, "watchers", len(p.members), "pace", p.pace)
 	var (
-		h       = p.hub.history
-		through int64
-		stopped bool
-		err     error
+		h          = p.hub.history
+		through    int64
+		stopped    bool
+		fetchAhead bool
+		err        error
 	)
+	s, selective := p.selection(ctx)
 	visit := func(records []entry.Record) func() bool {
 		ahead := plans.Get().(*plan)
 		p.plan(ahead, records, h.Current().Compacted())
 		return func() bool {
 			defer plans.Put(ahead)
-			stopped = !p.deliverAll(ctx, records, ahead)
+			fetchAhead = !selective && len(records) > 0 && p.omitted.tooMany(ahead)
+			stopped = !p.deliverAll(ctx, records, ahead) || fetchAhead
 			return !stopped
 		}
 	}
-	if s, ok := p.selection(ctx); ok {
+	if selective {
 		through, err = s.Through, h.Fetch(ctx, s.Revisions, visit)
 	} else {
 		through, err = h.Scan(ctx, p.next, visit)
 	}
 	if err == nil && !stopped {
 		p.next = max(p.next, through+1)
+	}
+	if fetchAhead {
+		p.omitted.fetch(ctx, h, p.next)
 	}
 
 	damage := new(archive.DamageError)

@@ -28,6 +28,7 @@ const atHandBytesMax = 2 << 20
 type atHandLoader struct {
 	history *history.History
 	budget  int
+	misses  int // values that were not at hand
 }
 
 // encode is encodeEvent, with the previous value if that can be loaded.
@@ -38,7 +39,40 @@ func (l *atHandLoader) encode(kv, previous *entry.KeyValue) Event {
 	l.budget -= previous.Value.Len()
 	scratch := newEvent(previous.Value.Len()) // for its memory, which is used again
 	defer scratch.drop(1)
-	return encodeEvent(kv, l.history.LoadAtHand(previous, scratch.bytes))
+	if previous = l.history.LoadAtHand(previous, scratch.bytes); previous.NeedsLoading() {
+		l.misses++
+	}
+	return encodeEvent(kv, previous)
+}
+
+// missesMax is how many previous values a pass leaves to its streams before it fetches them ahead.
+const missesMax = 128
+
+// omitted is what a pass knows of the previous values that the chunks lack.
+type omitted struct {
+	misses        int // since cachedThrough
+	cachedThrough int64
+	release       func() // lets those that were fetched be swept; may be nil
+}
+
+// tooMany counts the misses of a plan, and reports whether the pass should stop to fetch ahead.
+func (o *omitted) tooMany(p *plan) bool {
+	if p.records[0].Revision > o.cachedThrough {
+		o.misses += p.loader.misses
+	}
+	return o.misses > missesMax
+}
+
+func (o *omitted) fetch(ctx context.Context, h *history.History, from int64) {
+	o.close()
+	o.misses, o.release = 0, h.Retain()
+	o.cachedThrough = h.CacheOmitted(ctx, from)
+}
+
+func (o *omitted) close() {
+	if o.release != nil {
+		o.release()
+	}
 }
 
 // A piece is the previous values that a stream sends next, in their order.

@@ -3,6 +3,7 @@ package watch
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -173,6 +174,33 @@ func TestTheValuesOfALargeDeletionComeFromTheBucketInOnePassForAllItsWatchers(t 
 		}
 		if read, stored := r.Bucket.BytesRead.Load(), r.Chunks()[0].Bytes; read > 3*stored {
 			r.t.Errorf("%d bytes were read of %d", read, stored)
+		}
+	})
+}
+
+func TestAReplayFetchesAheadThePreviousValuesThatItsChunksOmit(t *testing.T) {
+	const keys = 2000
+	sizes := historytest.Options{RecentBytes: 1, BlockBytes: 16 << 10, Values: values.Options{MemoryBytes: 64 << 20}}
+	run(t, sizes, Options{StreamBytes: 32 << 10}, func(r rig) {
+		var start int64
+		for round := range uint64(2) {
+			start = r.Revision() + 1
+			r.Away(func() { // so that the cache sees none of it
+				for _, i := range rand.New(rand.NewPCG(round, 0)).Perm(keys) {
+					r.putLarge(machine(i), 1000)
+				}
+			})
+			r.Restart()
+		}
+		r.hub = NewHub(r.History, r.hub.options)
+		historytest.Background(r.t, r.hub.Run)
+		settle()
+		c := r.connect()
+		c.watch(Request{Range: prefix("machine"), PrevKV: true, Start: start})
+		settle()
+		c.verify()
+		if singly := r.History.ValueStats().FromBucket; singly > keys/4 {
+			r.t.Errorf("the stream had to fetch %d of %d values by itself", singly, keys)
 		}
 	})
 }
