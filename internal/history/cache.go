@@ -252,10 +252,20 @@ func (h *History) tendValues(ctx context.Context) {
 	})
 }
 
-// mark keeps the values of the present state, and returns the versions whose values
-// neither the cache nor a recent record has. It also keeps the values that recent records
-// have replaced, which their chunks and their watchers will want, and the pinned ones.
+// mark keeps the values of the present state, those that recent records have replaced, which
+// their chunks and their watchers will want, and the pinned ones. Of the first two kinds it
+// returns the versions whose values neither the cache nor a recent record has.
 func (h *History) mark(marking *values.Marking) (missing []*entry.KeyValue) {
+	keep := func(kv *entry.KeyValue) {
+		if marking.Keep(kv.ValueID()) {
+			return
+		}
+		if value, found := h.Find(kv.ValueID()); found {
+			h.options.Values.Put(kv.ValueID(), value)
+		} else {
+			missing = append(missing, kv)
+		}
+	}
 	state := h.Current()
 	// These come first, since they may have left memory by the end of the walk.
 	for _, next := h.bounds(); next <= state.Revision(); {
@@ -265,23 +275,18 @@ func (h *History) mark(marking *values.Marking) (missing []*entry.KeyValue) {
 		}
 		for _, record := range records {
 			for _, previous := range record.Previous {
-				if previous.NeedsLoading() {
+				switch {
+				case !previous.NeedsLoading():
+				case record.Revision > state.Compacted():
+					keep(previous)
+				default: // the bucket may no longer have it
 					marking.Keep(previous.ValueID())
 				}
 			}
 		}
 		next += int64(len(records))
 	}
-	eachLarge(state, func(_ int, kv *entry.KeyValue) {
-		if marking.Keep(kv.ValueID()) {
-			return
-		}
-		if value, found := h.Find(kv.ValueID()); found {
-			h.options.Values.Put(kv.ValueID(), value)
-		} else {
-			missing = append(missing, kv)
-		}
-	})
+	eachLarge(state, func(_ int, kv *entry.KeyValue) { keep(kv) })
 	for key := range h.pinned.Range {
 		p := key.(*pin)
 		for piece := range slices.Chunk(p.ids[p.released.Load():], keysBetweenYields) {
@@ -298,7 +303,7 @@ func (h *History) mark(marking *values.Marking) (missing []*entry.KeyValue) {
 
 var errCacheFull = errors.New("the local disk has no room for them all, so the rest are read from the bucket when they are needed")
 
-// refill is fill for the values of the present state.
+// refill is fill for what a marking found missing.
 func (h *History) refill(ctx context.Context, missing []*entry.KeyValue) error {
 	began := time.Now()
 	err := h.fill(ctx, missing)

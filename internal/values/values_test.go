@@ -251,11 +251,12 @@ func TestADiskThatKeepsLosingValuesIsLeftAloneForAWhile(t *testing.T) {
 			time.Sleep(2 * checkInterval)
 			eachFile(t, o.Dir, recordsSuffix, func(path string, b []byte) error { return os.WriteFile(path, make([]byte, len(b)), 0o600) })
 			hits(t, c, 0, 1)
+			c.Mark() // which comes too early to miss the rest of the segment
 			time.Sleep(2 * checkInterval)
 		}
 		for range lossesMax {
-			if rotAndRefill(); c.Stats().Values != 0 {
-				t.Fatalf("one failed read left %+v", c.Stats())
+			if rotAndRefill(); c.Stats().Values != 0 || !c.Due() {
+				t.Fatalf("one failed read left %+v, and a marking due: %v", c.Stats(), c.Due())
 			}
 		}
 		rotAndRefill()

@@ -205,6 +205,33 @@ func TestAReplayFetchesAheadThePreviousValuesThatItsChunksOmit(t *testing.T) {
 	})
 }
 
+func TestARefillAlsoFetchesTheValuesThatRecentRecordsReplaced(t *testing.T) {
+	const keys = 2000
+	sizes := historytest.Options{RecentBytes: 64 << 20, BlockBytes: 16 << 10, Values: values.Options{MemoryBytes: 64 << 20}}
+	run(t, sizes, Options{StreamBytes: 32 << 10}, func(r rig) {
+		putAll := func(seed uint64) {
+			for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(keys) {
+				r.putLarge(machine(i), 1000)
+			}
+		}
+		r.Away(func() { putAll(0) })
+		r.Restart()
+		start := r.Revision() + 1
+		putAll(1) // before the cache has been filled, as when a local log is applied
+		r.hub = NewHub(r.History, r.hub.options)
+		historytest.Background(r.t, r.hub.Run)
+		settle()
+		_, inMemory := r.History.Recent(start)
+		c := r.connect()
+		c.watch(Request{Range: prefix("machine"), PrevKV: true, Start: start})
+		settle()
+		c.verify()
+		if singly := r.History.ValueStats().FromBucket; singly > keys/4 {
+			r.t.Errorf("the stream had to fetch %d of %d values by itself (from memory: %v)", singly, keys, inMemory)
+		}
+	})
+}
+
 func TestALostPreviousValueEndsOnlyTheWatchThatNeedsIt(t *testing.T) {
 	for last, lose := range map[string]func(rig){
 		"2 compacted to 6": func(r rig) {
