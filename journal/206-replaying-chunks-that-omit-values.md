@@ -31,3 +31,9 @@ would keep a sound disk unused.
 Fetching ahead needs room in the cache. A node with a useless disk *and* too little memory for 256 MiB of values replays such chunks as slowly
 as before. And since a rotten disk is now left alone, `-cold` keeps values out of reach only for some seconds after each start and in each minute,
 unless the node's memory is small too.
+
+## Later: the same from memory
+
+The repeated check found the same crawl, 47 revisions a second, on a node that had restarted without its values and applied 5,413 entries from its
+own log. Their records were in memory, where a replay does not fetch ahead, and the refill fetched only live values. A refill now also fetches what the
+recent records have replaced, in the same pass.

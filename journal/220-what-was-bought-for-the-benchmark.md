@@ -73,7 +73,23 @@ The host kept this second machine's cores waiting for 47, 15 and 4 s in all duri
 
 Loading was slower without them all in the four pairs that were not a machine's first, by 4 to 21%. The rule lets that pass.
 
+## Later: the lane and huge pages by themselves
+
+The mixture that remained had a worse p99 than e9d9fb2 in three pairs of three, so we timed these two apart. One build reverted the commits that
+removed huge pages and prefaulting, and another reverted the lane's removal as well. Each also ran with `--cairn-env GODEBUG=disablethp=1`, which
+turns the first two off. The command was the second one above.
+
+| | p99 to the last watcher | a broadcast, p50 | cores |
+|---|---|---|---|
+| neither, as it now is | 10.6, 10.4, 9.77 | 15.3, 14.9, 13.7 | 5.70, 5.95, 5.56 |
+| huge pages | 10.5, 10.3, 7.82 | 14.9, 14.8, 13.5 | 5.65, 5.75, 5.38 |
+| the lane | 7.44, 6.25, 10.7 | 39.9, 39.7, 39.5 | 5.70, 5.74, 5.82 |
+| both | 6.71, 7.79, 6.23 | 39.2, 41.6, 36.3 | 5.59, 5.82, 5.54 |
+
+Huge pages make no clear difference. The lane does lower the p99, by about 3 ms in five pairs of six, and we still leave it out. It does so by making
+3,000 watchers wait 25 ms longer for each broadcast. They get about a tenth of all deliveries, though their write counts once in that figure.
+
 ## What is not known
 
-The mixture that remains has not been timed. Nor has the last form of the allowance for garbage: the runs had a fixed 1,280 MiB, and
+The last form of the allowance for garbage has not been timed by itself: the first runs had a fixed 1,280 MiB, and
 it now grows to the size of the live heap, so that millions of keys are not marked too often. Runs of 15 s have only 15 broadcasts, and their p99 is noisy.
