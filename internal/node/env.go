@@ -112,15 +112,15 @@ var previousValues = sync.Pool{New: func() any { return new([]byte) }}
 
 func (e *env) PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, done func(head.Chunk, error)) func() {
 	ctx, cancel := context.WithCancel(e.permit.guardData(e.running, epoch))
-	var patience time.Duration // in bucket mode, writes wait for this chunk
+	var timeout time.Duration // in bucket mode, writes wait for this chunk
 	if len(e.head.Load().Voters) > 0 {
-		patience = previousValuesTimeout
+		timeout = previousValuesTimeout
 	}
 	ask(e, done, func(context.Context) (head.Chunk, error) {
 		defer cancel()
 		buffer := previousValues.Get().(*[]byte)
 		defer previousValues.Put(buffer)
-		return e.archive.PutChunk(ctx, e.peers.Cluster, epoch, after, e.history.WithPrevious(records, patience, buffer))
+		return e.archive.PutChunk(ctx, e.peers.Cluster, epoch, after, e.history.WithPrevious(records, timeout, buffer))
 	})
 	return cancel
 }
