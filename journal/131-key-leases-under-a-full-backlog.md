@@ -1,6 +1,6 @@
-Renewals and expiries of key leases have a reserve beyond the backlog's limit. 2027-01-05, stands.
-
 # Key leases go on while the backlog is full
+
+Decision: renewals and expiries of key leases have a reserve beyond the backlog's limit. 2027-01-05. Stands.
 
 ## The problem
 

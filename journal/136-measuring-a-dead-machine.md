@@ -1,4 +1,6 @@
-# A dead machine is measured by taking its links off a bridge, and HAProxy checks `/serving`. 2027-01-05; stands
+# Measuring a dead machine
+
+Decision: a dead machine is measured by taking its links off a bridge, and HAProxy checks `/serving`. 2027-01-05. Stands.
 
 ## How a machine dies
 

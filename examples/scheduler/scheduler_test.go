@@ -48,7 +48,8 @@ func TestEachTaskRunsOnceThoughSchedulersRaceAndMachinesAndLeadersDie(t *testing
 			for _, machine := range machines {
 				tasks = append(tasks, tasksOn[machine]...)
 			}
-			if slices.Sort(tasks); !slices.Equal(tasks, submitted) {
+			slices.Sort(tasks)
+			if !slices.Equal(tasks, submitted) {
 				return fmt.Errorf("running: %v", tasksOn)
 			}
 			return nil

@@ -13,50 +13,60 @@ import (
 	"google.golang.org/grpc/attributes"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/resolver"
-	"google.golang.org/grpc/resolver/manual"
 )
 
-// reconnect replaces gRPC's pauses between attempts to connect, which grow to two
-// minutes. A node that has come back must be ready to take the next one's calls.
+// reconnect replaces gRPC's backoff between attempts to connect, which grows to two minutes. A node that has
+// come back must soon be connected again, because it may have to take the calls of the next node that fails.
 var reconnect = grpc.ConnectParams{
 	Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 2 * time.Second},
 	MinConnectTimeout: 5 * time.Second,
 }
 
-// A Retrier sends calls again. It is safe for concurrent use, and must not be copied.
+// A Retrier sends a failed call again, to another node if there is one. It is safe for concurrent use, and
+// must not be copied.
 type Retrier struct {
-	// Patience is how long a call may go on failing before its caller is told. It
-	// must be well within the time for which a cluster remembers a request id.
-	Patience time.Duration
-	// RetryOverload sends a write again that the leader was too busy to take.
+	// RetryTimeout is how long a call may go on failing before its caller is told. It must be well within the
+	// time for which a cluster remembers a request id.
+	RetryTimeout time.Duration
+	// RetryOverload says to retry a write that the leader was too busy to take, instead of returning "too
+	// many requests" to the caller.
 	RetryOverload bool
+	// BacklogBytes bounds the requests that a stream keeps, unsent or unanswered. SendMsg waits while the
+	// stream keeps more. Zero means backlogBytesMax.
+	BacklogBytes int
 	// Unknown returns the error for a write that may have been applied.
 	Unknown func(id string, cause error) error
 	// OnRetry, if not nil, is called whenever a call is sent again.
 	OnRetry func(method string)
 
-	seenWithToken, seenWithout atomic.Pointer[sighting]
-	// cluster is the one that the first call went to. It binds the further connections
-	// that etcd's client makes with the same options, for calls about one node.
+	settleTime time.Duration // replaces defaultSettleTime in tests
+
+	// The latest revisions that responses have shown, from which new request ids are made. See seenBy.
+	seenWithToken, seenWithout atomic.Pointer[seenRevision]
+	// cluster is the id of the cluster that the first call went to. For a call about one node, such as
+	// Status, etcd's client dials a new connection with the same options. This field holds those connections
+	// to the same cluster.
 	cluster atomic.Uint64
 }
 
-// DialOptions give a connection the pool, and r's interceptors. Among the caller's
-// own options, an interceptor sees each call once, and connection parameters win.
+// DialOptions returns the options that give a connection the pool and r's interceptors, combined with the
+// caller's own options. An interceptor among those sees each call once, however many attempts it takes.
+// Connection parameters among them override reconnect.
 func (r *Retrier) DialOptions(own ...grpc.DialOption) []grpc.DialOption {
 	return slices.Concat([]grpc.DialOption{grpc.WithConnectParams(reconnect)}, own, []grpc.DialOption{
 		grpc.WithIdleTimeout(0),         // or gRPC would replace the pool, which knows the cluster
 		grpc.WithDisableServiceConfig(), // etcd's resolver asks for round robin
 		grpc.WithDefaultServiceConfig(fmt.Sprintf(`{"loadBalancingConfig": [{%q: {}}]}`, balancerName)),
-		// gRPC sends a call again by itself if its headers never left, whatever WithDisableRetry says. It may
-		// then replay only some requests, or report a failure as a clean end. So it may keep none to replay.
+		// gRPC retries a call by itself if its headers were never sent, even with WithDisableRetry. It may
+		// then replay only some of a stream's requests, or report a failure as a clean end. A replay buffer
+		// of size 0 turns that off.
 		grpc.WithDefaultCallOptions(grpc.MaxRetryRPCBufferSize(0)),
 		grpc.WithChainUnaryInterceptor(r.interceptUnary),
 		grpc.WithChainStreamInterceptor(r.interceptStream),
 	})
 }
 
-// An Observer is told what a pool does. It is called under the pool's lock.
+// An Observer is told what a pool does. Its methods are called under the pool's lock.
 type Observer interface {
 	// Nodes is called whenever the state of any node changes.
 	Nodes([]NodeState)
@@ -67,8 +77,8 @@ type Observer interface {
 // A NodeState is what a pool knows of one node.
 type NodeState struct {
 	Address string
-	// Connected says that something answers at the address, Usable that it is a node
-	// that takes calls, and Ready that it also has a leader and fresh data.
+	// Connected says that something answers at the address. Usable says that it is a node of the pool's
+	// cluster, and can take calls. Ready says that the node also has a leader and fresh data.
 	Connected, Usable, Ready bool
 	// Cluster and Epoch are those of a usable node.
 	Cluster, Epoch uint64
@@ -84,38 +94,31 @@ const (
 	Reported     Reason = "reported"     // another node reported it silent
 	Quiet        Reason = "quiet"        // only this pool found it silent
 	Unanswered   Reason = "unanswered"   // it can be heard, but does not answer
-	LeftBehind   Reason = "left_behind"  // the cluster is going on without it
+	LeftBehind   Reason = "left_behind"  // it says that it is not ready, and another is
 	Disconnected Reason = "disconnected" // it closed the connection
 )
 
-// settings are what Dial tells its pool, through the resolver.
+// settings are what a Channel tells its pool.
 type settings struct {
-	cluster  uint64
-	observer Observer
+	cluster    uint64
+	observer   Observer
+	settleTime time.Duration
 }
 
 type settingsKey struct{}
 
-// Dial returns a connection that starts from endpoints, and also finds the nodes that
-// are not among them. It serves the given cluster, or with 0 the one that most endpoints
-// first lead to. The options must include transport credentials.
-func (r *Retrier) Dial(endpoints []string, cluster uint64, o Observer, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	state := resolver.State{Attributes: attributes.New(settingsKey{}, settings{cluster, o})}
+// initialState returns the addresses and settings for the pool of a Channel, in the form in which a gRPC
+// resolver would give them.
+func (r *Retrier) initialState(endpoints []string, cluster uint64, o Observer) (resolver.State, error) {
+	state := resolver.State{Attributes: attributes.New(settingsKey{}, settings{cluster, o, r.settleTime})}
 	for _, endpoint := range endpoints {
 		address, err := parseEndpoint(endpoint)
 		if err != nil {
-			return nil, err
+			return state, err
 		}
-		state.Addresses = append(state.Addresses, address)
+		state.Endpoints = append(state.Endpoints, resolver.Endpoint{Addresses: []resolver.Address{address}})
 	}
-	source := manual.NewBuilderWithScheme(balancerName)
-	source.InitialState(state)
-	options = append(r.DialOptions(options...), grpc.WithResolvers(source))
-	conn, err := grpc.NewClient(balancerName+":///cluster", options...)
-	if err == nil {
-		conn.Connect()
-	}
-	return conn, err
+	return state, nil
 }
 
 // parseEndpoint reads HOST:PORT, with or without http:// or https:// before it.
@@ -131,14 +134,17 @@ func parseEndpoint(endpoint string) (resolver.Address, error) {
 	return resolver.Address{Addr: u.Host, ServerName: u.Host}, nil
 }
 
-// An Affinity keeps a group of calls on one node for as long as that is usable,
-// so that they see what a client of a single node would. The calls of a connection
-// that name no Affinity share one.
-type Affinity struct{ node atomic.Pointer[node] }
+// An Affinity keeps a group of calls on one node, so that they see what a client of a single node would see.
+// The group moves when its node fails, or to even out the load on the nodes. All calls of a connection that
+// have no Affinity in their context share one.
+type Affinity struct {
+	node       atomic.Pointer[node]
+	staysUntil atomic.Int64 // it makes no unforced move before this time, in nanoseconds since its pool started
+}
 
 type affinityKey struct{}
 
-// WithAffinity returns the context for a call of a's group.
+// WithAffinity returns a context whose calls belong to the group a.
 func WithAffinity(ctx context.Context, a *Affinity) context.Context {
 	return context.WithValue(ctx, affinityKey{}, a)
 }

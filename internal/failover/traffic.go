@@ -2,18 +2,19 @@ package failover
 
 import "sync/atomic"
 
-// traffic is what the calls on one node tell the pool, without taking its lock.
+// traffic holds the counters through which the calls on one node inform the pool without taking its lock.
 type traffic struct {
-	// waiting counts the unanswered requests that were made since the last probe. Each probe
-	// replaces it, so a call that waits by design, as Lock does, costs one probe and no more.
+	// waiting counts the unanswered requests that were made since the last probe. Each probe replaces the
+	// counter, so a call that waits by design, such as Lock, causes only one probe.
 	waiting atomic.Pointer[atomic.Int32]
-	// answered says that a request has been answered, and pushed that a message has come which
-	// answers none, such as a watch's event. The pool clears both when it starts to wait.
+	// answered says that a request has been answered. pushed says that a message has arrived which answers no
+	// request, such as a watch event. The pool clears both when it starts to wait for a probe.
 	answered, pushed atomic.Bool
 }
 
-// raise sets a flag. It mostly only reads, since every call of a busy proxy comes here.
-func raise(flag *atomic.Bool) {
+// setFlag sets a flag. It reads the flag first, because every call of a busy proxy comes here, and writing
+// each time would make the cores contend for the cache line.
+func setFlag(flag *atomic.Bool) {
 	if !flag.Load() {
 		flag.Store(true)
 	}
@@ -28,21 +29,23 @@ func (a *attempt) asked() {
 	}
 }
 
-// received notes that a message has come for a's call, which may have other requests unanswered.
+// received notes that a message has arrived for a's call. stillWaiting says that the call has other requests
+// unanswered.
 func (a *attempt) received(isAnswer, stillWaiting bool) {
 	switch n := a.picked.Load(); {
 	case n == nil:
 	case isAnswer:
-		raise(&n.traffic.answered)
+		setFlag(&n.traffic.answered)
 	default:
-		raise(&n.traffic.pushed)
+		setFlag(&n.traffic.pushed)
 	}
 	if !stillWaiting && a.countedIn.Load() != nil {
 		a.countIn(nil)
 	}
 }
 
-// countIn makes waiting, which may be nil, the only count that includes a's call.
+// countIn records that the counter waiting, which may be nil, now includes a's call, and removes the call
+// from the counter that included it before.
 func (a *attempt) countIn(waiting *atomic.Int32) {
 	if old := a.countedIn.Swap(waiting); old != nil {
 		old.Add(-1)

@@ -10,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/history/historytest"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 )
 
 const (
@@ -22,13 +22,14 @@ const (
 
 func machine(i int) string { return fmt.Sprintf("machine/%04d/", i%machines) }
 
-// withLongHistory runs a test on many chunks, in a bucket that takes its time. It
-// also tells the test how many bytes they have.
-func withLongHistory(t *testing.T, test func(r rig, stored int64)) {
+// withLongHistory runs a test on a history of many chunks, in a slow bucket. It passes the test the
+// chunks' total size.
+func withLongHistory(t *testing.T, test func(r fixture, stored int64)) {
 	t.Parallel()
-	run(t, historytest.Options{RecentBytes: 256 << 10, BlockBytes: 1 << 10}, Options{StreamBytes: 8 << 10}, func(r rig) {
+	run(t, historytest.Options{RecentBytes: 256 << 10, BlockBytes: 1 << 10}, Options{StreamBytes: 8 << 10}, func(r fixture) {
 		for i := range longHistory {
-			if r.Put(machine(i), fmt.Sprint(i)); i%20 == 0 {
+			r.Put(machine(i), fmt.Sprint(i))
+			if i%20 == 0 {
 				r.Flush()
 				time.Sleep(time.Second) // for the index
 			}
@@ -42,15 +43,15 @@ func withLongHistory(t *testing.T, test func(r rig, stored int64)) {
 	})
 }
 
-// finished checks what c got, and returns how long after start it had it all.
+// finished verifies c's responses, and returns how long after start it got the last one.
 func (c *client) finished(start time.Time) time.Duration {
-	c.rig.t.Helper()
+	c.fixture.t.Helper()
 	c.verify()
 	return c.lastAt.Sub(start)
 }
 
 func TestAStormReadsHistoryAboutTwiceAtMost(t *testing.T) {
-	withLongHistory(t, func(r rig, stored int64) {
+	withLongHistory(t, func(r fixture, stored int64) {
 		random := rand.New(rand.NewPCG(1, 1))
 		var clients []*client
 		for range 20 {
@@ -71,8 +72,8 @@ func TestAStormReadsHistoryAboutTwiceAtMost(t *testing.T) {
 	})
 }
 
-func TestOfTwoYoungPassesTheOneFurtherBehindTurnsBack(t *testing.T) {
-	run(t, historytest.Options{}, Options{}, func(r rig) {
+func TestOfTwoPassesThatMayRewindTheOneFurtherBehindDoes(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r fixture) {
 		r.Jump(16_000)
 		replay := newReplayer(r.hub)
 		far, near := newPass(replay, &watcher{next: 200}, false), newPass(replay, &watcher{next: 15_000}, false)
@@ -85,7 +86,7 @@ func TestOfTwoYoungPassesTheOneFurtherBehindTurnsBack(t *testing.T) {
 }
 
 func TestALoneNarrowWatcherReadsOnlyItsOwnBlocksAndAllAtOnce(t *testing.T) {
-	withLongHistory(t, func(r rig, stored int64) {
+	withLongHistory(t, func(r fixture, stored int64) {
 		c, start := r.connect(), time.Now()
 		c.watch(Request{Range: prefix(machine(7)), Start: 1})
 		settle()
@@ -96,8 +97,8 @@ func TestALoneNarrowWatcherReadsOnlyItsOwnBlocksAndAllAtOnce(t *testing.T) {
 	})
 }
 
-func TestACrowdThatResumesFromLongAgoAndMissedNothingReadsNothing(t *testing.T) {
-	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
+func TestManyWatchersThatResumeFromLongAgoAndMissedNothingReadNothing(t *testing.T) {
+	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r fixture) {
 		start := r.Put("quiet", "") + 1
 		for range 2 * joinChangesMax {
 			r.Put("busy", "")
@@ -111,15 +112,16 @@ func TestACrowdThatResumesFromLongAgoAndMissedNothingReadsNothing(t *testing.T) 
 			c.watch(Request{Range: prefix("quiet"), Start: start})
 		}
 		settle()
-		if c.verify(); r.Bucket.Reads.Load() != 0 {
+		c.verify()
+		if r.Bucket.Reads.Load() != 0 {
 			r.t.Fatalf("%d reads", r.Bucket.Reads.Load())
 		}
 	})
 }
 
-func TestAWatcherThatBoardsWhileTheIndexLoadsIsNotLeftOutOfTheSelection(t *testing.T) {
-	run(t, historytest.Options{BlockBytes: 1}, Options{}, func(r rig) {
-		r.Away(func() { r.Put("a", ""); r.Put("b", "") })
+func TestAWatcherThatJoinsWhileTheIndexLoadsIsNotLeftOutOfTheSelection(t *testing.T) {
+	run(t, historytest.Options{BlockBytes: 1}, Options{}, func(r fixture) {
+		r.SkipAhead(func() { r.Put("a", ""); r.Put("b", "") })
 		r.Bucket.Disturb(func() error { time.Sleep(10 * time.Millisecond); return nil })
 		c := r.connect()
 		c.watch(Request{Range: prefix("a"), Start: 2})
@@ -130,7 +132,7 @@ func TestAWatcherThatBoardsWhileTheIndexLoadsIsNotLeftOutOfTheSelection(t *testi
 }
 
 func TestWatchersALittleBehindDoNotWaitForThoseFarBehind(t *testing.T) {
-	withLongHistory(t, func(r rig, _ int64) {
+	withLongHistory(t, func(r fixture, _ int64) {
 		far, near, nearer, start := r.connect(), r.connect(), r.connect(), time.Now()
 		far.watch(Request{Range: prefix("machine/"), Start: 1})
 		synctest.Wait()
@@ -144,20 +146,20 @@ func TestWatchersALittleBehindDoNotWaitForThoseFarBehind(t *testing.T) {
 }
 
 func TestStoppedAndSlowClientsDoNotHoldUpASharedPass(t *testing.T) {
-	withLongHistory(t, func(r rig, _ int64) {
+	withLongHistory(t, func(r fixture, _ int64) {
 		var clients []*client
 		for i := range 12 {
 			c := r.connect()
 			c.setReading(i < 2)
 			clients = append(clients, c)
 		}
-		fast, dripping, start := clients[0], clients[1], time.Now()
-		dripping.setDelay(100 * time.Millisecond)
+		fast, slowReader, start := clients[0], clients[1], time.Now()
+		slowReader.setDelay(100 * time.Millisecond)
 		for _, c := range clients {
 			c.watch(Request{Range: prefix("machine/0"), Start: 1})
 		}
 		settle()
-		if took := fast.finished(start); took > 6*patience {
+		if took := fast.finished(start); took > 6*replayWait {
 			r.t.Fatalf("the fast client took %v", took)
 		}
 		for _, c := range clients[1:3] {
@@ -170,7 +172,7 @@ func TestStoppedAndSlowClientsDoNotHoldUpASharedPass(t *testing.T) {
 
 func TestAClientThatStopsReadingCostsBoundedMemoryAndMissesNothing(t *testing.T) {
 	const streamBytes, valueBytes = 16 << 10, 1000
-	run(t, historytest.Options{RecentBytes: 64 << 10}, Options{StreamBytes: streamBytes}, func(r rig) {
+	run(t, historytest.Options{RecentBytes: 64 << 10}, Options{StreamBytes: streamBytes}, func(r fixture) {
 		stopped, tooLate, reading := r.connect(), r.connect(), r.connect()
 		stopped.setReading(false)
 		tooLate.setReading(false)
@@ -193,7 +195,8 @@ func TestAClientThatStopsReadingCostsBoundedMemoryAndMissesNothing(t *testing.T)
 		r.Compact(900)
 		tooLate.setReading(true)
 		settle()
-		if tooLate.verify(); tooLate.got[len(tooLate.got)-1].CompactRevision != 900 {
+		tooLate.verify()
+		if tooLate.got[len(tooLate.got)-1].CompactRevision != 900 {
 			r.t.Fatal("no news of the compaction")
 		}
 	})
@@ -201,7 +204,7 @@ func TestAClientThatStopsReadingCostsBoundedMemoryAndMissesNothing(t *testing.T)
 
 // etcd's #22264, at its worst.
 func TestReplayWaitsOutTheBucketWhileLiveWatchesGoOn(t *testing.T) {
-	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
+	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r fixture) {
 		r.Put("a", "")
 		r.Flush()
 		r.Bucket.Disturb(func() error { return errors.New("outage") })
@@ -216,7 +219,7 @@ func TestReplayWaitsOutTheBucketWhileLiveWatchesGoOn(t *testing.T) {
 }
 
 func TestALostChunkEndsOnlyTheWatchesThatNeedIt(t *testing.T) {
-	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
+	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r fixture) {
 		for range 40 {
 			r.Put("a", "")
 			r.Flush()
@@ -237,7 +240,8 @@ func TestALostChunkEndsOnlyTheWatchesThatNeedIt(t *testing.T) {
 			r.t.Errorf("the damage is %v", last.Damage)
 		}
 		before.expect("1 created at 42", "1 PUT a@2", "1 canceled")
-		if after.verify(); slices.ContainsFunc(after.got, func(r response) bool { return r.Canceled }) {
+		after.verify()
+		if slices.ContainsFunc(after.got, func(r response) bool { return r.Canceled }) {
 			r.t.Error("a watch was ended that needs nothing of the chunk")
 		}
 	})

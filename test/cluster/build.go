@@ -59,10 +59,13 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	return binary, nil
 })
 
-// dependOnSources lists the product's directories. The go command notes what a
-// test looks at, and would otherwise reuse its result after the product changed.
+// productDirs are the top directories that hold the source of the cairn command.
+var productDirs = []string{"bucket", "client", "cmd", "embed", "internal"}
+
+// dependOnSources reads the product's directories. The go command notes which files a test looks
+// at, and would otherwise reuse the test's cached result after the product had changed.
 func dependOnSources(root string) {
-	for _, dir := range []string{"cmd", "internal"} {
+	for _, dir := range productDirs {
 		_ = filepath.WalkDir(filepath.Join(root, dir), func(string, fs.DirEntry, error) error { return nil })
 	}
 }

@@ -7,9 +7,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/protocol"
-	"github.com/cairn-kv/cairn/internal/wal/memfs"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/storage/wal"
+	"github.com/cairn-kv/cairn/internal/storage/wal/memfs"
 )
 
 const (
@@ -34,19 +36,21 @@ type node struct {
 
 	disk         *memfs.FS
 	backup       *memfs.FS
-	diskCapacity int64 // 0 means no limit
-	diskResized  bool  // so its log may refuse a write for want of space, even once there is room
+	snapshot     *localSnapshot // or nil
+	lock         head.Lock      // that a process gets if it starts now
+	diskCapacity int64          // 0 means no limit
+	diskResized  bool           // so its log may refuse a write for want of space, even once there is room
 	diskFails    bool
 	diskHangs    time.Duration // until then
 	damaged      bool
-	// forgetful says that the disk lost entries which a takeover may yet ask for.
-	forgetful bool
+	// lostEntries says that the disk has lost entries which a takeover may yet ask for.
+	lostEntries bool
 
 	uplink, downlink bandwidth // to and from the bucket
 
-	weather weather // between it and the bucket
-	delayed delayedPut
-	record  head.Member // that the bucket has for it
+	bucketFaults bucketFaults // between it and the bucket
+	delayed      delayedPut
+	record       head.Member // that the bucket has for it
 }
 
 func newNode(w *world, index int) *node {
@@ -54,6 +58,7 @@ func newNode(w *world, index int) *node {
 		w: w, index: index, name: string(rune('a' + index)), disk: memfs.New(),
 		clockRate: 1000 + pick(w.dice, -w.drift, 0, w.drift),
 	}
+	n.lock = head.Lock{File: w.newID(), Boot: w.newID()}
 	n.leaderTimeout, n.diskCapacity = w.config.LeaderTimeout, w.diskBytes
 	if len(w.leaderTimeouts) > 0 {
 		n.leaderTimeout = pick(w.dice, w.leaderTimeouts...)
@@ -62,7 +67,7 @@ func newNode(w *world, index int) *node {
 	return n
 }
 
-func (n *node) say(format string, args ...any) { n.w.say(n.name, format, args...) }
+func (n *node) say(format string, args ...any) { n.w.tracef(n.name, format, args...) }
 
 // trueTime returns how long the node's clock takes to count d, rounded up.
 func (n *node) trueTime(d time.Duration) time.Duration { return d*1000/time.Duration(n.clockRate) + 1 }
@@ -122,7 +127,7 @@ func (n *node) losePower() {
 	if n.process != nil {
 		n.process.end()
 	}
-	n.dark = true
+	n.dark, n.lock.Boot = true, n.w.newID()
 	n.disk.Crash(n.w.Rand)
 }
 
@@ -160,29 +165,51 @@ func (n *node) resizeDisk(bytes int64) {
 
 func (n *node) wipeDisk() {
 	n.say("DISK EMPTIED")
-	n.disk, n.forgetful = memfs.New(), true
+	n.disk, n.lock.File, n.lostEntries = memfs.New(), n.w.newID(), true
+	n.snapshot = nil
 }
 
 func (n *node) rollBackDisk() {
 	if n.backup != nil {
 		n.say("DISK ROLLED BACK")
-		n.disk, n.forgetful, n.damaged = n.backup.Clone(), true, true
+		n.disk, n.lostEntries, n.damaged = n.backup.Clone(), true, true
 	}
 }
 
-// damageDisk flips a bit. In the last write it passes for a tear, and so for a rollback.
+// damageDisk flips a bit in the log. If the bit is in the last write, the damage looks like a torn write, and
+// so has the effect of rolling the disk back.
 func (n *node) damageDisk() {
 	n.disk.Inject(nil)
 	names, _ := n.disk.List(dataDir)
-	if len(names) == 0 {
-		return
+	if len(names) > 0 {
+		n.damageFile(pick(n.w.dice, names...))
 	}
-	name := path.Join(dataDir, pick(n.w.dice, names...))
+}
+
+// damageDiskNoticeably is damageDisk, but adds damage that is always noticed if entries would be lost silently.
+func (n *node) damageDiskNoticeably() {
+	before, _ := n.logEnd(n.disk)
+	n.damageDisk()
+	if after, damage := n.logEnd(n.disk); after != before && damage == nil {
+		n.damageFile("manifest")
+	}
+}
+
+// logEnd returns where the log on one of the node's disks ends, and any damage that a process would find.
+func (n *node) logEnd(disk *memfs.FS) (entry.Position, error) {
+	_, local, _ := wal.Open(disk.Clone(), dataDir, wal.Options{Node: n.name, Incarnation: 1, SegmentBytes: segmentBytes})
+	start := protocol.Start{Base: local.Base, Entries: local.Entries}
+	return start.Last(), local.Damage
+}
+
+func (n *node) damageFile(name string) {
+	n.disk.Inject(nil)
+	name = path.Join(dataDir, name)
 	if data, _ := n.disk.ReadFile(name); len(data) > 0 {
 		n.say("DISK DAMAGED in %s", name)
 		data[(n.w.IntN(4)<<12+n.w.IntN(64))%len(data)] ^= 1
 		n.disk.WriteFile(name, data)
-		n.forgetful, n.damaged = true, true
+		n.lostEntries, n.damaged = true, true
 	}
 }
 
@@ -235,5 +262,6 @@ func (p *process) abandonLog() {
 }
 
 func describeHead(h *head.Version) string {
-	return fmt.Sprintf("#%d epoch=%d holder=%v released=%v voters=%v tip=%v", h.Counter, h.Epoch, h.Holder, h.Released, []head.Member(h.Voters), h.Tip)
+	return fmt.Sprintf("#%d epoch=%d holder=%v released=%v voters=%v standby=%s settings=%v tip=%v",
+		h.Counter, h.Epoch, h.Holder, h.Released, []head.Member(h.Voters), h.Standby.Name, h.Settings, h.Tip)
 }

@@ -8,30 +8,22 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-
-	"golang.org/x/sys/unix"
 )
 
 // allCores lists the cores that this program could use before it gave any to nodes.
-var allCores = sync.OnceValue(func() (cores []string) {
-	var set unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &set) // a failure leaves too few, which reserveCores reports
-	for i := 0; len(cores) < set.Count(); i++ {
-		if set.IsSet(i) {
-			cores = append(cores, strconv.Itoa(i))
-		}
-	}
-	return cores
-})
+var allCores = sync.OnceValue(allowedCores)
 
 // reserveCores moves this program, and so all that it starts, off the nodes' cores.
 func (c Config) reserveCores() error {
 	if c.Cores == 0 {
 		return nil
 	}
-	reserved := c.Nodes * c.Cores
+	reserved := c.Nodes*c.Cores + c.BystanderCores
+	if c.IdleClients {
+		reserved += c.Cores
+	}
 	if c.Cores < 0 || reserved >= len(allCores()) {
-		return fmt.Errorf("%d cores cannot give %d nodes %d each, and leave one for the generator", runtime.NumCPU(), c.Nodes, c.Cores)
+		return fmt.Errorf("%d cores cannot give %d nodes %d each, and leave %d for the clients", runtime.NumCPU(), c.Nodes, c.Cores, 1+c.BystanderCores)
 	}
 	rest := strings.Join(allCores()[reserved:], ",")
 	if out, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", rest, strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
@@ -45,8 +37,23 @@ func (s *System) launcher(node int) (command []string) {
 	if s.config.Machines {
 		command = s.Machines[node].launcher()
 	}
-	if n := s.config.Cores; n > 0 {
-		command = append(command, "taskset", "--cpu-list", strings.Join(allCores()[node*n:][:n], ","))
+	return append(command, s.pinning(node)...)
+}
+
+// pinning returns the command, if any, that holds a program to one share of the cores.
+func (s *System) pinning(share int) []string {
+	n := s.config.Cores
+	if n == 0 {
+		return nil
 	}
-	return command
+	return []string{"taskset", "--cpu-list", strings.Join(allCores()[share*n:][:n], ",")}
+}
+
+// BystanderLauncher returns the command, if any, that runs a program on Config.BystanderCores.
+func (s *System) BystanderLauncher() []string {
+	c := s.config
+	if c.Cores == 0 {
+		return nil
+	}
+	return []string{"taskset", "--cpu-list", strings.Join(allCores()[c.Nodes*c.Cores:][:c.BystanderCores], ",")}
 }

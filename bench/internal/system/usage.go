@@ -14,7 +14,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/tool/emulator"
 )
 
 // Usage is what a system used over some time.
@@ -25,6 +25,9 @@ type Usage struct {
 	MemoryBytes     float64 `json:"memory_bytes"`
 	PeakMemoryBytes float64 `json:"peak_memory_bytes"`
 	DiskBytes       float64 `json:"disk_bytes"`
+
+	ProxyCores           float64 `json:"proxy_cores,omitempty"`             // all proxies together
+	ProxyPeakMemoryBytes float64 `json:"proxy_peak_memory_bytes,omitempty"` // the largest one's, since it started
 
 	PeerBytesPerSecond float64 `json:"peer_bytes_per_second"` // that all nodes send each other
 
@@ -61,7 +64,10 @@ func (b *BucketUsage) DollarsAMonth() float64 {
 // Measure returns what the system uses while work runs. It counts the nodes
 // that run at the start.
 func (s *System) Measure(ctx context.Context, work func() error) (u Usage, err error) {
-	var nodes []int
+	var nodes, proxies []int
+	for _, p := range s.proxies {
+		proxies = append(proxies, p.PID())
+	}
 	for _, p := range s.Processes {
 		if p.Running() {
 			nodes = append(nodes, p.PID())
@@ -71,23 +77,26 @@ func (s *System) Measure(ctx context.Context, work func() error) (u Usage, err e
 	if err != nil {
 		return u, err
 	}
-	cores, generatorCores := MeterCores(nodes...), MeterCores(os.Getpid())
+	cores, generatorCores, proxyCores := MeterCores(nodes...), MeterCores(os.Getpid()), MeterCores(proxies...)
 	began, sent := time.Now(), s.peerBytes()
 	if err := work(); err != nil {
 		return u, err
 	}
-	u.Cores, u.GeneratorCores = cores(), generatorCores()
+	u.Cores, u.GeneratorCores, u.ProxyCores = cores(), generatorCores(), proxyCores()
 	u.PeerBytesPerSecond = (s.peerBytes() - sent) / time.Since(began).Seconds()
 	for _, pid := range nodes {
-		process, err := procfs.NewProc(pid)
+		status, err := statusOf(pid)
 		if err != nil {
 			return u, fmt.Errorf("a node has exited: %w", err)
 		}
-		status, err := process.NewStatus()
-		if err != nil {
-			return u, err
-		}
 		u.MemoryBytes, u.PeakMemoryBytes = max(u.MemoryBytes, float64(status.VmRSS)), max(u.PeakMemoryBytes, float64(status.VmHWM))
+	}
+	for _, pid := range proxies {
+		status, err := statusOf(pid)
+		if err != nil {
+			return u, fmt.Errorf("a proxy has exited: %w", err)
+		}
+		u.ProxyPeakMemoryBytes = max(u.ProxyPeakMemoryBytes, float64(status.VmHWM))
 	}
 	for _, dir := range s.dataDirs {
 		u.DiskBytes = max(u.DiskBytes, diskBytes(dir))
@@ -98,12 +107,16 @@ func (s *System) Measure(ctx context.Context, work func() error) (u Usage, err e
 
 // ResidentBytes returns a process's resident memory, or 0 if it is gone.
 func ResidentBytes(pid int) float64 {
+	status, _ := statusOf(pid)
+	return float64(status.VmRSS)
+}
+
+func statusOf(pid int) (procfs.ProcStatus, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
-		return 0
+		return procfs.ProcStatus{}, err
 	}
-	status, _ := process.NewStatus()
-	return float64(status.VmRSS)
+	return process.NewStatus()
 }
 
 // MeterCores returns a function that tells how many cores the processes have

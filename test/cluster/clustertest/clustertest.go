@@ -1,10 +1,12 @@
-// Package clustertest ties a cluster's life to a test's.
+// Package clustertest starts a cluster of real processes for a test, stops it when the test ends, and shows
+// its logs if the test fails.
 package clustertest
 
 import (
 	"context"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -15,16 +17,18 @@ import (
 	"github.com/cairn-kv/cairn/test/cluster"
 )
 
-// Patience is how long a test waits for what must happen in the end. It is far
+// Timeout is how long a test waits for what must happen in the end. It is far
 // more than anything should take, so that a slow machine fails no test.
-const Patience = 2 * time.Minute
+const Timeout = 2 * time.Minute
 
 const logLinesShown = 40
 
 // Start starts a cluster that ends with the test. A node's panic, data race or
 // unexpected exit fails the test. A failed test shows the logs, and keeps them.
+// On a system other than Linux the test is skipped.
 func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
 	t.Helper()
+	RequireLinux(t)
 	if config.Dir == "" {
 		config.Dir = t.TempDir()
 	}
@@ -51,9 +55,17 @@ func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
 	return c
 }
 
-// Context returns a context that ends when Patience or the test does.
+// RequireLinux skips the test on any other system.
+func RequireLinux(t testing.TB) {
+	t.Helper()
+	if runtime.GOOS != "linux" {
+		t.Skip(cluster.ErrNeedsLinux)
+	}
+}
+
+// Context returns a context that ends after Timeout, or with the test.
 func Context(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
 	t.Cleanup(cancel)
 	return ctx
 }

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package main
+
+// describeHardware knows nothing without Linux's /proc.
+func describeHardware() string { return "" }

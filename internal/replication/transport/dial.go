@@ -1,0 +1,202 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+const (
+	// roundTripMax is how long connecting may take, and then the TLS handshake.
+	// It bounds how long a healed partition goes unnoticed.
+	roundTripMax = time.Second
+
+	// The wait between attempts doubles from redialDelayMin to redialDelayMax, so a
+	// restarted peer is found quickly and a dead one costs little.
+	redialDelayMin = 5 * time.Millisecond
+	redialDelayMax = 250 * time.Millisecond
+)
+
+var errSuperseded = errors.New("the peer has moved or restarted")
+
+// A link keeps a stream open to one peer.
+type link struct {
+	name string
+	stop context.CancelFunc
+	wake chan struct{} // cuts the wait before redialling short
+
+	address     string
+	incarnation entry.Incarnation       // of the peer's process, as last seen
+	abort       context.CancelCauseFunc // ends the present attempt or stream
+	sender      *sender                 // nil unless connected
+	changedAt   time.Time               // when a stream to or from the peer last opened or closed
+	rejection   string                  // which end rejects the other's certificate, if one does
+}
+
+// setAddress points the named peer's link at address, and creates the link if there is none. It
+// returns nil for this node's own name, and after Close. The caller holds mu.
+func (t *Transport) setAddress(name, address string) *link {
+	l := t.links[name]
+	switch {
+	case name == t.config.Self.Name || t.ctx.Err() != nil:
+		return nil
+	case l == nil:
+		ctx, stop := context.WithCancel(t.ctx)
+		l = &link{name: name, address: address, stop: stop, wake: make(chan struct{}, 1), abort: func(error) {}}
+		t.links[name] = l
+		t.keys.expect(name)
+		t.goroutines.Go(func() { t.redial(ctx, l) })
+	case l.address != address:
+		l.address = address
+		l.abort(errSuperseded)
+		wait.Wake(l.wake)
+	}
+	return l
+}
+
+// dialBack makes sure that there is a link to the process that sent a hello. It breaks a stream to
+// an earlier process of that name, which could look healthy for a while yet if its machine
+// vanished. The caller holds mu.
+func (t *Transport) dialBack(peer Identity) {
+	if l := t.setAddress(peer.Name, peer.Address); l != nil {
+		if l.incarnation != 0 && l.incarnation != peer.Incarnation {
+			l.abort(errSuperseded)
+		}
+		l.incarnation = peer.Incarnation
+		wait.Wake(l.wake)
+	}
+}
+
+// redial keeps l connected until ctx ends. The first attempt after a stream breaks is made at
+// once, because a refused connection is how a dead process is told from a slow one.
+func (t *Transport) redial(ctx context.Context, l *link) {
+	var delay time.Duration
+	for warned := false; ; delay = min(max(2*delay, redialDelayMin), redialDelayMax) {
+		began := time.Now()
+		wasUp, err := t.attempt(ctx, l)
+		if ctx.Err() != nil {
+			return
+		}
+		if refused := errors.Is(err, syscall.ECONNREFUSED); wasUp || refused {
+			t.config.Down(l.name, refused)
+		}
+		if wasUp {
+			t.config.Logger.Info("lost the stream to a peer", "peer", l.name, "error", err)
+			warned = false
+			if time.Since(began) > redialDelayMax {
+				delay = 0
+			}
+		} else if !warned && delay == redialDelayMax {
+			t.config.Logger.Warn("cannot reach a peer; if it is running, check its --peer-advertise", "peer", l.name, "error", err)
+			warned = true
+		}
+		select {
+		case <-time.After(delay):
+		case <-l.wake:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// attempt dials once, and serves the stream until it breaks.
+func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error) {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	t.mu.Lock()
+	address := l.address
+	l.abort = abort
+	t.mu.Unlock()
+
+	conn, err := (&net.Dialer{Timeout: roundTripMax}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		t.noteRejection(l, err)
+		return false, err
+	}
+	closeWhenDone(ctx, conn)
+	sock := &socket{Conn: conn}
+	secure := tls.Client(sock, t.secureConfig(t.config.Compress))
+	incarnation, err := t.greet(ctx, secure, l.name)
+	t.noteRejection(l, err)
+	if err != nil {
+		return false, fmt.Errorf("greet %s: %w", address, err)
+	}
+	sock.holdWrites()
+
+	s := newSender(sock, newFrameWriter(secure, compressed(secure)), abort)
+	var stream sync.WaitGroup
+	stream.Go(func() { s.run(ctx, diallerHeartbeat) })
+	stream.Go(func() {
+		sock.watchReads(recordBytes, t.config.streamTimeout(), func() { t.config.Alive(l.name) })
+		abort(readBatches(secure, func(frames [][]byte) {
+			if len(frames) > 0 {
+				t.config.Receive(head.Member{Name: l.name, Incarnation: incarnation}, slices.Clone(frames))
+			}
+		}))
+	})
+	t.mu.Lock()
+	l.sender, l.incarnation = s, incarnation
+	t.noteChange(l.name)
+	t.mu.Unlock()
+	t.config.Up(l.name)
+	stream.Wait()
+	t.mu.Lock()
+	l.sender = nil
+	t.noteChange(l.name)
+	t.mu.Unlock()
+	return true, context.Cause(ctx)
+}
+
+// noteRejection records whether an attempt to connect failed because of a certificate.
+func (t *Transport) noteRejection(l *link, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var ours certificateError
+	var theirs *net.OpError
+	switch {
+	case errors.As(err, &ours):
+		l.rejection = "which this node rejects: " + ours.Error()
+	case errors.As(err, &theirs) && theirs.Op == "remote error": // how package tls reports an alert
+		l.rejection = "which rejects this node's certificate. Check its --peer-trusted-ca-file, and this node's --peer-cert-file"
+	case errors.Is(err, syscall.ECONNRESET), errors.Is(err, syscall.EPIPE):
+		// A reset may overtake the alert, so it says nothing either way.
+	default:
+		l.rejection = ""
+	}
+}
+
+// greet is the dialler's side of the handshake. It says hello before it checks
+// the peer's key, so that the two ends can read the bucket at the same time.
+func (t *Transport) greet(ctx context.Context, conn *tls.Conn, name string) (entry.Incarnation, error) {
+	conn.SetDeadline(time.Now().Add(roundTripMax))
+	if _, err := conn.Write(hello{t.config.Cluster, t.config.Self, name}.encode()); err != nil {
+		return 0, err
+	}
+	if err := t.keys.verify(ctx, conn, head.Member{Name: name}); err != nil {
+		return 0, err
+	}
+	// The peer may be waiting for the bucket. If it takes longer than this, it
+	// still remembers the answer for our next attempt.
+	conn.SetDeadline(time.Now().Add(roundTripMax))
+	w, err := readWelcome(conn)
+	if err != nil {
+		return 0, err
+	}
+	if w.refusal == keyRefusal && t.config.KeyRejected != nil {
+		t.config.KeyRejected()
+	}
+	if w.refusal != "" {
+		return 0, fmt.Errorf("rejected: %s", w.refusal)
+	}
+	return w.incarnation, conn.SetDeadline(time.Time{})
+}

@@ -1,0 +1,54 @@
+package etcdapi_test
+
+import (
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/watch"
+)
+
+// This takes grpcserver.StallTimeout.
+func TestAStreamThatIsNotReadGivesUpItsMemoryToOneThatIs(t *testing.T) {
+	t.Parallel()
+	node, ctx := apitest.NewNodeWith(t, watch.Options{QueuedBytes: 64 << 10}), t.Context()
+	_, address := node.Serve(t, node, etcdapi.Options{})
+	dial := func() *grpc.ClientConn { return dialFrom(t, 1, address, grpc.WithStaticStreamWindowSize(64<<10)) }
+	hub, conn := node.Hub, dial()
+	put := func(key string) {
+		r := putOf(key)
+		r.Value = []byte(strings.Repeat("v", 1<<20))
+		must(node.Submit(ctx, store.Proposal{Command: store.Put(r)}))
+	}
+
+	unread, _, err := openWatch(ctx, conn, "a")
+	must(0, err)
+	endedAs := codes.Internal
+	if apitest.GRPCServer == grpcserver.GRPCGo { // which ends the unread stream's whole connection
+		conn, endedAs = dial(), codes.Unavailable
+	}
+	reader, _, err := openWatch(ctx, conn, "b")
+	must(0, err)
+	put("a") // takes all the memory
+	eventually(t, "memory is short", hub.ShortOfMemory)
+	must(addWatch(reader, "c"))
+	put("c") // comes out of the reserve
+	if r := must(reader.Recv()); len(r.Events) != 1 {
+		t.Error(r)
+	}
+	eventually(t, "the memory is free", func() bool { return !hub.ShortOfMemory() })
+	if _, err := unread.Recv(); status.Code(err) != endedAs {
+		t.Error("the stream that was not read:", err)
+	}
+	put("b")
+	if r := must(reader.Recv()); len(r.Events) != 1 {
+		t.Error(r)
+	}
+}

@@ -1,0 +1,63 @@
+package archive
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+)
+
+func TestRestoreByTimeSkipsAWrongClock(t *testing.T) {
+	for _, skew := range []time.Duration{5 * time.Hour, 20 * time.Second, -20 * time.Second, -5 * time.Hour} {
+		for _, newLeaders := range []bool{false, true} {
+			t.Run(fmt.Sprint(skew, newLeaders), func(t *testing.T) {
+				l := newLeader(t, small, Policy{SnapshotChunks: 4, IndexChunks: 3})
+				lastBy := map[time.Time]entry.Index{}
+				for second := range 20 {
+					if second == 8 || second == 11 {
+						l.skew = skew - l.skew
+						if newLeaders {
+							l.takeOver()
+						}
+					}
+					l.run(1, 3)
+					lastBy[l.now.Add(time.Second/2)] = l.head.Tip.Index
+					if newLeaders && (second == 7 || second == 10) {
+						lastBy[l.now.Add(time.Second/2)]++ // the next epoch's first entry
+					}
+				}
+				for then, index := range lastBy {
+					state, _, err := l.reader().RestoreAt(l.ctx, RestorePoint{Time: then})
+					if err != nil {
+						t.Fatal(err)
+					}
+					l.wantState(state, index)
+				}
+			})
+		}
+	}
+}
+
+func TestNoWallClockEndsHistoryEarlyOrKeepsItForEver(t *testing.T) {
+	for _, skew := range []time.Duration{5 * time.Hour, -5 * time.Hour} {
+		l := newLeader(t, small, Policy{Retention: 100 * time.Second, RestorePeriod: 200 * time.Second, SnapshotChunks: 4})
+		// To a maintainer whose clock is hours ahead, stamps are hours behind.
+		l.skew = skew
+		l.run(30, 3)
+		l.skew = 0
+		l.takeOver()
+		l.run(60, 3)
+		if l.State().Compacted() > 1 {
+			t.Fatalf("stamps off by %v: compacted to %d within the retention", skew, l.State().Compacted())
+		}
+		l.run(100, 3)
+		if l.State().Compacted() <= 1 || l.head.Floor.Index > 0 {
+			t.Fatalf("stamps off by %v: compacted to %d, with the floor at %v", skew, l.State().Compacted(), l.head.Floor)
+		}
+		l.run(100, 3)
+		if l.head.Floor.Index == 0 {
+			t.Fatalf("stamps off by %v: the floor never rose", skew)
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package archive
+
+import (
+	"errors"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/wal/memfs"
+)
+
+const spillDir = "data"
+
+// newSpillingLeader returns a leader that has flushed some writes, and has since spilled three chunks.
+func newSpillingLeader(t *testing.T) (*leader, *memfs.FS) {
+	l, disk := newLeader(t, small, Policy{}), memfs.New()
+	l.run(2, 10)
+	l.reopenSpill(disk)
+	for range 3 {
+		if err := l.spill(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return l, disk
+}
+
+func (l *leader) reopenSpill(disk *memfs.FS) {
+	l.t.Helper()
+	o := l.opts
+	o.Spill = NewSpill(disk, spillDir, 0)
+	if err := o.Spill.Load(); err != nil {
+		l.t.Fatal(err)
+	}
+	o.Spill.Resume(&l.head.Head)
+	l.archive = New(l.bucket, o)
+}
+
+// spill makes some writes, and spills all that are neither flushed nor spilled.
+func (l *leader) spill() error {
+	for range 10 {
+		l.write()
+	}
+	after := l.head.Tip
+	if spilled := l.archive.Spilled(); spilled.Tip.Index > after.Index {
+		after = spilled.Tip
+	}
+	_, err := l.archive.SpillChunk(l.head.Cluster, after, l.records[after.Index:])
+	return err
+}
+
+func TestASpillKeepsAllThatItConfirmedThroughFailuresAndCrashes(t *testing.T) {
+	for seed := range uint64(200) {
+		l, disk := newSpillingLeader(t)
+		r := rand.New(rand.NewPCG(seed, 0))
+		durable := l.State().Position()
+		for range 6 {
+			operations := r.IntN(16)
+			disk.Inject(func(string, string) error {
+				if operations--; operations < 0 {
+					return syscall.EIO
+				}
+				return nil
+			})
+			if r.IntN(3) == 0 {
+				l.flush()
+				_ = l.archive.opts.Spill.Trim(l.head.Tip.Index)
+			} else if l.spill() == nil {
+				durable = l.State().Position()
+			}
+		}
+		disk.Inject(nil)
+		disk.Crash(r)
+		l.reopenSpill(disk)
+		state, _, err := l.archive.Restore(l.ctx, nil)
+		if err != nil || state.Position().Index < durable.Index {
+			t.Fatalf("seed %d: %v was spilled, and is not restored: %v", seed, durable, err)
+		}
+		l.wantState(state, state.Position().Index)
+	}
+}
+
+func TestADamagedOrMissingSpilledChunkIsFound(t *testing.T) {
+	for name, spoil := range map[string]func(disk *memfs.FS, file string){
+		"missing":   func(disk *memfs.FS, file string) { _ = disk.Remove(file) },
+		"truncated": func(disk *memfs.FS, file string) { disk.WriteFile(file, must(disk.ReadFile(file))[:100]) },
+		"flipped": func(disk *memfs.FS, file string) {
+			data := must(disk.ReadFile(file))
+			data[20] ^= 1
+			disk.WriteFile(file, data)
+		},
+	} {
+		_, disk := newSpillingLeader(t)
+		spoil(disk, path.Join(spillDir, must(disk.List(spillDir))[1]))
+		if err := NewSpill(disk, spillDir, 0).Load(); !errors.Is(err, codec.ErrCorrupt) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestASpillFromBeforeARecoveryIsDeleted(t *testing.T) {
+	l, disk := newSpillingLeader(t)
+	l.head.Head = must(l.reader().Recover(l.ctx, l.head, nil))
+	l.reopenSpill(disk)
+	if files := must(disk.List(spillDir)); len(l.archive.Spilled().Chunks) > 0 || len(files) > 0 {
+		t.Errorf("the spill is %+v, and its files are %v", l.archive.Spilled(), files)
+	}
+}
+
+func TestALostHeadIsRebuiltWithTheSpill(t *testing.T) {
+	l, _ := newSpillingLeader(t)
+	all, spilled := slices.Clone(l.records), l.archive.Spilled()
+	l.records = l.records[:spilled.Chunks[1].After.Index+2] // so that the tip is inside a spilled chunk
+	l.flush()
+	l.records = all
+	l.write()
+	l.saveLog(spilled.Tip.Index, nil)
+	l.replace(headName, nil)
+	l.wantRebuilt(head.Missing, l.State().Position().Index)
+}
