@@ -6,22 +6,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
-
-// The storm starts this program again as its bystander.
-func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && os.Args[1] == "bystander" {
-		main()
-		return
-	}
-	m.Run()
-}
 
 func execute(t *testing.T, args ...string) {
 	t.Helper()
-	clustertest.RequireLinux(t)
 	root := rootCommand()
 	root.SetArgs(args)
 	if err := root.ExecuteContext(t.Context()); err != nil {

@@ -8,7 +8,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/connectivity"
 
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/system"
@@ -54,30 +53,14 @@ func startHAProxy(s *system.System, ctx context.Context) (address string, pid in
 	return s.Cluster.StartHAProxy(ctx)
 }
 
-// starting bounds the clients that start at once. Each begins by connecting to all its endpoints,
-// and thousands together would take more files than one process may open.
-var starting = make(chan struct{}, 64)
-
-// startTimeout is how long a client that reaches no node holds up the others.
-const startTimeout = 5 * time.Second
-
 // dial returns a new client's connection, with the client's interceptors on it.
 func (k clientKind) dial(endpoints []string) (load.Conn, error) {
-	starting <- struct{}{}
-	defer func() { <-starting }()
 	c, err := k.connect(endpoints)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(c.Ctx(), startTimeout)
-	defer cancel()
-	conn := c.ActiveConnection()
-	conn.Connect()
-	for state := conn.GetState(); state != connectivity.Ready && conn.WaitForStateChange(ctx, state); {
-		state = conn.GetState()
-	}
 	return struct {
 		grpc.ClientConnInterface
 		io.Closer
-	}{conn, c}, nil
+	}{c.ActiveConnection(), c}, nil
 }

@@ -11,16 +11,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-kv/cairn/bench/internal/baseline"
+	"github.com/cairn-kv/cairn/bench/internal/floor"
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/system"
-	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
-	baselineTime = 2 * time.Second
-	idleTime     = 20 * time.Second
-	burstTime    = 10 * time.Second
+	floorTime = 2 * time.Second
+	idleTime  = 20 * time.Second
+	burstTime = 10 * time.Second
 	// The kill's figure is for the writes due in killWindow after it.
 	killLeadIn = 5 * time.Second
 	killWindow = 10 * time.Second
@@ -57,7 +57,7 @@ type rampStep struct {
 
 func (s rampStep) sustained() bool { return s.LastWatcher.P99 <= sustainedP99 }
 
-type diskBaselines struct {
+type diskFloors struct {
 	Append               load.Latency `json:"synced_replicated_append"`
 	SyncedBytesPerSecond float64      `json:"synced_bytes_per_second"`
 }
@@ -74,10 +74,8 @@ func compareCommand() *cobra.Command {
 	var c comparison
 	cmd := c.command("compare", "Run Cairn, etcd and the floor in turn, and print them side by side", c.compare)
 	c.addSystemFlags(cmd)
-	c.addProxyFlags(cmd)
-	c.addClientFlags(cmd)
 	f := cmd.Flags()
-	f.StringSliceVar(&c.systems, "systems", []string{system.Cairn, system.Etcd, system.NullServer}, "what to run")
+	f.StringSliceVar(&c.systems, "systems", []string{system.Cairn, system.Etcd, system.Relay}, "what to run")
 	f.StringSliceVar(&c.rows, "rows", allRows, "what to measure, besides the loading")
 	f.IntVar(&c.rounds, "rounds", 1, "turns for each system; the table has medians")
 	f.DurationVar(&c.duration, "duration", 30*time.Second, "length of the steady measurement")
@@ -88,18 +86,18 @@ func compareCommand() *cobra.Command {
 
 func (c *comparison) compare(ctx context.Context) (err error) {
 	if err := errors.Join(checkChoices("rows", c.rows, allRows),
-		checkChoices("systems", c.systems, []string{system.Cairn, system.Etcd, system.NullServer})); err != nil {
+		checkChoices("systems", c.systems, []string{system.Cairn, system.Etcd, system.Relay})); err != nil {
 		return err
 	}
 	log.Print("measuring the disk")
-	baselines := new(diskBaselines)
-	if baselines.Append, err = baseline.ReplicatedAppend(ctx, c.system.Dir, baselineTime); err != nil {
+	floors := new(diskFloors)
+	if floors.Append, err = floor.ReplicatedAppend(ctx, c.system.Dir, floorTime); err != nil {
 		return err
 	}
-	if baselines.SyncedBytesPerSecond, err = baseline.SyncedThroughput(c.system.Dir, baselineTime); err != nil {
+	if floors.SyncedBytesPerSecond, err = floor.SyncedThroughput(c.system.Dir, floorTime); err != nil {
 		return err
 	}
-	c.report.Baselines = baselines
+	c.report.Floors = floors
 
 	// One system's failure leaves the others' turns, and its own earlier rows, standing.
 	var failures []error
@@ -135,7 +133,7 @@ func (c *comparison) measure(ctx context.Context, s *system.System, r *run) erro
 		}
 		r.Idle = &usage
 	}
-	return c.withGenerator(ctx, s.ClientEndpoints, func(g *load.Generator, loading time.Duration) error {
+	return c.withGenerator(ctx, s.Endpoints, func(g *load.Generator, loading time.Duration) error {
 		r.LoadSeconds = loading.Seconds()
 		log.Printf("  loaded in %.1f s", r.LoadSeconds)
 		t := trial{c, s, g, r}
@@ -210,8 +208,8 @@ func (t trial) ramp(ctx context.Context) error {
 		}
 		step := rampStep{rate, record.Summary(), usage}
 		t.result.Ramp = append(t.result.Ramp, step)
-		log.Printf("  most: offered %.0f, confirmed %.0f a second; last watcher p99 %.1f ms, lag p99 %.1f ms; %.1f cores, generator %.1f, proxies %.1f",
-			rate, step.Rate, step.LastWatcher.P99, step.Lag.P99, usage.Cores, usage.GeneratorCores, usage.ProxyCores)
+		log.Printf("  most: offered %.0f, confirmed %.0f a second; last watcher p99 %.1f ms, lag p99 %.1f ms; %.1f cores, generator %.1f",
+			rate, step.Rate, step.LastWatcher.P99, step.Lag.P99, usage.Cores, usage.GeneratorCores)
 		if step.sustained() {
 			good = rate
 		} else {

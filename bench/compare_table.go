@@ -34,19 +34,16 @@ var figures = []figure{
 	{"p99 across a leader kill, ms", "kill_p99_ms", func(r *run) float64 { return orZero(r.Kill).LastWatcher.P99 }},
 	{"  max", "", func(r *run) float64 { return orZero(r.Kill).LastWatcher.Max }},
 	{"  longest gap between confirmations", "", func(r *run) float64 { return orZero(r.Kill).LongestGap }},
-	{"most writes a second", "most_writes", func(r *run) float64 { return fastestStep(r).Rate }},
-	{"  its p99 to the last watcher, ms", "", func(r *run) float64 { return fastestStep(r).LastWatcher.P99 }},
+	{"most writes a second", "most_writes", mostWrites},
 	{"CPU of the nodes at steady peak, cores", "cores", func(r *run) float64 { return r.Usage.Cores }},
 	{"  generator", "", func(r *run) float64 { return r.Usage.GeneratorCores }},
 	{"  emulator", "", func(r *run) float64 { return orZero(r.Usage.Bucket).EmulatorCores }},
-	{"  proxies", "proxy_cores", func(r *run) float64 { return r.Usage.ProxyCores }},
 	{"MB a second between nodes", "peer_mb", func(r *run) float64 { return r.Usage.PeerBytesPerSecond / 1e6 }},
 	{"confirm p99 during the burst, ms", "burst_p99_ms", func(r *run) float64 { return r.Burst.Confirm.P99 }},
 	{"  the contended transactions' own", "", func(r *run) float64 { return r.Contended.P99 }},
 	{"loading, s", "load_s", func(r *run) float64 { return r.LoadSeconds }},
 	{"memory of a node at steady peak, GB", "", func(r *run) float64 { return r.Usage.MemoryBytes / 1e9 }},
 	{"  most since it started", "", func(r *run) float64 { return r.Usage.PeakMemoryBytes / 1e9 }},
-	{"most memory of a proxy until then, GB", "", func(r *run) float64 { return r.Usage.ProxyPeakMemoryBytes / 1e9 }},
 	{"disk of a node, GB", "", func(r *run) float64 { return r.Usage.DiskBytes / 1e9 }},
 	{"bucket at steady peak, dollars a month", "", func(r *run) float64 { return orZero(r.Usage.Bucket).DollarsAMonth() }},
 	{"  puts and lists a second", "", func(r *run) float64 { return orZero(r.Usage.Bucket).PutsPerSecond }},
@@ -56,14 +53,13 @@ var figures = []figure{
 	{"bucket when idle and empty, dollars a month", "", func(r *run) float64 { return orZero(orZero(r.Idle).Bucket).DollarsAMonth() }},
 }
 
-// fastestStep returns the sustained step that confirmed the most writes a second.
-func fastestStep(r *run) (fastest rampStep) {
+func mostWrites(r *run) (most float64) {
 	for _, step := range r.Ramp {
-		if step.sustained() && step.Rate > fastest.Rate {
-			fastest = step
+		if step.sustained() {
+			most = max(most, step.Rate)
 		}
 	}
-	return fastest
+	return most
 }
 
 // values returns what one system's runs measured, sorted.
@@ -106,10 +102,10 @@ func (c *comparison) print() {
 		}
 	}
 	t.print()
-	baselines := c.report.Baselines
-	fmt.Printf("one synced, replicated append: %v\n", baselines.Append)
+	floors := c.report.Floors
+	fmt.Printf("one synced, replicated append: %v\n", floors.Append)
 	fmt.Printf("the disk syncs %.0f MB/s, at which three logs would take %.1f s to load\n",
-		baselines.SyncedBytesPerSecond/1e6, 3*float64(c.load.Fleet.Bytes())/baselines.SyncedBytesPerSecond)
+		floors.SyncedBytesPerSecond/1e6, 3*float64(c.load.Fleet.Bytes())/floors.SyncedBytesPerSecond)
 }
 
 func (c *comparison) printHeadline() {

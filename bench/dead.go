@@ -13,7 +13,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/system"
-	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
@@ -46,7 +46,6 @@ func cutFromClients(_ context.Context, s *system.System, victim int) error {
 var deaths = []death{
 	{"leader-unplugged", true, unplug},
 	{"leader-paused", true, pause},
-	{"leader-killed", true, kill},
 	{"follower-unplugged", false, unplug},
 	{"follower-paused", false, pause},
 	{"client-cut", false, cutFromClients},
@@ -129,7 +128,7 @@ func (d *deadMachine) run(ctx context.Context) error {
 		for _, k := range kinds {
 			systems = append(systems, k.system)
 		}
-		d.system.Machines, d.system.IdleClients = true, d.idle > 0
+		d.system.Machines = true
 		if err := system.EnterNamespace(d.system, systems); err != nil {
 			return err
 		}
@@ -140,7 +139,7 @@ func (d *deadMachine) run(ctx context.Context) error {
 		r := &deadRun{Client: k.name}
 		d.report.Dead = append(d.report.Dead, r)
 		err := d.withServers(ctx, k, func(s *system.System) error {
-			return withIdleClients(ctx, s, d.idle, func() error { return d.measure(ctx, s, k, r) })
+			return withIdleClients(ctx, s.Endpoints, d.idle, func() error { return d.measure(ctx, s, k, r) })
 		})
 		if err != nil {
 			r.Error = err.Error()
@@ -229,8 +228,7 @@ func repeat(times int, r *deadRun, try func(i int) (*deathTrial, error)) error {
 	return nil
 }
 
-// inflict kills one machine, and measures the effect. The machine stays dead until every write has reached
-// every watcher.
+// inflict does one death. The victim stays dead until every write has reached every watcher.
 func (d *deadMachine) inflict(ctx context.Context, s *system.System, g *load.Generator, c death) (*deathTrial, error) {
 	failures := g.Failures()
 	victim, share, err := d.busiest(s, g)
@@ -261,16 +259,12 @@ func (d *deadMachine) inflict(ctx context.Context, s *system.System, g *load.Gen
 	if err := s.Machines[victim].Plug(); err != nil {
 		return nil, err
 	}
-	if p := s.Processes[victim]; p.Running() {
-		p.Resume()
-	} else if err := p.Start(); err != nil {
-		return nil, err
-	}
+	s.Processes[victim].Resume()
 	err = errors.Join(s.AwaitReady(ctx), wait.Sleep(ctx, d.rest))
 	return &deathTrial{c.name, window, g.Failures() - failures, share}, err
 }
 
-// observe measures one death that someone else causes, and waits until the machine is back.
+// observe measures one death that someone else causes, and waits for them to mend it.
 func (d *deadMachine) observe(ctx context.Context, s *system.System, g *load.Generator) (*deathTrial, error) {
 	failures, fault := g.Failures(), "follower"
 	window, err := d.playThrough(g, func(ctx context.Context) (time.Duration, error) {
@@ -289,8 +283,7 @@ func (d *deadMachine) observe(ctx context.Context, s *system.System, g *load.Gen
 	return &deathTrial{Fault: fault, Load: window, Failures: g.Failures() - failures}, err
 }
 
-// playThrough keeps the load running while strike causes a fault, and through the measured window after it.
-// strike returns the time of the fault.
+// playThrough keeps up the load through a strike, which says when it was, and the window after it.
 func (d *deadMachine) playThrough(g *load.Generator, strike func(context.Context) (time.Duration, error)) (*stretch, error) {
 	var struck time.Duration
 	record, err := g.Run(d.rate, func(ctx context.Context) (err error) {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/system"
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
@@ -22,8 +22,8 @@ const (
 	faultLeadIn = 3 * time.Second
 	// A fault lasts at least faultTime, and until writes have flowed for a second.
 	faultTime = 3 * time.Second
-	// afterMending is how long the load goes on after a fault is undone, while the writes that the victim
-	// held are confirmed. Without load, the time between two of those late writes would count as a gap.
+	// afterMending keeps the load up while what the victim held is confirmed. With
+	// no load, the time between two of those stragglers would count as a gap.
 	afterMending = time.Second
 	slowPut      = 2 * time.Second
 )
@@ -151,8 +151,8 @@ func (f *failover) stayCalm(g *load.Generator) error {
 	return err
 }
 
-// try causes one fault under load, and then undoes it. Writes go on until a little after that. They do not go
-// on while the victim catches up, which would only fill the disk.
+// try does one fault under load, and mends it. Writes go on until the victim is
+// mended and a little longer, but not for all its catching up, which would only fill the disk.
 func (f *failover) try(ctx context.Context, s *system.System, g *load.Generator, c fault) error {
 	term := g.Term()
 	var struck, mended time.Duration

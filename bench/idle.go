@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"net"
 	"os"
 	"os/exec"
 	"strings"
@@ -16,11 +15,9 @@ import (
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	"github.com/cairn-kv/cairn/bench/internal/system"
-	"github.com/cairn-kv/cairn/client"
-	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // clientsPerProcess keeps a process's sockets within a usual limit on open files.
@@ -41,7 +38,6 @@ type idleFleet struct {
 func idleCommand() *cobra.Command {
 	var f idleFleet
 	cmd := f.command("idle", "Measure what idle users of package client, each with one watch, cost the nodes", func(ctx context.Context) error {
-		f.system.IdleClients = true
 		return f.withSystem(ctx, system.Cairn, 0, func(s *system.System) error { return f.measure(ctx, s) })
 	})
 	f.addSystemFlags(cmd)
@@ -56,7 +52,7 @@ func (f *idleFleet) measure(ctx context.Context, s *system.System) (err error) {
 	if r.Without, err = s.Measure(ctx, func() error { return wait.Sleep(ctx, f.duration/4) }); err != nil {
 		return err
 	}
-	if err := withIdleClients(ctx, s, f.clients, func() (err error) {
+	if err := withIdleClients(ctx, s.Endpoints, f.clients, func() (err error) {
 		if err := wait.Sleep(ctx, f.warmUp); err != nil {
 			return err
 		}
@@ -75,10 +71,10 @@ func (f *idleFleet) measure(ctx context.Context, s *system.System) (err error) {
 }
 
 // withIdleClients runs work while that many idle clients are connected.
-func withIdleClients(ctx context.Context, s *system.System, count int, work func() error) (err error) {
+func withIdleClients(ctx context.Context, endpoints []string, count int, work func() error) (err error) {
 	for left := count; left > 0; left -= clientsPerProcess {
 		log.Printf("  %d idle clients to connect", left)
-		stop, startErr := startIdleClients(ctx, s, (count-left)/clientsPerProcess, min(left, clientsPerProcess))
+		stop, startErr := startIdleClients(ctx, endpoints, min(left, clientsPerProcess))
 		if startErr != nil {
 			return startErr
 		}
@@ -88,14 +84,12 @@ func withIdleClients(ctx context.Context, s *system.System, count int, work func
 }
 
 // startIdleClients runs this program's idle-clients command, and returns once they all watch.
-func startIdleClients(ctx context.Context, s *system.System, process, count int) (stop func() error, err error) {
+func startIdleClients(ctx context.Context, endpoints []string, count int) (stop func() error, err error) {
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
-	command, address := s.IdlePlace(process)
-	command = append(command, self, "idle-clients", "--endpoints", strings.Join(s.Endpoints, ","), "--count", fmt.Sprint(count), "--from", address)
-	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
+	cmd := exec.CommandContext(ctx, self, "idle-clients", "--endpoints", strings.Join(endpoints, ","), "--count", fmt.Sprint(count))
 	cmd.Stderr = os.Stderr
 	input, err := cmd.StdinPipe()
 	if err != nil {
@@ -119,7 +113,6 @@ func idleClientsCommand() *cobra.Command {
 	var (
 		endpoints []string
 		count     int
-		from      string
 	)
 	cmd := &cobra.Command{
 		Use: "idle-clients", Short: "Connect clients, print a line, and stay until standard input ends", Hidden: true,
@@ -128,9 +121,7 @@ func idleClientsCommand() *cobra.Command {
 			connecting.SetLimit(16)
 			for i := range count {
 				connecting.Go(func() error {
-					config := clientConfig(endpoints)
-					config.DialOptions = []grpc.DialOption{dialingFrom(from)}
-					c, err := client.New(config)
+					c, err := packageClient(endpoints)
 					if err != nil {
 						return err
 					}
@@ -150,12 +141,5 @@ func idleClientsCommand() *cobra.Command {
 	}
 	cmd.Flags().StringSliceVar(&endpoints, "endpoints", nil, "the servers")
 	cmd.Flags().IntVar(&count, "count", 1, "how many clients")
-	cmd.Flags().StringVar(&from, "from", "", "the address to dial from (default: any)")
 	return cmd
-}
-
-// dialingFrom makes a client's connections come from the given local address.
-func dialingFrom(address string) grpc.DialOption {
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(address)}, KeepAlive: -1, Control: choosePortLate}
-	return grpc.WithContextDialer(func(ctx context.Context, to string) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", to) })
 }

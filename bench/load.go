@@ -12,7 +12,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/system"
-	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // timelineStep is the resolution of latency over time.
@@ -40,6 +40,7 @@ type visit struct {
 	rates      []float64
 	takeover   bool
 	generators int64
+	usePackage bool
 	listAfter  time.Duration
 
 	result run
@@ -51,6 +52,10 @@ func loadCommand() *cobra.Command {
 	cmd := v.command("load", "Play the workload against servers that are already running", func(ctx context.Context) error {
 		for i := range v.endpoints {
 			v.endpoints[i] = strings.TrimPrefix(v.endpoints[i], "http://")
+		}
+		if v.usePackage {
+			v.load.Connect = func() (load.Conn, error) { return clientKind{connect: packageClient}.dial(v.endpoints) }
+			v.load.AttemptTimeout = v.load.Patience
 		}
 		v.report.Runs = []*run{&v.result}
 		if err := v.withGenerator(ctx, v.endpoints, v.play); err != nil {
@@ -67,9 +72,8 @@ func loadCommand() *cobra.Command {
 	f.Float64SliceVar(&v.rates, "then", nil, "more rates to measure, after --rate")
 	f.BoolVar(&v.takeover, "takeover", false, "at the end, keep up --rate until you have struck the leader, and measure that")
 	f.Int64Var(&v.generators, "generators", 1, "how many generators move in step: each with its own --prefix, all with one new --seed")
-	v.addClientFlags(cmd)
+	f.BoolVar(&v.usePackage, "package-client", false, "connect through package client, which chooses the nodes and repeats calls itself")
 	f.DurationVar(&v.listAfter, "list-after", 0, "so long into the last rate, list all of the fleet's keys in pages (default: never)")
-	f.DurationVar(&v.load.ListPause, "list-pause", 0, "how long that list waits between pages, so that a small fleet's takes as long as a large one's")
 	cmd.MarkFlagsMutuallyExclusive("package-client", "watch-endpoints")
 	return cmd
 }

@@ -10,6 +10,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/cairn-kv/cairn/bench/internal/load"
 )
 
@@ -20,7 +22,7 @@ type report struct {
 	Started time.Time `json:"started"`
 	Machine string    `json:"machine"`
 
-	Baselines  *diskBaselines    `json:"floors,omitempty"`
+	Floors     *diskFloors       `json:"floors,omitempty"`
 	Runs       []*run            `json:"runs,omitempty"`
 	Failover   *failoverResult   `json:"failover,omitempty"`
 	Dead       []*deadRun        `json:"dead,omitempty"`
@@ -28,15 +30,22 @@ type report struct {
 	Heartbeats *heartbeatsResult `json:"heartbeats,omitempty"`
 	Storm      *stormResult      `json:"storm,omitempty"`
 	Retention  *retentionResult  `json:"retention,omitempty"`
-	Outage     *outageResult     `json:"outage,omitempty"`
 }
 
 func newReport() report {
 	commit, _ := exec.Command("git", "describe", "--always", "--dirty").Output() // blank outside a clone
 	machine := fmt.Sprintf("%s/%s, %s, %d cores", runtime.GOOS, runtime.GOARCH, runtime.Version(), runtime.NumCPU())
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		if cpus, err := proc.CPUInfo(); err == nil && len(cpus) > 0 {
+			machine += " of " + cpus[0].ModelName
+		}
+		if memory, err := proc.Meminfo(); err == nil && memory.MemTotalBytes != nil {
+			machine += fmt.Sprintf(", %d GiB", *memory.MemTotalBytes>>30)
+		}
+	}
 	return report{
 		Command: "bench " + strings.Join(os.Args[1:], " "), Commit: strings.TrimSpace(string(commit)),
-		Started: time.Now().UTC().Truncate(time.Second), Machine: machine + describeHardware(),
+		Started: time.Now().UTC().Truncate(time.Second), Machine: machine,
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/system"
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/test/cluster"
 )
 
@@ -137,9 +137,8 @@ func (r *retention) summarize(record *load.Record) {
 	}
 }
 
-// bill works out the use of the bucket between two requests, without the first and with the second. It
-// reports only the live data as stored, because the price adds the history that the default retention would
-// keep.
+// bill works out the bucket's use after one request, through another. Its stored
+// bytes are the live data's, since the price adds what the default retention keeps.
 func (r *retention) bill(after, through int) {
 	seconds := r.requests[through].Start.Sub(r.requests[after].Start).Seconds()
 	b := &system.BucketUsage{StoredBytes: float64(r.generator.Fleet.Bytes())}

@@ -66,8 +66,7 @@ type listPage struct {
 
 type listedObject struct{ Key, Size, LastModified string }
 
-// listAll merges one page of a listing from each emulator. The result ends where the first of the truncated
-// pages ends. An emulator's continuation token is the last key of its page, so one token serves for all.
+// listAll joins the emulators' pages, as far as the one that was cut off first. Their token is a page's last key.
 func listAll(transport http.RoundTripper, emulators []string, r *http.Request) (all listPage, err error) {
 	for _, emulator := range emulators {
 		request := r.Clone(r.Context())

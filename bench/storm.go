@@ -5,33 +5,31 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-kv/cairn/bench/internal/baseline"
+	"github.com/cairn-kv/cairn/bench/internal/floor"
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/system"
 	"github.com/cairn-kv/cairn/bench/internal/workload"
-	"github.com/cairn-kv/cairn/bucket"
-	"github.com/cairn-kv/cairn/bucket/s3"
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/test/cluster"
 )
 
 const (
 	stormCacheBytes = 1 << 30
-	// One watcher in currentEvery is attached before the storm, and is timed. The number is prime, so that it
-	// picks some watchers of every kind.
+	// One watcher in currentEvery is there before the storm, and is timed. That is
+	// prime so as to pick some of every kind.
 	currentEvery = 7
 	// Latecomers join in mid-storm, and are only a little behind.
 	latecomers       = 100
@@ -40,8 +38,6 @@ const (
 	listPageKeys     = 500
 	// Every watcher of a rack or more stalls, on this many connections.
 	stalledConnections = 100
-	// slowBytesPerSecond is what each connection of the --slow watchers reads.
-	slowBytesPerSecond = 200e3
 )
 
 type stormResult struct {
@@ -62,24 +58,19 @@ type stormResult struct {
 	StallUsage   system.Usage `json:"stall_usage"`
 	StallCatchUp load.Latency `json:"stall_catch_up"`
 
-	// A separate process measures these two, since the generator's own writes queue behind its replaying watchers.
-	BeforeStorm *stretch `json:"before_storm,omitempty"`
-	Storm       *stretch `json:"storm,omitempty"`
-
-	GeneratorInStorm load.Summary `json:"generator_in_storm"`
+	Storm            *stretch     `json:"storm,omitempty"`
 	CatchUp          load.Latency `json:"catch_up"`
 	LatecomerCatchUp load.Latency `json:"latecomer_catch_up"`
-	SlowCatchUp      load.Latency `json:"slow_catch_up,omitzero"`
 	ReplayedBytes    float64      `json:"replayed_bytes"`
 	FurtherTakeovers int64        `json:"further_takeovers"`
 	Usage            system.Usage `json:"usage"`
 	DownloadSeconds  float64      `json:"download_floor_seconds"`
 	PushSeconds      float64      `json:"push_floor_seconds"`
 
-	RebuildSeconds         float64      `json:"rebuild_seconds"`
-	RebuildBytes           float64      `json:"rebuild_bytes"`
-	RebuildBaselineSeconds float64      `json:"rebuild_floor_seconds"`
-	DuringRebuild          load.Summary `json:"during_rebuild"`
+	RebuildSeconds      float64      `json:"rebuild_seconds"`
+	RebuildBytes        float64      `json:"rebuild_bytes"`
+	RebuildFloorSeconds float64      `json:"rebuild_floor_seconds"`
+	DuringRebuild       load.Summary `json:"during_rebuild"`
 }
 
 var stormParts = []string{"lone", "list", "stall", "storm", "rebuild"}
@@ -89,8 +80,6 @@ type storm struct {
 	name          string
 	parts         []string
 	history, calm time.Duration
-	killAfter     time.Duration
-	slow          float64
 
 	servers   *system.System
 	generator *load.Generator
@@ -105,13 +94,12 @@ func stormCommand() *cobra.Command {
 	var s storm
 	cmd := s.command("storm", "Kill the leader, and have every watcher replay history at once", s.run)
 	s.addSystemFlags(cmd)
-	s.addProxyFlags(cmd)
+	// The replaying watchers stand for thousands of machines. With gRPC's client they would starve the servers.
+	s.load.StockClient, cmd.Flag("stock-client").DefValue = false, "false"
 	cmd.Flags().StringVar(&s.name, "system", system.Cairn, "cairn or etcd, which is not rebuilt")
 	cmd.Flags().StringSliceVar(&s.parts, "parts", stormParts, "what to measure")
 	cmd.Flags().DurationVar(&s.history, "history", time.Hour, "how much history to write first, counted at --rate")
 	cmd.Flags().DurationVar(&s.calm, "calm", 20*time.Second, "length of the calm measurement, and half that of the stall")
-	cmd.Flags().DurationVar(&s.killAfter, "kill-after", 0, "kill the leader so long into the storm (default: just before it)")
-	cmd.Flags().Float64Var(&s.slow, "slow", 0, "share of the storm's connections that read 200 KB a second until the rest have caught up")
 	return cmd
 }
 
@@ -120,12 +108,12 @@ func (s *storm) run(ctx context.Context) error {
 		checkChoices("system", []string{s.name}, []string{system.Cairn, system.Etcd})); err != nil {
 		return err
 	}
-	s.report.Storm, s.system.BystanderCores = &s.result, 1
+	s.report.Storm = &s.result
 	s.result.System, s.result.HistoryWrites = s.name, max(1, int(s.rate*s.history.Seconds()))
 	s.system.Cairn.Flags = slices.Insert(s.system.Cairn.Flags, 0, fmt.Sprint("--cache-bytes=", stormCacheBytes))
 	// The storm and the rest are guessed to take a tenth of the history's time, and a minute.
 	err := s.withSystem(ctx, s.name, s.rate*(s.history*11/10+time.Minute).Seconds(), func(servers *system.System) error {
-		return s.withGenerator(ctx, servers.ClientEndpoints, func(g *load.Generator, _ time.Duration) error {
+		return s.withGenerator(ctx, servers.Endpoints, func(g *load.Generator, _ time.Duration) error {
 			s.servers, s.generator = servers, g
 			return s.measure(ctx)
 		})
@@ -133,7 +121,7 @@ func (s *storm) run(ctx context.Context) error {
 	s.result.print()
 	if r := &s.result; err == nil {
 		fmt.Printf("headline: caught_up_s=%.1f floor_s=%.1f storm_p99_ms=%.2f calm_p99_ms=%.2f lone_s=%.2f list_s=%.1f rebuild_s=%.1f\n",
-			r.CatchUp.Max/1000, max(r.DownloadSeconds, r.PushSeconds), orZero(r.Storm).Confirm.P99, orZero(r.BeforeStorm).Confirm.P99,
+			r.CatchUp.Max/1000, max(r.DownloadSeconds, r.PushSeconds), orZero(r.Storm).Confirm.P99, r.Calm.Confirm.P99,
 			r.LoneWatcherSeconds, r.ListSeconds, r.RebuildSeconds)
 	}
 	return err
@@ -215,7 +203,7 @@ func (s *storm) flushedChunks(ctx context.Context) ([]bucket.Object, error) {
 }
 
 func (s *storm) objects(ctx context.Context, prefix string) (objects []bucket.Object, err error) {
-	err = baseline.Retry(func() (err error) {
+	err = floor.Retry(func() (err error) {
 		objects, err = s.bucket.List(ctx, prefix)
 		return err
 	})
@@ -285,48 +273,22 @@ func (s *storm) stall(ctx context.Context) (err error) {
 	return stalled.Leave()
 }
 
-func (s *storm) replay(ctx context.Context) (err error) {
+func (s *storm) replay(ctx context.Context) error {
 	g, r := s.generator, &s.result
 	random := rand.New(rand.NewPCG(g.Seed, 1))
-	start := func() int64 { return s.oldest + 1 + random.Int64N(int64(r.HistoryWrites)) }
-	var fastWatches, slowWatches []workload.Watch
-	for i, w := range g.Fleet.Watches() {
-		if len(slowWatches) < int(s.slow*float64(i+1)) {
-			slowWatches = append(slowWatches, w)
-		} else {
-			fastWatches = append(fastWatches, w)
-		}
-	}
-	slowConnections := int(math.Ceil(s.slow * float64(g.Fleet.Connections())))
-	crowd := g.NewAudience(fastWatches, max(1, g.Fleet.Connections()-slowConnections), start)
-	slow := g.NewAudience(slowWatches, slowConnections, start)
+	crowd := g.NewAudience(g.Fleet.Watches(), g.Fleet.Connections(), func() int64 { return s.oldest + 1 + random.Int64N(int64(r.HistoryWrites)) })
 	if err := errors.Join(s.findHistory(ctx), s.emptyCaches()); err != nil {
 		return err
 	}
-	other, err := s.startBystander(ctx)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, other.stop()) }()
-	log.Printf("  storm: killing the leader after %v", s.warmUp+s.calm+s.killAfter)
+	log.Printf("  storm: killing the leader after %v", killLeadIn)
 	var term int64
-	var calmEnded, joined time.Time
 	record, err := g.Run(s.rate, func(ctx context.Context) error {
-		if err := wait.Sleep(ctx, s.warmUp+s.calm); err != nil {
+		if err := wait.Sleep(ctx, killLeadIn); err != nil {
 			return err
 		}
 		leader, err := s.servers.Leader(ctx)
 		if err != nil {
 			return err
-		}
-		calmEnded = time.Now()
-		hurry := slow.Throttle(slowBytesPerSecond)
-		join := sync.OnceFunc(func() { joined = time.Now(); crowd.Join(); slow.Join() })
-		if s.killAfter > 0 {
-			join()
-			if err := wait.Sleep(ctx, s.killAfter); err != nil {
-				return err
-			}
 		}
 		term = g.Term()
 		s.servers.Processes[leader].Kill()
@@ -334,31 +296,16 @@ func (s *storm) replay(ctx context.Context) (err error) {
 			return err
 		}
 		term = g.Term()
-		r.Usage, err = s.servers.Measure(ctx, func() error {
-			join()
-			if err := s.stampede(ctx, crowd); err != nil {
-				return err
-			}
-			hurry()
-			r.SlowCatchUp, err = slow.CatchUp()
-			return err
-		})
+		r.Usage, err = s.servers.Measure(ctx, func() error { return s.stampede(ctx, crowd) })
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	took := time.Duration(r.CatchUp.Max * float64(time.Millisecond))
-	r.GeneratorInStorm = record.Between(crowd.Joined(), crowd.Joined()+took).Summary()
-	// The calm ends a little early, since the writes in flight at the kill wait for the takeover.
-	seen, err := other.report(period{calmEnded.Add(-s.calm), s.calm * 9 / 10}, period{joined, took})
-	if err != nil {
-		return err
-	}
-	r.BeforeStorm, r.Storm = seen[0], seen[1]
+	r.Storm = newStretch(record, crowd.Joined(), crowd.Joined()+time.Duration(r.CatchUp.Max*float64(time.Millisecond)))
 	r.FurtherTakeovers = g.Term() - term
 	log.Printf("  storm: caught up in %.1f s; measuring the floors", r.CatchUp.Max/1000)
-	return s.measureBaselines(ctx, crowd.ReplayedBytes())
+	return s.measureFloors(ctx, crowd.ReplayedBytes())
 }
 
 // emptyCaches deletes what the nodes have cached on disk, which may vanish at any time.
@@ -377,6 +324,7 @@ func (s *storm) emptyCaches() (err error) {
 
 func (s *storm) stampede(ctx context.Context, crowd *load.Audience) (err error) {
 	g := s.generator
+	crowd.Join()
 	if err := wait.Sleep(ctx, latecomersJoin); err != nil {
 		return err
 	}
@@ -394,18 +342,18 @@ func (s *storm) stampede(ctx context.Context, crowd *load.Audience) (err error) 
 	return err
 }
 
-func (s *storm) measureBaselines(ctx context.Context, replayed []int64) error {
+func (s *storm) measureFloors(ctx context.Context, replayed []int64) error {
 	for _, n := range replayed {
 		s.result.ReplayedBytes += float64(n)
 	}
-	push, err := baseline.Push(ctx, s.generator, replayed)
+	push, err := floor.Push(ctx, replayed)
 	if s.result.PushSeconds = push.Seconds(); err != nil || s.bucket == nil {
 		return err
 	}
 	for _, o := range s.chunks {
 		s.result.HistoryBytes += float64(o.Bytes)
 	}
-	download, err := baseline.Download(ctx, s.bucket, s.chunks, len(s.servers.Processes)-1)
+	download, err := floor.Download(ctx, s.bucket, s.chunks, len(s.servers.Processes)-1)
 	s.result.DownloadSeconds = download.Seconds()
 	return err
 }
@@ -443,11 +391,11 @@ func (s *storm) rebuild(ctx context.Context) error {
 		return err
 	}
 	r.RebuildBytes = usage.Bucket.ReadBytesByNode[node.Name]
-	return s.measureRebuildBaseline(ctx)
+	return s.measureRebuildFloor(ctx)
 }
 
-// measureRebuildBaseline downloads as many bytes as the rebuild did, newest objects first.
-func (s *storm) measureRebuildBaseline(ctx context.Context) error {
+// measureRebuildFloor downloads as many bytes as the rebuild did, newest objects first.
+func (s *storm) measureRebuildFloor(ctx context.Context) error {
 	objects, err := s.objects(ctx, "")
 	if err != nil {
 		return err
@@ -455,8 +403,8 @@ func (s *storm) measureRebuildBaseline(ctx context.Context) error {
 	slices.SortFunc(objects, func(a, b bucket.Object) int { return b.Modified.Compare(a.Modified) })
 	left := int64(s.result.RebuildBytes)
 	objects = slices.DeleteFunc(objects, func(o bucket.Object) bool { left -= o.Bytes; return left+o.Bytes <= 0 })
-	took, err := baseline.Download(ctx, s.bucket, objects, 1)
-	s.result.RebuildBaselineSeconds = took.Seconds()
+	took, err := floor.Download(ctx, s.bucket, objects, 1)
+	s.result.RebuildFloorSeconds = took.Seconds()
 	return err
 }
 
@@ -476,20 +424,12 @@ func (r *stormResult) print() {
 			r.DuringStall.Confirm, r.StallUsage.MemoryBytes/1e9, r.StallCatchUp.Max/1000)
 	}
 	if r.Storm != nil {
-		t.addSummary("storm: generator: ", r.GeneratorInStorm)
-		t.addSummary("before it: bystander: ", r.BeforeStorm.Summary)
-		t.addSummary("storm: bystander: ", r.Storm.Summary)
+		t.addSummary("storm: ", r.Storm.Summary)
 		t.addf("storm: caught up", "all in %.1f s, half in %.1f s; latecomers in %.2f s", r.CatchUp.Max/1000, r.CatchUp.P50/1000, r.LatecomerCatchUp.Max/1000)
 		t.addf("storm: floors", "%.1f s to push %.2f GB; %.1f s to download %.2f GB to each node", r.PushSeconds, r.ReplayedBytes/1e9, r.DownloadSeconds, r.HistoryBytes/1e9)
 		t.addf("storm: further takeovers", "%d", r.FurtherTakeovers)
 		t.addf("storm: CPU", "%.1f cores, and %.1f for the generator", r.Usage.Cores, r.Usage.GeneratorCores)
 		t.addf("storm: largest node", "%.2f GB of memory at its peak, %.2f GB of disk at the end", r.Usage.PeakMemoryBytes/1e9, r.Usage.DiskBytes/1e9)
-		if r.SlowCatchUp.Max > 0 {
-			t.addf("storm: slow readers", "current in %.1f s", r.SlowCatchUp.Max/1000)
-		}
-		if r.Usage.ProxyCores > 0 {
-			t.addf("storm: proxies", "%.1f cores; the largest had %.0f MiB at its peak", r.Usage.ProxyCores, r.Usage.ProxyPeakMemoryBytes/(1<<20))
-		}
 		var read []string
 		for name, bytes := range orZero(r.Usage.Bucket).ReadBytesByNode {
 			read = append(read, fmt.Sprintf("%s %.2f GB (%.2f times the history)", name, bytes/1e9, bytes/r.HistoryBytes))
@@ -499,7 +439,7 @@ func (r *stormResult) print() {
 		}
 	}
 	if r.RebuildSeconds > 0 {
-		t.addf("rebuild", "%.1f s; its %.2f GB download in %.1f s; confirm %v", r.RebuildSeconds, r.RebuildBytes/1e9, r.RebuildBaselineSeconds, r.DuringRebuild.Confirm)
+		t.addf("rebuild", "%.1f s; its %.2f GB download in %.1f s; confirm %v", r.RebuildSeconds, r.RebuildBytes/1e9, r.RebuildFloorSeconds, r.DuringRebuild.Confirm)
 	}
 	t.print()
 }

@@ -17,12 +17,12 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cairn-kv/cairn/client"
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
-type submit = func(context.Context, store.Proposal) (store.Result, error)
+type submit = func(context.Context, store.Proposal) (store.Verdict, error)
 
 // connect returns a client with one endpoint of node for each way to submit.
 func connect(t *testing.T, node *apitest.Node, submits ...submit) *client.Client {
@@ -47,10 +47,10 @@ func TestWritesApplyOnceThroughLostRepliesAndLateCopies(t *testing.T) {
 	node := apitest.NewNode(t)
 	const writers, writes = 8, 25
 	late := make(chan store.Proposal, 100*writers*writes)
-	faulty := func(ctx context.Context, p store.Proposal) (store.Result, error) {
+	faulty := func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
 		switch rand.N(6) {
 		case 0:
-			return store.Result{}, store.ErrRefused
+			return store.Verdict{}, store.ErrRefused
 		case 1:
 			late <- p
 		case 2:
@@ -58,7 +58,7 @@ func TestWritesApplyOnceThroughLostRepliesAndLateCopies(t *testing.T) {
 		default:
 			return node.Submit(ctx, p)
 		}
-		return store.Result{}, store.ErrUnknown
+		return store.Verdict{}, store.ErrUnknown
 	}
 	c := connect(t, node, faulty, faulty, faulty)
 
@@ -98,14 +98,13 @@ func TestResolveSettlesAnUnknownOutcome(t *testing.T) {
 		node := apitest.NewNode(t)
 		ctx, giveUp := context.WithCancel(t.Context())
 		sent := make(chan store.Proposal, 1)
-		silent := connect(t, node, func(call context.Context, p store.Proposal) (store.Result, error) {
+		silent := connect(t, node, func(call context.Context, p store.Proposal) (store.Verdict, error) {
 			if applied {
 				_, _ = node.Submit(call, p)
 			}
 			sent <- p
 			giveUp()
-			<-call.Done() // or the node, which knows the result, might answer before the client has left
-			return store.Result{}, store.ErrUnknown
+			return store.Verdict{}, store.ErrUnknown
 		})
 		_, err := silent.Put(ctx, "key", "value")
 		unknown, ok := errors.AsType[*client.UnknownError](err)
@@ -151,9 +150,9 @@ func TestAStoredIDGivesTheFirstResponseUntilItIsTooOld(t *testing.T) {
 func TestARefusalIsEtcdsOwnErrorEvenAfterALostReply(t *testing.T) {
 	node := apitest.NewNode(t)
 	var calls atomic.Int32
-	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Result, error) {
+	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
 		if calls.Add(1) == 1 {
-			return store.Result{}, store.ErrUnknown
+			return store.Verdict{}, store.ErrUnknown
 		}
 		return node.Submit(ctx, p)
 	})
@@ -167,12 +166,12 @@ func TestARefusalIsEtcdsOwnErrorEvenAfterALostReply(t *testing.T) {
 func TestAWriteThatIsTurnedAwayIsTriedAgainWithNoDoubt(t *testing.T) {
 	node := apitest.NewNode(t)
 	var calls atomic.Int32
-	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Result, error) {
+	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
 		if p.Repeat {
 			t.Error("the write was taken to be in doubt")
 		}
 		if calls.Add(1) < 3 {
-			return store.Result{Refusal: store.Overloaded}, nil
+			return store.Verdict{Refusal: store.Overloaded}, nil
 		}
 		return node.Submit(ctx, p)
 	})
@@ -184,7 +183,7 @@ func TestAWriteThatIsTurnedAwayIsTriedAgainWithNoDoubt(t *testing.T) {
 func TestAWriteMovesOnFromANodeThatHangs(t *testing.T) {
 	node := apitest.NewNode(t)
 	var calls atomic.Int32
-	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Result, error) {
+	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
 		if calls.Add(1) == 1 {
 			<-t.Context().Done()
 		}
@@ -212,12 +211,12 @@ func TestNothingIsWrittenToAServerThatIgnoresIDs(t *testing.T) {
 func TestARefusalIsNotCalledUnknownBecauseTheClusterIsSlow(t *testing.T) {
 	t.Parallel()
 	node := apitest.NewNode(t)
-	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Result, error) {
+	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
 		switch {
 		case p.Command.Kind == store.KindFence:
 			time.Sleep(2500 * time.Millisecond) // longer than a copy is given at first
 		case !p.Repeat:
-			return store.Result{}, store.ErrUnknown
+			return store.Verdict{}, store.ErrUnknown
 		}
 		return node.Submit(ctx, p)
 	})
@@ -226,10 +225,10 @@ func TestARefusalIsNotCalledUnknownBecauseTheClusterIsSlow(t *testing.T) {
 	}
 }
 
-// A otherClusterNode is a node of another cluster.
-type otherClusterNode struct{ *apitest.Node }
+// A foreigner is a node of another cluster.
+type foreigner struct{ *apitest.Node }
 
-func (f otherClusterNode) Cluster() etcdapi.Cluster {
+func (f foreigner) Cluster() etcdapi.Cluster {
 	c := f.Node.Cluster()
 	c.ID++
 	return c
@@ -238,7 +237,7 @@ func (f otherClusterNode) Cluster() etcdapi.Cluster {
 func TestAClientKeepsToItsFirstCluster(t *testing.T) {
 	t.Parallel()
 	c, other := connect(t, apitest.NewNode(t), nil), apitest.NewNode(t)
-	_, address := other.Serve(t, otherClusterNode{other}, etcdapi.Options{})
+	_, address := other.Serve(t, foreigner{other}, etcdapi.Options{})
 	if _, err := c.Put(t.Context(), "key", ""); err != nil {
 		t.Fatal(err)
 	}

@@ -6,13 +6,11 @@ WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY cmd cmd
-COPY bucket bucket
 COPY client client
-COPY embed embed
 COPY internal internal
 ARG VERSION
 RUN CGO_ENABLED=0 go build -trimpath -o /out/cairn \
-        -ldflags "-X github.com/cairn-kv/cairn/internal/base/version.release=$VERSION" ./cmd/cairn \
+        -ldflags "-X github.com/cairn-kv/cairn/internal/version.release=$VERSION" ./cmd/cairn \
     && mkdir /out/data
 
 FROM scratch

@@ -1,7 +1,5 @@
 # The leader lease: sealing first, one put in doubt, and a permit that expires by itself
 
-Decision: followers seal a lost leader's epoch and then take the lease with one put, and a leader writes to the bucket only under a short permit. 2027-01-04. Superseded in part by [102](102-the-permits-length.md), which shortens the permit.
-
 ## The problem
 
 The bucket is the only arbiter, and a request to it takes 50-300 ms, sometimes fails, and sometimes takes effect after

@@ -1,7 +1,5 @@
 # v0.1.0: the first whole system
 
-Decision: commit 1084cf2 is the first whole system, and later builds are measured against it. 2027-01-04. Superseded in part by [186](186-no-older-builds.md): this commit is not a release, and has no tag.
-
 The tag `v0.1.0` is commit `1084cf27639e3d7018861eddf21e814038506e6a`. Later versions are measured against it.
 
 It is the first commit at which real processes passed these stories with the stock client: a leader killed under load

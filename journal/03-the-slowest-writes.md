@@ -1,7 +1,5 @@
 # The slowest 1% of writes: the collector, and the key that thousands watch
 
-Decision: a node fits GOMAXPROCS to its load, and delivers a change that thousands watch a few streams at a time. 2027-01-04. Superseded in part by [220](220-what-was-bought-for-the-benchmark.md), which removes the slower lane for a rare crowd.
-
 ## The problem
 
 At full size on a quiet 32-core machine, v0.1.0 took a write to its last watcher in 3.1 ms at the median and 12.6 ms

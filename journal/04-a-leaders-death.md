@@ -1,7 +1,5 @@
 # A leader's death: the kernel was hiding it for 400 ms
 
-Decision: the heap asks for huge pages so that a killed process closes its sockets sooner, and a candidate sends three copies of its put. 2027-01-04. Superseded in part by [87](87-a-node-that-is-cut-off.md) and [135](135-the-leader-timeout.md), which shorten the timeouts.
-
 ## The problem
 
 With a small data set, killing the leader stopped writes for about 240 ms: one put, as designed. At full size the gap

@@ -1,7 +1,5 @@
 # A synced log, or a quorum in memory
 
-Decision: a quorum syncs each write to its local logs before it is confirmed, and no flag turns that off. 2027-01-04. Stands.
-
 The bucket has every write about a second after it is confirmed. Is the local log worth its sync, for that one second?
 
 949feb9 ("node: try a quorum in memory, ...") adds `--trial-memory`: nodes acknowledge from memory and write no log at
@@ -24,7 +22,7 @@ its share.
 It keeps the letter of the first promise: while a majority of *processes* live, nothing is lost. The difference is when
 a majority restart together, through a power cut, a crash on the same input, or a careless deploy.
 
-- **Synced:** they come back with their disks, close the epoch by [rule (c)](../docs/design/protocol.md), and lose nothing.
+- **Synced:** they come back with their disks, close the epoch by [rule (c)](../docs/protocol.md), and lose nothing.
   Nobody is paged.
 - **In memory:** confirmed writes that the bucket lacks may be gone. That is a second or two of them, thousands at
   peak, and up to a whole lease (15 s) if the bucket was failing too. Watchers may have acted on them.

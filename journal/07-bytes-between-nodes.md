@@ -1,7 +1,5 @@
 # What goes between nodes
 
-Decision: streams between nodes are compressed with s2, and do not carry previous values. 2027-01-04. Stands.
-
 At peak the nodes send each other 36 MB a second. Between AWS's zones a GB costs $0.01 to leave and $0.01 to arrive, so
 with a node in each of three that is $1,900 a month, some fifty times the bucket's bill. Two questions were open:
 

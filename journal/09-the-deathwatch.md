@@ -1,7 +1,5 @@
 # Half of a failover was still the kernel
 
-Decision: a small second process holds a copy of each accepted socket, and closes them the moment that the node dies. 2027-01-04. Stands.
-
 ## The problem
 
 After [huge pages](04-a-leaders-death.md) we believed that a killed leader's sockets closed in 30 ms, as a small program's

@@ -1,7 +1,5 @@
 # The emulator: a handler of our own over a directory with no index
 
-Decision: the S3 emulator is an HTTP handler of our own, over a directory of plain files with no index. 2027-01-04. Stands.
-
 **Problem.** Every cluster test and benchmark needs an S3 that is exact about consistency, wrong on demand in
 the ways that S3 is, and never the bottleneck (200 MB/s of puts, 1 GB/s of gets).
 

@@ -1,6 +1,6 @@
-# A lost head
+Decision: a node that finds the head missing or rolled back halts and saves its log in the bucket, and `cairn recover` builds a new head from those logs and the objects. 2027-01-05. Stands, with the corrections of [181](181-a-recovery-that-refuses.md) and [182](182-its-own-head-put-back.md).
 
-Decision: a node that finds the head missing or rolled back halts and saves its log in the bucket, and `cairn recover` builds a new head from those logs and the objects. 2027-01-05. Superseded in part by [181](181-a-recovery-that-refuses.md) and [182](182-its-own-head-put-back.md), which correct it.
+# A lost head
 
 ## The problem
 

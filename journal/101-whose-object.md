@@ -1,6 +1,6 @@
-# Whose object is it?
-
 Decision: the keeper deletes only objects that the checksum chain ties to its own history. 2027-01-05. Superseded by [180](180-the-clusters-id-in-every-name.md) and [186](186-no-older-builds.md).
+
+# Whose object is it?
 
 The keeper deleted every object of an earlier epoch that the head did not name. A cluster that had been founded over
 another's objects therefore deleted them. Founding there is now refused ([100](100-a-lost-head.md)), but objects can still be

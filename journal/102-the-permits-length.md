@@ -1,6 +1,6 @@
-# The permit's length
+Decision: the permit lasts 100 ms whatever the flags say, and a stalled leader gets it back from its followers. 2027-01-05. Stands, but [192](192-a-leader-that-keeps-stalling.md) made it 130 ms.
 
-Decision: the permit lasts 100 ms whatever the flags say, and a stalled leader gets it back from its followers. 2027-01-05. Superseded in part by [192](192-a-leader-that-keeps-stalling.md), which makes the permit 130 ms.
+# The permit's length
 
 The [permit](01-leader-lease.md) lasted the leader's own `--leader-timeout`, but it is the followers' timeout that decides when
 it is replaced. `go test ./test/faults -run LongTimeout` pauses a leader that has a timeout of a minute among followers with the

@@ -1,6 +1,6 @@
-# Wrong wall clocks
-
 Decision: history ages by the cluster's own count of time, and `restore --time` believes a stamp only if it fits among the others. 2027-01-05. Stands.
+
+# Wrong wall clocks
 
 `go test ./test/recovery -run 'Jump|HoursAhead' -clocks` builds nodes whose `time.Now` can be five hours ahead. On the build before:
 

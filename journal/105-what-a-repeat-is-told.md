@@ -1,6 +1,6 @@
 # What Resolve and a repeat are told
 
-Decision: a receipt says whether its request changed anything, and every error that a repeat gets is first checked against its id. 2027-01-05. Superseded in part by [186](186-no-older-builds.md), which changes how the receipt is stored.
+Decided on 2027-01-05: a receipt says whether its request changed anything, and every error that a repeat gets is first checked against its id. Stands.
 
 Review found three wrong answers, and `go test ./internal/etcdapi -run 'Resolve|Repeat'` showed each before the change. The options
 that lost were weighed on paper.

@@ -1,6 +1,6 @@
 # Where etcd 3.6 is right
 
-Decision: a keys-only range shows leases, as in 3.6; in the two other differences that we found, Cairn follows 3.7. 2027-01-05. Stands.
+Decided on 2027-01-05: a keys-only range shows leases, as in 3.6. In the two other differences that we found, Cairn follows 3.7. Stands.
 
 etcd 3.7 answers a keys-only range from an index that has no leases (etcd#22209). The [differential test](70-etcd-as-the-oracle.md) saw the
 difference, and we copied it, with a comment to explain it. Vitess's TryLock reads leases that way, and blocked. An oracle says what etcd

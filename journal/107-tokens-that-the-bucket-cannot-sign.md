@@ -1,6 +1,6 @@
 # Tokens that the bucket cannot sign, and that use keeps alive
 
-Decision: each process signs tokens with its own Ed25519 key, and the log holds digests of the public keys and of the tokens that are in use. 2027-01-05. Superseded in part by [186](186-no-older-builds.md), which drops the support for older builds.
+Decided on 2027-01-05: each process signs tokens with its own Ed25519 key, and the log holds digests of the public keys and of the tokens that are in use. Stands.
 
 [Tokens were signed](85-who-is-calling.md) with a secret in the replicated state, so whoever could read the bucket could be root for a hundred years.
 And use did not extend one: with `--auth-token-ttl 5`, python3-etcd3 writing five times a second was locked out after 5.4 s. A token must

@@ -1,6 +1,6 @@
 # Receipts without a write
 
-Decision: receipts of requests that write no key have budgets, of which a user may take half of what is left, and root's commands are exempt. 2027-01-05. Stands.
+Decided on 2027-01-05: receipts of requests that write no key have budgets, of which a user may take half of what is left, and root's commands are exempt. Stands.
 
 [Ids are forgotten below a revision](22-verdicts-and-request-ids.md), so while no key changes nothing is forgotten. The table refused
 everything but writes at 1.1 million. A user with no role could fill it with `Resolve`, and then nobody could grant a lease, compact, or delete that user.

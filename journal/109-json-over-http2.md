@@ -1,6 +1,6 @@
 # JSON over HTTP/2
 
-Decision: TLS prefers `h2`, and our transport passes each request that is not gRPC to the gateway. 2027-01-05. Stands.
+Decided on 2027-01-05: TLS prefers `h2`, and our transport passes each request that is not gRPC to the gateway. Stands.
 
 The client port preferred `http/1.1`, on the guess that whoever offers both has come for JSON. HAProxy offers both, and so does gRPC's Go
 client if it shares a `tls.Config` with net/http. Through HAProxy 2.6 with `alpn h2,http/1.1`, a put got `404 page not found`.

@@ -1,7 +1,5 @@
 # The S3 client: one attempt, a guard at the socket, and a probe
 
-Decision: the S3 client makes one attempt, checks the lease once it has a connection, and probes the store's conditional puts at each start. 2027-01-04. Stands.
-
 ## Where the lease is checked
 
 **Problem.** A deposed leader that wakes must upload nothing. A check before calling the SDK leaves a long gap:

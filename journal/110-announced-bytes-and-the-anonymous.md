@@ -1,6 +1,6 @@
 # Bytes as they arrive, and little for the anonymous
 
-Decision: charge a request for what has arrived, time out one that stalls, count by user, and keep anonymous calls in a small ledger of their own. 2027-01-05. Superseded in part by [235](235-one-admission-queue.md).
+Charge a request for what has arrived, time out one that stalls, count by user, and keep anonymous calls in a small ledger of their own. 2027-01-05. Stands.
 
 [Page 86](86-what-a-client-may-hold.md) charged a message in full as soon as its length was known, "so that one which is never finished counts
 too". That made five bytes worth 2 MiB. It also let two addresses fill a node, since each could have three quarters, and it forced a stream's

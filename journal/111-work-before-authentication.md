@@ -1,6 +1,6 @@
 # Work before authentication
 
-Decision: decode little for the anonymous, and pace what is cheap to send and costly to answer. 2027-01-05. Superseded in part by [235](235-one-admission-queue.md).
+Decode little for the anonymous, and pace what is cheap to send and costly to answer. 2027-01-05. Stands.
 
 A transaction of 1.8 MB, nested three deep, was checked for duplicate keys before its caller was. That check compared each put with each deletion. Four such
 calls at a time took 24.8 s of a node's processors in 6 s, and none of them finished. The check now keeps deleted ranges merged in a B-tree, and a

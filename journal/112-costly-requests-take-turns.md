@@ -1,6 +1,6 @@
 # Costly requests take turns
 
-Decision: bound what one transaction can cost, and have each client's costly requests wait behind its own, on the node that it asked. 2027-01-05. Superseded in part by [235](235-one-admission-queue.md).
+Bound what one transaction can cost, and have each client's costly requests wait behind its own, on the node that it asked. 2027-01-05. Stands.
 
 A leader decides one request at a time, and gives its line a millisecond in each step. But it cannot stop in the middle of a request, and its line knew nothing of clients.
 The attacker here is a user held to one prefix. The bystander is another, who times each write to its event. The machine was busy with other work.

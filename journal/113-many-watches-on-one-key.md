@@ -1,6 +1,6 @@
 # Many watches on one key
 
-Decision: bound every plan, and move a client whose watches hold up the hub to replay. 2027-01-05. Stands.
+Bound every plan, and move a client whose watches hold up the hub to replay. 2027-01-05. Stands.
 
 One user with 100,000 watches on a key, writing to it, deposed the leader. I expected the hub's loop over them to be the cause. That only delays events. The memory pointed elsewhere: the
 watchers' outbox filled, they went to replay, and a pass planned all the records in memory at once. A plan has 24 bytes for each pair of a change and a watcher, so a thousand revisions make 2.4 GB.

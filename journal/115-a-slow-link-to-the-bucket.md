@@ -1,6 +1,6 @@
-# A slow link to the bucket
+Uploads fit a window that follows the link, and no request has a limit on its whole length. 2027-01-05. Stands.
 
-Decision: uploads fit a window that follows the link, and no request has a limit on its whole length. 2027-01-05. Stands.
+# A slow link to the bucket
 
 With 20 MB/s of random values and a 10 MB/s link, nothing was flushed again, even after the load had stopped. Up to 48 chunks
 shared the link, each had 30 s for the whole of its upload, and so all timed out together and started over. The leader then

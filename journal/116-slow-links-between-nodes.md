@@ -1,6 +1,6 @@
-# Slow links between nodes
+A busy stream restarts every wait for its sender, and a follower forwards only what its link carries. 2027-01-05. Stands.
 
-Decision: a busy stream restarts every wait for its sender, and a follower forwards only what its link carries. 2027-01-05. Stands.
+# Slow links between nodes
 
 After [115](115-a-slow-link-to-the-bucket.md) we looked for the same mistake between nodes. The transport was sound: it gives
 up a stream only after silence. But it hands over whole batches, and the protocol counted 500 ms without a *message* as a lost

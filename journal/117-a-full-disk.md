@@ -1,6 +1,6 @@
-# A disk that the log filled
+A log that has filled its disk is emptied by renaming its manifest, once the bucket has all of it. 2027-01-05. Stands.
 
-Decision: a log that has filled its disk is emptied by renaming its manifest, once the bucket has all of it. 2027-01-05. Stands.
+# A disk that the log filled
 
 The way back from a failed write was to replace the whole log: write a new segment, write a new manifest, and then delete the
 old segments. On a full disk the first step fails for ever. Starting a node writes a manifest too, so it could not restart.

@@ -1,6 +1,6 @@
-# One huge entry, and one budget for the archive
+A huge block is written and restored in pieces, in the same format, and the archive's memory follows one limit. 2027-01-05. Its reason for keeping the format is superseded by [186](186-no-older-builds.md). The rest stands.
 
-Decision: a huge block is written and restored in pieces, in the same format, and the archive's memory follows one limit. 2027-01-05. Superseded by [202](202-values-in-the-bucket.md), which removes the pieces, and [225](225-one-memory-monitor.md), which replaces the limit.
+# One huge entry, and one budget for the archive
 
 A deletion is a small entry, but its chunk holds every value that it replaced, up to 256 MiB. Forty-eight chunks could be built
 at once. The [window of uploads](115-a-slow-link-to-the-bucket.md) now counts replaced values, and sends such an entry alone.

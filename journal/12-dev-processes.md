@@ -1,7 +1,5 @@
 # `cairn dev`: children tied by pipes
 
-Decision: `cairn dev` runs the emulator and the nodes as child processes, which stop in order when their pipes close. 2027-01-04. Stands.
-
 **Problem.** A node flushes to the bucket as it stops, so the emulator must outlast the nodes. But Ctrl-C signals
 the terminal's whole process group at once, and a `cairn dev` that is killed with -9 can't put anything in order.
 

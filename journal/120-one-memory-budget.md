@@ -1,6 +1,6 @@
-# One memory budget
+`--memory-bytes` is divided into fixed shares in one function, and the collector is given a soft limit. 2027-01-05. Stands.
 
-Decision: `--memory-bytes` is divided into fixed shares in one function, and the collector is given a soft limit. 2027-01-05. Superseded in part by [225](225-one-memory-monitor.md), which replaces the fixed shares.
+# One memory budget
 
 Every limit had been chosen for a node of 12 GB: 768 MiB of backlog, 512 MiB of recent records, up to 1,280 MiB of garbage, 2 GiB
 of requests. A small store filled them just as a large one did. With 200 keys of 100 KB of noise, rewritten by 64 writers for 20 s, three

@@ -1,6 +1,6 @@
-# The quota
+A store is full when its live data has reached the quota, and the alarm is read off the state. 2027-01-05. Stands.
 
-Decision: a store is full when its live data has reached the quota, and the alarm is read off the state. 2027-01-05. Superseded in part by [186](186-no-older-builds.md), which changes how the refusal is stored.
+# The quota
 
 Nothing bounded the live data, so too much of it killed every node, and killed each again as it restored. etcd's clients and operators
 know one answer to that: `mvcc: database space exceeded`, and the alarm `NOSPACE`.

@@ -1,6 +1,6 @@
-# Large deletions
+A write of more than 2,048 keys is decided and applied beside the steps, and stays one entry. 2027-01-05. Stands.
 
-Decision: a write of more than 2,048 keys is decided and applied beside the steps, and stays one entry. 2027-01-05. Stands.
+# Large deletions
 
 Deleting 600,000 small keys took one step of the leader, and then one of each follower. Nothing else happens during a step, not even a
 heartbeat, so the followers took over.

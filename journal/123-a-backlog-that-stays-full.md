@@ -1,6 +1,6 @@
-# A backlog that stays full
+While the backlog stays full, writes queue at the leader, and the log is pinned briefly for a voter that is catching up. 2027-01-05. The queue stands; [191](191-following-while-restoring.md) replaced the pin.
 
-Decision: while the backlog stays full, writes queue at the leader, and the log is pinned briefly for a voter that is catching up. 2027-01-05. Superseded in part by [191](191-following-while-restoring.md), which replaces the pin.
+# A backlog that stays full
 
 With 768 MiB of backlog, a full one meant that the bucket was down. With the 64 MiB of a small node it is what heavy writes look like:
 the leader takes a few writes each time that a head lands. Two things that had never mattered then did.

@@ -1,6 +1,6 @@
 # The deathwatch acts on either sign of a death
 
-Decision: the watcher hangs up when the signal comes or when its line to the node ends, whichever is first. 2027-01-04. Stands.
+Decided on 2027-01-05: the watcher hangs up when the signal comes or when its line to the node ends, whichever is first. Stands.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A stream between nodes outlasts the leader timeout
 
-Decision: a silent stream is given up after 2 s, or after `--leader-timeout` and one second if that is longer. 2027-01-04. Stands.
+Decided on 2027-01-05: a silent stream is given up after 2 s, or after `--leader-timeout` and one second if that is longer. Stands.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A list of the past fetches ahead for its later pages
 
-Decision: a long list at an old revision prefetches the old versions of the keys that come next, and keeps them in memory. 2027-01-04. Stands.
+Decided on 2027-01-05: a long list at an old revision prefetches the old versions of the keys that come next, and keeps them in memory. Stands.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Tests that relied on timing to set their scene
 
-Decision: five tests that relied on timing were wrong, and are replaced by ones with the same checks and limits. 2027-01-05. Stands.
+Decided on 2027-01-05: these tests were wrong, and are replaced by ones with the same checks and limits. Stands.
 
 The README's test command failed on two and on four cores. Three of the causes were in the system
 ([125](125-two-signs-of-a-death.md), [126](126-streams-outlast-the-leader-timeout.md), [127](127-listing-the-past.md)). In those below,

@@ -1,7 +1,5 @@
 # How the local log writes
 
-Decision: the local log makes buffered writes, compressed with s2, into files that were written beforehand. 2027-01-04. Stands.
-
 A write is confirmed after two logs have synced it, so one append is on the path of every write. The load is
 3,000 to 30,000 entries a second, of 6.7 KB on average; a local cluster puts three logs on one disk.
 

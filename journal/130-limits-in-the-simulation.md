@@ -1,6 +1,6 @@
-# Deletions, bandwidth, memory and disk in the simulation
+The simulation deletes keys, attaches them to leases, and has limits on bandwidth, memory and disk. 2027-01-05, stands.
 
-Decision: the simulation deletes keys, attaches them to leases, and has limits on bandwidth, memory and disk. 2027-01-05. Superseded in part by [191](191-following-while-restoring.md), which undoes two of its corrections.
+# Deletions, bandwidth, memory and disk in the simulation
 
 ## The problem
 

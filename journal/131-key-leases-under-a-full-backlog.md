@@ -1,6 +1,6 @@
-# Key leases go on while the backlog is full
+Renewals and expiries of key leases have a reserve beyond the backlog's limit. 2027-01-05, stands.
 
-Decision: renewals and expiries of key leases have a reserve beyond the backlog's limit. 2027-01-05. Stands.
+# Key leases go on while the backlog is full
 
 ## The problem
 

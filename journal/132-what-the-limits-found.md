@@ -1,6 +1,6 @@
-# What else the wider simulation found
+Three more faults that the wider simulation found are mended in the protocol, and a fourth on [page 161](161-a-place-in-line.md). 2027-01-05, stands.
 
-Decision: three more faults that the wider simulation found are mended in the protocol, and a fourth on [page 161](161-a-place-in-line.md). 2027-01-05. Stands.
+# What else the wider simulation found
 
 [Page 130](130-limits-in-the-simulation.md) says what was added, and [131](131-key-leases-under-a-full-backlog.md) has the first find. Each of these came
 up once or twice in 10,000 seeds. None gave a wrong answer. Each has a story, and is in `mistakes_test.go`.

@@ -1,6 +1,4 @@
-# The leader timeout
-
-Decision: a node that gives no sign of life for a fixed 250 ms is silent, and a leader that is only busy has 500 ms. 2027-01-05. Stands.
+# The leader timeout: a fixed 250 ms without a sign of life, and 500 ms for a leader that is only busy. 2027-01-05; stands
 
 ## The problem
 

@@ -1,6 +1,4 @@
-# Measuring a dead machine
-
-Decision: a dead machine is measured by taking its links off a bridge, and HAProxy checks `/serving`. 2027-01-05. Stands.
+# A dead machine is measured by taking its links off a bridge, and HAProxy checks `/serving`. 2027-01-05; stands
 
 ## How a machine dies
 

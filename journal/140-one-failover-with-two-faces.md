@@ -1,6 +1,6 @@
 # One failover with two faces: a balancer that closes sockets, and interceptors that send again
 
-Decision: package `client` and `cairn proxy` share one gRPC balancer and one pair of interceptors. 2027-01-05. Superseded in part by [176](176-a-node-that-half-works.md), which replaces the early credit.
+Decided on 2027-01-05: package `client` and `cairn proxy` share one gRPC balancer and one pair of interceptors. Stands.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # How a client learns of a death: told by a survivor, with heartbeats from the node
 
-Decision: survivors report a silent node, the client checks for 100 ms, and nodes send the slow heartbeat. 2027-01-05. Superseded in part by [176](176-a-node-that-half-works.md), which no longer takes any byte for an answer, and [245](245-two-connections.md), which replaces the comparison of views.
+Decided on 2027-01-05: survivors report a silent node, the client checks for 100 ms, and nodes send the slow heartbeat. Stands, but [176](176-a-node-that-half-works.md) no longer takes any byte for an answer.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Watches pass through the proxy, and what else we tried for its speed
 
-Decision: each caller's watch stream is one stream to a node, and equal watches are not merged. 2027-01-05. Superseded in part by [240](240-the-proxys-own-client.md), which replaces what it says of decoding and of processors.
+Decided on 2027-01-05: each caller's watch stream is one stream to a node, and equal watches are not merged. Stands.
 
 ## Passed through, or merged
 

@@ -1,6 +1,6 @@
 # etcd's checker was shown revocations as deletions
 
-Decision: the history that we give etcd's checker names grants and revocations as such. 2027-01-05. Stands.
+Decided on 2027-01-05: the history that we give etcd's checker names grants and revocations as such. Stands.
 
 The first run of etcd's robustness checker through the proxy failed with "linearization illegal", on a very busy machine. It said no more
 than that. The next 32 runs passed, which proved nothing, so the test now prints the operations around the point at which the

@@ -1,6 +1,6 @@
 # Two failures in the first whole run under the race detector
 
-Decision: a new leader's upload window starts at two chunks, which was the system's fault, and the random mix asks who leads before an outage, which was the test's. 2027-01-05. Stands.
+Decided on 2027-01-05: one was the system's and one the test's. Stands.
 
 Both came in one run of `.ci/run`, at 75b82aa, on a machine with a load average over 100.
 

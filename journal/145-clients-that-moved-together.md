@@ -1,6 +1,6 @@
 # Clients that had once moved together did so for ever
 
-Decision: a client that loses its node picks the next by chance. 2027-01-05. Superseded by [246](246-clients-spread-by-rank.md).
+Decided on 2027-01-05: a client that loses its node picks the next by chance. Stands.
 
 ## The problem
 

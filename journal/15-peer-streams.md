@@ -1,7 +1,5 @@
 # Streams between nodes
 
-Decision: a sender writes to a peer's socket itself for at most a tenth of its time, and peers trust the keys that are published in the bucket. 2027-01-04. Stands.
-
 ## Who writes to the socket?
 
 `Send` is called under the node's lock. Handing the frame to a writer goroutine costs a wake-up on each hop.

@@ -1,6 +1,6 @@
 # Checking the proxy and package client under faults
 
-Decision: the fault runs' own load goes through all three routes at once, from the node that is to fail, with bare gRPC streams beside it. 2027-01-05. Stands.
+**The fault runs' own load goes through all three routes at once, from the node that is to fail, with bare gRPC streams beside it.** 2027-01-05, stands.
 
 Someone who had written none of the code listed what is promised, and then looked for the test that attacks each promise.
 

@@ -1,6 +1,7 @@
 # What reading the failover code found
 
-Decision: each copy of a `Lock` or `Campaign` is called off before the next; a stream keeps at most 4 MiB of unanswered requests; a call that waits by design starts a new count of failures after a second. 2027-01-05. Superseded in part by [241](241-credit-from-one-budget.md), since which a proxy keeps 16 KiB of unanswered requests.
+**Each copy of a `Lock` or `Campaign` is called off before the next; a stream keeps at most 4 MiB of unanswered requests; a call that
+waits by design starts a new count of failures after a second.** 2027-01-05, stands.
 
 [The stories](150-checking-the-proxy-and-the-client.md) found nothing, so we read `internal/failover` and `internal/proxy` for what the load
 never does. Each finding has a test that failed first: `go test ./internal/failover -run 'LateCopy|ReadsNoAnswers|KeepsOnly|WaitsByDesign'`.
@@ -40,4 +41,4 @@ second on a node, unless it was the node that gave up. Reads do not, since a rea
 - We suspected that an empty token would fall back to the proxy's certificate. Neither this build nor the last one does that.
 - Fifty clients with a watch and a lease each left no goroutine of the package after `Close`.
 - A node makes the sign-ins of one connection for one user take turns, with 250 ms after a wrong password. A proxy is one connection, so its caller
-  can hold up another's sign-in. We did not try this or mend it. [The guide](../docs/guide/clients.md) says so.
+  can hold up another's sign-in. We did not try this or mend it. [The guide](../docs/clients.md) says so.

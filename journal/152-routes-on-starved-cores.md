@@ -1,6 +1,6 @@
 # On starved cores the pool left node after node
 
-Decision: from its third departure on, a pool doubles its two short timeouts each time, until ten seconds pass without one. 2027-01-05. Superseded in part by [245](245-two-connections.md), which changes what counts as a mistake, and doubles every wait.
+**From its third departure on, a pool doubles its two short timeouts each time, until ten seconds pass without one.** 2027-01-05, stands.
 
 We ran [the new stories](150-checking-the-proxy-and-the-client.md) under the race detector, two at a time, pinned to two cores of a machine of 32 whose load
 was 60 to 90: `go test -race -c ./test/faults`, and then `taskset -c 28,29 faults.test -test.run 'Routes|AProxy'`. Eight passed. The story with TLS and

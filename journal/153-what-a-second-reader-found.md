@@ -1,6 +1,6 @@
-# What a second reader found in the work on a lost head
+Decision: a rebuild passes over history that contradicts what the nodes remember, an idle cluster folds its inline chunks, and a refused start is forgotten. 2027-01-05. Stands.
 
-Decision: a rebuild passes over history that contradicts what the nodes remember, an idle cluster folds its inline chunks, and a refused start is forgotten. 2027-01-05. Superseded in part by [180](180-the-clusters-id-in-every-name.md) and [181](181-a-recovery-that-refuses.md), which replace the rule for contradicting histories.
+# What a second reader found in the work on a lost head
 
 Someone who had written none of it read every change since 1753ed3 to the protocol, the replica, the log, the archive and recovery,
 looking for lost writes, wrong answers and false alarms. Four faults came of it. Each has a test that failed beforehand.

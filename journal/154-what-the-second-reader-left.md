@@ -1,6 +1,6 @@
-# What the second reader examined and left alone
+Decision: a takeover without voters may keep a log that goes past the tip, and both waits for the permit stay. 2027-01-05. Stands.
 
-Decision: a takeover without voters may keep a log that goes past the tip, and both waits for the permit stay. 2027-01-05. Superseded in part by [231](231-the-guards-for-a-heap-of-values.md), which leaves one wait for the permit.
+# What the second reader examined and left alone
 
 This continues [153](153-what-a-second-reader-found.md).
 

@@ -1,6 +1,6 @@
-# Are the changed tests as strict as they were?
-
 Decision: of the tests that their code's authors changed, two had become weaker and are mended; the rest stand. 2027-01-05. Stands.
+
+# Are the changed tests as strict as they were?
 
 Someone who wrote neither the tests nor the code read each change since 1753ed3. Where there was doubt, a mistake was planted with `go test -overlay`.
 

@@ -1,6 +1,6 @@
 # Streams that never read
 
-Decision: bound the outboxes' real memory as a whole, keep a reserve for each client, and reset streams that hold memory unread. 2027-01-05. Stands.
+Bound the outboxes' real memory as a whole, keep a reserve for each client, and reset streams that hold memory unread. 2027-01-05. Stands.
 
 [Page 113](113-many-watches-on-one-key.md) left one case open: each outbox takes a whole revision, whatever the others hold. It was one of four. The limit on all outboxes only
 shrank each to a sixteenth, and a sixteenth of a million streams is no bound. Here 300 streams never read, under a limit of 256 KiB:

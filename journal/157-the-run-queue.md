@@ -1,6 +1,6 @@
 # Floods, and Go's run queue
 
-Decision: keep few goroutines runnable: a busy reader waits until the calls before it have started, and nothing wakes thousands at once. 2027-01-05. Superseded in part by [235](235-one-admission-queue.md).
+Keep few goroutines runnable: a busy reader waits until the calls before it have started, and nothing wakes thousands at once. 2027-01-05. Stands.
 
 [Page 111](111-work-before-authentication.md) left a takeover unexplained: one run in eleven, as 80,000 streams were opened without users. Two more floods made it common. One sends small calls
 without users. The other sends forged tokens after one good call, which is enough to escape the strangers' rate.

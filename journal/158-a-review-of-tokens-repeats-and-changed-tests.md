@@ -1,6 +1,6 @@
 # A review of tokens, repeats, JSON over HTTP/2, and the tests that changed with them
 
-Decision: keep all three designs, mend five faults in them, and restore four tests. 2027-01-05. Stands.
+Keep all three designs, mend five faults in them, and restore four tests. 2027-01-05. Stands.
 
 The work of pages [105](105-what-a-repeat-is-told.md) to [113](113-many-watches-on-one-key.md) was read by someone who wrote none of it.
 

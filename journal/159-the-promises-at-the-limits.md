@@ -1,6 +1,6 @@
-# The promises at the limits
+The limits on quota, memory, bandwidth and disk are tested with the recorded clients, through failovers. 2027-01-05. Stands.
 
-Decision: the limits on quota, memory, bandwidth and disk are tested with the recorded clients, through failovers. 2027-01-05. Stands.
+# The promises at the limits
 
 The tests that came with [the quota](121-the-quota.md), [large deletions](122-large-deletions.md), [slow links](115-a-slow-link-to-the-bucket.md) and
 [full disks](117-a-full-disk.md) read back the confirmed writes. They could not see a stale read, a missed event or a false refusal. So someone who had
@@ -10,7 +10,7 @@ written none of it put the fault runs' clients and checks under those conditions
 
 | promise | check |
 |---|---|
-| All eight of [the guarantees](../docs/guide/guarantees.md) hold as ever. | The eleven checks, which run on every story. |
+| All eight of [the guarantees](../docs/guarantees.md) hold as ever. | The eleven checks, which run on every story. |
 | `NOSPACE` means not applied. | The recorder used to call it an unknown outcome. It is now a refusal, and `refusalsAreTrue` covers it. |
 | A full store does not grow. | `theQuotaIsKept` adds up the live bytes at each revision of the bucket's history. |
 | It clears by itself, and deletions go on. | The same check finds a full revision within the span of each refused request. |

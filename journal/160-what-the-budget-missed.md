@@ -1,6 +1,6 @@
-# What the memory budget missed
+A leader fits its limits to the smallest voter, and slow readers share or give up what they hold. 2027-01-05. Stands.
 
-Decision: a leader fits its limits to the smallest voter, and slow readers share or give up what they hold. 2027-01-05. Superseded in part by [205](205-previous-values-for-watchers.md) and [231](231-the-guards-for-a-heap-of-values.md), which replace some of the guards for slow readers.
+# What the memory budget missed
 
 [Page 120](120-one-memory-budget.md) left some holes open. Each of these could kill a node. The figures are peak resident memory in MiB, from one run each:
 

@@ -1,6 +1,6 @@
-# A place in line
+A leader remembers when a write that it handed back first came, and serves a full backlog's line by that age. 2027-01-05. Superseded by [186](186-no-older-builds.md).
 
-Decision: a leader remembers when a write that it handed back first came, and serves a full backlog's line by that age. 2027-01-05. Superseded by [186](186-no-older-builds.md).
+# A place in line
 
 While the backlog is full, a write that has waited 750 ms goes back to its sender. It used to come again at the end of the leader's line, so each
 round was a matter of luck, and [one seed](132-what-the-limits-found.md) passed a write over for a minute.

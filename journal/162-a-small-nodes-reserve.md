@@ -1,6 +1,6 @@
-# A small node's reserve
+A small node keeps up to 384 MiB in reserve, and so has a smaller quota and backlog. 2027-01-05. Stands.
 
-Decision: a small node keeps up to 384 MiB in reserve, and so has a smaller quota and backlog. 2027-01-05. Stands.
+# A small node's reserve
 
 [Page 160](160-what-the-budget-missed.md#all-of-it-at-once) left this story failing on memory, and guessed that garbage was the cause:
 

@@ -1,6 +1,6 @@
-# A lease that fits one revision
+A put is refused if its key lease could then not expire at one revision. 2027-01-05. Stands.
 
-Decision: a put is refused if its key lease could then not expire at one revision. 2027-01-05. Stands.
+# A lease that fits one revision
 
 One revision may delete 256 MiB. A key lease could hold more, and its expiry cannot be refused, so it went in several revisions and a
 reader could see half of it. `TestNodesKilledWithReallyFullDisksKeepEveryPromise` found that at `-full`, with a lease of 400 MB. We

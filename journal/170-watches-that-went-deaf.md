@@ -1,6 +1,6 @@
-# Watches that went deaf
+A stream's requests leave from one queue, and gRPC's own retries are given nothing to replay. 2027-01-05. Stands.
 
-Decision: a stream's requests leave from one queue, and gRPC's own retries are given nothing to replay. 2027-01-05. Stands.
+# Watches that went deaf
 
 An outside check opened 1,000 streams of three watches, and reset every connection to the nodes with `ss -K`, again and again. Some
 stream soon lost its later watches for good, with no error.

@@ -1,6 +1,6 @@
-# The proxy answers as a node would
+A write that shows no values is answered from its own record, a caller that is not let in never has a write in doubt, and a watch waits for ever. 2027-01-05. Stands.
 
-Decision: a write that shows no values is answered from its own record, a caller that is not let in never has a write in doubt, and a watch waits for ever. 2027-01-05. Stands.
+# The proxy answers as a node would
 
 An outside check found three errors that only the proxy gave. Each has a test that failed first:
 `go test ./internal/proxy ./internal/failover -run 'Rights|NoToken|OneCopy|WithoutLimit'`. The options that lost were weighed on paper.

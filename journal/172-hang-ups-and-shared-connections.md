@@ -1,6 +1,6 @@
-# Hang-ups, and shared connections
+The gateway asks the kernel whether its client has gone, and whoever forwards calls passes on 5 KiB of metadata at most. 2027-01-05. Stands.
 
-Decision: the gateway asks the kernel whether its client has gone, and whoever forwards calls passes on 5 KiB of metadata at most. 2027-01-05. Stands.
+# Hang-ups, and shared connections
 
 ## A JSON call that outlived its client
 

@@ -1,6 +1,6 @@
-# One cluster for life
-
 Decision: a client or a proxy serves one cluster id for all its life, and knows a node by its member id. 2027-01-05. Stands.
+
+# One cluster for life
 
 ## The problem
 

@@ -1,6 +1,6 @@
-# A node that half works
+Decision: a client probes a node only while it needs something from it, and each node checks its own freshness for all its clients. 2027-01-05. Stands.
 
-Decision: a client probes a node only while it needs something from it, and each node checks its own freshness for all its clients. 2027-01-05. Superseded in part by [245](245-two-connections.md), which replaces the comparison of views.
+# A node that half works
 
 ## The problem
 

@@ -1,6 +1,6 @@
-# The cluster's id in every name
+Every object but the head has its cluster's id in its name, and an older bucket or disk is refused. 2027-01-05. Stands.
 
-Decision: every object but the head has its cluster's id in its name, and an older bucket or disk is refused. 2027-01-05. Stands.
+# The cluster's id in every name
 
 ## The problem
 

@@ -1,6 +1,6 @@
-# A recovery that refuses
+`cairn recover` takes effect by one put, deletes nothing, and refuses where it would have to guess. 2027-01-05. Stands.
 
-Decision: `cairn recover` takes effect by one put, deletes nothing, and refuses where it would have to guess. 2027-01-05. Stands.
+# A recovery that refuses
 
 ## The problem
 

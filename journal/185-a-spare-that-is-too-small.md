@@ -1,6 +1,6 @@
-# A spare that is too small
-
 Decision: a learner gets no vote while the data would not fit its quota, and every node reports the quota that is in force. 2027-01-05. Stands, and since [page 195](195-attacking-the-fixes.md) such a node does not take the lease either.
+
+# A spare that is too small
 
 The quota is that of the smallest voter. During a restart of voters of 2 GiB, a spare of 512 MiB was promoted, so the quota fell below the
 live data and every write that added data got `NOSPACE`. The restarted node came back as a learner, so this lasted. The gauges and the

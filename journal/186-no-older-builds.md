@@ -1,6 +1,6 @@
-# No compatibility with builds that were never released
-
 Decision: until there is a release, a build neither joins an earlier build's nodes nor reads what they stored. 2027-01-05. Stands.
+
+# No compatibility with builds that were never released
 
 We had treated the first whole system as a release, and kept every later build able to run beside it. Nobody ran it. Several designs
 were bent for its sake, and two of those did harm: tokens could be forged while such a node was running, and `cairn recover` had to

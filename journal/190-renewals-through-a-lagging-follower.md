@@ -1,6 +1,6 @@
-# Renewals through a follower that is far behind
-
 Decision: a renewal and its reply travel against the streams, carry their whole answer, and ask the leader for a margin that covers their own delay. 2027-01-05. Stands.
+
+# Renewals through a follower that is far behind
 
 A lock got two holders. With 1 MB/s of writes and 600 KB/s from the leader to one follower, a client held a lease of 5 s through that
 follower. On real processes its key was deleted at 7.8 s, and the client was told at 11.0 s. The report named one line, which ignored the

@@ -1,6 +1,6 @@
-# Following the leader while restoring
+Decision: a node follows the leader while it restores, and keeps each key's last change to apply afterwards. The leader's pin is gone. 2027-01-05. Stands.
 
-Decision: a node follows the leader while it restores, and keeps each key's last change to apply afterwards, and the leader's pin is gone. 2027-01-05. Stands.
+# Following the leader while restoring
 
 A follower that was restarted under 10 MB/s of writes, with 15 MB/s from the bucket, never caught up. 1753ed3 was reported to take 13 s.
 

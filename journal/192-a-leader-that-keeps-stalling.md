@@ -1,6 +1,6 @@
-# A leader that keeps stalling
-
 Decision: the permit lasts 130 ms, and a leader that keeps stalling for longer hands over while it still has a third of its lease. 2027-01-05. Stands.
+
+# A leader that keeps stalling
 
 After a stall as long as [its permit](102-the-permits-length.md), a leader puts nothing until its followers have answered a probe. If it stalls again
 before they can, it starts over. So it never sent a put, and with no put in doubt nothing looked wrong until the lease had lapsed. Writes then stopped while

@@ -1,7 +1,5 @@
 # Why the etcd API
 
-Decision: Cairn speaks etcd's v3 API, and has no API of its own. 2027-01-04. Superseded in part by [106](106-where-3.6-is-right.md), which follows etcd 3.6 on keys-only ranges.
-
 **The problem.** The scheduler needs compare-and-set, ordered watches from a revision, and keys that die with
 their owner. Any API would be ours to specify, to write clients for, and to convince people of.
 

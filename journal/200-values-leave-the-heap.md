@@ -1,7 +1,5 @@
 # Large values leave the heap
 
-Decision: a state keeps only the size and checksum of a value of over 256 bytes, whose bytes are in recent records, a cache on the disk, or the bucket. 2027-01-05. Stands.
-
 ## The problem
 
 Every live value was in the Go heap. The customer's 4 GB took 6.3 GB of a node, a node of 512 MiB held 90 MiB, and 40 GB fit nowhere.

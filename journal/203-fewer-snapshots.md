@@ -1,7 +1,5 @@
 # Fewer snapshots
 
-Decision: a snapshot is due when the chunks since the last one weigh four times as much as it, or hold 12,000,000 entries. 2027-01-05. Stands.
-
 A snapshot was due when the chunks since the last weighed as much as it, or numbered 1,024. That kept a restore short while it read every byte. It also
 made snapshots nearly half of the bytes sent to the bucket. At 40 GB the count would have come first, with a snapshot for every 16 GB of chunks or less.
 The aim was half the bytes for each write.

@@ -1,6 +1,6 @@
-# Previous values for watchers
+An event may refer to its previous value, which the stream loads just before it sends it. 2027-01-05. Stands.
 
-Decision: an event may refer to its previous value, which the stream loads just before it sends it. 2027-01-05. Stands.
+# Previous values for watchers
 
 Once large values left the heap, a record had only a reference to the value that it replaced. Kubernetes watches with `prev_kv`, so
 loading that value is on the main job's path. And if it is not at hand, only the streams that want it may wait.

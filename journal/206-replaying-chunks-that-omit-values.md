@@ -1,7 +1,5 @@
 # Replaying chunks that omit their previous values
 
-Decision: a replay that keeps missing previous values looks ahead, and fetches them in one pass. 2027-01-05. Superseded in part by [232](232-a-few-omitted-values.md), which looks ahead sooner.
-
 ## The problem
 
 `go test ./test/faults -run TestValuesThatAreNotAtHandComeLateButRight -full` makes 4,000 writes a second while it destroys every node's cached

@@ -1,7 +1,5 @@
 # Testing without values at hand
 
-Decision: the simulation and the fault tests lose, delay and omit cached values on purpose. 2027-01-05. Stands.
-
 Large values left the heap, and a node's cache of them may lose anything. With the cache working, no test reached the
 slow paths. So half of the simulation's plans now lose, delay and omit values, and the fault tests have `-cold`, which
 fills the cache's files with noise every 50 ms and adds compares of values. Reading the code and these two found four bugs.

@@ -1,7 +1,5 @@
 # Key leases expire by a replicated clock
 
-Decision: key leases expire by a clock in the log, which counts the time that the cluster has had a leader. 2027-01-04. Superseded in part by [165](165-a-lease-that-fits-one-revision.md), since which a lease always expires at one revision.
-
 **The problem.** A key lease must never expire early, or a live machine is declared dead. And failovers must not
 keep it alive for ever, or a dead machine keeps its tasks. Nodes' clocks can't be compared.
 

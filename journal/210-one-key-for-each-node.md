@@ -1,7 +1,5 @@
 # A search reads one key for each node
 
-Decision: a search of the tree finds its way by each node's critical bits, and so reads one key for each node. 2027-01-05. Stands.
-
 **The problem.** With heartbeats alone (`go run ./bench heartbeats`) the leader's step, which is serial, is the limit. A profile of three
 nodes at 300,000 keys, on a busy machine, gave it 16 us a write: 5.2 in finding the key, three times over, 2.9 in copying its path, and
 at most 1.4 in anything else. Four fifths of the search were `fetchKeys`, which read every key of each low node so that the waits for memory overlapped.

@@ -1,7 +1,5 @@
 # 6,000,000 keys on separate machines
 
-Decision: the faults that 6,000,000 keys on separate machines showed are mended, and the rate that held is recorded as a miss. 2027-01-05. Stands.
-
 The target is 6,000,000 keys (40 GB), 30,000 writes a second and 500,000 watchers for ten minutes, through the death of the
 leader's machine. This is the first time that values on the disk met that size. **The keys and the watchers fit, and the rate
 does not: 12,000 a second held.** Each figure is from one run.

@@ -1,7 +1,5 @@
 # Verdicts and request ids
 
-Decision: a request id is remembered with a verdict of a few bytes, from which any node can build the response. 2027-01-04. Superseded in part by [108](108-receipts-without-a-write.md), which budgets the ids of requests that write no key.
-
 **The problem.** A write that is retried across a failover must be applied once, and get its first answer. Nearly
 every write has an id, since a node gives one to whatever it forwards. At 3,000 to 30,000 writes a second that
 is up to a million remembered requests, replicated, in snapshots, and added under the node's one lock.

@@ -1,7 +1,5 @@
 # Taking away what was bought for the benchmark, or for a heap of values
 
-Decision: a mechanism that was tuned for the benchmark is removed, unless all three pairs of runs are over 10% worse without it. 2027-01-05. Superseded in part by [257](257-yields-and-slabs-apart.md), which removes `sched_yield`, and [265](265-what-a-write-costs-in-wake-ups.md), which brings back huge pages.
-
 ## The problem
 
 Seven mechanisms were tuned on our own generator, or for a heap that held every value. Since [values left the heap](200-values-leave-the-heap.md)
@@ -12,7 +10,7 @@ pairs of runs are over 10% worse without it.
 |---|---|---|
 | [compressing a log batch in pieces](35-loading.md) | wal: compress a batch in one piece | gone |
 | [prefaulting](35-loading.md) | governor: stop prefaulting the heap | gone |
-| [huge pages](04-a-leaders-death.md) | governor: stop asking for huge pages | [put back later](265-what-a-write-costs-in-wake-ups.md) |
+| [huge pages](04-a-leaders-death.md) | governor: stop asking for huge pages | gone |
 | [the lane for a rare crowd](03-the-slowest-writes.md) | watch: serve a rare crowd as quickly as any other | gone |
 | [the mapped slabs](48-reading-ahead.md) | history: download into the heap, not into mapped slabs | put back |
 | [`sched_yield`](47-giving-way.md) | background: stop calling sched_yield | put back |

@@ -1,7 +1,5 @@
 # A tree of our own for the keys
 
-Decision: the keys are in an immutable tree of our own, sixteen wide. 2027-01-04. Stands.
-
 **The problem.** Every entry makes a new immutable state, so every write copies a path of the tree. The plan was
 `tidwall/btree`, whose copy-on-write suits an occasional snapshot. We also need a range's count without a scan
 (Kubernetes asks for it with every page), for which it has no rank query, and states that any goroutine may

@@ -1,7 +1,5 @@
 # The layout of chunks and snapshots
 
-Decision: chunks hold previous values too, in blocks of 256 KB that are compressed with s2, and snapshots are written in parts of 32 MB. 2027-01-04. Superseded in part by [202](202-values-in-the-bucket.md), which changes the layout, and [250](250-compressing-a-value-once.md), which changes the codec.
-
 The leader packs every write once, at up to 20 MB/s now and 200 MB/s later, on the machine that also confirms
 writes. In a storm each node unpacks an hour of them. A narrow watcher wants a few records out of thousands. Stored
 bytes come last: 100 GB costs about $2.30 a month.

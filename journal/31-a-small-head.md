@@ -1,7 +1,5 @@
 # Keeping the head small
 
-Decision: chunks are folded into index objects, each of which lists those before it, so that the head names only the newest. 2027-01-04. Stands.
-
 The head is put every second and streamed to every follower, and a chunk takes about 270 bytes in it. Two hours are
 7,200 chunks, or up to 144,000 in bucket mode. A restarted node also needs to know which keys changed when, and
 3,600 footers at 175 ms each are 10 s even 64 at a time.

@@ -1,7 +1,5 @@
 # How fast a node is rebuilt
 
-Decision: a restore reduces each chunk to its keys' last changes on a core of its own, and reads chunks while the snapshot loads. 2027-01-04. Superseded in part by [202](202-values-in-the-bucket.md), since which a restore reads no large values.
-
 The aim was 30 s, and twice the time that downloading the same bytes takes. The worst moment is just before a
 snapshot, when the chunks since the last weigh as much as it: 4.09 GB of keys, and about a million entries.
 

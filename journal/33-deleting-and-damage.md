@@ -1,7 +1,5 @@
 # Deleting, and living with damage
 
-Decision: garbage is found by listing the bucket and deleted after a grace period, and a damaged object is named and never skipped. 2027-01-04. Stands.
-
 Nothing here was a contest of numbers. These are the choices, and what the tests showed.
 
 **Garbage is found by listing, not remembered.** The keeper knows what each of its amendments drops, and could delete

@@ -1,7 +1,5 @@
 # What the collector marks, and how often
 
-Decision: the collector's cost is cut by making less garbage, and not by having fewer objects. 2027-01-04. Stands.
-
 At full size a cycle cost about 0.7 s of CPU time, every 14 s, and [writes that met one](03-the-slowest-writes.md) were
 half of the slowest 1%. There are two ways out: cheaper cycles, or fewer. We expected to win by the first, and won by
 the second.

@@ -1,7 +1,5 @@
 # Loading, and the first touch of memory
 
-Decision: a node faults in the memory above its heap beforehand, and compresses a large batch of its log in pieces. 2027-01-04. Superseded by [220](220-what-was-bought-for-the-benchmark.md).
-
 Loading 4 GB took 15 to 18 s, against a goal of 12. No core was full and neither was the disk. The loader keeps 512
 writes in flight, so its rate is set by the sum of the stages that each passes through, one goroutine after another.
 

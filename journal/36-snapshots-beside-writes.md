@@ -1,7 +1,5 @@
 # Do snapshots show in the writes' p99?
 
-Decision: snapshots go on beside writes at the same pace, since their bursts do not show in the writes' p99. 2027-01-04. Stands.
-
 A first run said that they multiplied it by ten: 70 ms in the seconds around a snapshot's puts, and 7 ms otherwise. But
 other work was using the machine, and a snapshot lasts most of a minute, so that compared two stretches of the
 neighbours' day. Two more runs of 75 s gave 23.7 against 8.1 ms, and 9.8 against 9.1.

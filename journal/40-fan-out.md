@@ -1,7 +1,5 @@
 # From a commit to its last watcher
 
-Decision: one goroutine owns an interval tree of the watchers, and encodes each event once for all of them. 2027-01-04. Superseded in part by [08](08-our-own-transport.md), since which the hub writes to the sockets itself.
-
 Each write goes to about ten of 50,000 watchers, on thousands of connections, and this is half of the number that Cairn
 is judged by. The other half, the commit, holds the node's lock, so publishing may do next to nothing.
 

@@ -1,7 +1,5 @@
 # Replay: shared passes, not runs sorted by key
 
-Decision: watchers that are about equally far behind share one pass over the chunks, which are not rewritten in order of key. 2027-01-04. Stands.
-
 After a failover 50,000 watchers come back from revisions spread over an hour: 10.8 million revisions, up to 72 GB.
 Each reading for itself would read petabytes. There were two candidates, and both were built.
 

@@ -1,7 +1,5 @@
 # Slow clients, and replay's share of the machine
 
-Decision: a shared pass has one of three speeds, and leaves a client that cannot keep up to a slower pass. 2027-01-04. Stands.
-
 ## A client that reads slowly
 
 A live watcher whose outbox is full is parked: it keeps its cursor and nothing else. A shared pass is harder. If it

@@ -1,7 +1,5 @@
 # Reading the past
 
-Decision: a read of the past is served from a recent state, from a rebuilt one, or by way of an index of each key's revisions. 2027-01-04. Superseded in part by [230](230-a-list-that-lasts-minutes.md), which changes how long a list keeps its state.
-
 Three readers want old revisions, and no one structure suits them all.
 
 | reader | wants | gets |

@@ -1,7 +1,5 @@
 # Where watches differ from etcd's, and why
 
-Decision: watches do as etcd 3.7's do, except that one without a start revision asks the leader first, a progress request waits, and revisions may share a response. 2027-01-04. Stands.
-
 The rule is to do what etcd 3.7 does, oddities included: a compacted watch keeps its id until it is canceled, its last
 response has revision 0, and an event at the compaction revision has no previous value. These are the exceptions.
 

@@ -1,7 +1,5 @@
 # Making the storm fast, and gentle
 
-Decision: replay matches and encodes events on the goroutines that decompress them, uses its buffers again, and wakes streams from one queue. 2027-01-04. Stands.
-
 The first storm at full size took 12.6 s for three minutes of history, against a floor of 1.1 s, and confirm p99 was
 223 ms. [42](42-slow-clients.md) had three suspects. All were guilty, and there were more.
 

@@ -1,7 +1,5 @@
 # A rebuild that nobody waits for
 
-Decision: a node that is still loading its state hangs up on clients, so that they go to another. 2027-01-04. Stands.
-
 While an empty node loaded 3.4 GB, confirm p99 for the whole cluster was 3.2 s. The node listened at once, so clients
 came back to it, and their writes waited there for a state or for their own timeout.
 

@@ -1,7 +1,5 @@
 # Giving way: a write in the storm waits for the kernel
 
-Decision: bulk work yields to Go's network poller and to the kernel. 2027-01-04. Superseded in part by [257](257-yields-and-slabs-apart.md), which removes the yield to the kernel.
-
 [45](45-the-storm.md) left confirm p99 in a storm at five to ten times the calm one, with processors to spare both in Go
 and on the machine. The runs here have three nodes and the clients on 24 cores, while other work filled the other eight.
 

@@ -1,7 +1,5 @@
 # Reading ahead: how far, and into what
 
-Decision: a reader of history downloads up to 376 MB ahead, into slabs outside the heap. 2027-01-04. Stands.
-
 ## The window was one limit
 
 Fifteen minutes of history, 6.28 GB, took 16.2 s to replay. That is

@@ -1,7 +1,5 @@
 # Which watches a damaged chunk ends
 
-Decision: a damaged chunk ends only the watches that need it, and ends their stream only if no other watch is left. 2027-01-04. Stands.
-
 A watch that needs a lost chunk cannot go on, and must not skip it. At first it was told that history was compacted,
 which was false. Then its whole stream ended with `DataLoss`, because etcd's Go client drops the reason why a single
 watch was canceled: it just closes the channel. But that client puts all of a program's watches on one stream, so one
@@ -10,7 +8,7 @@ watcher of old history took down every current one beside it.
 Now the watch alone is canceled, with the object's name as the reason. If that leaves the stream with no watch, the stream
 ends with `DataLoss` as before, so the commonest case, one watch from `etcdctl`, still says why. The price: a Go program
 with other watches sees a closed channel and no error, and may retry for ever. The node logs each attempt, and
-[alerts](../docs/operate/alerts.md#cairndamage).
+[alerts](../docs/operations.md#cairndamage).
 
 A second fault was beneath that one. A pass ended every member whose cursor was at the damage, though most watch a few
 keys that the chunk never touched. A scan now says how far the damage reaches, and the index says whose keys changed

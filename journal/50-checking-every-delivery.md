@@ -1,7 +1,5 @@
 # Checking every delivery while measuring it
 
-Decision: the benchmark checks every delivery as it arrives, against a ledger of a few words for each write. 2027-01-04. Stands.
-
 **The problem.** A benchmark that doesn't check rewards dropping events. But 30,000 writes a second are 300,000
 deliveries a second, and an hour's replay is about a hundred million. Recording each to check afterwards, as a fault
 test does, would take gigabytes, and the generator shares its machine with the servers.

@@ -1,7 +1,5 @@
 # A generator and a floor that keep up
 
-Decision: the benchmark's generator reads watch streams straight from the socket, and limits its own processors. 2027-01-04. Superseded in part by [136](136-measuring-a-dead-machine.md), whose generator uses etcd's client, with more processors.
-
 **The problem.** The first generator, with stock gRPC streams, could not hold 30,000 writes a second even against the
 relay: 15 s of that load had a p50 of 12 s. Any figure for Cairn would have been the benchmark's own.
 

@@ -1,7 +1,5 @@
 # What the benchmark assumes
 
-Decision: where the workload is not given, the benchmark assumes a client timeout of 2 s, 4% of writes racing, and updates that change an eighth of a value. 2027-01-04. Stands.
-
 The customer gave sizes and rates, not a trace. These choices of ours move the figures most.
 
 **A client gives up on a node after 2 s.** etcd drops proposals that were on their way to a dead leader, and tells the

@@ -1,14 +1,12 @@
 # Measuring on other people's machines
 
-Decision: several generators each keep their own keys and checks, and meet through the store before each step. 2027-01-04. Stands.
-
 `bench compare` starts its own servers, so it knows when it killed one. On separate machines `bench load` knows
 nothing, and ten times the load doesn't fit through one machine's link: 300,000 deliveries a second are 1.3 GB/s.
 
 **Several generators share no ledger.** Each has its own prefix, fleet and checks, so every check stays exact, and they
 only need to measure the same seconds. They meet before each step by writing a key to the store and counting the
 others'. A start time on the command line would have needed a guess at how long loading takes (18 to 140 s here). The
-price is that percentiles can't be merged, so [scaling.md](../docs/results/2027-01-04-separate-machines.md) gives the worst generator's. They
+price is that percentiles can't be merged, so [scaling.md](../docs/scaling.md) gives the worst generator's. They
 agreed closely: in one step, eight p99s lay between 762 and 775 ms.
 
 **A fault is dated from the record.** With `--takeover` the load goes on until a write is confirmed in a later term, and

@@ -1,13 +1,11 @@
 # What gives way at ten times the load
 
-Decision: the leader is what limits ten times the load, so its step writes only to the voters' sockets. 2027-01-04. Stands.
-
 I expected 500,000 watchers to be the hard part.
 They weren't: twelve learners used one core each at 10,000 writes a second. The leader was.
 
 ## The runs
 
-Three voters, and the generators as in [scaling.md](../docs/results/2027-01-04-separate-machines.md), with `--tasks 3` for 2.5 GB. Median / p99 in ms to the last
+Three voters, and the generators as in [scaling.md](../docs/scaling.md), with `--tasks 3` for 2.5 GB. Median / p99 in ms to the last
 watcher, of the worst generator, at each rate offered. A step lasted 12 s; with 10 GB, 15 or 30 s. Each row is one run.
 
 | learners | data | writes go to | commit | 10,000 a second | 20,000 | 25,000 | 30,000 |

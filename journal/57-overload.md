@@ -1,7 +1,5 @@
 # Overload that levels off
 
-Decision: writes wait in a queue, which each step serves for a millisecond, and from both ends when it is crowded. 2027-01-04. Stands.
-
 Past its limit the cluster did less than at it ([56](56-what-gives-way.md)). There were two causes, and we had seen only one.
 
 **A step took its whole inbox.** Under overload that was 500-860 ms of requests, with the acknowledgements and heartbeats
@@ -43,7 +41,7 @@ Failed compares did not go away: at 45,000 there were still 361,000. They no lon
 
 With all 600,000 keys the same 24 cores are full sooner. At c5956b9, offered 20, 24, 27, 30 and 33 thousand a second, they confirmed
 19.9, 23.8, 26.0, 26.2 and 25.4 thousand, with a p99 of 55, 179, 784, 2,584 and 3,923 ms. Beside other work on the machine, an offer
-of 24 to 60 thousand gave 21.7 to 23.2. [On separate machines](../docs/results/2027-01-05-ten-times.md#earlier-when-values-were-in-memory) needless takeovers went from six to none.
+of 24 to 60 thousand gave 21.7 to 23.2. [On separate machines](../docs/scaling.md#ten-times-the-load) needless takeovers went from six to none.
 
 ## The tests, and two mistakes in making them
 

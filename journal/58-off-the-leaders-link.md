@@ -1,7 +1,5 @@
 # Taking followers off the leader
 
-Decision: entries are compressed once for all followers, and under heavy load the voters relay them to the learners. 2027-01-04. Superseded in part by [250](250-compressing-a-value-once.md), which removes the cache of compressed entries.
-
 A leader compressed every entry for each follower, and sent it to each ([56](56-what-gives-way.md)).
 
 ## Compressing once
@@ -18,7 +16,7 @@ confirmed 21,700-23,200 with it and 22,600-24,500 with `--peer-compression=false
 
 Then the leader stuck at 430-520 MB/s with cores to spare, while its voters sent nothing. We thought of having learners *pull*
 committed entries from a follower, but that needs a second copy of the windows and rewinding, and its own argument for safety.
-Instead the leader still runs each learner's stream, and a voter only [fills in the entries](../docs/design/protocol.md#relaying-relaygo)
+Instead the leader still runs each learner's stream, and a voter only [fills in the entries](../docs/protocol.md#relaying-relaygo)
 (567b716). For safety that is one more lossy network, which the simulation already has. It costs a hop, so it is on only above 256 MiB/s.
 
 The hard part was when to give a relay up.
@@ -32,7 +30,7 @@ The hard part was when to give a relay up.
 
 ## Every run
 
-500,000 watchers, 10 GB, and the generators as in [scaling.md](../docs/results/2027-01-04-separate-machines.md). The machines changed between most runs and
+500,000 watchers, 10 GB, and the generators as in [scaling.md](../docs/scaling.md). The machines changed between most runs and
 their hosts were crowded, so the rows show what gave way and not what each change gained. Writes confirmed a second, and p99 to the last watcher,
 at 30,000 offered:
 

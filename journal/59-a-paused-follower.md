@@ -1,7 +1,5 @@
 # Why a paused follower cost more than a killed one
 
-Decision: the leader's queue serves its newest end too after 5 ms, so that a woken follower's old requests do not hold up fresh writes. 2027-01-04. Stands.
-
 The longest gap between confirmed writes was 13 ms if a follower was killed, and 62 ms if it was paused. A quorum doesn't
 wait for either, so we looked for the leader blocking on a full socket. It doesn't. Printing when each gap began showed
 that, in five rounds of five, it was 43 to 194 ms **after the follower woke**; during the pause none passed 11 ms.

@@ -1,7 +1,5 @@
 # Judging a fault run by the bucket's history
 
-Decision: a fault run is judged by taking the bucket's history as the claimed order, and verifying that claim. 2027-01-04. Stands.
-
 ## The problem
 
 A full-size story records up to about 500,000 operations and 5 million watch events. Requests are sent on a

@@ -1,7 +1,5 @@
 # Do the fault stories have teeth?
 
-Decision: the fault tests are themselves tested, by breaking the product on purpose one line at a time. 2027-01-04. Stands.
-
 A clean first run is what a good system looks like, and also what a blind test looks like.
 The checker's own tests show that it objects to a corrupted record. They don't show that a story ever
 *produces* such a record. So we broke the product on purpose, one line at a time in a scratch copy, and

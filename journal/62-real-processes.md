@@ -1,7 +1,5 @@
 # Faults for real processes, without root
 
-Decision: fault tests use real processes without root, by means of reserved ports, proxies for partitions, and a limit on the size of files. 2027-01-04. Stands.
-
 Dozens of clusters run at once, from several test processes, on machines where we may not be root.
 These choices were reasoned, not measured against each other.
 

@@ -1,10 +1,8 @@
 # What the simulation found: safe, but not always live
 
-Decision: the five faults of liveness that the simulation found are mended in the protocol, and each has a scripted test. 2027-01-04. Superseded in part by [87](87-a-node-that-is-cut-off.md), which shortens the wait that this page leaves as it is.
-
 The safety rules came from a model. The rules for when to take over and when to give way had only been reasoned about, and
 every bug was among those or in flushing. None lost a write or served a stale read. Each now has a story, named in
-[docs/guarantees.md](../docs/results/2027-01-05-bugs-found.md).
+[docs/guarantees.md](../docs/guarantees.md).
 
 1. **A late put shut a node out for good** (2 of the first 500 seeds). Peers check a process's key against its `nodes/`
    record, and the node's previous process's put landed on top. Noticing it on reading the records would not help a

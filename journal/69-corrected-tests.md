@@ -1,7 +1,5 @@
 # Tests that were corrected after they failed
 
-Decision: a test that was wrong is replaced by one as strict, which someone else reads, and this page lists those changes. 2027-01-04. Stands.
-
 When a fault test fails, the system is fixed. If the test itself was wrong, its replacement must be as strict, and be read
 by someone who did not write it. These are all such changes. Four replacements were weaker than they had to be, and
 have been tightened.
@@ -13,7 +11,7 @@ have been tightened.
 | "Resolved as never applied" counted as a node's failure, though the client's own `Resolve` had brought it about. | Excuse the impatient writers' refusals (a409b49). | **Weaker, twice.** It excused a live node's own refusals too, and the writers gave up after up to 1.6 s, not 0.2 s. 56ed04f excuses only the client's own deadline and own `Resolve`, and restores the times. A third reader found that as strict as the original. |
 | A revocation applied as its node died. The stock client repeated it unseen, and "lease not found" was recorded as "not applied". | Send each revocation once (dc73531). | As strict. A lost reply is now unknown, which is the truth. |
 | `TestALostChunkEndsOnlyTheWatchesThatNeedIt`, once damage was no longer reported as compaction. | Expect the new error. | As strict. Nothing tested what the stock client sees, so 87f703d does. |
-| Watchers never noticed that a machine had lost power behind a partition. The servers' kernels no longer had their connections. | The clients use TCP keepalive (7974add). | As strict: no server can reach such a client. Real clients have the same need, so [the guide](../docs/operate/deploy.md) now says so. |
+| Watchers never noticed that a machine had lost power behind a partition. The servers' kernels no longer had their connections. | The clients use TCP keepalive (7974add). | As strict: no server can reach such a client. Real clients have the same need, so [the guide](../docs/operations.md) now says so. |
 | The witness checked before the last flush. | It waits for that, within a bound (088a013). | As strict. |
 | Nine stories, with 32 running at once under `-race`. | Eight at once (da4dbbc). | Stricter, as measured below. |
 
@@ -126,7 +124,7 @@ without a cache lists the past, which is 3 s a page. The mix's author read that 
 
 The slow bucket's story failed its comparison of latencies at d9ba809, beside five other stories at a load of 70 to 110. Its record
 passed every check. The story says that only a machine of its own can be held to its figures, so the run was at fault, and the test
-is unchanged. It was run once more, with its timed part alone, as part of the last check. [Both results](../docs/results/2027-01-05-fault-runs.md#the-check-after-the-last-fixes) are reported.
+is unchanged. It was run once more, with its timed part alone, as part of the last check. [Both results](../docs/guarantees.md#the-check-after-the-last-fixes) are reported.
 
 That exception has since been taken out too, since a replacement must be as strict. The mix is as it was first written, and
 **with `-full` it is expected to overrun again** until a node without a cache lists the past faster. That is not yet done.

@@ -1,7 +1,5 @@
 # etcd as the oracle
 
-Decision: the same random requests go to Cairn and to a real etcd, and the answers must agree. 2027-01-04. Stands.
-
 etcd's API has no specification but its server, and clients lean on its oddities. Reading its source tells us what we
 think it does. So `test/compat/differential` asks it: the same random requests go, one at a time, to a real etcd 3.7.4
 and to a three-node Cairn, over bare gRPC so that no client library hides or repairs anything.

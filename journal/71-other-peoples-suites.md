@@ -1,7 +1,5 @@
 # Other people's suites
 
-Decision: Kubernetes' and etcd's own suites run against Cairn, and each harness must first pass against etcd. 2027-01-04. Stands.
-
 Our own tests share our misunderstandings, so `test/compat` runs Kubernetes' and etcd's. Each harness was first made to
 pass against three real etcd processes, and `COMPAT_TARGET=etcd` still does that. Cairn then passed the storage suite,
 the API server's tests (83, as etcd did, in 451 s against 449 s), the robustness checks and the clients at the first try.

@@ -1,7 +1,5 @@
 # How `cairn recover` gets the surviving logs, and what running nodes do about it
 
-Decision: `cairn recover` joins the nodes as a peer to fetch their logs, and a node that sees a recovery starts over. 2027-01-04. Stands.
-
 **The problem.** With the leader and another of three voters gone, the survivor's log holds about a second of confirmed
 writes that the bucket lacks. The command has to get at them, and afterwards no process may blend what it showed before
 with what comes after.

@@ -1,7 +1,5 @@
 # etcd's snapshot files: live keys only, built by bbolt on disk
 
-Decision: etcd's snapshot files carry only the live keys, in and out, and are built by bbolt on disk. 2027-01-04. Stands.
-
 **The problem.** People adopt a store only if they can bring their data and leave with it, revisions intact.
 
 **History is not carried.** Replaying etcd's versions as entries would let older watchers resume. But etcd's compaction

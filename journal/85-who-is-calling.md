@@ -1,6 +1,6 @@
 # Knowing who is calling
 
-Decision: both the leader and the node that was asked check a caller's rights, a request id belongs to its user, and tokens are signed. 2027-01-04. Superseded in part by [107](107-tokens-that-the-bucket-cannot-sign.md), which replaces the tokens.
+Its paragraph on tokens is superseded by [107](107-tokens-that-the-bucket-cannot-sign.md). The rest stands.
 
 etcd puts the user in each Raft request, and every node checks it on applying. Here entries hold effects, so the leader
 alone checks, and the node that the client asked builds the response. That split, and request ids, open holes that etcd

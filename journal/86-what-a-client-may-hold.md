@@ -1,7 +1,5 @@
 # What a client may hold
 
-Decision: each node limits connections, streams, watches and bytes in flight, and one address may have three quarters of each. 2027-01-04. Superseded in part by [110](110-announced-bytes-and-the-anonymous.md), which counts by user, and [235](235-one-admission-queue.md), which has bytes wait for memory.
-
 One client must not exhaust a node, yet one Kubernetes API server opens tens of thousands of streams on a connection, and
 a proxy or a benchmark brings a whole fleet from one address. The options were weighed on paper.
 

@@ -1,7 +1,5 @@
 # A node that is cut off
 
-Decision: a node that sees the cluster go on without it ends its watch streams, and a leader with two voters drops them as soon as it loses the other. 2027-01-04. Superseded in part by [340](340-the-last-two-nodes.md), which shortens the wait with two voters again.
-
 ## Two voters, and a leader that goes silent
 
 With two voters one seal closes an epoch, so a follower that hears nothing could take over at once. But it may be the one

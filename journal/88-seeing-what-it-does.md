@@ -1,7 +1,5 @@
 # Seeing what it does
 
-Decision: metrics are read at each scrape from a view that the node publishes anyway, and `cairn status` asks each node's HTTP port. 2027-01-04. Stands.
-
 No two designs were raced here. These are the choices, and what checking them showed.
 
 **A write pays for one histogram.** Everything else is read at a scrape, from the view that the node already publishes

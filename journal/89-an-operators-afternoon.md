@@ -1,7 +1,5 @@
 # An operator's afternoon
 
-Decision: Lock and Election are built on our own reads, writes and watches, and a build writes the oldest version of a format that can say what it needs. 2027-01-04. Superseded in part by [186](186-no-older-builds.md), which drops the rule about formats.
-
 Someone who had written none of it followed the README and the guides to the letter, with the real binary and `etcdctl`,
 on three network namespaces. Every feature had passing tests. This is what they had missed.
 

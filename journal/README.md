@@ -2,17 +2,14 @@
 
 A page for each key decision: the problem and how we knew, the options with their numbers and the commands that measure
 them, the choice, and our wrong guesses. A page tells of its own day, and is not rewritten when the code moves on: for how
-things are now, see [the architecture](../docs/design/architecture.md). To read only a few, take
+things are now, see [the architecture](../docs/architecture.md). To read only a few, take
 [the leader lease](01-leader-lease.md), [a leader's death](04-a-leaders-death.md), [replay](41-replay.md) and
 [the tests that were corrected](69-corrected-tests.md).
-
-The line under each page's title gives its decision, its date, and whether it stands or which page supersedes it. The pages keep the names that packages,
-tests and ideas had on their day. Where they say v0.1.0 they mean commit 1084cf2, which has no tag.
 
 ## The main job, and the protocol
 
 - [01](01-leader-lease.md) The leader lease: sealing first, one put in doubt, and a permit that expires by itself
-- [02](02-first-version.md) The first whole system, at commit 1084cf2
+- [02](02-first-version.md) v0.1.0: the first whole system
 - [03](03-the-slowest-writes.md) The slowest 1% of writes: the collector, and the key that thousands watch
 - [04](04-a-leaders-death.md) A leader's death: the kernel was hiding it for 400 ms
 - [05](05-tails-in-the-head.md) Small tails inside the head
@@ -24,15 +21,6 @@ tests and ideas had on their day. Where they say v0.1.0 they mean commit 1084cf2
 - [125](125-two-signs-of-a-death.md) The deathwatch acts on either sign of a death
 - [190](190-renewals-through-a-lagging-follower.md) Renewals through a follower that is far behind
 - [192](192-a-leader-that-keeps-stalling.md) A leader that keeps stalling
-- [260](260-a-stall-in-an-outage.md) A leader that stalls while the bucket is down: check the bucket before sealing
-- [320](320-the-outage-lease.md) The outage lease: a quorum goes on confirming while the bucket is down
-- [321](321-a-restart-in-an-outage.md) A restart in an outage: from a local snapshot, and without a vote
-- [340](340-the-last-two-nodes.md) A silent leader, when one seal is enough: the head shows who is cut off
-- [341](341-a-standby-in-bucket-mode.md) A standby in bucket mode, which need not wait for the lease
-- [342](342-noticing-an-outage.md) Noticing a cut, and an outage of the bucket
-- [325](325-the-backlog-on-the-disk.md) The backlog on the disk
-- [330](330-trusting-disks.md) Trusting disks: two of three are enough, and seals still stay in memory
-- [331](331-advice-that-loses-nothing.md) Advice that loses nothing, a wrong address and a duplicate name
 
 ## Clients, and a machine that dies
 
@@ -44,14 +32,8 @@ tests and ideas had on their day. Where they say v0.1.0 they mean commit 1084cf2
 - [145](145-clients-that-moved-together.md) Clients that had once moved together did so for ever
 - [170](170-watches-that-went-deaf.md) Watches that went deaf: gRPC retried behind our back
 - [171](171-the-proxy-answers-as-a-node-would.md) The proxy answers as a node would
-- [240](240-the-proxys-own-client.md) The proxy's own client: whoever reads an event writes it
-- [241](241-credit-from-one-budget.md) Credit that follows a stream's rate, from one budget
-- [242](242-twenty-thousand-writes-through-proxies.md) 20,000 writes a second through proxies: not reached
 - [175](175-one-cluster-for-life.md) One cluster for life, and nodes known by their member ids
 - [176](176-a-node-that-half-works.md) A node that half works: probes while a client waits, and one check of freshness for all
-- [245](245-two-connections.md) A fleet of clients: two connections each, and telling only those who must know
-- [246](246-clients-spread-by-rank.md) Clients spread by themselves
-- [285](285-callers-that-do-not-read.md) Callers of a proxy that do not read, after a failover
 
 ## The bucket, the disk and the network
 
@@ -85,14 +67,11 @@ tests and ideas had on their day. Where they say v0.1.0 they mean commit 1084cf2
 - [34](34-what-the-collector-marks.md) What the collector marks, and how often
 - [35](35-loading.md) Loading, and the first touch of memory
 - [220](220-what-was-bought-for-the-benchmark.md) Taking away what was bought for the benchmark, or for a heap of values
-- [265](265-what-a-write-costs-in-wake-ups.md) What a write costs in wake-ups: fewer probes, huge pages, overlapped searches, and a voter that commits by itself
 - [36](36-snapshots-beside-writes.md) Do snapshots show in the writes' p99?
 - [200](200-values-leave-the-heap.md) Large values leave the heap
 - [201](201-where-values-live.md) Where large values live: our own files against Pebble
 - [202](202-values-in-the-bucket.md) Values in the bucket, and a restore that reads none
 - [203](203-fewer-snapshots.md) Fewer snapshots
-- [250](250-compressing-a-value-once.md) Compressing a value once, and why chunks are the exception
-- [251](251-differences.md) Sending an update as a difference: 38% of the bytes, and why it went
 - [101](101-whose-object.md) Whose object is it? Deleting only what the checksum chain ties to this cluster
 - [103](103-wrong-clocks.md) Wrong wall clocks, against retention and `restore --time`
 - [118](118-one-huge-entry.md) One huge entry, and one budget for the archive
@@ -105,8 +84,6 @@ tests and ideas had on their day. Where they say v0.1.0 they mean commit 1084cf2
 - [160](160-what-the-budget-missed.md) What the memory budget missed
 - [161](161-a-place-in-line.md) A write that is handed back keeps its place in line
 - [162](162-a-small-nodes-reserve.md) A small node keeps a larger reserve, and so has a smaller quota
-- [225](225-one-memory-monitor.md) One memory monitor: accounts in place of fixed shares
-- [295](295-searches-share-their-blocks.md) Hundreds of searches for values, each with its own block
 
 ## Watches and history
 
@@ -119,9 +96,6 @@ tests and ideas had on their day. Where they say v0.1.0 they mean commit 1084cf2
 - [46](46-a-rebuild-that-nobody-waits-for.md) A rebuild that nobody waits for
 - [47](47-giving-way.md) Giving way: a write in the storm waits for the kernel
 - [48](48-reading-ahead.md) Reading ahead: how far, and into what
-- [255](255-what-slows-writes-in-a-storm.md) What slows writes in a storm: full cores, and dirty pages
-- [256](256-replay-follows-the-writes.md) Should replay follow the writes? A throttle that lost
-- [257](257-yields-and-slabs-apart.md) `sched_yield` and the slabs, timed apart
 - [49](49-damage-and-watches.md) Which watches a damaged chunk ends
 - [127](127-listing-the-past.md) A list of the past fetches ahead for its later pages
 - [205](205-previous-values-for-watchers.md) Previous values for watchers, a piece at a time
@@ -137,11 +111,6 @@ tests and ideas had on their day. Where they say v0.1.0 they mean commit 1084cf2
 - [57](57-overload.md) Overload that levels off
 - [58](58-off-the-leaders-link.md) Taking followers off the leader
 - [215](215-six-million-keys.md) 6,000,000 keys on separate machines
-- [275](275-ten-times-through-proxies.md) Ten times the fleet through proxies, and whether relays earn their place
-- [230](230-a-list-that-lasts-minutes.md) A list that lasts minutes, and one way to keep a replaced value
-- [231](231-the-guards-for-a-heap-of-values.md) The guards that a heap of values needed, and the one that stays
-- [232](232-a-few-omitted-values.md) A few omitted values, which made a fault test run out of time
-- [233](233-the-replay-is-not-bounded.md) The replay is not bounded
 - [59](59-a-paused-follower.md) Why a paused follower cost more than a killed one
 
 ## Faults
@@ -192,9 +161,6 @@ tests and ideas had on their day. Where they say v0.1.0 they mean commit 1084cf2
 - [181](181-a-recovery-that-refuses.md) A recovery that refuses to guess, and can be interrupted anywhere
 - [182](182-its-own-head-put-back.md) A paused leader whose own head is put back
 - [195](195-attacking-the-fixes.md) Attacking the fixes: a cut-off leader, an old stall, a stale plan and a spare that leads
-- [261](261-a-leader-that-stays-cut-off.md) A leader that stays cut off, and whose head is put back
-- [262](262-a-small-spare-that-starts-first.md) A small spare that starts while nobody leads
-- [270](270-attacking-packed-values-and-the-check.md) Attacking packed values, the check of the bucket and the accounts
 - [110](110-announced-bytes-and-the-anonymous.md) Bytes as they arrive, and little for the anonymous
 - [111](111-work-before-authentication.md) Work before authentication
 - [112](112-costly-requests-take-turns.md) Costly requests take turns
@@ -203,11 +169,3 @@ tests and ideas had on their day. Where they say v0.1.0 they mean commit 1084cf2
 - [157](157-the-run-queue.md) Floods, and Go's run queue
 - [158](158-a-review-of-tokens-repeats-and-changed-tests.md) A review of tokens, repeats, JSON over HTTP/2, and the tests that changed with them
 - [172](172-hang-ups-and-shared-connections.md) Hang-ups that nobody read, and one caller's headers on a shared connection
-- [235](235-one-admission-queue.md) One admission queue
-- [280](280-attacking-the-admission-queue.md) Attacking the admission queue
-- [300](300-a-node-inside-another-program.md) A node inside another program
-- [301](301-the-house.md) Moving, renaming and rewriting without a change of behaviour
-- [305](305-a-second-grpc-server.md) A second gRPC server, behind a flag
-- [310](310-settings-in-the-head.md) Settings in the head, and a peer CA by rolling restarts
-- [315](315-zones.md) Zones
-- [335](335-a-node-that-is-its-own-quorum.md) A node that is its own quorum

@@ -17,14 +17,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-kv/cairn/bench/internal/workload"
-	"github.com/cairn-kv/cairn/bucket"
-	"github.com/cairn-kv/cairn/bucket/s3"
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
-	"github.com/cairn-kv/cairn/internal/tool/emulator/emulatortest"
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator/emulatortest"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 func must[T any](v T, err error) T {
@@ -118,7 +118,7 @@ func newWriter(b *testing.B, fleet *workload.Fleet) *writer {
 	w.bucket = must(s3.Open(w.ctx, w.emulator.URL("bench")))
 	w.archive = archive.New(w.bucket, archive.Options{})
 	w.head.Head = head.Head{Epoch: 1, Lease: time.Second, Manifest: head.Manifest{Tip: entry.Origin}}
-	w.head.Replicas = 1
+	w.head.SetReplicas(1)
 	return w
 }
 
@@ -203,10 +203,10 @@ func BenchmarkRefill(b *testing.B) {
 		w.write(k)
 	}
 	w.flush()
-	maintainer := archive.NewMaintainer(w.archive, w, archive.Policy{})
+	keeper := archive.NewKeeper(w.archive, w, archive.Policy{})
 	timed(b, "s-writing-snapshot", func() {
 		for len(w.head.Snapshots) == 0 {
-			if err := maintainer.Step(w.ctx); err != nil {
+			if err := keeper.Step(w.ctx); err != nil {
 				b.Fatal(err)
 			}
 		}
@@ -252,7 +252,7 @@ func BenchmarkRestore(b *testing.B) {
 			Key: w.fleet.Name(k), Value: entry.ValueOf(zeros), CreateRevision: int64(k) + 2, ModRevision: int64(k) + 2, Version: 1,
 		})
 	}
-	must(w.archive.Bootstrap(w.ctx, w.head.Head, must(seed.State()), entry.Body{}))
+	must(w.archive.Found(w.ctx, w.head.Head, must(seed.State()), entry.Body{}))
 	w.head = must(w.archive.CurrentHead(w.ctx))
 
 	chunks := make([]head.Chunk, int(*behind*float64(w.fleet.Bytes())/chunkBytes))
@@ -350,7 +350,7 @@ func peakHeapGB(do func()) (peak float64) {
 func BenchmarkHour(b *testing.B) {
 	fleet := workload.New("/fleet/", 1)
 	w := newWriter(b, fleet)
-	maintainer := archive.NewMaintainer(w.archive, w, archive.Policy{SnapshotBytes: 1 << 60, SnapshotChunks: 1 << 30})
+	keeper := archive.NewKeeper(w.archive, w, archive.Policy{SnapshotBytes: 1 << 60, SnapshotChunks: 1 << 30})
 	traffic := fleet.Traffic(1)
 	var (
 		keeping, longest time.Duration
@@ -362,7 +362,7 @@ func BenchmarkHour(b *testing.B) {
 		}
 		headBytes = max(headBytes, len(w.head.Encode()))
 		start := time.Now()
-		if err := maintainer.Step(w.ctx); err != nil {
+		if err := keeper.Step(w.ctx); err != nil {
 			b.Fatal(err)
 		}
 		keeping, longest = keeping+time.Since(start), max(longest, time.Since(start))

@@ -18,10 +18,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/cairn-kv/cairn/bench/internal/workload"
-	"github.com/cairn-kv/cairn/internal/base/memory"
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/storage/values"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/values"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 var (
@@ -54,7 +53,7 @@ type node struct {
 }
 
 func (n *node) open() {
-	n.cache = values.Open(values.Options{Dir: n.dir, Memory: memory.New("values", 64<<20)})
+	n.cache = values.Open(values.Options{Dir: n.dir, MemoryBytes: 64 << 20})
 	n.stop = start(n.cache.Run)
 	<-n.cache.Opened()
 }
@@ -124,7 +123,7 @@ func (n *node) sweepIfDue(ctx context.Context) {
 		l.mu.Unlock()
 		for _, id := range ids {
 			if id.Size > 0 {
-				n.cache.Keep(id)
+				m.Keep(id)
 			}
 		}
 	}

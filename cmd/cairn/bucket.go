@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-kv/cairn/bucket/s3"
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/head"
 )
 
 // A bucketFlag is a required flag that names a bucket.
@@ -31,9 +31,8 @@ func (f *bucketFlag) open(cmd *cobra.Command) (*archive.Archive, error) {
 	return archive.New(b, archive.Options{Logger: progressLogger(cmd)}), nil
 }
 
-// warnOfRollback prints a warning if the bucket's head has been rolled back. It is for commands that read
-// the head as it is, and would then give an answer that is true but old. It ignores other errors, which
-// those commands report themselves.
+// warnOfRollback is for commands that read the head as it is, and so give a true
+// but old answer if it has been rolled back. They report any other trouble themselves.
 func warnOfRollback(cmd *cobra.Command, a *archive.Archive) {
 	if _, err := a.CheckedHead(cmd.Context()); errors.Is(err, head.RolledBack) {
 		fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %v. %s.\n", err, head.Remedy)

@@ -9,14 +9,14 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/bucket"
-	"github.com/cairn-kv/cairn/bucket/s3"
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
-	"github.com/cairn-kv/cairn/internal/tool/emulator/emulatortest"
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator/emulatortest"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // writeHistory gives /k the values secret-2 to secret-5, at those revisions and
@@ -36,7 +36,7 @@ func writeHistory(t *testing.T, b bucket.Bucket) string {
 		t.Fatal(err)
 	}
 	h := head.Head{Cluster: 1, Counter: 1, Epoch: 1, Lease: time.Second, Manifest: head.Manifest{Tip: c.Last, Chunks: []head.Chunk{c}}}
-	h.Replicas = 3
+	h.SetReplicas(3)
 	if _, err := a.PutHead(t.Context(), h, ""); err != nil {
 		t.Fatal(err)
 	}

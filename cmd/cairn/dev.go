@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-kv/cairn/internal/tool/dev"
+	"github.com/cairn-kv/cairn/internal/dev"
 )
 
 func devCommand() *cobra.Command {
@@ -18,8 +18,7 @@ func devCommand() *cobra.Command {
 			"the environment, so CAIRN_LATENCY=0 makes the bucket instant.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			config.Executable, err = os.Executable()
-			if err != nil {
+			if config.Executable, err = os.Executable(); err != nil {
 				return err
 			}
 			config.Out = cmd.OutOrStdout()

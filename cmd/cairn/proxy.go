@@ -2,22 +2,24 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-kv/cairn/embed"
-	"github.com/cairn-kv/cairn/internal/base/admission"
-	"github.com/cairn-kv/cairn/internal/node"
-	"github.com/cairn-kv/cairn/internal/process/gctuner"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
-	"github.com/cairn-kv/cairn/internal/server/proxy"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/proxy"
+	"github.com/cairn-kv/cairn/internal/quota"
 )
+
+// proxyProcessorsMax is twice what a whole fleet's load takes. With more, the collector's
+// idle workers crowd out the calls: on 32 cores a proxy took half as much CPU again.
+const proxyProcessorsMax = 8
 
 func proxyCommand() *cobra.Command {
 	var (
-		cfg      proxy.Config
-		logs     logOptions
-		profiles profileOptions
+		cfg  proxy.Config
+		logs logOptions
 	)
 	cmd := &cobra.Command{
 		Use:   "proxy",
@@ -32,15 +34,13 @@ func proxyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if cfg.MemoryBytes == 0 {
-				cfg.MemoryBytes, _ = node.DefaultMemory() // the warning is about what a node needs
+			if _, given := os.LookupEnv("GOMAXPROCS"); !given && runtime.GOMAXPROCS(0) > proxyProcessorsMax {
+				runtime.GOMAXPROCS(proxyProcessorsMax)
 			}
-			cfg.Debug = profiles.handler()
 			p, err := proxy.Listen(cfg, logger)
 			if err != nil {
 				return err
 			}
-			go gctuner.Run(cmd.Context(), cfg.MemoryBytes, func() int64 { return 0 }) // ends with the process
 			return p.Serve(cmd.Context())
 		},
 	}
@@ -55,16 +55,14 @@ func proxyCommand() *cobra.Command {
 	flags.StringVar(&cfg.NodeTLS.CertFile, "cert", "", "certificate to show to the nodes")
 	flags.StringVar(&cfg.NodeTLS.KeyFile, "key", "", "key of --cert")
 	flags.BoolVar(&cfg.LendIdentity, "lend-identity", false, "let every caller without a token act as the user that --cert names")
-	clientTLSFlags(flags, (*embed.ClientTLS)(&cfg.ClientTLS))
+	clientTLSFlags(flags, &cfg.ClientTLS)
 	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "allow a --client-listen beyond loopback without TLS, or with --cert but no --trusted-ca-file")
-	sizeFlag(flags, &cfg.MemoryBytes, "memory-bytes", 0, "memory that this proxy keeps within; no response may be over a quarter of it (default: the cgroup's limit, or the machine's memory)")
 	sizeFlag(flags, &cfg.API.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "largest request; give the nodes' own figure")
-	for _, r := range []admission.Resource{admission.Connections, admission.Streams} {
-		flags.Int64Var(&cfg.API.Limits[r], r.Flag(), 0, fmt.Sprintf("most %v; one user or address may have three quarters", r)+fromMemory)
+	for _, r := range []quota.Resource{quota.Connections, quota.Streams} {
+		flags.Int64Var(&cfg.API.Limits[r], r.Flag(), quota.Defaults[r], fmt.Sprintf("most %v; one user or address may have three quarters", r))
 	}
-	sizeFlag(flags, &cfg.API.Limits[admission.Bytes], admission.Bytes.Flag(), 0, "most bytes in flight; one address may have three quarters"+fromMemory)
-	grpcServerFlag(flags, &cfg.API.GRPCServer)
+	sizeFlag(flags, &cfg.API.Limits[quota.Bytes], quota.Bytes.Flag(), quota.Defaults[quota.Bytes], "most bytes in flight; one address may have three quarters")
 	logs.flags(flags)
-	profiles.flags(flags)
+	flags.BoolVar(&cfg.Profiling, "enable-pprof", false, "serve Go's profiles at /debug/pprof/ on --http-listen")
 	return cmd
 }

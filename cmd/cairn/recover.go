@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-kv/cairn/internal/tool/recovery"
+	"github.com/cairn-kv/cairn/internal/recovery"
 )
 
 func recoverCommand() *cobra.Command {
@@ -19,8 +19,6 @@ func recoverCommand() *cobra.Command {
 		Short: "Go on without voters that are gone for good, or rebuild a lost head",
 		Long: "Go on without voters that are gone for good, or rebuild a head that is missing, damaged\n" +
 			"or rolled back. This may lose the last confirmed writes.\n\n" +
-			"If a majority of the voters still have their disks, you do not need it: start an empty\n" +
-			"node under the --name of each of the others.\n\n" +
 			"First start every node that you still have, and leave it running. (One that finds the\n" +
 			"head lost saves its log in the bucket, and exits.) The command takes the\n" +
 			"best log among them, or else the bucket alone, says what may be lost, and asks. It refuses\n" +
@@ -32,21 +30,19 @@ func recoverCommand() *cobra.Command {
 	flags := cmd.Flags()
 	yes := flags.Bool("yes", false, "do not ask")
 	cluster := flags.String("cluster", "", "id of the cluster to recover, if the prefix holds objects of several")
-	flags.BoolVar(&options.LeaderIsDead, "leader-is-dead", false, "do not wait for the cluster's --outage-lease to run out, because the last leader's process has certainly ended")
 	flags.StringVar(&options.Listen, "reply-listen", "", "address for the nodes' replies (default: any port, on the route to them)")
 	flags.StringVar(&options.Advertise, "reply-advertise", "", "address that the nodes dial to reply (default: --reply-listen)")
-	peerTLSFlags(flags, &options.TLS.CA, &options.TLS.Cert, &options.TLS.Key)
+	peerTLSFlags(flags, &options.TLS)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		a, err := location.open(cmd)
 		if err != nil {
 			return err
 		}
-		options.Cluster, err = strconv.ParseUint(cmp.Or(*cluster, "0"), 16, 64)
-		if err != nil {
+		if options.Cluster, err = strconv.ParseUint(cmp.Or(*cluster, "0"), 16, 64); err != nil {
 			return fmt.Errorf("--cluster: %w", err)
 		}
 		options.Logger = progressLogger(cmd)
-		plan, err := recovery.NewPlan(cmd.Context(), a, options)
+		plan, err := recovery.Survey(cmd.Context(), a, options)
 		if err != nil {
 			return err
 		}
@@ -54,7 +50,7 @@ func recoverCommand() *cobra.Command {
 		if !*yes && !confirm(cmd) {
 			return errors.New("not confirmed, so nothing was changed")
 		}
-		h, err := plan.Apply(cmd.Context())
+		h, err := plan.Carry(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -68,7 +64,7 @@ func confirm(cmd *cobra.Command) bool {
 	fmt.Fprint(cmd.OutOrStdout(), "Type yes to recover: ")
 	typed := make(chan string, 1)
 	go func() {
-		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n') // an error leaves the line empty, which is a refusal
+		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n') // no input is no
 		typed <- line
 	}()
 	select {

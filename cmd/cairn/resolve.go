@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/client"
-	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/outcome"
 )
 
 func resolveCommand() *cobra.Command {
@@ -54,7 +54,7 @@ func resolveCommand() *cobra.Command {
 }
 
 func resolve(ctx context.Context, config clientv3.Config, id string) (answer string, err error) {
-	if _, err := requestid.ParseID(id); err != nil {
+	if _, err := outcome.ParseID(id); err != nil {
 		return "", err
 	}
 	c, err := client.New(config)
@@ -62,8 +62,7 @@ func resolve(ctx context.Context, config clientv3.Config, id string) (answer str
 		return "", err
 	}
 	defer c.Close()
-	revision, err := c.Resolve(ctx, client.ID(id))
-	switch {
+	switch revision, err := c.Resolve(ctx, client.ID(id)); {
 	case errors.Is(err, client.ErrTooOld):
 		return "", errors.New("too old to know: look for the write in its key's history instead")
 	case err != nil:

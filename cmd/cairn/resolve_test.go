@@ -6,22 +6,22 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/format/requestid"
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 func TestResolvePrintsWhatBecameOfAWrite(t *testing.T) {
 	node := apitest.NewNode(t)
 	_, address := node.Serve(t, node, etcdapi.Options{})
-	applied, lost := requestid.ID{Nonce: [16]byte{1}, Since: 1}, requestid.ID{Nonce: [16]byte{2}, Since: 1}
+	applied, lost := store.RequestID{Nonce: [16]byte{1}, Since: 1}, store.RequestID{Nonce: [16]byte{2}, Since: 1}
 	_, _ = node.Submit(t.Context(), store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("key")}), ID: applied})
 
 	for id, want := range map[string]string{
-		requestid.FormatID(applied): "committed at revision 2\n",
-		requestid.FormatID(lost):    "never\n",
-		"nonsense":                  "",
+		outcome.FormatID(applied): "committed at revision 2\n",
+		outcome.FormatID(lost):    "never\n",
+		"nonsense":                "",
 	} {
 		var out strings.Builder
 		cmd := rootCommand()

@@ -1,39 +1,25 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"log/slog"
-	"math"
-	"net"
-	"sync"
-	"time"
+	"os"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
-	"github.com/cairn-kv/cairn/bucket/s3"
-	"github.com/cairn-kv/cairn/embed"
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/certs"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/node"
-	"github.com/cairn-kv/cairn/internal/process/fastclose"
-	"github.com/cairn-kv/cairn/internal/process/gctuner"
-	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/peer"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/watch"
 )
 
-// serveOptions are the flags of `cairn serve`. Most of them set a field of config directly.
-type serveOptions struct {
-	config          embed.Config
-	bucketURL       string
-	tokenSeconds    int
-	peerCompression bool
-	grpcServer      grpcserver.Implementation
-	deathwatch      bool
-	logs            logOptions
-	profiles        profileOptions
-}
-
 func serveCommand() *cobra.Command {
-	var o serveOptions
+	cfg := node.Config{Protocol: protocol.DefaultConfig()}
+	var logs logOptions
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",
@@ -42,81 +28,105 @@ func serveCommand() *cobra.Command {
 		Example: "  cairn serve --name a --bucket s3://my-bucket/prod --data-dir /var/lib/cairn",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if !cmd.Flags().Changed("restore-period") {
-				o.config.History.RestorePeriod = nil // its default depends on --retention
+			if !cmd.Flags().Changed("restore-period") && cfg.Policy.Retention > 0 {
+				cfg.Policy.RestorePeriod = min(cfg.Policy.RestorePeriod, cfg.Policy.Retention)
 			}
-			logger, err := o.logs.logger(cmd)
+			logger, err := logs.logger(cmd)
 			if err != nil {
 				return err
 			}
-			if err := o.validate(); err != nil {
-				return err
-			}
-			config, err := o.embedConfig(cmd.Context(), logger.With("node", o.config.Name))
-			if err != nil {
-				return err
-			}
-			return serve(cmd.Context(), config, o.deathwatch)
+			return node.Run(cmd.Context(), cfg, logger.With("node", cfg.Name))
 		},
 	}
-	o.addFlags(cmd)
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	placeFlags(flags, &cfg)
+	clientSecurityFlags(flags, &cfg)
+	memoryFlags(flags, &cfg)
+	replicationFlags(flags, &cfg.Protocol)
+	historyFlags(flags, &cfg)
+	limitFlags(flags, &cfg)
+	logs.flags(flags)
+	flags.BoolVar(&cfg.Deathwatch, "deathwatch", true, "on Linux, keep a small second process that hangs up on everyone at once if this one is killed")
+	flags.BoolVar(&cfg.Profiling, "enable-pprof", false, "serve Go's profiles at /debug/pprof/ on --http-listen")
 	return cmd
 }
 
-// validate checks the flags that package embed never sees, and refuses the zeroes that it would
-// take for defaults. Package embed checks the rest.
-func (o *serveOptions) validate() error {
-	r := &o.config.Replication
-	switch {
-	case o.config.Name == "":
-		return errors.New("--name must not be empty")
-	case o.bucketURL == "":
-		return errors.New("--bucket is required, as s3://BUCKET/PREFIX")
-	case r.Lease == 0 || r.LeaderTimeout == 0 || r.FlushInterval == 0:
-		return errors.New("--lease, --leader-timeout and --flush-interval must not be 0")
-	case o.tokenSeconds < 0 || o.tokenSeconds > math.MaxInt32:
-		return fmt.Errorf("--auth-token-ttl %d: give a number of seconds", o.tokenSeconds)
-	}
-	return nil
+func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
+	hostname, _ := os.Hostname()
+	flags.StringVar(&cfg.Name, "name", hostname, "this node's name, unique in the cluster")
+	flags.StringVar(&cfg.Bucket, "bucket", "", "the cluster's home: s3://BUCKET/PREFIX[?endpoint=http://HOST:PORT]")
+	flags.StringVar(&cfg.DataDir, "data-dir", "", "directory for the local log and the cache")
+	flags.BoolVar(&cfg.ReadOnly, "read-only", false, "serve what the bucket alone holds, and write nothing to it")
+	flags.StringVar(&cfg.ClientListen, "client-listen", "127.0.0.1:2379", "address for etcd clients")
+	flags.StringVar(&cfg.ClientAdvertise, "client-advertise", "", "URL that clients are told (default: from --client-listen)")
+	flags.StringVar(&cfg.PeerListen, "peer-listen", "127.0.0.1:2380", "address for other nodes")
+	flags.StringVar(&cfg.PeerAdvertise, "peer-advertise", "", "address that other nodes dial (default: --peer-listen)")
+	flags.BoolVar(&cfg.PeerCompression, "peer-compression", true, "compress what this node sends to the others, since traffic between zones is billed")
+	flags.StringVar(&cfg.HTTPListen, "http-listen", "127.0.0.1:2381", "address for the status page, metrics and health checks")
+	peerTLSFlags(flags, &cfg.PeerTLS)
 }
 
-// embedConfig returns the configuration of a node that has the process to itself.
-func (o *serveOptions) embedConfig(ctx context.Context, logger *slog.Logger) (config embed.Config, err error) {
-	config = o.config
-	config.Logger = logger
-	config.DebugHandler = o.profiles.handler()
-	config.AuthTokenTTL = time.Duration(o.tokenSeconds) * time.Second
-	config.DisablePeerCompression = !o.peerCompression
-	config.UseGRPCGo = o.grpcServer == grpcserver.GRPCGo
-	if config.MemoryBytes == 0 {
-		var warning error
-		config.MemoryBytes, warning = node.DefaultMemory()
-		if warning != nil {
-			logger.Warn("the default of --memory-bytes may be more than this node can have", "error", warning)
+func peerTLSFlags(flags *pflag.FlagSet, files *peer.Files) {
+	flags.StringVar(&files.CA, "peer-trusted-ca-file", "", "CA that peers' certificates must come from (default: trust the bucket alone)")
+	flags.StringVar(&files.Cert, "peer-cert-file", "", "certificate to show to peers")
+	flags.StringVar(&files.Key, "peer-key-file", "", "key of --peer-cert-file")
+}
+
+func clientTLSFlags(flags *pflag.FlagSet, tls *certs.Options) {
+	flags.StringVar(&tls.CertFile, "cert-file", "", "certificate to show to clients; like the next three files, reloaded when it changes")
+	flags.StringVar(&tls.KeyFile, "key-file", "", "key of --cert-file")
+	flags.StringVar(&tls.TrustedCAFile, "trusted-ca-file", "", "CA that every client must show a certificate from")
+	flags.StringVar(&tls.ClientCRLFile, "client-crl-file", "", "list of revoked client certificates")
+	flags.StringVar(&tls.MinVersion, "tls-min-version", "TLS1.2", "TLS1.2 or TLS1.3, for clients")
+}
+
+func clientSecurityFlags(flags *pflag.FlagSet, cfg *node.Config) {
+	clientTLSFlags(flags, &cfg.ClientTLS)
+	flags.BoolVar(&cfg.API.ClientCertAuth, "client-cert-auth", false, "take a client certificate's common name as its user")
+	flags.IntVar(&cfg.TokenSeconds, "auth-token-ttl", int(etcdapi.DefaultTokenTTL.Seconds()), "`seconds` that a token stays good after its last use")
+	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "allow a --client-listen beyond loopback without TLS")
+}
+
+// fromMemory ends the help of a flag whose default is a share of the node's memory.
+const fromMemory = " (default: from --memory-bytes)"
+
+func memoryFlags(flags *pflag.FlagSet, cfg *node.Config) {
+	sizeFlag(flags, &cfg.MemoryBytes, "memory-bytes", 0, "memory that this node keeps within; its queues, caches and collector follow (default: the cgroup's limit, or the machine's memory)")
+	sizeFlag(flags, &cfg.QuotaBytes, "quota-backend-bytes", 0, "live keys and values at which writes that add more are refused with NOSPACE (default: half of the disk of --data-dir)")
+}
+
+func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
+	flags.IntVar(&p.Replicas, "replicas", p.Replicas, "most nodes that vote; the rest follow as learners")
+	flags.DurationVar(&p.Lease, "lease", p.Lease, "length of the leader lease")
+	flags.DurationVar(&p.LeaderTimeout, "leader-timeout", p.LeaderTimeout, "how long a node may give no sign of life before it counts as dead; a leader is then replaced")
+	flags.DurationVar(&p.FlushInterval, "flush-interval", p.FlushInterval, "how long a write that a quorum holds waits to be uploaded")
+	sizeFlag(flags, &p.BacklogBytes, "backlog-bytes", 0, "writes, with the values that they replace, that the bucket may lack before more are delayed"+fromMemory)
+	sizeFlag(flags, &p.ChunkBytes, "chunk-bytes", 0, "size at which a chunk is uploaded without waiting"+fromMemory)
+	sizeFlag(flags, &p.RecentBytes, "recent-bytes", 0, "newest writes, with the values that they replaced, kept in memory for followers and watchers"+fromMemory)
+	sizeFlag(flags, &p.DirectBytes, "direct-bytes", p.DirectBytes, "most that a leader sends its learners in a second; beyond it the voters relay")
+}
+
+func historyFlags(flags *pflag.FlagSet, cfg *node.Config) {
+	p := &cfg.Policy
+	flags.DurationVar(&p.Retention, "retention", archive.DefaultRetention, "how long history is kept, not counting time without a leader, unless a client compacts it; 0 is for ever")
+	flags.DurationVar(&p.RestorePeriod, "restore-period", archive.DefaultRestorePeriod, "how far back a restore can go, even past a compaction; unless given, at most --retention")
+	flags.DurationVar(&p.DeleteGrace, "delete-grace", archive.DefaultDeleteGrace, "how long an object outlives the last head that named it")
+	sizeFlag(flags, &p.SnapshotBytes, "snapshot-bytes", archive.DefaultSnapshotBytes, "least writes between two snapshots")
+	sizeFlag(flags, &cfg.CacheBytes, "cache-bytes", 8<<30, "local disk for history read from the bucket")
+}
+
+func limitFlags(flags *pflag.FlagSet, cfg *node.Config) {
+	flags.IntVar(&cfg.API.MaxTxnOps, "max-txn-ops", etcdapi.DefaultMaxTxnOps, "most operations in a transaction")
+	sizeFlag(flags, &cfg.API.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "largest request")
+	for r := range quota.Defaults {
+		resource := quota.Resource(r)
+		usage := fmt.Sprintf("most %v; one user or address may have three quarters", resource) + fromMemory
+		if resource == quota.Bytes {
+			sizeFlag(flags, &cfg.API.Limits[r], resource.Flag(), 0, usage)
+		} else {
+			flags.Int64Var(&cfg.API.Limits[r], resource.Flag(), 0, usage)
 		}
 	}
-	config.Bucket, err = s3.Open(ctx, o.bucketURL)
-	return config, err
-}
-
-// serve runs a node until ctx ends. It adds the two things that only the owner of a process may
-// do: it starts the fastclose watcher, and it tunes Go's runtime.
-func serve(ctx context.Context, config embed.Config, deathwatch bool) error {
-	if deathwatch {
-		watcher := fastclose.Start(config.Logger)
-		defer watcher.Stop()
-		config.WrapClientListener = func(l *net.TCPListener) net.Listener { return watcher.Wrap(l, fastclose.Clients) }
-		config.WrapPeerListener = func(l *net.TCPListener) net.Listener { return watcher.Wrap(l, fastclose.Peers) }
-	}
-	n, err := embed.Start(ctx, config)
-	if err != nil {
-		return err
-	}
-	// The tuner outlives ctx, because the node goes on working while it leaves the cluster.
-	tuning, stopTuning := context.WithCancel(context.WithoutCancel(ctx))
-	var tuner sync.WaitGroup
-	defer tuner.Wait()
-	defer stopTuning()
-	tuner.Go(func() { gctuner.Run(tuning, config.MemoryBytes, n.MappedBytes) })
-	return n.Wait()
+	flags.DurationVar(&cfg.Watch.ProgressInterval, "watch-progress-notify-interval", watch.DefaultProgressInterval, "time between progress notices to idle watchers")
 }

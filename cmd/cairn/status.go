@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-kv/cairn/internal/server/status"
+	"github.com/cairn-kv/cairn/internal/status"
 )
 
 func statusCommand() *cobra.Command {

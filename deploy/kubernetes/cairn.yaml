@@ -78,17 +78,10 @@ spec:
             - name: POD_NAMESPACE
               valueFrom:
                 fieldRef: {fieldPath: metadata.namespace}
-            # From 1.35 on, Kubernetes copies this label from the node to the pod. Without
-            # it the value is empty, and the pod has no zone: see docs/operate/deploy.md.
-            - name: POD_ZONE
-              valueFrom:
-                fieldRef:
-                  fieldPath: metadata.labels['topology.kubernetes.io/zone']
           args:
             - serve
             - --bucket=s3://my-bucket/prod?region=us-east-1
             - --data-dir=/var/lib/cairn
-            - --zone=$(POD_ZONE)
             - --client-listen=:2379
             - --client-advertise=https://$(POD_NAME).cairn.$(POD_NAMESPACE).svc:2379
             - --peer-listen=:2380
@@ -109,7 +102,7 @@ spec:
           readinessProbe:
             httpGet: {path: /readyz, port: http}
             periodSeconds: 2
-          # For 4 GB of live data: see docs/operate/sizing.md. A CPU limit would add stalls.
+          # For 4 GB of live data: see docs/operations.md. A CPU limit would add stalls.
           resources:
             requests: {cpu: "4", memory: 12Gi}
             limits: {memory: 12Gi}

@@ -1,5 +1,5 @@
 # Alerts for Cairn. Scrape each cluster's --http-listen addresses as a job of its
-# own whose name starts with "cairn". docs/operate/alerts.md says what to do at each.
+# own whose name starts with "cairn". docs/operations.md says what to do at each.
 groups:
   - name: cairn
     rules:
@@ -10,20 +10,8 @@ groups:
         annotations:
           summary: "{{ $labels.job }} takes no writes"
 
-      - alert: CairnOnOutageLease
-        expr: max by (job) (cairn_outage_lease_left_seconds) > 0
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.job }} runs without its bucket, and cannot replace its leader; writes stop in {{ $value | humanizeDuration }}"
-
-      - alert: CairnSpillFailing
-        expr: cairn_spill_failed == 1
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.instance }} cannot keep the backlog on its disk"
-
       - alert: CairnBacklogHigh
-        expr: max by (job) ((cairn_backlog_bytes + cairn_spill_bytes) / cairn_backlog_limit_bytes) > 0.25
+        expr: max by (job) (cairn_backlog_bytes / cairn_backlog_limit_bytes) > 0.25
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -60,19 +48,12 @@ groups:
           summary: "{{ $labels.instance }} found damage ({{ $labels.where }})"
 
       - alert: CairnVotersMissing
-        expr: max by (job) (cairn_replicas - cairn_voters and on (job, instance) cairn_role{role="leader"} == 1) > 0
+        # A cluster of one has no voters by design.
+        expr: max by (job) ((cairn_replicas > 1) - cairn_voters and on (job, instance) cairn_role{role="leader"} == 1) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.job }} lacks {{ $value }} of its voters"
-
-      - alert: CairnQuorumInOneZone
-        # Only the leader is sure to know every voter's zone. A single voter cannot be spread.
-        expr: max by (job) (cairn_quorum_in_one_zone and on (job, instance) cairn_replicas > 1 and on (job, instance) cairn_role{role="leader"} == 1) == 1
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.job }} has a quorum of its voters in one zone, and would not survive that zone's loss"
 
       - alert: CairnNodeNotReady
         expr: cairn_ready == 0 or up{job=~"cairn.*"} == 0

@@ -13,20 +13,7 @@ tests:
         exp_alerts:
           - {exp_labels: {job: cairn, severity: critical}, exp_annotations: {summary: cairn takes no writes}}
 
-  - name: the leader says how much of the outage lease is left
-    interval: 1m
-    input_series:
-      - {series: 'cairn_outage_lease_left_seconds{job="cairn", instance="a"}', values: 0 0 600 540}
-      - {series: 'cairn_outage_lease_left_seconds{job="cairn", instance="b"}', values: 0x3}
-    alert_rule_test:
-      - {eval_time: 1m, alertname: CairnOnOutageLease}
-      - eval_time: 3m
-        alertname: CairnOnOutageLease
-        exp_alerts:
-          - exp_labels: {job: cairn, severity: critical}
-            exp_annotations: {summary: "cairn runs without its bucket, and cannot replace its leader; writes stop in 9m 0s"}
-
-  - name: the leader's count of voters decides, and a cluster of no replicas needs none
+  - name: the leader's count of voters decides, and a cluster of one needs none
     interval: 1m
     input_series:
       - {series: 'cairn_role{job="cairn", instance="a", role="leader"}', values: 1x10}
@@ -35,34 +22,13 @@ tests:
       - {series: 'cairn_replicas{job="cairn", instance="b"}', values: 3x10}
       - {series: 'cairn_voters{job="cairn", instance="b"}', values: 0x10}
       - {series: 'cairn_role{job="cairn-solo", instance="c", role="leader"}', values: 1x10}
-      - {series: 'cairn_replicas{job="cairn-solo", instance="c"}', values: 0x10}
+      - {series: 'cairn_replicas{job="cairn-solo", instance="c"}', values: 1x10}
       - {series: 'cairn_voters{job="cairn-solo", instance="c"}', values: 0x10}
     alert_rule_test:
       - eval_time: 8m
         alertname: CairnVotersMissing
         exp_alerts:
           - {exp_labels: {job: cairn, severity: warning}, exp_annotations: {summary: cairn lacks 1 of its voters}}
-
-  - name: a quorum in one zone alerts if the leader says so for five minutes, unless there is one replica
-    interval: 1m
-    input_series:
-      - {series: 'cairn_role{job="cairn", instance="a", role="leader"}', values: 1x20}
-      - {series: 'cairn_quorum_in_one_zone{job="cairn", instance="a"}', values: 1x2 0x5 1x7 0x3}
-      - {series: 'cairn_quorum_in_one_zone{job="cairn", instance="b"}', values: 1x20}
-      - {series: 'cairn_replicas{job="cairn", instance="a"}', values: 3x20}
-      - {series: 'cairn_replicas{job="cairn", instance="b"}', values: 3x20}
-      - {series: 'cairn_role{job="cairn-solo", instance="c", role="leader"}', values: 1x20}
-      - {series: 'cairn_quorum_in_one_zone{job="cairn-solo", instance="c"}', values: 1x20}
-      - {series: 'cairn_replicas{job="cairn-solo", instance="c"}', values: 1x20}
-    alert_rule_test:
-      - {eval_time: 2m, alertname: CairnQuorumInOneZone}
-      - {eval_time: 8m, alertname: CairnQuorumInOneZone}
-      - eval_time: 15m
-        alertname: CairnQuorumInOneZone
-        exp_alerts:
-          - exp_labels: {job: cairn, severity: warning}
-            exp_annotations: {summary: "cairn has a quorum of its voters in one zone, and would not survive that zone's loss"}
-      - {eval_time: 18m, alertname: CairnQuorumInOneZone}
 
   - name: damage that was found before the first scrape alerts, for an hour
     interval: 1m

@@ -10,7 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// keys holds the keys under some prefix, as they were at one revision.
+// keys are what the store held under some prefix at one revision.
 type keys map[string]*mvccpb.KeyValue
 
 // under returns the keys with a prefix, by the rest of their names.
@@ -39,7 +39,7 @@ func mirror(ctx context.Context, client *clientv3.Client, prefix string, act fun
 }
 
 func listAndWatch(ctx context.Context, client *clientv3.Client, prefix string, act func(keys) error) error {
-	// With this option, a node that has lost its leader ends the watch instead of leaving it silent.
+	// A node that is cut off then ends the watch instead of leaving it silent.
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	list, err := client.Get(ctx, prefix, clientv3.WithPrefix())

@@ -41,9 +41,9 @@ func schedule(ctx context.Context, client *clientv3.Client) error {
 	})
 }
 
-// move renames a task's key in one transaction, so a task is never in two places or in none. The
-// transaction does nothing if the key has changed since the scheduler saw it, or if provided does not
-// hold. That is not an error: the watch will deliver the change, and the scheduler will decide again.
+// move renames a task's key at one revision, if it is still as the scheduler saw
+// it, so a task is never in two places or in none. Losing is no error: it means
+// that something changed, and the watch will bring the news.
 func move(ctx context.Context, client *clientv3.Client, task *mvccpb.KeyValue, to string, provided clientv3.Cmp) error {
 	from := string(task.Key)
 	_, err := client.Txn(ctx).

@@ -48,8 +48,7 @@ func TestEachTaskRunsOnceThoughSchedulersRaceAndMachinesAndLeadersDie(t *testing
 			for _, machine := range machines {
 				tasks = append(tasks, tasksOn[machine]...)
 			}
-			slices.Sort(tasks)
-			if !slices.Equal(tasks, submitted) {
+			if slices.Sort(tasks); !slices.Equal(tasks, submitted) {
 				return fmt.Errorf("running: %v", tasksOn)
 			}
 			return nil

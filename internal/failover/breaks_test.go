@@ -23,8 +23,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // A brittleConn breaks, with a chance of one in odds, partway through each read and write.
@@ -69,13 +69,13 @@ func openHesitant(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientC
 	return hesitantStream{stream}, err
 }
 
-// dialThrough returns another connection to the fixture's servers, which has its sockets wrapped.
-func (r *fixture) dialThrough(wrap func(net.Conn) net.Conn, onRetry func(method string)) *grpc.ClientConn {
+// dialThrough returns another connection to the rig's servers, which has its sockets wrapped.
+func (r *rig) dialThrough(wrap func(net.Conn) net.Conn, onRetry func(method string)) *grpc.ClientConn {
 	var endpoints []string
 	for _, s := range r.servers {
-		endpoints = append(endpoints, s.proxy.address)
+		endpoints = append(endpoints, s.relay.address)
 	}
-	retrier := &Retrier{RetryTimeout: time.Minute, OnRetry: onRetry, Unknown: func(_ string, cause error) error { return cause }}
+	retrier := &Retrier{Patience: time.Minute, OnRetry: onRetry, Unknown: func(_ string, cause error) error { return cause }}
 	conn, err := retrier.Dial(endpoints, 0, nil, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: time.Millisecond, Multiplier: 1, MaxDelay: time.Millisecond}, MinConnectTimeout: time.Minute}),
 		grpc.WithReadBufferSize(256<<10), grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(16<<20),
@@ -106,7 +106,7 @@ func (c trippingConn) Write(p []byte) (int, error) {
 
 // Left to itself, gRPC would open such a stream again with the first of its requests alone.
 func TestAStreamWhoseHeadersNeverLeftKeepsAllItsWatches(t *testing.T) {
-	r := newFixture(t, etcdapi.Options{})
+	r := newRig(t, etcdapi.Options{})
 	tripped := make(chan net.Conn)
 	client := pb.NewWatchClient(r.dialThrough(func(socket net.Conn) net.Conn { return trippingConn{socket, tripped} }, nil))
 	open := func() watchStream {
@@ -130,8 +130,8 @@ func TestAStreamWhoseHeadersNeverLeftKeepsAllItsWatches(t *testing.T) {
 	}
 }
 
-// A caller uses one stream from beginning to end, and checks every answer. Its number is unique among the
-// callers, and is also the id of a key lease.
+// A caller uses one stream from beginning to end, and checks every answer. Its number
+// is its own, and is also the id of a key lease.
 type caller func(ctx context.Context, conn *grpc.ClientConn, number int64) error
 
 // Many callers share a connection, so each break finds their streams at many different points.
@@ -140,7 +140,7 @@ func TestEveryKindOfStreamIsExactThroughThousandsOfBreaks(t *testing.T) {
 	t.Parallel()
 	for method, c := range map[string]struct {
 		callers, odds, breaks int
-		prepare               func(*fixture) caller
+		prepare               func(*rig) caller
 	}{
 		pb.Watch_Watch_FullMethodName:                 {100, 15, 3000, watching},
 		pb.Lease_LeaseKeepAlive_FullMethodName:        {100, 15, 3000, renewing},
@@ -151,7 +151,7 @@ func TestEveryKindOfStreamIsExactThroughThousandsOfBreaks(t *testing.T) {
 		v3lockpb.Lock_Lock_FullMethodName:             {100, 15, 1500, locking},
 	} {
 		t.Run(method, func(t *testing.T) {
-			r := newFixture(t, etcdapi.Options{ScratchDir: t.TempDir()})
+			r := newRig(t, etcdapi.Options{ScratchDir: t.TempDir()})
 			var breaks atomic.Int64
 			conn := r.dialThrough(func(socket net.Conn) net.Conn { return brittleConn{socket, c.odds} }, func(retried string) {
 				if retried == method {
@@ -178,7 +178,7 @@ func TestEveryKindOfStreamIsExactThroughThousandsOfBreaks(t *testing.T) {
 }
 
 // watching has three watches on a stream. It changes their keys, and then cancels them.
-func watching(r *fixture) caller {
+func watching(r *rig) caller {
 	return func(ctx context.Context, conn *grpc.ClientConn, number int64) error {
 		const watches, rounds = 3, 3
 		stream, err := pb.NewWatchClient(conn).Watch(ctx)
@@ -228,7 +228,7 @@ func watching(r *fixture) caller {
 }
 
 // renewing asks for its own key lease and for some that don't exist, and closes its side.
-func renewing(*fixture) caller {
+func renewing(*rig) caller {
 	return func(ctx context.Context, conn *grpc.ClientConn, number int64) error {
 		stream, err := pb.NewLeaseClient(conn).LeaseKeepAlive(ctx)
 		if err != nil {
@@ -250,7 +250,7 @@ func renewing(*fixture) caller {
 }
 
 // ranging reads two parts. The second has a key that changes all the time, and so shows its revision.
-func ranging(r *fixture) caller {
+func ranging(r *rig) caller {
 	r.put("key0", make([]byte, 1<<20))
 	r.put("key1", nil)
 	return func(ctx context.Context, conn *grpc.ClientConn, _ int64) error {
@@ -277,9 +277,9 @@ func ranging(r *fixture) caller {
 	}
 }
 
-// saving expects a whole snapshot, which ends with its own digest. It also accepts the errors that the
-// snapshot broke off, and that the node is busy with another.
-func saving(*fixture) caller {
+// saving gets a whole snapshot, which ends with its own digest, or is told that one has
+// broken off, or that the node is saving another.
+func saving(*rig) caller {
 	return func(ctx context.Context, conn *grpc.ClientConn, _ int64) error {
 		stream, err := pb.NewMaintenanceClient(conn).Snapshot(ctx, &pb.SnapshotRequest{})
 		if err != nil {
@@ -300,7 +300,7 @@ func saving(*fixture) caller {
 }
 
 // observing waits for each proclamation before it makes the next, so it may miss none.
-func observing(r *fixture) caller {
+func observing(r *rig) caller {
 	return func(ctx context.Context, conn *grpc.ClientConn, number int64) error {
 		stream, err := v3electionpb.NewElectionClient(conn).Observe(ctx, &v3electionpb.LeaderRequest{Name: fmt.Append(nil, number)})
 		if err != nil {
@@ -318,23 +318,23 @@ func observing(r *fixture) caller {
 	}
 }
 
-func locking(r *fixture) caller {
+func locking(r *rig) caller {
 	return contending(r, func(ctx context.Context, conn *grpc.ClientConn, name []byte, lease int64) ([]byte, error) {
 		response, err := v3lockpb.NewLockClient(conn).Lock(ctx, &v3lockpb.LockRequest{Name: name, Lease: lease})
 		return response.GetKey(), err
 	})
 }
 
-func campaigning(r *fixture) caller {
+func campaigning(r *rig) caller {
 	return contending(r, func(ctx context.Context, conn *grpc.ClientConn, name []byte, lease int64) ([]byte, error) {
 		response, err := v3electionpb.NewElectionClient(conn).Campaign(ctx, &v3electionpb.CampaignRequest{Name: name, Lease: lease})
 		return response.GetLeader().GetKey(), err
 	})
 }
 
-// contending puts two callers in each queue. A caller that is told that it is first must stay first until it
-// leaves, and no earlier attempt of its call may bring its key back afterwards.
-func contending(r *fixture, take func(ctx context.Context, conn *grpc.ClientConn, name []byte, lease int64) (key []byte, _ error)) caller {
+// contending has two callers to each queue. The one that is told that it is first must be
+// so until it leaves, and no earlier copy of its call may bring its key back afterwards.
+func contending(r *rig, take func(ctx context.Context, conn *grpc.ClientConn, name []byte, lease int64) (key []byte, _ error)) caller {
 	return func(ctx context.Context, conn *grpc.ClientConn, number int64) error {
 		name := fmt.Append(nil, number/2)
 		own := fmt.Appendf(nil, "%s/%x", name, number)

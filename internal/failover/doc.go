@@ -1,42 +1,30 @@
-// Package failover makes a gRPC connection to a cluster outlive any of its nodes. Package client
-// and the proxy are both built on it. It has two halves: a pool, which chooses a node for each
-// attempt of a call, and a Retrier, which makes a new attempt when one fails. They share only the
-// attempt, a value in the call's context. Through it the pool learns whether the call is waiting
-// for an answer, and the call learns which node it was sent to and whether it should move.
+// Package failover makes a gRPC connection to a cluster outlive any of its nodes.
+// Package client and the proxy are its two faces. It has two halves, which share
+// only an attempt: the note that a call leaves in its context for the picker,
+// and through which it says whether it is waiting for an answer.
 //
-// # The pool
+// The lower half is a gRPC balancer, the pool. It keeps a connection to every
+// node, and on each a quiet stream on which the node reports changes in the
+// cluster. It serves one cluster for all its life, and a connection takes no call
+// until its first report has named that cluster. It closes the socket of a node that
+// it gives up on, which fails every call there at once. It does so in three cases:
 //
-// The pool is a gRPC balancer. It keeps connections to two nodes, in different zones if it can, or
-// for a proxy to all of them. On each connection it opens a stream on which the node reports its
-// view of the cluster whenever that changes. A pool serves one cluster for all its life, and a
-// connection takes no call until its first view has named that cluster. Each Affinity ranks the
-// nodes in a random order, and uses the first that is ready.
+//  1. Another node reports it silent, and it does not answer a probe at once.
+//  2. It does not answer a probe within a second or so. It is probed only if a request
+//     is waiting, if much has been read from it, or if its heartbeat is late.
+//  3. It answers, but says that its data is stale, or the cluster is going on without it.
 //
-// A node is used while it answers and says that it is ready. The node itself judges whether its
-// data is fresh. The pool probes a node if a request is waiting for it, if much has been read from
-// it, if its heartbeat is late, or if another node reports it silent. After such a report the pool
-// also waits less long for the answer. When the pool gives up on a node it closes the socket,
-// which fails every call on that node at once.
+// The upper half is a pair of interceptors that send a failed call again. They
+// keep these invariants, which make a mistake of the pool's harmless:
 //
-// # The Retrier
-//
-// The Retrier is a pair of interceptors, for unary calls and for streams. They keep these
-// invariants, so that leaving a healthy node costs time and never a right answer:
-//
-//  1. Every attempt of a write that may have been applied is followed only by attempts with the
-//     same request id, so the write is applied at most once.
-//  2. A write fails with an ordinary error only if no attempt was or will be applied.
-//  3. A watch resumes at the first revision that its caller has not been given, and the caller
-//     is given a revision only once all of it has arrived.
+//  1. Every copy of a write has the same request id, so at most one is applied.
+//  2. A write fails with an ordinary error only if no copy was or will be applied.
+//  3. A watch resumes at the first revision that its caller has not been given,
+//     and the caller is given a revision only once all of it has arrived.
 //  4. Every request on a stream is either answered or sent again, in order.
-//  5. Nothing else sends a request again: gRPC's own retries get no buffer to replay from.
+//  5. Nothing else sends a request again: gRPC's own retries are given none to replay.
 //
-// Package client runs both halves inside a grpc.ClientConn. The proxy runs them in a Channel, over
-// a Transport of its own, which may pass a watch's events on without decoding them: see Router.
-//
-// # Locks and goroutines
-//
-// A pool has one lock, a timer, and for each connection a goroutine that reads the node's views.
-// Calls never take the pool's lock: they read an immutable picker, and update atomic counters.
-// A stream has a lock of its own, and a goroutine only while it has requests to send.
+// A pool has one lock, a timer, and a goroutine for each connection that reads
+// its node's reports. Calls take none of them. A stream has a lock of its own, and
+// a goroutine only while it has requests to send.
 package failover

@@ -13,60 +13,50 @@ import (
 	"google.golang.org/grpc/attributes"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/resolver"
+	"google.golang.org/grpc/resolver/manual"
 )
 
-// reconnect replaces gRPC's backoff between attempts to connect, which grows to two minutes. A node that has
-// come back must soon be connected again, because it may have to take the calls of the next node that fails.
+// reconnect replaces gRPC's pauses between attempts to connect, which grow to two
+// minutes. A node that has come back must be ready to take the next one's calls.
 var reconnect = grpc.ConnectParams{
 	Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 2 * time.Second},
 	MinConnectTimeout: 5 * time.Second,
 }
 
-// A Retrier sends a failed call again, to another node if there is one. It is safe for concurrent use, and
-// must not be copied.
+// A Retrier sends calls again. It is safe for concurrent use, and must not be copied.
 type Retrier struct {
-	// RetryTimeout is how long a call may go on failing before its caller is told. It must be well within the
-	// time for which a cluster remembers a request id.
-	RetryTimeout time.Duration
-	// RetryOverload says to retry a write that the leader was too busy to take, instead of returning "too
-	// many requests" to the caller.
+	// Patience is how long a call may go on failing before its caller is told. It
+	// must be well within the time for which a cluster remembers a request id.
+	Patience time.Duration
+	// RetryOverload sends a write again that the leader was too busy to take.
 	RetryOverload bool
-	// BacklogBytes bounds the requests that a stream keeps, unsent or unanswered. SendMsg waits while the
-	// stream keeps more. Zero means backlogBytesMax.
-	BacklogBytes int
 	// Unknown returns the error for a write that may have been applied.
 	Unknown func(id string, cause error) error
 	// OnRetry, if not nil, is called whenever a call is sent again.
 	OnRetry func(method string)
 
-	settleTime time.Duration // replaces defaultSettleTime in tests
-
-	// The latest revisions that responses have shown, from which new request ids are made. See seenBy.
-	seenWithToken, seenWithout atomic.Pointer[seenRevision]
-	// cluster is the id of the cluster that the first call went to. For a call about one node, such as
-	// Status, etcd's client dials a new connection with the same options. This field holds those connections
-	// to the same cluster.
+	seenWithToken, seenWithout atomic.Pointer[sighting]
+	// cluster is the one that the first call went to. It binds the further connections
+	// that etcd's client makes with the same options, for calls about one node.
 	cluster atomic.Uint64
 }
 
-// DialOptions returns the options that give a connection the pool and r's interceptors, combined with the
-// caller's own options. An interceptor among those sees each call once, however many attempts it takes.
-// Connection parameters among them override reconnect.
+// DialOptions give a connection the pool, and r's interceptors. Among the caller's
+// own options, an interceptor sees each call once, and connection parameters win.
 func (r *Retrier) DialOptions(own ...grpc.DialOption) []grpc.DialOption {
 	return slices.Concat([]grpc.DialOption{grpc.WithConnectParams(reconnect)}, own, []grpc.DialOption{
 		grpc.WithIdleTimeout(0),         // or gRPC would replace the pool, which knows the cluster
 		grpc.WithDisableServiceConfig(), // etcd's resolver asks for round robin
 		grpc.WithDefaultServiceConfig(fmt.Sprintf(`{"loadBalancingConfig": [{%q: {}}]}`, balancerName)),
-		// gRPC retries a call by itself if its headers were never sent, even with WithDisableRetry. It may
-		// then replay only some of a stream's requests, or report a failure as a clean end. A replay buffer
-		// of size 0 turns that off.
+		// gRPC sends a call again by itself if its headers never left, whatever WithDisableRetry says. It may
+		// then replay only some requests, or report a failure as a clean end. So it may keep none to replay.
 		grpc.WithDefaultCallOptions(grpc.MaxRetryRPCBufferSize(0)),
 		grpc.WithChainUnaryInterceptor(r.interceptUnary),
 		grpc.WithChainStreamInterceptor(r.interceptStream),
 	})
 }
 
-// An Observer is told what a pool does. Its methods are called under the pool's lock.
+// An Observer is told what a pool does. It is called under the pool's lock.
 type Observer interface {
 	// Nodes is called whenever the state of any node changes.
 	Nodes([]NodeState)
@@ -77,8 +67,8 @@ type Observer interface {
 // A NodeState is what a pool knows of one node.
 type NodeState struct {
 	Address string
-	// Connected says that something answers at the address. Usable says that it is a node of the pool's
-	// cluster, and can take calls. Ready says that the node also has a leader and fresh data.
+	// Connected says that something answers at the address, Usable that it is a node
+	// that takes calls, and Ready that it also has a leader and fresh data.
 	Connected, Usable, Ready bool
 	// Cluster and Epoch are those of a usable node.
 	Cluster, Epoch uint64
@@ -94,31 +84,38 @@ const (
 	Reported     Reason = "reported"     // another node reported it silent
 	Quiet        Reason = "quiet"        // only this pool found it silent
 	Unanswered   Reason = "unanswered"   // it can be heard, but does not answer
-	LeftBehind   Reason = "left_behind"  // it says that it is not ready, and another is
+	LeftBehind   Reason = "left_behind"  // the cluster is going on without it
 	Disconnected Reason = "disconnected" // it closed the connection
 )
 
-// settings are what a Channel tells its pool.
+// settings are what Dial tells its pool, through the resolver.
 type settings struct {
-	cluster    uint64
-	observer   Observer
-	settleTime time.Duration
+	cluster  uint64
+	observer Observer
 }
 
 type settingsKey struct{}
 
-// initialState returns the addresses and settings for the pool of a Channel, in the form in which a gRPC
-// resolver would give them.
-func (r *Retrier) initialState(endpoints []string, cluster uint64, o Observer) (resolver.State, error) {
-	state := resolver.State{Attributes: attributes.New(settingsKey{}, settings{cluster, o, r.settleTime})}
+// Dial returns a connection that starts from endpoints, and also finds the nodes that
+// are not among them. It serves the given cluster, or with 0 the one that most endpoints
+// first lead to. The options must include transport credentials.
+func (r *Retrier) Dial(endpoints []string, cluster uint64, o Observer, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	state := resolver.State{Attributes: attributes.New(settingsKey{}, settings{cluster, o})}
 	for _, endpoint := range endpoints {
 		address, err := parseEndpoint(endpoint)
 		if err != nil {
-			return state, err
+			return nil, err
 		}
-		state.Endpoints = append(state.Endpoints, resolver.Endpoint{Addresses: []resolver.Address{address}})
+		state.Addresses = append(state.Addresses, address)
 	}
-	return state, nil
+	source := manual.NewBuilderWithScheme(balancerName)
+	source.InitialState(state)
+	options = append(r.DialOptions(options...), grpc.WithResolvers(source))
+	conn, err := grpc.NewClient(balancerName+":///cluster", options...)
+	if err == nil {
+		conn.Connect()
+	}
+	return conn, err
 }
 
 // parseEndpoint reads HOST:PORT, with or without http:// or https:// before it.
@@ -134,17 +131,14 @@ func parseEndpoint(endpoint string) (resolver.Address, error) {
 	return resolver.Address{Addr: u.Host, ServerName: u.Host}, nil
 }
 
-// An Affinity keeps a group of calls on one node, so that they see what a client of a single node would see.
-// The group moves when its node fails, or to even out the load on the nodes. All calls of a connection that
-// have no Affinity in their context share one.
-type Affinity struct {
-	node       atomic.Pointer[node]
-	staysUntil atomic.Int64 // it makes no unforced move before this time, in nanoseconds since its pool started
-}
+// An Affinity keeps a group of calls on one node for as long as that is usable,
+// so that they see what a client of a single node would. The calls of a connection
+// that name no Affinity share one.
+type Affinity struct{ node atomic.Pointer[node] }
 
 type affinityKey struct{}
 
-// WithAffinity returns a context whose calls belong to the group a.
+// WithAffinity returns the context for a call of a's group.
 func WithAffinity(ctx context.Context, a *Affinity) context.Context {
 	return context.WithValue(ctx, affinityKey{}, a)
 }

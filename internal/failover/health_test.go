@@ -11,16 +11,15 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/balancer"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/format/extension"
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
-// newBoundedFixture is newFixture with a deadline, for a test that would otherwise wait for ever if it
-// failed.
-func newBoundedFixture(t *testing.T) *fixture {
-	r := newFixture(t, etcdapi.Options{ReadTimeout: time.Hour})
+// boundedRig is newRig for a test that would wait for ever if it failed.
+func boundedRig(t *testing.T) *rig {
+	r := newRig(t, etcdapi.Options{ReadTimeout: time.Hour})
 	ctx, cancel := context.WithTimeout(r.ctx, 30*time.Second)
 	t.Cleanup(cancel)
 	r.ctx = ctx
@@ -28,7 +27,7 @@ func newBoundedFixture(t *testing.T) *fixture {
 }
 
 // keepPutting writes to a key, and discards what a watch of it receives, until the test ends.
-func (r *fixture) keepPutting() {
+func (r *rig) keepPutting() {
 	w := r.watch()
 	w.create(&pb.WatchCreateRequest{Key: []byte("busy")})
 	w.next()
@@ -46,16 +45,16 @@ func (r *fixture) keepPutting() {
 // Events go on arriving from the node all the while.
 func TestANodeThatCanBeHeardIsLeftIfItDoesNotAnswer(t *testing.T) {
 	t.Run("read", func(t *testing.T) {
-		r := newBoundedFixture(t)
+		r := boundedRig(t)
 		r.keepPutting()
 		victim := r.inUse()
-		victim.proxy.deaf.Store(true)
+		victim.relay.deaf.Store(true)
 		if r.inUse() == victim {
 			t.Error("a deaf node answered")
 		}
 	})
 	t.Run("renewal", func(t *testing.T) {
-		r := newBoundedFixture(t)
+		r := boundedRig(t)
 		r.keepPutting()
 		stream, err := pb.NewLeaseClient(r.conn).LeaseKeepAlive(r.ctx)
 		r.must(err)
@@ -63,14 +62,14 @@ func TestANodeThatCanBeHeardIsLeftIfItDoesNotAnswer(t *testing.T) {
 			r.must(stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}))
 			response, err := stream.Recv()
 			r.must(err)
-			r.servers[response.Header.MemberId-1].proxy.deaf.Store(true)
+			r.servers[response.Header.MemberId-1].relay.deaf.Store(true)
 		}
 	})
 	t.Run("progress request", func(t *testing.T) {
-		r := newBoundedFixture(t)
+		r := boundedRig(t)
 		w := r.watch()
 		w.create(&pb.WatchCreateRequest{Key: []byte("key")})
-		r.servers[w.next().Header.MemberId-1].proxy.deaf.Store(true)
+		r.servers[w.next().Header.MemberId-1].relay.deaf.Store(true)
 		r.must(w.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: new(pb.WatchProgressRequest)}}))
 		w.expectEvent(0, r.put("key", nil))
 		for w.next().WatchId != allWatches {
@@ -78,10 +77,10 @@ func TestANodeThatCanBeHeardIsLeftIfItDoesNotAnswer(t *testing.T) {
 	})
 	// The watcher asks for nothing but flow control's credit.
 	t.Run("credit", func(t *testing.T) {
-		r := newBoundedFixture(t)
+		r := boundedRig(t)
 		w := r.watch()
 		w.create(&pb.WatchCreateRequest{Key: []byte("key")})
-		r.servers[w.next().Header.MemberId-1].proxy.deaf.Store(true)
+		r.servers[w.next().Header.MemberId-1].relay.deaf.Store(true)
 		for range 20 {
 			w.expectEvent(0, r.put("key", make([]byte, 10<<10)))
 		}
@@ -95,7 +94,7 @@ func TestANodeIsKeptWhileItsResponseFillsASlowLink(t *testing.T) {
 	r.windowBytes = 16 << 20
 	r.dial(r.addresses()...)
 	r.put("key", make([]byte, 1<<20))
-	r.inUse().proxy.bytesPerSecond.Store(200 << 10)
+	r.inUse().relay.bytesPerSecond.Store(200 << 10)
 	_, err := pb.NewKVClient(r.conn).Range(r.ctx, &pb.RangeRequest{Key: []byte("key")})
 	if err != nil || len(r.reasons()) > 0 {
 		t.Errorf("got %v, having left nodes as %v", err, r.reasons())
@@ -105,7 +104,7 @@ func TestANodeIsKeptWhileItsResponseFillsASlowLink(t *testing.T) {
 func TestNoProbeIsDueOnceEveryRequestIsAnswered(t *testing.T) {
 	n := &node{link: &link{view: new(extension.View), socket: &socket{opened: time.Now()}}}
 	n.traffic.waiting.Store(new(atomic.Int32))
-	k := &picker{pool: new(pool), usable: []candidate{{node: n}}}
+	k := &picker{pool: new(pool), usable: []*node{n}}
 	isDue := func() bool { return n.probeDue().Before(n.link.socket.opened) }
 
 	call, _ := k.Pick(balancer.PickInfo{Ctx: t.Context()})
@@ -124,14 +123,14 @@ func TestNoProbeIsDueOnceEveryRequestIsAnswered(t *testing.T) {
 }
 
 func TestANodeThatGetsOnlySmallPacketsIsLeftAndNotUsedAgain(t *testing.T) {
-	r := newBoundedFixture(t)
+	r := boundedRig(t)
 	victim := r.inUse()
-	victim.proxy.smallPacketsOnly.Store(true)
-	greetings := victim.proxy.greetings.Load()
+	victim.relay.smallPacketsOnly.Store(true)
+	greetings := victim.relay.greetings.Load()
 	_, err := pb.NewKVClient(r.conn).Range(r.ctx, &pb.RangeRequest{Key: make([]byte, 2*packetBytes)})
 	r.must(err)
 	r.awaitStates("the next connection to be given up", func(states []NodeState) bool {
-		return victim.proxy.greetings.Load() > greetings+1
+		return victim.relay.greetings.Load() > greetings+1
 	})
 	if left := r.reasons(); len(left) != 1 {
 		t.Errorf("nodes were left as %v", left)
@@ -139,18 +138,50 @@ func TestANodeThatGetsOnlySmallPacketsIsLeftAndNotUsedAgain(t *testing.T) {
 }
 
 func TestANodeWhoseDataIsStaleIsLeftUntilItCatchesUp(t *testing.T) {
-	r := newBoundedFixture(t)
+	r := boundedRig(t)
 	w := r.watch()
 	w.create(&pb.WatchCreateRequest{Key: []byte("key")})
 	victim := r.servers[w.next().Header.MemberId-1]
 	victim.stale.Store(true)
-	// The observer hears the reason just before the node is disconnected, and the new states after that.
-	r.awaitStates("the watch to leave", func(states []NodeState) bool {
-		return len(r.reasons()) > 0 && slices.ContainsFunc(states, func(s NodeState) bool { return !s.Usable })
-	})
+	r.awaitStates("the watch to leave", func([]NodeState) bool { return len(r.reasons()) > 0 })
 	if w.expectEvent(0, r.put("key", nil)).Header.MemberId == victim.Cluster().Self {
 		t.Error("the watch came back")
 	}
 	victim.stale.Store(false)
 	r.awaitReady(3)
+}
+
+// The views are those of a leader that is cut off from its peers, and of the two that replace it.
+func TestClientsOfALeaderThatIsCutOffMoveOnceAndOnlyToItsSuccessor(t *testing.T) {
+	members := func(silent ...uint64) (all []extension.Member) {
+		for id := uint64(1); id <= 3; id++ {
+			all = append(all, extension.Member{ID: id, Silent: slices.Contains(silent, id)})
+		}
+		return all
+	}
+	p := new(pool)
+	for id := uint64(1); id <= 3; id++ {
+		p.nodes = append(p.nodes, &node{member: id, link: &link{admitted: true, view: &extension.View{Self: id, Epoch: 1, Members: members(1)}}})
+	}
+	*p.nodes[0].link.view = extension.View{Self: 1, Leader: 1, Epoch: 1, Ready: true, Members: members(2, 3)}
+	now := time.Now()
+	expect := func(when string, after time.Duration, want ...uint64) {
+		t.Helper()
+		p.checkBehind(now)
+		now = now.Add(after)
+		p.checkBehind(now)
+		var abandoned []uint64
+		for _, n := range p.nodes {
+			if n.link.abandoned(now) {
+				abandoned = append(abandoned, n.member)
+			}
+		}
+		if !slices.Equal(abandoned, want) {
+			t.Errorf("%s, %v are abandoned and not %v", when, abandoned, want)
+		}
+	}
+	expect("during the takeover", time.Second)
+	*p.nodes[1].link.view = extension.View{Self: 2, Leader: 2, Epoch: 2, Ready: true, Members: members(1)}
+	expect("at the takeover", 0, 1)
+	expect("if the third node does not follow", 2*time.Second, 1, 3)
 }

@@ -11,24 +11,24 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
-// redirect gives a tcpProxy's address to another server, and returns the one that had it.
-func (r *tcpProxy) redirect(target string) string {
+// redirect gives a relay's address to another server, and returns the one that had it.
+func (r *relay) redirect(target string) string {
 	defer r.reset()
 	return *r.target.Swap(&target)
 }
 
-func (r *fixture) addresses() (all []string) {
+func (r *rig) addresses() (all []string) {
 	for _, s := range r.servers {
-		all = append(all, s.proxy.address)
+		all = append(all, s.relay.address)
 	}
 	return all
 }
 
-func (r *fixture) requireUnwritten() {
+func (r *rig) requireUnwritten() {
 	r.Helper()
 	if revision := r.store.History.Current().Revision(); revision != 1 {
 		r.Errorf("%d writes went to the other cluster", revision-1)
@@ -37,7 +37,7 @@ func (r *fixture) requireUnwritten() {
 
 // The address changes hands again and again, so that calls meet connections of every age.
 func TestNoCallReachesAnotherClusterThatHoldsAnAddress(t *testing.T) {
-	r, other := newFixture(t, etcdapi.Options{}), newCluster(t, etcdapi.Options{}, 8)
+	r, other := newRig(t, etcdapi.Options{}), newCluster(t, etcdapi.Options{}, 8)
 	var done atomic.Bool
 	var writers sync.WaitGroup
 	for range 4 {
@@ -51,7 +51,7 @@ func TestNoCallReachesAnotherClusterThatHoldsAnAddress(t *testing.T) {
 			}
 		})
 	}
-	shared, next := r.servers[0].proxy, other.servers[0].proxy.address
+	shared, next := r.servers[0].relay, other.servers[0].relay.address
 	for range 25 {
 		next = shared.redirect(next)
 		r.must(wait.Sleep(r.ctx, 20*time.Millisecond))
@@ -67,12 +67,12 @@ func TestNoCallReachesAnotherClusterThatHoldsAnAddress(t *testing.T) {
 }
 
 func TestCallsAndWatchesEndWhenTheEndpointsLeadToAnotherCluster(t *testing.T) {
-	r, other := newFixture(t, etcdapi.Options{}), newCluster(t, etcdapi.Options{}, 8)
+	r, other := newRig(t, etcdapi.Options{}), newCluster(t, etcdapi.Options{}, 8)
 	w := r.watch()
 	w.create(&pb.WatchCreateRequest{Key: []byte("key")})
 	w.next()
 	for i, s := range r.servers {
-		s.proxy.redirect(other.servers[i].proxy.address)
+		s.relay.redirect(other.servers[i].relay.address)
 	}
 	if _, err := pb.NewKVClient(r.conn).Put(r.ctx, &pb.PutRequest{Key: []byte("key")}); err == nil {
 		t.Error("a put was confirmed")
@@ -87,7 +87,7 @@ func TestTheClusterToServeIsTheOneThatMostEndpointsLeadTo(t *testing.T) {
 	t.Parallel()
 	r, other := newCluster(t, etcdapi.Options{}, 7), newCluster(t, etcdapi.Options{}, 8)
 	for _, s := range r.servers {
-		s.proxy.bytesPerSecond.Store(20 << 10) // so that the other cluster answers first
+		s.relay.bytesPerSecond.Store(20 << 10) // so that the other cluster answers first
 	}
 	r.dial(append(other.addresses()[:1], r.addresses()[1:]...)...)
 	for range 6 {
@@ -104,12 +104,12 @@ func TestNodesAreFollowedToNewAddresses(t *testing.T) {
 	r.awaitReady(3)
 	for i, moving := range r.servers {
 		// Nothing listens at port 1.
-		moving.proxy = startTCPProxy(t, moving.proxy.redirect("127.0.0.1:1"))
+		moving.relay = startRelay(t, moving.relay.redirect("127.0.0.1:1"))
 		for _, s := range r.servers {
-			s.change(func(c *etcdapi.Cluster) { c.Members[i].ClientURL = "http://" + moving.proxy.address })
+			s.change(func(c *etcdapi.Cluster) { c.Members[i].ClientURL = "http://" + moving.relay.address })
 		}
 		r.awaitStates("the new address", func(states []NodeState) bool {
-			return slices.ContainsFunc(states, func(n NodeState) bool { return n.Address == moving.proxy.address && n.Ready })
+			return slices.ContainsFunc(states, func(n NodeState) bool { return n.Address == moving.relay.address && n.Ready })
 		})
 	}
 	r.inUse()

@@ -1,89 +1,89 @@
 package failover
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/extension"
 )
 
 const (
-	// suspectTimeout is how long a node has to send anything at all after another node has reported it
-	// silent. The report alone is not enough, since it may come from a node that is itself cut off. The
-	// timeout ends at about the time that a takeover does.
+	// suspectTimeout is how long a node that another reports silent has to answer.
+	// It ends about when a takeover does, so it adds nothing to a leader's death.
 	suspectTimeout = 100 * time.Millisecond
-	// A node is probed once its heartbeat is a quarter of an interval late.
+	// A node is probed once its heartbeat is plainly late.
 	busyProbeAfter = extension.BusyHeartbeat * 5 / 4
 	idleProbeAfter = extension.IdleHeartbeat * 5 / 4
-	// A node is also probed after probeAfterBytes have been read from it. A caller that only reads still
-	// needs its window updates to reach the node, and with gRPC's smallest window a stream can stall after 48
-	// KiB without them.
+	// It is also probed after probeAfterBytes. A caller that reads needs the node to get
+	// its credit, and with gRPC's least window a stream can stall after 48 KiB.
 	probeAfterBytes = 32 << 10
-	// probeTimeout is how long a node has to answer a probe. It lets TCP send the probe three times.
+	// probeTimeout lets TCP send a probe three times.
 	probeTimeout = 1200 * time.Millisecond
-	// largeResponseBytes is more than heartbeats and views add up to in one probeTimeout. If so much arrives,
-	// and it is not watch events, a large response is on its way.
+	// largeResponseBytes in a probeTimeout are more than heartbeats and views come to.
 	largeResponseBytes = 4 << 10
 	// checkInterval is how often the pool looks at its calls, and the least time between probes.
 	checkInterval = time.Second
-	// behindTimeout is how long a node may say that it is not ready, while another says that it is, before it
-	// is left. When all nodes cease to be ready together, each has said so within this time.
+	// behindTimeout is long enough for every survivor to have heard of a new leader.
 	behindTimeout = 200 * time.Millisecond
-	// Leaving a node was a false alarm if the node is ready again within falseAlarmWindow: it was only slow,
-	// and sending every call again made the cluster slower. Leaving a node that only this pool finds at fault
-	// counts as a false alarm at once, since an overloaded client may never get as far as seeing the node
-	// ready again.
-	falseAlarmWindow = dialPauseMax + time.Second
-	// Each false alarm after the first falseAlarmsFree doubles the timeouts above, up to doublingsMax times.
-	// The count starts again when there has been none for falseAlarmsExpireAfter.
-	falseAlarmsFree        = 1
-	doublingsMax           = 5
-	falseAlarmsExpireAfter = 10 * time.Second
+	// takeoverTimeout is long enough for a majority that has lost its leader to have a new one.
+	takeoverTimeout = 1500 * time.Millisecond
+	// A node that is ready again within mistakeWindow of being left was only slow, and
+	// sending every call again made the cluster slower. So after mistakesFree of those,
+	// each doubles the timeouts, until there has been none for calmAfter.
+	mistakeWindow = 2 * time.Second
+	mistakesFree  = 1
+	doublingsMax  = 5
+	calmAfter     = 10 * time.Second
 )
 
-// falseAlarms counts how often a pool has lately left a node that was alive.
-type falseAlarms struct {
+// mistakes counts how often a pool has left a live node since it was last calm.
+type mistakes struct {
 	count int
 	last  time.Time
 }
 
-// recent returns the count, or 0 if it has expired.
-func (m *falseAlarms) recent(now time.Time) int {
-	// The time that two probes may take is added, since no alarm can be raised while a probe is still
-	// awaited.
-	if now.Sub(m.last) > falseAlarmsExpireAfter+2*probeTimeout<<doublings(m.count) {
+func (m *mistakes) recent(now time.Time) int {
+	if now.Sub(m.last) > calmAfter {
 		return 0
 	}
 	return m.count
 }
 
-func (m *falseAlarms) add(now time.Time) { m.count, m.last = m.recent(now)+1, now }
+func (m *mistakes) add(now time.Time) { m.count, m.last = m.recent(now)+1, now }
 
-// scale returns a timeout, doubled as often as the recent false alarms call for.
-func (m *falseAlarms) scale(timeout time.Duration, now time.Time) time.Duration {
-	return timeout << doublings(m.recent(now))
+// stretch returns a timeout as it is after the recent mistakes.
+func (m *mistakes) stretch(timeout time.Duration, now time.Time) time.Duration {
+	return timeout << min(max(m.recent(now)-mistakesFree, 0), doublingsMax)
 }
 
-func doublings(count int) int { return min(max(count-falseAlarmsFree, 0), doublingsMax) }
-
-// countFalseAlarms notes the nodes that are ready again soon after they were left.
-func (p *pool) countFalseAlarms(now time.Time) {
+// countMistakes notes the nodes that are ready again soon after they were left.
+func (p *pool) countMistakes(now time.Time) {
 	for _, n := range p.nodes {
-		if n.ready() && now.Sub(n.leftAt) < falseAlarmWindow {
-			p.falseAlarms.add(now)
+		if n.ready() && now.Sub(n.leftAt) < mistakeWindow {
+			p.mistakes.add(now)
 			n.leftAt = time.Time{}
 		}
 	}
 }
 
-// checkProbes starts the probes that are due, and leaves each node whose probe has timed out. It returns the
-// time at which it must be called again, or zero.
+// suspect gives a node a moment to show that the report of its silence is wrong.
+// The node that made the report may itself be the one that is cut off.
+func (p *pool) suspect(n *node) {
+	if n.link.suspectedAt.IsZero() {
+		n.link.suspectedAt = time.Now()
+		p.startProbe(n, n.link.suspectedAt)
+	}
+}
+
+// checkProbes starts and judges probes. It returns when it must be called again.
 func (p *pool) checkProbes(now time.Time) (next time.Time) {
 	for _, n := range p.nodes {
 		l := n.link
 		if l == nil {
 			continue
+		}
+		if l.socket.heardAt().After(l.suspectedAt) {
+			l.suspectedAt = time.Time{}
 		}
 		if !l.probing {
 			if due := n.probeDue(); now.Before(due) {
@@ -105,12 +105,10 @@ func (p *pool) checkProbes(now time.Time) (next time.Time) {
 	return next
 }
 
-// probeDue returns when n must next be probed. Probes would be most of what an idle client costs a node, so a
-// client that waits for no answer relies on the node's heartbeats.
+// probeDue returns when n must next be probed. Probes would be most of what an idle
+// client costs a node, so one that is waiting for nothing relies on heartbeats.
 func (n *node) probeDue() time.Time {
 	switch l := n.link; {
-	case !l.suspectedAt.IsZero():
-		return l.suspectedAt
 	case n.traffic.waiting.Load().Load() > 0 || l.socket.bytes.Load()-l.readBefore >= probeAfterBytes:
 		return l.probedAt.Add(checkInterval)
 	case n.calls.Load() > 0 || l.view == nil:
@@ -122,21 +120,18 @@ func (n *node) probeDue() time.Time {
 
 func (p *pool) startProbe(n *node, now time.Time) {
 	l := n.link
+	if l.probing {
+		return
+	}
 	l.probing, l.probedAt = true, now
 	n.traffic.waiting.Store(new(atomic.Int32))
 	n.startWaiting(now)
 	go func() {
 		l.probe()
-		p.update(func() {
-			l.probing = false
-			if !now.Before(l.suspectedAt) { // the answer to a probe sent before the report may predate the node's death
-				l.suspectedAt = time.Time{}
-			}
-		})
+		p.update(func() { l.probing, l.suspectedAt = false, time.Time{} })
 	}()
 }
 
-// startWaiting starts, or starts again, the time that n has to answer its probe.
 func (n *node) startWaiting(now time.Time) {
 	n.link.waitingSince, n.link.readBefore = now, n.link.socket.bytes.Load()
 	n.traffic.answered.Store(false)
@@ -145,47 +140,87 @@ func (n *node) startWaiting(now time.Time) {
 
 // probeDeadline returns when l is to be left if its probe stays unanswered, and for what reason.
 func (p *pool) probeDeadline(l *link, now time.Time) (time.Time, Reason) {
-	heardAt := l.socket.heardAt()
-	deadline, why := l.waitingSince.Add(p.falseAlarms.scale(probeTimeout, now)), Quiet
-	if heardAt.After(l.waitingSince) {
-		why = Unanswered
+	switch {
+	case !l.suspectedAt.IsZero():
+		return l.suspectedAt.Add(p.mistakes.stretch(suspectTimeout, now)), Reported
+	case l.socket.heardAt().After(l.waitingSince):
+		return l.waitingSince.Add(p.mistakes.stretch(probeTimeout, now)), Unanswered
+	default:
+		return l.waitingSince.Add(probeTimeout), Quiet
 	}
-	sooner := latest(l.suspectedAt, heardAt).Add(p.falseAlarms.scale(suspectTimeout, now))
-	if !l.suspectedAt.IsZero() && sooner.Before(deadline) {
-		return sooner, Reported
-	}
-	return deadline, why
 }
 
-// probeIsQueued reports whether n's probe is only queued behind other data on a slow link. That is so if
-// other requests are being answered, or if many bytes are arriving that are not watch events, and so must
-// belong to a large response.
+// probeIsQueued reports whether n's probe is only waiting its turn on a slow link. Either other
+// requests are getting through, or many bytes are arriving that are not events, and so are a response.
 func (n *node) probeIsQueued() bool {
 	return n.traffic.answered.Load() || !n.traffic.pushed.Load() && n.link.socket.bytes.Load()-n.link.readBefore >= largeResponseBytes
 }
 
-// checkBehind moves calls off the nodes that say that they are not ready, provided that another node is
-// ready. It returns the time at which it must be called again, or zero.
+// checkBehind moves calls off the nodes that the cluster is going on without. It
+// returns when it must be called again.
 func (p *pool) checkBehind(now time.Time) (next time.Time) {
-	hasReady := slices.ContainsFunc(p.nodes, (*node).ready)
+	newest := p.newestView()
 	for _, n := range p.nodes {
-		switch l := n.link; {
-		case !n.usable():
-		case l.view.Ready || !hasReady:
-			l.leaveAt = time.Time{}
-		case l.leaveAt.IsZero():
-			l.leaveAt = now.Add(p.falseAlarms.scale(behindTimeout, now))
-			fallthrough
-		case !l.behindTooLong(now):
-			next = earliest(next, l.leaveAt)
-		case n.calls.Load() > 0:
+		if !n.usable() {
+			continue
+		}
+		l := n.link
+		if newest == nil || !isBehind(l.view, newest) {
+			l.abandonAt = time.Time{}
+			continue
+		}
+		if grace := p.graceFor(l.view, newest); l.abandonAt.IsZero() || grace != l.grace && !l.abandoned(now) {
+			l.grace, l.abandonAt = grace, now.Add(p.mistakes.stretch(grace, now))
+		}
+		if !l.abandoned(now) {
+			next = earliest(next, l.abandonAt)
+		} else if n.calls.Load() > 0 {
 			p.leave(n, LeftBehind)
 		}
 	}
 	return next
 }
 
-// behindTooLong reports whether the node has been behind for too long to take calls.
-func (l *link) behindTooLong(now time.Time) bool {
-	return !l.leaveAt.IsZero() && !now.Before(l.leaveAt)
+// graceFor returns how long a node with that view may be behind the newest.
+func (p *pool) graceFor(view, newest *extension.View) time.Duration {
+	behind, working := 0, 0
+	for _, n := range p.nodes {
+		if n.usable() && isBehind(n.link.view, newest) {
+			behind++
+		} else if n.usable() {
+			working++
+		}
+	}
+	switch {
+	case view.Epoch < newest.Epoch && newest.Silent(view.Self):
+		return 0 // it is cut off, and will not hear of the takeover
+	case view.Epoch == newest.Epoch && behind > working:
+		return takeoverTimeout // the few may be a leader that is cut off, and does not know yet
+	}
+	return behindTimeout
+}
+
+// abandoned reports whether the node has been behind for too long to take calls.
+func (l *link) abandoned(now time.Time) bool {
+	return !l.abandonAt.IsZero() && !now.Before(l.abandonAt)
+}
+
+// newestView returns the view of a working node in the latest epoch, the leader's
+// own if possible. It returns nil if no node has a leader.
+func (p *pool) newestView() (newest *extension.View) {
+	for _, n := range p.nodes {
+		if !n.usable() || !n.link.view.Ready || !n.link.suspectedAt.IsZero() {
+			continue
+		}
+		view := n.link.view
+		if newest == nil || view.Epoch > newest.Epoch || view.Epoch == newest.Epoch && view.Self == view.Leader {
+			newest = view
+		}
+	}
+	return newest
+}
+
+func isBehind(view, newest *extension.View) bool {
+	dropped := newest.Self == newest.Leader && newest.Silent(view.Self)
+	return !view.Ready || view.Epoch < newest.Epoch || dropped
 }

@@ -12,26 +12,32 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 func TestAWatchLeavesADeadNodeForEachReason(t *testing.T) {
-	for want, strike := range map[Reason]func(r *fixture, victim *server){
-		Disconnected: func(_ *fixture, victim *server) { victim.proxy.reset() },
-		Quiet:        func(_ *fixture, victim *server) { victim.proxy.silent.Store(true) },
-		Reported: func(r *fixture, victim *server) {
-			victim.proxy.silent.Store(true)
-			reporter := r.servers[2] // a follower's report is enough
-			if victim == reporter {
-				reporter = r.servers[1]
+	for want, strike := range map[Reason]func(r *rig, victim *server){
+		Disconnected: func(_ *rig, victim *server) { victim.relay.reset() },
+		Quiet:        func(_ *rig, victim *server) { victim.relay.silent.Store(true) },
+		Reported: func(r *rig, victim *server) {
+			victim.relay.silent.Store(true)
+			witness := r.servers[2] // a follower's word is enough
+			if victim == witness {
+				witness = r.servers[1]
 			}
-			reporter.change(func(c *etcdapi.Cluster) { c.Members[victim.Cluster().Self-1].Silent = true })
+			witness.change(func(c *etcdapi.Cluster) { c.Members[victim.Cluster().Self-1].Silent = true })
 		},
-		LeftBehind: func(_ *fixture, victim *server) { victim.change(func(c *etcdapi.Cluster) { c.Ready = false }) },
+		LeftBehind: func(r *rig, victim *server) {
+			for _, s := range r.servers {
+				if s != victim {
+					s.change(func(c *etcdapi.Cluster) { c.Epoch++ })
+				}
+			}
+		},
 	} {
 		t.Run(string(want), func(t *testing.T) {
-			r := newFixture(t, etcdapi.Options{})
+			r := newRig(t, etcdapi.Options{})
 			w := r.watch()
 			w.create(&pb.WatchCreateRequest{Key: []byte("key")})
 			victim := r.servers[w.next().Header.MemberId-1]
@@ -47,27 +53,32 @@ func TestAWatchLeavesADeadNodeForEachReason(t *testing.T) {
 	}
 }
 
-func TestANodeThatIsReportedSilentIsDialedOnlyWhenItIsReportedBack(t *testing.T) {
-	r := newFixture(t, etcdapi.Options{})
-	reporter, victim := r.servers[0], r.servers[2]
-	victim.proxy.silent.Store(true)
-	greetings := victim.proxy.greetings.Load()
-	reporter.change(func(c *etcdapi.Cluster) { c.Members[2].Silent = true })
-	r.awaitReady(2)
-	r.must(wait.Sleep(r.ctx, dialPauseMax))
-	if victim.proxy.greetings.Load() > greetings {
-		t.Error("the victim was dialed")
-	}
-	victim.proxy.silent.Store(false)
-	reporter.change(func(c *etcdapi.Cluster) { c.Members[2].Silent = false })
-	r.awaitReady(3)
+func TestANodeThatIsReportedBackIsDialedAfresh(t *testing.T) {
+	r := newRig(t, etcdapi.Options{})
+	witness, victim := r.servers[0], r.servers[2]
+	r.must(wait.Sleep(r.ctx, redialInterval))
+	victim.relay.silent.Store(true)
+	requested := victim.relay.greetings.Load()
+	witness.change(func(c *etcdapi.Cluster) { c.Members[2].Silent = true })
+	// The relay swallows the next connection's greeting, so that attempt can only time out.
+	r.awaitStates("another attempt", func([]NodeState) bool { return victim.relay.greetings.Load() > requested })
+	victim.relay.silent.Store(false)
+	witness.change(func(c *etcdapi.Cluster) { c.Members[2].Silent = false })
+	r.awaitStates("the victim's return", func(states []NodeState) bool {
+		for _, n := range states {
+			if n.Error != "" {
+				t.Fatalf("the pool waited for %s", n.Error)
+			}
+		}
+		return len(states) == 3 && !slices.ContainsFunc(states, func(n NodeState) bool { return !n.Ready })
+	})
 }
 
 func TestAnIdleWatchersNodeIsHeardFromWithoutBeingAsked(t *testing.T) {
-	r := newFixture(t, etcdapi.Options{})
+	r := newRig(t, etcdapi.Options{})
 	w := r.watch()
 	w.create(&pb.WatchCreateRequest{Key: []byte("key")})
-	link := r.servers[w.next().Header.MemberId-1].proxy
+	link := r.servers[w.next().Header.MemberId-1].relay
 	// Nothing that the client says gets through, so all that it hears is unasked.
 	link.deaf.Store(true)
 	for answered := link.answers.Load(); link.answers.Load() < answered+2 && len(r.reasons()) == 0; {
@@ -79,9 +90,9 @@ func TestAnIdleWatchersNodeIsHeardFromWithoutBeingAsked(t *testing.T) {
 }
 
 func TestAnAffinityKeepsToOneNodeAndAffinitiesSpread(t *testing.T) {
-	r := newFixture(t, etcdapi.Options{})
+	r := newRig(t, etcdapi.Options{})
 	used := map[uint64]bool{}
-	for i := 0; i < 60 && len(used) < 3; i++ { // 60 miss a node by chance once in ten billion runs
+	for range 3 {
 		ctx := WithAffinity(r.ctx, new(Affinity))
 		members := map[uint64]bool{}
 		for range 10 {
@@ -94,17 +105,17 @@ func TestAnAffinityKeepsToOneNodeAndAffinitiesSpread(t *testing.T) {
 		}
 	}
 	if len(used) != 3 {
-		t.Errorf("the affinities went to %v", used)
+		t.Errorf("three affinities went to %v", used)
 	}
 }
 
 // Each of these takes longer than a silent node is given, and a probe waits behind it.
 func TestLargeMessagesGetThroughASlowLink(t *testing.T) {
 	value := make([]byte, 1<<20)
-	slow := func(t *testing.T) *fixture {
-		r := newFixture(t, etcdapi.Options{})
+	slow := func(t *testing.T) *rig {
+		r := newRig(t, etcdapi.Options{})
 		for _, s := range r.servers {
-			s.proxy.bytesPerSecond.Store(200 << 10)
+			s.relay.bytesPerSecond.Store(200 << 10)
 		}
 		return r
 	}
@@ -126,7 +137,7 @@ func TestLargeMessagesGetThroughASlowLink(t *testing.T) {
 }
 
 func TestAnAnnouncedAddressIsUsedOnlyIfItLeadsToThatMember(t *testing.T) {
-	r := newFixture(t, etcdapi.Options{})
+	r := newRig(t, etcdapi.Options{})
 	_, stranger := r.store.Serve(t, r.store, etcdapi.Options{})
 	r.servers[1].change(func(c *etcdapi.Cluster) {
 		c.Members = append(c.Members, etcdapi.Member{ID: 4, ClientURL: "http://" + stranger})
@@ -139,14 +150,14 @@ func TestAnAnnouncedAddressIsUsedOnlyIfItLeadsToThatMember(t *testing.T) {
 }
 
 func TestWithNoNodeOnlyCallersThatRequireALeaderAreTold(t *testing.T) {
-	r := newFixture(t, etcdapi.Options{})
+	r := newRig(t, etcdapi.Options{})
 	patient := r.watch()
 	patient.create(&pb.WatchCreateRequest{Key: []byte("key")})
 	patient.next()
 	demanding, err := pb.NewWatchClient(r.conn).Watch(clientv3.WithRequireLeader(r.ctx))
 	r.must(err)
 	for _, s := range r.servers {
-		s.proxy.silent.Store(true)
+		s.relay.silent.Store(true)
 	}
 	r.resetAll()
 	if _, err := demanding.Recv(); !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
@@ -154,14 +165,14 @@ func TestWithNoNodeOnlyCallersThatRequireALeaderAreTold(t *testing.T) {
 	}
 	revision := r.put("key", nil)
 	for _, s := range r.servers {
-		s.proxy.silent.Store(false)
+		s.relay.silent.Store(false)
 	}
 	r.resetAll()
 	patient.expectEvent(0, revision)
 }
 
 func TestACallerThatRequiresALeaderIsToldOnlyWhenSeveralNodesHaveNone(t *testing.T) {
-	r := newFixture(t, etcdapi.Options{})
+	r := newRig(t, etcdapi.Options{})
 	ctx := clientv3.WithRequireLeader(r.ctx)
 	w := r.watchIn(ctx)
 	w.create(&pb.WatchCreateRequest{Key: []byte("key")})
@@ -180,16 +191,33 @@ func TestACallerThatRequiresALeaderIsToldOnlyWhenSeveralNodesHaveNone(t *testing
 	}
 }
 
+func TestClientsThatLoseOneNodeAfterAnotherStaySpread(t *testing.T) {
+	const clients = 1000
+	nodes := []*node{{}, {}, {}}
+	pools := make([]pool, clients)
+	for death := range 12 {
+		on := map[*node]int{}
+		for i := range pools {
+			alive := slices.Delete(slices.Clone(nodes), death%3, death%3+1)
+			on[(&picker{pool: &pools[i], usable: alive, ready: alive}).nodeFor(t.Context(), nil)]++
+		}
+		// Every pool starts on the same turn, so only the moves can spread them.
+		if death > 3 && len(on) < 2 {
+			t.Fatalf("after %d deaths all are on one node", death)
+		}
+	}
+}
+
 func TestAWriteThatReachedNoNodeIsNotInDoubt(t *testing.T) {
-	r := newFixture(t, etcdapi.Options{})
+	r := newRig(t, etcdapi.Options{})
 	_, err := pb.NewKVClient(r.conn).Put(r.ctx, &pb.PutRequest{Key: []byte("key")})
 	r.must(err)
 	for _, s := range r.servers {
-		s.proxy.silent.Store(true)
+		s.relay.silent.Store(true)
 	}
 	r.resetAll()
 	r.awaitReady(0)
-	ctx, cancel := context.WithTimeout(r.ctx, attemptTimeoutMin/10)
+	ctx, cancel := context.WithTimeout(r.ctx, copyTimeoutMin/10)
 	defer cancel()
 	if _, err := pb.NewKVClient(r.conn).Put(ctx, &pb.PutRequest{Key: []byte("key")}); err == nil || strings.Contains(err.Error(), "unknown") {
 		t.Errorf("got %v", err)

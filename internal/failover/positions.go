@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// A startPosition is for a stream with one request that cannot be resumed halfway, such as Snapshot. The
-// stream can only start over, and only until the caller has had its first response.
+// A startPosition is for a stream with one request, which can only start over, and
+// so only until the caller has had a response.
 type startPosition struct {
 	request proto.Message
 	begun   bool
@@ -42,8 +42,8 @@ func (p *startPosition) unansweredBytes() int { return 0 }
 
 func (p *startPosition) waiting() bool { return false }
 
-// An observePosition is for an election's Observe. Each attempt starts by reporting the present winner, which
-// is dropped if the caller already knows it.
+// An observePosition is for an election's observer. Each leg starts with the present
+// winner, whom the caller may have been told of already.
 type observePosition struct {
 	startPosition
 	key      []byte
@@ -61,16 +61,15 @@ func (p *observePosition) receive(m any) (bool, error) {
 	return !known, nil
 }
 
-// A keepAlivePosition holds the renewals that have not been answered, to send them again. A node answers
-// every renewal, in order, and renewing twice does no harm.
+// A keepAlivePosition is the renewals that have not been answered. A node answers
+// each, in order, and renewing twice does no harm.
 type keepAlivePosition struct {
 	unanswered []proto.Message
 	bytes      int
 }
 
 func (p *keepAlivePosition) send(request proto.Message) {
-	p.unanswered = append(p.unanswered, request)
-	p.bytes += retainedBytes(request)
+	p.unanswered, p.bytes = append(p.unanswered, request), p.bytes+weigh(request)
 }
 
 func (p *keepAlivePosition) unansweredBytes() int { return p.bytes }
@@ -79,7 +78,7 @@ func (p *keepAlivePosition) waiting() bool { return len(p.unanswered) > 0 }
 
 func (p *keepAlivePosition) receive(any) (bool, error) {
 	if len(p.unanswered) > 0 {
-		p.bytes -= retainedBytes(p.unanswered[0])
+		p.bytes -= weigh(p.unanswered[0])
 		p.unanswered[0], p.unanswered = nil, p.unanswered[1:]
 	}
 	return true, nil
@@ -89,16 +88,16 @@ func (p *keepAlivePosition) interrupt(error) error { return nil }
 
 func (p *keepAlivePosition) resume() []proto.Message { return slices.Clone(p.unanswered) }
 
-// A rangePosition is for a RangeStream. A new attempt goes on after the last key that the caller has had, and
-// reads at the revision at which the stream began.
+// A rangePosition is for a RangeStream, which goes on after the last key that the
+// caller has had, at the revision that it began at.
 type rangePosition struct {
 	startPosition
 	callerResumes bool
 
 	revision int64 // in the first header; a server that is not Cairn sends none
 	lastKey  []byte
-	keys     int64 // how many keys the caller has had
-	skipped  int64 // how many of those came from earlier attempts
+	keys     int64 // that the caller has had
+	skipped  int64 // those of them that came before the present leg
 	complete bool
 }
 
@@ -109,8 +108,7 @@ func (p *rangePosition) receive(m any) (bool, error) {
 	}
 	part := response.RangeResponse
 	if !p.begun {
-		p.begun = true
-		p.revision = part.GetHeader().GetRevision()
+		p.begun, p.revision = true, part.GetHeader().GetRevision()
 	} else if p.revision != 0 && part.Header != nil {
 		part.Header.Revision = p.revision
 	}
@@ -120,8 +118,7 @@ func (p *rangePosition) receive(m any) (bool, error) {
 		part.Count += p.skipped
 		return true, nil
 	}
-	p.keys += int64(len(part.Kvs))
-	p.lastKey = slices.Clone(part.Kvs[len(part.Kvs)-1].Key)
+	p.keys, p.lastKey = p.keys+int64(len(part.Kvs)), slices.Clone(part.Kvs[len(part.Kvs)-1].Key)
 	if !p.callerResumes {
 		part.Header = nil
 	}
@@ -144,8 +141,7 @@ func (p *rangePosition) resume() []proto.Message {
 		return p.startPosition.resume()
 	}
 	rest := proto.CloneOf(first)
-	rest.Key = append(slices.Clone(p.lastKey), 0)
-	p.skipped = p.keys
+	rest.Key, p.skipped = append(slices.Clone(p.lastKey), 0), p.keys
 	if rest.Revision <= 0 {
 		rest.Revision = p.revision
 	}

@@ -8,15 +8,15 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 func TestARangeStreamGoesOnAtTheRevisionThatItBeganAt(t *testing.T) {
 	const keys = 12
 	for _, limit := range []int64{0, keys - 2} {
 		t.Run(fmt.Sprint("limit ", limit), func(t *testing.T) {
-			r := newFixture(t, etcdapi.Options{})
+			r := newRig(t, etcdapi.Options{})
 			var revision int64
 			var want, got []string
 			for i := range keys {
@@ -52,11 +52,11 @@ func TestARangeStreamGoesOnAtTheRevisionThatItBeganAt(t *testing.T) {
 
 func TestEveryRenewalIsAnsweredOnceAndInOrder(t *testing.T) {
 	const leases = 50
-	r := newFixture(t, etcdapi.Options{})
+	r := newRig(t, etcdapi.Options{})
 	stream, err := pb.NewLeaseClient(r.conn).LeaseKeepAlive(r.ctx)
 	r.must(err)
 	silenced := r.inUse()
-	silenced.proxy.silent.Store(true)
+	silenced.relay.silent.Store(true)
 	var want, got []int64
 	for id := range int64(leases) {
 		r.commit(store.Command{Kind: store.KindGrant, Lease: id + 1, TTL: 60})
@@ -64,10 +64,9 @@ func TestEveryRenewalIsAnsweredOnceAndInOrder(t *testing.T) {
 		want = append(want, id+1)
 	}
 	r.must(stream.CloseSend())
-	silenced.proxy.reset()
+	silenced.relay.reset()
 	r.must(drain(stream, func(response *pb.LeaseKeepAliveResponse) {
-		got = append(got, response.ID)
-		if response.TTL != 60 {
+		if got = append(got, response.ID); response.TTL != 60 {
 			t.Errorf("got %v", response)
 		}
 	}))
@@ -77,7 +76,7 @@ func TestEveryRenewalIsAnsweredOnceAndInOrder(t *testing.T) {
 }
 
 func TestAnObserverIsNotToldOfTheSameWinnerAgain(t *testing.T) {
-	r := newFixture(t, etcdapi.Options{})
+	r := newRig(t, etcdapi.Options{})
 	election := v3electionpb.NewElectionClient(r.conn)
 	won, err := election.Campaign(r.ctx, &v3electionpb.CampaignRequest{Name: []byte("post"), Value: []byte("first")})
 	r.must(err)

@@ -11,27 +11,25 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/format/extension"
-	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
-	// The first retry is sent at once. The pause before later ones doubles from pauseMin to pauseMax.
+	// The first repeat goes at once. The pause before each later one doubles.
 	pauseMin = 10 * time.Millisecond
 	pauseMax = 500 * time.Millisecond
-	// An attempt that lasted healthyAfter must have been a stream that worked, since no node lets a read wait
-	// so long. Its failure starts a new count of failures.
+	// An attempt that lasted healthyAfter, which is longer than a node lets a read
+	// wait, was a stream that worked. Its failure starts a new count.
 	healthyAfter = 25 * time.Second
-	// waitedAfter takes the place of healthyAfter for a call that waits by design, such as Watch or Lock.
-	// Such a call may get no response from several nodes in a row, and yet be working. A node that rejects it
-	// does so at once.
+	// waitedAfter is the same for a call that waits by design. Such a call may have nothing
+	// else to show for several nodes in a row. One that is turned away is so at once.
 	waitedAfter = time.Second
-	// internalErrorsMax bounds the retries after the code Internal. A load balancer that resets a stream
-	// causes that code, but so does a request that will never work.
+	// internalErrorsMax bounds the repeats after the code Internal. A balancer that
+	// resets a stream gives it, but so does a request that will never work.
 	internalErrorsMax = 3
-	// leaderlessNodesMax is how many attempts may meet a node without a leader before a caller that requires
-	// a leader is told. The first such node may only be cut off, or have just restarted.
+	// leaderlessNodesMax is how many attempts may meet a node without a leader before a
+	// caller that requires one is told. The first may only be cut off, or just back.
 	leaderlessNodesMax = 2
 )
 
@@ -62,7 +60,7 @@ func (l *retryLoop) begin(ctx context.Context) context.Context {
 // sent reports whether the last attempt may have reached a node.
 func (l *retryLoop) sent() bool { return l.last.picked.Load() != nil }
 
-// stay lets the next attempt go to the same node, because the node was not at fault.
+// stay keeps the next attempt on the same node, which was not at fault.
 func (l *retryLoop) stay() { l.last = nil }
 
 // progressed starts a new count of failures.
@@ -84,17 +82,17 @@ func (l *retryLoop) lacksLeader(failure error) bool {
 // it returns the error for the caller.
 func (l *retryLoop) backOff(ctx context.Context, failure error) error {
 	now := time.Now()
-	if l.failingSince.IsZero() || l.waitsForLeader(ctx) {
+	if l.failingSince.IsZero() || l.waitsForEver(ctx) {
 		l.failingSince = now
 	}
 	if status.Code(failure) == codes.Internal {
 		l.internalErrors++
 	}
-	if now.Sub(l.failingSince) > l.retrier.RetryTimeout || l.internalErrors > internalErrorsMax {
+	if now.Sub(l.failingSince) > l.retrier.Patience || l.internalErrors > internalErrorsMax {
 		return failure
 	}
 	if l.pause > 0 {
-		_ = wait.Sleep(ctx, l.pause/2+rand.N(l.pause/2)) // it fails only if the context has ended, which is checked next
+		_ = wait.Sleep(ctx, l.pause/2+rand.N(l.pause/2)) // the context is looked at next
 	}
 	if err := ctx.Err(); err != nil {
 		return status.FromContextError(err).Err()
@@ -106,19 +104,13 @@ func (l *retryLoop) backOff(ctx context.Context, failure error) error {
 	return nil
 }
 
-// waitsForLeader reports whether a node would keep the call open for as long as it had no leader.
-// RetryTimeout does not apply to such a call.
-func (l *retryLoop) waitsForLeader(ctx context.Context) bool {
+// waitsForEver reports whether the call is one that a node would keep for as long as it had no leader.
+func (l *retryLoop) waitsForEver(ctx context.Context) bool {
 	return (l.method == pb.Watch_Watch_FullMethodName || l.method == observeMethod) && !requiresLeader(ctx)
 }
 
-// again decides whether to retry a call that is always safe to repeat. It returns nil once it is time for the
-// next attempt, and otherwise the error for the caller.
+// again is backOff for a call that is always safe to repeat, after any failure.
 func (l *retryLoop) again(ctx context.Context, failure error) error {
-	if failure == errMisplaced {
-		l.stay()
-		return nil
-	}
 	if l.worked(failure) {
 		l.progressed()
 	}
@@ -132,27 +124,11 @@ func (l *retryLoop) again(ctx context.Context, failure error) error {
 func (l *retryLoop) worked(failure error) bool {
 	switch lasted := time.Since(l.lastBegan); l.method {
 	case pb.Watch_Watch_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName, lockMethod, campaignMethod, observeMethod:
-		nodeGaveUp := errors.Is(failure, rpctypes.ErrGRPCTimeout) || requestid.IsRefused(failure)
+		nodeGaveUp := errors.Is(failure, rpctypes.ErrGRPCTimeout) || outcome.IsRefused(failure)
 		return lasted > waitedAfter && l.sent() && !nodeGaveUp
 	default:
 		return lasted > healthyAfter
 	}
-}
-
-// errMisplaced ends an attempt that has not failed, but whose Affinity has moved.
-var errMisplaced = errors.New("the stream is moving to another node")
-
-// isResumePoint reports whether a stream can move to another node after this response at next to no cost. A
-// watch stream's checkpoints come at random times and never while a watch lags, so a fleet moves gradually
-// and has little to replay.
-func isResumePoint(response any) bool {
-	switch r := response.(type) {
-	case *pb.WatchResponse:
-		return r.WatchId == extension.CheckpointID && len(r.Events) == 0 && !r.Created && !r.Canceled
-	case *pb.LeaseKeepAliveResponse:
-		return true
-	}
-	return false
 }
 
 // transient reports whether another attempt, or another node, may do better.

@@ -28,7 +28,7 @@ func TestACallThatWaitsByDesignOutlastsAnyNumberOfFailovers(t *testing.T) {
 		{pb.KV_Range_FullMethodName, 10 * time.Second, rpctypes.ErrGRPCStopped, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			loop := retryLoop{retrier: &Retrier{RetryTimeout: 30 * time.Second}, method: c.method}
+			loop := retryLoop{retrier: &Retrier{Patience: 30 * time.Second}, method: c.method}
 			var err error
 			for began := time.Now(); err == nil && time.Since(began) < time.Hour; {
 				loop.begin(t.Context())
@@ -49,7 +49,7 @@ func TestAWatchThatRequiresNoLeaderWaitsWithoutLimit(t *testing.T) {
 		for _, failure := range []error{status.Error(codes.Unavailable, "no node"), rpctypes.ErrGRPCTimeout, status.Error(codes.Internal, "never works")} {
 			for _, demanding := range []bool{false, true} {
 				synctest.Test(t, func(t *testing.T) {
-					ctx, loop := t.Context(), retryLoop{retrier: &Retrier{RetryTimeout: 30 * time.Second}, method: method}
+					ctx, loop := t.Context(), retryLoop{retrier: &Retrier{Patience: 30 * time.Second}, method: method}
 					if demanding {
 						ctx = clientv3.WithRequireLeader(ctx)
 					}

@@ -28,8 +28,9 @@ func (s *socket) Read(p []byte) (int, error) {
 
 func (s *socket) heardAt() time.Time { return s.opened.Add(time.Duration(s.heard.Load())) }
 
-// socketCapture wraps the caller's credentials, to hand each new socket to the pool. The handshake is the
-// only place where a balancer can reach the socket, whichever dialer the caller has chosen.
+// socketCapture is the caller's credentials, and hands each new socket to its node.
+// The handshake is the one place where a balancer can reach a socket, whichever
+// dialer the caller has chosen.
 type socketCapture struct {
 	credentials.TransportCredentials
 	perCall credentials.PerRPCCredentials

@@ -1,7 +1,6 @@
 package failover
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"sync"
@@ -13,44 +12,41 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
-	// backlogBytesMax bounds the requests that a stream keeps: those that have yet to be sent, and those that
-	// have yet to be answered. Flow control does not bound the latter, since a large request can have a small
-	// answer. It is room for the requests of 30,000 plain watches.
+	// backlogBytesMax bounds the requests that a stream keeps: those that have yet to be sent, and
+	// those that are kept until they are answered. Flow control does not bound the latter, since a
+	// large request can have a small answer. It is room for 30,000 plain watches.
 	backlogBytesMax = 4 << 20
 	// overheadBytes is about what it costs to keep an empty request.
 	overheadBytes = 64
 )
 
-// retainedBytes returns about how much memory it takes to keep a request.
-func retainedBytes(request proto.Message) int { return proto.Size(request) + overheadBytes }
+// weigh returns what it costs to keep a request.
+func weigh(request proto.Message) int { return proto.Size(request) + overheadBytes }
 
-// A position records how far a stream has come, so that it can be resumed on another node. Each kind of
-// stream has its own implementation. Its methods are called under the stream's lock.
+// A position is how far one kind of stream has come. It is used under its stream's lock.
 type position interface {
-	// send notes a request. The position may keep the request, and may change it before it is sent.
+	// send notes a request, which is now its own, and may change it.
 	send(request proto.Message)
 	// receive notes a response, and may change it. It reports whether the caller gets it.
 	receive(response any) (deliver bool, err error)
-	// interrupt is called when an attempt has ended. It returns nil if the stream can be resumed, and
-	// otherwise the error for the caller.
+	// interrupt is told that the node has failed. It returns nil if the stream can be resumed.
 	interrupt(cause error) error
-	// resume returns the requests that bring a new attempt to where the last one stopped.
+	// resume returns the requests that take a new stream to where this one was.
 	resume() []proto.Message
-	// unansweredBytes returns the retainedBytes of the requests that it keeps until they are answered.
+	// unansweredBytes returns the weight of the requests that it keeps until they are answered.
 	unansweredBytes() int
-	// waiting reports whether any request is still unanswered. It is called after each response.
+	// waiting reports whether the node still owes an answer, after a response.
 	waiting() bool
 }
 
 // A holder is a position that can hold responses back.
 type holder interface {
-	// release fills in response with one that was held and may now be delivered. It reports whether there was
-	// one.
+	// release fills in a response that was held, if there is one.
 	release(response any) bool
 }
 
@@ -59,8 +55,7 @@ var errMessageType = status.Error(codes.Unimplemented, "cairn: a stream that fai
 
 func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, streamer grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	s := &stream{loop: retryLoop{retrier: r, method: method}, shrunk: make(chan struct{}, 1)}
-	// A caller that resumes streams by itself, such as package client behind a proxy, must be given the
-	// checkpoints and headers that would otherwise stop here.
+	// A caller that resumes streams by itself needs all that this one does.
 	md, _ := metadata.FromOutgoingContext(ctx)
 	callerResumes := len(md[extension.ResumableKey]) > 0
 	switch {
@@ -81,53 +76,51 @@ func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, co
 	s.dial = func(ctx context.Context) (grpc.ClientStream, error) {
 		return streamer(ctx, desc, conn, method, options...)
 	}
-	first, err := s.open()
-	if err != nil {
+	var err error
+	if s.current, err = s.open(); err != nil {
 		s.end()
 		return nil, err
 	}
-	s.current = first
 	return s, nil
 }
 
-// A stream is a grpc.ClientStream that moves from node to node. As with any gRPC stream, one goroutine may
-// send while another receives. The receiving goroutine does the moving, inside RecvMsg.
+// A stream is a grpc.ClientStream that moves from node to node. As with any, one
+// goroutine may send while another receives. It is the receiver that moves it.
 type stream struct {
 	ctx  context.Context
 	end  context.CancelFunc
 	dial func(context.Context) (grpc.ClientStream, error)
 
-	// Only the receiving goroutine uses these three.
-	misplaced bool // it is to move to the node of its Affinity
-	loop      retryLoop
-	err       error // the error that ended the stream
+	// These two belong to the receiver.
+	loop retryLoop
+	err  error // that ended the stream
 
 	shrunk chan struct{} // wakes a caller that waits for the backlog to shrink
 
-	mu         sync.Mutex // guards what follows, and the queue of each streamAttempt
+	mu         sync.Mutex // guards what follows, and the same of each leg
 	position   position
-	current    *streamAttempt // only the receiver changes it
+	current    *leg // only the receiver changes it
 	closedSend bool
 }
 
-// A streamAttempt is the part of a stream that one node serves.
-type streamAttempt struct {
+// A leg is the part of a stream that one node serves.
+type leg struct {
 	grpc.ClientStream
 	cancel  context.CancelFunc
 	attempt *attempt
 
-	queue       []proto.Message // the requests that have yet to be sent
-	queuedBytes int             // of the caller's requests that are queued or being sent; not of those from resume
+	queue       []proto.Message // that have yet to be sent
+	queuedBytes int             // the weight of the caller's own among them, and among those being sent
 	sending     bool            // a goroutine is in sendQueue
 }
 
-// open starts an attempt on the first node that accepts the stream.
-func (s *stream) open() (*streamAttempt, error) {
+// open starts a leg on whichever node will have it.
+func (s *stream) open() (*leg, error) {
 	for {
 		ctx, cancel := context.WithCancel(s.loop.begin(s.ctx))
 		opened, err := s.dial(ctx)
 		if err == nil {
-			return &streamAttempt{ClientStream: opened, cancel: cancel, attempt: s.loop.last}, nil
+			return &leg{ClientStream: opened, cancel: cancel, attempt: s.loop.last}, nil
 		}
 		cancel()
 		if err := s.loop.again(s.ctx, err); err != nil {
@@ -150,7 +143,7 @@ func (s *stream) SendMsg(m any) error {
 	s.position.send(request)
 	s.current.attempt.asked()
 	s.current.queue = append(s.current.queue, request)
-	s.current.queuedBytes += retainedBytes(request)
+	s.current.queuedBytes += weigh(request)
 	s.startSending()
 	s.mu.Unlock()
 
@@ -166,7 +159,7 @@ func (s *stream) SendMsg(m any) error {
 func (s *stream) backlogIsFull() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.current.queuedBytes+s.position.unansweredBytes() > cmp.Or(s.loop.retrier.BacklogBytes, backlogBytesMax)
+	return s.current.queuedBytes+s.position.unansweredBytes() > backlogBytesMax
 }
 
 // noteShrinking is called whenever the backlog may have shrunk.
@@ -180,9 +173,8 @@ func (s *stream) CloseSend() error {
 	return nil
 }
 
-// startSending starts a goroutine to send the queued requests, unless one is running. The caller holds s.mu.
-// A node may stop reading requests until its responses are read, so a goroutine that may also be the receiver
-// must never wait for a request to be sent.
+// startSending needs the lock. A node may stop reading requests until its responses
+// are read, so whoever may be the receiver must not wait for one to be sent.
 func (s *stream) startSending() {
 	if !s.current.sending {
 		s.current.sending = true
@@ -190,9 +182,9 @@ func (s *stream) startSending() {
 	}
 }
 
-// sendQueue sends an attempt's requests until there are none left. It ignores errors: any error ends the
-// attempt, RecvMsg learns why, and the position has all that the next attempt needs.
-func (s *stream) sendQueue(l *streamAttempt) {
+// sendQueue sends a leg's requests until there are none. It ignores errors: any of them
+// ends the leg, the receiver learns why, and the position has all that the next leg needs.
+func (s *stream) sendQueue(l *leg) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(l.queue) > 0 {
@@ -206,21 +198,16 @@ func (s *stream) sendQueue(l *streamAttempt) {
 		l.queuedBytes -= bytes
 		s.noteShrinking()
 	}
-	l.sending = false
 	if s.closedSend {
-		go l.CloseSend() // it takes the Transport's lock, which must not be taken under s.mu
+		_ = l.CloseSend()
 	}
+	l.sending = false
 }
 
 func (s *stream) RecvMsg(m any) error {
 	for s.err == nil {
 		if s.releaseHeld(m) {
 			return nil
-		}
-		if s.misplaced {
-			s.misplaced = false
-			s.err = s.move(errMisplaced)
-			continue
 		}
 		if err := s.current.RecvMsg(m); err != nil {
 			s.err = s.move(err)
@@ -231,9 +218,6 @@ func (s *stream) RecvMsg(m any) error {
 		s.current.attempt.received(s.loop.method != pb.Watch_Watch_FullMethodName && s.loop.method != observeMethod, s.position.waiting())
 		s.mu.Unlock()
 		s.noteShrinking()
-		if isResumePoint(m) && s.current.attempt.isMisplaced() {
-			s.misplaced = true
-		}
 		if deliver {
 			s.loop.progressed()
 			return nil
@@ -254,7 +238,7 @@ func (s *stream) releaseHeld(m any) bool {
 	return h.release(m)
 }
 
-// move replaces an attempt that has ended with a new one, or returns the error that ends the stream.
+// move replaces a leg that has failed, or returns the error that ends the stream.
 func (s *stream) move(cause error) error {
 	s.current.cancel()
 	s.mu.Lock()
@@ -272,8 +256,7 @@ func (s *stream) move(cause error) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	next.queue = s.position.resume()
-	s.current = next
+	s.current, next.queue = next, s.position.resume()
 	s.startSending()
 	s.noteShrinking()
 	return nil
@@ -281,11 +264,11 @@ func (s *stream) move(cause error) error {
 
 func (s *stream) Context() context.Context { return s.ctx }
 
-func (s *stream) Header() (metadata.MD, error) { return s.currentAttempt().Header() }
+func (s *stream) Header() (metadata.MD, error) { return s.currentLeg().Header() }
 
-func (s *stream) Trailer() metadata.MD { return s.currentAttempt().Trailer() }
+func (s *stream) Trailer() metadata.MD { return s.currentLeg().Trailer() }
 
-func (s *stream) currentAttempt() *streamAttempt {
+func (s *stream) currentLeg() *leg {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.current

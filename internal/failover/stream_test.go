@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
 )
 
 const paddingBytes = 512 << 10
@@ -29,7 +29,7 @@ func TestACallerThatReadsNoAnswersIsMadeToWait(t *testing.T) {
 		pb.Lease_LeaseKeepAlive_FullMethodName: {padded(&pb.LeaseKeepAliveRequest{ID: 1}), new(pb.LeaseKeepAliveResponse)},
 	} {
 		t.Run(method, func(t *testing.T) {
-			r := newFixture(t, etcdapi.Options{})
+			r := newRig(t, etcdapi.Options{})
 			open := func() grpc.ClientStream {
 				stream, err := r.conn.NewStream(r.ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
 				r.must(err)

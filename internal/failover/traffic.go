@@ -2,19 +2,18 @@ package failover
 
 import "sync/atomic"
 
-// traffic holds the counters through which the calls on one node inform the pool without taking its lock.
+// traffic is what the calls on one node tell the pool, without taking its lock.
 type traffic struct {
-	// waiting counts the unanswered requests that were made since the last probe. Each probe replaces the
-	// counter, so a call that waits by design, such as Lock, causes only one probe.
+	// waiting counts the unanswered requests that were made since the last probe. Each probe
+	// replaces it, so a call that waits by design, as Lock does, costs one probe and no more.
 	waiting atomic.Pointer[atomic.Int32]
-	// answered says that a request has been answered. pushed says that a message has arrived which answers no
-	// request, such as a watch event. The pool clears both when it starts to wait for a probe.
+	// answered says that a request has been answered, and pushed that a message has come which
+	// answers none, such as a watch's event. The pool clears both when it starts to wait.
 	answered, pushed atomic.Bool
 }
 
-// setFlag sets a flag. It reads the flag first, because every call of a busy proxy comes here, and writing
-// each time would make the cores contend for the cache line.
-func setFlag(flag *atomic.Bool) {
+// raise sets a flag. It mostly only reads, since every call of a busy proxy comes here.
+func raise(flag *atomic.Bool) {
 	if !flag.Load() {
 		flag.Store(true)
 	}
@@ -29,23 +28,21 @@ func (a *attempt) asked() {
 	}
 }
 
-// received notes that a message has arrived for a's call. stillWaiting says that the call has other requests
-// unanswered.
+// received notes that a message has come for a's call, which may have other requests unanswered.
 func (a *attempt) received(isAnswer, stillWaiting bool) {
 	switch n := a.picked.Load(); {
 	case n == nil:
 	case isAnswer:
-		setFlag(&n.traffic.answered)
+		raise(&n.traffic.answered)
 	default:
-		setFlag(&n.traffic.pushed)
+		raise(&n.traffic.pushed)
 	}
 	if !stillWaiting && a.countedIn.Load() != nil {
 		a.countIn(nil)
 	}
 }
 
-// countIn records that the counter waiting, which may be nil, now includes a's call, and removes the call
-// from the counter that included it before.
+// countIn makes waiting, which may be nil, the only count that includes a's call.
 func (a *attempt) countIn(waiting *atomic.Int32) {
 	if old := a.countedIn.Swap(waiting); old != nil {
 		old.Add(-1)

@@ -21,20 +21,20 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/cairn-kv/cairn/internal/format/extension"
-	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 const (
-	// A node may answer probes and yet never answer a write, so each attempt has a timeout. It starts at
-	// attemptTimeoutMin, and doubles whenever it is reached, since the cluster or the link may be slow.
-	attemptTimeoutMin = 2 * time.Second
-	// slowLinkBytesPerSecond is the speed by which that timeout is extended, so that a large request has time
-	// to be sent.
+	// A node may answer probes and yet sit on a write, so each copy has a time limit.
+	// It doubles whenever it is reached, since the cluster or the link may be slow.
+	copyTimeoutMin = 2 * time.Second
+	// slowLinkBytesPerSecond gives a large request time to be sent, beyond that limit.
 	slowLinkBytesPerSecond = 100 << 10
-	// seenRevisionAgeMax is how long a revision from a response is used for new ids. An id is valid only
-	// while the cluster remembers all ids since its revision, so an old revision would shorten its life.
-	seenRevisionAgeMax = 10 * time.Second
+	// sightingAgeMax is how long a revision that a response showed serves for new ids.
+	// The cluster remembers ids from that revision on, and only for so long.
+	sightingAgeMax = 10 * time.Second
 )
 
 // The methods of locks and elections. Their own packages would bring etcd's server into every client.
@@ -52,18 +52,17 @@ func (r *Retrier) interceptUnary(ctx context.Context, method string, request, re
 		return invoker(ctx, method, request, reply, conn, options...)
 	}
 	call := r.repeating(once)
-	if requestid.TakesID(method, request) {
+	if outcome.TakesID(method, request) {
 		call = r.exactlyOnce(once)
 	} else if method == lockMethod || method == campaignMethod {
-		call = r.repeatingLock(once)
+		call = r.queueing(once)
 	}
 	err := call(ctx, method, request, reply)
-	response, ok := reply.(interface{ GetHeader() *pb.ResponseHeader })
-	switch {
+	switch response, ok := reply.(interface{ GetHeader() *pb.ResponseHeader }); {
 	case errors.Is(err, rpctypes.ErrGRPCUserEmpty):
 		r.seenBy(ctx).Store(nil)
-	case err == nil && ok && response.GetHeader().GetRevision() > 0 && !strings.HasPrefix(method, requestid.AuthPrefix): // anyone may sign in, so that proves no access
-		r.seenBy(ctx).Store(&seenRevision{response.GetHeader().Revision, time.Now()})
+	case err == nil && ok && response.GetHeader().GetRevision() > 0 && !strings.HasPrefix(method, outcome.AuthPrefix): // anyone may sign in
+		r.seenBy(ctx).Store(&sighting{response.GetHeader().Revision, time.Now()})
 	}
 	return err
 }
@@ -86,7 +85,7 @@ func (r *Retrier) repeating(once Invoker) Invoker {
 // exactlyOnce returns an Invoker for writes.
 func (r *Retrier) exactlyOnce(once Invoker) Invoker {
 	return func(ctx context.Context, method string, request, reply any) error {
-		w := write{loop: retryLoop{retrier: r, method: method}, ask: r.repeating(once), timeout: attemptTimeoutMin}
+		w := write{loop: retryLoop{retrier: r, method: method}, ask: r.repeating(once), timeout: copyTimeoutMin}
 		if message, ok := request.(proto.Message); ok {
 			w.timeout += time.Duration(proto.Size(message)) * time.Second / slowLinkBytesPerSecond
 		}
@@ -94,62 +93,52 @@ func (r *Retrier) exactlyOnce(once Invoker) Invoker {
 		if err == nil || !w.inDoubt {
 			return err
 		}
-		return w.resolve(ctx, err)
+		return w.settle(ctx, err)
 	}
 }
 
-// unappliableID has a revision that no cluster reaches, so a write with this id is never applied, and never
-// in doubt. It is used for a caller that the cluster does not let in, and that therefore could not resolve a
-// real id. The write is still sent, so that the caller gets the node's own error.
-var unappliableID = requestid.FormatID(requestid.ID{Since: math.MaxInt64})
+// voidID has a revision that no cluster reaches, so a write under it is never applied, and never in
+// doubt. It gets a node's own error for a caller that is not let in, and so could not resolve an id.
+var voidID = outcome.FormatID(store.RequestID{Since: math.MaxInt64})
 
-// A write is the state that the attempts of one write request share.
+// A write is the copies of one request.
 type write struct {
 	loop    retryLoop
 	ask     Invoker
-	timeout time.Duration // for the next attempt
+	timeout time.Duration // for the next copy
 
 	id      string
-	given   bool // the caller gave the id
-	inDoubt bool // some attempt may have been applied
+	given   bool // the id is the caller's own
+	inDoubt bool // some copy may have been applied
 }
 
-// run makes attempts until it has an answer, or gives up. While no attempt can have been applied, each gets a
-// fresh id.
+// run sends copies until it has an answer, or gives up.
 func (w *write) run(ctx context.Context, send func(context.Context) error) (err error) {
 	r := w.loop.retrier
 	md, _ := metadata.FromOutgoingContext(ctx)
-	if ids := md[requestid.IDKey]; len(ids) > 0 {
-		if _, err := requestid.ParseID(ids[0]); err != nil {
-			return requestid.Refused(codes.InvalidArgument, err)
+	if ids := md[outcome.IDKey]; len(ids) > 0 {
+		if _, err := outcome.ParseID(ids[0]); err != nil {
+			return outcome.Refused(codes.InvalidArgument, err)
 		}
-		w.id = ids[0]
-		w.given = true
-		w.inDoubt = requestid.IsRepeat(md[requestid.RepeatKey])
+		w.id, w.given, w.inDoubt = ids[0], true, outcome.IsRepeat(md[outcome.RepeatKey])
 	}
 	for {
 		if !w.inDoubt && !w.given {
-			w.id, err = r.NewID(ctx, w.ask)
-			if errors.Is(err, rpctypes.ErrGRPCUserEmpty) || errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
-				w.id = unappliableID
+			if w.id, err = r.NewID(ctx, w.ask); errors.Is(err, rpctypes.ErrGRPCUserEmpty) || errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+				w.id = voidID
 			} else if err != nil {
 				return err
 			}
 		}
 		labeled := metadata.Join(md)
-		labeled[requestid.IDKey] = []string{w.id}
-		labeled[requestid.RepeatKey] = []string{strconv.FormatBool(w.inDoubt)}
+		labeled[outcome.IDKey], labeled[outcome.RepeatKey] = []string{w.id}, []string{strconv.FormatBool(w.inDoubt)}
 		limited, cancel := context.WithTimeout(metadata.NewOutgoingContext(w.loop.begin(ctx), labeled), w.timeout)
 		err = send(limited)
 		cancel()
 		if status.Code(err) == codes.DeadlineExceeded {
 			w.timeout *= 2
 		}
-		if err == nil {
-			return nil
-		}
-		mayRepeat := w.noteFailure(ctx, err)
-		if !mayRepeat {
+		if err == nil || !w.mayRepeatAfter(ctx, err) {
 			return err
 		}
 		if err := w.loop.backOff(ctx, err); err != nil {
@@ -158,13 +147,13 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 	}
 }
 
-// noteFailure records whether a failed attempt may have been applied, and reports whether to make another.
-func (w *write) noteFailure(ctx context.Context, err error) (mayRepeat bool) {
+// mayRepeatAfter notes what a copy's failure says, and reports whether to send another.
+func (w *write) mayRepeatAfter(ctx context.Context, err error) bool {
 	r := w.loop.retrier
-	w.inDoubt = w.inDoubt || w.loop.sent() && !refused(err) && w.id != unappliableID
+	w.inDoubt = w.inDoubt || w.loop.sent() && !refused(err) && w.id != voidID
 	switch {
-	case !w.inDoubt && !w.given && (errors.Is(err, requestid.ErrTooOld) || errors.Is(err, requestid.ErrSinceAhead)):
-		r.seenBy(ctx).Store(nil) // the id's revision was from before a recovery or a restore
+	case !w.inDoubt && !w.given && (errors.Is(err, outcome.ErrTooOld) || errors.Is(err, outcome.ErrSinceAhead)):
+		r.seenBy(ctx).Store(nil) // it was from before a recovery or a restore
 		w.loop.stay()
 		return true
 	case !w.inDoubt && w.loop.lacksLeader(err):
@@ -176,45 +165,42 @@ func (w *write) noteFailure(ctx context.Context, err error) (mayRepeat bool) {
 	return transient(err) || status.Code(err) == codes.DeadlineExceeded
 }
 
-// resolve returns the error for a write that is in doubt. The refusal of the last attempt may say nothing
-// about the earlier ones, so resolve asks the cluster. Only if no attempt was applied does the caller get an
-// ordinary error.
-func (w *write) resolve(ctx context.Context, failure error) error {
-	timeout := w.loop.retrier.RetryTimeout // a node has just answered, so the cluster is there to be asked
+// settle returns the error for a write that is in doubt. That one copy was turned
+// down may say nothing of the others, so it asks the cluster.
+func (w *write) settle(ctx context.Context, failure error) error {
+	timeout := w.loop.retrier.Patience // a node has just answered, so the cluster is there to be asked
 	if !refused(failure) {
-		timeout = attemptTimeoutMin
+		timeout = copyTimeoutMin
 	}
 	asking, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	revision := new(wrapperspb.Int64Value)
-	err := w.ask(asking, requestid.ResolvePath, wrapperspb.String(w.id), revision)
-	if err == nil && revision.Value == 0 {
+	if w.ask(asking, outcome.ResolvePath, wrapperspb.String(w.id), revision) == nil && revision.Value == 0 {
 		return failure
 	}
 	return w.loop.retrier.Unknown(w.id, cmp.Or(ctx.Err(), failure))
 }
 
-// refused reports whether err shows that the attempt which it answers was not applied.
+// refused reports whether err shows that the copy it answers was not applied.
 func refused(err error) bool {
 	switch status.Code(err) {
 	case codes.InvalidArgument, codes.NotFound, codes.FailedPrecondition, codes.OutOfRange,
 		codes.PermissionDenied, codes.Unauthenticated, codes.Unimplemented:
 		return true
 	}
-	return requestid.IsRefused(err) || isNoLeader(err) ||
+	return outcome.IsRefused(err) || isNoLeader(err) ||
 		errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCNoSpace)
 }
 
-// A seenRevision is the revision in a response's header, and the time at which it arrived.
-type seenRevision struct {
+// A sighting is a revision that a response showed, and when.
+type sighting struct {
 	revision int64
 	at       time.Time
 }
 
-// seenBy returns the place for the latest revision seen by calls like ctx's: those with a token, or those
-// without. They are kept apart so that a caller without a token gets a real id only while the cluster lets
-// such callers in.
-func (r *Retrier) seenBy(ctx context.Context) *atomic.Pointer[seenRevision] {
+// seenBy returns the last sighting by calls with a token, or by those without, as ctx
+// is. So a caller without one gets an id only while the cluster lets such callers in.
+func (r *Retrier) seenBy(ctx context.Context) *atomic.Pointer[sighting] {
 	md, _ := metadata.FromOutgoingContext(ctx)
 	if tokens := slices.Concat(md[rpctypes.TokenFieldNameGRPC], md[rpctypes.TokenFieldNameSwagger]); len(tokens) > 0 && tokens[0] != extension.AnonymousToken {
 		return &r.seenWithToken
@@ -224,8 +210,8 @@ func (r *Retrier) seenBy(ctx context.Context) *atomic.Pointer[seenRevision] {
 
 // NewID returns a fresh request id. If it must ask the cluster for a revision, it uses ask.
 func (r *Retrier) NewID(ctx context.Context, ask Invoker) (string, error) {
-	var id requestid.ID
-	if seen := r.seenBy(ctx).Load(); seen != nil && time.Since(seen.at) < seenRevisionAgeMax {
+	var id store.RequestID
+	if seen := r.seenBy(ctx).Load(); seen != nil && time.Since(seen.at) < sightingAgeMax {
 		id.Since = seen.revision
 	} else {
 		response := new(pb.StatusResponse)
@@ -235,5 +221,5 @@ func (r *Retrier) NewID(ctx context.Context, ask Invoker) (string, error) {
 		id.Since = response.GetHeader().GetRevision()
 	}
 	rand.Read(id.Nonce[:])
-	return requestid.FormatID(id), nil
+	return outcome.FormatID(id), nil
 }

@@ -9,30 +9,30 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/extension"
 )
 
 // allWatches is the watch id of the answer to a progress request.
 const allWatches = -1
 
-// A watchPosition holds the watches of one stream, and how far each has come.
+// A watchPosition is the watches of one stream, and how far each has come.
 //
-// A node answers create requests in the order in which they were sent, and that is how an answer is matched
-// to its request. A new attempt sends a create request for every watch that the caller still knows of, even
-// one that has ended or is being canceled. So the node gives every answer that the caller is owed, and none
-// has to be made up here.
+// A node answers requests for watches in the order in which they were sent, and
+// that is how an answer is matched to its request. A new leg gets a request for
+// every watch that the caller still knows of, even one that has ended or is being
+// canceled. So the node gives every answer that the caller is owed, and none has
+// to be made up here.
 type watchPosition struct {
 	callerResumes bool
 
-	watches   map[int64]*watch // those whose creation the caller has been told of, by id
-	restoring []*watch         // those that resume has asked for again and the node has yet to confirm, in order
-	creating  []*creation      // the caller's unanswered create requests, which are answered after restoring
-	bytes     int              // the sum of the bytes of creating
-	progress  int              // how many progress requests are unanswered
+	watches   map[int64]*watch // that the caller has been told are created, by id
+	restoring []*watch         // those that the present leg has yet to confirm, in order
+	creating  []*creation      // the caller's own requests, which come after those
+	bytes     int              // the weight of creating
+	progress  int              // requests for a notice that have not been answered
 
-	// A node numbers the watches of each attempt from 0, which would clash with ids that the caller already
-	// has. So once the caller has been given an id, assignIDs is set, and later attempts tell the node which
-	// ids to use.
+	// A node numbers the watches of each leg from 0. So once the caller has been
+	// given an id, later legs are told which ids to use.
 	nextID    int64
 	assignIDs bool
 	requested map[int64]bool // the ids in creating
@@ -44,17 +44,15 @@ type watchPosition struct {
 type watch struct {
 	request  *pb.WatchCreateRequest // with its id
 	next     int64                  // the first revision that the caller is owed
-	restored bool                   // the current attempt has created it
-	ended    bool                   // the node has ended it and the caller knows, but its id is still taken
-	canceled bool                   // the caller has asked to cancel it
+	restored bool                   // the present leg has it
+	ended    bool                   // the caller has been told so, but its id is still taken
+	canceled bool                   // the caller has asked for that
 }
 
-// A creation is a create request that has not been answered.
 type creation struct {
 	request *pb.WatchCreateRequest
-	cancels []int64 // the ids in the cancel requests that were sent after it, one of which may be its own
-	bytes   int     // the retainedBytes of the request and the cancels
-	chosen  bool    // chooseID gave the request its id
+	cancels []int64 // that were sent after it, and may concern it
+	bytes   int     // the weight of both
 }
 
 func newWatchPosition(callerResumes bool) *watchPosition {
@@ -64,9 +62,8 @@ func newWatchPosition(callerResumes bool) *watchPosition {
 func (p *watchPosition) send(m proto.Message) {
 	switch request, _ := m.(*pb.WatchRequest); {
 	case request.GetCreateRequest() != nil:
-		c := &creation{request: request.GetCreateRequest()}
-		p.chooseID(c)
-		p.creating = append(p.creating, c)
+		p.chooseID(request.GetCreateRequest())
+		p.creating = append(p.creating, &creation{request: request.GetCreateRequest()})
 		p.charge(request)
 	case request.GetCancelRequest() != nil && len(p.creating) > 0:
 		last := p.creating[len(p.creating)-1]
@@ -81,7 +78,7 @@ func (p *watchPosition) send(m proto.Message) {
 
 // charge counts a request as unanswered until the newest creation is answered.
 func (p *watchPosition) charge(request *pb.WatchRequest) {
-	bytes := retainedBytes(request)
+	bytes := weigh(request)
 	p.creating[len(p.creating)-1].bytes += bytes
 	p.bytes += bytes
 }
@@ -90,14 +87,12 @@ func (p *watchPosition) unansweredBytes() int { return p.bytes }
 
 func (p *watchPosition) waiting() bool { return len(p.creating)+len(p.restoring)+p.progress > 0 }
 
-func (p *watchPosition) chooseID(c *creation) {
-	r := c.request
+func (p *watchPosition) chooseID(r *pb.WatchCreateRequest) {
 	if r.WatchId == 0 && p.assignIDs {
 		for p.watches[p.nextID] != nil || p.requested[p.nextID] {
 			p.nextID++
 		}
 		r.WatchId = p.nextID
-		c.chosen = true
 		p.nextID++
 	}
 	if r.WatchId != 0 {
@@ -165,9 +160,9 @@ func (p *watchPosition) release(m any) bool {
 	return true
 }
 
-// restored handles the answer to a create request that resume made. If the node refuses, the caller's token
-// has expired or its permissions have changed. The whole stream then ends, which makes etcd's client sign in
-// again and resume its watches by itself.
+// restored takes the answer to a request that resume made. If the node refuses, the
+// caller's token has expired or its rights have changed. Ending the whole stream has
+// it sign in again and resume by itself, as it would without us.
 func (p *watchPosition) restored(r *pb.WatchResponse) error {
 	if r.Canceled {
 		return status.Error(codes.Unavailable, "cairn: a watch on this stream cannot go on at another node: "+r.CancelReason)
@@ -185,15 +180,11 @@ func (p *watchPosition) created(r *pb.WatchResponse) {
 	p.creating[0], p.creating = nil, p.creating[1:]
 	p.bytes -= c.bytes
 	delete(p.requested, c.request.WatchId)
-	// As in etcd, a watch that is refused uses up no id.
-	if r.Canceled && c.chosen && c.request.WatchId == p.nextID-1 {
-		p.nextID--
-	}
 	if !r.Canceled {
 		if c.request.WatchId == 0 {
 			p.nextID = r.WatchId + 1
 		}
-		request := trimmed(c.request) // a copy, since the sender may still be reading it
+		request := essence(c.request) // a copy, since the sender may still be reading it
 		request.WatchId = r.WatchId
 		p.watches[r.WatchId] = &watch{request: request, next: cmp.Or(request.StartRevision, r.Header.GetRevision()+1), restored: true}
 	}
@@ -202,10 +193,9 @@ func (p *watchPosition) created(r *pb.WatchResponse) {
 	}
 }
 
-// trimmed copies a request without unknown fields and repeated filters. The copy is kept for the watch's
-// life, and a node limits only the size of a watch's keys, so a caller could otherwise make a proxy keep any
-// amount of memory.
-func trimmed(r *pb.WatchCreateRequest) *pb.WatchCreateRequest {
+// essence copies a request without its padding. A node charges a watch for its keys
+// alone, so nothing else that is kept for as long as the watch may be large.
+func essence(r *pb.WatchCreateRequest) *pb.WatchCreateRequest {
 	kept := proto.CloneOf(r)
 	kept.ProtoReflect().SetUnknown(nil)
 	kept.Filters = nil
@@ -217,20 +207,19 @@ func trimmed(r *pb.WatchCreateRequest) *pb.WatchCreateRequest {
 	return kept
 }
 
-// advance notes that w has had all its events up to and including revision. It reports whether etcd would
-// send a progress notification for that revision, which it does not do for a watch that starts later.
+// advance notes that w has had its events through a revision. It reports whether
+// etcd would say so, which it does not for a watch that starts after that revision.
 func (w *watch) advance(revision int64) bool {
 	w.next = max(w.next, revision+1)
 	return w.request.StartRevision <= revision
 }
 
-// advanceAll calls advance for every live watch that the current attempt has created. It reports whether all
-// of them returned true.
+// advanceAll is advance for all the watches that the present leg has.
 func (p *watchPosition) advanceAll(revision int64) bool {
 	started := true
 	for _, w := range p.watches {
-		if w.restored && !w.ended {
-			started = w.advance(revision) && started
+		if w.restored && !w.ended && !w.advance(revision) {
+			started = false
 		}
 	}
 	return started
@@ -242,14 +231,11 @@ func (p *watchPosition) interrupt(error) error {
 }
 
 func (p *watchPosition) resume() (requests []proto.Message) {
-	p.restoring = nil
-	p.assignIDs = p.nextID > 0
+	p.restoring, p.assignIDs = nil, p.nextID > 0
 	for id, w := range p.watches {
-		// A WatchId of 0 asks the node to choose. The first id that a node chooses is 0, so that watch keeps
-		// its id too.
+		// A request cannot ask for the id 0, but it is the first that a node chooses.
 		from := proto.CloneOf(w.request)
-		from.StartRevision = w.next
-		w.restored = false
+		from.StartRevision, w.restored = w.next, false
 		p.restoring = append(p.restoring, w)
 		requests = append(requests, createRequest(from))
 		if w.canceled {
@@ -257,8 +243,8 @@ func (p *watchPosition) resume() (requests []proto.Message) {
 		}
 	}
 	for _, c := range p.creating {
-		c.request = proto.CloneOf(c.request) // an earlier attempt's sender may still be reading it
-		p.chooseID(c)
+		c.request = proto.CloneOf(c.request) // an earlier leg's sender may still be reading it
+		p.chooseID(c.request)
 		requests = append(requests, createRequest(c.request))
 		for _, id := range c.cancels {
 			requests = append(requests, cancelRequest(id))

@@ -8,19 +8,19 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/format/extension"
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 type watchStream struct {
-	*fixture
+	*rig
 	stream pb.Watch_WatchClient
 }
 
-func (r *fixture) watch() watchStream { return r.watchIn(r.ctx) }
+func (r *rig) watch() watchStream { return r.watchIn(r.ctx) }
 
-func (r *fixture) watchIn(ctx context.Context) watchStream {
+func (r *rig) watchIn(ctx context.Context) watchStream {
 	stream, err := pb.NewWatchClient(r.conn).Watch(ctx)
 	r.must(err)
 	return watchStream{r, stream}
@@ -49,7 +49,7 @@ func (w watchStream) expectEvent(id, revision int64) *pb.WatchResponse {
 // Every revision changes the same few keys, with values so large that each is fragmented.
 func TestWatchesAreExactThroughBreaksAtRandomMoments(t *testing.T) {
 	const keys, watches = 3, 40
-	r := newFixture(t, etcdapi.Options{MaxRequestBytes: 1})
+	r := newRig(t, etcdapi.Options{MaxRequestBytes: 1})
 	txn := new(pb.TxnRequest)
 	for key := range keys {
 		txn.Success = append(txn.Success, store.Put(&pb.PutRequest{Key: fmt.Appendf(nil, "key%d", key), Value: make([]byte, 200<<10)}).Txn.Success...)
@@ -82,8 +82,7 @@ func TestWatchesAreExactThroughBreaksAtRandomMoments(t *testing.T) {
 		start := request.StartRevision
 		w.create(request)
 		sometimesBreak()
-		asked++
-		if asked > 3 {
+		if asked++; asked > 3 {
 			w.cancel(asked - 4)
 		}
 		w.askProgress()
@@ -126,7 +125,7 @@ func TestWatchesAreExactThroughBreaksAtRandomMoments(t *testing.T) {
 }
 
 func TestAQuietWatchSurvivesACompactionAndThenABreak(t *testing.T) {
-	r := newFixture(t, etcdapi.Options{})
+	r := newRig(t, etcdapi.Options{})
 	// Only a caller that resumes by itself is shown the checkpoint, which the test must wait for.
 	w := r.watchIn(extension.AskResumable(r.ctx))
 	w.create(&pb.WatchCreateRequest{Key: []byte("quiet")})
@@ -148,7 +147,7 @@ func TestAQuietWatchSurvivesACompactionAndThenABreak(t *testing.T) {
 }
 
 func TestAnIdleWatchStillGetsProgressNoticesAfterABreak(t *testing.T) {
-	r := newFixture(t, etcdapi.Options{})
+	r := newRig(t, etcdapi.Options{})
 	w := r.watch()
 	w.create(&pb.WatchCreateRequest{Key: []byte("key")})
 	w.next()
@@ -162,7 +161,7 @@ func TestAnIdleWatchStillGetsProgressNoticesAfterABreak(t *testing.T) {
 }
 
 func TestACompactedWatchIsReportedOnceAndCanStillBeCanceled(t *testing.T) {
-	r := newFixture(t, etcdapi.Options{})
+	r := newRig(t, etcdapi.Options{})
 	r.put("key", nil)
 	r.commit(store.Command{Kind: store.KindCompact, Revision: r.put("key", nil)})
 	w := r.watch()

@@ -7,22 +7,21 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/replication/replica"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // Submit implements etcdapi.Backend.
-func (m *member) Submit(ctx context.Context, p store.Proposal) (store.Result, error) {
-	began := time.Now()
-	call := replica.NewWrite(p)
+func (m *member) Submit(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	began, call := time.Now(), replica.NewWrite(p)
 	err := m.await(ctx, call)
 	m.admin.ObserveWrite(began, err)
 	if err != nil {
-		return store.Result{}, err
+		return store.Verdict{}, err
 	}
-	return call.Result, nil
+	return call.Verdict, nil
 }
 
 // Sync implements etcdapi.Backend.
@@ -33,8 +32,6 @@ func (m *member) Sync(ctx context.Context) error {
 	return nil
 }
 
-// await submits call, and waits until it is done. If ctx ends first it cancels the call, and the error
-// says whether a write may still be applied. It returns nil if the call had finished by then.
 func (m *member) await(ctx context.Context, call *replica.Call) error {
 	m.do(func() { m.replica.Submit(call) })
 	select {
@@ -59,8 +56,7 @@ func (m *member) MoveLeader(ctx context.Context, id uint64) error {
 		return err
 	}
 	for wait.Sleep(ctx, tickInterval) == nil {
-		c := m.Cluster()
-		switch {
+		switch c := m.Cluster(); {
 		case c.Leader == id:
 			return m.Sync(ctx)
 		case c.Leader != 0 && c.Epoch > before.Epoch:

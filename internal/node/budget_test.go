@@ -1,90 +1,29 @@
 package node
 
 import (
-	"fmt"
 	"io/fs"
-	"os"
-	"strings"
 	"testing"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"github.com/cairn-kv/cairn/internal/base/admission"
-	"github.com/cairn-kv/cairn/internal/base/memory"
+	"github.com/cairn-kv/cairn/internal/quota"
 )
 
-func TestTheReservesLeaveMemoryToShareAtEverySize(t *testing.T) {
-	for size := int64(memoryBytesMin); size < 1<<40; size += size / 16 {
-		c := Config{MemoryBytes: size}
-		c.setDefaults()
-		a, err := c.openAccounts()
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, full := range []*memory.Account{a.keys, a.log, a.uploads} {
-			full.Set(full.Max())
-		}
-		if left := a.root.Room(); left < size/32 {
-			t.Errorf("with %d MiB, a full store under heavy writes leaves %d MiB", size/mib, left/mib)
-		}
-	}
-}
-
-// An account can reach its maximum by using another's idle reserve, and that other account may then fill
-// too. So the root's limit does not bound these sums.
-func TestTheAccountsThatFillTogetherFitTheMemoryAtEverySize(t *testing.T) {
-	for size := int64(memoryBytesMin); size < 1<<40; size += size / 16 {
-		c := Config{MemoryBytes: size}
-		c.setDefaults()
-		a, _ := c.openAccounts()
-		caches := a.index.Reserve() + a.values.Reserve() + a.tables.Reserve()
-		always, recent := a.keys.Max()+caches+a.requests.Max(), c.Protocol.RecentBytes
+func TestTheSharesFitTheMemoryAtEverySize(t *testing.T) {
+	for memory := int64(memoryBytesMin); memory < 1<<40; memory += memory / 4 {
+		c := Config{MemoryBytes: memory}
+		c.splitMemory()
+		p, b := &c.Protocol, &c.budget
+		always := b.quota.MemoryBytes + b.indexBytes + b.valueBytes + p.RecentBytes
 		for what, bytes := range map[string]int64{
-			"a leader under heavy writes": always + recent + c.Protocol.BacklogBytes + a.uploads.Max() + a.transfers.Max()/2,
-			"a node in a storm":           always + 2*recent + a.readers.Max() + a.watch.Max(),
-			"a node that is catching up":  2*a.keys.Max() + recent + a.transfers.Max()/2,
+			"a leader under heavy writes": always + p.BacklogBytes + p.UploadBytes + b.transferBytes + b.parcelBytes + c.API.Limits[quota.Bytes],
+			"a node in a storm":           always + p.RecentBytes + 3*b.readAheadBytes + 7*c.Watch.QueuedBytes/2 + c.API.Limits[quota.Bytes],
+			"a node that is catching up":  2*b.quota.MemoryBytes + p.RecentBytes + b.transferBytes,
 		} {
-			if bytes > size {
-				t.Errorf("with %d MiB, %s may take %d MiB", size/mib, what, bytes/mib)
+			if bytes > memory {
+				t.Errorf("with %d MiB, %s may take %d MiB", memory/mib, what, bytes/mib)
 			}
 		}
-	}
-}
-
-func TestTheGuidesTableIsTrueAndAddsUp(t *testing.T) {
-	guide, err := os.ReadFile("../../docs/operate/sizing.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	inMiB := func(bytes int64) int64 { return (bytes + mib/2) / mib }
-	for column, size := range []int64{512 * mib, 2 << 30, 12 << 30} {
-		c := Config{MemoryBytes: size}
-		c.setDefaults()
-		a, _ := c.openAccounts()
-		cells, shared := map[string]string{"runtime": fmt.Sprint(inMiB(size - a.root.Max()))}, a.root.Max()
-		for _, u := range a.root.Usage() {
-			cell := fmt.Sprint(inMiB(u.Reserve))
-			if u.Reserve > 0 && u.Max > u.Reserve {
-				cell += fmt.Sprintf(" (%d)", inMiB(u.Max))
-			}
-			cells["`"+u.Name+"`"], shared = cell, shared-u.Reserve
-		}
-		cells["shared"] = fmt.Sprint(inMiB(shared))
-		for name, want := range cells {
-			_, row, _ := strings.Cut(string(guide), "\n| "+name+" | ")
-			if got := strings.Split(row, " | "); row == "" || strings.ReplaceAll(got[2+column], ",", "") != want {
-				t.Errorf("with %d MiB, the guide should give %s for %s", size/mib, want, name)
-			}
-		}
-	}
-}
-
-func TestABacklogThatDoesNotFitIsRefused(t *testing.T) {
-	c := Config{MemoryBytes: 512 * mib}
-	c.Protocol.BacklogBytes = 300 * mib
-	c.setDefaults()
-	if _, err := c.openAccounts(); err == nil || !strings.Contains(err.Error(), "too little for --backlog-bytes") {
-		t.Errorf("got %v", err)
 	}
 }
 
@@ -100,9 +39,9 @@ func TestTheDocumentedSizesFitWithoutAWarning(t *testing.T) {
 
 func TestALimitThatWasGivenIsKept(t *testing.T) {
 	c := Config{MemoryBytes: 512 * mib, QuotaBytes: 8 << 30}
-	c.Protocol.BacklogBytes, c.API.Limits[admission.Watches] = 7, 9
-	c.setDefaults()
-	if q := c.budget.quota; q.Bytes != 8<<30 || q.MemoryBytes == 0 || c.Protocol.BacklogBytes != 7 || c.API.Limits[admission.Watches] != 9 {
+	c.Protocol.BacklogBytes, c.API.Limits[quota.Watches] = 7, 9
+	c.splitMemory()
+	if q := c.budget.quota; q.Bytes != 8<<30 || q.MemoryBytes == 0 || c.Protocol.BacklogBytes != 7 || c.API.Limits[quota.Watches] != 9 {
 		t.Errorf("the quota is %+v, the backlog %d, and the limits %v", q, c.Protocol.BacklogBytes, c.API.Limits)
 	}
 }
@@ -113,7 +52,7 @@ func TestTheDefaultMemoryIsTheLesserOfTheCgroupsAndTheMachines(t *testing.T) {
 		machine, limit uint64
 		err            error
 		want           int64
-		warns          bool
+		doubted        bool
 	}{
 		"a limit":                     {machine: 64 * gib, limit: gib, want: gib},
 		"a limit above the machine's": {machine: 8 * gib, limit: 1<<64 - 1, want: 8 * gib},
@@ -122,12 +61,12 @@ func TestTheDefaultMemoryIsTheLesserOfTheCgroupsAndTheMachines(t *testing.T) {
 		"not Linux":                   {machine: 8 * gib, err: memlimit.ErrCgroupsNotSupported, want: 8 * gib},
 		"only the cgroup says":        {limit: 2 * gib, want: 2 * gib},
 		"nothing says":                {err: memlimit.ErrNoCgroup, want: fullSizeBytes},
-		"an unreadable limit":         {machine: 8 * gib, err: fs.ErrPermission, want: 8 * gib, warns: true},
-		"too little for a node":       {machine: 8 * gib, limit: 128 * mib, want: memoryBytesMin, warns: true},
+		"an unreadable limit":         {machine: 8 * gib, err: fs.ErrPermission, want: 8 * gib, doubted: true},
+		"too little for a node":       {machine: 8 * gib, limit: 128 * mib, want: memoryBytesMin, doubted: true},
 	} {
-		got, warning := defaultMemory(c.machine, func() (uint64, error) { return c.limit, c.err })
-		if got != c.want || (warning != nil) != c.warns {
-			t.Errorf("%s: the default is %d, want %d; the warning is %v", name, got, c.want, warning)
+		got, doubt := defaultMemory(c.machine, func() (uint64, error) { return c.limit, c.err })
+		if got != c.want || (doubt != nil) != c.doubted {
+			t.Errorf("%s: the default is %d, want %d; the warning is %v", name, got, c.want, doubt)
 		}
 	}
 }

@@ -5,16 +5,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/protocol"
 )
 
-// monotonic reads the clock by which the leader lease is timed.
-func monotonic() protocol.MonoTime {
+func monotonic() protocol.Instant {
 	var t unix.Timespec
 	if err := unix.ClockGettime(leaseClock, &t); err != nil {
 		panic("node: the monotonic clock cannot be read: " + err.Error())
 	}
-	// The protocol takes time 0 to be long ago. Just after a boot it would not be, so a day is added.
+	// The protocol takes 0 to be long ago, which just after boot it is not.
 	return 24*time.Hour + time.Duration(t.Nano())
 }
 
@@ -22,21 +21,21 @@ const (
 	// wallStepMin is the least change that counts as a jump of the wall clock.
 	// Smaller ones are the corrections that any clock gets.
 	wallStepMin = 100 * time.Millisecond
-	// wallStepHold is how long a jump must last before it is accepted as a correction.
+	// wallStepHold is how long a jump must last before it is taken for a correction.
 	wallStepHold = time.Minute
 )
 
-// A steadyClock follows the wall clock, but ignores a jump until the jump has lasted for wallStepHold.
-// Entries are stamped by it, so that a brief jump cannot mislead `cairn restore --time`.
+// A steadyClock is the wall clock, except that it passes over a jump unless that
+// lasts. Entries are stamped by it, so that `cairn restore --time` can believe them.
 type steadyClock struct {
-	offset   time.Duration     // the time that it reports, minus the monotonic time
-	jumped   time.Duration     // the wall clock's offset, during a jump
-	jumpedAt protocol.MonoTime // when that jump began, or 0 if there is none
+	offset   time.Duration // of the time that it tells, from the monotonic clock
+	jumped   time.Duration // the wall clock's offset, while that is another
+	jumpedAt protocol.Instant
 }
 
 func (c *steadyClock) now() protocol.Now { return c.at(monotonic(), time.Now()) }
 
-func (c *steadyClock) at(instant protocol.MonoTime, wall time.Time) protocol.Now {
+func (c *steadyClock) at(instant protocol.Instant, wall time.Time) protocol.Now {
 	offset := time.Duration(wall.UnixNano()) - instant
 	switch {
 	case c.offset == 0 || (offset-c.offset).Abs() < wallStepMin:
@@ -48,5 +47,5 @@ func (c *steadyClock) at(instant protocol.MonoTime, wall time.Time) protocol.Now
 	default:
 		c.jumped = offset
 	}
-	return protocol.Now{Mono: instant, Wall: (instant + c.offset).Milliseconds()}
+	return protocol.Now{Instant: instant, Wall: (instant + c.offset).Milliseconds()}
 }

@@ -4,5 +4,5 @@ package node
 
 import "golang.org/x/sys/unix"
 
-// leaseClock keeps counting while a macOS or BSD machine is suspended.
+// leaseClock goes on while a macOS or BSD machine is suspended.
 const leaseClock = unix.CLOCK_MONOTONIC

@@ -3,30 +3,27 @@ package node
 import (
 	"errors"
 	"fmt"
-	"log/slog"
+	"math"
 	"net"
-	"net/http"
 	"regexp"
 	"slices"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
-	"github.com/cairn-kv/cairn/bucket"
-	"github.com/cairn-kv/cairn/internal/base/certs"
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/replication/protocol"
-	"github.com/cairn-kv/cairn/internal/replication/transport"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/certs"
+	"github.com/cairn-kv/cairn/internal/deathwatch"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/peer"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
-// Config describes a node. Package embed fills it in, and documents the fields.
+// Config is all that an operator says about a node.
 type Config struct {
 	Name    string
-	Bucket  bucket.Bucket
+	Bucket  string // s3://BUCKET/PREFIX
 	DataDir string
 	// ReadOnly serves what the bucket alone holds, and joins no cluster.
 	ReadOnly bool
@@ -35,21 +32,19 @@ type Config struct {
 	ClientAdvertise string // a URL; by default made from ClientListen
 	ClientTLS       certs.Options
 	InsecureListen  bool // lets clients come from other machines without TLS
+	TokenSeconds    int
 	PeerListen      string
 	PeerAdvertise   string // by default PeerListen
 	HTTPListen      string
-	PeerTLS         transport.Files
+	PeerTLS         peer.Files
 	PeerCompression bool
+	Profiling       bool
+	// Deathwatch needs a main function that calls deathwatch.RunIfWatcher.
+	Deathwatch bool
+	deathwatch *deathwatch.Watch
 
-	// These two, if not nil, are given each listener for clients or peers as it is opened.
-	WrapClientListener, WrapPeerListener func(*net.TCPListener) net.Listener
-
-	Logger       *slog.Logger
-	Registerer   prometheus.Registerer // may be nil
-	DebugHandler http.Handler          // may be nil
-
-	// MemoryBytes is required. If QuotaBytes is 0, or a limit below that is a share
-	// of the memory is 0, setDefaults fills it in.
+	// MemoryBytes and QuotaBytes take their defaults if they are 0, and so does each
+	// limit below that is a share of the memory: see splitMemory.
 	MemoryBytes int64
 	QuotaBytes  int64
 	budget      budget
@@ -61,7 +56,7 @@ type Config struct {
 	Watch      watch.Options
 }
 
-// validName keeps a node's name safe to use in the names of objects and in log lines.
+// A name is part of an object's name, and of log lines.
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
 // nameBytesMax is the longest name that a host can have.
@@ -72,25 +67,19 @@ func (c *Config) validate() error {
 	switch {
 	case !validName.MatchString(c.Name) || len(c.Name) > nameBytesMax:
 		return fmt.Errorf("--name %q: use letters, digits, '.', '_' and '-'", c.Name)
-	case c.Bucket == nil:
-		return errors.New("--bucket is required")
+	case c.Bucket == "":
+		return errors.New("--bucket is required, as s3://BUCKET/PREFIX")
 	case c.DataDir == "" && !c.ReadOnly:
 		return errors.New("--data-dir is required")
-	case p.Zone != "" && (!validName.MatchString(p.Zone) || len(p.Zone) > nameBytesMax):
-		return fmt.Errorf("--zone %q: use letters, digits, '.', '_' and '-'", p.Zone)
-	case p.Settings.Replicas < 0 || p.Settings.Replicas > head.ReplicasMax:
-		return fmt.Errorf("--replicas %d: must be from 0 to %d", p.Settings.Replicas, head.ReplicasMax)
-	case p.Settings.OutageLease != 0 && p.Settings.OutageLease < p.Lease:
-		return fmt.Errorf("--outage-lease %v: must be 0, or at least --lease", p.Settings.OutageLease)
-	case p.Settings.OutageLease != 0 && p.Settings.Replicas == 1 && !p.Settings.TrustDisks:
-		return errors.New("--outage-lease with --replicas 1 needs --trust-disks")
+	case p.Replicas < 1 || p.Replicas > head.ReplicasMax:
+		return fmt.Errorf("--replicas %d: must be from 1 to %d", p.Replicas, head.ReplicasMax)
 	case p.Lease < time.Second:
 		return fmt.Errorf("--lease %v: must be at least 1s, and several times what a put to the bucket takes", p.Lease)
 	case p.LeaderTimeout < p.LeaderTimeoutMin():
 		return fmt.Errorf("--leader-timeout %v: must be at least %v", p.LeaderTimeout, p.LeaderTimeoutMin())
 	case p.FlushInterval <= 0:
 		return fmt.Errorf("--flush-interval %v: must be positive", p.FlushInterval)
-	case c.MemoryBytes < memoryBytesMin:
+	case c.MemoryBytes != 0 && c.MemoryBytes < memoryBytesMin:
 		return fmt.Errorf("--memory-bytes %d: must be at least %dMiB", c.MemoryBytes, memoryBytesMin/mib)
 	case p.ChunkBytes < 0 || p.BacklogBytes < 0 || p.RecentBytes < 0 || c.QuotaBytes < 0:
 		return errors.New("--chunk-bytes, --backlog-bytes, --recent-bytes and --quota-backend-bytes must not be negative")
@@ -98,8 +87,8 @@ func (c *Config) validate() error {
 		return errors.New("--cache-bytes, --max-txn-ops and --max-request-bytes must not be negative")
 	case c.API.ClientCertAuth && c.ClientTLS.TrustedCAFile == "":
 		return errors.New("--client-cert-auth needs --trusted-ca-file")
-	case c.API.TokenTTL < 0:
-		return fmt.Errorf("--auth-token-ttl %v: must not be negative", c.API.TokenTTL)
+	case c.TokenSeconds < 0 || c.TokenSeconds > math.MaxInt32:
+		return fmt.Errorf("--auth-token-ttl %d: give a number of seconds", c.TokenSeconds)
 	case slices.Min(c.API.Limits[:]) < 0:
 		return errors.New("--max-connections, --max-streams, --max-watches and --max-inflight-bytes must not be negative")
 	case c.API.MaxRequestBytes > store.ChangeBytesMax:
@@ -110,16 +99,20 @@ func (c *Config) validate() error {
 	return nil
 }
 
-// bucketError says which bucket err is about, if the bucket can describe itself.
-func (c *Config) bucketError(err error) error {
-	if name, ok := c.Bucket.(fmt.Stringer); ok {
-		return fmt.Errorf("--bucket %s: %w", name, err)
+// listenForClients opens the client port, unless that would expose it by oversight.
+func (c *Config) listenForClients() (net.Listener, error) {
+	listener, err := listen("--client-listen", c.ClientListen)
+	if err != nil {
+		return nil, err
 	}
-	return fmt.Errorf("--bucket: %w", err)
+	if c.API.TLS != nil || c.InsecureListen || listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		return c.deathwatch.Cover(listener, deathwatch.Clients), nil
+	}
+	listener.Close()
+	return nil, fmt.Errorf("--client-listen %s is open to other machines, without TLS: give --cert-file and --key-file, or --insecure-listen", c.ClientListen)
 }
 
-// peerAddress returns the address that other nodes dial, given the address at which this node listens for
-// them.
+// peerAddress returns where other nodes reach a node that listens at bound.
 func (c *Config) peerAddress(bound net.Addr) (string, error) {
 	address := c.PeerAdvertise
 	if address == "" {
@@ -132,10 +125,10 @@ func (c *Config) peerAddress(bound net.Addr) (string, error) {
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		return "", fmt.Errorf("other nodes cannot dial %s: give --peer-advertise an address that they can", address)
 	}
-	return net.JoinHostPort(host, port), nil // drops brackets around a host that is not IPv6
+	return net.JoinHostPort(host, port), nil // without the brackets that only IPv6 needs
 }
 
-// clientURL returns the URL that clients are told, given the address at which this node listens for them.
+// clientURL returns where clients reach a node that listens for them at bound.
 func (c *Config) clientURL(bound net.Addr, peerAddress string) string {
 	if c.ClientAdvertise != "" {
 		return c.ClientAdvertise
@@ -146,8 +139,8 @@ func (c *Config) clientURL(bound net.Addr, peerAddress string) string {
 	return "http://" + reachable(bound, peerAddress)
 }
 
-// reachable returns the address at which others can reach a listener. If the listener is bound to every
-// interface, the best guess is the host that peers dial.
+// reachable returns where others reach a listener. If it listens on every
+// address, the one that peers use is the best guess.
 func reachable(bound net.Addr, peerAddress string) string {
 	host, port, _ := net.SplitHostPort(bound.String())
 	if peerHost, _, err := net.SplitHostPort(peerAddress); err == nil && net.ParseIP(host).IsUnspecified() {

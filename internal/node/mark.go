@@ -6,15 +6,16 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/head"
 )
 
-// The data directory holds a mark of the newest head that the node has seen, so that the next process can
-// tell if the bucket has been rolled back. The log alone cannot show that: entries beyond the head's tip
-// look the same whether or not a later head confirmed them.
+// The data directory remembers the newest head that the node has seen, so that the
+// next process can tell if the bucket has gone back. The log alone cannot: entries
+// beyond the head's tip look the same whether or not a later head confirmed them.
 //
-// The mark's file is never synced, so that it does not compete with the log for the disk. An old or torn
-// file only makes a rollback harder to notice, and even then a takeover keeps the log's entries.
+// The file is never synced, so that it does not compete with the log for the disk.
+// An old or torn one only makes a rollback harder to notice, and a takeover keeps
+// the log's entries even then.
 
 const (
 	markFile = "last-head"
@@ -23,7 +24,7 @@ const (
 	markFileBytes = 1024
 )
 
-// readMark returns the zero Mark if the file is missing or damaged.
+// readMark returns the zero Mark if there is no sound one.
 func readMark(dataDir string) head.Mark {
 	data, _ := os.ReadFile(filepath.Join(dataDir, markFile))
 	mark, _ := head.DecodeMark(data)
@@ -40,20 +41,16 @@ func writeMark(dataDir string, mark head.Mark) error {
 	return err
 }
 
-// writeMarks writes the mark of each new head, and deletes the spilled chunks that it has flushed, until ctx ends.
-func (m *member) writeMarks(ctx context.Context) {
+// keepMark writes the mark of each new head, until ctx ends.
+func (m *member) keepMark(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case <-m.headChanged:
 		}
-		// These are not worth a warning, because the log's writes will report a disk that is really failing.
-		mark := m.head.Load().Mark()
-		if err := writeMark(m.DataDir, mark); err != nil {
-			m.Logger.Debug("cannot note the newest head on the disk", "error", err)
-		}
-		if err := m.spill.Trim(mark.Tip.Index); err != nil {
-			m.Logger.Debug("cannot delete spilled chunks", "error", err)
+		// A disk that is really failing is reported by the log's writes.
+		if err := writeMark(m.DataDir, m.head.Load().Mark()); err != nil {
+			m.logger.Debug("cannot note the newest head on the disk", "error", err)
 		}
 	}
 }

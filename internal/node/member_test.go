@@ -4,37 +4,30 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/bucket/memory"
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/replication/protocol"
-	"github.com/cairn-kv/cairn/internal/replication/transport"
+	"github.com/cairn-kv/cairn/internal/admin"
+	"github.com/cairn-kv/cairn/internal/bucket/memory"
+	"github.com/cairn-kv/cairn/internal/peer"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
-// The maintainer may be compacting as its member stops, and the member waits for the maintainer to end.
+// The keeper may be compacting as its member stops, and the member waits for it.
 func TestACallThatOutlivesItsMemberEnds(t *testing.T) {
-	n := &Node{config: Config{
-		Name: "only", Bucket: memory.New(time.Now), DataDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
-		ClientListen: "127.0.0.1:0", PeerListen: "127.0.0.1:0", HTTPListen: "127.0.0.1:0",
-		MemoryBytes: fullSizeBytes, Protocol: protocol.DefaultConfig(),
-	}}
-	n.config.setDefaults()
-	if err := n.startAdmin(); err != nil {
-		t.Fatal(err)
-	}
-	defer n.stopAdmin()
-	l, err := n.bind()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer l.close()
-	p := n.newDeps(nil)
-	if p.accounts, err = p.openAccounts(); err != nil {
-		t.Fatal(err)
+	p := &parts{
+		Config: Config{Name: "only", DataDir: t.TempDir(), PeerListen: "127.0.0.1:0", Protocol: protocol.DefaultConfig()},
+		logger: slog.New(slog.DiscardHandler), bucket: memory.New(time.Now),
+		admin: admin.Start(listener, admin.Config{}), clientAddr: listener.Addr(),
 	}
-	m, err := p.join(t.Context(), l.peers)
+	defer p.admin.Close()
+	m, err := p.join(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -47,11 +40,11 @@ func TestACallThatOutlivesItsMemberEnds(t *testing.T) {
 }
 
 func TestARequestLimitBeyondWhatANodeCanForwardIsRefused(t *testing.T) {
-	c := Config{Name: "only", Bucket: memory.New(time.Now), MemoryBytes: fullSizeBytes, DataDir: "d", Protocol: protocol.DefaultConfig()}
+	c := Config{Name: "only", Bucket: "s3://b/p", DataDir: "d", Protocol: protocol.DefaultConfig()}
 	if err := c.validate(); err != nil {
 		t.Fatal(err)
 	}
-	if c.API.MaxRequestBytes = transport.FrameBytesMax; c.validate() == nil {
+	if c.API.MaxRequestBytes = peer.FrameBytesMax; c.validate() == nil {
 		t.Error("one such request would break the stream to the leader, again at each retry")
 	}
 }

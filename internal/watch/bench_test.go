@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/history/historytest"
 )
 
 // These benchmarks time the hub alone: their clients read at once, and their
@@ -42,12 +42,11 @@ type fleet struct {
 }
 
 func newFleet(b *testing.B, revisions int64) *fleet {
-	f := &fleet{Node: historytest.Start(b, historytest.Options{NoRecording: true}), b: b}
+	f := &fleet{Node: historytest.Start(b, historytest.Options{Forgetful: true}), b: b}
 	f.noise = make([]byte, fleetMachines*keysPerMachine*fleetValueBytes/4)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(f.noise)
 	for i := range revisions {
-		f.write()
-		if i%writesPerSecond == 0 {
+		if f.write(); i%writesPerSecond == 0 {
 			f.Flush()
 		}
 	}
@@ -121,8 +120,9 @@ func (f *fleet) awaitLive() {
 	}
 }
 
-// underLoad writes while task runs, and reports how long each write took to reach its last watcher.
-// It times one watcher of its own, and all the other watchers too if everyone is set.
+// underLoad writes while task runs, and reports how long the writes took from
+// being made to reaching their last watcher: one of its own, or with everyone, of
+// all the others too.
 func (f *fleet) underLoad(everyone bool, task func()) {
 	const writesMax = 300 * writesPerSecond
 	first, epoch := f.Revision()+1, time.Now()
@@ -134,8 +134,7 @@ func (f *fleet) underLoad(everyone bool, task func()) {
 		}
 	}
 	f.connect(1, func() Request { return Request{Range: entry.KeyRange{Start: []byte{0}}} }, got)
-	f.awaitLive()
-	if everyone {
+	if f.awaitLive(); everyone {
 		f.connectAll(now, got)
 	}
 

@@ -5,16 +5,15 @@ import (
 	"time"
 )
 
-// checkpointInterval is the average time between a resumable stream's checkpoints. It bounds how
-// much a quiet watch of many keys replays when it resumes. (A watch of few keys skips its quiet
-// revisions by the key index.) It is not shorter because each checkpoint costs an otherwise idle
-// connection a write and a read.
+// checkpointInterval is the average time between a resumable stream's checkpoints.
+// It bounds what a wide watch replays when it resumes; a narrow one skips its quiet
+// past by the index. Each costs an idle client's node a write and a read.
 const checkpointInterval = 20 * time.Second
 
-// checkpoints schedules the checkpoints of all resumable streams. A checkpoint tells the client how
-// far its watches have come, so that a quiet watch need not resume from its last event. One is also
-// sent after each compaction, which would otherwise leave a quiet watch with no revision to resume
-// from. Only the hub's goroutine uses this type.
+// checkpoints tell the client of a resumable stream how far its watches have come,
+// so that a quiet watch does not have to resume from its last event. One is also
+// sent after each compaction, which would otherwise leave such a watch nowhere to
+// resume from. All of this belongs to the hub's goroutine.
 type checkpoints struct {
 	hub       *Hub
 	streams   map[*Stream]*checkpointState
@@ -23,8 +22,8 @@ type checkpoints struct {
 
 type checkpointState struct {
 	timer *time.Timer
-	sent  int64 // the revision of the last checkpoint
-	due   bool  // a checkpoint is due, but had to wait for a lagging watcher or for room
+	sent  int64 // the revision of the last one
+	owed  bool  // one is due, and waits for a watch that lags
 }
 
 // placed is called when one of a resumable stream's watchers has been placed.
@@ -32,7 +31,7 @@ func (c *checkpoints) placed(s *Stream) {
 	switch state := c.streams[s]; {
 	case state == nil:
 		c.streams[s] = &checkpointState{timer: time.AfterFunc(nextCheckpoint(), func() { c.hub.post(task{checkpoint: s}) })}
-	case state.due:
+	case state.owed:
 		c.send(s, state)
 	}
 }
@@ -47,14 +46,13 @@ func (c *checkpoints) due(s *Stream) {
 		return
 	}
 	state := c.streams[s]
-	if state.due || state.sent < c.hub.live.next-1 {
+	if state.owed || state.sent < c.hub.live.next-1 {
 		c.send(s, state)
 	}
 	state.timer.Reset(nextCheckpoint())
 }
 
-// noteCompaction sends every resumable stream a checkpoint if the compaction revision has changed.
-// compacted must come from a state whose revision the live group has passed.
+// noteCompaction is called when the live group has passed a state's revision.
 func (c *checkpoints) noteCompaction(compacted int64) {
 	if compacted == c.compacted {
 		return
@@ -65,19 +63,16 @@ func (c *checkpoints) noteCompaction(compacted int64) {
 	}
 }
 
-// send queues a checkpoint if all the stream's watchers are live, and otherwise leaves it due.
 func (c *checkpoints) send(s *Stream, state *checkpointState) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	state.due = true
+	state.owed = true
 	if s.closed || !s.mayAnswer() || s.lagging > 0 {
 		return
 	}
-	state.due = false
-	state.sent = c.hub.live.next - 1
+	state.owed, state.sent = false, c.hub.live.next-1
 	s.push(Response{Checkpoint: true, Revision: state.sent})
 }
 
-// nextCheckpoint returns the time until a stream's next checkpoint. It has jitter, since streams
-// tend to be opened all at once.
+// nextCheckpoint has jitter, since streams tend to be opened all at once.
 func nextCheckpoint() time.Duration { return checkpointInterval/2 + rand.N(checkpointInterval) }

@@ -3,61 +3,58 @@ package watch
 import (
 	"sync"
 
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/storage/history"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/history"
 )
 
-// These bound the capacity that is kept for reuse: a member's for pending events between revisions,
-// and a matchList's for deliveries between uses.
+// A member keeps room for owedKeptMax events between revisions, and a plan for
+// debtsKeptMax debts between uses.
 const (
-	pendingKeptMax    = 16
-	deliveriesKeptMax = 1 << 16
+	owedKeptMax  = 16
+	debtsKeptMax = 1 << 16
 )
 
-// A group is a set of watchers that move through history together: the live watchers, or those of
-// one pass. Only the goroutine that owns the group may use it, except that any goroutine may call
-// match.
+// A group is a set of watchers that move through history together: the live
+// ones, or those of one pass. Only its owner's goroutine touches it, but for plan.
 type group struct {
 	// next is the first revision that has not been offered to the members.
 	next    int64
 	members map[*watcher]*member
-	// matchesMax bounds a matchList, which may also have one match for each member.
+	// matchesMax bounds a plan, beyond one match for each member.
 	matchesMax int
 	history    *history.History
 	shared     *sharedEvents
 
-	// matching guards ranges, its intervals and added. The owner takes it to change them, and match
-	// takes it to read them.
-	matching sync.RWMutex
+	planning sync.RWMutex // guards the next two, and the intervals, against plan
 	ranges   *interval
-	added    int // counts every call of add, so that a stale matchList can be recognised
+	added    int // counts the members that it has ever had
 
-	// These are kept only so that their memory is reused.
-	own     matchList
+	// Scratch space.
+	own     plan
 	matched []*member
 }
 
 // A member is a watcher's place in a group.
 type member struct {
 	*watcher
-	// from is the watcher's cursor when it was added. The group delivers no earlier revision to it.
+	// from is the first revision that this group owes it.
 	from     int64
 	interval *interval
-	slot     int     // its index in interval.members, or -1 once released
-	pending  []Event // its events of the revision that is being delivered
+	slot     int     // in interval.members, or -1 once released
+	owed     []Event // of the revision being delivered
 }
 
 func (h *Hub) newGroup(next int64) *group {
 	return &group{next: next, matchesMax: h.options.MatchesMax, history: h.history, shared: &h.shared, members: make(map[*watcher]*member)}
 }
 
-// add makes the group the owner of w, whose cursor must not be behind the group's.
+// add takes over w, whose cursor must not be behind the group's.
 func (g *group) add(w *watcher) {
 	if w.next < g.next {
 		panic("watch: a watcher joins a group that has passed it")
 	}
-	g.matching.Lock()
-	defer g.matching.Unlock()
+	g.planning.Lock()
+	defer g.planning.Unlock()
 	g.added++
 	in := g.ranges.find(w.Range)
 	if in == nil {
@@ -69,27 +66,24 @@ func (g *group) add(w *watcher) {
 	g.members[w] = m
 }
 
-// release removes m from the group, and returns its watcher with an up-to-date cursor. The caller
-// becomes the watcher's owner.
+// release gives up m, with its cursor at the first revision it is still owed.
 func (g *group) release(m *member) *watcher {
-	g.matching.Lock()
-	defer g.matching.Unlock()
+	g.planning.Lock()
+	defer g.planning.Unlock()
 	in := m.interval
 	last := len(in.members) - 1
 	in.members[m.slot] = in.members[last]
 	in.members[m.slot].slot = m.slot
 	in.members[last] = nil
-	in.members = in.members[:last]
-	if last == 0 {
+	if in.members = in.members[:last]; last == 0 {
 		g.ranges = g.ranges.remove(in)
 	}
 	delete(g.members, m.watcher)
-	m.slot = -1
-	m.next = g.cursor(m)
+	m.slot, m.next = -1, g.cursor(m)
 	return m.watcher
 }
 
-// releaseAll releases every member. No call of match may be running.
+// releaseAll empties the group, for which no plan may be under way.
 func (g *group) releaseAll() []*watcher {
 	released := make([]*watcher, 0, len(g.members))
 	for w, m := range g.members {
@@ -100,71 +94,61 @@ func (g *group) releaseAll() []*watcher {
 	return released
 }
 
-// cursor returns the first revision that has not been delivered to m.
+// cursor returns the first revision that m is still owed.
 func (g *group) cursor(m *member) int64 { return max(m.from, g.next) }
 
-// A matchList lists the events that each member must get from some records. Making the list is most
-// of the work of delivery, so a pass has the lists for several blocks made in parallel, ahead of
-// the block that it is delivering.
-type matchList struct {
+// A plan says which members are owed what of some records. Making one is most of
+// the work of delivering, so a pass has many made at once, ahead of itself.
+type plan struct {
 	records []entry.Record
-	// oversize says that records has one record, whose matches are too many to list. group.deliver
-	// then uses deliverOversize.
-	oversize   bool
-	compacted  int64
-	loader     noWaitLoader
-	count      int // pairs of a change and a member, including those that are filtered out
-	added      int // group.added when the list was made; later members are not in it
-	deliveries []delivery
-	events     []Event // the events that the list holds, and must free
-	hits       []*interval
+	// oversize says that there is one record, with too many matches to list as debts.
+	oversize  bool
+	compacted int64
+	loader    atHandLoader
+	matches   int // pairs of a change and a member, whether or not that is owed it
+	added     int // the group's count then: a plan knows nothing of later members
+	debts     []debt
+	events    []Event // that it holds
+	hits      []*interval
 }
 
-// A delivery is one event for one member.
-type delivery struct {
+type debt struct {
 	to       *member
 	revision int64
 	event    Event
 }
 
-// match fills p with the deliveries of as many records as fit, and covers at least one record. It
-// sets p.records to those that it covered. Any goroutine may call it.
-func (g *group) match(p *matchList, records []entry.Record, compacted int64) {
-	g.matching.RLock()
-	defer g.matching.RUnlock()
-	p.records = records
-	p.added = g.added
-	p.compacted = compacted
-	p.count = 0
-	p.oversize = false
-	p.loader = noWaitLoader{history: g.history, budget: noWaitBytesMax}
+// plan makes p the plan for as many of records as it has room for, and at least one.
+// Any goroutine may call it.
+func (g *group) plan(p *plan, records []entry.Record, compacted int64) {
+	g.planning.RLock()
+	defer g.planning.RUnlock()
+	p.records, p.added, p.compacted, p.matches, p.oversize = records, g.added, compacted, 0, false
+	p.loader = atHandLoader{history: g.history, budget: atHandBytesMax}
 	for n, record := range records {
-		deliveries := len(p.deliveries)
-		fits := g.matchRecord(p, record)
-		if !fits {
-			clear(p.deliveries[deliveries:])
-			p.deliveries = p.deliveries[:deliveries]
-			p.records = records[:max(n, 1)]
-			p.oversize = n == 0
+		debts := len(p.debts)
+		if !g.planRecord(p, record) {
+			clear(p.debts[debts:])
+			p.records, p.debts, p.oversize = records[:max(n, 1)], p.debts[:debts], n == 0
 			return
 		}
 	}
 }
 
-// matchRecord adds a record's deliveries to p, and reports whether all of them fit.
-func (g *group) matchRecord(p *matchList, record entry.Record) bool {
+// planRecord adds a record's debts to p, and reports whether all of them fit.
+func (g *group) planRecord(p *plan, record entry.Record) bool {
 	shared := g.shared.of(record)
 	for i := range record.Changes {
-		if p.count > g.matchesMax+len(g.members) {
+		if p.matches > g.matchesMax+len(g.members) {
 			return false
 		}
 		c := changeOf(record, i, p.compacted, shared)
 		p.hits = g.ranges.containing(c.kv.Key, p.hits[:0])
 		for _, in := range p.hits {
-			p.count += len(in.members)
+			p.matches += len(in.members)
 			for _, m := range in.members {
 				if record.Revision >= m.from && !m.filters(c.kv) {
-					p.deliveries = append(p.deliveries, delivery{m, record.Revision, c.event(m.PrevKV, &p.loader)})
+					p.debts = append(p.debts, debt{m, record.Revision, c.event(m.PrevKV, &p.loader)})
 				}
 			}
 		}
@@ -173,36 +157,50 @@ func (g *group) matchRecord(p *matchList, record entry.Record) bool {
 	return true
 }
 
-// discard frees p's events, and empties p for reuse.
-func (p *matchList) discard() {
+// discard empties p for another use.
+func (p *plan) discard() {
 	free(p.events)
 	clear(p.events)
-	clear(p.deliveries)
-	p.records, p.events, p.deliveries = nil, p.events[:0], p.deliveries[:0]
-	if cap(p.deliveries) > deliveriesKeptMax {
-		*p = matchList{}
+	clear(p.debts)
+	if p.records, p.events, p.debts = nil, p.events[:0], p.debts[:0]; cap(p.debts) > debtsKeptMax {
+		*p = plan{}
 	}
 }
 
-// An offerFunc queues a watcher's events of one revision, or reports false if there is no room.
-// Called without events, it only reports whether there is room.
-type offerFunc func(w *watcher, revision int64, events []Event) bool
+// An offer queues a watcher's events of one revision, or turns them down. Given
+// none, it only says whether it would take some.
+type offer func(w *watcher, revision int64, events []Event) bool
 
-// deliver offers each member its events in p, revision by revision, and then discards p. No
-// revision between g.next and p's records may concern a member. If an offer is refused, the member
-// leaves the group and is parked with its cursor at that revision. deliver returns the number of
-// records that p covered.
-func (g *group) deliver(p *matchList, offer offerFunc) (delivered int) {
+// carryOut offers each member its events, and discards the plan, whose records
+// must be the group's next ones that concern any. A member whose offer is turned
+// down leaves the group, and is parked on its stream until the client has read
+// what it has. It returns how many records the plan had.
+func (g *group) carryOut(p *plan, offer offer) (delivered int) {
 	if p.added != g.added {
-		panic("watch: a match list leaves out a member")
+		panic("watch: a plan leaves out a member")
 	}
 	if p.oversize {
 		g.deliverOversize(p.records[0], p.compacted, offer)
 	}
-	for deliveries := p.deliveries; len(deliveries) > 0; {
-		g.next = deliveries[0].revision
-		deliveries = g.collect(deliveries)
-		g.offerCollected(offer)
+	for debts := p.debts; len(debts) > 0; {
+		for g.next = debts[0].revision; len(debts) > 0 && debts[0].revision == g.next; debts = debts[1:] {
+			if m := debts[0].to; m.slot >= 0 {
+				if m.owed = append(m.owed, debts[0].event); len(m.owed) == 1 {
+					g.matched = append(g.matched, m)
+				}
+			}
+		}
+		for _, m := range g.matched {
+			if !offer(m.watcher, g.next, m.owed) {
+				m.stream.park(g.release(m))
+			}
+			clear(m.owed)
+			if m.owed = m.owed[:0]; cap(m.owed) > owedKeptMax {
+				m.owed = nil
+			}
+		}
+		clear(g.matched)
+		g.matched = g.matched[:0]
 	}
 	delivered = len(p.records)
 	g.next = p.records[delivered-1].Revision + 1
@@ -210,58 +208,24 @@ func (g *group) deliver(p *matchList, offer offerFunc) (delivered int) {
 	return delivered
 }
 
-// collect moves the leading deliveries, which are those of revision g.next, to their members'
-// pending lists, and notes those members in g.matched. It returns the remaining deliveries.
-func (g *group) collect(deliveries []delivery) []delivery {
-	for ; len(deliveries) > 0 && deliveries[0].revision == g.next; deliveries = deliveries[1:] {
-		m := deliveries[0].to
-		if m.slot < 0 { // The member has left the group since the list was made.
-			continue
-		}
-		m.pending = append(m.pending, deliveries[0].event)
-		if len(m.pending) == 1 {
-			g.matched = append(g.matched, m)
-		}
-	}
-	return deliveries
-}
-
-// offerCollected offers each member in g.matched its pending events, and parks those that refuse.
-func (g *group) offerCollected(offer offerFunc) {
-	for _, m := range g.matched {
-		queued := offer(m.watcher, g.next, m.pending)
-		if !queued {
-			m.stream.park(g.release(m))
-		}
-		clear(m.pending)
-		m.pending = m.pending[:0]
-		if cap(m.pending) > pendingKeptMax {
-			m.pending = nil
-		}
-	}
-	clear(g.matched)
-	g.matched = g.matched[:0]
-}
-
-// A change is one key's change in a record. It is encoded when the first watcher needs it, at most
-// once with the previous version and once without.
+// A change is encoded when the first watcher needs it, and only once.
 type change struct {
 	kv, previous *entry.KeyValue
 	eventPair
 	shared    *sharedEvents // or nil
-	index, of int           // its index among the record's changes, and their number
+	index, of int           // its place among the record's changes, and their number
 }
 
 func changeOf(record entry.Record, i int, compacted int64, shared *sharedEvents) change {
 	c := change{kv: &record.Changes[i], shared: shared, index: i, of: len(record.Changes)}
-	// The version that the compaction revision replaced is itself compacted, so etcd leaves it out.
+	// What the compaction revision replaced is compacted, and etcd leaves it out.
 	if record.Revision > compacted {
 		c.previous = record.Previous[i]
 	}
 	return c
 }
 
-// appendEncoded appends the events that c.event has made. The caller must free them.
+// appendEncoded appends the events that have been made of c, which its maker must free.
 func (c *change) appendEncoded(events []Event) []Event {
 	for _, e := range [...]Event{c.bare, c.withPrevious} {
 		if e != nil {
@@ -271,8 +235,7 @@ func (c *change) appendEncoded(events []Event) []Event {
 	return events
 }
 
-// event returns the change's encoding, and makes it if this is the first call to need it.
-func (c *change) event(withPrevious bool, loader *noWaitLoader) Event {
+func (c *change) event(withPrevious bool, loader *atHandLoader) Event {
 	event, previous := &c.bare, (*entry.KeyValue)(nil)
 	if withPrevious && c.previous != nil {
 		event, previous = &c.withPrevious, c.previous

@@ -16,29 +16,28 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/history/historytest"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
-// A fixture is a hub on a test node. Its tests run in a synctest bubble, so the times that they
-// measure come from the hub's own waits, and not from the speed of the machine.
-type fixture struct {
+// A rig is a hub on a node. Its tests run in a synctest bubble, so the times that
+// they measure are those of the waits that the hub chose, not of the machine.
+type rig struct {
 	*historytest.Node
 	t   *testing.T
 	hub *Hub
 
-	direct bool // its clients have a DirectSender
+	shortcuts bool // its clients have them
 }
 
-// run runs a test twice: first with clients that have no DirectSender, and then with clients that
-// do.
-func run(t *testing.T, sizes historytest.Options, o Options, test func(fixture)) {
-	for _, direct := range []bool{false, true} {
-		t.Run(fmt.Sprint("direct=", direct), func(t *testing.T) {
+// run runs a test twice: the second time, clients have shortcuts.
+func run(t *testing.T, sizes historytest.Options, o Options, test func(rig)) {
+	for _, shortcuts := range []bool{false, true} {
+		t.Run(fmt.Sprint("shortcuts=", shortcuts), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				r := fixture{Node: historytest.Start(t, sizes), t: t, direct: direct}
+				r := rig{Node: historytest.Start(t, sizes), t: t, shortcuts: shortcuts}
 				r.hub = NewHub(r.History, o)
 				historytest.Background(t, r.hub.Run)
 				test(r)
@@ -47,23 +46,23 @@ func run(t *testing.T, sizes historytest.Options, o Options, test func(fixture))
 	}
 }
 
-// settle advances the fake clock until all work in progress has finished.
+// settle lets all that is under way finish.
 func settle() {
 	time.Sleep(5 * time.Minute)
 	synctest.Wait()
 }
 
-// A client records every response that its stream sends.
+// A client keeps all that its stream sends.
 type client struct {
 	*Stream
-	fixture fixture
+	rig rig
 
 	mu        sync.Mutex // guards all below
 	got       []response
-	unsent    []response // written but not yet flushed, if it is a DirectSender
+	unsent    []response // wait for a Flush, if it has a shortcut
 	lastAt    time.Time
-	overtaken bool  // the stream ended because of a compaction in the middle of a response
-	broken    error // the error that ended the stream
+	overtaken bool  // compaction had passed the response that it could not finish
+	broken    error // ended the stream
 	requests  map[int64]Request
 	delay     time.Duration // before it reads each response
 	resume    chan struct{} // if not nil, it reads nothing until this is closed
@@ -75,10 +74,10 @@ type response struct {
 	events []*mvccpb.Event
 }
 
-func (r fixture) connect() *client {
-	c := &client{Stream: r.hub.NewStream(), fixture: r, requests: make(map[int64]Request)}
-	if r.direct {
-		c.DirectSender = c
+func (r rig) connect() *client {
+	c := &client{Stream: r.hub.NewStream(), rig: r, requests: make(map[int64]Request)}
+	if r.shortcuts {
+		c.Shortcut = c
 	}
 	historytest.Background(r.t, func(ctx context.Context) {
 		defer c.Close()
@@ -110,11 +109,10 @@ func (c *client) read(ctx context.Context, r *Response) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil {
-		c.overtaken = errors.Is(err, store.Compacted) && r.firstRevision < c.fixture.History.Current().Compacted()
+		c.overtaken = errors.Is(err, store.Compacted) && r.firstRevision < c.rig.History.Current().Compacted()
 		return err
 	}
-	c.unsent = append(c.unsent, got)
-	if c.DirectSender == nil {
+	if c.unsent = append(c.unsent, got); c.Shortcut == nil {
 		c.flush()
 	}
 	return ctx.Err()
@@ -128,7 +126,7 @@ func (c *client) TrySend(r *Response) bool {
 	if c.resume != nil || c.delay > 0 || rand.N(4) == 0 {
 		return false
 	}
-	got, _ := c.decode(c.fixture.t.Context(), r)
+	got, _ := c.decode(c.rig.t.Context(), r)
 	c.unsent = append(c.unsent, got)
 	return true
 }
@@ -167,7 +165,7 @@ func (c *client) setDelay(d time.Duration) {
 func (c *client) watch(r Request) int64 {
 	r.ID = int64(len(c.requests) + 1)
 	c.requests[r.ID] = r
-	c.must(c.Watch(c.fixture.t.Context(), r))
+	c.must(c.Watch(c.rig.t.Context(), r))
 	return r.ID
 }
 
@@ -175,7 +173,7 @@ func (c *client) must(err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil && !c.overtaken {
-		c.fixture.t.Fatal(err)
+		c.rig.t.Fatal(err)
 	}
 }
 
@@ -198,15 +196,15 @@ func (c *client) decode(ctx context.Context, r *Response) (response, error) {
 	}
 	var decoded pb.WatchResponse
 	if err := proto.Unmarshal(encoded, &decoded); err != nil || length != len(encoded) {
-		c.fixture.t.Errorf("events of %d bytes were announced as %d: %v", len(encoded), length, err)
+		c.rig.t.Errorf("events of %d bytes were announced as %d: %v", len(encoded), length, err)
 	}
 	return response{*r, decoded.Events}, nil
 }
 
-// expect settles, and then compares the responses since its last call with want. A response with
-// events counts as one line for each event.
+// expect waits for all to settle, and compares the responses since it was last
+// called with want, in which those with events are given one event at a time.
 func (c *client) expect(want ...string) {
-	c.fixture.t.Helper()
+	c.rig.t.Helper()
 	settle()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -214,9 +212,8 @@ func (c *client) expect(want ...string) {
 	for _, r := range c.got {
 		got = append(got, describe(r)...)
 	}
-	c.got = nil
-	if !slices.Equal(got, want) {
-		c.fixture.t.Fatalf("got  %q\nwant %q", got, want)
+	if c.got = nil; !slices.Equal(got, want) {
+		c.rig.t.Fatalf("got  %q\nwant %q", got, want)
 	}
 }
 
@@ -243,8 +240,8 @@ func describe(r response) (lines []string) {
 	return lines
 }
 
-// expectedEvents is the oracle. It returns every event that r asks for from start on.
-func expectedEvents(records []entry.Record, r Request, start int64) (events []*mvccpb.Event) {
+// owed is the model: every event that r asks for from start on.
+func owed(records []entry.Record, r Request, start int64) (events []*mvccpb.Event) {
 	for _, record := range records {
 		for i := range record.Changes {
 			kv := &record.Changes[i]
@@ -264,28 +261,28 @@ func expectedEvents(records []entry.Record, r Request, start int64) (events []*m
 	return events
 }
 
-// A watchModel follows one watch through the responses that its client got.
-type watchModel struct {
-	expected []*mvccpb.Event
-	through  int64 // the client has been told that it has every event through this revision
-	ended    bool
+// A ledger follows one watch through the responses that its client got.
+type ledger struct {
+	owed    []*mvccpb.Event
+	through int64 // the client has been told that it has all up to here
+	ended   bool
 }
 
-// verify checks the client's responses against the oracle. Each watch must have had all its events,
-// unless it was canceled or its next revision really was compacted.
+// verify checks all that the client got against the model. Each watch must have
+// had all of its events, unless it was canceled or fairly found compacted.
 func (c *client) verify() {
-	c.fixture.t.Helper()
+	c.rig.t.Helper()
 	if unfinished := c.audit(); len(unfinished) > 0 || c.overtaken {
-		c.fixture.t.Fatalf("the stream ended with %v, and these watches still lack events: %+v", c.broken, unfinished)
+		c.rig.t.Fatalf("the stream ended with %v, and these watches are still owed something: %+v", c.broken, unfinished)
 	}
 }
 
-// verifyResuming is verify for a stream that a compaction may have ended in the middle of a
-// response. It resumes such a stream's watches on another stream, which must deliver the rest.
+// verifyResuming is verify for a stream that compaction may have overtaken in the middle
+// of a response. Its watches are then resumed on another, which owes them the rest.
 func (c *client) verifyResuming() {
-	c.fixture.t.Helper()
+	c.rig.t.Helper()
 	if unfinished := c.audit(); c.overtaken {
-		c = c.fixture.connect()
+		c = c.rig.connect()
 		for _, r := range unfinished {
 			c.watch(r)
 		}
@@ -294,45 +291,45 @@ func (c *client) verifyResuming() {
 	c.verify()
 }
 
-// audit checks the responses so far, and returns requests that would resume the unfinished watches.
+// audit checks the responses so far, and returns requests for all that is still owed.
 func (c *client) audit() (unfinished []Request) {
-	t := c.fixture.t
+	t := c.rig.t
 	t.Helper()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.broken != nil && !c.overtaken {
 		t.Fatalf("the stream ended: %v", c.broken)
 	}
-	models := make(map[int64]*watchModel)
+	ledgers := make(map[int64]*ledger)
 	for _, r := range c.got {
-		switch l, request := models[r.ID], c.requests[r.ID]; {
+		switch l, request := ledgers[r.ID], c.requests[r.ID]; {
 		case r.Created:
 			start := request.Start
 			if start == 0 {
 				start = r.Revision + 1
 			}
-			models[r.ID] = &watchModel{expected: expectedEvents(c.fixture.Records(), request, start), through: start - 1}
+			ledgers[r.ID] = &ledger{owed: owed(c.rig.Records(), request, start), through: start - 1}
 		case r.ID == NoID:
-			for id, l := range models {
+			for id, l := range ledgers {
 				if !l.ended {
 					l.advance(t, id, r.Revision)
 				}
 			}
 		case r.Canceled:
-			if r.CompactRevision != 0 && (l.through+1 >= r.CompactRevision || r.CompactRevision > c.fixture.History.Oldest()) {
+			if r.CompactRevision != 0 && (l.through+1 >= r.CompactRevision || r.CompactRevision > c.rig.History.Oldest()) {
 				t.Fatalf("watch %d, told of all through %d, was compacted to %d", r.ID, l.through, r.CompactRevision)
 			}
 			l.ended = true
 		case l.ended:
 			t.Fatalf("watch %d got %q after its end", r.ID, describe(r))
 		default:
-			l.receive(t, r, c.fixture.History.Current().Compacted())
+			l.receive(t, r, c.rig.History.Current().Compacted())
 		}
 	}
 	for id, r := range c.requests {
-		if l := models[id]; l == nil {
+		if l := ledgers[id]; l == nil {
 			unfinished = append(unfinished, r)
-		} else if !l.ended && len(l.expected) > 0 {
+		} else if !l.ended && len(l.owed) > 0 {
 			r.Start = l.through + 1
 			unfinished = append(unfinished, r)
 		}
@@ -340,31 +337,29 @@ func (c *client) audit() (unfinished []Request) {
 	return unfinished
 }
 
-func (l *watchModel) receive(t *testing.T, r response, compacted int64) {
+func (l *ledger) receive(t *testing.T, r response, compacted int64) {
 	for _, got := range r.events {
-		if len(l.expected) == 0 {
+		if len(l.owed) == 0 {
 			t.Fatalf("watch %d got the extra event %v", r.ID, got)
 		}
-		want := l.expected[0]
+		want := l.owed[0]
 		if got.PrevKv == nil && got.Kv.ModRevision <= compacted {
 			want.PrevKv = nil
 		}
 		if !proto.Equal(got, want) {
 			t.Fatalf("watch %d got %v, want %v", r.ID, got, want)
 		}
-		l.expected = l.expected[1:]
+		l.owed = l.owed[1:]
 	}
 	l.advance(t, r.ID, r.Revision)
 }
 
-// advance notes that the client has been told of revision. It fails the test if an earlier event is
-// still to come, which also catches a revision whose events are split over two responses.
-func (l *watchModel) advance(t *testing.T, id, revision int64) {
+// advance also catches a revision whose events are split over two responses.
+func (l *ledger) advance(t *testing.T, id, revision int64) {
 	if revision < l.through {
 		t.Fatalf("watch %d went back from %d to %d", id, l.through, revision)
 	}
-	l.through = revision
-	if len(l.expected) > 0 && l.expected[0].Kv.ModRevision <= revision {
-		t.Fatalf("watch %d was told of %d before it got %v", id, revision, l.expected[0])
+	if l.through = revision; len(l.owed) > 0 && l.owed[0].Kv.ModRevision <= revision {
+		t.Fatalf("watch %d was told of %d before it got %v", id, revision, l.owed[0])
 	}
 }

@@ -5,12 +5,12 @@ import (
 	"math/rand/v2"
 	"sort"
 
-	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/entry"
 )
 
-// An interval is a key range, with all the members of a group that watch it. It is also a node of
-// the group's interval tree. The tree is a treap ordered by range, in which each node records the
-// greatest End in its subtree. A nil *interval is the empty tree.
+// An interval is a key range with everyone in a group who watches it, and a
+// node of that group's interval tree: a treap in order of range, in which each
+// node knows how far its subtree reaches. A nil *interval is the empty tree.
 type interval struct {
 	entry.KeyRange
 	reach       []byte // the greatest End in this subtree; nil is unbounded
@@ -38,7 +38,7 @@ func newInterval(r entry.KeyRange) *interval {
 	return &interval{KeyRange: r, reach: r.End, priority: rand.Uint64()}
 }
 
-// insert adds n and returns the new root. The tree must not already have n's range.
+// insert returns the tree with n, whose range it must not have yet.
 func (t *interval) insert(n *interval) *interval {
 	switch {
 	case t == nil:
@@ -55,7 +55,7 @@ func (t *interval) insert(n *interval) *interval {
 	return t
 }
 
-// remove removes the node n and returns the new root.
+// remove returns the tree without its node n.
 func (t *interval) remove(n *interval) *interval {
 	switch {
 	case t == n:
@@ -83,8 +83,8 @@ func (t *interval) containing(key []byte, found []*interval) []*interval {
 	return found
 }
 
-// overlapping appends an overlap for each node whose range contains the key of a change. byKey has
-// the indexes of the changes, in key order.
+// overlapping appends the nodes whose ranges contain any of some changes, which are
+// given by their indexes, in the order of their keys.
 func (t *interval) overlapping(changes []entry.KeyValue, byKey []int, found []overlap) []overlap {
 	countBefore := func(end []byte) int {
 		return sort.Search(len(byKey), func(i int) bool { return !before(changes[byKey[i]].Key, end) })
@@ -101,7 +101,6 @@ func (t *interval) overlapping(changes []entry.KeyValue, byKey []int, found []ov
 	return found
 }
 
-// split divides the tree into the ranges that sort before at, and the rest.
 func (t *interval) split(at entry.KeyRange) (low, high *interval) {
 	if t == nil {
 		return nil, nil
@@ -114,7 +113,6 @@ func (t *interval) split(at entry.KeyRange) (low, high *interval) {
 	return low, t.measure()
 }
 
-// merge joins two trees and returns the root. Every range in high must sort after those in t.
 func (t *interval) merge(high *interval) *interval {
 	switch {
 	case t == nil:

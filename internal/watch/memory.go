@@ -7,50 +7,42 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/base/admission"
-	"github.com/cairn-kv/cairn/internal/base/memory"
-	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
-// The limit on each outbox is not enough: an outbox takes a whole revision however large it is, and
-// there may be a million outboxes. So outboxMemory also bounds them all together. The events have
-// one limit, and the lists that refer to them have another. Once either is reached, further events
-// are charged to a reserve, of which each client may use only a share. A stream that can get
-// nothing from the reserve has its watchers parked until it can.
+// An outbox takes a whole revision however large that is, and there may be a million
+// outboxes. So their memory is also bounded as a whole. Once their events, or their lists of
+// them, take Options.QueuedBytes, more come out of a reserve of which each client has a
+// share. A stream that can get none has its watchers parked until it can.
 //
-// The previous values that streams load in order to send have a reserve of their own, so that full
-// outboxes can always be emptied. Any client may use the first half of that reserve, which is
-// called its open half. The second half is divided into shares like the other reserves.
+// The values that streams load in order to send have a reserve to themselves, so that full
+// outboxes can always be emptied. Half of it is open to all, and the rest goes by shares.
 
 const (
-	// listedEventBytes is what an outbox spends on one event, apart from the shared event itself: a
-	// pointer in a slice that may be half empty, and a slice header while it is being sent.
+	// Beside the event itself, which streams share, each has a pointer to it in a
+	// slice that may be half empty, and a slice header while it is being sent.
 	listedEventBytes = 40
-	// responseBytes is the size of a Response in a queue that may be half empty.
+	// responseBytes is a Response in a queue that may be half empty.
 	responseBytes = 320
 
 	// Small revisions have a reserve of their own, so that large ones cannot hold them up.
 	smallRevisionBytes = 32 << 10
-	// Each reserve holds limit/reserveDivisor bytes, and one client's share is 1/reserveClients of
-	// that.
+	// Each reserve is QueuedBytes/reserveDivisor, and has room for reserveClients greedy ones.
 	reserveDivisor = 2
 	reserveClients = 8
-	// A response's first valueBatch may take 1/firstValueBatchDivisor of what is left of the open
-	// half of the values' reserve. By default that is 1 MiB when the reserve is unused. Each batch
-	// may cost a round of requests to the bucket, so the size then doubles as the client reads, up
-	// to 1/valueBatchDivisor of what is left.
-	firstValueBatchDivisor = 64
-	valueBatchDivisor      = 8
-	// A stream that has spent stuckAfter on sending one response gets nothing from a reserve, since
-	// its client has probably stopped reading.
+	// A response's first piece of values takes 1/firstPieceDivisor of what is left of their reserve's
+	// open half, which is 1 MiB by default if nobody has any. Pieces then double as the client
+	// reads them, up to 1/pieceDivisor, since each may cost a round of requests to the bucket.
+	firstPieceDivisor = 64
+	pieceDivisor      = 8
+	// A stream gets nothing from a reserve once one response has taken it stuckAfter to send.
 	stuckAfter = 100 * time.Millisecond
-	// While memory is short, a stream's requests wait once its outbox holds shortOutboxBytes, which
-	// is 16 responses without events.
+	// While memory is short, a stream's requests wait once it holds this much: 16 answers.
 	shortOutboxBytes = 16 * overheadBytes
 
-	// A stream that waits for memory tries again after retryMin, plus a random time of up to
-	// retryPerStream for each waiting stream. So all of them together try at most about 20,000
-	// times a second.
+	// A stream that waits for memory looks again after retryMin, and up to retryPerStream
+	// more for each that waits. Together they look at most 20,000 times a second.
 	retryMin       = 10 * time.Millisecond
 	retryPerStream = 100 * time.Microsecond
 )
@@ -62,8 +54,8 @@ const (
 	small sizeClass = iota
 	large
 	sizeClasses
-	// loadedValues is the index of the reserve for previous values that streams have loaded.
-	loadedValues = sizeClasses
+	// pieces is the reserve for loaded values, whatever their size.
+	pieces = sizeClasses
 )
 
 func classOf(size int64) sizeClass {
@@ -73,96 +65,88 @@ func classOf(size int64) sizeClass {
 	return small
 }
 
-// outboxMemory counts what all outboxes hold.
-type outboxMemory struct {
-	limit atomic.Int64
-	// events counts the bytes of each event once, however many outboxes hold it. lists counts the
-	// responses and their lists of events. The two are limited separately, so that one huge
-	// revision does not stop more streams from sharing its events, which costs only their lists.
+// memory counts what all outboxes hold.
+type memory struct {
+	limit int64
+	// events counts each once, however many outboxes have it. lists is the rest. They are
+	// apart so that one huge revision does not keep more streams from sharing it.
 	events, lists atomic.Int64
-	waiting       atomic.Int64 // the number of streams that wait for memory
+	waiting       atomic.Int64 // streams
 
 	mu       sync.Mutex // guards reserves
-	reserves [loadedValues + 1]reserve
+	reserves [pieces + 1]reserve
 }
 
 type reserve struct {
-	used     int64
-	byClient map[*admission.Client]int64
+	lent     int64
+	byClient map[*quota.Account]int64
 }
 
-func (m *outboxMemory) add(events, lists int64) {
+func (m *memory) add(events, lists int64) {
 	if events != 0 {
 		m.events.Add(events)
 	}
 	m.lists.Add(lists)
 }
 
-// A memoryRequest describes one watcher's events of one revision, for which a stream needs memory.
-type memoryRequest struct {
+// A need is what a stream asks for, to take a revision.
+type need struct {
 	size int64
-	// anyNew says that some of the events are in no outbox yet, so that they would add to
-	// outboxMemory.events.
+	// anyNew says that some of the events are in no outbox yet.
 	anyNew bool
 }
 
-// short reports whether a limit that applies to n has been reached, so that n must use a reserve.
-func (m *outboxMemory) short(n memoryRequest) bool {
-	return m.lists.Load() > m.limit.Load() || n.anyNew && m.events.Load() > m.limit.Load()
+func (m *memory) short(n need) bool {
+	return m.lists.Load() > m.limit || n.anyNew && m.events.Load() > m.limit
 }
 
-func (m *outboxMemory) clientShare() int64 { return m.limit.Load() / reserveDivisor / reserveClients }
+func (m *memory) clientShare() int64 { return m.limit / reserveDivisor / reserveClients }
 
-// canGrow reports whether the reserve has room, and the client has not used up its share.
-func (m *outboxMemory) canGrow(client *admission.Client, class sizeClass) bool {
+func (m *memory) canLend(client *quota.Account, class sizeClass) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.hasShare(client, class)
 }
 
-// hasShare is canGrow for a caller that holds m.mu.
-func (m *outboxMemory) hasShare(client *admission.Client, class sizeClass) bool {
+// hasShare is canLend for a caller that has the lock.
+func (m *memory) hasShare(client *quota.Account, class sizeClass) bool {
 	r := &m.reserves[class]
-	return r.used <= m.limit.Load()/reserveDivisor && r.byClient[client] <= m.clientShare()
+	return r.lent <= m.limit/reserveDivisor && r.byClient[client] <= m.clientShare()
 }
 
-// grow charges n bytes to the client's share of a reserve. A negative n shrinks the charge.
-func (m *outboxMemory) grow(client *admission.Client, class sizeClass, n int64) {
+// lend takes n bytes from a reserve, or gives them back if n is negative.
+func (m *memory) lend(client *quota.Account, class sizeClass, n int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.reserves[class].grow(client, n)
+	m.reserves[class].lend(client, n)
 }
 
-func (r *reserve) grow(client *admission.Client, n int64) {
+func (r *reserve) lend(client *quota.Account, n int64) {
 	if r.byClient == nil {
-		r.byClient = map[*admission.Client]int64{}
+		r.byClient = map[*quota.Account]int64{}
 	}
-	r.used += n
-	r.byClient[client] += n
-	if r.byClient[client] == 0 {
+	r.lent += n
+	if r.byClient[client] += n; r.byClient[client] == 0 {
 		delete(r.byClient, client)
 	}
 }
 
-// openBytes returns what is left of the open half of the values' reserve. The caller must hold
-// m.mu.
-func (m *outboxMemory) openBytes() int64 {
-	return m.limit.Load()/reserveDivisor/2 - m.reserves[loadedValues].used
-}
+// openBytes returns what is left of the open half of the pieces' reserve. It needs the lock.
+func (m *memory) openBytes() int64 { return m.limit/reserveDivisor/2 - m.reserves[pieces].lent }
 
-// valueBatchBytesMax returns the size limit for a stream's next valueBatch. before is the size of
-// its previous batch, or 0. The result is negative if more than the open half is in use.
-func (m *outboxMemory) valueBatchBytesMax(before int64) int64 {
+// pieceBytesMax returns the size of a piece that follows one of so many bytes, or none.
+// It is negative if the open half is overdrawn.
+func (m *memory) pieceBytesMax(before int64) int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return min(max(m.openBytes()/firstValueBatchDivisor, 2*before), m.openBytes()/valueBatchDivisor)
+	return min(max(m.openBytes()/firstPieceDivisor, 2*before), m.openBytes()/pieceDivisor)
 }
 
-// awaitValueBytes waits until it can take n bytes from the values' reserve, or ctx ends.
-func (m *outboxMemory) awaitValueBytes(ctx context.Context, client *admission.Client, n int64) error {
+// awaitPiece takes n bytes from the pieces' reserve, unless ctx ends first.
+func (m *memory) awaitPiece(ctx context.Context, client *quota.Account, n int64) error {
 	m.waiting.Add(1)
 	defer m.waiting.Add(-1)
-	for !m.takeValueBytes(client, n) {
+	for !m.takePiece(client, n) {
 		if err := wait.Sleep(ctx, m.retryDelay()); err != nil {
 			return err
 		}
@@ -170,66 +154,44 @@ func (m *outboxMemory) awaitValueBytes(ctx context.Context, client *admission.Cl
 	return nil
 }
 
-func (m *outboxMemory) takeValueBytes(client *admission.Client, n int64) bool {
+func (m *memory) takePiece(client *quota.Account, n int64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.openBytes() < 0 && !m.hasShare(client, loadedValues) {
+	if m.openBytes() < 0 && !m.hasShare(client, pieces) {
 		return false
 	}
-	m.reserves[loadedValues].grow(client, n)
+	m.reserves[pieces].lend(client, n)
 	return true
 }
 
-// retryDelay returns how long to wait before trying again. The caller must be counted in m.waiting.
-func (m *outboxMemory) retryDelay() time.Duration {
+// retryDelay is for a stream that is counted as waiting.
+func (m *memory) retryDelay() time.Duration {
 	return retryMin + rand.N(time.Duration(m.waiting.Load())*retryPerStream)
 }
 
-// Charge sets account to the memory that the streams hold, and replaces Options.QueuedBytes with a
-// limit that fits in the account. The node calls it periodically, since charging the account for
-// each event would slow delivery.
-func (h *Hub) Charge(account *memory.Account) {
-	// In halves of the limit: events and lists take two each, and each of the three reserves takes
-	// 2/reserveDivisor.
-	const halfLimits = 2*2 + 3*2/reserveDivisor
-	account.Set(h.memory.held())
-	h.memory.limit.Store((account.Used() + account.Room()) * 2 / halfLimits)
-}
-
-func (m *outboxMemory) held() int64 {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.events.Load() + m.lists.Load() + m.reserves[loadedValues].used
-}
-
-// ShortOfMemory reports whether the streams hold as much memory as they may. The caller should then
-// end the streams whose clients have stopped reading, which the hub cannot do itself.
+// ShortOfMemory reports whether the streams hold all that they may. The hub cannot end a
+// stream whose client has stopped reading, so its caller should.
 func (h *Hub) ShortOfMemory() bool {
-	return h.memory.short(memoryRequest{anyNew: true}) || h.memory.valueBatchBytesMax(0) < 0
+	return h.memory.short(need{anyNew: true}) || h.memory.pieceBytesMax(0) < 0
 }
 
 // mayTake is findMemory for a caller that does not have the stream's lock.
-func (s *Stream) mayTake(n memoryRequest) bool {
+func (s *Stream) mayTake(n need) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.findMemory(n)
 }
 
-// The caller of each method below must hold the stream's lock.
+// The methods below need the stream's lock.
 
-func (s *Stream) hasMemory(n memoryRequest) bool {
+func (s *Stream) hasMemory(n need) bool {
 	m := &s.hub.memory
-	if !m.short(n) {
-		return true
-	}
-	stuck := !s.sendingSince.IsZero() && time.Since(s.sendingSince) >= stuckAfter
-	return !stuck && m.canGrow(s.Client, classOf(n.size))
+	return !m.short(n) || (s.sendingSince.IsZero() || time.Since(s.sendingSince) < stuckAfter) && m.canLend(s.Account, classOf(n.size))
 }
 
-// findMemory reports whether there is memory for a revision's events. If not, the caller must park
-// their watcher. findMemory then starts a timer, and the stream's parked watchers stay parked until
-// the timer finds that there is memory.
-func (s *Stream) findMemory(n memoryRequest) bool {
+// findMemory reports whether there is memory for a revision's events. If not, the caller
+// must park their watcher, and the stream's parked watchers stay so until there is.
+func (s *Stream) findMemory(n need) bool {
 	if s.hasMemory(n) {
 		return true
 	}
@@ -241,7 +203,7 @@ func (s *Stream) findMemory(n memoryRequest) bool {
 	return false
 }
 
-func (s *Stream) retryLater(n memoryRequest) {
+func (s *Stream) retryLater(n need) {
 	m := &s.hub.memory
 	time.AfterFunc(m.retryDelay(), func() {
 		s.mu.Lock()
@@ -256,29 +218,27 @@ func (s *Stream) retryLater(n memoryRequest) {
 	})
 }
 
-// growReserved charges a revision's events to a reserve, if memory is short. The charge is capped
-// just above one share, so that a huge revision uses up its own client's share and no one else's.
-func (s *Stream) growReserved(n memoryRequest) {
-	m := &s.hub.memory
-	if m.short(n) {
-		class := classOf(n.size)
+// borrow counts a revision's events against a reserve, if that is where they come from.
+// A huge one uses up its own client's share, and no more.
+func (s *Stream) borrow(n need) {
+	if m, class := &s.hub.memory, classOf(n.size); m.short(n) {
 		bytes := min(n.size, m.clientShare()+1)
-		s.reserved[class] += bytes
-		m.grow(s.Client, class, bytes)
+		s.borrowed[class] += bytes
+		m.lend(s.Account, class, bytes)
 	}
 }
 
-// shrinkReserved reduces the stream's charge on each reserve to what its outbox still holds.
-func (s *Stream) shrinkReserved() {
+// repay gives back what the stream has borrowed beyond what it still holds.
+func (s *Stream) repay() {
 	for class := range sizeClasses {
-		if excess := s.reserved[class] - s.queued; excess > 0 {
-			s.reserved[class] -= excess
-			s.hub.memory.grow(s.Client, class, -excess)
+		if excess := s.borrowed[class] - s.queued; excess > 0 {
+			s.borrowed[class] -= excess
+			s.hub.memory.lend(s.Account, class, -excess)
 		}
 	}
 }
 
 // mayAnswer reports whether there is room for a response without events.
 func (s *Stream) mayAnswer() bool {
-	return !s.full(liveShare) && (s.queued < shortOutboxBytes || !s.hub.memory.short(memoryRequest{}))
+	return !s.full(liveShare) && (s.queued < shortOutboxBytes || !s.hub.memory.short(need{}))
 }

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/base/admission"
-	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
+	"github.com/cairn-kv/cairn/internal/history/historytest"
+	"github.com/cairn-kv/cairn/internal/quota"
 )
 
-// outboxBytes measures what the outboxes hold, without trusting the hub's own count.
+// outboxBytes looks at what the outboxes have, and does not go by the hub's own count.
 func outboxBytes(clients []*client) (bytes int) {
 	seen := map[Event]bool{}
 	for _, c := range clients {
@@ -33,27 +33,27 @@ func outboxBytes(clients []*client) (bytes int) {
 
 func TestStreamsThatNeverReadStayWithinTheLimitAndStopNobody(t *testing.T) {
 	const streams, limit = 300, 256 << 10
-	watchAll := func(stalled []*client, start int64) {
-		for _, c := range stalled {
+	watchAll := func(deaf []*client, start int64) {
+		for _, c := range deaf {
 			c.watch(Request{Range: prefix("a"), Start: start})
 		}
 		time.Sleep(time.Second)
 	}
-	for name, attack := range map[string]func(fixture, []*client){
-		"one large transaction": func(r fixture, stalled []*client) {
-			watchAll(stalled, 0)
+	for name, attack := range map[string]func(rig, []*client){
+		"one large transaction": func(r rig, deaf []*client) {
+			watchAll(deaf, 0)
 			putAll(r.Node, descending("a", 1000)...)
 		},
-		"a large value, encoded for each": func(r fixture, stalled []*client) { watchAll(stalled, r.Put("a", strings.Repeat("v", 40<<10))) },
-		"many small writes": func(r fixture, stalled []*client) {
-			watchAll(stalled, 0)
+		"a large value, encoded for each": func(r rig, deaf []*client) { watchAll(deaf, r.Put("a", strings.Repeat("v", 40<<10))) },
+		"many small writes": func(r rig, deaf []*client) {
+			watchAll(deaf, 0)
 			for range 500 {
 				r.Put("a", "")
 			}
 		},
-		"progress requests": func(r fixture, stalled []*client) {
-			watchAll(stalled, 0)
-			for _, c := range stalled {
+		"progress requests": func(r rig, deaf []*client) {
+			watchAll(deaf, 0)
+			for _, c := range deaf {
 				ctx, cancel := context.WithTimeout(r.t.Context(), time.Millisecond)
 				for n := 0; n < 200 && c.RequestProgress(ctx) == nil; n++ {
 					time.Sleep(time.Microsecond)
@@ -63,45 +63,51 @@ func TestStreamsThatNeverReadStayWithinTheLimitAndStopNobody(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			run(t, historytest.Options{}, Options{QueuedBytes: limit}, func(r fixture) {
-				limiter := admission.New(admission.Config{})
-				var stalled []*client
+			run(t, historytest.Options{}, Options{QueuedBytes: limit}, func(r rig) {
+				ledger := quota.NewLedger(quota.Limits{})
+				var deaf []*client
 				for range streams {
 					c := r.connect()
-					c.Client = limiter.User("mallory")
+					c.Account = ledger.User("mallory")
 					c.setReading(false)
-					stalled = append(stalled, c)
+					deaf = append(deaf, c)
 				}
 				neighbour, other := r.connect(), r.connect()
-				neighbour.Client, other.Client = limiter.User("mallory"), limiter.User("other")
+				neighbour.Account, other.Account = ledger.User("mallory"), ledger.User("other")
 				neighbour.watch(Request{Range: prefix("b")})
 				other.watch(Request{Range: prefix("c")})
 
-				attack(r, stalled)
+				attack(r, deaf)
 				time.Sleep(time.Second)
 				for i := range 3 {
 					r.Put("b", "small")
 					putAll(r.Node, descending(fmt.Sprint("c", i), 1000)...)
 				}
 				time.Sleep(time.Second)
-				if bytes := outboxBytes(stalled); bytes > 3*limit {
+				if bytes := outboxBytes(deaf); bytes > 3*limit {
 					r.t.Errorf("the outboxes hold %d bytes", bytes)
 				}
 				neighbour.verify()
 				other.verify()
 
-				for _, c := range stalled {
+				for _, c := range deaf {
 					c.setReading(true)
 				}
 				settle()
-				for _, c := range stalled[:20] {
+				for _, c := range deaf[:20] {
 					c.verify()
 				}
 				m := &r.hub.memory
-				if stats := r.hub.Stats(); stats.Lagging != 0 || m.held() != 0 || m.waiting.Load() != 0 || !m.canGrow(stalled[0].Client, large) {
+				if stats := r.hub.Stats(); stats.Lagging != 0 || m.held() != 0 || m.waiting.Load() != 0 || !m.canLend(deaf[0].Account, large) {
 					r.t.Errorf("left over: %+v, and %d bytes", stats, m.held())
 				}
 			})
 		})
 	}
+}
+
+func (m *memory) held() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.events.Load() + m.lists.Load() + m.reserves[pieces].lent
 }

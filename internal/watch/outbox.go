@@ -5,20 +5,20 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/base/yield"
-	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/background"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
-// A Response is etcd's WatchResponse, without the fields that the transport fills in. A Response
-// that has no events, and is neither Created nor Canceled, is a progress notification.
+// A Response is etcd's WatchResponse, less what the transport adds. One that has
+// no events, and is neither Created nor Canceled, is a progress notice.
 type Response struct {
 	ID       int64
 	Revision int64
-	// Events are all the watch's events of one or more revisions. Stream.AppendEvents returns their
-	// encodings, whose memory is reused once the response has been sent.
+	// Events are all that the watch gets of one or more revisions. Stream.AppendEvents
+	// has their encodings, whose memory is used again once the response is sent.
 	Events []Event
-	// Range is the watch's key range. It is set only if there are events.
+	// Range is the watch's, if there are events.
 	Range *entry.KeyRange
 	// MayFragment says that the watch asked for large responses in parts.
 	MayFragment       bool
@@ -28,37 +28,31 @@ type Response struct {
 	// CompactRevision or Reason says why the watch was canceled or refused.
 	CompactRevision int64
 	Reason          string
-	// Damage, if not nil, says that the watch was canceled because the history that it needs is
-	// damaged.
+	// Damage says that history which the watch needs cannot be read.
 	Damage error
 
 	watcher       *watcher // nil if it answers a request, or is for the whole stream
-	firstRevision int64    // the revision of the first event
+	firstRevision int64    // of the events
 	needsValues   bool     // some event's previous value needs loading
 	cached        bool     // those values have been brought to the local disk, if it had room
-	withdrawn     bool     // it is a progress notification that must no longer be sent
+	withdrawn     bool     // it is a notice that must no longer be sent
 	bytes         int64
 }
 
-// isDropped reports whether r must be skipped, because it was withdrawn or its watch's cancellation
-// has already been sent. The caller must hold Stream.sending.
-func (r *Response) isDropped() bool { return r.withdrawn || r.watcher != nil && r.watcher.endSent }
+// isDropped reports whether r is withdrawn, or its watch has ended before it. It is for whoever sends.
+func (r *Response) isDropped() bool { return r.withdrawn || r.watcher != nil && r.watcher.cutOff }
 
-// overheadBytes is charged for each event in addition to its encoding, and for each response that
-// has no events.
+// overheadBytes is charged for each response and event, beside its encoding.
 const overheadBytes = 64
 
-// bulkBytes is how much a stream's goroutine sends before it yields, so that a long backlog does
-// not delay requests.
+// bulkBytes is how much a stream sends between offers of its core.
 const bulkBytes = 96 << 10
 
-// An outbox keeps capacity for responsesKeptMin responses, plus two for each of its watches, and
-// gives any more back to the garbage collector.
+// An outbox keeps room for responsesKeptMin responses, and two more for each of its watches.
 const responsesKeptMin = 16
 
-// A share says how far the hub or a pass may fill an outbox, as a multiple of Options.StreamBytes.
-// The hub has the largest share and faster passes have larger ones than slower, so that a replay
-// cannot leave a stream's live watchers without room.
+// A share is how many times Options.StreamBytes a sender may fill an outbox to.
+// Faster senders have larger shares, so that a slower one cannot shut them out.
 type share int64
 
 const liveShare share = 4
@@ -68,38 +62,35 @@ type outbox struct {
 	queue []Response
 	// first is the sequence number of queue[0].
 	first uint64
-	// open is the sequence number of the first response into which later events may be merged.
-	// Events must not overtake a progress notification, which would then go back in time.
+	// Later events may join a queued response from this sequence number on. They
+	// must not overtake a progress notice, which would then go back in time.
 	open uint64
-	// queued counts the bytes that wait or are being sent, and sent counts those that have been
-	// sent.
+	// queued counts the bytes that wait or are being sent, and sent all before.
 	queued, sent int64
-	// sendingSince is when the sending of the current response began, or zero if none is being
-	// sent.
+	// sendingSince is when the response being sent was begun; zero if none is.
 	sendingSince time.Time
-	// parked has the watchers that found no room in the outbox. They hold no events.
+	// parked are watchers that found the outbox full. They cost no buffer.
 	parked []*watcher
-	// awaitsMemory says that the stream was refused memory, and is waiting to try again. reserved
-	// is how much it holds from each of outboxMemory's reserves.
+	// awaitsMemory says that it was refused some, and borrowed is what it has from the reserves.
 	awaitsMemory bool
-	reserved     [sizeClasses]int64
+	borrowed     [sizeClasses]int64
 
-	wake   chan struct{} // wakes Send
-	shrunk chan struct{} // if not nil, is closed when a response has been sent
+	wake     chan struct{} // wakes Send
+	progress chan struct{} // if not nil, is closed when a response has been sent
 }
 
 func newOutbox() outbox { return outbox{first: 1, open: 1, wake: make(chan struct{}, 1)} }
 
-// Send passes the stream's responses to send, in order, until send fails or ctx ends. The events
-// that are queued for a watch while send is running are merged into fewer responses.
+// Send passes the stream's responses to send, in order, until that fails or ctx
+// ends. What queues up for a watch meanwhile is merged into fewer responses.
 func (s *Stream) Send(ctx context.Context, send func(*Response) error) error {
-	// This loop may run for every write, and waiting on one channel is cheaper than a select.
+	// Waiting on one channel is cheaper than a select, and happens for each write.
 	defer context.AfterFunc(ctx, func() { wait.Wake(s.wake) })()
 	for {
 		<-s.wake
 		s.sending.Lock()
-		err := s.sendPending(ctx, send)
-		s.sendEnded = err != nil
+		err := s.sendAll(ctx, send)
+		s.over = err != nil
 		s.sending.Unlock()
 		s.flush()
 		if err != nil {
@@ -108,38 +99,33 @@ func (s *Stream) Send(ctx context.Context, send func(*Response) error) error {
 	}
 }
 
-// sendPending sends the rest of the batch, for which the DirectSender had no room, and then the
-// responses that are queued. The caller must hold s.sending.
-func (s *Stream) sendPending(ctx context.Context, send func(*Response) error) error {
+// sendAll sends what the shortcut had no room for, and then what is queued.
+func (s *Stream) sendAll(ctx context.Context, send func(*Response) error) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	s.resumeParked()
-	defer s.unpinValues()
-	taken := false
-	var bytes int64 // sent since the last yield
-	for s.done < len(s.batch) || !taken {
+	defer s.releaseValues()
+	for taken, bytes := false, int64(0); s.done < len(s.batch) || !taken; {
 		if s.done == len(s.batch) {
 			s.take()
 			taken = true
-			continue
-		}
-		if err := s.sendNext(ctx, send); err != nil {
+		} else if err := s.sendNext(ctx, send); err != nil {
 			return err
+		} else {
+			bytes += s.batch[s.done].bytes
+			s.finish()
 		}
-		bytes += s.batch[s.done].bytes
-		s.finish()
-		if bytes > bulkBytes && s.DirectSender != nil {
+		if bytes > bulkBytes && s.Shortcut != nil {
 			bytes = 0
-			s.DirectSender.Flush()
-			yield.Yield()
+			s.Shortcut.Flush()
+			background.Yield()
 		}
 	}
 	return nil
 }
 
-// resumeParked returns the parked watchers to the hub, if the outbox has drained to
-// Options.StreamBytes and the stream is not waiting for memory.
+// resumeParked sends parked watchers on their way again, if the client has read most of what it had.
 func (s *Stream) resumeParked() {
 	var resumed []*watcher
 	s.mu.Lock()
@@ -152,16 +138,14 @@ func (s *Stream) resumeParked() {
 	}
 }
 
-// take makes the queued responses the new batch. The old batch must have been sent, and its memory
-// becomes the new queue. The caller must hold s.sending.
+// take swaps the queue for the batch, which is spent.
 func (s *Stream) take() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if cap(s.batch) > responsesKeptMin+2*len(s.watchers) {
 		s.batch = nil
 	}
-	s.batch, s.queue = s.queue, s.batch[:0]
-	s.done = 0
+	s.batch, s.queue, s.done = s.queue, s.batch[:0], 0
 	s.first += uint64(len(s.batch))
 	s.open = s.first
 	if len(s.batch) > 0 {
@@ -169,31 +153,29 @@ func (s *Stream) take() {
 	}
 }
 
-// finish releases the batch's next response, which has been sent. After the last one it wakes Send
-// if there are parked watchers to resume. The caller must hold s.sending.
+// finish accounts for the batch's next response, which has been sent, and frees it.
 func (s *Stream) finish() {
 	r := &s.batch[s.done]
 	s.forget(r)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.uncharge(r.bytes)
+	s.credit(r.bytes)
 	*r = Response{}
 	s.sendingSince = time.Time{}
-	s.done++
-	if s.done < len(s.batch) {
+	if s.done++; s.done < len(s.batch) {
 		s.sendingSince = time.Now()
 	} else if len(s.parked) > 0 {
 		wait.Wake(s.wake)
 	}
 }
 
-// forget frees the events of a response that has left the outbox.
+// forget frees a response that has left the outbox.
 func (s *Stream) forget(r *Response) {
 	s.hub.memory.add(-dequeue(r.Events), -responseBytes-listedEventBytes*int64(len(r.Events)))
 }
 
-// queueEvents queues w's events of one revision. It reports false if the outbox is full for that
-// share, or memory is short. The caller must arrange for the events to be sent.
+// queueEvents queues w's events of one revision, unless the outbox is full for a
+// sender with that share. The caller must see that they are sent.
 func (s *Stream) queueEvents(w *watcher, revision int64, events []Event, share share) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -215,11 +197,11 @@ func (s *Stream) pushEvents(w *watcher, revision int64, events []Event, share sh
 		size += int64(e.Len()) + overheadBytes
 		needsValues = needsValues || e.previous != nil
 	}
-	needed := memoryRequest{size, slices.ContainsFunc(events, Event.isNew)}
+	needed := need{size, slices.ContainsFunc(events, Event.isNew)}
 	if !s.findMemory(needed) {
 		return false
 	}
-	s.growReserved(needed)
+	s.borrow(needed)
 	lists := listedEventBytes * int64(len(events))
 	if w.last < s.open || s.queue[w.last-s.first].bytes+size > s.hub.options.StreamBytes/4 {
 		w.last = s.first + uint64(len(s.queue))
@@ -228,31 +210,28 @@ func (s *Stream) pushEvents(w *watcher, revision int64, events []Event, share sh
 	}
 	s.hub.memory.add(enqueue(events), lists)
 	r := &s.queue[w.last-s.first]
-	r.Revision = revision
-	r.Events = append(r.Events, events...)
+	r.Revision, r.Events = revision, append(r.Events, events...)
 	r.needsValues = r.needsValues || needsValues
 	s.charge(r, size)
 	w.quiet = false
 	return true
 }
 
-// notifySoon arranges for replayed events to be sent. If they fill a response it wakes the stream's
-// goroutine, and otherwise it lets them add up while the stream waits for a sender.
-func (s *Stream) notifySoon() {
+// rouseSoon has what is queued sent at the stream's next turn, or at once if it
+// fills a response.
+func (s *Stream) rouseSoon() {
 	s.mu.Lock()
 	enough := s.queued > s.hub.options.StreamBytes/4
 	s.mu.Unlock()
-	if enough {
+	if enough || !s.hub.replay.turns.join(s) {
 		wait.Wake(s.wake)
-	} else {
-		s.hub.sendQueues[replayPriority].add(s)
 	}
 }
 
-// park sets w aside until the client has read what is queued. The client was too slow for w's rate
-// class, so w will continue in the next slower one.
+// park sets w aside until the client has read what it has. Having been too slow
+// for one pace, it will go on at the next.
 func (s *Stream) park(w *watcher) {
-	w.rateClass = w.rateClass.slower()
+	w.pace = w.pace.slower()
 	s.setLive(w, false)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -262,7 +241,7 @@ func (s *Stream) park(w *watcher) {
 	}
 }
 
-// The caller of each method below must hold the stream's lock.
+// The methods below need the stream's lock.
 
 // push queues a response without events.
 func (s *Stream) push(r Response) {
@@ -275,11 +254,11 @@ func (s *Stream) push(r Response) {
 	wait.Wake(s.wake)
 }
 
-// full reports whether the outbox is full for that share. While all the outboxes together hold more
-// than the hub's limit, each is full at a sixteenth of its usual size.
+// full reports whether a sender with that share must wait. While the hub as a
+// whole holds too much, every stream makes do with a sixteenth.
 func (s *Stream) full(share share) bool {
 	limit := s.hub.options.StreamBytes * int64(share)
-	return s.queued > limit || s.queued > limit/16 && s.hub.queued.Load() > s.hub.memory.limit.Load()
+	return s.queued > limit || s.queued > limit/16 && s.hub.queued.Load() > s.hub.options.QueuedBytes
 }
 
 func (s *Stream) charge(r *Response, size int64) {
@@ -288,22 +267,21 @@ func (s *Stream) charge(r *Response, size int64) {
 	s.hub.queued.Add(size)
 }
 
-// uncharge notes that size bytes have left the outbox, and wakes those who wait for room.
-func (s *Stream) uncharge(size int64) {
+func (s *Stream) credit(size int64) {
 	s.queued -= size
 	s.sent += size
 	s.hub.queued.Add(-size)
-	s.shrinkReserved()
-	if s.shrunk != nil {
-		close(s.shrunk)
-		s.shrunk = nil
+	s.repay()
+	if s.progress != nil {
+		close(s.progress)
+		s.progress = nil
 	}
 }
 
 // nextSent returns a channel that is closed when the outbox next shrinks.
 func (s *Stream) nextSent() chan struct{} {
-	if s.shrunk == nil {
-		s.shrunk = make(chan struct{})
+	if s.progress == nil {
+		s.progress = make(chan struct{})
 	}
-	return s.shrunk
+	return s.progress
 }

@@ -11,40 +11,35 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/base/admission"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
-	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/history/historytest"
+	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/values"
 )
 
 // withValuesInTheBucket runs a test on a node that keeps no value once it is flushed.
-func withValuesInTheBucket(t *testing.T, o Options, test func(fixture)) {
+func withValuesInTheBucket(t *testing.T, o Options, test func(rig)) {
 	t.Parallel()
 	run(t, historytest.Options{RecentBytes: 1}, o, test)
 }
 
 // putLarge puts a value of about so many bytes that is like no other.
-func (r fixture) putLarge(key string, bytes int) int64 {
+func (r rig) putLarge(key string, bytes int) int64 {
 	unit := fmt.Sprintf("%8d", r.Revision())
 	return r.Put(key, strings.Repeat(unit, bytes/len(unit)))
 }
 
-// restartHub replaces the hub with one that follows the node's current History, as after Restart.
-func (r *fixture) restartHub() {
-	r.hub = NewHub(r.History, r.hub.options)
-	historytest.Background(r.t, r.hub.Run)
-}
-
-// breakBucket makes reads fail until repair is called.
-func (r fixture) breakBucket() (repair func()) {
+// breakBucket makes reads fail until mend is called.
+func (r rig) breakBucket() (mend func()) {
 	r.Bucket.Disturb(func() error { return errors.New("outage") })
 	return func() { r.Bucket.Disturb(func() error { return nil }) }
 }
 
-// loadedBytes measures the values that streams have loaded, without trusting the hub's own count.
-// All the streams must be blocked.
-func loadedBytes(clients []*client) (bytes int) {
+// piecesBytes looks at the values that streams have loaded, and does not go by the hub's own count.
+// All the streams must be waiting.
+func piecesBytes(clients []*client) (bytes int) {
 	for _, c := range clients {
-		for _, kv := range c.values.kvs {
+		for _, kv := range c.piece.kvs {
 			bytes += len(kv.Value.Bytes())
 		}
 	}
@@ -52,30 +47,30 @@ func loadedBytes(clients []*client) (bytes int) {
 }
 
 func TestOnlyTheStreamsThatWantAPreviousValueWaitForIt(t *testing.T) {
-	withValuesInTheBucket(t, Options{}, func(r fixture) {
+	withValuesInTheBucket(t, Options{}, func(r rig) {
 		r.putLarge("a", 1000)
 		r.Flush()
 		r.putLarge("b", 1000)
-		repair := r.breakBucket()
-		waits, bare, local := r.connect(), r.connect(), r.connect()
+		mend := r.breakBucket()
+		waits, bare, atHand := r.connect(), r.connect(), r.connect()
 		waits.watch(Request{Range: prefix(""), PrevKV: true})
 		bare.watch(Request{Range: prefix("")})
-		local.watch(Request{Range: prefix("b"), PrevKV: true})
+		atHand.watch(Request{Range: prefix("b"), PrevKV: true})
 		settle()
 		r.putLarge("a", 1000)
 		settle()
 		r.putLarge("b", 1000)
 		waits.must(waits.RequestProgress(r.t.Context()))
 		bare.expect("1 created at 3", "1 PUT a@4", "1 PUT b@5")
-		local.expect("1 created at 3", "1 PUT b@5 was @3")
+		atHand.expect("1 created at 3", "1 PUT b@5 was @3")
 		waits.expect("1 created at 3")
-		repair()
+		mend()
 		waits.expect("1 PUT a@4 was @2", "1 PUT b@5 was @3", "-1 progress 5")
 	})
 }
 
 func TestAStreamThatWaitsForAValueHasSentAllBeforeIt(t *testing.T) {
-	withValuesInTheBucket(t, Options{StreamBytes: 4 << 10}, func(r fixture) {
+	withValuesInTheBucket(t, Options{StreamBytes: 4 << 10}, func(r rig) {
 		r.putLarge("a", 1000)
 		r.Flush()
 		r.breakBucket()
@@ -91,8 +86,8 @@ func TestAStreamThatWaitsForAValueHasSentAllBeforeIt(t *testing.T) {
 	})
 }
 
-func TestAValueThatNeedsNoWaitIsLoadedOnceAndOnlyIfItIsWanted(t *testing.T) {
-	run(t, historytest.Options{}, Options{}, func(r fixture) {
+func TestAValueThatIsAtHandIsLoadedOnceAndOnlyIfItIsWanted(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
 		r.putLarge("a", 1000)
 		r.putLarge("b", 1000)
 		r.putLarge("a", 1000)
@@ -102,8 +97,8 @@ func TestAValueThatNeedsNoWaitIsLoadedOnceAndOnlyIfItIsWanted(t *testing.T) {
 		for _, request := range []Request{{Range: prefix("")}, {Range: prefix("a"), PrevKV: true}, {Range: prefix("a"), PrevKV: true}} {
 			g.add(&watcher{Request: request, stream: stream, next: g.next})
 		}
-		g.match(&g.own, records, 0)
-		if loaded := noWaitBytesMax - g.own.loader.budget; loaded != 1000 {
+		g.plan(&g.own, records, 0)
+		if loaded := atHandBytesMax - g.own.loader.budget; loaded != 1000 {
 			r.t.Errorf("%d bytes were loaded", loaded)
 		}
 		if slices.ContainsFunc(g.own.events, func(e Event) bool { return e.previous != nil }) {
@@ -112,10 +107,10 @@ func TestAValueThatNeedsNoWaitIsLoadedOnceAndOnlyIfItIsWanted(t *testing.T) {
 	})
 }
 
-func TestTheHubLoadsLittleOfALargeDeletionThoughAllIsInMemory(t *testing.T) {
-	run(t, historytest.Options{}, Options{}, func(r fixture) {
+func TestTheHubLoadsLittleOfALargeDeletionThoughAllIsAtHand(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
 		for i := range sharedChangesMin - 1 {
-			r.putLarge(machine(i), noWaitBytesMax*3/4)
+			r.putLarge(machine(i), atHandBytesMax*3/4)
 		}
 		c := r.connect()
 		c.watch(Request{Range: prefix("machine"), PrevKV: true})
@@ -123,7 +118,7 @@ func TestTheHubLoadsLittleOfALargeDeletionThoughAllIsInMemory(t *testing.T) {
 		c.setReading(false)
 		r.Delete("machine/", "machine0")
 		settle()
-		if bytes := outboxBytes([]*client{c}); bytes > noWaitBytesMax {
+		if bytes := outboxBytes([]*client{c}); bytes > atHandBytesMax {
 			r.t.Errorf("the outbox holds %d bytes", bytes)
 		}
 		c.setReading(true)
@@ -134,7 +129,7 @@ func TestTheHubLoadsLittleOfALargeDeletionThoughAllIsInMemory(t *testing.T) {
 
 func TestAStreamLoadsTheValuesOfManyResponsesAtOnce(t *testing.T) {
 	const keys = 100
-	withValuesInTheBucket(t, Options{}, func(r fixture) {
+	withValuesInTheBucket(t, Options{}, func(r rig) {
 		c := r.connect()
 		for i := range keys {
 			r.putLarge(machine(i), 1000)
@@ -156,14 +151,15 @@ func TestAStreamLoadsTheValuesOfManyResponsesAtOnce(t *testing.T) {
 
 func TestTheValuesOfALargeDeletionComeFromTheBucketInOnePassForAllItsWatchers(t *testing.T) {
 	const keys = 200
-	sizes := historytest.Options{RecentBytes: 1, ValueBytes: 64 << 20}
-	run(t, sizes, Options{QueuedBytes: 1 << 20}, func(r fixture) {
+	sizes := historytest.Options{RecentBytes: 1, Values: values.Options{MemoryBytes: 64 << 20}}
+	run(t, sizes, Options{QueuedBytes: 1 << 20}, func(r rig) {
 		for i := range keys {
 			r.putLarge(machine(i), 11<<10)
 		}
 		deleted := r.Delete("machine/", "machine0")
 		r.Restart()
-		r.restartHub()
+		r.hub = NewHub(r.History, r.hub.options)
+		historytest.Background(r.t, r.hub.Run)
 		r.Bucket.Disturb(func() error { time.Sleep(bucketLatency); return nil })
 		start, clients := time.Now(), []*client{r.connect(), r.connect(), r.connect(), r.connect()}
 		r.Bucket.BytesRead.Store(0)
@@ -184,19 +180,20 @@ func TestTheValuesOfALargeDeletionComeFromTheBucketInOnePassForAllItsWatchers(t 
 
 func TestAReplayFetchesAheadThePreviousValuesThatItsChunksOmit(t *testing.T) {
 	const keys = 2000
-	sizes := historytest.Options{RecentBytes: 1, BlockBytes: 16 << 10, ValueBytes: 64 << 20}
-	run(t, sizes, Options{StreamBytes: 32 << 10}, func(r fixture) {
+	sizes := historytest.Options{RecentBytes: 1, BlockBytes: 16 << 10, Values: values.Options{MemoryBytes: 64 << 20}}
+	run(t, sizes, Options{StreamBytes: 32 << 10}, func(r rig) {
 		var start int64
 		for round := range uint64(2) {
 			start = r.Revision() + 1
-			r.SkipAhead(func() { // so that the cache sees none of it
+			r.Away(func() { // so that the cache sees none of it
 				for _, i := range rand.New(rand.NewPCG(round, 0)).Perm(keys) {
 					r.putLarge(machine(i), 1000)
 				}
 			})
 			r.Restart()
 		}
-		r.restartHub()
+		r.hub = NewHub(r.History, r.hub.options)
+		historytest.Background(r.t, r.hub.Run)
 		settle()
 		c := r.connect()
 		c.watch(Request{Range: prefix("machine"), PrevKV: true, Start: start})
@@ -208,50 +205,21 @@ func TestAReplayFetchesAheadThePreviousValuesThatItsChunksOmit(t *testing.T) {
 	})
 }
 
-// A leader that restarts with most of its cache omits a value here and there.
-func TestAReplayFetchesAheadThoughTheOmittedValuesAreFewAndFarBetween(t *testing.T) {
-	const omitted, between = 16, 1100
-	sizes := historytest.Options{RecentBytes: 1, BlockBytes: 16 << 10, ValueBytes: 64 << 20}
-	run(t, sizes, Options{StreamBytes: 32 << 10}, func(r fixture) {
-		var start int64
-		for _, others := range []int{0, between} {
-			start = r.Revision() + 1
-			r.SkipAhead(func() { // so that the cache sees none of it
-				for i := range omitted {
-					r.putLarge(machine(i), 1000)
-					for range others {
-						r.Put(machine(omitted), "")
-					}
-				}
-			})
-			r.Restart()
-		}
-		r.restartHub()
-		settle()
-		c := r.connect()
-		c.watch(Request{Range: prefix("machine"), PrevKV: true, Start: start})
-		settle()
-		c.verify()
-		if singly := r.History.ValueStats().FromBucket; singly > omitted/2 {
-			r.t.Errorf("the stream had to fetch %d of %d values by itself", singly, omitted)
-		}
-	})
-}
-
 func TestARefillAlsoFetchesTheValuesThatRecentRecordsReplaced(t *testing.T) {
 	const keys = 2000
-	sizes := historytest.Options{RecentBytes: 64 << 20, BlockBytes: 16 << 10, ValueBytes: 64 << 20}
-	run(t, sizes, Options{StreamBytes: 32 << 10}, func(r fixture) {
+	sizes := historytest.Options{RecentBytes: 64 << 20, BlockBytes: 16 << 10, Values: values.Options{MemoryBytes: 64 << 20}}
+	run(t, sizes, Options{StreamBytes: 32 << 10}, func(r rig) {
 		putAll := func(seed uint64) {
 			for _, i := range rand.New(rand.NewPCG(seed, 0)).Perm(keys) {
 				r.putLarge(machine(i), 1000)
 			}
 		}
-		r.SkipAhead(func() { putAll(0) })
+		r.Away(func() { putAll(0) })
 		r.Restart()
 		start := r.Revision() + 1
 		putAll(1) // before the cache has been filled, as when a local log is applied
-		r.restartHub()
+		r.hub = NewHub(r.History, r.hub.options)
+		historytest.Background(r.t, r.hub.Run)
 		settle()
 		_, inMemory := r.History.Recent(start)
 		c := r.connect()
@@ -265,15 +233,15 @@ func TestARefillAlsoFetchesTheValuesThatRecentRecordsReplaced(t *testing.T) {
 }
 
 func TestALostPreviousValueEndsOnlyTheWatchThatNeedsIt(t *testing.T) {
-	for last, lose := range map[string]func(fixture){
-		"2 compacted to 6": func(r fixture) {
+	for last, lose := range map[string]func(rig){
+		"2 compacted to 6": func(r rig) {
 			r.Compact(6)
 			r.Expire(6)
 		},
-		"2 canceled": func(r fixture) { r.Lose(r.Chunks()[0]) },
+		"2 canceled": func(r rig) { r.Lose(r.Chunks()[0]) },
 	} {
 		t.Run(last, func(t *testing.T) {
-			withValuesInTheBucket(t, Options{ProgressInterval: time.Minute}, func(r fixture) {
+			withValuesInTheBucket(t, Options{ProgressInterval: time.Minute}, func(r rig) {
 				r.putLarge("b", 1000)
 				r.Flush()
 				r.putLarge("a", 1000)
@@ -289,7 +257,7 @@ func TestALostPreviousValueEndsOnlyTheWatchThatNeedsIt(t *testing.T) {
 				r.putLarge("b", 1000)
 				r.Flush()
 				r.putLarge("a", 1000)
-				settle() // a progress notification for the second watch now lies between its events
+				settle() // a notice for the second watch now lies between its events
 				r.putLarge("b", 1000)
 				c.must(c.RequestProgress(r.t.Context()))
 				time.Sleep(time.Second)
@@ -312,9 +280,7 @@ func TestALostPreviousValueEndsOnlyTheWatchThatNeedsIt(t *testing.T) {
 						others = append(others, describe(got)...)
 					}
 				}
-				// The answer to the progress request must not come, since it would crash etcd's
-				// client.
-				want := []string{"1 PUT a0@4", "1 PUT a@6 was @3", "3 PUT b@5", "3 PUT b@7", "3 PUT b@8"}
+				want := []string{"1 PUT a0@4", "1 PUT a@6 was @3", "3 PUT b@5", "3 PUT b@7", "3 PUT b@8"} // and no notice, which would crash etcd's client
 				if !slices.Equal(second, []string{last}) || !slices.Equal(others, want) {
 					r.t.Errorf("the second watch got %q, and the others %q", second, others)
 				}
@@ -327,7 +293,7 @@ func TestALostPreviousValueEndsOnlyTheWatchThatNeedsIt(t *testing.T) {
 }
 
 func TestAValueThatIsLostInTheMiddleOfARevisionEndsTheStream(t *testing.T) {
-	withValuesInTheBucket(t, Options{QueuedBytes: 256 << 10}, func(r fixture) {
+	withValuesInTheBucket(t, Options{QueuedBytes: 256 << 10}, func(r rig) {
 		r.putLarge("b", 1000)
 		r.Flush()
 		r.putLarge("a", 1000)
@@ -342,8 +308,7 @@ func TestAValueThatIsLostInTheMiddleOfARevisionEndsTheStream(t *testing.T) {
 		r.Compact(r.Put("c", ""))
 		r.Expire(r.Revision())
 		c.setReading(true)
-		c.expect()
-		if !c.overtaken || r.hub.memory.held() != 0 {
+		if c.expect(); !c.overtaken || r.hub.memory.held() != 0 {
 			r.t.Errorf("the stream ended with %v, and %d bytes are held", c.broken, r.hub.memory.held())
 		}
 		resumed := r.connect()
@@ -353,7 +318,7 @@ func TestAValueThatIsLostInTheMiddleOfARevisionEndsTheStream(t *testing.T) {
 }
 
 func TestWatchersThatReplayALargeDeletionOneAfterAnotherShareItsEvents(t *testing.T) {
-	withValuesInTheBucket(t, Options{}, func(r fixture) {
+	withValuesInTheBucket(t, Options{}, func(r rig) {
 		for i := range 300 {
 			r.putLarge(machine(i), 8<<10)
 		}
@@ -374,21 +339,20 @@ func TestWatchersThatReplayALargeDeletionOneAfterAnotherShareItsEvents(t *testin
 
 func TestSlowWatchersOfAHugeDeletionHoldLittleOfItAndStopNobody(t *testing.T) {
 	const watchers, keys, valueBytes, limit = 100, 60, 16 << 10, 1 << 20
-	withValuesInTheBucket(t, Options{QueuedBytes: limit}, func(r fixture) {
+	withValuesInTheBucket(t, Options{QueuedBytes: limit}, func(r rig) {
 		for i := range keys {
-			r.putLarge(machine(i), valueBytes)
-			if i%20 == 19 {
+			if r.putLarge(machine(i), valueBytes); i%20 == 19 {
 				r.Flush()
 			}
 		}
-		limiter := admission.New(admission.Config{})
+		ledger := quota.NewLedger(quota.Limits{})
 		reader := r.connect()
-		reader.Client = limiter.User("reader")
+		reader.Account = ledger.User("reader")
 		reader.watch(Request{Range: prefix("machine"), PrevKV: true})
 		slow := make([]*client, watchers)
 		for i := range slow {
 			slow[i] = r.connect()
-			slow[i].Client = limiter.User("slow")
+			slow[i].Account = ledger.User("slow")
 			slow[i].watch(Request{Range: prefix("machine"), PrevKV: true})
 		}
 		settle()
@@ -406,7 +370,7 @@ func TestSlowWatchersOfAHugeDeletionHoldLittleOfItAndStopNobody(t *testing.T) {
 		time.Sleep(10 * time.Second) // not settle, as most of the streams poll for memory
 		synctest.Wait()
 		reader.verify()
-		if bytes := loadedBytes(slow); bytes == 0 || bytes > limit/2 || !r.hub.ShortOfMemory() {
+		if bytes := piecesBytes(slow); bytes == 0 || bytes > limit/2 || !r.hub.ShortOfMemory() {
 			r.t.Errorf("the streams have loaded %d bytes", bytes)
 		}
 		if bytes := outboxBytes(slow); bytes > watchers*keys*valueBytes/100 {

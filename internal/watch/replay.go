@@ -5,75 +5,65 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 const (
-	// lagRatioMax is how many times further behind than a watcher a pass may be, and still take it.
-	// The passes for ever nearer watchers then read 1/16 + 1/256 + ... of what the furthest one
-	// reads, which adds a fifteenth in all.
-	lagRatioMax = 16
-	// overlappingMax is how many passes of one rate class may read about the same stretch of
-	// history, which bounds how often the bucket is read. Selective passes read only a few blocks,
-	// so more of them may overlap.
-	overlappingMax          = 2
-	selectiveOverlappingMax = 8
-	// A pass rewinds for a watcher that is behind it only until it has covered 1/rewindRatio of the
-	// revisions that it has left. After that, a rewind would delay its members too much.
-	rewindRatio = 8
-	// replayWait is the pause before replay tries something again, and the unit of its other waits.
-	replayWait = 500 * time.Millisecond
+	// spread is how many times further behind than a watcher a pass may be, and
+	// still take it. Passes for ever nearer watchers then add a fifteenth in all
+	// to what the furthest one reads.
+	spread = 16
+	// rivalsMax is how many passes of one pace may read about the same stretch of
+	// history, and selectiveRivalsMax how many if they read only a few blocks.
+	rivalsMax          = 2
+	selectiveRivalsMax = 8
+	// A pass turns back for latecomers until it has read 1/youth of what is left.
+	youth = 8
+	// patience is the unit of every wait in replay.
+	patience = 500 * time.Millisecond
 )
 
-// A replayer assigns the watchers that are behind to passes over history.
+// A replayer puts watchers that are behind into passes over history.
 //
-// If each watcher read the bucket for itself, the same chunks would be read once for each. So
-// watchers share passes, and each starts to get events when its pass reaches its cursor. But a
-// single pass for all would make a watcher that is a second behind wait for one that is an hour
-// behind, and a fast client wait for a slow one. So a watcher shares a pass only with watchers that
-// are at most lagRatioMax times as far behind, and in the same rate class.
+// A watcher that read the bucket for itself would read all of it, so watchers
+// share passes, and each boards where its cursor is. But one pass for everybody
+// would make a watcher that is a second behind wait for one that is an hour
+// behind, and a fast client for a slow one. So a watcher shares only with those
+// that are at most spread times as far behind, and that keep the same pace.
 type replayer struct {
-	hub  *Hub
-	wake chan struct{}
-	// longPasses counts the running passes that have read the bucket.
-	longPasses atomic.Int32
+	hub   *Hub
+	wake  chan struct{}
+	turns turns
 
-	arrivedMu sync.Mutex // guards arrived; it is separate from mu because the hub takes it
+	arrivedMu sync.Mutex // guards arrived; the hub takes it
 	arrived   []*watcher
 
-	mu          sync.Mutex // guards the fields below, and each pass's state
-	passes      []*pass
-	mayHaveRoom bool // a pass has ended or become selective, so a waiting watcher may now fit
+	mu      sync.Mutex // guards the fields below, and each pass's timetable
+	passes  []*pass
+	vacancy bool // a pass has ended, or left room for a rival
 }
 
-// A passState is the part of a pass that the replayer reads and writes too.
-type passState struct {
-	// position is the revision that the pass will continue from: its next one, or an earlier one to
-	// which it must rewind.
+// A timetable is what a pass and the replayer know of each other.
+type timetable struct {
+	// position is the revision that the pass will go on from: its next, or an
+	// earlier one that it has to turn back for.
 	position int64
-	// covered counts the revisions that the pass has gone through, including repeats.
+	// covered counts the revisions that it has gone through, repeats included.
 	covered int64
-	// selective says that the pass reads only the blocks that its members need, so it can take no
-	// new members.
+	// selective says that it reads only what its members need, so takes no more.
 	selective bool
-	// fromMemory says that the pass's next revision is in memory, so it does not need the bucket.
+	// fromMemory says that it has nothing to read from the bucket.
 	fromMemory bool
-	// joining has the watchers that the replayer has assigned to the pass, until the pass accepts
-	// them.
-	joining []*watcher
+	boarding   []*watcher
 }
 
 func newReplayer(hub *Hub) *replayer {
-	return &replayer{hub: hub, wake: make(chan struct{}, 1)}
+	return &replayer{hub: hub, wake: make(chan struct{}, 1), turns: turns{streams: make(chan *Stream, turnsMax)}}
 }
 
-// isPaced reports whether replayed events should be sent at an even rate: see sendQueue.serveReplay.
-func (r *replayer) isPaced() bool { return r.longPasses.Load() > 0 }
-
-// submit makes the replayer the owner of watchers that are behind. It never waits for a pass.
+// submit takes over watchers that are behind. It never waits.
 func (r *replayer) submit(watchers ...*watcher) {
 	r.arrivedMu.Lock()
 	r.arrived = append(r.arrived, watchers...)
@@ -81,19 +71,20 @@ func (r *replayer) submit(watchers ...*watcher) {
 	wait.Wake(r.wake)
 }
 
-// run assigns submitted watchers to passes, furthest behind first, until ctx ends.
 func (r *replayer) run(ctx context.Context) {
 	var (
 		running sync.WaitGroup
-		waiting []*watcher // watchers for which passFor has found no pass yet
+		waiting []*watcher // for a vacancy
 	)
 	defer running.Wait()
+	for range turnsCouriers {
+		running.Go(func() { r.turns.serve(ctx) })
+	}
 	for {
-		// Passes move away from a waiting watcher as they advance, which can make room for a new
-		// one without any signal. So the waiting watchers are also retried on a timer.
+		// Passes drift apart as they go, which can also make room.
 		var retry <-chan time.Time
 		if len(waiting) > 0 {
-			retry = time.After(replayWait)
+			retry = time.After(patience)
 		}
 		var again bool
 		select {
@@ -109,9 +100,8 @@ func (r *replayer) run(ctx context.Context) {
 		r.arrivedMu.Unlock()
 
 		r.mu.Lock()
-		if again || r.mayHaveRoom {
-			arrived, waiting = append(waiting, arrived...), nil
-			r.mayHaveRoom = false
+		if again || r.vacancy {
+			arrived, waiting, r.vacancy = append(waiting, arrived...), nil, false
 		}
 		slices.SortFunc(arrived, func(a, b *watcher) int { return cmp.Compare(a.next, b.next) })
 		for _, w := range arrived {
@@ -123,8 +113,7 @@ func (r *replayer) run(ctx context.Context) {
 				waiting = append(waiting, w)
 				continue
 			}
-			p.state.position = min(p.state.position, w.next)
-			p.state.joining = append(p.state.joining, w)
+			p.position, p.boarding = min(p.position, w.next), append(p.boarding, w)
 			if isNew {
 				r.passes = append(r.passes, p)
 				running.Go(func() { p.run(ctx) })
@@ -134,47 +123,40 @@ func (r *replayer) run(ctx context.Context) {
 	}
 }
 
-// passFor chooses a pass for w. It prefers the nearest pass that has yet to reach w's cursor, then
-// one that may still rewind, and then a new one. It returns nil if too many passes already read
-// that stretch of history, so that w must wait. The caller must hold r.mu.
+// passFor returns the pass that w should board, or nil if it must wait.
 func (r *replayer) passFor(w *watcher) (best *pass, isNew bool) {
 	_, inMemory := r.hub.history.Recent(w.next)
-	var rewindable *pass
-	overlapping, selectiveOverlapping := 0, 0
+	var young *pass
+	rivals, selectiveRivals := 0, 0
 	for _, p := range r.passes {
 		switch {
-		case p.rateClass != w.rateClass || p.state.fromMemory != inMemory:
-			// The pass is of another kind.
-		case !inMemory && !(r.near(p.state.position, w.next) && r.near(w.next, p.state.position)):
-			// The pass is much further behind than w, or much less.
-		case p.state.selective:
-			selectiveOverlapping++
-		case p.state.position <= w.next:
-			if best == nil || p.state.position > best.state.position {
+		case p.pace != w.pace || p.fromMemory != inMemory:
+		case !inMemory && !(r.near(p.position, w.next) && r.near(w.next, p.position)):
+		case p.selective:
+			selectiveRivals++
+		case p.position <= w.next:
+			if best == nil || p.position > best.position {
 				best = p
 			}
-		case p.state.covered <= r.behind(p.state.position)/rewindRatio:
-			if rewindable == nil || p.state.position < rewindable.state.position { // it has the shortest way to rewind
-				rewindable = p
+		case p.covered <= r.behind(p.position)/youth:
+			if young == nil || p.position < young.position { // it has least far to turn back
+				young = p
 			}
 		default:
-			overlapping++
+			rivals++
 		}
 	}
-	best = cmp.Or(best, rewindable)
-	if best != nil || overlapping >= overlappingMax || selectiveOverlapping >= selectiveOverlappingMax {
+	if best = cmp.Or(best, young); best != nil || rivals >= rivalsMax || selectiveRivals >= selectiveRivalsMax {
 		return best, false
 	}
 	return newPass(r, w, inMemory), true
 }
 
-// behind returns how many revisions a cursor at revision has yet to go through, and at least 1.
 func (r *replayer) behind(revision int64) int64 {
 	return max(1, r.hub.history.Current().Revision()+1-revision)
 }
 
-// near reports whether a pass at position is close enough that a watcher at cursor may be made to
-// wait for it.
+// near reports whether a cursor may be made to wait for a pass at position.
 func (r *replayer) near(position, cursor int64) bool {
-	return r.behind(position) <= lagRatioMax*r.behind(cursor)
+	return r.behind(position) <= spread*r.behind(cursor)
 }

@@ -10,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/storage/archive"
-	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/history/historytest"
 )
 
 const (
@@ -22,14 +22,13 @@ const (
 
 func machine(i int) string { return fmt.Sprintf("machine/%04d/", i%machines) }
 
-// withLongHistory runs a test on a history of many chunks, in a slow bucket. It passes the test the
-// chunks' total size.
-func withLongHistory(t *testing.T, test func(r fixture, stored int64)) {
+// withLongHistory runs a test on many chunks, in a bucket that takes its time. It
+// also tells the test how many bytes they have.
+func withLongHistory(t *testing.T, test func(r rig, stored int64)) {
 	t.Parallel()
-	run(t, historytest.Options{RecentBytes: 256 << 10, BlockBytes: 1 << 10}, Options{StreamBytes: 8 << 10}, func(r fixture) {
+	run(t, historytest.Options{RecentBytes: 256 << 10, BlockBytes: 1 << 10}, Options{StreamBytes: 8 << 10}, func(r rig) {
 		for i := range longHistory {
-			r.Put(machine(i), fmt.Sprint(i))
-			if i%20 == 0 {
+			if r.Put(machine(i), fmt.Sprint(i)); i%20 == 0 {
 				r.Flush()
 				time.Sleep(time.Second) // for the index
 			}
@@ -43,15 +42,15 @@ func withLongHistory(t *testing.T, test func(r fixture, stored int64)) {
 	})
 }
 
-// finished verifies c's responses, and returns how long after start it got the last one.
+// finished checks what c got, and returns how long after start it had it all.
 func (c *client) finished(start time.Time) time.Duration {
-	c.fixture.t.Helper()
+	c.rig.t.Helper()
 	c.verify()
 	return c.lastAt.Sub(start)
 }
 
 func TestAStormReadsHistoryAboutTwiceAtMost(t *testing.T) {
-	withLongHistory(t, func(r fixture, stored int64) {
+	withLongHistory(t, func(r rig, stored int64) {
 		random := rand.New(rand.NewPCG(1, 1))
 		var clients []*client
 		for range 20 {
@@ -72,8 +71,8 @@ func TestAStormReadsHistoryAboutTwiceAtMost(t *testing.T) {
 	})
 }
 
-func TestOfTwoPassesThatMayRewindTheOneFurtherBehindDoes(t *testing.T) {
-	run(t, historytest.Options{}, Options{}, func(r fixture) {
+func TestOfTwoYoungPassesTheOneFurtherBehindTurnsBack(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
 		r.Jump(16_000)
 		replay := newReplayer(r.hub)
 		far, near := newPass(replay, &watcher{next: 200}, false), newPass(replay, &watcher{next: 15_000}, false)
@@ -86,7 +85,7 @@ func TestOfTwoPassesThatMayRewindTheOneFurtherBehindDoes(t *testing.T) {
 }
 
 func TestALoneNarrowWatcherReadsOnlyItsOwnBlocksAndAllAtOnce(t *testing.T) {
-	withLongHistory(t, func(r fixture, stored int64) {
+	withLongHistory(t, func(r rig, stored int64) {
 		c, start := r.connect(), time.Now()
 		c.watch(Request{Range: prefix(machine(7)), Start: 1})
 		settle()
@@ -97,8 +96,8 @@ func TestALoneNarrowWatcherReadsOnlyItsOwnBlocksAndAllAtOnce(t *testing.T) {
 	})
 }
 
-func TestManyWatchersThatResumeFromLongAgoAndMissedNothingReadNothing(t *testing.T) {
-	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r fixture) {
+func TestACrowdThatResumesFromLongAgoAndMissedNothingReadsNothing(t *testing.T) {
+	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
 		start := r.Put("quiet", "") + 1
 		for range 2 * joinChangesMax {
 			r.Put("busy", "")
@@ -112,16 +111,15 @@ func TestManyWatchersThatResumeFromLongAgoAndMissedNothingReadNothing(t *testing
 			c.watch(Request{Range: prefix("quiet"), Start: start})
 		}
 		settle()
-		c.verify()
-		if r.Bucket.Reads.Load() != 0 {
+		if c.verify(); r.Bucket.Reads.Load() != 0 {
 			r.t.Fatalf("%d reads", r.Bucket.Reads.Load())
 		}
 	})
 }
 
-func TestAWatcherThatJoinsWhileTheIndexLoadsIsNotLeftOutOfTheSelection(t *testing.T) {
-	run(t, historytest.Options{BlockBytes: 1}, Options{}, func(r fixture) {
-		r.SkipAhead(func() { r.Put("a", ""); r.Put("b", "") })
+func TestAWatcherThatBoardsWhileTheIndexLoadsIsNotLeftOutOfTheSelection(t *testing.T) {
+	run(t, historytest.Options{BlockBytes: 1}, Options{}, func(r rig) {
+		r.Away(func() { r.Put("a", ""); r.Put("b", "") })
 		r.Bucket.Disturb(func() error { time.Sleep(10 * time.Millisecond); return nil })
 		c := r.connect()
 		c.watch(Request{Range: prefix("a"), Start: 2})
@@ -132,7 +130,7 @@ func TestAWatcherThatJoinsWhileTheIndexLoadsIsNotLeftOutOfTheSelection(t *testin
 }
 
 func TestWatchersALittleBehindDoNotWaitForThoseFarBehind(t *testing.T) {
-	withLongHistory(t, func(r fixture, _ int64) {
+	withLongHistory(t, func(r rig, _ int64) {
 		far, near, nearer, start := r.connect(), r.connect(), r.connect(), time.Now()
 		far.watch(Request{Range: prefix("machine/"), Start: 1})
 		synctest.Wait()
@@ -146,20 +144,20 @@ func TestWatchersALittleBehindDoNotWaitForThoseFarBehind(t *testing.T) {
 }
 
 func TestStoppedAndSlowClientsDoNotHoldUpASharedPass(t *testing.T) {
-	withLongHistory(t, func(r fixture, _ int64) {
+	withLongHistory(t, func(r rig, _ int64) {
 		var clients []*client
 		for i := range 12 {
 			c := r.connect()
 			c.setReading(i < 2)
 			clients = append(clients, c)
 		}
-		fast, slowReader, start := clients[0], clients[1], time.Now()
-		slowReader.setDelay(100 * time.Millisecond)
+		fast, dripping, start := clients[0], clients[1], time.Now()
+		dripping.setDelay(100 * time.Millisecond)
 		for _, c := range clients {
 			c.watch(Request{Range: prefix("machine/0"), Start: 1})
 		}
 		settle()
-		if took := fast.finished(start); took > 6*replayWait {
+		if took := fast.finished(start); took > 6*patience {
 			r.t.Fatalf("the fast client took %v", took)
 		}
 		for _, c := range clients[1:3] {
@@ -172,7 +170,7 @@ func TestStoppedAndSlowClientsDoNotHoldUpASharedPass(t *testing.T) {
 
 func TestAClientThatStopsReadingCostsBoundedMemoryAndMissesNothing(t *testing.T) {
 	const streamBytes, valueBytes = 16 << 10, 1000
-	run(t, historytest.Options{RecentBytes: 64 << 10}, Options{StreamBytes: streamBytes}, func(r fixture) {
+	run(t, historytest.Options{RecentBytes: 64 << 10}, Options{StreamBytes: streamBytes}, func(r rig) {
 		stopped, tooLate, reading := r.connect(), r.connect(), r.connect()
 		stopped.setReading(false)
 		tooLate.setReading(false)
@@ -195,8 +193,7 @@ func TestAClientThatStopsReadingCostsBoundedMemoryAndMissesNothing(t *testing.T)
 		r.Compact(900)
 		tooLate.setReading(true)
 		settle()
-		tooLate.verify()
-		if tooLate.got[len(tooLate.got)-1].CompactRevision != 900 {
+		if tooLate.verify(); tooLate.got[len(tooLate.got)-1].CompactRevision != 900 {
 			r.t.Fatal("no news of the compaction")
 		}
 	})
@@ -204,7 +201,7 @@ func TestAClientThatStopsReadingCostsBoundedMemoryAndMissesNothing(t *testing.T)
 
 // etcd's #22264, at its worst.
 func TestReplayWaitsOutTheBucketWhileLiveWatchesGoOn(t *testing.T) {
-	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r fixture) {
+	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
 		r.Put("a", "")
 		r.Flush()
 		r.Bucket.Disturb(func() error { return errors.New("outage") })
@@ -219,7 +216,7 @@ func TestReplayWaitsOutTheBucketWhileLiveWatchesGoOn(t *testing.T) {
 }
 
 func TestALostChunkEndsOnlyTheWatchesThatNeedIt(t *testing.T) {
-	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r fixture) {
+	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
 		for range 40 {
 			r.Put("a", "")
 			r.Flush()
@@ -240,8 +237,7 @@ func TestALostChunkEndsOnlyTheWatchesThatNeedIt(t *testing.T) {
 			r.t.Errorf("the damage is %v", last.Damage)
 		}
 		before.expect("1 created at 42", "1 PUT a@2", "1 canceled")
-		after.verify()
-		if slices.ContainsFunc(after.got, func(r response) bool { return r.Canceled }) {
+		if after.verify(); slices.ContainsFunc(after.got, func(r response) bool { return r.Canceled }) {
 			r.t.Error("a watch was ended that needs nothing of the chunk")
 		}
 	})

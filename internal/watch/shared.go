@@ -4,27 +4,25 @@ import (
 	"context"
 	"sync"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
-// A record with fewer than sharedChangesMin changes never counts as large, which spares ordinary
-// revisions the cost of computing their size.
+// sharedChangesMin spares ordinary revisions the cost of being weighed.
 const sharedChangesMin = 4
 
-// sharedEvents lets groups that reach the same large revision at different times use the same
-// events. An outbox takes a revision whole, and one deletion can cover every key. Even without the
-// large values, a copy of those events for each slow client would soon fill the memory.
+// sharedEvents lets groups that reach one large revision at different times use the same
+// events. An outbox takes a revision whole, and one deletion can have all the keys. Even
+// without their large values, a copy for each slow client would soon fill the memory.
 type sharedEvents struct {
-	bytesMin int64 // the size from which a record counts as large
+	bytesMin int64 // of a record that counts as large
 
 	mu sync.Mutex // guards the map, and the slices in it
-	// revisions has the events of each large revision, indexed like the record's changes.
+	// revisions has the events of each, by the index of their change.
 	revisions map[int64][]eventPair
 }
 
-// An eventPair has a change's encodings without and with the previous version. Each is nil until a
-// watcher needs it.
+// An eventPair is the two encodings of a change. Either may not have been made.
 type eventPair struct{ bare, withPrevious Event }
 
 // of returns s if record is large, and otherwise nil.
@@ -35,8 +33,7 @@ func (s *sharedEvents) of(record entry.Record) *sharedEvents {
 	return s
 }
 
-// event returns the shared encoding of the change at index i of a record with n changes, and makes
-// it if necessary. The caller becomes a holder of the event.
+// event is encodeEvent for the change at index i of a record that has n.
 func (s *sharedEvents) event(kv, previous *entry.KeyValue, i, n int) Event {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -56,9 +53,9 @@ func (s *sharedEvents) event(kv, previous *entry.KeyValue, i, n int) Event {
 	return *e
 }
 
-// run periodically forgets the events that have no other holder, until ctx ends.
+// run lets go of the events that nobody else holds, until ctx ends.
 func (s *sharedEvents) run(ctx context.Context) {
-	for wait.Sleep(ctx, replayWait) == nil {
+	for wait.Sleep(ctx, patience) == nil {
 		s.sweep()
 	}
 }

@@ -15,16 +15,16 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/history/historytest"
 )
 
 var seeds = flag.Uint64("seeds", 40, "how many random histories to watch")
 
-// everywhere runs a scenario with its history in memory, and again with its history in the bucket.
-func everywhere(t *testing.T, scenario func(fixture)) {
-	t.Run("memory", func(t *testing.T) { run(t, historytest.Options{}, Options{}, scenario) })
-	t.Run("bucket", func(t *testing.T) { run(t, historytest.Options{RecentBytes: 1}, Options{}, scenario) })
+// everywhere runs a story with its history in memory, and again in the bucket.
+func everywhere(t *testing.T, story func(rig)) {
+	t.Run("memory", func(t *testing.T) { run(t, historytest.Options{}, Options{}, story) })
+	t.Run("bucket", func(t *testing.T) { run(t, historytest.Options{RecentBytes: 1}, Options{}, story) })
 }
 
 func TestEveryWatchGetsExactlyItsEventsWhateverHappens(t *testing.T) {
@@ -36,20 +36,19 @@ func TestEveryWatchGetsExactlyItsEventsWhateverHappens(t *testing.T) {
 				sizes := historytest.Options{RecentBytes: 1 << (8 + random.IntN(15)), BlockBytes: 1 << (8 + random.IntN(6))}
 				o := Options{StreamBytes: 1 << (7 + random.IntN(10)), QueuedBytes: 1 << (12 + random.IntN(10)), ProgressInterval: 5 * time.Second}
 				o.MatchesMax = matchesMax
-				run(t, sizes, o, func(r fixture) { runRandomSteps(r, random) })
+				run(t, sizes, o, func(r rig) { torment(r, random) })
 			})
 		}
 		try(fmt.Sprint(seed), 0)
 		if seed%2 == 1 {
-			try(fmt.Sprint(seed, "-small-match-lists"), 1<<(seed/2%10))
+			try(fmt.Sprint(seed, "-small-plans"), 1<<(seed/2%10))
 		}
 	}
 }
 
-func runRandomSteps(r fixture, random *rand.Rand) {
+func torment(r rig, random *rand.Rand) {
 	r.Bucket.Disturb(func() error {
-		time.Sleep(rand.N(300 * time.Millisecond))
-		if rand.N(50) == 0 {
+		if time.Sleep(rand.N(300 * time.Millisecond)); rand.N(50) == 0 {
 			return errors.New("internal error")
 		}
 		return nil
@@ -63,9 +62,9 @@ func runRandomSteps(r fixture, random *rand.Rand) {
 			r.Compact(past)
 			r.Expire(past)
 		case step < 8:
-			r.SkipAhead(func() {
+			r.Away(func() {
 				for range random.IntN(20) {
-					r.WriteRandom(random)
+					r.Scribble(random)
 				}
 			})
 		case step < 40:
@@ -89,7 +88,7 @@ func runRandomSteps(r fixture, random *rand.Rand) {
 			c.setReading(true)
 			c.must(c.RequestProgress(r.t.Context()))
 		default:
-			r.WriteRandom(random)
+			r.Scribble(random)
 		}
 	}
 	for _, c := range clients {
@@ -105,12 +104,11 @@ func runRandomSteps(r fixture, random *rand.Rand) {
 	}
 }
 
-// An event must be sent without a later one to push it out, whether the hub, a sender or the
-// stream's own goroutine sends it.
-func TestEveryWatcherOfALargeFanoutHasEachBurstBeforeTheNext(t *testing.T) {
-	run(t, historytest.Options{}, Options{StreamBytes: 256}, func(r fixture) {
+// No later event may be needed to push out an earlier one, whoever was to carry it.
+func TestAWholeCrowdHasEachBurstBeforeTheNext(t *testing.T) {
+	run(t, historytest.Options{}, Options{StreamBytes: 256}, func(r rig) {
 		random := rand.New(rand.NewPCG(1, 2))
-		clients := make([]*client, 2*largeFanout)
+		clients := make([]*client, 2*promptMax)
 		for i := range clients {
 			clients[i] = r.connect()
 			clients[i].watch(Request{Range: prefix("a")})
@@ -147,7 +145,7 @@ func TestEventsAreEncodedAsProtobufWould(t *testing.T) {
 		if random.IntN(2) == 0 {
 			record.Previous[0] = version()
 		}
-		want, _ := proto.Marshal(&pb.WatchResponse{Events: expectedEvents([]entry.Record{record}, Request{PrevKV: true}, 0)})
+		want, _ := proto.Marshal(&pb.WatchResponse{Events: owed([]entry.Record{record}, Request{PrevKV: true}, 0)})
 		if got := encodeEvent(&record.Changes[0], record.Previous[0]).bytes; !bytes.Equal(got, want) || cap(got) > len(got)*13/10 {
 			t.Fatalf("got %x in %d bytes, want %x", got, cap(got), want)
 		}
@@ -163,7 +161,7 @@ func TestEventsAreEncodedAsProtobufWould(t *testing.T) {
 }
 
 func TestIDsAreChosenAndRefusedAsInEtcd(t *testing.T) {
-	run(t, historytest.Options{}, Options{}, func(r fixture) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
 		c, ctx := r.connect(), r.t.Context()
 		for _, id := range []int64{1, 0, 0, 1} {
 			c.must(c.Watch(ctx, Request{ID: id, Range: prefix("a")}))
@@ -183,7 +181,7 @@ func TestIDsAreChosenAndRefusedAsInEtcd(t *testing.T) {
 
 // etcd's #18089 and #19179.
 func TestAWatchFromTheCompactionRevisionGetsItsDeletion(t *testing.T) {
-	everywhere(t, func(r fixture) {
+	everywhere(t, func(r rig) {
 		r.Put("a", "")
 		r.Flush()
 		deleted := r.Delete("a", "")
@@ -202,7 +200,7 @@ func TestAWatchFromTheCompactionRevisionGetsItsDeletion(t *testing.T) {
 
 // etcd's #15220.
 func TestProgressComesAfterTheEventsThatItCovers(t *testing.T) {
-	everywhere(t, func(r fixture) {
+	everywhere(t, func(r rig) {
 		r.Put("a", "")
 		r.Put("b", "")
 		r.Flush()
@@ -216,8 +214,8 @@ func TestProgressComesAfterTheEventsThatItCovers(t *testing.T) {
 	})
 }
 
-func TestLaterEventsDoNotOvertakeAQueuedProgressNotification(t *testing.T) {
-	run(t, historytest.Options{}, Options{}, func(r fixture) {
+func TestLaterEventsDoNotOvertakeAQueuedProgressNotice(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
 		c := r.connect()
 		c.setReading(false)
 		c.watch(Request{Range: prefix("a")})
@@ -232,9 +230,9 @@ func TestLaterEventsDoNotOvertakeAQueuedProgressNotification(t *testing.T) {
 	})
 }
 
-// etcd's client applies a stream's progress notification to every watch that it knows of by then.
-func TestANewWatchDoesNotOvertakeAQueuedProgressNotification(t *testing.T) {
-	run(t, historytest.Options{}, Options{}, func(r fixture) {
+// The client gives a stream's notice to every watch that it knows of by then.
+func TestANewWatchDoesNotOvertakeAQueuedProgressNotice(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
 		c := r.connect()
 		c.setReading(false)
 		c.watch(Request{Range: prefix("a")})
@@ -251,23 +249,23 @@ func TestANewWatchDoesNotOvertakeAQueuedProgressNotification(t *testing.T) {
 
 // etcd's #15271 and #20221: the client has seen revision 4 on another node.
 func TestAWatchThatResumesOnANodeThatIsBehindNeverGoesBackInTime(t *testing.T) {
-	run(t, historytest.Options{}, Options{ProgressInterval: time.Second}, func(r fixture) {
+	run(t, historytest.Options{}, Options{ProgressInterval: time.Second}, func(r rig) {
 		c := r.connect()
 		c.watch(Request{Range: prefix("a"), Start: 5, Progress: true})
 		r.Put("a", "")
 		c.must(c.RequestProgress(r.t.Context()))
 		settle()
-		r.SkipAhead(func() { r.Put("a", "") })
+		r.Away(func() { r.Put("a", "") })
 		settle()
-		r.SkipAhead(func() { r.Put("a", ""); r.Put("a", "") })
+		r.Away(func() { r.Put("a", ""); r.Put("a", "") })
 		settle()
 		c.verify()
 	})
 }
 
-func TestProgressNotificationsComeOnlyAfterAnIntervalWithoutEvents(t *testing.T) {
-	const interval = 200 * time.Second // settle lasts between one and two intervals
-	run(t, historytest.Options{}, Options{ProgressInterval: interval}, func(r fixture) {
+func TestNoticesComeOnlyAfterAnIntervalWithoutEvents(t *testing.T) {
+	const interval = 200 * time.Second // settle takes between one and two
+	run(t, historytest.Options{}, Options{ProgressInterval: interval}, func(r rig) {
 		c := r.connect()
 		c.watch(Request{Range: prefix("a"), Progress: true})
 		c.watch(Request{Range: prefix("b"), Progress: true})
@@ -278,7 +276,7 @@ func TestProgressNotificationsComeOnlyAfterAnIntervalWithoutEvents(t *testing.T)
 }
 
 func TestAJumpEndsTheWatchesThatItWouldLeaveAGapIn(t *testing.T) {
-	everywhere(t, func(r fixture) {
+	everywhere(t, func(r rig) {
 		c := r.connect()
 		c.watch(Request{Range: prefix("a")})
 		c.expect("1 created at 1")
@@ -291,7 +289,7 @@ func TestAJumpEndsTheWatchesThatItWouldLeaveAGapIn(t *testing.T) {
 }
 
 func TestClosingAStreamFreesAllThatItHeld(t *testing.T) {
-	run(t, historytest.Options{RecentBytes: 1}, Options{StreamBytes: 1000}, func(r fixture) {
+	run(t, historytest.Options{RecentBytes: 1}, Options{StreamBytes: 1000}, func(r rig) {
 		s := r.hub.NewStream()
 		for start := range int64(3) {
 			if err := s.Watch(r.t.Context(), Request{Range: prefix("a"), Start: 50 * start}); err != nil {

@@ -1,8 +1,7 @@
-// Package abuse attacks a running cluster with one hostile client, while a well-behaved client, the
-// bystander, writes and watches. The bystander must be served, and the leader must not change.
+// Package abuse sets one hostile client on a running cluster, beside a bystander who
+// writes and watches. The bystander must be served, and the leader must stay.
 //
-// The attacks keep many cores busy, so most run only with -full. Without it a few run
-// briefly, and with time limits that a busy machine can meet. Each prints what the
+// The attacks keep many cores busy, so they run only with -full. Each prints what the
 // bystander saw. The packages under internal have a small test for each defence.
 package abuse
 
@@ -29,50 +28,24 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
 var (
-	full    = flag.Bool("full", false, "run all the attacks, at full size")
+	full    = flag.Bool("full", false, "run the attacks")
 	command = flag.String("binary", "", "attack this cairn command, and not one built from the tree")
 	length  = flag.Duration("length", 6*time.Second, "how long each attack lasts")
 )
 
 const (
-	// The bystander writes this often.
+	// The bystander writes this often, and gives each write and its event this long.
 	writeInterval = 10 * time.Millisecond
+	writeTimeout  = 5 * time.Second
 	// residentBytesMax ends an attack before it exhausts the machine.
 	residentBytesMax = 6 << 30
 )
-
-// writeTimeout is how long the bystander gives each write and its event.
-var writeTimeout = 5 * time.Second
-
-// shortForm names the tests that run without -full.
-var shortForm = []string{
-	"TestConnectionsThatSayNothing/users",
-	"TestMessagesThatAreNeverFinished/puts/open",
-	"TestGuessedPasswords",
-	"TestListsThatDoNotFitTogetherWait",
-	"TestIdleStreamsWithoutATokenBehindAProxy",
-}
-
-func TestMain(m *testing.M) {
-	if flag.Parse(); !*full {
-		*length, writeTimeout = time.Second, time.Minute
-	}
-	m.Run()
-}
-
-// sized returns a number for -full, or one for the short form.
-func sized(atFull, short int) int {
-	if *full {
-		return atFull
-	}
-	return short
-}
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -89,27 +62,20 @@ type target struct {
 	*cluster.Cluster
 	t      *testing.T
 	leader *cluster.Node
-	// address is where the attacker and the bystander connect: the leader's, or a proxy's.
-	address string
-	auth    bool
-	tls     *tls.Config // the bystander's, or nil
+	auth   bool
+	tls    *tls.Config // the bystander's, or nil
 
 	residentBytesMax int
 }
 
 func start(t *testing.T, auth bool, flags ...string) target {
 	if !*full {
-		if !slices.Contains(shortForm, t.Name()) {
-			t.Skip("needs -full")
-		}
-		t.Parallel()
-		flags = append(flags, "--leader-timeout", "3s")
+		t.Skip("needs -full")
 	}
 	ctx := clustertest.Context(t)
 	c := clustertest.Start(t, cluster.Config{Nodes: 3, Binary: *command, Flags: flags})
 	g, holder := target{Cluster: c, t: t, auth: auth, residentBytesMax: residentBytesMax}, must(c.Head(ctx)).Holder.Name
 	g.leader = c.Nodes()[slices.IndexFunc(c.Nodes(), func(n *cluster.Node) bool { return n.Name == holder })]
-	g.address = g.leader.ClientAddress
 	if !auth {
 		return g
 	}
@@ -124,22 +90,16 @@ func start(t *testing.T, auth bool, flags ...string) target {
 	return g
 }
 
-// behindProxy returns g with one proxy in front of it, which everyone shares.
-func (g target) behindProxy() target {
-	g.address = must(g.AddClientProxy(clustertest.Context(g.t), []string{g.leader.ClientAddress})).ClientAddress
-	return g
-}
-
 // withAndWithoutUsers runs test on a cluster with authentication, and on one without.
 func withAndWithoutUsers(t *testing.T, test func(target), flags ...string) {
 	t.Run("users", func(t *testing.T) { test(start(t, true, flags...)) })
 	t.Run("open", func(t *testing.T) { test(start(t, false, flags...)) })
 }
 
-// dialFrom connects from the loopback address that ends in host.
+// dialFrom connects to the leader from the loopback address that ends in host.
 func (g target) dialFrom(host byte) (net.Conn, error) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}
-	conn, err := dialer.DialContext(g.t.Context(), "tcp", g.address)
+	conn, err := dialer.DialContext(g.t.Context(), "tcp", g.leader.ClientAddress)
 	if err != nil {
 		return nil, io.ErrClosedPipe // without the port, so that outcomes add up
 	}
@@ -148,7 +108,7 @@ func (g target) dialFrom(host byte) (net.Conn, error) {
 }
 
 func (g target) dial() *grpc.ClientConn {
-	conn := must(grpc.NewClient(g.address,
+	conn := must(grpc.NewClient(g.leader.ClientAddress,
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30))))
 	g.t.Cleanup(func() { conn.Close() })
 	return conn
@@ -242,7 +202,7 @@ func (g target) standBy(attack context.Context) (times []time.Duration, _ error)
 	defer cancel(nil)
 	late := time.AfterFunc(writeTimeout, func() { cancel(fmt.Errorf("no answer in %v", writeTimeout)) })
 	defer late.Stop()
-	config := clientv3.Config{Endpoints: []string{g.address}, Logger: zap.NewNop(), Context: ctx, TLS: g.tls}
+	config := clientv3.Config{Endpoints: []string{g.leader.ClientAddress}, Logger: zap.NewNop(), Context: ctx, TLS: g.tls}
 	if g.auth {
 		config.Username, config.Password = "bystander", "bystander"
 	}

@@ -7,8 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/head"
 )
 
 // Prefix is where in the emulator's bucket the cluster lives.
@@ -36,7 +36,7 @@ func (c *Cluster) startEmulator(ctx context.Context) (err error) {
 // EmulatorURL returns the emulator's endpoint.
 func (c *Cluster) EmulatorURL() string { return "http://" + c.emulatorAddress }
 
-// Emulator returns the emulator's controls. The emulator knows each node as a client with the node's name.
+// Emulator steers the emulator, to which each node is the client of its name.
 func (c *Cluster) Emulator() emulator.Control { return emulator.Control{Endpoint: c.EmulatorURL()} }
 
 // EmulatorPID returns the emulator's process id.
@@ -74,7 +74,7 @@ func (c *Cluster) AwaitHead(ctx context.Context, what string, wanted func(head.H
 			return err
 		}
 		if h, err = head.Decode(stored); err != nil {
-			return permanentError{err}
+			return hopeless{err}
 		}
 		if !wanted(h) {
 			return fmt.Errorf("the head has epoch %d, holder %v, voters %v, tip %v", h.Epoch, h.Holder, h.Voters, h.Tip)

@@ -59,13 +59,10 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	return binary, nil
 })
 
-// productDirs are the top directories that hold the source of the cairn command.
-var productDirs = []string{"bucket", "client", "cmd", "embed", "internal"}
-
-// dependOnSources reads the product's directories. The go command notes which files a test looks
-// at, and would otherwise reuse the test's cached result after the product had changed.
+// dependOnSources lists the product's directories. The go command notes what a
+// test looks at, and would otherwise reuse its result after the product changed.
 func dependOnSources(root string) {
-	for _, dir := range productDirs {
+	for _, dir := range []string{"cmd", "internal"} {
 		_ = filepath.WalkDir(filepath.Join(root, dir), func(string, fs.DirEntry, error) error { return nil })
 	}
 }

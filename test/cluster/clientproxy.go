@@ -11,10 +11,11 @@ import (
 // A ClientProxy is `cairn proxy` on addresses that outlast its processes. One
 // goroutine at a time may use it.
 type ClientProxy struct {
-	Name, Binary               string
+	Name                       string
 	ClientAddress, HTTPAddress string
 
 	cluster   *Cluster
+	binary    string
 	args      []string
 	processes []*process // the newest last
 }
@@ -25,7 +26,7 @@ func (c *Cluster) AddClientProxy(ctx context.Context, endpoints []string, flags 
 	if err != nil {
 		return nil, err
 	}
-	p := &ClientProxy{cluster: c, Binary: binary}
+	p := &ClientProxy{cluster: c, binary: binary}
 	if err := c.ports.reserve(&p.ClientAddress, &p.HTTPAddress); err != nil {
 		return nil, err
 	}
@@ -41,7 +42,7 @@ func (c *Cluster) AddClientProxy(ctx context.Context, endpoints []string, flags 
 
 // Start starts a process, and waits until it is ready.
 func (p *ClientProxy) Start(ctx context.Context) error {
-	started, err := p.cluster.spawn(p.Name, p.Binary, p.args, nil)
+	started, err := p.cluster.spawn(p.Name, p.binary, p.args, nil)
 	if err != nil {
 		return err
 	}
@@ -62,7 +63,7 @@ func (p *ClientProxy) Kill() { p.process().kill() }
 
 // Stop sends SIGTERM, and waits for a clean exit.
 func (p *ClientProxy) Stop(ctx context.Context) error {
-	p.process().exitExpected.Store(true)
+	p.process().doomed.Store(true)
 	p.process().signal(syscall.SIGTERM)
 	return p.process().awaitExit(ctx)
 }

@@ -1,6 +1,6 @@
 // Package cluster runs the emulator and Cairn nodes as real processes on
-// loopback. It can kill, pause and partition them, and empty, fill or roll back their
-// disks. Tests use it through package clustertest, and benchmarks directly. It needs Linux.
+// loopback, and does to them what the world does to servers. It serves tests
+// (through package clustertest) and plain programs alike, and needs Linux.
 //
 // Any number of clusters may run at once, from any number of processes. Every
 // child dies with the process that started it.
@@ -14,22 +14,20 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // Config describes a cluster. The zero Config is an emulator with no nodes.
 type Config struct {
 	Nodes    int
-	Replicas int      // 0 means 3; see NoVoters
+	Replicas int      // 0 means 3
 	Flags    []string // more flags for every `cairn serve`
 	Env      []string // more environment for every node, as NAME=value
-	Zones    []string // of the first nodes, in order
 	// Proxies puts a proxy at each node's advertised peer address. Partitions need them.
 	Proxies bool
 	// Binary is the cairn command. If it is empty, Build makes one.
@@ -44,9 +42,6 @@ type Config struct {
 	// EmulatorAddress is where the emulator listens, if not on a free port of loopback.
 	EmulatorAddress string
 }
-
-// NoVoters, as Config.Replicas, stands for --replicas 0.
-const NoVoters = -1
 
 // A Cluster is one emulator and the nodes that live in its bucket. It is safe
 // for concurrent use.
@@ -65,16 +60,9 @@ type Cluster struct {
 	clientProxies []*ClientProxy
 }
 
-// ErrNeedsLinux is Start's error on other systems. Pausing a node, filling its disk, reserving
-// its ports and telling whose connection is whose all rely on Linux.
-var ErrNeedsLinux = errors.New("a cluster of real processes needs Linux")
-
 // Start launches the emulator and the nodes, and returns when all are ready.
 // The context bounds only the start.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
-	if runtime.GOOS != "linux" {
-		return nil, ErrNeedsLinux
-	}
 	c := &Cluster{config: config}
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())
@@ -128,10 +116,6 @@ func (c *Cluster) NewNode(flags ...string) (*Node, error) {
 		"--peer-listen", n.PeerAddress, "--peer-advertise", advertised,
 		"--replicas", strconv.Itoa(c.Replicas()),
 	}, c.config.Flags, flags)
-	if i := len(c.nodes); i < len(c.config.Zones) {
-		n.Zone = c.config.Zones[i]
-		n.Flags = append(n.Flags, "--zone", n.Zone)
-	}
 	// The emulator tells its callers apart by their access keys.
 	n.Env = append([]string{"AWS_ACCESS_KEY_ID=" + n.Name, "AWS_SECRET_ACCESS_KEY=none", "AWS_SESSION_TOKEN="}, c.config.Env...)
 	c.nodes = append(c.nodes, n)
@@ -149,7 +133,7 @@ func (c *Cluster) AddNode(flags ...string) (*Node, error) {
 }
 
 // Replicas returns the nodes' --replicas.
-func (c *Cluster) Replicas() int { return max(cmp.Or(c.config.Replicas, 3), 0) }
+func (c *Cluster) Replicas() int { return cmp.Or(c.config.Replicas, 3) }
 
 // Nodes returns every node, running or not, in the order of their names.
 func (c *Cluster) Nodes() []*Node {
@@ -175,7 +159,7 @@ func (c *Cluster) Endpoints() []string {
 // AwaitReady waits until every node that was started, and not stopped, is ready.
 func (c *Cluster) AwaitReady(ctx context.Context) error {
 	for _, n := range c.Nodes() {
-		if p := n.process(); p != nil && !p.exitExpected.Load() {
+		if p := n.process(); p != nil && !p.doomed.Load() {
 			if err := n.AwaitReady(ctx); err != nil {
 				return err
 			}
@@ -235,8 +219,8 @@ const (
 	attemptTimeout = 5 * time.Second
 )
 
-// A permanentError makes Await give up at once.
-type permanentError struct{ error }
+// A hopeless error ends an Await.
+type hopeless struct{ error }
 
 // Await polls until attempt returns nil. If the context ends first, the error
 // says what was awaited and how the last attempt failed.
@@ -246,7 +230,7 @@ func Await(ctx context.Context, what string, attempt func(context.Context) error
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		err := attempt(attemptCtx)
 		cancel()
-		if err == nil || errors.As(err, new(permanentError)) {
+		if err == nil || errors.As(err, new(hopeless)) {
 			return err
 		}
 		if last == nil || ctx.Err() == nil {

@@ -111,7 +111,7 @@ func TestCloseReportsRacesAndUnaskedExits(t *testing.T) {
 		t.Fatal(err)
 	}
 	n[1].process().signal(syscall.SIGKILL)
-	<-n[1].process().child.Exited()
+	<-n[1].process().exited
 	report := fmt.Sprint(c.Close())
 	if !strings.Contains(report, "n0 crashed or raced") || !strings.Contains(report, "unasked, n1") {
 		t.Error("Close reported:", report)

@@ -2,8 +2,6 @@ package cluster
 
 import (
 	"bufio"
-	"bytes"
-	"context"
 	"fmt"
 	"net"
 	"os"
@@ -108,8 +106,8 @@ func (n *network) close() {
 	n.relays.Wait()
 }
 
-// pass waits until a link is not cut. Finding the node that dialled is slow, so it calls from only while
-// there are cuts.
+// pass returns when a link is not cut. Finding a dialler is slow, so it asks
+// only while there are cuts.
 func (n *network) pass(from func() *Node, to *Node) {
 	n.mu.Lock()
 	whole := n.cuts == nil
@@ -137,8 +135,8 @@ func (n *network) limit(from func() *Node, to *Node) int64 {
 	return n.bytesPerSecond.Load()
 }
 
-// proxy forwards connections to a node's peer port until the listener is closed. The listener is closed when
-// the node exits, so that the advertised address refuses connections as the node's own would.
+// proxy relays connections to a node's peer port until the listener is closed.
+// That happens when the node exits, so that its address refuses as its own would.
 func (c *Cluster) proxy(to *Node) (net.Listener, error) {
 	return c.network.listen(to.proxyAddress, func(dialled net.Conn) {
 		from := sync.OnceValue(func() *Node { return c.dialler(dialled) })
@@ -148,15 +146,7 @@ func (c *Cluster) proxy(to *Node) (net.Listener, error) {
 }
 
 func (n *network) listen(address string, serve func(net.Conn)) (net.Listener, error) {
-	// A child that is being started holds a copy of every socket until it executes its command. So
-	// the listener that was closed at this address a moment ago may still be open.
-	ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
-	defer cancel()
-	var listener net.Listener
-	err := Await(ctx, address+" to be free", func(context.Context) (err error) {
-		listener, err = net.Listen("tcp", address)
-		return err
-	})
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -183,7 +173,7 @@ func (n *network) relay(dialled net.Conn, address string, from func() *Node, to 
 	n.pump(dialled, target, from, to)
 }
 
-// pump copies src to dst, and then closes both. A cut holds up the close too.
+// pump copies src to dst, and then closes both. Even the close must pass.
 func (n *network) pump(dst, src net.Conn, from func() *Node, to *Node) {
 	defer dst.Close()
 	defer src.Close()
@@ -207,14 +197,8 @@ func (n *network) pump(dst, src net.Conn, from func() *Node, to *Node) {
 	}
 }
 
-// lookups bounds the searches of the kernel's socket table that run at once. Unbounded, they can starve the
-// relays on a busy machine. The nodes then dial again, and each new connection starts another search.
-var lookups = make(chan struct{}, 8)
-
 // dialler returns the node whose process holds conn's other end, or nil.
 func (c *Cluster) dialler(conn net.Conn) *Node {
-	lookups <- struct{}{}
-	defer func() { <-lookups }()
 	// The kernel's table can skip a row when it changes under a reader.
 	const attempts = 3
 	for range attempts {
@@ -239,7 +223,7 @@ func farSocket(conn net.Conn) string {
 	near := fmt.Sprintf(":%04X", conn.LocalAddr().(*net.TCPAddr).Port)
 	const localColumn, remoteColumn, inodeColumn = 1, 2, 9
 	for rows := bufio.NewScanner(table); rows.Scan(); {
-		if !bytes.Contains(rows.Bytes(), []byte(far)) {
+		if !strings.Contains(rows.Text(), far) {
 			continue
 		}
 		row := strings.Fields(rows.Text())

@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 )
@@ -21,7 +22,6 @@ import (
 type Node struct {
 	// Name is also the node's access key at the emulator.
 	Name    string
-	Zone    string // from Config.Zones
 	DataDir string
 	// The addresses that it listens on, as host:port.
 	ClientAddress, PeerAddress, HTTPAddress string
@@ -97,8 +97,8 @@ func (n *Node) Stop(ctx context.Context) error {
 	return n.AwaitExit(ctx)
 }
 
-// MayExit keeps Close from reporting an error if the process ends by itself.
-func (n *Node) MayExit() { n.process().exitExpected.Store(true) }
+// MayExit says that it is no misbehaviour if the process ends by itself.
+func (n *Node) MayExit() { n.process().doomed.Store(true) }
 
 // AwaitExit waits for the process to exit, as it then may, and returns an error
 // unless its status was 0.
@@ -187,7 +187,17 @@ func (n *Node) backupDir() string { return n.DataDir + ".backup" }
 
 // SetDiskFull makes every write of the running process to a file fail, or work
 // again. It limits the size of files, which unlike a small mount needs no root.
-func (n *Node) SetDiskFull(full bool) error { return forbidFileWrites(n.PID(), full) }
+func (n *Node) SetDiskFull(full bool) error {
+	var limit unix.Rlimit
+	if err := unix.Prlimit(n.PID(), unix.RLIMIT_FSIZE, nil, &limit); err != nil {
+		return err
+	}
+	limit.Cur = limit.Max
+	if full {
+		limit.Cur = 0
+	}
+	return unix.Prlimit(n.PID(), unix.RLIMIT_FSIZE, &limit, nil)
+}
 
 // Log returns all that the node's processes have printed.
 func (n *Node) Log() string {

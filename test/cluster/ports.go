@@ -21,7 +21,7 @@ func (p *ports) reserve(addresses ...*string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, address := range addresses {
-		socket, err := newSocket()
+		socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 		if err != nil {
 			return fmt.Errorf("reserve a port: %w", err)
 		}

@@ -8,56 +8,68 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/cairn-kv/cairn/test/child"
 )
 
 // excerptBytes bounds how much of a log an error quotes.
 const excerptBytes = 6 << 10
 
-// A process is one run of a command. What is done to it is noted in its log, among its output.
+// A process is one run of the cairn command.
 type process struct {
-	child    *child.Process
 	name     string
 	cmd      *exec.Cmd
 	log      *os.File
 	logStart int64 // where its output begins in the log
-	logEnd   int64 // where its output ends; valid once it has exited
 
-	paused       atomic.Bool
-	exitExpected atomic.Bool
+	paused  atomic.Bool
+	doomed  atomic.Bool // its exit was asked for, or is expected
+	exited  chan struct{}
+	exitErr error // set before exited is closed, as is logEnd
+	logEnd  int64
 }
 
-// spawn starts a command, and appends its output to the log called name. The cleanups run
-// before any method reports that the process has exited.
+// spawn starts cairn, appending its output to name's log. The cleanups run
+// before anyone is told of its exit.
 func (c *Cluster) spawn(name, binary string, args, env []string, cleanups ...func()) (*process, error) {
 	log, err := os.OpenFile(filepath.Join(c.LogDir(), name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
 	}
-	p := &process{name: name, cmd: exec.Command(binary, args...), log: log}
+	p := &process{name: name, cmd: exec.Command(binary, args...), log: log, exited: make(chan struct{})}
 	p.cmd.Env = append(os.Environ(), env...)
-	// Hiding the file makes exec use a pipe, so the process can still log after SetDiskFull.
+	// Hiding the file makes exec use a pipe, which SetDiskFull leaves working.
 	p.cmd.Stdout = &pipeTo{log}
 	p.cmd.Stderr = p.cmd.Stdout
+	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	p.note("start " + strings.Join(args, " "))
 	p.logStart = p.logSize()
-	p.child, err = child.Start(p.cmd, append(cleanups, p.closeLog)...)
-	if err != nil {
+
+	started := make(chan error)
+	go func() {
+		// The death signal comes when the starting thread ends, so keep that one.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := p.cmd.Start()
+		started <- err
+		if err == nil {
+			p.exitErr = p.cmd.Wait()
+			for _, cleanup := range cleanups {
+				cleanup()
+			}
+			p.logEnd = p.logSize()
+			p.note(p.cmd.ProcessState.String())
+		}
 		log.Close()
+		close(p.exited)
+	}()
+	if err := <-started; err != nil {
 		return nil, fmt.Errorf("start %s: %w", name, err)
 	}
 	return p, nil
-}
-
-func (p *process) closeLog() {
-	p.logEnd = p.logSize()
-	p.note(p.cmd.ProcessState.String())
-	p.log.Close()
 }
 
 type pipeTo struct{ file *os.File }
@@ -77,20 +89,27 @@ func (p *process) logSize() int64 {
 	return info.Size()
 }
 
-func (p *process) pid() int { return p.child.PID() }
+func (p *process) pid() int { return p.cmd.Process.Pid }
 
-func (p *process) running() bool { return p.child.Running() }
+func (p *process) running() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
 
 func (p *process) signal(s syscall.Signal) {
 	p.note("sent the signal: " + s.String())
-	p.child.Signal(s)
+	_ = p.cmd.Process.Signal(s) // it fails only if the process is gone
 }
 
 func (p *process) kill() {
 	if p.running() {
-		p.exitExpected.Store(true)
+		p.doomed.Store(true)
 		p.signal(syscall.SIGKILL)
-		<-p.child.Exited()
+		<-p.exited
 	}
 }
 
@@ -121,7 +140,7 @@ func (p *process) resume() {
 func (p *process) await(ctx context.Context, ready func(context.Context) error) error {
 	return Await(ctx, p.name+" to be ready", func(ctx context.Context) error {
 		if !p.running() {
-			return permanentError{p.exitError()}
+			return hopeless{p.exitError()}
 		}
 		return ready(ctx)
 	})
@@ -130,8 +149,8 @@ func (p *process) await(ctx context.Context, ready func(context.Context) error) 
 // awaitExit returns an error unless the process exits with status 0.
 func (p *process) awaitExit(ctx context.Context) error {
 	select {
-	case <-p.child.Exited():
-		if p.child.Wait() != nil {
+	case <-p.exited:
+		if p.exitErr != nil {
 			return p.exitError()
 		}
 		return nil
@@ -156,14 +175,13 @@ func (p *process) exitError() error {
 
 var crash = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )|http: panic serving`)
 
-// misbehaviour returns an error if a process that has exited panicked, had a data race, or was not expected
-// to exit.
+// misbehaviour judges a process that has exited.
 func (p *process) misbehaviour() error {
 	output := p.output()
 	if at := crash.FindIndex(output); at != nil {
 		return fmt.Errorf("%s crashed or raced:\n%s", p.name, output[at[0]:min(at[0]+excerptBytes, len(output))])
 	}
-	if !p.exitExpected.Load() {
+	if !p.doomed.Load() {
 		return fmt.Errorf("unasked, %w", p.exitError())
 	}
 	return nil

@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -194,40 +194,6 @@ func TestASpareThatIsTooSmallForTheDataDoesNotVoteAndSaysWhy(t *testing.T) {
 	}
 	must(t, errorOf(c.AwaitHead(ctx, "three voters", func(h head.Head) bool { return len(h.Voters) == 3 })))
 	must(t, errorOf(client.Put(ctx, "yet another", "key")))
-
-	// Nor may one that starts while nobody leads, and so never meets the processes that the head names.
-	for _, n := range c.Nodes() {
-		n.Kill()
-	}
-	restores := strings.Count(spare.Log(), "restored from the bucket")
-	must(t, spare.Start())
-	must(t, cluster.Await(ctx, "the spare's restore", func(context.Context) error {
-		if strings.Count(spare.Log(), "restored from the bucket") == restores {
-			return errors.New("its log tells of none")
-		}
-		return nil
-	}))
-	// The voters can answer a takeover long before they have restored, which is when they can try for the lease themselves.
-	for _, n := range c.Others(spare) {
-		must(t, c.Emulator().SetClient(ctx, n.Name, emulator.Settings{BytesPerSecond: 20_000}))
-		must(t, n.Start())
-	}
-	must(t, cluster.Await(ctx, "the spare to refuse the lease again", func(ctx context.Context) error {
-		if h, err := c.Head(ctx); err == nil && h.Holder.Name == spare.Name {
-			t.Fatal("the spare has taken the lease")
-		}
-		if body, _ := spare.Get(ctx, "/readyz"); !strings.Contains(string(body), "does not fit") {
-			return fmt.Errorf("it says %q", body)
-		}
-		return nil
-	}))
-	for _, n := range c.Others(spare) {
-		must(t, c.Emulator().ResetClient(ctx, n.Name))
-	}
-	must(t, errorOf(client.Put(ctx, "after a crash", "key")))
-	for _, n := range c.Others(spare) {
-		must(t, n.AwaitReady(ctx))
-	}
 
 	must(t, errorOf(client.Delete(ctx, "/keys/", clientv3.WithPrefix())))
 	must(t, leader.Stop(ctx))

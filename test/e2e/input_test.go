@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -118,7 +118,7 @@ func TestBadFlagsAreRefusedBeforeAnythingIsWritten(t *testing.T) {
 	c := clustertest.Start(t, cluster.Config{})
 	for _, bad := range []struct{ flag, value, reason string }{
 		{"--no-such-flag", "1", "no-such-flag"},
-		{"--replicas", "-1", "replicas"},
+		{"--replicas", "0", "replicas"},
 		{"--replicas", "three", "replicas"},
 		{"--lease", "-1s", "lease"},
 		{"--memory-bytes", "512", "memory-bytes"},
@@ -159,7 +159,7 @@ func TestDataDirectoryOfAnotherClusterOrNodeIsRefused(t *testing.T) {
 		before := files(t, c.BucketDir())
 		requireRefusal(t, c, "cluster", "--name", owner.Name, "--data-dir", owner.DataDir)
 		if !maps.EqualFunc(before, files(t, c.BucketDir()), bytes.Equal) {
-			t.Error("the refused node changed the bucket")
+			t.Error("the stranger changed the bucket")
 		}
 	}
 	requireRefusal(t, home, owner.Name, "--data-dir", owner.DataDir)

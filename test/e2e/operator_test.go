@@ -10,13 +10,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/cairn-kv/cairn/internal/server/status"
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/status"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -193,11 +192,8 @@ func TestReadinessSaysWhatIsMissing(t *testing.T) {
 	leader, err := c.Leader(clustertest.Context(t))
 	must(t, err)
 	survivor, other := c.Others(leader)[0], c.Others(leader)[1]
-	// Pause waits until every thread has stopped. One after the other, that could leave time for a takeover.
-	var pauses sync.WaitGroup
-	pauses.Go(other.Pause)
-	pauses.Go(leader.Pause)
-	pauses.Wait()
+	leader.Pause()
+	other.Pause()
 	awaitAnswer(survivor, "waiting for voters")
 
 	must(t, c.Emulator().Set(clustertest.Context(t), emulator.Settings{FailureRate: 1}))

@@ -7,16 +7,16 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cairn-kv/cairn/bucket/s3"
-	"github.com/cairn-kv/cairn/internal/server/status"
+	"github.com/cairn-kv/cairn/internal/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/status"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/faults/check"
 	"github.com/cairn-kv/cairn/test/faults/load"
-	"github.com/cairn-kv/cairn/test/faults/oracle"
+	"github.com/cairn-kv/cairn/test/faults/truth"
 )
 
-// Unlike the scenarios in test/faults, this one knows nothing of the emulator. It
+// Unlike the stories in test/faults, this one knows nothing of the emulator. It
 // leaves its cluster behind, under a fresh prefix.
 func TestFailoverOnARealStore(t *testing.T) {
 	if os.Getenv("CAIRN_TEST_BUCKET") == "" {
@@ -55,7 +55,7 @@ func TestFailoverOnARealStore(t *testing.T) {
 
 	b, err := s3.Open(t.Context(), bucket)
 	must(t, err)
-	reader := oracle.NewReader(b)
+	reader := truth.NewReader(b)
 	must(t, reader.Follow(clustertest.Context(t), func(revision int64) bool { return revision >= last }))
 	for _, violation := range check.Run(record, reader.History) {
 		t.Error(violation)

@@ -13,7 +13,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/faults/record"
@@ -86,7 +86,7 @@ func TestWithoutTheBucketWritesStopWhenTheLeaseLapsesAndReadsGoOn(t *testing.T) 
 			for _, address := range tr.cluster.Endpoints() {
 				tr.load.Burst(address)
 			}
-			tr.runLoad()
+			tr.carryOn()
 			tr.requireReadsAndWatches()
 			back := tr.load.Now()
 			tr.requireNoWrites(tr.end(), lapsed, back)
@@ -97,7 +97,7 @@ func TestWithoutTheBucketWritesStopWhenTheLeaseLapsesAndReadsGoOn(t *testing.T) 
 func TestWithoutTheBucketWritesStopWhenTheBacklogFillsAndReadsGoOn(t *testing.T) {
 	tr := begin(t, setup{flags: []string{"--lease", "10m", "--backlog-bytes", sized("300000", "200000000")}})
 	tr.setBucket(func(s *emulator.Settings) { s.Outage = emulator.OutageErrors })
-	tr.must(cluster.Await(tr.waitContext(), "writes to stop", func(context.Context) error {
+	tr.must(cluster.Await(tr.patience(), "writes to stop", func(context.Context) error {
 		was := tr.load.Revision()
 		time.Sleep(2 * time.Second)
 		if is := tr.load.Revision(); is != was {
@@ -109,37 +109,15 @@ func TestWithoutTheBucketWritesStopWhenTheBacklogFillsAndReadsGoOn(t *testing.T)
 	tr.end()
 }
 
-// The longer pause outlasts the streams between the nodes.
-func TestALeaderThatStallsWhileTheBucketIsDownGoesOnServing(t *testing.T) {
-	parallel(t)
-	for _, outage := range []emulator.Outage{emulator.OutageErrors, emulator.OutageSilence, emulator.OutageWrites} {
-		t.Run(string(outage), func(t *testing.T) {
-			// The lease must outlast the outage, for the writes to go on.
-			tr := begin(t, setup{flags: []string{"--lease", "10m"}})
-			tr.setBucket(func(s *emulator.Settings) { s.Outage = outage })
-			tr.awaitWrites(tr.cluster.Nodes()...)
-			leader := tr.leader()
-			for _, pause := range []time.Duration{time.Second, 3 * time.Second} {
-				leader.Pause()
-				time.Sleep(pause)
-				leader.Resume()
-				tr.awaitWrites(tr.cluster.Nodes()...)
-				tr.requireReadsAndWatches()
-			}
-			tr.end()
-		})
-	}
-}
-
 // requireReadsAndWatches needs each node to serve a linearizable read, and a
 // new watch of the change that it read at.
 func (tr *trial) requireReadsAndWatches() {
 	tr.Helper()
 	for _, n := range tr.cluster.Nodes() {
 		client := clustertest.Client(tr.T, n.ClientAddress)
-		read, err := client.Get(tr.waitContext(), "/")
+		read, err := client.Get(tr.patience(), "/")
 		tr.must(err)
-		watched := <-client.Watch(tr.waitContext(), "/", clientv3.WithPrefix(), clientv3.WithRev(read.Header.Revision))
+		watched := <-client.Watch(tr.patience(), "/", clientv3.WithPrefix(), clientv3.WithRev(read.Header.Revision))
 		if len(watched.Events) == 0 {
 			tr.Fatalf("%s delivered nothing of revision %d: %v", n, read.Header.Revision, watched.Err())
 		}
@@ -156,19 +134,19 @@ func TestCopyOfALiveBucketServesAnExactPrefixAndIsLeftUntouched(t *testing.T) {
 	takeCopy()
 	tr.leader().Kill()
 	takeCopy()
-	tr.heal()
+	tr.mend()
 	time.Sleep(sized(8*time.Second, 25*time.Second)) // until there has been a compaction
 	takeCopy()
 	tr.settle()
 
 	for _, dir := range copies {
 		c := clustertest.Start(t, cluster.Config{Nodes: 1, Flags: []string{"--read-only"}, BucketFrom: dir})
-		tr.must(tr.inspectCopy(tr.waitContext(), c))
-		if _, err := clustertest.Client(t, c.Endpoints()...).Put(tr.waitContext(), "key", "value"); err == nil || !strings.Contains(err.Error(), "read-only") {
+		tr.must(tr.inspectCopy(tr.patience(), c))
+		if _, err := clustertest.Client(t, c.Endpoints()...).Put(tr.patience(), "key", "value"); err == nil || !strings.Contains(err.Error(), "read-only") {
 			t.Errorf("a put to a read-only node: %v", err)
 		}
-		tr.must(c.Nodes()[0].Stop(tr.waitContext()))
-		usage, err := c.Emulator().Counters(tr.waitContext())
+		tr.must(c.Nodes()[0].Stop(tr.patience()))
+		usage, err := c.Emulator().Counters(tr.patience())
 		tr.must(err)
 		if usage.Total[emulator.Put].Requests+usage.Total[emulator.Delete].Requests > 0 {
 			t.Errorf("a read-only node wrote to the bucket: %+v", usage.Total)

@@ -9,11 +9,28 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"golang.org/x/sys/unix"
+
+	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
+
+// mountDisk gives a node that has never run a file system of its own, or skips the test.
+func mountDisk(t *testing.T, n *cluster.Node, bytes int) {
+	if err := os.MkdirAll(n.DataDir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if err := unix.Mount("tmpfs", n.DataDir, "tmpfs", 0, fmt.Sprint("size=", bytes)); err != nil {
+		t.Skipf("a real full disk needs the right to mount one: %v", err)
+	}
+	t.Cleanup(func() {
+		if err := unix.Unmount(n.DataDir, unix.MNT_DETACH); err != nil {
+			t.Error(err)
+		}
+	})
+}
 
 // startOnDisks starts a cluster whose nodes have disks of so many bytes each. With 0 they share the machine's.
 func startOnDisks(t *testing.T, config cluster.Config, diskBytes int) *cluster.Cluster {
@@ -88,7 +105,7 @@ func TestDisksThatTheLogFilledDuringAnOutageMendByThemselves(t *testing.T) {
 // overfill writes until every node has run out of space. The last writes are never confirmed.
 func (b *bulk) overfill(nodes []*cluster.Node) {
 	b.Helper()
-	ctx, stop := context.WithCancel(b.waitContext())
+	ctx, stop := context.WithCancel(b.patience())
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	defer stop()
@@ -108,7 +125,7 @@ func (b *bulk) overfill(nodes []*cluster.Node) {
 
 func (b *bulk) awaitLog(n *cluster.Node, text string) {
 	b.Helper()
-	b.must(cluster.Await(b.waitContext(), fmt.Sprintf("%s to say %q", n, text), func(context.Context) error {
+	b.must(cluster.Await(b.patience(), fmt.Sprintf("%s to say %q", n, text), func(context.Context) error {
 		if !strings.Contains(n.Log(), text) {
 			return fmt.Errorf("it has not; it is running: %v", n.Running())
 		}

@@ -10,7 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -21,9 +21,9 @@ func TestAKeyLeaseExpiresWhileWritesOutrunTheBucket(t *testing.T) {
 	b := beginBulk(t, cluster.Config{Nodes: 3, Flags: []string{"--backlog-bytes", "2MiB"}})
 	b.awaitAllVote()
 	client := clustertest.Client(t, b.leader().ClientAddress)
-	lease, err := client.Grant(b.waitContext(), ttlSeconds)
+	lease, err := client.Grant(b.patience(), ttlSeconds)
 	b.must(err)
-	put, err := client.Put(b.waitContext(), "/lock", "held", clientv3.WithLease(lease.ID))
+	put, err := client.Put(b.patience(), "/lock", "held", clientv3.WithLease(lease.ID))
 	b.must(err)
 	b.setBucket(func(s *emulator.Settings) { s.BytesPerSecond = 500_000 })
 
@@ -36,7 +36,7 @@ func TestAKeyLeaseExpiresWhileWritesOutrunTheBucket(t *testing.T) {
 			}
 		})
 	}
-	changes := <-client.Watch(b.waitContext(), "/lock", clientv3.WithRev(put.Header.Revision+1))
+	changes := <-client.Watch(b.patience(), "/lock", clientv3.WithRev(put.Header.Revision+1))
 	stop()
 	running.Wait()
 	b.setBucket(func(*emulator.Settings) {})
@@ -51,7 +51,7 @@ func TestAFollowerThatIsFarBehindRenewsKeyLeases(t *testing.T) {
 	const ttlSeconds, linkRate = 600, 20_000
 	b := beginBulk(t, cluster.Config{Nodes: 3, Proxies: true, Flags: []string{"--leader-timeout", "10s"}})
 	b.awaitAllVote()
-	ctx, leader, follower := b.waitContext(), b.leader(), b.follower()
+	ctx, leader, follower := b.patience(), b.leader(), b.follower()
 	near, far := clustertest.Client(t, leader.ClientAddress), clustertest.Client(t, follower.ClientAddress)
 	b.must(errors.Join(
 		errorOf(near.UserAdd(ctx, "root", "secret")), errorOf(near.UserGrantRole(ctx, "root", "root")),

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/faults/record"
 )
@@ -27,7 +27,7 @@ func TestLeaderPausedPastItsLeaseCommitsAndUploadsNothing(t *testing.T) {
 	time.Sleep(frozen + pause - tr.load.Now())
 	// These queue at its socket, and must not be answered from its stale state.
 	tr.load.Burst(leader.ClientAddress)
-	tr.runLoad()
+	tr.carryOn()
 
 	woke := time.Now()
 	leader.Resume()
@@ -61,7 +61,7 @@ func (tr *trial) pauseLeaderAwaitingAHeadPut() (leader *cluster.Node) {
 			return r.Client == leader.Name && r.Operation == emulator.Put && r.Object == headObject && r.Status == 0
 		})
 	}
-	tr.must(cluster.Await(tr.waitContext(), "a put of the head", func(context.Context) error {
+	tr.must(cluster.Await(tr.patience(), "a put of the head", func(context.Context) error {
 		if leader = tr.leader(); awaiting() {
 			if leader.Pause(); awaiting() {
 				return nil
@@ -75,7 +75,7 @@ func (tr *trial) pauseLeaderAwaitingAHeadPut() (leader *cluster.Node) {
 
 func (tr *trial) bucketLog(since time.Time) []emulator.Request {
 	tr.Helper()
-	log, err := tr.cluster.Emulator().Log(tr.waitContext(), since)
+	log, err := tr.cluster.Emulator().Log(tr.patience(), since)
 	tr.must(err)
 	return log
 }
@@ -96,8 +96,8 @@ func TestLeaderPausedWithinItsLeaseCommitsNothingAndServesNoStaleRead(t *testing
 		tr.setBucket(func(s *emulator.Settings) { s.Outage = emulator.OutageSilence }, leader)
 		tr.load.Burst(leader.ClientAddress)
 		leader.Resume()
-		tr.runLoad()
-		tr.heal()
+		tr.carryOn()
+		tr.mend()
 		tr.awaitAllVote()
 		tr.awaitWrites(leader)
 	}
@@ -131,7 +131,7 @@ func TestMajorityTakesOverFromALeaderThatIsCutOff(t *testing.T) {
 			cut(tr, leader)
 			tr.awaitSuccessor(leader)
 			tr.load.Burst(leader.ClientAddress)
-			tr.runLoad()
+			tr.carryOn()
 			tr.requireNoFailures(tr.end(), func(op *record.Op) bool { return op.Endpoint == leader.ClientAddress })
 		})
 	}
@@ -139,7 +139,7 @@ func TestMajorityTakesOverFromALeaderThatIsCutOff(t *testing.T) {
 
 // recordObject returns the name in the emulator of n's record.
 func (tr *trial) recordObject(n *cluster.Node) string {
-	h, err := tr.cluster.Head(tr.waitContext())
+	h, err := tr.cluster.Head(tr.patience())
 	tr.must(err)
 	return cluster.Prefix + "/" + archive.NodeName(h.Cluster, n.Name)
 }

@@ -17,8 +17,8 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/client"
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -28,7 +28,7 @@ func TestASurvivorIsReadyForClientsAsSoonAsItHasANewLeader(t *testing.T) {
 	tr := beginBulk(t, cluster.Config{Nodes: 3, Proxies: true})
 	before, leader := tr.awaitAllVote(), tr.leader()
 	conn := clustertest.Client(t, tr.follower().ClientAddress).ActiveConnection()
-	views, err := conn.NewStream(tr.waitContext(), &grpc.StreamDesc{ServerStreams: true}, extension.FollowPath)
+	views, err := conn.NewStream(tr.patience(), &grpc.StreamDesc{ServerStreams: true}, extension.FollowPath)
 	tr.must(err)
 	tr.must(views.SendMsg(new(wrapperspb.BytesValue)))
 	await := func(wanted func(*extension.View) bool) *extension.View {
@@ -200,23 +200,12 @@ func (d *delays) start(ctx context.Context, connect func() *clientv3.Client, ann
 		_, err := announcer.Put(ctx, "time", strconv.FormatInt(time.Now().UnixNano(), 10))
 		return err
 	})
-	// Every kind has two connections on each of the three nodes.
+	// The proxy deals connections out in turn, each at its first call. So every kind has two on each node.
 	const perKind = 6
-	byMember := map[uint64][]*clientv3.Client{}
 	var all []*clientv3.Client
-	for full := 0; full < 3; {
-		c := connect()
-		if r, err := c.Get(ctx, "absent"); err == nil {
-			byMember[r.Header.MemberId] = append(byMember[r.Header.MemberId], c)
-			if len(byMember[r.Header.MemberId]) == perKind {
-				full++
-			}
-		}
-	}
-	for i := range perKind {
-		for _, clients := range byMember {
-			all = append(all, clients[i])
-		}
+	for i := range 3 * perKind {
+		all = append(all, connect())
+		_, _ = all[i].Get(ctx, "absent")
 	}
 	for i := range perKind {
 		writer, reader, watcher := all[i], all[perKind+i], all[2*perKind+i]

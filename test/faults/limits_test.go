@@ -9,14 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/faults/load"
 	"github.com/cairn-kv/cairn/test/faults/record"
 )
 
-// These scenarios keep the recorded clients running while the cluster is short of
+// These stories keep the recorded clients running while the cluster is short of
 // quota, memory, bandwidth or disk, and take its leader away meanwhile.
 
 const (
@@ -26,15 +26,15 @@ const (
 	batchTTL = 10 * time.Second
 )
 
-// failures are the ways in which these scenarios lose a leader.
+// failures are the ways in which these stories lose a leader.
 var failures = []func(*cluster.Node){(*cluster.Node).Kill, (*cluster.Node).Pause}
 
 // fill writes a batch of keys, or as many as the quota has room for.
 func (tr *trial) fill(keys, valueBytes int) *load.Batch {
 	tr.Helper()
-	batch, err := tr.load.NewBatch(tr.waitContext(), batchTTL)
+	batch, err := tr.load.NewBatch(tr.patience(), batchTTL)
 	tr.must(err)
-	tr.must(batch.Fill(tr.waitContext(), keys, valueBytes))
+	tr.must(batch.Fill(tr.patience(), keys, valueBytes))
 	return batch
 }
 
@@ -49,7 +49,7 @@ func (tr *trial) failOver(leader *cluster.Node, fail func(*cluster.Node)) {
 	} else {
 		tr.must(leader.Start())
 	}
-	tr.must(tr.cluster.AwaitReady(tr.waitContext()))
+	tr.must(tr.cluster.AwaitReady(tr.patience()))
 	tr.awaitAllVote()
 }
 
@@ -60,7 +60,7 @@ func (tr *trial) removeAndFailOver(batch *load.Batch, remove func(*load.Batch, s
 	remove(batch, endpoints[rand.N(len(endpoints))])
 	time.Sleep(rand.N(sized(8*time.Millisecond, 100*time.Millisecond)))
 	tr.failOver(leader, fail)
-	tr.must(batch.AwaitGone(tr.waitContext()))
+	tr.must(batch.AwaitGone(tr.patience()))
 }
 
 func (tr *trial) requireNoSpace(rec record.Record) {
@@ -77,7 +77,7 @@ func TestAStoreAtItsQuotaRefusesOnlyWhileItIsFullThroughFailovers(t *testing.T) 
 	for _, fail := range slices.Repeat(failures, sized(1, 2)) {
 		batch := tr.fill(quotaBytes, sized(100, 5000))
 		tr.failOver(tr.leader(), fail)
-		tr.must(batch.Fill(tr.waitContext(), quotaBytes, 100))
+		tr.must(batch.Fill(tr.patience(), quotaBytes, 100))
 		tr.removeAndFailOver(batch, (*load.Batch).Delete, fail)
 	}
 	tr.requireNoSpace(tr.end())
@@ -113,12 +113,12 @@ func TestWritesThatQueueForASlowLinkToTheBucketSurviveFailovers(t *testing.T) {
 	tr.setBucket(func(s *emulator.Settings) { s.BytesPerSecond = linkRate })
 	stop := tr.keepFilling(sized(4_000_000, 50_000_000))
 	for _, fail := range failures {
-		tr.runLoad()
+		tr.carryOn()
 		leader := tr.leader()
 		fail(leader)
 		tr.awaitSuccessor(leader)
-		tr.runLoad()
-		tr.heal()
+		tr.carryOn()
+		tr.mend()
 		tr.awaitAllVote()
 		tr.setBucket(func(s *emulator.Settings) { s.BytesPerSecond = linkRate })
 	}
@@ -155,16 +155,16 @@ func TestNodesKilledWithReallyFullDisksKeepEveryPromise(t *testing.T) {
 	tr.setBucket(func(s *emulator.Settings) { s.Outage = emulator.OutageErrors })
 	stop := tr.keepFilling(2 * diskBytes)
 	// A leader and one follower are enough to confirm writes, so the last disk may never fill.
-	tr.must(cluster.Await(tr.waitContext(), "two disks to fill", func(context.Context) error {
+	tr.must(cluster.Await(tr.patience(), "two disks to fill", func(context.Context) error {
 		if roomy := slices.DeleteFunc(slices.Clone(nodes), ranOutOfSpace); len(roomy) > 1 {
 			return fmt.Errorf("%v have room", roomy)
 		}
 		return nil
 	}))
 	stop()
-	tr.runLoad()
+	tr.carryOn()
 	together(nodes, (*cluster.Node).Kill)
-	tr.heal()
+	tr.mend()
 	tr.awaitAllVote()
 	tr.failOver(tr.leader(), (*cluster.Node).Kill)
 	tr.end()
@@ -178,7 +178,7 @@ func TestSmallNodesKeepEveryPromiseWithinTheirMemory(t *testing.T) {
 		batch := tr.fill(sized(largeKeys, 15_000), sized(5000, 10_000))
 		behind := tr.follower()
 		behind.Pause()
-		tr.runLoad()
+		tr.carryOn()
 		behind.Resume()
 		tr.awaitWrites(behind)
 		tr.awaitAllVote()

@@ -11,8 +11,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -60,7 +60,7 @@ func (b *bulk) write(totalBytes, bytesPerSecond int, through ...*cluster.Node) {
 }
 
 func (b *bulk) put(client *clientv3.Client) {
-	for ctx := b.waitContext(); ; time.Sleep(100 * time.Millisecond) {
+	for ctx := b.patience(); ; time.Sleep(100 * time.Millisecond) {
 		err := b.putOnce(ctx, client)
 		if err == nil {
 			return
@@ -93,12 +93,12 @@ func (b *bulk) awaitFlush(revision int64) head.Head {
 // requireAllOn needs the node to have every confirmed write.
 func (b *bulk) requireAllOn(n *cluster.Node) {
 	b.Helper()
-	b.must(n.AwaitReady(b.waitContext()))
+	b.must(n.AwaitReady(b.patience()))
 	client := clustertest.Client(b.T, n.ClientAddress)
-	_, err := client.Get(b.waitContext(), "/") // so that the node has caught up
+	_, err := client.Get(b.patience(), "/") // so that the node has caught up
 	b.must(err)
 	for key, value := range b.confirmed {
-		got, err := client.Get(b.waitContext(), key, clientv3.WithSerializable())
+		got, err := client.Get(b.patience(), key, clientv3.WithSerializable())
 		b.must(err)
 		if len(got.Kvs) != 1 || !bytes.Equal(got.Kvs[0].Value, value) {
 			b.Fatalf("%s has lost or changed %s", n, key)
@@ -153,8 +153,8 @@ func TestSlowLinksBetweenNodesCostTimeButNotTheLeader(t *testing.T) {
 // requireAllOnceRestored waits for a restore for as long as it keeps downloading.
 func (b *bulk) requireAllOnceRestored(n *cluster.Node) {
 	b.Helper()
-	for was := int64(0); n.AwaitReady(b.waitContext()) != nil; {
-		usage, err := b.cluster.Emulator().Counters(b.waitContext())
+	for was := int64(0); n.AwaitReady(b.patience()) != nil; {
+		usage, err := b.cluster.Emulator().Counters(b.patience())
 		b.must(err)
 		is := usage.ByClient[n.Name][emulator.Get].Bytes
 		if is == was || is > int64(3*len(b.confirmed)*bulkValueBytes) {

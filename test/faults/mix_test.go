@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 )
 
@@ -21,7 +21,7 @@ func TestRandomMixOfFaults(t *testing.T) {
 		nodes, replicas int
 		flags           []string
 	}{
-		{"3 nodes", 3, 3, nil}, {"5 nodes", 5, 5, nil}, {"3 voters and 2 learners", 5, 3, nil}, {"bucket mode", 3, cluster.NoVoters, nil},
+		{"3 nodes", 3, 3, nil}, {"5 nodes", 5, 5, nil}, {"3 voters and 2 learners", 5, 3, nil}, {"bucket mode", 3, 1, nil},
 		// What otherwise takes hundreds of megabytes: voters relay, and replay bypasses the cache.
 		{"relayed learners", 5, 3, []string{"--direct-bytes", "0", "--cache-bytes", "0"}},
 	} {
@@ -60,7 +60,7 @@ type nodeFault struct {
 var nodeFaults = map[string]nodeFault{
 	"kill":  {clean: true, strike: func(_ mix, n *cluster.Node) { n.Kill() }},
 	"pause": {clean: true, strike: func(_ mix, n *cluster.Node) { n.Pause() }},
-	"stop":  {clean: true, strike: func(m mix, n *cluster.Node) { m.must(n.Stop(m.waitContext())) }},
+	"stop":  {clean: true, strike: func(m mix, n *cluster.Node) { m.must(n.Stop(m.patience())) }},
 	"restart at once": {clean: true, strike: func(m mix, n *cluster.Node) {
 		n.Kill()
 		m.must(n.Start())
@@ -92,8 +92,8 @@ var nodeFaults = map[string]nodeFault{
 	}},
 }
 
-// bucketConditions are the ways in which the bucket may behave during a node's fault.
-var bucketConditions = []struct {
+// weathers are how the bucket behaves meanwhile.
+var weathers = []struct {
 	name   string
 	change func(*emulator.Settings)
 }{
@@ -108,36 +108,36 @@ var bucketConditions = []struct {
 
 func (m mix) round(name string) {
 	m.leader() // some node must say that it leads before each round
-	fault, condition := nodeFaults[name], "as usual"
+	fault, weather := nodeFaults[name], "as usual"
 	if m.random.IntN(2) == 0 {
-		w := bucketConditions[m.random.IntN(len(bucketConditions))]
-		condition = w.name
+		w := weathers[m.random.IntN(len(weathers))]
+		weather = w.name
 		m.setBucket(w.change)
 		time.Sleep(m.while(time.Second))
 	}
 	// Only a leader with neither voters nor the bucket may stop saying that it leads.
-	if m.cluster.Replicas() > 1 || condition != "gone" {
+	if m.cluster.Replicas() > 1 || weather != "gone" {
 		m.leader()
 	}
 	victims, minority := m.victims(!fault.losesData && m.random.IntN(3) == 0)
-	m.Logf("%s: %s %v, with the bucket %s", time.Now().Format("15:04:05.000"), name, victims, condition)
-	if name == "stop" && condition == "gone" {
+	m.Logf("%s: %s %v, with the bucket %s", time.Now().Format("15:04:05.000"), name, victims, weather)
+	if name == "stop" && weather == "gone" {
 		fault = nodeFaults["kill"] // a clean stop needs the bucket
 	}
 	for _, n := range victims {
 		fault.strike(m, n)
 		time.Sleep(m.while(300 * time.Millisecond)) // so that the next may fall within a takeover
 	}
-	if fault.clean && minority && condition == "as usual" {
+	if fault.clean && minority && weather == "as usual" {
 		m.awaitWrites(m.cluster.Others(victims...)...)
 	}
 	time.Sleep(m.while(sized(3*time.Second, 7*time.Second)))
 	for _, endpoint := range m.endpoints(victims...) {
 		m.load.Burst(endpoint)
 	}
-	m.heal()
+	m.mend()
 	m.awaitWrites(m.cluster.Nodes()...)
-	m.must(m.cluster.AwaitReady(m.waitContext()))
+	m.must(m.cluster.AwaitReady(m.patience()))
 }
 
 func (m mix) while(limit time.Duration) time.Duration {

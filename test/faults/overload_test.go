@@ -23,7 +23,7 @@ func TestWritesThatAnOverloadedLeaderTurnsAwayNeverApplyThoughItDies(t *testing.
 	for range 3 {
 		leader, before := tr.leader(), tr.load.Overloads()
 		stalls := 0
-		tr.must(cluster.Await(tr.waitContext(), "a write to be rejected", func(context.Context) error {
+		tr.must(cluster.Await(tr.patience(), "a write to be turned away", func(context.Context) error {
 			if tr.load.Overloads() > before {
 				return nil
 			}
@@ -41,7 +41,7 @@ func TestWritesThatAnOverloadedLeaderTurnsAwayNeverApplyThoughItDies(t *testing.
 		t.Logf("%s turned a write away after %d stalls", leader, stalls)
 		leader.Kill()
 		tr.awaitSuccessor(leader)
-		tr.heal()
+		tr.mend()
 		tr.awaitAllVote()
 	}
 	disperse()

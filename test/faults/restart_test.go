@@ -2,11 +2,12 @@ package faults
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/faults/record"
 )
@@ -20,8 +21,8 @@ func TestKilledNodeLosesNothingAndVotesAgainFromAnEmptyDisk(t *testing.T) {
 			victim.Kill()
 			tr.must(victim.WipeDisk())
 			tr.awaitWrites(tr.cluster.Others(victim)...)
-			tr.runLoad()
-			tr.heal()
+			tr.carryOn()
+			tr.mend()
 			tr.awaitHead("its new process to vote", func(h head.Head) bool {
 				return slices.ContainsFunc(h.Voters, func(m head.Member) bool { return m.Name == victim.Name && !before.Voters.Contains(m) })
 			})
@@ -43,7 +44,7 @@ func TestClusterShrinksToOneNodeAndGrowsBack(t *testing.T) {
 				dead = append(dead, victim)
 				tr.awaitHead("the voters to shrink", func(h head.Head) bool { return len(h.Voters) == votersLeft && !votes(h, victim) })
 				tr.awaitWrites(tr.cluster.Others(dead...)...)
-				tr.runLoad()
+				tr.carryOn()
 			}
 			if confirmed, h := tr.load.Revision(), tr.head(); h.Tip.Revision < confirmed {
 				t.Errorf("a lone node showed revision %d when the bucket had %d", confirmed, h.Tip.Revision)
@@ -64,7 +65,7 @@ func TestCleanlyStoppedClusterReturnsFromTheBucketAlone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			tr := begin(t, setup{keepHistory: true})
 			each(tr.cluster.Nodes(), func(n *cluster.Node) {
-				if err := n.Stop(tr.waitContext()); err != nil {
+				if err := n.Stop(tr.patience()); err != nil {
 					t.Error(err)
 				}
 			})
@@ -79,13 +80,39 @@ func TestCleanlyStoppedClusterReturnsFromTheBucketAlone(t *testing.T) {
 	}
 }
 
+func TestReplicasChangeAfterACleanStopAndNotBefore(t *testing.T) {
+	tr := begin(t, setup{nodes: 5})
+	for _, replicas := range []int{5, 3} {
+		for _, n := range tr.cluster.Nodes() {
+			n.Flags = append(n.Flags, "--replicas", strconv.Itoa(replicas))
+		}
+		before := tr.head()
+		for _, n := range tr.cluster.Nodes() {
+			tr.must(n.Stop(tr.patience()))
+			tr.mend()
+		}
+		if h := tr.head(); h.Replicas != before.Replicas {
+			t.Fatalf("a rolling restart changed %d replicas to %d", before.Replicas, h.Replicas)
+		}
+		together(tr.cluster.Nodes(), func(n *cluster.Node) {
+			if err := n.Stop(tr.patience()); err != nil {
+				t.Error(err)
+			}
+		})
+		tr.mend()
+		tr.awaitHead("the new number of voters", func(h head.Head) bool { return len(h.Voters) == replicas && h.Quorum == replicas/2+1 })
+		tr.awaitWrites(tr.cluster.Nodes()...)
+	}
+	tr.end()
+}
+
 func TestAllNodesKilledAtOnceReturnWithTheirDisks(t *testing.T) {
 	tr := begin(t, setup{})
 	for range 3 {
 		together(tr.cluster.Nodes(), (*cluster.Node).Kill)
-		tr.heal()
+		tr.mend()
 		tr.awaitWrites(tr.cluster.Nodes()...)
-		tr.runLoad()
+		tr.carryOn()
 	}
 	tr.end()
 }
@@ -159,12 +186,12 @@ func TestRollingRestartFailsNoRequestOnTheNodesThatStayUp(t *testing.T) {
 	downtime := map[string][]span{}
 	for _, n := range append([]*cluster.Node{tr.leader()}, tr.cluster.Nodes()...) {
 		from := tr.load.Now()
-		tr.must(n.Stop(tr.waitContext()))
+		tr.must(n.Stop(tr.patience()))
 		if h := tr.head(); h.Holder.Name == n.Name && !h.Released {
 			t.Errorf("%s exited without handing over epoch %d", n, h.Epoch)
 		}
 		tr.must(n.Start())
-		tr.must(n.AwaitReady(tr.waitContext()))
+		tr.must(n.AwaitReady(tr.patience()))
 		downtime[n.ClientAddress] = append(downtime[n.ClientAddress], span{from, tr.load.Now()})
 	}
 	tr.requireNoFailures(tr.end(), func(op *record.Op) bool {

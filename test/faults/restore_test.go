@@ -11,7 +11,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/faults/record"
@@ -33,14 +33,14 @@ func TestRestoreFromALiveClusterHoldsExactlyTheKeysOfItsRevision(t *testing.T) {
 			forks[url] = tr.head().Tip.Revision - 7
 			tr.restore(url, "--revision", fmt.Sprint(forks[url]))
 		}
-		tr.heal()
+		tr.mend()
 		tr.awaitAllVote()
-		tr.runLoad()
+		tr.carryOn()
 	}
 	tr.end()
 
 	for url, revision := range forks {
-		listed, err := clustertest.Client(t, tr.readOnlyNode(url)).Get(tr.waitContext(), "", clientv3.WithPrefix())
+		listed, err := clustertest.Client(t, tr.readOnlyNode(url)).Get(tr.patience(), "", clientv3.WithPrefix())
 		tr.must(err)
 		got := map[string]record.KV{}
 		for _, kv := range listed.Kvs {
@@ -59,17 +59,17 @@ func TestReadOnlyNodeFollowsALiveClusterThroughFailovers(t *testing.T) {
 	mirror := tr.readOnlyNode(tr.cluster.BucketURL())
 	for range 2 {
 		tr.leader().Kill()
-		tr.runLoad()
-		tr.heal()
+		tr.carryOn()
+		tr.mend()
 		tr.awaitAllVote()
 	}
 	tr.awaitHead("some history to be dropped", func(h head.Head) bool { return h.Floor.Index > 0 })
 	tr.settle()
-	last := <-clustertest.Client(t, mirror).Watch(tr.waitContext(), "", clientv3.WithPrefix(), clientv3.WithRev(tr.load.Revision()))
+	last := <-clustertest.Client(t, mirror).Watch(tr.patience(), "", clientv3.WithPrefix(), clientv3.WithRev(tr.load.Revision()))
 	if len(last.Events) == 0 {
 		t.Fatal("the last write never reached it:", last.Err())
 	}
-	_, err := tr.load.Inspect(tr.waitContext(), mirror, true)
+	_, err := tr.load.Inspect(tr.patience(), mirror, true)
 	tr.must(err)
 	tr.judge()
 }
@@ -79,7 +79,7 @@ func (tr *trial) restore(to string, flags ...string) int64 {
 	tr.Helper()
 	binary, err := cluster.Build()
 	tr.must(err)
-	said, err := exec.CommandContext(tr.waitContext(), binary, append([]string{"restore", "--bucket", tr.cluster.BucketURL(), "--to", to}, flags...)...).CombinedOutput()
+	said, err := exec.CommandContext(tr.patience(), binary, append([]string{"restore", "--bucket", tr.cluster.BucketURL(), "--to", to}, flags...)...).CombinedOutput()
 	match := regexp.MustCompile(`as of revision (\d+)`).FindSubmatch(said)
 	if err != nil || match == nil {
 		tr.Fatalf("cairn restore %v: %v\n%s", flags, err, said)

@@ -12,15 +12,15 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/cairn-kv/cairn/client"
-	"github.com/cairn-kv/cairn/internal/base/certs/certstest"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/certs/certstest"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/faults/load"
 	"github.com/cairn-kv/cairn/test/faults/record"
 )
 
-// In these scenarios no client has a node of its own. Each takes one of three routes
-// to the cluster, on which docs/guide/clients.md promises that a failure is only a delay.
+// In these stories no client has a node of its own. Each takes one of three routes
+// to the cluster, on which docs/clients.md promises that a failure is only a delay.
 const (
 	viaProxy       = "the proxy"
 	viaPackage     = "client.New"
@@ -50,13 +50,13 @@ func threeRoutes(config clientv3.Config, proxy *cluster.ClientProxy, member uint
 
 func (tr *trial) addProxy(endpoints []string, flags ...string) *cluster.ClientProxy {
 	tr.Helper()
-	proxy, err := tr.cluster.AddClientProxy(tr.waitContext(), endpoints, flags...)
+	proxy, err := tr.cluster.AddClientProxy(tr.patience(), endpoints, flags...)
 	tr.must(err)
 	return proxy
 }
 
 // beginOnRoutes returns a trial whose clients are all on one node, which it returns
-// too. The proxy is told only of that node. No client compacts unless the scenario does.
+// too. The proxy is told only of that node. No client compacts unless the story does.
 func beginOnRoutes(t *testing.T, s setup, pick func(*trial) *cluster.Node) (tr *trial, home *cluster.Node) {
 	s.keepHistory, s.routes = true, func(tr *trial) []load.Route {
 		home = pick(tr)
@@ -69,7 +69,7 @@ func beginOnRoutes(t *testing.T, s setup, pick func(*trial) *cluster.Node) (tr *
 func (tr *trial) awaitService() (revision int64) {
 	tr.Helper()
 	tr.awaitWrites()
-	revision, err := tr.load.AwaitStreams(tr.waitContext())
+	revision, err := tr.load.AwaitStreams(tr.patience())
 	tr.must(err)
 	return revision
 }
@@ -94,7 +94,7 @@ func (tr *trial) rideOut(strike func()) {
 	strike()
 	tr.must(tr.load.Compact(covered))
 	tr.awaitService()
-	tr.runLoad()
+	tr.carryOn()
 	tr.awaitService()
 	tr.requireOnlyDelays(tr.end(), noExcuse)
 }
@@ -155,9 +155,9 @@ func TestRoutesWithTLSAndUsersRideOutAPausedLeader(t *testing.T) {
 		admin, err := client.New(config)
 		tr.must(err)
 		defer admin.Close()
-		_, addErr := admin.UserAdd(tr.waitContext(), "root", "password")
-		_, grantErr := admin.UserGrantRole(tr.waitContext(), "root", "root")
-		_, enableErr := admin.AuthEnable(tr.waitContext())
+		_, addErr := admin.UserAdd(tr.patience(), "root", "password")
+		_, grantErr := admin.UserGrantRole(tr.patience(), "root", "root")
+		_, enableErr := admin.AuthEnable(tr.patience())
 		tr.must(errors.Join(addErr, grantErr, enableErr))
 		config.Username, config.Password = "root", "password"
 
@@ -176,7 +176,7 @@ func TestKillingOrStoppingAProxyLosesNothing(t *testing.T) {
 		first, second = tr.addProxy(tr.cluster.Endpoints()), tr.addProxy(tr.cluster.Endpoints())
 		return threeRoutes(clientv3.Config{Endpoints: []string{first.ClientAddress, second.ClientAddress}}, first, 0)
 	}})
-	stop := func(p *cluster.ClientProxy) { tr.must(p.Stop(tr.waitContext())) }
+	stop := func(p *cluster.ClientProxy) { tr.must(p.Stop(tr.patience())) }
 	type span struct{ from, until record.Time }
 	var downtime []span
 	for _, strike := range []func(*cluster.ClientProxy){(*cluster.ClientProxy).Kill, stop} {
@@ -187,8 +187,8 @@ func TestKillingOrStoppingAProxyLosesNothing(t *testing.T) {
 				tr.load.Burst(route)
 			}
 			strike(proxy)
-			tr.must(tr.load.AwaitWrites(tr.waitContext(), viaPackage, viaDialOptions))
-			tr.must(proxy.Start(tr.waitContext()))
+			tr.must(tr.load.AwaitWrites(tr.patience(), viaPackage, viaDialOptions))
+			tr.must(proxy.Start(tr.patience()))
 			tr.awaitService()
 			if proxy == first {
 				downtime = append(downtime, span{from, tr.load.Now()})
@@ -227,15 +227,15 @@ func TestRoutesRideOutARollingUpgradeAndDowngrade(t *testing.T) {
 	tr.awaitService()
 	home.Pause()
 	tr.awaitService()
-	tr.heal()
+	tr.mend()
 	for _, binary := range []string{newer, older} {
 		for _, n := range tr.cluster.Nodes() {
 			tr.awaitAllVote()
-			tr.must(n.Stop(tr.waitContext()))
+			tr.must(n.Stop(tr.patience()))
 			tr.awaitService()
 			n.Binary = binary
-			tr.heal()
-			tr.runLoad()
+			tr.mend()
+			tr.carryOn()
 		}
 	}
 	tr.requireOnlyDelays(tr.end(), noExcuse)

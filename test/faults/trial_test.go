@@ -16,31 +16,31 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/bucket"
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/faults/check"
 	"github.com/cairn-kv/cairn/test/faults/load"
-	"github.com/cairn-kv/cairn/test/faults/oracle"
 	"github.com/cairn-kv/cairn/test/faults/record"
+	"github.com/cairn-kv/cairn/test/faults/truth"
 )
 
-var full = flag.Bool("full", false, "run at 3,000 writes a second, for longer, one scenario at a time")
+var full = flag.Bool("full", false, "run at 3,000 writes a second, for longer, one story at a time")
 
-// scenariosAtOnce is the default -parallel on a big machine. All their clients
+// storiesAtOnce is the default -parallel on a big machine. All their clients
 // share this process, which under the race detector starves with many more.
-const scenariosAtOnce = 8
+const storiesAtOnce = 8
 
 func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), scenariosAtOnce))); err != nil {
+	if err := flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), storiesAtOnce))); err != nil {
 		panic(err)
 	}
 	m.Run()
 }
 
-// sized returns large with -full, and otherwise small.
+// sized picks by the size of the run.
 func sized[T any](small, large T) T {
 	if *full {
 		return large
@@ -48,33 +48,31 @@ func sized[T any](small, large T) T {
 	return small
 }
 
-// parallel lets small scenarios share the machine.
+// parallel lets small stories share the machine.
 func parallel(t *testing.T) {
 	if !*full {
 		t.Parallel()
 	}
 }
 
-// shortLease is for scenarios that wait for a leader lease to run out.
+// shortLease is for stories that wait for a leader lease to run out.
 const shortLease = 5 * time.Second
 
-// A setup is the cluster and the load of a scenario.
+// A setup is the cluster and the load of a story.
 type setup struct {
 	nodes, replicas int // 0 means 3
 	flags           []string
 	keepHistory     bool   // no client compacts
-	cold            bool   // values are seldom in memory or the cache, and some writes compare them
+	cold            bool   // values are seldom at hand, and some writes compare them
 	binary          string // if not this build
 	// routes, if not nil, gives the clients their ways to the cluster, in place of one node each.
 	routes     func(*trial) []load.Route
-	zones      []string  // of each node
-	size       load.Size // of the load, if not the usual one
-	keys       int       // of the load, if not as many as its size has
+	keys       int // of the load, if not as many as its size has
 	quotaBytes int
 	diskBytes  int // of a file system for each node, if they are to have one
 }
 
-// A trial is a running cluster under load, with everything that its clients send and get being recorded.
+// A trial is a cluster under load, on the record.
 type trial struct {
 	*testing.T
 	cluster    *cluster.Cluster
@@ -82,7 +80,7 @@ type trial struct {
 	routes     []load.Route // nil if each client has one node
 	quotaBytes int
 
-	reader     *oracle.Reader // not to be touched before settle
+	reader     *truth.Reader // not to be touched before settle
 	readerDone func() error
 	// The revision that the reader has reached, and that at which it is to stop.
 	readerAt, readerGoal atomic.Int64
@@ -101,11 +99,11 @@ func begin(t *testing.T, s setup) *trial {
 	if s.quotaBytes != 0 {
 		flags = append(flags, "--quota-backend-bytes", strconv.Itoa(s.quotaBytes))
 	}
-	c := startOnDisks(t, cluster.Config{Nodes: cmp.Or(s.nodes, 3), Replicas: s.replicas, Flags: flags, Zones: s.zones, Proxies: true, Binary: s.binary}, s.diskBytes)
-	tr := &trial{T: t, cluster: c, quotaBytes: s.quotaBytes, reader: oracle.NewReader(emulatorDisk{cluster: c})}
+	c := startOnDisks(t, cluster.Config{Nodes: max(s.nodes, 3), Replicas: s.replicas, Flags: flags, Proxies: true, Binary: s.binary}, s.diskBytes)
+	tr := &trial{T: t, cluster: c, quotaBytes: s.quotaBytes, reader: truth.NewReader(emulatorDisk{cluster: c})}
 	tr.awaitAllVote()
 
-	size := cmp.Or(s.size, sized(load.Small, load.Full))
+	size := sized(load.Small, load.Full)
 	size.Keys = cmp.Or(s.keys, size.Keys)
 	if s.keepHistory {
 		size.CompactBehind = 0
@@ -119,7 +117,7 @@ func begin(t *testing.T, s setup) *trial {
 		tr.load, err = load.Start(c.Endpoints(), size)
 	} else {
 		tr.routes = s.routes(tr)
-		tr.load, err = load.StartOnRoutes(tr.waitContext(), tr.routes, size)
+		tr.load, err = load.StartOnRoutes(tr.patience(), tr.routes, size)
 	}
 	tr.must(err)
 	done := make(chan error, 1)
@@ -131,27 +129,27 @@ func begin(t *testing.T, s setup) *trial {
 		})
 	}()
 	tr.readerDone = sync.OnceValue(func() error { return <-done })
-	t.Cleanup(tr.saveRecord)
+	t.Cleanup(tr.keepEvidence)
 	tr.awaitWrites(c.Nodes()...)
-	tr.runLoad()
+	tr.carryOn()
 	return tr
 }
 
-// end settles the trial, runs every check on its record, and returns the record.
+// end settles the trial and judges it.
 func (tr *trial) end() record.Record {
 	tr.Helper()
 	tr.settle()
 	return tr.judge()
 }
 
-// settle ends all faults, and requires the cluster to finish all that is outstanding.
+// settle ends all faults, and requires the cluster to pay all that it owes.
 func (tr *trial) settle() {
 	tr.Helper()
-	tr.heal()
+	tr.mend()
 	tr.awaitAllVote()
 	tr.awaitWrites(tr.cluster.Nodes()...)
-	tr.runLoad()
-	tr.must(tr.load.Finish(tr.waitContext()))
+	tr.carryOn()
+	tr.must(tr.load.Finish(tr.patience()))
 	goal := tr.load.Revision()
 	tr.awaitHead("the last flush", func(h head.Head) bool { return h.Tip.Revision >= goal })
 	tr.readerGoal.Store(goal)
@@ -173,8 +171,8 @@ func (tr *trial) closeRecord() record.Record {
 	return rec
 }
 
-// saveRecord puts a failed trial's record among its logs, for cmd/recorder.
-func (tr *trial) saveRecord() {
+// keepEvidence puts a failed trial's record among its logs, for cmd/witness.
+func (tr *trial) keepEvidence() {
 	rec := tr.closeRecord()
 	tr.Log(rec.Summary())
 	if err := tr.readerDone(); err != nil && !errors.Is(err, context.Canceled) {
@@ -188,13 +186,13 @@ func (tr *trial) saveRecord() {
 	}
 }
 
-// heal ends every fault, and waits for the nodes to say that they are ready.
-func (tr *trial) heal() {
+// mend ends every fault, and waits for the nodes to say that they are ready.
+func (tr *trial) mend() {
 	tr.Helper()
 	tr.cluster.Heal()
 	tr.setBucket(func(*emulator.Settings) {})
 	for _, n := range tr.cluster.Nodes() {
-		tr.must(tr.cluster.Emulator().ResetClient(tr.waitContext(), n.Name))
+		tr.must(tr.cluster.Emulator().ResetClient(tr.patience(), n.Name))
 		switch {
 		case n.Paused():
 			n.Resume()
@@ -204,7 +202,7 @@ func (tr *trial) heal() {
 			tr.must(n.Start())
 		}
 	}
-	tr.must(tr.cluster.AwaitReady(tr.waitContext()))
+	tr.must(tr.cluster.AwaitReady(tr.patience()))
 }
 
 // setBucket makes the emulator depart from its defaults, for some nodes or else for all.
@@ -213,18 +211,17 @@ func (tr *trial) setBucket(change func(*emulator.Settings), nodes ...*cluster.No
 	settings := emulator.Defaults()
 	change(&settings)
 	if len(nodes) == 0 {
-		tr.must(tr.cluster.Emulator().Set(tr.waitContext(), settings))
+		tr.must(tr.cluster.Emulator().Set(tr.patience(), settings))
 	}
 	for _, n := range nodes {
-		tr.must(tr.cluster.Emulator().SetClient(tr.waitContext(), n.Name, settings))
+		tr.must(tr.cluster.Emulator().SetClient(tr.patience(), n.Name, settings))
 	}
 }
 
-// runLoad lets the load run for a while. The pause is a part of the scenario, and synchronises nothing.
-func (tr *trial) runLoad() { time.Sleep(sized(2*time.Second, 5*time.Second)) }
+// carryOn lets the load run. It is part of a story's script: nothing waits on it.
+func (tr *trial) carryOn() { time.Sleep(sized(2*time.Second, 5*time.Second)) }
 
-// waitContext bounds a wait for something that must happen in the end.
-func (tr *trial) waitContext() context.Context { return clustertest.Context(tr.T) }
+func (tr *trial) patience() context.Context { return clustertest.Context(tr.T) }
 
 func (tr *trial) must(err error) {
 	tr.Helper()
@@ -235,7 +232,7 @@ func (tr *trial) must(err error) {
 
 func (tr *trial) leader() *cluster.Node {
 	tr.Helper()
-	leader, err := tr.cluster.Leader(tr.waitContext())
+	leader, err := tr.cluster.Leader(tr.patience())
 	tr.must(err)
 	return leader
 }
@@ -246,44 +243,27 @@ func (tr *trial) follower() *cluster.Node {
 	return others[slices.IndexFunc(others, (*cluster.Node).Running)]
 }
 
-// roles are the ways to pick a scenario's victim.
+// roles are the ways to pick a story's victim.
 var roles = map[string]func(*trial) *cluster.Node{"leader": (*trial).leader, "follower": (*trial).follower}
 
 func (tr *trial) head() head.Head {
 	tr.Helper()
-	h, err := tr.cluster.Head(tr.waitContext())
+	h, err := tr.cluster.Head(tr.patience())
 	tr.must(err)
 	return h
 }
 
 func (tr *trial) awaitHead(what string, wanted func(head.Head) bool) head.Head {
 	tr.Helper()
-	h, err := tr.cluster.AwaitHead(tr.waitContext(), what, wanted)
+	h, err := tr.cluster.AwaitHead(tr.patience(), what, wanted)
 	tr.must(err)
 	return h
 }
 
 func (tr *trial) awaitAllVote() head.Head {
 	tr.Helper()
-	replicas := tr.askedReplicas()
-	voters := min(len(tr.cluster.Nodes()), replicas)
-	if voters <= replicas/2 {
-		voters = 0
-	}
-	return tr.awaitHead("a full set of voters", func(h head.Head) bool { return h.Replicas == replicas && len(h.Voters) == voters })
-}
-
-// askedReplicas returns the value of the first node's last --replicas.
-func (tr *trial) askedReplicas() (replicas int) {
-	flags := tr.cluster.Nodes()[0].Flags
-	for i, flag := range flags {
-		if flag == "--replicas" {
-			var err error
-			replicas, err = strconv.Atoi(flags[i+1])
-			tr.must(err)
-		}
-	}
-	return replicas
+	voters := min(len(tr.cluster.Nodes()), tr.cluster.Replicas())
+	return tr.awaitHead("a full set of voters", func(h head.Head) bool { return len(h.Voters) == voters || voters == 1 })
 }
 
 // awaitSuccessor waits until another node leads, and all others confirm writes.
@@ -295,10 +275,10 @@ func (tr *trial) awaitSuccessor(old *cluster.Node) {
 
 func (tr *trial) awaitWrites(nodes ...*cluster.Node) {
 	tr.Helper()
-	tr.must(tr.load.AwaitWrites(tr.waitContext(), tr.endpoints(nodes...)...))
+	tr.must(tr.load.AwaitWrites(tr.patience(), tr.endpoints(nodes...)...))
 }
 
-// endpoints returns the load's endpoints that lead to the given nodes. Every route leads to all nodes.
+// endpoints returns those of the load that lead to some nodes. Every route leads to them all.
 func (tr *trial) endpoints(nodes ...*cluster.Node) (names []string) {
 	for _, route := range tr.routes {
 		names = append(names, route.Name)
@@ -337,8 +317,8 @@ func (tr *trial) requireNoFailures(rec record.Record, excused func(*record.Op) b
 	}
 }
 
-// emulatorDisk reads objects straight from the emulator's directory, so that the bucket's faults do not
-// affect it. It implements only the part of a bucket that the oracle uses.
+// emulatorDisk reads objects behind the emulator's back, where no fault reaches.
+// It is only as much of a bucket as reading history takes.
 type emulatorDisk struct {
 	bucket.Bucket
 	cluster *cluster.Cluster

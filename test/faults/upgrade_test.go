@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/faults/record"
@@ -63,12 +63,12 @@ func TestRollingUpgradeAndDowngradeFailNoRequestOnTheNodesThatStayUp(t *testing.
 	for _, binary := range []string{newer, older} {
 		for _, n := range tr.cluster.Nodes() {
 			from := tr.load.Now()
-			tr.must(n.Stop(tr.waitContext()))
+			tr.must(n.Stop(tr.patience()))
 			n.Binary = binary
 			tr.must(n.Start())
-			tr.must(n.AwaitReady(tr.waitContext()))
+			tr.must(n.AwaitReady(tr.patience()))
 			downtime[n.ClientAddress] = append(downtime[n.ClientAddress], span{from, tr.load.Now()})
-			tr.runLoad()
+			tr.carryOn()
 		}
 	}
 	tr.requireNoFailures(tr.end(), func(op *record.Op) bool {
@@ -92,35 +92,35 @@ func TestEachBuildTakesOverFromTheOther(t *testing.T) {
 			replacedByTheOther[victim.Binary] = true
 		}
 		victim.Binary = other[tr.leader().Binary]
-		tr.heal()
+		tr.mend()
 		tr.awaitAllVote()
-		tr.runLoad()
+		tr.carryOn()
 	}
 	tr.end()
 }
 
 // A message that the other build cannot read would be repeated until the leader
-// changes, which in the scenarios above is too soon for any client to notice.
+// changes, which in the stories above is too soon for any client to notice.
 func TestEachBuildServesEveryKindOfRequestUnderTheOther(t *testing.T) {
 	tr, _, newer := beginUpgrade(t)
 	follower := tr.follower()
-	tr.must(follower.Stop(tr.waitContext()))
+	tr.must(follower.Stop(tr.patience()))
 	follower.Binary = newer
-	tr.heal()
+	tr.mend()
 	tr.awaitAllVote()
 	for range 2 {
 		leader := tr.leader()
 		c := clustertest.Client(t, follower.ClientAddress)
-		lease, err := c.Grant(tr.waitContext(), 60)
+		lease, err := c.Grant(tr.patience(), 60)
 		tr.must(err)
 		soon, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		_, renewErr := c.KeepAliveOnce(soon, lease.ID)
 		_, askErr := c.TimeToLive(soon, lease.ID)
 		cancel()
 		tr.must(errors.Join(renewErr, askErr))
-		tr.runLoad()
+		tr.carryOn()
 
-		_, err = clustertest.Client(t, leader.ClientAddress).MoveLeader(tr.waitContext(), etcdapi.MemberID(follower.Name))
+		_, err = clustertest.Client(t, leader.ClientAddress).MoveLeader(tr.patience(), etcdapi.MemberID(follower.Name))
 		tr.must(err)
 		follower = leader
 	}
@@ -135,7 +135,7 @@ func TestEachBuildServesEveryKindOfRequestUnderTheOther(t *testing.T) {
 func TestThisBuildFindsTheOlderBuildsBucketSound(t *testing.T) {
 	tr, _, newer := beginUpgrade(t)
 	tr.awaitHead("a snapshot", func(h head.Head) bool { return len(h.Snapshots) > 0 })
-	if said, err := exec.CommandContext(tr.waitContext(), newer, "verify", "--bucket", tr.cluster.BucketURL()).CombinedOutput(); err != nil {
+	if said, err := exec.CommandContext(tr.patience(), newer, "verify", "--bucket", tr.cluster.BucketURL()).CombinedOutput(); err != nil {
 		t.Errorf("cairn verify: %v\n%s", err, said)
 	}
 	tr.end()

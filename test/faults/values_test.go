@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/faults/record"
 )
 
-var cold = flag.Bool("cold", false, "keep destroying the nodes' cached values in every scenario that has the usual load")
+var cold = flag.Bool("cold", false, "keep destroying the nodes' cached values in every story that has the usual load")
 
 // rotInterval is far shorter than a node takes to fetch its values again.
 const rotInterval = 50 * time.Millisecond
@@ -70,13 +70,13 @@ func TestValuesThatAreNotAtHandComeLateButRight(t *testing.T) {
 	for _, n := range tr.cluster.Nodes() {
 		_ = os.RemoveAll(valuesDir(n)) // it fails if the node has already made a new file
 	}
-	tr.runLoad()
+	tr.carryOn()
 	calmUntil := tr.load.Now()
 
 	old := tr.leader()
 	old.Kill()
 	tr.awaitSuccessor(old)
-	tr.runLoad()
+	tr.carryOn()
 	tr.must(old.Start())
 	together(tr.cluster.Nodes(), (*cluster.Node).Kill)
 	tr.must(os.RemoveAll(valuesDir(old)))
@@ -84,10 +84,10 @@ func TestValuesThatAreNotAtHandComeLateButRight(t *testing.T) {
 
 	fromBucket := regexp.MustCompile(`(?m)^\w+_values_from_bucket_total [1-9].*`)
 	for _, n := range tr.cluster.Nodes() {
-		metrics, err := n.Get(tr.waitContext(), "/metrics")
+		metrics, err := n.Get(tr.patience(), "/metrics")
 		tr.must(err)
 		if !fromBucket.Match(metrics) {
-			t.Errorf("%s had every value in memory or its cache", n)
+			t.Errorf("%s had every value at hand", n)
 		}
 	}
 	rec := tr.judge()

@@ -76,7 +76,7 @@ func (b *browser) call(method string, params object, result any) {
 	must(b.t, err)
 	_, err = b.out.Write(append(command, 0))
 	must(b.t, err)
-	must(b.t, b.in.SetReadDeadline(time.Now().Add(clustertest.Timeout)))
+	must(b.t, b.in.SetReadDeadline(time.Now().Add(clustertest.Patience)))
 	for {
 		message, err := b.replies.ReadBytes(0)
 		must(b.t, err)

@@ -20,9 +20,7 @@ const (
 	alerts    = "../../deploy/prometheus/alerts.yml"
 	dashboard = "../../deploy/grafana/dashboard.json"
 	unit      = "../../deploy/systemd/cairn.service"
-	runbook   = "../../docs/operate/alerts.md"
-	reference = "../../docs/reference/metrics.md"
-	sizing    = "../../docs/operate/sizing.md"
+	guide     = "../../docs/operations.md"
 )
 
 func run(t *testing.T, input []byte, command ...string) string {
@@ -65,14 +63,9 @@ func TestMetricsAreCleanAndAllThatAreNamedExist(t *testing.T) {
 	metrics, err := leader.Get(clustertest.Context(t), "/metrics")
 	must(t, err)
 	run(t, metrics, "promtool", "check", "metrics")
-	for _, name := range find(t, `\b((?:cairn|process)_[a-z_]+)`, alerts, dashboard, runbook, sizing, reference) {
+	for _, name := range find(t, `\b((?:cairn|process)_[a-z_]+)`, alerts, dashboard, guide) {
 		if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `[ {]`).Match(metrics) {
 			t.Errorf("there is no metric %s", name)
-		}
-	}
-	for _, served := range regexp.MustCompile(`(?m)^# TYPE (cairn_\w+)`).FindAllSubmatch(metrics, -1) {
-		if !strings.Contains(read(t, reference), "`"+string(served[1])+"`") {
-			t.Errorf("%s lacks %s", reference, served[1])
 		}
 	}
 }
@@ -81,8 +74,8 @@ func TestAlertsFireAndEachHasItsInstructions(t *testing.T) {
 	run(t, nil, "promtool", "check", "rules", "--lint-fatal", alerts)
 	run(t, nil, "promtool", "test", "rules", strings.Replace(alerts, ".yml", "_test.yml", 1))
 	for _, alert := range find(t, `alert: (\w+)`, alerts) {
-		if !strings.Contains(read(t, runbook), "\n## "+alert+"\n") {
-			t.Errorf("%s does not say what to do at %s", runbook, alert)
+		if !strings.Contains(read(t, guide), "### "+alert+"\n") {
+			t.Errorf("%s does not say what to do at %s", guide, alert)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -36,8 +36,8 @@ func TestPageFollowsAFailover(t *testing.T) {
 	c := clustertest.Start(t, cluster.Config{Nodes: 3})
 	leader, err := c.Leader(clustertest.Context(t))
 	must(t, err)
-	follower := c.Others(leader)[0]
-	page := openBrowser(t, "http://"+follower.HTTPAddress)
+	witness := c.Others(leader)[0]
+	page := openBrowser(t, "http://"+witness.HTTPAddress)
 	page.await("#health", "healthy")
 	page.await("#nodes", leader.Name+" leader")
 
@@ -45,7 +45,7 @@ func TestPageFollowsAFailover(t *testing.T) {
 	if *pictureDir != "" {
 		picture = startPhotoShoot(t, c)
 	} else {
-		_, err = clustertest.Client(t, follower.ClientAddress).Put(clustertest.Context(t), "key", "value")
+		_, err = clustertest.Client(t, witness.ClientAddress).Put(clustertest.Context(t), "key", "value")
 		must(t, err)
 		page.await("#facts", "Flushed to the bucket 2 ")
 	}
@@ -64,18 +64,8 @@ func TestPageFollowsAFailover(t *testing.T) {
 		picture.finish(page)
 	}
 
-	follower.Kill()
+	witness.Kill()
 	page.await("#health", "this node does not answer")
-}
-
-func TestPageSaysWhenAZoneHoldsAQuorum(t *testing.T) {
-	c := clustertest.Start(t, cluster.Config{Nodes: 3, Zones: []string{"x", "x", "y"}})
-	page := openBrowser(t, "http://"+c.Nodes()[2].HTTPAddress)
-	page.await("#health", "zone x holds a quorum")
-	page.await("#nodes", "n2 in y")
-	_, err := c.AddNode("--zone", "z")
-	must(t, err)
-	page.await("#health", "healthy")
 }
 
 // A photoShoot gives the page something to show: the benchmark's load, and a

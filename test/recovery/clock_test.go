@@ -16,7 +16,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -57,7 +57,7 @@ func startJumping(t *testing.T, flags ...string) (*scene, *cluster.Node) {
 	if said, err := exec.Command("go", "build", "-overlay", filepath.Join(dir, "overlay"), "-o", binary, "../../cmd/cairn").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, said)
 	}
-	s.ctx, s.Cluster = clustertest.Context(t), clustertest.Start(t, cluster.Config{Replicas: cluster.NoVoters, Flags: flags})
+	s.ctx, s.Cluster = clustertest.Context(t), clustertest.Start(t, cluster.Config{Replicas: 1, Flags: flags})
 	n, err := s.NewNode()
 	s.must(err)
 	n.Binary = binary

@@ -13,11 +13,11 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/cairn-kv/cairn/bucket"
-	"github.com/cairn-kv/cairn/bucket/s3"
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/storage/wal"
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/wal"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -40,7 +40,7 @@ type lossScene struct {
 
 func startLoss(t *testing.T, replicas int, flags ...string) *lossScene {
 	t.Parallel()
-	return newLossScene(t, cluster.Config{Nodes: max(replicas, 1), Replicas: replicas, Flags: flags})
+	return newLossScene(t, cluster.Config{Nodes: replicas, Replicas: replicas, Flags: flags})
 }
 
 func newLossScene(t *testing.T, config cluster.Config) *lossScene {
@@ -159,12 +159,12 @@ func (s *lossScene) startAll() {
 	}
 }
 
-// eachLoss runs a scenario for each way to lose the head, with voters and without.
-func eachLoss(t *testing.T, scenario func(s *lossScene, loss head.Loss, lose func())) {
+// eachLoss runs a story for each way to lose the head, with voters and without.
+func eachLoss(t *testing.T, story func(s *lossScene, loss head.Loss, lose func())) {
 	t.Parallel()
 	for name, loss := range map[string]head.Loss{"missing": head.Missing, "rolled back": head.RolledBack} {
-		for _, replicas := range []int{cluster.NoVoters, 1, 3} {
-			t.Run(fmt.Sprint(name, " of ", max(replicas, 0)), func(t *testing.T) {
+		for _, replicas := range []int{1, 3} {
+			t.Run(fmt.Sprint(name, " of ", replicas), func(t *testing.T) {
 				s := startLoss(t, replicas)
 				s.writeSome("early")
 				var old []byte
@@ -173,7 +173,7 @@ func eachLoss(t *testing.T, scenario func(s *lossScene, loss head.Loss, lose fun
 				}
 				s.writeSome("late")
 				s.awaitFlush()
-				scenario(s, loss, func() { s.replaceHead(old) })
+				story(s, loss, func() { s.replaceHead(old) })
 			})
 		}
 	}
@@ -194,11 +194,11 @@ func TestRunningNodesStopForALostHeadAndRecoveryLosesNothing(t *testing.T) {
 		lose()
 		s.awaitHalt(loss)
 		stop()
-		newcomer, err := s.NewNode()
+		stranger, err := s.NewNode()
 		s.must(err)
-		s.requireNoStart(newcomer, loss)
+		s.requireNoStart(stranger, loss)
 		s.recover(string(loss), "n0 saved its log")
-		s.must(newcomer.Start())
+		s.must(stranger.Start())
 		s.requireAllKept()
 	})
 }
@@ -244,7 +244,7 @@ func TestNodesGoOnWhenTheNewestHeadIsPutBack(t *testing.T) {
 // thousands of times before the head is put back, and a takeover then needs the disk
 // to remember the process that voted.
 func TestAStartThatIsRefusedTakesNoPlaceAmongTheProcessesThatADiskRemembers(t *testing.T) {
-	s := startLoss(t, cluster.NoVoters)
+	s := startLoss(t, 1)
 	n := s.Nodes()[0]
 	s.writeSome("early")
 	voter, err := s.Head(s.ctx)
@@ -262,7 +262,7 @@ func TestAStartThatIsRefusedTakesNoPlaceAmongTheProcessesThatADiskRemembers(t *t
 }
 
 func TestAHeadIsRebuiltFromTheObjectsAloneAndNoClusterIsFoundedOverThem(t *testing.T) {
-	s := startLoss(t, cluster.NoVoters, "--snapshot-bytes", "1")
+	s := startLoss(t, 1, "--snapshot-bytes", "1")
 	n := s.Nodes()[0]
 	for i := range 4 {
 		s.writeSome(fmt.Sprint(i, "/"))

@@ -15,8 +15,9 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/cairn-kv/cairn/client"
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -30,11 +31,10 @@ type scene struct {
 	leader, other, survivor *cluster.Node
 }
 
-func start(t *testing.T, flags ...string) *scene {
+func start(t *testing.T) *scene {
 	t.Parallel()
 	s := &scene{t: t, ctx: clustertest.Context(t)}
-	flags = append(flags, "--lease", "3s", "--flush-interval", "1h", "--leader-timeout", "2s")
-	s.Cluster = clustertest.Start(t, cluster.Config{Nodes: 1, Flags: flags})
+	s.Cluster = clustertest.Start(t, cluster.Config{Nodes: 1, Flags: []string{"--lease", "3s", "--flush-interval", "1h", "--leader-timeout", "2s"}})
 	// Alone, a node confirms through the bucket.
 	s.put(s.Nodes()[0], "flushed", "")
 	for range 2 {
@@ -185,7 +185,7 @@ func TestTheSurvivorsLogIsKept(t *testing.T) {
 	resolver, err := client.New(clientv3.Config{Endpoints: []string{s.survivor.ClientAddress}, Logger: zap.NewNop()})
 	s.must(err)
 	defer resolver.Close()
-	id := client.ID(requestid.FormatID(requestid.ID{Nonce: [16]byte{1}, Since: last}))
+	id := client.ID(outcome.FormatID(store.RequestID{Nonce: [16]byte{1}, Since: last}))
 	if _, err := resolver.Resolve(s.ctx, id); !errors.Is(err, client.ErrTooOld) {
 		t.Errorf("resolving a request from before the recovery: %v", err)
 	}

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cairn-kv/cairn/bucket"
-	"github.com/cairn-kv/cairn/bucket/memory"
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/bucket/memory"
+	"github.com/cairn-kv/cairn/internal/head"
 )
 
 // requestTimeout is when a process gives up on a request that moves no bytes, as in package s3.
@@ -24,38 +24,35 @@ type storage struct {
 	objects   *memory.Bucket
 	head      head.Version // as stored
 	headBytes int
-	headLost  bool          // a scenario has deleted it, or put an older one back
+	headLost  bool          // a story has deleted it, or put an older one back
 	strayAt   time.Duration // when the last put that is late or hung will be over
 }
 
 func (w *world) openStorage() { w.objects = memory.New(w.wall) }
 
-// auditor returns an archive for the checks. It reads the bucket in no simulated time, and caches nothing.
+// auditor reads the bucket in no time, and with nothing cached.
 func (w *world) auditor() *archive.Archive {
 	return archive.New(w.objects, archive.Options{Parallelism: 1, Now: w.wall})
 }
 
-// bucketFaults says what goes wrong with one node's requests to the bucket.
-type bucketFaults struct {
+// weather is what happens to one node's requests.
+type weather struct {
 	outages     int // the faults that stop them all
-	refusals    int // and those that stop only puts and deletes
 	slowWrites  time.Duration
-	slowHeads   time.Duration // for puts of the head alone
-	slowRecords time.Duration // for puts of the node's record alone
 	slowReplies time.Duration
 	flaky       float64 // the chance that one fails, lands late or loses its reply
 }
 
 func (n *node) cutFromBucket() (heal func()) {
 	n.say("CUT from the bucket")
-	n.bucketFaults.outages++
+	n.weather.outages++
 	return func() {
 		n.say("HEALED to the bucket")
-		n.bucketFaults.outages--
+		n.weather.outages--
 	}
 }
 
-// A delayedPut makes one put hang, and take effect late. Scenarios set it.
+// A delayedPut is a story's order for one put to hang, and to land late.
 type delayedPut struct {
 	prefix string // of the object's name
 	by     time.Duration
@@ -68,7 +65,7 @@ type remote struct{ p *process }
 // link. As in package s3, a put's guard is asked again for each part.
 func (r remote) transfer(ctx context.Context, link *bandwidth, bytes int, guarded bool) error {
 	p := r.p
-	for left := int64(bytes); left > 0 && link.bytesPerSecond > 0 && p.node.bucketFaults.outages == 0; {
+	for left := int64(bytes); left > 0 && link.bytesPerSecond > 0 && p.node.weather.outages == 0; {
 		if guarded {
 			if err := bucket.CheckGuard(ctx); err != nil {
 				return err
@@ -92,34 +89,27 @@ func (n *node) limitBucketLink(bytesPerSecond int64) {
 	n.uplink.bytesPerSecond, n.downlink.bytesPerSecond = bytesPerSecond, bytesPerSecond
 }
 
-// request simulates one request to the bucket. land is its effect there, which happens once or never, and may
-// happen after request has returned an error.
+// request has land happen at the bucket once or never, and not necessarily
+// before it returns.
 func request[T any](r remote, ctx context.Context, writes bool, land func() (T, error)) (T, error) {
-	return slowRequest(r, ctx, writes, 0, land)
-}
-
-// slowRequest is like request, for a write that takes extra time to arrive.
-func slowRequest[T any](r remote, ctx context.Context, writes bool, slow time.Duration, land func() (T, error)) (T, error) {
 	var none, answer T
-	p, w, bucketFaults := r.p, r.p.w, &r.p.node.bucketFaults
+	p, w, weather := r.p, r.p.w, &r.p.node.weather
 	if err := ctx.Err(); err != nil {
 		return none, err
 	}
 	latency := w.bucketLatency / time.Duration(w.running.parallel) / 2
-	there, back := w.about(latency), w.about(latency+bucketFaults.slowReplies)
+	there, back := w.about(latency), w.about(latency+weather.slowReplies)
 	if writes {
 		if err := bucket.CheckGuard(ctx); err != nil {
 			return none, err
 		}
-		there += w.about(bucketFaults.slowWrites + slow)
+		there += w.about(weather.slowWrites)
 	}
 	took, lands, answers := there+back, true, true
 	switch {
-	case bucketFaults.outages > 0:
+	case weather.outages > 0:
 		took, lands, answers = w.between(10*ms, requestTimeout), false, false
-	case writes && bucketFaults.refusals > 0:
-		lands, answers = false, false
-	case w.chance(bucketFaults.flaky):
+	case w.chance(weather.flaky):
 		lands, answers = w.chance(0.7), false
 		if w.chance(0.5) {
 			took = w.between(10*ms, requestTimeout)
@@ -135,7 +125,7 @@ func slowRequest[T any](r remote, ctx context.Context, writes bool, slow time.Du
 	if writes && (!answers || there > 2*latency) {
 		w.strayAt = max(w.strayAt, w.now+max(there, took))
 	}
-	if p.sleep(ctx, min(took, requestTimeout)) != nil || !answers || took > requestTimeout || bucketFaults.outages > 0 {
+	if p.sleep(ctx, min(took, requestTimeout)) != nil || !answers || took > requestTimeout || weather.outages > 0 {
 		return none, errors.Join(errUnavailable, ctx.Err())
 	}
 	return answer, err
@@ -174,14 +164,7 @@ func (r remote) Put(ctx context.Context, name string, data []byte, cond bucket.C
 		n.delayed.prefix = ""
 		return "", errors.Join(errUnavailable, r.p.sleep(ctx, requestTimeout))
 	}
-	var slow time.Duration
-	switch {
-	case name == "head":
-		slow = r.p.node.bucketFaults.slowHeads
-	case strings.HasPrefix(name, "nodes/"):
-		slow = r.p.node.bucketFaults.slowRecords
-	}
-	return slowRequest(r, ctx, true, slow, func() (string, error) { return r.p.landPut(name, data, cond) })
+	return request(r, ctx, true, func() (string, error) { return r.p.landPut(name, data, cond) })
 }
 
 func (r remote) Delete(ctx context.Context, name string) error {

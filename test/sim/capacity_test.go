@@ -6,11 +6,11 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
-// These scenarios run out of bandwidth, memory or disk. They keep the shipped times,
+// These stories run out of bandwidth, memory or disk. They keep the shipped times,
 // and divide the shipped sizes by a scale, so that a run handles megabytes where a
 // cluster would handle gigabytes.
 
@@ -45,7 +45,7 @@ func TestWritesThatOutrunTheLinkToTheBucketAreStillFlushed(t *testing.T) {
 	const scale = 128
 	p := scaledPlan(scale)
 	p.bucketBytesPerSecond, p.keyCount = 10e6/scale, 100
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		epoch, end := w.head.Epoch, w.now+time.Minute
 		w.valueBytes, w.requestGap = 8<<10, 25*ms
 		w.expectFlushing(15*second, func() bool { return w.now > end })
@@ -63,7 +63,7 @@ func TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull(t *testing.T) {
 	const scale = 1024
 	p := scaledPlan(scale)
 	p.bucketBytesPerSecond = 100_000_000 / scale
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		w.expectKeyLeasesToWork(8<<10, 25*ms)
 		w.expectFlushing(ages, w.allFlushed)
 		// Each of these takes so long to upload that followers are told to hold their writes.
@@ -129,7 +129,7 @@ func TestDeletingMostOfTheDataAtOnceFitsInMemory(t *testing.T) {
 
 func tellOfDeletions(t *testing.T, p plan, rangeKeys, valueBytes int) {
 	const ranges = 20
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		w.idle, w.valueBytes = true, valueBytes
 		var deletions []*write
 		for first := 0; first < ranges*rangeKeys; first += rangeKeys {
@@ -172,15 +172,15 @@ func smallDiskPlan() plan {
 }
 
 func TestADiskThatTheLogFilledMends(t *testing.T) {
-	runScenario(t, smallDiskPlan(), func(w *world) {
+	tell(t, smallDiskPlan(), func(w *world) {
 		heal := w.fillDisks()
-		w.runFor(2 * w.config.BucketTimeout) // in which they try to write their logs afresh
+		w.runFor(2 * w.config.Patience) // in which they try to write their logs afresh
 		heal()
 	})
 }
 
 func TestNodesRestartOnDisksThatTheLogFilled(t *testing.T) {
-	runScenario(t, smallDiskPlan(), func(w *world) {
+	tell(t, smallDiskPlan(), func(w *world) {
 		heal := w.fillDisks()
 		for _, n := range w.nodes {
 			n.losePower()
@@ -192,10 +192,10 @@ func TestNodesRestartOnDisksThatTheLogFilled(t *testing.T) {
 
 // No disk has room until something is flushed, and only a follower could flush.
 func TestALeaderCutFromTheBucketHandsOverThoughEveryDiskIsFull(t *testing.T) {
-	runScenario(t, smallDiskPlan(), func(w *world) {
+	tell(t, smallDiskPlan(), func(w *world) {
 		leader := w.holder()
 		healAll, healLeader := w.fillDisks(), leader.cutFromBucket()
-		w.runFor(2 * w.config.BucketTimeout) // after which a follower that syncs nothing is unfit to vote
+		w.runFor(2 * w.config.Patience) // after which a follower that syncs nothing is unfit to vote
 		healAll()
 		w.awaitService(ages, w.others(leader)...)
 		healLeader()
@@ -205,12 +205,12 @@ func TestALeaderCutFromTheBucketHandsOverThoughEveryDiskIsFull(t *testing.T) {
 // Something else has taken the disks' space, so a log that was emptied could not be
 // written again. It is all that holds the confirmed writes when the power goes.
 func TestAFullDiskKeepsWhatIsNotFlushed(t *testing.T) {
-	runScenario(t, unflushedPlan(), func(w *world) {
+	tell(t, unflushedPlan(), func(w *world) {
 		heal := bucketOutage(w, nil)
 		for _, n := range w.nodes {
 			n.resizeDisk(1)
 		}
-		w.runFor(3 * w.config.BucketTimeout)
+		w.runFor(3 * w.config.Patience)
 		for _, n := range w.nodes {
 			w.expect(n.process.replica.Status().DiskFailed, "the disks are full")
 			n.losePower()
@@ -227,7 +227,7 @@ func TestASlowLinkToOneFollowerDelaysNoWrite(t *testing.T) {
 	p := scaledPlan(1024)
 	p.valueBytes, p.requestGap, p.heartbeats = 2<<10, 10*ms, true
 	p.memoryBytes = p.memoryNeeded()
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		epoch, slow := w.head.Epoch, w.follower()
 		slow.limitPeerLinks(16 << 10)
 		w.expectGap(20*second, 300*ms)
@@ -242,7 +242,7 @@ func TestSlowLinksToAllFollowersDeposeNobody(t *testing.T) {
 	p := scaledPlan(128)
 	p.valueBytes, p.requestGap, p.heartbeats = 2<<10, 10*ms, true
 	p.memoryBytes = p.memoryNeeded()
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		epoch, leader := w.head.Epoch, w.holder()
 		leader.limitPeerLinks(10e6 / 128)
 		w.expectGap(20*second, second)

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/replication/replica"
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // clients make requests at any node, paused ones too, and check every answer.
@@ -21,10 +21,10 @@ type clients struct {
 // A call is a request that one process is working on.
 type call struct {
 	*replica.Call
-	end func(store.Result, error)
+	end func(store.Verdict, error)
 }
 
-func (p *process) submit(request *replica.Call, timeout time.Duration, end func(store.Result, error)) {
+func (p *process) submit(request *replica.Call, timeout time.Duration, end func(store.Verdict, error)) {
 	c := &call{request, end}
 	p.calls = append(p.calls, c)
 	p.do(fromClient, func() { p.replica.Submit(request) })
@@ -35,7 +35,7 @@ func (p *process) submit(request *replica.Call, timeout time.Duration, end func(
 		p.do(fromClient, func() {
 			if err := p.replica.Cancel(request); err != nil {
 				p.calls = slices.DeleteFunc(p.calls, func(other *call) bool { return other == c })
-				p.w.after(0, func() { end(store.Result{}, err) })
+				p.w.after(0, func() { end(store.Verdict{}, err) })
 			}
 		})
 	})
@@ -53,7 +53,7 @@ func (p *process) collectCalls() {
 		}
 	})
 	for _, c := range done {
-		c.end(c.Result, nil)
+		c.end(c.Verdict, nil)
 	}
 }
 
@@ -78,22 +78,21 @@ func (w *world) makeRequest() {
 	}
 	switch roll := w.IntN(100); {
 	case roll < 40:
-		p.read(w.drawClientTimeout(), func() {})
+		p.read(w.patience(), func() {})
 	case roll < 55 && w.grantsLeases:
 		p.tendKeyLease()
 	default:
-		p.write(w.newWrite(p), w.drawClientTimeout())
+		p.write(w.newWrite(p), w.patience())
 	}
 }
 
-func (w *world) drawClientTimeout() time.Duration { return w.between(50*ms, 8*second) }
+func (w *world) patience() time.Duration { return w.between(50*ms, 8*second) }
 
-// read makes a linearizable read. It checks that the state which the process has published by then is no
-// older than any that a process had published before the read began. Since there is only one history, that
-// makes every read linearizable.
+// read checks that what the process then shows is no older than anything that
+// was shown before. With one history, that makes every read linearizable.
 func (p *process) read(timeout time.Duration, then func()) {
 	w, seen := p.w, p.w.shown
-	p.submit(replica.NewRead(), timeout, func(_ store.Result, err error) {
+	p.submit(replica.NewRead(), timeout, func(_ store.Verdict, err error) {
 		if err != nil {
 			return
 		}

@@ -4,18 +4,17 @@ import (
 	"context"
 	"errors"
 
-	"github.com/cairn-kv/cairn/bucket"
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/replication/protocol"
-	"github.com/cairn-kv/cairn/internal/replication/replica"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
-// This file has the part of replica.Env that is about the bucket, and runs the archive's Maintainer.
+// The part of replica.Env that is about the bucket, and the keeper.
 
-var errFenced = errors.New("fenced")
+var errNoPermit = errors.New("no permit")
 
 // ask makes a request in a task of its own, and feeds the answer back as an input.
 func ask[T any](p *process, done func(T, error), request func() (T, error)) {
@@ -26,12 +25,7 @@ func ask[T any](p *process, done func(T, error), request func() (T, error)) {
 	})
 }
 
-func (p *process) HeadChanged(h head.Head) {
-	p.head = h
-	if len(p.spill.Chunks()) > 0 {
-		p.after(p.w.about(p.w.diskLatency), func() { _ = p.spill.Trim(h.Tip.Index) })
-	}
-}
+func (p *process) HeadChanged(h head.Head) { p.head = h }
 
 func (p *process) ReadHead(done func(head.Version, error)) {
 	// This goes round the archive, whose decoding of heads would take a third of a run.
@@ -46,27 +40,29 @@ func (p *process) ReadHead(done func(head.Version, error)) {
 
 func (p *process) PutHead(h head.Head, over string, done func(string, error)) {
 	p.noteHeadPut(&h)
-	ctx := p.guard(&p.fence.Head, h.Epoch, p.checkNotDeposedAsleep)
+	ctx := bucket.WithGuard(p.ctx, func() error {
+		if p.now().Instant >= p.permit.Head || p.permit.HeadEpoch != h.Epoch {
+			return errNoPermit
+		}
+		p.checkNotDeposedAsleep(h.Epoch)
+		return nil
+	})
 	ask(p, done, func() (string, error) { return p.archive.PutHead(ctx, h, over) })
 }
 
+// guardData holds a put or delete back after a stall, as package node does, until
+// the replica knows whether it still leads.
 func (p *process) guardData(epoch entry.Epoch) context.Context {
-	return p.guard(&p.fence.Data, epoch, p.checkMayUpload)
-}
-
-// guard holds back a put or delete after a stall until the replica knows whether it still leads, as package
-// node does. check is called for each request that it lets through.
-func (p *process) guard(g *protocol.Grant, epoch entry.Epoch, check func(entry.Epoch)) context.Context {
 	return bucket.WithGuard(p.ctx, func() error {
-		for g.Epoch == epoch && p.now().Mono >= g.Until {
+		for p.permit.Epoch == epoch && p.now().Instant >= p.permit.Data {
 			if err := p.sleep(p.ctx, p.w.tick); err != nil {
 				return err
 			}
 		}
-		if g.Epoch != epoch {
-			return errFenced
+		if p.permit.Epoch != epoch {
+			return errNoPermit
 		}
-		check(epoch)
+		p.checkMayUpload(epoch)
 		return nil
 	})
 }
@@ -110,16 +106,6 @@ func (p *process) ReadNodes(known []string, done func([]head.Node, error)) {
 }
 
 func (p *process) Restore(from *store.State, done func(*store.State, head.Version, error)) {
-	if saved := p.saved; saved != nil {
-		p.saved = nil
-		ask(p, func(state *store.State, err error) { done(state, saved.head, err) }, func() (*store.State, error) {
-			if err := p.sleep(p.ctx, p.w.between(ms, second)); err != nil {
-				return nil, err
-			}
-			return p.archive.ReplaySpilled(p.ctx, saved.state)
-		})
-		return
-	}
 	p.spawn(func() {
 		p.w.running.parallel = pick(p.w.dice, 2, 8, 16, 64)
 		state, v, err := p.archive.Restore(p.ctx, from)
@@ -133,33 +119,32 @@ func (p *process) Restore(from *store.State, done func(*store.State, head.Versio
 	})
 }
 
-// A maintainer is the task that runs the archive's Maintainer for one epoch: it writes snapshots and indexes,
-// and deletes garbage.
-type maintainer struct {
+// keeper is the task that keeps house in the bucket, for one epoch.
+type keeper struct {
 	epoch entry.Epoch // 0 while none runs
 	stop  context.CancelFunc
 }
 
-func (p *process) updateMaintainer() {
+func (p *process) tendKeeper() {
 	route := p.replica.Route()
 	leads := route.Leader == p.self.Name
-	if k := p.maintainer; k.epoch != 0 && (!leads || route.Epoch != k.epoch) {
+	if k := p.keeper; k.epoch != 0 && (!leads || route.Epoch != k.epoch) {
 		k.stop()
-		p.maintainer = maintainer{}
+		p.keeper = keeper{}
 	}
-	if p.maintainer.epoch != 0 || !leads || !p.replica.Status().Leading {
+	if p.keeper.epoch != 0 || !leads || !p.replica.Status().Leading {
 		return
 	}
 	p.w.moment(firstCommit, p.node)
 	ctx, stop := context.WithCancel(p.guardData(route.Epoch))
-	p.maintainer = maintainer{route.Epoch, stop}
-	k := archive.NewMaintainer(p.archive, &holder{p, route.Epoch, p.head}, p.w.policy)
+	p.keeper = keeper{route.Epoch, stop}
+	k := archive.NewKeeper(p.archive, &holder{p, route.Epoch, p.head}, p.w.policy)
 	p.spawn(func() {
 		p.w.running.parallel = 4
 		for p.sleep(ctx, p.w.about(second)) == nil {
 			var damage *archive.DamageError
 			if err := k.Step(ctx); errors.As(err, &damage) {
-				p.w.fail("%v's maintainer finds damage that nobody did: %v", p.self, err)
+				p.w.fail("%v's keeper finds damage that nobody did: %v", p.self, err)
 			}
 		}
 	})
@@ -202,7 +187,7 @@ func (h *holder) Compact(_ context.Context, revision int64) error {
 	result := context.Canceled
 	h.p.await(func(wake func()) {
 		compact := replica.NewWrite(store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: revision}})
-		h.p.submit(compact, requestTimeout, func(v store.Result, err error) {
+		h.p.submit(compact, requestTimeout, func(v store.Verdict, err error) {
 			result = errors.Join(err, v.Err())
 			wake()
 		})

@@ -4,16 +4,16 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/head"
 )
 
-// A fault makes something go wrong at a node, and returns the function that ends it.
+// A fault strikes at a node, and returns what ends it.
 type fault func(w *world, n *node) (end func())
 
 var allFaults = []fault{
 	kill, kill, powerLoss, powerLoss, blackout, cleanStop, handOver, pause, pause,
-	isolation, isolation, exile, exile, split, oneWayCut, brokenLink, badLinks, narrowLinks, zoneFault,
-	bucketCut, bucketOutage, restartInOutage, writeOutage, slowBucket, slowBucket, flakyBucket, flakyBucket, narrowBucket,
+	isolation, isolation, exile, exile, split, oneWayCut, brokenLink, badLinks, narrowLinks,
+	bucketCut, bucketOutage, slowBucket, slowBucket, flakyBucket, flakyBucket, narrowBucket,
 	failingDisk, hangingDisk, fullDisk, wallJump,
 }
 
@@ -32,29 +32,22 @@ const (
 	moments
 )
 
-// faults is the mix of faults in one run. It has either a few kinds or all of them, because each choice finds
-// some bugs sooner than the other (journal/63-simulation.md).
+// faults is one run's mix: of a few kinds, or of all. Each finds some bugs
+// sooner than the other (journal/63-simulation.md).
 type faults struct {
 	kinds    []fault // none while the faults are off
 	lastMax  time.Duration
 	pileUp   float64          // the chance that a fault brings another
 	ambush   [moments]float64 // the chance that a fault strikes at such a moment
 	diskLoss float64          // the chance that a node comes back without all of its log
-	// unlimitedDiskLoss allows any number of disks to be emptied. The cluster may then stop for good, but it
-	// must never go on serving with a confirmed write missing.
-	unlimitedDiskLoss bool
-	// disksTrusted says that some process has asked for --trust-disks. From then on a disk loses entries
-	// only in ways that its node notices.
-	disksTrusted bool
-	active       []*func()
-	// otherSettings, unless it is nil, are rolled out and back again while there are faults.
-	otherSettings *head.Settings
-	// rollout, unless it is nil, has the settings that nodes start with instead of the plan's usual ones.
-	rollout *head.Settings
+	// reckless empties any number of disks. The cluster may then stop for good,
+	// but must still not go on without a confirmed write.
+	reckless bool
+	active   []*func()
 }
 
-// injectFaults injects random faults for the time d, and then ends them all.
-func (w *world) injectFaults(d time.Duration) {
+// wreak has faults strike for a while, and then ends them all.
+func (w *world) wreak(d time.Duration) {
 	for range 2 + w.IntN(6) {
 		w.kinds = append(w.kinds, pick(w.dice, allFaults...))
 	}
@@ -68,29 +61,23 @@ func (w *world) injectFaults(d time.Duration) {
 	w.lastMax = pick(w.dice, second, 4*second, 10*second)
 	w.diskLoss = pick(w.dice, 0, 0.3, 0.9)
 	w.pileUp = pick(w.dice, 0, 0.3, 0.6)
-	w.unlimitedDiskLoss = w.chance(0.1)
-	w.limitDiskLoss()
+	w.reckless = w.chance(0.1)
 
 	gap := pick(w.dice, 300*ms, second, 3*second)
 	for end := w.now + d; w.now < end; w.runFor(w.between(gap/8, 2*gap)) {
 		if n := pick(w.dice, w.nodes...); w.diskLoss > 0 && w.chance(0.5) {
 			n.backup = n.disk.Clone()
 		}
-		if w.otherSettings != nil && w.chance(float64(gap)/float64(4*second)) {
-			w.beginRollout()
-		}
 		w.strike(pick(w.dice, w.holder(), pick(w.dice, w.nodes...)))
 	}
 
-	w.tracef("", "THE FAULTS END")
+	w.say("", "THE FAULTS END")
 	w.kinds = nil
 	for _, end := range w.active {
 		(*end)()
 	}
-	w.every(second, w.returnSoleVotersDisk)
-	w.endRollout()
 	w.runFor(second) // for nodes to come back
-	if w.unlimitedDiskLoss {
+	if w.reckless {
 		w.diskLoss = 0 // the script is about to count the disks that are left
 	}
 }
@@ -125,29 +112,24 @@ func (w *world) moment(m moment, n *node) {
 func (n *node) restart() {
 	w := n.w
 	if n.process == nil && w.chance(w.diskLoss) {
-		switch others := w.countLostDisks(n); {
-		case w.fullVoters() == 1:
-			n.swapDisk()
-		case w.unlimitedDiskLoss:
+		switch others := w.forgetful(n); {
+		case w.reckless:
 			n.wipeDisk()
-		case others+1 >= w.quorum() && w.fullVoters() > 0:
-		case w.disksTrusted:
-			pick(w.dice, n.wipeDisk, n.damageDiskNoticeably)()
-		default:
+		case others+1 < w.quorum() || w.fullVoters() == 0:
 			pick(w.dice, n.wipeDisk, n.rollBackDisk, n.rollBackDisk, n.damageDisk)()
 		}
 	}
 	n.start()
 }
 
-// countLostDisks counts the nodes, other than except, that have lost entries and have not been taken back
-// into the cluster since. The promises assume that they are fewer than a quorum.
-func (w *world) countLostDisks(except *node) (count int) {
+// forgetful counts the nodes, but for one, that lost entries and have not been
+// taken back into the cluster since. The promises assume fewer than a quorum.
+func (w *world) forgetful(except *node) (count int) {
 	for _, n := range w.others(except) {
-		if p := n.process; n.lostEntries && p != nil && p.replica != nil && p.replica.Status().Ready && p.head.Epoch == w.head.Epoch {
-			n.lostEntries = slices.ContainsFunc(w.head.Voters, func(v head.Member) bool { return v.Name == n.name && v != p.self })
+		if p := n.process; n.forgetful && p != nil && p.replica != nil && p.replica.Status().Ready && p.head.Epoch == w.head.Epoch {
+			n.forgetful = slices.ContainsFunc(w.head.Voters, func(v head.Member) bool { return v.Name == n.name && v != p.self })
 		}
-		if n.lostEntries {
+		if n.forgetful {
 			count++
 		}
 	}
@@ -207,7 +189,7 @@ func isolation(w *world, n *node) func() { return w.isolate(n) }
 
 func exile(w *world, n *node) func() { return both(w.isolate(n), n.cutFromBucket()) }
 
-// split partitions the network, with n and some of the other nodes on one side.
+// split leaves n with some of the others.
 func split(w *world, n *node) func() {
 	side, other := w.someOthers(n)
 	return w.partition(append(side, n), other)
@@ -253,7 +235,7 @@ func badLinks(w *world, n *node) func() {
 	return func() { set(0, 0) }
 }
 
-// drawBandwidth returns a random bandwidth, from too little for heartbeats to about enough for the load.
+// drawBandwidth returns from too little for heartbeats to about enough for the load.
 func (w *world) drawBandwidth() int64 { return pick[int64](w.dice, 1<<10, 4<<10, 16<<10, 64<<10) }
 
 func narrowLinks(w *world, n *node) func() {
@@ -288,43 +270,17 @@ func bucketOutage(w *world, _ *node) func() {
 	return heal
 }
 
-// restartInOutage restarts n once the bucket has been down for long enough that n may have a local snapshot.
-func restartInOutage(w *world, n *node) func() {
-	heal, over := pick(w.dice, bucketOutage, bucketCut)(w, n), false
-	w.after(w.config.Lease/2+w.about(second), func() {
-		if !over {
-			pick(w.dice, kill, powerLoss)(w, n)()
-		}
-	})
-	return func() {
-		over = true
-		heal()
-	}
-}
-
-// writeOutage has the bucket refuse every put and delete, and go on serving reads.
-func writeOutage(w *world, _ *node) func() {
-	change := func(by int, what string) {
-		w.tracef("", "THE BUCKET %s", what)
-		for _, n := range w.nodes {
-			n.bucketFaults.refusals += by
-		}
-	}
-	change(1, "REFUSES WRITES")
-	return func() { change(-1, "TAKES WRITES") }
-}
-
-// changeBucketFaults changes the bucket's faults for n, or for every node.
-func (w *world) changeBucketFaults(n *node, change func(*bucketFaults)) func() {
+// changeWeather changes it for n, or for every node.
+func (w *world) changeWeather(n *node, change func(*weather)) func() {
 	struck := pick(w.dice, []*node{n}, w.nodes)
 	for _, n := range struck {
-		change(&n.bucketFaults)
-		n.say("BUCKET %+v", n.bucketFaults)
+		change(&n.weather)
+		n.say("BUCKET %+v", n.weather)
 	}
 	return func() {
 		for _, n := range struck {
-			n.bucketFaults = bucketFaults{outages: n.bucketFaults.outages, refusals: n.bucketFaults.refusals}
-			n.say("BUCKET %+v", n.bucketFaults)
+			n.weather = weather{outages: n.weather.outages}
+			n.say("BUCKET %+v", n.weather)
 		}
 	}
 }
@@ -334,12 +290,12 @@ func slowBucket(w *world, n *node) func() {
 	if w.chance(0.5) {
 		writes, replies = replies, writes
 	}
-	return w.changeBucketFaults(n, func(x *bucketFaults) { x.slowWrites, x.slowReplies = writes, replies })
+	return w.changeWeather(n, func(x *weather) { x.slowWrites, x.slowReplies = writes, replies })
 }
 
 func flakyBucket(w *world, n *node) func() {
 	flaky := pick(w.dice, 0.2, 0.5, 0.9)
-	return w.changeBucketFaults(n, func(x *bucketFaults) { x.flaky = flaky })
+	return w.changeWeather(n, func(x *weather) { x.flaky = flaky })
 }
 
 func failingDisk(_ *world, n *node) func() {

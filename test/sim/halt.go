@@ -3,13 +3,13 @@ package sim
 import (
 	"errors"
 
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/replication/protocol"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/protocol"
 )
 
-// checkedHead reads and checks the head as a starting node does. With an error it returns no head.
+// checkedHead reads the head as a starting node does. It returns none beside an error.
 func (p *process) checkedHead(start *protocol.Start, cluster uint64) (head.Version, error) {
 	p.w.running.parallel = 8
 	v, err := p.archive.CheckedHead(p.ctx, start.Mark(cluster))

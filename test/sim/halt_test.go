@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/bucket"
-	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/head"
 )
 
 // replaceHead does what an operator might. The zero Version deletes the head.
 func (w *world) replaceHead(v head.Version) {
-	w.tracef("", "THE HEAD BECOMES %s", describeHead(&v))
+	w.say("", "THE HEAD BECOMES %s", describeHead(&v))
 	w.headLost, w.head = true, v
 	err := w.objects.Delete(context.Background(), "head")
 	if v.Counter != 0 {
@@ -23,10 +23,10 @@ func (w *world) replaceHead(v head.Version) {
 }
 
 func TestNodesHaltWhileTheHeadIsLostAndGoOnWhenItIsBack(t *testing.T) {
-	for _, replicas := range []int{0, 1, 3} {
+	for _, replicas := range []int{1, 3} {
 		for name, loss := range map[string]head.Loss{"missing": head.Missing, "rolled back": head.RolledBack} {
 			t.Run(fmt.Sprint(name, " of ", replicas), func(t *testing.T) {
-				runScenario(t, usualPlan(3, replicas), func(w *world) {
+				tell(t, usualPlan(3, replicas), func(w *world) {
 					var older head.Version
 					if loss == head.RolledBack {
 						older = w.head
@@ -47,12 +47,6 @@ func TestNodesHaltWhileTheHeadIsLostAndGoOnWhenItIsBack(t *testing.T) {
 					}
 					w.expect(w.shown == shown && w.head.Counter == older.Counter, "nothing has been committed, and no head put")
 					w.replaceHead(newest)
-					// Without a head the emptied node was drawn at random. If it is the only voter, its disk is needed.
-					if len(newest.Voters) == 1 && newest.Voters.Names(late.name) {
-						w.runFor(2 * w.config.Lease)
-						w.expect(w.shown == shown && w.head.Counter == newest.Counter, "nobody goes on without the only voter's disk")
-						w.returnSoleVotersDisk()
-					}
 				})
 			})
 		}
@@ -62,10 +56,10 @@ func TestNodesHaltWhileTheHeadIsLostAndGoOnWhenItIsBack(t *testing.T) {
 // The old leader's own head proves nothing to it, and with no quorum it would confirm
 // writes through the bucket.
 func TestAPausedLeaderDoesNotGoOnFromTheHeadThatItLastKnew(t *testing.T) {
-	for _, replicas := range []int{0, 3} {
+	for _, replicas := range []int{1, 3} {
 		for _, others := range []string{"halted", "dead"} {
 			t.Run(fmt.Sprint(others, " of ", replicas), func(t *testing.T) {
-				runScenario(t, usualPlan(3, replicas), func(w *world) {
+				tell(t, usualPlan(3, replicas), func(w *world) {
 					old := w.holder()
 					w.until("no put of the head is under way", func() bool { return old.process.head.Counter == w.head.Counter })
 					old.process.pause()
@@ -95,7 +89,7 @@ func TestAPausedLeaderDoesNotGoOnFromTheHeadThatItLastKnew(t *testing.T) {
 
 // The other nodes can tell it before the bucket can, and even if their records were put back too.
 func TestHaltedNodesDeposeALeaderThatWasCutOff(t *testing.T) {
-	runScenario(t, usualPlan(3, 3), func(w *world) {
+	tell(t, usualPlan(3, 3), func(w *world) {
 		old := w.holder()
 		w.afterRenewal()
 		healPeers, healBucket := w.isolate(old), old.cutFromBucket()
@@ -120,73 +114,34 @@ func TestHaltedNodesDeposeALeaderThatWasCutOff(t *testing.T) {
 
 // The old leader's put finds the head that it expects, and no node tells it otherwise.
 func TestALeaderThatWasCutOffDoesNotGoOnFromTheHeadThatItLastKnew(t *testing.T) {
-	runScenario(t, usualPlan(3, 3), func(w *world) {
+	tell(t, usualPlan(3, 3), func(w *world) {
 		old := w.holder()
 		w.afterRenewal()
 		w.until("no put of the head is under way", func() bool { return old.process.head.Counter == w.head.Counter })
 		healPeers, healBucket := w.isolate(old), old.cutFromBucket()
-		w.rollBackUnder(old, healPeers, healBucket)
-	})
-}
-
-// It has read the records once, and found that it still led.
-func TestALeaderThatIsReplacedLongAfterItWasCutOffDoesNotGoOnEither(t *testing.T) {
-	p := usualPlan(3, 3)
-	p.config.Lease = time.Minute // or its lapse would have the leader read them again
-	runScenario(t, p, func(w *world) {
-		old := w.holder()
-		w.afterRenewal()
-		healWrites, healPeers := writeOutage(w, nil), w.isolate(old)
-		w.runFor(6 * second)
-		healBucket := old.cutFromBucket()
-		healWrites()
-		w.rollBackUnder(old, healPeers, healBucket)
-	})
-}
-
-// rollBackUnder waits for a leader that is cut off from everything to be replaced,
-// puts back the last head that it knew, and requires it to halt once it has the bucket.
-func (w *world) rollBackUnder(old *node, healPeers, healBucket func()) {
-	w.awaitService(2*second, w.others(old)...)
-	w.runFor(second) // for the successor's record
-	newest := w.head
-	w.replaceHead(head.Version{Head: old.process.head})
-	w.runFor(2 * second)
-	healBucket()
-	w.await(2*requestTimeout, func() string {
-		if old.process.replica.Halted() == nil {
-			return "the old leader has not halted"
-		}
-		return ""
-	})
-	healPeers()
-	w.replaceHead(newest)
-}
-
-// That record is what tells an old leader of a rollback. The winner's request that the leader step down is still on its way as it wins.
-func TestASuccessorsRecordTellsOfItsEpochAtOnce(t *testing.T) {
-	runScenario(t, usualPlan(3, 3), func(w *world) {
-		w.afterRenewal()
-		old := w.holder()
-		for _, n := range w.others(old) {
-			n.bucketFaults.slowRecords = 300 * ms
-		}
-		old.process.pause()
-		w.until("there is a successor", func() bool { return w.holder() != old })
-		w.runFor(1500 * ms)
-		record, err := w.auditor().ReadNode(context.Background(), w.head.Cluster, w.holder().name)
-		w.expect(err == nil && record.Seen.Epoch == w.head.Epoch, "its record has the new epoch")
-		w.clearBucketFaults()
-		old.process.resume()
+		w.awaitService(2*second, w.others(old)...)
+		w.runFor(second) // for the successor's record
+		newest := w.head
+		w.replaceHead(head.Version{Head: old.process.head})
+		w.runFor(2 * second)
+		healBucket()
+		w.await(2*requestTimeout, func() string {
+			if old.process.replica.Halted() == nil {
+				return "the old leader has not halted"
+			}
+			return ""
+		})
+		healPeers()
+		w.replaceHead(newest)
 	})
 }
 
 // The disk's note of the newest head is not synced, so a power cut can leave nothing
 // by which to notice a rollback. The simulation keeps no such note at all.
 func TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds(t *testing.T) {
-	p := usualPlan(1, 0)
-	p.policy.IndexChunks, p.requestGap = 1000, 200*ms
-	runScenario(t, p, func(w *world) {
+	p := usualPlan(1, 1)
+	p.policy.FoldChunks, p.requestGap = 1000, 200*ms
+	tell(t, p, func(w *world) {
 		n := w.holder()
 		// Its record must be no newer than the older head.
 		n.delayed = delayedPut{"nodes/", time.Hour}
@@ -205,7 +160,7 @@ func TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds(t *testing.T) {
 func TestALeaderThatKeepsStallingGoesOnFlushingToASlowBucket(t *testing.T) {
 	p := usualPlan(3, 3)
 	p.bucketLatency = second
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		leader, epoch, shown := w.holder().process, w.head.Epoch, w.shown
 		for range 60 {
 			leader.pause()

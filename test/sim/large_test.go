@@ -22,7 +22,7 @@ func (w *world) deleteAll(through *node) *write {
 }
 
 func TestALargeDeletionHoldsUpNoStepNoReadAndNoHeartbeat(t *testing.T) {
-	runScenario(t, largePlan(), func(w *world) {
+	tell(t, largePlan(), func(w *world) {
 		epoch, voters, leader := w.head.Epoch, len(w.head.Voters), w.holder().process
 		w.expect(w.newest().Keys() > w.config.StepKeys, "there are many keys")
 		before := w.computed
@@ -45,7 +45,7 @@ func TestALargeDeletionHoldsUpNoStepNoReadAndNoHeartbeat(t *testing.T) {
 }
 
 func TestALargeDeletionIsAppliedOnceWheneverItsLeaderGoes(t *testing.T) {
-	runScenario(t, largePlan(), func(w *world) {
+	tell(t, largePlan(), func(w *world) {
 		for _, kill := range []bool{false, true, false} {
 			old := w.holder()
 			x := w.deleteAll(w.follower())
@@ -69,7 +69,7 @@ func TestWhileTheBacklogStaysFullNoWriteIsPassedOverForEver(t *testing.T) {
 	p := usualPlan(3, 3)
 	p.config.BacklogBytes, p.valueBytes, p.linkLatency, p.requestGap = 64<<10, 3<<10, 10*ms, 25*ms
 	p.config.StepKeys, p.computeTime = 0, 5*ms
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		w.offer(100, 2*second)
 		x := w.newWrite(w.follower().process)
 		w.follower().process.write(x, time.Minute)
@@ -83,7 +83,7 @@ func TestWhileTheBacklogStaysFullNoWriteIsPassedOverForEver(t *testing.T) {
 func TestWritesThatAreHandedBackAreServedBeforeNewerOnes(t *testing.T) {
 	p := usualPlan(3, 3)
 	p.config.BacklogBytes, p.valueBytes, p.linkLatency, p.requestGap = 64<<10, 3<<10, 10*ms, 25*ms
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		// The others give up after two seconds, so only those can rightly come first.
 		crowd := func(d time.Duration) {
 			for end := w.now + d; w.now < end; w.runFor(2 * ms) {
@@ -112,7 +112,7 @@ func TestWritesThatAreHandedBackAreServedBeforeNewerOnes(t *testing.T) {
 func TestAFollowerOffersItsOldestWritesFirstAfterAnOutage(t *testing.T) {
 	p := usualPlan(3, 3)
 	p.config.BacklogBytes, p.valueBytes = 64<<10, 3<<10
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		w.idle = true
 		var heals []func()
 		for _, n := range w.nodes {
@@ -149,7 +149,7 @@ func TestAFollowerOffersItsOldestWritesFirstAfterAnOutage(t *testing.T) {
 func TestFollowersGetAShareOfAFullBacklog(t *testing.T) {
 	p := usualPlan(3, 3)
 	p.config.BacklogBytes, p.valueBytes, p.linkLatency, p.requestGap = 64<<10, 3<<10, 10*ms, 25*ms
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		w.idle = true
 		var offered [nodesMax][]*write
 		for end := w.now + 5*second; w.now < end; w.runFor(10 * ms) {
@@ -177,13 +177,13 @@ func TestFollowersGetAShareOfAFullBacklog(t *testing.T) {
 func TestAVoterThatWasAwayCatchesUpWhileTheBacklogStaysFull(t *testing.T) {
 	p := usualPlan(3, 3)
 	p.config.BacklogBytes, p.config.RecentBytes, p.valueBytes, p.requestGap = 128<<10, 16<<10, 3<<10, 25*ms
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		away := w.follower()
 		away.process.pause()
 		for w.head.Voters.Contains(away.process.self) {
 			w.offer(200, second)
 		}
-		away.bucketFaults.slowReplies = 100 * ms // so that a restore outlasts a put of the head
+		away.weather.slowReplies = 100 * ms // so that a restore outlasts a put of the head
 		away.process.resume()
 		for end := w.now + 20*second; !w.head.Voters.Contains(away.process.self); {
 			w.expect(w.now < end, "it votes again while the writes go on")

@@ -5,8 +5,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/replication/replica"
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // slowPeerRate is a link between nodes on which one of these values takes two seconds.
@@ -22,7 +22,7 @@ func (w *world) putLarge(through *process, key int) *write {
 }
 
 func TestAMessageThatIsSlowToArriveIsNotTakenForSilence(t *testing.T) {
-	runScenario(t, usualPlan(3, 3), func(w *world) {
+	tell(t, usualPlan(3, 3), func(w *world) {
 		w.idle = true
 		epoch, leader := w.head.Epoch, w.holder()
 		leader.limitPeerLinks(slowPeerRate)
@@ -39,7 +39,7 @@ func TestAMessageThatIsSlowToArriveIsNotTakenForSilence(t *testing.T) {
 func TestWritesDoNotPileUpInASlowStreamToTheLeader(t *testing.T) {
 	p := usualPlan(3, 3)
 	p.config.WindowBytes = 8 * largeValueBytes
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		w.idle = true
 		follower, leader := w.follower(), w.holder()
 		w.path(follower, leader).bytesPerSecond = slowPeerRate
@@ -59,7 +59,7 @@ func TestAFollowerForwardsNoMoreThanTheLeadersStreamCarriesBack(t *testing.T) {
 	const rate, timeout = 2 * largeValueBytes, 5 * second
 	p := usualPlan(3, 3)
 	p.config.WindowBytes = 16 * largeValueBytes
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		w.idle, w.valueBytes = true, largeValueBytes
 		follower, leader := w.follower(), w.holder()
 		w.path(leader, follower).bytesPerSecond = rate
@@ -77,7 +77,7 @@ func TestAFollowerForwardsNoMoreThanTheLeadersStreamCarriesBack(t *testing.T) {
 
 // The node that stands lacks an entry, and the only one that has it is stopping.
 func TestATakeoverFetchesOverASlowLink(t *testing.T) {
-	runScenario(t, usualPlan(3, 3), func(w *world) {
+	tell(t, usualPlan(3, 3), func(w *world) {
 		w.idle = true
 		w.runFor(3 * second)
 		leader := w.holder()
@@ -100,7 +100,7 @@ func TestATakeoverFetchesOverASlowLink(t *testing.T) {
 // The writes are five thirds of what one follower's link from the leader carries, and
 // its link to the leader is full of its own clients' writes.
 func TestAFollowerThatIsFarBehindRenewsKeyLeasesPromptly(t *testing.T) {
-	runScenario(t, usualPlan(3, 3), func(w *world) {
+	tell(t, usualPlan(3, 3), func(w *world) {
 		w.idle = true
 		follower, leader := w.follower(), w.holder()
 		w.path(leader, follower).bytesPerSecond, w.path(follower, leader).bytesPerSecond = 3*largeValueBytes, slowPeerRate
@@ -127,17 +127,17 @@ func TestAFollowerThatIsFarBehindRenewsKeyLeasesPromptly(t *testing.T) {
 }
 
 func TestARenewalIsAnsweredByTheReplyToItsFirstCopy(t *testing.T) {
-	runScenario(t, usualPlan(3, 3), func(w *world) {
+	tell(t, usualPlan(3, 3), func(w *world) {
 		w.idle = true
 		follower, leader := w.follower(), w.holder()
 		// The delay grows slowly enough that the leader is never taken to be silent.
-		for path := w.path(leader, follower); path.delay < 2*w.config.BucketTimeout; path.delay += 5 * ms {
+		for path := w.path(leader, follower); path.delay < 2*w.config.Patience; path.delay += 5 * ms {
 			w.runFor(10 * ms)
 		}
 		answered := false
 		renew := store.Command{Kind: store.KindRenew, Leases: []int64{1}}
-		follower.process.submit(replica.NewWrite(store.Proposal{Command: renew}), ages, func(store.Result, error) { answered = true })
-		w.runFor(4 * w.config.BucketTimeout)
+		follower.process.submit(replica.NewWrite(store.Proposal{Command: renew}), ages, func(store.Verdict, error) { answered = true })
+		w.runFor(4 * w.config.Patience)
 		w.expect(answered, "the renewal is answered")
 		w.path(leader, follower).delay = 0
 		w.idle = false

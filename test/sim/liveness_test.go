@@ -24,7 +24,7 @@ func (w *world) sendHeartbeats(n *node, alive func() bool) {
 }
 
 func TestASilentLeaderIsReplacedAfterTheLeaderTimeout(t *testing.T) {
-	runScenario(t, usualPlan(3, 3), func(w *world) {
+	tell(t, usualPlan(3, 3), func(w *world) {
 		w.afterRenewal()
 		old := w.holder()
 		old.process.pause()
@@ -34,7 +34,7 @@ func TestASilentLeaderIsReplacedAfterTheLeaderTimeout(t *testing.T) {
 }
 
 func TestALeaderThatIsOnlyBusyIsGivenLonger(t *testing.T) {
-	runScenario(t, usualPlan(3, 3), func(w *world) {
+	tell(t, usualPlan(3, 3), func(w *world) {
 		old, epoch := w.holder(), w.head.Epoch
 		w.sendHeartbeats(old, func() bool { return true })
 		old.process.pause() // one long step
@@ -49,9 +49,9 @@ func TestALeaderThatIsOnlyBusyIsGivenLonger(t *testing.T) {
 	})
 }
 
-// A process that has stalled must read the records and the head before it may try for the lease.
+// A process that has stalled must read the records and the head before it may bid.
 func TestAFollowersOldStallDoesNotSlowItsTakeover(t *testing.T) {
-	runScenario(t, usualPlan(3, 3), func(w *world) {
+	tell(t, usualPlan(3, 3), func(w *world) {
 		old := w.holder()
 		for _, n := range w.others(old) {
 			n.process.pause()
@@ -67,7 +67,7 @@ func TestAFollowersOldStallDoesNotSlowItsTakeover(t *testing.T) {
 }
 
 func TestEveryNodeSeesThatAFollowerIsSilent(t *testing.T) {
-	runScenario(t, usualPlan(3, 3), func(w *world) {
+	tell(t, usualPlan(3, 3), func(w *world) {
 		victim := w.follower()
 		w.sendHeartbeats(victim, func() bool { return !victim.process.paused })
 		expectSilent := func(silent bool, claim string) {
@@ -87,7 +87,7 @@ func TestEveryNodeSeesThatAFollowerIsSilent(t *testing.T) {
 }
 
 func TestAPauseOfEveryNodeDeposesNobody(t *testing.T) {
-	runScenario(t, usualPlan(3, 3), func(w *world) {
+	tell(t, usualPlan(3, 3), func(w *world) {
 		leader, epoch := w.holder(), w.head.Epoch
 		for _, n := range w.nodes {
 			n.process.pause()
@@ -104,11 +104,11 @@ func TestAPauseOfEveryNodeDeposesNobody(t *testing.T) {
 }
 
 // Of two voters, one seal closes the epoch. So one that is cut off waits only until
-// a live leader must have put the head, and cannot know that leader's timeout.
-func TestALeaderWithALongTimeoutIsNotDeposedByACutOffVoter(t *testing.T) {
+// a live leader must have dropped it, and cannot know that leader's timeout.
+func TestALeaderWithALongTimeoutDropsACutOffVoterBeforeThatTakesOver(t *testing.T) {
 	p := usualPlan(2, 3)
 	p.requestGap = 50 * ms
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		leader, follower := w.holder(), w.follower()
 		leader.leaderTimeout = 5 * second
 		leader.stop(leader.start)
@@ -129,11 +129,11 @@ func TestALeaderWithALongTimeoutIsNotDeposedByACutOffVoter(t *testing.T) {
 }
 
 // A broken stream ends the wait for the leader early, so a long timeout is no sign
-// that the leader has had that long to put the head.
-func TestAVoterWithALongTimeoutWhoseStreamBreaksStillWaitsForTheHead(t *testing.T) {
+// that the leader has had that long to drop the follower.
+func TestAVoterWithALongTimeoutWhoseStreamBreaksStillWaitsToBeDropped(t *testing.T) {
 	p := usualPlan(2, 3)
 	p.requestGap = 50 * ms
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		leader, follower := w.holder(), w.follower()
 		follower.leaderTimeout = 5 * second
 		follower.stop(follower.start)
@@ -172,7 +172,7 @@ func (w *world) stall(p *process, each, d time.Duration) {
 func TestALeaderThatDoesLittleButStallForATenthOfASecondKeepsItsLease(t *testing.T) {
 	p := usualPlan(3, 3)
 	p.linkLatency, p.requestGap = 5*ms, 25*ms
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		before := w.head
 		w.stall(w.holder().process, 110*ms, 2*w.config.Lease)
 		w.expect(w.head.Epoch == before.Epoch && w.head.Counter > before.Counter+10, "it still leads, and has gone on flushing")
@@ -184,7 +184,7 @@ func TestALeaderThatDoesLittleButStallForATenthOfASecondKeepsItsLease(t *testing
 func TestALeaderThatKeepsStallingForLongerHandsOverInTimeAndSaysWhy(t *testing.T) {
 	p := usualPlan(3, 3)
 	p.linkLatency, p.requestGap = 5*ms, 25*ms
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		leader, epoch := w.holder().process, w.head.Epoch
 		log := leader.recordLog()
 		w.stall(leader, 160*ms, 2*w.config.Lease)

@@ -7,8 +7,8 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/replication/replica"
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // memoryInterval is how often memory is measured. Whatever piles up does so while
@@ -51,8 +51,9 @@ var uncounted = []reflect.Type{
 	reflect.TypeFor[*process](), reflect.TypeFor[*slog.Logger](),
 }
 
-// reachableBytes adds up the byte slices that r keeps alive, and counts each byte once. It follows r's
-// pointers instead of asking r, because the bugs to be found are in r's own accounting.
+// reachableBytes adds up the byte slices that r keeps alive, counting each byte
+// once. It follows r's pointers, because the mistakes to be found are in the very
+// sums that r keeps of its memory.
 func reachableBytes(r *replica.Replica) (bytes int64) {
 	m := memoryWalk{seen: map[pointer]bool{}}
 	m.walk(reflect.ValueOf(r))

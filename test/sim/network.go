@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/replication/protocol"
-	"github.com/cairn-kv/cairn/internal/replication/replica"
-	"github.com/cairn-kv/cairn/internal/replication/wire"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/wire"
 )
 
-// As in package transport, a process dials every node that it has met, sends on
+// As in package peer, a process dials every node that it has met, sends on
 // what it dialled, and gives up a stream that has been silent for long: a second
 // more than either end's leader timeout, if that is longer.
 const (
@@ -85,7 +85,7 @@ func (w *world) isolate(n *node) (heal func()) { return w.partition([]*node{n}, 
 func both(first, second func()) func() { return func() { first(); second() } }
 
 func (p *process) Send(to string, m protocol.Message) {
-	if _, sealed := m.(*protocol.SealReply); sealed {
+	if _, sealed := m.(*protocol.Report); sealed {
 		p.w.moment(sealing, p.node)
 	}
 	i := p.w.node(to).index
@@ -134,24 +134,14 @@ func (p *process) Queued(to string) (bytes int64) {
 	return bytes
 }
 
-func (p *process) AddPeer(n head.Node) { p.meet(p.w.node(n.Name)) }
-
-// Record returns the record of a process that has connected, which package transport reads first.
-// One that started offline has none until it has put it.
-func (p *process) Record(process head.Member) (head.Node, bool) {
-	q := p.links[p.w.node(process.Name).index].trusted
-	if q == nil || q.self != process || q.key != q && q.node.record != process {
-		return head.Node{}, false
-	}
-	return head.Node{Member: process, Zone: q.replica.Zone, Settings: q.replica.Settings}, true
-}
+func (p *process) Meet(n head.Node) { p.meet(p.w.node(n.Name)) }
 
 func (p *process) meet(n *node) {
 	p.links[n.index].met = true
 	p.dial(n)
 }
 
-func (p *process) RemovePeer(name string) {
+func (p *process) Forget(name string) {
 	n := p.w.node(name)
 	l := &p.links[n.index]
 	l.met, l.trusted = false, nil
@@ -184,10 +174,10 @@ func (p *process) dial(n *node) {
 	})
 }
 
-// trusts reports whether p has read q's key from the bucket, or can now. The key may be an earlier process's.
+// trusts reports whether p has read q's key from the bucket, or can now.
 func (p *process) trusts(q *process) bool {
 	l := &p.links[q.node.index]
-	if q.node.record == q.self && p.node.bucketFaults.outages == 0 || l.trusted != nil && l.trusted.key == q.key {
+	if q.node.record == q.self && p.node.weather.outages == 0 {
 		l.trusted = q
 	}
 	return l.trusted == q
@@ -366,7 +356,7 @@ func describeMessage(m protocol.Message) string {
 	switch m := m.(type) {
 	case *protocol.Append:
 		return fmt.Sprintf("Append epoch=%d round=%d after=%v entries=%d committed=%d probe=%d oldest=%v hears=%v %v",
-			m.Epoch, m.Round, m.After, len(m.Entries), m.Committed, m.Probe, m.Oldest, m.HearsYou, m.MemberState)
+			m.Epoch, m.Round, m.After, len(m.Entries), m.Committed, m.Probe, m.Oldest, m.HearsYou, m.Standing)
 	case *protocol.Relay:
 		return fmt.Sprintf("Relay to=%s through=%v %s", m.To, m.Through, describeMessage(&m.Append))
 	case *protocol.Relayed:

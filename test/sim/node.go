@@ -7,11 +7,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/replication/protocol"
-	"github.com/cairn-kv/cairn/internal/storage/wal"
-	"github.com/cairn-kv/cairn/internal/storage/wal/memfs"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/wal/memfs"
 )
 
 const (
@@ -36,21 +34,19 @@ type node struct {
 
 	disk         *memfs.FS
 	backup       *memfs.FS
-	snapshot     *localSnapshot // or nil
-	lock         head.Lock      // that a process gets if it starts now
-	diskCapacity int64          // 0 means no limit
-	diskResized  bool           // so its log may refuse a write for want of space, even once there is room
+	diskCapacity int64 // 0 means no limit
+	diskResized  bool  // so its log may refuse a write for want of space, even once there is room
 	diskFails    bool
 	diskHangs    time.Duration // until then
 	damaged      bool
-	// lostEntries says that the disk has lost entries which a takeover may yet ask for.
-	lostEntries bool
+	// forgetful says that the disk lost entries which a takeover may yet ask for.
+	forgetful bool
 
 	uplink, downlink bandwidth // to and from the bucket
 
-	bucketFaults bucketFaults // between it and the bucket
-	delayed      delayedPut
-	record       head.Member // that the bucket has for it
+	weather weather // between it and the bucket
+	delayed delayedPut
+	record  head.Member // that the bucket has for it
 }
 
 func newNode(w *world, index int) *node {
@@ -58,7 +54,6 @@ func newNode(w *world, index int) *node {
 		w: w, index: index, name: string(rune('a' + index)), disk: memfs.New(),
 		clockRate: 1000 + pick(w.dice, -w.drift, 0, w.drift),
 	}
-	n.lock = head.Lock{File: w.newID(), Boot: w.newID()}
 	n.leaderTimeout, n.diskCapacity = w.config.LeaderTimeout, w.diskBytes
 	if len(w.leaderTimeouts) > 0 {
 		n.leaderTimeout = pick(w.dice, w.leaderTimeouts...)
@@ -67,7 +62,7 @@ func newNode(w *world, index int) *node {
 	return n
 }
 
-func (n *node) say(format string, args ...any) { n.w.tracef(n.name, format, args...) }
+func (n *node) say(format string, args ...any) { n.w.say(n.name, format, args...) }
 
 // trueTime returns how long the node's clock takes to count d, rounded up.
 func (n *node) trueTime(d time.Duration) time.Duration { return d*1000/time.Duration(n.clockRate) + 1 }
@@ -127,7 +122,7 @@ func (n *node) losePower() {
 	if n.process != nil {
 		n.process.end()
 	}
-	n.dark, n.lock.Boot = true, n.w.newID()
+	n.dark = true
 	n.disk.Crash(n.w.Rand)
 }
 
@@ -165,51 +160,29 @@ func (n *node) resizeDisk(bytes int64) {
 
 func (n *node) wipeDisk() {
 	n.say("DISK EMPTIED")
-	n.disk, n.lock.File, n.lostEntries = memfs.New(), n.w.newID(), true
-	n.snapshot = nil
+	n.disk, n.forgetful = memfs.New(), true
 }
 
 func (n *node) rollBackDisk() {
 	if n.backup != nil {
 		n.say("DISK ROLLED BACK")
-		n.disk, n.lostEntries, n.damaged = n.backup.Clone(), true, true
+		n.disk, n.forgetful, n.damaged = n.backup.Clone(), true, true
 	}
 }
 
-// damageDisk flips a bit in the log. If the bit is in the last write, the damage looks like a torn write, and
-// so has the effect of rolling the disk back.
+// damageDisk flips a bit. In the last write it passes for a tear, and so for a rollback.
 func (n *node) damageDisk() {
 	n.disk.Inject(nil)
 	names, _ := n.disk.List(dataDir)
-	if len(names) > 0 {
-		n.damageFile(pick(n.w.dice, names...))
+	if len(names) == 0 {
+		return
 	}
-}
-
-// damageDiskNoticeably is damageDisk, but adds damage that is always noticed if entries would be lost silently.
-func (n *node) damageDiskNoticeably() {
-	before, _ := n.logEnd(n.disk)
-	n.damageDisk()
-	if after, damage := n.logEnd(n.disk); after != before && damage == nil {
-		n.damageFile("manifest")
-	}
-}
-
-// logEnd returns where the log on one of the node's disks ends, and any damage that a process would find.
-func (n *node) logEnd(disk *memfs.FS) (entry.Position, error) {
-	_, local, _ := wal.Open(disk.Clone(), dataDir, wal.Options{Node: n.name, Incarnation: 1, SegmentBytes: segmentBytes})
-	start := protocol.Start{Base: local.Base, Entries: local.Entries}
-	return start.Last(), local.Damage
-}
-
-func (n *node) damageFile(name string) {
-	n.disk.Inject(nil)
-	name = path.Join(dataDir, name)
+	name := path.Join(dataDir, pick(n.w.dice, names...))
 	if data, _ := n.disk.ReadFile(name); len(data) > 0 {
 		n.say("DISK DAMAGED in %s", name)
 		data[(n.w.IntN(4)<<12+n.w.IntN(64))%len(data)] ^= 1
 		n.disk.WriteFile(name, data)
-		n.lostEntries, n.damaged = true, true
+		n.forgetful, n.damaged = true, true
 	}
 }
 
@@ -262,6 +235,5 @@ func (p *process) abandonLog() {
 }
 
 func describeHead(h *head.Version) string {
-	return fmt.Sprintf("#%d epoch=%d holder=%v released=%v voters=%v standby=%s settings=%v tip=%v",
-		h.Counter, h.Epoch, h.Holder, h.Released, []head.Member(h.Voters), h.Standby.Name, h.Settings, h.Tip)
+	return fmt.Sprintf("#%d epoch=%d holder=%v released=%v voters=%v tip=%v", h.Counter, h.Epoch, h.Holder, h.Released, []head.Member(h.Voters), h.Tip)
 }

@@ -1,14 +1,8 @@
 package sim
 
 import (
-	"math"
 	"testing"
 	"time"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/replication/replica"
 )
 
 // overloadedPlan has a leader that can decide a hundred writes a second.
@@ -30,7 +24,7 @@ func (w *world) offer(rate int, d time.Duration) (writes []*write) {
 }
 
 func TestOverloadLevelsOff(t *testing.T) {
-	runScenario(t, overloadedPlan(), func(w *world) {
+	tell(t, overloadedPlan(), func(w *world) {
 		epoch := w.head.Epoch
 		w.offer(400, 3*second)
 		read := false
@@ -59,32 +53,11 @@ func TestOverloadLevelsOff(t *testing.T) {
 func TestOverloadTurnsAwayNoWriteThatALeaderMayHaveTaken(t *testing.T) {
 	p := overloadedPlan()
 	p.diskLatency = 100 * ms
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		for range 4 {
 			w.offer(400, 2*second)
 			w.breakStream(w.holder().process.links[w.follower().index].stream)
 		}
 		w.runFor(10 * second)
-	})
-}
-
-// Writes that were meant for a leader may reach the next process on its node, which has no state yet.
-func TestWritesThatReachANodeBeforeItsFirstRestoreDoNotCrashIt(t *testing.T) {
-	runScenario(t, usualPlan(3, 3), func(w *world) {
-		old, from, epoch := w.holder(), w.follower().process, w.head.Epoch
-		old.kill()
-		old.bucketFaults.slowReplies = second // so that the restore takes a while
-		old.start()
-		p := old.process
-		w.until("it has read the head", func() bool { return p.replica != nil })
-		p.do(from.node.index, func() {
-			w.expect(p.replica.Committed() == nil, "it has no state")
-			for range 2 {
-				write := &store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("late")})}
-				p.replica.Receive(from.self, &replica.Request{Epoch: epoch, Serial: math.MaxUint64, Proposal: write})
-			}
-		})
-		w.runFor(second)
-		w.clearBucketFaults()
 	})
 }

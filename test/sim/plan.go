@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/replication/protocol"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/protocol"
 )
 
 const (
@@ -17,7 +17,6 @@ const (
 // A plan is what stays the same throughout a run.
 type plan struct {
 	nodeCount int
-	zones     [nodesMax]string // of each node
 	config    protocol.Config
 	policy    archive.Policy
 
@@ -36,10 +35,10 @@ type plan struct {
 	memoryBytes          int64 // beside its live keys
 
 	// With datagrams, messages overtake each other and vanish without a stream
-	// breaking. Package transport never does that, but the protocol must not care.
+	// breaking. Package peer never does that, but the protocol must not care.
 	datagrams bool
 	encoded   bool // messages go through package wire
-	// With heartbeats, streams carry signs of life as package transport's do. Without,
+	// With heartbeats, streams carry signs of life as package peer's do. Without,
 	// only messages are such signs, which is the worst case.
 	heartbeats bool
 	// leaderTimeouts are those that a node may be started with, instead of config's.
@@ -48,7 +47,6 @@ type plan struct {
 	requestGap   time.Duration // between clients' requests
 	keyCount     int
 	valueBytes   int
-	compressible bool    // every other value is
 	deleteShare  float64 // of the writes
 	grantsLeases bool    // and attaches keys to them, and revokes some
 
@@ -66,18 +64,18 @@ func usualPlan(nodes, replicas int) plan {
 		tick: 10 * ms, linkLatency: ms / 2, diskLatency: ms, bucketLatency: 100 * ms,
 		encoded: true, requestGap: 5 * ms, keyCount: 6, valueBytes: 100,
 	}
-	p.config.Settings.Replicas = replicas
+	p.config.Replicas = replicas
 	return p
 }
 
 // drawPlan varies everything, and makes limits small enough to be reached.
 func drawPlan(d dice) plan {
-	replicas := pick(d, 0, 1, 2, 3, 3, 3, 3, 3, 3, 5, 5)
-	p := usualPlan(max(1, max(1, replicas)+pick(d, -2, -1, 0, 0, 0, 0, 0, 0, 1, 1, 2)), replicas)
+	replicas := pick(d, 1, 2, 3, 3, 3, 3, 3, 3, 5, 5)
+	p := usualPlan(max(1, replicas+pick(d, -2, -1, 0, 0, 0, 0, 0, 0, 1, 1, 2)), replicas)
 
 	c := &p.config
 	c.Lease = pick(d, 2*second, 2*second, 4*second, 15*second)
-	c.BucketTimeout = pick(d, second, 3*second)
+	c.Patience = pick(d, second, 3*second)
 	c.Hedge = pick(d, 1, 1, 3)
 	c.FlushInterval = pick(d, 200*ms, second, second, 10*second)
 	c.ChunkBytes = pick(d, 4<<10, 32<<10, c.ChunkBytes)
@@ -89,7 +87,7 @@ func drawPlan(d dice) plan {
 		RestorePeriod:  pick(d, 0, 0, 3*second),
 		DeleteGrace:    pick(d, 0, 0, 2*second),
 		SnapshotChunks: pick(d, 2, 8, 0),
-		IndexChunks:    pick(d, 2, 4, 0),
+		FoldChunks:     pick(d, 2, 4, 0),
 	}
 
 	p.tick = pick(d, 30*ms, 45*ms)
@@ -102,7 +100,7 @@ func drawPlan(d dice) plan {
 	p.datagrams = d.chance(0.5)
 	p.encoded = d.chance(0.2)
 	p.requestGap = pick(d, 25*ms, 80*ms, 250*ms)
-	p.valueBytes, p.compressible = pick(d, 8, 8, 300, 300, 3<<10), true
+	p.valueBytes = pick(d, 8, 8, 300, 300, 3<<10)
 	p.keyCount = pick(d, 6, 6, 24)
 	p.deleteShare = pick(d, 0, 0.1, 0.4)
 	p.grantsLeases = d.chance(0.4)
@@ -117,14 +115,11 @@ func drawPlan(d dice) plan {
 	if c.BacklogBytes+c.RecentBytes < 1<<20 {
 		p.memoryBytes = p.memoryNeeded()
 	}
-	c.Settings.TrustDisks = d.chance(0.35)
 	c.StepKeys, p.computeTime = pick(d, 1, 3, c.StepKeys), pick(d, ms, 20*ms)
-	c.Settings.OutageLease = pick(d, 0, 0, 2*c.Lease, time.Hour)
 	return p
 }
 
-// drawValues draws the settings for large values. It has its own source of random numbers, so that a seed for
-// which it changes nothing runs as it would without it.
+// drawValues has dice of its own, so that a seed in which it changes nothing runs as it would without it.
 func (p *plan) drawValues(d dice) {
 	if d.chance(0.5) {
 		p.operandShare, p.lostShare = pick(d, 0.05, 0.3), pick(d, 0.1, 0.5, 1)
@@ -151,11 +146,11 @@ func (p *plan) diskNeeded() int64 {
 	return int64(unflushed/p.requestGap+burstRequests)*blockBytes + 5*segmentBytes
 }
 
-func (p *plan) quorum() int { return p.config.Settings.Quorum() }
+func (p *plan) quorum() int { return p.config.Replicas/2 + 1 }
 
 // fullVoters returns how many vote when all is well.
 func (p *plan) fullVoters() int {
-	if n := min(p.nodeCount, p.config.Settings.Replicas); n >= p.quorum() {
+	if n := min(p.nodeCount, p.config.Replicas); n >= max(p.quorum(), 2) {
 		return n
 	}
 	return 0
@@ -164,5 +159,5 @@ func (p *plan) fullVoters() int {
 // longest returns the most true time that a clock can take to count d.
 func (p *plan) longest(d time.Duration) time.Duration { return d*1000/time.Duration(1000-p.drift) + 1 }
 
-// shortest returns the least true time that a clock can take to count d.
+// shortest returns the least.
 func (p *plan) shortest(d time.Duration) time.Duration { return d * 1000 / time.Duration(1000+p.drift) }

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// These scenarios take more steps in the right order than seeds come upon often.
-// Each is what catches one of the mutants.
+// These stories take more steps in the right order than seeds come upon often.
+// Each is what catches one of the mistakes.
 
 // ages is longer than any request is waited for.
 const ages = 30 * second
@@ -34,16 +34,16 @@ func (w *world) afterRenewal() {
 	w.runFor(300 * ms)
 }
 
-func (w *world) clearBucketFaults() {
+func (w *world) clearWeather() {
 	for _, n := range w.nodes {
-		n.bucketFaults = bucketFaults{}
+		n.weather = weather{}
 	}
 }
 
 // A seal is not durable. So the node that gave one may have come back since, and
 // helped to confirm a write that now only its own disk has.
 func TestAnOldAnswerDoesNotCloseAnEpoch(t *testing.T) {
-	runScenario(t, unflushedPlan(), func(w *world) {
+	tell(t, unflushedPlan(), func(w *world) {
 		leader := w.holder()
 		taker, voter := w.others(leader)[0], w.others(leader)[1]
 		epoch := w.head.Epoch
@@ -52,8 +52,8 @@ func TestAnOldAnswerDoesNotCloseAnEpoch(t *testing.T) {
 		taker.kill()
 		taker.start()
 		w.runFor(second)
-		healBucket := taker.cutFromBucket()  // or it would ask the leader to step down
-		w.runFor(2 * w.config.BucketTimeout) // the voter seals for the taker, which is not enough
+		healBucket := taker.cutFromBucket() // or it would petition the leader away
+		w.runFor(2 * w.config.Patience)     // the voter seals for the taker, which is not enough
 
 		healTaker := w.isolate(taker)
 		voter.kill()
@@ -68,7 +68,7 @@ func TestAnOldAnswerDoesNotCloseAnEpoch(t *testing.T) {
 		leader.rollBackDisk()
 		leader.start()
 		healBucket()
-		// Or it would try for the lease with the old head, lose, and forget the old answer.
+		// Or it would bid from the old head, lose, and forget the old answer.
 		w.until("the taker has the new head", func() bool { return taker.process.head.Counter == w.head.Counter })
 		healTaker()
 		w.runFor(2 * requestTimeout)
@@ -79,7 +79,7 @@ func TestAnOldAnswerDoesNotCloseAnEpoch(t *testing.T) {
 
 // winUnawares pauses the leader, and has the follower with the shorter log win
 // the lease without hearing of it. Its rival then has it seal the epoch that it
-// won, and tries for the next, by a put that is held up.
+// won, and bids for the next, by a put that is held up.
 func winUnawares(w *world) (old, winner, rival *node) {
 	old = w.holder()
 	winner, rival = w.others(old)[0], w.others(old)[1]
@@ -87,44 +87,44 @@ func winUnawares(w *world) (old, winner, rival *node) {
 	heal := w.cut([]*node{old}, []*node{winner})
 	w.runFor(200 * ms)
 	old.process.pause()
-	winner.bucketFaults.slowReplies, rival.bucketFaults.slowHeads = ages, ages
-	w.runFor(4 * w.config.BucketTimeout)
+	winner.weather.slowReplies, rival.weather.slowWrites = ages, ages
+	w.runFor(4 * w.config.Patience)
 	heal()
 	w.expect(w.holder() == winner && winner.process.replica.Route().Leader == "", "the winner does not know")
 	return old, winner, rival
 }
 
 func TestAWinnerThatHasSealedItsEpochDoesNotLead(t *testing.T) {
-	runScenario(t, unflushedPlan(), func(w *world) {
+	tell(t, unflushedPlan(), func(w *world) {
 		old, winner, rival := winUnawares(w)
-		winner.bucketFaults = bucketFaults{slowWrites: ages}
+		winner.weather = weather{slowWrites: ages}
 		epoch, heal := w.head.Epoch, w.isolate(rival)
 		w.until("the winner knows", func() bool { return winner.process.head.Epoch == epoch })
 		healOld := old.cutFromBucket() // or a winner that led would hand over to it, so little is left of its lease
 		old.process.resume()           // a voter that has not sealed the winner's epoch
 		w.runFor(2 * second)
-		rival.bucketFaults = bucketFaults{}
+		rival.weather = weather{}
 		w.until("the rival leads", func() bool { return w.head.Epoch > epoch })
 		healOld()
-		w.clearBucketFaults()
+		w.clearWeather()
 		heal()
 	})
 }
 
 func TestAHolderThatNeverLedDoesNotCloseItsEpochAlone(t *testing.T) {
-	runScenario(t, unflushedPlan(), func(w *world) {
+	tell(t, unflushedPlan(), func(w *world) {
 		old, winner, _ := winUnawares(w)
-		winner.bucketFaults = bucketFaults{}
+		winner.weather = weather{}
 		w.awaitService(ages, winner)
-		w.clearBucketFaults()
+		w.clearWeather()
 		old.process.resume()
 	})
 }
 
 // Once a head with voters has landed, they can take over without waiting for the
 // lease, although the leader may never hear that it landed.
-func TestALeaseAllowsNoReadWhileLeavingBucketMode(t *testing.T) {
-	runScenario(t, usualPlan(3, 3), func(w *world) {
+func TestALeaseVouchesForNoReadWhileLeavingBucketMode(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
 		leader := w.holder()
 		others := w.others(leader)
 		for _, n := range others {
@@ -134,7 +134,7 @@ func TestALeaseAllowsNoReadWhileLeavingBucketMode(t *testing.T) {
 		w.idle = true
 		w.runFor(2 * second)
 		w.afterRenewal()
-		leader.bucketFaults.slowReplies = ages
+		leader.weather.slowReplies = ages
 		for _, n := range others {
 			n.start()
 		}
@@ -143,7 +143,7 @@ func TestALeaseAllowsNoReadWhileLeavingBucketMode(t *testing.T) {
 		w.idle = false
 		w.awaitService(ages, others...)
 		w.runFor(second)
-		w.clearBucketFaults()
+		w.clearWeather()
 		heal()
 	})
 }
@@ -151,9 +151,9 @@ func TestALeaseAllowsNoReadWhileLeavingBucketMode(t *testing.T) {
 // Without voters a leader answers reads by its own clock alone, so its successor
 // must allow for that clock being slower than its own.
 func TestASlowClockDoesNotOutlastATakeoverWithoutVoters(t *testing.T) {
-	p := usualPlan(2, 0)
+	p := usualPlan(2, 1)
 	p.drift = driftMax
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		leader, taker := w.holder(), w.follower()
 		// A clock's rate is fixed for as long as a process reads it.
 		stopAll(w)
@@ -163,7 +163,7 @@ func TestASlowClockDoesNotOutlastATakeoverWithoutVoters(t *testing.T) {
 		taker.start()
 		w.awaitHealth()
 
-		heal := w.exileWithoutStandby(leader)
+		heal := exile(w, leader)
 		w.awaitService(ages, taker)
 		w.runFor(2 * second) // while clients read from both
 		heal()
@@ -173,7 +173,7 @@ func TestASlowClockDoesNotOutlastATakeoverWithoutVoters(t *testing.T) {
 // The leader takes no writes once its lease has lapsed, but some that it took
 // before may only then reach a quorum of disks.
 func TestAnAcknowledgementAfterTheLeaseCommitsNothing(t *testing.T) {
-	runScenario(t, unflushedPlan(), func(w *world) {
+	tell(t, unflushedPlan(), func(w *world) {
 		w.afterRenewal()
 		leader, heal := w.holder().process, bucketOutage(w, nil)
 		w.runFor(leader.leaseEnd - w.now - 200*ms)
@@ -190,7 +190,7 @@ func TestAnAcknowledgementAfterTheLeaseCommitsNothing(t *testing.T) {
 // Anyone may take over at once from a head that is released. So the lease no longer
 // tells a leader that has sent one, and then stalled, that it has no successor.
 func TestALeaderThatWakesAfterReleasingItsLeaseDoesNotPutTheHeadAgain(t *testing.T) {
-	runScenario(t, usualPlan(2, 0), func(w *world) {
+	tell(t, usualPlan(2, 1), func(w *world) {
 		leader, next := w.holder(), w.follower()
 		next.stop(func() {})
 		w.until("the leader is alone", func() bool { return next.process == nil })
@@ -201,7 +201,7 @@ func TestALeaderThatWakesAfterReleasingItsLeaseDoesNotPutTheHeadAgain(t *testing
 		heal := leader.cutFromBucket() // so that it does not learn that its put landed
 		leader.process.pause()
 		next.start()
-		w.runFor(w.config.BucketTimeout + second)
+		w.runFor(w.config.Patience + second)
 		w.expect(w.holder() == next, "the other node has taken over")
 		leader.process.resume()
 		w.runFor(second)

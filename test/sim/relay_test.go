@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/protocol"
 )
 
 func relayingPlan() plan {
@@ -46,20 +46,20 @@ func (w *world) expectCurrent(nodes []*node, d, limit time.Duration) {
 }
 
 func TestABusyLeaderSendsItsLearnersNoEntries(t *testing.T) {
-	runScenario(t, relayingPlan(), func(w *world) {
+	tell(t, relayingPlan(), func(w *world) {
 		w.expect(w.sentToLearners(2*second) == 0, "the voters relay them")
 		w.expectCurrent(w.learners(), second, 10*ms)
 	})
 }
 
 func TestALeaderWithRoomToSpareServesItsLearnersItself(t *testing.T) {
-	runScenario(t, usualPlan(7, 3), func(w *world) {
+	tell(t, usualPlan(7, 3), func(w *world) {
 		w.expect(w.sentToLearners(second) > 100, "nothing takes a hop more")
 	})
 }
 
 func TestALearnerThatStallsKeepsItsRelay(t *testing.T) {
-	runScenario(t, relayingPlan(), func(w *world) {
+	tell(t, relayingPlan(), func(w *world) {
 		learner := w.learners()[0].process
 		learner.pause()
 		w.after(400*ms, learner.resume)
@@ -68,7 +68,7 @@ func TestALearnerThatStallsKeepsItsRelay(t *testing.T) {
 }
 
 func TestAnotherVoterStandsInForARelayThatFails(t *testing.T) {
-	runScenario(t, relayingPlan(), func(w *world) {
+	tell(t, relayingPlan(), func(w *world) {
 		heal := w.cut([]*node{w.votingFollower()}, w.learners())
 		w.expect(w.sentToLearners(2*second) == 0, "the leader is spared")
 		w.expectCurrent(w.learners(), second, 10*ms)
@@ -77,17 +77,17 @@ func TestAnotherVoterStandsInForARelayThatFails(t *testing.T) {
 }
 
 func TestALearnerOutlastsAllItsRelays(t *testing.T) {
-	runScenario(t, relayingPlan(), func(w *world) {
+	tell(t, relayingPlan(), func(w *world) {
 		learners := w.learners()
 		voters := slices.DeleteFunc(w.others(w.holder()), func(n *node) bool { return slices.Contains(learners, n) })
 		heal := w.cut(voters, learners)
-		w.expectCurrent(learners, 12*second, w.config.ProgressTimeout)
+		w.expectCurrent(learners, 12*second, w.config.Silence)
 		heal()
 	})
 }
 
 func TestALearnerOutlastsItsRelay(t *testing.T) {
-	runScenario(t, relayingPlan(), func(w *world) {
+	tell(t, relayingPlan(), func(w *world) {
 		epoch, voter, learners := w.head.Epoch, w.votingFollower(), w.learners()
 		heal := w.cut([]*node{voter}, learners)
 		w.expectCurrent(learners, 12*second, 300*ms)
@@ -104,7 +104,7 @@ func TestALearnerOutlastsItsRelay(t *testing.T) {
 
 // A voter that missed an Append may still have an earlier epoch's entries in its place.
 func TestAVoterRelaysOnlyTheLeadersEntries(t *testing.T) {
-	runScenario(t, relayingPlan(), func(w *world) {
+	tell(t, relayingPlan(), func(w *world) {
 		voter, learner := w.votingFollower().process, w.learners()[0]
 		last := voter.shown.Position()
 		other := last
@@ -125,7 +125,7 @@ func TestAVoterRelaysOnlyTheLeadersEntries(t *testing.T) {
 func TestARelayThatFailsWhileNothingIsWrittenDeposesNobody(t *testing.T) {
 	p := usualPlan(4, 2)
 	p.config.DirectBytes = 0
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		w.runFor(second)
 		epoch := w.head.Epoch
 		w.idle = true

@@ -6,7 +6,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // smallNodePlan has the limits of a node of 1 GiB, with 50 MB of keys, divided by a scale.
@@ -21,14 +21,14 @@ func smallNodePlan(scale int64) plan {
 
 func TestARestartedFollowerCatchesUpThoughTheBucketIsSlowerThanTheWrites(t *testing.T) {
 	const scale = 512
-	runScenario(t, smallNodePlan(scale), func(w *world) {
+	tell(t, smallNodePlan(scale), func(w *world) {
 		w.runFor(10 * second)
 		n := w.follower()
 		n.kill()
 		n.limitBucketLink(15_000_000 / scale)
 		w.runFor(10 * second)
 		n.start()
-		w.await(recoveryLimit, w.ailment)
+		w.await(mendLimit, w.ailment)
 		w.expectGap(0, second)
 	})
 }
@@ -38,7 +38,7 @@ func TestAFollowerWithNoRoomForTheWritesOfItsRestoreRestoresAgain(t *testing.T) 
 	const scale = 2048 // at which the values are small, and so take memory
 	p := smallNodePlan(scale)
 	p.config.RecentBytes /= 16
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		w.runFor(10 * second)
 		away := w.follower().process
 		away.replica.Quota = store.Quota{MemoryBytes: away.shown.MemoryBytes()}
@@ -58,7 +58,7 @@ func TestAFollowerWithNoRoomForTheWritesOfItsRestoreRestoresAgain(t *testing.T) 
 func TestAFollowerKeepsUpWithEntriesThatAreLargerThanItsWindow(t *testing.T) {
 	p := usualPlan(4, 3)
 	p.config.WindowBytes, p.valueBytes, p.requestGap, p.linkLatency = 2<<10, 3<<10, 100*ms, 10*ms
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		w.idle = true
 		leader := w.holder().process
 		for range 300 { // three in two round trips
@@ -75,13 +75,13 @@ func TestAFollowerKeepsUpWithEntriesThatAreLargerThanItsWindow(t *testing.T) {
 func TestAProcessThatIsRestoringHoldsNoneOfItsLogThatTheBucketHas(t *testing.T) {
 	p := usualPlan(3, 3)
 	p.valueBytes, p.requestGap = 3<<10, 50*ms
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		w.idle = true
 		w.runFor(3 * second)
 		n := w.follower()
 		n.kill()
 		heal := w.isolate(n)
-		n.bucketFaults.slowReplies = 200 * ms
+		n.weather.slowReplies = 200 * ms
 		n.start()
 		w.until("it is restoring", func() bool { return n.process.replica != nil })
 		w.expect(reachableBytes(n.process.replica) < int64(p.valueBytes), "it holds no entries")

@@ -6,34 +6,34 @@ import (
 	"time"
 )
 
-// recoveryLimit is how long a cluster may take to recover once the faults have ended. It allows for a request
-// that hangs, a stop that times out, and a lease or two.
-const recoveryLimit = 60 * second
+// mendLimit is how long a cluster may take to mend. It allows for a request that
+// hangs, a stop that times out, and a lease or two.
+const mendLimit = 60 * second
 
-// randomScript is what every seed runs: random faults under load, a recovery, and then one last failure.
-func randomScript(w *world) {
+// swarm is the script of every seed.
+func swarm(w *world) {
 	w.startClients()
 	for _, n := range w.nodes {
 		w.after(w.between(ms, second), n.start)
 	}
 	w.runFor(pick(w.dice, 0, 2*second, 2*second))
-	w.injectFaults(pick(w.dice, 5*second, 10*second, 20*second))
-	if w.unlimitedDiskLoss && w.countLostDisks(nil) >= w.quorum() && w.fullVoters() > 1 {
+	w.wreak(pick(w.dice, 5*second, 10*second, 20*second))
+	if w.reckless && w.forgetful(nil) >= w.quorum() && w.fullVoters() > 0 {
 		w.runFor(5 * second)
 		return
 	}
 	w.awaitHealth()
 	w.awaitExpiry()
-	pick(w.dice, loseFollower, loseLeader, loseLeader, loseZone, stallInOutage, stopAll, restartMajority)(w)
+	pick(w.dice, loseFollower, loseLeader, loseLeader, stopAll)(w)
 	w.checkBucket()
 }
 
 // awaitHealth requires full voters, and that every node serves.
 func (w *world) awaitHealth() {
-	w.await(recoveryLimit, w.ailment)
-	w.awaitService(recoveryLimit, w.nodes...)
-	w.await(recoveryLimit, w.ailment)
-	w.tracef("", "HEALTHY")
+	w.await(mendLimit, w.ailment)
+	w.awaitService(mendLimit, w.nodes...)
+	w.await(mendLimit, w.ailment)
+	w.say("", "HEALTHY")
 }
 
 func (w *world) ailment() string {
@@ -53,12 +53,10 @@ func (w *world) ailment() string {
 	switch {
 	case voting != w.fullVoters() || voting != len(w.head.Voters):
 		return fmt.Sprintf("%d running processes vote, not %d", voting, w.fullVoters())
-	case w.head.Settings != w.config.Settings:
-		return fmt.Sprintf("the settings are %+v", w.head.Settings)
 	case w.now < w.strayAt:
 		return "a put is still on its way"
 	}
-	return w.unevenness()
+	return ""
 }
 
 // awaitService requires each node to confirm a write and answer a read, both
@@ -98,21 +96,21 @@ var (
 
 // lose strikes n with a fault that never ends, and returns the rest of the nodes.
 func (w *world) lose(n *node, kinds []fault, nodes []*node) []*node {
-	w.tracef("", "A LASTING FAULT")
+	w.say("", "A LASTING FAULT")
 	pick(w.dice, kinds...)(w, n)
 	return slices.DeleteFunc(slices.Clone(nodes), func(other *node) bool { return other == n })
 }
 
-// loseFollower requires that the leader stays, whatever happens to one other node.
+// loseFollower requires that a leader outlasts whatever befalls one other node.
 func loseFollower(w *world) {
-	w.runFor(w.config.BucketTimeout + second) // for what the faults set in motion
+	w.runFor(w.config.Patience + second) // for what the faults set in motion
 	w.awaitHealth()
 	epoch, rest := w.head.Epoch, w.nodes
 	if followers := w.others(w.holder()); len(followers) > 0 {
 		rest = w.lose(pick(w.dice, followers...), append([]fault{narrowLinks}, lasting...), rest)
 	}
 	w.runFor(w.between(second, 8*second))
-	if w.awaitService(recoveryLimit, rest...); w.head.Epoch != epoch {
+	if w.awaitService(mendLimit, rest...); w.head.Epoch != epoch {
 		w.fail("needless takeover: epoch %d followed %d", w.head.Epoch, epoch)
 	}
 }
@@ -120,7 +118,7 @@ func loseFollower(w *world) {
 // loseLeader requires the rest to go on without the leader and, of five voters,
 // one more node.
 func loseLeader(w *world) {
-	if len(w.nodes) == 1 || w.fullVoters() == 1 {
+	if len(w.nodes) == 1 {
 		return
 	}
 	kinds := lasting
@@ -131,79 +129,7 @@ func loseLeader(w *world) {
 	if w.runFor(w.between(10*ms, 8*second)); w.fullVoters() == 5 {
 		rest = w.lose(pick(w.dice, rest...), kinds, rest)
 	}
-	w.awaitService(recoveryLimit, rest...)
-}
-
-// restartMajority requires a cluster that trusts its disks to come back from a blackout with a bare
-// majority of its voters. Any other cluster may wait for all of them, but their disks may be empty.
-func restartMajority(w *world) {
-	w.tracef("", "A BLACKOUT")
-	blackout(w, nil)
-	w.runFor(second) // for a last put to land
-	h := w.head
-	if len(h.Voters) == 0 {
-		return
-	}
-	var back []*node
-	for i, voter := range w.Perm(len(h.Voters)) {
-		n := w.node(h.Voters[voter].Name)
-		if i >= h.Seals() {
-			if h.TrustDisks {
-				break
-			}
-			n.wipeDisk()
-		}
-		n.start()
-		back = append(back, n)
-	}
-	w.await(recoveryLimit, func() string {
-		if len(w.processes()) < len(back) {
-			return "they have not all started"
-		}
-		return ""
-	})
-	w.awaitService(recoveryLimit, back...)
-}
-
-// stallInOutage requires that every node answers reads again after the leader has
-// been paused or cut off, while the bucket takes no puts. With a long outage lease
-// and room for the backlog, it requires writes too.
-func stallInOutage(w *world) {
-	w.runFor(w.config.BucketTimeout + second) // for what the faults set in motion
-	w.awaitHealth()
-	if w.fullVoters() < 2 {
-		return // only the bucket can confirm that such a leader still leads
-	}
-	w.tracef("", "A STALL IN AN OUTAGE")
-	heal := pick(w.dice, bucketOutage, writeOutage)(w, nil)
-	w.runFor(pick(w.dice, 0, w.between(10*ms, 8*second)))
-	end := pick(w.dice, pause, pause, isolation)(w, w.holder())
-	w.runFor(w.between(200*ms, 8*second))
-	end()
-	w.awaitReads(recoveryLimit)
-	if w.head.OutageLease >= time.Hour && w.config.BacklogBytes > 1<<20 && w.diskBytes == 0 {
-		w.runFor(w.config.Lease)
-		w.awaitService(recoveryLimit, w.holder())
-	}
-	heal()
-	w.awaitHealth()
-}
-
-// awaitReads requires each node to answer a read that is sent once and now. One that
-// has fallen behind the leader's log is excused, since it needs the bucket to catch up.
-func (w *world) awaitReads(limit time.Duration) {
-	var read [nodesMax]bool
-	for _, p := range w.processes() {
-		p.read(limit, func() { read[p.node.index] = true })
-	}
-	w.await(limit, func() string {
-		for _, n := range w.nodes {
-			if !read[n.index] && !n.process.replica.Status().Restoring {
-				return n.name + " answers no read"
-			}
-		}
-		return ""
-	})
+	w.awaitService(mendLimit, rest...)
 }
 
 func deafness(w *world, n *node) func() { return w.cut(w.others(n), []*node{n}) }

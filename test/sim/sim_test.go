@@ -23,16 +23,16 @@ var (
 	messages  = flag.Bool("messages", false, "trace every message too")
 )
 
-// isShortRun reports whether to run only a few seeds, as with -short and -race. A run has one goroutine at a
-// time, so the race detector has nothing to find, and it makes the run ten times slower.
-func isShortRun() bool {
+// hurried reports whether to do only a little. A run has one goroutine at a time,
+// so the race detector has nothing to find, and makes it ten times slower.
+func hurried() bool {
 	info, ok := debug.ReadBuildInfo()
 	return testing.Short() || ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 func seedsToRun() uint64 {
 	fromEnv, _ := strconv.ParseUint(os.Getenv("CAIRN_SIM_SEEDS"), 10, 64)
-	if isShortRun() {
+	if hurried() {
 		return cmp.Or(*seedCount, fromEnv, 200)
 	}
 	return cmp.Or(*seedCount, fromEnv, 10_000)
@@ -47,12 +47,10 @@ func TestMain(m *testing.M) {
 func runSeed(seed uint64, trace io.Writer) (*world, error) {
 	d := newDice(seed)
 	p := drawPlan(d)
-	p.drawZones(d)
 	p.drawValues(newDice(^seed))
 	w := newWorld(p, d, trace)
-	w.drawOtherSettings(newDice(seed ^ 1<<63))
 	w.messages = *messages
-	return w, w.play(randomScript)
+	return w, w.play(swarm)
 }
 
 func TestSeeds(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // This file stands in for package history. A process has a large value in the record
@@ -42,9 +42,9 @@ func (w *world) valueOf(kv *entry.KeyValue) []byte {
 	return value
 }
 
-// keepRecent adds a published record, and forgets those that the bucket or the spill is known to hold.
+// keepRecent adds a published record, and forgets those that the bucket is known to hold.
 func (p *process) keepRecent(record entry.Record) {
-	flushed := sort.Search(len(p.recent), func(i int) bool { return p.recent[i].Index > p.stored() })
+	flushed := sort.Search(len(p.recent), func(i int) bool { return p.recent[i].Index > p.head.Tip.Index })
 	p.recent = append(p.recent[flushed:], record)
 }
 
@@ -63,15 +63,14 @@ func (p *process) loadAtHand(kvs []*entry.KeyValue) {
 			continue
 		}
 		if value, found := p.Find(kv.ValueID()); found {
-			kvs[i] = kv.WithValue(value).Unpacked(nil)
+			kvs[i] = kv.WithValue(value)
 		} else if value, written := p.w.values[kv.ValueID()]; written && !p.w.chance(p.w.lostShare) {
 			kvs[i] = kv.WithValue(value)
 		}
 	}
 }
 
-// withPrevious loads the previous values that need no request to the bucket. Which those are differs from
-// call to call.
+// withPrevious loads the previous values that are at hand, which are others at each call.
 func (p *process) withPrevious(records []entry.Record) []entry.Record {
 	records = slices.Clone(records)
 	for i := range records {
@@ -95,9 +94,7 @@ func (p *process) Load(versions []*entry.KeyValue, done func(error)) {
 
 // loadValues must be called in a task.
 func (p *process) loadValues(ctx context.Context, kvs []*entry.KeyValue) error {
-	p.loadAtHand(kvs)
-	p.loadSpilled(kvs)
-	if store.UnloadedBytes(kvs) == 0 {
+	if p.loadAtHand(kvs); store.UnloadedBytes(kvs) == 0 {
 		return nil
 	}
 	wanted := slices.Clone(kvs)
@@ -124,7 +121,7 @@ func (w *world) checkLoaded(who string, wanted, loaded []*entry.KeyValue) {
 func (w *world) checkValuesOfOne() {
 	p := w.nodes[int(w.now/valuesInterval)%len(w.nodes)].process
 	if p != nil && p.shown != nil && p.shown.Position().Index >= w.head.Floor.Index && !w.headLost {
-		w.checkValues(p.node.name, p.shown, p.findWithoutCache)
+		w.checkValues(p.node.name, p.shown, p.Find)
 	}
 }
 

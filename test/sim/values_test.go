@@ -1,14 +1,10 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // coldPlan has nodes whose caches have no value.
@@ -42,11 +38,11 @@ func (w *world) swapValue(through *node, key, value []byte) *write {
 
 // The write that waits is larger than all that a follower forwards on a slow link.
 func TestAWriteThatWaitsForAValueHoldsUpNoOther(t *testing.T) {
-	runScenario(t, coldPlan(), func(w *world) {
+	tell(t, coldPlan(), func(w *world) {
 		key := []byte("cold")
 		for _, through := range []*node{w.holder(), w.follower()} {
 			value := w.putCold(key, int(w.config.WindowBytes/8))
-			w.loadsHang = w.now + 4*w.config.BucketTimeout
+			w.loadsHang = w.now + 4*w.config.Patience
 			waiting := w.swapValue(through, key, value)
 			for w.now < w.loadsHang-100*ms {
 				other := w.newWrite(through.process)
@@ -62,7 +58,7 @@ func TestAWriteThatWaitsForAValueHoldsUpNoOther(t *testing.T) {
 }
 
 func TestOfTheWritesThatWaitedForOneValueOnlyOneSwapsIt(t *testing.T) {
-	runScenario(t, coldPlan(), func(w *world) {
+	tell(t, coldPlan(), func(w *world) {
 		key := []byte("cold")
 		for _, kill := range []bool{false, true} {
 			value, leader := w.putCold(key, 1000), w.holder()
@@ -85,7 +81,7 @@ func TestOfTheWritesThatWaitedForOneValueOnlyOneSwapsIt(t *testing.T) {
 func TestAWriteThatNeedsTheValuesOfBusyKeysIsNotPutOffForEver(t *testing.T) {
 	p := coldPlan()
 	p.loadTime, p.config.FlushInterval, p.bucketLatency = 2*second, 100*ms, 10*ms
-	runScenario(t, p, func(w *world) {
+	tell(t, p, func(w *world) {
 		w.putCold([]byte("cold0"), 1000)
 		w.putCold([]byte("cold1"), 1000)
 		compare := &pb.Compare{Key: []byte("cold"), RangeEnd: []byte("cole"), Target: pb.Compare_VALUE, Result: pb.Compare_NOT_EQUAL, TargetUnion: &pb.Compare_Value{Value: make([]byte, 1000)}}
@@ -101,7 +97,7 @@ func TestAWriteThatNeedsTheValuesOfBusyKeysIsNotPutOffForEver(t *testing.T) {
 
 // A follower goes on forwarding while its writes wait, so the leader needs a bound of its own.
 func TestALeaderHoldsFewOfTheWritesThatWaitForValues(t *testing.T) {
-	runScenario(t, coldPlan(), func(w *world) {
+	tell(t, coldPlan(), func(w *world) {
 		const writes = 100
 		key := []byte("cold")
 		value, before := w.putCold(key, 1000), w.loads
@@ -125,40 +121,5 @@ func TestALeaderHoldsFewOfTheWritesThatWaitForValues(t *testing.T) {
 			w.until("the rest are answered when they are repeated", func() bool { return x.answered })
 		}
 		w.idle = false
-	})
-}
-
-// Loads are too slow for all that arrives, so the leader's line is always full.
-func TestWritesThatWaitForValuesAreServedOldestFirst(t *testing.T) {
-	p := coldPlan()
-	p.loadTime = second
-	runScenario(t, p, func(w *world) {
-		const oldest = 32 // twice what the leader holds
-		key := []byte("cold")
-		value := slices.Clone(w.putCold(key, 1000))
-		value[0]++ // so that no swap replaces it
-		w.idle, w.valueBytes = true, int(w.config.WindowBytes/8)
-		var swaps []*write
-		for from, end := w.follower(), w.now+15*second; w.now < end; w.runFor(20 * ms) {
-			swaps = append(swaps, w.swapValue(from, key, value))
-		}
-		for _, x := range swaps[:oldest] {
-			w.expect(x.answered, "the oldest are answered while newer ones keep coming")
-		}
-		w.loadTime, w.valueBytes = ms, 100
-		w.until("the rest are answered", func() bool { return !slices.ContainsFunc(swaps, func(x *write) bool { return !x.answered }) })
-		w.idle = false
-	})
-}
-
-func TestTheValueOfTheOldestRetainedRevisionIsFound(t *testing.T) {
-	p := coldPlan()
-	p.valueBytes = 2 * entry.SmallValueBytesMax
-	p.policy = archive.Policy{Retention: second, SnapshotChunks: 2}
-	runScenario(t, p, func(w *world) {
-		w.until("the floor has moved, and history follows it", func() bool {
-			return w.head.Floor.Revision > 1 && w.head.Tip.Revision >= w.head.FirstRevision()
-		})
-		w.checkValues("the bucket", w.atRevision(w.head.FirstRevision()), func(entry.ValueID) ([]byte, bool) { return nil, false })
 	})
 }

@@ -4,15 +4,13 @@
 //
 //	go test ./test/sim -run TestSeeds -seed N
 //
-// From the seed comes a plan of the cluster (plan.go). Clients send requests (clients.go) while
-// faults are injected (faults.go). Then the faults end, and the cluster must recover by itself
-// (run.go). The promises are checked throughout (history.go, clients.go, writes.go). process.go
-// stands in for package node, network.go for package transport, and values.go for package history.
+// A seed draws a plan (plan.go), under which clients work (clients.go) while
+// faults strike (faults.go). Then the faults end, and the cluster must mend by
+// itself (run.go). The promises are checked all along (history.go, clients.go,
+// bucket.go). process.go stands in for package node, network.go for peer, and
+// values.go for history.
 //
-// The tests add scenarios, which script particular failures, and mutants, which are bugs that are
-// compiled into the product to show that the checks catch them.
-//
-// docs/design/simulation.md says what is modelled, and what is not.
+// docs/simulation.md says what is modelled, and what is not.
 package sim
 
 import (
@@ -33,7 +31,7 @@ const (
 	eventsMax = 20_000_000
 )
 
-// A world is one run of the simulation. Only one of its goroutines or coroutines runs at a time.
+// A world is one run. Only one goroutine or coroutine of it runs at a time.
 type world struct {
 	computed  int           // the jobs that have begun beside the steps
 	loads     int           // and the loads of values for writes
@@ -47,9 +45,6 @@ type world struct {
 
 	nodes   []*node
 	running *task
-	lastID  uint64 // see newID
-	// soleVoter is valid while the head has one voter.
-	soleVoter soleVoter
 	network
 	storage
 	history
@@ -75,7 +70,7 @@ func newWorld(p plan, d dice, trace io.Writer) *world {
 	return w
 }
 
-// A violation describes a broken promise, or a cluster that does not recover.
+// A violation is a broken promise, or a cluster that does not mend.
 type violation string
 
 func (w *world) fail(format string, args ...any) { panic(violation(fmt.Sprintf(format, args...))) }
@@ -96,7 +91,7 @@ func (w *world) play(script func(*world)) (err error) {
 			}
 		}
 	}()
-	w.tracef("", "%+v", w.plan)
+	w.say("", "%+v", w.plan)
 	script(w)
 	return nil
 }
@@ -125,8 +120,7 @@ func (w *world) runFor(d time.Duration) {
 	w.now = end
 }
 
-// await runs the simulation until lacking, which describes what is still missing, returns "". It fails the
-// run if that takes longer than limit.
+// await runs until lacking returns "", and fails if that takes longer than limit.
 func (w *world) await(limit time.Duration, lacking func() string) {
 	for end := w.now + limit; lacking() != ""; w.runFor(50 * ms) {
 		if w.now > end {
@@ -140,19 +134,19 @@ func (w *world) describe() string {
 	fmt.Fprintf(&b, "\n\thead: %s", describeHead(&w.head))
 	for _, p := range w.processes() {
 		s := p.replica.Status()
-		fmt.Fprintf(&b, "\n\t%v: %+v %v last=%v committed=%d waiting=%q followers=%v", p.self, s.Route, s.MemberState, s.Last, s.Committed, s.WaitingFor, s.Followers)
+		fmt.Fprintf(&b, "\n\t%v: %+v %v last=%v committed=%d waiting=%q followers=%v", p.self, s.Route, s.Standing, s.Last, s.Committed, s.WaitingFor, s.Followers)
 	}
 	return b.String()
 }
 
-// tracef adds a line to the trace. It must never draw a random number, or tracing would change the run.
-func (w *world) tracef(who, format string, args ...any) {
+// say adds a line to the trace. It must never draw on the dice.
+func (w *world) say(who, format string, args ...any) {
 	if w.trace != nil {
 		fmt.Fprintf(w.trace, "%9.4f %-2s %s\n", w.now.Seconds(), who, fmt.Sprintf(format, args...))
 	}
 }
 
-// logger returns a logger that writes to the trace.
+// logger returns one that writes to the trace.
 func (w *world) logger(who string) *slog.Logger {
 	if w.trace == nil {
 		return slog.New(slog.DiscardHandler)
@@ -173,7 +167,7 @@ type traceLines struct {
 }
 
 func (t traceLines) Write(line []byte) (int, error) {
-	t.tracef(t.who, "%s", strings.TrimPrefix(strings.TrimSpace(string(line)), "msg="))
+	t.say(t.who, "%s", strings.TrimPrefix(strings.TrimSpace(string(line)), "msg="))
 	return len(line), nil
 }
 
@@ -215,7 +209,7 @@ func (q *eventQueue) pop() event {
 	return first
 }
 
-// dice is a run's only source of random numbers.
+// dice are a run's only source of chance.
 type dice struct{ *rand.Rand }
 
 func newDice(seed uint64) dice { return dice{rand.New(rand.NewPCG(seed, 0x636169726e))} }
@@ -227,10 +221,9 @@ func (d dice) about(mean time.Duration) time.Duration {
 	return mean/2 + time.Duration(d.Int64N(int64(mean)+1))
 }
 
-// between returns a duration from lo to hi, with every order of magnitude as likely as any other.
+// between makes every order of magnitude from lo to hi as likely as any other.
 func (d dice) between(lo, hi time.Duration) time.Duration {
-	// This avoids logarithms, which round differently on different machines. A seed must give the same run
-	// everywhere.
+	// Only steps that round alike on every machine, so that a seed means one thing.
 	doublings := 0
 	for lo<<(doublings+1) < hi {
 		doublings++

@@ -11,9 +11,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/replication/replica"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // A write is a transaction that deletes, puts or does both, perhaps only if a
@@ -114,9 +114,6 @@ func (w *world) begin(x *write, withID bool) *write {
 	if x.puts != nil {
 		if !x.puts.IgnoreValue {
 			x.puts.Value = numberedValue(x.number, w.valueBytes)
-			if w.compressible && x.number%2 == 1 {
-				clear(x.puts.Value[max(8, w.valueBytes/2):])
-			}
 		}
 		txn.Success = append(txn.Success, store.Put(x.puts).Txn.Success...)
 	}
@@ -136,7 +133,7 @@ func numberedValue(number, size int) []byte {
 // writeIn returns the write that e records the outcome of, if any.
 func (w *world) writeIn(e *entry.Entry) *write {
 	// The ids that nodes give start with their incarnations, which are never 0.
-	if id, _, ok := store.DedupRecordOf(e); ok && binary.LittleEndian.Uint64(id.Nonce[:8]) == 0 {
+	if id, _, ok := store.Receipt(e); ok && binary.LittleEndian.Uint64(id.Nonce[:8]) == 0 {
 		return w.writes[binary.LittleEndian.Uint64(id.Nonce[8:])-1]
 	}
 	if n := len(e.Changes); n > 0 && !e.Changes[n-1].Deleted() {
@@ -219,7 +216,7 @@ func (p *process) write(x *write, timeout time.Duration) {
 	if x.inDoubt && w.chance(0.5) {
 		proposal.Command = store.Command{Kind: store.KindFence}
 	}
-	p.submit(replica.NewWrite(proposal), timeout, func(v store.Result, err error) {
+	p.submit(replica.NewWrite(proposal), timeout, func(v store.Verdict, err error) {
 		switch {
 		case err == nil:
 			x.answered = true
@@ -232,16 +229,16 @@ func (p *process) write(x *write, timeout time.Duration) {
 		case !proposal.ID.IsZero() && w.chance(0.8):
 			x.inDoubt = true
 			if q := pick(w.dice, w.nodes...).process; q != nil && q.replica != nil {
-				q.write(x, w.drawClientTimeout())
+				q.write(x, w.patience())
 			}
 		}
 	})
 }
 
-func (p *process) checkVerdict(x *write, v store.Result) {
+func (p *process) checkVerdict(x *write, v store.Verdict) {
 	w := p.w
 	switch {
-	case p.shown == nil || p.shown.Revision() < v.RevisionAfter():
+	case p.shown == nil || p.shown.Revision() < v.Result():
 		w.fail("%v answers write %d with %+v before it shows that revision", p.self, x.number, v)
 	case v.Refusal == store.Fenced:
 		w.deny(x, "resolved as never applied")
@@ -266,8 +263,8 @@ func (p *process) checkVerdict(x *write, v store.Result) {
 		w.fail("write %d was told that it found nothing to delete at revision %d, where there was something", x.number, v.Revision)
 	case !v.Wrote && x.revokes == 0:
 		w.deny(x, "told that it deleted nothing")
-	case x.revision != v.RevisionAfter():
-		w.fail("lost write: %d was confirmed at revision %d, and the history has it at %d", x.number, v.RevisionAfter(), x.revision)
+	case x.revision != v.Result():
+		w.fail("lost write: %d was confirmed at revision %d, and the history has it at %d", x.number, v.Result(), x.revision)
 	default:
 		w.confirmedAt, w.longestGap = w.now, max(w.longestGap, w.now-w.confirmedAt)
 	}

@@ -3,7 +3,6 @@ package load
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -17,21 +16,21 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cairn-kv/cairn/bench/internal/nullserver"
+	"github.com/cairn-kv/cairn/bench/internal/relay"
 	"github.com/cairn-kv/cairn/bench/internal/wire"
 	"github.com/cairn-kv/cairn/bench/internal/workload"
-	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 var fleet = workload.New("/bench/", 0.001)
 
-// serve starts a null server, and returns its address.
+// serve starts a relay, and returns its address.
 func serve(t *testing.T, options ...grpc.ServerOption) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := nullserver.New(options...)
+	server := relay.NewServer(options...)
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
 	return listener.Addr().String()
@@ -149,22 +148,7 @@ func TestAnIgnoredCompareIsCaught(t *testing.T) {
 		}
 		return handle(ctx, request)
 	}))
-	// A watcher of previous values may notice the same two writes before their writer has reported them.
-	if err := play(t, endpoint, time.Minute); !strings.Contains(fmt.Sprint(err), "a wrong previous value") {
-		wantVerdict(t, err, "both replaced")
-	}
-}
-
-func TestTwoWritesCannotReplaceOneRevision(t *testing.T) {
-	l := newLedger(fleet)
-	if err := l.committed(l.add(1, 0, 0), 10); err != nil {
-		t.Fatal(err)
-	}
-	first, second := l.add(1, 0, 0), l.add(1, 0, 0)
-	if err := l.committed(first, 20); err != nil {
-		t.Fatal(err)
-	}
-	wantVerdict(t, l.committed(second, 30), "both replaced revision 10")
+	wantVerdict(t, play(t, endpoint, time.Minute), "both replaced")
 }
 
 func TestAReadIsRightOnlyWhileItsValueWasCurrent(t *testing.T) {
@@ -209,27 +193,5 @@ func TestBroadcastsAreAlsoTimedApart(t *testing.T) {
 	}
 	if s := r.Between(0, time.Second).Summary(); s.Broadcast.Count != 1 || s.Broadcast.Max != 30 || s.LastWatcher.Count != 3 {
 		t.Fatalf("%+v", s)
-	}
-}
-
-func TestAMeetingBringsAGeneratorToThePresent(t *testing.T) {
-	endpoint := serve(t)
-	generator := func(prefix string) *Generator {
-		g, err := New(t.Context(), Config{Endpoints: []string{endpoint}, Fleet: workload.New(prefix, 0.001), AttemptTimeout: time.Minute, Patience: time.Minute})
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(g.Close)
-		if err := g.Fill(); err != nil {
-			t.Fatal(err)
-		}
-		return g
-	}
-	early, late := generator("/early/"), generator("/late/")
-	if err := early.Meet("loaded", 1); err != nil {
-		t.Fatal(err)
-	}
-	if early.Revision() < late.Revision() {
-		t.Errorf("its watchers would start after revision %d, though %d was written before the meeting", early.Revision(), late.Revision())
 	}
 }

@@ -3,9 +3,19 @@ package load
 import (
 	"os"
 	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/cairn-kv/cairn/bench/internal/workload"
 )
+
+// sleepPrecisely sleeps in the kernel. Go's own timers wake from epoll, which
+// counts in whole milliseconds: as long as a whole write should take.
+func sleepPrecisely(d time.Duration) {
+	for left := unix.NsecToTimespec(int64(d)); d > 0 && unix.Nanosleep(&left, &left) == unix.EINTR; {
+	}
+}
 
 // bulkRate is the rate to fit processors to for work that is not paced.
 const bulkRate = 12 * workload.PeakRate
@@ -20,9 +30,8 @@ func FitProcessors(rate float64) {
 	}
 }
 
-// stockClientRate is added to the rate that is given to FitProcessors when gRPC's stock client is used. It
-// stands for the extra processors that this client needs to pass a broadcast to 3,000 connections without
-// queueing.
+// stockClientRate is the rate whose processors are as many as gRPC's client needs
+// beyond the lean one, to pass a broadcast to 3,000 connections without a queue.
 const stockClientRate = 9 * workload.PeakRate
 
 func (g *Generator) fitProcessors(rate float64) {

@@ -17,10 +17,27 @@ import (
 
 	"github.com/cairn-kv/cairn/bench/internal/wire"
 	"github.com/cairn-kv/cairn/bench/internal/workload"
+	"github.com/cairn-kv/cairn/internal/background"
 )
 
 // A watcher is current while its events come within this of their confirmation.
 const currentWithin = time.Second
+
+// checkersMax bounds how many of a replaying audience's links connect, or check
+// events, at once. The rest are parked, so writes and timed watchers never queue
+// behind thousands of them for a processor.
+const checkersMax = 10
+
+// checkers has a place for each link that is at work. They stand for other
+// machines, so they give way in this one's kernel too.
+type checkers chan struct{}
+
+func (c checkers) Lock() { c <- struct{}{} }
+
+func (c checkers) Unlock() {
+	<-c
+	background.Yield()
+}
 
 type watcher struct {
 	workload.Watch
@@ -49,8 +66,8 @@ type Audience struct {
 	timed     bool // a write's latency runs until they all have it
 	watchers  []*watcher
 	links     []link
+	checkers  checkers      // unless it is timed, or stalls
 	resumed   chan struct{} // nil unless it stalls
-	throttle  atomic.Int64  // if not 0, the bytes that each link reads in a second
 	joined    time.Duration
 	uncreated atomic.Int64
 }
@@ -76,7 +93,7 @@ func (g *Generator) eachMachine(w *watcher, visit func(int)) {
 // NewAudience prepares watchers that replay history, each from the revision that
 // start draws for it. They are checked like any others, but not timed.
 func (g *Generator) NewAudience(watches []workload.Watch, connections int, start func() int64) *Audience {
-	a := &Audience{g: g, links: make([]link, min(connections, len(watches)))}
+	a := &Audience{g: g, links: make([]link, min(connections, len(watches))), checkers: make(checkers, checkersMax)}
 	a.ctx, a.leave = context.WithCancel(g.ctx)
 	for i, watch := range watches {
 		w := &watcher{Watch: watch, start: start()}
@@ -132,8 +149,15 @@ func (a *Audience) follow(l *link, endpoint string) error {
 	if a.g.Connect != nil {
 		return a.followDecoded(l, call)
 	}
+	if !a.timed && a.resumed == nil {
+		call.Place = a.checkers
+	}
 	var response wire.WatchResponse
-	err := a.g.Stream(a.ctx, call, endpoint, func(message []byte) {
+	stream := wire.Call.Stream
+	if a.g.StockClient {
+		stream = streamByStockClient
+	}
+	err := stream(call, a.ctx, endpoint, func(message []byte) {
 		if err := a.receive(l, message, &response); err != nil {
 			a.g.fail(fmt.Errorf("watching on %s: %w", endpoint, err))
 		}
@@ -170,11 +194,7 @@ func (a *Audience) followDecoded(l *link, call wire.Call) error {
 	return err
 }
 
-// Stream makes a call on a connection of its own, with the watchers' kind of client. It always returns an error.
-func (g *Generator) Stream(ctx context.Context, call wire.Call, endpoint string, sink wire.Sink) error {
-	if !g.StockClient {
-		return call.Stream(ctx, endpoint, sink)
-	}
+func streamByStockClient(call wire.Call, ctx context.Context, endpoint string, sink wire.Sink) error {
 	conn, err := Dial(endpoint)
 	if err != nil {
 		return err
@@ -185,8 +205,15 @@ func (g *Generator) Stream(ctx context.Context, call wire.Call, endpoint string,
 	for i := 0; i < len(call.Requests) && err == nil; i++ {
 		err = stream.SendMsg(call.Requests[i])
 	}
+	var placed wire.Sink = func(message []byte) {
+		if call.Place != nil {
+			call.Place.Lock()
+			defer call.Place.Unlock()
+		}
+		sink(message)
+	}
 	for err == nil {
-		err = stream.RecvMsg(sink)
+		err = stream.RecvMsg(placed)
 	}
 	return err
 }
@@ -194,9 +221,6 @@ func (g *Generator) Stream(ctx context.Context, call wire.Call, endpoint string,
 func (a *Audience) receive(l *link, message []byte, r *wire.WatchResponse) error {
 	if a.resumed != nil {
 		<-a.resumed
-	}
-	if rate := a.throttle.Load(); rate > 0 {
-		time.Sleep(time.Duration(len(message)) * time.Second / time.Duration(rate))
 	}
 	if err := r.Parse(message); err != nil {
 		return err
@@ -266,21 +290,14 @@ func (a *Audience) CatchUp() (Latency, error) {
 	return Summarize(behindAt), err
 }
 
-// Stall makes the audience read nothing until resume is called. The time to catch up then counts from that
-// call. Call Stall before the audience joins.
+// Stall has an audience that has yet to join read nothing until resume is called.
+// Catching up then counts from there.
 func (a *Audience) Stall() (resume func()) {
 	a.resumed = make(chan struct{})
 	return func() {
 		a.joined = a.g.Now()
 		close(a.resumed)
 	}
-}
-
-// Throttle makes each of the audience's connections read slowly until hurry is called. Call it before the
-// audience joins.
-func (a *Audience) Throttle(bytesPerSecond int64) (hurry func()) {
-	a.throttle.Store(bytesPerSecond)
-	return func() { a.throttle.Store(0) }
 }
 
 // Leave audits the watchers, while no load is played, and disconnects these.

@@ -8,22 +8,30 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // allCores lists the cores that this program could use before it gave any to nodes.
-var allCores = sync.OnceValue(allowedCores)
+var allCores = sync.OnceValue(func() (cores []string) {
+	var set unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &set) // a failure leaves too few, which reserveCores reports
+	for i := 0; len(cores) < set.Count(); i++ {
+		if set.IsSet(i) {
+			cores = append(cores, strconv.Itoa(i))
+		}
+	}
+	return cores
+})
 
 // reserveCores moves this program, and so all that it starts, off the nodes' cores.
 func (c Config) reserveCores() error {
 	if c.Cores == 0 {
 		return nil
 	}
-	reserved := c.Nodes*c.Cores + c.BystanderCores
-	if c.IdleClients {
-		reserved += c.Cores
-	}
+	reserved := c.Nodes * c.Cores
 	if c.Cores < 0 || reserved >= len(allCores()) {
-		return fmt.Errorf("%d cores cannot give %d nodes %d each, and leave %d for the clients", runtime.NumCPU(), c.Nodes, c.Cores, 1+c.BystanderCores)
+		return fmt.Errorf("%d cores cannot give %d nodes %d each, and leave one for the generator", runtime.NumCPU(), c.Nodes, c.Cores)
 	}
 	rest := strings.Join(allCores()[reserved:], ",")
 	if out, err := exec.Command("taskset", "--all-tasks", "--cpu-list", "--pid", rest, strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
@@ -37,23 +45,8 @@ func (s *System) launcher(node int) (command []string) {
 	if s.config.Machines {
 		command = s.Machines[node].launcher()
 	}
-	return append(command, s.pinning(node)...)
-}
-
-// pinning returns the command, if any, that holds a program to one share of the cores.
-func (s *System) pinning(share int) []string {
-	n := s.config.Cores
-	if n == 0 {
-		return nil
+	if n := s.config.Cores; n > 0 {
+		command = append(command, "taskset", "--cpu-list", strings.Join(allCores()[node*n:][:n], ","))
 	}
-	return []string{"taskset", "--cpu-list", strings.Join(allCores()[share*n:][:n], ",")}
-}
-
-// BystanderLauncher returns the command, if any, that runs a program on Config.BystanderCores.
-func (s *System) BystanderLauncher() []string {
-	c := s.config
-	if c.Cores == 0 {
-		return nil
-	}
-	return []string{"taskset", "--cpu-list", strings.Join(allCores()[c.Nodes*c.Cores:][:c.BystanderCores], ",")}
+	return command
 }

@@ -39,9 +39,10 @@ func (n network) link(host int) string { return fmt.Sprint(n.bridge, host) }
 // insideNamespace is set in the environment by EnterNamespace.
 const insideNamespace = "CAIRN_BENCH_NAMESPACE"
 
-// EnterNamespace replaces this process with a new run of the same program, in a network namespace of its own,
-// so that Machines leave the host's network alone. It returns nil only in that second run. It first builds
-// what the named systems need, since nothing can be downloaded from inside the namespace.
+// EnterNamespace runs this program again, in its own place and in a network
+// namespace of its own, so that Machines leave the host's network alone. It returns
+// nil only in that second run. It first builds what the named systems need, since
+// nothing can be downloaded from in there.
 func EnterNamespace(c Config, systems []string) (err error) {
 	if os.Getenv(insideNamespace) != "" {
 		return addBridges()
@@ -51,7 +52,7 @@ func EnterNamespace(c Config, systems []string) (err error) {
 		case name == Cairn && c.Cairn.Binary == "":
 			_, err = cluster.Build()
 		case name == Etcd && c.EtcdBinary == "":
-			_, err = cluster.BuildEtcd("server")
+			_, err = buildEtcd()
 		}
 		if err != nil {
 			return err
@@ -79,28 +80,7 @@ func addBridges() error {
 		commands = append(commands, fmt.Sprintf("link add %s address 02:00:00:00:%02x:%02x up type bridge", n.bridge, i, outside),
 			fmt.Sprintf("address add %s%d/24 dev %s", n.prefix, outside, n.bridge))
 	}
-	for i := range idleAddresses {
-		commands = append(commands, fmt.Sprintf("address add %s/24 dev %s", idleAddress(i), clientNetwork.bridge))
-	}
 	return ip(nil, commands...)
-}
-
-// idleAddresses is how many local addresses the processes of idle clients dial from. Once one address has
-// used half of its ports to a node, Linux searches for milliseconds at each dial, and the benchmark would
-// measure that search.
-const idleAddresses = 50
-
-func idleAddress(process int) string {
-	return fmt.Sprint(clientNetwork.prefix, outside-1-process%idleAddresses)
-}
-
-// IdlePlace returns the start of the command line for a process of idle clients, and
-// the address that it should dial from. Either may be empty.
-func (s *System) IdlePlace(process int) (launcher []string, address string) {
-	if s.Machines != nil {
-		address = idleAddress(process)
-	}
-	return s.pinning(s.config.Nodes), address
 }
 
 // ip runs commands of iproute2, by way of a launcher if there is one.

@@ -1,4 +1,4 @@
-// Package system starts what is being measured (Cairn, etcd or the null server) as
+// Package system starts what is being measured (Cairn, etcd or the relay) as
 // real processes on fresh data, and reads what those processes use.
 package system
 
@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,15 +16,15 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/bench/internal/load"
-	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 )
 
 // The systems' names.
 const (
-	Cairn      = "cairn"
-	Etcd       = "etcd"
-	NullServer = "relay" // the name in flags and reports, which must match those of older commits
+	Cairn = "cairn"
+	Etcd  = "etcd"
+	Relay = "relay"
 )
 
 // readyTimeout bounds a start or a recovery, at any size.
@@ -41,13 +40,6 @@ type Config struct {
 	Machines bool
 	// Cores, unless it is 0, is how many cores each node has to itself. It can use no others.
 	Cores int
-	// IdleClients says that there will be some. Together they get as many cores as a node.
-	IdleClients bool
-	// BystanderCores are set aside too, if Cores is not 0, for a client that must not wait behind the generator.
-	BystanderCores int
-	// Proxies is how many of `cairn proxy` stand between Cairn and all its clients.
-	Proxies    int
-	ProxyFlags []string
 }
 
 // A Process is one node of a system.
@@ -67,13 +59,11 @@ type System struct {
 	Endpoints []string
 	Cluster   *cluster.Cluster // nil unless it is Cairn
 	Machines  []*Machine       // nil without Config.Machines
-	// ClientEndpoints are those of Config.Proxies, if there are any, or else Endpoints.
-	ClientEndpoints []string
 
 	config   Config
 	dir      string
 	dataDirs []string
-	proxies  []*process
+	proxy    *process // or nil
 }
 
 // Start returns once every node serves.
@@ -96,24 +86,16 @@ func Start(ctx context.Context, name string, c Config) (*System, error) {
 		err = s.startCairn(ctx, c)
 	case Etcd:
 		err = s.startEtcd(c)
-	case NullServer:
-		err = s.startNullServer()
+	case Relay:
+		err = s.startRelay()
 	default:
-		err = fmt.Errorf("system %q is none of %s, %s and %s", name, Cairn, Etcd, NullServer)
+		err = fmt.Errorf("system %q is none of %s, %s and %s", name, Cairn, Etcd, Relay)
 	}
 	if err == nil {
 		err = s.AwaitReady(ctx)
 	}
-	for err == nil && name == Cairn && len(s.proxies) < c.Proxies {
-		var address string
-		address, _, err = s.StartProxy(ctx)
-		s.ClientEndpoints = append(s.ClientEndpoints, address)
-	}
 	if err != nil {
 		return nil, s.Close(err)
-	}
-	if s.ClientEndpoints == nil {
-		s.ClientEndpoints = s.Endpoints
 	}
 	return s, nil
 }
@@ -161,16 +143,13 @@ func (s *System) StartProxy(ctx context.Context) (address string, pid int, err e
 	if err != nil {
 		return "", 0, err
 	}
-	command := []string{binary, "proxy", "--endpoints", strings.Join(s.Endpoints, ","), "--client-listen", addresses[0], "--http-listen", addresses[1]}
-	proxy, err := s.spawn(fmt.Sprint("proxy", len(s.proxies)), append(command, s.config.ProxyFlags...)...)
+	s.proxy, err = s.spawn("proxy", binary, "proxy", "--endpoints", strings.Join(s.Endpoints, ","), "--client-listen", addresses[0], "--http-listen", addresses[1])
 	if err != nil {
 		return "", 0, err
 	}
-	s.proxies = append(s.proxies, proxy)
-	log.Printf("  a proxy serves at %s, with its metrics at %s", addresses[0], addresses[1])
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	return addresses[0], proxy.PID(), awaitServing(ctx, addresses[0])
+	return addresses[0], s.proxy.PID(), awaitServing(ctx, addresses[0])
 }
 
 func awaitServing(ctx context.Context, endpoint string) error {
@@ -179,8 +158,7 @@ func awaitServing(ctx context.Context, endpoint string) error {
 	})
 }
 
-// Given returns a System for servers that someone else runs. It cannot stop or start them. It can send them
-// requests, and start a proxy in front of them.
+// Given returns a system that someone else runs. It can only be asked things, and given a proxy.
 func Given(endpoints []string, c Config) (*System, error) {
 	dir, err := os.MkdirTemp(c.Dir, "bench-given-")
 	return &System{Name: "given", Endpoints: endpoints, config: c, dir: dir}, err
@@ -195,7 +173,7 @@ func (s *System) AwaitReady(ctx context.Context) error {
 		if err := c.AwaitReady(ctx); err != nil {
 			return err
 		}
-		if want := min(c.Replicas(), len(s.Processes)); want > c.Replicas()/2 {
+		if want := min(c.Replicas(), len(s.Processes)); want > 1 && want > c.Replicas()/2 {
 			if _, err := c.AwaitHead(ctx, "all the voters", func(h head.Head) bool { return len(h.Voters) == want }); err != nil {
 				return err
 			}
@@ -269,8 +247,8 @@ func (s *System) Close(outcome error) error {
 	for _, p := range s.Processes {
 		p.Kill()
 	}
-	for _, p := range s.proxies {
-		p.Kill()
+	if s.proxy != nil {
+		s.proxy.Kill()
 	}
 	if s.Cluster != nil {
 		outcome = errors.Join(outcome, s.Cluster.Close())

@@ -14,7 +14,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/emulator"
 )
 
 // Usage is what a system used over some time.
@@ -25,9 +25,6 @@ type Usage struct {
 	MemoryBytes     float64 `json:"memory_bytes"`
 	PeakMemoryBytes float64 `json:"peak_memory_bytes"`
 	DiskBytes       float64 `json:"disk_bytes"`
-
-	ProxyCores           float64 `json:"proxy_cores,omitempty"`             // all proxies together
-	ProxyPeakMemoryBytes float64 `json:"proxy_peak_memory_bytes,omitempty"` // the largest one's, since it started
 
 	PeerBytesPerSecond float64 `json:"peer_bytes_per_second"` // that all nodes send each other
 
@@ -64,10 +61,7 @@ func (b *BucketUsage) DollarsAMonth() float64 {
 // Measure returns what the system uses while work runs. It counts the nodes
 // that run at the start.
 func (s *System) Measure(ctx context.Context, work func() error) (u Usage, err error) {
-	var nodes, proxies []int
-	for _, p := range s.proxies {
-		proxies = append(proxies, p.PID())
-	}
+	var nodes []int
 	for _, p := range s.Processes {
 		if p.Running() {
 			nodes = append(nodes, p.PID())
@@ -77,26 +71,23 @@ func (s *System) Measure(ctx context.Context, work func() error) (u Usage, err e
 	if err != nil {
 		return u, err
 	}
-	cores, generatorCores, proxyCores := MeterCores(nodes...), MeterCores(os.Getpid()), MeterCores(proxies...)
+	cores, generatorCores := MeterCores(nodes...), MeterCores(os.Getpid())
 	began, sent := time.Now(), s.peerBytes()
 	if err := work(); err != nil {
 		return u, err
 	}
-	u.Cores, u.GeneratorCores, u.ProxyCores = cores(), generatorCores(), proxyCores()
+	u.Cores, u.GeneratorCores = cores(), generatorCores()
 	u.PeerBytesPerSecond = (s.peerBytes() - sent) / time.Since(began).Seconds()
 	for _, pid := range nodes {
-		status, err := statusOf(pid)
+		process, err := procfs.NewProc(pid)
 		if err != nil {
 			return u, fmt.Errorf("a node has exited: %w", err)
 		}
-		u.MemoryBytes, u.PeakMemoryBytes = max(u.MemoryBytes, float64(status.VmRSS)), max(u.PeakMemoryBytes, float64(status.VmHWM))
-	}
-	for _, pid := range proxies {
-		status, err := statusOf(pid)
+		status, err := process.NewStatus()
 		if err != nil {
-			return u, fmt.Errorf("a proxy has exited: %w", err)
+			return u, err
 		}
-		u.ProxyPeakMemoryBytes = max(u.ProxyPeakMemoryBytes, float64(status.VmHWM))
+		u.MemoryBytes, u.PeakMemoryBytes = max(u.MemoryBytes, float64(status.VmRSS)), max(u.PeakMemoryBytes, float64(status.VmHWM))
 	}
 	for _, dir := range s.dataDirs {
 		u.DiskBytes = max(u.DiskBytes, diskBytes(dir))
@@ -107,16 +98,12 @@ func (s *System) Measure(ctx context.Context, work func() error) (u Usage, err e
 
 // ResidentBytes returns a process's resident memory, or 0 if it is gone.
 func ResidentBytes(pid int) float64 {
-	status, _ := statusOf(pid)
-	return float64(status.VmRSS)
-}
-
-func statusOf(pid int) (procfs.ProcStatus, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
-		return procfs.ProcStatus{}, err
+		return 0
 	}
-	return process.NewStatus()
+	status, _ := process.NewStatus()
+	return float64(status.VmRSS)
 }
 
 // MeterCores returns a function that tells how many cores the processes have

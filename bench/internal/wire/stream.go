@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -43,6 +44,8 @@ type Call struct {
 	Method   string
 	Metadata map[string]string
 	Requests []proto.Message // 64 KB at most, so they need no flow control
+	// Place, if not nil, is held throughout, but for while a read waits.
+	Place sync.Locker
 }
 
 // ErrCallTooLarge is the one error from Stream that no other server can cure.
@@ -54,6 +57,10 @@ var ErrCallTooLarge = errors.New("the stream's requests exceed HTTP/2's initial 
 // It does on the calling goroutine what gRPC's client spreads over several. The
 // hand-offs between those cost more than all the rest of a delivery.
 func (c Call) Stream(ctx context.Context, address string, sink Sink) error {
+	if c.Place != nil {
+		c.Place.Lock()
+		defer c.Place.Unlock()
+	}
 	opening, err := c.opening(address)
 	if err != nil {
 		return err
@@ -64,7 +71,7 @@ func (c Call) Stream(ctx context.Context, address string, sink Sink) error {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	s := &stream{conn: conn, sink: sink}
+	s := &stream{conn: conn, sink: sink, place: c.Place}
 	s.framer = http2.NewFramer(conn, bufio.NewReaderSize(s, readBufferBytes))
 	s.framer.SetReuseFrames()
 	s.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
@@ -117,6 +124,7 @@ type stream struct {
 	conn     net.Conn
 	framer   *http2.Framer
 	sink     Sink
+	place    sync.Locker
 	partial  []byte // the start of a message
 	consumed uint32 // of the window, since the last update
 	heard    bool   // anything, since the read deadline was set
@@ -125,6 +133,10 @@ type stream struct {
 
 // Read reads from the connection, and pings a server that has gone silent.
 func (s *stream) Read(b []byte) (int, error) {
+	if s.place != nil {
+		s.place.Unlock()
+		defer s.place.Lock()
+	}
 	for {
 		n, err := s.conn.Read(b)
 		if !errors.Is(err, os.ErrDeadlineExceeded) {

@@ -1,12 +1,10 @@
-// Package clustertest starts a cluster of real processes for a test, stops it when the test ends, and shows
-// its logs if the test fails.
+// Package clustertest ties a cluster's life to a test's.
 package clustertest
 
 import (
 	"context"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -17,18 +15,16 @@ import (
 	"github.com/cairn-kv/cairn/test/cluster"
 )
 
-// Timeout is how long a test waits for what must happen in the end. It is far
+// Patience is how long a test waits for what must happen in the end. It is far
 // more than anything should take, so that a slow machine fails no test.
-const Timeout = 2 * time.Minute
+const Patience = 2 * time.Minute
 
 const logLinesShown = 40
 
 // Start starts a cluster that ends with the test. A node's panic, data race or
 // unexpected exit fails the test. A failed test shows the logs, and keeps them.
-// On a system other than Linux the test is skipped.
 func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
 	t.Helper()
-	RequireLinux(t)
 	if config.Dir == "" {
 		config.Dir = t.TempDir()
 	}
@@ -55,17 +51,9 @@ func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
 	return c
 }
 
-// RequireLinux skips the test on any other system.
-func RequireLinux(t testing.TB) {
-	t.Helper()
-	if runtime.GOOS != "linux" {
-		t.Skip(cluster.ErrNeedsLinux)
-	}
-}
-
-// Context returns a context that ends after Timeout, or with the test.
+// Context returns a context that ends when Patience or the test does.
 func Context(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	t.Cleanup(cancel)
 	return ctx
 }

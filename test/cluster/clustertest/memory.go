@@ -19,30 +19,19 @@ var peakResident = regexp.MustCompile(`VmHWM:\s*(\d+)`)
 func RequirePeak(t testing.TB, mebibytes int, nodes ...*cluster.Node) {
 	t.Helper()
 	for _, n := range nodes {
-		requirePeak(t, mebibytes, n.String(), n.Binary, n.PID())
-	}
-}
-
-// RequireProxyPeak is RequirePeak for a proxy.
-func RequireProxyPeak(t testing.TB, mebibytes int, p *cluster.ClientProxy) {
-	t.Helper()
-	requirePeak(t, mebibytes, p.Name, p.Binary, p.PID())
-}
-
-func requirePeak(t testing.TB, mebibytes int, name, binary string, pid int) {
-	t.Helper()
-	if strings.HasSuffix(binary, "-race") {
-		return
-	}
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	if err != nil {
-		t.Fatal(err)
-	}
-	kibibytes, err := strconv.Atoi(string(peakResident.FindSubmatch(status)[1]))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if t.Logf("%s held %d MiB at most", name, kibibytes>>10); kibibytes>>10 >= mebibytes {
-		t.Errorf("that is over its %d MiB", mebibytes)
+		if strings.HasSuffix(n.Binary, "-race") {
+			continue
+		}
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		kibibytes, err := strconv.Atoi(string(peakResident.FindSubmatch(status)[1]))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if t.Logf("%s held %d MiB at most", n, kibibytes>>10); kibibytes>>10 >= mebibytes {
+			t.Errorf("that is over its %d MiB", mebibytes)
+		}
 	}
 }

@@ -10,14 +10,14 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
-// inEachRole runs a scenario once with a follower and once with the leader.
-func inEachRole(t *testing.T, scenario func(*testing.T, *cluster.Cluster, *cluster.Node)) {
+// inEachRole tells a story of a follower, and of a leader.
+func inEachRole(t *testing.T, story func(*testing.T, *cluster.Cluster, *cluster.Node)) {
 	t.Parallel()
 	for _, role := range []string{"follower", "leader"} {
 		t.Run(role, func(t *testing.T) {
@@ -28,7 +28,7 @@ func inEachRole(t *testing.T, scenario func(*testing.T, *cluster.Cluster, *clust
 			if role == "follower" {
 				node = c.Others(node)[0]
 			}
-			scenario(t, c, node)
+			story(t, c, node)
 		})
 	}
 }

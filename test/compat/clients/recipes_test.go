@@ -16,7 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/compat/target"
 )
@@ -75,7 +75,7 @@ func TestElectionOutlastsAFailoverAndEndsWithItsWinnersSession(t *testing.T) {
 	require.Eventually(t, func() bool {
 		candidates, err := firstSession.Client().Get(ctx, "/election/", clientv3.WithPrefix())
 		return err == nil && candidates.Count == 2
-	}, clustertest.Timeout, 10*time.Millisecond)
+	}, clustertest.Patience, 10*time.Millisecond)
 
 	cluster.Restart(cluster.KillLeader())
 	require.NoError(t, first.Proclaim(ctx, "still first"))

@@ -1,6 +1,6 @@
 // Package differential sends the same random requests to Cairn and to etcd, and
 // demands the same responses, errors and watch events. What it lets differ is
-// all in tolerated_test.go, and in docs/guide/compatibility.md.
+// all in tolerated_test.go, and in docs/compatibility.md.
 package differential
 
 import (
@@ -99,7 +99,7 @@ func dial(t *testing.T, urls []string, options ...grpc.DialOption) (conns []*grp
 	for _, url := range urls {
 		conn, err := grpc.NewClient(strings.TrimPrefix(url, "http://"), append(slices.Clip(options),
 			grpc.WithTransportCredentials(insecure.NewCredentials()),
-			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: nudgeInterval, MaxDelay: nudgeInterval}, MinConnectTimeout: clustertest.Timeout}),
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: nudgeInterval, MaxDelay: nudgeInterval}, MinConnectTimeout: clustertest.Patience}),
 			grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(math.MaxInt32)))...)
 		require.NoError(t, err)
 		t.Cleanup(func() { conn.Close() })
@@ -187,7 +187,7 @@ func (r *run) call(request proto.Message, method rpc) bool {
 }
 
 func (r *run) callAt(node int, request proto.Message, method rpc) bool {
-	ctx, cancel := context.WithTimeout(r.t.Context(), clustertest.Timeout)
+	ctx, cancel := context.WithTimeout(r.t.Context(), clustertest.Patience)
 	defer cancel()
 	var want proto.Message
 	var wantErr error
@@ -206,11 +206,6 @@ func (r *run) callAt(node int, request proto.Message, method rpc) bool {
 		return false
 	}
 	tolerate(want, got)
-	// As in etcd, a renewal's header has the revision of the node that was asked, which may lag.
-	if renewal, ok := got.(*pb.LeaseKeepAliveResponse); ok && node != r.current && renewal.Header.Revision < r.revision {
-		renewal.Header.Revision = r.revision
-		node = r.current
-	}
 	r.demandEqual(request, want, got)
 	r.current = node
 	r.revision = max(r.revision, want.(interface{ GetHeader() *pb.ResponseHeader }).GetHeader().GetRevision())

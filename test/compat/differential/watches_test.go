@@ -150,7 +150,7 @@ func (w *watches) awaitOn(server string, s *stream, nudge bool, awaited func(*pb
 	if nudge {
 		nudges = time.After(0)
 	}
-	for timeout := time.After(clustertest.Timeout); ; {
+	for patience := time.After(clustertest.Patience); ; {
 		select {
 		case response, ok := <-s.incoming:
 			if !ok {
@@ -162,7 +162,7 @@ func (w *watches) awaitOn(server string, s *stream, nudge bool, awaited func(*pb
 		case <-nudges:
 			require.NoError(w.t, s.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}))
 			nudges = time.After(nudgeInterval)
-		case <-timeout:
+		case <-patience:
 			w.fatalf("%s's watch stream is silent; open are %v", server, w.open)
 		}
 	}

@@ -46,7 +46,7 @@ func TestAPIServerRidesThroughLeaderKillsWithoutListingAgain(t *testing.T) {
 			var followers, writers sync.WaitGroup
 			var updates atomic.Int64
 			var finish atomic.Bool
-			ctx, cancel := context.WithTimeout(t.Context(), 3*clustertest.Timeout)
+			ctx, cancel := context.WithTimeout(t.Context(), 3*clustertest.Patience)
 			defer followers.Wait()
 			defer writers.Wait()
 			defer cancel()
@@ -60,7 +60,7 @@ func TestAPIServerRidesThroughLeaderKillsWithoutListingAgain(t *testing.T) {
 			}
 			awaitUpdates := func() {
 				goal := updates.Load() + updatesPerPhase
-				require.Eventually(t, func() bool { return updates.Load() >= goal }, clustertest.Timeout, 10*time.Millisecond)
+				require.Eventually(t, func() bool { return updates.Load() >= goal }, clustertest.Patience, 10*time.Millisecond)
 			}
 			for range kills {
 				awaitUpdates()

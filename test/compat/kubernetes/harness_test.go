@@ -146,7 +146,7 @@ func (h *harness) compact(ctx context.Context, t *testing.T, resourceVersion str
 		_, _, _, err = etcd3.Compact(ctx, h.client, counter, revision)
 	}
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return h.CompactRevision() == revision }, clustertest.Timeout, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return h.CompactRevision() == revision }, clustertest.Patience, 10*time.Millisecond)
 }
 
 // advance is a suite.IncreaseRVFunc.

@@ -33,7 +33,7 @@ func TestWritesGoOnWhileAFleetsLeasesAreRenewedAndAllExpire(t *testing.T) {
 	client := clustertest.Client(t, endpoints...)
 	deletions := client.Watch(ctx, "/machine/", clientv3.WithPrefix(), clientv3.WithFilterPut(), clientv3.WithRev(1))
 	idle := startWriter(ctx, t, client)
-	require.Eventually(t, func() bool { return idle.count() >= 100 }, clustertest.Timeout, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return idle.count() >= 100 }, clustertest.Patience, 10*time.Millisecond)
 	idle.stop("with no leases")
 
 	var group errgroup.Group

@@ -107,7 +107,7 @@ func record(t *testing.T, cluster target.Cluster, profile traffic.Profile, load 
 	}
 
 	var group errgroup.Group
-	ctx, cancel := context.WithTimeout(t.Context(), 3*clustertest.Timeout)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*clustertest.Patience)
 	defer group.Wait()
 	defer cancel()
 	faults, lastRevision := make(chan report.FailpointInjection, 1), make(chan int64, 1)

@@ -7,7 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
-	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,17 +16,16 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/cairn-kv/cairn/test/child"
-	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
 // EtcdTool returns the path of "server", "etcdctl" or "etcdutl" as test/etcd pins them,
 // building it if need be.
 func EtcdTool(t *testing.T, name string) string {
-	path, err := cluster.BuildEtcd(name)
-	require.NoError(t, err)
-	return path
+	// Tests run one directory below test/compat.
+	path, err := exec.Command("go", "-C", "../../etcd", "tool", "-n", name).Output()
+	require.NoError(t, err, "building etcd's %s", name)
+	return strings.TrimSpace(string(path))
 }
 
 // Etcd is a cluster of real etcd processes.
@@ -38,25 +38,25 @@ type etcdNode struct {
 	dir, url string
 	command  []string
 	client   *clientv3.Client
-	process  *child.Process // nil until it is first started
+	process  *exec.Cmd
 }
 
 // StartEtcd starts an empty cluster of etcd and waits until it serves.
 func StartEtcd(t *testing.T, size int, flags ...string) *Etcd {
 	e, binary := &Etcd{t: t}, EtcdTool(t, "server")
-	var members []cluster.EtcdMember
+	var peers []string
 	for i := range size {
-		host := "http://" + ownHost()
-		members = append(members, cluster.EtcdMember{Name: fmt.Sprint("etcd", i), DataDir: t.TempDir(), ClientURL: host + ":22379", PeerURL: host + ":22380"})
-	}
-	for _, m := range members {
-		e.nodes = append(e.nodes, &etcdNode{
-			dir: m.DataDir, url: m.ClientURL, client: clustertest.Client(t, m.ClientURL),
-			command: slices.Concat([]string{binary, "--log-level", "panic"}, m.Flags(members...), flags),
-		})
+		name, host := fmt.Sprint("etcd", i), "http://"+ownHost()
+		n, peer := &etcdNode{dir: t.TempDir(), url: host + ":22379"}, host+":22380"
+		n.client = clustertest.Client(t, n.url)
+		n.command = append([]string{binary, "--name", name, "--data-dir", n.dir, "--log-level", "panic",
+			"--listen-client-urls", n.url, "--advertise-client-urls", n.url,
+			"--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer}, flags...)
+		e.nodes, peers = append(e.nodes, n), append(peers, name+"="+peer)
 	}
 	t.Cleanup(func() { e.Stop() })
 	for _, n := range e.nodes {
+		n.command = append(n.command, "--initial-cluster", strings.Join(peers, ","))
 		n.start(t)
 	}
 	for _, n := range e.nodes {
@@ -103,10 +103,10 @@ func (e *Etcd) Stop() (dirs []string) {
 }
 
 func (n *etcdNode) start(t *testing.T) {
-	cmd := exec.Command(n.command[0], n.command[1:]...)
-	cmd.Stderr = os.Stderr
-	process, err := child.Start(cmd)
-	require.NoError(t, err)
+	process := exec.Command(n.command[0], n.command[1:]...)
+	process.Stderr = os.Stderr
+	process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	require.NoError(t, process.Start())
 	n.process = process
 }
 
@@ -116,12 +116,14 @@ func (n *etcdNode) await(t *testing.T) {
 		defer cancel()
 		_, err := n.client.Get(ctx, "ready")
 		return err == nil || errors.Is(err, rpctypes.ErrUserEmpty)
-	}, clustertest.Timeout, 10*time.Millisecond, "etcd at %s never served", n.url)
+	}, clustertest.Patience, 10*time.Millisecond, "etcd at %s never served", n.url)
 }
 
 func (n *etcdNode) kill() {
 	if n.process != nil {
-		n.process.Kill()
+		n.process.Process.Kill()
+		n.process.Wait()
+		n.process = nil
 	}
 }
 

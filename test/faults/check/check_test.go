@@ -13,9 +13,9 @@ const (
 	lease        = 7
 )
 
-// A fixture is a small honest run, with names for the parts that a test corrupts.
+// A story is a small honest run, with names for the parts that a test corrupts.
 // Its times count seconds.
-type fixture struct {
+type story struct {
 	record.Record
 	history record.History
 
@@ -24,9 +24,9 @@ type fixture struct {
 	watch, compactedWatch                                               *record.Watch
 }
 
-func newFixture() *fixture {
+func newStory() *story {
 	// The store is full at revision 5 alone.
-	s := &fixture{Record: record.Record{QuotaBytes: 100, ValueBytes: map[record.Digest]int{50: 100}}}
+	s := &story{Record: record.Record{QuotaBytes: 100, ValueBytes: map[record.Digest]int{50: 100}}}
 	a2 := record.KV{Key: a, Value: 20, Create: 2, Mod: 2, Version: 1}
 	a3 := record.KV{Key: a, Value: 30, Create: 2, Mod: 3, Version: 2}
 	b4 := record.KV{Key: b, Value: 40, Create: 4, Mod: 4, Version: 1}
@@ -89,118 +89,118 @@ func found(kvs ...record.KV) []record.Result {
 }
 
 // tell inserts a delivery in the watch.
-func (s *fixture) tell(i int, d record.Delivery) {
+func (s *story) tell(i int, d record.Delivery) {
 	d.At = s.watch.Deliveries[i-1].At
 	s.watch.Deliveries = slices.Insert(s.watch.Deliveries, i, d)
 }
 
 func TestHonestRunBreaksNoPromise(t *testing.T) {
-	if s := newFixture(); Run(s.Record, s.history) != nil {
+	if s := newStory(); Run(s.Record, s.history) != nil {
 		t.Error(Run(s.Record, s.history))
 	}
 }
 
-// violations holds, for each promise, ways to break it.
-var violations = map[string]map[string]func(*fixture){
+// lies holds, for each promise, ways to break it.
+var lies = map[string]map[string]func(*story){
 	"the history is sound": {
-		"a gap":                  func(s *fixture) { s.history = slices.Delete(s.history, 2, 3) },
-		"an epoch goes back":     func(s *fixture) { s.history[3].Epoch = 1 },
-		"a wrong previous value": func(s *fixture) { s.history[1].Previous[0].Value++ },
+		"a gap":                  func(s *story) { s.history = slices.Delete(s.history, 2, 3) },
+		"an epoch goes back":     func(s *story) { s.history[3].Epoch = 1 },
+		"a wrong previous value": func(s *story) { s.history[1].Previous[0].Value++ },
 	},
 	"confirmed writes are kept": {
-		"the tail is lost":             func(s *fixture) { s.history = s.history[:3] },
-		"a write is overwritten":       func(s *fixture) { s.history[1].Changes[0].Value++ },
-		"a revision is given twice":    func(s *fixture) { s.Ops = append(s.Ops, new(*s.swap)) },
-		"a false value compare passes": func(s *fixture) { s.swap.If = []record.Compare{{Key: a, Mod: 2, Value: s.swap.Then[0].Value}} },
-		"a false compare passes":       func(s *fixture) { s.swap.If = []record.Compare{{Key: a, Mod: 1}} },
-		"resolved to the wrong revision": func(s *fixture) {
+		"the tail is lost":             func(s *story) { s.history = s.history[:3] },
+		"a write is overwritten":       func(s *story) { s.history[1].Changes[0].Value++ },
+		"a revision is given twice":    func(s *story) { s.Ops = append(s.Ops, new(*s.swap)) },
+		"a false value compare passes": func(s *story) { s.swap.If = []record.Compare{{Key: a, Mod: 2, Value: s.swap.Then[0].Value}} },
+		"a false compare passes":       func(s *story) { s.swap.If = []record.Compare{{Key: a, Mod: 1}} },
+		"resolved to the wrong revision": func(s *story) {
 			s.lostSwap.Resolved, s.lostSwap.Outcome, s.lostSwap.Revision = true, record.Confirmed, 3
 		},
 	},
 	"writes apply whole and once": {
-		"half a transaction": func(s *fixture) { s.history[2].Changes = s.history[2].Changes[:1] },
-		"a write in doubt applies twice": func(s *fixture) {
+		"half a transaction": func(s *story) { s.history[2].Changes = s.history[2].Changes[:1] },
+		"a write in doubt applies twice": func(s *story) {
 			s.put.Outcome, s.put.Results = record.Unknown, nil
 			again := record.KV{Key: a, Value: 20, Create: 2, Mod: 8, Version: 3}
 			s.history = append(s.history, record.Commit{Revision: 8, Epoch: 2, Changes: []record.KV{again}, Previous: s.history[1].Changes})
 		},
-		"a write in doubt ignores its compare": func(s *fixture) { s.lostSwap.If[0].Mod = 1 },
-		"a key vanishes":                       func(s *fixture) { s.history[5].Changes[0].Key = "/c" },
+		"a write in doubt ignores its compare": func(s *story) { s.lostSwap.If[0].Mod = 1 },
+		"a key vanishes":                       func(s *story) { s.history[5].Changes[0].Key = "/c" },
 	},
 	"refusals are true": {
-		"a refused write applies":  func(s *fixture) { s.lostSwap.Outcome = record.Refused },
-		"a failed compare applies": func(s *fixture) { s.history[1].Changes[0].Value = 31 },
+		"a refused write applies":  func(s *story) { s.lostSwap.Outcome = record.Refused },
+		"a failed compare applies": func(s *story) { s.history[1].Changes[0].Value = 31 },
 	},
 	"answers match the history": {
-		"a wrong value":                 func(s *fixture) { s.read.Results = s.pastRead.Results },
-		"a wrong past value":            func(s *fixture) { s.pastRead.Results = s.read.Results },
-		"a wrong count":                 func(s *fixture) { s.read.Results[0].Count++ },
-		"no results":                    func(s *fixture) { s.failedSwap.Results = nil },
-		"a true value compare fails":    func(s *fixture) { s.failedSwap.If = []record.Compare{{Key: a, Value: s.swap.Then[0].Value}} },
-		"a true compare fails":          func(s *fixture) { s.failedSwap.If = []record.Compare{{Key: a, Mod: 3}} },
-		"a revision that was then lost": func(s *fixture) { s.staleRead.Revision = 8 },
+		"a wrong value":                 func(s *story) { s.read.Results = s.pastRead.Results },
+		"a wrong past value":            func(s *story) { s.pastRead.Results = s.read.Results },
+		"a wrong count":                 func(s *story) { s.read.Results[0].Count++ },
+		"no results":                    func(s *story) { s.failedSwap.Results = nil },
+		"a true value compare fails":    func(s *story) { s.failedSwap.If = []record.Compare{{Key: a, Value: s.swap.Then[0].Value}} },
+		"a true compare fails":          func(s *story) { s.failedSwap.If = []record.Compare{{Key: a, Mod: 3}} },
+		"a revision that was then lost": func(s *story) { s.staleRead.Revision = 8 },
 	},
 	"order respects real time": {
-		"a stale read":                   func(s *fixture) { s.staleRead.Stale = false },
-		"a write slips into the past":    func(s *fixture) { s.put.Call, s.put.Return = 3*time.Second, 4*time.Second },
-		"an event before its write":      func(s *fixture) { s.lostSwap.Call = 10 * time.Second },
-		"a read behind a watcher":        func(s *fixture) { s.read.Call, s.read.Return = 10*time.Second, 11*time.Second },
-		"a known revision is the future": func(s *fixture) { s.compactedRead.Outcome = record.Future },
+		"a stale read":                   func(s *story) { s.staleRead.Stale = false },
+		"a write slips into the past":    func(s *story) { s.put.Call, s.put.Return = 3*time.Second, 4*time.Second },
+		"an event before its write":      func(s *story) { s.lostSwap.Call = 10 * time.Second },
+		"a read behind a watcher":        func(s *story) { s.read.Call, s.read.Return = 10*time.Second, 11*time.Second },
+		"a known revision is the future": func(s *story) { s.compactedRead.Outcome = record.Future },
 	},
 	"registers are linearizable": {
-		"a stale read under a fresh revision": func(s *fixture) { s.read.Results = s.pastRead.Results },
-		"a lost update":                       func(s *fixture) { s.swap.Results = found() },
+		"a stale read under a fresh revision": func(s *story) { s.read.Results = s.pastRead.Results },
+		"a lost update":                       func(s *story) { s.swap.Results = found() },
 	},
 	"watches are exact": {
-		"a missing event":      func(s *fixture) { s.watch.Deliveries = slices.Delete(s.watch.Deliveries, 2, 3) },
-		"a missing first one":  func(s *fixture) { s.watch.Start = 2 },
-		"one before the start": func(s *fixture) { s.watch.Start = 4 },
-		"a repeat":             func(s *fixture) { s.tell(2, s.watch.Deliveries[1]) },
-		"two swapped":          func(s *fixture) { slices.Reverse(s.watch.Deliveries[1].Events) },
-		"one out of range":     func(s *fixture) { s.watch.Key = "/c" },
-		"a wrong value":        func(s *fixture) { s.watch.Deliveries[0].Events[0].KV++ },
-		"no previous value":    func(s *fixture) { s.watch.Deliveries[0].Events[0].Previous = 0 },
-		"a transaction is split": func(s *fixture) {
+		"a missing event":      func(s *story) { s.watch.Deliveries = slices.Delete(s.watch.Deliveries, 2, 3) },
+		"a missing first one":  func(s *story) { s.watch.Start = 2 },
+		"one before the start": func(s *story) { s.watch.Start = 4 },
+		"a repeat":             func(s *story) { s.tell(2, s.watch.Deliveries[1]) },
+		"two swapped":          func(s *story) { slices.Reverse(s.watch.Deliveries[1].Events) },
+		"one out of range":     func(s *story) { s.watch.Key = "/c" },
+		"a wrong value":        func(s *story) { s.watch.Deliveries[0].Events[0].KV++ },
+		"no previous value":    func(s *story) { s.watch.Deliveries[0].Events[0].Previous = 0 },
+		"a transaction is split": func(s *story) {
 			events := s.watch.Deliveries[1].Events
 			s.watch.Deliveries[1].Events = events[:1]
 			s.tell(2, record.Delivery{Events: events[1:]})
 		},
-		"progress ahead of an event": func(s *fixture) { s.tell(1, record.Delivery{Progress: 4}) },
-		"progress goes back":         func(s *fixture) { s.tell(2, record.Delivery{Progress: 3}) },
+		"progress ahead of an event": func(s *story) { s.tell(1, record.Delivery{Progress: 4}) },
+		"progress goes back":         func(s *story) { s.tell(2, record.Delivery{Progress: 3}) },
 	},
 	"compaction is explicit": {
-		"a compacted read is answered": func(s *fixture) { s.pastRead.Stale, s.pastRead.Call = false, 21*time.Second },
-		"a kept revision is refused":   func(s *fixture) { s.compactedRead.At = 3 },
-		"a compacted watch is silent":  func(s *fixture) { s.compactedWatch.Deliveries = nil },
-		"a kept start is refused":      func(s *fixture) { s.compactedWatch.Start = 3 },
-		"a refused compaction applies": func(s *fixture) { s.compact.Outcome = record.Refused },
+		"a compacted read is answered": func(s *story) { s.pastRead.Stale, s.pastRead.Call = false, 21*time.Second },
+		"a kept revision is refused":   func(s *story) { s.compactedRead.At = 3 },
+		"a compacted watch is silent":  func(s *story) { s.compactedWatch.Deliveries = nil },
+		"a kept start is refused":      func(s *story) { s.compactedWatch.Start = 3 },
+		"a refused compaction applies": func(s *story) { s.compact.Outcome = record.Refused },
 	},
 	"key leases last": {
-		"a renewal is forgotten": func(s *fixture) { s.watch.Deliveries[3].At = 14 * time.Second },
-		"a live lease is denied": func(s *fixture) { s.renew.Outcome = record.NoLease },
-		"a key outlives revocation": func(s *fixture) {
+		"a renewal is forgotten": func(s *story) { s.watch.Deliveries[3].At = 14 * time.Second },
+		"a live lease is denied": func(s *story) { s.renew.Outcome = record.NoLease },
+		"a key outlives revocation": func(s *story) {
 			s.renew.Kind, s.renew.TTL, s.renew.Revision = record.Revoke, 0, 5
 		},
 	},
 	"the quota is kept": {
-		"a full store grows":         func(s *fixture) { s.QuotaBytes = 1 },
-		"refused before it is full":  func(s *fixture) { s.refused.NoSpace = true },
-		"refused once there is room": func(s *fixture) { s.noSpace.Call, s.noSpace.Return = 18*time.Second, 19*time.Second },
-		"a deletion is refused":      func(s *fixture) { s.noSpace.Then[0].Kind = record.Delete },
+		"a full store grows":         func(s *story) { s.QuotaBytes = 1 },
+		"refused before it is full":  func(s *story) { s.refused.NoSpace = true },
+		"refused once there is room": func(s *story) { s.noSpace.Call, s.noSpace.Return = 18*time.Second, 19*time.Second },
+		"a deletion is refused":      func(s *story) { s.noSpace.Then[0].Kind = record.Delete },
 	},
 	"deposed leaders commit nothing": {
-		"it commits on waking": func(s *fixture) { s.history[2].Epoch = 1 },
+		"it commits on waking": func(s *story) { s.history[2].Epoch = 1 },
 	},
 }
 
 func TestEachLieIsCaughtByThePromiseThatItBreaks(t *testing.T) {
 	for _, promise := range promises {
-		if len(violations[promise.name]) == 0 {
+		if len(lies[promise.name]) == 0 {
 			t.Errorf("nothing shows that %q can fail", promise.name)
 		}
-		for name, violate := range violations[promise.name] {
-			s := newFixture()
-			violate(s)
+		for name, lie := range lies[promise.name] {
+			s := newStory()
+			lie(s)
 			violations := Run(s.Record, s.history)
 			if !slices.ContainsFunc(violations, func(v Violation) bool { return v.Promise == promise.name }) {
 				t.Errorf("%q missed %q; the violations were %v", promise.name, name, violations)

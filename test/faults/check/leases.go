@@ -38,8 +38,8 @@ func keyLeasesLast(r *run) {
 	}
 }
 
-// earliestEnd returns the earliest time at which a lease may be gone, given its operations. Only the grants
-// and renewals that were confirmed before the given time count as extending it.
+// earliestEnd returns when a lease may be gone, given its operations, of which
+// only grants and renewals confirmed before a time extend it.
 func earliestEnd(ops []*record.Op, before record.Time) record.Time {
 	expiry, revoked := record.Time(0), record.Forever
 	for _, op := range ops {

@@ -32,7 +32,7 @@ func answersMatchTheHistory(r *run) {
 
 func sameResult(a, b record.Result) bool { return a.Count == b.Count && slices.Equal(a.KVs, b.KVs) }
 
-// firstDifference shortens want for an error message, to the key at which got first differs from it.
+// firstDifference cuts what was wanted down to the key where what was got departs from it.
 func firstDifference(want, got []record.Result) record.Result {
 	for i, w := range want[:min(len(want), len(got))] {
 		for j, kv := range w.KVs {

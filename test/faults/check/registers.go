@@ -29,9 +29,8 @@ var registerModel = porcupine.Model{
 	},
 }
 
-// registersAreLinearizable has porcupine search for an order of the operations on each register. It does not
-// use the history, so it would catch a violation even if the bucket's history were wrong in a way that
-// matched.
+// registersAreLinearizable has porcupine search for an order of the operations
+// on each register. It would hold even if the bucket told a consistent lie.
 func registersAreLinearizable(r *run) {
 	accesses := map[string][]porcupine.Operation{}
 	found := map[record.Digest]bool{}

@@ -85,8 +85,8 @@ func valuesOf(op *record.Op) []record.Digest {
 	return values
 }
 
-// writesApplyWholeAndOnce requires every revision to have a cause, which findCauses has looked for. That
-// rules out half a transaction, a write applied twice, and a write whose compare did not hold.
+// writesApplyWholeAndOnce requires a cause for every revision. That leaves no
+// room for half a transaction, a repeat, or a write whose compare did not hold.
 func writesApplyWholeAndOnce(r *run) {
 	for _, commit := range r.history {
 		if r.causes[commit.Revision] == nil && r.expiries[commit.Revision] == 0 {

@@ -28,8 +28,8 @@ const (
 	allWatches = -1
 )
 
-// A bareStream is a Watch or a LeaseKeepAlive made with the generated gRPC stubs. etcd's client would resume
-// either of them silently, and so hide a failover that went wrong.
+// A bareStream is a Watch or a LeaseKeepAlive on gRPC's own stubs. The stock client
+// would resume either unseen, and so hide a failover that went wrong.
 type bareStream struct {
 	what string
 	// reached is a revision through which it has been served.
@@ -44,7 +44,7 @@ func (l *Load) startBareStreams(e *endpoint) {
 	}
 	busy, quiet, renewals := add("busy watch"), add("quiet watch"), add("keep-alive")
 	l.watchers.Go(func() { l.watchBare(e, busy, true, everything) })
-	// This one asks for no progress notifications, so only checkpoints take it past a compaction.
+	// This one asks for no progress notices, so only checkpoints take it past a compaction.
 	l.watchers.Go(func() { l.watchBare(e, quiet, false, record.Range{Key: stillKey}, record.Range{Key: markerKey}) })
 	l.senders.Go(func() { l.keepLeases(e, renewals) })
 }
@@ -146,8 +146,7 @@ func (b *bareWatch) run() (err error) {
 	return nil
 }
 
-// stir keeps sending requests on the stream. It never waits for an answer, so a failover finds requests of
-// every kind in flight.
+// stir never waits for an answer, so a failover finds requests of every kind in flight.
 func (b *bareWatch) stir(ctx context.Context) {
 	for sleep(ctx, rand.N(retryInterval)) && b.finishing.Err() == nil {
 		b.mu.Lock()

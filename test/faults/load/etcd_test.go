@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,8 +13,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/cairn-kv/cairn/test/child"
-	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/faults/check"
 	"github.com/cairn-kv/cairn/test/faults/record"
@@ -115,26 +114,28 @@ func TestEtcdLetsANewWatchOvertakeAProgressNotice(t *testing.T) {
 }
 
 func startEtcd(t *testing.T) (address string) {
-	clustertest.RequireLinux(t)
-	binary, err := cluster.BuildEtcd("server")
+	binary, err := exec.Command("go", "-C", "../../etcd", "tool", "-n", "server").Output()
 	if err != nil {
-		t.Fatal(err)
+		t.Fatal("build etcd:", err)
 	}
 	dir := t.TempDir()
 	address = "unix://" + dir + "/client"
-	// The data directory and the peer socket are relative to etcd's working directory.
-	member := cluster.EtcdMember{Name: "default", DataDir: "default.etcd", ClientURL: address, PeerURL: "unix://peer:0"}
-	cmd := exec.Command(binary, append(member.Flags(member), "--unsafe-no-fsync", "--watch-progress-notify-interval", "1s")...)
-	cmd.Dir = dir
-	etcd, err := child.Start(cmd)
-	if err != nil {
+	const peer = "unix://peer:0" // a socket in its working directory
+	etcd := exec.Command(strings.TrimSpace(string(binary)), "--unsafe-no-fsync",
+		"--listen-client-urls", address, "--advertise-client-urls", address, "--watch-progress-notify-interval", "1s",
+		"--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer, "--initial-cluster", "default="+peer)
+	etcd.Dir, etcd.SysProcAttr = dir, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := etcd.Start(); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(etcd.Kill)
+	t.Cleanup(func() {
+		etcd.Process.Kill()
+		etcd.Wait()
+	})
 	return address
 }
 
-// historyOf uses a watch of every key as the oracle, since etcd has no bucket.
+// historyOf takes a watch of everything for the truth, since etcd has no bucket.
 func historyOf(t *testing.T, events clientv3.WatchChan, through int64) (history record.History) {
 	for int64(len(history))+1 < through {
 		response, open := <-events

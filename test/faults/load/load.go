@@ -1,4 +1,4 @@
-// Package load runs the clients of a fault test. They use the stock etcd client
+// Package load is the clients of a fault run. They use the stock etcd client
 // against any endpoints, and record all that they send and get.
 //
 // Most requests are sent on a timer, whether or not earlier ones were answered,
@@ -43,17 +43,17 @@ var (
 )
 
 const (
-	// requestTimeout is longer than any fault, so that no request fails only because its client gave up too
-	// early.
+	// requestTimeout outlasts every fault, so that an error is never mere impatience.
 	requestTimeout = 90 * time.Second
 	retryInterval  = 100 * time.Millisecond
 )
 
 var waitForReady = grpc.WaitForReady(true)
 
-// withTCPKeepalive dials with Go's TCP keepalive, which probes within seconds, where gRPC's default is two
-// hours. A client that only listens has no other way to learn that a machine has lost power. The kernel
-// answers these probes for a paused node, so unlike gRPC's pings they let requests stay queued there.
+// withTCPKeepalive dials with Go's probes, which come within seconds where gRPC
+// leaves them at two hours. A client that only listens has no other way to learn
+// that a machine lost power. The kernel answers them for a paused node, so unlike
+// gRPC's pings they let requests stay queued there.
 var withTCPKeepalive = grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 	if path, ok := strings.CutPrefix(address, "unix://"); ok {
 		return new(net.Dialer).DialContext(ctx, "unix", path)
@@ -167,7 +167,7 @@ func (l *Load) Now() record.Time { return time.Since(l.began) }
 // Revision returns the highest revision in any answer so far.
 func (l *Load) Revision() int64 { return l.newest.Load() }
 
-// Overloads returns how many requests have been rejected as too many.
+// Overloads returns how many requests have been turned away as too many.
 func (l *Load) Overloads() int64 { return l.overloads.Load() }
 
 // Deposed notes that an epoch's leader was frozen at some time, until it had a successor.
@@ -194,8 +194,9 @@ func (l *Load) AwaitWrites(ctx context.Context, addresses ...string) error {
 	return nil
 }
 
-// Finish stops the load. It waits for all answers, for the key leases to expire, and for every watcher to
-// catch up, and then inspects each endpoint. Every endpoint must be up.
+// Finish needs every endpoint to be up. It stops the load and waits for all
+// answers, for the key leases to expire, and for every watcher to catch up. It
+// then inspects each endpoint.
 func (l *Load) Finish(ctx context.Context) error {
 	defer context.AfterFunc(ctx, l.cancel)()
 	l.finish()

@@ -16,7 +16,7 @@ type Route struct {
 	Name   string // stands for an endpoint in the record
 	Config clientv3.Config
 	New    func(clientv3.Config) (*clientv3.Client, error)
-	// Member, if not 0, is the node on which its clients must start, so that a scenario can strike it.
+	// Member, if not 0, is the node on which its clients must start, so that a story can strike it.
 	Member uint64
 }
 
@@ -66,7 +66,7 @@ func (r Route) client(ctx context.Context) (c *clientv3.Client, err error) {
 	return c, err
 }
 
-// redial makes one client after another, until one happens to choose the node r.Member.
+// redial makes one client after another, until one is dealt the route's member.
 func (r Route) redial(ctx context.Context, dial func() (*clientv3.Client, error)) error {
 	for {
 		c, err := dial()

@@ -85,7 +85,7 @@ func (l *Load) follow(w record.Watch, watch func(*record.Watch)) {
 	})
 }
 
-// open adds a watch to the record. The caller adds its deliveries.
+// open enters a watch in the record. Its deliveries are its caller's to add.
 func (l *Load) open(w record.Watch) *record.Watch {
 	w.Call = l.Now()
 	l.mu.Lock()
@@ -150,9 +150,9 @@ func (l *Load) replay(e *endpoint) {
 	}
 }
 
-// returnToQuietKeys opens watches that have little or nothing to replay, so that the node may skip history
-// for them. Many start at a key's last change or just after it, where an off-by-one in that skip would show.
-// The next event or progress notification reveals anything that was missed.
+// returnToQuietKeys opens watches that have little or nothing to replay, and so
+// may skip. Many start at a key's last change or just after it, where a skip that
+// is one out would show. The next event or progress notice reveals what was missed.
 func (l *Load) returnToQuietKeys(e *endpoint) {
 	for sleep(l.finishing, retryInterval) {
 		i := rand.N(quietKeys)

@@ -1,5 +1,6 @@
-// Package record defines the data of a fault run: what clients sent and got, and what the bucket says really
-// happened. It holds no checks, so that a run can be recorded in one place and checked in another.
+// Package record is the vocabulary of a fault run: what clients sent and got,
+// and what the bucket says really happened. It is data only, so that a run can
+// be recorded in one place and judged in another.
 package record
 
 import (
@@ -23,7 +24,7 @@ type Record struct {
 	Watches     []*Watch
 	Depositions []Deposition
 	Lapses      []Lapse
-	// QuotaBytes is the nodes' --quota-backend-bytes, if the scenario set it.
+	// QuotaBytes is the nodes' --quota-backend-bytes, if the story set it.
 	QuotaBytes int64
 	ValueBytes map[Digest]int // the length of each value that was sent
 }
@@ -64,8 +65,8 @@ type Range struct{ Key, End string }
 // Contains reports whether key is in r.
 func (r Range) Contains(key string) bool { return key == r.Key || r.Key < key && key < r.End }
 
-// Registers is the prefix of the keys that porcupine checks. Few clients use them at once, and each request
-// touches only one of them, which keeps the search for an order tractable.
+// Registers begins the keys that few clients use at once, and only one key at a
+// time, which keeps a search for their order tractable.
 const Registers = "/register/"
 
 // A Kind is what an operation or one of its steps does.
@@ -188,7 +189,7 @@ func (w *Watch) String() string {
 	return fmt.Sprintf("the watch of %v from %d, opened at %v on %q", w.Range, w.Start, w.Call, w.Endpoint)
 }
 
-// A Delivery is one response: events, a progress notification, or the compaction error.
+// A Delivery is one response: events, a progress notice, or the compaction error.
 type Delivery struct {
 	At        Time
 	Events    []Event

@@ -1,6 +1,0 @@
-//go:build !linux
-
-package main
-
-// describeHardware knows nothing without Linux's /proc.
-func describeHardware() string { return "" }

@@ -1,0 +1,268 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/codec"
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+func wantNilOrBlames(t *testing.T, err error, name string) {
+	t.Helper()
+	if damage, ok := errors.AsType[*DamageError](err); err != nil && (!ok || damage.Object != name) {
+		t.Fatalf("with %s damaged: %v", name, err)
+	}
+}
+
+func TestDamageIsNamedAndNeverGivesAWrongAnswer(t *testing.T) {
+	l := busy(t)
+	m := l.head.Manifest
+	names := slices.Sorted(maps.Keys(must(l.archive.named(l.ctx, m))))
+	for i, name := range names {
+		sound := l.contents(name)
+		flipped := func(at int) []byte { return slices.Concat(sound[:at], []byte{^sound[at]}, sound[at+1:]) }
+		lastSection := len(sound) - len(appendSection(nil, name, nil))
+		label, _ := parseLabel(name)
+		needed := strings.HasPrefix(name, chunksPrefix) && label.last > m.Snapshots[len(m.Snapshots)-1].At.Index
+
+		for _, bad := range [][]byte{
+			nil, {}, sound[:len(sound)/2], sound[:lastSection], l.contents(names[(i+1)%len(names)]),
+			flipped(0), flipped(l.random.IntN(len(sound))), flipped(len(sound) - 9), flipped(len(sound) - 1),
+		} {
+			l.replace(name, bad)
+			for _, from := range []entry.Index{0, m.Floor.Index + 3} {
+				state, _, err := l.reader().Restore(l.ctx, l.states[from])
+				if wantNilOrBlames(t, err, name); err == nil {
+					l.wantState(state, m.Tip.Index)
+				} else if !needed {
+					t.Fatalf("did not work around it: %v", err)
+				}
+			}
+			wantNilOrBlames(t, l.readHistory(l.reader(), m, m.FirstRevision(), m.Tip.Revision), name)
+			_, err := l.readValues(l.reader(), m, l.retainedVersions())
+			wantNilOrBlames(t, err, name)
+			if report, err := l.reader().Verify(l.ctx); err != nil || len(report.Damaged) != 1 || report.Damaged[0].Object != name {
+				t.Fatalf("with %s damaged, verify found %v: %v", name, report.Damaged, err)
+			}
+		}
+		l.replace(name, sound)
+	}
+}
+
+func TestKeeperReplacesADamagedSnapshot(t *testing.T) {
+	l := newLeader(t, small, Policy{SnapshotChunks: 5})
+	l.run(5, 4)
+	l.run(3, 0)
+	bad := partName(l.head.Snapshots[0], 0)
+	l.flipByte(bad, int64(len(l.contents(bad))-20))
+	if _, _, err := l.archive.Restore(l.ctx, nil); err != nil {
+		t.Fatal(err)
+	}
+	l.run(5, 0)
+	l.wantSound()
+	if requests := l.bucket.count(func() { l.run(5, 0) }); len(requests) > 0 || len(l.head.Snapshots) != 1 {
+		t.Errorf("went on to make %v, with %v", requests, l.head.Snapshots)
+	}
+}
+
+func TestKeeperStepsOverALostChunk(t *testing.T) {
+	l := newLeader(t, small, Policy{FoldChunks: 5})
+	l.run(3, 4)
+	lost := l.head.Chunks[1]
+	l.replace(ChunkName(lost), nil)
+	l.takeOver()
+	l.run(20, 4)
+
+	l.wantRestorable(nil)
+	m := l.head.Manifest
+	if len(m.Chunks) >= 5 {
+		t.Errorf("the head names %d chunks", len(m.Chunks))
+	}
+	if err := l.readHistory(l.reader(), m, lost.Last.Revision+1, m.Tip.Revision); err != nil {
+		t.Errorf("after the lost chunk: %v", err)
+	}
+	if err := l.readHistory(l.reader(), m, 2, m.Tip.Revision); err == nil || strings.Count(err.Error(), ChunkName(lost)) != 3 {
+		t.Errorf("across the lost chunk: %v", err)
+	}
+}
+
+func TestKeeperRebuildsLostIndexesFromTheChunksThatWereNamed(t *testing.T) {
+	l := busy(t)
+	// A leader uploads a chunk and a stray successor to it, names neither, and dies.
+	l.write()
+	pending := l.records[l.head.Tip.Index:]
+	orphan := must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, l.head.Tip, pending))
+	must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, orphan.Last, []entry.Record{{Entry: entry.Next(orphan.Last, l.head.Epoch, entry.Stamp{}, entry.Body{})}}))
+	l.policy = Policy{FoldChunks: 3, DeleteGrace: DefaultDeleteGrace}
+	l.head.Epoch++
+	l.flush()
+	l.takeOver()
+	l.run(4, 4)
+	want := must(l.archive.AllChunks(l.ctx, l.head.Manifest))
+
+	for _, name := range l.names(indexesPrefix) {
+		l.replace(name, nil)
+	}
+	l.takeOver()
+	if err := l.keeper.Step(l.ctx); !isDamage(err) {
+		t.Fatal(err)
+	}
+	l.run(1, 0)
+	if got := must(l.reader().AllChunks(l.ctx, l.head.Manifest)); !slices.Equal(got[:len(want)], want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	l.wantSound()
+	l.wantReadable()
+}
+
+// rewriteSnapshot writes the second one again, with every key changed by spoil.
+func (l *leader) rewriteSnapshot(spoil func(*entry.KeyValue)) string {
+	s := l.head.Snapshots[1]
+	w := l.archive.newSnapshotWriter(l.states[s.At.Index], func(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
+		l.load(kvs)
+		for i := range kvs {
+			kvs[i] = kvs[i].Clone()
+			spoil(kvs[i])
+		}
+		return nil
+	}, s.Cluster, s.Epoch, s.Serial)
+	must(w.write(l.ctx, s.Weight+1))
+	return SnapshotName(s)
+}
+
+// These objects have good checksums: they are what a bug in the writer would leave.
+func TestVerifyCatchesObjectsThatDisagreeWithHistory(t *testing.T) {
+	for name, spoil := range map[string]func(*leader) string{
+		"previous value": func(l *leader) string {
+			l.append(entry.Body{Changes: []entry.KeyValue{{Key: []byte("new"), Version: 1}}})
+			l.records[len(l.records)-1].Previous[0] = &entry.KeyValue{Version: 1}
+			l.flush()
+			return ChunkName(l.head.Chunks[len(l.head.Chunks)-1])
+		},
+		"large previous value": func(l *leader) string {
+			l.put("large", 300)
+			l.put("large", 300)
+			previous := l.records[len(l.records)-1].Previous
+			previous[0] = previous[0].WithValue(make([]byte, 300))
+			l.flush()
+			return ChunkName(l.head.Chunks[len(l.head.Chunks)-1])
+		},
+		"snapshot's key": func(l *leader) string {
+			return l.rewriteSnapshot(func(kv *entry.KeyValue) { kv.CreateRevision++ })
+		},
+		"snapshot's revision": func(l *leader) string {
+			return l.rewriteSnapshot(func(kv *entry.KeyValue) {
+				if !kv.Value.Large() {
+					kv.ModRevision--
+				}
+			})
+		},
+		"snapshot's value": func(l *leader) string {
+			return l.rewriteSnapshot(func(kv *entry.KeyValue) {
+				if kv.Value.Large() {
+					*kv = *kv.WithValue(make([]byte, kv.Value.Len()))
+				}
+			})
+		},
+		"index": func(l *leader) string {
+			x := &l.head.Index
+			data := appendSection(l.contents(IndexName(*x))[:x.Keys], IndexName(*x), keysOf(l.records[x.After.Index+2:x.Last.Index]))
+			x.Bytes = int64(len(data))
+			l.replace(IndexName(*x), data)
+			l.putHead()
+			return IndexName(*x)
+		},
+	} {
+		l := busy(t)
+		want := spoil(l)
+		if report := must(l.reader().Verify(l.ctx)); len(report.Damaged) != 1 || report.Damaged[0].Object != want {
+			t.Errorf("%s: found %v", name, report.Damaged)
+		}
+	}
+}
+
+func TestUnknownVersionIsRefusedAndNotTakenForDamage(t *testing.T) {
+	l := busy(t)
+	name := metaName(l.head.Snapshots[len(l.head.Snapshots)-1])
+	data := l.contents(name)
+	data = data[:sectionHeaderBytes+binary.LittleEndian.Uint32(data[1:])] // the first section, less its checksum
+	data[0]++
+	l.replace(name, binary.LittleEndian.AppendUint64(data, sectionChecksum(name, 0, data)))
+	if _, _, err := l.reader().Restore(l.ctx, nil); !errors.Is(err, codec.ErrUnknownVersion) || isDamage(err) {
+		t.Fatal(err)
+	}
+}
+
+func FuzzSections(f *testing.F) {
+	sound := appendSection(appendSection(nil, "name", []byte("first")), "name", nil)
+	f.Add(sound)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if _, err := splitSections("name", 0, data); err == nil && !bytes.HasPrefix(sound, data) {
+			t.Fatal("forged a section")
+		}
+	})
+}
+
+// The other decoders see only what has passed a checksum, which a fuzzer cannot
+// make, so they are fed directly.
+
+func FuzzBlock(f *testing.F) {
+	for _, r := range busy(f).records[50:60] {
+		f.Add(appendRecord(nil, r))
+	}
+	f.Fuzz(func(_ *testing.T, raw []byte) { _, _ = (&Scratch{raw: raw}).decodeRecords(true) })
+}
+
+func FuzzPart(f *testing.F) {
+	f.Add(entry.AppendVersion(codec.AppendBytes(nil, "key"), &entry.KeyValue{Value: entry.ValueOf([]byte("value")), Version: 1}))
+	f.Add(appendNumbers(codec.AppendBytes(nil, "key"), 1, 2, 3))
+	f.Fuzz(func(_ *testing.T, raw []byte) {
+		s := must(splitSections("", 0, appendSection(nil, "", raw)))[0]
+		_, _ = decodeKeys([]section{s})
+		_, _ = decodeValueBlocks(s)
+		_, _ = decodePartLayouts([]section{s, s}, 1)
+	})
+}
+
+func FuzzTables(f *testing.F) {
+	l := busy(f)
+	t := must(l.archive.table(l.ctx, source{index: l.head.Index}))
+	f.Add(appendIndexTable(nil, t))
+	f.Add(t.chunks[0].append(entry.AppendPosition(nil, t.chunks[0].After)))
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		_, _ = decodeFooter(must(splitSections("", 0, appendSection(nil, "", raw)))[0], 0)
+		if table, err := decodeIndexTable(raw); err == nil {
+			again := must(decodeIndexTable(appendIndexTable(nil, table)))
+			if !slices.Equal(again.chunkList(), table.chunkList()) || !slices.Equal(again.earlier, table.earlier) {
+				t.Fatal("a table changed in a round trip")
+			}
+		}
+	})
+}
+
+func FuzzKeys(f *testing.F) {
+	records := busy(f).records
+	f.Add([]byte(keysOf(records[:20])), []byte(keysOf(records[20:40])))
+	f.Fuzz(func(_ *testing.T, older, newer []byte) { _, _ = mergeKeys([]keyList{older, newer}) })
+}
+
+func TestASectionOfAnySizeReadsBack(t *testing.T) {
+	for _, size := range []int{0, 1, defaultBlockBytes, wholeBytesMax, wholeBytesMax + 1} {
+		var raw []byte
+		for len(raw) < size {
+			raw = fmt.Append(raw, len(raw)/100)
+		}
+		sections := must(splitSections("name", 0, appendSection(nil, "name", raw[:size])))
+		if !bytes.Equal(must(sections[0].unpack(nil)), raw[:size]) {
+			t.Errorf("%d bytes came back changed", size)
+		}
+	}
+}

@@ -1,0 +1,452 @@
+package archive
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/cairn-kv/cairn/internal/bucket/memory"
+	"github.com/cairn-kv/cairn/internal/codec"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// savedLog returns what a node saves whose log starts after base.
+func (l *leader) savedLog(node string, base entry.Index, chunks []head.Chunk) (log head.SavedLog, entries []*entry.Entry) {
+	for _, r := range l.records[base:] {
+		entries = append(entries, r.Entry)
+	}
+	return head.SavedLog{Node: node, Seen: l.head.Mark(), Base: l.states[base].Position(), Last: l.State().Position(), Chunks: chunks}, entries
+}
+
+func (l *leader) save(log head.SavedLog, entries []*entry.Entry) {
+	if err := l.archive.SaveLog(l.ctx, log, entries); err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+func (l *leader) saveLog(base entry.Index, chunks []head.Chunk) {
+	l.save(l.savedLog("a", base, chunks))
+}
+
+// putRecord does what a node does as it begins to lead.
+func (l *leader) putRecord() {
+	if err := l.archive.PutNode(l.ctx, head.Node{Member: head.Member{Name: "a"}, Seen: l.head.Mark()}); err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+// wantRebuilt rebuilds the head, and requires that it keeps the history through index.
+func (l *leader) wantRebuilt(loss head.Loss, index entry.Index) {
+	l.t.Helper()
+	a := l.reader()
+	found, err := a.CheckedHead(l.ctx)
+	if !errors.Is(err, loss) {
+		l.t.Fatalf("got %v, want %v", err, loss)
+	}
+	remains, err := a.FindRemains(l.ctx, l.head.Cluster, found)
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	want := l.states[index]
+	if remains.Last != want.Position() {
+		l.t.Fatalf("the remains reach %v, not %v", remains.Last, want.Position())
+	}
+	before := l.names("")
+	h := must(a.Rebuild(l.ctx, remains, l.head.Head))
+	if _, err := a.CheckedHead(l.ctx, l.head.Mark()); err != nil || h.Counter <= l.head.Counter || h.Tip.Revision < l.State().Revision()+1e9 {
+		l.t.Fatalf("the new head is %+v: %v", h, err)
+	}
+	state, _, err := l.reader().Restore(l.ctx, nil)
+	if err != nil || state.Bytes() != want.Bytes() || state.Keys() != want.Keys() {
+		l.t.Fatalf("restoring from the new head: %v", err)
+	}
+	if gone := slices.DeleteFunc(before, func(name string) bool { return l.contents(name) != nil }); len(gone) > 0 {
+		l.t.Fatalf("the recovery deleted %v", gone)
+	}
+	l.wantSound()
+}
+
+func TestALostHeadIsRebuiltWithAllThatSurvives(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		draw := func(name string, options ...int) int { return rapid.SampledFrom(options).Draw(r, name) }
+		l := newLeader(t, small, Policy{
+			Retention: time.Duration(draw("retention", 0, 3)) * time.Second, DeleteGrace: time.Duration(draw("grace", 0, 5)) * time.Second,
+			SnapshotChunks: draw("snapshot chunks", 2, 7, 0), FoldChunks: draw("fold", 1, 3, 0),
+		})
+		l.run(1, 3)
+		old, saves, unproven := l.contents(headName), draw("saves", 0, 1) == 1, false
+		for range 3 {
+			l.inline = saves && draw("inline", 0, 1) == 1
+			if draw("takeover", 0, 1) == 1 {
+				// The deposed leader has uploaded more than its successor will ever write.
+				state, records := l.states[l.head.Tip.Index], make([]entry.Record, 200)
+				for i := range records {
+					state, records[i] = state.Apply(entry.Next(state.Position(), l.head.Epoch, entry.Stamp{Wall: 1}, entry.Body{}))
+				}
+				must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, l.head.Tip, records))
+				l.takeOver()
+				if draw("record", 0, 1) == 1 {
+					l.putRecord()
+					unproven = false
+				} else if l.inline {
+					unproven = true // so far only the saved log shows that this epoch was won here
+				}
+			}
+			l.run(draw("seconds", 1, 7, 20), draw("writes", 1, 4))
+		}
+		last := l.head.Tip.Index
+		for range 5 {
+			l.write()
+		}
+		losses := []head.Loss{head.Missing, head.Damaged}
+		if saves {
+			l.saveLog(l.head.Tip.Index, l.head.Chunks)
+			last, losses = l.State().Position().Index, append(losses, head.RolledBack)
+		}
+		loss := rapid.SampledFrom(losses).Draw(r, "loss")
+		l.replace(headName, map[head.Loss][]byte{head.Damaged: old[1:], head.RolledBack: old}[loss])
+		if unproven {
+			found, _ := l.reader().CurrentHead(l.ctx)
+			if _, err := l.reader().FindRemains(l.ctx, l.head.Cluster, found); errors.Is(err, ErrBranched) {
+				l.putRecord()
+			}
+		}
+		l.wantRebuilt(loss, last)
+	})
+}
+
+// The command advises starting the nodes, and an operator may do so while its question is on the screen.
+func TestARebuildRefusesIfTheBucketHasGainedHistorySinceItsPlan(t *testing.T) {
+	for name, gain := range map[string]func(l *leader, lost []byte){
+		"a node saves its log": func(l *leader, _ []byte) {
+			l.append(entry.Body{})
+			l.saveLog(l.head.Tip.Index, nil)
+		},
+		"the head is put back, used and lost again": func(l *leader, lost []byte) {
+			l.replace(headName, lost)
+			l.run(1, 3)
+			l.replace(headName, nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLeader(t, small, Policy{})
+			l.run(2, 3)
+			lost := l.contents(headName)
+			l.replace(headName, nil)
+			remains := must(l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{}))
+			gain(l, lost)
+			before := l.names("")
+			if _, err := l.reader().Rebuild(l.ctx, remains, l.head.Head); err == nil || !slices.Equal(l.names(""), before) {
+				t.Fatalf("got %v, and the bucket has %v", err, l.names(""))
+			}
+			l.wantRebuilt(head.Missing, l.State().Position().Index)
+		})
+	}
+}
+
+func TestARebuiltHeadKeepsTheRestorablePast(t *testing.T) {
+	l := busy(t)
+	l.flush()
+	l.replace(headName, nil)
+	l.wantRebuilt(head.Missing, l.head.Tip.Index)
+	revision := l.head.Floor.Revision + 1
+	if state, _, err := l.reader().RestoreAt(l.ctx, Moment{Revision: revision}); err != nil || state.Revision() != revision {
+		t.Fatal(err)
+	}
+}
+
+func TestARebuildPassesOverASnapshotThatLacksItsLastPart(t *testing.T) {
+	l := busy(t)
+	l.flush()
+	newest := l.head.Snapshots[len(l.head.Snapshots)-1]
+	l.replace(partName(newest, newest.Parts-1), nil)
+	l.replace(headName, nil)
+	l.wantRebuilt(head.Missing, l.head.Tip.Index)
+}
+
+func TestARebuildPassesOverASnapshotThatLacksItsLastPartAndItsCountOfParts(t *testing.T) {
+	l := busy(t)
+	l.flush()
+	newest := l.head.Snapshots[len(l.head.Snapshots)-1]
+	l.replace(partName(newest, newest.Parts-1), nil)
+	name := metaName(newest)
+	sections := must(splitSections(name, 0, l.contents(name)))
+	l.replace(name, appendSection(nil, name, must(sections[0].unpack(nil))))
+	l.replace(headName, nil)
+	l.wantRebuilt(head.Missing, l.head.Tip.Index)
+}
+
+func TestARebuildPassesOverARecoveryThatLostToALeader(t *testing.T) {
+	l, tail := stranded(t)
+	l.bucket.intercept(func(verb, name string) error {
+		if verb == "put" && name == headName {
+			l.putHead()
+		}
+		return nil
+	})
+	if _, err := l.reader().Recover(l.ctx, l.head, tail); !errors.Is(err, ErrHeadMoved) {
+		t.Fatal(err)
+	}
+	l.bucket.intercept(nil)
+	l.run(3, 10)
+	l.replace(headName, nil)
+	l.wantRebuilt(head.Missing, l.head.Tip.Index)
+}
+
+func TestAnIndexAloneShowsThatTheHeadWasRolledBack(t *testing.T) {
+	l := newLeader(t, small, Policy{FoldChunks: 3})
+	l.run(4, 3)
+	old := l.contents(headName)
+	l.run(6, 3)
+	l.replace(headName, old)
+	l.wantRebuilt(head.RolledBack, l.head.Tip.Index)
+}
+
+func TestNoClusterIsMadeOverOneThatLostItsHead(t *testing.T) {
+	l := busy(t)
+	l.replace(headName, nil)
+	if err := l.reader().CheckVacant(l.ctx); !errors.Is(err, ErrOccupied) {
+		t.Errorf("with data objects: %v", err)
+	}
+	a := New(memory.New(time.Now), Options{})
+	for _, left := range []bool{false, true} {
+		if err := a.PutNode(l.ctx, head.Node{Member: head.Member{Name: "a"}, Seen: l.head.Mark(), Left: left}); err != nil {
+			t.Fatal(err)
+		}
+		if err := a.CheckVacant(l.ctx); errors.Is(err, ErrOccupied) == left {
+			t.Errorf("with only the record of a node that has left (%t): %v", left, err)
+		}
+	}
+}
+
+func TestAnotherClustersObjectsAreNeverDeletedAndOurOwnAre(t *testing.T) {
+	other := newLeaderOf(t, 8, small, Policy{SnapshotChunks: 4, FoldChunks: 3})
+	other.random, other.skew = rand.New(rand.NewPCG(3, 4)), time.Hour
+	other.append(entry.Body{})
+	other.run(20, 3)
+	foreign := slices.DeleteFunc(other.names(""), func(name string) bool { return name == headName })
+
+	for _, copiedAt := range []int{0, 12} { // with the floor before them, and past them
+		l := newLeader(t, small, Policy{Retention: 5 * time.Second, DeleteGrace: 3 * time.Second, SnapshotChunks: 4, FoldChunks: 3})
+		for round := range 16 {
+			if round == copiedAt {
+				for _, name := range foreign {
+					l.replace(name, other.contents(name))
+				}
+			}
+			l.run(7, 3)
+			l.takeOver() // with garbage that the next keeper has never seen named
+		}
+		l.run(30, 0)
+		named := must(l.archive.named(l.ctx, l.head.Manifest))
+		left := slices.DeleteFunc(l.names(""), func(name string) bool { _, live := named[name]; return live || name == headName })
+		if !slices.Equal(left, foreign) {
+			t.Errorf("beside its own, the bucket holds\n%s\nand not\n%s", strings.Join(left, "\n"), strings.Join(foreign, "\n"))
+		}
+	}
+}
+
+func FuzzSavedLog(f *testing.F) {
+	e := entry.Next(entry.Origin, 1, entry.Stamp{}, entry.Body{})
+	f.Add(codec.AppendBytes(nil, e.Bytes()))
+	f.Fuzz(func(_ *testing.T, raw []byte) {
+		_, _ = decodeSavedLog(head.SavedLog{Base: entry.Origin, Last: e.Position}, must(splitSections("name", 0, appendSection(nil, "name", raw))))
+	})
+}
+
+func TestRecoveryFromAnOlderHeadKeepsTheChunksThatFollowIt(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(2, 3)
+	older, data := l.head, l.contents(headName)
+	l.run(2, 3)
+	l.takeOver()
+	l.run(2, 3)
+	l.replace(headName, data)
+	a := l.reader()
+	older.ETag = must(a.ReadHead(l.ctx)).ETag
+	h := must(a.Recover(l.ctx, older, must(a.UploadedTail(l.ctx, &older.Head))))
+	if err := l.head.Mark().Check(&h); err != nil || h.Tip.Index != l.head.Tip.Index+1 {
+		t.Fatalf("recovered to %v, after %v: %v", h.Tip, l.head.Tip, err)
+	}
+	l.wantSound()
+}
+
+// foreignCluster returns one that has gone further than l, by epoch and perhaps by index.
+func foreignCluster(t *testing.T, p Policy, seconds int) *leader {
+	other := newLeaderOf(t, 8, small, p)
+	other.random, other.skew = rand.New(rand.NewPCG(3, 4)), time.Hour
+	for range 3 {
+		other.takeOver()
+	}
+	other.run(seconds, 3)
+	return other
+}
+
+func (l *leader) copyObjectsOf(other *leader) {
+	for _, name := range other.names("") {
+		if name != headName {
+			l.replace(name, other.contents(name))
+		}
+	}
+}
+
+func TestARebuildKeepsOurHistoryAndNotAnotherClustersBesideIt(t *testing.T) {
+	for _, foreignSeconds := range []int{2, 30} {
+		for _, saves := range []bool{false, true} {
+			l := newLeader(t, small, Policy{})
+			l.run(6, 3)
+			l.putRecord()
+			l.run(3, 3)
+			if saves {
+				l.append(entry.Body{})
+				l.saveLog(l.head.Tip.Index, nil)
+			}
+			l.copyObjectsOf(foreignCluster(t, Policy{SnapshotChunks: 4}, foreignSeconds))
+			l.replace(headName, nil)
+			l.wantRebuilt(head.Missing, l.State().Position().Index)
+		}
+	}
+}
+
+func TestARebuildKeepsARecoveryThatGaveUpWhatANodeRemembers(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(2, 3)
+	kept := l.head.Tip.Index
+	l.run(1, 3)
+	l.putRecord()
+	l.replace(ChunkName(l.head.Chunks[len(l.head.Chunks)-1]), nil)
+	l.replace(headName, nil)
+	l.wantRebuilt(head.Missing, kept)
+
+	recovered := must(l.reader().CurrentHead(l.ctx))
+	l.replace(headName, nil)
+	if remains := must(l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{})); remains.Last != recovered.Tip {
+		t.Errorf("the remains reach %v, not %v", remains.Last, recovered.Tip)
+	}
+}
+
+// copyBucket returns a leader that has taken over on a copy of l's bucket.
+func (l *leader) copyBucket() *leader {
+	other := newLeader(l.t, l.opts, l.policy)
+	other.head.Head, other.states, other.records = l.head.Head, slices.Clone(l.states[:l.head.Tip.Index+1]), slices.Clone(l.records[:l.head.Tip.Index])
+	other.head.Holder, other.now, other.random = head.Member{Name: "x"}, l.now, rand.New(rand.NewPCG(5, 6))
+	other.copyObjectsOf(l)
+	other.takeOver()
+	return other
+}
+
+func TestADiskThatRanOnACopyShowsNoRollback(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(2, 3)
+	onCopy := l.copyBucket()
+	onCopy.run(9, 3)
+	// A power cut can take the disk's note of the head, and its log names no holder.
+	logAlone := head.Mark{Cluster: l.head.Cluster, Epoch: onCopy.head.Epoch, Tip: onCopy.head.Tip}
+	for range 3 { // with the head's epoch below the disk's, the same, and above
+		for _, k := range []head.Mark{onCopy.head.Mark(), logAlone} {
+			if _, err := l.reader().CheckedHead(l.ctx, k); !errors.Is(err, ErrWrongBucket) || head.IsLoss(err) {
+				t.Errorf("in epoch %d, with the mark %+v: %v", l.head.Epoch, k, err)
+			}
+		}
+		l.takeOver()
+	}
+}
+
+func TestARebuildDoesNotChooseBetweenTheBucketsBranchAndACopys(t *testing.T) {
+	for name, mix := range map[string]func(l, onCopy *leader, fork entry.Index){
+		"a saved log against chunks": func(l, onCopy *leader, fork entry.Index) {
+			l.run(3, 3)
+			l.save(onCopy.savedLog("x", fork, nil))
+		},
+		"a saved log against a saved log": func(l, onCopy *leader, fork entry.Index) {
+			l.append(entry.Body{})
+			l.saveLog(fork, nil)
+			l.save(onCopy.savedLog("x", fork, nil))
+		},
+		"chunks against a record": func(l, onCopy *leader, _ entry.Index) {
+			l.run(1, 3)
+			l.putRecord()
+			l.copyObjectsOf(onCopy)
+		},
+		"chunks against an index": func(l, onCopy *leader, _ entry.Index) {
+			l.run(9, 3)
+			l.copyObjectsOf(onCopy)
+		},
+		"two holders of one epoch": func(l, onCopy *leader, _ entry.Index) {
+			l.takeOver()
+			l.run(1, 3)
+			l.copyObjectsOf(onCopy)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLeader(t, small, Policy{FoldChunks: 5})
+			l.run(2, 3)
+			onCopy := l.copyBucket()
+			onCopy.run(2, 3)
+			mix(l, onCopy, l.head.Tip.Index)
+			l.replace(headName, nil)
+			_, err := l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{})
+			if !errors.Is(err, ErrBranched) || strings.Count(err.Error(), "/0000000000000007/") != 2 {
+				t.Errorf("got %v, which should name an object of each branch", err)
+			}
+		})
+	}
+}
+
+// Nothing tells the copy's leader from a successor here, so the operator must be told.
+func TestABranchThatALaterEpochOutranksIsShown(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(2, 3)
+	onCopy := l.copyBucket()
+	onCopy.run(2, 3)
+	l.run(1, 3)
+	l.copyObjectsOf(onCopy)
+	l.replace(headName, nil)
+	remains := must(l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{}))
+	if remains.Last != onCopy.head.Tip || remains.Outranked.At != l.head.Tip {
+		t.Errorf("the remains reach %v, and what they outrank is said to be %v", remains.Last, remains.Outranked)
+	}
+}
+
+func TestWhatARebuildLosesIsShownAndOutlivesTheSweep(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(5, 3)
+	kept, cutOff := l.head.Chunks[2].Last, l.head.Chunks[4]
+	l.replace(ChunkName(l.head.Chunks[3]), nil)
+	damaged := l.contents(headName)[1:]
+	l.replace(headName, damaged)
+	over, _ := l.reader().CurrentHead(l.ctx)
+	if lost := must(l.reader().FindRemains(l.ctx, l.head.Cluster, over)).Lost; lost.Object != ChunkName(cutOff) || lost.At != cutOff.Last {
+		t.Errorf("what is lost is said to be %v", lost)
+	}
+	l.wantRebuilt(head.Damaged, kept.Index)
+
+	l.head = must(l.reader().CurrentHead(l.ctx))
+	l.states, l.records = l.states[:kept.Index+1], l.records[:kept.Index]
+	state, _, _ := l.reader().Restore(l.ctx, nil)
+	l.states, l.records = append(l.states, state), append(l.records, entry.Record{})
+	l.takeOver()
+	l.run(5, 3)
+	if saved := l.names(logsPrefix); l.contents(ChunkName(cutOff)) == nil || len(saved) != 1 || !slices.Equal(l.contents(saved[0]), damaged) {
+		t.Errorf("the chunk beyond the gap or the damaged head is gone from %v", l.names(""))
+	}
+}
+
+func TestAPrefixOfUnknownNamesWithoutAHeadIsNotVacant(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.replace(headName, nil)
+	l.replace("chunks/", []byte("a folder"))
+	if err := l.reader().CheckVacant(l.ctx); err != nil {
+		t.Fatal(err)
+	}
+	l.replace("chunks/0000000000000001-0000000000000002.9f2c41d07ab35e88.e1", []byte("x"))
+	if err := l.reader().CheckVacant(l.ctx); !errors.Is(err, codec.ErrUnknownVersion) {
+		t.Fatal(err)
+	}
+}

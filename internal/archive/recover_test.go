@@ -1,0 +1,102 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+// stranded returns a leader, and the entries that it has yet to flush.
+func stranded(t *testing.T) (l *leader, tail []*entry.Entry) {
+	l = newLeader(t, small, Policy{})
+	l.run(3, 10)
+	for range 50 {
+		l.write()
+	}
+	for _, r := range l.records[l.head.Tip.Index:] {
+		tail = append(tail, r.Entry)
+	}
+	return l, tail
+}
+
+// mute is a bucket that loses the reply to each put that replaces an object.
+type mute struct{ bucket.Bucket }
+
+func (m mute) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
+	etag, err := m.Bucket.Put(ctx, name, data, cond)
+	if err == nil && cond.ETag != "" {
+		return "", errFlaky
+	}
+	return etag, err
+}
+
+func TestRecoveryKeepsTheTailEvenIfItsReplyIsLost(t *testing.T) {
+	l, tail := stranded(t)
+	h := must(New(mute{l.bucket}, l.opts).Recover(l.ctx, l.head, tail))
+
+	old := l.State()
+	state, v, err := l.reader().Restore(l.ctx, nil)
+	if err != nil || v.Tip != h.Tip || v.Recovered != l.head.Epoch+1 || !v.Released {
+		t.Fatalf("the head is %+v, with error %v", v, err)
+	}
+	if want := old.Revision() + recoveryJump; state.Revision() != want || state.Compacted() != want || state.Bytes() != old.Bytes() {
+		t.Errorf("recovered to revision %d, compacted at %d", state.Revision(), state.Compacted())
+	}
+	l.wantSound()
+}
+
+func TestRecoveryLosesToALeaderThatComesBack(t *testing.T) {
+	l, tail := stranded(t)
+	l.bucket.intercept(func(verb, name string) error {
+		if verb == "put" && name == headName {
+			l.putHead()
+		}
+		return nil
+	})
+	if _, err := l.reader().Recover(l.ctx, l.head, tail); !errors.Is(err, ErrHeadMoved) {
+		t.Fatalf("got %v", err)
+	}
+	l.wantRestorable(nil)
+}
+
+// The command as a whole is interrupted in test/recovery, but there with no survivor's log.
+func TestARecoveryOfATailCanBeInterruptedAtEachRequest(t *testing.T) {
+	for allowed := 0; ; allowed++ {
+		l, tail := stranded(t)
+		ctx, interrupt := context.WithCancel(l.ctx)
+		var requests atomic.Int64
+		l.bucket.intercept(func(string, string) error {
+			if requests.Add(1) > int64(allowed) {
+				interrupt()
+			}
+			return ctx.Err()
+		})
+		_, err := l.reader().Recover(ctx, l.head, tail)
+		interrupted := ctx.Err() != nil
+		interrupt()
+		l.bucket.intercept(nil)
+
+		a := l.reader()
+		if v := must(a.CheckedHead(l.ctx)); v.Recovered == 0 {
+			if err == nil || v.ETag != l.head.ETag {
+				t.Fatalf("after %d requests the recovery ended with %v, and the head is %+v", allowed, err, v)
+			}
+			// What was uploaded is found again, and must not outrank the log that it came from.
+			if left := must(a.UploadedTail(l.ctx, &v.Head)); len(left) > len(tail) || len(left) > 0 && left[len(left)-1].Position != tail[len(left)-1].Position {
+				t.Fatalf("after %d requests the bucket has entries that the log has not", allowed)
+			}
+			must(a.Recover(l.ctx, v, tail))
+		}
+		state, _, err := a.Restore(l.ctx, nil)
+		if want := l.State(); err != nil || state.Revision() != want.Revision()+recoveryJump || state.Bytes() != want.Bytes() {
+			t.Fatalf("after %d requests, not all was kept: %v", allowed, err)
+		}
+		if l.wantSound(); !interrupted {
+			return
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// Deleting. A delete may land at any later time, under any later leader, so the
+// keeper deletes only what no head can ever name again. That is an object which
+// the last head it wrote does not name, and which is
+//
+//   - of an earlier epoch: a leader adds to the head only what it made itself;
+//   - its own epoch's chunk, ending at or before the tip: chunks are added only at the tip;
+//   - its own index or snapshot, other than the one it is working on: it never
+//     uses a name twice.
+//
+// Two attempts at one chunk may have omitted different previous values. Rebuilding the
+// indexes could name either, so both stay for as long as one is named.
+// Objects of a later epoch, and names that Cairn did not make, are left alone. So is
+// all from before a recovery, for as long as the history before it can be restored:
+// an operator may want what the recovery passed over.
+// The grace period runs from when the keeper found the object unnamed, by its own
+// clock. Modification times are never consulted.
+
+// deletesPerStep bounds one step's share of the deleting.
+const deletesPerStep = 128
+
+type sweeper struct {
+	swept   bool      // the head has dropped nothing since the last listing
+	garbage []string  // found by that listing, and not yet deleted
+	dueAt   time.Time // for deleting it, and then for listing again
+}
+
+func (k *Keeper) sweep(ctx context.Context) error {
+	a := k.archive
+	switch {
+	case a.opts.Now().Before(k.dueAt):
+		return nil
+	case len(k.garbage) > 0:
+		return k.deleteGarbage(ctx)
+	case k.swept:
+		return nil
+	}
+	err := k.findGarbage(ctx)
+	k.dueAt, k.swept = a.opts.Now().Add(k.policy.DeleteGrace), err == nil
+	return err
+}
+
+func (k *Keeper) deleteGarbage(ctx context.Context) error {
+	a := k.archive
+	return pipeline(ctx, a, k.garbage[:min(len(k.garbage), deletesPerStep)], nil, func(ctx context.Context, name string) (struct{}, error) {
+		return struct{}{}, a.retry(ctx, func() error { return a.bucket.Delete(ctx, name) })
+	}, func(struct{}) error {
+		k.garbage = k.garbage[1:]
+		return nil
+	})
+}
+
+func (k *Keeper) findGarbage(ctx context.Context) error {
+	m := k.holder.Head().Manifest
+	before, err := k.archive.named(ctx, m)
+	if err != nil {
+		return err
+	}
+	for _, c := range m.Chunks {
+		if c.Inline != "" { // it need not be there yet, but must be spared if it is
+			delete(before, ChunkName(c))
+		}
+	}
+	listed, err := k.listWhileFolding(ctx)
+	if err != nil {
+		return err
+	}
+	h := k.holder.Head()
+	named, err := k.archive.named(ctx, h.Manifest)
+	if err != nil {
+		return err
+	}
+	kept := map[label]bool{}
+	for _, o := range listed {
+		if _, live := named[o.Name]; live && o.kind == chunksPrefix {
+			kept[o.withoutSerial()] = true
+		}
+	}
+	for _, o := range listed {
+		bytes, live := named[o.Name]
+		if !live && k.mayDelete(o, h) && !kept[o.withoutSerial()] {
+			k.garbage = append(k.garbage, o.Name)
+		}
+		if !live || bytes == 0 || bytes == o.Bytes {
+			delete(before, o.Name)
+		}
+	}
+	// The listing doubles as a check on what was named all through it.
+	for _, name := range slices.Sorted(maps.Keys(before)) {
+		if _, live := named[name]; live {
+			_ = k.archive.damaged(name, errors.New("it is missing or has the wrong size"))
+		}
+	}
+	return nil
+}
+
+// mayDelete applies the rule above to an object that h does not name.
+func (k *Keeper) mayDelete(o dataObject, h head.Head) bool {
+	switch {
+	case o.writer < h.Recovered && h.Floor.Epoch < h.Recovered:
+		return false
+	case o.writer != h.Epoch:
+		return o.writer < h.Epoch
+	case o.kind == chunksPrefix:
+		return o.last <= h.Tip.Index
+	}
+	return k.snapshot == nil || !strings.HasPrefix(o.Name, SnapshotName(k.snapshot.Snapshot))
+}
+
+// named returns the objects that m keeps alive, with their sizes or 0 if unknown.
+func (a *Archive) named(ctx context.Context, m head.Manifest) (map[string]int64, error) {
+	indexes, err := a.indexes(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	chunks, err := a.AllChunks(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	named := make(map[string]int64, len(chunks))
+	for _, x := range indexes {
+		named[IndexName(x)] = x.Bytes
+	}
+	for _, c := range chunks {
+		named[ChunkName(c)] = c.Bytes
+	}
+	for _, s := range m.Snapshots {
+		for _, name := range snapshotObjects(s) {
+			named[name] = 0
+		}
+	}
+	return named, nil
+}
+
+// listWhileFolding lists the immutable objects. Hours of small chunks take many
+// seconds to list, during which the head must not grow.
+func (k *Keeper) listWhileFolding(ctx context.Context) ([]dataObject, error) {
+	a, cluster := k.archive, k.holder.Head().Cluster
+	var (
+		objects []dataObject
+		listErr error
+		lister  sync.WaitGroup
+	)
+	listing, listed := context.WithCancel(ctx)
+	a.start(&lister, func() {
+		defer listed()
+		objects, listErr = a.listData(listing, cluster)
+	})
+	var foldErr error
+	for foldErr == nil && listing.Err() == nil && a.opts.Sleep(listing, time.Second) == nil {
+		foldErr = k.fold(ctx)
+	}
+	listed()
+	lister.Wait()
+	if foldErr != nil {
+		return nil, foldErr
+	}
+	return objects, listErr
+}

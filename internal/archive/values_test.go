@@ -1,0 +1,324 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// put writes a value that does not compress.
+func (l *leader) put(key string, bytes int) {
+	value := make([]byte, bytes)
+	_, _ = rand.NewChaCha8([32]byte{byte(l.random.Uint32()), byte(l.random.Uint32()), byte(l.random.Uint32())}).Read(value)
+	l.do(store.Put(&pb.PutRequest{Key: []byte(key), Value: value}))
+}
+
+func (l *leader) takeSnapshot() head.Snapshot {
+	l.flush()
+	load, _ := l.Retain(l.State())
+	w := l.archive.newSnapshotWriter(l.State(), load, l.head.Cluster, l.head.Epoch, l.keeper.nextSerial())
+	must(w.write(l.ctx, w.Weight+1))
+	_ = l.Amend(l.ctx, head.Amendment{Snapshots: append(slices.Clone(l.head.Snapshots), w.Snapshot)})
+	return w.Snapshot
+}
+
+const heavyKeys, heavyValueBytes = 200, 4000
+
+// heavy returns a bucket of large values. Each was written before its one snapshot, and every
+// third again in the five chunks after it.
+func heavy(t *testing.T) *leader {
+	l := newLeader(t, Options{BlockBytes: 4 * heavyValueBytes, PartBytes: 50 * heavyValueBytes}, Policy{})
+	for i := range heavyKeys {
+		l.put(fmt.Sprintf("%03d", i), heavyValueBytes)
+	}
+	l.takeSnapshot()
+	for chunk := range 5 {
+		for i := 3 * chunk; i < heavyKeys; i += 15 {
+			l.put(fmt.Sprintf("%03d", i), heavyValueBytes)
+		}
+		l.flush()
+	}
+	return l
+}
+
+// A meter counts the bytes that are read from a bucket.
+type meter struct {
+	bucket.Bucket
+	bytes atomic.Int64
+}
+
+func (m *meter) Get(ctx context.Context, name string) ([]byte, string, error) {
+	data, etag, err := m.Bucket.Get(ctx, name)
+	m.bytes.Add(int64(len(data)))
+	return data, etag, err
+}
+
+func (m *meter) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	m.bytes.Add(length)
+	return m.Bucket.GetRange(ctx, name, offset, length)
+}
+
+func (l *leader) wantValues(a *Archive, kvs ...*entry.KeyValue) {
+	l.t.Helper()
+	if _, err := l.readValues(a, l.head.Manifest, kvs); err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+func TestARestoreReadsNoLargeValue(t *testing.T) {
+	l := heavy(t)
+	m := &meter{Bucket: l.bucket}
+	state, v, err := New(m, l.opts).Restore(l.ctx, nil)
+	if err != nil || m.bytes.Load() > state.Bytes()/20 {
+		t.Fatalf("read %d bytes: %v", m.bytes.Load(), err)
+	}
+	l.wantState(state, v.Tip.Index)
+	l.wantSound()
+}
+
+func TestDamagedSummariesAreNamed(t *testing.T) {
+	l := heavy(t)
+	c := l.head.Chunks[3]
+	l.flipByte(ChunkName(c), c.Summary+20)
+	if _, _, err := l.reader().Restore(l.ctx, nil); !isDamage(err) || !strings.Contains(err.Error(), ChunkName(c)) {
+		t.Errorf("restore: %v", err)
+	}
+	if report := must(l.reader().Verify(l.ctx)); len(report.Damaged) != 1 || report.Damaged[0].Object != ChunkName(c) {
+		t.Errorf("verify found %v", report.Damaged)
+	}
+}
+
+func TestOneValueTakesOneRequestForOneBlock(t *testing.T) {
+	l := heavy(t)
+	m := &meter{Bucket: l.bucket}
+	a, keys := New(m, l.opts), allKeys(l.State())
+	l.wantValues(a, keys...)
+	for _, kv := range keys {
+		m.bytes.Store(0)
+		if requests := l.bucket.count(func() { l.wantValues(a, kv) }); requests["get"] != 1 || m.bytes.Load() > 2*int64(l.opts.BlockBytes) {
+			t.Fatalf("%s took %v and %d bytes", kv.Key, requests, m.bytes.Load())
+		}
+	}
+}
+
+func TestAllValuesTakeARequestForEachObject(t *testing.T) {
+	l := heavy(t)
+	a, keys := l.reader(), append(allKeys(l.State()), nil)
+	l.random.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	l.wantValues(a, keys[:heavyKeys/2]...)
+	if requests, want := l.bucket.count(func() { l.wantValues(a, keys...) }), l.head.Snapshots[0].Parts+5; requests["get"] != want {
+		t.Errorf("took %v, want %d", requests, want)
+	}
+}
+
+func TestValuesAreFoundWhileAnyCopyIsLeft(t *testing.T) {
+	l := heavy(t)
+	older, first := l.head.Snapshots[0], l.head.Chunks[0]
+	newer, keys := l.takeSnapshot(), allKeys(l.State())
+	for _, name := range snapshotObjects(newer)[1:] {
+		l.replace(name, nil)
+		l.wantValues(l.reader(), keys...)
+	}
+	l.replace(metaName(newer), nil)
+	l.wantValues(l.reader(), keys...)
+	l.replace(ChunkName(first), nil)
+	l.wantValues(l.reader(), keys...)
+
+	// Only the last copy's damaged block is lost, and not the blocks beside it.
+	l.flipByte(partName(older, 1), 100)
+	missing, err := l.readValues(l.reader(), l.head.Manifest, keys)
+	if !isDamage(err) || missing == 0 || missing > l.opts.BlockBytes/heavyValueBytes {
+		t.Errorf("%d are missing: %v", missing, err)
+	}
+}
+
+func TestValuesAreFoundWithoutAFooterOrAnIndex(t *testing.T) {
+	l := heavy(t)
+	c, keys := l.head.Chunks[2], allKeys(l.State())
+	sound := l.contents(ChunkName(c))
+	l.flipByte(ChunkName(c), c.Footer+20)
+	l.wantValues(l.reader(), keys...)
+	x := must(l.reader().writeIndex(l.ctx, l.head.Manifest, l.head.Epoch, 100))
+	_ = l.Amend(l.ctx, head.Amendment{Index: x})
+	l.wantValues(l.reader(), keys...)
+
+	l.replace(ChunkName(c), sound)
+	l.replace(IndexName(x), nil)
+	l.wantValues(l.reader(), keys...)
+}
+
+func TestValuesThatTheFloorHasPassed(t *testing.T) {
+	l := heavy(t)
+	before, old := l.head.Manifest, allKeys(l.states[l.head.Snapshots[0].At.Index])
+	s := l.takeSnapshot()
+	_ = l.Amend(l.ctx, head.Amendment{Snapshots: []head.Snapshot{s}, Floor: s.At})
+	l.run(3, 0)
+	if _, err := l.readValues(l.reader(), before, old); !errors.Is(err, ErrGone) {
+		t.Errorf("by the old head: %v", err)
+	}
+	if missing, err := l.readValues(l.reader(), l.head.Manifest, old); !errors.Is(err, ErrNotRetained) || missing != (heavyKeys+2)/3 {
+		t.Errorf("by the new head, %d are missing: %v", missing, err)
+	}
+}
+
+func TestAForkFollowsASourceThatMovesOn(t *testing.T) {
+	l := heavy(t)
+	a, before, keys := l.reader(), l.head.Manifest, allKeys(l.State())
+	s := l.takeSnapshot()
+	_ = l.Amend(l.ctx, head.Amendment{Snapshots: []head.Snapshot{s}, Floor: s.At})
+	l.replace(ChunkName(before.Chunks[3]), nil)
+	values := must(a.spoolValues(l.ctx, before, keys))
+	defer values.file.Close()
+	if err := values.load(l.ctx, slices.Clone(keys[7:]), nil); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAChunkStoresOnlyThePreviousValuesThatItShould(t *testing.T) {
+	l := newLeader(t, Options{}, Policy{})
+	for _, key := range []string{"at hand", "not at hand"} {
+		l.put(key, 1000)
+	}
+	for i := range 3 {
+		l.put(fmt.Sprint("many/", i), 1<<20)
+	}
+	l.flush()
+	l.put("at hand", 1000)
+	l.put("not at hand", 1000)
+	l.do(store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte("many/"), RangeEnd: []byte("many0")}))
+	pending := l.records[l.head.Tip.Index:]
+	l.load(pending[0].Previous)
+	l.load(pending[2].Previous)
+	l.omit = true
+	l.flush()
+
+	var stored []bool
+	for _, r := range must(must(l.reader().FetchChunk(l.ctx, l.head.Chunks[1]))[0].Records(nil)) {
+		for _, previous := range r.Previous {
+			stored = append(stored, !previous.NeedsLoading() && bytes.Equal(previous.Value.Bytes(), l.valueOf(previous)))
+		}
+		l.wantValues(l.reader(), r.Previous...)
+	}
+	if !slices.Equal(stored, []bool{true, false, false, false, false}) {
+		t.Errorf("stored: %v", stored)
+	}
+	l.wantSound()
+}
+
+func TestAttemptsAtAChunkThatDifferHaveTheirOwnNamesAndAreKeptTogether(t *testing.T) {
+	l := newLeader(t, Options{}, Policy{FoldChunks: 1})
+	for range 3 {
+		l.put("k", 1000)
+	}
+	for _, r := range l.records[2:] {
+		must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, l.head.Tip, l.records))
+		l.load(r.Previous)
+	}
+	l.run(3, 0)
+	attempts := l.names(chunksPrefix)
+	if len(attempts) != 3 {
+		t.Fatalf("three attempts left %v", attempts)
+	}
+	// A rebuilt index may name any of them, so no deletion of one may be on its way.
+	l.replace(IndexName(l.head.Index), nil)
+	l.takeOver()
+	_ = l.keeper.Step(l.ctx)
+	l.run(3, 0)
+	l.wantSound()
+
+	l.put("k", 1000)
+	s := l.takeSnapshot()
+	_ = l.Amend(l.ctx, head.Amendment{Snapshots: []head.Snapshot{s}, Floor: s.At})
+	l.takeOver()
+	l.run(3, 0)
+	if left := l.names(chunksPrefix); slices.ContainsFunc(attempts, func(name string) bool { return slices.Contains(left, name) }) {
+		t.Errorf("below the floor, %v are left", left)
+	}
+}
+
+func TestASnapshotReleasesItsValuesHoweverItEnds(t *testing.T) {
+	l := newLeader(t, Options{PartBytes: 1}, Policy{SnapshotBytes: 1})
+	start := func() {
+		t.Helper()
+		for i := range 40 {
+			l.put(fmt.Sprint(i), 1000)
+		}
+		if l.run(1, 0); l.retained != 1 {
+			t.Fatalf("%d snapshots are in progress", l.retained)
+		}
+	}
+	start()
+	l.failLoad = errFlaky
+	if err := l.keeper.Step(l.ctx); !errors.Is(err, errFlaky) || l.retained != 1 {
+		t.Fatalf("a passing failure ended it: %v", err)
+	}
+	l.failLoad = ErrNotRetained
+	if err := l.keeper.Step(l.ctx); !errors.Is(err, ErrNotRetained) || l.retained != 0 {
+		t.Fatalf("a lost value did not end it: %v", err)
+	}
+	l.failLoad = nil
+	if l.run(5, 0); l.retained != 0 || len(l.names(snapshotsPrefix)) > 0 {
+		t.Fatalf("another began at once, or %v are left", l.names(snapshotsPrefix))
+	}
+	l.now = l.now.Add(snapshotRest + time.Second)
+	start()
+	if l.run(10, 0); l.retained != 0 || len(l.head.Snapshots) != 1 {
+		t.Fatalf("%d are in progress, and %d complete", l.retained, len(l.head.Snapshots))
+	}
+	start()
+	if l.keeper.Close(); l.retained != 0 {
+		t.Fatal("closing did not release it")
+	}
+}
+
+func TestReadingDamagedValuesHasTheKeeperReplaceTheirSnapshot(t *testing.T) {
+	l := heavy(t)
+	bad := l.head.Snapshots[0]
+	l.flipByte(partName(bad, 0), 100)
+	l.wantValues(l.archive, allKeys(l.State())...)
+	l.run(3, 0)
+	l.bucket.intercept(func(_, name string) error {
+		if strings.HasPrefix(name, SnapshotName(bad)) {
+			t.Errorf("%s is still needed", name)
+		}
+		return nil
+	})
+	l.wantValues(l.reader(), allKeys(l.State())...)
+}
+
+func TestALargeSnapshotWaitsForMoreChunks(t *testing.T) {
+	const gb = 1 << 30
+	p := NewKeeper(nil, nil, Policy{}).policy
+	for _, c := range []struct {
+		snapshot, weight int64
+		chunks           int
+		entries          entry.Index
+		want             bool
+	}{
+		{1 << 20, DefaultSnapshotBytes - 1, 1023, 1000, false},
+		{1 << 20, DefaultSnapshotBytes, 1, 1000, true},
+		{1 << 20, 1000, 1024, 1024, true},
+		{4 * gb, 15 * gb, 1100, 2_000_000, false},
+		{4 * gb, 16 * gb, 1100, 2_000_000, true},
+		{40 * gb, 39 * gb, 2500, replayEntriesMax, false},
+		{40 * gb, 80 * gb, 5000, replayEntriesMax, true},
+	} {
+		if got := p.isDue(head.Snapshot{Weight: c.snapshot}, c.chunks, c.weight, c.entries); got != c.want {
+			t.Errorf("%+v: got %t", c, got)
+		}
+	}
+}

@@ -1,0 +1,91 @@
+// Package bucket is the object store as Cairn needs it: strongly consistent,
+// with atomic conditional puts. Each backend has a package below this one.
+package bucket
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+// Errors that a caller can act on. After any other error from Put or Delete the
+// outcome is unknown, and the request may still take effect much later.
+var (
+	ErrNotFound = errors.New("no such object")
+	ErrNoBucket = errors.New("no such bucket")
+	// ErrConditionFailed says that this attempt changed nothing. It says nothing
+	// of earlier attempts with the same bytes.
+	ErrConditionFailed = errors.New("condition failed")
+)
+
+// A Bucket holds objects under slash-separated names. Each call is one attempt:
+// retrying is the caller's decision. A call that stops making progress fails by
+// itself, so it needs no deadline. A Bucket is safe for concurrent use.
+type Bucket interface {
+	// Get returns a whole object and its ETag.
+	Get(ctx context.Context, name string) (data []byte, etag string, err error)
+	// GetRange returns length bytes from offset, or fewer (even none) if the
+	// object ends first. The length must be positive.
+	GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error)
+	// Put stores an object if cond holds, and returns its ETag. After a failure
+	// it may go on reading data.
+	Put(ctx context.Context, name string, data []byte, cond Condition) (etag string, err error)
+	// List returns every object whose name has the prefix, sorted by name.
+	List(ctx context.Context, prefix string) ([]Object, error)
+	// Delete removes an object. Removing a missing one is not an error.
+	Delete(ctx context.Context, name string) error
+}
+
+// A Condition restricts a Put. The zero Condition always holds.
+type Condition struct {
+	Absent bool   // the object must not exist
+	ETag   string // if not empty, the object must exist with this ETag
+}
+
+// Holds reports whether c allows a put over the object whose ETag is current,
+// which is empty if there is no object.
+func (c Condition) Holds(current string) bool {
+	return (!c.Absent || current == "") && (c.ETag == "" || c.ETag == current)
+}
+
+// An Object is one row of a listing.
+type Object struct {
+	Name     string
+	Bytes    int64
+	Modified time.Time
+}
+
+type guardKey struct{}
+
+// WithGuard returns a context under which a backend calls guard just before
+// each put or delete leaves the process, and whenever it reads from a put's
+// body, and abandons the request with guard's error. A put that is under way may
+// first wait a little, sending nothing, for guard to relent. It is how the leader
+// lease reaches below every retry.
+func WithGuard(ctx context.Context, guard func() error) context.Context {
+	return context.WithValue(ctx, guardKey{}, guard)
+}
+
+// CheckGuard calls ctx's guard, if it has one.
+func CheckGuard(ctx context.Context) error {
+	if guard, ok := ctx.Value(guardKey{}).(func() error); ok {
+		return guard()
+	}
+	return nil
+}
+
+type bufferKey struct{}
+
+// WithBuffer returns a context under which a get may use buffer's memory for
+// its result. It spares a reader of gigabytes the garbage.
+func WithBuffer(ctx context.Context, buffer []byte) context.Context {
+	return context.WithValue(ctx, bufferKey{}, buffer)
+}
+
+// Buffer returns n bytes: of ctx's buffer if it has one that large, or else new ones.
+func Buffer(ctx context.Context, n int64) []byte {
+	if buffer, _ := ctx.Value(bufferKey{}).([]byte); n > 0 && int64(cap(buffer)) >= n {
+		return buffer[:n]
+	}
+	return make([]byte, n)
+}

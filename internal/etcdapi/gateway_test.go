@@ -1,0 +1,148 @@
+package etcdapi_test
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+const watchOfA = `{"create_request":{"key":"YQ=="}}`
+
+// watchJSON returns the responses to a watch of the key "a", after the first.
+func (f fixture) watchJSON(ctx context.Context, browser *http.Client, query string, header http.Header) *bufio.Reader {
+	request := must(http.NewRequestWithContext(ctx, "POST", "http://"+f.address+"/v3/watch"+query, strings.NewReader(watchOfA)))
+	request.Header = header
+	responses := bufio.NewReader(must(browser.Do(request)).Body)
+	must(responses.ReadString('\n'))
+	return responses
+}
+
+// Behind a load balancer, the others on the connection are other clients.
+func TestARequestWithTrailersDoesNotEndItsConnection(t *testing.T) {
+	f, browser := serve(t), overHTTP2(t)
+	events := f.watchJSON(t.Context(), browser, "", http.Header{})
+	request := must(http.NewRequest("POST", "http://"+f.address+"/v3/kv/put", io.MultiReader(strings.NewReader(`{"key":"YQ=="}`))))
+	request.Trailer = http.Header{"Checksum": {"1"}}
+	if response, err := browser.Do(request); err != nil || response.StatusCode != http.StatusOK {
+		t.Fatal(response, err)
+	}
+	must(f.Put(t.Context(), "a", "later"))
+	for range 2 {
+		if line, err := events.ReadString('\n'); err != nil {
+			t.Fatal(line, err)
+		}
+	}
+}
+
+func TestJSONWithABadHeaderIsNotToldThatAllIsWell(t *testing.T) {
+	f, browser := serve(t), overHTTP2(t)
+	for _, header := range [][]string{{"Grpc-Timeout", "soon"}, {"Grpc-Metadata-A-Bin", "*"}} {
+		if code, text := post(browser, "http://"+f.address+"/v3/kv/put", `{"key":"YQ=="}`, header...); code != http.StatusBadRequest {
+			t.Errorf("%v: %d %q", header, code, text)
+		}
+	}
+}
+
+func TestAllTheHeadersThatJSONKeepsAreCharged(t *testing.T) {
+	f, long := serve(t), strings.Repeat("a", 20_000)
+	f.watchJSON(t.Context(), overHTTP2(t), "?"+long, http.Header{"User-Agent": {long}})
+	if held := f.inFlight(); held < 2*int64(len(long)) {
+		t.Errorf("%d bytes are charged", held)
+	}
+}
+
+func TestEventsThatWaitAsJSONAreCharged(t *testing.T) {
+	const watches, valueBytes, limit, largeBytes = 12, 1 << 20, 16 << 20, 32 << 10
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t)}, etcdapi.Options{Limits: quota.Limits{quota.Bytes: limit}})
+	browser := overHTTP2(t)
+	browser.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}
+	var all []*bufio.Reader
+	for range watches {
+		all = append(all, f.watchJSON(t.Context(), browser, "", http.Header{}))
+	}
+	must(f.Put(t.Context(), "a", strings.Repeat("v", valueBytes)))
+	eventually(t, "the events are charged", func() bool { return f.inFlight() > limit/2 })
+
+	failures := make(chan error)
+	for _, events := range all {
+		go func() {
+			line, err := events.ReadString('\n')
+			if err == nil && len(line) < valueBytes {
+				t.Error("a watch got", line)
+			}
+			failures <- err
+		}()
+	}
+	for range watches {
+		if err := <-failures; err != nil {
+			t.Error(err)
+		}
+	}
+	eventually(t, "the streams are idle again", func() bool { return f.inFlight() < largeBytes })
+}
+
+// The gateway's calls all share one connection, which the node would slow for such headers.
+func TestTheGatewayPassesOnLittleMetadata(t *testing.T) {
+	f, long := serve(t), strings.Repeat("a", 2000)
+	for name, want := range map[string]int{
+		"Grpc-Metadata-Token": http.StatusTooManyRequests, "Authorization": http.StatusTooManyRequests, "Cookie": http.StatusOK,
+	} {
+		request := must(http.NewRequest("POST", "http://"+f.address+"/v3/kv/range", strings.NewReader(`{"key":"YQ=="}`)))
+		request.Header[name] = slices.Repeat([]string{long}, 20)
+		response := must(http.DefaultClient.Do(request))
+		if response.Body.Close(); response.StatusCode != want {
+			t.Errorf("%s: %s", name, response.Status)
+		}
+	}
+}
+
+// net/http learns that a client has gone only by reading, and in most of these cases nobody is.
+func TestACallAtTheGatewayEndsWhenItsClientHangsUp(t *testing.T) {
+	t.Parallel()
+	const named = `{"name":"YQ=="}`
+	for name, c := range map[string]struct {
+		path, body string
+		missing    int    // bytes of the body that are announced and never sent
+		later      string // is sent once the call has begun
+	}{
+		"half a watch":              {"watch", watchOfA[:20], 100, ""},
+		"a watch and half another":  {"watch", watchOfA + watchOfA[:20], 100, ""},
+		"a malformed watch":         {"watch", "}", 100, ""},
+		"a stranger's long watch":   {"watch", `{"create_request":{"key":"` + strings.Repeat("a", 5000), 100_000, ""},
+		"a watch and nonsense":      {"watch", watchOfA + "}", 100, ""},
+		"a watch and a request":     {"watch", watchOfA, 0, "GET / HTTP/1.1\r\n"},
+		"half a renewal":            {"lease/keepalive", `{"ID":`, 100, ""},
+		"an observer and a request": {"election/observe", named, 0, "GET / HTTP/1.1\r\n"},
+		"a lock and a request":      {"lock/lock", named, 0, "GET / HTTP/1.1\r\n"},
+		"a campaign and a request":  {"election/campaign", named, 0, "GET / HTTP/1.1\r\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := populated(t)
+			must(node.Submit(t.Context(), store.Proposal{Command: store.Put(putOf("a/holder"))}))
+			if strings.Contains(name, "stranger") {
+				administer(node, enable)
+			}
+			server, address := node.Serve(t, node, etcdapi.Options{})
+			conn := must(net.Dial("tcp", address))
+			fmt.Fprintf(conn, "POST /v3/%s HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", c.path, len(c.body)+c.missing, c.body)
+			eventually(t, "the call begins", func() bool { return server.Usage()[quota.Streams].Held > 0 })
+			fmt.Fprint(conn, c.later)
+			conn.Close()
+			eventually(t, "all is given back", func() bool {
+				return !slices.ContainsFunc(server.Usage(), func(u quota.Usage) bool { return u.Held > 0 })
+			})
+		})
+	}
+}

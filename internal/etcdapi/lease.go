@@ -1,0 +1,111 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/auth"
+	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+type leaseService struct {
+	pb.UnsafeLeaseServer
+	*Server
+}
+
+func (s leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
+	p, err := proposal(ctx, store.Command{Kind: store.KindGrant, Lease: r.ID, TTL: r.TTL})
+	if err != nil {
+		return nil, err
+	}
+	if r.ID == 0 {
+		p.Command.Lease = chooseLeaseID(p.ID)
+	}
+	v, err := s.submitFor(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.LeaseGrantResponse{Header: s.header(v.Result()), ID: p.Command.Lease, TTL: max(r.TTL, store.LeaseTTLMin)}, nil
+}
+
+// chooseLeaseID returns a positive id, the same for every copy of one request.
+func chooseLeaseID(request store.RequestID) int64 {
+	bits := rand.Uint64()
+	if !request.IsZero() {
+		bits = xxhash.Sum64(request.Nonce[:])
+	}
+	return max(int64(bits>>1), 1)
+}
+
+func (s leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
+	v, err := s.write(ctx, store.Command{Kind: store.KindRevoke, Lease: r.ID})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.LeaseRevokeResponse{Header: s.header(v.Result())}, nil
+}
+
+func (s leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+	began := time.Now()
+	// A read-only node has no leader to ask, and answers as of its last entry.
+	v, err := s.submitOwn(ctx, store.Command{Kind: store.KindClock})
+	if err != nil && !errors.Is(err, errReadOnly) {
+		return nil, err
+	}
+	state, _, err := s.authorize(ctx, func(state *store.State, c auth.Caller) auth.Refusal {
+		if r.Keys {
+			return state.PermitLease(c, auth.Read, r.ID)
+		}
+		return anyUser(state, c)
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.LeaseTimeToLiveResponse{Header: s.header(state.Revision()), ID: r.ID, TTL: -1}
+	if lease, alive := state.Lease(r.ID); alive {
+		response.GrantedTTL = lease.TTL
+		// The leader's clock has gone on while this node caught up with its answer.
+		response.TTL = lease.SecondsLeft(max(v.Clock+time.Since(began).Milliseconds(), state.Stamp().Clock))
+		if r.Keys {
+			err = accountOf(ctx).Do(ctx, quota.Reading, 1, func() error {
+				response.Keys = slices.Collect(state.LeaseKeys(r.ID))
+				return nil
+			})
+		}
+	}
+	return response, err
+}
+
+func (s leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
+	if err := s.sync(ctx); err != nil {
+		return nil, err
+	}
+	done, err := accountOf(ctx).Begin(ctx, quota.Reading, 1)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	state, _, err := s.authorize(ctx, func(state *store.State, c auth.Caller) auth.Refusal {
+		for lease := range state.Leases() {
+			if refusal := state.PermitLease(c, auth.Read, lease.ID); refusal != auth.Allowed {
+				return refusal
+			}
+		}
+		return anyUser(state, c)
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.LeaseLeasesResponse{Header: s.header(state.Revision())}
+	for lease := range state.Leases() {
+		response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID})
+	}
+	return response, nil
+}

@@ -1,0 +1,160 @@
+package etcdapi_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+)
+
+func (f fixture) locks() v3lockpb.LockClient { return v3lockpb.NewLockClient(f.ActiveConnection()) }
+
+func (f fixture) lockRequest() *v3lockpb.LockRequest {
+	return &v3lockpb.LockRequest{Name: []byte("l"), Lease: int64(must(f.Grant(f.Ctx(), 60)).ID)}
+}
+
+// contend returns once the call has put its key.
+func (f fixture) contend(ctx context.Context, r *v3lockpb.LockRequest) <-chan error {
+	puts := f.Watch(ctx, "l/", clientv3.WithPrefix(), clientv3.WithRev(f.node.History.Current().Revision()+1))
+	outcome := make(chan error, 1)
+	go func() { outcome <- failure(f.locks().Lock(ctx, r)) }()
+	<-puts
+	return outcome
+}
+
+func TestALockHasOneHolderWhetherTheServerOrTheClientTakesIt(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	var holders atomic.Int32
+	hold := func() {
+		n := holders.Add(1)
+		if must(f.Put(ctx, "guarded", "")); n != 1 {
+			t.Errorf("%d holders", n)
+		}
+		holders.Add(-1)
+	}
+	var contenders sync.WaitGroup
+	for range 3 {
+		r, mutex := f.lockRequest(), concurrency.NewMutex(must(concurrency.NewSession(f.Client)), "l")
+		contenders.Go(func() {
+			for range 30 {
+				key := must(f.locks().Lock(ctx, r)).Key
+				hold()
+				must(f.locks().Unlock(ctx, &v3lockpb.UnlockRequest{Key: key}))
+			}
+		})
+		contenders.Go(func() {
+			for range 30 {
+				must(0, mutex.Lock(ctx))
+				hold()
+				must(0, mutex.Unlock(ctx))
+			}
+		})
+	}
+	contenders.Wait()
+}
+
+func TestAWaiterThatGivesUpLeavesTheQueueUnlessItHasTriedAgain(t *testing.T) {
+	f := serve(t)
+	held := must(f.locks().Lock(t.Context(), f.lockRequest()))
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	persistent := f.lockRequest()
+	f.contend(ctx, persistent)
+	f.contend(ctx, f.lockRequest())
+	again := f.contend(t.Context(), persistent)
+	giveUp()
+	eventually(t, "only one call is left", func() bool { return f.node.Watchers() == 2 }) // its own watch, and contend's
+	eventually(t, "one has left", func() bool { return must(f.Get(t.Context(), "l/", clientv3.WithPrefix())).Count == 2 })
+	must(f.locks().Unlock(t.Context(), &v3lockpb.UnlockRequest{Key: held.Key}))
+	if err := <-again; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAWaiterWhoseLeaseEndsDoesNotGetTheLock(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	holder, waiter := f.lockRequest(), f.lockRequest()
+	must(f.locks().Lock(ctx, holder))
+	outcome := f.contend(ctx, waiter)
+	must(f.Revoke(ctx, clientv3.LeaseID(waiter.Lease)))
+	must(f.Revoke(ctx, clientv3.LeaseID(holder.Lease)))
+	if err := <-outcome; err == nil || !strings.Contains(err.Error(), "expired") {
+		t.Error(err)
+	}
+}
+
+func TestALockTakesTheRightsToItsKeys(t *testing.T) {
+	f := serveUsers(t)
+	must(f.locks().Lock(f.as("alice"), &v3lockpb.LockRequest{Name: []byte("alice/l")}))
+	if err := failure(f.locks().Lock(f.as("bob"), &v3lockpb.LockRequest{Name: []byte("alice/l")})); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+		t.Error(err)
+	}
+}
+
+func TestAnObserverHearsEachWinnerAndNoOtherCandidate(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	elections, name := v3electionpb.NewElectionClient(f.ActiveConnection()), []byte("e")
+	observer := must(elections.Observe(ctx, &v3electionpb.LeaderRequest{Name: name}))
+	expect := func(value string) {
+		t.Helper()
+		if heard := must(observer.Recv()); string(heard.Kv.Value) != value {
+			t.Fatalf("heard %v, want %s", heard, value)
+		}
+	}
+	first := must(elections.Campaign(ctx, &v3electionpb.CampaignRequest{Name: name, Value: []byte("first")})).Leader
+	expect("first")
+	go elections.Campaign(ctx, &v3electionpb.CampaignRequest{Name: name, Value: []byte("second")})
+	eventually(t, "there is a second candidate", func() bool { return must(f.Get(ctx, "e/", clientv3.WithPrefix())).Count == 2 })
+	for _, value := range []string{"news", "more news"} {
+		must(elections.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: first, Value: []byte(value)}))
+	}
+	must(elections.Resign(ctx, &v3electionpb.ResignRequest{Leader: first}))
+	for _, value := range []string{"news", "more news", "second"} {
+		expect(value)
+	}
+	if failure(elections.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: first})) == nil {
+		t.Error("one who had resigned could proclaim")
+	}
+}
+
+func TestACallThatGivesUpDoesNotFreeALockThatAnotherWithItsLeaseHolds(t *testing.T) {
+	stall, stalled := make(chan struct{}, 1), make(chan struct{})
+	backend := apitest.Faulty{Node: apitest.NewNode(t)}
+	backend.OnSync = func(ctx context.Context) error {
+		if len(metadata.ValueFromIncomingContext(ctx, "late")) == 0 || len(stall) == 0 {
+			return nil
+		}
+		close(stalled)
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	f := serveFaulty(t, backend, etcdapi.Options{})
+	first, shared := must(f.locks().Lock(t.Context(), f.lockRequest())), f.lockRequest()
+	won := f.contend(t.Context(), shared)
+	late, giveUp := context.WithCancel(metadata.AppendToOutgoingContext(t.Context(), "late", ""))
+	defer giveUp()
+	f.contend(late, shared)
+	eventually(t, "both wait", func() bool { return f.node.Watchers() == 4 })
+
+	stall <- struct{}{}
+	must(f.locks().Unlock(t.Context(), &v3lockpb.UnlockRequest{Key: first.Key}))
+	must(0, <-won)
+	<-stalled
+	giveUp()
+	f.server.Stop(context.Background()) // waits for the withdrawal
+	if f.node.History.Current().Keys() != 1 {
+		t.Error("the holder's key is gone")
+	}
+}

@@ -1,0 +1,155 @@
+package etcdapi_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"math"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/cairn-kv/cairn/internal/auth"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// use makes one call with a token, without the stock client's retries.
+func (f fixture) use(t *testing.T, token string) error {
+	ctx := metadata.AppendToOutgoingContext(f.Ctx(), rpctypes.TokenFieldNameGRPC, token)
+	return get(ctx, dialFrom(t, 1, f.address), "alice/a")
+}
+
+func TestTheStateIsNotEnoughToMakeAToken(t *testing.T) {
+	f := serveUsers(t)
+	genuine, _ := auth.ParseToken(f.token("alice"))
+	state := f.node.History.Current()
+	policy, root := state.Policy(), state.Policy().User(auth.Root)
+	_, own, _ := ed25519.GenerateKey(nil)
+
+	copied := apitest.NewNode(t)
+	copied.History.Reset(must(store.Load(state.AppendMeta(nil), nil)))
+	for name, token := range map[string]string{
+		"signed with a new key":       policy.Token(root, math.MaxInt64, own),
+		"naming a node's key":         policy.Token(root, math.MaxInt64, append(own.Seed(), genuine.Key...)),
+		"issued from a restored copy": serveFaulty(t, apitest.Faulty{Node: copied}, etcdapi.Options{}).token(auth.Root),
+	} {
+		if err := f.use(t, token); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+			t.Errorf("a token %s: %v", name, err)
+		}
+	}
+}
+
+func TestATokenLastsForItsTTLAfterItsLastUseOnAnyNode(t *testing.T) {
+	const ttl = time.Hour
+	node := populated(t)
+	administer(node, enable)
+	var elapsed atomic.Int64
+	now := func() time.Time { return time.Unix(1e9, elapsed.Load()) }
+	start := func() fixture {
+		return serveFaulty(t, apitest.Faulty{Node: node}, etcdapi.Options{TokenTTL: ttl, Now: now})
+	}
+	f := start()
+	busy := f.token("alice")
+	elapsed.Add(int64(time.Millisecond))
+	idle := f.token("alice")
+	parsed, _ := auth.ParseToken(busy)
+
+	// Each use is on a new node, after the last has stopped, and outlasts its signer's key.
+	for step, pause := range []time.Duration{0, ttl / 20, ttl, ttl / 2, ttl, ttl, ttl, ttl} {
+		f.server.Stop(t.Context())
+		f = start()
+		elapsed.Add(int64(pause))
+		if err := f.use(t, busy); err != nil {
+			t.Fatalf("use %d: %v", step, err)
+		}
+		eventually(t, "the use is logged", func() bool {
+			return max(parsed.Expiry, node.History.Current().TokenExpiry(parsed.ID())) >= now().Add(ttl).UnixMilli()
+		})
+	}
+	if err := f.use(t, idle); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+		t.Error("the same user's idle token:", err)
+	}
+	elapsed.Add(int64(ttl + ttl/10 + time.Millisecond))
+	for _, f := range []fixture{f, start()} {
+		if err := f.use(t, busy); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+			t.Error("once it has been idle:", err)
+		}
+	}
+}
+
+func TestAReadOnlyNodeKeepsItsOwnTokensAlive(t *testing.T) {
+	node := populated(t)
+	administer(node, enable)
+	var elapsed atomic.Int64
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(context.Context, store.Proposal) (store.Verdict, error) {
+		return store.Verdict{}, errors.Join(store.ErrRefused, store.ErrReadOnly)
+	}}, etcdapi.Options{Now: func() time.Time { return time.Unix(1e9, elapsed.Load()) }})
+	token := f.token("alice")
+	for day := range 3 {
+		elapsed.Add(int64(etcdapi.DefaultTokenTTL))
+		if err := f.use(t, token); err != nil {
+			t.Errorf("day %d: %v", day, err)
+		}
+	}
+}
+
+func TestARepeatWithAStaleTokenLearnsOnlyOfItsSendersWrite(t *testing.T) {
+	f := serveUsers(t)
+	alice := f.as("alice")
+	written := must(f.kv().Put(outcome.Attach(alice, requestID(1), false), putOf("alice/a"))).Header.Revision
+	administer(f.node, auth.Change{Op: auth.ChangePassword, User: "alice", Secret: []byte("new")})
+	conn := dialFrom(t, 1, f.address)
+	repeat := func(ctx context.Context, n byte, prevKV bool) error {
+		return conn.Invoke(repeatOf(ctx, n), "/etcdserverpb.KV/Put", &pb.PutRequest{Key: []byte("alice/a"), PrevKv: prevKV}, new(pb.PutResponse))
+	}
+	for i, c := range []struct{ got, want error }{
+		{repeat(alice, 1, true), outcome.Applied(written, rpctypes.ErrGRPCInvalidAuthToken)},
+		{repeat(alice, 2, true), rpctypes.ErrGRPCInvalidAuthToken},
+		{repeat(t.Context(), 1, true), rpctypes.ErrGRPCUserEmpty},
+		// A response without values is built in another way, and its sender may have it.
+		{repeat(alice, 1, false), nil},
+		{repeat(alice, 2, false), rpctypes.ErrGRPCInvalidAuthToken},
+		{repeat(t.Context(), 1, false), rpctypes.ErrGRPCUserEmpty},
+	} {
+		if !errors.Is(c.got, c.want) {
+			t.Errorf("repeat %d: %v, want %v", i, c.got, c.want)
+		}
+	}
+}
+
+// etcd's Go client signs in again for each stream, so its watch stream's token goes idle however busy the client is.
+func TestTheStockClientCanWatchAgainOnceItsStreamsTokenHasExpired(t *testing.T) {
+	node := populated(t)
+	administer(node, enable)
+	var elapsed atomic.Int64
+	f := serveFaulty(t, apitest.Faulty{Node: node}, etcdapi.Options{Now: func() time.Time { return time.Unix(1e9, elapsed.Load()) }})
+	alice := f.signedIn(t, "alice")
+	watch := func(key string) (clientv3.WatchChan, error) {
+		events := alice.Watch(t.Context(), key, clientv3.WithCreatedNotify())
+		created := <-events
+		return events, created.Err()
+	}
+	old := must(watch("alice/a"))
+	elapsed.Add(int64(2 * etcdapi.DefaultTokenTTL))
+	if _, err := watch("alice/b"); err == nil {
+		t.Fatal("an expired token created a watch")
+	}
+	again, err := watch("alice/a")
+	if err != nil {
+		t.Fatal("the second try:", err)
+	}
+	must(alice.Put(t.Context(), "alice/a", ""))
+	for _, events := range []clientv3.WatchChan{old, again} {
+		if r := <-events; len(r.Events) != 1 {
+			t.Error(r, r.Err())
+		}
+	}
+}

@@ -1,0 +1,55 @@
+package etcdapi_test
+
+import (
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/history/historytest"
+)
+
+// This befalls a node that is paused in the middle of a read.
+func TestAReadOfThePresentIsNotCalledCompactedBecauseItsValueWentMeanwhile(t *testing.T) {
+	old, get := strings.Repeat("o", 1000), &pb.RangeRequest{Key: []byte("a")}
+	gets := []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: get}}}
+	isOld := []*pb.Compare{{Key: get.Key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: []byte(old)}}}
+	for name, txn := range map[string]*pb.TxnRequest{"range": nil, "txn": {Success: gets}, "compare": {Compare: isOld, Failure: gets}} {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+		answer := make(chan struct{})
+		n.Put("a", old)
+		n.Bucket.Disturb(func() error { <-answer; return nil })
+		n.Restart()
+		f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{})
+		var (
+			reading  sync.WaitGroup
+			response *pb.RangeResponse
+			err      error
+		)
+		reading.Go(func() {
+			if txn == nil {
+				response, err = f.kv().Range(t.Context(), get)
+				return
+			}
+			var whole *pb.TxnResponse
+			if whole, err = f.kv().Txn(t.Context(), txn); err == nil {
+				response = whole.Responses[0].GetResponseRange()
+			}
+		})
+		for n.History.ValueStats().FromBucket == 0 {
+			runtime.Gosched()
+		}
+		n.Put("a", "new")
+		n.Flush()
+		n.Compact(n.Put("b", ""))
+		n.Expire(n.Revision())
+		close(answer)
+		if reading.Wait(); err != nil || string(response.Kvs[0].Value) != "new" {
+			t.Errorf("%s: %v, %v", name, response, err)
+		}
+	}
+}

@@ -1,0 +1,254 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/rpc"
+	"github.com/cairn-kv/cairn/internal/watch"
+)
+
+// anonymousRequestsMax bounds the refusals that a stream without a user can pile up unread.
+const anonymousRequestsMax = 64
+
+// errAnonymousStream has etcd's Go client open another stream, with a new token if it can get one.
+var errAnonymousStream = status.Error(codes.Unavailable, "cairn: too many requests on a stream without a valid user")
+
+// errUnvouchedWatch has the proxy and package client open another stream, and ask for the watch again.
+var errUnvouchedWatch = status.Error(codes.Unavailable, "cairn: no leader has said where a new watch begins")
+
+type watchService struct {
+	*Server
+	pb.UnsafeWatchServer
+}
+
+// Watch goes on sending after the client has closed its side, as etcd does: the
+// JSON gateway depends on that.
+func (s watchService) Watch(conn pb.Watch_WatchServer) error {
+	if s.backend.Cluster().LeftBehind {
+		return errLeftBehind
+	}
+	ctx, cancel := context.WithCancelCause(s.rememberCaller(conn.Context()))
+	defer cancel(nil)
+	stream := s.hub.NewStream()
+	defer stream.Close()
+	out := &watchSender{Server: s.Server, ctx: ctx, stream: stream, Call: rpc.CallOf(ctx)}
+	stream.Shortcut = out
+	stream.Resumable = extension.IsResumable(ctx)
+	g := &guard{ctx, cancel, stream}
+	s.guards.Store(g, nil)
+	defer s.guards.Delete(g)
+	go func() { // ends with the stream, just after this call
+		if err := s.receive(ctx, conn, stream); !errors.Is(err, io.EOF) {
+			cancel(err)
+		}
+	}()
+
+	err := stream.Send(ctx, out.send)
+	if errors.Is(err, context.Canceled) {
+		return rpctypes.ErrGRPCWatchCanceled
+	}
+	return err
+}
+
+func (s watchService) receive(ctx context.Context, conn pb.Watch_WatchServer, stream *watch.Stream) error {
+	var seen int64 // the latest revision that a resumed watch may have seen on another node
+	tokenRefused := false
+	for requests := 1; ; requests++ {
+		request, err := conn.Recv()
+		switch {
+		case err != nil:
+		case requests%anonymousRequestsMax == 0 && s.vet(ctx) != nil:
+			err = errAnonymousStream
+		case request.GetCreateRequest() != nil:
+			seen = max(seen, request.GetCreateRequest().StartRevision-1)
+			err = s.create(ctx, stream, request.GetCreateRequest(), &tokenRefused)
+		case request.GetCancelRequest() != nil:
+			err = stream.Cancel(ctx, request.GetCancelRequest().WatchId)
+		case request.GetProgressRequest() != nil:
+			if stream.Resumable && seen > s.history.Current().Revision() {
+				_ = s.sync(ctx) // a node that is still behind does not answer, and the client asks again
+			}
+			err = stream.RequestProgress(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// create starts a watch. One without a start revision begins after every write
+// that was confirmed before it was asked for, on whichever node. If no leader
+// vouches for that in time, it is refused, and the stream's other watches go on.
+// A stream that can be resumed is ended instead, since another node may have a leader.
+//
+// A stream whose token has expired since its first watch has one refused, as with etcd.
+// The next ends the stream: etcd's Go client signs in again for nothing less.
+func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.WatchCreateRequest, tokenRefused *bool) error {
+	if r.StartRevision < 0 {
+		return stream.Refuse(ctx, rpctypes.ErrCompacted)
+	}
+	if r.StartRevision == 0 && s.sync(ctx) != nil {
+		if stream.Resumable {
+			return errUnvouchedWatch
+		}
+		return stream.Refuse(ctx, rpctypes.ErrNoLeader)
+	}
+	if len(r.Key) == 0 {
+		r.Key = []byte{0}
+	}
+	if _, _, err := s.authorize(forgetCaller(ctx), mayRead(r.Key, r.RangeEnd)); err != nil {
+		expired := stream.Account != nil && errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken)
+		if expired && *tokenRefused {
+			return errAnonymousStream
+		}
+		*tokenRefused = *tokenRefused || expired
+		return stream.Refuse(ctx, err)
+	}
+	if stream.Account == nil { // the call's own is the anonymous one if this node had yet to hear of the user
+		stream.Account, _ = s.accountFor(ctx)
+	}
+	return stream.Watch(ctx, watch.Request{
+		ID:       r.WatchId,
+		Range:    entry.RangeOf(r.Key, r.RangeEnd),
+		Start:    r.StartRevision,
+		PrevKV:   r.PrevKv,
+		NoPut:    slices.Contains(r.Filters, pb.WatchCreateRequest_NOPUT),
+		NoDelete: slices.Contains(r.Filters, pb.WatchCreateRequest_NODELETE),
+		Fragment: r.Fragment,
+		Progress: r.ProgressNotify,
+	})
+}
+
+// A watchSender puts a stream's responses on its call. A protobuf message is its
+// fields end to end, so the events follow the rest as they are.
+type watchSender struct {
+	*Server
+	*rpc.Call
+	ctx    context.Context
+	stream *watch.Stream
+
+	// These are kept only so that a response makes no garbage.
+	head    pb.WatchResponse // all but the events
+	header  pb.ResponseHeader
+	encoded []byte
+	pieces  [][]byte
+}
+
+// piecesKeptMax bounds the memory that an idle stream keeps from a large response.
+const piecesKeptMax = 128
+
+// TrySend implements watch.Shortcut. It leaves all that is unusual to send.
+func (w *watchSender) TrySend(r *watch.Response) bool {
+	if w.begin(r) != nil || w.fitting(r, r.Events) < len(r.Events) {
+		return false
+	}
+	defer w.forget()
+	w.encodeHead()
+	w.pieces, _, _ = w.stream.AppendEvents(w.ctx, w.pieces, r.Events)
+	return w.TryWrite(w.pieces...)
+}
+
+func (w *watchSender) send(r *watch.Response) error {
+	err := w.begin(r)
+	for events, more := r.Events, true; more && err == nil; {
+		n := w.fitting(r, events)
+		more = n < len(events)
+		w.head.Fragment = more
+		err, events = w.write(events[:n]), events[n:]
+	}
+	return err
+}
+
+// write sends one message. The gateway takes in the whole of it whether or not its own
+// client reads, so there a large one must first find room among the bytes in flight.
+func (w *watchSender) write(events []watch.Event) error {
+	defer w.forget()
+	w.encodeHead()
+	size := len(w.encoded)
+	for _, event := range events {
+		size += event.Len()
+	}
+	if cost := jsonFactor * int64(size); size >= largeResponseBytes && connectionOf(w.ctx) == nil {
+		if !w.awaitRoom(w.ctx, w.Account(), cost) {
+			return limitError(errors.New("too many bytes in flight to send these events as JSON (--max-inflight-bytes)"))
+		}
+		defer w.Account().Release(quota.Bytes, cost)
+	}
+	for {
+		var err error
+		if w.pieces, events, err = w.stream.AppendEvents(w.ctx, w.pieces, events); err != nil {
+			w.Abort() // the client has part of a revision, and will ask for it again
+			return err
+		}
+		if err := w.WritePart(size, w.pieces...); err != nil || len(events) == 0 {
+			return err
+		}
+		w.forget()
+	}
+}
+
+// begin fills in the head, or returns the error that ends the stream.
+func (w *watchSender) begin(r *watch.Response) error {
+	if r.Damage != nil {
+		r.Reason = strings.ToValidUTF8(fmt.Sprint("cairn: cannot read the history: ", r.Damage), "?")
+		// etcd's Go client hides why a single watch was canceled, but tells why a stream ended.
+		if len(w.stream.Ranges()) == 0 {
+			return status.Error(codes.DataLoss, r.Reason)
+		}
+	}
+	if r.Range != nil && w.history.Current().Policy().Enabled() {
+		if err := w.checkWatch(w.ctx, *r.Range); err != nil {
+			return err
+		}
+	}
+	h := &w.head
+	h.Header, h.WatchId, h.Fragment = w.fillHeader(&w.header, r.Revision), r.ID, false
+	if r.Checkpoint {
+		h.WatchId = extension.CheckpointID
+	}
+	h.Created, h.Canceled, h.CompactRevision, h.CancelReason = r.Created, r.Canceled, r.CompactRevision, r.Reason
+	return nil
+}
+
+// encodeHead makes the head the first piece of a message.
+func (w *watchSender) encodeHead() {
+	w.encoded, _ = proto.MarshalOptions{}.MarshalAppend(w.encoded[:0], &w.head) // its one string is ours
+	w.pieces = append(w.pieces, w.encoded)
+}
+
+func (w *watchSender) forget() {
+	clear(w.pieces)
+	if w.pieces = w.pieces[:0]; cap(w.pieces) > piecesKeptMax {
+		w.pieces = nil
+	}
+}
+
+// fitting returns how many of r's remaining events go in its next message.
+func (w *watchSender) fitting(r *watch.Response, events []watch.Event) int {
+	if !r.MayFragment || len(events) < 2 {
+		return len(events)
+	}
+	const fragmentFlagBytes = 2
+	w.head.Fragment = false
+	room := w.options.MaxRequestBytes + messageOverheadBytes - proto.Size(&w.head) - fragmentFlagBytes
+	for i, event := range events {
+		if room -= event.Len(); room <= 0 {
+			return max(1, i)
+		}
+	}
+	return len(events)
+}

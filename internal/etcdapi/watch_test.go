@@ -1,0 +1,220 @@
+package etcdapi_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/history/historytest"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// watch opens a stream without the stock client, and asks for one watch on it.
+func (f fixture) watch(ctx context.Context, r *pb.WatchCreateRequest) pb.Watch_WatchClient {
+	stream := must(pb.NewWatchClient(f.ActiveConnection()).Watch(ctx))
+	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: r}}); err != nil {
+		panic(err)
+	}
+	return stream
+}
+
+func TestAWatchSendsEtcdsResponsesAfterTheClientHasClosedItsSide(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	must(f.Put(ctx, "a", "1"))
+	stream := f.watch(ctx, &pb.WatchCreateRequest{
+		RangeEnd: []byte{0}, WatchId: 9, PrevKv: true, Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT},
+	})
+	expect := func(revision int64, want *pb.WatchResponse) {
+		t.Helper()
+		want.Header = &pb.ResponseHeader{ClusterId: 7, MemberId: 1, Revision: revision, RaftTerm: 1}
+		if got := must(stream.Recv()); !proto.Equal(got, want) {
+			t.Fatalf("got %v, want %v", got, want)
+		}
+	}
+	if err := stream.CloseSend(); err != nil {
+		t.Fatal(err)
+	}
+	expect(2, &pb.WatchResponse{WatchId: 9, Created: true})
+	must(f.Put(ctx, "a", "2"))
+	must(f.Delete(ctx, "a"))
+	expect(4, &pb.WatchResponse{WatchId: 9, Events: []*mvccpb.Event{{
+		Type:   mvccpb.Event_DELETE,
+		Kv:     &mvccpb.KeyValue{Key: []byte("a"), ModRevision: 4},
+		PrevKv: &mvccpb.KeyValue{Key: []byte("a"), Value: []byte("2"), CreateRevision: 2, ModRevision: 3, Version: 2},
+	}}})
+}
+
+func TestTheStockClientHearsOfProgressAndCompaction(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	idle := f.Watch(ctx, "idle")
+	must(f.Put(ctx, "a", "1"))
+	must(f.Put(ctx, "a", "2"))
+	if err := f.RequestProgress(ctx); err != nil {
+		t.Fatal(err)
+	}
+	if r := <-idle; !r.IsProgressNotify() || r.Header.Revision != 3 {
+		t.Errorf("progress: %v", r)
+	}
+	must(f.Compact(ctx, 3))
+	if r := <-f.Watch(ctx, "a", clientv3.WithRev(2)); r.CompactRevision != 3 || !errors.Is(r.Err(), rpctypes.ErrCompacted) {
+		t.Errorf("a compacted start: %v", r)
+	}
+	if r := <-f.Watch(ctx, "a", clientv3.WithRev(-1)); !errors.Is(r.Err(), rpctypes.ErrCompacted) {
+		t.Errorf("a negative start: %v", r)
+	}
+}
+
+func TestALargeRevisionIsSplitOnlyIfTheWatchAsked(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	for i := range 5 {
+		must(f.Put(ctx, fmt.Sprint(i), strings.Repeat("x", 800<<10)))
+	}
+	deleted := must(f.Delete(ctx, "", clientv3.WithPrefix())).Header.Revision
+	for fragment, want := range map[bool][]int{false: {5}, true: {2, 2, 1}} {
+		stream := f.watch(ctx, &pb.WatchCreateRequest{RangeEnd: []byte{0}, StartRevision: deleted, PrevKv: true, Fragment: fragment})
+		must(stream.Recv())
+		var got []int
+		for more := true; more; {
+			r := must(stream.Recv())
+			got, more = append(got, len(r.Events)), r.Fragment
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("with fragment %v, responses had %v events, want %v", fragment, got, want)
+		}
+	}
+}
+
+func TestTheStockClientGetsAllOfARevisionsPreviousValuesOrTheCompaction(t *testing.T) {
+	for _, compact := range []bool{false, true} {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+		valueOf := func(key string) string { return strings.Repeat(key, 1200<<10/len(key)) } // which is a piece by itself
+		n.Put("b", valueOf("b"))
+		n.Flush()
+		f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{})
+		responses := f.Watch(t.Context(), "", clientv3.WithPrefix(), clientv3.WithPrevKV())
+		n.Put("a0", valueOf("a0")) // the hub loads this, the stream the next, and only the last needs the bucket
+		<-responses
+		n.Put("a1", valueOf("a1"))
+		<-responses
+
+		asked, answer := make(chan struct{}), make(chan struct{})
+		noteAsked := sync.OnceFunc(func() { close(asked) })
+		n.Bucket.Disturb(func() error { noteAsked(); <-answer; return nil })
+		n.Delete("a", "c")
+		if <-asked; compact {
+			n.Flush()
+			n.Compact(n.Put("c", ""))
+			n.Expire(n.Revision())
+		}
+		close(answer)
+
+		r := <-responses
+		if compact && (r.CompactRevision != n.Revision() || len(r.Events) > 0) || !compact && len(r.Events) != 3 {
+			t.Fatalf("with compaction %v: %d events, and %v", compact, len(r.Events), r.Err())
+		}
+		for _, e := range r.Events {
+			if string(e.PrevKv.Value) != valueOf(string(e.Kv.Key)) {
+				t.Errorf("%s has another previous value", e.Kv.Key)
+			}
+		}
+	}
+}
+
+func TestAWatchFromNowStartsAfterWhatTheLeaderHasConfirmedOrIsRefused(t *testing.T) {
+	var cutOff atomic.Bool
+	node := apitest.NewNode(t)
+	f, ctx := serveFaulty(t, apitest.Faulty{Node: node, OnSync: func(ctx context.Context) error {
+		if cutOff.Load() {
+			return context.DeadlineExceeded
+		}
+		return failure(node.Submit(ctx, store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("a"), Value: []byte("elsewhere")})}))
+	}}, etcdapi.Options{}), t.Context()
+
+	fromNow := f.Watch(ctx, "a")
+	cutOff.Store(true)
+	if r := <-f.Watch(ctx, "a"); !errors.Is(r.Err(), rpctypes.ErrNoLeader) {
+		t.Errorf("without a leader: %v", r.Err())
+	}
+	if r := <-f.Watch(ctx, "a", clientv3.WithRev(2)); len(r.Events) != 1 {
+		t.Errorf("without a leader, but with a start: %v", r)
+	}
+	must(f.Put(ctx, "a", "here"))
+	if r := <-fromNow; len(r.Events) != 1 || string(r.Events[0].Kv.Value) != "here" {
+		t.Errorf("the first event: %v", r)
+	}
+}
+
+func TestAWatchThatRequiresALeaderEndsWithoutOne(t *testing.T) {
+	f := serve(t)
+	events := f.Watch(clientv3.WithRequireLeader(t.Context()), "a")
+	f.node.LoseLeader()
+	if r := <-events; !errors.Is(r.Err(), rpctypes.ErrNoLeader) {
+		t.Errorf("got %v", r.Err())
+	}
+}
+
+func TestTheStockClientIsToldWhichObjectItsWatchLacks(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	must(f.Put(ctx, "a", ""))
+	state := f.node.History.Current()
+	lost := head.Chunk{Epoch: 1, After: entry.Origin, Last: state.Position(), Footer: 50, Bytes: 100}
+	h := head.Head{Counter: 1, Quorum: 1, Lease: 1, Manifest: head.Manifest{Tip: entry.Origin}.Extend([]head.Chunk{lost})}
+	must(f.node.Archive.PutHead(ctx, h, ""))
+	f.node.History.SetHead(h)
+	f.node.History.Reset(state)
+
+	r := <-f.Watch(ctx, "a", clientv3.WithRev(2))
+	if r.CompactRevision != 0 || r.Err() == nil || !strings.Contains(r.Err().Error(), archive.ChunkName(lost)) {
+		t.Errorf("compacted to %d, with the error %v", r.CompactRevision, r.Err())
+	}
+}
+
+func TestDamageEndsOneWatchOrElseTheStreamThatHasNoOther(t *testing.T) {
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+	for range 4 {
+		n.Put("a", "")
+		n.Flush()
+	}
+	lost := n.Chunks()[1]
+	n.Lose(lost)
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, archive.New(n.Bucket, archive.Options{}), n.History)}, etcdapi.Options{})
+	doomed := &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: lost.Last.Revision, WatchId: 9}
+
+	alone := f.watch(t.Context(), doomed)
+	must(alone.Recv())
+	if _, err := alone.Recv(); status.Code(err) != codes.DataLoss || !strings.Contains(err.Error(), archive.ChunkName(lost)) {
+		t.Errorf("a stream with no other watch ends with %v", err)
+	}
+
+	shared := f.watch(t.Context(), &pb.WatchCreateRequest{Key: []byte("b")})
+	must(shared.Recv())
+	if err := shared.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: doomed}}); err != nil {
+		t.Fatal(err)
+	}
+	must(shared.Recv())
+	if r := must(shared.Recv()); r.WatchId != 9 || !r.Canceled || !strings.Contains(r.CancelReason, archive.ChunkName(lost)) {
+		t.Errorf("the watch that needs the chunk gets %v", r)
+	}
+	revision := n.Put("b", "")
+	if r := must(shared.Recv()); len(r.Events) != 1 || r.Events[0].Kv.ModRevision != revision {
+		t.Errorf("the other gets %v", r)
+	}
+}

@@ -1,0 +1,192 @@
+package head
+
+import (
+	"encoding/base64"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+// A Manifest says which of the bucket's immutable objects are live. Its methods
+// return a new one and leave the old intact.
+//
+// Every entry after Floor, through Tip, is in exactly one live chunk. The newest
+// chunks are named here, and the rest by way of Index, so a Manifest stays small
+// however long the history is.
+type Manifest struct {
+	// Tip is the last entry that the bucket holds.
+	Tip entry.Position `json:"tip"`
+	// Floor is where history starts: at the oldest snapshot or, while it is
+	// zero, at the empty state.
+	Floor entry.Position `json:"floor,omitzero"`
+	// Snapshots are oldest first.
+	Snapshots []Snapshot `json:"snapshots,omitempty"`
+	// Index is the newest index, or zero. It names the earlier ones.
+	Index Index `json:"index,omitzero"`
+	// Chunks follow Index, and end at Tip.
+	Chunks []Chunk `json:"chunks,omitempty"`
+}
+
+// A Chunk names an object that holds the entries after After, through Last.
+type Chunk struct {
+	Cluster uint64         `json:"cluster,string"`
+	Epoch   entry.Epoch    `json:"epoch"` // of its writer
+	After   entry.Position `json:"after"`
+	Last    entry.Position `json:"last"`
+	Wall    int64          `json:"wall"`   // of the last entry
+	Weight  int64          `json:"weight"` // bytes of entries, uncompressed and without previous values
+	// Summary is the offset at which its blocks end, and Footer that at which the
+	// summaries of its entries do. They are equal if it has no summaries.
+	Summary int64 `json:"summary"`
+	Footer  int64 `json:"footer"`
+	Bytes   int64 `json:"bytes"`
+	// Omitted is a hash of which previous values its writer did not have at hand, or 0
+	// if it had all. It is part of the name, so one name never stands for two objects.
+	Omitted uint64 `json:"omitted,string,omitempty"`
+	// Inline, if not empty, is the whole object, which the bucket may lack until
+	// the chunk moves to an index. One put thus both stores and names a few writes.
+	Inline Inline `json:"inline,omitempty"`
+}
+
+// Uploaded returns c as it is named once the bucket has its object.
+func (c Chunk) Uploaded() Chunk {
+	c.Inline = ""
+	return c
+}
+
+// InlineBytesMax is about the most that a head carries of its chunks' objects.
+const InlineBytesMax = 128 << 10
+
+// Inline is immutable bytes, which are stored as base64.
+type Inline string
+
+func (i Inline) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, []byte(i)), nil
+}
+
+func (i *Inline) UnmarshalText(text []byte) error {
+	b, err := base64.StdEncoding.AppendDecode(nil, text)
+	*i = Inline(b)
+	return err
+}
+
+// An Index names an object that lists a gapless run of chunks, and the keys
+// that changed in them.
+type Index struct {
+	Cluster uint64         `json:"cluster,string"`
+	Epoch   entry.Epoch    `json:"epoch"`  // of its writer
+	Serial  uint64         `json:"serial"` // never repeats within the epoch
+	Level   int            `json:"level"`  // 0, or one more than that of the indexes merged into it
+	After   entry.Position `json:"after"`
+	Last    entry.Position `json:"last"`
+	Wall    int64          `json:"wall"` // of the last entry
+	Keys    int64          `json:"keys"` // the offset at which its list of chunks ends
+	Bytes   int64          `json:"bytes"`
+}
+
+// A Snapshot names the objects that hold the whole state at one entry.
+type Snapshot struct {
+	Cluster uint64         `json:"cluster,string"`
+	Epoch   entry.Epoch    `json:"epoch"`  // of its writer
+	Serial  uint64         `json:"serial"` // never repeats within the epoch
+	At      entry.Position `json:"at"`
+	Wall    int64          `json:"wall"`   // of that entry
+	Weight  int64          `json:"weight"` // bytes of keys and values, uncompressed
+	Parts   int            `json:"parts"`
+}
+
+// FirstRevision returns the oldest revision whose changes are sure to be retained.
+func (m Manifest) FirstRevision() int64 { return m.Floor.Revision + 1 }
+
+// InlineBytes returns the size of the objects that m itself carries.
+func (m Manifest) InlineBytes() (bytes int64) {
+	for _, c := range m.Chunks {
+		bytes += int64(len(c.Inline))
+	}
+	return bytes
+}
+
+// WithoutInline returns m as it is once the bucket has all its chunks' objects.
+func (m Manifest) WithoutInline() Manifest {
+	m.Chunks = slices.Clone(m.Chunks)
+	for i, c := range m.Chunks {
+		m.Chunks[i] = c.Uploaded()
+	}
+	return m
+}
+
+// Extend returns m with a gapless run of chunks added at its tip.
+func (m Manifest) Extend(run []Chunk) Manifest {
+	for _, c := range run {
+		if c.After != m.Tip {
+			panic(fmt.Sprintf("head: chunk after %v does not follow the tip %v", c.After, m.Tip))
+		}
+		m.Tip = c.Last
+	}
+	m.Chunks = slices.Concat(m.Chunks, run)
+	return m
+}
+
+// An Amendment is housekeeping's change to a manifest. It never moves the tip,
+// and applying it twice is the same as once. Zero fields change nothing.
+type Amendment struct {
+	// Needs is the index that the tip must have reached first.
+	Needs entry.Index
+	// Index becomes the newest, and takes the place of the chunks that it lists.
+	Index Index
+	// Snapshots replaces the list.
+	Snapshots []Snapshot
+	// Floor drops the history up to there. It is the oldest of Snapshots.
+	Floor entry.Position
+}
+
+// Amend returns m with a applied.
+func (m Manifest) Amend(a Amendment) Manifest {
+	if a.Index != (Index{}) {
+		m.Index = a.Index
+	}
+	if a.Snapshots != nil {
+		m.Snapshots = a.Snapshots
+	}
+	if a.Floor.Index > m.Floor.Index {
+		m.Floor = a.Floor
+	}
+	if m.Index.Last.Index <= m.Floor.Index {
+		m.Index = Index{}
+	}
+	for len(m.Chunks) > 0 && m.Chunks[0].Last.Index <= max(m.Index.Last.Index, m.Floor.Index) {
+		m.Chunks = m.Chunks[1:]
+	}
+	if err := m.Check(); err != nil {
+		panic(fmt.Sprintf("head: amendment %+v: %v", a, err))
+	}
+	return m
+}
+
+// Check returns an error unless m leads from its floor to its tip without a gap.
+func (m Manifest) Check() error {
+	end := m.Tip
+	for _, c := range slices.Backward(m.Chunks) {
+		if c.Last != end {
+			return fmt.Errorf("a chunk ends at %v, not %v", c.Last, end)
+		}
+		end = c.After
+	}
+	if m.Index != (Index{}) {
+		if m.Index.Last != end {
+			return fmt.Errorf("the index ends at %v, not %v", m.Index.Last, end)
+		}
+	} else if end.Index > m.Floor.Index {
+		return fmt.Errorf("no chunks lead from the floor %v to %v", m.Floor, end)
+	}
+	if m.Floor.Index > 0 && (len(m.Snapshots) == 0 || m.Snapshots[0].At != m.Floor) {
+		return fmt.Errorf("no snapshot is at the floor %v", m.Floor)
+	}
+	for _, s := range m.Snapshots {
+		if s.At.Index > m.Tip.Index {
+			return fmt.Errorf("the snapshot at %v is past the tip %v", s.At, m.Tip)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,230 @@
+package history_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/history/historytest"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/values"
+)
+
+// fillLarge writes a value that does not compress to each of some keys, and flushes
+// once the cache has had time to copy them.
+func fillLarge(n *historytest.Node, keys, valueBytes int) {
+	random := rand.NewChaCha8([32]byte{byte(n.Revision()), byte(n.Revision() >> 8)})
+	for key := range keys {
+		value := make([]byte, valueBytes)
+		_, _ = random.Read(value)
+		n.Put(fmt.Sprintf("key/%04d", key), string(value))
+	}
+	time.Sleep(time.Second)
+	n.Flush()
+}
+
+// readsFor loads every value at the present revision, and returns the requests to the bucket that it took.
+func readsFor(t *testing.T, n *historytest.Node) int64 {
+	t.Helper()
+	before := n.Bucket.Reads.Load()
+	mustRead(t, n, n.Revision(), everything, 1<<20)
+	return n.Bucket.Reads.Load() - before
+}
+
+func TestValuesThatHaveLeftMemoryComeFromTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Values: values.Options{Dir: t.TempDir()}})
+		fillLarge(n, 50, 1000)
+		if _, inMemory := n.History.Find(n.History.Current().Get([]byte("key/0000")).ValueID()); inMemory {
+			t.Fatal("the value is still in memory")
+		}
+		if reads := readsFor(t, n); reads != 0 {
+			t.Errorf("%d reads of the bucket", reads)
+		}
+	})
+}
+
+func TestANodeFetchesTheValuesThatItsDiskLacksAndNoOthers(t *testing.T) {
+	for what, damage := range map[string]func(path string) error{
+		"kept":      nil,
+		"wiped":     os.Remove,
+		"truncated": func(path string) error { return os.Truncate(path, 5000) },
+	} {
+		t.Run(what, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				dir := t.TempDir()
+				n := historytest.Start(t, historytest.Options{RecentBytes: 1, Values: values.Options{Dir: dir}})
+				fillLarge(n, 50, 1000)
+				n.Restart()
+				time.Sleep(time.Second)
+				if !n.History.Warm() || n.History.ValueStats().Values != 50 {
+					t.Fatalf("after a restart: %+v", n.History.ValueStats())
+				}
+				if damage == nil {
+					if read := n.Bucket.BytesRead.Load(); read > 10_000 {
+						t.Fatalf("it read %d bytes of the bucket", read)
+					}
+					return
+				}
+				files, _ := filepath.Glob(filepath.Join(dir, "*"))
+				for _, path := range files {
+					if err := damage(path); err != nil {
+						t.Fatal(err)
+					}
+				}
+				readsFor(t, n)
+				time.Sleep(10 * time.Second)
+				if reads := readsFor(t, n); reads != 0 || n.History.ValueStats().Lost == 0 {
+					t.Errorf("once it has had time to heal: %d reads of the bucket, %+v", reads, n.History.ValueStats())
+				}
+			})
+		})
+	}
+}
+
+func TestAValueThatOnlyTheBucketHasWaitsForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+		fillLarge(n, 3, 1000)
+		down := errors.New("down")
+		n.Bucket.Disturb(func() error { return down })
+		kv := n.History.Current().Get([]byte("key/0001"))
+		if !n.History.LoadAtHand(kv, nil).NeedsLoading() {
+			t.Fatal("a node without a cache has the value at hand")
+		}
+		if err := n.History.Load(t.Context(), []*entry.KeyValue{kv}); !errors.Is(err, down) {
+			t.Fatalf("with the bucket down: %v", err)
+		}
+		n.Bucket.Disturb(func() error { return nil })
+		if readsFor(t, n) == 0 {
+			t.Fatal("the bucket was not read")
+		}
+	})
+}
+
+func TestAReplacedValueThatTheBucketHasDroppedIsCompacted(t *testing.T) {
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+	n.Put("a", strings.Repeat("x", 1000))
+	old := n.History.Current().Get([]byte("a"))
+	n.Flush()
+	n.Put("a", "")
+	n.Flush()
+	n.Expire(n.Put("b", ""))
+	if err := n.History.Load(t.Context(), []*entry.KeyValue{old}); !errors.Is(err, store.Compacted) {
+		t.Fatal(err)
+	}
+}
+
+func TestReplacedValuesLeaveTheDiskUnlessTheyAreRetained(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keys, valueBytes, rounds = 64, 256 << 10, 12
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Forgetful: true, Values: values.Options{Dir: t.TempDir()}})
+		fillLarge(n, keys, valueBytes)
+		release, first := n.History.Retain(), n.History.Current().Get([]byte("key/0000"))
+		for range rounds {
+			fillLarge(n, keys, valueBytes)
+		}
+		if err := n.History.Load(t.Context(), []*entry.KeyValue{first}); err != nil || n.History.ValueStats().FromBucket > 0 {
+			t.Fatalf("a retained value: %v, %+v", err, n.History.ValueStats())
+		}
+		release()
+		for range 4 {
+			fillLarge(n, keys, valueBytes)
+		}
+		time.Sleep(10 * time.Second)
+		if stats := n.History.ValueStats(); stats.Values > 5*keys {
+			t.Fatalf("of %d live values: %+v", keys, stats)
+		}
+	})
+}
+
+func TestPinnedValuesStayForAsLongAsItTakesWhileOtherGarbageGoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keys, valueBytes, rounds = 64, 256 << 10, 12
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Forgetful: true, Values: values.Options{Dir: t.TempDir()}})
+		fillLarge(n, keys, valueBytes)
+		n.History.Pin(n.History.Current())(1)
+		released, first := n.History.Current().Get([]byte("key/0000")), n.History.Current().Get([]byte("key/0001"))
+		for range rounds {
+			fillLarge(n, keys, valueBytes)
+		}
+		time.Sleep(10 * time.Second)
+		if stats := n.History.ValueStats(); stats.Values > 6*keys {
+			t.Errorf("of %d live values, and as many pinned: %+v", keys, stats)
+		}
+		time.Sleep(10 * time.Minute)
+		if err := n.History.Load(t.Context(), []*entry.KeyValue{first}); err != nil || n.History.ValueStats().FromBucket > 0 {
+			t.Errorf("a pinned value: %v, %+v", err, n.History.ValueStats())
+		}
+		if err := n.History.Load(t.Context(), []*entry.KeyValue{released}); err != nil || n.History.ValueStats().FromBucket != 1 {
+			t.Errorf("a released value: %v, %+v", err, n.History.ValueStats())
+		}
+	})
+}
+
+func TestAChunkStoresThePreviousValuesThatItsOwnUnpublishedRecordsWrote(t *testing.T) {
+	n := historytest.Start(t, historytest.Options{})
+	n.Away(func() {
+		for _, letter := range []string{"x", "y", "z"} {
+			n.Put("busy", strings.Repeat(letter, 1000))
+		}
+	})
+	if n.Chunks()[0].Omitted != 0 {
+		t.Error("the chunk omits a previous value")
+	}
+}
+
+func TestAPagedListNeedsNoBucketThoughManyLargeValuesAreReplacedMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keys, valueBytes, rounds = 64, 256 << 10, 8
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1 << 20, Values: values.Options{Dir: t.TempDir(), MemoryBytes: 64 << 20}})
+		fillLarge(n, keys, valueBytes)
+		revision := n.Put("first", "")
+		for range 300 { // so that its state is no longer among the newest
+			n.Put("other", "")
+		}
+		for range rounds {
+			mustRead(t, n, revision, everything, keys)
+			fillLarge(n, keys, valueBytes)
+		}
+		if reads := n.Bucket.Reads.Load(); reads > 0 {
+			t.Fatalf("%d reads of the bucket", reads)
+		}
+	})
+}
+
+func TestMissingValuesAreFetchedThoughASweepIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sweeping atomic.Bool
+		finish := make(chan struct{})
+		defer close(finish)
+		// A sweep asks for the free space before it copies anything.
+		free := func() (int64, error) {
+			if bytes.Contains(debug.Stack(), []byte("(*rewriter)")) {
+				sweeping.Store(true)
+				<-finish
+			}
+			return 1 << 40, nil
+		}
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Values: values.Options{Dir: t.TempDir(), DiskFreeBytes: free}})
+		fillLarge(n, 50, 1000)
+		if !sweeping.Load() {
+			t.Fatal("no sweep is under way")
+		}
+		n.Away(func() { n.Put("missed", strings.Repeat("x", 1000)) })
+		time.Sleep(10 * time.Second)
+		if reads := readsFor(t, n); reads != 0 {
+			t.Errorf("%d reads of the bucket", reads)
+		}
+	})
+}

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"net"
+
+	"github.com/cairn-kv/cairn/internal/history"
+)
+
+// A door is the clients' listener. Until the node has a state it hangs up on
+// them, so that they go to a node that has, rather than wait out a rebuild. When
+// a takeover is held up nobody can do better, and it lets them in to hear that.
+type door struct {
+	net.Listener
+	role    role
+	history *history.History
+}
+
+func (d door) Accept() (net.Conn, error) {
+	for {
+		conn, err := d.Listener.Accept()
+		if err != nil || d.isOpen() {
+			return conn, err
+		}
+		conn.Close()
+	}
+}
+
+func (d door) isOpen() bool {
+	if d.history.Current() != nil {
+		return true
+	}
+	select {
+	case <-d.role.Leaderless(): // as it also is while the node restores
+		return d.role.Status().WaitingFor != ""
+	default:
+		return false
+	}
+}

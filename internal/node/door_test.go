@@ -1,0 +1,59 @@
+package node
+
+import (
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/history"
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+type leaderlessRole struct {
+	role
+	status atomic.Value
+}
+
+func (r *leaderlessRole) Status() protocol.Status { return r.status.Load().(protocol.Status) }
+
+func (r *leaderlessRole) Leaderless() <-chan struct{} {
+	closed := make(chan struct{})
+	close(closed)
+	return closed
+}
+
+func TestClientsAreTurnedAwayUntilThereIsAStateOrATakeoverIsHeldUp(t *testing.T) {
+	for _, hasState := range []bool{true, false} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		r, h := new(leaderlessRole), history.New(nil, history.Options{})
+		r.status.Store(protocol.Status{Restoring: true})
+		go func() {
+			if conn, err := (door{listener, r, h}).Accept(); err == nil {
+				_, _ = io.WriteString(conn, "welcome")
+				conn.Close()
+			}
+		}()
+		expect := func(want string) {
+			conn, err := net.Dial("tcp", listener.Addr().String())
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+			if got, _ := io.ReadAll(conn); string(got) != want {
+				t.Fatalf("a client heard %q, want %q", got, want)
+			}
+		}
+		if expect(""); hasState {
+			h.Reset(store.Empty())
+		} else {
+			r.status.Store(protocol.Status{WaitingFor: "a quorum"})
+		}
+		expect("welcome")
+	}
+}

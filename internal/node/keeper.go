@@ -1,0 +1,90 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/auth"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// keeperInterval is how often a leader looks for housekeeping that is due.
+const keeperInterval = time.Second
+
+// keeper is the goroutine that keeps house in the bucket, for one epoch.
+type keeper struct {
+	epoch entry.Epoch // 0 while none runs
+	stop  context.CancelFunc
+}
+
+// tendKeeper has a keeper run for as long as this node leads and serves.
+func (m *member) tendKeeper() {
+	var epoch entry.Epoch
+	if s := m.Status(); s.Leading {
+		epoch = s.Epoch
+	}
+	if epoch == m.keeper.epoch {
+		return
+	}
+	if m.keeper.epoch != 0 {
+		m.keeper.stop()
+	}
+	if m.keeper.epoch = epoch; epoch == 0 {
+		return
+	}
+	var ctx context.Context
+	ctx, m.keeper.stop = context.WithCancel(m.permit.guardData(m.running, epoch))
+	k := archive.NewKeeper(m.archive, &holder{m, epoch, m.head.Load()}, m.Policy)
+	m.tasks.Go(func() {
+		defer k.Close()
+		every(ctx, keeperInterval, func() {
+			if err := k.Step(ctx); err != nil && ctx.Err() == nil {
+				m.logger.Warn("housekeeping in the bucket failed, and will be tried again", "error", err)
+			}
+		})
+	})
+}
+
+// holder implements archive.Holder.
+type holder struct {
+	m     *member
+	epoch entry.Epoch
+	last  *head.Head
+}
+
+// Head never returns a successor's head, on which this epoch's keeper must not act.
+func (h *holder) Head() head.Head {
+	if newest := h.m.head.Load(); newest.Epoch == h.epoch {
+		h.last = newest
+	}
+	return *h.last
+}
+
+func (h *holder) State() *store.State { return h.m.history.Current() }
+
+func (h *holder) Retain(state *store.State) (load archive.Loader, release func(keys int)) {
+	return h.m.history.LoadInto, h.m.history.Pin(state)
+}
+
+func (h *holder) Amend(ctx context.Context, a head.Amendment) error {
+	landed := make(chan error, 1)
+	h.m.do(func() { h.m.replica.Amend(h.epoch, a, func(err error) { landed <- err }) })
+	select {
+	case err := <-landed:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (h *holder) Compact(ctx context.Context, revision int64) error {
+	verdict, err := h.m.Submit(ctx, store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: revision}, Caller: auth.Node})
+	if verdict.Refusal == store.Compacted {
+		return nil // a client got there first
+	}
+	return errors.Join(err, verdict.Err())
+}

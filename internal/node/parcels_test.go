@@ -1,0 +1,40 @@
+package node
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/peer"
+)
+
+func TestAFollowerThatLagsGetsTheParcelsThatOthersGot(t *testing.T) {
+	log := make([][]byte, 10)
+	for i := range log {
+		log[i] = []byte{byte(i)}
+	}
+	p := parcels{bytesMax: 1 << 20}
+	for _, step := range [][][]byte{log[0:3], log[3:4], log[4:7], log[7:10]} {
+		p.add(new(peer.Batch), step)
+	}
+	var got, want peer.Batch
+	p.add(&got, log[1:9])
+	want.Add(log[1:3]...)
+	want.AddParcel(p.runs[1].Parcel)
+	want.AddParcel(p.runs[2].Parcel)
+	want.Add(log[7:9]...)
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+
+	// A later epoch has replaced the end of a run.
+	got, want = peer.Batch{}, peer.Batch{}
+	p.add(&got, [][]byte{log[7], log[8], {99}})
+	if want.Add(log[7], log[8], []byte{99}); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+
+	p.add(&got, [][]byte{make([]byte, p.bytesMax-parcelCostBytes)})
+	if len(p.runs) != 1 || len(p.byFirst) != 1 {
+		t.Errorf("%d runs are kept beyond the bound", len(p.byFirst)-1)
+	}
+}

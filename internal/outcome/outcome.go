@@ -1,0 +1,144 @@
+// Package outcome is what Cairn adds to etcd's API so that a client can learn
+// what became of a write: request ids, the Resolve call and their errors. Server
+// and client both take it from here. See docs/unknown-outcomes.md.
+package outcome
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// The gRPC metadata of a write.
+const (
+	IDKey     = "cairn-request-id" // as FormatID writes it
+	RepeatKey = "cairn-repeat"     // "false" on the first copy; anything else, or nothing, marks a repeat
+)
+
+// Resolve takes an id in a google.protobuf.StringValue. It answers, in an
+// Int64Value, the revision at which the request committed, or 0 for never.
+const (
+	Service       = "cairn.v1.Outcome"
+	ResolveMethod = "Resolve"
+	ResolvePath   = "/" + Service + "/" + ResolveMethod
+)
+
+const (
+	refusedPrefix = "cairn: refused, not applied: "
+	appliedFormat = "cairn: applied at revision %d, but its response is not available: "
+)
+
+// ErrTooOld answers an id that the cluster could have forgotten. This copy of
+// the request was not applied; an earlier one may have been.
+var ErrTooOld = status.Error(codes.OutOfRange, "cairn: "+store.TooOld.Error())
+
+// ErrSinceAhead answers an id whose revision the cluster has not reached. No copy was applied.
+var ErrSinceAhead = status.Error(codes.InvalidArgument, "cairn: "+store.SinceAhead.Error())
+
+// Refused returns the error for a request that was not applied and won't be.
+func Refused(code codes.Code, reason error) error {
+	return status.Error(code, refusedPrefix+strings.TrimPrefix(reason.Error(), store.ErrRefused.Error()+": "))
+}
+
+// IsRefused reports whether err came from Refused.
+func IsRefused(err error) bool {
+	return strings.HasPrefix(status.Convert(err).Message(), refusedPrefix)
+}
+
+// Applied returns the error for a request that was applied, but whose response
+// cannot be given. Its code is Unavailable if another copy may yet get the response,
+// as the reason's code says, and otherwise AlreadyExists.
+func Applied(revision int64, reason error) error {
+	code, why := codes.AlreadyExists, status.Convert(reason)
+	if why.Code() == codes.Unavailable {
+		code = codes.Unavailable
+	}
+	// Some clients know etcd's errors by their words, and must not find one in this.
+	text := strings.TrimPrefix(strings.TrimPrefix(why.Message(), "etcdserver: "), "cairn: ")
+	return status.Errorf(code, appliedFormat+"%s", revision, text)
+}
+
+// AppliedAt returns the revision in an error that came from Applied.
+func AppliedAt(err error) (revision int64, ok bool) {
+	_, mismatch := fmt.Sscanf(status.Convert(err).Message(), appliedFormat, &revision)
+	return revision, mismatch == nil
+}
+
+// AuthPrefix begins the methods for users, roles and signing in.
+const AuthPrefix = "/etcdserverpb.Auth/"
+
+// TakesID reports whether a call is a write, which needs an id to be sent again. Lock
+// and Campaign are sent again in another way: see extension.PlaceIDKey.
+func TakesID(method string, request any) bool {
+	switch method {
+	case pb.KV_Txn_FullMethodName:
+		txn, known := request.(*pb.TxnRequest)
+		return !known || Writes(txn)
+	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Compact_FullMethodName,
+		pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName,
+		"/v3lockpb.Lock/Unlock", "/v3electionpb.Election/Proclaim", "/v3electionpb.Election/Resign":
+		return true
+	case pb.Auth_Authenticate_FullMethodName, pb.Auth_AuthStatus_FullMethodName, pb.Auth_UserGet_FullMethodName,
+		pb.Auth_UserList_FullMethodName, pb.Auth_RoleGet_FullMethodName, pb.Auth_RoleList_FullMethodName:
+		return false
+	}
+	return strings.HasPrefix(method, AuthPrefix)
+}
+
+// Writes reports whether any branch of a transaction has a put or a deletion.
+// One that has none is a read, and needs no id.
+func Writes(txn *pb.TxnRequest) bool {
+	for _, ops := range [...][]*pb.RequestOp{txn.GetSuccess(), txn.GetFailure()} {
+		for _, op := range ops {
+			if op.GetRequestPut() != nil || op.GetRequestDeleteRange() != nil || Writes(op.GetRequestTxn()) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// FormatID writes an id as its nonce in hexadecimal, a dash, and its revision.
+func FormatID(id store.RequestID) string {
+	return hex.EncodeToString(id.Nonce[:]) + "-" + strconv.FormatInt(id.Since, 10)
+}
+
+// ParseID reads what FormatID wrote.
+func ParseID(text string) (id store.RequestID, err error) {
+	digits, revision, _ := strings.Cut(text, "-")
+	nonce, nonceErr := hex.DecodeString(digits)
+	id.Since, err = strconv.ParseInt(revision, 10, 64)
+	if nonceErr != nil || len(nonce) != len(id.Nonce) || err != nil || id.Since < 1 {
+		return store.RequestID{}, fmt.Errorf("request id %.64q is not 32 hexadecimal digits, a dash and a revision", text)
+	}
+	copy(id.Nonce[:], nonce)
+	return id, nil
+}
+
+// Attach returns the context in which to send one copy of a request.
+func Attach(ctx context.Context, id store.RequestID, repeat bool) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, IDKey, FormatID(id), RepeatKey, strconv.FormatBool(repeat))
+}
+
+// Attached returns what the sender of an incoming request attached, if anything.
+func Attached(ctx context.Context) (id store.RequestID, repeat bool, err error) {
+	ids := metadata.ValueFromIncomingContext(ctx, IDKey)
+	if len(ids) == 0 {
+		return id, false, nil
+	}
+	id, err = ParseID(ids[0])
+	return id, IsRepeat(metadata.ValueFromIncomingContext(ctx, RepeatKey)), err
+}
+
+// IsRepeat reads the values of RepeatKey. Taking a first copy for a repeat is
+// harmless, and the reverse is not.
+func IsRepeat(values []string) bool { return len(values) != 1 || values[0] != "false" }

@@ -1,0 +1,134 @@
+package protocol
+
+import (
+	"errors"
+	"math"
+
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// Every other rule assumes that the bucket keeps the newest head. A process that
+// finds that it has not, because someone deleted the head or put an older one
+// back, halts. It leads, follows and seals nothing, since any of those could drop
+// confirmed writes or give out a revision twice. It saves its log in the bucket for
+// `cairn recover`, and reads the head until that has been put right.
+//
+// The bucket is strongly consistent, so a read must show a head at least as new as
+// any that was known when the read was sent. A healthy cluster never halts.
+
+// A halt lasts while the bucket lacks the newest head.
+type halt struct {
+	loss  error
+	since Instant
+	// forked says that some node has gone on from an older head. After that a later
+	// head proves nothing, and only a recovery ends the halt.
+	forked bool
+	saved  bool
+	saving bool
+	saveAt Instant // not before
+	warnAt Instant
+}
+
+// Halted returns a head.Loss while the bucket lacks the newest head, or else nil.
+func (m *Machine) Halted() error {
+	if m.halt == nil {
+		return nil
+	}
+	return m.halt.loss
+}
+
+// readCheckedHead reads the head, and says whether it may be used.
+//
+// A process that may have been replaced without knowing it cannot check the head
+// against its own memory, for that very head may have been put back. So it first
+// reads the records, in which a successor and every halted node tell of a newer one.
+func (m *Machine) readCheckedHead(done func(v head.Version, usable bool)) {
+	read := func(err error) {
+		if err != nil {
+			done(head.Version{}, false)
+			return
+		}
+		usable := m.expectHead()
+		m.env.ReadHead(func(v head.Version, err error) { done(v, usable(v, err)) })
+	}
+	if m.mayPutHead() {
+		read(nil)
+	} else {
+		m.learnNodes(read)
+	}
+}
+
+// expectHead must be called as a read of the head is sent. The function that it
+// returns takes the answer, halts or resumes this process, and reports whether the
+// answer is a head that may be used.
+func (m *Machine) expectHead() func(head.Version, error) bool {
+	sent, marks := m.now, [...]head.Mark{m.head.Mark(), m.othersSaw}
+	return func(v head.Version, err error) bool {
+		if err != nil {
+			if head.IsLoss(err) {
+				m.noteLoss(err, false)
+			}
+			return false
+		}
+		for _, k := range marks {
+			if loss := k.Check(&v.Head); loss != nil {
+				m.noteLoss(loss, k.Forked(&v.Head))
+				return false
+			}
+		}
+		if h := m.halt; h != nil && sent > h.since && (!h.forked || v.Recovered > m.head.Recovered) {
+			m.logger.Info("the bucket has a good head again", "epoch", v.Epoch, "tip", v.Tip)
+			m.halt = nil
+		}
+		return m.halt == nil
+	}
+}
+
+func (m *Machine) noteLoss(loss error, forked bool) {
+	if m.halt == nil {
+		if m.leader != nil {
+			m.leader.stepDown(loss.Error())
+			m.broadcast(m.ownStance()) // so that the followers read the head at once
+		}
+		// A bid stays in doubt, since it may yet land if the head is put back.
+		m.halt, m.source, m.vacancy = &halt{since: m.now}, nil, nil
+		// The record tells of the newest head, and so stops nodes that know no better.
+		m.record.Serial++
+	}
+	m.halt.loss, m.halt.forked = loss, m.halt.forked || forked
+}
+
+// settleHalted is all that a halted process does.
+func (m *Machine) settleHalted() {
+	h := m.halt
+	if m.now >= h.warnAt {
+		h.warnAt = m.now + m.Lease
+		m.logger.Error("this node has stopped serving. "+head.Remedy, "error", h.loss)
+	}
+	m.readHead(2 * m.Silence)
+	// A bucket that another cluster lives in is no place for this one's data.
+	unsaved := !h.saved && !errors.Is(h.loss, head.Replaced)
+	if unsaved && !h.saving && m.now >= h.saveAt {
+		m.saveLog(h)
+	}
+	// `cairn recover` waits for a node's log as long as its record keeps changing.
+	if unsaved && m.now >= m.changedAt+m.Patience && m.recorded == m.record.Serial {
+		m.record.Serial++
+	}
+	if m.departure.wanted && !unsaved {
+		m.departure.done = true
+	}
+}
+
+func (m *Machine) saveLog(h *halt) {
+	h.saving = true
+	log := head.SavedLog{Node: m.Self.Name, Seen: m.head.Mark(), Base: m.log.base, Last: m.log.last(), Chunks: m.head.Chunks}
+	m.env.SaveLog(log, m.log.entriesAfter(m.log.base.Index, math.MaxInt64), func(err error) {
+		h.saving, h.saved, h.saveAt = false, err == nil, m.now+m.Patience
+		if err != nil {
+			m.logger.Error("cannot save the log in the bucket, and will try again", "error", err)
+			return
+		}
+		m.logger.Info("saved the log in the bucket, for `cairn recover`", "last", log.Last)
+	})
+}

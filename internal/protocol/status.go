@@ -1,0 +1,106 @@
+package protocol
+
+import (
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// A Route is where requests go. Whatever was sent under a Route with another
+// Epoch or Link may have been lost.
+type Route struct {
+	Leader    string // empty if there is none to ask
+	Epoch     entry.Epoch
+	Link      uint64
+	Accepting bool // writes are being taken, and not only reads
+	// TendsKeyLeases says that this node leads, and may renew and expire key leases.
+	// It can while the backlog is too full for writes.
+	TendsKeyLeases bool
+	// Queueing says that this node leads, and expects to accept writes again soon. Its
+	// followers go on sending theirs.
+	Queueing bool
+}
+
+// Route returns where requests go now.
+func (m *Machine) Route() Route {
+	switch {
+	case m.leader != nil:
+		return Route{
+			Leader: m.Self.Name, Epoch: m.epoch,
+			Accepting: m.leader.accepting(), TendsKeyLeases: m.leader.tendsKeyLeases(), Queueing: m.leader.queueing(),
+		}
+	case m.head.Epoch != m.epoch:
+		// Until its head rules out a recovery, the leader may be of another history.
+	case m.source != nil && m.shown >= m.settled && !m.restore.needed && !m.lost():
+		return Route{Leader: m.source.leader.Name, Epoch: m.epoch, Link: m.links, Accepting: m.source.accepting}
+	}
+	return Route{}
+}
+
+// Status is a node's view of the cluster, for operators.
+type Status struct {
+	Route
+	Head head.Head
+	// Serves says that the node has a leader and some data, and is not stopping.
+	Serves bool
+	// Ready says that the node serves, and that it votes or is not needed to.
+	Ready    bool
+	Leading  bool // and serving
+	Standing Standing
+	// WaitingFor says, if there is no leader, what a takeover lacks.
+	WaitingFor string
+	// HeadLost is a head.Loss while the node is halted by one.
+	HeadLost     error
+	Restoring    bool
+	DiskFailed   bool
+	Last         entry.Position
+	Committed    entry.Index
+	BacklogBytes int64
+	Followers    []FollowerStatus // only at the leader
+	// Silent names the nodes that this one has heard before, but not within the
+	// leader timeout. They are dead, paused, or cut off from this node.
+	Silent []string
+}
+
+// FollowerStatus is a follower as its leader sees it.
+type FollowerStatus struct {
+	Name     string
+	Live     bool
+	Standing Standing
+	Synced   entry.Index
+}
+
+// Status returns the node's view of the cluster.
+func (m *Machine) Status() Status {
+	s := Status{
+		Route: m.Route(), Head: m.head.Head,
+		Restoring: m.restore.needed, DiskFailed: m.disk.failed,
+		Last: m.log.last(), Committed: m.shown,
+	}
+	if m.head.Tip.Index < s.Last.Index {
+		s.BacklogBytes = m.log.sizeAfter(m.head.Tip.Index)
+	}
+	for _, p := range m.peers {
+		if m.silent(p) {
+			s.Silent = append(s.Silent, p.name)
+		}
+	}
+	switch l := m.leader; {
+	case m.halt != nil:
+		s.HeadLost, s.WaitingFor = m.halt.loss, "an operator, because "+m.halt.loss.Error()
+	case l != nil:
+		s.Leading, s.Standing = l.serving(), l.standing
+		if l.ailing() && !l.quorate() {
+			s.Leader, s.WaitingFor = "", "the bucket or a quorum: this node may have been deposed"
+		}
+		for _, p := range m.peers {
+			s.Followers = append(s.Followers, FollowerStatus{p.name, l.live(p) && !m.silent(p), p.standing, p.synced})
+		}
+	case m.vacancy != nil:
+		s.WaitingFor = m.waitingFor()
+	case m.source != nil:
+		s.Standing = m.source.standing
+	}
+	s.Serves = s.Leader != "" && m.shown != 0 && !m.departure.wanted
+	s.Ready = s.Serves && (s.Standing == Voting || s.Standing == Spare)
+	return s
+}

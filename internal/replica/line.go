@@ -1,0 +1,34 @@
+package replica
+
+// A line is requests that wait their turn, oldest first.
+//
+// While it is crowded it is served from both ends by turns. A compare-and-set
+// that has waited long on a busy key is sure to fail, and if its retry had to wait
+// as long, failures would soon be all that an overloaded cluster produced. Nobody
+// waits more than twice as long for this.
+type line[T any] struct {
+	items      []T
+	newestNext bool
+}
+
+func (l *line[T]) len() int { return len(l.items) }
+
+func (l *line[T]) push(item T) { l.items = append(l.items, item) }
+
+func (l *line[T]) pop(crowded bool) T {
+	if l.newestNext = crowded && !l.newestNext; !l.newestNext {
+		return pop(&l.items)
+	}
+	var none T
+	last := len(l.items) - 1
+	item := l.items[last]
+	l.items[last], l.items = none, l.items[:last]
+	return item
+}
+
+func pop[T any](queue *[]T) T {
+	var none T
+	item := (*queue)[0]
+	(*queue)[0], *queue = none, (*queue)[1:]
+	return item
+}

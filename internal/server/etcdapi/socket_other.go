@@ -1,7 +1,0 @@
-//go:build !linux
-
-package etcdapi
-
-func setUserTimeout(tcpConn) {}
-
-func hasHungUp(tcpConn) bool { return false }

@@ -1,0 +1,102 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+)
+
+// WriteTable writes c for a person to read.
+func (c *Cluster) WriteTable(w io.Writer) error {
+	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(t, "cluster\t%s\n", c.ID)
+	fmt.Fprintf(t, "leader\t%s\n", cmp.Or(c.Leader, "none that answers"))
+	fmt.Fprintf(t, "epoch\t%d\n", c.Epoch)
+	fmt.Fprintf(t, "lease\t%s\n", c.lease())
+	fmt.Fprintf(t, "voters\t%s\n", c.voters())
+	fmt.Fprintf(t, "bucket\t%s\n", c.bucket())
+	fmt.Fprintf(t, "history\t%s\n", c.history())
+	if c.Quota != nil {
+		fmt.Fprintf(t, "quota\t%s\n", c.Quota)
+	}
+	fmt.Fprintln(t, "\nNODE\tROLE\tREVISION\tLAG\tWATCHERS\tCLIENTS\tVERSION\tREADY")
+	for _, n := range c.Nodes {
+		lag := "-"
+		if n.Lag != nil {
+			lag = fmt.Sprint(*n.Lag)
+		}
+		switch r := n.Report; {
+		case r != nil:
+			fmt.Fprintf(t, "%s\t%s\t%d\t%s\t%d\t%s\t%s\t%s\n", n.Name, r.Role, r.Committed, lag, r.Watchers, n.ClientURL, r.Version, cmp.Or(r.NotReady, "yes"))
+		case n.Stopped:
+			fmt.Fprintf(t, "%s\tstopped\t-\t%s\t-\t%s\t-\t-\n", n.Name, lag, n.ClientURL)
+		default:
+			fmt.Fprintf(t, "%s\tno answer\t-\t%s\t-\t%s\t-\t-\n", n.Name, lag, n.ClientURL)
+		}
+	}
+	if slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.LocalOnly && n.Report == nil && !n.Stopped }) {
+		fmt.Fprintln(t, "\nSome nodes may be well, but can be asked only from their own machines: their --http-listen is on loopback.")
+	}
+	return t.Flush()
+}
+
+func (q *Quota) String() string {
+	text := fmt.Sprintf("%d%% of %.1f MB in all or %.1f MB in memory", int(100*q.Used), float64(q.Bytes)/1e6, float64(q.KeysBytes)/1e6)
+	if q.Smallest != "" {
+		text += ", which is what fits in " + q.Smallest
+	}
+	if q.Used >= 1 {
+		text += "; writes that add data get NOSPACE"
+	}
+	return text
+}
+
+func (c *Cluster) ago(t time.Time) time.Duration { return max(c.At.Sub(t), 0).Round(time.Second) }
+
+func (c *Cluster) lease() string {
+	age := c.ago(c.Renewed)
+	switch {
+	case c.Holder == "":
+		return "never held"
+	case c.Released:
+		return fmt.Sprintf("released by %s %v ago", c.Holder, age)
+	case age.Seconds() > c.LeaseSeconds:
+		return fmt.Sprintf("lapsed: %s last renewed it %v ago, for %gs", c.Holder, age, c.LeaseSeconds)
+	}
+	return fmt.Sprintf("held by %s, renewed %v ago for %gs", c.Holder, age, c.LeaseSeconds)
+}
+
+func (c *Cluster) voters() string {
+	if len(c.Voters) == 0 {
+		return fmt.Sprintf("none of %d: a write is confirmed once the bucket has it", c.Replicas)
+	}
+	return fmt.Sprintf("%s (%d of %d; %d confirm a write)", strings.Join(c.Voters, " "), len(c.Voters), c.Replicas, c.Quorum)
+}
+
+func (c *Cluster) bucket() string {
+	at := fmt.Sprintf("at revision %d", c.Flushed)
+	switch {
+	case slices.ContainsFunc(c.Nodes, func(n Node) bool { return n.Report != nil }):
+		return fmt.Sprintf("%s, %d behind the newest committed", at, c.Committed-c.Flushed)
+	case len(c.Voters) == 0:
+		return at + ", with every confirmed write"
+	}
+	return at + "; later writes may be on the voters' disks alone"
+}
+
+func (c *Cluster) history() string {
+	if len(c.Snapshots) == 0 {
+		return fmt.Sprintf("from revision %d; no snapshot yet", c.Oldest)
+	}
+	oldest, newest := c.Snapshots[0], c.Snapshots[len(c.Snapshots)-1]
+	from := fmt.Sprintf("from revision %d", c.Oldest)
+	if oldest.Revision == c.Oldest {
+		from += fmt.Sprintf(" (%v ago)", c.ago(oldest.At))
+	}
+	return fmt.Sprintf("%s; snapshots: %d, the newest at revision %d (%v ago, %.1f MB)",
+		from, len(c.Snapshots), newest.Revision, c.ago(newest.At), float64(newest.Bytes)/1e6)
+}

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/cairn-kv/cairn/internal/auth"
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+const (
+	// tokenRecordsMax bounds the tokens that are extended, of which one user may have
+	// half: that is one for each machine of a fleet of 120,000. A record takes about
+	// 100 bytes of memory, and 28 of a snapshot.
+	tokenRecordsMax = 1 << 18
+	// TokenBatchMax bounds the records that one command adds, and the expired ones
+	// that it removes, to about a millisecond of a step.
+	TokenBatchMax = 512
+)
+
+// A tokenTable is the records of the nodes' signing keys, and of the tokens that are in
+// use. It is apart from the Policy, whose every change has all watches checked again.
+type tokenTable struct {
+	byID     tree[auth.TokenRecord]
+	byExpiry tree[auth.TokenRecord]
+}
+
+func compareTokenIDs(a, b auth.TokenID) int {
+	return cmp.Or(cmp.Compare(a.Owner, b.Owner), bytes.Compare(a.Digest[:], b.Digest[:]))
+}
+
+func byTokenID(a, b auth.TokenRecord) int { return compareTokenIDs(a.TokenID, b.TokenID) }
+
+func byTokenExpiry(a, b auth.TokenRecord) int {
+	return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), byTokenID(a, b))
+}
+
+// TokenExpiry returns the expiry that is on record for a token or a signing key, or 0.
+func (s *State) TokenExpiry(id auth.TokenID) int64 {
+	record, _ := s.tokens.byID.get(func(r auth.TokenRecord) int { return compareTokenIDs(r.TokenID, id) })
+	return record.Expiry
+}
+
+func (t *tokenTable) countOf(owner uint32) int {
+	below := func(owner int64) int {
+		return t.byID.rank(func(r auth.TokenRecord) int { return cmp.Or(cmp.Compare(int64(r.Owner), owner), 1) })
+	}
+	return below(int64(owner)+1) - below(int64(owner))
+}
+
+func (t *tokenTable) all() (records []auth.TokenRecord) {
+	t.byID.ascend(nil, func(r auth.TokenRecord) bool {
+		records = append(records, r)
+		return true
+	})
+	return records
+}
+
+func (t *tokenTable) apply(records []auth.TokenRecord) {
+	var edits, queue []edit[auth.TokenRecord]
+	for _, r := range records {
+		edits = append(edits, edit[auth.TokenRecord]{item: r, remove: r.Expiry == 0})
+	}
+	t.byID = t.byID.with(edits, byTokenID, func(old, current auth.TokenRecord) {
+		if old.Expiry != 0 {
+			queue = append(queue, edit[auth.TokenRecord]{item: old, remove: true})
+		}
+		if current.Expiry != 0 {
+			queue = append(queue, edit[auth.TokenRecord]{item: current})
+		}
+	})
+	t.byExpiry = t.byExpiry.with(queue, byTokenExpiry, nil)
+}
+
+// recordTokens extends the records in c, and removes some that have expired. That
+// takes both the leader's clock and the sender's, so that a follower's wrong clock signs
+// nobody out. A leader sends such commands too, and then has only its own.
+func (s *State) recordTokens(c *Command, now entry.Stamp, fx *effects) {
+	if !s.policy.Enabled() {
+		return
+	}
+	s.tokens.byExpiry.ascend(nil, func(r auth.TokenRecord) bool {
+		expired := r.Expiry < min(now.Wall, c.Wall)
+		if expired {
+			fx.tokens = append(fx.tokens, auth.TokenRecord{TokenID: r.TokenID})
+		}
+		return expired && len(fx.tokens) < TokenBatchMax
+	})
+	for _, r := range c.Tokens {
+		known, isKey := s.TokenExpiry(r.TokenID), r.Owner == 0
+		if r.Expiry > known && (known != 0 || isKey || withinShare(s.tokens.countOf(r.Owner), s.tokens.byID.len(), tokenRecordsMax)) {
+			fx.tokens = append(fx.tokens, r)
+		}
+	}
+}

@@ -1,0 +1,272 @@
+package store
+
+import "slices"
+
+// A tree is an immutable sorted set: a B+ tree whose nodes know how many items
+// lie below them. Editing one copies the paths that change and shares the rest.
+// The zero tree is empty.
+//
+// The order is the caller's. Lookups take a probe, which says how an item
+// compares with the one sought, so that they need not build an item.
+type tree[T any] struct{ root *node[T] }
+
+// fanout is the most items or children in a node. Every write copies a node on
+// each level, so it is small: see journal/23-the-tree.md.
+const fanout = 16
+
+// A node is never empty. A leaf has items; any other node has children.
+type node[T any] struct {
+	first    T
+	size     int
+	items    []T
+	children []*node[T]
+	critical criticalBits // only a keyTree has them
+}
+
+// An edit adds or replaces an item, or removes it.
+type edit[T any] struct {
+	item   T
+	remove bool
+}
+
+// newTree returns the tree of items, which are sorted and distinct.
+func newTree[T any](items []T) tree[T] {
+	if len(items) == 0 {
+		return tree[T]{}
+	}
+	return rooted(appendLeaves(nil, items))
+}
+
+// rooted returns the tree whose nodes on some level are these.
+func rooted[T any](level []*node[T]) tree[T] {
+	for len(level) > 1 {
+		level = appendParents(nil, slices.Clone(level))
+	}
+	if len(level) == 0 {
+		return tree[T]{}
+	}
+	root := level[0]
+	for len(root.children) == 1 {
+		root = root.children[0]
+	}
+	return tree[T]{root}
+}
+
+func (t tree[T]) len() int {
+	if t.root == nil {
+		return 0
+	}
+	return t.root.size
+}
+
+// first returns the least item, if there is one.
+func (t tree[T]) first() (item T, ok bool) {
+	if t.root == nil {
+		return item, false
+	}
+	return t.root.first, true
+}
+
+func (t tree[T]) get(probe func(T) int) (item T, ok bool) {
+	n := t.root
+	if n == nil {
+		return item, false
+	}
+	for n.children != nil {
+		n = n.children[n.childFor(probe)]
+	}
+	if i, found := search(n.items, probe); found {
+		return n.items[i], true
+	}
+	return item, false
+}
+
+// rank counts the items before the one sought.
+func (t tree[T]) rank(probe func(T) int) int {
+	n, before := t.root, 0
+	if n == nil {
+		return 0
+	}
+	for n.children != nil {
+		i := n.childFor(probe)
+		before += totalSize(n.children[:i])
+		n = n.children[i]
+	}
+	i, _ := search(n.items, probe)
+	return before + i
+}
+
+// ascend yields the items in order, from the one sought, or all if from is nil.
+func (t tree[T]) ascend(from func(T) int, yield func(T) bool) {
+	if t.root != nil {
+		t.root.ascend(from, yield)
+	}
+}
+
+func (n *node[T]) ascend(from func(T) int, yield func(T) bool) bool {
+	start := 0
+	if n.children == nil {
+		if from != nil {
+			start, _ = search(n.items, from)
+		}
+		for _, item := range n.items[start:] {
+			if !yield(item) {
+				return false
+			}
+		}
+		return true
+	}
+	if from != nil {
+		start = n.childFor(from)
+	}
+	for _, child := range n.children[start:] {
+		if !child.ascend(from, yield) {
+			return false
+		}
+		from = nil
+	}
+	return true
+}
+
+// with returns t after edits, which it reorders. Of several edits to one item
+// the last counts. A node is copied once, however many of them it takes. If
+// changed isn't nil it hears of each item before and after, zero for absent.
+func (t tree[T]) with(edits []edit[T], compare func(a, b T) int, changed func(old, current T)) tree[T] {
+	if len(edits) == 0 {
+		return t
+	}
+	slices.SortStableFunc(edits, func(a, b edit[T]) int { return compare(a.item, b.item) })
+	root := t.root
+	if root == nil {
+		root = new(node[T])
+	}
+	var level [2]*node[T]
+	return rooted(root.appendEdited(level[:0], edits, compare, changed))
+}
+
+// appendEdited appends the nodes, none or several, that n becomes.
+func (n *node[T]) appendEdited(level []*node[T], edits []edit[T], compare func(a, b T) int, changed func(old, current T)) []*node[T] {
+	if n.children == nil {
+		return appendLeaves(level, editedItems(n.items, edits, compare, changed))
+	}
+	children, next := make([]*node[T], 0, min(fanout, len(n.children)+1)), 0
+	for len(edits) > 0 {
+		i := n.childFor(func(item T) int { return compare(item, edits[0].item) })
+		its := 1
+		for its < len(edits) && (i+1 == len(n.children) || compare(edits[its].item, n.children[i+1].first) < 0) {
+			its++
+		}
+		children = append(children, n.children[next:i]...)
+		children = n.children[i].appendEdited(children, edits[:its], compare, changed)
+		next, edits = i+1, edits[its:]
+	}
+	return appendParents(level, joinSparse(append(children, n.children[next:]...)))
+}
+
+func editedItems[T any](old []T, edits []edit[T], compare func(a, b T) int, changed func(old, current T)) []T {
+	items := make([]T, 0, min(fanout, len(old)+len(edits)))
+	for j, e := range edits {
+		if j+1 < len(edits) && compare(e.item, edits[j+1].item) == 0 {
+			continue
+		}
+		i, found := search(old, func(item T) int { return compare(item, e.item) })
+		items = append(items, old[:i]...)
+		var before, after T
+		if old = old[i:]; found {
+			before, old = old[0], old[1:]
+		}
+		if !e.remove {
+			after, items = e.item, append(items, e.item)
+		}
+		if changed != nil {
+			changed(before, after)
+		}
+	}
+	return append(items, old...)
+}
+
+// joinSparse merges neighbours that together fill at most half a node, in
+// place, so that removals leave no tree of nearly empty nodes behind.
+func joinSparse[T any](level []*node[T]) []*node[T] {
+	kept := 0
+	for _, n := range level {
+		if kept == 0 || level[kept-1].width()+n.width() > fanout/2 {
+			level[kept] = n
+			kept++
+			continue
+		}
+		left := level[kept-1]
+		level[kept-1] = &node[T]{
+			first:    left.first,
+			size:     left.size + n.size,
+			items:    slices.Concat(left.items, n.items),
+			children: slices.Concat(left.children, n.children),
+		}
+	}
+	clear(level[kept:])
+	return level[:kept]
+}
+
+func (n *node[T]) width() int { return len(n.items) + len(n.children) }
+
+// appendLeaves appends as few leaves as hold items, which it may keep.
+func appendLeaves[T any](level []*node[T], items []T) []*node[T] {
+	for shared := len(items) > fanout; len(items) > 0; {
+		var part []T
+		part, items = cut(items, shared)
+		level = append(level, &node[T]{first: part[0], size: len(part), items: part})
+	}
+	return level
+}
+
+// appendParents appends as few nodes as hold children, which it may keep.
+func appendParents[T any](level, children []*node[T]) []*node[T] {
+	for shared := len(children) > fanout; len(children) > 0; {
+		var part []*node[T]
+		part, children = cut(children, shared)
+		level = append(level, &node[T]{first: part[0].first, size: totalSize(part), children: part})
+	}
+	return level
+}
+
+// cut takes one node's even share of s. Nodes that shared an array would keep
+// each other's replaced contents alive, so a shared one is copied.
+func cut[E any](s []E, shared bool) (part, rest []E) {
+	if !shared {
+		return s, nil
+	}
+	n := len(s) / ((len(s) + fanout - 1) / fanout)
+	return slices.Clone(s[:n]), s[n:]
+}
+
+func totalSize[T any](nodes []*node[T]) (size int) {
+	for _, n := range nodes {
+		size += n.size
+	}
+	return size
+}
+
+// childFor returns the child under which the item sought belongs.
+func (n *node[T]) childFor(probe func(T) int) int {
+	i, found := search(n.children[1:], func(child *node[T]) int { return probe(child.first) })
+	if found {
+		i++
+	}
+	return i
+}
+
+// search returns where the item sought is in s, or would be.
+func search[E any](s []E, probe func(E) int) (i int, found bool) {
+	for end := len(s); i < end; {
+		middle := (i + end) / 2
+		switch c := probe(s[middle]); {
+		case c == 0:
+			return middle, true
+		case c < 0:
+			i = middle + 1
+		default:
+			end = middle
+		}
+	}
+	return i, false
+}

@@ -1,0 +1,315 @@
+package values
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/background"
+)
+
+const (
+	recordsSuffix = ".records1"
+	listSuffix    = ".list1"
+	probeName     = "probe"
+)
+
+var errNotAtHand = errors.New("the read would wait for the disk")
+
+// A segment is a file of records, with a second file that lists them for the next process.
+type segment struct {
+	number    uint32
+	path      string // without a suffix
+	file      *os.File
+	diskBytes atomic.Int64 // of both files
+	written   atomic.Int64 // bytes of records
+	sealed    atomic.Bool
+	damaged   atomic.Bool // a read has failed, so its other records are in doubt too
+}
+
+// read fills b with the record at p.
+func (c *Cache) read(p place, b []byte, mayWait bool) error {
+	s := c.segment(p.segment)
+	switch {
+	case s == nil:
+		return os.ErrNotExist
+	case !mayWait:
+		return readAtHand(s.file, b, int64(p.offset))
+	}
+	_, err := s.file.ReadAt(b, int64(p.offset))
+	return err
+}
+
+func (c *Cache) segment(number uint32) *segment {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.segments[number]
+}
+
+func (c *Cache) allSegments() []*segment {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return slices.Collect(maps.Values(c.segments))
+}
+
+// newPrefix makes the names of files sort by age.
+func newPrefix() string { return fmt.Sprintf("%016x-", time.Now().UnixNano()) }
+
+func (c *Cache) nextNumber() uint32 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.numbered++
+	return c.numbered
+}
+
+func (c *Cache) openSegment(number uint32, path string, flags int) (*segment, error) {
+	file, err := os.OpenFile(path+recordsSuffix, flags|os.O_RDWR|noAccessTime, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	stopReadAhead(file)
+	c.mu.Lock()
+	if c.segments == nil {
+		c.mu.Unlock()
+		return nil, errors.Join(os.ErrClosed, file.Close())
+	}
+	defer c.mu.Unlock()
+	c.segments[number] = &segment{number: number, path: path, file: file}
+	return c.segments[number], nil
+}
+
+func (c *Cache) createSegment() (s *segment, list *os.File, err error) {
+	number := c.nextNumber()
+	path := filepath.Join(c.options.Dir, fmt.Sprintf("%s%08x", c.prefix, number))
+	if err = os.MkdirAll(c.options.Dir, 0o700); err != nil {
+		return nil, nil, err
+	}
+	if list, err = os.OpenFile(path+listSuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		return nil, nil, err
+	}
+	if s, err = c.openSegment(number, path, os.O_CREATE|os.O_EXCL); err != nil {
+		_ = list.Close()
+		removeFiles(path)
+		return nil, nil, err
+	}
+	return s, list, nil
+}
+
+func removeFiles(path string) {
+	_ = os.Remove(path + listSuffix)
+	_ = os.Remove(path + recordsSuffix)
+}
+
+// remove deletes a segment, unless that has been done or Run has ended.
+func (c *Cache) remove(s *segment) {
+	c.mu.Lock()
+	_, found := c.segments[s.number]
+	delete(c.segments, s.number)
+	c.mu.Unlock()
+	if found {
+		// Otherwise the work of freeing the blocks could fall to a reader that cannot wait.
+		_ = s.file.Truncate(0)
+		removeFiles(s.path)
+		_ = s.file.Close()
+	}
+}
+
+// drop removes segments whose values may still be wanted.
+func (c *Cache) drop(segments []*segment, why string) {
+	if len(segments) == 0 {
+		return
+	}
+	dropped := map[uint32]bool{}
+	for _, s := range segments {
+		dropped[s.number] = true
+		c.remove(s)
+	}
+	var lost int64
+	c.index.filter(func(_ key, at slot) bool {
+		if dropped[at.segment] {
+			lost++
+		}
+		return !dropped[at.segment]
+	})
+	c.lost.Add(lost)
+	c.due.Store(true)
+	c.options.Logger.Warn("dropped cached values, which will be read from the bucket", "values", lost, "reason", why)
+}
+
+// load indexes the segments of earlier processes, newest first, and removes those that are unreadable.
+func (c *Cache) load(ctx context.Context) {
+	files, _ := os.ReadDir(c.options.Dir)
+	for _, f := range slices.Backward(files) {
+		if ctx.Err() != nil {
+			return
+		}
+		suffix := filepath.Ext(f.Name())
+		path := filepath.Join(c.options.Dir, strings.TrimSuffix(f.Name(), suffix))
+		switch {
+		case strings.HasPrefix(f.Name(), c.prefix):
+		case suffix == recordsSuffix:
+			c.loadSegment(path)
+			c.due.Store(true)
+			background.Yield()
+		case suffix == listSuffix && fileBytes(path+recordsSuffix) < 0:
+			removeFiles(path)
+		}
+	}
+}
+
+func (c *Cache) loadSegment(path string) {
+	s, err := c.openSegment(c.nextNumber(), path, 0)
+	if err != nil {
+		removeFiles(path)
+		return
+	}
+	var listings []byte
+	if list, err := os.Open(path + listSuffix); err == nil {
+		listings, _ = io.ReadAll(io.LimitReader(list, segmentBytes))
+		_ = list.Close()
+	}
+	size := max(0, fileBytes(path+recordsSuffix))
+	s.written.Store(size)
+	s.diskBytes.Store(size + int64(len(listings)))
+	for ; len(listings) >= listingBytes; listings = listings[listingBytes:] {
+		k, p := readListing(listings, s.number)
+		if p.length > 0 && p.offset < segmentBytes && int64(p.offset)+int64(p.length) <= size && !c.keep(k) {
+			c.index.set(k, nowhere, p)
+		}
+	}
+	s.sealed.Store(true)
+}
+
+// fileBytes returns a file's size, or -1 if it cannot be found.
+func fileBytes(path string) int64 {
+	info, err := os.Stat(path)
+	if err != nil {
+		return -1
+	}
+	return info.Size()
+}
+
+func (c *Cache) freeBytes() int64 {
+	if c.options.DiskFreeBytes != nil {
+		if free, err := c.options.DiskFreeBytes(); err == nil {
+			return free
+		}
+	}
+	return math.MaxInt64
+}
+
+// trim drops the oldest segments until the local log has its headroom.
+func (c *Cache) trim() {
+	free := c.freeBytes()
+	c.roomBytes.Store(max(0, free-putFreeBytesMin))
+	if free >= headroomBytes {
+		return
+	}
+	c.diskFailed(errFull)
+	segments := c.allSegments()
+	slices.SortFunc(segments, func(a, b *segment) int { return strings.Compare(a.path, b.path) })
+	n := 0
+	for ; n < len(segments) && free < headroomBytes; n++ {
+		free += segments[n].diskBytes.Load()
+	}
+	c.drop(segments[:n], "the local log needs the space")
+}
+
+// A disk that loses what was written since its last loss, lossesMax times within restInterval
+// of each other, is left alone for that long. Otherwise a node would download its values for ever.
+const (
+	lossesMax    = 3
+	restInterval = time.Minute
+)
+
+// losses counts those.
+type losses struct {
+	mu       sync.Mutex // guards the rest
+	count    int
+	at       time.Time
+	numbered uint32 // the Cache's, at the last one
+}
+
+// dropLost drops the segments that isLost picks, and counts that against the disk.
+func (c *Cache) dropLost(isLost func(*segment) bool, why string) {
+	lost := slices.DeleteFunc(c.allSegments(), func(s *segment) bool { return !isLost(s) })
+	c.drop(lost, why)
+	l := &c.losses
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !slices.ContainsFunc(lost, func(s *segment) bool { return s.number > l.numbered }) {
+		return
+	}
+	if time.Since(l.at) > restInterval {
+		l.count = 0
+	}
+	c.mu.RLock()
+	l.count, l.at, l.numbered = l.count+1, time.Now(), c.numbered
+	c.mu.RUnlock()
+	if l.count >= lossesMax {
+		c.diskFailed(errors.New("it keeps losing them"))
+	}
+}
+
+// resting reports whether the disk is being left alone.
+func (l *losses) resting() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.count >= lossesMax && time.Since(l.at) <= restInterval
+}
+
+// check drops the segments that were deleted or cut short, and tries an unusable disk again.
+func (c *Cache) check() {
+	c.dropLost(func(s *segment) bool {
+		written := s.written.Load() // before the size, which grows first
+		return fileBytes(s.path+recordsSuffix) < written && c.segment(s.number) != nil
+	}, "their files are gone or cut short")
+
+	if !c.diskUnusable.Load() || c.losses.resting() || c.freeBytes() < putFreeBytesMin+segmentBytes {
+		return
+	}
+	probe := filepath.Join(c.options.Dir, probeName)
+	err := errors.Join(os.MkdirAll(c.options.Dir, 0o700), os.WriteFile(probe, make([]byte, 2*pieceBytes), 0o600))
+	_ = os.Remove(probe)
+	if err == nil {
+		c.diskUnusable.Store(false)
+		c.options.Logger.Info("the disk takes cached values again")
+		c.index.filter(func(k key, at slot) bool {
+			if at.segment == inMemory {
+				c.queue.add(k, int(at.length))
+			}
+			return true
+		})
+	}
+}
+
+func (c *Cache) diskFailed(err error) {
+	if !c.diskUnusable.Swap(true) {
+		c.options.Logger.Warn("the disk takes no more cached values", "error", err)
+	}
+}
+
+func (c *Cache) close() {
+	c.drain()
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	c.writer.seal()
+	c.diskUnusable.Store(true)
+	c.mu.Lock()
+	segments := c.segments
+	c.segments = nil
+	c.mu.Unlock()
+	for _, s := range segments {
+		_ = s.file.Close()
+	}
+}

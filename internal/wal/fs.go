@@ -1,0 +1,121 @@
+package wal
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// ErrInUse says that another process has the data directory.
+var ErrInUse = errors.New("in use by another process")
+
+// An FS is what the log needs of a file system. It is safe for concurrent use.
+type FS interface {
+	// Lock creates dir if need be, and holds it until the result is closed or
+	// the process ends. It fails with ErrInUse if dir is held.
+	Lock(dir string) (io.Closer, error)
+	// List returns the sorted names in dir.
+	List(dir string) ([]string, error)
+	ReadFile(path string) ([]byte, error)
+	// Open opens a file for writing. With create, it starts out empty.
+	Open(path string, create bool) (File, error)
+	Rename(from, to string) error
+	Remove(path string) error
+	// SyncDir makes earlier changes to the names in dir durable.
+	SyncDir(dir string) error
+	// FreeBytes returns how much more can be written in dir.
+	FreeBytes(dir string) (int64, error)
+}
+
+// A File is open for writing.
+type File interface {
+	io.WriterAt
+	io.Closer
+	Truncate(size int64) error
+	// Sync makes the file's contents and size durable.
+	Sync() error
+}
+
+// OS is the real file system.
+var OS FS = osFS{}
+
+type osFS struct{}
+
+func (fs osFS) Lock(dir string) (io.Closer, error) {
+	if err := fs.makeDir(dir); err != nil {
+		return nil, err
+	}
+	f, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		f.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, ErrInUse
+		}
+		return nil, os.NewSyscallError("flock", err)
+	}
+	return f, nil
+}
+
+// makeDir is os.MkdirAll, except that what it makes survives a power loss.
+func (fs osFS) makeDir(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(dir))
+	if err := fs.makeDir(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return fs.SyncDir(parent)
+}
+
+func (osFS) List(dir string) ([]string, error) {
+	files, err := os.ReadDir(dir)
+	names := make([]string, len(files))
+	for i, f := range files {
+		names[i] = f.Name()
+	}
+	return names, err
+}
+
+func (osFS) Open(path string, create bool) (File, error) {
+	flags := os.O_WRONLY
+	if create {
+		flags |= os.O_CREATE | os.O_TRUNC
+	}
+	f, err := os.OpenFile(path, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+func (osFS) SyncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.Sync()
+}
+
+func (osFS) FreeBytes(dir string) (int64, error) {
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(dir, &stat); err != nil {
+		return 0, os.NewSyscallError("statfs "+dir, err)
+	}
+	return int64(stat.Bavail) * int64(stat.Bsize), nil
+}
+
+func (osFS) ReadFile(path string) ([]byte, error) { return os.ReadFile(path) }
+func (osFS) Rename(from, to string) error         { return os.Rename(from, to) }
+func (osFS) Remove(path string) error             { return os.Remove(path) }
+
+type osFile struct{ *os.File }

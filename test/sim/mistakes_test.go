@@ -1,0 +1,295 @@
+package sim
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// A mistake is a bug that is put into the shipped source on purpose, through the
+// compiler's overlay, to show that the simulation would catch it.
+type mistake struct {
+	name  string
+	edits []edit
+	// The search starts at a seed that once caught it. Any change to the protocol
+	// or the simulation reshuffles the seeds, and the search then just takes longer.
+	seed uint64
+	// story catches it instead, where chance would need too many seeds.
+	story string
+}
+
+// An edit replaces text that occurs once in a file under internal/.
+type edit struct{ file, old, new string }
+
+// searchSeeds bounds the search for one mistake.
+const searchSeeds = 20_000
+
+var mistakes = []mistake{
+	// Those that a model of the protocol caught.
+	{name: "put before sealing", seed: 85, edits: []edit{
+		{"protocol/takeover.go", "m.sealed, m.source = m.epoch, nil", ""}}},
+	{name: "one seal too few", seed: 167, edits: []edit{
+		{"head/head.go", "len(h.Voters) - h.Quorum + 1", "max(1, len(h.Voters)-h.Quorum)"}}},
+	{name: "no incarnations", seed: 109, edits: []edit{
+		{"protocol/takeover.go", "h.Voters.Contains(r.from)", "m.sealFor(r.from.Name, &attempt{}).Voter != 0"}}},
+	{name: "a takeover changes the voters", seed: 1189, edits: []edit{
+		{"protocol/takeover.go", "next.Epoch, next.Holder,", `
+			live := head.Voters{m.Self}
+			for _, p := range m.peers {
+				if m.says(p, true) && len(live) < next.Replicas {
+					live = append(live, p.process)
+				}
+			}
+			if len(next.Voters) > 0 && len(live) >= next.Quorum {
+				next.Voters = live
+			}
+			next.Epoch, next.Holder,`}}},
+	{name: "serving before the opening entry is committed", seed: 29, edits: []edit{
+		{"protocol/lead.go", "index < l.opening || ", ""}}},
+	{name: "the bucket does not win", seed: 1201, edits: []edit{
+		{"protocol/takeover.go", "if !m.log.contains(m.head.Tip) {", "if m.log.last().Index < m.head.Tip.Index {"},
+		{"protocol/takeover.go", "r.HoldsTip && ", ""}}},
+	{name: "no phase with both voter sets", seed: 1647, edits: []edit{
+		{"protocol/lead.go", "held = min(held, l.held(l.change.voters))", ""},
+		{"protocol/vouch.go", " && (l.change == nil || l.vouchedBy(l.change.voters, w))", ""}}},
+	{name: "new voters need not hold the log", seed: 1270, edits: []edit{
+		{"protocol/flush.go", " && max(tip, l.held(l.change.voters)) >= l.change.through", ""}}},
+	{name: "rule c with only r answers", seed: 1319, edits: []edit{
+		{"protocol/takeover.go", "answered == len(h.Voters) && ", ""}}},
+	{name: "rule c with old answers", story: "TestAnOldAnswerDoesNotCloseAnEpoch", edits: []edit{
+		{"protocol/takeover.go", "a.counter != m.head.Counter || ", ""},
+		{"protocol/takeover.go", "m.restore.needed, v.attempt = true, nil", "m.restore.needed = true"},
+		{"protocol/vacancy.go", "v.agreedAt, v.attempt = 0, nil", "v.agreedAt = 0"}}},
+	{name: "rule b without having led", story: "TestAHolderThatNeverLedDoesNotCloseItsEpochAlone", edits: []edit{
+		{"protocol/takeover.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
+	{name: "a timed read while leaving bucket mode", story: "TestALeaseVouchesForNoReadWhileLeavingBucketMode", edits: []edit{
+		{"protocol/vouch.go", "(l.change == nil || l.vouchedBy(", "(l.change == nil || len(l.head.Voters) == 0 || l.vouchedBy("}}},
+	{name: "a lease timed from a retry", seed: 42, edits: []edit{
+		{"protocol/lease.go", "p.sendAt = m.now + m.Patience", "p.sendAt, p.firstSent = m.now+m.Patience, m.now"}}},
+	{name: "a winner whose reply came late leads anyway", story: "TestAWinnerThatHasSealedItsEpochDoesNotLead", edits: []edit{
+		{"protocol/takeover.go", " || m.sealed >= next.Epoch", ""}}},
+	{name: "an old leader adopts its successor's flushed tip", seed: 230, edits: []edit{
+		{"protocol/lease.go", `m.leader.stepDown("another node has written the head")`, `
+			m.head.Tip.Index = max(m.head.Tip.Index, min(v.Tip.Index, m.log.last().Index))
+			m.leader.commit()
+			m.leader.stepDown("too late")`}}},
+	{name: "a follower shows what it loaded from the bucket", seed: 323, edits: []edit{
+		{"protocol/restore.go", "m.restore.needed = false", "m.restore.needed = false; m.show(at.Index)"}}},
+
+	// And some for the checks that those do not call on.
+	{name: "rule d without its margin", story: "TestASlowClockDoesNotOutlastATakeoverWithoutVoters", edits: []edit{
+		{"protocol/takeover.go", "h.Lease+h.Lease/10", "h.Lease"}}},
+	{name: "committing on a lapsed lease", story: "TestAnAcknowledgementAfterTheLeaseCommitsNothing", edits: []edit{
+		{"protocol/lead.go", "if l.stopped || !l.leased() {", "if l.stopped {"}}},
+	{name: "an expiry leaves its keys", seed: 15, edits: []edit{
+		{"store/decide.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
+	{name: "a key stays attached to a lease that it has left", seed: 7, edits: []edit{
+		{"store/lease.go", "old.Lease != 0 {\n\t\tedits", "old.Lease != 0 && current == nil {\n\t\tedits"}}},
+	{name: "a key is attached to a lease that is gone", seed: 16, edits: []edit{
+		{"store/txn.go", "s.Lease(id); !alive {", "s.Lease(id); !alive && false {"}}},
+	{name: "a repeat that deletes nothing is not fenced", seed: 477, edits: []edit{
+		{"store/decide.go", "fences := identified && ", "fences := identified && !v.Succeeded && "}}},
+	{name: "acknowledging before the sync", seed: 1478, edits: []edit{
+		{"protocol/follow.go", "min(s.matched, m.disk.synced)", "s.matched"},
+		{"protocol/lead.go", "index = l.disk.synced", "index = l.log.last().Index"}}},
+	{name: "a woken leader uploads before it reads the head", seed: 130, edits: []edit{
+		{"protocol/lease.go", "m.stalled = m.now", ""}}},
+	{name: "a failed compare does not wait for what it saw", seed: 8, edits: []edit{
+		{"replica/decide.go", "through = r.newest().Position().Index", ""}}},
+	{name: "a repeat takes a new id", seed: 26, edits: []edit{
+		{"replica/origin.go", "if id.IsZero() {", "if id.IsZero() || c.unsettled > 0 {"}}},
+	{name: "an unknown outcome is called a refusal", seed: 25, edits: []edit{
+		{"replica/origin.go", "if c.unsettled == 0 {", `if c.unsettled == 0 || r.Route().Leader == "" {`}}},
+	{name: "a resolved request is not fenced", seed: 229, edits: []edit{
+		{"store/decide.go", "fences := identified && ", "fences := false && "}}},
+	{name: "the key leases' clock runs fast", seed: 17, edits: []edit{
+		{"replica/decide.go", "r.clock += min(elapsed, r.Silence)", "r.clock += min(elapsed, r.Silence) * 9 / 8"}}},
+	{name: "a step decides all that waits", story: "TestOverloadLevelsOff", edits: []edit{
+		{"replica/decide.go", "stint = time.Millisecond", "stint = time.Hour"}}},
+	{name: "a crowded line is served in order", story: "TestOverloadLevelsOff", edits: []edit{
+		{"replica/line.go", "crowded && ", "false && "}}},
+	{name: "a leader decides a large deletion inside a step", story: "TestALargeDeletionHoldsUpNoStep", edits: []edit{
+		{"replica/decide.go", "r.newest().Exceeds(&p.Command, r.StepKeys)", "false"}}},
+	{name: "a follower applies a large deletion inside a step", story: "TestALargeDeletionHoldsUpNoStep", edits: []edit{
+		{"replica/large.go", "len(e.Changes) <= r.StepKeys", "true"}}},
+	{name: "a write that a busy leader hands back loses its place", story: "TestAFollowerOffersItsOldest", edits: []edit{
+		{"replica/origin.go", "case r.disordered:", "case false:"}}},
+	{name: "a leader forgets how long a write has waited", story: "TestWritesThatAreHandedBack", edits: []edit{
+		{"replica/decide.go", " - req.Age", ""}}},
+	{name: "the leader's own writes take all the room in the backlog", story: "TestFollowersGetAShareOfAFullBacklog", edits: []edit{
+		{"protocol/lead.go", "l.now < l.admittedAt+l.Patience", "false"}}},
+	{name: "the writes during a restore are dropped", story: "TestAVoterThatWasAwayCatchesUp", edits: []edit{
+		{"protocol/protocol.go", "m.app.Defer(m.log.base, m.log.items[0].Entry)", ""}}},
+	{name: "the writes during a restore are kept without a bound", story: "TestAFollowerWithNoRoomForTheWrites", edits: []edit{
+		{"replica/replica.go", "a.Quota.MemoryBytes > 0 && ", "false && "}}},
+	{name: "a repeat is turned away", story: "TestOverloadTurnsAwayNoWriteThatALeaderMayHaveTaken", edits: []edit{
+		{"replica/decide.go", "if a.Proposal.Repeat {", "if false {"}}},
+	{name: "a voter relays from a log that is not the leader's", story: "TestAVoterRelaysOnlyTheLeadersEntries", edits: []edit{
+		{"protocol/relay.go", "!m.log.contains(r.Through)", "r.Through.Index > m.log.last().Index"}}},
+	{name: "a name that another process has used is not taken back", story: "TestARecordOverwrittenLongAfterTheStartIsRepairedToo", edits: []edit{
+		{"protocol/directory.go", "if m.now >= m.reclaimAt {", "if false {"}}},
+	{name: "an idle leader's heartbeats are relayed", story: "TestARelayThatFailsWhileNothingIsWrittenDeposesNobody", edits: []edit{
+		{"protocol/relay.go", " && (a.After.Index < p.sent || p.received < p.sent)", ""}}},
+	{name: "a failed relay is kept", story: "TestALearnerOutlastsItsRelay", edits: []edit{
+		{"protocol/relay.go", "p.movedAt+5*l.Heartbeat/2", "p.movedAt+time.Hour"}}},
+	{name: "the keeper deletes a chunk that is about to be named", seed: 25, edits: []edit{
+		{"archive/sweep.go", "return o.last <= h.Tip.Index", "return true"}}},
+	{name: "an inline chunk is folded without being uploaded", seed: 3, edits: []edit{
+		{"archive/fold.go", "a.UploadInline(ctx, folded)", "a.UploadInline(ctx, nil)"}}},
+
+	// Those that review found in real clusters, and that the simulation could not then see.
+	{name: "a deletion of nothing is resolved as applied", seed: 74, edits: []edit{
+		{"store/verdict.go", "v.Succeeded && !v.NoOp && ", "v.Succeeded && "}}},
+	{name: "the permit lasts the node's own leader timeout", seed: 1423, edits: []edit{
+		{"protocol/lease.go", "min(m.now+permitLength, l.leaseEnd)", "min(m.now+m.LeaderTimeout, l.leaseEnd)"},
+		{"protocol/lease.go", "gap < permitLength || ", "gap < m.LeaderTimeout || "}}},
+	{name: "the backlog ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/small", edits: []edit{
+		{"protocol/lead.go", "l.backlogBytes() < l.BacklogBytes", "l.log.bytesAfter(l.head.Tip.Index) < l.BacklogBytes"}}},
+	{name: "the recent log ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/small", edits: []edit{
+		{"protocol/log.go", "l.sizeAfter(l.base.Index) > size", "l.bytesAfter(l.base.Index) > size"}}},
+	{name: "all chunks are built at once", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/large", edits: []edit{
+		{"protocol/upload.go", "return uploading == 0 || ", "return true || "}}},
+	{name: "all uploads share the link at once", story: "TestWritesThatOutrunTheLinkToTheBucketAreStillFlushed", edits: []edit{
+		{"protocol/upload.go", "return uploading == 0 || ", "return true || "},
+		{"protocol/upload.go", "min(max(size, l.ChunkBytes/windowMinShare), l.UploadBytes)", "l.UploadBytes"}}},
+	{name: "a full log writes before it frees", story: "TestADiskThatTheLogFilledMends", edits: []edit{
+		{"wal/wal.go", "if isFull(err) && l.position(", "if false && l.position("}}},
+	{name: "a log does not open on a full disk", story: "TestNodesRestartOnDisksThatTheLogFilled", edits: []edit{
+		{"wal/open.go", "if isFull(err) {", "if false {"}}},
+	{name: "a full log is emptied before it is flushed", story: "TestAFullDiskKeepsWhatIsNotFlushed", edits: []edit{
+		{"wal/wal.go", " && l.position(len(l.positions)).Compare(base) <= 0", ""}}},
+	{name: "a message that is still arriving counts as silence", story: "TestAMessageThatIsSlowToArriveIsNotTakenForSilence", edits: []edit{
+		{"protocol/liveness.go", "extend(&m.lostAt)", ""}}},
+	{name: "a takeover's fetch has a limit on its whole length", story: "TestATakeoverFetchesOverASlowLink", edits: []edit{
+		{"protocol/liveness.go", "extend(&v.attempt.deadline)", ""}}},
+	{name: "a follower forwards more than comes back", story: "TestAFollowerForwardsNoMoreThanTheLeadersStreamCarriesBack", edits: []edit{
+		{"replica/origin.go", "r.forwardBytes = r.WindowBytes / forwardMinShare", ""}}},
+	{name: "writes pile up in the stream to the leader", story: "TestWritesDoNotPileUpInASlowStreamToTheLeader", edits: []edit{
+		{"replica/origin.go", " && r.env.Queued(leader) < r.WindowBytes/queueShare", ""}}},
+
+	{name: "a renewal's reply waits behind the entries", story: "TestAFollowerThatIsFarBehindRenews", edits: []edit{
+		{"replica/decide.go", "r.env.SendAhead(", "r.env.Send("}}},
+	{name: "only a renewal's last copy can be answered", story: "TestARenewalIsAnsweredByTheReplyToItsFirstCopy", edits: []edit{
+		{"replica/origin.go", "c.serial == 0 || !renews(c.proposal)", "true"}}},
+
+	{name: "a rolled-back head goes unnoticed", story: "TestNodesHaltWhileTheHeadIsLostAndGoOnWhenItIsBack", edits: []edit{
+		{"head/mark.go", "if older || different || k.rivals(h) {", "if false && (older || different) {"}}},
+	{name: "a leader that wakes checks the head against its own memory alone", story: "TestAPausedLeaderDoesNotGoOnFromTheHeadThatItLastKnew", edits: []edit{
+		{"protocol/halt.go", "if m.mayPutHead() {", "if true {"}}},
+	{name: "a leader that was cut off checks the head against its own memory alone", story: "TestALeaderThatWasCutOffDoesNotGoOnFromTheHeadThatItLastKnew", edits: []edit{
+		{"protocol/lease.go", "l != nil && l.now >= l.backedAt+l.Silence", "false"}}},
+	{name: "a halted node tells an earlier leader nothing", story: "TestHaltedNodesDeposeALeaderThatWasCutOff", edits: []edit{
+		{"protocol/protocol.go", "ok && a.Epoch < m.epoch", "ok && a.Epoch < 0"}}},
+	{name: "a takeover without voters drops its own log", story: "TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds", edits: []edit{
+		{"protocol/takeover.go", "own := m.log.last()", "if a.closedBy == byBucketOnly { a.tip, a.have = m.head.Tip, m.head.Tip; return }; own := m.log.last()"}}},
+	{name: "only the bucket can clear a stall", story: "TestALeaderThatKeepsStallingGoesOnFlushingToASlowBucket", edits: []edit{
+		{"protocol/lead.go", "l.clearStall()", ""}}},
+
+	// Those of large values, which no state holds.
+	{name: "a decision goes ahead on a missing value", seed: 3, edits: []edit{
+		{"store/txn.go", "if operands.anyLacks {", "if operands.anyLacks && err != nil {"}}},
+	{name: "values of one length are taken to be equal", seed: 3, edits: []edit{
+		{"store/txn.go", "equality && kv.Value.Len() != len(c.GetValue()) {", "equality && kv.Value.Len() == len(c.GetValue()) { return c.Result == pb.Compare_EQUAL, nil } else if equality {"}}},
+	{name: "a loaded value is taken for its successor", seed: 31, edits: []edit{
+		{"store/values.go", "op := o.known[id]", "op := o.known[id]; for _, l := range o.Loaded { if string(l.Key) == string(kv.Key) { op.value = l.Value.Bytes() } }"}}},
+	{name: "a missing value is sent as the verdict on a large write", seed: 3, edits: []edit{
+		{"replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},
+	{name: "a chunk's name ignores what it omits", seed: 120, edits: []edit{
+		{"archive/names.go", "if c.Omitted != 0 {", "if false {"}}},
+	{name: "only the newest snapshot is searched for a value", seed: 70, edits: []edit{
+		{"archive/values.go", "older = older[:n-1]", "older = nil"}}},
+	{name: "the oldest retained revision is not searched for a value", seed: 1, edits: []edit{
+		{"archive/values.go", "s.missing(m.FirstRevision(), m.Tip.Revision)", "s.missing(m.FirstRevision()+1, m.Tip.Revision)"}}},
+	{name: "a leader keeps every write that waits for a value", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
+		{"replica/operands.go", "if r.unloadedBytes >= r.WindowBytes {", "if false {"}}},
+	{name: "a leader loads all values at once", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
+		{"replica/operands.go", "r.operandBytes > 0 && ", "false && "}}},
+
+	// And the bugs that the simulation has found, put back.
+	{name: "a write waits for one value of a busy key after another", story: "TestAWriteThatNeedsTheValuesOfBusyKeys", edits: []edit{
+		{"replica/decide.go", "r.withSuccessors(p.versions)", "p.versions"}}},
+	{name: "a write that waits for a value counts as taking up the link", story: "TestAWriteThatWaitsForAValueHoldsUpNoOther", edits: []edit{
+		{"replica/operands.go", "r.reply(a.from, a.Request, Reply{Parked: true})", ""}}},
+	{name: "key leases stand still while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{
+		{"protocol/config.go", "return c.BacklogBytes / 8", "return 0"}}},
+	{name: "a follower holds renewals back while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{
+		{"replica/origin.go", "now >= r.urgentAt:", "now >= r.urgentAt && route.Accepting:"}}},
+	{name: "a leader keeps a silent voter for its own leader timeout", story: "TestALeaderWithALongTimeoutDropsACutOffVoter", edits: []edit{
+		{"protocol/voters.go", "if l.head.Seals() == 1 {", "if false {"}}},
+	{name: "a leader without the bucket hands over only to a disk with room", story: "TestALeaderCutFromTheBucketHandsOverThoughEveryDiskIsFull", edits: []edit{
+		{"protocol/giveway.go", "(l.fit(p) || l.keepsUp(p))", "l.fit(p)"}}},
+	{name: "a released lease vouches for a leader that stalled", story: "TestALeaderThatWakesAfterReleasingItsLease", edits: []edit{
+		{"protocol/lease.go", "l.stallProbe != 0 && !l.stopped && ", "l.stallProbe != 0 && "}}},
+	{name: "a voter takes its whole leader timeout to have passed", story: "TestAVoterWithALongTimeoutWhoseStreamBreaks", edits: []edit{
+		{"protocol/vacancy.go", "min(m.LeaderTimeout, m.commonSilence)", "m.LeaderTimeout"}}},
+	{name: "a record is written once", story: "TestARecordOverwrittenByALatePutIsRepaired", edits: []edit{
+		{"protocol/directory.go", "refresh := ", "refresh := false && "}}},
+	{name: "any acknowledgement withdraws a petition", story: "TestALeaderThatCannotBeHeardGivesWay", edits: []edit{
+		{"protocol/follow.go", "if !m.lost() {", "if true {"},
+		{"protocol/follow.go", " || m.lost()", ""}}},
+	{name: "a follower that has lost the leader speaks unasked", story: "TestAFollowerThatCannotHearDoesNotWinItsVoteBack", edits: []edit{
+		{"protocol/follow.go", " || m.lost()", ""}}},
+	{name: "a hung upload is waited for", story: "TestAHungUploadDoesNotStallFlushing", edits: []edit{
+		{"protocol/upload.go", "u.inFlight == 1 && oldest", "u.inFlight < 0"}}},
+	{name: "a named successor stays out", story: "TestALeaderThatGaveWayCanBeHandedTheLeaseAgain", edits: []edit{
+		{"protocol/vacancy.go", "m.outUntil = 0", ""}}},
+	{name: "a dead successor is waited for", story: "TestNobodyWaitsForASuccessorThatIsDead", edits: []edit{
+		{"protocol/vacancy.go", "p != nil && !p.refused && (p.stance.Stands || !m.says(p, true))", "p != nil"}}},
+}
+
+func TestEachMistakeIsCaught(t *testing.T) {
+	if hurried() {
+		t.Skip("it builds the simulation once for each mistake")
+	}
+	verdict := regexp.MustCompile(`(?m)_test\.go:\d+: ((seed \d+: )?at .*)$`)
+	for _, m := range mistakes {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			args := []string{"test", "-vet=off", "-count=1", "-overlay", writeOverlay(t, m.edits), "."}
+			if m.story != "" {
+				args = append(args, "-run", m.story)
+			} else {
+				args = append(args, "-run", "TestSeeds", "-failures=1", fmt.Sprint("-first=", m.seed), fmt.Sprint("-seeds=", searchSeeds))
+			}
+			output, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
+			caught := verdict.FindSubmatch(output)
+			if caught == nil {
+				t.Fatalf("not caught:\n%s", output)
+			}
+			t.Logf("%s", caught[1])
+		})
+	}
+}
+
+// writeOverlay returns the path of a file for go's -overlay flag.
+func writeOverlay(t *testing.T, edits []edit) string {
+	t.Helper()
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir, replace := t.TempDir(), map[string]string{}
+	for _, e := range edits {
+		original, err := filepath.Abs(filepath.Join("..", "..", "internal", e.file))
+		must(err)
+		source, err := os.ReadFile(cmp.Or(replace[original], original))
+		must(err)
+		if n := strings.Count(string(source), e.old); n != 1 {
+			t.Fatalf("%s has %q %d times: bring this mistake up to date", e.file, e.old, n)
+		}
+		replace[original] = filepath.Join(dir, strings.ReplaceAll(e.file, "/", "_"))
+		must(os.WriteFile(replace[original], []byte(strings.Replace(string(source), e.old, e.new, 1)), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	must(err)
+	path := filepath.Join(dir, "overlay.json")
+	must(os.WriteFile(path, overlay, 0o600))
+	return path
+}

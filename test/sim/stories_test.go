@@ -1,0 +1,365 @@
+package sim
+
+import (
+	"io"
+	"os"
+	"slices"
+	"testing"
+	"time"
+)
+
+// tellings is how many seeds each story is told with. They vary only latencies
+// and requests. Times here are simulated, and so the same on every machine.
+const tellings = 10
+
+// tell starts a cluster under load, runs the story, and requires health after it.
+func tell(t *testing.T, p plan, story func(w *world)) {
+	t.Parallel()
+	var gaps []time.Duration
+	for seed := uint64(1); seed <= tellings && (seed == 1 || !hurried()); seed++ {
+		var trace io.Writer
+		if seed == *oneSeed {
+			trace = os.Stdout
+		}
+		w := newWorld(p, newDice(seed), trace)
+		w.messages = *messages
+		err := w.play(func(w *world) {
+			w.startClients()
+			for _, n := range w.nodes {
+				n.start()
+			}
+			w.awaitHealth()
+			w.runFor(w.about(2 * second))
+			w.longestGap = 0
+			story(w)
+			gaps = append(gaps, w.longestGap.Round(ms))
+			w.awaitHealth()
+			w.checkBucket()
+		})
+		if err != nil {
+			t.Fatalf("%v\nreplay: go test ./test/sim -run %s -seed %d", err, t.Name(), seed)
+		}
+	}
+	slices.Sort(gaps)
+	t.Logf("longest gap between confirmed writes: median %v, worst %v", gaps[len(gaps)/2], gaps[len(gaps)-1])
+}
+
+// expectGap runs for d, and fails if writes have stopped for longer than limit.
+func (w *world) expectGap(d, limit time.Duration) {
+	w.runFor(d)
+	if gap := max(w.longestGap, w.now-w.confirmedAt); gap > limit {
+		w.fail("no write was confirmed for %v, over %v", gap, limit)
+	}
+}
+
+func (w *world) expect(holds bool, claim string) {
+	if !holds {
+		w.fail("not so: %s%s", claim, w.describe())
+	}
+}
+
+func (w *world) follower() *node { return w.others(w.holder())[0] }
+
+func TestAKilledLeaderIsReplacedInOnePut(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old := w.holder()
+		old.kill()
+		w.expectGap(3*second, 400*ms)
+		old.start()
+	})
+}
+
+func TestAVoterTakesOverRatherThanALearner(t *testing.T) {
+	tell(t, usualPlan(7, 3), func(w *world) {
+		w.afterRenewal()
+		old := w.holder()
+		voters := w.head.Voters
+		old.kill()
+		w.expectGap(3*second, 400*ms)
+		w.expect(voters.Names(w.holder().name), "one of the voters leads")
+		old.start()
+	})
+}
+
+func TestAPausedLeaderWakesDeposed(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old := w.holder()
+		old.process.pause()
+		w.expectGap(20*second, second)
+		epoch := w.head.Epoch
+		old.process.resume() // with 20 seconds of requests waiting
+		w.expectGap(3*second, second)
+		w.expect(w.head.Epoch == epoch && w.holder() != old, "the successor stays")
+	})
+}
+
+func TestALeaderCutOffFromEverythingIsReplaced(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		heal := exile(w, w.holder())
+		w.expectGap(5*second, second)
+		heal()
+	})
+}
+
+func TestALeaderCutFromItsFollowersGivesWay(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old := w.holder()
+		heal := w.isolate(old)
+		w.awaitService(2500*ms, w.others(old)...)
+		heal()
+	})
+}
+
+func TestALeaderThatCannotBeHeardGivesWay(t *testing.T) {
+	p := usualPlan(3, 1)
+	p.datagrams, p.bucketLatency, p.diskLatency = true, 10*ms, 100*ms
+	tell(t, p, func(w *world) {
+		old := w.holder()
+		heal := muteness(w, old)
+		w.awaitService(5*second, w.others(old)...)
+		heal()
+	})
+}
+
+func TestAFollowerThatCannotHearDoesNotWinItsVoteBack(t *testing.T) {
+	p := usualPlan(2, 3)
+	p.datagrams, p.bucketLatency = true, 10*ms
+	tell(t, p, func(w *world) {
+		epoch := w.head.Epoch
+		w.idle = true
+		w.runFor(2 * second)
+		heal := deafness(w, w.follower())
+		w.runFor(3 * w.config.Patience)
+		w.awaitService(second, w.holder())
+		w.runFor(2 * w.config.Patience)
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+		heal()
+	})
+}
+
+func TestALeaderCutFromTheBucketHandsOver(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old := w.holder()
+		heal := old.cutFromBucket()
+		w.expectGap(20*second, 400*ms)
+		w.expect(w.holder() != old, "another node leads")
+		heal()
+	})
+}
+
+func TestALeaderThatGaveWayCanBeHandedTheLeaseAgain(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old := w.holder()
+		heal := old.cutFromBucket()
+		w.until("it has given way", func() bool { return w.holder() != old })
+		heal()
+		w.runFor(w.config.Patience)
+		w.longestGap = 0
+		handOver(w, old)
+		w.expectGap(2*second, 400*ms)
+		w.expect(w.holder() == old, "it leads again")
+	})
+}
+
+func TestNobodyWaitsForASuccessorThatIsDead(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		successor := w.follower()
+		handOver(w, successor)
+		successor.kill()
+		w.expectGap(4*second, second)
+		successor.start()
+	})
+}
+
+func TestAFollowersTroubleCostsNothing(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		epoch := w.head.Epoch
+		for _, strike := range []fault{kill, powerLoss, pause, isolation, deafness, muteness, exile, failingDisk, cleanStop} {
+			end := strike(w, w.follower())
+			w.runFor(2 * second)
+			end()
+			w.awaitHealth()
+		}
+		w.expectGap(0, 150*ms) // the clients alone leave such gaps
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+	})
+}
+
+func TestASlowBucketDelaysNoWrite(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		epoch := w.head.Epoch
+		for _, n := range w.nodes {
+			n.weather.slowWrites = 2 * second
+		}
+		w.expectGap(20*second, 150*ms)
+		w.expect(w.head.Epoch == epoch, "the lease holds")
+
+		old := w.holder()
+		w.expect(w.head.Tip.Index < w.shown, "confirmed writes are not flushed yet")
+		old.losePower()
+		old.wipeDisk()
+		w.expectGap(10*second, 2*3*second+second) // two puts at their slowest
+		w.clearWeather()
+		old.start()
+	})
+}
+
+func TestWithoutTheBucketWritesStopAndReadsGoOn(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		heal := bucketOutage(w, nil)
+		w.runFor(w.config.Lease + second)
+		shown, reads := w.shown, 0
+		for _, p := range w.processes() {
+			p.read(second, func() { reads++ })
+		}
+		w.runFor(2 * second)
+		w.expect(w.shown == shown && reads == 3, "nothing commits, and every node answers a read")
+		heal()
+		w.awaitService(5*second, w.nodes...)
+	})
+}
+
+func TestAHungUploadDoesNotStallFlushing(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.holder().delayed = delayedPut{"chunks/", time.Minute}
+		w.runFor(2 * second)
+		shown := w.shown
+		w.runFor(w.config.Patience + second)
+		w.expect(w.head.Tip.Index >= shown, "flushing has gone on")
+	})
+}
+
+func TestWritesConfirmedInsideTheHeadOutliveTheOnlyNode(t *testing.T) {
+	p := usualPlan(1, 1)
+	p.requestGap = 100 * ms
+	tell(t, p, func(w *world) {
+		for deadline := w.now + 5*second; w.head.InlineBytes() == 0; w.runFor(10 * ms) {
+			w.expect(w.now < deadline, "the head carries a chunk")
+		}
+		n := w.holder()
+		n.kill()
+		n.wipeDisk()
+		n.start()
+	})
+}
+
+func TestARecordOverwrittenByALatePutIsRepaired(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		n := w.follower()
+		n.kill()
+		n.delayed = delayedPut{"nodes/", 2 * second}
+		n.start()
+		w.runFor(second)
+		n.kill()
+		heal := w.isolate(n)
+		n.start()
+		w.runFor(2 * second)
+		w.expect(n.record != n.process.self, "the record is the dead process's")
+		heal()
+	})
+}
+
+func TestARecordOverwrittenLongAfterTheStartIsRepairedToo(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		n := w.follower()
+		w.idle = true
+		n.kill()
+		// As when a second process is given the name, well between two of the
+		// first one's refreshes: they come after about 100 and 200 seconds.
+		n.delayed = delayedPut{"nodes/", 140 * second}
+		n.start()
+		w.runFor(second)
+		n.kill()
+		n.start()
+		w.runFor(141 * second)
+		w.expect(n.record != n.process.self, "the record is another process's")
+		for _, other := range w.others(n) { // so that they have to read it
+			other.kill()
+			other.start()
+		}
+		w.idle = false
+		w.runFor(second) // only a process that has started can be asked
+		w.awaitService(w.config.Lease+4*second, w.nodes...)
+	})
+}
+
+func TestAClusterShrinksToOneNodeAndGrowsBack(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		for _, voters := range []int{2, 0} {
+			w.holder().losePower()
+			w.runFor(10 * second)
+			w.expect(len(w.head.Voters) == voters && w.now-w.confirmedAt < second, "the rest go on")
+		}
+		for _, n := range w.nodes {
+			n.start()
+		}
+	})
+}
+
+func TestOfTwoVotersAFollowerWaitsJustLongEnoughToLearnThatItIsTheOneCutOff(t *testing.T) {
+	tell(t, usualPlan(2, 3), func(w *world) {
+		epoch, heal := w.head.Epoch, w.isolate(w.follower())
+		w.runFor(10 * second)
+		w.expect(w.head.Epoch == epoch, "a live leader stays")
+		heal()
+		w.awaitHealth()
+		old := w.holder()
+		w.longestGap = 0
+		old.losePower()
+		w.expectGap(6*second, 4500*ms)
+		old.start()
+	})
+}
+
+func TestAllLosePowerAndNothingIsLost(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		for _, n := range w.nodes {
+			n.losePower()
+		}
+		w.nodes[0].wipeDisk()
+		w.nodes[0].start()
+		w.nodes[1].start()
+		epoch := w.head.Epoch
+		w.runFor(2 * w.config.Lease)
+		w.expect(w.head.Epoch == epoch, "they wait for the last disk")
+		w.nodes[2].start()
+		w.runFor(second)
+		w.awaitService(2*second, w.nodes...)
+	})
+}
+
+func TestARollingRestartBarelyShows(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		for _, n := range w.nodes {
+			p := n.process
+			n.stop(n.start)
+			w.awaitHealth()
+			w.expect(p.replica.Left(), "it left cleanly")
+		}
+		w.expectGap(0, 400*ms)
+	})
+}
+
+func TestAStoppedClusterRestartsFromTheBucketAlone(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		stopAll(w)
+		for _, n := range w.nodes {
+			n.wipeDisk()
+			n.start()
+		}
+		w.runFor(second)
+		w.awaitService(2*second, w.nodes...)
+	})
+}
+
+// A chunk that is too large to upload in time would stop the flush for good.
+func TestSmallWritesOverLargeValuesMakeNoHugeChunk(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.config.ChunkBytes, p.requestGap = 32<<10, 25*ms
+	tell(t, p, func(w *world) {
+		w.valueBytes = 24 << 10
+		w.runFor(2 * second)
+		w.valueBytes = 8
+		w.runFor(2 * second)
+	})
+}
