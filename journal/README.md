@@ -169,3 +169,8 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [157](157-the-run-queue.md) Floods, and Go's run queue
 - [158](158-a-review-of-tokens-repeats-and-changed-tests.md) A review of tokens, repeats, JSON over HTTP/2, and the tests that changed with them
 - [172](172-hang-ups-and-shared-connections.md) Hang-ups that nobody read, and one caller's headers on a shared connection
+
+## Bugs
+
+A page for each bug that outside checks of de2a8f9 found, or that we found while mending those: how it showed, its cause, the fix, the test and the cost.
+
