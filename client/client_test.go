@@ -104,6 +104,7 @@ func TestResolveSettlesAnUnknownOutcome(t *testing.T) {
 			}
 			sent <- p
 			giveUp()
+			<-call.Done() // or the answer could reach the client before it has seen its context end
 			return store.Verdict{}, store.ErrUnknown
 		})
 		_, err := silent.Put(ctx, "key", "value")
