@@ -175,3 +175,4 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 A page for each bug that outside checks of de2a8f9 found, or that we found while mending those: how it showed, its cause, the fix, the test and the cost.
 
 - [X18](bug-X18-a-test-that-raced-its-own-cancellation.md) A test that raced its own cancellation
+- [R6](bug-R6-a-write-passed-over.md) A write that waits for a value can starve

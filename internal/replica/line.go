@@ -15,6 +15,14 @@ func (l *line[T]) len() int { return len(l.items) }
 
 func (l *line[T]) push(item T) { l.items = append(l.items, item) }
 
+// peek returns what pop would.
+func (l *line[T]) peek(crowded bool) T {
+	if crowded && !l.newestNext {
+		return l.items[len(l.items)-1]
+	}
+	return l.items[0]
+}
+
 func (l *line[T]) pop(crowded bool) T {
 	if l.newestNext = crowded && !l.newestNext; !l.newestNext {
 		return pop(&l.items)

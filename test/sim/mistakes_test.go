@@ -207,13 +207,15 @@ var mistakes = []mistake{
 	{name: "the oldest retained revision is not searched for a value", seed: 1, edits: []edit{
 		{"archive/values.go", "s.missing(m.FirstRevision(), m.Tip.Revision)", "s.missing(m.FirstRevision()+1, m.Tip.Revision)"}}},
 	{name: "a leader keeps every write that waits for a value", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
-		{"replica/operands.go", "if r.unloadedBytes >= r.WindowBytes {", "if false {"}}},
+		{"replica/operands.go", "r.unloadedBytes-waiting[last].heldBytes >= r.WindowBytes", "false"}}},
 	{name: "a leader loads all values at once", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
 		{"replica/operands.go", "r.operandBytes > 0 && ", "false && "}}},
 
 	// And the bugs that the simulation has found, put back.
 	{name: "a write waits for one value of a busy key after another", story: "TestAWriteThatNeedsTheValuesOfBusyKeys", edits: []edit{
 		{"replica/decide.go", "r.withSuccessors(p.versions)", "p.versions"}}},
+	{name: "a repeat starts loading from nothing", story: "TestAWriteThatNeedsOneSlowLoadAfterAnother", edits: []edit{
+		{"replica/operands.go", "earlier.Request, earlier.at = a.Request, a.at", ""}}},
 	{name: "a write that waits for a value counts as taking up the link", story: "TestAWriteThatWaitsForAValueHoldsUpNoOther", edits: []edit{
 		{"replica/operands.go", "r.reply(a.from, a.Request, Reply{Parked: true})", ""}}},
 	{name: "key leases stand still while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{

@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // coldPlan has nodes whose caches have no value.
@@ -122,4 +126,58 @@ func TestALeaderHoldsFewOfTheWritesThatWaitForValues(t *testing.T) {
 		}
 		w.idle = false
 	})
+}
+
+// Only once the first compare has failed is it known that the second needs its value.
+func TestAWriteThatNeedsOneSlowLoadAfterAnotherIsAnswered(t *testing.T) {
+	for _, loadTime := range []time.Duration{second, 7 * second} {
+		t.Run(fmt.Sprint(loadTime), func(t *testing.T) {
+			p := coldPlan()
+			p.loadTime, p.requestGap = loadTime, 100*ms
+			tell(t, p, func(w *world) {
+				differs := func(key string) []*pb.Compare {
+					w.putCold([]byte(key), 1000)
+					return []*pb.Compare{{Key: []byte(key), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: make([]byte, 1000)}}}
+				}
+				otherwise := &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Compare: differs("cold1")}}}
+				txn := &pb.TxnRequest{Compare: differs("cold0"), Failure: []*pb.RequestOp{otherwise}}
+				answered := false
+				w.holder().process.submit(replica.NewWrite(store.Proposal{Command: store.Command{Kind: store.KindTxn, Txn: txn}}), time.Hour,
+					func(_ store.Verdict, err error) { answered = err == nil })
+				w.runFor(2 * time.Minute)
+				w.expect(answered, "it is answered in two minutes")
+			})
+		})
+	}
+}
+
+// Seeds 7003177 and 7025862 found this. More writes need values than the leader can load,
+// and their clients give up after five seconds. One whose client waits must get its turn.
+func TestAWriteThatHasWaitedLongestForItsValueIsNotPassedOverForEver(t *testing.T) {
+	for _, gap := range []time.Duration{second, 25 * ms} {
+		t.Run(fmt.Sprint("another every ", gap), func(t *testing.T) {
+			p := coldPlan()
+			p.loadTime, p.requestGap, p.config.WindowBytes = second, 100*ms, 8<<10
+			tell(t, p, func(w *world) {
+				key := []byte("cold")
+				w.putCold(key, 1000)
+				differs := func() *write {
+					compare := &pb.Compare{Key: key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: make([]byte, 1000)}}
+					return w.begin(&write{expects: -1, comparesValue: compare, puts: &pb.PutRequest{Key: key}}, false)
+				}
+				busy := true
+				w.every(gap, func() {
+					if busy {
+						pick(w.dice, w.nodes...).process.write(differs(), 5*second)
+					}
+				})
+				w.runFor(5 * second)
+				patient := differs()
+				w.follower().process.write(patient, time.Hour)
+				w.runFor(20 * second) // for which a node holds a client's write
+				w.expect(patient.answered, "the write is answered")
+				busy = false
+			})
+		})
+	}
 }
