@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"encoding/xml"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -61,16 +62,20 @@ func TestUnderRetentionTheBucketLevelsOff(t *testing.T) {
 	}
 	dir := t.TempDir()
 	results := filepath.Join(dir, "retention.json")
-	execute(t, "retention", "--scale=0.001", "--rate=400", "--retention=1s", "--duration=40s", "--warm-up=0s", "--dir", dir, "--json", results,
+	execute(t, "retention", "--scale=0.001", "--rate=400", "--retention=4s", "--duration=60s", "--warm-up=0s", "--dir", dir, "--json", results,
 		"--emulator-flag=--latency=0", "--cairn-flag=--delete-grace=1s", "--cairn-flag=--snapshot-bytes=1")
 	var r report
 	decodeFile(t, results, json.Unmarshal, &r)
 	var put float64
 	for _, s := range r.Retention.Samples {
-		put += s.Bucket.PutBytesPerSecond * 40 / retentionSamples
+		put += s.Bucket.PutBytesPerSecond * 60 / retentionSamples
 	}
-	last := r.Retention.Samples[retentionSamples-1]
-	if last.Bucket.StoredBytes > put/2 || last.HeadBytes > 8<<10 {
-		t.Errorf("of %.0f bytes put, the bucket still holds %.0f, and its head has %d", put, last.Bucket.StoredBytes, last.HeadBytes)
+	// Between deletions the bucket grows by as much as it keeps, so one sample says little. What leaks raises every trough.
+	least, headBytes := math.Inf(1), int64(0)
+	for _, s := range r.Retention.Samples[retentionSamples*2/3:] {
+		least, headBytes = min(least, s.Bucket.StoredBytes), max(headBytes, s.HeadBytes)
+	}
+	if least > put/3 || headBytes > 8<<10 {
+		t.Errorf("of %.0f bytes put, the bucket held at least %.0f in the last third of the run, and its head had %d", put, least, headBytes)
 	}
 }

@@ -176,3 +176,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 
 - [X18](bug-X18-a-test-that-raced-its-own-cancellation.md) A test that raced its own cancellation
 - [R6](bug-R6-a-write-passed-over.md) A write that waits for a value can starve
+- [K10](bug-K10-one-point-of-a-sawtooth.md) A test judged one point of a sawtooth
+- [M6](bug-M6-a-story-that-raced-with-its-watchers.md) The story of a damaged chunk raced with its own watchers
+- [M7](bug-M7-a-head-that-was-read-too-late.md) A test read the old head too late
+- [M8](bug-M8-tests-on-a-starved-machine.md) Tests that a starved machine could fail, and a restart that gave up on its port

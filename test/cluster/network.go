@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"bufio"
+	"bytes"
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -146,7 +148,15 @@ func (c *Cluster) proxy(to *Node) (net.Listener, error) {
 }
 
 func (n *network) listen(address string, serve func(net.Conn)) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	// A child that is being started holds a copy of every socket until it executes its command. So
+	// the listener that was closed at this address a moment ago may still be open.
+	ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
+	defer cancel()
+	var listener net.Listener
+	err := Await(ctx, address+" to be free", func(context.Context) (err error) {
+		listener, err = net.Listen("tcp", address)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -197,8 +207,14 @@ func (n *network) pump(dst, src net.Conn, from func() *Node, to *Node) {
 	}
 }
 
+// lookups bounds the searches of the kernel's table of sockets that run at once. They can starve the
+// relays on a busy machine. The nodes then dial again, and each new connection starts another search.
+var lookups = make(chan struct{}, 8)
+
 // dialler returns the node whose process holds conn's other end, or nil.
 func (c *Cluster) dialler(conn net.Conn) *Node {
+	lookups <- struct{}{}
+	defer func() { <-lookups }()
 	// The kernel's table can skip a row when it changes under a reader.
 	const attempts = 3
 	for range attempts {
@@ -223,7 +239,7 @@ func farSocket(conn net.Conn) string {
 	near := fmt.Sprintf(":%04X", conn.LocalAddr().(*net.TCPAddr).Port)
 	const localColumn, remoteColumn, inodeColumn = 1, 2, 9
 	for rows := bufio.NewScanner(table); rows.Scan(); {
-		if !strings.Contains(rows.Text(), far) {
+		if !bytes.Contains(rows.Bytes(), []byte(far)) {
 			continue
 		}
 		row := strings.Fields(rows.Text())

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -74,7 +75,8 @@ func awaitMetric(t *testing.T, n *cluster.Node, pattern string) {
 
 func TestStatusWorksUntilAndAfterTheLastNodeIsGone(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, cluster.Config{Nodes: 3})
+	// Two runs of the command are compared, so a busy machine must not change the leader between them.
+	c := clustertest.Start(t, cluster.Config{Nodes: 3, Flags: []string{"--leader-timeout", "5s"}})
 	_, err := clustertest.Client(t, c.Endpoints()...).Put(clustertest.Context(t), "key", "value")
 	must(t, err)
 	s := awaitStatus(t, c.BucketURL(), "a flushed write", func(s status.Cluster) bool { return whole(s) && s.Flushed == 2 })
@@ -192,8 +194,11 @@ func TestReadinessSaysWhatIsMissing(t *testing.T) {
 	leader, err := c.Leader(clustertest.Context(t))
 	must(t, err)
 	survivor, other := c.Others(leader)[0], c.Others(leader)[1]
-	leader.Pause()
-	other.Pause()
+	// Pause waits until every thread has stopped. One after the other, that could leave time for a takeover.
+	var pauses sync.WaitGroup
+	pauses.Go(other.Pause)
+	pauses.Go(leader.Pause)
+	pauses.Wait()
 	awaitAnswer(survivor, "waiting for voters")
 
 	must(t, c.Emulator().Set(clustertest.Context(t), emulator.Settings{FailureRate: 1}))

@@ -21,7 +21,8 @@ import (
 
 func TestSlowBucketHoldsUpNoWriteAndItsUnflushedTailSurvivesTheLeader(t *testing.T) {
 	const putLatency = 2 * time.Second
-	tr := begin(t, setup{})
+	// A shared machine stalls a leader for longer than the default timeout. One that waited for a put would still be replaced.
+	tr := begin(t, setup{flags: sized([]string{"--leader-timeout", "1500ms"}, nil)})
 	leader, before := tr.leader(), tr.head()
 	calm := tr.load.Now()
 	time.Sleep(sized(3*time.Second, 20*time.Second))

@@ -20,8 +20,8 @@ const headObject = cluster.Prefix + "/head"
 func TestLeaderPausedPastItsLeaseCommitsAndUploadsNothing(t *testing.T) {
 	const pause = 20 * time.Second
 	tr := begin(t, setup{})
-	leader := tr.pauseLeaderAwaitingAHeadPut()
-	frozen, before := tr.load.Now(), tr.head()
+	leader, before := tr.pauseLeaderAwaitingAHeadPut()
+	frozen := tr.load.Now()
 	tr.load.Deposed(uint64(before.Epoch), frozen)
 	tr.awaitSuccessor(leader)
 	time.Sleep(frozen + pause - tr.load.Now())
@@ -53,7 +53,8 @@ func TestLeaderPausedPastItsLeaseCommitsAndUploadsNothing(t *testing.T) {
 // pauseLeaderAwaitingAHeadPut freezes the leader when it has sent a renewal and
 // has no answer. It will wake to good news that is long out of date. And as it
 // has one put of the head in doubt at a time, no other is past the lease check.
-func (tr *trial) pauseLeaderAwaitingAHeadPut() (leader *cluster.Node) {
+// It also returns a head of that leader's. One that was read after the pause might be its successor's.
+func (tr *trial) pauseLeaderAwaitingAHeadPut() (leader *cluster.Node, before head.Head) {
 	tr.Helper()
 	since := time.Now()
 	awaiting := func() bool {
@@ -62,7 +63,7 @@ func (tr *trial) pauseLeaderAwaitingAHeadPut() (leader *cluster.Node) {
 		})
 	}
 	tr.must(cluster.Await(tr.patience(), "a put of the head", func(context.Context) error {
-		if leader = tr.leader(); awaiting() {
+		if leader, before = tr.leader(), tr.head(); before.Holder.Name == leader.Name && awaiting() {
 			if leader.Pause(); awaiting() {
 				return nil
 			}
@@ -70,7 +71,7 @@ func (tr *trial) pauseLeaderAwaitingAHeadPut() (leader *cluster.Node) {
 		}
 		return errors.New("none is in flight")
 	}))
-	return leader
+	return leader, before
 }
 
 func (tr *trial) bucketLog(since time.Time) []emulator.Request {

@@ -57,7 +57,7 @@ func startJumping(t *testing.T, flags ...string) (*scene, *cluster.Node) {
 	if said, err := exec.Command("go", "build", "-overlay", filepath.Join(dir, "overlay"), "-o", binary, "../../cmd/cairn").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, said)
 	}
-	s.ctx, s.Cluster = clustertest.Context(t), clustertest.Start(t, cluster.Config{Replicas: 1, Flags: flags})
+	s.begin(cluster.Config{Replicas: 1, Flags: flags})
 	n, err := s.NewNode()
 	s.must(err)
 	n.Binary = binary

@@ -44,9 +44,9 @@ func startLoss(t *testing.T, replicas int, flags ...string) *lossScene {
 }
 
 func newLossScene(t *testing.T, config cluster.Config) *lossScene {
-	s := &lossScene{scene: &scene{t: t, ctx: clustertest.Context(t)}, confirmed: map[string]int64{}}
+	s := &lossScene{scene: &scene{t: t}, confirmed: map[string]int64{}}
 	config.Flags = append([]string{"--lease", "3s"}, config.Flags...)
-	s.Cluster = clustertest.Start(t, config)
+	s.begin(config)
 	var err error
 	s.objects, err = s3.Open(s.ctx, s.BucketURL())
 	s.must(err)

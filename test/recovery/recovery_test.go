@@ -33,8 +33,8 @@ type scene struct {
 
 func start(t *testing.T) *scene {
 	t.Parallel()
-	s := &scene{t: t, ctx: clustertest.Context(t)}
-	s.Cluster = clustertest.Start(t, cluster.Config{Nodes: 1, Flags: []string{"--lease", "3s", "--flush-interval", "1h", "--leader-timeout", "2s"}})
+	s := &scene{t: t}
+	s.begin(cluster.Config{Nodes: 1, Flags: []string{"--lease", "3s", "--flush-interval", "1h", "--leader-timeout", "2s"}})
 	// Alone, a node confirms through the bucket.
 	s.put(s.Nodes()[0], "flushed", "")
 	for range 2 {
@@ -47,6 +47,12 @@ func start(t *testing.T) *scene {
 	s.must(err)
 	s.other, s.survivor = s.Others(s.leader)[0], s.Others(s.leader)[1]
 	return s
+}
+
+// begin starts the cluster, and only then the test's deadline: the first to get here builds the binary.
+func (s *scene) begin(config cluster.Config) {
+	s.Cluster = clustertest.Start(s.t, config)
+	s.ctx = clustertest.Context(s.t)
 }
 
 func (s *scene) must(err error) {

@@ -1,0 +1,19 @@
+# M8: tests that a starved machine could fail, and a restart that gave up on its port
+
+A busy machine stalls a process for up to 0.9 s. A review named the tests that this could fail.
+
+| test | whose fault | what was done |
+|---|---|---|
+| Any `Kill` and `Start` in a row | The product's. A node waited one second for the last process's deathwatch to free its ports, and then exited. | It waits ten. `TestAStartingNodeWaitsForAPortThatIsHeldForSomeSeconds` failed before. |
+| Both `TestWithoutTheBucket...`, the full disks, and all that call `killWithUnflushedWrites` | The product's: K1. | Nothing in the tests. |
+| All of `test/recovery` | The deadline began before the binary was built. | It begins once the cluster is up. |
+| `TestSlowBucketHoldsUpNoWrite...` | It allows no takeover, at a leader timeout of 250 ms. | The small run has 1.5 s, which is still less than one of its puts. `-full` is unchanged. |
+| `TestStatusWorksUntilAndAfterTheLastNodeIsGone` | It compares the leader in two runs of the command. | A leader timeout of 5 s. |
+| `TestLeaderPausedPastItsLease...` | It read the head after the pause, and could take the successor's epoch for the deposed one. | It reads the head before, and checks whose it is. |
+| `TestReadinessSaysWhatIsMissing` | A takeover fitted between its two pauses. | They are made together. |
+| The relays of `test/cluster` | Searches of the kernel's sockets starved them. And a child between fork and exec holds a listener that was just closed. | Eight searches at a time, and a listener waits for its address. |
+
+These were left as they are. Each needs a stall of a second or more at one moment, and none has been seen to fail so: `TestLosingAMajorityOfDisksStopsWritesUntilTheyReturn`, `TestTheSurvivorsLogIsKept`,
+`TestWhatWasGivenUpNeverComesBack`, `TestOldDisksAreHarmless` and `TestALargeDeletionTakesOneRevisionOnEveryNode`.
+
+**Cost.** A node whose port really is another's takes ten seconds to say so.
