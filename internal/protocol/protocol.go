@@ -158,6 +158,8 @@ type Machine struct {
 	vacancy *vacancy
 	source  *source
 	lostAt  Instant // when silence will mean that the leader is lost
+	// lateSince is when the leader became late, or 0 if it has been heard since.
+	lateSince Instant
 
 	attempts  uint64  // numbers takeovers
 	successor string  // whom this process, resigning, asked to go first
@@ -237,6 +239,7 @@ func (m *Machine) Settle() {
 	if m.leader != nil {
 		m.leader.settle()
 	}
+	m.noteLateness()
 	if m.leader == nil {
 		m.acknowledge()
 		m.fillVacancy()

@@ -89,7 +89,7 @@ func (m *Machine) Status() Status {
 		s.HeadLost, s.WaitingFor = m.halt.loss, "an operator, because "+m.halt.loss.Error()
 	case l != nil:
 		s.Leading, s.Standing = l.serving(), l.standing
-		if l.ailing() && !l.quorate() {
+		if l.ailing() && !l.vouchable() {
 			s.Leader, s.WaitingFor = "", "the bucket or a quorum: this node may have been deposed"
 		}
 		for _, p := range m.peers {

@@ -38,9 +38,12 @@ func (w *world) auditor() *archive.Archive {
 // weather is what happens to one node's requests.
 type weather struct {
 	outages     int // the faults that stop them all
+	refusesPuts bool
 	slowWrites  time.Duration
 	slowReplies time.Duration
 	flaky       float64 // the chance that one fails, lands late or loses its reply
+	// sparesRecord exempts the puts of the node's record from all of this.
+	sparesRecord bool
 }
 
 func (n *node) cutFromBucket() (heal func()) {
@@ -109,6 +112,8 @@ func request[T any](r remote, ctx context.Context, writes bool, land func() (T, 
 	switch {
 	case weather.outages > 0:
 		took, lands, answers = w.between(10*ms, requestTimeout), false, false
+	case writes && weather.refusesPuts:
+		lands, answers = false, false
 	case w.chance(weather.flaky):
 		lands, answers = w.chance(0.7), false
 		if w.chance(0.5) {
@@ -163,6 +168,12 @@ func (r remote) Put(ctx context.Context, name string, data []byte, cond bucket.C
 		r.p.w.after(n.delayed.by, func() { _, _ = r.p.landPut(name, data, cond) })
 		n.delayed.prefix = ""
 		return "", errors.Join(errUnavailable, r.p.sleep(ctx, requestTimeout))
+	}
+	if r.p.node.weather.sparesRecord && strings.HasPrefix(name, "nodes/") {
+		if err := r.p.sleep(ctx, r.p.w.bucketLatency); err != nil {
+			return "", err
+		}
+		return r.p.landPut(name, data, cond)
 	}
 	return request(r, ctx, true, func() (string, error) { return r.p.landPut(name, data, cond) })
 }

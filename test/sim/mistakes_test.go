@@ -57,7 +57,7 @@ var mistakes = []mistake{
 		{"protocol/takeover.go", "r.HoldsTip && ", ""}}},
 	{name: "no phase with both voter sets", seed: 1647, edits: []edit{
 		{"protocol/lead.go", "held = min(held, l.held(l.change.voters))", ""},
-		{"protocol/vouch.go", " && (l.change == nil || l.vouchedBy(l.change.voters, w))", ""}}},
+		{"protocol/vouch.go", " && (!l.changeInDoubt() || l.vouchedBy(l.change.voters, w))", ""}}},
 	{name: "new voters need not hold the log", seed: 1270, edits: []edit{
 		{"protocol/flush.go", " && max(tip, l.held(l.change.voters)) >= l.change.through", ""}}},
 	{name: "rule c with only r answers", seed: 1319, edits: []edit{
@@ -69,7 +69,7 @@ var mistakes = []mistake{
 	{name: "rule b without having led", story: "TestAHolderThatNeverLedDoesNotCloseItsEpochAlone", edits: []edit{
 		{"protocol/takeover.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
 	{name: "a timed read while leaving bucket mode", story: "TestALeaseVouchesForNoReadWhileLeavingBucketMode", edits: []edit{
-		{"protocol/vouch.go", "(l.change == nil || l.vouchedBy(", "(l.change == nil || len(l.head.Voters) == 0 || l.vouchedBy("}}},
+		{"protocol/vouch.go", "(!l.changeInDoubt() || l.vouchedBy(", "(!l.changeInDoubt() || len(l.head.Voters) == 0 || l.vouchedBy("}}},
 	{name: "a lease timed from a retry", seed: 42, edits: []edit{
 		{"protocol/lease.go", "p.sendAt = m.now + m.Patience", "p.sendAt, p.firstSent = m.now+m.Patience, m.now"}}},
 	{name: "a winner whose reply came late leads anyway", story: "TestAWinnerThatHasSealedItsEpochDoesNotLead", edits: []edit{
@@ -188,6 +188,8 @@ var mistakes = []mistake{
 		{"protocol/protocol.go", "ok && a.Epoch < m.epoch", "ok && a.Epoch < 0"}}},
 	{name: "a takeover without voters drops its own log", story: "TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds", edits: []edit{
 		{"protocol/takeover.go", "own := m.log.last()", "if a.closedBy == byBucketOnly { a.tip, a.have = m.head.Tip, m.head.Tip; return }; own := m.log.last()"}}},
+	{name: "a read of the head passes for a trial of the bucket", story: "TestALeaderThatCannotBeReplacedIsNotDeposed/stall_for_1s.*puts", edits: []edit{
+		{"protocol/trial.go", "m.landedSent >= m.lateSince && m.now < m.landedAt+m.Silence", "m.headReads.answered >= m.lateSince"}}},
 	{name: "only the bucket can clear a stall", story: "TestALeaderThatKeepsStallingGoesOnFlushingToASlowBucket", edits: []edit{
 		{"protocol/lead.go", "l.clearStall()", ""}}},
 

@@ -87,7 +87,7 @@ func winUnawares(w *world) (old, winner, rival *node) {
 	heal := w.cut([]*node{old}, []*node{winner})
 	w.runFor(200 * ms)
 	old.process.pause()
-	winner.weather.slowReplies, rival.weather.slowWrites = ages, ages
+	winner.weather, rival.weather = weather{slowReplies: ages, sparesRecord: true}, weather{slowWrites: ages, sparesRecord: true}
 	w.runFor(4 * w.config.Patience)
 	heal()
 	w.expect(w.holder() == winner && winner.process.replica.Route().Leader == "", "the winner does not know")

@@ -260,8 +260,17 @@ func TestARecordOverwrittenByALatePutIsRepaired(t *testing.T) {
 }
 
 func TestARecordOverwrittenLongAfterTheStartIsRepairedToo(t *testing.T) {
-	tell(t, usualPlan(3, 3), func(w *world) {
+	t.Run("a voter's", func(t *testing.T) { overwriteRecordLate(t, 3) })
+	// A voter that has lost the leader writes its record anyway, as a trial of the bucket.
+	t.Run("a learner's", func(t *testing.T) { overwriteRecordLate(t, 4) })
+}
+
+func overwriteRecordLate(t *testing.T, nodes int) {
+	tell(t, usualPlan(nodes, 3), func(w *world) {
 		n := w.follower()
+		if i := slices.IndexFunc(w.nodes, func(n *node) bool { return !w.head.Voters.Names(n.name) }); i >= 0 {
+			n = w.nodes[i]
+		}
 		w.idle = true
 		n.kill()
 		// As when a second process is given the name, well between two of the

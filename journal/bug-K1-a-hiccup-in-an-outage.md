@@ -1,0 +1,31 @@
+# K1, R5, P2: a hiccup while the bucket is down
+
+**How it showed.** With the bucket down, one stall of the leader, or one reset of its streams, ended all linearizable reads and new watches on three
+healthy nodes until the bucket was back. Writes stopped before the lease did. The stories of full disks and of outages failed by chance.
+
+**Cause.** The followers sealed the epoch without knowing whether a successor could be had, and a seal cannot be undone.
+
+**Fix.** Nobody asks for seals unless a put of its own record, sent since the leader became late, has just landed (`protocol/trial.go`).
+A put of the record that hangs is repeated after three seconds. Two smaller causes went with it:
+
+- A change of voters that no put names yet counted for reads. If full disks made the leader set out to do without voters, reads stopped with the lease.
+- A leader kept the petition of a process that had since restarted, and could not read the newer record. This was found by reading, and has no test.
+
+**What would not do.** A read of the head misses a bucket that refuses only puts, and is now a planted mistake. The leader's word that it ails comes
+five seconds into an outage at the earliest. A broken stream is no sign of death, since a reset looks the same. A refused connection is.
+
+**Tests.** `TestALeaderThatCannotBeReplacedIsNotDeposed` and `TestWithoutTheBucketReadsGoOnThoughTheLogHasFilledTheDisks`, in `test/sim`.
+The original reproductions pass, in the simulation and with real processes. `winUnawares` now spares the puts of records, or its scene would not arise.
+The story of a record that is overwritten late also runs with a learner, because a voter's trial now mends the record too.
+
+**Cost.** A put of the record when the leader is 83 ms late, at most two a second. These are the simulation's median gaps in the writes:
+
+| the leader | before | after |
+|---|---|---|
+| is killed (no trial is made) | 88 ms | 102 ms |
+| goes silent, and a put takes 100 ms | 345 ms | 367 ms |
+| goes silent, and a put takes 2 s | 2.4 s | 3.6 s |
+
+A killed leader behind something that accepts connections for it costs one put more.
+
+**What is left.** Reads wait for the bucket if the leader dies or its address refuses connections, or if the bucket fails between a trial and the bid.
