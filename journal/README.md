@@ -181,3 +181,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [M7](bug-M7-a-head-that-was-read-too-late.md) A test read the old head too late
 - [M8](bug-M8-tests-on-a-starved-machine.md) Tests that a starved machine could fail, and a restart that gave up on its port
 - [K1, R5, P2](bug-K1-a-hiccup-in-an-outage.md) A hiccup while the bucket is down
+- [V1, V5](bug-V1-a-value-is-known-by-its-key.md) A value is known by its key and revision

@@ -3,8 +3,10 @@ package archive
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/bucket"
@@ -320,5 +323,63 @@ func TestALargeSnapshotWaitsForMoreChunks(t *testing.T) {
 		if got := p.isDue(head.Snapshot{Weight: c.snapshot}, c.chunks, c.weight, c.entries); got != c.want {
 			t.Errorf("%+v: got %t", c, got)
 		}
+	}
+}
+
+// valueWithSum returns size bytes that begin with text and have that xxhash64. Each step of the
+// hash can be undone, so the last eight bytes can make it anything. size is 8 more than a multiple of 32.
+func valueWithSum(text string, size int, sum uint64) []byte {
+	const p1, p2, p3, p4 = 11400714785074694791, 14029467366897019727, 1609587929392839161, 9650029242287828579
+	inverse := func(odd uint64) uint64 {
+		x := odd
+		for range 6 {
+			x *= 2 - odd*x
+		}
+		return x
+	}
+	beforeLastWord := func(h uint64) uint64 {
+		h = (h ^ h>>32) * inverse(p3)
+		h = (h ^ h>>29 ^ h>>58) * inverse(p2)
+		return bits.RotateLeft64(((h^h>>33)-p4)*inverse(p1), -27)
+	}
+	value := append([]byte(text+strings.Repeat(" ", size-8-len(text))), make([]byte, 8)...)
+	mixed := beforeLastWord(xxhash.Sum64(value)) ^ beforeLastWord(sum)
+	binary.LittleEndian.PutUint64(value[size-8:], bits.RotateLeft64(mixed*inverse(p1), -31)*inverse(p2))
+	if xxhash.Sum64(value) != sum {
+		panic("the value has another sum")
+	}
+	return value
+}
+
+func TestValuesWithOneChecksumAreToldApart(t *testing.T) {
+	l := newLeader(t, Options{}, Policy{})
+	const sum = 1
+	for i, v := range []struct {
+		key  string
+		size int
+	}{{"a", 1000}, {"b", 1000}, {"c", 520}, {"b", 1000}} {
+		l.do(store.Put(&pb.PutRequest{Key: []byte(v.key), Value: valueWithSum(fmt.Sprint(i), v.size, sum)}))
+	}
+	// The snapshot lacks the first version of b, which must come from its chunk.
+	s := l.takeSnapshot()
+	l.wantValues(l.reader(), l.retainedVersions()...)
+	_ = l.Amend(l.ctx, head.Amendment{Snapshots: []head.Snapshot{s}, Floor: s.At})
+	l.wantValues(l.reader(), l.retainedVersions()...)
+	l.wantSound()
+}
+
+// The loader calls a lost value compacted once its key has changed.
+func TestSnapshotsResumeOnceTheKeyOfALostValueIsDeleted(t *testing.T) {
+	l := newLeader(t, Options{}, Policy{SnapshotBytes: 1})
+	l.put("k", 1000)
+	l.flush()
+	l.failLoad = store.Compacted
+	if err := l.keeper.Step(l.ctx); err == nil || l.retained != 0 {
+		t.Fatalf("the snapshot that needs the value goes on: %v", err)
+	}
+	l.failLoad, l.now = nil, l.now.Add(snapshotRest)
+	l.do(store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte("k")}))
+	if l.run(1, 0); len(l.head.Snapshots) != 1 || l.head.Snapshots[0].At != l.head.Tip {
+		t.Errorf("the snapshots are %v", l.head.Snapshots)
 	}
 }

@@ -55,8 +55,8 @@ func (v Value) Bytes() []byte {
 	return v.bytes
 }
 
-// A ValueID names a large value, and is enough to check any bytes that claim to be it.
-// So the places that hold values need not be trusted.
+// A ValueID names a large value by the change that wrote it, and is enough to detect damage to
+// its bytes. Nothing may be looked up by Size and Sum alone: a client can choose both.
 type ValueID struct {
 	Revision int64  // that wrote it
 	Ordinal  uint32 // of its change, among those of that revision
@@ -64,7 +64,7 @@ type ValueID struct {
 	Sum      uint64 // the xxhash64 of its bytes
 }
 
-// Matches reports whether b is the value that id names.
+// Matches reports whether b, which was stored as the value that id names, is undamaged.
 func (id ValueID) Matches(b []byte) bool { return len(b) == int(id.Size) && xxhash.Sum64(b) == id.Sum }
 
 func (id ValueID) String() string {

@@ -41,8 +41,8 @@ func TestAnAlteredHeadIsRefused(t *testing.T) {
 		want     error
 	}{
 		{`"epoch":2`, `"epoch":3`, codec.ErrCorrupt},
-		{`"format":4`, `"format":3`, codec.ErrUnknownVersion},
-		{`"format":4`, `"format":5`, codec.ErrUnknownVersion},
+		{`"format":5`, `"format":4`, codec.ErrUnknownVersion},
+		{`"format":5`, `"format":6`, codec.ErrUnknownVersion},
 		{`}}`, ``, codec.ErrCorrupt},
 	} {
 		if _, err := Decode(bytes.Replace(h.Encode(), []byte(c.from), []byte(c.to), 1)); !errors.Is(err, c.want) {

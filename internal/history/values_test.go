@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -123,6 +124,24 @@ func TestAReplacedValueThatTheBucketHasDroppedIsCompacted(t *testing.T) {
 	if err := n.History.Load(t.Context(), []*entry.KeyValue{old}); !errors.Is(err, store.Compacted) {
 		t.Fatal(err)
 	}
+}
+
+// That is how a keeper knows to give up its snapshot.
+func TestALiveValueThatTheBucketHasDroppedIsNotRetained(t *testing.T) {
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+	n.Put("a", strings.Repeat("x", 1000))
+	n.Flush()
+	n.Put("b", "")
+	n.Flush()
+	n.Away(func() {
+		n.Put("a", "")
+		n.Flush()
+		n.Expire(n.Put("b", ""))
+		live := n.History.Current().Get([]byte("a"))
+		if err := n.History.Load(t.Context(), []*entry.KeyValue{live}); !errors.Is(err, archive.ErrNotRetained) {
+			t.Error(err)
+		}
+	})
 }
 
 func TestReplacedValuesLeaveTheDiskUnlessTheyAreRetained(t *testing.T) {

@@ -1,0 +1,17 @@
+# V1, V5: A value is known by its key and revision
+
+**How it showed.** A user put a value with the length and the xxhash64 of one that it could only read. After the next snapshot, a node with an
+empty disk served the forgery (V1). With the same checksum and another length the first value could not be found, `cairn restore` failed, and a
+leader that lacked it took no more snapshots, even after the key was deleted (V5).
+
+**Cause.** A snapshot's block held bare values, told apart by checksum. And the keeper gave up a snapshot only on an error that the real loader
+never returned, so it tried the same old state for ever.
+
+**Fix.** The block has each value's key and revision, and a reader picks by those. The other places were read for the same mistake: chunks, recent
+records, the cache and a write's operands all go by the revision and the ordinal of the change, which no two values share.
+The loader's errors for a lost value now end the snapshot, and the next begins from a newer state.
+
+**Tests.** `TestValuesWithOneChecksumAreToldApart` and `TestSnapshotsResumeOnceTheKeyOfALostValueIsDeleted` in `internal/archive`, and
+`TestALiveValueThatTheBucketHasDroppedIsNotRetained` in `internal/history`. Both original reproductions, with real processes, pass.
+
+**Cost.** The bucket has version 5 and its sections version 4. A snapshot holds the key of each large value twice, before compression.
