@@ -182,3 +182,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [M8](bug-M8-tests-on-a-starved-machine.md) Tests that a starved machine could fail, and a restart that gave up on its port
 - [K1, R5, P2](bug-K1-a-hiccup-in-an-outage.md) A hiccup while the bucket is down
 - [V1, V5](bug-V1-a-value-is-known-by-its-key.md) A value is known by its key and revision
+- [W2](bug-W2-long-keys-that-came-and-went.md) Long keys that came and went

@@ -27,7 +27,7 @@ func (o *Options) spanBytes() int64 { return o.TransferBytes / 64 }
 func (o *Options) packerBytes() int64 { return int64(o.partBytes()) * 3 / 2 }
 
 // mergeBytes bounds the indexes that one fold merges, and the footers that it takes
-// in. They grow several times when they are decoded.
+// in, by their keysCost.
 func (o *Options) mergeBytes() int64 { return min(o.TransferBytes, DefaultTransferBytes) / 16 }
 
 // decodeAhead is how many chunks a restore is decoding, or has decoded before their

@@ -143,7 +143,7 @@ func (a *Archive) identifyChunk(ctx context.Context, o bucket.Object) (head.Chun
 }
 
 // readFooter finds a chunk's footer by its trailer, without help from the head.
-func (a *Archive) readFooter(ctx context.Context, o object, objectBytes int64) (c head.Chunk, keys keyList, err error) {
+func (a *Archive) readFooter(ctx context.Context, o object, objectBytes int64) (c head.Chunk, keys section, err error) {
 	end := max(objectBytes-trailerBytes, 0)
 	err = a.retry(ctx, func() error {
 		trailer, err := a.read(ctx, o, end, trailerBytes)
@@ -162,7 +162,7 @@ func (a *Archive) readFooter(ctx context.Context, o object, objectBytes int64) (
 		if err != nil {
 			return err
 		}
-		footer, err := decodeFooter(sections[0], objectBytes)
+		footer, err := decodeFooter(sections, objectBytes)
 		if err == nil {
 			c, keys = footer.chunks[0].Chunk, footer.keys
 		}

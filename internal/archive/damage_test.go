@@ -238,7 +238,7 @@ func FuzzTables(f *testing.F) {
 	f.Add(appendIndexTable(nil, t))
 	f.Add(t.chunks[0].append(entry.AppendPosition(nil, t.chunks[0].After)))
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		_, _ = decodeFooter(must(splitSections("", 0, appendSection(nil, "", raw)))[0], 0)
+		_, _ = decodeFooter(must(splitSections("", 0, appendSection(appendSection(nil, "", raw), "", nil))), 0)
 		if table, err := decodeIndexTable(raw); err == nil {
 			again := must(decodeIndexTable(appendIndexTable(nil, table)))
 			if !slices.Equal(again.chunkList(), table.chunkList()) || !slices.Equal(again.earlier, table.earlier) {

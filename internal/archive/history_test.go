@@ -5,15 +5,19 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 func TestAnyRangeOfRevisionsCanBeRead(t *testing.T) {
@@ -146,4 +150,47 @@ func TestReadNodesFindsNewcomersAndSkipsWhatItCannotRead(t *testing.T) {
 	if _, err := l.archive.ReadNodes(l.ctx, l.head.Cluster, []string{"a"}); err == nil {
 		t.Fatal("an outage passed for an empty directory")
 	}
+}
+
+// Keys with a long common ending take almost no room in the bucket, and all their length in memory.
+func TestKeysThatCompressWellAreBudgetedByTheirLength(t *testing.T) {
+	const keyBytes, chunks, transferBytes = 100_000, 100, 1 << 20
+	l := newLeader(t, Options{TransferBytes: transferBytes}, Policy{FoldChunks: 1, SnapshotBytes: 1 << 30})
+	var revisions []int64
+	for i := range chunks {
+		l.do(store.Put(&pb.PutRequest{Key: append(key(i), make([]byte, keyBytes)...)}))
+		l.flush()
+		revisions = append(revisions, l.head.Tip.Revision)
+	}
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	must(l.reader().Blocks(l.ctx, l.head.Manifest, revisions))
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > chunks*keyBytes/4 {
+		t.Errorf("finding the blocks took %d bytes", after.TotalAlloc-before.TotalAlloc)
+	}
+
+	// The reader is held up at the first list, and must not unpack all the others meanwhile.
+	synctest.Test(t, func(t *testing.T) {
+		l.bucket.intercept(func(_, name string) error {
+			if name == ChunkName(l.head.Chunks[0]) {
+				synctest.Wait()
+				return ErrGone
+			}
+			return nil
+		})
+		defer l.bucket.intercept(nil)
+		requests := l.bucket.count(func() { _ = l.reader().Keys(t.Context(), l.head.Manifest, 2, l.head.Tip.Revision, nil) })
+		if requests["get"]*keyBytes > transferBytes {
+			t.Errorf("%d lists were read at once", requests["get"])
+		}
+	})
+
+	for len(l.head.Chunks) > 0 {
+		l.run(1, 0)
+		if keys := must(l.archive.keys(l.ctx, source{index: l.head.Index})); len(keys) > transferBytes/2 {
+			t.Fatalf("one fold took in %d bytes of keys", len(keys))
+		}
+	}
+	l.wantSound()
 }

@@ -35,6 +35,14 @@ type source struct {
 
 func (s source) isIndex() bool { return s.index != head.Index{} }
 
+// keysCost is what budgets count for s's table and keys. They take up to three times that, packed and unpacked.
+func (s source) keysCost() int64 {
+	if s.isIndex() {
+		return max(s.index.Bytes, s.index.KeysWeight/2)
+	}
+	return max(s.chunk.Bytes-s.chunk.Footer, s.chunk.KeysWeight/2)
+}
+
 // sources returns those of m's that want picks, oldest first.
 func (a *Archive) sources(ctx context.Context, m head.Manifest, want filter) ([]source, error) {
 	want = want.above(m)
@@ -108,7 +116,7 @@ func (a *Archive) table(ctx context.Context, s source) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, err := s.decodeTable(sections[0])
+	t, err := s.decodeTable(sections)
 	if err != nil {
 		return nil, a.damaged(o.name, err)
 	}
@@ -117,7 +125,7 @@ func (a *Archive) table(ctx context.Context, s source) (*table, error) {
 }
 
 // decodeTable also checks the table against what the head said of it.
-func (s source) decodeTable(packed section) (*table, error) {
+func (s source) decodeTable(packed []section) (*table, error) {
 	mismatch := fmt.Errorf("%w: it covers other entries than it should", codec.ErrCorrupt)
 	if !s.isIndex() {
 		t, err := decodeFooter(packed, s.chunk.Bytes)
@@ -126,7 +134,7 @@ func (s source) decodeTable(packed section) (*table, error) {
 		}
 		return t, err
 	}
-	raw, err := packed.unpack(nil)
+	raw, err := packed[0].unpack(nil)
 	if err != nil {
 		return nil, err
 	}
@@ -137,20 +145,27 @@ func (s source) decodeTable(packed section) (*table, error) {
 	return t, err
 }
 
+// keys unpacks s's list, for which the caller has counted s.keysCost.
 func (a *Archive) keys(ctx context.Context, s source) (keyList, error) {
-	if !s.isIndex() {
+	var (
+		o      object
+		packed section
+	)
+	if s.isIndex() {
+		o = a.indexObject(s.index)
+		sections, err := a.fetchCached(ctx, o, s.index.Keys, s.index.Bytes-s.index.Keys)
+		if err != nil {
+			return nil, err
+		}
+		packed = sections[0]
+	} else {
 		t, err := a.table(ctx, s)
 		if err != nil {
 			return nil, err
 		}
-		return t.keys, nil
+		o, packed = chunkObject(s.chunk), t.keys
 	}
-	o := a.indexObject(s.index)
-	sections, err := a.fetchCached(ctx, o, s.index.Keys, s.index.Bytes-s.index.Keys)
-	if err != nil {
-		return nil, err
-	}
-	raw, err := sections[0].unpack(nil)
+	raw, err := packed.unpack(nil)
 	if err != nil {
 		return nil, a.damaged(o.name, err)
 	}

@@ -18,9 +18,8 @@ type table struct {
 	// Only the newest index's list counts.
 	earlier []head.Index
 	chunks  []layout
-	// keys is set in a footer. An index's keys are a section of their own,
-	// because few readers want them.
-	keys keyList
+	// keys is set in a footer. It stays packed, because few readers want it and it can be huge.
+	keys section
 
 	parts       []partLayout // of a snapshot
 	valueBlocks []valueBlock // of a part
@@ -80,7 +79,7 @@ func (l *layout) block(i int) Block {
 // chunk's own footer cannot know.
 func (l *layout) append(b []byte) []byte {
 	b = entry.AppendPosition(b, l.Last)
-	b = appendNumbers(b, int64(l.Cluster), int64(l.Epoch), l.Wall, l.Weight, l.Summary, l.Footer, int64(l.Omitted), int64(len(l.blocks)))
+	b = appendNumbers(b, int64(l.Cluster), int64(l.Epoch), l.Wall, l.Weight, l.Summary, l.Footer, l.KeysWeight, int64(l.Omitted), int64(len(l.blocks)))
 	for i := range l.blocks {
 		block := l.block(i)
 		b = appendNumbers(b, block.Last-block.After, block.Bytes)
@@ -90,15 +89,16 @@ func (l *layout) append(b []byte) []byte {
 
 func readLayout(r *codec.Reader, after entry.Position) layout {
 	l := layout{Chunk: head.Chunk{
-		After:   after,
-		Last:    entry.ReadPosition(r),
-		Cluster: r.Uvarint(),
-		Epoch:   entry.Epoch(r.Uvarint()),
-		Wall:    int64(r.Uvarint()),
-		Weight:  int64(r.Uvarint()),
-		Summary: int64(r.Uvarint()),
-		Footer:  int64(r.Uvarint()),
-		Omitted: r.Uvarint(),
+		After:      after,
+		Last:       entry.ReadPosition(r),
+		Cluster:    r.Uvarint(),
+		Epoch:      entry.Epoch(r.Uvarint()),
+		Wall:       int64(r.Uvarint()),
+		Weight:     int64(r.Uvarint()),
+		Summary:    int64(r.Uvarint()),
+		Footer:     int64(r.Uvarint()),
+		KeysWeight: int64(r.Uvarint()),
+		Omitted:    r.Uvarint(),
 	}}
 	l.blocks = make([]blockEnd, r.Count())
 	end := blockEnd{revision: after.Revision}
@@ -118,7 +118,7 @@ func readLayout(r *codec.Reader, after entry.Position) layout {
 //	position  that the first index or chunk follows
 //	uvarint   number of earlier indexes, and for each:
 //	  position  last
-//	  uvarints  cluster, epoch, serial, level, wall, offset of keys, bytes
+//	  uvarints  cluster, epoch, serial, level, wall, offset of keys, bytes, weight of keys
 //	uvarint   number of chunks, and for each its layout and its bytes
 //
 // Each item starts where the one before it ends, so a gap cannot be written down.
@@ -130,7 +130,7 @@ func appendIndexTable(b []byte, t *table) []byte {
 	b = appendNumbers(entry.AppendPosition(b, after), int64(len(t.earlier)))
 	for _, x := range t.earlier {
 		b = entry.AppendPosition(b, x.Last)
-		b = appendNumbers(b, int64(x.Cluster), int64(x.Epoch), int64(x.Serial), int64(x.Level), x.Wall, x.Keys, x.Bytes)
+		b = appendNumbers(b, int64(x.Cluster), int64(x.Epoch), int64(x.Serial), int64(x.Level), x.Wall, x.Keys, x.Bytes, x.KeysWeight)
 	}
 	b = appendNumbers(b, int64(len(t.chunks)))
 	for _, l := range t.chunks {
@@ -145,15 +145,16 @@ func decodeIndexTable(raw []byte) (*table, error) {
 	after := entry.ReadPosition(&r)
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		x := head.Index{
-			After:   after,
-			Last:    entry.ReadPosition(&r),
-			Cluster: r.Uvarint(),
-			Epoch:   entry.Epoch(r.Uvarint()),
-			Serial:  r.Uvarint(),
-			Level:   int(r.Uvarint()),
-			Wall:    int64(r.Uvarint()),
-			Keys:    int64(r.Uvarint()),
-			Bytes:   int64(r.Uvarint()),
+			After:      after,
+			Last:       entry.ReadPosition(&r),
+			Cluster:    r.Uvarint(),
+			Epoch:      entry.Epoch(r.Uvarint()),
+			Serial:     r.Uvarint(),
+			Level:      int(r.Uvarint()),
+			Wall:       int64(r.Uvarint()),
+			Keys:       int64(r.Uvarint()),
+			Bytes:      int64(r.Uvarint()),
+			KeysWeight: int64(r.Uvarint()),
 		}
 		t.earlier, after = append(t.earlier, x), x.Last
 	}

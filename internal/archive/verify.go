@@ -138,8 +138,10 @@ func (v *verifier) checkHistory(ctx context.Context, chunks []head.Chunk) error 
 		if o.err == nil {
 			records, o.err = v.decodeChunk(o.Chunk, o.blocks)
 		}
-		if o.err == nil && !bytes.Equal(o.keys, keysOf(records)) {
-			records, o.err = nil, disagrees(ChunkName(o.Chunk), "its own footer")
+		if o.err == nil {
+			if keys, err := o.keys.unpack(nil); err != nil || !bytes.Equal(keys, keysOf(records)) {
+				records, o.err = nil, disagrees(ChunkName(o.Chunk), "its own footer")
+			}
 		}
 		if o.err != nil {
 			if err := v.checkSnapshots(ctx, o.After.Index); err != nil {
@@ -167,11 +169,11 @@ func (v *verifier) checkHistory(ctx context.Context, chunks []head.Chunk) error 
 type downloadedChunk struct {
 	head.Chunk
 	blocks []Packed
-	keys   keyList // as its footer has them
+	keys   section // as its footer has them
 	err    error
 }
 
-func (v *verifier) downloadAndCheckChunk(ctx context.Context, c head.Chunk) ([]Packed, keyList, error) {
+func (v *verifier) downloadAndCheckChunk(ctx context.Context, c head.Chunk) ([]Packed, section, error) {
 	blocks, err := v.DownloadChunk(ctx, c, nil)
 	if err == nil && hasSummaries(c) {
 		// Summaries that lead to the same last checksum as the entries are those of the entries.

@@ -41,6 +41,8 @@ type Chunk struct {
 	Summary int64 `json:"summary"`
 	Footer  int64 `json:"footer"`
 	Bytes   int64 `json:"bytes"`
+	// KeysWeight is the size of its list of keys, uncompressed. That can be thousands of times its stored size.
+	KeysWeight int64 `json:"keys_weight"`
 	// Omitted is a hash of which previous values its writer did not have at hand, or 0
 	// if it had all. It is part of the name, so one name never stands for two objects.
 	Omitted uint64 `json:"omitted,string,omitempty"`
@@ -83,6 +85,8 @@ type Index struct {
 	Wall    int64          `json:"wall"` // of the last entry
 	Keys    int64          `json:"keys"` // the offset at which its list of chunks ends
 	Bytes   int64          `json:"bytes"`
+	// KeysWeight is as a Chunk's.
+	KeysWeight int64 `json:"keys_weight"`
 }
 
 // A Snapshot names the objects that hold the whole state at one entry.
