@@ -17,6 +17,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 func (f fixture) locks() v3lockpb.LockClient { return v3lockpb.NewLockClient(f.ActiveConnection()) }
@@ -156,5 +157,87 @@ func TestACallThatGivesUpDoesNotFreeALockThatAnotherWithItsLeaseHolds(t *testing
 	f.server.Stop(context.Background()) // waits for the withdrawal
 	if f.node.History.Current().Keys() != 1 {
 		t.Error("the holder's key is gone")
+	}
+}
+
+// abandonCampaign makes a call at another server of f's store, and gives up while its write is on the
+// way to the leader. The function that it returns lets the write land, and waits for the call to end.
+func (f fixture) abandonCampaign(t *testing.T, r *v3electionpb.CampaignRequest) (land func()) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	release := make(chan struct{})
+	slow := serveFaulty(t, apitest.Faulty{Node: f.node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		giveUp()
+		<-release
+		return f.node.Submit(ctx, p)
+	}}, etcdapi.Options{})
+	_, _ = v3electionpb.NewElectionClient(slow.ActiveConnection()).Campaign(ctx, r)
+	must(slow.Get(t.Context(), "any")) // which arrives after the cancellation
+	return func() {
+		close(release)
+		slow.server.Stop(context.Background())
+	}
+}
+
+func TestACallThatGaveUpDoesNotTakeThePlaceOfItsRepeatThoughItLandsLater(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	held, r := must(f.locks().Lock(ctx, f.lockRequest())), f.lockRequest()
+	land := f.abandonCampaign(t, &v3electionpb.CampaignRequest{Name: r.Name, Lease: r.Lease})
+	repeat := f.contend(ctx, r)
+	land()
+	must(f.locks().Unlock(ctx, &v3lockpb.UnlockRequest{Key: held.Key}))
+	if err := <-repeat; err != nil {
+		t.Errorf("a waiter whose lease lives was told: %v", err)
+	}
+}
+
+func TestACampaignThatGaveUpDoesNotOverwriteWhatItsRepeatHasProclaimed(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	elections := v3electionpb.NewElectionClient(f.ActiveConnection())
+	r := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(must(f.Grant(ctx, 60)).ID), Value: []byte("starting")}
+	land := f.abandonCampaign(t, r)
+	won := must(elections.Campaign(ctx, r))
+	must(elections.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: won.Leader, Value: []byte("ready")}))
+	land()
+	if got := must(elections.Leader(ctx, &v3electionpb.LeaderRequest{Name: r.Name})).Kv.Value; string(got) != "ready" {
+		t.Errorf("the winner's value is now %q", got)
+	}
+}
+
+func TestACallPutsItsKeyThoughAnotherWithItsLeaseHasJustDoneSo(t *testing.T) {
+	node, ctx := apitest.NewNode(t), t.Context()
+	other := serveFaulty(t, apitest.Faulty{Node: node}, etcdapi.Options{})
+	r := other.lockRequest()
+	var first sync.Once
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(submitting context.Context, p store.Proposal) (store.Verdict, error) {
+		first.Do(func() { must(other.locks().Lock(ctx, r)) })
+		return node.Submit(submitting, p)
+	}}, etcdapi.Options{})
+	if key := must(f.locks().Lock(ctx, r)).Key; node.History.Current().Get(key).Version != 2 {
+		t.Error("the other call could still withdraw the key")
+	}
+}
+
+// A caller that is refused has no reason to unlock.
+func TestAWaiterThatIsDeniedLeavesTheQueueOrIsToldThatItMayNotHave(t *testing.T) {
+	for leaderIsLost, want := range map[bool]error{false: rpctypes.ErrGRPCPermissionDenied, true: rpctypes.ErrGRPCTimeout} {
+		node := populated(t)
+		administer(node, enable)
+		var placed atomic.Bool
+		f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+			switch {
+			case p.Command.Kind != store.KindTxn:
+			case !placed.Swap(true):
+				defer administer(node, revokeAlice)
+			case leaderIsLost:
+				return store.Verdict{}, store.ErrRefused
+			}
+			return node.Submit(ctx, p)
+		}}, etcdapi.Options{})
+		keys := node.History.Current().Keys()
+		err := failure(f.locks().Lock(f.as("alice"), &v3lockpb.LockRequest{Name: []byte("alice/l")}))
+		if left := node.History.Current().Keys() - keys; !errors.Is(err, want) || (left > 0) != leaderIsLost {
+			t.Errorf("got %v, and %d keys are left", err, left)
+		}
 	}
 }

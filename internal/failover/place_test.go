@@ -2,17 +2,26 @@ package failover
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -49,5 +58,93 @@ func TestALateCopyOfACampaignChangesNothing(t *testing.T) {
 	got, err := pb.NewKVClient(conn).Range(r.ctx, &pb.RangeRequest{Key: won.Leader.Key})
 	if err != nil || len(got.Kvs) != 1 || string(got.Kvs[0].Value) != "second" {
 		t.Errorf("the winner's key is %v, %v", got.GetKvs(), err)
+	}
+}
+
+var (
+	errBroken  = status.Error(codes.Unavailable, "the connection broke")
+	errInDoubt = errors.New("in doubt")
+)
+
+// A fault stands between a Retrier and the node, for one copy of a Lock.
+type fault func(ctx context.Context, send func(context.Context) error) error
+
+func loseReply(ctx context.Context, send func(context.Context) error) error {
+	_ = send(ctx)
+	return errBroken
+}
+
+func answer(err error) fault {
+	return func(context.Context, func(context.Context) error) error { return err }
+}
+
+// lockThrough calls Lock at a store that has lease 1. Its first copies meet the faults.
+func lockThrough(ctx context.Context, t *testing.T, lease int64, faults ...fault) (*store.State, error) {
+	r := &rig{T: t, ctx: t.Context(), store: apitest.NewNode(t)}
+	r.commit(store.Command{Kind: store.KindGrant, Lease: 1, TTL: 600})
+	_, address := r.store.Serve(t, r.store, etcdapi.Options{})
+	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	r.must(err)
+	defer conn.Close()
+	retrier := &Retrier{Patience: time.Minute, Unknown: func(_ string, cause error) error { return fmt.Errorf("%w: %w", errInDoubt, cause) }}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	err = retrier.queueing(func(ctx context.Context, method string, request, reply any) error {
+		ctx.Value(attemptKey{}).(*attempt).picked.Store(new(node))
+		send := func(ctx context.Context) error { return conn.Invoke(ctx, method, request, reply) }
+		if method != lockMethod || len(faults) == 0 {
+			return send(ctx)
+		}
+		next := faults[0]
+		faults = faults[1:]
+		return next(ctx, send)
+	})(ctx, lockMethod, &v3lockpb.LockRequest{Name: []byte("l"), Lease: lease}, new(v3lockpb.LockResponse))
+	return r.store.History.Current(), err
+}
+
+// A caller that is refused has no reason to unlock, and its key would hold the lock for good.
+func TestALockIsRefusedOnlyIfNoCopyHasLeftItsKey(t *testing.T) {
+	busy := rpctypes.ErrGRPCRequestTooManyRequests
+	for keys, first := range []fault{answer(errBroken), loseReply} {
+		state, err := lockThrough(t.Context(), t, 1, first, answer(busy))
+		if !errors.Is(err, busy) || errors.Is(err, errInDoubt) != (keys > 0) || state.Keys() != keys {
+			t.Errorf("got %v, with %d keys in the queue", err, state.Keys())
+		}
+	}
+}
+
+// Its caller could not call off a copy that a proxy had made up.
+func TestACopyOfALockThatItsCallerNamedIsSentOnce(t *testing.T) {
+	ctx := metadata.AppendToOutgoingContext(t.Context(), extension.PlaceIDKey, outcome.FormatID(store.RequestID{Since: 1}))
+	if state, err := lockThrough(ctx, t, 1, answer(errBroken)); !errors.Is(err, errBroken) || state.Keys() != 0 {
+		t.Errorf("got %v, with %d keys in the queue", err, state.Keys())
+	}
+}
+
+func TestACopyOfALockIsCalledOffWhenItsCallerGivesUp(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	var id store.RequestID
+	state, err := lockThrough(ctx, t, 1, func(ctx context.Context, _ func(context.Context) error) error {
+		md, _ := metadata.FromOutgoingContext(ctx)
+		id, _ = outcome.ParseID(md[extension.PlaceIDKey][0])
+		giveUp()
+		return status.FromContextError(ctx.Err()).Err()
+	})
+	// There is little time for that, and if it runs out the caller must be told.
+	if v, _ := state.Remembered(id); v.Refusal != store.Fenced && !errors.Is(err, errInDoubt) {
+		t.Errorf("got %v, and the copy may still land", err)
+	}
+}
+
+func TestTheCopiesOfALockWithoutALeaseShareOne(t *testing.T) {
+	if state, err := lockThrough(t.Context(), t, 0, loseReply); err != nil || state.Keys() != 1 {
+		t.Errorf("got %v, with %d keys in the queue", err, state.Keys())
+	}
+}
+
+func TestALockWhoseIDIsFromBeforeARecoveryGetsAnother(t *testing.T) {
+	if _, err := lockThrough(t.Context(), t, 1, answer(outcome.ErrTooOld), answer(outcome.ErrSinceAhead)); err != nil {
+		t.Error(err)
 	}
 }

@@ -152,7 +152,7 @@ func (w *write) mayRepeatAfter(ctx context.Context, err error) bool {
 	r := w.loop.retrier
 	w.inDoubt = w.inDoubt || w.loop.sent() && !refused(err) && w.id != voidID
 	switch {
-	case !w.inDoubt && !w.given && (errors.Is(err, outcome.ErrTooOld) || errors.Is(err, outcome.ErrSinceAhead)):
+	case !w.inDoubt && !w.given && unusableID(err):
 		r.seenBy(ctx).Store(nil) // it was from before a recovery or a restore
 		w.loop.stay()
 		return true
@@ -190,6 +190,11 @@ func refused(err error) bool {
 	}
 	return outcome.IsRefused(err) || isNoLeader(err) ||
 		errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCNoSpace)
+}
+
+// unusableID reports whether err says that the cluster takes no copy under an id, because of its revision.
+func unusableID(err error) bool {
+	return errors.Is(err, outcome.ErrTooOld) || errors.Is(err, outcome.ErrSinceAhead)
 }
 
 // A sighting is a revision that a response showed, and when.

@@ -44,6 +44,9 @@ var ErrTooOld = status.Error(codes.OutOfRange, "cairn: "+store.TooOld.Error())
 // ErrSinceAhead answers an id whose revision the cluster has not reached. No copy was applied.
 var ErrSinceAhead = status.Error(codes.InvalidArgument, "cairn: "+store.SinceAhead.Error())
 
+// ErrPlaceLost answers a Lock or a Campaign whose key went while it waited. The words are etcd's.
+var ErrPlaceLost = status.Error(codes.Unknown, "mutex: session is expired")
+
 // Refused returns the error for a request that was not applied and won't be.
 func Refused(code codes.Code, reason error) error {
 	return status.Error(code, refusedPrefix+strings.TrimPrefix(reason.Error(), store.ErrRefused.Error()+": "))

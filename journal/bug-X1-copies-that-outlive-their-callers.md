@@ -1,0 +1,27 @@
+# X1, X2, P3, X12, X17: copies of a Lock or a Campaign that outlive their callers
+
+**How it showed.**
+
+- X1: a call was told "refused" or `no leader` while its first copy's key stayed in the queue, and so held the lock for good.
+- X2: a proxy that had been cut off sent a fresh copy for a package `client` that had long moved on. A leader that had resigned came back.
+- P3: the put of a call that had given up landed after its repeat's. Its withdrawal then took the repeat's place, or it overwrote a proclaimed value.
+- X12: each copy of a call without a lease granted its own, so the repeat waited 60 s behind the first copy, and won with a lease that was spent.
+- X17: for 10 s after a recovery, a new call got an id from the old history and failed as "too old to know".
+
+**Cause.** Nobody answered for all the copies of one call. Two layers made them, the last one's error stood for all, and the put was unconditional.
+
+**Fix.** `failover/place.go` states four rules: one party makes copies; each is called off before the next, and before a failure is reported;
+all name one lease; and once one may have put the key, a failure is unknown. An id that the cluster cannot take is replaced, as for writes.
+On the node, the put holds only if the key is as it was in a linearizable read made while the caller still waited. The withdrawal is made with
+the node's rights, so a waiter that loses its permission leaves too, and if it fails the caller is told `request timed out`.
+
+**Turned down.** Letting a waiter whose key has gone join again. A node cannot tell a waiter whose key a stale call withdrew from a stale waiter
+whose caller has since resigned, so that would bring X2 back. For the same reason, a stock client's abandoned call that *begins* at a node after
+its repeat, while its cancellation is still held up, is a new call to the cluster, as it is to etcd: the two histories have the same messages.
+
+**Tests.** `internal/failover/place_test.go` has one for each rule and for X17, and `internal/etcdapi/lock_test.go` three for the node. Each failed before.
+The original reproductions of X1, X2, X12 (real processes) and P3 pass unchanged.
+
+**Cost.** A linearizable read more for each call, and through the proxy or the package a round trip more for one without a lease. A call that fails
+may return up to 2 s after its context has ended, if the cluster does not answer. Some failures that were plain are now `request timed out` or an
+`UnknownError`, among them a waiter's own deadline, and a token that expired during a wait which then had to move.
