@@ -271,3 +271,10 @@ func TestAnExpiredTokenBeginsNothingOnAnOpenStream(t *testing.T) {
 		t.Errorf("the old watch: %v, %v", r, err)
 	}
 }
+
+func TestSpacesDoNotGetAStrangersLargeJSONDecoded(t *testing.T) {
+	signIn := strings.Repeat(" ", 16<<10) + `{"name":"bob","password":"bob"}`
+	if code, text := post(http.DefaultClient, "http://"+serveUsers(t).address+"/v3/auth/authenticate", signIn); code == http.StatusOK {
+		t.Error(text)
+	}
+}

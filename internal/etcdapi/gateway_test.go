@@ -10,6 +10,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
@@ -137,12 +140,82 @@ func TestACallAtTheGatewayEndsWhenItsClientHangsUp(t *testing.T) {
 			server, address := node.Serve(t, node, etcdapi.Options{})
 			conn := must(net.Dial("tcp", address))
 			fmt.Fprintf(conn, "POST /v3/%s HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", c.path, len(c.body)+c.missing, c.body)
-			eventually(t, "the call begins", func() bool { return server.Usage()[quota.Streams].Held > 0 })
+			if strings.Contains(name, "malformed") || strings.Contains(name, "nonsense") || strings.Contains(name, "stranger") {
+				must(http.ReadResponse(bufio.NewReader(conn), nil)) // these end at once, with the reason
+			} else {
+				eventually(t, "the call begins", func() bool { return server.Usage()[quota.Streams].Held > 0 })
+			}
 			fmt.Fprint(conn, c.later)
 			conn.Close()
 			eventually(t, "all is given back", func() bool {
 				return !slices.ContainsFunc(server.Usage(), func(u quota.Usage) bool { return u.Held > 0 })
 			})
 		})
+	}
+}
+
+// jsonStream posts a stream of requests, and returns the lines of the answer.
+func (f fixture) jsonStream(t *testing.T, browser *http.Client, path string, body io.Reader) *bufio.Scanner {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	if pipe, ok := body.(*io.PipeReader); ok {
+		context.AfterFunc(ctx, func() { pipe.Close() })
+	}
+	response, err := browser.Do(must(http.NewRequestWithContext(ctx, "POST", "http://"+f.address+"/v3/"+path, body)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return bufio.NewScanner(response.Body)
+}
+
+func requireLine(t *testing.T, lines *bufio.Scanner, word string) {
+	t.Helper()
+	if !lines.Scan() || !strings.Contains(lines.Text(), word) {
+		t.Fatalf("got %.200q, %v; want %s", lines.Text(), lines.Err(), word)
+	}
+}
+
+func TestTheGatewayDropsNoRequestOfAStream(t *testing.T) {
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t)}, etcdapi.Options{MaxRequestBytes: 1})
+	must(f.leases().LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: 1, TTL: 600}))
+	padding := strings.Repeat(" ", 20<<10) // together they are longer than one request may be
+	for _, browser := range []*http.Client{http.DefaultClient, overHTTP2(t)} {
+		for path, c := range map[string]struct{ request, answer string }{"watch": {watchOfA, "created"}, "lease/keepalive": {`{"ID":1}`, "TTL"}} {
+			body, more := io.Pipe()
+			go io.WriteString(more, c.request)
+			lines := f.jsonStream(t, browser, path, body)
+			for range 60 {
+				requireLine(t, lines, c.answer)
+				must(io.WriteString(more, padding+c.request))
+			}
+		}
+	}
+}
+
+// The limit used to set a header from the goroutine that reads, beside the handler. That ends a process.
+func TestAStreamsRequestThatCannotBeReadEndsItWithTheReason(t *testing.T) {
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t)}, etcdapi.Options{MaxRequestBytes: 1})
+	for _, browser := range []*http.Client{http.DefaultClient, overHTTP2(t)} {
+		for bad, reason := range map[string]string{`"` + strings.Repeat("a", 1100<<10): "too large", `{"create_request":1}`: "unexpected token", "}": "invalid character"} {
+			body, more := io.Pipe()
+			go io.WriteString(more, watchOfA)
+			lines := f.jsonStream(t, browser, "watch", body)
+			requireLine(t, lines, "created")
+			go io.WriteString(more, bad)
+			requireLine(t, lines, reason)
+		}
+	}
+	eventually(t, "all is given back", func() bool { return f.inFlight() == 0 && f.server.Usage()[quota.Streams].Held == 0 })
+}
+
+func TestAStreamKeepsItsConnectionOnlyIfAllOfItWasRead(t *testing.T) {
+	f := serve(t)
+	for missing, closes := range []bool{false, true} {
+		conn := must(net.Dial("tcp", f.address))
+		defer conn.Close()
+		fmt.Fprintf(conn, "POST /v3/lease/keepalive HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n{}", 2+missing)
+		if response := must(http.ReadResponse(bufio.NewReader(conn), nil)); response.Close != closes {
+			t.Errorf("with %d bytes to come: %v", missing, response)
+		}
 	}
 }

@@ -74,3 +74,13 @@ func TestTheOldestConnectionOfTheBusiestAddressMakesWay(t *testing.T) {
 		t.Errorf("closed %v, and %d are left", closed, p.Len())
 	}
 }
+
+func TestAnAnonymousAccountHasItsLimitEvenInALedgerOfItsOwn(t *testing.T) {
+	const limit, part = 16 << 10, 1 << 10
+	a, taken := NewAnonymousLedger(Limits{Bytes: limit}).Open("spare"), int64(0)
+	for ; a.TakeMore(Bytes, part, taken) == nil; taken += part {
+		if taken > limit {
+			t.Fatalf("it holds %d bytes", taken)
+		}
+	}
+}
