@@ -186,3 +186,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [X1, X2, P3, X12, X17](bug-X1-copies-that-outlive-their-callers.md) Copies of a Lock or a Campaign that outlive their callers
 - [S1, G3, S2, S9, K5](bug-S1-the-gateways-streams.md) The gateway's streams, and strangers' large requests
 - [O1](bug-O1-saved-logs-ignored.md) Recovering without the voters ignored their saved logs
+- [O4](bug-O4-logs-of-an-earlier-loss.md) Logs from an earlier loss hid what a rebuild drops

@@ -1,0 +1,136 @@
+package recovery
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/bucket/memory"
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
+)
+
+// A ruin is a bucket without a head, into which a test puts what a cluster has left.
+type ruin struct {
+	*testing.T
+	archive *archive.Archive
+	state   *store.State
+	mark    head.Mark // of the newest head
+	log     []*entry.Entry
+}
+
+func eachRuin(t *testing.T, stories map[string]func(*ruin), check func(*ruin)) {
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := &ruin{T: t, archive: archive.New(memory.New(time.Now), archive.Options{}), state: store.Empty()}
+				r.mark = head.Mark{Cluster: 7, Counter: 1, Epoch: 1, Lease: time.Second, Tip: entry.Origin}
+				story(r)
+				check(r)
+			})
+		})
+	}
+}
+
+func (r *ruin) must(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+// write makes an entry and a head that names it. Its chunk survives if uploaded.
+func (r *ruin) write(uploaded bool) {
+	var record entry.Record
+	r.state, record = r.state.Apply(entry.Next(r.mark.Tip, r.mark.Epoch, entry.Stamp{Wall: 1}, entry.Body{}))
+	if uploaded {
+		_, err := r.archive.PutChunk(r.Context(), r.mark.Cluster, r.mark.Epoch, r.mark.Tip, []entry.Record{record})
+		r.must(err)
+	}
+	r.log, r.mark.Tip, r.mark.Counter = append(r.log, record.Entry), record.Position, r.mark.Counter+1
+}
+
+func (r *ruin) takeOver() { r.mark.Epoch, r.mark.Counter = r.mark.Epoch+1, r.mark.Counter+1 }
+
+func (r *ruin) record(name string, n head.Node) {
+	n.Name, n.Seen = name, r.mark
+	r.must(r.archive.PutNode(r.Context(), n))
+}
+
+func (r *ruin) saveLog(name string) {
+	r.must(r.archive.SaveLog(r.Context(), head.SavedLog{Node: name, Seen: r.mark, Base: entry.Origin, Last: r.mark.Tip}, r.log))
+}
+
+// haltBoth has two nodes do what they do when the head is lost.
+func (r *ruin) haltBoth() {
+	for _, name := range []string{"a", "b"} {
+		r.record(name, head.Node{})
+		r.saveLog(name)
+	}
+}
+
+func (r *ruin) survey(o Options) (Plan, error) {
+	o.Logger = slog.New(slog.DiscardHandler)
+	return Survey(r.Context(), r.archive, o)
+}
+
+func (r *ruin) plan() string {
+	p, err := r.survey(Options{})
+	r.must(err)
+	return p.String()
+}
+
+func TestARebuildWarnsOfALossIfTheNodesMayHaveRunSinceTheyLastSaidAnything(t *testing.T) {
+	eachRuin(t, map[string]func(*ruin){
+		"a chunk is newer than their logs": func(r *ruin) {
+			r.write(true)
+			r.haltBoth()
+			r.write(true)
+		},
+		"a record is of a later epoch than their logs": func(r *ruin) {
+			r.write(true)
+			r.haltBoth()
+			r.takeOver()
+			r.record("a", head.Node{})
+		},
+		"their records were put back from when they had left": func(r *ruin) {
+			r.write(true)
+			r.record("a", head.Node{Left: true})
+			r.takeOver()
+			r.write(true)
+		},
+	}, func(r *ruin) {
+		if plan := r.plan(); !strings.Contains(plan, "LOST") || !strings.Contains(plan, "do that first") {
+			r.Errorf("the plan has no warning:\n%s", plan)
+		}
+	})
+}
+
+func TestARebuildForeseesNoLossIfEveryNodeIsAccountedFor(t *testing.T) {
+	eachRuin(t, map[string]func(*ruin){
+		"they saved their logs": func(r *ruin) {
+			r.write(true)
+			r.write(false)
+			r.haltBoth()
+		},
+		"they saved them again at a second loss": func(r *ruin) {
+			r.write(true)
+			r.haltBoth()
+			r.takeOver()
+			r.write(true)
+			r.haltBoth()
+		},
+		"they stopped cleanly": func(r *ruin) {
+			r.write(true)
+			r.record("a", head.Node{Left: true})
+		},
+	}, func(r *ruin) {
+		if plan := r.plan(); strings.Contains(plan, "LOST") || !strings.Contains(plan, "unless nodes have served since") {
+			r.Errorf("the plan is:\n%s", plan)
+		}
+	})
+}
