@@ -187,3 +187,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [S1, G3, S2, S9, K5](bug-S1-the-gateways-streams.md) The gateway's streams, and strangers' large requests
 - [O1](bug-O1-saved-logs-ignored.md) Recovering without the voters ignored their saved logs
 - [O4](bug-O4-logs-of-an-earlier-loss.md) Logs from an earlier loss hid what a rebuild drops
+- [O8](bug-O8-a-copy-that-ran-ahead.md) A wrong --bucket that named a copy wiped the unflushed logs

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 
@@ -87,4 +88,38 @@ func (a *Archive) visitChunk(ctx context.Context, c head.Chunk, yield func(entry
 	}
 	var scratch Scratch
 	return a.walkChunk(c, blocks, func(b Packed) ([]entry.Record, error) { return b.Records(&scratch) }, yield)
+}
+
+// A Kinship says how a position stands to a head's history.
+type Kinship int
+
+const (
+	// Unproven is a position that is past the tip, before the floor, or in a damaged object.
+	Unproven Kinship = iota
+	OnHistory
+	OffHistory
+)
+
+// Kinship looks for p in m's history.
+func (a *Archive) Kinship(ctx context.Context, m head.Manifest, p entry.Position) (k Kinship, err error) {
+	compare := func(there entry.Position) {
+		if there == p {
+			k = OnHistory
+		} else if there.Index == p.Index {
+			k = OffHistory
+		}
+	}
+	chunks, err := a.chunks(ctx, m, func(after, last entry.Position) bool { return after.Index < p.Index && p.Index <= last.Index })
+	if m.Floor.Index > 0 {
+		compare(m.Floor)
+	}
+	for _, c := range chunks {
+		if compare(c.Last); k == Unproven && err == nil {
+			err = a.visitChunk(ctx, c, func(r entry.Record) { compare(r.Position) })
+		}
+	}
+	if isDamage(err) || errors.Is(err, ErrGone) {
+		return Unproven, nil
+	}
+	return k, err
 }

@@ -358,6 +358,26 @@ func TestADiskThatRanOnACopyShowsNoRollback(t *testing.T) {
 	}
 }
 
+func TestACopyThatHasRunAheadOfADiskIsNotItsBucket(t *testing.T) {
+	l := newLeader(t, small, Policy{FoldChunks: 3})
+	l.run(2, 3)
+	before, onCopy := l.head.Mark(), l.copyBucket()
+	l.run(2, 3)
+	onCopy.run(9, 5)
+	logAlone := head.Mark{Cluster: l.head.Cluster, Epoch: l.head.Epoch, Tip: l.states[l.head.Tip.Index-1].Position()}
+	for k, want := range map[head.Mark]error{before: nil, {}: nil, l.head.Mark(): ErrWrongBucket, logAlone: ErrWrongBucket} {
+		v := must(onCopy.reader().CheckedHead(l.ctx, k))
+		if err := onCopy.reader().CheckLineage(l.ctx, &v.Head, k); !errors.Is(err, want) {
+			t.Errorf("with the mark %+v: got %v, want %v", k, err, want)
+		}
+	}
+	l.takeOver()
+	l.run(9, 3)
+	if err := l.reader().CheckLineage(l.ctx, &l.head.Head, before, logAlone); err != nil {
+		t.Errorf("on its own bucket: %v", err)
+	}
+}
+
 func TestARebuildDoesNotChooseBetweenTheBucketsBranchAndACopys(t *testing.T) {
 	for name, mix := range map[string]func(l, onCopy *leader, fork entry.Index){
 		"a saved log against chunks": func(l, onCopy *leader, fork entry.Index) {

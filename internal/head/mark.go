@@ -72,6 +72,11 @@ func (k Mark) Forked(h *Head) bool {
 	return h.Cluster == k.Cluster && (h.Epoch > k.Epoch || k.rivals(h))
 }
 
+// SameLeader reports whether h has the marked head's epoch and holder. No holder has led both a bucket and a copy of it.
+func (k Mark) SameLeader(h *Head) bool {
+	return k.Counter != 0 && h.Epoch == k.Epoch && h.Holder == k.Holder
+}
+
 // rivals reports whether h gives the marked epoch to another holder.
 func (k Mark) rivals(h *Head) bool {
 	return k.Counter != 0 && h.Epoch == k.Epoch && h.Holder != k.Holder

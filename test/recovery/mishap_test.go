@@ -2,6 +2,11 @@ package recovery
 
 import (
 	"context"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/bucket"
@@ -44,6 +49,44 @@ func TestSavedLogsAreKeptThoughTheHeadHasBeenPutBack(t *testing.T) {
 	}
 	s.replaceHead(newest)
 	s.recover()
+	s.startAll()
+	s.requireAllKept()
+}
+
+// A copy that has been recovered looks just as the cluster's own bucket would after a recovery.
+func TestALogThatACopyOfTheBucketDisplacesIsSetAside(t *testing.T) {
+	s := startQuick(t, 3)
+	s.writeSome("early")
+	s.strandWrites()
+	onCopy := newLossScene(t, cluster.Config{Replicas: 1, EmulatorFlags: quickBucket})
+	// Without the records, the recovery has no nodes to look for.
+	objects := s.download()
+	maps.DeleteFunc(objects, func(name string, _ []byte) bool { return strings.HasPrefix(name, "nodes/") })
+	onCopy.upload(objects)
+	onCopy.recover("from the bucket alone")
+	for _, n := range s.Nodes() {
+		s.must(os.RemoveAll(filepath.Join(n.DataDir, "set-aside"))) // of earlier starts
+		flags := n.Flags
+		n.Flags = append(slices.Clip(flags), "--bucket", onCopy.BucketURL())
+		s.must(n.Start())
+		n.Flags = flags
+	}
+	for _, n := range s.Nodes() {
+		s.must(n.AwaitReady(s.ctx))
+	}
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+
+	for _, n := range s.Nodes() {
+		aside, err := filepath.Glob(filepath.Join(n.DataDir, "set-aside", "*"))
+		s.must(err)
+		if len(aside) == 0 { // as for a follower that lagged
+			s.must(n.WipeDisk())
+		} else {
+			n.Flags = append(n.Flags, "--data-dir", aside[0])
+		}
+	}
 	s.startAll()
 	s.requireAllKept()
 }

@@ -1,0 +1,15 @@
+# O8: A wrong --bucket that named a copy wiped the unflushed logs
+
+**How it showed.** The nodes crashed, and were started on a copy of the bucket that had a higher epoch, counter and index. They served it, and replaced their logs, which alone held confirmed writes.
+
+**Cause.** A start compared the disk's mark with the head by numbers alone, and the protocol drops any log that the bucket has passed by.
+
+**Fix.** Two parts. A start looks for the disk's marks in the bucket's history, by checksum, and refuses if another entry is there (`Archive.CheckLineage`). That cannot tell a copy that was recovered, that has dropped
+that history, or that branched after the mark. So unflushed entries that the history is not shown to hold are first copied to a data directory under `set-aside/`, with the incarnations that the disk remembers.
+A takeover from those directories needs no recovery. Refusing in these cases too would stop every node after an ordinary takeover or recovery.
+
+**What remains.** Only 16 are kept. On a disk with no room for one, a node refuses to start only if the bucket has been recovered, since a node with a full disk must be able to follow after a takeover.
+
+**Tests.** `TestACopyThatHasRunAheadOfADiskIsNotItsBucket` in internal/archive, and `TestALogThatACopyOfTheBucketDisplacesIsSetAside` in test/recovery. The original reproduction passes.
+
+**Cost.** A start under another leader than the disk last saw reads up to three chunks, and may write the unflushed entries once more. A data directory has a new folder.
