@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -61,6 +62,20 @@ func TestRecoveryLosesToALeaderThatComesBack(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 	l.wantRestorable(nil)
+}
+
+func TestARecoveryThatLosesToAnotherFails(t *testing.T) {
+	l, tail := stranded(t)
+	var once sync.Once
+	l.bucket.intercept(func(verb, _ string) error {
+		if verb == "put" {
+			once.Do(func() { must(New(l.bucket.Bucket, l.opts).Recover(l.ctx, l.head, nil)) })
+		}
+		return nil
+	})
+	if _, err := l.reader().Recover(l.ctx, l.head, tail); !errors.Is(err, ErrHeadMoved) {
+		t.Fatalf("its tail is lost, and it ended with %v", err)
+	}
 }
 
 // The command as a whole is interrupted in test/recovery, but there with no survivor's log.
