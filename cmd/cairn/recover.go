@@ -30,6 +30,7 @@ func recoverCommand() *cobra.Command {
 	flags := cmd.Flags()
 	yes := flags.Bool("yes", false, "do not ask")
 	cluster := flags.String("cluster", "", "id of the cluster to recover, if the prefix holds objects of several")
+	flags.BoolVar(&options.AcceptLoss, "accept-loss", false, "go on even though the command has named a way that loses less")
 	flags.StringVar(&options.Listen, "reply-listen", "", "address for the nodes' replies (default: any port, on the route to them)")
 	flags.StringVar(&options.Advertise, "reply-advertise", "", "address that the nodes dial to reply (default: --reply-listen)")
 	peerTLSFlags(flags, &options.TLS)

@@ -21,8 +21,11 @@ type authService struct {
 }
 
 func (s authService) Authenticate(ctx context.Context, r *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
-	if err := s.sync(ctx); err != nil {
-		return nil, err
+	// A halted node cannot sync, yet root must be able to save a snapshot there.
+	if halted, _ := s.remnant(); halted == nil {
+		if err := s.sync(ctx); err != nil {
+			return nil, err
+		}
 	}
 	policy := s.history.Current().Policy()
 	user := policy.User(r.Name)

@@ -25,7 +25,7 @@ func (l Loss) Error() string { return string(l) }
 func IsLoss(err error) bool { return errors.As(err, new(Loss)) }
 
 // Remedy tells an operator what to do about a Loss.
-const Remedy = "Keep every data directory and every object. Put the newest head back, if the bucket keeps versions, or run `cairn recover`"
+const Remedy = "Keep every data directory and every object, and leave running the nodes that are. Put the newest head back, if the bucket keeps versions, or run `cairn recover`"
 
 // A Mark is what is remembered of a head, outside it, to tell later whether the
 // bucket has gone back. Only Cluster is required: a zero field proves nothing.

@@ -27,6 +27,8 @@ type Node struct {
 	// Seen is the newest head that the node knew of when it wrote this. It says
 	// which cluster the record belongs to.
 	Seen Mark `json:"seen"`
+	// Halted says that the process had found the head lost, and was still running.
+	Halted bool `json:"halted,omitempty"`
 	// Left says that the node stopped cleanly.
 	Left bool `json:"left,omitempty"`
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"log/slog"
 	"strings"
 	"testing"
@@ -68,7 +69,7 @@ func (r *ruin) saveLog(name string) {
 // haltBoth has two nodes do what they do when the head is lost.
 func (r *ruin) haltBoth() {
 	for _, name := range []string{"a", "b"} {
-		r.record(name, head.Node{})
+		r.record(name, head.Node{Halted: true})
 		r.saveLog(name)
 	}
 }
@@ -131,6 +132,24 @@ func TestARebuildForeseesNoLossIfEveryNodeIsAccountedFor(t *testing.T) {
 	}, func(r *ruin) {
 		if plan := r.plan(); strings.Contains(plan, "LOST") || !strings.Contains(plan, "unless nodes have served since") {
 			r.Errorf("the plan is:\n%s", plan)
+		}
+	})
+}
+
+func TestARebuildRefusesToDestroyWhatOnlyRunningNodesHave(t *testing.T) {
+	eachRuin(t, map[string]func(*ruin){
+		"a halted node has got past a gap": func(r *ruin) {
+			r.write(true)
+			r.write(false)
+			r.record("a", head.Node{Halted: true})
+		},
+		"the records were deleted too": func(r *ruin) { r.write(true) },
+	}, func(r *ruin) {
+		if _, err := r.survey(Options{}); !errors.Is(err, ErrLastCopy) {
+			r.Errorf("got %v", err)
+		}
+		if p, err := r.survey(Options{AcceptLoss: true}); err != nil || !strings.Contains(p.String(), "LOST") {
+			r.Errorf("with the loss accepted: %v, %v", p, err)
 		}
 	})
 }

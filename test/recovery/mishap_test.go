@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"context"
+	"io"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -9,9 +11,14 @@ import (
 	"strings"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
 	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/etcdsnap"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
 // In these stories an operator follows the guides, and more than one thing goes wrong.
@@ -89,4 +96,59 @@ func TestALogThatACopyOfTheBucketDisplacesIsSetAside(t *testing.T) {
 	}
 	s.startAll()
 	s.requireAllKept()
+}
+
+func TestIfTheBucketIsEmptiedTheDataCanBeSavedFromTheHaltedNodes(t *testing.T) {
+	s := startQuick(t, 3, "--recent-bytes", "1") // as if they had run for long
+	s.awaitThreeVoters()
+	large := strings.Repeat("large", 1000)
+	s.confirmed["large"] = s.put(s.Nodes()[0], "large", large)
+	s.writeSome("early")
+	s.awaitFlush()
+	asRoot := func(endpoints ...string) *clientv3.Client {
+		var c *clientv3.Client
+		s.must(cluster.Await(s.ctx, "root to sign in", func(context.Context) (err error) {
+			c, err = clientv3.New(clientv3.Config{Context: s.ctx, Endpoints: endpoints, Username: "root", Password: "secret", Logger: zap.NewNop()})
+			return err
+		}))
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+	c := clustertest.Client(t, s.Endpoints()...)
+	_, err := c.UserAdd(s.ctx, "root", "secret")
+	s.must(err)
+	_, err = c.UserGrantRole(s.ctx, "root", "root")
+	s.must(err)
+	_, err = c.AuthEnable(s.ctx)
+	s.must(err)
+	for _, n := range s.Nodes() {
+		_, err := asRoot(n.ClientAddress).Get(s.ctx, "large") // so that it has caught up
+		s.must(err)
+	}
+
+	s.replaceHead(nil)
+	s.awaitHalt(head.Missing)
+	s.awaitSavedLogs()
+	for name := range s.download() {
+		if !strings.HasPrefix(name, "nodes/") {
+			s.must(cluster.Await(s.ctx, "a deletion", func(ctx context.Context) error { return s.objects.Delete(ctx, name) }))
+		}
+	}
+	if said, err := s.cairn("", "recover", "--yes"); err == nil || !strings.Contains(said, "snapshot save") {
+		t.Fatalf("recover did not refuse: %v", err)
+	}
+
+	stream, err := asRoot(s.Nodes()[0].ClientAddress).Snapshot(s.ctx)
+	s.must(err)
+	data, err := io.ReadAll(stream)
+	s.must(err)
+	path := filepath.Join(t.TempDir(), "snapshot.db")
+	s.must(os.WriteFile(path, data, 0o600))
+	saved, err := etcdsnap.Read(s.ctx, path, etcdsnap.ReadOptions{Logger: slog.New(slog.DiscardHandler)})
+	s.must(err)
+	for key, revision := range s.confirmed {
+		if kv := saved.Get([]byte(key)); kv == nil || kv.ModRevision != revision || key == "large" && string(kv.Value.Bytes()) != large {
+			t.Errorf("%s was confirmed at revision %d, and is saved as %v", key, revision, kv)
+		}
+	}
 }
