@@ -47,7 +47,7 @@ func (fs osFS) Lock(dir string) (io.Closer, error) {
 	if err := fs.makeDir(dir); err != nil {
 		return nil, err
 	}
-	f, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	f, err := os.OpenFile(filepath.Join(dir, lockName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,19 @@ func (fs osFS) Lock(dir string) (io.Closer, error) {
 		}
 		return nil, os.NewSyscallError("flock", err)
 	}
-	return f, nil
+	return osLock{f}, nil
+}
+
+type osLock struct{ *os.File }
+
+// lost reports whether the lock's name is gone, or is now another file's.
+func (l osLock) lost() bool {
+	held, err := l.Stat()
+	if err != nil {
+		return false
+	}
+	named, err := os.Stat(l.Name())
+	return errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(held, named)
 }
 
 // makeDir is os.MkdirAll, except that what it makes survives a power loss.

@@ -225,3 +225,19 @@ func TestVersionAndCompletion(t *testing.T) {
 	requireMatches(t, cairn(t, "completion", "bash"), `complete .* cairn$`)
 	requireMatches(t, cairn(t, "__complete", "status", "--bu"), `^--bucket\b`)
 }
+
+// Its open files would go on taking entries that no later process could find.
+func TestANodeWhoseDataDirectoryIsDeletedLeavesTheVotersAndStops(t *testing.T) {
+	t.Parallel()
+	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 3}), clustertest.Context(t)
+	n, err := c.Leader(ctx)
+	must(t, err)
+	n.MayExit()
+	must(t, os.Rename(n.DataDir, n.DataDir+".deleted")) // at once, though the node is adding files
+	if err := n.AwaitExit(ctx); err == nil || n.Running() {
+		t.Fatalf("the node should have exited with an error: %v", err)
+	}
+	requireMatches(t, n.Log(), "left the cluster", "^cairn: .*deleted or replaced")
+	must(t, n.Start())
+	must(t, c.AwaitReady(ctx))
+}
