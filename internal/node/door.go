@@ -6,7 +6,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/history"
 )
 
-// A door is the clients' listener. Until the node has a state it hangs up on
+// A door is the clients' listener. Until the node has caught up it hangs up on
 // them, so that they go to a node that has, rather than wait out a rebuild. When
 // a takeover is held up nobody can do better, and it lets them in to hear that.
 type door struct {
@@ -26,7 +26,7 @@ func (d door) Accept() (net.Conn, error) {
 }
 
 func (d door) isOpen() bool {
-	if d.history.Current() != nil {
+	if d.history.Current() != nil && !d.role.Cluster().CatchingUp {
 		return true
 	}
 	select {

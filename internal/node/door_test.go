@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -13,7 +14,12 @@ import (
 
 type leaderlessRole struct {
 	role
-	status atomic.Value
+	status     atomic.Value
+	catchingUp atomic.Bool
+}
+
+func (r *leaderlessRole) Cluster() etcdapi.Cluster {
+	return etcdapi.Cluster{CatchingUp: r.catchingUp.Load()}
 }
 
 func (r *leaderlessRole) Status() protocol.Status { return r.status.Load().(protocol.Status) }
@@ -50,7 +56,10 @@ func TestClientsAreTurnedAwayUntilThereIsAStateOrATakeoverIsHeldUp(t *testing.T)
 			}
 		}
 		if expect(""); hasState {
+			r.catchingUp.Store(true)
 			h.Reset(store.Empty())
+			expect("")
+			r.catchingUp.Store(false)
 		} else {
 			r.status.Store(protocol.Status{WaitingFor: "a quorum"})
 		}
