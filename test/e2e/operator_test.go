@@ -241,3 +241,27 @@ func TestANodeWhoseDataDirectoryIsDeletedLeavesTheVotersAndStops(t *testing.T) {
 	must(t, n.Start())
 	must(t, c.AwaitReady(ctx))
 }
+
+// The exit status is all that tells a script whether it may throw the disk away.
+func TestAStopBeforeJoiningIsNotCleanIfTheClusterMayNeedTheDisk(t *testing.T) {
+	t.Parallel()
+	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 3}), clustertest.Context(t)
+	old := c.Nodes()[0]
+	must(t, c.Emulator().Set(ctx, emulator.Settings{FailureRate: 1}))
+	old.Kill()
+	must(t, old.Start())
+	fresh, err := c.AddNode()
+	must(t, err)
+	for _, n := range []*cluster.Node{old, fresh} {
+		must(t, cluster.Await(ctx, "it to wait for the bucket", func(ctx context.Context) error {
+			if body, err := n.Get(ctx, "/readyz"); !strings.Contains(string(body), "waiting for the bucket") {
+				return fmt.Errorf("/readyz gave %q, %v", body, err)
+			}
+			return nil
+		}))
+	}
+	must(t, fresh.Stop(ctx))
+	if err := old.Stop(ctx); err == nil || !strings.Contains(err.Error(), "may need this node's disk") {
+		t.Errorf("a voter's stop ended with %v", err)
+	}
+}
