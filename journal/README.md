@@ -193,3 +193,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [M3](bug-M3-a-deleted-data-directory.md) A node whose data directory was deleted goes on voting
 - [P5](bug-P5-answers-before-catching-up.md) A node with an empty disk answers before it has caught up
 - [O13](bug-O13-a-stop-before-joining.md) A stop before joining exits 0, though the cluster needs that disk
+- [W1](bug-W1-a-log-that-compresses-well.md) After writes that compress well, killed nodes run out of memory at every start
