@@ -194,3 +194,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [P5](bug-P5-answers-before-catching-up.md) A node with an empty disk answers before it has caught up
 - [O13](bug-O13-a-stop-before-joining.md) A stop before joining exits 0, though the cluster needs that disk
 - [W1](bug-W1-a-log-that-compresses-well.md) After writes that compress well, killed nodes run out of memory at every start
+- [R4](bug-R4-a-thousand-killed-starts.md) After 1,024 killed starts, sound disks count as lost
