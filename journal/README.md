@@ -195,3 +195,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [O13](bug-O13-a-stop-before-joining.md) A stop before joining exits 0, though the cluster needs that disk
 - [W1](bug-W1-a-log-that-compresses-well.md) After writes that compress well, killed nodes run out of memory at every start
 - [R4](bug-R4-a-thousand-killed-starts.md) After 1,024 killed starts, sound disks count as lost
+- [K4, R7](bug-K4-a-restore-that-keeps-every-change.md) A restoring follower keeps every change, and so restores for ever

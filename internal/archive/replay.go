@@ -142,10 +142,10 @@ type excerpt struct {
 func (r *restorer) readExcerpt(ctx context.Context, c queuedChunk, after entry.Index, buffers buffers) (excerpt, error) {
 	buffer := buffers.take(replayBytes(c.Chunk))
 	defer buffers.keep(buffer)
-	x := excerpt{Run: store.NewRun(c.After)}
+	x := excerpt{Run: store.NewShortRun(c.After)}
 	add := func(e *entry.Entry) {
 		if e.Index <= after {
-			x.Run = store.NewRun(e.Position)
+			x.Run = store.NewShortRun(e.Position)
 		} else if x.reached = x.reached || !r.includes(e.Position); !x.reached {
 			x.Add(e)
 		}
