@@ -196,3 +196,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [W1](bug-W1-a-log-that-compresses-well.md) After writes that compress well, killed nodes run out of memory at every start
 - [R4](bug-R4-a-thousand-killed-starts.md) After 1,024 killed starts, sound disks count as lost
 - [K4, R7](bug-K4-a-restore-that-keeps-every-change.md) A restoring follower keeps every change, and so restores for ever
+- [V2](bug-V2-ready-without-its-values.md) Ready without its values

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"fmt"
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
@@ -62,7 +63,9 @@ func (v *view) notReady() string {
 		return v.HeadLost.Error() + ". " + head.Remedy
 	case v.DiskFailed:
 		return "the local log cannot be written"
-	case v.Ready && !v.values.Warm:
+	case v.Ready && v.values.Lacking && v.values.Unreadable > 0:
+		return fmt.Sprintf("loading values from the bucket, of which %d cannot be read: the log says why", v.values.Unreadable)
+	case v.Ready && (!v.values.Warm || v.values.Lacking):
 		return "loading values from the bucket"
 	case v.Ready:
 		return ""

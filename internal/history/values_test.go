@@ -247,3 +247,56 @@ func TestMissingValuesAreFetchedThoughASweepIsSlow(t *testing.T) {
 		}
 	})
 }
+
+func wantLacking(t *testing.T, n *historytest.Node, when string, want bool) {
+	t.Helper()
+	time.Sleep(time.Minute)
+	if stats := n.History.ValueStats(); (!stats.Warm || stats.Lacking) != want {
+		t.Fatalf("%s: %+v", when, stats)
+	}
+}
+
+func TestANodeLacksItsValuesUntilItHasReadEachLiveOne(t *testing.T) {
+	for cache, memoryBytes := range map[string]int64{"with room": 1 << 20, "without room": 1} {
+		for _, how := range []string{"starts", "restores again"} {
+			t.Run(cache+" "+how, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					n := historytest.Start(t, historytest.Options{RecentBytes: 1, Audit: true, Values: values.Options{MemoryBytes: memoryBytes}})
+					wantLacking(t, n, "with no values", false)
+					n.Bucket.Disturb(func() error { return errors.New("down") })
+					n.Away(func() {
+						fillLarge(n, 5, 1000)
+						n.Put("lost", strings.Repeat("x", 1000))
+					})
+					if how == "starts" {
+						n.Restart()
+					}
+					if !n.History.ValueStats().Lacking {
+						t.Fatal("it has not looked yet")
+					}
+					wantLacking(t, n, "with the bucket down", true)
+					n.Lose(n.Chunks()[1])
+					n.Bucket.Disturb(func() error { return nil })
+					wantLacking(t, n, "with a value lost", true)
+					if stats := n.History.ValueStats(); !stats.Warm || stats.Unreadable != 1 {
+						t.Fatalf("it has all that there is to have: %+v", stats)
+					}
+					n.Delete("lost", "")
+					wantLacking(t, n, "once its key is deleted", false)
+				})
+			})
+		}
+	}
+}
+
+func TestANodeReadsTheValuesThatItHasNoRoomForOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Audit: true})
+		n.Away(func() { fillLarge(n, 5, 1000) })
+		wantLacking(t, n, "after a minute", false)
+		reads := n.Bucket.Reads.Load()
+		if wantLacking(t, n, "after two", false); n.Bucket.Reads.Load() > reads {
+			t.Error("it goes on reading")
+		}
+	})
+}

@@ -36,6 +36,7 @@ type Options struct {
 	BlockBytes     int
 	// Values configures the cache of large values. By default it holds none.
 	Values values.Options
+	Audit  bool
 	// WholeChunks have the previous values that the cache lacks too.
 	WholeChunks bool
 	// Forgetful nodes keep nothing for States, Records and Expire, as a benchmark needs.
@@ -82,7 +83,7 @@ func (n *Node) Restart() {
 	n.stop()
 	n.History = history.New(archive.New(n.Bucket, archive.Options{}), history.Options{
 		RecentBytes: n.options.RecentBytes, IndexBytes: n.options.IndexBytes, ReadAheadBytes: n.options.ReadAheadBytes,
-		Values: values.Open(n.options.Values),
+		Values: values.Open(n.options.Values), Audit: n.options.Audit,
 	})
 	n.Flush()
 	n.History.Reset(n.state)
