@@ -3,6 +3,7 @@ package values
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -516,5 +517,32 @@ func TestGarbageIsSweptThoughTheLogHasTakenAllButItsHeadroom(t *testing.T) {
 	collect(c, 0, 4000, 5)
 	if dirBytes(dir) > before/2 || c.Stats().Lost != 0 {
 		t.Errorf("%d bytes of files are left of %d; %+v", dirBytes(dir), before, c.Stats())
+	}
+}
+
+// A sweep waits up to five minutes for readers, and a read-only node, or one whose refill fails, marks every second or two.
+func TestASweepThatWaitedForManyMarkingsForgetsNothingThatTheyKept(t *testing.T) {
+	for _, markings := range []int{100, 150, 255, 256, 400} {
+		t.Run(fmt.Sprint(markings), func(t *testing.T) {
+			const live = 50
+			c, _ := start(t, Options{Dir: t.TempDir()})
+			put(t, c, 0, live)
+			mark := func() *Marking {
+				m := c.Mark()
+				for n := range live {
+					id, _ := sample(n)
+					m.Keep(id)
+				}
+				return m
+			}
+			planned := mark()
+			for range markings {
+				mark()
+			}
+			planned.Sweep(t.Context())
+			if found := hits(t, c, 0, live); found != live {
+				t.Errorf("%d of %d live values are left", found, live)
+			}
+		})
 	}
 }
