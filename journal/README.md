@@ -198,3 +198,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [K4, R7](bug-K4-a-restore-that-keeps-every-change.md) A restoring follower keeps every change, and so restores for ever
 - [V2](bug-V2-ready-without-its-values.md) Ready without its values
 - [V9](bug-V9-a-sweep-that-waited.md) A sweep that waited forgot every value
+- [V7](bug-V7-the-floor-rose-to-a-damaged-snapshot.md) The floor rose to a damaged snapshot

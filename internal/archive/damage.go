@@ -30,9 +30,17 @@ func (e *DamageError) Unwrap() error { return e.Err }
 
 func isDamage(err error) bool { return errors.As(err, new(*DamageError)) }
 
-// harm sums up damage: for each kind of object, the last entry that a damaged
-// one covers, or 0.
-type harm struct{ chunk, index, snapshot entry.Index }
+// harm sums up damage.
+type harm struct {
+	chunk, index entry.Index // the last entry that a damaged one covers, or 0
+	snapshots    []label     // the latest to be reported. It is replaced and never changed
+}
+
+// has reports whether s is known to be damaged.
+func (h harm) has(s head.Snapshot) bool {
+	l, _ := parseLabel(metaName(s))
+	return slices.Contains(h.snapshots, l)
+}
 
 // damageReports carry what readers found to the keeper.
 type damageReports struct {
@@ -52,8 +60,8 @@ func (a *Archive) ReportDamage(object string) {
 		h.chunk = max(h.chunk, l.last)
 	case strings.HasPrefix(object, indexesPrefix):
 		h.index = max(h.index, l.last)
-	case strings.HasPrefix(object, snapshotsPrefix):
-		h.snapshot = max(h.snapshot, l.last)
+	case strings.HasPrefix(object, snapshotsPrefix) && !slices.Contains(h.snapshots, l):
+		h.snapshots = slices.Concat(h.snapshots[max(0, len(h.snapshots)-2*snapshotsMax):], []label{l})
 	}
 }
 
@@ -62,6 +70,11 @@ func (a *Archive) reported(use func(*harm)) {
 	a.damage.mu.Lock()
 	defer a.damage.mu.Unlock()
 	use(&a.damage.harm)
+}
+
+func (a *Archive) knownHarm() (found harm) {
+	a.reported(func(h *harm) { found = *h })
+	return found
 }
 
 func (a *Archive) damaged(object string, cause error) error {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -70,6 +71,33 @@ func TestKeeperReplacesADamagedSnapshot(t *testing.T) {
 	l.wantSound()
 	if requests := l.bucket.count(func() { l.run(5, 0) }); len(requests) > 0 || len(l.head.Snapshots) != 1 {
 		t.Errorf("went on to make %v, with %v", requests, l.head.Snapshots)
+	}
+}
+
+func TestTheFloorDoesNotRiseToASnapshotThatIsKnownToBeDamaged(t *testing.T) {
+	for _, snapshots := range []int{2, 3} { // when the second is found to be damaged
+		const period = time.Minute
+		l := newLeader(t, small, Policy{SnapshotChunks: 20, Retention: 5 * time.Second, RestorePeriod: period})
+		for len(l.head.Snapshots) < 2 {
+			l.run(1, 4)
+		}
+		bad := l.head.Snapshots[1]
+		l.run(15, 4)
+		moment, then := l.head.Tip, l.now
+		for len(l.head.Snapshots) < snapshots {
+			l.run(1, 4)
+		}
+		l.flipByte(metaName(bad), 10)
+		l.archive.ReportDamage(metaName(bad))
+		l.run(10, 4)
+		l.takeOver() // by a leader that has had no report
+		for l.now.Sub(then) < period-time.Second {
+			l.run(1, 4)
+		}
+		if _, _, err := l.reader().RestoreAt(l.ctx, Moment{Revision: moment.Revision}); err != nil {
+			t.Fatalf("with the floor at %v and the damaged snapshot at %v: %v", l.head.Floor, bad.At, err)
+		}
+		l.wantSound()
 	}
 }
 

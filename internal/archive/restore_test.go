@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -79,7 +80,7 @@ func TestRestoreFollowsAFloorThatRisesUnderIt(t *testing.T) {
 		tip := l.head.Tip
 		a := l.reader()
 		state, _, err := a.Restore(l.ctx, nil)
-		if err != nil || l.head.Floor.Index < tip.Index || a.damage.harm != (harm{}) {
+		if err != nil || l.head.Floor.Index < tip.Index || !reflect.DeepEqual(a.damage.harm, harm{}) {
 			t.Fatalf("%s: error %v, floor %v, damage %v", prefix, err, l.head.Floor, a.damage.harm)
 		}
 		l.wantState(state, l.head.Tip.Index)
