@@ -199,3 +199,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [V2](bug-V2-ready-without-its-values.md) Ready without its values
 - [V9](bug-V9-a-sweep-that-waited.md) A sweep that waited forgot every value
 - [V7](bug-V7-the-floor-rose-to-a-damaged-snapshot.md) The floor rose to a damaged snapshot
+- [V8](bug-V8-a-lost-index-and-a-lost-chunk.md) A lost index and a lost chunk

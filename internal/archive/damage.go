@@ -122,15 +122,7 @@ func (a *Archive) chunksAfter(ctx context.Context, m head.Manifest, since entry.
 // chain back from a position that m vouches for passes over those of other
 // histories.
 func (a *Archive) withoutIndexes(ctx context.Context, m head.Manifest, since entry.Index) (head.Manifest, error) {
-	listed, err := a.list(ctx, folder(chunksPrefix, m.Index.Cluster))
-	if err != nil {
-		return m, err
-	}
-	listed = slices.DeleteFunc(listed, func(o bucket.Object) bool {
-		l, _ := parseLabel(o.Name)
-		return l.last <= since || l.last > m.Index.Last.Index
-	})
-	found, err := collect(ctx, a, listed, a.identifyChunk)
+	found, err := a.findChunks(ctx, m, since)
 	if err != nil {
 		return m, err
 	}
@@ -143,6 +135,19 @@ func (a *Archive) withoutIndexes(ctx context.Context, m head.Manifest, since ent
 	}
 	m.Index, m.Chunks = head.Index{}, append(chunks, m.Chunks...)
 	return m, nil
+}
+
+// findChunks identifies every chunk in the bucket that ends after since, and within m's indexes.
+func (a *Archive) findChunks(ctx context.Context, m head.Manifest, since entry.Index) ([]head.Chunk, error) {
+	listed, err := a.list(ctx, folder(chunksPrefix, m.Index.Cluster))
+	if err != nil {
+		return nil, err
+	}
+	listed = slices.DeleteFunc(listed, func(o bucket.Object) bool {
+		l, _ := parseLabel(o.Name)
+		return l.last <= since || l.last > m.Index.Last.Index
+	})
+	return collect(ctx, a, listed, a.identifyChunk)
 }
 
 // identifyChunk returns what a chunk's footer says of it, or the zero Chunk if

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
 )
 
 func wantNilOrBlames(t *testing.T, err error, name string) {
@@ -147,6 +148,58 @@ func TestKeeperRebuildsLostIndexesFromTheChunksThatWereNamed(t *testing.T) {
 	if got := must(l.reader().AllChunks(l.ctx, l.head.Manifest)); !slices.Equal(got[:len(want)], want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
+	l.wantSound()
+	l.wantReadable()
+}
+
+// loseIndexAndChunk deletes the oldest index and one of its chunks, and lets a new leader find that out.
+func (l *leader) loseIndexAndChunk(chunk head.Chunk) {
+	l.replace(ChunkName(chunk), nil)
+	l.replace(IndexName(must(l.reader().indexes(l.ctx, l.head.Manifest))[0]), nil)
+	l.takeOver()
+	l.flush()
+	_ = l.keeper.Step(l.ctx)
+}
+
+func TestHousekeepingOutlivesTheLossOfAnIndexAndOneOfItsChunks(t *testing.T) {
+	for lost := range 4 {
+		l := newLeader(t, small, Policy{FoldChunks: 4, SnapshotChunks: 20, Retention: 30 * time.Second})
+		l.run(10, 4)
+		chunks := must(l.reader().AllChunks(l.ctx, l.head.Manifest))
+		l.loseIndexAndChunk(chunks[lost])
+		l.run(3, 1)
+		for i, c := range chunks {
+			if err := l.readHistory(l.reader(), l.head.Manifest, c.After.Revision+1, c.Last.Revision); isDamage(err) != (i == lost) {
+				t.Fatalf("with chunk %d lost, reading chunk %d gives %v", lost, i, err)
+			}
+		}
+		l.wantRestorable(nil)
+		l.run(90, 1)
+		l.wantSound()
+	}
+}
+
+// The lost chunk is the first of its epoch, so nothing shows which of the chunks before it were named.
+func TestAGapIsNotFilledByGuessingAndClosesWhenItsChunkIsBack(t *testing.T) {
+	l := newLeader(t, small, Policy{FoldChunks: 4})
+	l.run(2, 4)
+	before := l.State()
+	_, stray := before.Apply(entry.Next(before.Position(), l.head.Epoch, entry.Stamp{}, entry.Body{}))
+	l.takeOver()
+	l.run(8, 4)
+	chunks := must(l.reader().AllChunks(l.ctx, l.head.Manifest))
+	must(l.archive.PutChunk(l.ctx, l.head.Cluster, 1, before.Position(), []entry.Record{stray}))
+	sound := l.contents(ChunkName(chunks[2]))
+	l.loseIndexAndChunk(chunks[2])
+	l.run(5, 1)
+	for _, c := range must(l.reader().AllChunks(l.ctx, l.head.Manifest)) {
+		if c.Last != l.states[c.Last.Index].Position() {
+			t.Fatalf("%s is of another history", ChunkName(c))
+		}
+	}
+
+	l.replace(ChunkName(chunks[2]), sound)
+	l.run(int(rebuildPause/time.Second), 1)
 	l.wantSound()
 	l.wantReadable()
 }

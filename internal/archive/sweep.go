@@ -22,7 +22,7 @@ import (
 //     uses a name twice.
 //
 // Two attempts at one chunk may have omitted different previous values. Rebuilding the
-// indexes could name either, so both stay for as long as one is named.
+// indexes could name either, so both stay for as long as one is named. So does any chunk within a gap.
 // Objects of a later epoch, and names that Cairn did not make, are left alone. So is
 // all from before a recovery, for as long as the history before it can be restored:
 // an operator may want what the recovery passed over.
@@ -89,9 +89,10 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 			kept[o.withoutSerial()] = true
 		}
 	}
+	gaps := gapsAmong(named)
 	for _, o := range listed {
 		bytes, live := named[o.Name]
-		if !live && k.mayDelete(o, h) && !kept[o.withoutSerial()] {
+		if !live && !k.archive.inGap(ctx, o, gaps) && k.mayDelete(o, h) && !kept[o.withoutSerial()] {
 			k.garbage = append(k.garbage, o.Name)
 		}
 		if !live || bytes == 0 || bytes == o.Bytes {

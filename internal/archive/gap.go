@@ -1,0 +1,98 @@
+package archive
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// If an index and one of its chunks are both lost, not even the chunk's name is known. Rebuilt indexes
+// then list a gap: a chunk of epoch 0, which no leader has, over the entries that cannot be accounted for.
+// Its object never exists, so to readers and to the keeper it is one more chunk that is missing.
+
+func gap(cluster uint64, after, last entry.Position, wall int64) head.Chunk {
+	return head.Chunk{Cluster: cluster, After: after, Last: last, Wall: wall, Bytes: 1 + trailerBytes}
+}
+
+// withGaps is withoutIndexes for all that h retains, and bridges what is lost.
+//
+// The checksum chain cannot be followed over a gap, and the bucket also holds chunks of other
+// histories. But an epoch has one log. So a chunk is of this history if it ends in the epoch of a
+// position that is known to be, and no later. Before a recovery, even that may not hold.
+func (a *Archive) withGaps(ctx context.Context, h head.Head) (head.Manifest, error) {
+	m := h.Manifest
+	found, err := a.findChunks(ctx, m, m.Floor.Index)
+	if err != nil {
+		return m, err
+	}
+	var known []entry.Position
+	for _, s := range m.Snapshots {
+		known = append(known, s.At)
+	}
+	indexes, err := a.indexes(ctx, m)
+	if err != nil && !isDamage(err) {
+		return m, err
+	}
+	for _, x := range indexes {
+		known = append(known, x.Last)
+		switch t, err := a.table(ctx, source{index: x}); {
+		case err == nil: // it knows the names of its own lost chunks
+			found = append(found, slices.DeleteFunc(t.chunkList(), func(c head.Chunk) bool { return c.Epoch == 0 })...)
+		case !isDamage(err):
+			return m, err
+		}
+	}
+	isOurs := func(p entry.Position) bool {
+		return slices.ContainsFunc(known, func(k entry.Position) bool {
+			return k == p || k.Epoch == p.Epoch && k.Index > p.Index && p.Epoch >= h.Recovered
+		})
+	}
+
+	endingAt, end, wall := byEnd(found), m.Index.Last, m.Index.Wall
+	for end.Index > m.Floor.Index {
+		run := chainTo(endingAt, end, m.Floor.Index)
+		if len(run) == 0 {
+			known = append(known, end)
+			start := entry.Origin
+			if m.Floor.Index > 0 {
+				start = m.Floor
+			}
+			for p := range endingAt {
+				if start.Index < p.Index && p.Index < end.Index && isOurs(p) {
+					start = p
+				}
+			}
+			run = []head.Chunk{gap(m.Index.Cluster, start, end, wall)}
+		}
+		m.Chunks, end, wall = slices.Concat(run, m.Chunks), run[0].After, run[0].Wall
+	}
+	m.Index = head.Index{}
+	return m, nil
+}
+
+// gapsAmong returns the labels of the gaps among the named objects.
+func gapsAmong(named map[string]int64) (gaps []label) {
+	for name, bytes := range named {
+		if bytes != 1+trailerBytes {
+			continue
+		}
+		if l, _ := parseLabel(name); l.kind == chunksPrefix && l.writer == 0 {
+			gaps = append(gaps, l)
+		}
+	}
+	return gaps
+}
+
+// inGap reports whether o is a chunk that must stay, since it may belong in one of the gaps.
+// If an operator has put back the one that a gap ends with, it has the indexes rebuilt.
+func (a *Archive) inGap(ctx context.Context, o dataObject, gaps []label) bool {
+	i := slices.IndexFunc(gaps, func(g label) bool { return o.kind == chunksPrefix && g.first <= o.last && o.last <= g.last })
+	if i >= 0 && o.last == gaps[i].last && o.checksum == gaps[i].checksum {
+		if c, _ := a.identifyChunk(ctx, o.Object); c.Last.Index == o.last { // or the next listing tries again
+			a.reported(func(h *harm) { h.index = max(h.index, o.last) })
+		}
+	}
+	return i >= 0
+}
