@@ -200,3 +200,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [V9](bug-V9-a-sweep-that-waited.md) A sweep that waited forgot every value
 - [V7](bug-V7-the-floor-rose-to-a-damaged-snapshot.md) The floor rose to a damaged snapshot
 - [V8](bug-V8-a-lost-index-and-a-lost-chunk.md) A lost index and a lost chunk
+- [W3](bug-W3-events-without-their-previous-versions.md) A slow watcher that compaction passed lost `prev_kv`
+- [W9](bug-W9-no-checkpoint-after-a-compaction.md) No checkpoint followed a compaction until the next write
+- [W4](bug-W4-held-back-by-a-slow-client.md) One slow client held back other clients' watches for ever
+- [G4](bug-G4-a-stream-that-was-reset-for-ever.md) One damaged previous value reset a watch's stream for ever
+- [K9](bug-K9-a-few-omitted-values.md) A few omitted previous values slowed a replay to below the write rate

@@ -323,7 +323,7 @@ func (c *client) audit() (unfinished []Request) {
 		case l.ended:
 			t.Fatalf("watch %d got %q after its end", r.ID, describe(r))
 		default:
-			l.receive(t, r, c.rig.History.Current().Compacted())
+			l.receive(t, r, c.rig.CompactedAt)
 		}
 	}
 	for id, r := range c.requests {
@@ -337,13 +337,13 @@ func (c *client) audit() (unfinished []Request) {
 	return unfinished
 }
 
-func (l *ledger) receive(t *testing.T, r response, compacted int64) {
+func (l *ledger) receive(t *testing.T, r response, compactedAt func(int64) bool) {
 	for _, got := range r.events {
 		if len(l.owed) == 0 {
 			t.Fatalf("watch %d got the extra event %v", r.ID, got)
 		}
 		want := l.owed[0]
-		if got.PrevKv == nil && got.Kv.ModRevision <= compacted {
+		if got.PrevKv == nil && compactedAt(got.Kv.ModRevision) {
 			want.PrevKv = nil
 		}
 		if !proto.Equal(got, want) {

@@ -378,3 +378,84 @@ func TestSlowWatchersOfAHugeDeletionHoldLittleOfItAndStopNobody(t *testing.T) {
 		}
 	})
 }
+
+// A leader whose cache lacks a few values leaves them out of its chunks. The node that replays those
+// has room for them all, and a bucket that answers in 175 ms. It must go faster than the fleet writes.
+func TestAReplayOutrunsTheWritesThoughItsChunksOmitAFewPreviousValues(t *testing.T) {
+	const revisions, valueBytes, writesPerSecond = 9000, 6700, 3000
+	for _, every := range []int{revisions, 100} {
+		t.Run(fmt.Sprintf("one in %d", every), func(t *testing.T) {
+			sizes := historytest.Options{RecentBytes: 1, Values: values.Options{MemoryBytes: 256 << 20}}
+			run(t, sizes, Options{}, func(r rig) {
+				r.Away(func() { // so that the cache sees none of it
+					for i := range revisions / every {
+						r.putLarge(machine(i+1), valueBytes)
+					}
+				})
+				r.Restart()
+				start := r.Revision() + 1
+				r.Away(func() {
+					for i := range revisions {
+						if i%every == 0 {
+							r.putLarge(machine(i/every+1), valueBytes) // its previous value is omitted
+						} else {
+							r.putLarge(machine(0), valueBytes) // and this one's is in the same chunk
+						}
+					}
+				})
+				r.Restart()
+				r.hub = NewHub(r.History, r.hub.options)
+				historytest.Background(r.t, r.hub.Run)
+				settle()
+
+				r.Bucket.Throttle(func(int64) time.Duration { return 175 * time.Millisecond })
+				c, began := r.connect(), time.Now()
+				c.watch(Request{Range: prefix("machine"), PrevKV: true, Start: start})
+				settle()
+				c.verify()
+				took := c.lastAt.Sub(began)
+				r.t.Logf("%d revisions took %v, and the stream fetched %d values by itself", revisions, took, r.History.ValueStats().FromBucket)
+				if took > revisions/writesPerSecond*time.Second {
+					r.t.Errorf("that is %.0f revisions a second", revisions/took.Seconds())
+				}
+			})
+		})
+	}
+}
+
+func TestADamagedPreviousValueIsFoundBeforeItsRevisionIsBegunThoughTheCacheHasNoRoom(t *testing.T) {
+	withValuesInTheBucket(t, Options{QueuedBytes: 256 << 10}, func(r rig) {
+		r.putLarge("b", 1000)
+		r.Flush()
+		r.putLarge("a", 1000)
+		r.Flush()
+		c := r.connect()
+		c.watch(Request{Range: prefix(""), PrevKV: true})
+		c.expect("1 created at 3")
+		r.Lose(r.Chunks()[0])
+		r.Delete("a", "c")
+		if c.expect("1 canceled"); c.broken != nil {
+			r.t.Errorf("the stream ended with %v", c.broken)
+		}
+	})
+}
+
+func TestASlowWatcherThatCompactionPassesGetsNoEventWithoutItsPreviousVersion(t *testing.T) {
+	run(t, historytest.Options{}, Options{StreamBytes: 4 << 10}, func(r rig) {
+		c := r.connect()
+		c.watch(Request{Range: prefix("a"), PrevKV: true})
+		settle()
+		c.setReading(false)
+		for range 100 {
+			r.Put("a", strings.Repeat("v", 200))
+		}
+		settle()
+		r.Compact(r.Revision())
+		c.setReading(true)
+		settle()
+		c.verify()
+		if last := c.got[len(c.got)-1]; last.CompactRevision != r.Revision() {
+			r.t.Errorf("the watch ended with %q", describe(last))
+		}
+	})
+}

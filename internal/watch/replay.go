@@ -109,6 +109,10 @@ func (r *replayer) run(ctx context.Context) {
 				continue
 			}
 			p, isNew := r.passFor(w)
+			if p == nil && w.pace == trailing { // those passes may never end
+				w.pace = slow
+				p, isNew = r.passFor(w)
+			}
 			if p == nil {
 				waiting = append(waiting, w)
 				continue

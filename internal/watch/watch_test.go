@@ -312,3 +312,22 @@ func TestClosingAStreamFreesAllThatItHeld(t *testing.T) {
 		}
 	})
 }
+
+func TestACheckpointFollowsACompactionThoughNothingIsWritten(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
+		c := r.connect()
+		c.Resumable = true
+		c.watch(Request{Range: prefix("quiet")})
+		synctest.Wait()
+		r.Put("a", "")
+		last := r.Put("a", "")
+		synctest.Wait()
+		r.Compact(last)
+		time.Sleep(checkpointInterval / 4) // before any is due by time
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if got := c.got[len(c.got)-1]; !got.Checkpoint || got.Revision != last {
+			r.t.Errorf("the last response is %q", describe(got))
+		}
+	})
+}

@@ -61,8 +61,9 @@ type Node struct {
 	stop      func()                       // ends History's Run
 	absent    bool                         // History is not told of commits
 
-	mu      sync.Mutex // guards records
-	records []entry.Record
+	mu          sync.Mutex // guards the next two
+	records     []entry.Record
+	compactions []int64
 }
 
 // Start returns a node at the empty state, whose History runs until the test ends.
@@ -141,6 +142,11 @@ func (n *Node) Propose(p store.Proposal) store.Verdict {
 
 func (n *Node) commit(body entry.Body) {
 	state, record := n.state.Apply(entry.Next(n.state.Position(), n.head.Epoch, entry.Stamp{}, body))
+	if state.Compacted() != n.state.Compacted() {
+		n.mu.Lock()
+		n.compactions = append(n.compactions, state.Compacted())
+		n.mu.Unlock()
+	}
 	n.state, n.unflushed = state, append(n.unflushed, record)
 	if !n.options.Forgetful {
 		n.States[state.Revision()] = state
@@ -172,6 +178,13 @@ func (n *Node) Delete(key, end string) int64 {
 // Compact compacts up to revision.
 func (n *Node) Compact(revision int64) {
 	n.Do(store.Command{Kind: store.KindCompact, Revision: revision})
+}
+
+// CompactedAt reports whether a compaction has named this very revision.
+func (n *Node) CompactedAt(revision int64) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Contains(n.compactions, revision)
 }
 
 // Jump skips to a revision, as recovery does.

@@ -1,0 +1,17 @@
+# W4: one slow client held back other clients' watches for ever
+
+**How it showed.** A fast client whose network had stalled twice went on at the speed of another, which read 1.5 MB of 4 MB a second, until compaction ended both.
+Two such slow clients kept a third watcher from further back waiting with no events at all.
+
+**Cause.** A pass waits for any client that keeps its pace, and ends only when it reaches the present. With a client whose events come faster than it reads, it never ends.
+
+**Fix.** There is a fourth pace, `trailing`. Every two seconds a pass that mostly waited, and went less than 1.5 times as fast as the writes, moves the streams that it waited for to that pace. A trailing pass
+moves those that it did not wait for back. So every other pass ends. A trailing watcher that finds no room is served by turns in a slow pass.
+
+**Turned down.** Dropping the slow stream from the pass, with no new pace, cures the first case and not the second: it starts another endless pass. A new pace without the way back
+only moves the trouble, since a client that stalls is waited for too.
+
+**Tests.** `TestAWatcherThatHasStalledIsNotHeldBackByOneThatCanNeverCatchUp` and `TestAWatcherFromFurtherBackIsNotKeptWaitingByClientsThatCanNeverCatchUp`, in internal/watch. Before, the fast client was
+16 and 48 s behind. Both original cases pass.
+
+**Cost.** A client that changes its pace starts a new pass, which reads ahead again. With several such clients of different speeds, that can happen every few seconds.
