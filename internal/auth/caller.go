@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -32,12 +33,13 @@ func (p *Policy) fingerprint(u *authpb.User) uint64 {
 	return max(xxhash.Sum64(u.Password)^xxhash.Sum64(p.settings.Salt), 1)
 }
 
-// Tag returns a number that is 0 if c is anonymous, and seldom shared by two users.
-func (c Caller) Tag() uint32 {
+// Tag returns a number that is 0 if c is anonymous, and that no two users share, by chance or by choice.
+func (c Caller) Tag() uint64 {
 	if c.Name == "" {
 		return 0
 	}
-	return max(uint32(xxhash.Sum64String(c.Name)), 1)
+	digest := sha256.Sum256([]byte(c.Name))
+	return max(binary.LittleEndian.Uint64(digest[:]), 1)
 }
 
 // Append appends c's encoding.

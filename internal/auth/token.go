@@ -49,12 +49,12 @@ func (t *Token) Signed() bool {
 
 // A TokenID names a token or a signing key, and is no help in making either.
 type TokenID struct {
-	Owner  uint32 // the Tag of a token's caller, or 0 for a key
+	Owner  uint32 // half the Tag of a token's caller, which serves only to count its share, or 0 for a key
 	Digest [16]byte
 }
 
 // ID returns the id of t.
-func (t *Token) ID() TokenID { return newTokenID(t.Caller.Tag(), t.bytes) }
+func (t *Token) ID() TokenID { return newTokenID(max(uint32(t.Caller.Tag()), 1), t.bytes) }
 
 // KeyID returns the id of a signing key.
 func KeyID(key ed25519.PublicKey) TokenID { return newTokenID(0, key) }

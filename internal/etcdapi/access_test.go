@@ -173,21 +173,37 @@ func TestARememberedPasswordLetsNoOtherThrough(t *testing.T) {
 	must(f.Authenticate(t.Context(), "alice", "new"))
 }
 
+func (f fixture) resolveAs(ctx context.Context, id store.RequestID) (int64, error) {
+	revision := new(wrapperspb.Int64Value)
+	err := f.ActiveConnection().Invoke(ctx, outcome.ResolvePath, wrapperspb.String(outcome.FormatID(id)), revision)
+	return revision.Value, err
+}
+
+// An operator finds an id in a program's log, and asks about it while a copy is still on its way.
+func TestWhatRootIsToldWasNeverAppliedNeverIs(t *testing.T) {
+	f, id := serveUsers(t), store.RequestID{Nonce: [16]byte{1}, Since: 1}
+	never := must(f.resolveAs(f.as("root"), id))
+	if err := failure(f.kv().Put(outcome.Attach(f.as("alice"), id, false), putOf("alice/a"))); never != 0 || !outcome.IsRefused(err) {
+		t.Errorf("root was told %d, and then the write got %v", never, err)
+	}
+}
+
 func TestARequestIDIsItsSendersAlone(t *testing.T) {
 	f := serveUsers(t)
 	alice, bob := f.as("alice"), f.as("bob")
-	resolve := func(ctx context.Context, id store.RequestID) int64 {
-		revision := new(wrapperspb.Int64Value)
-		if err := f.ActiveConnection().Invoke(ctx, outcome.ResolvePath, wrapperspb.String(outcome.FormatID(id)), revision); err != nil {
-			t.Fatal(err)
-		}
-		return revision.Value
-	}
 	id := store.RequestID{Nonce: [16]byte{1}, Since: 1}
-	resolve(bob, id) // must not fence it
+	must(f.resolveAs(bob, id)) // must not fence it
 	written := must(f.kv().Put(outcome.Attach(alice, id, false), putOf("alice/a"))).Header.Revision
-	if hers, his := resolve(alice, id), resolve(bob, id); hers != written || his != 0 {
-		t.Errorf("alice is told %d, and bob %d", hers, his)
+	if hers := must(f.resolveAs(alice, id)); hers != written {
+		t.Errorf("alice is told %d", hers)
+	}
+	for _, other := range []string{"bob", "root"} { // who must learn no revision, and must not be told "never"
+		if revision, err := f.resolveAs(f.as(other), id); status.Code(err) != codes.PermissionDenied {
+			t.Errorf("%s is told %d, %v", other, revision, err)
+		}
+	}
+	if hers := must(f.resolveAs(alice, id)); hers != written {
+		t.Errorf("after the others have asked, alice is told %d", hers)
 	}
 	// A known id is not decided again, and so must not smuggle another request in.
 	peek := &pb.PutRequest{Key: []byte("bob/a"), PrevKv: true}

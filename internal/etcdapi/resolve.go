@@ -43,6 +43,14 @@ func (s *Server) resolve(ctx context.Context, text string) (*wrapperspb.Int64Val
 	if err != nil {
 		return nil, err
 	}
+	if revision == 0 { // which speaks only of the caller's own requests, but will be taken for "never"
+		switch err := s.history.Current().CheckUnapplied(id); {
+		case errors.Is(err, store.TooOld):
+			return nil, outcome.ErrTooOld
+		case err != nil:
+			return nil, status.Errorf(codes.PermissionDenied, "cairn: %v", err)
+		}
+	}
 	return wrapperspb.Int64(revision), nil
 }
 
@@ -98,7 +106,7 @@ func (s *Server) errorForAllCopies(ctx context.Context, method string, request a
 // only the requests from when there were no users, whereas 0 would find everyone's.
 func ownedBy(id store.RequestID, caller auth.Caller, refusal auth.Refusal) store.RequestID {
 	if id.Owner = caller.Tag(); id.Owner == 0 && refusal != auth.Allowed {
-		id.Owner = math.MaxUint32
+		id.Owner = math.MaxUint64
 	}
 	return id
 }

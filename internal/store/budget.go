@@ -47,7 +47,7 @@ func (b *receiptBudgets) forget(t *requestTable, n int) {
 	if b.idle.total == 0 {
 		return
 	}
-	forgotten := map[uint32]int{}
+	forgotten := map[uint64]int{}
 	for r := range t.all() {
 		if n--; n < 0 {
 			break
@@ -62,7 +62,7 @@ func (b *receiptBudgets) forget(t *requestTable, n int) {
 }
 
 // hasRoom reports whether an owner may add a receipt with the verdict v, which wrote no key.
-func (b *receiptBudgets) hasRoom(owner uint32, v Verdict) bool {
+func (b *receiptBudgets) hasRoom(owner uint64, v Verdict) bool {
 	switch idle := v.AppliedAt() == 0; {
 	case idle && owner != 0:
 		return withinShare(b.idle.of(owner), b.idle.total, idleReceiptsMax)
@@ -86,16 +86,16 @@ type ownerCounts struct {
 }
 
 type ownerCount struct {
-	owner uint32
+	owner uint64
 	count int
 }
 
-func (c *ownerCounts) of(owner uint32) int {
+func (c *ownerCounts) of(owner uint64) int {
 	found, _ := c.byOwner.get(func(o ownerCount) int { return cmp.Compare(o.owner, owner) })
 	return found.count
 }
 
-func (c *ownerCounts) add(owner uint32, n int) {
+func (c *ownerCounts) add(owner uint64, n int) {
 	c.total += n
 	if owner != 0 {
 		count := c.of(owner) + n

@@ -12,7 +12,7 @@ import (
 )
 
 // metaVersion numbers the format in docs/formats/store-meta.md.
-const metaVersion = 4
+const metaVersion = 5
 
 // AppendMeta appends all of s but its keys. Equal states give equal bytes.
 func (s *State) AppendMeta(b []byte) []byte {
@@ -69,7 +69,7 @@ func decodeMeta(meta []byte) (*State, error) {
 		v := ReadVerdict(&r)
 		v.Revision += last.revision
 		last = newReceipt(id, v, last.clock+readInt(&r))
-		last.owner = uint32(readInt(&r))
+		last.owner = r.Uvarint()
 		s.requests.add(last)
 	}
 	if r.Err() != nil {

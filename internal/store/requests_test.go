@@ -2,10 +2,12 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"reflect"
 	"sync"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/auth"
@@ -124,7 +126,7 @@ func TestAFloodWithoutUsersIsBoundedAndThenForgotten(t *testing.T) {
 func TestAFloodThatWritesNoKeyStopsOnlyItsSender(t *testing.T) {
 	const mallory, alice = 1, 2
 	for name, c := range map[string]struct {
-		owner   uint32
+		owner   uint64
 		like    receipt
 		next    Command
 		refusal Refusal
@@ -135,7 +137,7 @@ func TestAFloodThatWritesNoKeyStopsOnlyItsSender(t *testing.T) {
 		"Resolve calls without users": {0, receipt{refusal: Fenced}, fence, TooOld},
 	} {
 		l, sent := newLeader(), 0
-		as := func(owner uint32, c Command) Proposal {
+		as := func(owner uint64, c Command) Proposal {
 			sent++
 			id := l.newID(sent)
 			id.Owner = owner
@@ -208,6 +210,49 @@ func TestAJumpCompactsAndDisownsOlderRequests(t *testing.T) {
 	l.log(&entry.Body{JumpTo: 1000})
 	if v := l.propose(Proposal{Command: fence, ID: lost}); v.Refusal != TooOld || l.Compacted() != 1000 || l.Revision() != 1000 {
 		t.Fatalf("got %+v at revision %d, compacted to %d", v, l.Revision(), l.Compacted())
+	}
+}
+
+func TestASeedDisownsOlderRequests(t *testing.T) {
+	s, err := (&Seed{Revision: 9}).State()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []Command{fence, put("key", "")} {
+		if v, _ := s.Decide(Proposal{Command: c, ID: RequestID{Since: 8}}, entry.Stamp{}); v.Refusal != TooOld {
+			t.Errorf("a command of kind %d got %+v", c.Kind, v)
+		}
+	}
+}
+
+func TestUsersWhoseNamesHashAlikeDoNotShareRequestIDs(t *testing.T) {
+	l := newLeader()
+	id := l.newID(1)
+	for _, name := range []string{"m20821", "m48662"} { // the low 32 bits of their XXH64 are equal
+		id.Owner = auth.Caller{Name: name}.Tag()
+		l.propose(Proposal{Command: put(name, ""), ID: id})
+		if l.load(allKeys(l)); l.Get([]byte(name)) == nil || !l.Remembers(id) {
+			t.Errorf("%s's put was not applied, or not remembered", name)
+		}
+	}
+}
+
+// A lookup walks a row of taken slots to its end.
+func TestIDsChosenToCollideLeaveNoLongRowOfSlots(t *testing.T) {
+	table := requestTable{open: run{segment: newSegment(segmentReceiptsMax)}}
+	const ids = segmentReceiptsMax / 4
+	for n := uint64(0); table.count < ids; n++ {
+		r := receipt{wrote: true}
+		if binary.LittleEndian.PutUint64(r.nonce[:], n); xxhash.Sum64(r.nonce[:])%uint64(len(table.open.slots)) < ids/8 {
+			table.add(r)
+		}
+	}
+	for i, row := 0, 0; i < len(table.open.slots); i++ {
+		if row++; table.open.slots[i].Load() == 0 {
+			row = 0
+		} else if row > ids/8 {
+			t.Fatalf("%d slots in a row are taken", row)
+		}
 	}
 }
 

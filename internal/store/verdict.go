@@ -18,6 +18,9 @@ var (
 	ErrReadOnly = errors.New("this node is read-only")
 )
 
+// ErrOtherUsers answers a question about a request that another user made.
+var ErrOtherUsers = errors.New("the request id is another user's: resolve it as that user")
+
 // A Refusal is why the store did not carry out a command. Its values are stored.
 type Refusal uint8
 
@@ -38,6 +41,7 @@ const (
 	SinceAhead
 	NoSpace
 	LeaseFull
+	FencedForAll  // is Fenced, whichever user sends a copy
 	ValuesMissing // is never stored or sent: see DecideWithin
 	// The rest are package auth's, in its order.
 	refusalEnd = ValuesMissing + Refusal(auth.Refusals)
@@ -69,6 +73,7 @@ var refusalTexts = [...]string{
 	TooLarge:         "too much to change or compare at one revision: use fewer or smaller ranges",
 	Overloaded:       "too many requests",
 	Fenced:           "the request was resolved as never applied",
+	FencedForAll:     "root resolved the request as never applied",
 	TooOld:           "the request is too old to know whether it was applied",
 	SinceAhead:       "the request's id names a revision that the cluster has not reached",
 	NoSpace:          "the live data has reached its quota",

@@ -1,0 +1,25 @@
+# X4, O10, X16, S14, S11: "never" when it cannot know, and whose an id is
+
+**How it showed.** `Resolve` said "never" of a write from before an import, and a repeat was applied again (X4, O10). It said the same to root of another
+user's write (X16). Two users whose names shared 32 bits of a hash shared their ids, so one's put was answered and not applied (S14). Ids that were chosen
+to collide in the table of requests failed a quarter of a bystander's puts (S11).
+
+**Cause.** A missing receipt was taken for proof, though an import drops all receipts and a lookup sees only its caller's. The two hashes were too weak.
+
+**Fix.**
+
+- A seeded state raises the floor of the ids to its revision, as a jump does.
+- Before `Resolve` says "never", it looks for anybody's applied write under that id, and refuses with `PermissionDenied` if there is one.
+  With users, an id below the floor is too old to know, since such a write may have been forgotten.
+- Root's "never" calls off every user's copy, so it is final also when an operator asks while one is on its way.
+- An owner is 64 bits of a SHA-256, and the table's hash has a seed for each process.
+
+**Turned down.** Letting any user's `Resolve` call off everybody's copies: whoever saw an id could then stop its write. So the "never" of a user
+who is neither the sender nor root speaks, for a write that has not landed yet, only of their own requests. An id does not name its sender.
+
+**Tests.** In `internal/store`: `TestASeedDisownsOlderRequests`, `TestUsersWhoseNamesHashAlikeDoNotShareRequestIDs` and `TestIDsChosenToCollideLeaveNoLongRowOfSlots`.
+In `internal/etcdapi`: `TestWhatRootIsToldWasNeverAppliedNeverIs`, and `TestARequestIDIsItsSendersAlone`, which had required the false "never". Each failed before.
+The original reproductions pass. That of S14 had expected "never" for the other user, and was run with the refusal in its place.
+
+**Cost.** The store's meta and the peer transport have version 5, and a verdict a new refusal. A receipt takes 8 bytes more in memory, and 5 more
+when stored with an owner. Someone who knows another's id can tell from the refusal that it was applied, but not where.
