@@ -172,9 +172,11 @@ func TestAWatchBeyondTheLimitIsRefusedAndItsStreamGoesOn(t *testing.T) {
 }
 
 func TestResponsesThatAreNotReadCountAsBytesInFlight(t *testing.T) {
-	address := serveWith(t, etcdapi.Options{Limits: quota.Limits{quota.Bytes: 4 << 20}})
+	node := apitest.NewNode(t)
+	must(node.Submit(t.Context(), store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("large"), Value: make([]byte, 1<<20)})}))
+	// A read waits for room for as long as a write may take.
+	_, address := node.Serve(t, node, etcdapi.Options{Limits: quota.Limits{quota.Bytes: 4 << 20}, WriteTimeout: 100 * time.Millisecond})
 	other := dialFrom(t, 2, address)
-	must(pb.NewKVClient(other).Put(t.Context(), &pb.PutRequest{Key: []byte("large"), Value: make([]byte, 1<<20)}))
 	for range 8 { // responses that are read do not add up
 		if err := get(t.Context(), other, "large"); err != nil {
 			t.Fatal(err)

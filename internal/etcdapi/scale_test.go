@@ -1,18 +1,30 @@
 package etcdapi_test
 
 import (
+	"context"
 	"fmt"
+	"math"
 	"net"
 	"runtime"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/rpc"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // serveKeys serves that many keys of that size, under a limit on bytes in flight.
@@ -80,4 +92,114 @@ func TestJSONThatIsNotReadCountsAsBytesInFlight(t *testing.T) {
 	}
 	deaf.Close()
 	eventually(t, "a dropped response makes room", func() bool { return f.inFlight() == 0 })
+}
+
+func TestValuesAreChargedBeforeTheyAreLoadedAndCallsWaitForRoom(t *testing.T) {
+	const calls, limit = 12, 4 << 20
+	get := &pb.RangeRequest{Key: []byte("e/1")}
+	gets := []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: get}}}
+	isSet := []*pb.Compare{{Key: get.Key, Target: pb.Compare_VALUE, Result: pb.Compare_GREATER, TargetUnion: &pb.Compare_Value{}}}
+	election := &v3electionpb.LeaderRequest{Name: []byte("e")}
+	for name, c := range map[string]struct {
+		valueBytes    int64
+		path          string
+		request, into proto.Message
+	}{
+		"a read":             {1 << 20, pb.KV_Range_FullMethodName, get, new(pb.RangeResponse)},
+		"a small read":       {20 << 10, pb.KV_Range_FullMethodName, get, new(pb.RangeResponse)},
+		"a streamed read":    {1 << 20, pb.KV_RangeStream_FullMethodName, get, new(pb.RangeStreamResponse)},
+		"a compare":          {1 << 20, pb.KV_Txn_FullMethodName, &pb.TxnRequest{Compare: isSet}, new(pb.TxnResponse)},
+		"a write that reads": {1 << 20, pb.KV_Txn_FullMethodName, &pb.TxnRequest{Success: gets, Failure: store.Put(putOf("a")).Txn.Success}, new(pb.TxnResponse)},
+		"a nested compare": {1 << 20, pb.KV_Txn_FullMethodName, &pb.TxnRequest{Success: []*pb.RequestOp{
+			{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Compare: isSet}}},
+		}}, new(pb.TxnResponse)},
+		"a leader":    {1 << 20, v3electionpb.Election_Leader_FullMethodName, election, new(v3electionpb.LeaderResponse)},
+		"an observer": {1 << 20, v3electionpb.Election_Observe_FullMethodName, election, new(v3electionpb.LeaderResponse)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, answer := historytest.Start(t, historytest.Options{RecentBytes: 1}), make(chan struct{})
+			n.Put("e/1", strings.Repeat("v", int(c.valueBytes)))
+			n.Bucket.Disturb(func() error { <-answer; return nil })
+			n.Restart()
+			f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{
+				Limits: quota.Limits{quota.Bytes: limit}, WriteTimeout: time.Minute,
+			})
+			var all sync.WaitGroup
+			for range calls {
+				all.Go(func() { // observers stay, and must leave room for the others
+					call := must(f.ActiveConnection().NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, c.path))
+					_ = call.SendMsg(c.request) // RecvMsg has its error too
+					if err := call.RecvMsg(proto.Clone(c.into)); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			eventually(t, "a value is being loaded", func() bool { return n.History.ValueStats().FromBucket > 0 })
+			if loading, held := n.History.ValueStats().FromBucket*c.valueBytes, f.inFlight(); held < loading || loading > limit {
+				t.Errorf("%d bytes are being loaded, and %d are charged", loading, held)
+			}
+			close(answer)
+			all.Wait()
+			eventually(t, "the room is given back", func() bool { return f.inFlight() < 4<<10 })
+		})
+	}
+}
+
+func TestAProclamationThatIsNotReadCountsAsBytesInFlight(t *testing.T) {
+	f := serve(t)
+	deaf := dialFrom(t, 1, f.address, grpc.WithStaticStreamWindowSize(64<<10))
+	must(v3electionpb.NewElectionClient(deaf).Observe(t.Context(), &v3electionpb.LeaderRequest{Name: []byte("e")}))
+	eventually(t, "the observer waits", func() bool { return f.node.Watchers() == 1 })
+	must(f.node.Submit(t.Context(), store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("e/1"), Value: make([]byte, 1<<20)})}))
+	eventually(t, "the value is charged", func() bool { return f.inFlight() >= 1<<20 })
+}
+
+func TestATransactionThatWaitsIsChargedForItsDecodedSize(t *testing.T) {
+	waiting := make(chan struct{})
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t), OnSubmit: func(ctx context.Context, _ store.Proposal) (store.Verdict, error) {
+		close(waiting)
+		<-ctx.Done()
+		return store.Verdict{}, store.ErrRefused
+	}}, etcdapi.Options{WriteTimeout: time.Hour})
+	txn := nestedPuts("a", 100)
+	go f.kv().Txn(t.Context(), txn)
+	if <-waiting; f.inFlight() < 10*int64(proto.Size(txn)) {
+		t.Errorf("%d bytes are charged for %d on the wire", f.inFlight(), proto.Size(txn))
+	}
+}
+
+func TestShortPagesOfThePastTakeTurns(t *testing.T) {
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+	past := n.Put("a", "")
+	n.Delete("a", "")
+	n.Restart()
+	accounts := make(chan *quota.Account, 100)
+	node := apitest.NewNodeOver(t, nil, n.History)
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSync: func(ctx context.Context) error {
+		if _, isCall := metadata.FromIncomingContext(ctx); isCall {
+			accounts <- rpc.CallOf(ctx).Account()
+		}
+		return nil
+	}}, etcdapi.Options{})
+	ctx, page := metadata.AppendToOutgoingContext(t.Context(), "is", "call"), &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), Limit: 1, Revision: past}
+	must(f.kv().Range(ctx, page))
+	defer must((<-accounts).Begin(ctx, quota.ReadingPast, math.MaxInt64))() // all its turns
+
+	for name, read := range map[string]func(context.Context) error{
+		"a page": func(ctx context.Context) error { return failure(f.kv().Range(ctx, page)) },
+		"a stream": func(ctx context.Context) error {
+			stream, err := f.kv().RangeStream(ctx, page)
+			if err != nil {
+				return err
+			}
+			return failure(stream.Recv())
+		},
+	} {
+		brief, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+		defer cancel()
+		if read(brief) == nil {
+			t.Error(name, "did not wait")
+		}
+	}
+	must(f.kv().Range(ctx, &pb.RangeRequest{Key: []byte("a"), Revision: past}))
 }

@@ -69,9 +69,11 @@ func (h *History) At(ctx context.Context, revision int64) (store.View, error) {
 			}
 			now, published = h.shareBase(now, published, revision)
 		}
-		p = &past{revision: revision, base: now, published: published, used: time.Now()}
 		h.mu.Lock()
-		h.kept.add(p)
+		if p = h.kept.use(revision); p == nil { // or another reader was first
+			p = &past{revision: revision, base: now, published: published, used: time.Now()}
+			h.kept.add(p)
+		}
 		h.mu.Unlock()
 	}
 	if p.base.Revision() == revision {
@@ -141,7 +143,9 @@ func (h *History) expireViews(now time.Time) {
 	costly := func(published int64) bool { return h.published-published > 2*h.options.RecentBytes }
 	h.kept = slices.DeleteFunc(h.kept, func(p *past) bool { return now.Sub(p.used) > keptViewIdle || costly(p.published) })
 	for hold := range h.holds {
-		if costly(hold.published) {
+		// Each past has its difference, so holds may not keep alive those that others have displaced.
+		v, isPast := hold.view.(pastView)
+		if costly(hold.published) || isPast && len(h.kept) == keptViewsMax && !slices.Contains(h.kept, v.past) {
 			hold.letGo()
 		}
 	}

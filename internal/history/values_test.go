@@ -300,3 +300,33 @@ func TestANodeReadsTheValuesThatItHasNoRoomForOnlyOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestThoseWhoLoadValuesFromTheBucketTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const loads = 200
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, ReadAheadBytes: 1 << 20})
+		for i := range loads {
+			n.Put(fmt.Sprint(i), strings.Repeat("v", 1000))
+			n.Flush()
+		}
+		n.Restart()
+		synctest.Wait()
+		var reading atomic.Int64
+		answer, ended := make(chan struct{}), make(chan error)
+		n.Bucket.Disturb(func() error { reading.Add(1); <-answer; return nil })
+		for i := range loads {
+			go func() {
+				ended <- n.History.Load(t.Context(), []*entry.KeyValue{n.History.Current().Get(fmt.Append(nil, i))})
+			}()
+		}
+		if synctest.Wait(); reading.Load() == 0 || reading.Load() > loads/3 {
+			t.Errorf("%d read at once", reading.Load())
+		}
+		close(answer)
+		for range loads {
+			if err := <-ended; err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}

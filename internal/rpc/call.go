@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -26,6 +27,9 @@ type Call struct {
 	cancel   context.CancelFunc
 	account  *quota.Account
 	exchange *exchange // nil for gRPC
+
+	room     atomic.Pointer[quota.Room] // see Keep
+	finished atomic.Bool                // its handler has returned, and its response is written
 
 	// The connection's lock guards the rest.
 	ended bool // no more frames may be written for it
@@ -70,6 +74,25 @@ func (c *Call) Context() context.Context { return c.ctx }
 // Account returns what Options.Account did.
 func (c *Call) Account() *quota.Account { return c.account }
 
+// Keep takes over the room of the call's next response, which may be nil, and releases that
+// of the last. It releases this one when the call has finished. Any goroutine may call it.
+func (c *Call) Keep(room *quota.Room) {
+	c.room.Swap(room).Release()
+	if c.finished.Load() {
+		c.room.Swap(nil).Release()
+	}
+}
+
+// Fit resizes the room that the call keeps, and reports whether there is one.
+func (c *Call) Fit(bytes int64) bool {
+	room := c.room.Swap(nil)
+	if room != nil {
+		room.Resize(bytes)
+		c.Keep(room)
+	}
+	return room != nil
+}
+
 var errNoMetadata = errors.New("rpc: responses carry no metadata")
 
 // SetHeader fails.
@@ -88,6 +111,8 @@ func (c *Call) run() {
 	if err == nil && response != nil {
 		err = c.queue(response)
 	}
+	c.finished.Store(true)
+	c.Keep(nil)
 
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()

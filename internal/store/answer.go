@@ -12,7 +12,7 @@ import (
 // Answer builds the response to a transaction that was accepted with verdict v.
 // It asks at for the keys that the transaction saw, unless it needs none, and
 // for any older revision that it reads. Headers carry only revisions. Of what
-// it replaced, only the values that must be loaded are weighed.
+// it replaced, nothing is weighed.
 func Answer(txn *pb.TxnRequest, v Verdict, at func(revision int64) (View, error), load Loader, scale Scale) (*pb.TxnResponse, error) {
 	ops := branch(txn, v.Succeeded)
 	response := &pb.TxnResponse{Header: header(v.Result()), Succeeded: v.Succeeded}
@@ -128,25 +128,18 @@ func (a *answerer) answerPut(r *pb.PutRequest) (*pb.ResponseOp, error) {
 	if err != nil || previous == nil || !r.PrevKv {
 		return putResponse(a.Revision(), nil), err
 	}
-	replaced, err := a.replaced([]*entry.KeyValue{previous})
+	replaced, err := Messages([]*entry.KeyValue{previous}, false, a.load)
 	if err != nil {
 		return nil, err
 	}
 	return putResponse(a.Revision(), replaced[0]), nil
 }
 
-func (a *answerer) replaced(kvs []*entry.KeyValue) ([]*mvccpb.KeyValue, error) {
-	if err := a.scale.Weigh(UnloadedBytes(kvs)); err != nil {
-		return nil, err
-	}
-	return Messages(kvs, false, a.load)
-}
-
 func (a *answerer) answerDeleteRange(r *pb.DeleteRangeRequest) (*pb.ResponseOp, error) {
 	deleted, err := a.deleteRange(r)
 	response := &pb.DeleteRangeResponse{Header: header(a.Revision()), Deleted: int64(len(deleted))}
 	if err == nil && r.PrevKv {
-		response.PrevKvs, err = a.replaced(deleted)
+		response.PrevKvs, err = Messages(deleted, false, a.load)
 	}
 	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: response}}, err
 }

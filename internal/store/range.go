@@ -12,7 +12,8 @@ import (
 )
 
 // A Scale is told of the memory that a response is about to take, and may refuse
-// it. Its error is returned as it is.
+// it. Its error is returned as it is. It is not told of values that must be loaded:
+// the Loader sees all of those.
 type Scale interface {
 	Weigh(bytes int64) error
 }
@@ -32,9 +33,6 @@ func Range(v View, r *pb.RangeRequest, load Loader, scale Scale) (*pb.RangeRespo
 		return nil, err
 	}
 	if r.SortTarget == pb.RangeRequest_VALUE {
-		if err := scale.Weigh(UnloadedBytes(kvs)); err != nil {
-			return nil, err
-		}
 		if err := load(kvs); err != nil {
 			return nil, err
 		}
@@ -46,7 +44,7 @@ func Range(v View, r *pb.RangeRequest, load Loader, scale Scale) (*pb.RangeRespo
 	}
 	size := int64(messageBytes)
 	for _, kv := range kvs {
-		if size += int64(messageBytes + len(kv.Key)); !r.KeysOnly {
+		if size += int64(messageBytes + len(kv.Key)); !r.KeysOnly && !kv.NeedsLoading() {
 			size += int64(kv.Value.Len())
 		}
 	}

@@ -1,0 +1,55 @@
+package quota
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestResponsesGetRoomInTurnThoughTheirRequestsFillTheShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 1000
+		l := NewLedger(Limits{Bytes: limit})
+		a := l.User("a")
+		a.Force(Bytes, a.Share(Bytes))
+		var all sync.WaitGroup
+		for range 50 {
+			all.Go(func() {
+				room := a.Room()
+				defer room.Release()
+				if err := room.Await(t.Context(), 600, 2*time.Second); err != nil { // the line takes far longer, but moves
+					t.Error(err)
+				}
+				if held := l.Usage()[Bytes].Held; held != a.Share(Bytes)+600 {
+					t.Errorf("%d bytes are held", held)
+				}
+				if !l.User("b").HasRoom(Bytes, 10) {
+					t.Error("another client has no room")
+				}
+				time.Sleep(time.Second)
+			})
+		}
+		if all.Wait(); l.Usage()[Bytes].Held != a.Share(Bytes) {
+			t.Errorf("afterwards: %+v", l.Usage()[Bytes])
+		}
+	})
+}
+
+func TestResponsesThatAreNotReadAreBoundedAndLeaveRoomForRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 1 << 30
+		l := NewLedger(Limits{Bytes: limit})
+		for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
+			a := l.User(name)
+			for room := a.Room(); room.Await(t.Context(), limit/5, time.Second) == nil; room = a.Room() {
+			}
+			if err := a.Take(Bytes, 1); err != nil {
+				t.Errorf("a request of %s: %v", name, err)
+			}
+		}
+		if u := l.Usage()[Bytes]; u.Held > limit+limit*3/4 || u.Refusals != 6 {
+			t.Errorf("%+v", u)
+		}
+	})
+}
