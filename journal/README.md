@@ -207,3 +207,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [K9](bug-K9-a-few-omitted-values.md) A few omitted previous values slowed a replay to below the write rate
 - [X4, O10, X16, S14, S11](bug-X4-never-when-it-cannot-know.md) "Never" when it cannot know, and whose an id is
 - [V3, W5, W6, W8, S4, S5, V4, W7, S13](bug-V3-values-in-no-account.md) Values that were loaded in no account
+- [S3](bug-S3-unfinished-headers.md) Headers that were never finished

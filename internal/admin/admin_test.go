@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,4 +63,18 @@ func TestANodeServesThroughATakeoverButNotBeforeItHasAState(t *testing.T) {
 	expect(http.StatusOK, "during a takeover")
 	stranded = true
 	expect(http.StatusServiceUnavailable, "once stranded")
+}
+
+func TestLongHeadersAreRefused(t *testing.T) {
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = NewHTTPServer(http.NotFoundHandler())
+	server.Start()
+	defer server.Close()
+	response, err := http.Get(server.URL + "/" + strings.Repeat("a", 2*headerBytesMax))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if response.Body.Close(); response.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
+		t.Error(response.Status)
+	}
 }

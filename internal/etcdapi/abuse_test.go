@@ -2,6 +2,7 @@ package etcdapi_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -276,5 +278,43 @@ func TestSpacesDoNotGetAStrangersLargeJSONDecoded(t *testing.T) {
 	signIn := strings.Repeat(" ", 16<<10) + `{"name":"bob","password":"bob"}`
 	if code, text := post(http.DefaultClient, "http://"+serveUsers(t).address+"/v3/auth/authenticate", signIn); code == http.StatusOK {
 		t.Error(text)
+	}
+}
+
+func TestOnlyAFewConnectionsMayHoldLongHeaders(t *testing.T) {
+	const connections, kept = 100, 64
+	var continued bytes.Buffer
+	framer := http2.NewFramer(&continued, nil)
+	_ = framer.WriteSettings() // a buffer takes everything
+	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: bytes.Repeat([]byte{0x80 | 21}, 1800)})
+	long := strings.Repeat("a:\r\n", 1000)
+	for name, request := range map[string]string{
+		"unfinished, over HTTP/2": http2.ClientPreface + continued.String(),
+		"unfinished, over HTTP/1": "GET / HTTP/1.1\r\n" + long,
+		"of a call that lasts":    fmt.Sprintf("POST /v3/watch HTTP/1.1\r\nHost: a\r\n%sContent-Length: %d\r\n\r\n%s", long, len(watchOfA), watchOfA),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t)}, etcdapi.Options{Limits: quota.Limits{quota.Connections: 1000}})
+			modest := f.watchJSON(t.Context(), &http.Client{Transport: new(http.Transport)}, "", http.Header{"Cookie": {strings.Repeat("a", 10_000)}})
+			ended := make(chan struct{}, connections)
+			for range connections {
+				conn := must(net.Dial("tcp", f.address))
+				defer conn.Close()
+				must(io.WriteString(conn, request))
+				go func() {
+					_, _ = io.Copy(io.Discard, conn)
+					ended <- struct{}{}
+				}()
+			}
+			// Some may come in at the same moment, and each take the same place.
+			eventually(t, "the oldest are closed", func() bool { return len(ended) >= (connections-kept)/2 })
+			if len(ended) == connections && strings.HasPrefix(name, "of a call") {
+				t.Error("all were closed")
+			}
+			must(f.Put(t.Context(), "a", ""))
+			if line, err := modest.ReadString('\n'); err != nil {
+				t.Error("a watch with modest headers:", line, err)
+			}
+		})
 	}
 }

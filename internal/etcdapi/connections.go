@@ -2,7 +2,6 @@ package etcdapi
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -48,12 +47,9 @@ func (c *connection) Close() error {
 
 type connectionKey struct{}
 
-// noteConnection returns the context for the calls on a *connection, or on TLS over one.
-func noteConnection(ctx context.Context, conn net.Conn) context.Context {
-	if secure, ok := conn.(*peekedConn); ok {
-		conn = secure.Conn.(*tls.Conn).NetConn()
-	}
-	return context.WithValue(ctx, connectionKey{}, conn)
+// noteConnection returns the context for the calls on a connection.
+func noteConnection(ctx context.Context, c *connection) context.Context {
+	return context.WithValue(ctx, connectionKey{}, c)
 }
 
 // connectionOf returns nil for a call that the gateway has made.

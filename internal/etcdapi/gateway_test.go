@@ -213,6 +213,7 @@ func TestAStreamKeepsItsConnectionOnlyIfAllOfItWasRead(t *testing.T) {
 	for missing, closes := range []bool{false, true} {
 		conn := must(net.Dial("tcp", f.address))
 		defer conn.Close()
+		_ = conn.SetDeadline(time.Now().Add(time.Minute)) // it is open
 		fmt.Fprintf(conn, "POST /v3/lease/keepalive HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n{}", 2+missing)
 		if response := must(http.ReadResponse(bufio.NewReader(conn), nil)); response.Close != closes {
 			t.Errorf("with %d bytes to come: %v", missing, response)

@@ -96,7 +96,7 @@ func (s *Frontend) route(socket tcpConn, toHTTP *handoff) {
 		s.grpc.ServeConn(s.options.ConnContext(noteConnection(s.running, c), c), &c.Socket, stream)
 		c.Close()
 	default:
-		toHTTP.give(stream)
+		toHTTP.give(&http1Conn{Conn: stream, frontend: s, socket: c})
 	}
 }
 

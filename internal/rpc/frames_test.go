@@ -497,3 +497,11 @@ func TestACallIsStalledOnlyIfItsClientHardlyReads(t *testing.T) {
 		}
 	})
 }
+
+func TestHeadersThatAreNeverFinishedEndTheConnection(t *testing.T) {
+	onWire(t, service{}, func(w *wire) {
+		w.WriteHeaders(http2.HeadersFrameParam{StreamID: 1})
+		time.Sleep(time.Minute)
+		w.expect("closed")
+	})
+}

@@ -1,0 +1,16 @@
+# Headers that were never finished
+
+S3
+
+**How it showed.** A stranger's unfinished headers took a node of 512 MiB to 930 MiB over HTTP/2, 1,070 MiB over HTTP/1, and 1,520 MiB on the HTTP port.
+
+**Cause.** Headers are read before anybody knows whom to charge. Decoded, they are 16 to 50 times their size. Over HTTP/2 nothing timed them.
+
+**Fix.** Only one connection in 64 may have long headers at once, and one more closes the oldest from the busiest address. Over HTTP/1 that includes a
+request that goes on with long headers, such as a watch. Over HTTP/2, headers of several frames are gathered before they are decoded, within 20 s. That also keeps
+the decoder from holding a buffer of their size for the connection's life. The HTTP port takes 8 KiB, and a proxy's now has a node's limit of 256 connections.
+
+**Tests.** `TestOnlyAFewConnectionsMayHoldLongHeaders` in internal/etcdapi, `TestHeadersThatAreNeverFinishedEndTheConnection` in internal/rpc, and
+`TestLongHeadersAreRefused` in internal/admin. The original reproduction passes.
+
+**Cost.** A connection with long headers can be closed by others with long headers. etcd's clients send none.
