@@ -208,3 +208,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [X4, O10, X16, S14, S11](bug-X4-never-when-it-cannot-know.md) "Never" when it cannot know, and whose an id is
 - [V3, W5, W6, W8, S4, S5, V4, W7, S13](bug-V3-values-in-no-account.md) Values that were loaded in no account
 - [S3](bug-S3-unfinished-headers.md) Headers that were never finished
+- [M4](bug-M4-a-deathwatch-that-misfires.md) A deathwatch that misfires leaves a node that nobody can connect to

@@ -134,6 +134,22 @@ func TestTheWatchersOwnDeathBreaksNothing(t *testing.T) {
 	s.wantEchoAndHangUp()
 }
 
+func TestAWatcherThatMisfiresBreaksOnlyTheConnectionsThatWereOpen(t *testing.T) {
+	s := startServer(t)
+	syscall.Kill(s.watcher, knell)
+	eventually(t, "the watcher ends", func() bool { return s.held() == 0 })
+	address := s.client.RemoteAddr().String()
+	eventually(t, "the port takes a client", func() bool {
+		conn, err := net.Dial("tcp", address)
+		if err == nil {
+			s.client = conn
+		}
+		return err == nil
+	})
+	defer s.client.Close()
+	s.wantEchoAndHangUp()
+}
+
 // Linux closes a small process's end of the line at about the time that it sends the
 // signal. Either may be all that the watcher has heard, with sockets still on their way.
 func TestEitherSignOfADeathIsEnoughEvenForASocketOnItsWay(t *testing.T) {
