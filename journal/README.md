@@ -209,3 +209,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [V3, W5, W6, W8, S4, S5, V4, W7, S13](bug-V3-values-in-no-account.md) Values that were loaded in no account
 - [S3](bug-S3-unfinished-headers.md) Headers that were never finished
 - [M4](bug-M4-a-deathwatch-that-misfires.md) A deathwatch that misfires leaves a node that nobody can connect to
+- [M2](bug-M2-a-log-that-nobody-reads.md) A standard error that nobody reads freezes a node, and a closed one kills it

@@ -30,7 +30,7 @@ func proxyCommand() *cobra.Command {
 		Example: "  cairn proxy --endpoints a.internal:2379,b.internal:2379,c.internal:2379 --cacert ca.crt",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			logger, err := logs.logger(cmd)
+			logger, err := logs.logger()
 			if err != nil {
 				return err
 			}

@@ -31,7 +31,7 @@ func serveCommand() *cobra.Command {
 			if !cmd.Flags().Changed("restore-period") && cfg.Policy.Retention > 0 {
 				cfg.Policy.RestorePeriod = min(cfg.Policy.RestorePeriod, cfg.Policy.Retention)
 			}
-			logger, err := logs.logger(cmd)
+			logger, err := logs.logger()
 			if err != nil {
 				return err
 			}

@@ -21,6 +21,7 @@ type view struct {
 	protocol.Status
 	Limits
 	started bool
+	stuck   bool
 	state   *store.State
 	values  history.ValueStats
 	watches watch.Stats
@@ -31,7 +32,7 @@ func (s *Server) look() *view {
 	v := &view{Config: s.config}
 	if sources := s.sources.Load(); sources != nil {
 		v.started, v.Status, v.state = true, sources.Status(), sources.State()
-		v.values = sources.Values()
+		v.values, v.stuck = sources.Values(), holds(sources.Stuck)
 		v.Limits, v.watches, v.usage = sources.Limits(), sources.Watches(), sources.Usage()
 	}
 	v.state = cmp.Or(v.state, store.Empty())
@@ -59,6 +60,8 @@ func (v *view) notReady() string {
 	switch {
 	case !v.started:
 		return "waiting for the bucket"
+	case v.stuck:
+		return stuck
 	case v.HeadLost != nil:
 		return v.HeadLost.Error() + ". " + head.Remedy
 	case v.DiskFailed:

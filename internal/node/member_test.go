@@ -5,6 +5,8 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,6 +39,54 @@ func TestACallThatOutlivesItsMemberEnds(t *testing.T) {
 	if _, err := m.Submit(stopped, store.Proposal{Command: store.Command{Kind: store.KindCompact}}); !errors.Is(err, store.ErrUnknown) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestEveryHealthCheckFailsWhileNoStepEnds(t *testing.T) {
+	var ports [2]net.Listener
+	for i := range ports {
+		var err error
+		if ports[i], err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	p := &parts{
+		Config: Config{Name: "only", DataDir: t.TempDir(), PeerListen: "127.0.0.1:0", Protocol: protocol.DefaultConfig()},
+		logger: slog.New(slog.DiscardHandler), bucket: memory.New(time.Now),
+		admin: admin.Start(ports[0], admin.Config{}), clientAddr: ports[1].Addr(),
+	}
+	defer p.admin.Close()
+	p.splitMemory()
+	p.API.Logger = p.logger
+	r, err := p.join(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stop()
+	tasks.Go(func() { _ = p.serve(ctx, r, ports[1]) })
+	await := func(want int) {
+		t.Helper()
+		for _, path := range []string{"/livez", "/readyz", "/serving"} {
+			for deadline := time.Now().Add(time.Minute); ; time.Sleep(tickInterval) {
+				answer, err := http.Get("http://" + p.admin.Addr().String() + path)
+				if err == nil && answer.Body.Close() == nil && answer.StatusCode == want {
+					break
+				}
+				if time.Now().After(deadline) {
+					t.Fatalf("%s never gave %d: %v", path, want, err)
+				}
+			}
+		}
+	}
+	await(http.StatusOK)
+	stuck, release := context.WithCancel(ctx)
+	defer release()
+	tasks.Go(func() { r.(*member).do(func() { <-stuck.Done() }) })
+	await(http.StatusServiceUnavailable)
+	release()
+	await(http.StatusOK)
 }
 
 func TestARequestLimitBeyondWhatANodeCanForwardIsRefused(t *testing.T) {
