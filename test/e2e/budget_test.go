@@ -200,6 +200,22 @@ func TestASpareThatIsTooSmallForTheDataDoesNotVoteAndSaysWhy(t *testing.T) {
 	must(t, errorOf(c.AwaitHead(ctx, "the spare's vote, now that the data fits", func(h head.Head) bool { return h.Voters.Names(spare.Name) })))
 }
 
+// With nobody to compare itself with, it takes the lease, and so sets the quota.
+func TestASpareThatIsTooSmallAndStartsFirstGivesWayToLargerNodes(t *testing.T) {
+	t.Parallel()
+	const megabytes = 32 // a node of 256 MiB has room for 29
+	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1, Flags: []string{"--memory-bytes", "2GiB"}}), clustertest.Context(t)
+	large := c.Nodes()[0]
+	must(t, putInMemory(ctx, clustertest.Client(t, large.ClientAddress), megabytes))
+	must(t, large.Stop(ctx))
+	spare, err := c.AddNode("--memory-bytes", "256MiB")
+	must(t, err)
+	must(t, spare.AwaitReady(clustertest.Context(t)))
+	must(t, large.Start())
+	client := clustertest.Client(t, spare.ClientAddress)
+	must(t, cluster.Await(clustertest.Context(t), "a write", func(ctx context.Context) error { return errorOf(client.Put(ctx, "one more", "key")) }))
+}
+
 func TestALeaderKeepsNoLongerABacklogThanItsSmallestVoterHolds(t *testing.T) {
 	t.Parallel()
 	c, big := startUneven(t, 256)

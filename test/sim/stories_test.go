@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/head"
 )
 
 // tellings is how many seeds each story is told with. They vary only latencies
@@ -370,5 +372,25 @@ func TestSmallWritesOverLargeValuesMakeNoHugeChunk(t *testing.T) {
 		w.runFor(2 * second)
 		w.valueBytes = 8
 		w.runFor(2 * second)
+	})
+}
+
+// It leads and votes because it started first. The cluster must never be a voter short meanwhile.
+func TestALeaderThatIsTooSmallGivesUpTheLeaseAndThenItsVote(t *testing.T) {
+	tell(t, usualPlan(4, 3), func(w *world) {
+		small := w.holder().process.self
+		setTooSmall := func(f func(head.Member) bool) {
+			for _, n := range w.nodes {
+				n.process.replica.TooSmall = f
+			}
+		}
+		setTooSmall(func(m head.Member) bool { return m == small })
+		for end := w.now + w.config.Lease; w.head.Voters.Contains(small); w.runFor(10 * ms) {
+			w.expect(w.now < end, "it loses its vote")
+			w.expect(len(w.head.Voters) == 3, "there are three voters throughout")
+		}
+		w.expect(w.head.Holder != small && len(w.head.Voters) == 3, "three others vote, and one of them leads")
+		w.expectGap(second, second)
+		setTooSmall(nil)
 	})
 }
