@@ -37,6 +37,8 @@ var (
 	// ErrOtherCluster means that the endpoints no longer lead to the cluster that they first
 	// led to. A Client never moves to another: close it, and make a new one.
 	ErrOtherCluster = failover.ErrOtherCluster
+	// ErrReadOnly means that every endpoint leads to a node that was started with --read-only.
+	ErrReadOnly = failover.ErrReadOnly
 )
 
 // An ID names one write. It is text, and can be stored or given to `cairn resolve`.
@@ -63,10 +65,14 @@ type Client struct {
 	retrier *failover.Retrier
 }
 
-// New is clientv3.New for a Cairn cluster. Give it the addresses of at least two nodes.
-func New(config clientv3.Config) (*Client, error) {
+// New is clientv3.New for a Cairn cluster. Give it the addresses of at least three nodes:
+// it makes no call until more than half of them have named the same cluster.
+func New(config clientv3.Config) (*Client, error) { return NewFor(0, config) }
+
+// NewFor is New for the cluster with that id, and needs only one of its nodes in order to start.
+func NewFor(cluster uint64, config clientv3.Config) (*Client, error) {
 	retrier := newRetrier()
-	config.DialOptions = retrier.DialOptions(config.DialOptions...)
+	config.DialOptions = retrier.DialOptions(cluster, config.DialOptions...)
 	etcd, err := clientv3.New(config)
 	if err != nil {
 		return nil, err
@@ -77,7 +83,10 @@ func New(config clientv3.Config) (*Client, error) {
 // DialOptions, in a clientv3.Config, give that client all that a Client does but
 // for its methods NewID and Resolve. They serve one cluster. They replace the
 // connection's balancer, and leave its credentials, dialer and interceptors in force.
-func DialOptions() []grpc.DialOption { return newRetrier().DialOptions() }
+func DialOptions() []grpc.DialOption { return DialOptionsFor(0) }
+
+// DialOptionsFor is to DialOptions as NewFor is to New.
+func DialOptionsFor(cluster uint64) []grpc.DialOption { return newRetrier().DialOptions(cluster) }
 
 func newRetrier() *failover.Retrier {
 	return &failover.Retrier{

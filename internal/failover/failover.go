@@ -43,11 +43,12 @@ type Retrier struct {
 
 // DialOptions give a connection the pool, and r's interceptors. Among the caller's
 // own options, an interceptor sees each call once, and connection parameters win.
-func (r *Retrier) DialOptions(own ...grpc.DialOption) []grpc.DialOption {
+// It serves the given cluster, or with 0 the one that most endpoints first lead to.
+func (r *Retrier) DialOptions(cluster uint64, own ...grpc.DialOption) []grpc.DialOption {
 	return slices.Concat([]grpc.DialOption{grpc.WithConnectParams(reconnect)}, own, []grpc.DialOption{
 		grpc.WithIdleTimeout(0),         // or gRPC would replace the pool, which knows the cluster
 		grpc.WithDisableServiceConfig(), // etcd's resolver asks for round robin
-		grpc.WithDefaultServiceConfig(fmt.Sprintf(`{"loadBalancingConfig": [{%q: {}}]}`, balancerName)),
+		grpc.WithDefaultServiceConfig(fmt.Sprintf(`{"loadBalancingConfig": [{%q: {"cluster": "%d"}}]}`, balancerName, cluster)),
 		// gRPC sends a call again by itself if its headers never left, whatever WithDisableRetry says. It may
 		// then replay only some requests, or report a failure as a clean end. So it may keep none to replay.
 		grpc.WithDefaultCallOptions(grpc.MaxRetryRPCBufferSize(0)),
@@ -70,8 +71,8 @@ type NodeState struct {
 	// Connected says that something answers at the address, Usable that it is a node
 	// that takes calls, and Ready that it also has a leader and fresh data.
 	Connected, Usable, Ready bool
-	// Cluster and Epoch are those of a usable node.
-	Cluster, Epoch uint64
+	// Cluster, Recovered and Epoch are those of a usable node's view.
+	Cluster, Recovered, Epoch uint64
 	// Error says why the node is not usable, if that is known.
 	Error string
 }
@@ -89,18 +90,14 @@ const (
 )
 
 // settings are what Dial tells its pool, through the resolver.
-type settings struct {
-	cluster  uint64
-	observer Observer
-}
+type settings struct{ observer Observer }
 
 type settingsKey struct{}
 
 // Dial returns a connection that starts from endpoints, and also finds the nodes that
-// are not among them. It serves the given cluster, or with 0 the one that most endpoints
-// first lead to. The options must include transport credentials.
+// are not among them. The options must include transport credentials.
 func (r *Retrier) Dial(endpoints []string, cluster uint64, o Observer, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	state := resolver.State{Attributes: attributes.New(settingsKey{}, settings{cluster, o})}
+	state := resolver.State{Attributes: attributes.New(settingsKey{}, settings{o})}
 	for _, endpoint := range endpoints {
 		address, err := parseEndpoint(endpoint)
 		if err != nil {
@@ -110,7 +107,7 @@ func (r *Retrier) Dial(endpoints []string, cluster uint64, o Observer, options .
 	}
 	source := manual.NewBuilderWithScheme(balancerName)
 	source.InitialState(state)
-	options = append(r.DialOptions(options...), grpc.WithResolvers(source))
+	options = append(r.DialOptions(cluster, options...), grpc.WithResolvers(source))
 	conn, err := grpc.NewClient(balancerName+":///cluster", options...)
 	if err == nil {
 		conn.Connect()

@@ -97,6 +97,122 @@ func TestTheClusterToServeIsTheOneThatMostEndpointsLeadTo(t *testing.T) {
 	other.requireUnwritten()
 }
 
+// putFromSixCallers meets every node that the pool uses.
+func (r *rig) putFromSixCallers() {
+	r.Helper()
+	for range 6 {
+		_, err := pb.NewKVClient(r.conn).Put(WithAffinity(r.ctx, new(Affinity)), &pb.PutRequest{Key: []byte("key")})
+		r.must(err)
+	}
+}
+
+// awaitVerdict waits until the pool uses the node at an address, or has a reason not to that contains text.
+func (r *rig) awaitVerdict(address, text string) (used bool) {
+	r.Helper()
+	r.awaitStates("a verdict on "+address, func(states []NodeState) bool {
+		return slices.ContainsFunc(states, func(n NodeState) bool {
+			used = n.Usable
+			return n.Address == address && (n.Usable || strings.Contains(n.Error, text))
+		})
+	})
+	return used
+}
+
+// nowhere is an address at which nothing listens.
+const nowhere = "127.0.0.1:1"
+
+func TestAClusterWithAFewOfTheEndpointsIsNotServedWhileTheOthersAreDown(t *testing.T) {
+	t.Parallel()
+	r, other := newCluster(t, etcdapi.Options{}, 7), newCluster(t, etcdapi.Options{}, 8)
+	first, second := r.servers[0].relay.redirect(nowhere), r.servers[1].relay.redirect(nowhere)
+	r.dial(append(r.addresses()[:2], other.addresses()[0])...)
+	if r.awaitVerdict(other.addresses()[0], "more than half") {
+		t.Fatal("one endpoint of three has chosen the cluster")
+	}
+	r.servers[0].relay.redirect(first)
+	r.servers[1].relay.redirect(second)
+	r.putFromSixCallers()
+	other.requireUnwritten()
+}
+
+func TestAClusterThatIsNamedIsServedFromOneEndpoint(t *testing.T) {
+	t.Parallel()
+	r, other := newCluster(t, etcdapi.Options{}, 7), newCluster(t, etcdapi.Options{}, 8)
+	r.named = 7
+	r.dial(append(other.addresses(), nowhere, r.addresses()[0])...)
+	r.putFromSixCallers()
+	other.requireUnwritten()
+}
+
+// newRecovered returns what a rig's cluster, or a copy of it, is after a recovery.
+func newRecovered(t *testing.T) *rig {
+	r := newCluster(t, etcdapi.Options{}, 7)
+	for _, s := range r.servers {
+		s.change(func(c *etcdapi.Cluster) { c.Recovered, c.Epoch = 2, 3 })
+	}
+	return r
+}
+
+func TestARecoveryIsFollowedOnlyOnceItHasMostEndpointsAndNoOldNodeWorks(t *testing.T) {
+	t.Parallel()
+	r, recovered := newCluster(t, etcdapi.Options{}, 7), newRecovered(t)
+	r.dial(r.addresses()...)
+	r.awaitReady(3)
+	lend := func(i int) (used bool) {
+		left := len(r.reasons())
+		r.servers[i].relay.redirect(recovered.addresses()[i])
+		r.awaitStates("the old node to go", func(states []NodeState) bool {
+			return len(r.reasons()) > left && (!states[i].Usable || states[i].Epoch == 3)
+		})
+		return r.awaitVerdict(r.addresses()[i], "recovery")
+	}
+	for i := range 2 {
+		if lend(i) {
+			t.Fatalf("a copy with %d of the addresses is used beside the original", i+1)
+		}
+	}
+	r.putFromSixCallers()
+	recovered.requireUnwritten()
+
+	for range 6 { // a recovery moves the revision on
+		recovered.put("key", nil)
+	}
+	r.servers[2].relay.redirect(nowhere)
+	r.putFromSixCallers()
+	if revision := recovered.store.History.Current().Revision(); revision != 13 {
+		t.Errorf("the recovered cluster is at revision %d", revision)
+	}
+}
+
+func TestARecoveredCopyWithOneEndpointIsNotFollowedInAnOutage(t *testing.T) {
+	t.Parallel()
+	r, recovered := newCluster(t, etcdapi.Options{}, 7), newRecovered(t)
+	r.dial(r.addresses()...)
+	r.awaitReady(3)
+	for _, s := range r.servers {
+		s.relay.redirect(nowhere)
+	}
+	r.awaitReady(0)
+	r.servers[0].relay.redirect(recovered.addresses()[0])
+	if r.awaitVerdict(r.addresses()[0], "recovery") {
+		t.Error("the copy is used")
+	}
+}
+
+func TestAReadOnlyNodeTakesNoCall(t *testing.T) {
+	t.Parallel()
+	r, mirror := newCluster(t, etcdapi.Options{}, 7), newCluster(t, etcdapi.Options{}, 7)
+	mirror.servers[0].change(func(c *etcdapi.Cluster) { c.ReadOnly = true })
+	r.dial(append(r.addresses()[:2], mirror.addresses()[0])...)
+	if r.awaitVerdict(mirror.addresses()[0], "read-only") {
+		t.Error("it is used beside the cluster's own nodes")
+	}
+	mirror.dial(mirror.addresses()[0])
+	if _, err := pb.NewKVClient(mirror.conn).Range(r.ctx, &pb.RangeRequest{Key: []byte("key")}); !errors.Is(err, ErrReadOnly) {
+		t.Errorf("alone, it gave %v", err)
+	}
+}
+
 func TestNodesAreFollowedToNewAddresses(t *testing.T) {
 	t.Parallel()
 	r := newCluster(t, etcdapi.Options{}, 7)

@@ -89,9 +89,12 @@ func (p *pool) publish(now time.Time) (next time.Time) {
 }
 
 func (p *pool) unreachable() error {
-	for _, n := range p.nodes {
-		if n.err != nil {
-			return status.Errorf(codes.Unavailable, "cairn: no node can be reached: %s: %v", n.address.Addr, n.err)
+	// Why a node that answers is not used is the more telling.
+	for _, connected := range []bool{true, false} {
+		for _, n := range p.nodes {
+			if n.err != nil && (n.link != nil) == connected {
+				return status.Errorf(codes.Unavailable, "cairn: no node can be reached: %s: %v", n.address.Addr, n.err)
+			}
 		}
 	}
 	return status.Error(codes.Unavailable, "cairn: no node can be reached")

@@ -30,7 +30,8 @@ type rig struct {
 	store       *apitest.Node
 	servers     []*server
 	conn        *grpc.ClientConn
-	windowBytes int32 // of each stream that conn opens
+	named       uint64 // the cluster that conn is told to serve
+	windowBytes int32  // of each stream that conn opens
 
 	mu     sync.Mutex // guards what follows
 	states []NodeState
@@ -68,7 +69,7 @@ func newCluster(t *testing.T, o etcdapi.Options, cluster uint64) *rig {
 func (r *rig) dial(endpoints ...string) {
 	retrier := &Retrier{Patience: time.Minute, Unknown: func(_ string, cause error) error { return fmt.Errorf("unknown: %w", cause) }}
 	var err error
-	r.conn, err = retrier.Dial(endpoints, 0, r, grpc.WithTransportCredentials(insecure.NewCredentials()),
+	r.conn, err = retrier.Dial(endpoints, r.named, r, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithStaticStreamWindowSize(r.windowBytes), grpc.WithStaticConnWindowSize(r.windowBytes), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	r.must(err)
 	r.Cleanup(func() { r.conn.Close() })
