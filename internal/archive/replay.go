@@ -212,6 +212,22 @@ func (a *Archive) Records(ctx context.Context, m head.Manifest, yield func(entry
 	if err != nil {
 		return err
 	}
+	return a.recordsIn(ctx, chunks, m.Floor.Index, yield)
+}
+
+// RecordsAfter is Records from the one after an index. It returns ErrNotRetained if that is below the floor.
+func (a *Archive) RecordsAfter(ctx context.Context, m head.Manifest, after entry.Index, yield func(entry.Record) error) error {
+	if after < m.Floor.Index {
+		return fmt.Errorf("entry %d is %w", after+1, ErrNotRetained)
+	}
+	chunks, err := a.chunksAfter(ctx, m, after)
+	if err != nil {
+		return err
+	}
+	return a.recordsIn(ctx, chunks, after, yield)
+}
+
+func (a *Archive) recordsIn(ctx context.Context, chunks []head.Chunk, after entry.Index, yield func(entry.Record) error) error {
 	progress := a.newProgress("reading chunks", len(chunks))
 	download := func(ctx context.Context, c head.Chunk) ([]Packed, error) { return a.DownloadChunk(ctx, c, nil) }
 	return pipeline(ctx, a, chunks, chunkBytes, download, func(blocks []Packed) error {
@@ -221,7 +237,7 @@ func (a *Archive) Records(ctx context.Context, m head.Manifest, yield func(entry
 		}
 		progress.advance()
 		for _, r := range records {
-			if r.Index <= m.Floor.Index {
+			if r.Index <= after {
 				continue
 			}
 			if err := yield(r); err != nil {
