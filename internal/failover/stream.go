@@ -50,11 +50,48 @@ type holder interface {
 	release(response any) bool
 }
 
+// A Budget pays for what a stream keeps.
+type Budget interface {
+	// Keep reports whether the stream may keep requests of that weight in all. If not, it takes no more until it has fewer.
+	Keep(requestBytes int) bool
+}
+
+type budgetKey struct{}
+
+// WithBudget returns the context for a stream that b pays for. Its caller also receives
+// an extension.Announcement before each large response, in time to Shed the stream.
+func WithBudget(ctx context.Context, b Budget) context.Context {
+	return metadata.AppendToOutgoingContext(context.WithValue(ctx, budgetKey{}, b), extension.AnnounceKey, "true")
+}
+
+// errShed ends a stream that was shed, and cannot be resumed.
+var errShed = status.Error(codes.Unavailable, "cairn: the proxy is short of memory for streams (--max-inflight-bytes)")
+
+// Shed has a stream let go of its node, and of all that has arrived and has not been
+// received. The next RecvMsg resumes it. Only its receiver may call this, and not amid fragments.
+func Shed(resumable grpc.ClientStream) {
+	s := resumable.(*stream)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.current.cancel()
+	s.current, s.err = &leg{ClientStream: shedStream{}, cancel: func() {}, attempt: new(attempt)}, s.position.interrupt(errShed)
+}
+
+// A shedStream stands in for the leg that was shed.
+type shedStream struct{ grpc.ClientStream }
+
+func (shedStream) SendMsg(any) error            { return io.EOF }
+func (shedStream) CloseSend() error             { return nil }
+func (shedStream) RecvMsg(any) error            { return errShed }
+func (shedStream) Header() (metadata.MD, error) { return nil, nil }
+func (shedStream) Trailer() metadata.MD         { return nil }
+
 // errMessageType refuses a caller that has message types of its own.
 var errMessageType = status.Error(codes.Unimplemented, "cairn: a stream that fails over takes etcd's own message types")
 
 func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, streamer grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	s := &stream{loop: retryLoop{retrier: r, method: method}, shrunk: make(chan struct{}, 1)}
+	s.budget, _ = ctx.Value(budgetKey{}).(Budget)
 	// A caller that resumes streams by itself needs all that this one does.
 	md, _ := metadata.FromOutgoingContext(ctx)
 	callerResumes := len(md[extension.ResumableKey]) > 0
@@ -87,9 +124,10 @@ func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, co
 // A stream is a grpc.ClientStream that moves from node to node. As with any, one
 // goroutine may send while another receives. It is the receiver that moves it.
 type stream struct {
-	ctx  context.Context
-	end  context.CancelFunc
-	dial func(context.Context) (grpc.ClientStream, error)
+	ctx    context.Context
+	end    context.CancelFunc
+	dial   func(context.Context) (grpc.ClientStream, error)
+	budget Budget // may be nil
 
 	// These two belong to the receiver.
 	loop retryLoop
@@ -159,11 +197,19 @@ func (s *stream) SendMsg(m any) error {
 func (s *stream) backlogIsFull() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.current.queuedBytes+s.position.unansweredBytes() > backlogBytesMax
+	return !s.payForBacklog() || s.backlogBytes() > backlogBytesMax
 }
 
-// noteShrinking is called whenever the backlog may have shrunk.
-func (s *stream) noteShrinking() { wait.Wake(s.shrunk) }
+// backlogBytes, like payForBacklog, needs the lock.
+func (s *stream) backlogBytes() int { return s.current.queuedBytes + s.position.unansweredBytes() }
+
+func (s *stream) payForBacklog() bool { return s.budget == nil || s.budget.Keep(s.backlogBytes()) }
+
+// noteShrinking is called, with the lock, whenever the backlog may have shrunk.
+func (s *stream) noteShrinking() {
+	s.payForBacklog()
+	wait.Wake(s.shrunk)
+}
 
 func (s *stream) CloseSend() error {
 	s.mu.Lock()
@@ -213,11 +259,16 @@ func (s *stream) RecvMsg(m any) error {
 			s.err = s.move(err)
 			continue
 		}
+		if s.budget != nil {
+			if _, ok := extension.Announced(m.(proto.Message)); ok {
+				return nil
+			}
+		}
 		s.mu.Lock()
 		deliver, err := s.position.receive(m)
 		s.current.attempt.received(s.loop.method != pb.Watch_Watch_FullMethodName && s.loop.method != observeMethod, s.position.waiting())
-		s.mu.Unlock()
 		s.noteShrinking()
+		s.mu.Unlock()
 		if deliver {
 			s.loop.progressed()
 			return nil
@@ -247,7 +298,9 @@ func (s *stream) move(cause error) error {
 	if err != nil {
 		return err
 	}
-	if err := s.loop.again(s.ctx, cause); err != nil {
+	if _, wasShed := s.current.ClientStream.(shedStream); wasShed {
+		s.loop.stay()
+	} else if err := s.loop.again(s.ctx, cause); err != nil {
 		return err
 	}
 	next, err := s.open()

@@ -62,6 +62,7 @@ func newWatchPosition(callerResumes bool) *watchPosition {
 func (p *watchPosition) send(m proto.Message) {
 	switch request, _ := m.(*pb.WatchRequest); {
 	case request.GetCreateRequest() != nil:
+		request.GetCreateRequest().Filters = distinctFilters(request.GetCreateRequest())
 		p.chooseID(request.GetCreateRequest())
 		p.creating = append(p.creating, &creation{request: request.GetCreateRequest()})
 		p.charge(request)
@@ -198,10 +199,14 @@ func (p *watchPosition) created(r *pb.WatchResponse) {
 func essence(r *pb.WatchCreateRequest) *pb.WatchCreateRequest {
 	kept := proto.CloneOf(r)
 	kept.ProtoReflect().SetUnknown(nil)
-	kept.Filters = nil
+	return kept
+}
+
+// distinctFilters returns those of a request's filters that count. Each takes four times its weight.
+func distinctFilters(r *pb.WatchCreateRequest) (kept []pb.WatchCreateRequest_FilterType) {
 	for _, filter := range []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT, pb.WatchCreateRequest_NODELETE} {
 		if slices.Contains(r.Filters, filter) {
-			kept.Filters = append(kept.Filters, filter)
+			kept = append(kept, filter)
 		}
 	}
 	return kept

@@ -153,7 +153,9 @@ func (m method) forwardStream(desc *grpc.StreamDesc, caller grpc.ServerStream) e
 }
 
 func (m method) relay(ctx context.Context, cancel context.CancelCauseFunc, desc *grpc.StreamDesc, caller grpc.ServerStream) error {
-	node, err := m.cluster.NewStream(ctx, desc, m.path)
+	out := m.memory.open(ctx)
+	defer out.close()
+	node, err := m.cluster.NewStream(failover.WithBudget(ctx, out), desc, m.path)
 	if err != nil {
 		return err
 	}
@@ -168,7 +170,9 @@ func (m method) relay(ctx context.Context, cancel context.CancelCauseFunc, desc 
 		} else if err != nil {
 			return err
 		}
-		if err := caller.SendMsg(response); err != nil {
+		if bytes, ok := extension.Announced(response); ok {
+			out.expect(ctx, node, bytes)
+		} else if err := out.pass(node, response); err != nil {
 			return err
 		}
 	}
@@ -204,10 +208,14 @@ func (p *Proxy) outgoing(ctx context.Context) (context.Context, error) {
 
 // noteConnection keeps a connection's calls on one node, so that the proxy is to its caller what a node would be.
 func noteConnection(ctx context.Context, conn net.Conn) context.Context {
+	ctx = context.WithValue(ctx, remoteAddressKey{}, conn.RemoteAddr())
 	return failover.WithAffinity(context.WithValue(ctx, localAddressKey{}, conn.LocalAddr()), new(failover.Affinity))
 }
 
-type localAddressKey struct{}
+type (
+	localAddressKey  struct{}
+	remoteAddressKey struct{}
+)
 
 // reachedAt returns the address at which a call's client reached the proxy.
 func reachedAt(ctx context.Context) string {

@@ -27,6 +27,8 @@ type Call struct {
 	cancel   context.CancelFunc
 	account  *quota.Account
 	exchange *exchange // nil for gRPC
+	// Announce, if not nil, returns a message to send before one of that size, or nil. It is set before any is sent.
+	Announce func(size int) []byte
 
 	room     atomic.Pointer[quota.Room] // see Keep
 	finished atomic.Bool                // its handler has returned, and its response is written

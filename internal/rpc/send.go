@@ -54,6 +54,22 @@ func (c *Call) SendMsg(m any) error {
 	return c.queue(m)
 }
 
+// TrySendMsg is SendMsg if m is under sizeMax, and that would not wait. Otherwise it writes nothing, and reports false.
+func (c *Call) TrySendMsg(m proto.Message, sizeMax int) bool {
+	size := proto.Size(m)
+	if size >= sizeMax {
+		return false
+	}
+	b := borrow(size)
+	defer b.giveBack()
+	var err error
+	if b.bytes, err = withCachedSizes.MarshalAppend(b.bytes, m); err != nil || !c.TryWrite(b.bytes) {
+		return false
+	}
+	c.Flush()
+	return true
+}
+
 func (c *Call) queue(m any) (err error) {
 	message := m.(proto.Message)
 	size := proto.Size(message)
@@ -88,12 +104,24 @@ func (c *Call) WritePart(size int, pieces ...[]byte) error {
 	}
 	m := outgoing{written: prefixBytes, rest: pieces, left: lengthOf(pieces)}
 	if c.toCome == 0 {
+		if first := c.announcement(size); first != nil {
+			if err := c.write(newOutgoing(len(first), [][]byte{first})); err != nil {
+				return err
+			}
+		}
 		m, c.toCome = newOutgoing(size, pieces), size
 	}
 	if c.toCome -= lengthOf(pieces); c.toCome < 0 {
 		panic("rpc: a message is longer than announced")
 	}
 	return c.write(m)
+}
+
+func (c *Call) announcement(size int) []byte {
+	if c.Announce == nil {
+		return nil
+	}
+	return c.Announce(size)
 }
 
 func (c *Call) write(m outgoing) error {
@@ -113,7 +141,7 @@ func (c *Call) write(m outgoing) error {
 // TryWrite is Write if that would not wait. Otherwise it writes nothing, and reports false.
 func (c *Call) TryWrite(pieces ...[]byte) bool {
 	m := newOutgoing(lengthOf(pieces), pieces)
-	if !c.conn.lockSoon() {
+	if c.announcement(m.left-prefixBytes) != nil || !c.conn.lockSoon() {
 		return false
 	}
 	defer c.conn.mu.Unlock()

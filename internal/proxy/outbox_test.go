@@ -1,0 +1,140 @@
+package proxy_test
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/proxy"
+	"github.com/cairn-kv/cairn/internal/quota"
+)
+
+// startSmall returns a client of a node, and a connection with narrow windows to its proxy, which has so much memory for streams.
+func startSmall(t *testing.T, bytes int64) (*clientv3.Client, *grpc.ClientConn) {
+	node := apitest.NewNode(t)
+	_, address := node.Serve(t, node, etcdapi.Options{})
+	small := start(t, proxy.Config{Endpoints: []string{address}, API: etcdapi.Options{Limits: quota.Limits{quota.Bytes: bytes}}})
+	conn, err := grpc.NewClient(small, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	must(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return dial(t, clientv3.Config{}, address), conn
+}
+
+func createRequest(r *pb.WatchCreateRequest) *pb.WatchRequest {
+	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: r}}
+}
+
+func openWatch(t *testing.T, conn *grpc.ClientConn, r *pb.WatchCreateRequest) pb.Watch_WatchClient {
+	stream, err := pb.NewWatchClient(conn).Watch(t.Context())
+	must(t, err)
+	must(t, stream.Send(createRequest(r)))
+	_, err = stream.Recv()
+	must(t, err)
+	return stream
+}
+
+func liveBytes() int64 {
+	runtime.GC()
+	runtime.GC() // which empties the pools
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// requireLittleGrowth watches the heap for a while. A slow machine can only make it pass. Such a test must not be parallel.
+func requireLittleGrowth(t *testing.T, before, most int64) {
+	var grown int64
+	for began := time.Now(); time.Since(began) < 2*time.Second || grown > most && time.Since(began) < 4*time.Second; time.Sleep(100 * time.Millisecond) {
+		grown = liveBytes() - before
+	}
+	if t.Logf("the heap has grown by %d MiB", grown>>20); grown > most {
+		t.Errorf("that is over %d MiB", most>>20)
+	}
+}
+
+func TestWatchesThatAreNotReadStayWithinTheProxysLimit(t *testing.T) {
+	writer, conn := startSmall(t, 8<<20)
+	for range 100 {
+		openWatch(t, conn, &pb.WatchCreateRequest{Key: key})
+	}
+	before := liveBytes()
+	for range 2 {
+		_, err := writer.Put(t.Context(), string(key), strings.Repeat("x", 1<<20))
+		must(t, err)
+	}
+	requireLittleGrowth(t, before, 100<<20)
+}
+
+func TestRequestsWhoseAnswersAreNotReadStayWithinTheProxysLimit(t *testing.T) {
+	writer, conn := startSmall(t, 8<<20)
+	var streams []pb.Watch_WatchClient
+	for range 20 {
+		streams = append(streams, openWatch(t, conn, &pb.WatchCreateRequest{Key: key}))
+	}
+	_, err := writer.Put(t.Context(), string(key), strings.Repeat("x", 100<<10))
+	must(t, err)
+	before := liveBytes()
+	padded := createRequest(&pb.WatchCreateRequest{Key: key, Filters: make([]pb.WatchCreateRequest_FilterType, 500<<10)})
+	for _, stream := range streams {
+		for range 4 {
+			_ = stream.Send(padded) // the proxy may refuse it
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+	requireLittleGrowth(t, before, 50<<20)
+}
+
+// The proxy has room for only one of these responses at a time, so every stream is shed again and again.
+func TestStreamsThatTakeTurnsAtTheProxysMemoryMissNothing(t *testing.T) {
+	t.Parallel()
+	const keys, valueBytes = 6, 400 << 10
+	writer, conn := startSmall(t, 1<<20)
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for i := range 4 {
+		stream := openWatch(t, conn, &pb.WatchCreateRequest{Key: []byte("k"), RangeEnd: []byte("l"), PrevKv: true, Fragment: i%2 == 0})
+		readers.Go(func() {
+			for seen := 0; seen < 2*keys; {
+				response, err := stream.Recv()
+				if err != nil || len(response.Events) == 0 {
+					t.Errorf("after %d events a watch got %v, %v", seen, response, err)
+					return
+				}
+				for _, e := range response.Events {
+					if want := fmt.Sprint("k", seen%keys); string(e.Kv.Key) != want || len(e.Kv.Value)+len(e.PrevKv.GetValue()) != valueBytes {
+						t.Errorf("event %d is of %s", seen, e.Kv.Key)
+					}
+					seen++
+				}
+			}
+		})
+	}
+	for i := range keys {
+		_, err := writer.Put(t.Context(), fmt.Sprint("k", i), strings.Repeat("x", valueBytes))
+		must(t, err)
+	}
+	list, err := pb.NewKVClient(conn).RangeStream(t.Context(), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l")})
+	must(t, err)
+	for seen := 0; seen < keys; {
+		part, err := list.Recv()
+		must(t, err)
+		for _, kv := range part.RangeResponse.Kvs {
+			if string(kv.Key) != fmt.Sprint("k", seen) {
+				t.Errorf("key %d of the list is %s", seen, kv.Key)
+			}
+			seen++
+		}
+	}
+	_, err = writer.Delete(t.Context(), "k", clientv3.WithPrefix())
+	must(t, err)
+}

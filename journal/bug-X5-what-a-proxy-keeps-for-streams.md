@@ -1,0 +1,21 @@
+# What a proxy keeps for streams
+
+**How it showed.** One connection took a proxy with `--max-inflight-bytes 64MiB` past 1.5 GB: with 1,000 watches that were not read, with 40 and one large
+deletion, or, with no credentials, by sending requests and reading no answers (X5, S6). And a watcher of 16 MB/s fell ever further behind over a round trip of 100 ms (X11).
+
+**Cause.** Nothing that a stream kept was charged to anybody: its window of 1 MiB, the message in hand, its unanswered requests. gRPC gives all streams one window, which was
+too wide for the first bug and too narrow for the second.
+
+**Fix.** The window is 8 MiB, and is kept empty. The proxy reads responses as they come, and queues those that the caller has no room for, at the expense of the caller's address. It stops reading only
+if it can pay for a whole window. A node announces a large response, which is paid for before it is read. A stream that cannot pay lets go of its node, and is resumed
+as after a failover. Requests are paid for too, and repeated filters are dropped. While anyone waits, callers that do not read are cut off. See `internal/proxy/outbox.go`.
+
+**Turned down.** A gRPC client of our own, with a window for each stream, is over a thousand lines. Credit inside a watch stream can deadlock behind a request that the node is not reading. Keeping
+only a few requests unanswered would throttle a stream that renews thousands of key leases.
+
+**Tests.** `internal/proxy/outbox_test.go`. The original reproductions, with real processes, pass.
+
+**Cost.** A new, optional message between node and proxy. A stream that is shed has its node send some bytes twice, and a `Snapshot` that is shed fails. Speed was not measured.
+
+**What is left.** Each stream may keep about 64 KiB unpaid, which only `--max-streams` bounds. So may its watches' keys, which the nodes' limits bound. Bytes that have arrived are unpaid until the stream's
+goroutine runs. Callers at one address share an account, so a large response can wait for many rounds behind thousands of streams that are never read.
