@@ -214,3 +214,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [X3, X9, X10](bug-X3-not-the-current-cluster.md) Something answers that is not the current cluster
 - [O12, W10](bug-O12-a-read-only-node-follows-entry-by-entry.md) A read-only node follows entry by entry
 - [X5, S6, X11](bug-X5-what-a-proxy-keeps-for-streams.md) What a proxy keeps for streams
+- [X15](bug-X15-a-list-that-moves-after-a-compaction.md) A list that moves after a compaction

@@ -2,11 +2,15 @@ package failover
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -125,12 +129,20 @@ func (p *rangePosition) receive(m any) (bool, error) {
 	return true, nil
 }
 
+// errListInterrupted is for a caller that named no revision, and so expects no word of a compaction.
+// The node that it began on would have finished. Its code is that of a broken connection.
+var errListInterrupted = status.Error(codes.Unavailable, "cairn: the list was interrupted, and its revision has since been compacted: list again")
+
 func (p *rangePosition) interrupt(cause error) error {
 	switch {
 	case p.complete:
 		return io.EOF
 	case p.begun && p.revision == 0:
 		return cause
+	case p.begun && errors.Is(cause, rpctypes.ErrGRPCCompacted):
+		if first, _ := p.request.(*pb.RangeRequest); first.GetRevision() <= 0 {
+			return errListInterrupted
+		}
 	}
 	return nil
 }

@@ -1,11 +1,13 @@
 package failover
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
@@ -45,6 +47,26 @@ func TestARangeStreamGoesOnAtTheRevisionThatItBeganAt(t *testing.T) {
 			}
 			if len(r.reasons()) < 3 {
 				t.Error("the stream was never broken")
+			}
+		})
+	}
+}
+
+func TestAListThatMovesAfterACompactionIsToldOfItOnlyIfItNamedARevision(t *testing.T) {
+	for named, want := range map[int64]error{0: errListInterrupted, 13: rpctypes.ErrGRPCCompacted} {
+		t.Run(fmt.Sprint("revision ", named), func(t *testing.T) {
+			r := newRig(t, etcdapi.Options{})
+			for i := range 12 {
+				r.put(fmt.Sprint("key", i), make([]byte, 600<<10))
+			}
+			stream, err := pb.NewKVClient(r.conn).RangeStream(r.ctx, &pb.RangeRequest{Key: []byte("key"), RangeEnd: []byte("kez"), Revision: named})
+			r.must(err)
+			_, err = stream.Recv()
+			r.must(err)
+			r.commit(store.Command{Kind: store.KindCompact, Revision: r.put("other", nil)})
+			r.resetAll()
+			if err := drain(stream, func(*pb.RangeStreamResponse) {}); !errors.Is(err, want) {
+				t.Errorf("got %v", err)
 			}
 		})
 	}
