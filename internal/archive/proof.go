@@ -75,7 +75,7 @@ func (b *rebuilder) prove(ctx context.Context, e evidence, objects []dataObject)
 	}
 	var recovered entry.Epoch
 	for _, c := range b.Manifest.Chunks {
-		if c.Last.Revision-c.After.Revision >= recoveryJump {
+		if c.Last.Revision-c.After.Revision > int64(c.Last.Index-c.After.Index) { // only a jump takes more than one
 			recovered = c.Last.Epoch
 		}
 	}

@@ -6,9 +6,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // stranded returns a leader, and the entries that it has yet to flush.
@@ -22,6 +26,12 @@ func stranded(t *testing.T) (l *leader, tail []*entry.Entry) {
 		tail = append(tail, r.Entry)
 	}
 	return l, tail
+}
+
+// jumpTarget returns where a jump from l's last revision goes at present.
+func (l *leader) jumpTarget() int64 {
+	to, _, _ := entry.JumpPast(l.State().Revision(), l.now)
+	return to
 }
 
 // mute is a bucket that loses the reply to each put that replaces an object.
@@ -44,7 +54,7 @@ func TestRecoveryKeepsTheTailEvenIfItsReplyIsLost(t *testing.T) {
 	if err != nil || v.Tip != h.Tip || v.Recovered != l.head.Epoch+1 || !v.Released {
 		t.Fatalf("the head is %+v, with error %v", v, err)
 	}
-	if want := old.Revision() + recoveryJump; state.Revision() != want || state.Compacted() != want || state.Bytes() != old.Bytes() {
+	if want := l.jumpTarget(); state.Revision() != want || state.Compacted() != want || state.Bytes() != old.Bytes() {
 		t.Errorf("recovered to revision %d, compacted at %d", state.Revision(), state.Compacted())
 	}
 	l.wantSound()
@@ -107,11 +117,41 @@ func TestARecoveryOfATailCanBeInterruptedAtEachRequest(t *testing.T) {
 			must(a.Recover(l.ctx, v, tail))
 		}
 		state, _, err := a.Restore(l.ctx, nil)
-		if want := l.State(); err != nil || state.Revision() != want.Revision()+recoveryJump || state.Bytes() != want.Bytes() {
+		if want := l.State(); err != nil || state.Revision() != l.jumpTarget() || state.Bytes() != want.Bytes() {
 			t.Fatalf("after %d requests, not all was kept: %v", allowed, err)
 		}
 		if l.wantSound(); !interrupted {
 			return
 		}
+	}
+}
+
+func TestEveryJumpPassesTheRevisionsOfAllThatWereMadeBeforeIt(t *testing.T) {
+	l, _ := stranded(t)
+	backup, first, second := l.head, New(memory.New(time.Now), l.opts), New(memory.New(time.Now), l.opts)
+	fork := func(from, to *Archive) head.Head {
+		_, h, err := from.Fork(l.ctx, to, Moment{}, 99)
+		return must(h, err)
+	}
+	recoverBackup := func() head.Head {
+		l.replace(headName, backup.Encode())
+		return must(l.reader().Recover(l.ctx, must(l.reader().CurrentHead(l.ctx)), nil))
+	}
+	used := l.State().Revision()
+	for i, jump := range []func() head.Head{
+		func() head.Head { return fork(l.reader(), first) },
+		func() head.Head { return fork(first, second) },
+		func() head.Head { return fork(l.reader(), New(memory.New(time.Now), l.opts)) },
+		recoverBackup,
+		recoverBackup,
+		func() head.Head {
+			return must(New(memory.New(time.Now), l.opts).Import(l.ctx, backup.Head, must((&store.Seed{Revision: 5}).State())))
+		},
+	} {
+		h := jump()
+		if h.Tip.Revision <= used {
+			t.Errorf("jump %d goes to revision %d, and %d has been used", i, h.Tip.Revision, used)
+		}
+		l.now, used = l.now.Add(10*time.Second), max(used, h.Tip.Revision+10*30_000)
 	}
 }

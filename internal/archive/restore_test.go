@@ -169,7 +169,7 @@ func TestForkIsANewClusterHoweverOftenItIsInterrupted(t *testing.T) {
 	if requests["put"]+requests["delete"] > 0 {
 		t.Errorf("the source got %v", requests)
 	}
-	if forked.Revision() != at.Revision || h.Cluster != 99 || !h.Released || len(h.Voters) > 0 || h.Tip.Revision < l.head.Tip.Revision+forkJump {
+	if forked.Revision() != at.Revision || h.Cluster != 99 || !h.Released || len(h.Voters) > 0 || h.Tip.Revision < l.head.Tip.Revision+1e13 {
 		t.Errorf("forked at %v: %+v", forked.Position(), h)
 	}
 	state, _, err := to.Restore(l.ctx, nil)

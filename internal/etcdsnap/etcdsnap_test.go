@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -74,7 +75,7 @@ func load(t *testing.T, file []byte, allowNoHash bool) (*store.State, error) {
 }
 
 func contents(s *store.State) []any {
-	all := []any{s.Revision(), s.Compacted(), slices.Collect(s.Leases()), slices.Collect(s.LeaseKeys(7))}
+	all := []any{s.Revision() - s.Compacted(), slices.Collect(s.Leases()), slices.Collect(s.LeaseKeys(7))}
 	_ = s.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
 		all = append(all, *kv)
 		return true
@@ -87,6 +88,15 @@ func TestWhatIsWrittenIsReadBack(t *testing.T) {
 		if got := must(load(t, save(t, state), false)); !reflect.DeepEqual(contents(got), contents(state)) {
 			t.Errorf("a state of %d keys came back different, with %d", state.Keys(), got.Keys())
 		}
+	}
+}
+
+func TestAFileStartsBeyondTheRevisionsThatItsSourceGoesOnToUse(t *testing.T) {
+	state := sample(10, 10)
+	least, _, _ := entry.JumpPast(state.Revision(), time.Now().Add(-time.Minute))
+	got := must(load(t, save(t, state), false))
+	if most, _, _ := entry.JumpPast(state.Revision(), time.Now().Add(time.Minute)); got.Revision() < least || got.Revision() > most {
+		t.Errorf("a state at revision %d came back at %d", state.Revision(), got.Revision())
 	}
 }
 

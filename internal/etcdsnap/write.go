@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"go.etcd.io/bbolt"
 	"google.golang.org/protobuf/proto"
@@ -75,12 +76,13 @@ func build(ctx context.Context, db *bbolt.DB, state *store.State, load store.Loa
 		return cmp.Or(cmp.Compare(a.ModRevision, b.ModRevision), bytes.Compare(a.Key, b.Key))
 	})
 
-	err = db.Update(func(tx *bbolt.Tx) error { return putAllButKeys(tx, state) })
+	// The cluster goes on after the snapshot, if only to end key leases, and its watchers see those
+	// revisions. etcd must not use them again, so it starts beyond them with all before compacted.
+	revision, _, _ := entry.JumpPast(state.Revision(), time.Now())
+	err = db.Update(func(tx *bbolt.Tx) error { return putAllButKeys(tx, state, revision) })
 	// etcdutl takes the newest version's revision for the store's, and would bump too
 	// little. So it is given a version with no key, such as it makes itself.
-	if newest := state.Revision(); newest > entry.Origin.Revision && (len(keys) == 0 || keys[len(keys)-1].ModRevision < newest) {
-		keys = append(keys, &entry.KeyValue{ModRevision: newest})
-	}
+	keys = append(keys, &entry.KeyValue{ModRevision: revision})
 	w := keyWriter{keys: keys, load: load}
 	for err == nil && len(w.keys) > 0 {
 		err = errors.Join(ctx.Err(), db.Update(w.putSome))
@@ -95,7 +97,7 @@ func build(ctx context.Context, db *bbolt.DB, state *store.State, load store.Loa
 	return size, err
 }
 
-func putAllButKeys(tx *bbolt.Tx, state *store.State) error {
+func putAllButKeys(tx *bbolt.Tx, state *store.State, compacted int64) error {
 	// etcdutl expects the buckets of the membership, which it replaces.
 	for _, name := range [][]byte{keyBucket, leaseBucket, metaBucket, []byte("cluster"), []byte("members"), []byte("members_removed")} {
 		if _, err := tx.CreateBucket(name); err != nil {
@@ -103,7 +105,7 @@ func putAllButKeys(tx *bbolt.Tx, state *store.State) error {
 		}
 	}
 	for _, mark := range compactionMarks {
-		if err := tx.Bucket(metaBucket).Put(mark, revisionKey(state.Revision(), 0)); err != nil {
+		if err := tx.Bucket(metaBucket).Put(mark, revisionKey(compacted, 0)); err != nil {
 			return err
 		}
 	}

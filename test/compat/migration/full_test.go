@@ -82,5 +82,6 @@ func TestTheRoundTripAtFullSize(t *testing.T) {
 	got, err := etcd.Get(t.Context(), string(last.Key))
 	require.NoError(t, err)
 	require.Equal(t, last.Value.Bytes(), got.Kvs[0].Value)
-	require.Equal(t, last.ModRevision, got.Header.Revision)
+	require.Equal(t, last.ModRevision, got.Kvs[0].ModRevision)
+	require.Greater(t, got.Header.Revision, last.ModRevision)
 }

@@ -90,7 +90,7 @@ func contents(t *testing.T, c *clientv3.Client) map[string]string {
 	ctx := clustertest.Context(t)
 	keys, err := c.Get(ctx, "", clientv3.WithPrefix())
 	require.NoError(t, err)
-	all := map[string]string{"revision": fmt.Sprint(keys.Header.Revision)}
+	all := map[string]string{}
 	for _, kv := range keys.Kvs {
 		all[string(kv.Key)] = fmt.Sprint(kv.CreateRevision, kv.ModRevision, kv.Version, kv.Lease, " ", string(kv.Value))
 	}
@@ -104,21 +104,29 @@ func contents(t *testing.T, c *clientv3.Client) map[string]string {
 	return all
 }
 
-// requireWatchesGoOn checks that a watcher that had seen revision misses nothing,
-// and that one that had not is told so.
-func requireWatchesGoOn(t *testing.T, c *clientv3.Client, revision, compacted int64) {
-	ctx := clustertest.Context(t)
+func revisionOf(t *testing.T, c *clientv3.Client) int64 {
+	response, err := c.Get(t.Context(), "any")
+	require.NoError(t, err)
+	return response.Header.Revision
+}
+
+// requireWatchersListAgain checks that those who had seen the source at one of the revisions
+// are told to list again, and that one who then lists misses nothing.
+func requireWatchersListAgain(t *testing.T, c *clientv3.Client, seen ...int64) {
+	ctx, listed := clustertest.Context(t), revisionOf(t, c)
 	_, err := c.Put(ctx, "next", "")
 	require.NoError(t, err)
-	next := <-c.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(revision+1))
+	next := <-c.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(listed+1))
 	require.Len(t, next.Events, 1)
-	require.Equal(t, revision+1, next.Events[0].Kv.ModRevision)
-	for start := compacted - 1; start <= compacted; start++ {
-		behind := <-c.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(start))
-		require.ErrorIs(t, behind.Err(), rpctypes.ErrCompacted, "from revision %d", start)
+	require.Equal(t, listed+1, next.Events[0].Kv.ModRevision)
+	for _, revision := range seen {
+		require.Greater(t, listed, revision)
+		old := <-c.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(revision+1))
+		require.ErrorIs(t, old.Err(), rpctypes.ErrCompacted, "after revision %d", revision)
 	}
 }
 
+// Each source goes on after its snapshot, as it does by itself when key leases expire.
 func TestTheRoundTripKeepsKeysRevisionsAndLeases(t *testing.T) {
 	t.Parallel()
 	etcd := startEtcd(t)
@@ -128,32 +136,34 @@ func TestTheRoundTripKeepsKeysRevisionsAndLeases(t *testing.T) {
 
 	cairn := intoCairn(t, save(t, etcd))
 	require.Equal(t, contents(t, etcd), contents(t, cairn))
-	requireWatchesGoOn(t, cairn, revision, revision)
+	requireWatchersListAgain(t, cairn, revision-2, revision-1, revision, churn(t, etcd))
 	revision = churn(t, cairn)
 
 	back := intoEtcd(t, save(t, cairn))
 	require.Equal(t, contents(t, cairn), contents(t, back))
-	requireWatchesGoOn(t, back, revision, revision-1)
-	require.Equal(t, churn(t, cairn)+1, churn(t, back))
+	later, start := churn(t, cairn), revisionOf(t, back)
+	requireWatchersListAgain(t, back, revision-2, revision-1, revision, later)
+	require.Equal(t, later-revision+1, churn(t, back)-start)
 }
 
-func TestABumpedRevisionIsKept(t *testing.T) {
+func TestABumpedRevisionIsPassed(t *testing.T) {
 	t.Parallel()
 	etcd := startEtcd(t)
 	churn(t, etcd)
-	bumped := intoEtcd(t, save(t, etcd), "--bump-revision", "1000000", "--mark-compacted")
+	bumped := intoEtcd(t, save(t, etcd), "--bump-revision", "1000000000000000", "--mark-compacted") // past the clock
 	cairn := intoCairn(t, save(t, bumped))
 	require.Equal(t, contents(t, bumped), contents(t, cairn))
+	requireWatchersListAgain(t, cairn, revisionOf(t, bumped))
 }
 
 func TestABumpOnTheWayOutCountsFromTheStoresRevision(t *testing.T) {
 	t.Parallel()
 	cairn := clustertest.Client(t, target.StartCairn(t).Endpoints()...)
-	revision := churn(t, cairn)
-	etcd := intoEtcd(t, save(t, cairn), "--bump-revision", "1000", "--mark-compacted")
-	want := contents(t, cairn)
-	want["revision"] = fmt.Sprint(revision + 1000)
-	require.Equal(t, want, contents(t, etcd))
+	churn(t, cairn)
+	file := save(t, cairn)
+	etcd := intoEtcd(t, file, "--bump-revision", "1000", "--mark-compacted")
+	require.Equal(t, contents(t, cairn), contents(t, etcd))
+	require.Equal(t, revisionOf(t, intoEtcd(t, file))+1000, revisionOf(t, etcd))
 	_, err := etcd.Compact(t.Context(), churn(t, etcd), clientv3.WithCompactPhysical())
 	require.NoError(t, err)
 }
