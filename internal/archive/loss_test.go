@@ -14,6 +14,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // savedLog returns what a node saves whose log starts after base.
@@ -222,6 +223,25 @@ func TestNoClusterIsMadeOverOneThatLostItsHead(t *testing.T) {
 		if err := a.CheckVacant(l.ctx); errors.Is(err, ErrOccupied) == left {
 			t.Errorf("with only the record of a node that has left (%t): %v", left, err)
 		}
+	}
+}
+
+func TestARebuildMakesNoClusterOfAnInterruptedImport(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.replace(headName, nil)
+	l.bucket.intercept(func(_, name string) error {
+		if strings.HasSuffix(name, metaSuffix) {
+			return errFlaky
+		}
+		return nil
+	})
+	seed := store.Seed{Revision: 2, Keys: []*entry.KeyValue{{Key: key(1), CreateRevision: 2, ModRevision: 2, Version: 1}}}
+	if _, err := l.reader().Import(l.ctx, l.head.Head, must(seed.State())); err == nil || len(l.names("")) == 0 {
+		t.Fatalf("the import ended with %v, and left %v", err, l.names(""))
+	}
+	l.bucket.intercept(nil)
+	if remains, err := l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{}); err == nil {
+		t.Errorf("a rebuild would keep %d keys", remains.state.Keys())
 	}
 }
 
