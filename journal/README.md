@@ -217,3 +217,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [X15](bug-X15-a-list-that-moves-after-a-compaction.md) A list that moves after a compaction
 - [O2, G2](bug-O2-revisions-used-twice.md) A restore, a recovery or a move used revisions again
 - [O9](bug-O9-an-interrupted-import.md) A recovery made an empty cluster of an interrupted import
+- [O15](bug-O15-an-empty-answer.md) An empty answer passed for an empty listing

@@ -286,3 +286,22 @@ func FuzzParseLocation(f *testing.F) {
 		}
 	})
 }
+
+// A listing that lacks objects lets a node found a cluster over them, and hides a rollback.
+func TestOnlyAWholeListingPassesForOne(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "none")
+	for body, whole := range map[string]bool{
+		"":                                       false,
+		`<?xml version="1.0" encoding="UTF-8"?>`: false,
+		"<html><body>Down for maintenance</body></html>":                        false,
+		"<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>":  false,
+		"<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a":    false,
+		"<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>": true,
+	} {
+		b := openOn(t, "", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, body) })
+		if listed, err := b.List(t.Context(), ""); whole != (err == nil) {
+			t.Errorf("the answer %q gives %d objects, and the error %v", body, len(listed), err)
+		}
+	}
+}
