@@ -218,3 +218,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [O2, G2](bug-O2-revisions-used-twice.md) A restore, a recovery or a move used revisions again
 - [O9](bug-O9-an-interrupted-import.md) A recovery made an empty cluster of an interrupted import
 - [O15](bug-O15-an-empty-answer.md) An empty answer passed for an empty listing
+- [O14](bug-O14-other-json-as-the-head.md) A head overwritten with other JSON passed for another version's

@@ -51,6 +51,14 @@ func TestAnAlteredHeadIsRefused(t *testing.T) {
 	}
 }
 
+func TestJSONWithoutTheEnvelopeIsDamageAndNotAnotherVersion(t *testing.T) {
+	for _, text := range []string{`{}`, `null`, string(mustMarshal(sampleHead()))} {
+		if _, err := Decode([]byte(text)); !errors.Is(err, codec.ErrCorrupt) {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
+
 func TestSealsMeetEveryQuorum(t *testing.T) {
 	for replicas := 1; replicas <= ReplicasMax; replicas++ {
 		var h Head
