@@ -2,6 +2,8 @@ package archive
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sort"
 	"time"
@@ -26,6 +28,39 @@ const (
 	// futureSlack is how far behind this machine's own clock may be.
 	futureSlack = time.Minute
 )
+
+// awaitTime returns once the bucket has every write that was confirmed by that time. A leader
+// shows that within a lease, by a later entry or by its head. If none does, it is ErrNotRetained.
+func (a *Archive) awaitTime(ctx context.Context, at time.Time) error {
+	ctx = withRestoreRetries(ctx)
+	for waited := time.Duration(0); ; waited += restorePause {
+		v, loss := a.CheckedHead(ctx)
+		if loss != nil && !errors.Is(loss, head.RolledBack) {
+			return loss
+		}
+		if v.Counter == 0 || at.UnixMilli() < v.Flushed {
+			return nil
+		}
+		switch last, err := a.lastEntryBy(ctx, v.Manifest, at); {
+		case errors.Is(err, ErrGone) && waited <= v.Lease: // the head has moved on
+		case err != nil || last < v.Tip.Index:
+			return err
+		case loss != nil:
+			return fmt.Errorf("%s is %w: %w", at.Format(time.RFC3339), ErrNotRetained, loss)
+		case at.After(a.opts.Now().Add(stampSlack)):
+			return fmt.Errorf("%s is %w: it is in the future", at.Format(time.RFC3339), ErrNotRetained)
+		case len(v.Voters) == 0:
+			return nil
+		case waited > v.Lease:
+			return fmt.Errorf("%s is %w, which ends at revision %d: only the disks of %v may have later writes. "+
+				"Start those nodes, or run `cairn recover` if they are gone. To do without those writes, give --revision %[3]d",
+				at.Format(time.RFC3339), ErrNotRetained, v.Tip.Revision, v.Voters)
+		}
+		if err := a.opts.Sleep(ctx, restorePause); err != nil {
+			return err
+		}
+	}
+}
 
 // lastEntryBy returns the last entry that was made by that time. If history starts
 // later, that is before the floor, or 0.

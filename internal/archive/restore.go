@@ -50,6 +50,11 @@ func (a *Archive) Restore(ctx context.Context, from *store.State) (*store.State,
 // RestoreAt is Restore for a past moment, which may lie before the compaction.
 // It returns ErrNotRetained if the bucket does not hold that moment.
 func (a *Archive) RestoreAt(ctx context.Context, at Moment) (*store.State, head.Version, error) {
+	if !at.Time.IsZero() {
+		if err := a.awaitTime(ctx, at.Time); err != nil {
+			return nil, head.Version{}, err
+		}
+	}
 	state, v, err := (&restorer{Archive: a, stop: at}).run(ctx)
 	if err == nil && at.Time.IsZero() && at.Revision != 0 && state.Revision() != at.Revision {
 		return nil, v, fmt.Errorf("revision %d is %w: the nearest before it is %d", at.Revision, ErrNotRetained, state.Revision())

@@ -99,6 +99,32 @@ func TestRestoreOutlastsAnOutage(t *testing.T) {
 	l.wantRestorable(nil)
 }
 
+func TestRestoreRefusesATimeThatTheBucketMayNotReach(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(3, 3)
+	older, lastWrite := l.contents(headName), l.now
+	l.now = l.now.Add(time.Minute)
+	check := func(then time.Time, want error) {
+		t.Helper()
+		if _, _, err := l.reader().RestoreAt(l.ctx, Moment{Time: then}); !errors.Is(err, want) {
+			t.Errorf("%v after the last write: got %v, want %v", then.Sub(lastWrite), err, want)
+		}
+	}
+	check(l.now, nil) // without voters the bucket has all that is confirmed
+	check(l.now.Add(time.Hour), ErrNotRetained)
+
+	l.head.Voters, l.head.Flushed = head.Voters{{Name: "a"}}, lastWrite.Add(10*time.Second).UnixMilli()
+	l.putHead()
+	check(lastWrite.Add(-time.Second), nil)
+	check(lastWrite.Add(9*time.Second), nil)
+	check(lastWrite.Add(11*time.Second), ErrNotRetained)
+
+	l.run(1, 3)
+	l.putRecord()
+	l.replace(headName, older)
+	check(l.now, head.RolledBack)
+}
+
 func TestRestoreStopsAtAnyRetainedMoment(t *testing.T) {
 	l := busy(t)
 	l.append(entry.Body{JumpTo: l.State().Revision() + 100})

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
@@ -150,5 +151,28 @@ func TestIfTheBucketIsEmptiedTheDataCanBeSavedFromTheHaltedNodes(t *testing.T) {
 		if kv := saved.Get([]byte(key)); kv == nil || kv.ModRevision != revision || key == "large" && string(kv.Value.Bytes()) != large {
 			t.Errorf("%s was confirmed at revision %d, and is saved as %v", key, revision, kv)
 		}
+	}
+}
+
+func TestARestoreToATimeRefusesUnlessTheBucketHasAllThatWasConfirmedByThen(t *testing.T) {
+	s := startQuick(t, 3)
+	restoreNow := func(prefix string) (string, error) {
+		to := strings.Replace(s.BucketURL(), "/"+cluster.Prefix+"?", "/"+prefix+"?", 1)
+		return s.cairn("", "restore", "--to", to, "--time", time.Now().Format(time.RFC3339Nano))
+	}
+	s.awaitThreeVoters()
+	s.writeSome("early")
+	// No later entry shows that an idle cluster has flushed everything. Only its head can.
+	s.must(cluster.Await(s.ctx, "a restore", func(context.Context) error {
+		said, err := restoreNow("idle")
+		if err == nil && !strings.Contains(said, "holds 10 keys") {
+			t.Error("the restore of an idle cluster lacks keys")
+		}
+		return err
+	}))
+
+	s.strandWrites()
+	if said, err := restoreNow("stranded"); err == nil || !strings.Contains(said, "only the disks of") {
+		t.Errorf("the restore was not refused, though the bucket lacks confirmed writes: %v", err)
 	}
 }

@@ -1,0 +1,13 @@
+# O11: A restore to a time gave an earlier state than was asked for
+
+**How it showed.** The source had crashed with confirmed writes on its disks alone. `cairn restore --time` succeeded without them, and the guide's next step empties those disks.
+
+**Cause.** A revision past the tip was refused, but not a time.
+
+**Fix.** A time is refused unless the bucket has a later entry, has no voters, or has a head that vouches for it. Refusing every time after the last entry would refuse most times of an idle cluster, and `written` proves nothing,
+since a leader with a backlog renews too. So a leader whose log ends at the tip notes the time in the head, as `flushed`. Nothing in the protocol reads it. The command waits a lease for such a head.
+A time in the future is refused too, and one past the tip of a head that was rolled back. With no moment given, nothing was asked for that could be refused, and a copy of a bucket must stay usable: that warns.
+
+**Tests.** `TestRestoreRefusesATimeThatTheBucketMayNotReach` in internal/archive, and `TestARestoreToATimeRefusesUnlessTheBucketHasAllThatWasConfirmedByThen` in test/recovery. The original reproduction passes.
+
+**Cost.** A restore to the present of an idle cluster waits up to a third of a lease. The head has one more field.
