@@ -9,6 +9,6 @@ Its record says that it has halted. `cairn recover` refuses if there is a gap an
 
 **What remains.** A halted follower that lagged saves a file without the last confirmed writes. Refusing there would lock the data in if the leader is dead too, so the guide says which node to ask.
 
-**Tests.** `TestIfTheBucketIsEmptiedTheDataCanBeSavedFromTheHaltedNodes` in test/recovery, with users on, and `TestARebuildRefusesToDestroyWhatOnlyRunningNodesHave` in internal/recovery. The original reproduction passes.
+**Tests.** `TestIfTheBucketIsEmptiedTheDataCanBeSavedFromTheHaltedNodes` in test/recovery, with users on, `TestAHaltedNodeSavesTheWritesThatItHasNotShown` in internal/etcdapi, and `TestARebuildRefusesToDestroyWhatOnlyRunningNodesHave` in internal/recovery. The original reproduction passes.
 
 **Cost.** A node's record has one more field. A halted node checks passwords against the users that it last knew, as it already did tokens.
