@@ -176,3 +176,35 @@ func TestARestoreToATimeRefusesUnlessTheBucketHasAllThatWasConfirmedByThen(t *te
 		t.Errorf("the restore was not refused, though the bucket lacks confirmed writes: %v", err)
 	}
 }
+
+func TestRecoverRefusesWhileAnEmptyNodeUnderTheMissingNameWouldDo(t *testing.T) {
+	s := startQuick(t, 3, "--flush-interval", "1h", "--leader-timeout", "2s")
+	s.awaitThreeVoters()
+	s.writeSome("unflushed")
+	for _, n := range s.Nodes() {
+		n.Pause() // lest it take over
+	}
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	last, err := s.Head(s.ctx)
+	s.must(err)
+	gone := s.Nodes()[slices.IndexFunc(s.Nodes(), func(n *cluster.Node) bool { return last.Voters.Names(n.Name) })]
+	s.must(gone.WipeDisk())
+	for _, n := range s.Others(gone) {
+		s.must(n.Start())
+	}
+	// A node that is slow to start does not answer, so the command is run until both have, and never confirmed.
+	s.must(cluster.Await(s.ctx, "both nodes to answer", func(context.Context) error {
+		said, _ := s.cairn("no\n", "recover")
+		if strings.Count(said, " answered, ") == 2 {
+			t.Fatal("recover did not refuse")
+		}
+		return mustMention(said, "--name of each of ["+gone.Name+"]")
+	}))
+	s.must(gone.Start())
+	s.requireAllKept()
+	if h, err := s.Head(s.ctx); err != nil || h.Recovered != 0 {
+		t.Errorf("there was a recovery: %v", err)
+	}
+}
