@@ -302,7 +302,7 @@ func TestKeepAlivesShareRenewals(t *testing.T) {
 		}
 		<-sent
 		return node.Submit(ctx, p)
-	}}, etcdapi.Options{})
+	}}, etcdapi.Options{RenewalOverlap: time.Hour})
 	for id := range int64(each) {
 		must(node.Submit(ctx, store.Proposal{Command: store.Command{Kind: store.KindGrant, Lease: id, TTL: 10 * id}}))
 	}

@@ -20,19 +20,61 @@ type leaseService struct {
 	*Server
 }
 
+// LeaseGrant answers with a TTL that is true, as a batch does. A grant that took longer than its
+// margin is renewed first, and so is a repeat, whose first copy may have been decided long ago.
 func (s leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
-	p, err := proposal(ctx, store.Command{Kind: store.KindGrant, Lease: r.ID, TTL: r.TTL})
+	began, margin := time.Now(), s.renewer.margin()
+	p, err := proposal(ctx, store.Command{Kind: store.KindGrant, Lease: r.ID, TTL: r.TTL, Margin: (margin + clientDelay).Milliseconds()})
 	if err != nil {
 		return nil, err
 	}
+	var early *batch
 	if r.ID == 0 {
-		p.Command.Lease = chooseLeaseID(p.ID)
+		if p.Command.Lease = chooseLeaseID(p.ID); p.Repeat {
+			// The lease can only be this request's, so there is no need to wait for two slow commits in a row.
+			early = s.beginBatch(ctx, []int64{p.Command.Lease}, margin)
+		}
 	}
 	v, err := s.submitFor(ctx, p)
 	if err != nil {
 		return nil, err
 	}
-	return &pb.LeaseGrantResponse{Header: s.header(v.Result()), ID: p.Command.Lease, TTL: max(r.TTL, store.LeaseTTLMin)}, nil
+	response := &pb.LeaseGrantResponse{Header: s.header(v.Result()), ID: p.Command.Lease, TTL: max(r.TTL, store.LeaseTTLMin)}
+	if !p.Repeat {
+		if s.renewer.observe(began, nil); secondsLate(began, margin) == 0 {
+			return response, nil
+		}
+	}
+	switch left, err := s.renewGranted(ctx, response.ID, early); {
+	case err == nil:
+		response.TTL = min(response.TTL, left)
+	case ctx.Err() != nil:
+		return nil, errUnknown // the next copy may get the response
+	case p.Repeat:
+		return nil, withoutResponse(v, err)
+	default:
+		response.TTL = max(response.TTL-secondsLate(began, margin), 0)
+	}
+	return response, nil
+}
+
+// renewGranted renews a lease, and returns the TTL that may now be promised. An early batch may have come before the grant.
+func (s *Server) renewGranted(ctx context.Context, id int64, early *batch) (ttl int64, err error) {
+	b := early
+	if b != nil {
+		<-b.done
+	}
+	if b == nil || b.err == nil && b.ttl(id) == 0 {
+		b = s.beginBatch(ctx, []int64{id}, 0)
+	}
+	for ; ; b = s.repeatBatches(ctx, b) {
+		if <-b.done; b.err != nil {
+			return 0, b.err
+		}
+		if lost, usable := b.lateness(); usable || b.ttl(id) == 0 {
+			return max(b.ttl(id)-lost, 0), nil
+		}
+	}
 }
 
 // chooseLeaseID returns a positive id, the same for every copy of one request.

@@ -132,10 +132,11 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 		}
 		labeled := metadata.Join(md)
 		labeled[outcome.IDKey], labeled[outcome.RepeatKey] = []string{w.id}, []string{strconv.FormatBool(w.inDoubt)}
+		began := time.Now()
 		limited, cancel := context.WithTimeout(metadata.NewOutgoingContext(w.loop.begin(ctx), labeled), w.timeout)
 		err = send(limited)
 		cancel()
-		if status.Code(err) == codes.DeadlineExceeded {
+		if status.Code(err) == codes.DeadlineExceeded || time.Since(began) >= w.timeout { // the node may be first to say so
 			w.timeout *= 2
 		}
 		if err == nil || !w.mayRepeatAfter(ctx, err) {

@@ -179,7 +179,7 @@ func (s *State) leaseKeyFrom(id int64, start []byte) (key []byte, found bool) {
 	return key, found
 }
 
-func (s *State) grant(id, ttl int64, now entry.Stamp, fx *effects) Refusal {
+func (s *State) grant(id, ttl, margin int64, now entry.Stamp, fx *effects) Refusal {
 	switch _, exists := s.leases.get(id); {
 	case id == 0:
 		return LeaseNotFound
@@ -188,7 +188,9 @@ func (s *State) grant(id, ttl int64, now entry.Stamp, fx *effects) Refusal {
 	case exists:
 		return LeaseExists
 	}
-	fx.leases = []edit[Lease]{{item: leaseFrom(now, id, max(ttl, LeaseTTLMin))}}
+	l := leaseFrom(now, id, max(ttl, LeaseTTLMin))
+	l.Expiry += margin
+	fx.leases = []edit[Lease]{{item: l}}
 	return Accepted
 }
 

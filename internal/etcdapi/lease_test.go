@@ -1,0 +1,155 @@
+package etcdapi_test
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
+)
+
+// A slowNode is a node in a synctest bubble, whose leases go by the bubble's time. It decides
+// at once, and commits as through a busy bucket: after the put that is under way, and the next.
+type slowNode struct {
+	*apitest.Node
+	t        *testing.T
+	listener *bufconn.Listener
+	put      atomic.Int64 // how long one takes
+
+	mu     sync.Mutex // guards passed
+	passed time.Time
+}
+
+func serveSlowly(t *testing.T) *slowNode {
+	n := &slowNode{Node: apitest.NewNode(t), t: t, listener: bufconn.Listen(1 << 20), passed: time.Now()}
+	server := etcdapi.New(n, n.History, n.Hub, etcdapi.Options{})
+	go server.ServePipe(n.listener)
+	t.Cleanup(func() { n.listener.Close(); server.Stop(t.Context()) })
+	return n
+}
+
+func (n *slowNode) tick() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	d := time.Since(n.passed).Truncate(time.Millisecond)
+	n.passed = n.passed.Add(d)
+	n.Pass(d)
+}
+
+func (n *slowNode) Submit(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	n.tick()
+	v, _ := n.Node.Submit(ctx, p)
+	if put := n.put.Load(); put > 0 && wait.Sleep(ctx, time.Duration(2*put-time.Now().UnixNano()%put)) != nil {
+		return store.Verdict{}, store.ErrUnknown
+	}
+	return v, nil
+}
+
+func (n *slowNode) client() *clientv3.Client {
+	dial := grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return n.listener.DialContext(ctx) })
+	c := must(clientv3.New(clientv3.Config{Endpoints: []string{"127.0.0.1:1"}, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{dial}}))
+	n.t.Cleanup(func() { c.Close() })
+	return c
+}
+
+// expectTrue checks a TTL that has just been received, for a lease that nobody revokes.
+func (n *slowNode) expectTrue(id, ttl int64) {
+	n.t.Helper()
+	n.tick()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now, _ := n.Node.Submit(n.t.Context(), store.Proposal{Command: store.Command{Kind: store.KindClock}})
+	if lease, _ := n.History.Current().Lease(id); ttl > 0 && lease.Expiry-now.Clock < ttl*1000 {
+		n.t.Errorf("a holder was told of %d s, and has %d ms", ttl, lease.Expiry-now.Clock)
+	}
+}
+
+func TestTheTTLInTheAnswerToAGrantIsTrue(t *testing.T) {
+	for put, wantAtLeast := range map[time.Duration]int64{10 * time.Millisecond: 20, 2 * time.Second: 20, 6 * time.Second: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			n := serveSlowly(t)
+			n.put.Store(int64(put))
+			granted := must(n.client().Grant(t.Context(), 20))
+			if n.expectTrue(int64(granted.ID), granted.TTL); granted.TTL < wantAtLeast {
+				t.Errorf("with puts of %v, the TTL is %d", put, granted.TTL)
+			}
+		})
+	}
+}
+
+func TestTheTTLInTheAnswerToARepeatedGrantIsTrue(t *testing.T) {
+	for _, chosen := range []int64{0, 7} {
+		synctest.Test(t, func(t *testing.T) {
+			n := serveSlowly(t)
+			leases := pb.NewLeaseClient(n.client().ActiveConnection())
+			ctx := outcome.Attach(t.Context(), store.RequestID{Nonce: [16]byte{1}, Since: 1}, true)
+			for _, step := range []struct{ after, want int64 }{{0, 10}, {8, 10}, {20, 0}} {
+				time.Sleep(time.Duration(step.after) * time.Second)
+				granted := must(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: chosen, TTL: 10}))
+				if n.expectTrue(granted.ID, granted.TTL); granted.TTL != step.want {
+					t.Errorf("after %d s more, the TTL is %d", step.after, granted.TTL)
+				}
+			}
+		})
+	}
+}
+
+// hold renews a new lease until the test ends.
+func (n *slowNode) hold(c *clientv3.Client, ttl int64, holders *sync.WaitGroup) {
+	id := must(c.Grant(n.t.Context(), ttl)).ID
+	answers := must(c.KeepAlive(n.t.Context(), id))
+	holders.Go(func() {
+		for answer := range answers {
+			n.expectTrue(int64(id), answer.TTL)
+		}
+		if n.t.Context().Err() == nil {
+			n.t.Errorf("with puts of %v, a holder has given up its lease", time.Duration(n.put.Load()))
+		}
+	})
+}
+
+// etcd's client allows a lease's first renewal 5 s, whether or not its stream is busy with others.
+func TestOldAndNewHoldersKeepTheirLeasesWhilePutsTakeTwoSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var holders sync.WaitGroup
+		n := serveSlowly(t)
+		t.Cleanup(holders.Wait)
+		shared := n.client()
+		for i := range 20 {
+			if i == 5 {
+				n.put.Store(int64(2 * time.Second))
+			}
+			for _, c := range []*clientv3.Client{shared, n.client()} {
+				n.hold(c, 20, &holders)
+				time.Sleep(time.Duration(i) * 130 * time.Millisecond)
+			}
+		}
+		time.Sleep(2 * time.Minute)
+	})
+}
+
+func TestHoldersKeepTheirLeasesThoughNoMarginIsWideEnough(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var holders sync.WaitGroup
+		n := serveSlowly(t)
+		t.Cleanup(holders.Wait)
+		n.hold(n.client(), 90, &holders)
+		time.Sleep(time.Second)
+		n.put.Store(int64(6 * time.Second))
+		time.Sleep(5 * time.Minute)
+	})
+}

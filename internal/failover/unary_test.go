@@ -1,0 +1,32 @@
+package failover
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
+)
+
+// A repeated grant takes a whole commit each time, since it renews its lease.
+func TestACopysTimeLimitGrowsThoughTheNodeIsFirstToSayThatItHasPassed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &Retrier{Patience: time.Minute, Unknown: func(_ string, cause error) error { return cause }}
+		ctx := outcome.Attach(t.Context(), store.RequestID{Since: 1}, false)
+		err := r.exactlyOnce(func(ctx context.Context, _ string, _, _ any) error {
+			if wait.Sleep(ctx, 3*time.Second) != nil {
+				return rpctypes.ErrGRPCTimeout
+			}
+			return nil
+		})(ctx, pb.Lease_LeaseGrant_FullMethodName, new(pb.LeaseGrantRequest), nil)
+		if err != nil {
+			t.Error(err)
+		}
+	})
+}

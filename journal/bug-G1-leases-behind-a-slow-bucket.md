@@ -1,0 +1,27 @@
+# G1, W11, X13: key leases behind a slow bucket
+
+**How it showed.** With puts of 2 s and no voters, no keep-alive was answered, and every holder gave up its lease. New holders did so from puts of 1 s (G1).
+A grant that was slow (W11) or repeated (X13) answered with a TTL that was mostly spent.
+
+**Cause.** [Page 190](190-renewals-through-a-lagging-follower.md) made a renewal's TTL true by a margin of at most 5 s, and left grants out.
+A renewal waited for its stream's last one, then for the node's, and then for its own commit, so it outlasted every margin. A stream's first began
+with the least margin, and so was always made twice, while etcd's client allows it 5 s.
+
+**Fix.**
+
+- A renewal holds up the next, on its stream and on its node, for 200 ms at most. Up to 32 are in flight.
+- A margin starts from how long the node's last grant or renewal took, and is two and a half times that, since a commit takes one put or two.
+- If two tries in a row outlast every margin, the excess comes off the TTL in the answer. Nothing is promised that is not true.
+- A grant has a margin too. One that outlasts it, or is a repeat, is renewed before it is answered. The TTL is 0 if the lease has ended by then.
+- A run through the proxy then showed repeated grants that took 25 s. A copy's time limit doubled only if the client's own deadline fired before the node's. Now it always does.
+
+**Turned down.** Taking the delay off every late answer: after a failover a second try is quick, and gives the full TTL. Repeating only the late batch of a stream:
+those behind it are then late by waiting, one after another.
+
+**Tests.** `internal/etcdapi/lease_test.go` has four, with etcd's client in a synctest bubble. `internal/failover/unary_test.go` has the time limit. Each failed before.
+`TestKeepAlivesShareRenewals` still requires
+one renewal in flight, and now turns the overlap off, since it holds up the first for as long as it needs. The original reproductions pass unchanged.
+
+**Cost.** A granted lease ends half a second later, and up to 5 s more while commits are slow or just after a failover. A repeated grant costs a renewal.
+While commits are slow a node logs up to five renewals a second. A new holder still gives up if one commit takes about 5 s, or half of that on a node that has
+made no grant or renewal for 10 s.
