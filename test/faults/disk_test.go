@@ -26,6 +26,7 @@ func mountDisk(t *testing.T, n *cluster.Node, bytes int) {
 		t.Skipf("a real full disk needs the right to mount one: %v", err)
 	}
 	t.Cleanup(func() {
+		n.Kill() // or it would find its data directory gone, and might exit before the cluster is closed
 		if err := unix.Unmount(n.DataDir, unix.MNT_DETACH); err != nil {
 			t.Error(err)
 		}
