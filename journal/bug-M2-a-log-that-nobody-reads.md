@@ -6,6 +6,7 @@
 
 **Fix.** Lines go through a bounded queue, which says how many it dropped, and is given 5 s to empty at exit. A line that is alone is awaited for 10 ms, so that as a rule a crash loses none.
 `serve` and `proxy` ignore SIGPIPE. Apart from that, `/livez`, `/readyz` and `/serving` fail once the view is 5 s old, whatever has stopped the steps.
+So do `/health` and gRPC's health service on the client port, and clients that follow the node are told that it is not ready. Calls that are in a stuck node still wait for it.
 
 **Tests.** `TestALogThatIsNotReadHoldsNobodyUpAndThenSaysWhatItDropped` in `cmd/cairn`, `TestANodeDependsOnNobodyReadingItsLog` in `test/e2e`, and
 `TestEveryHealthCheckFailsWhileNoStepEnds` in `internal/node`. The three original reproductions pass.

@@ -10,6 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+
 	"github.com/cairn-kv/cairn/internal/admin"
 	"github.com/cairn-kv/cairn/internal/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/peer"
@@ -66,27 +70,41 @@ func TestEveryHealthCheckFailsWhileNoStepEnds(t *testing.T) {
 	defer tasks.Wait()
 	defer stop()
 	tasks.Go(func() { _ = p.serve(ctx, r, ports[1]) })
-	await := func(want int) {
+	conn, err := grpc.NewClient(ports[1].Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	checks := map[string]func() (healthy, answered bool){"gRPC": func() (bool, bool) {
+		answer, err := healthpb.NewHealthClient(conn).Check(ctx, new(healthpb.HealthCheckRequest))
+		return answer.GetStatus() == healthpb.HealthCheckResponse_SERVING, err == nil
+	}}
+	for path, port := range map[string]net.Listener{"/livez": ports[0], "/readyz": ports[0], "/serving": ports[0], "/health?serializable=true": ports[1]} {
+		checks[path] = func() (bool, bool) {
+			answer, err := http.Get("http://" + port.Addr().String() + path)
+			return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK, err == nil
+		}
+	}
+	await := func(want bool) {
 		t.Helper()
-		for _, path := range []string{"/livez", "/readyz", "/serving"} {
+		for name, check := range checks {
 			for deadline := time.Now().Add(time.Minute); ; time.Sleep(tickInterval) {
-				answer, err := http.Get("http://" + p.admin.Addr().String() + path)
-				if err == nil && answer.Body.Close() == nil && answer.StatusCode == want {
+				if healthy, answered := check(); answered && healthy == want {
 					break
 				}
 				if time.Now().After(deadline) {
-					t.Fatalf("%s never gave %d: %v", path, want, err)
+					t.Fatalf("%s never said healthy=%v", name, want)
 				}
 			}
 		}
 	}
-	await(http.StatusOK)
+	await(true)
 	stuck, release := context.WithCancel(ctx)
 	defer release()
 	tasks.Go(func() { r.(*member).do(func() { <-stuck.Done() }) })
-	await(http.StatusServiceUnavailable)
+	await(false)
 	release()
-	await(http.StatusOK)
+	await(true)
 }
 
 func TestARequestLimitBeyondWhatANodeCanForwardIsRefused(t *testing.T) {
