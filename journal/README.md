@@ -222,3 +222,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [O11](bug-O11-a-time-past-the-bucket.md) A restore to a time gave an earlier state than was asked for
 - [K2, O5, F1](bug-K2-recover-refuses.md) `cairn recover` went ahead where an empty node would have done
 - [G1, W11, X13](bug-G1-leases-behind-a-slow-bucket.md) Key leases behind a slow bucket
+- [S8](bug-S8-leases-for-those-who-are-shut-out.md) Leases for those who are shut out

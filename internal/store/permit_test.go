@@ -55,3 +55,32 @@ func TestUsersAndTheOwnersOfRequestsSurviveTheWireAndASnapshot(t *testing.T) {
 		}
 	}
 }
+
+// Key leases count against the quota, and outlast whoever was granted them.
+func TestSomeoneWhoIsShutOutIsGrantedNoLease(t *testing.T) {
+	state := store.Empty()
+	decide := func(caller auth.Caller, c store.Command) store.Verdict {
+		v, body := state.Decide(store.Proposal{Command: c, Caller: caller}, entry.Stamp{})
+		if body != nil {
+			state, _ = state.Apply(entry.Next(state.Position(), 1, entry.Stamp{}, *body))
+		}
+		return v
+	}
+	for _, c := range []auth.Change{
+		{Op: auth.AddUser, User: auth.Root}, {Op: auth.GrantRole, User: auth.Root, Role: auth.Root}, {Op: auth.AddRole, Role: "r"},
+		{Op: auth.AddUser, User: "alice"}, {Op: auth.GrantRole, User: "alice", Role: "r"}, {Op: auth.AddUser, User: "roleless"},
+		{Op: auth.Enable, Secret: []byte("secret")},
+	} {
+		decide(auth.Node, store.Command{Kind: store.KindAuth, Auth: &c})
+	}
+	for i, c := range []struct {
+		name                 string
+		mayGrant, mayResolve bool
+	}{{"alice", true, true}, {"roleless", false, true}, {"deleted", false, false}} {
+		granted := decide(auth.Caller{Name: c.name}, store.Command{Kind: store.KindGrant, Lease: int64(1 + i), TTL: 60})
+		resolved := decide(auth.Caller{Name: c.name}, store.Command{Kind: store.KindFence})
+		if granted.Succeeded != c.mayGrant || (resolved.Refusal == store.Fenced) != c.mayResolve {
+			t.Errorf("%s's grant is %v, and Resolve %v", c.name, granted.Refusal, resolved.Refusal)
+		}
+	}
+}

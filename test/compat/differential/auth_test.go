@@ -16,13 +16,24 @@ import (
 )
 
 // tokens are one caller's, on each server. Anonymous callers have none.
-type tokens struct{ etcd, cairn string }
+type tokens struct{ etcd, cairn, user string }
 
 func withToken(ctx context.Context, token string) context.Context {
 	if token == "" {
 		return ctx
 	}
 	return metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token)
+}
+
+// shutOut reports whether etcd takes the caller for a user without roles. Unlike etcd, Cairn grants them no lease.
+func (r *run) shutOut(ctx context.Context) bool {
+	if r.as.user == "" {
+		return false
+	}
+	users := pb.NewAuthClient(r.etcd)
+	_, anonymous := users.UserList(ctx, &pb.AuthUserListRequest{}) // which fails only while authentication is on
+	user, err := users.UserGet(withToken(ctx, r.as.etcd), &pb.AuthUserGetRequest{Name: r.as.user})
+	return anonymous != nil && err == nil && len(user.Roles) == 0
 }
 
 // A session is a run whose callers come and go, as do their rights.
@@ -38,7 +49,7 @@ func TestCairnLetsInWhomEtcdDoes(t *testing.T) {
 	t.Parallel()
 	r := start(t, rand.NewPCG(*seed, uint64(len(configurations))), "--snapshot-bytes 65536", "--auth-token-ttl", "3600")
 	r.upright = true // whether etcd permits any other depends on the shape of its tree
-	s := &session{r, map[string]tokens{"forger": {"forged", "forged"}}, map[string]bool{}}
+	s := &session{r, map[string]tokens{"forger": {"forged", "forged", "forger"}}, map[string]bool{}}
 	r.live(*requests/2, func() {
 		s.as = s.held[pick(&s.generator, "", "forger", "root", "root", "alice", "alice", "alice", "bob", "bob", "bob")]
 		switch n := s.IntN(100); {
@@ -85,7 +96,7 @@ func (s *session) signIn(user string) {
 		}
 		password = "wrong"
 	}
-	var got tokens
+	got := tokens{user: user}
 	authenticate := func(ctx context.Context, conn *grpc.ClientConn, request proto.Message) (proto.Message, error) {
 		response, err := pb.NewAuthClient(conn).Authenticate(ctx, request.(*pb.AuthenticateRequest))
 		if err == nil && conn == s.etcd {

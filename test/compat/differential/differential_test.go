@@ -20,6 +20,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
@@ -192,7 +193,11 @@ func (r *run) callAt(node int, request proto.Message, method rpc) bool {
 	var want proto.Message
 	var wantErr error
 	var asking sync.WaitGroup
-	asking.Go(func() { want, wantErr = withLeases(withToken(ctx, r.as.etcd), r.etcd, request, method) })
+	if _, grants := request.(*pb.LeaseGrantRequest); grants && r.shutOut(ctx) {
+		wantErr = rpctypes.ErrGRPCPermissionDenied
+	} else {
+		asking.Go(func() { want, wantErr = withLeases(withToken(ctx, r.as.etcd), r.etcd, request, method) })
+	}
 	got, gotErr := method(withToken(ctx, r.as.cairn), r.cairn[node], request)
 	asking.Wait()
 
