@@ -223,3 +223,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [K2, O5, F1](bug-K2-recover-refuses.md) `cairn recover` went ahead where an empty node would have done
 - [G1, W11, X13](bug-G1-leases-behind-a-slow-bucket.md) Key leases behind a slow bucket
 - [S8](bug-S8-leases-for-those-who-are-shut-out.md) Leases for those who are shut out
+- [K8](bug-K8-a-bad-token-in-a-failover.md) A bad token in a failover

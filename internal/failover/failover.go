@@ -36,6 +36,7 @@ type Retrier struct {
 	OnRetry func(method string)
 
 	seenWithToken, seenWithout atomic.Pointer[sighting]
+	accepted                   tokenSet
 	// cluster is the one that the first call went to. It binds the further connections
 	// that etcd's client makes with the same options, for calls about one node.
 	cluster atomic.Uint64

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -21,7 +20,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
 )
@@ -61,8 +59,11 @@ func (r *Retrier) interceptUnary(ctx context.Context, method string, request, re
 	switch response, ok := reply.(interface{ GetHeader() *pb.ResponseHeader }); {
 	case errors.Is(err, rpctypes.ErrGRPCUserEmpty):
 		r.seenBy(ctx).Store(nil)
+	case errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken):
+		r.accepted.remove(tokenOf(ctx))
 	case err == nil && ok && response.GetHeader().GetRevision() > 0 && !strings.HasPrefix(method, outcome.AuthPrefix): // anyone may sign in
 		r.seenBy(ctx).Store(&sighting{response.GetHeader().Revision, time.Now()})
+		r.accepted.add(tokenOf(ctx))
 	}
 	return err
 }
@@ -207,8 +208,7 @@ type sighting struct {
 // seenBy returns the last sighting by calls with a token, or by those without, as ctx
 // is. So a caller without one gets an id only while the cluster lets such callers in.
 func (r *Retrier) seenBy(ctx context.Context) *atomic.Pointer[sighting] {
-	md, _ := metadata.FromOutgoingContext(ctx)
-	if tokens := slices.Concat(md[rpctypes.TokenFieldNameGRPC], md[rpctypes.TokenFieldNameSwagger]); len(tokens) > 0 && tokens[0] != extension.AnonymousToken {
+	if tokenOf(ctx) != "" {
 		return &r.seenWithToken
 	}
 	return &r.seenWithout
@@ -217,7 +217,7 @@ func (r *Retrier) seenBy(ctx context.Context) *atomic.Pointer[sighting] {
 // NewID returns a fresh request id. If it must ask the cluster for a revision, it uses ask.
 func (r *Retrier) NewID(ctx context.Context, ask Invoker) (string, error) {
 	var id store.RequestID
-	if seen := r.seenBy(ctx).Load(); seen != nil && time.Since(seen.at) < sightingAgeMax {
+	if seen := r.seenBy(ctx).Load(); seen != nil && time.Since(seen.at) < sightingAgeMax && r.accepted.has(tokenOf(ctx)) {
 		id.Since = seen.revision
 	} else {
 		response := new(pb.StatusResponse)

@@ -160,6 +160,32 @@ func TestAWriteWithNoTokenIsToldSoInAFailover(t *testing.T) {
 	}
 }
 
+// etcd's clients sign in again, and repeat their call, only on the words `invalid auth token`.
+func TestAWriteWithATokenThatWasNeverGoodIsToldSoInAFailover(t *testing.T) {
+	t.Parallel()
+	node := populated(t)
+	var syncs atomic.Int32 // the one that makes this 1 fails
+	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSync: func(context.Context) error {
+		if syncs.Add(1) == 1 {
+			return rpctypes.ErrGRPCNoLeader
+		}
+		return nil
+	}}, etcdapi.Options{})
+	syncs.Store(1)
+	conn := connect(t, start(t, proxy.Config{Endpoints: []string{address}}))
+	alice := signIn(t, conn, "alice")
+	stale := metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, "no.token")
+	for failing := int32(-1); failing < 3; failing++ { // at first none fails
+		syncs.Store(1)
+		_, err := pb.NewKVClient(conn).Range(alice, &pb.RangeRequest{Key: key}) // which gives the proxy a revision for its ids
+		must(t, err)
+		syncs.Store(-failing)
+		if _, err := pb.NewKVClient(conn).Put(stale, &pb.PutRequest{Key: key}); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+			t.Errorf("with attempt %d lost: got %v", failing+1, err)
+		}
+	}
+}
+
 func TestAWaiterThatLosesItsRightsAsItTakesItsPlaceIsDenied(t *testing.T) {
 	t.Parallel()
 	node := populated(t)
