@@ -224,3 +224,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [G1, W11, X13](bug-G1-leases-behind-a-slow-bucket.md) Key leases behind a slow bucket
 - [S8](bug-S8-leases-for-those-who-are-shut-out.md) Leases for those who are shut out
 - [K8](bug-K8-a-bad-token-in-a-failover.md) A bad token in a failover
+- [R1, P1](bug-R1-a-head-that-is-put-back.md) A node that was cut off goes on from a head that is put back
+- [O3](bug-O3-the-same-head-under-another-etag.md) The same head under another ETag

@@ -42,7 +42,7 @@ func (m *Machine) Halted() error {
 // A process that may have been replaced without knowing it cannot check the head
 // against its own memory, for that very head may have been put back. So it first
 // reads the records, in which a successor and every halted node tell of a newer one.
-func (m *Machine) readCheckedHead(done func(v head.Version, usable bool)) {
+func (m *Machine) readCheckedHead(withRecords bool, done func(v head.Version, usable bool)) {
 	read := func(err error) {
 		if err != nil {
 			done(head.Version{}, false)
@@ -51,10 +51,10 @@ func (m *Machine) readCheckedHead(done func(v head.Version, usable bool)) {
 		usable := m.expectHead()
 		m.env.ReadHead(func(v head.Version, err error) { done(v, usable(v, err)) })
 	}
-	if m.mayPutHead() {
-		read(nil)
-	} else {
+	if withRecords {
 		m.learnNodes(read)
+	} else {
+		read(nil)
 	}
 }
 

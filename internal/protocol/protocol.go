@@ -236,6 +236,7 @@ func (m *Machine) Settle() {
 		m.tendDirectory()
 		return
 	}
+	m.witness()
 	if m.leader != nil {
 		m.leader.settle()
 	}

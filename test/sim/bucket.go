@@ -37,13 +37,15 @@ func (w *world) auditor() *archive.Archive {
 
 // weather is what happens to one node's requests.
 type weather struct {
-	outages     int // the faults that stop them all
-	refusesPuts bool
-	slowWrites  time.Duration
-	slowReplies time.Duration
-	flaky       float64 // the chance that one fails, lands late or loses its reply
+	outages      int // the faults that stop them all
+	refusesPuts  bool
+	refusesReads bool
+	slowWrites   time.Duration
+	slowReplies  time.Duration
+	flaky        float64 // the chance that one fails, lands late or loses its reply
 	// sparesRecord exempts the puts of the node's record from all of this.
 	sparesRecord bool
+	losesRecord  bool // they alone fail
 }
 
 func (n *node) cutFromBucket() (heal func()) {
@@ -112,7 +114,7 @@ func request[T any](r remote, ctx context.Context, writes bool, land func() (T, 
 	switch {
 	case weather.outages > 0:
 		took, lands, answers = w.between(10*ms, requestTimeout), false, false
-	case writes && weather.refusesPuts:
+	case writes && weather.refusesPuts, !writes && weather.refusesReads:
 		lands, answers = false, false
 	case w.chance(weather.flaky):
 		lands, answers = w.chance(0.7), false
@@ -168,6 +170,9 @@ func (r remote) Put(ctx context.Context, name string, data []byte, cond bucket.C
 		r.p.w.after(n.delayed.by, func() { _, _ = r.p.landPut(name, data, cond) })
 		n.delayed.prefix = ""
 		return "", errors.Join(errUnavailable, r.p.sleep(ctx, requestTimeout))
+	}
+	if r.p.node.weather.losesRecord && strings.HasPrefix(name, "nodes/") {
+		return "", errUnavailable
 	}
 	if r.p.node.weather.sparesRecord && strings.HasPrefix(name, "nodes/") {
 		if err := r.p.sleep(ctx, r.p.w.bucketLatency); err != nil {

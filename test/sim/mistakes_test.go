@@ -181,9 +181,17 @@ var mistakes = []mistake{
 	{name: "a rolled-back head goes unnoticed", story: "TestNodesHaltWhileTheHeadIsLostAndGoOnWhenItIsBack", edits: []edit{
 		{"head/mark.go", "if older || different || k.rivals(h) {", "if false && (older || different) {"}}},
 	{name: "a leader that wakes checks the head against its own memory alone", story: "TestAPausedLeaderDoesNotGoOnFromTheHeadThatItLastKnew", edits: []edit{
-		{"protocol/halt.go", "if m.mayPutHead() {", "if true {"}}},
+		{"protocol/halt.go", "if withRecords {", "if false {"}}},
 	{name: "a leader that was cut off checks the head against its own memory alone", story: "TestALeaderThatWasCutOffDoesNotGoOnFromTheHeadThatItLastKnew", edits: []edit{
 		{"protocol/lease.go", "l != nil && l.now >= l.backedAt+l.Silence", "false"}}},
+	{name: "a put that has landed needs no witness", story: "TestALeaderThatWasCutOffAMomentAgoConfirmsNothing", edits: []edit{
+		{"protocol/witness.go", "case n.listed, ", "case true, "}}},
+	{name: "the head alone vouches for a read", story: "TestALeaderThatWasCutOffAMomentAgoAnswersNoRead", edits: []edit{
+		{"protocol/lease.go", "m.readCheckedHead(withRecords, ", "m.readCheckedHead(!m.mayPutHead(), "}}},
+	{name: "a bid is repeated without a look at the records", story: "TestACandidateThatWasCutOffConfirmsNothing", edits: []edit{
+		{"protocol/witness.go", "m.put != nil && m.putOverdue()", "false && m.putOverdue()"}}},
+	{name: "a head is known by one ETag for good", story: "TestWritesGoOnWhenTheHeadIsStoredAgain", edits: []edit{
+		{"protocol/lease.go", "m.learnETag(v)", ""}}},
 	{name: "a halted node tells an earlier leader nothing", story: "TestHaltedNodesDeposeALeaderThatWasCutOff", edits: []edit{
 		{"protocol/protocol.go", "ok && a.Epoch < m.epoch", "ok && a.Epoch < 0"}}},
 	{name: "a takeover without voters drops its own log", story: "TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds", edits: []edit{

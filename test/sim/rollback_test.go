@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/test/known"
+)
+
+// In these stories a node is cut off, the others go on, and the very head that it knew last is put back.
+
+// putBackBehind puts last back, and lets away reach the bucket again. It must then confirm
+// nothing and answer no read. Once the newest head is back, all must serve.
+func (w *world) putBackBehind(away *node, last head.Head, after time.Duration, reconnect func()) {
+	w.awaitService(2*w.config.Lease, w.others(away)...)
+	w.runFor(after)
+	newest := w.head
+	w.replaceHead(head.Version{Head: last})
+	if after > 0 {
+		w.until("the others have halted", func() bool { return w.others(away)[0].process.replica.Halted() != nil })
+		w.runFor(second)
+	}
+	away.weather = weather{}
+	served := w.probe(2*requestTimeout, []*node{away})
+	w.until("it has halted", func() bool { return away.process.replica.Halted() != nil })
+	w.runFor(4 * second)
+	w.expect(!served(away), "it serves nothing")
+	reconnect()
+	w.replaceHead(newest)
+}
+
+func rollbackPlan(replicas int) plan {
+	p := usualPlan(3, replicas)
+	p.bucketLatency, p.requestGap = 20*ms, 50*ms
+	return p
+}
+
+// It has not yet missed its voters, so its put lands.
+func TestALeaderThatWasCutOffAMomentAgoConfirmsNothingOnAHeadThatIsPutBack(t *testing.T) {
+	tell(t, rollbackPlan(3), func(w *world) {
+		old := w.holder()
+		w.afterRenewal()
+		old.weather.refusesPuts, old.weather.refusesReads = true, true
+		w.putBackBehind(old, w.head.Head, 0, w.isolate(old))
+	})
+}
+
+func TestALeaderThatWasCutOffAMomentAgoAnswersNoReadByAHeadThatIsPutBack(t *testing.T) {
+	tell(t, rollbackPlan(3), func(w *world) {
+		old := w.holder()
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		heal, last := w.isolate(old), w.head
+		w.awaitService(second, w.others(old)...)
+		newest := w.head
+		w.replaceHead(last)
+		old.process.read(second, func() {})
+		w.runFor(2 * second)
+		heal()
+		w.replaceHead(newest)
+		w.idle = false
+	})
+}
+
+// It has read the records, but before there was a successor.
+func TestALeaderThatLostItsVotersAndThenTheBucketConfirmsNothingOnAHeadThatIsPutBack(t *testing.T) {
+	tell(t, rollbackPlan(3), func(w *world) {
+		old := w.holder()
+		w.afterRenewal()
+		refusedPuts(w, nil)
+		heal := w.isolate(old)
+		w.runFor(3 * second)
+		w.clearWeather()
+		old.weather.refusesPuts, old.weather.refusesReads = true, true
+		w.putBackBehind(old, w.head.Head, 2*second, heal)
+	})
+}
+
+// It has no lease to lapse, and so repeats its bid for as long as it is cut off.
+func TestACandidateThatWasCutOffConfirmsNothingOnAHeadThatIsPutBack(t *testing.T) {
+	tell(t, rollbackPlan(1), func(w *world) {
+		away := w.follower()
+		away.weather.refusesPuts, away.weather.refusesReads = true, true
+		heal := w.isolate(away)
+		w.runFor(2 * w.config.Lease)
+		w.putBackBehind(away, away.process.head, second, heal)
+	})
+}
+
+// Nothing in the bucket tells of the successor, which does not wait for its record before it serves.
+func TestALeaderThatWasCutOffAnswersNoStaleReadThoughNoRecordTellsOfItsSuccessor(t *testing.T) {
+	known.Bug(t, "R1", "stale read|two histories")
+	tell(t, rollbackPlan(3), func(w *world) {
+		old := w.holder()
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		heal, last := w.isolate(old), w.head
+		w.runFor(200 * ms) // for their trials of the bucket
+		for _, n := range w.others(old) {
+			n.weather.losesRecord = true
+		}
+		w.awaitService(second, w.others(old)...)
+		newest := w.head
+		w.replaceHead(last)
+		old.process.read(second, func() {})
+		w.runFor(2 * second)
+		w.clearWeather()
+		heal()
+		w.replaceHead(newest)
+		w.idle = false
+	})
+}
+
+// Under some kinds of encryption an ETag is no digest of the bytes.
+func TestWritesGoOnWhenTheHeadIsStoredAgainUnderAnotherETag(t *testing.T) {
+	for name, missing := range map[string]time.Duration{"in place": 0, "after it was lost": 4 * second} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, rollbackPlan(3), func(w *world) {
+				newest := w.head
+				w.replaceHead(head.Version{})
+				w.runFor(missing)
+				etag, err := w.objects.Put(context.Background(), "head", append(newest.Encode(), '\n'), bucket.Condition{})
+				w.expect(err == nil && etag != newest.ETag, "the head has another ETag")
+				w.head = head.Version{Head: newest.Head, ETag: etag}
+				w.runFor(5 * second)
+				w.expect(w.head.Counter > newest.Counter, "the head has moved")
+			})
+		})
+	}
+}
