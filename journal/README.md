@@ -226,3 +226,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [K8](bug-K8-a-bad-token-in-a-failover.md) A bad token in a failover
 - [R1, P1](bug-R1-a-head-that-is-put-back.md) A node that was cut off goes on from a head that is put back
 - [O3](bug-O3-the-same-head-under-another-etag.md) The same head under another ETag
+- [R2, R3](bug-R2-records-that-cannot-be-read.md) Records that cannot be read

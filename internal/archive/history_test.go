@@ -1,12 +1,16 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -149,6 +153,51 @@ func TestReadNodesFindsNewcomersAndSkipsWhatItCannotRead(t *testing.T) {
 	l.bucket.intercept(func(string, string) error { return errFlaky })
 	if _, err := l.archive.ReadNodes(l.ctx, l.head.Cluster, []string{"a"}); err == nil {
 		t.Fatal("an outage passed for an empty directory")
+	}
+}
+
+func TestNoOneRecordStopsTheOthersFromBeingRead(t *testing.T) {
+	var log strings.Builder
+	l := newLeader(t, Options{Parallelism: 1, Logger: slog.New(slog.NewTextHandler(&log, nil))}, Policy{})
+	put := func(name string) string {
+		if err := l.archive.PutNode(l.ctx, head.Node{Member: head.Member{Name: name}, Seen: l.head.Mark()}); err != nil {
+			t.Fatal(err)
+		}
+		return NodeName(l.head.Cluster, name)
+	}
+	archived := put("archived")
+	l.now = l.now.Add(24 * time.Hour)
+	flipped := put("flipped")
+	data, _, _ := l.bucket.Get(l.ctx, flipped)
+	l.replace(flipped, bytes.Replace(data, []byte(`"format":`), []byte(`"format":1`), 1))
+	const sound = 1000
+	for i := range sound {
+		put(fmt.Sprint("n", i))
+	}
+	requests := 0
+	l.bucket.intercept(func(_, name string) error {
+		if requests++; name == archived || requests%100 == 0 {
+			return errFlaky
+		}
+		return nil
+	})
+	if got, err := l.archive.ReadNodes(l.ctx, l.head.Cluster, nil); err != nil || len(got) != sound {
+		t.Fatal(len(got), err)
+	}
+	if said := log.String(); !strings.Contains(said, archived) || !strings.Contains(said, flipped) {
+		t.Errorf("the log does not name both records:\n%s", said)
+	}
+
+	// This one may be all that tells of a later head.
+	recent := put("recent")
+	l.bucket.intercept(func(_, name string) error {
+		if name == recent {
+			return errFlaky
+		}
+		return nil
+	})
+	if _, err := l.archive.ReadNodes(l.ctx, l.head.Cluster, nil); err == nil || !strings.Contains(err.Error(), recent) {
+		t.Errorf("a recent record that cannot be read: %v", err)
 	}
 }
 

@@ -262,12 +262,12 @@ func TestARecordOverwrittenByALatePutIsRepaired(t *testing.T) {
 }
 
 func TestARecordOverwrittenLongAfterTheStartIsRepairedToo(t *testing.T) {
-	t.Run("a voter's", func(t *testing.T) { overwriteRecordLate(t, 3) })
+	t.Run("a voter's", func(t *testing.T) { overwriteRecordLate(t, 3, 140*second) })
 	// A voter that has lost the leader writes its record anyway, as a trial of the bucket.
-	t.Run("a learner's", func(t *testing.T) { overwriteRecordLate(t, 4) })
+	t.Run("a learner's", func(t *testing.T) { overwriteRecordLate(t, 4, 110*second) })
 }
 
-func overwriteRecordLate(t *testing.T, nodes int) {
+func overwriteRecordLate(t *testing.T, nodes int, late time.Duration) {
 	tell(t, usualPlan(nodes, 3), func(w *world) {
 		n := w.follower()
 		if i := slices.IndexFunc(w.nodes, func(n *node) bool { return !w.head.Voters.Names(n.name) }); i >= 0 {
@@ -276,13 +276,13 @@ func overwriteRecordLate(t *testing.T, nodes int) {
 		w.idle = true
 		n.kill()
 		// As when a second process is given the name, well between two of the
-		// first one's refreshes: they come after about 100 and 200 seconds.
-		n.delayed = delayedPut{"nodes/", 140 * second}
+		// first one's refreshes: they come after about 100 and 160 seconds.
+		n.delayed = delayedPut{"nodes/", late}
 		n.start()
 		w.runFor(second)
 		n.kill()
 		n.start()
-		w.runFor(141 * second)
+		w.runFor(late + second)
 		w.expect(n.record != n.process.self, "the record is another process's")
 		for _, other := range w.others(n) { // so that they have to read it
 			other.kill()
@@ -291,6 +291,23 @@ func overwriteRecordLate(t *testing.T, nodes int) {
 		w.idle = false
 		w.runFor(second) // only a process that has started can be asked
 		w.awaitService(w.config.Lease+4*second, w.nodes...)
+	})
+}
+
+// A process that starts trusts no peer whose key it cannot find in the bucket.
+func TestALeaderThatHasRunForLongMendsItsRecordWithinAMinute(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.tick = 40 * ms
+	tell(t, p, func(w *world) {
+		leader, n := w.holder(), w.follower()
+		w.idle = true
+		w.runFor(220 * second)
+		leader.record = head.Member{}
+		n.kill()
+		n.start()
+		w.runFor(61 * second)
+		w.expect(n.process.replica.Status().Ready, "the follower has joined")
+		w.idle = false
 	})
 }
 
