@@ -227,3 +227,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [R1, P1](bug-R1-a-head-that-is-put-back.md) A node that was cut off goes on from a head that is put back
 - [O3](bug-O3-the-same-head-under-another-etag.md) The same head under another ETag
 - [R2, R3](bug-R2-records-that-cannot-be-read.md) Records that cannot be read
+- [K2, O5, F1](bug-K2-advice-that-loses-nothing.md) Advice that loses nothing
+- [K7](bug-K7-reads-without-voters-or-bucket.md) Reads without voters or the bucket

@@ -82,3 +82,17 @@ func TestWithoutTheBucketReadsGoOnThoughTheLogHasFilledTheDisks(t *testing.T) {
 		}
 	})
 }
+
+// Any node that reaches the bucket may have taken over by then.
+func TestWithoutVotersOrTheBucketReadsGoOnOnlyWhileTheLeaseLasts(t *testing.T) {
+	p := usualPlan(1, 1)
+	p.requestGap = 100 * ms
+	tell(t, p, func(w *world) {
+		heal := bucketOutage(w, nil)
+		w.requireReads()
+		w.runFor(w.config.Lease)
+		w.holder().process.read(2*second, func() { w.fail("a read is answered after the lease") })
+		w.runFor(3 * second)
+		heal()
+	})
+}
