@@ -10,6 +10,10 @@ import (
 // past by the index. Each costs an idle client's node a write and a read.
 const checkpointInterval = 20 * time.Second
 
+// firstCheckpoint is the average time until a stream's first. It is short, since the stream
+// may carry on from one that broke before it had any, and may soon break too.
+const firstCheckpoint = 600 * time.Millisecond
+
 // checkpoints tell the client of a resumable stream how far its watches have come,
 // so that a quiet watch does not have to resume from its last event. One is also
 // sent after each compaction, which would otherwise leave such a watch nowhere to
@@ -30,7 +34,7 @@ type checkpointState struct {
 func (c *checkpoints) placed(s *Stream) {
 	switch state := c.streams[s]; {
 	case state == nil:
-		c.streams[s] = &checkpointState{timer: time.AfterFunc(nextCheckpoint(), func() { c.hub.post(task{checkpoint: s}) })}
+		c.streams[s] = &checkpointState{timer: time.AfterFunc(jitter(firstCheckpoint), func() { c.hub.post(task{checkpoint: s}) })}
 	case state.owed:
 		c.send(s, state)
 	}
@@ -49,7 +53,7 @@ func (c *checkpoints) due(s *Stream) {
 	if state.owed || state.sent < c.hub.live.next-1 {
 		c.send(s, state)
 	}
-	state.timer.Reset(nextCheckpoint())
+	state.timer.Reset(jitter(checkpointInterval))
 }
 
 // noteCompaction is called when the live group has passed a state's revision.
@@ -74,5 +78,5 @@ func (c *checkpoints) send(s *Stream, state *checkpointState) {
 	s.push(Response{Checkpoint: true, Revision: state.sent})
 }
 
-// nextCheckpoint has jitter, since streams tend to be opened all at once.
-func nextCheckpoint() time.Duration { return checkpointInterval/2 + rand.N(checkpointInterval) }
+// jitter spreads an average time, since streams tend to be opened all at once.
+func jitter(average time.Duration) time.Duration { return average/2 + rand.N(average) }

@@ -318,7 +318,7 @@ func TestACheckpointFollowsACompactionThoughNothingIsWritten(t *testing.T) {
 		c := r.connect()
 		c.Resumable = true
 		c.watch(Request{Range: prefix("quiet")})
-		synctest.Wait()
+		time.Sleep(2 * time.Second) // past the first checkpoint
 		r.Put("a", "")
 		last := r.Put("a", "")
 		synctest.Wait()
@@ -326,6 +326,22 @@ func TestACheckpointFollowsACompactionThoughNothingIsWritten(t *testing.T) {
 		time.Sleep(checkpointInterval / 4) // before any is due by time
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		if got := c.got[len(c.got)-1]; !got.Checkpoint || got.Revision != last {
+			r.t.Errorf("the last response is %q", describe(got))
+		}
+	})
+}
+
+// Otherwise a quiet watch whose stream breaks every ten seconds would never learn how far it has come.
+func TestAResumedStreamSoonGetsACheckpoint(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
+		start := r.Put("a", "")
+		last := r.Put("a", "")
+		c := r.connect()
+		c.Resumable = true
+		c.watch(Request{Range: prefix("quiet"), Start: start})
+		time.Sleep(time.Second)
+		synctest.Wait()
 		if got := c.got[len(c.got)-1]; !got.Checkpoint || got.Revision != last {
 			r.t.Errorf("the last response is %q", describe(got))
 		}
