@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -25,6 +26,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -317,4 +319,30 @@ func TestOnlyAFewConnectionsMayHoldLongHeaders(t *testing.T) {
 			}
 		})
 	}
+}
+
+// accountOfAddress returns the account of 127.0.0.1 on a node that has users, which it serves.
+func accountOfAddress(t *testing.T) (fixture, *quota.Account) {
+	node, accounts := populated(t), make(chan *quota.Account, 1)
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		if p.Command.Kind == store.KindTxn {
+			accounts <- rpc.CallOf(ctx).Account()
+		}
+		return node.Submit(ctx, p)
+	}}, etcdapi.Options{})
+	must(f.Put(t.Context(), "a", ""))
+	administer(node, enable)
+	return f, <-accounts
+}
+
+func TestAGuessLeavesTheLineSoonAfterItsCaller(t *testing.T) {
+	t.Parallel()
+	f, account := accountOfAddress(t)
+	defer must(account.Begin(t.Context(), quota.Hashing, math.MaxInt64))() // as a long line of guesses would
+	brief, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if failure(pb.NewAuthClient(f.ActiveConnection()).Authenticate(brief, &pb.AuthenticateRequest{Name: "alice", Password: "guess"})) == nil {
+		t.Error("it was let in")
+	}
+	eventually(t, "the guess has gone", func() bool { return f.server.Usage()[quota.Streams].Held == 0 })
 }
