@@ -231,3 +231,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [K7](bug-K7-reads-without-voters-or-bucket.md) Reads without voters or the bucket
 - [C1](bug-C1-no-checkpoint-on-streams-that-keep-breaking.md) A quiet watch whose stream kept breaking got no checkpoint
 - [S7](bug-S7-guesses-outlive-their-caller.md) Guesses that outlived their caller
+- [S12](bug-S12-a-flood-refuses-a-bystander.md) A flood of writes had a bystander's refused

@@ -346,3 +346,33 @@ func TestAGuessLeavesTheLineSoonAfterItsCaller(t *testing.T) {
 	}
 	eventually(t, "the guess has gone", func() bool { return f.server.Usage()[quota.Streams].Held == 0 })
 }
+
+func TestAModestUsersWriteIsSubmittedAgainWhenAFloodHasItTurnedAway(t *testing.T) {
+	node := populated(t)
+	administer(node, enable)
+	var copies, flooding atomic.Int32
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		switch {
+		case len(p.Command.Txn.GetSuccess()) > 1:
+			flooding.Add(1)
+			<-ctx.Done()
+			return store.Verdict{}, store.ErrRefused
+		case p.Command.Kind == store.KindTxn && copies.Add(1)%3 != 0:
+			return store.Verdict{Refusal: store.Overloaded}, nil
+		}
+		return node.Submit(ctx, p)
+	}}, etcdapi.Options{WriteTimeout: time.Hour})
+	const flood = 600
+	alice, bob, txn := f.as("alice"), f.as("bob"), nestedPuts("alice", 8)
+	for range flood {
+		go f.kv().Txn(alice, txn)
+	}
+	eventually(t, "the flood is under way", func() bool { return flooding.Load() == flood })
+	before := node.History.Current().Revision()
+	if r, err := f.kv().Put(bob, putOf("bob/a")); err != nil || r.Header.Revision != before+1 {
+		t.Errorf("the bystander: %v, %v", r, err)
+	}
+	if err := failure(f.kv().Put(alice, putOf("alice/a"))); !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+		t.Error("whoever floods:", err)
+	}
+}

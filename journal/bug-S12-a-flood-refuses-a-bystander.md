@@ -1,0 +1,14 @@
+# A flood of writes had a bystander's refused
+
+S12
+
+**How it showed.** While one user kept 20,000 small transactions under way at each of three nodes, a sixth of another user's puts got `too many requests`.
+
+**Cause.** A client's share of writes is for each node, and the leader turns away whatever has waited 1.5 s, whoever sent it.
+
+**Fix.** A write that was turned away was not decided, so its node submits it again, for up to 15 s, if its user has under 1,000 puts under way there. An overloaded
+leader serves the newest first, so each try has a fresh chance. The leader is unchanged. Having it shed by owner would be exact, and is a change to the core for a bug that ends with its flood.
+
+**Test.** `TestAModestUsersWriteIsSubmittedAgainWhenAFloodHasItTurnedAway` in internal/etcdapi. The original reproduction passes.
+
+**Cost.** When many modest users overload a cluster together, their writes wait for up to 15 s before they are refused. Without authentication nothing changes.
