@@ -232,3 +232,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [C1](bug-C1-no-checkpoint-on-streams-that-keep-breaking.md) A quiet watch whose stream kept breaking got no checkpoint
 - [S7](bug-S7-guesses-outlive-their-caller.md) Guesses that outlived their caller
 - [S12](bug-S12-a-flood-refuses-a-bystander.md) A flood of writes had a bystander's refused
+- [S15](bug-S15-forged-tokens.md) A forged token was checked three times

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/authpb"
@@ -114,7 +116,10 @@ type tokens struct {
 	key   ed25519.PrivateKey
 	keyID auth.TokenID
 	cache tokenCache
-	wake  chan struct{} // says that the cache has records to log
+	// forged has the tokens whose signatures have failed, since each call is judged several times.
+	forged tokenCache
+	checks atomic.Int64  // of signatures
+	wake   chan struct{} // says that the cache has records to log
 }
 
 func newTokens() *tokens {
@@ -128,6 +133,19 @@ func newTokens() *tokens {
 }
 
 func (t *tokens) notify() { wait.Wake(t.wake) }
+
+// signed is token.Signed, but checks a forged one only once. An id covers the signature.
+func (t *tokens) signed(token *auth.Token, id auth.TokenID) bool {
+	if t.forged.expiry(id) != 0 {
+		return false
+	}
+	t.checks.Add(1)
+	signed := token.Signed()
+	if !signed {
+		t.forged.remember(id, math.MaxInt64)
+	}
+	return signed
+}
 
 // tokenExpiry returns the expiry to give a token that is issued or used now.
 func (s *Server) tokenExpiry(now time.Time) int64 {
@@ -156,7 +174,7 @@ func (s *Server) bearer(state *store.State, text string) (auth.Caller, auth.Refu
 	expiry := max(s.tokens.cache.expiry(id), state.TokenExpiry(id))
 	if expiry == 0 {
 		keyID := auth.KeyID(t.Key)
-		if trusted := keyID == s.tokens.keyID || state.TokenExpiry(keyID) >= now.UnixMilli(); !trusted || !t.Signed() {
+		if trusted := keyID == s.tokens.keyID || state.TokenExpiry(keyID) >= now.UnixMilli(); !trusted || !s.tokens.signed(&t, id) {
 			return auth.Caller{}, auth.InvalidToken
 		}
 		expiry = t.Expiry

@@ -3,6 +3,7 @@ package etcdapi_test
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/base64"
 	"errors"
 	"math"
 	"sync/atomic"
@@ -151,5 +152,23 @@ func TestTheStockClientCanWatchAgainOnceItsStreamsTokenHasExpired(t *testing.T) 
 		if r := <-events; len(r.Events) != 1 {
 			t.Error(r, r.Err())
 		}
+	}
+}
+
+func TestAForgedTokenIsCheckedOnceAndSpoilsNoOther(t *testing.T) {
+	f := serveUsers(t)
+	genuine := f.token("alice")
+	forged := must(base64.RawURLEncoding.DecodeString(genuine))
+	forged[len(forged)-40]++
+	for range 2 {
+		if err := f.use(t, base64.RawURLEncoding.EncodeToString(forged)); !errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
+			t.Error(err)
+		}
+	}
+	if n := f.server.SignatureChecks(); n != 1 {
+		t.Errorf("it was checked %d times", n)
+	}
+	if err := f.use(t, genuine); err != nil {
+		t.Error("the genuine one:", err)
 	}
 }
