@@ -95,7 +95,10 @@ func (m method) forwardUnary(ctx context.Context, request any) (any, error) {
 		return nil, err
 	}
 	response := m.response.New().Interface()
-	err = m.cluster.Invoke(ctx, m.path, request, response)
+	invoke := func() error { return m.cluster.Invoke(ctx, m.path, request, response) }
+	if err = invoke(); m.path == pb.Auth_Authenticate_FullMethodName && foundNoRoom(err) {
+		err = m.signInAgain(ctx, invoke)
+	}
 	if doubt, ok := errors.AsType[inDoubt](err); ok {
 		return nil, doubt.errorFor(ctx)
 	} else if err != nil {
