@@ -234,3 +234,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [S12](bug-S12-a-flood-refuses-a-bystander.md) A flood of writes had a bystander's refused
 - [S15](bug-S15-forged-tokens.md) A forged token was checked three times
 - [S13](bug-S13-a-fleet-signs-in.md) A fleet that signed in at once was refused
+- [V6](bug-V6-only-the-followers-had-the-value.md) Only the followers had the value

@@ -3,12 +3,14 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -19,6 +21,9 @@ const keeperInterval = time.Second
 type keeper struct {
 	epoch entry.Epoch // 0 while none runs
 	stop  context.CancelFunc
+	// offered names those to whom this node has given way for a lost value, since the snapshot at offeredSince.
+	offered      []string
+	offeredSince entry.Position
 }
 
 // tendKeeper has a keeper run for as long as this node leads and serves.
@@ -42,11 +47,40 @@ func (m *member) tendKeeper() {
 	m.tasks.Go(func() {
 		defer k.Close()
 		every(ctx, keeperInterval, func() {
-			if err := k.Step(ctx); err != nil && ctx.Err() == nil {
+			err := k.Step(ctx)
+			if err != nil && ctx.Err() == nil {
 				m.logger.Warn("housekeeping in the bucket failed, and will be tried again", "error", err)
+			}
+			if errors.Is(err, archive.ErrValueLost) {
+				m.do(func() {
+					if s := m.replica.Status(); s.Leading && s.Epoch == epoch {
+						m.keeper.giveWay(s, m.replica.HandOver)
+					}
+				})
 			}
 		})
 	})
+}
+
+// giveWay hands over to another node, whose cache may have a value that this one's and the bucket lack.
+// It goes round by name, so that every node soon has its turn. It offers each the lease only once
+// until there is a new snapshot, so that this ends if none has the value.
+func (k *keeper) giveWay(s protocol.Status, handOver func(name string) error) {
+	if n := len(s.Head.Snapshots); n > 0 && s.Head.Snapshots[n-1].At != k.offeredSince {
+		k.offered, k.offeredSince = nil, s.Head.Snapshots[n-1].At
+	}
+	var names []string
+	for _, f := range s.Followers {
+		names = append(names, f.Name)
+	}
+	slices.Sort(names)
+	next, _ := slices.BinarySearch(names, s.Head.Holder.Name)
+	for _, name := range slices.Concat(names[next:], names[:next]) {
+		if !slices.Contains(k.offered, name) && handOver(name) == nil {
+			k.offered = append(k.offered, name)
+			return
+		}
+	}
 }
 
 // holder implements archive.Holder.
