@@ -1,6 +1,9 @@
 package values
 
 import (
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -37,4 +40,34 @@ func TestAValueIsAtHandOnlyWhileThePageCacheHasIt(t *testing.T) {
 		t.Error("every value is still at hand")
 	}
 	wantHits(t, c, 0, count, count)
+}
+
+func TestSegmentsBeyondTheShareOfOpenFilesAreClosedAndStillRead(t *testing.T) {
+	const filesMax, segments, each = 2, 6, 10
+	dir, _ := filepath.EvalSymlinks(t.TempDir())
+	for process := range 2 {
+		c, stop := start(t, Options{Dir: dir, FilesMax: filesMax})
+		for i := 0; process == 0 && i < segments; i++ {
+			put(t, c, i*each, (i+1)*each)
+			c.drain()
+			c.writing.Lock()
+			c.writer.seal()
+			c.writing.Unlock()
+		}
+		wantHits(t, c, 0, segments*each, segments*each)
+		descriptors, _ := filepath.Glob("/proc/self/fd/*")
+		if open := slices.DeleteFunc(descriptors, func(descriptor string) bool {
+			path, _ := os.Readlink(descriptor)
+			return filepath.Dir(path) != dir
+		}); len(open) > filesMax {
+			t.Fatalf("%d files are open", len(open))
+		}
+		if process == 1 {
+			collect(c, 0, segments*each, 2)
+			wantHits(t, c, 0, segments*each, segments*each/2)
+		}
+		if stop(); c.Stats().Lost > 0 {
+			t.Fatalf("%+v", c.Stats())
+		}
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/background"
@@ -24,13 +25,23 @@ const (
 	probeName     = "probe"
 )
 
-var errNotAtHand = errors.New("the read would wait for the disk")
+var errNotAtHand = errors.New("the read would wait for the disk, or for a descriptor")
+
+// FilesPossible returns a cache's share of the process's limit on open files.
+func FilesPossible() int {
+	const divisor, usualLimit = 16, 1024
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		files.Cur = usualLimit
+	}
+	return int(min(files.Cur, math.MaxInt32) / divisor)
+}
 
 // A segment is a file of records, with a second file that lists them for the next process.
 type segment struct {
 	number    uint32
-	path      string // without a suffix
-	file      *os.File
+	path      string       // without a suffix
+	file      *os.File     // is nil beyond Options.FilesMax, and each read then opens it
 	diskBytes atomic.Int64 // of both files
 	written   atomic.Int64 // bytes of records
 	sealed    atomic.Bool
@@ -43,11 +54,37 @@ func (c *Cache) read(p place, b []byte, mayWait bool) error {
 	switch {
 	case s == nil:
 		return os.ErrNotExist
+	case !mayWait && s.file == nil:
+		return errNotAtHand
 	case !mayWait:
 		return readAtHand(s.file, b, int64(p.offset))
 	}
-	_, err := s.file.ReadAt(b, int64(p.offset))
+	file, err := s.file, error(nil)
+	if file == nil {
+		if file, err = openRecords(s.path, 0); errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+			return errNotAtHand
+		} else if err != nil {
+			return err
+		}
+	}
+	defer s.release(file)
+	_, err = file.ReadAt(b, int64(p.offset))
 	return err
+}
+
+func openRecords(path string, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path+recordsSuffix, flags|os.O_RDWR|noAccessTime, 0o600)
+	if err == nil {
+		stopReadAhead(file)
+	}
+	return file, err
+}
+
+// release closes a file of s's records, unless it is the one that s keeps.
+func (s *segment) release(file *os.File) {
+	if file != s.file {
+		_ = file.Close()
+	}
 }
 
 func (c *Cache) segment(number uint32) *segment {
@@ -72,37 +109,40 @@ func (c *Cache) nextNumber() uint32 {
 	return c.numbered
 }
 
-func (c *Cache) openSegment(number uint32, path string, flags int) (*segment, error) {
-	file, err := os.OpenFile(path+recordsSuffix, flags|os.O_RDWR|noAccessTime, 0o600)
+// openSegment returns a segment, and a file for the caller to release.
+func (c *Cache) openSegment(number uint32, path string, flags int) (*segment, *os.File, error) {
+	file, err := openRecords(path, flags)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	stopReadAhead(file)
 	c.mu.Lock()
 	if c.segments == nil {
 		c.mu.Unlock()
-		return nil, errors.Join(os.ErrClosed, file.Close())
+		return nil, nil, errors.Join(os.ErrClosed, file.Close())
 	}
 	defer c.mu.Unlock()
-	c.segments[number] = &segment{number: number, path: path, file: file}
-	return c.segments[number], nil
+	s := &segment{number: number, path: path}
+	if c.segments[number] = s; c.open < c.options.FilesMax {
+		s.file, c.open = file, c.open+1
+	}
+	return s, file, nil
 }
 
-func (c *Cache) createSegment() (s *segment, list *os.File, err error) {
+func (c *Cache) createSegment() (s *segment, file, list *os.File, err error) {
 	number := c.nextNumber()
 	path := filepath.Join(c.options.Dir, fmt.Sprintf("%s%08x", c.prefix, number))
 	if err = os.MkdirAll(c.options.Dir, 0o700); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
 	if list, err = os.OpenFile(path+listSuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
-	if s, err = c.openSegment(number, path, os.O_CREATE|os.O_EXCL); err != nil {
+	if s, file, err = c.openSegment(number, path, os.O_CREATE|os.O_EXCL); err != nil {
 		_ = list.Close()
 		removeFiles(path)
-		return nil, nil, err
+		return nil, nil, nil, err
 	}
-	return s, list, nil
+	return s, file, list, nil
 }
 
 func removeFiles(path string) {
@@ -115,13 +155,19 @@ func (c *Cache) remove(s *segment) {
 	c.mu.Lock()
 	_, found := c.segments[s.number]
 	delete(c.segments, s.number)
+	if found && s.file != nil {
+		c.open--
+	}
 	c.mu.Unlock()
-	if found {
+	if !found {
+		return
+	}
+	if s.file != nil {
 		// Otherwise the work of freeing the blocks could fall to a reader that cannot wait.
 		_ = s.file.Truncate(0)
-		removeFiles(s.path)
-		_ = s.file.Close()
+		defer s.file.Close()
 	}
+	removeFiles(s.path)
 }
 
 // drop removes segments whose values may still be wanted.
@@ -168,11 +214,12 @@ func (c *Cache) load(ctx context.Context) {
 }
 
 func (c *Cache) loadSegment(path string) {
-	s, err := c.openSegment(c.nextNumber(), path, 0)
+	s, file, err := c.openSegment(c.nextNumber(), path, 0)
 	if err != nil {
 		removeFiles(path)
 		return
 	}
+	s.release(file)
 	var listings []byte
 	if list, err := os.Open(path + listSuffix); err == nil {
 		listings, _ = io.ReadAll(io.LimitReader(list, segmentBytes))
@@ -310,6 +357,8 @@ func (c *Cache) close() {
 	c.segments = nil
 	c.mu.Unlock()
 	for _, s := range segments {
-		_ = s.file.Close()
+		if s.file != nil {
+			_ = s.file.Close()
+		}
 	}
 }

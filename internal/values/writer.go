@@ -99,8 +99,8 @@ type writer struct {
 	cache        *Cache
 	freeBytesMin int64
 
-	segment *segment // or nil
-	list    *os.File
+	segment    *segment // or nil
+	file, list *os.File
 
 	// These have been added and not yet written.
 	sources []located
@@ -149,7 +149,7 @@ func (w *writer) write() (err error) {
 		if w.cache.freeBytes() < w.freeBytesMin+int64(len(w.records)) {
 			return errFull
 		}
-		if w.segment, w.list, err = w.cache.createSegment(); err != nil {
+		if w.segment, w.file, w.list, err = w.cache.createSegment(); err != nil {
 			return err
 		}
 	}
@@ -162,7 +162,7 @@ func (w *writer) write() (err error) {
 		offset += source.place.length
 	}
 	s.diskBytes.Add(int64(len(w.records) + len(listings)))
-	if err := writePieces(s.file, w.records, start); err != nil {
+	if err := writePieces(w.file, w.records, start); err != nil {
 		return err
 	}
 	if _, err := w.list.Write(listings); err != nil {
@@ -198,9 +198,10 @@ func (w *writer) seal() {
 	if s == nil {
 		return
 	}
-	writeBack(s.file, s.written.Load()/pieceBytes*pieceBytes, 0)
+	writeBack(w.file, s.written.Load()/pieceBytes*pieceBytes, 0)
 	writeBack(w.list, 0, 0)
 	_ = w.list.Close()
-	w.segment, w.list = nil, nil
+	s.release(w.file)
+	w.segment, w.file, w.list = nil, nil, nil
 	s.sealed.Store(true)
 }
