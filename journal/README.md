@@ -236,3 +236,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [S13](bug-S13-a-fleet-signs-in.md) A fleet that signed in at once was refused
 - [V6](bug-V6-only-the-followers-had-the-value.md) Only the followers had the value
 - [M5](bug-M5-the-cache-took-every-descriptor.md) The cache of values took every descriptor
+- [M1](bug-M1-a-disk-that-hangs.md) A disk that hangs

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestTheCacheLeavesRoomForTheLogAndShrinksAsTheLogGrows(t *testing.T) {
@@ -30,4 +32,29 @@ func TestTheCacheLeavesRoomForTheLogAndShrinksAsTheLogGrows(t *testing.T) {
 			t.Fatalf("%d files are cached, and there is room for %d", got, want)
 		}
 	}
+}
+
+func TestADiskThatHangsCostsReadersOneTimeoutAndNoAnswer(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(5, 4)
+	synctest.Test(t, func(t *testing.T) {
+		thaw, o, began := make(chan struct{}), l.opts, time.Now()
+		o.CacheDir, o.CacheBytes, o.DiskTimeout = t.TempDir(), 1<<30, time.Second
+		o.DiskFreeBytes = func() (int64, error) { <-thaw; return 1 << 40, nil }
+		a := New(l.bucket, o)
+		fetchAll := func() {
+			for _, c := range l.head.Chunks {
+				must(a.FetchChunk(t.Context(), c))
+			}
+		}
+		time.AfterFunc(time.Hour, func() { close(thaw) })
+		if fetchAll(); time.Since(began) != o.DiskTimeout {
+			t.Errorf("it took %v", time.Since(began))
+		}
+		time.Sleep(2 * time.Hour)
+		fetchAll()
+		if requests := l.bucket.count(fetchAll); len(requests) > 0 {
+			t.Errorf("once the disk is back, it makes %v", requests)
+		}
+	})
 }

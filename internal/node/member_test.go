@@ -21,8 +21,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
-// The keeper may be compacting as its member stops, and the member waits for it.
-func TestACallThatOutlivesItsMemberEnds(t *testing.T) {
+// joinAlone returns a member that is not running yet.
+func joinAlone(t *testing.T) *member {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -32,11 +32,17 @@ func TestACallThatOutlivesItsMemberEnds(t *testing.T) {
 		logger: slog.New(slog.DiscardHandler), bucket: memory.New(time.Now),
 		admin: admin.Start(listener, admin.Config{}), clientAddr: listener.Addr(),
 	}
-	defer p.admin.Close()
+	t.Cleanup(p.admin.Close)
 	m, err := p.join(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
+	return m.(*member)
+}
+
+// The keeper may be compacting as its member stops, and the member waits for it.
+func TestACallThatOutlivesItsMemberEnds(t *testing.T) {
+	m := joinAlone(t)
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
 	m.run(stopped)
@@ -105,6 +111,20 @@ func TestEveryHealthCheckFailsWhileNoStepEnds(t *testing.T) {
 	await(false)
 	release()
 	await(true)
+}
+
+func TestANodeWhoseLogHangsSaysThatItsDiskHasFailed(t *testing.T) {
+	m := joinAlone(t)
+	defer m.log.Close()
+	m.Protocol.Patience = 0
+	(*env)(m).WriteLog(protocol.LogWrite{}, func(error) {})
+	if m.publishView(); !m.Status().DiskFailed {
+		t.Error("it does not, while a write is overdue")
+	}
+	(<-m.logWrites).done(nil)
+	if m.publishView(); m.Status().DiskFailed {
+		t.Error("it still does once the write has ended")
+	}
 }
 
 func TestARequestLimitBeyondWhatANodeCanForwardIsRefused(t *testing.T) {

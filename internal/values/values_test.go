@@ -546,3 +546,21 @@ func TestASweepThatWaitedForManyMarkingsForgetsNothingThatTheyKept(t *testing.T)
 		})
 	}
 }
+
+func TestFillWaitsOnlyOnceForADiskThatHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		thaw, began := make(chan struct{}), time.Now()
+		c := Open(Options{Dir: t.TempDir(), DiskTimeout: time.Second, DiskFreeBytes: func() (int64, error) { <-thaw; return 1 << 40, nil }})
+		defer c.close()
+		time.AfterFunc(time.Hour, func() { close(thaw) })
+		for n := range 1000 {
+			c.Fill(sample(n))
+		}
+		if time.Since(began) != time.Second {
+			t.Errorf("it took %v", time.Since(began))
+		}
+		time.Sleep(2 * time.Hour)
+		put(t, c, 0, 1000)
+		wantHits(t, c, 0, 1000, 1000)
+	})
+}

@@ -1,4 +1,4 @@
-// Package wait has the sleep that ends with its context, and the signal that never blocks.
+// Package wait has the sleep that ends with its context, the signal that never blocks, and the wait for a disk that may hang.
 package wait
 
 import (
