@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestSizesAndFailuresNeverChangeAnAnswer(t *testing.T) {
@@ -279,4 +280,61 @@ func TestTheBytesOfAFailedPutAreNeverUsedAgain(t *testing.T) {
 	if len(l.head.Snapshots) == 0 || !reflect.DeepEqual(f.held, f.were) {
 		t.Fatalf("with %d snapshots, a put that landed late could have stored other bytes", len(l.head.Snapshots))
 	}
+}
+
+// leadAgain starts a new epoch in the same process.
+func (l *leader) leadAgain() {
+	a := l.archive
+	l.keeper.Close()
+	l.takeOver()
+	l.archive, l.keeper = a, NewKeeper(a, l, l.policy)
+}
+
+func TestGarbageIsDeletedThoughNoEpochLastsForTheGracePeriod(t *testing.T) {
+	l := newLeader(t, Options{}, Policy{DeleteGrace: 10 * time.Second})
+	junk := IndexName(head.Index{Cluster: l.head.Cluster, Epoch: 1})
+	l.replace(junk, []byte("x"))
+	for epoch := range 5 {
+		l.leadAgain()
+		if l.run(1, 1); slices.Contains(l.names(""), junk) != (epoch < 4) {
+			t.Fatalf("after %v the bucket holds %v", l.now.Sub(birth), l.names(indexesPrefix))
+		}
+		l.run(2, 1)
+	}
+}
+
+// slowSnapshots returns a leader whose snapshots have 40 parts, each of which takes so long to upload.
+func slowSnapshots(t *testing.T, partTime time.Duration) *leader {
+	l := newLeader(t, Options{PartBytes: 1, Parallelism: 1}, Policy{SnapshotBytes: 1, DeleteGrace: DefaultDeleteGrace})
+	for i := range 40 {
+		l.put(string(key(i)), 1000)
+	}
+	l.bucket.intercept(func(verb, name string) error {
+		if verb == "put" && strings.HasPrefix(name, snapshotsPrefix) {
+			l.now = l.now.Add(partTime)
+		}
+		return nil
+	})
+	return l
+}
+
+func (l *leader) wantSnapshotThroughEpochsOf(tenure time.Duration) {
+	for range 10 {
+		l.leadAgain()
+		for began := l.now; l.now.Sub(began) < tenure; {
+			l.run(1, 0)
+		}
+	}
+	if len(l.head.Snapshots) == 0 {
+		l.t.Error("no snapshot was finished")
+	}
+}
+
+func TestASnapshotThatTakeoversKeepCuttingShortIsHurried(t *testing.T) {
+	slowSnapshots(t, 100*time.Millisecond).wantSnapshotThroughEpochsOf(8 * time.Second)
+}
+
+func TestASnapshotIsTakenThoughNoEpochLastsForItsUpload(t *testing.T) {
+	known.Bug(t, "K6", "no snapshot was finished")
+	slowSnapshots(t, time.Second).wantSnapshotThroughEpochsOf(8 * time.Second)
 }

@@ -27,38 +27,50 @@ import (
 // all from before a recovery, for as long as the history before it can be restored:
 // an operator may want what the recovery passed over.
 // The grace period runs from when the keeper found the object unnamed, by its own
-// clock. Modification times are never consulted.
+// clock, or from when an earlier keeper in this process did. Modification times are never consulted.
 
 // deletesPerStep bounds one step's share of the deleting.
 const deletesPerStep = 128
 
+// unnamed is the garbage of the last listing. Unlike a keeper, it outlives an epoch.
+type unnamed struct {
+	mu    sync.Mutex // guards since
+	since map[string]time.Time
+}
+
 type sweeper struct {
 	swept   bool      // the head has dropped nothing since the last listing
 	garbage []string  // found by that listing, and not yet deleted
+	overdue []string  // more of it, whose grace had passed already
 	dueAt   time.Time // for deleting it, and then for listing again
 }
 
 func (k *Keeper) sweep(ctx context.Context) error {
 	a := k.archive
 	switch {
+	case len(k.overdue) > 0:
+		return k.deleteGarbage(ctx, &k.overdue)
 	case a.opts.Now().Before(k.dueAt):
 		return nil
 	case len(k.garbage) > 0:
-		return k.deleteGarbage(ctx)
+		return k.deleteGarbage(ctx, &k.garbage)
 	case k.swept:
 		return nil
 	}
 	err := k.findGarbage(ctx)
 	k.dueAt, k.swept = a.opts.Now().Add(k.policy.DeleteGrace), err == nil
-	return err
+	if err != nil {
+		return err
+	}
+	return k.deleteGarbage(ctx, &k.overdue) // the epoch may not last for another step
 }
 
-func (k *Keeper) deleteGarbage(ctx context.Context) error {
+func (k *Keeper) deleteGarbage(ctx context.Context, names *[]string) error {
 	a := k.archive
-	return pipeline(ctx, a, k.garbage[:min(len(k.garbage), deletesPerStep)], nil, func(ctx context.Context, name string) (struct{}, error) {
+	return pipeline(ctx, a, (*names)[:min(len(*names), deletesPerStep)], nil, func(ctx context.Context, name string) (struct{}, error) {
 		return struct{}{}, a.retry(ctx, func() error { return a.bucket.Delete(ctx, name) })
 	}, func(struct{}) error {
-		k.garbage = k.garbage[1:]
+		*names = (*names)[1:]
 		return nil
 	})
 }
@@ -89,16 +101,19 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 			kept[o.withoutSerial()] = true
 		}
 	}
+	var garbage []dataObject
 	gaps := gapsAmong(named)
 	for _, o := range listed {
 		bytes, live := named[o.Name]
 		if !live && !k.archive.inGap(ctx, o, gaps) && k.mayDelete(o, h) && !kept[o.withoutSerial()] {
-			k.garbage = append(k.garbage, o.Name)
+			garbage = append(garbage, o)
 		}
 		if !live || bytes == 0 || bytes == o.Bytes {
 			delete(before, o.Name)
 		}
 	}
+	k.schedule(garbage)
+	k.hurry = abandonedSnapshots(garbage, h) >= abandonedMax
 	// The listing doubles as a check on what was named all through it.
 	for _, name := range slices.Sorted(maps.Keys(before)) {
 		if _, live := named[name]; live {
@@ -106,6 +121,38 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// schedule has the garbage deleted once its grace has passed. What is garbage stays so,
+// and if each epoch began the grace again, frequent takeovers would leave it for ever.
+func (k *Keeper) schedule(garbage []dataObject) {
+	a := k.archive
+	a.unnamed.mu.Lock()
+	defer a.unnamed.mu.Unlock()
+	now, before := a.opts.Now(), a.unnamed.since
+	a.unnamed.since = make(map[string]time.Time, len(garbage))
+	for _, o := range garbage {
+		since, known := before[o.Name]
+		if !known {
+			since = now
+		}
+		if a.unnamed.since[o.Name] = since; known && now.Sub(since) >= k.policy.DeleteGrace {
+			k.overdue = append(k.overdue, o.Name)
+		} else {
+			k.garbage = append(k.garbage, o.Name)
+		}
+	}
+}
+
+// abandonedSnapshots counts those that earlier epochs have begun since the newest was taken.
+func abandonedSnapshots(garbage []dataObject, h head.Head) int {
+	begun := map[label]bool{}
+	for _, o := range garbage {
+		if n := len(h.Snapshots); o.kind == snapshotsPrefix && o.writer < h.Epoch && (n == 0 || o.last > h.Snapshots[n-1].At.Index) {
+			begun[o.label] = true
+		}
+	}
+	return len(begun)
 }
 
 // mayDelete applies the rule above to an object that h does not name.

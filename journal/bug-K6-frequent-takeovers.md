@@ -1,0 +1,17 @@
+# K6: Frequent takeovers starved snapshots and deletion
+
+**How it showed.** With a handover every few seconds no snapshot was finished, and the parts of each attempt stayed in the bucket. Nothing was deleted unless a leader lasted for `--delete-grace`.
+
+**Cause.** Each epoch has a new keeper, whose snapshot and grace period began from nothing. And a snapshot is paced, over two minutes or more if it is large.
+
+**Fix.** A process remembers when it first found each object unnamed. When it leads again, it deletes at once what is still garbage by its new listing and has had its grace.
+A keeper whose listing shows two abandoned snapshots writes the next almost without pauses, unless the flush is behind.
+A first attempt deleted only in the step after the listing, and failed the reproduction: the hurried snapshot took the rest of the epoch.
+
+**Still open.** No snapshot is taken while no leader lasts for even a hurried one. Going on with the last leader's parts would let a head name objects of an earlier epoch,
+whose deletion may already be on its way: the rule that makes deleting safe forbids that. Deletion also still needs one process to lead twice, a grace period apart.
+
+**Tests.** `TestGarbageIsDeletedThoughNoEpochLastsForTheGracePeriod` and `TestASnapshotThatTakeoversKeepCuttingShortIsHurried` in `internal/archive`. The original reproduction passes.
+`TestASnapshotIsTakenThoughNoEpochLastsForItsUpload` shows what is open, and is expected to fail.
+
+**Cost.** A hurried snapshot takes more of the leader's link and of one core, and folding waits for up to 5 s behind it.
