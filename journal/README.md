@@ -238,3 +238,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [M5](bug-M5-the-cache-took-every-descriptor.md) The cache of values took every descriptor
 - [M1](bug-M1-a-disk-that-hangs.md) A disk that hangs
 - [K6](bug-K6-frequent-takeovers.md) Frequent takeovers starved snapshots and deletion
+- [S10, X14](bug-S10-idle-streams-and-sign-ins.md) Idle streams stopped sign-ins through a proxy

@@ -21,10 +21,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -77,6 +79,30 @@ func TestNeitherStrangersNorAUserShutOutAnotherUserAtTheSameAddress(t *testing.T
 	}
 	if code, text := post(http.DefaultClient, "http://"+f.address+"/v3/auth/authenticate", `{"name":"bob","password":"bob"}`); code != http.StatusOK {
 		t.Errorf("signing in at the gateway: %d %s", code, text)
+	}
+}
+
+// A proxy has one connection for all its callers.
+func TestIdleStreamsStopNoSignInOnTheirOwnConnection(t *testing.T) {
+	f := serveUsersWith(t, etcdapi.Options{Limits: quota.Limits{quota.Streams: 640}})
+	shared := dialFrom(t, 1, f.address)
+	holdStreams(t.Context(), shared)
+	if err := failure(pb.NewAuthClient(shared).Authenticate(t.Context(), &pb.AuthenticateRequest{Name: "bob", Password: "bob"})); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFollowingTheClusterOnceTakesNothingFromOtherAnonymousCalls(t *testing.T) {
+	f := serveUsersWith(t, etcdapi.Options{})
+	conn := dialFrom(t, 1, f.address)
+	for want := range int64(3) {
+		stream := must(conn.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, extension.FollowPath))
+		if err := errors.Join(stream.SendMsg(wrapperspb.Bytes(make([]byte, 1500))), stream.RecvMsg(new(wrapperspb.StringValue))); err != nil {
+			t.Fatal(err)
+		}
+		if held := f.server.Usage()[quota.Streams].Held; held != want {
+			t.Errorf("of %d such streams, %d are counted", want+1, held)
+		}
 	}
 }
 

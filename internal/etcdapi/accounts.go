@@ -7,10 +7,13 @@ import (
 	"strings"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/cairn-kv/cairn/internal/auth"
+	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/rpc"
 )
 
 // Each call is charged to an account. While authentication is off, that is its
@@ -41,6 +44,11 @@ func newAnonymousLedger(limits quota.Limits) *quota.Ledger {
 }
 
 func newSpareAccount() *quota.Account { return quota.NewAnonymousLedger(spareLimits).Open("spare") }
+
+// newFollowerAccount is for the one stream on which a connection's client follows the cluster, for as long as it lasts.
+func newFollowerAccount() *quota.Account {
+	return quota.NewAnonymousLedger(quota.Limits{quota.Streams: 1, quota.Bytes: spareLimits[quota.Bytes]}).Open("follower")
+}
 
 // callers is what a Frontend needs to know of who is calling.
 type callers interface {
@@ -92,12 +100,28 @@ func (s *Frontend) vetMessage(ctx context.Context, bytes int) error {
 func (s *Frontend) accountFor(ctx context.Context) (*quota.Account, error) {
 	c := connectionOf(ctx)
 	if c == nil {
-		c = s.gatewayClient(ctx)
+		return s.accountOn(ctx, s.gatewayClient(ctx)), nil
 	}
 	if c.refusal != nil {
 		return nil, c.refusal
 	}
-	return s.accountOn(ctx, c), nil
+	account := s.accountOn(ctx, c)
+	if !account.Anonymous() {
+		return account, nil
+	}
+	// Honest clients make two calls without credentials. Behind a proxy they share
+	// a connection, and so its spare account, with any stranger's idle streams.
+	switch method := rpc.CallOf(ctx).Method(); {
+	case method == pb.Auth_Authenticate_FullMethodName && hasRoomForACall(c.signIn):
+		return c.signIn, nil
+	case method == extension.FollowPath && hasRoomForACall(c.follower()):
+		return c.follower(), nil
+	}
+	return account, nil
+}
+
+func hasRoomForACall(a *quota.Account) bool {
+	return a.HasRoom(quota.Streams, 1) && a.HasRoom(quota.Bytes, spareLimits[quota.Bytes]/2)
 }
 
 func (s *Frontend) accountOn(ctx context.Context, c *connection) *quota.Account {

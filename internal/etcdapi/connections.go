@@ -31,6 +31,9 @@ type connection struct {
 	// when that is full.
 	anonymous *quota.Account
 	spare     func() *quota.Account
+	// Of the anonymous calls, sign-ins first try the address's signIn, and Follow the connection's follower.
+	signIn   *quota.Account
+	follower func() *quota.Account
 
 	handshake *handshake // is nil before and after that
 
@@ -62,6 +65,7 @@ func connectionOf(ctx context.Context) *connection {
 type connections struct {
 	ledger    *quota.Ledger
 	anonymous *quota.Ledger // is for calls that lack credentials while authentication is on
+	signIns   *quota.Ledger // is as large again, for those of them that sign in
 	pending   quota.Pending // have not been kept
 	refused   atomic.Int32
 }
@@ -72,6 +76,7 @@ func (all *connections) add(socket tcpConn) (*connection, error) {
 	c := &connection{
 		Socket: rpc.Socket{Conn: socket}, address: address, account: all.ledger.Open(address),
 		anonymous: all.anonymous.Open(address), spare: sync.OnceValue(newSpareAccount), keep: func() {},
+		signIn: all.signIns.Open(address), follower: sync.OnceValue(newFollowerAccount),
 	}
 	err := all.makeRoom(c)
 	if err != nil {
@@ -89,6 +94,7 @@ func (all *connections) add(socket tcpConn) (*connection, error) {
 		c.keep()
 		c.account.Close()
 		c.anonymous.Close()
+		c.signIn.Close()
 	})
 	if err != nil {
 		if all.refused.Add(1) > refusedMax {

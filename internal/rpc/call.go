@@ -73,6 +73,9 @@ func CallOf(ctx context.Context) *Call { return ctx.Value(callKey{}).(*Call) }
 // response has been written.
 func (c *Call) Context() context.Context { return c.ctx }
 
+// Method returns the path of a gRPC call's method.
+func (c *Call) Method() string { return c.method.path }
+
 // Account returns what Options.Account did.
 func (c *Call) Account() *quota.Account { return c.account }
 
