@@ -8,7 +8,10 @@ arrived, with the values already loaded for it, so one that needed a second slow
 **Fix.** The line is in order of age, and the youngest are forgotten. A repeat takes over its earlier copy's place and values. Once the oldest has waited 1.5 s the line is
 served from both ends by turns, as the leader's other line is: oldest first alone would load only for clients that are about to give up.
 
-**Tests.** `TestAWriteThatNeedsOneSlowLoadAfterAnotherIsAnswered` and `TestAWriteThatHasWaitedLongestForItsValueIsNotPassedOverForEver` in `test/sim` are the original
-reproductions, and fail without the fix. Both seeds pass. The planted mistake of an unbounded line was reworded for the new code, and one was added.
+**A third cause** showed in 50,000 fresh seeds, as seed 8234346. A write compared four busy keys, and the newer values that are kept for all parked writes had room for one. So after each load it
+needed another. The oldest write that has waited three seconds now has room of its own for those. `TestAWriteThatNeedsMoreOfBusyKeysThanAWindowIsNotPutOffForEver` shows it.
 
-**Cost.** A map entry for each write that waits.
+**Tests.** `TestAWriteThatNeedsOneSlowLoadAfterAnotherIsAnswered` and `TestAWriteThatHasWaitedLongestForItsValueIsNotPassedOverForEver` in `test/sim` are the original
+reproductions, and fail without the fix. Both seeds pass. Two planted mistakes were reworded for the new code, and two were added.
+
+**Cost.** A map entry for each write that waits, and for one of them a second copy of the values that it needs, 64 MiB at most.

@@ -223,7 +223,9 @@ var mistakes = []mistake{
 
 	// And the bugs that the simulation has found, put back.
 	{name: "a write waits for one value of a busy key after another", story: "TestAWriteThatNeedsTheValuesOfBusyKeys", edits: []edit{
-		{"replica/decide.go", "r.withSuccessors(p.versions)", "p.versions"}}},
+		{"replica/decide.go", "r.withSuccessors(p)", "p.versions"}}},
+	{name: "the eldest write has no successors of its own", story: "TestAWriteThatNeedsMoreOfBusyKeys", edits: []edit{
+		{"replica/operands.go", "p.successors.watch(versions)", ""}}},
 	{name: "a repeat starts loading from nothing", story: "TestAWriteThatNeedsOneSlowLoadAfterAnother", edits: []edit{
 		{"replica/operands.go", "earlier.Request, earlier.at = a.Request, a.at", ""}}},
 	{name: "a write that waits for a value counts as taking up the link", story: "TestAWriteThatWaitsForAValueHoldsUpNoOther", edits: []edit{

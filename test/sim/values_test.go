@@ -99,6 +99,26 @@ func TestAWriteThatNeedsTheValuesOfBusyKeysIsNotPutOffForEver(t *testing.T) {
 	})
 }
 
+// Seed 8234346 found this. The successors that all parked writes share have room for one of these values.
+func TestAWriteThatNeedsMoreOfBusyKeysThanAWindowIsNotPutOffForEver(t *testing.T) {
+	p := coldPlan()
+	p.loadTime, p.config.FlushInterval, p.bucketLatency, p.config.WindowBytes = 2*second, 100*ms, 10*ms, 2<<10
+	tell(t, p, func(w *world) {
+		putAll := func() {
+			for i := range 3 {
+				w.putCold(fmt.Append(nil, "cold", i), 3000)
+			}
+		}
+		putAll()
+		compare := &pb.Compare{Key: []byte("cold"), RangeEnd: []byte("cole"), Target: pb.Compare_VALUE, Result: pb.Compare_NOT_EQUAL, TargetUnion: &pb.Compare_Value{Value: make([]byte, 3000)}}
+		x := w.begin(&write{expects: -1, comparesValue: compare, puts: &pb.PutRequest{Key: keyName(0)}}, false)
+		w.follower().process.write(x, time.Hour)
+		for end := w.now + 15*second; x.revision == 0; putAll() {
+			w.expect(w.now < end, "a few loads are enough")
+		}
+	})
+}
+
 // A follower goes on forwarding while its writes wait, so the leader needs a bound of its own.
 func TestALeaderHoldsFewOfTheWritesThatWaitForValues(t *testing.T) {
 	tell(t, coldPlan(), func(w *world) {
