@@ -15,13 +15,20 @@ all name one lease; and once one may have put the key, a failure is unknown. An 
 On the node, the put holds only if the key is as it was in a linearizable read made while the caller still waited. The withdrawal is made with
 the node's rights, so a waiter that loses its permission leaves too, and if it fails the caller is told `request timed out`.
 
+A stock client names no copies, and a live context does not show that it still waits: its cancellation may be held up. The answer to a ping cannot overtake
+that. So a node pings its caller between the read and the put, and a proxy before each copy (`rpc.ConfirmCaller`).
+
 **Turned down.** Letting a waiter whose key has gone join again. A node cannot tell a waiter whose key a stale call withdrew from a stale waiter
-whose caller has since resigned, so that would bring X2 back. For the same reason, a stock client's abandoned call that *begins* at a node after
-its repeat, while its cancellation is still held up, is a new call to the cluster, as it is to etcd: the two histories have the same messages.
+whose caller has since resigned, so that would bring X2 back.
 
-**Tests.** `internal/failover/place_test.go` has one for each rule and for X17, and `internal/etcdapi/lock_test.go` three for the node. Each failed before.
-The original reproductions of X1, X2, X12 (real processes) and P3 pass unchanged.
+**Tests.** `internal/failover/place_test.go` has one for each rule and for X17, and `internal/etcdapi/lock_test.go` four for the node.
+`internal/proxy` has one for the ping. Each failed before.
+The original reproductions of X1, X2, X12 (real processes) and P3 pass unchanged. One run of X1's timed out, because the
+node that it left alive could still take over, so that the lock was rightly waited for.
 
-**Cost.** A linearizable read more for each call, and through the proxy or the package a round trip more for one without a lease. A call that fails
+**What remains** is what any unknown write may do: a put that left before its caller gave up can land after the caller has won and let go again. Its node then
+withdraws the key, unless it has died or has still not heard the cancellation. Copies that have ids are called off, and cannot.
+
+**Cost.** A linearizable read and a ping more for each call, another ping through a proxy, and through the proxy or the package a round trip more for one without a lease. A call that fails
 may return up to 2 s after its context has ended, if the cluster does not answer. Some failures that were plain are now `request timed out` or an
 `UnknownError`, among them a waiter's own deadline, and a token that expired during a wait which then had to move.

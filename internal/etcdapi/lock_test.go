@@ -204,6 +204,29 @@ func TestACampaignThatGaveUpDoesNotOverwriteWhatItsRepeatHasProclaimed(t *testin
 	}
 }
 
+// A node takes a call up late, and has not heard that its caller gave up long ago.
+func TestANodeTakesNoPlaceForACallerThatItCannotHear(t *testing.T) {
+	node := apitest.NewNode(t)
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	var line atomic.Pointer[apitest.Line]
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSync: func(call context.Context) error {
+		if len(metadata.ValueFromIncomingContext(call, "late")) > 0 {
+			line.Load().Muted.Store(true)
+			giveUp()
+		}
+		return nil
+	}}, etcdapi.Options{})
+	line.Store(apitest.Dial(t, f.address))
+	_, _ = v3lockpb.NewLockClient(line.Load()).Lock(metadata.AppendToOutgoingContext(ctx, "late", ""), f.lockRequest())
+	<-line.Load().Heard
+	line.Load().Close()
+	f.server.Stop(context.Background()) // waits for the call
+	if node.History.Current().Revision() != 1 {
+		t.Error("the key was put")
+	}
+}
+
 func TestACallPutsItsKeyThoughAnotherWithItsLeaseHasJustDoneSo(t *testing.T) {
 	node, ctx := apitest.NewNode(t), t.Context()
 	other := serveFaulty(t, apitest.Faulty{Node: node}, etcdapi.Options{})

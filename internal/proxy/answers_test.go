@@ -186,6 +186,30 @@ func TestAWriteWithATokenThatWasNeverGoodIsToldSoInAFailover(t *testing.T) {
 	}
 }
 
+// Its caller may have given up, and have won and resigned by way of another proxy.
+func TestAProxyRepeatsNoLockForACallerThatItCannotHear(t *testing.T) {
+	t.Parallel()
+	node := apitest.NewNode(t)
+	_, err := node.Submit(t.Context(), store.Proposal{Command: store.Command{Kind: store.KindGrant, Lease: 1, TTL: 60}})
+	must(t, err)
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	var line atomic.Pointer[apitest.Line]
+	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(call context.Context, p store.Proposal) (store.Verdict, error) {
+		if p.Command.Kind == store.KindTxn && !line.Load().Muted.Swap(true) {
+			giveUp()
+			return store.Verdict{}, store.ErrUnknown
+		}
+		return node.Submit(call, p)
+	}}, etcdapi.Options{})
+	line.Store(apitest.Dial(t, start(t, proxy.Config{Endpoints: []string{address}})))
+	_, _ = v3lockpb.NewLockClient(line.Load()).Lock(ctx, &v3lockpb.LockRequest{Name: key, Lease: 1})
+	<-line.Load().Heard
+	if node.History.Current().Keys() != 0 {
+		t.Error("the key was put")
+	}
+}
+
 func TestAWaiterThatLosesItsRightsAsItTakesItsPlaceIsDenied(t *testing.T) {
 	t.Parallel()
 	node := populated(t)
