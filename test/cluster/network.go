@@ -230,6 +230,9 @@ func (c *Cluster) dialler(conn net.Conn) *Node {
 
 // farSocket returns the name under /proc of conn's other end, or "".
 func farSocket(conn net.Conn) string {
+	if inode := askForInode(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)); inode != 0 {
+		return fmt.Sprintf("socket:[%d]", inode)
+	}
 	table, err := os.Open("/proc/net/tcp")
 	if err != nil {
 		return ""
