@@ -29,3 +29,6 @@ The story of a record that is overwritten late also runs with a learner, because
 A killed leader behind something that accepts connections for it costs one put more.
 
 **What is left.** Reads wait for the bucket if the leader dies or its address refuses connections, or if the bucket fails between a trial and the bid.
+
+The trial's delay hid two planted mistakes. So the story of a relay that fails now also requires that the learners keep their leader, and that of a voter
+with a long timeout is told once more with a slow leader.

@@ -17,6 +17,9 @@ for the voters. The simulation showed each to be too slow where there are two vo
 **Tests.** The four stories in `test/sim/rollback_test.go` whose names end in `ThatIsPutBack`, with three planted mistakes. Each ends with the newest head put back and all nodes serving.
 The original reproductions pass, in the simulation and with real processes, and the checker's `head-put-back-at-once` showed one history and full service with seeds 31007, 9104, 9112 and 9118. (Two of those runs showed P3.)
 
+The older rule, that a leader which is cut off reads before it puts, is no longer what catches a rollback. It stays because it keeps an idle leader from emptying the voters
+in an outage, and its planted mistake is now caught by the story of that.
+
 **Cost.** One probe of the followers for each put of the head. A leader without a quorum reads the records for each put and each read of the head, until it has emptied the voters.
 So does a winner without voters, once. An ordinary failover waits for nothing more, and makes two more puts of records.
 

@@ -133,7 +133,7 @@ func TestALeaderWithALongTimeoutDropsACutOffVoterBeforeThatTakesOver(t *testing.
 func TestAVoterWithALongTimeoutWhoseStreamBreaksStillWaitsToBeDropped(t *testing.T) {
 	p := usualPlan(2, 3)
 	p.requestGap = 50 * ms
-	tell(t, p, func(w *world) {
+	tellAtTwoPaces(t, p, func(w *world) {
 		leader, follower := w.holder(), w.follower()
 		follower.leaderTimeout = 5 * second
 		follower.stop(follower.start)

@@ -182,7 +182,7 @@ var mistakes = []mistake{
 		{"head/mark.go", "if older || different || k.rivals(h) {", "if false && (older || different) {"}}},
 	{name: "a leader that wakes checks the head against its own memory alone", story: "TestAPausedLeaderDoesNotGoOnFromTheHeadThatItLastKnew", edits: []edit{
 		{"protocol/halt.go", "if withRecords {", "if false {"}}},
-	{name: "a leader that was cut off checks the head against its own memory alone", story: "TestALeaderThatWasCutOffDoesNotGoOnFromTheHeadThatItLastKnew", edits: []edit{
+	{name: "a leader that is cut off puts the head before it has read it", story: "TestWithoutTheBucketAnIdleLeaderKeepsVotersThatStall", edits: []edit{
 		{"protocol/lease.go", "l != nil && l.now >= l.backedAt+l.Silence", "false"}}},
 	{name: "a put that has landed needs no witness", story: "TestALeaderThatWasCutOffAMomentAgoConfirmsNothing", edits: []edit{
 		{"protocol/witness.go", "case n.listed, ", "case true, "}}},

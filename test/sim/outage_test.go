@@ -64,6 +64,22 @@ func TestALeaderThatCannotBeReplacedIsNotDeposed(t *testing.T) {
 	}
 }
 
+// If it sent a put that empties the voters, only its lease could vouch for reads from then on.
+func TestWithoutTheBucketAnIdleLeaderKeepsVotersThatStall(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		heal, resume := bucketOutage(w, nil), pauseOthers(w, w.holder())
+		w.runFor(6 * second)
+		resume()
+		w.runFor(w.config.Lease)
+		w.requireReads()
+		heal()
+		w.idle = false
+	})
+}
+
 // The leader sets out to do without voters, and no head can name that change.
 func TestWithoutTheBucketReadsGoOnThoughTheLogHasFilledTheDisks(t *testing.T) {
 	p := usualPlan(3, 3)

@@ -130,8 +130,12 @@ func TestARelayThatFailsWhileNothingIsWrittenDeposesNobody(t *testing.T) {
 		epoch := w.head.Epoch
 		w.idle = true
 		w.runFor(second)
-		heal := muteness(w, w.votingFollower())
-		w.runFor(10 * second)
+		learners, heal := w.learners(), muteness(w, w.votingFollower())
+		for end := w.now + 10*second; w.now < end; w.runFor(10 * ms) {
+			for _, n := range learners {
+				w.expect(n.process.replica.Route().Leader != "", "the learners keep their leader")
+			}
+		}
 		w.expect(w.head.Epoch == epoch, "the leader stays")
 		heal()
 	})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -44,6 +45,21 @@ func tell(t *testing.T, p plan, story func(w *world)) {
 	}
 	slices.Sort(gaps)
 	t.Logf("longest gap between confirmed writes: median %v, worst %v", gaps[len(gaps)/2], gaps[len(gaps)-1])
+}
+
+// tellAtTwoPaces tells a story once more with a leader whose puts are slow. A quick one
+// may drop a voter while that still tries the bucket, and so hide a needless takeover.
+func tellAtTwoPaces(t *testing.T, p plan, story func(w *world)) {
+	t.Parallel()
+	for _, slower := range []time.Duration{0, 600 * ms} {
+		t.Run(fmt.Sprint("slower by ", slower), func(t *testing.T) {
+			tell(t, p, func(w *world) {
+				w.holder().weather.slowWrites = slower
+				story(w)
+				w.clearWeather()
+			})
+		})
+	}
 }
 
 // expectGap runs for d, and fails if writes have stopped for longer than limit.
