@@ -23,6 +23,8 @@ in an outage, and its planted mistake is now caught by the story of that.
 **Cost.** One probe of the followers for each put of the head. A leader without a quorum reads the records for each put and each read of the head, until it has emptied the voters.
 So does a winner without voters, once. An ordinary failover waits for nothing more, and makes two more puts of records.
 
+**Seeds.** With this, K1, O3, R2 and R3, the 50,000 fresh seeds from 11,000,001 all passed. An earlier form failed three of the first 4,000, as told above.
+
 **What is left.** The records can only tell what has been written to them. If the head is put back and used before any record of the new epoch has landed, the old leader still
 goes on: `TestALeaderThatWasCutOffAnswersNoStaleReadThoughNoRecordTellsOfItsSuccessor` is marked as expected to fail. A successor could wait for its record before it serves, at the price of
 a second put in every failover. Putting the record beside the bid would not do, because the record of a rival that lost and died looks the same. And neither helps against a candidate

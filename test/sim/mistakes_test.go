@@ -113,7 +113,8 @@ var mistakes = []mistake{
 	{name: "a step decides all that waits", story: "TestOverloadLevelsOff", edits: []edit{
 		{"replica/decide.go", "stint = time.Millisecond", "stint = time.Hour"}}},
 	{name: "a crowded line is served in order", story: "TestOverloadLevelsOff", edits: []edit{
-		{"replica/line.go", "crowded && ", "false && "}}},
+		{"replica/line.go", "if crowded && ", "if false && "},
+		{"replica/line.go", "= crowded && ", "= false && "}}},
 	{name: "a leader decides a large deletion inside a step", story: "TestALargeDeletionHoldsUpNoStep", edits: []edit{
 		{"replica/decide.go", "r.newest().Exceeds(&p.Command, r.StepKeys)", "false"}}},
 	{name: "a follower applies a large deletion inside a step", story: "TestALargeDeletionHoldsUpNoStep", edits: []edit{
