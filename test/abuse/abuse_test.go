@@ -2,7 +2,8 @@
 // writes and watches. The bystander must be served, and the leader must stay.
 //
 // The attacks keep many cores busy, so they run only with -full. Each prints what the
-// bystander saw. The packages under internal have a small test for each defence.
+// bystander saw. A short form, in short_test.go, always runs. The packages under internal
+// have a small test for each defence.
 package abuse
 
 import (
@@ -79,7 +80,12 @@ func start(t *testing.T, auth bool, flags ...string) target {
 	if !auth {
 		return g
 	}
-	root := clustertest.Client(t, g.leader.ClientAddress)
+	g.addUsers(ctx)
+	return g
+}
+
+func (g target) addUsers(ctx context.Context) {
+	root := clustertest.Client(g.t, g.leader.ClientAddress)
 	for _, name := range []string{"root", "mallory", "bystander"} {
 		must(root.UserAdd(ctx, name, name))
 		must(root.RoleAdd(ctx, name))
@@ -87,7 +93,6 @@ func start(t *testing.T, auth bool, flags ...string) target {
 		must(root.RoleGrantPermission(ctx, name, name+"/", name+"0", clientv3.PermissionType(clientv3.PermReadWrite)))
 	}
 	must(root.AuthEnable(ctx))
-	return g
 }
 
 // withAndWithoutUsers runs test on a cluster with authentication, and on one without.
