@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"net/http"
 	"runtime"
 	"strings"
 	"sync"
@@ -202,4 +203,21 @@ func TestShortPagesOfThePastTakeTurns(t *testing.T) {
 		}
 	}
 	must(f.kv().Range(ctx, &pb.RangeRequest{Key: []byte("a"), Revision: past}))
+}
+
+func TestJSONThatIsNotReadShutsNobodyElseOut(t *testing.T) {
+	f := serveKeys(t, 3, 1<<20, 8<<20)
+	const body = `{"key":"aw==","range_end":"bA=="}`
+	for i, want := range []int{http.StatusOK, http.StatusTooManyRequests} {
+		browser := overHTTP2(t)
+		browser.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}
+		response := must(browser.Post("http://"+f.address+"/v3/kv/range", "", strings.NewReader(body)))
+		defer response.Body.Close()
+		if response.StatusCode != want {
+			t.Errorf("list %d: %s", i, response.Status)
+		}
+	}
+	if err := get(t.Context(), dialFrom(t, 2, f.address), "k0"); err != nil {
+		t.Error("another address:", err)
+	}
 }

@@ -60,7 +60,7 @@ func (r *Room) TryGrow(bytes int64) bool {
 func (r *Room) fits(bytes, uncounted int64) bool {
 	a, l := r.account, r.account.ledger
 	if r.overdrawn {
-		// What is forced on a ledger, as JSON is, has no bound but that no more responses are made.
+		// What is forced on a ledger, as events are at the gateway, has no bound but that no more responses are made.
 		return l.overdrafts.Load()+uncounted <= max(a.Share(Bytes), bytes) && l.held[Bytes].Load() < l.limits[Bytes]
 	}
 	return a.responses.bytes.Load()+uncounted <= l.limits[Bytes]/2 &&
@@ -128,4 +128,19 @@ func (r *Room) Release() {
 		r.account.responses.overdrawn.Store(false)
 	}
 	wait.Wake(r.account.responses.freed)
+}
+
+// Borrow is Reserve for a response that has been made already, and so cannot wait. If it
+// does not fit, it may still join the overdrafts. It returns what gives the bytes back.
+func (a *Account) Borrow(bytes int64) (release func(), _ error) {
+	if a.HasRoom(Bytes, bytes) {
+		a.Force(Bytes, bytes)
+		return func() { a.Release(Bytes, bytes) }, nil
+	}
+	release = func() { a.ledger.overdrafts.Add(-bytes) }
+	if a.ledger.overdrafts.Add(bytes) > max(a.Share(Bytes), bytes) {
+		release()
+		return nil, a.Refuse(Bytes)
+	}
+	return release, nil
 }
