@@ -143,7 +143,10 @@ func TestANodeWhoseDataIsStaleIsLeftUntilItCatchesUp(t *testing.T) {
 	w.create(&pb.WatchCreateRequest{Key: []byte("key")})
 	victim := r.servers[w.next().Header.MemberId-1]
 	victim.stale.Store(true)
-	r.awaitStates("the watch to leave", func([]NodeState) bool { return len(r.reasons()) > 0 })
+	// The observer hears the reason just before the node is disconnected, and the new states after that.
+	r.awaitStates("the watch to leave", func(states []NodeState) bool {
+		return len(r.reasons()) > 0 && slices.ContainsFunc(states, func(s NodeState) bool { return !s.Usable })
+	})
 	if w.expectEvent(0, r.put("key", nil)).Header.MemberId == victim.Cluster().Self {
 		t.Error("the watch came back")
 	}
