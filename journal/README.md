@@ -241,3 +241,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [S10, X14](bug-S10-idle-streams-and-sign-ins.md) Idle streams stopped sign-ins through a proxy
 - [X7, P4](bug-X7-a-node-that-cannot-read-the-bucket.md) A node that cannot read the bucket kept its callers
 - [Found while mending V3](bug-unread-json-shuts-others-out.md) One unread JSON response shut everyone out
+- [L1](bug-L1-a-renewals-revision.md) A renewal at a revision by which its lease was gone

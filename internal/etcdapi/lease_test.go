@@ -153,3 +153,24 @@ func TestHoldersKeepTheirLeasesThoughNoMarginIsWideEnough(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 	})
 }
+
+func TestARenewalDoesNotSucceedAtARevisionByWhichItsLeaseWasRevoked(t *testing.T) {
+	node := apitest.NewNode(t)
+	var revoked atomic.Int64
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		v, err := node.Submit(ctx, p)
+		if p.Command.Kind == store.KindRenew && revoked.Load() == 0 {
+			revoked.Store(must(node.Submit(ctx, store.Proposal{Command: store.Command{Kind: store.KindRevoke, Lease: 1}})).Result())
+		}
+		return v, err
+	}}, etcdapi.Options{})
+	must(node.Submit(t.Context(), store.Proposal{Command: store.Command{Kind: store.KindGrant, Lease: 1, TTL: 600}}))
+	must(f.kv().Put(t.Context(), &pb.PutRequest{Key: []byte("a"), Lease: 1}))
+	stream := must(pb.NewLeaseClient(dialFrom(t, 1, f.address)).LeaseKeepAlive(t.Context()))
+	if err := stream.Send(&pb.LeaseKeepAliveRequest{ID: 1}); err != nil {
+		t.Fatal(err)
+	}
+	if r := must(stream.Recv()); r.TTL > 0 && r.Header.Revision >= revoked.Load() {
+		t.Errorf("a lease that was revoked at revision %d is renewed: %v", revoked.Load(), r)
+	}
+}
