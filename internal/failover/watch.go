@@ -53,6 +53,7 @@ type creation struct {
 	request *pb.WatchCreateRequest
 	cancels []int64 // that were sent after it, and may concern it
 	bytes   int     // the weight of both
+	chosen  bool    // its id was chosen here
 }
 
 func newWatchPosition(callerResumes bool) *watchPosition {
@@ -63,8 +64,9 @@ func (p *watchPosition) send(m proto.Message) {
 	switch request, _ := m.(*pb.WatchRequest); {
 	case request.GetCreateRequest() != nil:
 		request.GetCreateRequest().Filters = distinctFilters(request.GetCreateRequest())
-		p.chooseID(request.GetCreateRequest())
-		p.creating = append(p.creating, &creation{request: request.GetCreateRequest()})
+		c := &creation{request: request.GetCreateRequest()}
+		p.chooseID(c)
+		p.creating = append(p.creating, c)
 		p.charge(request)
 	case request.GetCancelRequest() != nil && len(p.creating) > 0:
 		last := p.creating[len(p.creating)-1]
@@ -88,12 +90,13 @@ func (p *watchPosition) unansweredBytes() int { return p.bytes }
 
 func (p *watchPosition) waiting() bool { return len(p.creating)+len(p.restoring)+p.progress > 0 }
 
-func (p *watchPosition) chooseID(r *pb.WatchCreateRequest) {
+func (p *watchPosition) chooseID(c *creation) {
+	r := c.request
 	if r.WatchId == 0 && p.assignIDs {
 		for p.watches[p.nextID] != nil || p.requested[p.nextID] {
 			p.nextID++
 		}
-		r.WatchId = p.nextID
+		r.WatchId, c.chosen = p.nextID, true
 		p.nextID++
 	}
 	if r.WatchId != 0 {
@@ -181,6 +184,9 @@ func (p *watchPosition) created(r *pb.WatchResponse) {
 	p.creating[0], p.creating = nil, p.creating[1:]
 	p.bytes -= c.bytes
 	delete(p.requested, c.request.WatchId)
+	if r.Canceled && c.chosen && c.request.WatchId == p.nextID-1 {
+		p.nextID-- // as with etcd, a watch that is refused uses up no id
+	}
 	if !r.Canceled {
 		if c.request.WatchId == 0 {
 			p.nextID = r.WatchId + 1
@@ -249,7 +255,7 @@ func (p *watchPosition) resume() (requests []proto.Message) {
 	}
 	for _, c := range p.creating {
 		c.request = proto.CloneOf(c.request) // an earlier leg's sender may still be reading it
-		p.chooseID(c.request)
+		p.chooseID(c)
 		requests = append(requests, createRequest(c.request))
 		for _, id := range c.cancels {
 			requests = append(requests, cancelRequest(id))
