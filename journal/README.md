@@ -243,3 +243,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [Found while mending V3](bug-unread-json-shuts-others-out.md) One unread JSON response shut everyone out
 - [L1](bug-L1-a-renewals-revision.md) A renewal at a revision by which its lease was gone
 - [L2](bug-L2-a-refused-watchs-id.md) A refused watch used up an id after a move
+- [L3](bug-L3-an-overtaken-stream.md) A stream of the present that ended as compacted

@@ -53,3 +53,38 @@ func TestAReadOfThePresentIsNotCalledCompactedBecauseItsValueWentMeanwhile(t *te
 		}
 	}
 }
+
+func TestAStreamOfThePresentThatHasSentNothingIsNotCalledCompacted(t *testing.T) {
+	for name, first := range map[string]func(fixture) error{
+		"list": func(f fixture) error {
+			r, err := must(f.kv().RangeStream(t.Context(), &pb.RangeRequest{Key: []byte("a")})).Recv()
+			if err == nil && string(r.RangeResponse.Kvs[0].Value) != "new" {
+				t.Errorf("the list has %v", r)
+			}
+			return err
+		},
+		"snapshot": func(f fixture) error {
+			return failure(must(pb.NewMaintenanceClient(dialFrom(t, 1, f.address)).Snapshot(t.Context(), new(pb.SnapshotRequest))).Recv())
+		},
+	} {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+		answer := make(chan struct{})
+		n.Put("a", strings.Repeat("o", 1000))
+		n.Bucket.Disturb(func() error { <-answer; return nil })
+		n.Restart()
+		f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{ScratchDir: t.TempDir()})
+		ended := make(chan error, 1)
+		go func() { ended <- first(f) }()
+		for n.History.ValueStats().FromBucket == 0 {
+			runtime.Gosched()
+		}
+		n.Put("a", "new")
+		n.Flush()
+		n.Compact(n.Put("b", ""))
+		n.Expire(n.Revision())
+		close(answer)
+		if err := <-ended; err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
