@@ -244,3 +244,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [L1](bug-L1-a-renewals-revision.md) A renewal at a revision by which its lease was gone
 - [L2](bug-L2-a-refused-watchs-id.md) A refused watch used up an id after a move
 - [L3](bug-L3-an-overtaken-stream.md) A stream of the present that ended as compacted
+- [L4](bug-L4-cut-off-with-a-learner.md) A leader that was cut off with a learner kept the majority out
+- [L5](bug-L5-an-old-request-for-a-seal.md) An old request for a seal closed an epoch in an outage
+- [L6](bug-L6-time-to-live-in-an-outage.md) LeaseTimeToLive hung in an outage
+- [L7](bug-L7-a-leader-adrift.md) A leader that was cut off from everything held its watches

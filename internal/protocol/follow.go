@@ -25,6 +25,7 @@ type source struct {
 	gap       bool
 	hearsUs   bool // as of its last Append
 	accepting bool
+	adrift    bool
 	standing  Standing
 
 	ackDue  bool
@@ -53,7 +54,7 @@ func (m *Machine) receiveAppend(from head.Member, a *Append) {
 		m.logger.Info("following", "leader", from, "epoch", a.Epoch)
 	}
 	s := m.source
-	s.hearsUs = a.HearsYou
+	s.hearsUs, s.adrift = a.HearsYou, a.Adrift
 	if a.HearsYou {
 		m.lostAt = m.now + m.Silence
 	}

@@ -28,6 +28,7 @@ type Append struct {
 	HearsYou  bool // a leader that cannot hear is as good as lost
 	Accepting bool // writes are being taken
 	Ailing    bool // the leader cannot write to the bucket
+	Adrift    bool // the leader reaches neither its voters nor the bucket
 	Standing  Standing
 }
 

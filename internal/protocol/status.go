@@ -89,7 +89,7 @@ func (m *Machine) Status() Status {
 		s.HeadLost, s.WaitingFor = m.halt.loss, "an operator, because "+m.halt.loss.Error()
 	case l != nil:
 		s.Leading, s.Standing = l.serving(), l.standing
-		if l.ailing() && !l.vouchable() {
+		if l.adrift() {
 			s.Leader, s.WaitingFor = "", "the bucket or a quorum: this node may have been deposed"
 		}
 		for _, p := range m.peers {
@@ -99,6 +99,9 @@ func (m *Machine) Status() Status {
 		s.WaitingFor = m.waitingFor()
 	case m.source != nil:
 		s.Standing = m.source.standing
+		if m.source.adrift {
+			s.Leader, s.WaitingFor = "", "the leader to reach the bucket or a quorum: it may have been deposed"
+		}
 	}
 	s.Serves = s.Leader != "" && m.shown != 0 && !m.departure.wanted
 	s.Ready = s.Serves && (s.Standing == Voting || s.Standing == Spare)

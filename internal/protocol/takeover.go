@@ -105,7 +105,9 @@ func (m *Machine) report(s *Seal) Report {
 
 func (m *Machine) receiveSeal(from head.Member, s *Seal) {
 	m.see(s.Epoch)
-	if s.Epoch == m.epoch && m.lost() {
+	// A request from before the last flush may have spent seconds in a slow stream, and its
+	// sender's trial is as old. Ignoring it stops no takeover: a bid from that head would lose.
+	if s.Epoch == m.epoch && m.lost() && (s.Tip.Index >= m.head.Tip.Index || m.maySeal()) {
 		m.seal()
 		r := m.report(s)
 		m.env.Send(from.Name, &r)

@@ -71,7 +71,7 @@ func (c *coder) message(m protocol.Message) byte {
 		numbers(c, &m.Round, &m.Probe)
 		numbers(c, &m.Committed)
 		c.position(&m.After)
-		c.flags(&m.Oldest, &m.HearsYou, &m.Accepting, &m.Ailing)
+		c.flags(&m.Oldest, &m.HearsYou, &m.Accepting, &m.Ailing, &m.Adrift)
 		c.standing(&m.Standing)
 		c.head(&m.Head)
 		c.entries(&m.Entries)

@@ -45,7 +45,8 @@ type weather struct {
 	flaky        float64 // the chance that one fails, lands late or loses its reply
 	// sparesRecord exempts the puts of the node's record from all of this.
 	sparesRecord bool
-	losesRecord  bool // they alone fail
+	losesRecord  bool          // they alone fail
+	slowRecord   time.Duration // they alone take this much longer
 }
 
 func (n *node) cutFromBucket() (heal func()) {
@@ -173,6 +174,11 @@ func (r remote) Put(ctx context.Context, name string, data []byte, cond bucket.C
 	}
 	if r.p.node.weather.losesRecord && strings.HasPrefix(name, "nodes/") {
 		return "", errUnavailable
+	}
+	if slow := r.p.node.weather.slowRecord; slow > 0 && strings.HasPrefix(name, "nodes/") {
+		if err := r.p.sleep(ctx, slow); err != nil {
+			return "", err
+		}
 	}
 	if r.p.node.weather.sparesRecord && strings.HasPrefix(name, "nodes/") {
 		if err := r.p.sleep(ctx, r.p.w.bucketLatency); err != nil {

@@ -171,3 +171,23 @@ func TestALeaderThatKeepsStallingGoesOnFlushingToASlowBucket(t *testing.T) {
 		w.expect(w.head.Epoch == epoch && w.head.Tip.Index > shown, "it still leads, and has flushed")
 	})
 }
+
+// That record is what tells an old leader of a rollback. The winner's last put of it hangs as it wins.
+func TestASuccessorsRecordTellsOfItsEpochAtOnce(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.afterRenewal()
+		old := w.holder()
+		for _, n := range w.others(old) {
+			n.weather.slowRecord = 20 * second
+		}
+		old.process.pause()
+		w.runFor(400 * ms)
+		old.kill()
+		w.clearWeather()
+		w.until("there is a successor", func() bool { return w.holder() != old })
+		w.runFor(second)
+		record, err := w.auditor().ReadNode(context.Background(), w.head.Cluster, w.holder().name)
+		w.expect(err == nil && record.Seen.Epoch == w.head.Epoch, "its record has the new epoch")
+		old.start()
+	})
+}

@@ -254,6 +254,20 @@ var mistakes = []mistake{
 		{"protocol/follow.go", " || m.lost()", ""}}},
 	{name: "a hung upload is waited for", story: "TestAHungUploadDoesNotStallFlushing", edits: []edit{
 		{"protocol/upload.go", "u.inFlight == 1 && oldest", "u.inFlight < 0"}}},
+	{name: "a minority is made the voters at once", story: "TestALeaderThatIsCutOffWithALearner", edits: []edit{
+		{"protocol/giveway.go", "justOutnumbered := ", "justOutnumbered := false && "}}},
+	{name: "a minority keeps the votes when its leader goes", story: "TestAMinorityThatHasAllTheVotes", edits: []edit{
+		{"protocol/giveway.go", " && !l.mayHoldQuorum()", ""}}},
+	{name: "a leader that is petitioned names no successor", story: "TestAMinorityThatHasAllTheVotes", edits: []edit{
+		{"protocol/giveway.go", "successor: successor, release", "successor: successor[:0], release"}}},
+	{name: "an old request for a seal is obeyed", story: "TestARequestForASealFromBeforeTheLastFlush", edits: []edit{
+		{"protocol/takeover.go", "s.Tip.Index >= m.head.Tip.Index", "true"}}},
+	{name: "a petition outlives its process", story: "TestAPetitionEndsWithTheProcess", edits: []edit{
+		{"protocol/lead.go", "p.record.Against = 0", ""}}},
+	{name: "a new leader's record waits for a put that hangs", story: "TestASuccessorsRecordTellsOfItsEpoch", edits: []edit{
+		{"protocol/lease.go", "m.record.Serial, m.recordAt = m.record.Serial+1, m.now", "m.record.Serial++"}}},
+	{name: "a follower believes in a leader that is adrift", story: "TestALeaderThatIsCutOffFromEverythingAndItsFollower", edits: []edit{
+		{"protocol/lead.go", ", Adrift: l.adrift()", ""}}},
 	{name: "a named successor stays out", story: "TestALeaderThatGaveWayCanBeHandedTheLeaseAgain", edits: []edit{
 		{"protocol/vacancy.go", "m.outUntil = 0", ""}}},
 	{name: "a dead successor is waited for", story: "TestNobodyWaitsForASuccessorThatIsDead", edits: []edit{

@@ -2,8 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/replica"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // requireReads requires every node to answer a linearizable read, and to tell its clients that it serves.
@@ -109,6 +114,74 @@ func TestWithoutVotersOrTheBucketReadsGoOnOnlyWhileTheLeaseLasts(t *testing.T) {
 		w.runFor(w.config.Lease)
 		w.holder().process.read(2*second, func() { w.fail("a read is answered after the lease") })
 		w.runFor(3 * second)
+		heal()
+	})
+}
+
+func TestARequestForASealFromBeforeTheLastFlushIsIgnoredInAnOutage(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		leader := w.holder()
+		from, to := w.others(leader)[0].process, w.others(leader)[1].process
+		old := &protocol.Seal{Epoch: w.head.Epoch, Tip: w.head.Tip}
+		w.runFor(4 * second)
+		heal := bucketOutage(w, nil)
+		leader.process.pause()
+		w.runFor(700 * ms)
+		to.do(from.node.index, func() { to.replica.Receive(from.self, old) })
+		w.runFor(300 * ms)
+		leader.process.resume()
+		w.awaitService(second, w.nodes...)
+		heal()
+	})
+}
+
+// The leader reads the records only when most nodes are silent, so its copies may be very old.
+func TestAPetitionEndsWithTheProcessThatMadeIt(t *testing.T) {
+	p := usualPlan(7, 3)
+	p.requestGap = 50 * ms
+	tell(t, p, func(w *world) {
+		leader, epoch := w.holder(), w.head.Epoch
+		learners := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return w.head.Voters.Names(n.name) })
+		// With one dead, the three that petition do not outnumber the voters.
+		learners[0].kill()
+		heal := w.partition(learners, slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return slices.Contains(learners, n) }))
+		w.runFor(3 * second)
+		for _, n := range learners {
+			n.kill()
+		}
+		heal()
+		for _, n := range learners {
+			n.start()
+		}
+		w.awaitHealth()
+
+		endOutage, heal := bucketOutage(w, nil), w.isolate(leader)
+		w.runFor(second)
+		heal()
+		w.runFor(w.config.Lease + 2*second)
+		w.requireReads()
+		endOutage()
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+	})
+}
+
+// LeaseTimeToLive asks for it.
+func TestTheLeadersClockCanBeReadInAnOutagePastTheLease(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.requestGap = 50 * ms
+	tell(t, p, func(w *world) {
+		heal := bucketOutage(w, nil)
+		w.runFor(w.config.Lease + second)
+		answers := 0
+		for _, p := range w.processes() {
+			p.submit(replica.NewWrite(store.Proposal{Command: store.Command{Kind: store.KindClock}}), 2*second, func(v store.Verdict, err error) {
+				if err == nil && v.Clock > 0 {
+					answers++
+				}
+			})
+		}
+		w.runFor(2 * second)
+		w.expect(answers == len(w.nodes), "every node is told")
 		heal()
 	})
 }

@@ -1,0 +1,13 @@
+# L5: an old request for a seal closed an epoch in an outage
+
+**How it showed.** A request for a seal spent seconds in a slow stream, and arrived while the bucket was down and the leader stalled. The voter obeyed, the leader stepped down, and reads stopped until the bucket was back.
+
+**Cause.** Only the sender [tries the bucket](bug-K1-a-hiccup-in-an-outage.md), and its trial was as old as the request.
+
+**Fix.** A request whose head is from before the last flush is ignored, unless the receiver could ask for seals itself. That stops no takeover, since a bid from that head would lose.
+If nothing has been flushed since, an old request still counts.
+
+**Test.** `TestARequestForASealFromBeforeTheLastFlushIsIgnoredInAnOutage` failed before, and has a planted mistake.
+Two earlier fixes that had no test now have a story and a planted mistake each: `TestAPetitionEndsWithTheProcessThatMadeIt` and `TestASuccessorsRecordTellsOfItsEpochAtOnce`.
+
+**Cost.** None.

@@ -1,0 +1,14 @@
+# L7: a leader that was cut off from everything held its watches
+
+**How it showed.** A leader that reached neither its followers nor the bucket held the watches that require a leader for about 13 s, and for longer with a longer lease. A follower that was cut off with it held them for ever.
+
+**Cause.** The leader admitted it only once a put had been stuck for a third of the lease, and never told its followers.
+
+**Fix.** A leader that has heard neither a quorum nor the bucket for a second reads the head. After three more seconds it says that there is no leader, and passes that on in each Append (`protocol/contact.go`).
+Watches end three seconds later, as in any other case. No rule depends on it.
+
+**What would not do.** Ending them whenever the quorum is lost, as etcd does: a leader with the bucket still confirms writes. Stepping down: in an outage nobody could lead again.
+
+**Tests.** `TestALeaderThatIsCutOffFromEverythingAndItsFollowerSayThatThereIsNoLeader` failed before, and has a planted mistake. `TestALeaderThatReachesEitherItsFollowersOrTheBucketSaysThatItLeads` guards the other side.
+
+**Cost.** A new flag in the peer protocol's version 5, and a read of the head each second at a leader that has no quorum and lands no put.
