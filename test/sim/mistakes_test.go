@@ -52,13 +52,13 @@ var mistakes = []mistake{
 			next.Epoch, next.Holder,`}}},
 	{name: "serving before the opening entry is committed", seed: 29, edits: []edit{
 		{"protocol/lead.go", "index < l.opening || ", ""}}},
-	{name: "the bucket does not win", seed: 1201, edits: []edit{
+	{name: "the bucket does not win", seed: 1488, edits: []edit{
 		{"protocol/takeover.go", "if !m.log.contains(m.head.Tip) {", "if m.log.last().Index < m.head.Tip.Index {"},
 		{"protocol/takeover.go", "r.HoldsTip && ", ""}}},
-	{name: "no phase with both voter sets", seed: 1647, edits: []edit{
+	{name: "no phase with both voter sets", seed: 1890, edits: []edit{
 		{"protocol/lead.go", "held = min(held, l.held(l.change.voters))", ""},
 		{"protocol/vouch.go", " && (!l.changeInDoubt() || l.vouchedBy(l.change.voters, w))", ""}}},
-	{name: "new voters need not hold the log", seed: 1270, edits: []edit{
+	{name: "new voters need not hold the log", seed: 2014, edits: []edit{
 		{"protocol/flush.go", " && max(tip, l.held(l.change.voters)) >= l.change.through", ""}}},
 	{name: "rule c with only r answers", seed: 1319, edits: []edit{
 		{"protocol/takeover.go", "answered == len(h.Voters) && ", ""}}},
@@ -93,9 +93,9 @@ var mistakes = []mistake{
 		{"store/lease.go", "old.Lease != 0 {\n\t\tedits", "old.Lease != 0 && current == nil {\n\t\tedits"}}},
 	{name: "a key is attached to a lease that is gone", seed: 16, edits: []edit{
 		{"store/txn.go", "s.Lease(id); !alive {", "s.Lease(id); !alive && false {"}}},
-	{name: "a repeat that deletes nothing is not fenced", seed: 477, edits: []edit{
+	{name: "a repeat that deletes nothing is not fenced", seed: 794, edits: []edit{
 		{"store/decide.go", "fences := identified && ", "fences := identified && !v.Succeeded && "}}},
-	{name: "acknowledging before the sync", seed: 1478, edits: []edit{
+	{name: "acknowledging before the sync", seed: 2422, edits: []edit{
 		{"protocol/follow.go", "min(s.matched, m.disk.synced)", "s.matched"},
 		{"protocol/lead.go", "index = l.disk.synced", "index = l.log.last().Index"}}},
 	{name: "a woken leader uploads before it reads the head", seed: 130, edits: []edit{
@@ -147,7 +147,7 @@ var mistakes = []mistake{
 	// Those that review found in real clusters, and that the simulation could not then see.
 	{name: "a deletion of nothing is resolved as applied", seed: 74, edits: []edit{
 		{"store/verdict.go", "v.Succeeded && !v.NoOp && ", "v.Succeeded && "}}},
-	{name: "the permit lasts the node's own leader timeout", seed: 1423, edits: []edit{
+	{name: "the permit lasts the node's own leader timeout", seed: 2917, edits: []edit{
 		{"protocol/lease.go", "min(m.now+permitLength, l.leaseEnd)", "min(m.now+m.LeaderTimeout, l.leaseEnd)"},
 		{"protocol/lease.go", "gap < permitLength || ", "gap < m.LeaderTimeout || "}}},
 	{name: "the backlog ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/small", edits: []edit{
@@ -207,7 +207,7 @@ var mistakes = []mistake{
 		{"store/txn.go", "if operands.anyLacks {", "if operands.anyLacks && err != nil {"}}},
 	{name: "values of one length are taken to be equal", seed: 3, edits: []edit{
 		{"store/txn.go", "equality && kv.Value.Len() != len(c.GetValue()) {", "equality && kv.Value.Len() == len(c.GetValue()) { return c.Result == pb.Compare_EQUAL, nil } else if equality {"}}},
-	{name: "a loaded value is taken for its successor", seed: 31, edits: []edit{
+	{name: "a loaded value is taken for its successor", seed: 875, edits: []edit{
 		{"store/values.go", "op := o.known[id]", "op := o.known[id]; for _, l := range o.Loaded { if string(l.Key) == string(kv.Key) { op.value = l.Value.Bytes() } }"}}},
 	{name: "a missing value is sent as the verdict on a large write", seed: 3, edits: []edit{
 		{"replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},
@@ -215,7 +215,7 @@ var mistakes = []mistake{
 		{"archive/names.go", "if c.Omitted != 0 {", "if false {"}}},
 	{name: "only the newest snapshot is searched for a value", seed: 70, edits: []edit{
 		{"archive/values.go", "older = older[:n-1]", "older = nil"}}},
-	{name: "the oldest retained revision is not searched for a value", seed: 1, edits: []edit{
+	{name: "the oldest retained revision is not searched for a value", seed: 9262, edits: []edit{
 		{"archive/values.go", "s.missing(m.FirstRevision(), m.Tip.Revision)", "s.missing(m.FirstRevision()+1, m.Tip.Revision)"}}},
 	{name: "a leader keeps every write that waits for a value", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
 		{"replica/operands.go", "r.unloadedBytes-waiting[last].heldBytes >= r.WindowBytes", "false"}}},
