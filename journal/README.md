@@ -248,3 +248,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [L5](bug-L5-an-old-request-for-a-seal.md) An old request for a seal closed an epoch in an outage
 - [L6](bug-L6-time-to-live-in-an-outage.md) LeaseTimeToLive hung in an outage
 - [L7](bug-L7-a-leader-adrift.md) A leader that was cut off from everything held its watches
+- [X8, X6](bug-X8-when-to-leave-a-slow-node.md) When to leave a slow node (X6 is still open)

@@ -14,6 +14,9 @@
 //     is waiting, if much has been read from it, or if its heartbeat is late.
 //  3. It answers, but says that its data is stale, or the cluster is going on without it.
 //
+// A fleet that leaves overloaded nodes keeps them so. Unless a report is the first trouble for a
+// while, a node is therefore left only for one that answers promptly, or as a last resort.
+//
 // The upper half is a pair of interceptors that send a failed call again. They
 // keep these invariants, which make a mistake of the pool's harmless:
 //

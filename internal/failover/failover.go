@@ -20,7 +20,7 @@ import (
 // minutes. A node that has come back must be ready to take the next one's calls.
 var reconnect = grpc.ConnectParams{
 	Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 2 * time.Second},
-	MinConnectTimeout: 5 * time.Second,
+	MinConnectTimeout: 10 * time.Second,
 }
 
 // A Retrier sends calls again. It is safe for concurrent use, and must not be copied.
@@ -37,6 +37,7 @@ type Retrier struct {
 	// OnRetry, if not nil, is called whenever a call is sent again.
 	OnRetry func(method string)
 
+	lastWriteTook              atomic.Int64 // a time.Duration
 	seenWithToken, seenWithout atomic.Pointer[sighting]
 	accepted                   tokenSet
 	// cluster is the one that the first call went to. It binds the further connections

@@ -101,6 +101,21 @@ func TestANodeIsKeptWhileItsResponseFillsASlowLink(t *testing.T) {
 	}
 }
 
+// At this rate the large response would take over a minute, and every other waits behind it.
+func TestANodeThatOnlyTricklesIsLeftWhileAnotherAnswers(t *testing.T) {
+	t.Parallel()
+	r := newCluster(t, etcdapi.Options{}, 7)
+	r.windowBytes = 16 << 20
+	r.dial(r.addresses()...)
+	r.put("key", make([]byte, 1400<<10))
+	victim := r.inUse()
+	victim.relay.bytesPerSecond.Store(20 << 10)
+	response, err := pb.NewKVClient(r.conn).Range(r.ctx, &pb.RangeRequest{Key: []byte("key")})
+	if r.must(err); response.Header.MemberId == victim.Cluster().Self {
+		t.Error("the node was kept to the end")
+	}
+}
+
 func TestNoProbeIsDueOnceEveryRequestIsAnswered(t *testing.T) {
 	n := &node{link: &link{view: new(extension.View), socket: &socket{opened: time.Now()}}}
 	n.traffic.waiting.Store(new(atomic.Int32))

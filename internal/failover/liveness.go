@@ -21,6 +21,16 @@ const (
 	probeTimeout = 1200 * time.Millisecond
 	// largeResponseBytes in a probeTimeout are more than heartbeats and views come to.
 	largeResponseBytes = 4 << 10
+	// trickleTimeout is how long a probe may wait its turn on a slow link, while another node answers.
+	// It doubles when one node after another is left for that, since the large message must get through somewhere.
+	trickleTimeout = 10 * time.Second
+	// lastResortTimeout is how long a node that does not answer is kept if no other does either. They are more
+	// likely overloaded than dead, and new connections, resumed watches and repeats would keep them so.
+	lastResortTimeout = 10 * time.Second
+	// A node that answers a probe within promptAnswer has room for more clients.
+	promptAnswer = 250 * time.Millisecond
+	// crowdedFor is how long the other nodes may be busy with the clients of one that is lost.
+	crowdedFor = time.Minute
 	// checkInterval is how often the pool looks at its calls, and the least time between probes.
 	checkInterval = time.Second
 	// behindTimeout is long enough for every survivor to have heard of a new leader.
@@ -66,6 +76,15 @@ func (p *pool) countMistakes(now time.Time) {
 	}
 }
 
+// leaveAtOwnRisk leaves a node that may only be overloaded. That counts as a mistake at once, since such a node is not soon ready again.
+func (p *pool) leaveAtOwnRisk(n *node, why Reason, now time.Time) {
+	if n.usable() {
+		p.mistakes.add(now)
+	}
+	p.leave(n, why)
+	n.leftAt = time.Time{}
+}
+
 // suspect gives a node a moment to show that the report of its silence is wrong.
 // The node that made the report may itself be the one that is cut off.
 func (p *pool) suspect(n *node) {
@@ -86,23 +105,79 @@ func (p *pool) checkProbes(now time.Time) (next time.Time) {
 			l.suspectedAt = time.Time{}
 		}
 		if !l.probing {
-			if due := n.probeDue(); now.Before(due) {
+			if due := n.probeDue().Add(p.mistakes.stretch(checkInterval, now) - checkInterval); now.Before(due) {
 				next = earliest(next, due)
 				continue
 			}
 			p.startProbe(n, now)
 		}
 		deadline, why := p.probeDeadline(l, now)
-		switch {
+		switch { // the pool looks again within checkInterval, and when any probe is answered
 		case now.Before(deadline):
 			next = earliest(next, deadline)
+		case why == Reported:
+			if p.mayFollowReport(n, l.suspectedAt, now) {
+				p.leave(n, why)
+			}
 		case why == Unanswered && n.probeIsQueued():
-			n.startWaiting(now) // the pool looks again within checkInterval
-		default:
-			p.leave(n, why)
+			if now.Sub(l.probedAt) > p.trickles.timeout(now) && p.anotherAnswers(n, l.probedAt, now) {
+				p.trickles.add(n, now)
+				p.leave(n, why)
+			} else {
+				n.startWaiting(now)
+			}
+		case p.anotherAnswers(n, l.probedAt, now) || now.Sub(deadline) > lastResortTimeout:
+			p.leaveAtOwnRisk(n, why, now)
 		}
 	}
 	return next
+}
+
+// mayFollowReport reports whether to leave n for what the nodes have said of it since then. Just after
+// one node is lost, the others are busy with its clients, and find fault with each other for that alone.
+func (p *pool) mayFollowReport(n *node, since, now time.Time) bool {
+	return now.Sub(p.lostAt) > crowdedFor || p.anotherAnswers(n, since.Add(-checkInterval), now) ||
+		now.Sub(since) > p.mistakes.stretch(lastResortTimeout, now)
+}
+
+// anotherAnswers reports whether a node that could take n's calls has promptly answered
+// a probe that was sent since then. If none has, it asks them.
+func (p *pool) anotherAnswers(n *node, since, now time.Time) bool {
+	for _, other := range p.nodes {
+		if other == n || !other.ready() {
+			continue
+		}
+		if !other.link.promptAt.Before(since) {
+			return true
+		}
+		if now.Sub(other.link.probedAt) >= p.mistakes.stretch(checkInterval, now) {
+			p.startProbe(other, now)
+		}
+	}
+	return false
+}
+
+// trickles remembers the last node that was left while bytes still came from it.
+type trickles struct {
+	node      *node
+	last      time.Time
+	doublings int
+}
+
+func (t *trickles) timeout(now time.Time) time.Duration {
+	if timeout := trickleTimeout << t.doublings; now.Sub(t.last) < 3*timeout {
+		return timeout
+	}
+	return trickleTimeout
+}
+
+func (t *trickles) add(n *node, now time.Time) {
+	if now.Sub(t.last) >= 3*trickleTimeout<<t.doublings {
+		t.doublings = 0
+	} else if n != t.node {
+		t.doublings++
+	}
+	t.node, t.last = n, now
 }
 
 // probeDue returns when n must next be probed. Probes would be most of what an idle
@@ -128,7 +203,13 @@ func (p *pool) startProbe(n *node, now time.Time) {
 	n.startWaiting(now)
 	go func() {
 		l.probe()
-		p.update(func() { l.probing, l.suspectedAt = false, time.Time{} })
+		p.update(func() {
+			if l.probing, l.suspectedAt = false, (time.Time{}); time.Since(now) < promptAnswer {
+				l.promptAt = now
+			} else if n.link == l && l.admitted && time.Since(now) > probeTimeout/2 {
+				p.mistakes.add(time.Now()) // it would soon have been one, and probes add to a node's load too
+			}
+		})
 	}()
 }
 
@@ -146,7 +227,7 @@ func (p *pool) probeDeadline(l *link, now time.Time) (time.Time, Reason) {
 	case l.socket.heardAt().After(l.waitingSince):
 		return l.waitingSince.Add(p.mistakes.stretch(probeTimeout, now)), Unanswered
 	default:
-		return l.waitingSince.Add(probeTimeout), Quiet
+		return l.waitingSince.Add(p.mistakes.stretch(probeTimeout, now)), Quiet
 	}
 }
 
@@ -174,8 +255,8 @@ func (p *pool) checkBehind(now time.Time) (next time.Time) {
 		}
 		if !l.abandoned(now) {
 			next = earliest(next, l.abandonAt)
-		} else if n.calls.Load() > 0 {
-			p.leave(n, LeftBehind)
+		} else if n.calls.Load() > 0 && p.mayFollowReport(n, l.abandonAt, now) {
+			p.leaveAtOwnRisk(n, LeftBehind, now)
 		}
 	}
 	return next

@@ -1,9 +1,14 @@
 package failover
 
 import (
+	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc/balancer"
+	"google.golang.org/grpc/resolver"
 
 	"github.com/cairn-kv/cairn/internal/extension"
 )
@@ -40,6 +45,75 @@ func TestOnlyANodeThatIsSoonReadyAgainCountsAsAMistake(t *testing.T) {
 		p.countMistakes(now)
 		if got := p.mistakes.recent(now); got != c.want {
 			t.Errorf("a node that is %s counts as %d", name, got)
+		}
+	}
+}
+
+func TestALargeMessageGetsMoreTimeOnlyIfOneNodeAfterAnotherTrickles(t *testing.T) {
+	var d trickles
+	var got []time.Duration
+	a, b, now := new(node), new(node), time.Now()
+	for _, n := range []*node{a, a, b, a, b} {
+		d.add(n, now)
+		now = now.Add(d.timeout(now) + checkInterval)
+		got = append(got, d.timeout(now)/trickleTimeout)
+	}
+	got = append(got, d.timeout(now.Add(time.Hour))/trickleTimeout)
+	if want := []time.Duration{1, 1, 2, 4, 8, 1}; !slices.Equal(got, want) {
+		t.Errorf("the timeouts go as %d, and not as %d", got, want)
+	}
+}
+
+// A closingConn lets a pool dial, and never connects.
+type closingConn struct{ balancer.ClientConn }
+
+func (closingConn) NewSubConn([]resolver.Address, balancer.NewSubConnOptions) (balancer.SubConn, error) {
+	return nil, net.ErrClosed
+}
+
+// Leaving means a new connection, watches to resume and writes to repeat. If a whole fleet does that to
+// nodes that are only overloaded, they stay so.
+func TestAfterALossANodeIsLeftOnlyForOneThatAnswersPromptlyOrAsALastResort(t *testing.T) {
+	for why, fault := range map[Reason]func(l *link, began time.Time){
+		Quiet:      func(l *link, began time.Time) { l.waitingSince = began },
+		Reported:   func(l *link, began time.Time) { l.suspectedAt = began },
+		LeftBehind: func(l *link, _ time.Time) { l.view.Ready = false },
+	} {
+		for _, c := range []struct {
+			prompt, want bool
+			after        time.Duration
+		}{{false, false, 5 * time.Second}, {true, true, 5 * time.Second}, {false, true, 15 * time.Second}} {
+			began := time.Now()
+			p := &pool{cc: closingConn{}, lostAt: began}
+			for id := range uint64(2) {
+				conn, _ := net.Pipe()
+				n := &node{link: &link{
+					admitted: true, view: &extension.View{Self: id + 1, Ready: true}, cancel: func() {}, socket: &socket{Conn: conn, opened: began},
+					probing: true, probedAt: began, waitingSince: began.Add(time.Hour),
+				}}
+				n.traffic.waiting.Store(new(atomic.Int32))
+				n.calls.Add(1)
+				p.nodes = append(p.nodes, n)
+			}
+			if fault(p.nodes[0].link, began); c.prompt {
+				p.nodes[1].link.promptAt = began.Add(time.Second)
+			}
+			for _, now := range []time.Time{began, began.Add(c.after)} {
+				p.checkProbes(now)
+				p.checkBehind(now)
+			}
+			if left := p.nodes[0].link == nil; left != c.want {
+				t.Errorf("%s, with %+v: left is %v", why, c, left)
+			}
+		}
+	}
+}
+
+func TestAWritesFirstCopyGetsMoreTimeWhileWritesAreSlow(t *testing.T) {
+	for took, want := range map[time.Duration]time.Duration{0: copyTimeoutMin, 3 * time.Second: 6 * time.Second, time.Hour: firstCopyTimeoutMax} {
+		var r Retrier
+		if r.lastWriteTook.Store(int64(took)); r.copyTimeout() != want {
+			t.Errorf("after a write that took %v, it gets %v", took, r.copyTimeout())
 		}
 	}
 }

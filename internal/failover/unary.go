@@ -27,7 +27,8 @@ import (
 const (
 	// A node may answer probes and yet sit on a write, so each copy has a time limit.
 	// It doubles whenever it is reached, since the cluster or the link may be slow.
-	copyTimeoutMin = 2 * time.Second
+	copyTimeoutMin      = 2 * time.Second
+	firstCopyTimeoutMax = 8 * time.Second
 	// slowLinkBytesPerSecond gives a large request time to be sent, beyond that limit.
 	slowLinkBytesPerSecond = 100 << 10
 	// sightingAgeMax is how long a revision that a response showed serves for new ids.
@@ -86,16 +87,24 @@ func (r *Retrier) repeating(once Invoker) Invoker {
 // exactlyOnce returns an Invoker for writes.
 func (r *Retrier) exactlyOnce(once Invoker) Invoker {
 	return func(ctx context.Context, method string, request, reply any) error {
-		w := write{loop: retryLoop{retrier: r, method: method}, ask: r.repeating(once), timeout: copyTimeoutMin}
+		w := write{loop: retryLoop{retrier: r, method: method}, ask: r.repeating(once), timeout: r.copyTimeout()}
 		if message, ok := request.(proto.Message); ok {
 			w.timeout += time.Duration(proto.Size(message)) * time.Second / slowLinkBytesPerSecond
 		}
+		began := time.Now()
 		err := w.run(ctx, func(ctx context.Context) error { return once(ctx, method, request, reply) })
+		r.lastWriteTook.Store(int64(time.Since(began)))
 		if err == nil || !w.inDoubt {
 			return err
 		}
 		return w.settle(ctx, err)
 	}
+}
+
+// copyTimeout returns the limit for a write's first copy. While the cluster is slow, a fleet
+// that began each write with the least would send it more copies than writes.
+func (r *Retrier) copyTimeout() time.Duration {
+	return min(max(2*time.Duration(r.lastWriteTook.Load()), copyTimeoutMin), firstCopyTimeoutMax)
 }
 
 // voidID has a revision that no cluster reaches, so a write under it is never applied, and never in

@@ -1,0 +1,32 @@
+# When to leave a slow node (X6 is still open)
+
+**How it showed.** A node whose path fell to 10 KB/s was kept for as long as any bytes came, and bystanders lost their key leases (X8). And 6,000 clients of package `client`,
+on nodes that were short of CPU, collapsed after one death of the leader and stayed so, where stock clients recovered (X6).
+
+**Cause.** The pool judged each node alone. So it could neither tell that a slow node had a good alternative, nor that a late one had none. In a collapse each
+departure cost the nodes a connection, a watch and a repeat. Every waiting client also probed once a second, and sent each write again after two.
+
+**Fix for X8.** A probe may wait 10 s behind a large message. The node is then left if another answers a probe promptly. That time doubles when one node after another is left so.
+
+**What was done for X6.** A node is left only for one that has just answered promptly, or after ten seconds more. The first report of a death is exempt, so an ordinary failover
+is as quick as it was. Slow probes and departures stretch every wait, that of `quiet` too, and the time between probes. A write's first copy gets twice the time that the last write
+took, up to 8 s. A connection has 10 s to open, and one that is open is not dialed afresh.
+
+**Why X6 is still open.** On a busy machine, three nodes shared one core with four busy loops, under 6,000 clients and 1,500 writes a second. Each row is the last 8 s of a run, 40 s after the leader came back.
+
+| client | writes a second | new connections a second |
+|---|---|---|
+| stock | 1,500, as from the first second | 0 |
+| package, before | 388 | 2,299 |
+| with `reported` and `left_behind` as they were | 0 | 2,083 |
+| with those held back too, three runs | 1,510, 1,500 and 484 | 0, 0 and 83 |
+
+So it now recovers more often than not, but after half a minute. It also still falters under a load that the stock client carries, before any death. We infer that heartbeats, and a view for
+every client at each change, cost the nodes too much, and that the first wave of departures is still too dear. Next to try: leave a node without closing its connection, and encode a view once.
+
+**Tests.** `TestANodeThatOnlyTricklesIsLeftWhileAnotherAnswers`, and the last three of `internal/failover/liveness_test.go`. The original reproduction of X8 passes. That of X6 passes on a machine with
+CPU to spare, as it did before. `go test ./test/e2e -run TestACrowdOfClients -known` starves the nodes, and shows what is left.
+
+**Cost.** Where no other node answers within 250 ms, as with one endpoint or over a long path, a silent connection is kept ten seconds longer. So is a node that is reported, within a minute of another's loss.
+A write that follows a slow one can wait 8 s on a node that sits on it. A large message that needs over 10 s is begun again, at most once for each doubling. A bystander's key lease of under about 20 s can still
+be lost to a node that trickles.
