@@ -10,4 +10,8 @@ Found while mending V3
 
 **Test.** `TestJSONThatIsNotReadShutsNobodyElseOut` in internal/etcdapi.
 
+**Still open: events.** A JSON watch's events are counted whether or not they fit, so unread ones of about a third of `--max-inflight-bytes` still have everyone's requests refused.
+They cannot be dropped as a response is, since a slow watcher must miss nothing. Sending them to the overdrafts regardless would leave the memory unbounded. The cure is
+to hand the room that the node waited for over to the gateway, which was not built. `TestEventsThatAreNotReadAsJSONShutNobodyElseOut` shows it.
+
 **Cost.** Many large JSON responses at once may be refused after they were built.

@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 const watchOfA = `{"create_request":{"key":"YQ=="}}`
@@ -218,5 +219,19 @@ func TestAStreamKeepsItsConnectionOnlyIfAllOfItWasRead(t *testing.T) {
 		if response := must(http.ReadResponse(bufio.NewReader(conn), nil)); response.Close != closes {
 			t.Errorf("with %d bytes to come: %v", missing, response)
 		}
+	}
+}
+
+func TestEventsThatAreNotReadAsJSONShutNobodyElseOut(t *testing.T) {
+	known.Bug(t, "unread JSON events", "another address: .*too many bytes in flight")
+	const limit = 8 << 20
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t)}, etcdapi.Options{Limits: quota.Limits{quota.Bytes: limit}})
+	browser := overHTTP2(t)
+	browser.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}
+	events := f.watchJSON(t.Context(), browser, "", http.Header{})
+	must(f.node.Submit(t.Context(), store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("a"), Value: make([]byte, limit/2)})}))
+	must(events.ReadByte())
+	if err := get(t.Context(), dialFrom(t, 2, f.address), "b"); err != nil {
+		t.Error("another address:", err)
 	}
 }
