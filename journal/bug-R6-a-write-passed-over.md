@@ -14,4 +14,7 @@ needed another. The oldest write that has waited three seconds now has room of i
 **Tests.** `TestAWriteThatNeedsOneSlowLoadAfterAnotherIsAnswered` and `TestAWriteThatHasWaitedLongestForItsValueIsNotPassedOverForEver` in `test/sim` are the original
 reproductions, and fail without the fix. Both seeds pass. Two planted mistakes were reworded for the new code, and two were added.
 
+In 50,000 more seeds no write starved. One, 8313724, failed the check of memory, as it did before this fix: `memoryNeeded` allows nothing for the values
+of parked writes, which were far within their own bound of `WindowBytes`. That check is unchanged.
+
 **Cost.** A map entry for each write that waits, and for one of them a second copy of the values that it needs, 64 MiB at most.
