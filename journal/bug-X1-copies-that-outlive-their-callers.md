@@ -23,8 +23,9 @@ whose caller has since resigned, so that would bring X2 back.
 
 **Tests.** `internal/failover/place_test.go` has one for each rule and for X17, and `internal/etcdapi/lock_test.go` four for the node.
 `internal/proxy` has one for the ping. Each failed before.
-The original reproductions of X1, X2, X12 (real processes) and P3 pass unchanged. One run of X1's timed out, because the
-node that it left alive could still take over, so that the lock was rightly waited for.
+The original reproductions of X1, X2, X12 (real processes) and P3 pass unchanged. Two need another set-up by now, and pass with it.
+X2's began with one of its two proxies silent, which a new client now waits out (X3). X1's second case timed out in two runs of three. In the one whose logs we read it had killed
+its nodes as the voters were still forming, so the last took over and the lock was rightly waited for.
 
 **What remains** is what any unknown write may do: a put that left before its caller gave up can land after the caller has won and let go again. Its node then
 withdraws the key, unless it has died or has still not heard the cancellation. Copies that have ids are called off, and cannot.
