@@ -7,8 +7,9 @@
 **Fix.** A halted node signs users in, and saves a snapshot, without a leader. It saves the state at the end of its log, not the one that it has shown: a follower learns of a commit after the client may have.
 Its record says that it has halted. `cairn recover` refuses if there is a gap and such a node has not left, or if no record is left to tell by. `--accept-loss` is for when those nodes have died since.
 
-**What remains.** A halted follower that lagged saves a file without the last confirmed writes. Refusing there would lock the data in if the leader is dead too, so the guide says which node to ask.
+At first a halted follower that lagged saved a file without the last confirmed writes, and gave no error. Now it asks the other nodes where their logs end, and refuses unless all have halted and none is ahead.
+The saved logs and the records could not tell it: they may be deleted too, or be from an earlier loss. If a node is gone for good, the operator accepts the loss by creating a file that the refusal names.
 
-**Tests.** `TestIfTheBucketIsEmptiedTheDataCanBeSavedFromTheHaltedNodes` in test/recovery, with users on, `TestAHaltedNodeSavesTheWritesThatItHasNotShown` in internal/etcdapi, and `TestARebuildRefusesToDestroyWhatOnlyRunningNodesHave` in internal/recovery. The original reproduction passes.
+**Tests.** `TestIfTheBucketIsEmptiedTheDataCanBeSavedFromTheHaltedNodes` in test/recovery, with users on, `TestAHaltedNodeThatMayLackConfirmedWritesSavesNoSnapshotUnlessToldTo` beside it, `TestAHaltedNodeSavesTheWritesThatItHasNotShown` in internal/etcdapi, and `TestARebuildRefusesToDestroyWhatOnlyRunningNodesHave` in internal/recovery. The original reproduction passes.
 
-**Cost.** A node's record has one more field. A halted node checks passwords against the users that it last knew, as it already did tokens.
+**Cost.** A node's record has one more field, and peers one more message. A node that crashed long ago, and still has a record, makes a halted one ask for that file. A halted node checks passwords against the users that it last knew, as it already did tokens.

@@ -30,6 +30,8 @@ func (n haltedNode) Remnant() (*store.State, []entry.Record) {
 	return n.state, []entry.Record{n.record}
 }
 
+func (haltedNode) CheckRemnant(context.Context, entry.Position) error { return nil }
+
 // A follower learns that a write is confirmed only after the client may have.
 func TestAHaltedNodeSavesTheWritesThatItHasNotShown(t *testing.T) {
 	n, large := haltedNode{Node: apitest.NewNode(t)}, bytes.Repeat([]byte("large"), 100)

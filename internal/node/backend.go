@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/replica"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -44,18 +43,6 @@ func (m *member) await(ctx context.Context, call *replica.Call) error {
 		return fmt.Errorf("%w: %w", err, ctx.Err())
 	}
 	return nil
-}
-
-// Remnant implements etcdapi.Halter.
-func (m *member) Remnant() (*store.State, []entry.Record) {
-	var (
-		state   *store.State
-		unshown []entry.Record
-	)
-	if m.view.Load().status.HeadLost == nil || m.doAndWait(func() error { state, unshown = m.replica.Remnant(); return nil }) != nil {
-		return nil, nil
-	}
-	return state, unshown
 }
 
 // MoveLeader implements etcdapi.Backend.

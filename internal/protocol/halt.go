@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/cairn-kv/cairn/internal/head"
 )
@@ -35,6 +36,19 @@ func (m *Machine) Halted() error {
 		return nil
 	}
 	return m.halt.loss
+}
+
+// Others returns the name of every other node that may hold confirmed writes, as far as this one knows.
+func (m *Machine) Others() []string {
+	names := []string{m.head.Holder.Name, m.othersSaw.Holder.Name}
+	for _, v := range m.head.Voters {
+		names = append(names, v.Name)
+	}
+	for _, p := range m.peers {
+		names = append(names, p.name)
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == "" || name == m.Self.Name })
 }
 
 // readCheckedHead reads the head, and says whether it may be used.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 
 	"github.com/cairn-kv/cairn/internal/codec"
+	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/replica"
 )
@@ -16,6 +17,13 @@ import (
 // A Damage names an object in the bucket that its sender needs and cannot read.
 // A leader has all the data in memory, and can write a snapshot that goes round it.
 type Damage struct{ Object string }
+
+// A Halt is a halted node's question of where the others' logs end. Only one that has halted answers.
+type Halt struct {
+	Poll    uint64
+	Answers bool
+	Last    entry.Position
+}
 
 // messages makes an empty message of each type. A type's byte is its place here.
 var messages = [...]func() protocol.Message{
@@ -33,6 +41,7 @@ var messages = [...]func() protocol.Message{
 	func() protocol.Message { return new(Damage) },
 	func() protocol.Message { return new(protocol.Relay) },
 	func() protocol.Message { return new(protocol.Relayed) },
+	func() protocol.Message { return new(Halt) },
 }
 
 // Encode returns a message's frames, which must be sent together.
@@ -139,6 +148,11 @@ func (c *coder) message(m protocol.Message) byte {
 		numbers(c, &m.Leader.Incarnation)
 		c.message(&m.Append)
 		return 13
+	case *Halt:
+		numbers(c, &m.Poll)
+		c.position(&m.Last)
+		c.flags(&m.Answers)
+		return 14
 	}
 	panic(fmt.Sprintf("wire: %T is not a message", m))
 }

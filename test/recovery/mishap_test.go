@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -16,8 +17,10 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/emulator"
 	"github.com/cairn-kv/cairn/internal/etcdsnap"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -139,18 +142,12 @@ func TestIfTheBucketIsEmptiedTheDataCanBeSavedFromTheHaltedNodes(t *testing.T) {
 		t.Fatalf("recover did not refuse: %v", err)
 	}
 
-	stream, err := asRoot(s.Nodes()[0].ClientAddress).Snapshot(s.ctx)
-	s.must(err)
-	data, err := io.ReadAll(stream)
-	s.must(err)
-	path := filepath.Join(t.TempDir(), "snapshot.db")
-	s.must(os.WriteFile(path, data, 0o600))
-	saved, err := etcdsnap.Read(s.ctx, path, etcdsnap.ReadOptions{Logger: slog.New(slog.DiscardHandler)})
-	s.must(err)
-	for key, revision := range s.confirmed {
-		if kv := saved.Get([]byte(key)); kv == nil || kv.ModRevision != revision || key == "large" && string(kv.Value.Bytes()) != large {
-			t.Errorf("%s was confirmed at revision %d, and is saved as %v", key, revision, kv)
-		}
+	var clients []*clientv3.Client
+	for _, n := range s.Nodes() {
+		clients = append(clients, asRoot(n.ClientAddress))
+	}
+	if kv := s.awaitWholeSnapshot(clients...).Get([]byte("large")); kv == nil || string(kv.Value.Bytes()) != large {
+		t.Errorf("the large value is saved as %v", kv)
 	}
 }
 
@@ -207,4 +204,76 @@ func TestRecoverRefusesWhileAnEmptyNodeUnderTheMissingNameWouldDo(t *testing.T) 
 	if h, err := s.Head(s.ctx); err != nil || h.Recovered != 0 {
 		t.Errorf("there was a recovery: %v", err)
 	}
+}
+
+// saveFrom returns the state in a snapshot that c's node saves.
+func (s *lossScene) saveFrom(c *clientv3.Client) (*store.State, error) {
+	stream, err := c.Snapshot(s.ctx)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(stream)
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(s.t.TempDir(), "snapshot.db")
+	s.must(os.WriteFile(path, data, 0o600))
+	return etcdsnap.Read(s.ctx, path, etcdsnap.ReadOptions{Logger: slog.New(slog.DiscardHandler)})
+}
+
+// awaitWholeSnapshot asks each client in turn until one saves a snapshot, which must have every confirmed write.
+func (s *lossScene) awaitWholeSnapshot(clients ...*clientv3.Client) (saved *store.State) {
+	s.must(cluster.Await(s.ctx, "a snapshot", func(context.Context) (err error) {
+		saved, err = s.saveFrom(clients[0])
+		clients = append(clients[1:], clients[0])
+		return err
+	}))
+	for key, revision := range s.confirmed {
+		if kv := saved.Get([]byte(key)); kv == nil || kv.ModRevision != revision {
+			s.t.Errorf("%s was confirmed at revision %d, and is saved as %v", key, revision, kv)
+		}
+	}
+	return saved
+}
+
+func TestAHaltedNodeThatMayLackConfirmedWritesSavesNoSnapshotUnlessToldTo(t *testing.T) {
+	t.Parallel()
+	s := newLossScene(t, cluster.Config{Nodes: 3, Proxies: true, EmulatorFlags: quickBucket, Flags: []string{"--leader-timeout", "2s"}})
+	s.awaitThreeVoters()
+	leader, err := s.Leader(s.ctx)
+	s.must(err)
+	laggard := s.Others(leader)[0]
+	behind := clustertest.Client(t, laggard.ClientAddress)
+	s.must(cluster.Await(s.ctx, "a write", func(ctx context.Context) error { return s.write(ctx, behind, "early") }))
+	s.Isolate(laggard)
+	s.must(s.Emulator().SetClient(s.ctx, laggard.Name, emulator.Settings{Outage: emulator.OutageErrors}))
+	others := s.Others(laggard)
+	ahead := []*clientv3.Client{clustertest.Client(t, others[0].ClientAddress), clustertest.Client(t, others[1].ClientAddress)}
+	s.must(cluster.Await(s.ctx, "a write", func(ctx context.Context) error { return s.write(ctx, ahead[0], "late") }))
+	s.spoilHead()
+	s.must(s.Emulator().ResetClient(s.ctx, laggard.Name))
+	s.awaitHalt(head.Damaged)
+	awaitRefusal := func(reason string) (refusal string) {
+		s.must(cluster.Await(s.ctx, "a refusal", func(context.Context) error {
+			saved, err := s.saveFrom(behind)
+			if err == nil {
+				t.Fatalf("the snapshot has the last confirmed write as %v", saved.Get([]byte("late")))
+			}
+			refusal = err.Error()
+			return mustMention(refusal, reason)
+		}))
+		return refusal
+	}
+	unheard := awaitRefusal("cannot tell")
+	s.Heal()
+	awaitRefusal("reaches further")
+	s.awaitWholeSnapshot(ahead...)
+
+	for _, n := range others {
+		n.Kill()
+	}
+	consent := regexp.MustCompile(`create the file (\S+)`).FindStringSubmatch(unheard)
+	s.must(os.WriteFile(consent[1], nil, 0o600))
+	delete(s.confirmed, "late")
+	s.awaitWholeSnapshot(behind)
 }

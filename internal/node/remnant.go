@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/wire"
+)
+
+// A halted node has no leader to say whether it has every confirmed write. It has them if all
+// the other nodes have halted too, and none has a log that ends higher: a takeover would choose
+// its own. So it asks them before it saves a snapshot. If some are gone for good, nothing can
+// show that, and the operator must say that it will do. A flag would take a restart, which
+// loses the data, so that is said with a file.
+
+const (
+	// pollTimeout is how long the other nodes have to notice the loss, and answer.
+	pollTimeout  = 5 * time.Second
+	pollInterval = 100 * time.Millisecond
+)
+
+// A poll is the last round of questions to the other nodes.
+type poll struct {
+	id   uint64
+	ends map[string]entry.Position // of the logs of those that have answered
+}
+
+// Remnant implements etcdapi.Halter.
+func (m *member) Remnant() (*store.State, []entry.Record) {
+	var (
+		state   *store.State
+		unshown []entry.Record
+	)
+	if m.view.Load().status.HeadLost == nil || m.doAndWait(func() error { state, unshown = m.replica.Remnant(); return nil }) != nil {
+		return nil, nil
+	}
+	return state, unshown
+}
+
+// CheckRemnant implements etcdapi.Halter.
+func (m *member) CheckRemnant(ctx context.Context, at entry.Position) error {
+	// The name holds for this log alone, so a file that was forgotten excuses no later loss.
+	consent := filepath.Join(m.DataDir, fmt.Sprintf("accept-loss.%016x", uint64(at.Checksum)))
+	if _, err := os.Stat(consent); err == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var silent, ahead []string
+	for id := randomID(); ; {
+		if err := m.doAndWait(func() error { silent, ahead = m.pollOthers(id, at); return nil }); err != nil {
+			return err
+		}
+		if len(silent) == 0 || wait.Sleep(ctx, pollInterval) != nil {
+			break
+		}
+	}
+	var why string
+	switch {
+	case len(ahead) > 0:
+		why = fmt.Sprintf("the log of each of %v reaches further. Save the snapshot there", ahead)
+	case len(silent) > 0:
+		why = fmt.Sprintf("it cannot tell what %v have, which do not answer or have not halted. Try again, or save the snapshot there", silent)
+	default:
+		return nil
+	}
+	return fmt.Errorf("this node has halted, and may lack confirmed writes: %s. If that cannot be done, create the file %s on this node to accept the loss", why, consent)
+}
+
+// pollOthers asks the nodes that have not answered poll id yet. It returns them, and those whose logs end after at.
+func (m *member) pollOthers(id uint64, at entry.Position) (silent, ahead []string) {
+	if m.poll.id != id {
+		m.poll = poll{id, map[string]entry.Position{}}
+	}
+	for _, name := range m.replica.Others() {
+		switch end, answered := m.poll.ends[name]; {
+		case !answered:
+			silent = append(silent, name)
+			(*env)(m).Send(name, &wire.Halt{Poll: id})
+		case end.Compare(at) > 0:
+			ahead = append(ahead, name)
+		}
+	}
+	return silent, ahead
+}
+
+func (m *member) receiveHalt(from string, h *wire.Halt) {
+	switch {
+	case h.Answers && h.Poll == m.poll.id && m.poll.ends != nil:
+		m.poll.ends[from] = h.Last
+	case !h.Answers && m.replica.Halted() != nil:
+		(*env)(m).Send(from, &wire.Halt{Poll: h.Poll, Answers: true, Last: m.replica.Status().Last})
+	}
+}
