@@ -62,7 +62,12 @@ func (p *parts) guardLog(ctx context.Context, log *wal.Log, start protocol.Start
 			"Make room or, if --bucket is right, empty the data directory", err)
 	default:
 		// This is what any takeover leaves, and a full disk must not keep a node from following.
-		p.logger.Warn("cannot set aside the log's last entries, which the bucket lacks; they matter only if --bucket names a copy", "error", err)
+		p.logger.Warn("cannot set aside the log's last entries, which the bucket lacks, so they go under logs/ there; they matter only if --bucket names a copy", "error", err)
+		if seen.Cluster != start.Head.Cluster {
+			seen = start.Mark(start.Head.Cluster)
+		}
+		saved := head.SavedLog{Node: p.Name, Seen: seen, Base: base, Last: last}
+		return p.persist(ctx, func() error { return p.archive.SaveLog(ctx, saved, entries) })
 	}
 	return nil
 }

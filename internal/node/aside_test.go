@@ -1,0 +1,33 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/protocol"
+)
+
+func TestALogThatCannotBeSetAsideOnTheDiskIsSavedInTheBucket(t *testing.T) {
+	m := joinAlone(t)
+	defer m.log.Close()
+	if err := os.WriteFile(filepath.Join(m.DataDir, asideDir), nil, 0o600); err != nil { // so that nothing can be put there
+		t.Fatal(err)
+	}
+	v, err := m.archive.CurrentHead(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	unflushed := entry.Next(entry.Origin, 1, entry.Stamp{}, entry.Body{})
+	v.Epoch = 2
+	// The disk has no mark, which is never synced.
+	if err := m.guardLog(t.Context(), m.log, protocol.Start{Head: v, Base: entry.Origin, Entries: []*entry.Entry{unflushed}}, head.Mark{}); err != nil {
+		t.Fatal(err)
+	}
+	tail, _, err := m.archive.SavedTail(t.Context(), v.Cluster, entry.Origin, entry.Origin)
+	if err != nil || len(tail) != 1 || tail[0].Position != unflushed.Position {
+		t.Errorf("a recovery would find %v, %v", tail, err)
+	}
+}
