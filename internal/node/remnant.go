@@ -37,7 +37,15 @@ func (m *member) Remnant() (*store.State, []entry.Record) {
 		state   *store.State
 		unshown []entry.Record
 	)
-	if m.view.Load().status.HeadLost == nil || m.doAndWait(func() error { state, unshown = m.replica.Remnant(); return nil }) != nil {
+	take := func() error {
+		// A node that has never had a leader has shown nothing, not even who its users are.
+		// It is still catching up, so no other call gets to see this.
+		if state, unshown = m.replica.Remnant(); state != nil && m.history.Current() == nil {
+			m.history.Reset(m.replica.Settled())
+		}
+		return nil
+	}
+	if m.view.Load().status.HeadLost == nil || m.doAndWait(take) != nil {
 		return nil, nil
 	}
 	return state, unshown

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"maps"
@@ -206,6 +207,8 @@ func TestRecoverRefusesWhileAnEmptyNodeUnderTheMissingNameWouldDo(t *testing.T) 
 	}
 }
 
+var consentFile = regexp.MustCompile(`create the file (\S+)`)
+
 // saveFrom returns the state in a snapshot that c's node saves.
 func (s *lossScene) saveFrom(c *clientv3.Client) (*store.State, error) {
 	stream, err := c.Snapshot(s.ctx)
@@ -272,8 +275,50 @@ func TestAHaltedNodeThatMayLackConfirmedWritesSavesNoSnapshotUnlessToldTo(t *tes
 	for _, n := range others {
 		n.Kill()
 	}
-	consent := regexp.MustCompile(`create the file (\S+)`).FindStringSubmatch(unheard)
+	consent := consentFile.FindStringSubmatch(unheard)
 	s.must(os.WriteFile(consent[1], nil, 0o600))
 	delete(s.confirmed, "late")
 	s.awaitWholeSnapshot(behind)
+}
+
+func TestANodeThatHaltsBeforeItHasHadALeaderStillSavesASnapshot(t *testing.T) {
+	s := startQuick(t, 3)
+	s.writeSome("early")
+	s.strandWrites()
+	// After a crash the other two wait for it.
+	gone, logged := s.Nodes()[0], map[*cluster.Node]int{}
+	awaitLogs := func(line string) {
+		for n, before := range logged {
+			s.must(cluster.Await(s.ctx, line, func(context.Context) error { return mustMention(n.Log()[before:], line) }))
+		}
+	}
+	for _, n := range s.Others(gone) {
+		logged[n] = len(n.Log())
+		s.must(n.Start())
+	}
+	awaitLogs("restored from the bucket")
+	for name := range s.download() {
+		if !strings.HasPrefix(name, "nodes/") {
+			s.must(cluster.Await(s.ctx, "a deletion", func(ctx context.Context) error { return s.objects.Delete(ctx, name) }))
+		}
+	}
+	awaitLogs("this node has stopped serving")
+
+	var c *clientv3.Client
+	survivors := s.Others(gone)
+	s.must(cluster.Await(s.ctx, "a node that doubts only "+gone.Name, func(context.Context) error {
+		slices.Reverse(survivors)
+		c = clustertest.Client(t, survivors[0].ClientAddress)
+		_, err := s.saveFrom(c)
+		if refusal := fmt.Sprint(err); strings.Contains(refusal, "cannot tell what ["+gone.Name+"]") {
+			return os.WriteFile(consentFile.FindStringSubmatch(refusal)[1], nil, 0o600)
+		}
+		return fmt.Errorf("got %v", err)
+	}))
+	s.awaitWholeSnapshot(c)
+	ctx, cancel := context.WithTimeout(s.ctx, time.Second)
+	defer cancel()
+	if _, err := c.Get(ctx, "early0", clientv3.WithSerializable()); err == nil {
+		t.Error("it answered a read without having caught up")
+	}
 }
