@@ -114,9 +114,13 @@ func TestRestoreRefusesATimeThatTheBucketMayNotReach(t *testing.T) {
 	check(l.now.Add(time.Hour), ErrNotRetained)
 
 	l.head.Voters, l.head.Flushed = head.Voters{{Name: "a"}}, lastWrite.Add(10*time.Second).UnixMilli()
+	l.head.Written = l.now.UnixMilli()
 	l.putHead()
 	check(lastWrite.Add(-time.Second), nil)
 	check(lastWrite.Add(9*time.Second), nil)
+	check(lastWrite.Add(11*time.Second), ErrNotRetained)
+	l.head.Flushed = l.now.Add(time.Hour).UnixMilli() // by a clock that has been put right since
+	l.putHead()
 	check(lastWrite.Add(11*time.Second), ErrNotRetained)
 
 	l.run(1, 3)
