@@ -249,3 +249,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [L6](bug-L6-time-to-live-in-an-outage.md) LeaseTimeToLive hung in an outage
 - [L7](bug-L7-a-leader-adrift.md) A leader that was cut off from everything held its watches
 - [X8, X6](bug-X8-when-to-leave-a-slow-node.md) When to leave a slow node (X6 is still open)
+- [A1](bug-A1-a-watcher-from-further-ahead.md) A watcher that came from a higher revision missed every change

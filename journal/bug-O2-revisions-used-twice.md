@@ -10,7 +10,7 @@ a later jump cannot fall short of it. Adding the clock to the source's revision 
 A file for etcd carries the jump itself, so the guide's command needs no flag. A rebuild now knows a jump by its taking more revisions than entries, and not by its size.
 
 **What remains.** The clock must be right. And a source that stays in use beside its fork reaches the fork's first revision in the end: at 3,000 writes a second, after 333 times as long as lay between their jumps, or centuries
-if it never jumped. Before, it had a fixed 10^13. No fixed distance can be had together with the order of jumps, and clients cannot safely go to and fro between two live clusters anyway.
+if it never jumped. Before, it had a fixed 10^13. No fixed distance can be had together with the order of jumps: see [A1](bug-A1-a-watcher-from-further-ahead.md).
 
 **Tests.** `TestEveryJumpPassesTheRevisionsOfAllThatWereMadeBeforeIt` in internal/archive, `TestAFileStartsBeyondTheRevisionsThatItsSourceGoesOnToUse` in internal/etcdsnap, and the round trip in test/compat/migration,
 which used to require that the revision stays and now requires that watchers list again. The three original reproductions pass.

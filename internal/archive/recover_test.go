@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // stranded returns a leader, and the entries that it has yet to flush.
@@ -153,5 +154,20 @@ func TestEveryJumpPassesTheRevisionsOfAllThatWereMadeBeforeIt(t *testing.T) {
 			t.Errorf("jump %d goes to revision %d, and %d has been used", i, h.Tip.Revision, used)
 		}
 		l.now, used = l.now.Add(10*time.Second), max(used, h.Tip.Revision+10*30_000)
+	}
+}
+
+// A watcher that goes from one to the other while their revisions are close is not told to list again.
+func TestASourceThatHadJustJumpedAndStaysInUseForDaysUsesNoRevisionOfItsRestore(t *testing.T) {
+	known.Bug(t, "A1", "the source has reached")
+	const writesPerDay = 3000 * 24 * 60 * 60
+	l, _ := stranded(t)
+	source, restored := New(memory.New(time.Now), l.opts), New(memory.New(time.Now), l.opts)
+	_, jumped, err := l.reader().Fork(l.ctx, source, Moment{}, 98)
+	must(jumped, err)
+	l.now = l.now.Add(10 * time.Minute)
+	_, h, err := source.Fork(l.ctx, restored, Moment{}, 99)
+	if used := jumped.Tip.Revision + 3*writesPerDay; must(h, err).Tip.Revision <= used {
+		t.Errorf("the restore starts at revision %d, and the source has reached %d", h.Tip.Revision, used)
 	}
 }

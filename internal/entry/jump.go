@@ -33,3 +33,10 @@ func JumpPast(highest int64, now time.Time) (to int64, wait time.Duration, byClo
 	}
 	return to, time.Duration(to-clock) * time.Microsecond, true
 }
+
+// JumpedAhead reports whether revision is of another history than the one that has reached
+// current: it is such as the clock gives, and further ahead than anyone would wait for.
+func JumpedAhead(revision, current int64) bool {
+	const least, most, aheadMax = 1e13, 1 << 53, 1_000_000
+	return least <= revision && revision <= most && revision > current+aheadMax
+}

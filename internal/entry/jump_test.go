@@ -5,6 +5,13 @@ import (
 	"time"
 )
 
+func TestAWatchMayWaitForTheNearFutureOfAHistoryThatHasJumped(t *testing.T) {
+	const current = 31_852_171_204_816
+	if JumpedAhead(current+100_000, current) || !JumpedAhead(current+JumpMin, current) {
+		t.Error("it is not told from another history's")
+	}
+}
+
 func TestALaterJumpPassesWhatWasWrittenAfterAnEarlierOneWhateverTheClockSays(t *testing.T) {
 	const writesPerSecond = 30_000
 	now := time.Unix(1_800_000_000, 0)

@@ -101,11 +101,15 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 	if r.StartRevision < 0 {
 		return stream.Refuse(ctx, rpctypes.ErrCompacted)
 	}
-	if r.StartRevision == 0 && s.sync(ctx) != nil {
+	foreign := func() bool { return entry.JumpedAhead(r.StartRevision, s.history.Current().Revision()) }
+	if (r.StartRevision == 0 || foreign()) && s.sync(ctx) != nil {
 		if stream.Resumable {
 			return errUnvouchedWatch
 		}
 		return stream.Refuse(ctx, rpctypes.ErrNoLeader)
+	}
+	if foreign() { // it would wait for that revision, and miss all until then
+		return stream.Refuse(ctx, rpctypes.ErrCompacted)
 	}
 	if len(r.Key) == 0 {
 		r.Key = []byte{0}

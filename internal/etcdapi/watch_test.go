@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -216,5 +217,20 @@ func TestDamageEndsOneWatchOrElseTheStreamThatHasNoOther(t *testing.T) {
 	revision := n.Put("b", "")
 	if r := must(shared.Recv()); len(r.Events) != 1 || r.Events[0].Kv.ModRevision != revision {
 		t.Errorf("the other gets %v", r)
+	}
+}
+
+// The cluster may be older than the one that the watcher last used, or have been restored by a clock that was behind.
+func TestAWatcherFromAHistoryThatJumpedFurtherIsToldToListAgain(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	const jumped = 31_852_171_204_816
+	for start, refused := range map[int64]bool{jumped: true, 1_000_000_000: false, math.MaxInt64: false} {
+		r := must(f.watch(ctx, &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: start}).Recv())
+		if r.Canceled != refused || refused && r.CancelReason != rpctypes.ErrCompacted.Error() {
+			t.Fatalf("from revision %d: %v", start, r)
+		}
+	}
+	if r := <-f.Watch(ctx, "a", clientv3.WithRev(jumped)); !errors.Is(r.Err(), rpctypes.ErrCompacted) {
+		t.Errorf("the stock client got %v, %v", r, r.Err())
 	}
 }
