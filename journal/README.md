@@ -251,3 +251,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [X8, X6](bug-X8-when-to-leave-a-slow-node.md) When to leave a slow node (X6 is still open)
 - [A1](bug-A1-a-watcher-from-further-ahead.md) A watcher that came from a higher revision missed every change
 - [L9](bug-L9-a-winner-that-has-yet-to-speak.md) A healthy voter ended its watch streams
+- [L11](bug-L11-a-stream-behind-thousands-of-calls.md) A watch stream starved behind unanswered calls

@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -503,5 +504,63 @@ func TestHeadersThatAreNeverFinishedEndTheConnection(t *testing.T) {
 		w.WriteHeaders(http2.HeadersFrameParam{StreamID: 1})
 		time.Sleep(time.Minute)
 		w.expect("closed")
+	})
+}
+
+func TestAStreamDoesNotWaitForEveryUnansweredCallBeforeEachMessage(t *testing.T) {
+	const calls, messages = 200, 20
+	events := service{stream: func(call *rpc.Call) error {
+		for range messages {
+			if err := call.SendMsg(noise(100)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}}
+	onWire(t, events, func(w *wire) {
+		w.open(1, unaryPath)
+		w.send(1, framed(60_000))
+		w.open(3, unaryPath) // uses up the connection's window
+		w.send(3, framed(10_000))
+		w.take()
+		for id := uint32(5); id < 5+2*calls; id += 2 {
+			w.open(id, unaryPath)
+			w.send(id, framed(100))
+		}
+		w.take()
+		const stream = 5 + 2*calls
+		w.open(stream, streamPath)
+		w.take()
+		answered := 0
+		for got := []string{}; !slices.Contains(got, fmt.Sprint(stream, " status 0")); got = w.take() {
+			for _, frame := range got {
+				if strings.HasSuffix(frame, " status 0") {
+					answered++
+				}
+			}
+			w.WriteWindowUpdate(0, uint32(len(framed(100))))
+		}
+		if answered > 2*messages {
+			w.t.Errorf("%d calls were answered while the stream sent %d messages", answered, messages)
+		}
+	})
+}
+
+func TestSmallAnswersDoNotEachWaitForAPieceOfALargeStream(t *testing.T) {
+	const calls = 200
+	large := service{stream: func(call *rpc.Call) error { return call.SendMsg(noise(500_000)) }}
+	onWire(t, large, func(w *wire) {
+		w.open(1, streamPath) // uses up the connection's window
+		w.WriteWindowUpdate(1, 1<<20)
+		w.take()
+		for id := uint32(3); id < 3+2*calls; id += 2 {
+			w.open(id, unaryPath)
+			w.send(id, framed(100))
+		}
+		w.take()
+		w.WriteWindowUpdate(0, 200_000)
+		if answered := strings.Count(strings.Join(w.take(), ","), " status 0"); answered != calls {
+			w.t.Errorf("%d of %d calls were answered", answered, calls)
+		}
 	})
 }

@@ -133,7 +133,10 @@ func (c *Call) write(m outgoing) error {
 		if err := c.awaitRoom(); err != nil {
 			return err
 		}
-		c.writeData(&m, min(m.left, c.window, c.conn.room()))
+		n := min(m.left, c.window, c.conn.room())
+		c.writeData(&m, n)
+		c.conn.line.charge(c, n)
+		c.conn.wakeLine()
 	}
 	return nil
 }
@@ -145,7 +148,7 @@ func (c *Call) TryWrite(pieces ...[]byte) bool {
 		return false
 	}
 	defer c.conn.mu.Unlock()
-	if c.ended || c.torn || c.conn.line.Len() > 0 || m.left > min(c.window, c.conn.room()) {
+	if c.ended || c.torn || c.conn.line.first() != nil || m.left > min(c.window, c.conn.room()) {
 		return false
 	}
 	c.writeData(&m, m.left)
@@ -207,7 +210,7 @@ func (c *conn) flushLate() {
 }
 
 // awaitRoom waits until some data may be written. Calls that wait for the
-// connection, and not for a window of their own, are served in order.
+// connection, and not for a window of their own, are served in the line's order.
 func (c *Call) awaitRoom() error {
 	conn := c.conn
 	defer c.leaveLine()
@@ -217,13 +220,16 @@ func (c *Call) awaitRoom() error {
 		}
 		if c.window <= 0 {
 			c.leaveLine()
-		} else if conn.room() > 0 && conn.line.Front() == c.place {
+		} else if conn.room() > 0 && conn.line.first() == c.place {
 			return nil
-		} else if c.place == nil {
-			c.place = conn.line.PushBack(c)
 		}
 		if c.writable == nil {
 			c.writable = make(chan struct{}, 1)
+		}
+		if c.window > 0 && c.place == nil {
+			if c.place = conn.line.of(c).PushBack(c); conn.line.first() == c.place {
+				conn.wakeLine() // in place of one that may have been woken
+			}
 		}
 		// Nothing will make room while the client has yet to see what took it.
 		if flushed {
@@ -236,7 +242,7 @@ func (c *Call) awaitRoom() error {
 
 func (c *Call) leaveLine() {
 	if c.place != nil {
-		c.conn.line.Remove(c.place)
+		c.conn.line.of(c).Remove(c.place)
 		c.place = nil
 		c.conn.wakeLine()
 	}

@@ -1,0 +1,14 @@
+# L11: a watch stream starved behind unanswered calls
+
+**How it showed.** A client had thousands of requests outstanding on a connection that was full. Its watch stream got one response each time that all of them had been answered, so a watch could wait for over a minute. No event was lost.
+
+**Cause.** Calls waited for room in one queue, and a stream went to its back after each message.
+
+**Fix.** Streams and other calls have a queue each, and share the connection's bytes evenly (`rpc/line.go`).
+
+**What would not do.** Taking turns by message. Each small answer would then wait for 128 KiB of a replay.
+
+**Tests.** `TestAStreamDoesNotWaitForEveryUnansweredCallBeforeEachMessage` failed before: all 200 calls were answered while the stream sent 20 messages. `TestSmallAnswersDoNotEachWaitForAPieceOfALargeStream` guards the other side.
+The overload that first showed it was not run again.
+
+**Cost.** Not measured. The order changes only while a connection is full.
