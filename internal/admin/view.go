@@ -91,7 +91,7 @@ func (v *view) lag(f protocol.FollowerStatus) entry.Index {
 func (s *Server) report(v *view) *status.Report {
 	r := &status.Report{
 		Name: v.Name, Version: version.String(), Role: v.role(), NotReady: v.notReady(), Epoch: v.Head.Epoch,
-		Committed: v.state.Revision(), Flushed: v.Head.Tip.Revision, BacklogBytes: v.BacklogBytes,
+		Committed: v.state.Revision(), Flushed: v.Head.Tip.Revision, BacklogBytes: v.BacklogBytes, BucketFailing: v.BucketFailing,
 		Keys: v.state.Keys(), Bytes: v.state.Bytes(), Watchers: v.watches.Watchers, Lagging: v.watches.Lagging,
 		Quota: status.Quota{Bytes: v.Quota.Bytes, KeysBytes: v.Quota.MemoryBytes, Used: v.Quota.Used(v.state), Smallest: v.Smallest},
 		Lags:  map[string]entry.Index{}, Writes: bins(s.writes),

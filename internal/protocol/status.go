@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 )
@@ -49,13 +51,15 @@ type Status struct {
 	// WaitingFor says, if there is no leader, what a takeover lacks.
 	WaitingFor string
 	// HeadLost is a head.Loss while the node is halted by one.
-	HeadLost     error
-	Restoring    bool
-	DiskFailed   bool
-	Last         entry.Position
-	Committed    entry.Index
-	BacklogBytes int64
-	Followers    []FollowerStatus // only at the leader
+	HeadLost error
+	// BucketFailing says that this node leads, and that its puts fail or hang.
+	BucketFailing bool
+	Restoring     bool
+	DiskFailed    bool
+	Last          entry.Position
+	Committed     entry.Index
+	BacklogBytes  int64
+	Followers     []FollowerStatus // only at the leader
 	// Silent names the nodes that this one has heard before, but not within the
 	// leader timeout. They are dead, paused, or cut off from this node.
 	Silent []string
@@ -88,7 +92,7 @@ func (m *Machine) Status() Status {
 	case m.halt != nil:
 		s.HeadLost, s.WaitingFor = m.halt.loss, "an operator, because "+m.halt.loss.Error()
 	case l != nil:
-		s.Leading, s.Standing = l.serving(), l.standing
+		s.Leading, s.Standing, s.BucketFailing = l.serving(), l.standing, l.putsFail()
 		if l.adrift() {
 			s.Leader, s.WaitingFor = "", "the bucket or a quorum: this node may have been deposed"
 		}
@@ -106,4 +110,15 @@ func (m *Machine) Status() Status {
 	s.Serves = s.Leader != "" && m.shown != 0 && !m.departure.wanted
 	s.Ready = s.Serves && (s.Standing == Voting || s.Standing == Spare)
 	return s
+}
+
+// putsFail only tells operators, and so need not be as sure as ailing.
+func (l *leader) putsFail() bool {
+	if p := l.put; p != nil && (p.failures > 2 || l.now >= p.firstSent+l.Patience) {
+		return true
+	}
+	// On a slow link an upload is meant to take its target.
+	return l.ailing() || slices.ContainsFunc(l.uploads, func(u *upload) bool {
+		return u.chunk == nil && (u.failures > 2 || l.now >= u.started+2*l.uploadTarget())
+	})
 }

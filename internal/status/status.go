@@ -58,6 +58,8 @@ type Report struct {
 	Watchers     int64 `json:"watchers"`
 	Lagging      int64 `json:"lagging_watchers"`
 	Quota        Quota `json:"quota"`
+	// BucketFailing, at the leader, says that its puts fail or hang.
+	BucketFailing bool `json:"bucket_failing,omitempty"`
 	// Lags, at the leader, are the entries that each live follower's disk lacks.
 	Lags map[string]entry.Index `json:"lags,omitempty"`
 
@@ -118,6 +120,8 @@ type Cluster struct {
 	// newest in the bucket. If no node answered, the two are equal.
 	Committed int64 `json:"committed"`
 	Flushed   int64 `json:"flushed"`
+	// BucketFailing is the leader's.
+	BucketFailing bool `json:"bucket_failing"`
 	// Oldest is the first revision that a restore can reach.
 	Oldest    int64      `json:"oldest"`
 	Snapshots []Snapshot `json:"snapshots"`
@@ -218,7 +222,7 @@ func (c *Cluster) addReports() {
 	if leader == nil {
 		return
 	}
-	c.Leader, c.Quota = leader.Name, &leader.Quota
+	c.Leader, c.Quota, c.BucketFailing = leader.Name, &leader.Quota, leader.BucketFailing
 	c.node(leader.Name).Lag = new(entry.Index)
 	for name, lag := range leader.Lags {
 		c.node(name).Lag = &lag

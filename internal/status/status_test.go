@@ -75,3 +75,9 @@ func TestTheTableExplainsAPortOnLoopbackAndLeavesOutAPastRecovery(t *testing.T) 
 		t.Errorf("%v\n%s", err, &table)
 	}
 }
+
+func TestTheClusterShowsThatItsLeadersPutsFail(t *testing.T) {
+	if c := Survey(t.Context(), head.Head{}, nil, &Report{Name: "a", Role: Leader, BucketFailing: true}); !c.BucketFailing {
+		t.Errorf("the status is %+v", c)
+	}
+}

@@ -185,3 +185,23 @@ func TestTheLeadersClockCanBeReadInAnOutagePastTheLease(t *testing.T) {
 		heal()
 	})
 }
+
+// The status page shows it.
+func TestALeaderSaysWithinSecondsThatItsPutsFail(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.requestGap = 50 * ms
+	for name, outage := range map[string]fault{"down": bucketOutage, "refusing puts": refusedPuts} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, p, func(w *world) {
+				failing := func() bool { return w.holder().process.replica.Status().BucketFailing }
+				w.afterRenewal()
+				w.expect(!failing(), "it says nothing before")
+				heal := outage(w, nil)
+				w.runFor(8 * second)
+				w.expect(failing(), "it says so")
+				heal()
+				w.until("it says so no longer", func() bool { return !failing() })
+			})
+		})
+	}
+}

@@ -71,6 +71,7 @@ function health(c) {
   if (c.released) return ["warn", "no leader: the lease is released"];
   if (!c.leader) return ["bad", "no leader answers"];
   if (new Date(c.at) - new Date(c.renewed) > c.lease_seconds * 1000) return ["bad", "the leader cannot reach the bucket"];
+  if (c.bucket_failing) return ["warn", "the leader's puts to the bucket fail or hang"];
   if (c.voters.length === 0) return [c.replicas > 1 ? "warn" : "good", "writes confirm through the bucket"];
   if (c.voters.length < c.replicas) return ["warn", `${c.voters.length} of ${c.replicas} voters`];
   return ["good", "healthy"];
