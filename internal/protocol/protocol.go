@@ -263,6 +263,7 @@ func (m *Machine) Superseded() bool { return m.superseded }
 // Receive is the input for a message from another node.
 func (m *Machine) Receive(from head.Member, msg Message) {
 	p := m.peer(from.Name)
+	m.noteProcess(p, from)
 	p.process, p.heard, p.refused = from, m.now, false
 	m.noteAlive(p)
 	if m.halt != nil {

@@ -3,6 +3,8 @@ package sim
 import (
 	"strings"
 	"testing"
+
+	"github.com/cairn-kv/cairn/internal/protocol"
 )
 
 func (w *world) expectAdvice(n *node, says, omits string) {
@@ -37,5 +39,31 @@ func TestNodesAdviseARecoveryOnlyWhenAnEmptyNodeWouldNotDo(t *testing.T) {
 		b.kill()
 		b.disk = disk
 		b.start()
+	})
+}
+
+// A wrong --peer-advertise, or a --name that another process has too, looks like this.
+func TestANodeThatHearsNobodyBesideAWorkingClusterDoesNotBlameTheVoters(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.requestGap = 50 * ms
+	tell(t, p, func(w *world) {
+		n := w.follower()
+		heal := w.isolate(n)
+		w.runFor(6 * second)
+		w.expectAdvice(n, "this node's --peer-advertise", "empty node")
+		heal()
+	})
+}
+
+func TestANodeWarnsOfTwoProcessesThatTakeTurnsUnderOneName(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		leader, first := w.holder().process, w.follower().process
+		log, twin := leader.recordLog(), first.self
+		twin.Incarnation++
+		for _, warns := range []bool{false, true} {
+			leader.do(first.node.index, func() { leader.replica.Receive(twin, &protocol.Stance{}) })
+			w.runFor(second)
+			w.expect(strings.Contains(log.String(), "--name") == warns, "it warns the second time, and not the first")
+		}
 	})
 }
