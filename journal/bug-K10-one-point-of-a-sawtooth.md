@@ -9,3 +9,6 @@ when a starved watcher fell behind the retention of one second, and was rightly 
 limit was, after half as many writes again. The limit on the head now holds for ten samples, and not one.
 
 **Cost.** 20 s more in package `bench`.
+
+**Attacked.** With deletion turned off the test fails: the bucket held at least 67 MB, against a limit of 28. A sound run's lowest sample was 14 MB. So it notices a leak of about a fifth of what is put,
+where the old one noticed anything from a fiftieth to two fifths, by the phase of its one sample.

@@ -10,3 +10,5 @@ This page is about the command alone, and not about what the nodes and the guide
 **Test.** `TestRecoverRefusesWhileAnEmptyNodeUnderTheMissingNameWouldDo` in test/recovery. The original reproductions are of the nodes' advice, and never run the command.
 
 **Cost.** None.
+
+**Attacked.** Read. The test fails with the refusal turned off.

@@ -9,3 +9,5 @@ byte among the values, which a restore no longer reads.
 `TestEmptyNodeGetsPastADamagedChunkUnderLoad`, in which some node must name it.
 
 **Cost.** One more story.
+
+**Attacked.** Read by a second reader. The story with the load no longer requires that the empty node itself names the chunk. The new one does, so together they are as strict.

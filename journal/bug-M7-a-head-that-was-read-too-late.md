@@ -7,3 +7,5 @@
 **Fix.** The followers are kept from the bucket until the head has been read, and the test checks whose head it is. Its leader timeout is a second, so that the leader is still the same at the pause.
 
 **Cost.** None.
+
+**Attacked.** Read by a second reader. It only adds a check, and is as strict.

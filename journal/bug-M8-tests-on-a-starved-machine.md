@@ -17,3 +17,6 @@ These were left as they are. Each needs a stall of a second or more at one momen
 `TestWhatWasGivenUpNeverComesBack`, `TestOldDisksAreHarmless` and `TestALargeDeletionTakesOneRevisionOnEveryNode`.
 
 **Cost.** A node whose port really is another's takes ten seconds to say so.
+
+**Attacked.** Read by a second reader: no assertion was loosened. With a leader that waits for a put inside its step, `TestSlowBucketHoldsUpNoWrite...` still fails at the longer timeout.
+A stall of under 1.5 s is now seen only by `-full`.

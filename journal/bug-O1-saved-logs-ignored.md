@@ -9,3 +9,5 @@
 **Test.** `TestSavedLogsAreKeptThoughTheHeadHasBeenPutBack` in test/recovery. The original reproduction passes.
 
 **Cost.** One more listing in a recovery.
+
+**Attacked.** Read, with saved logs from before a recovery in mind: those do not pass through the tip. The test fails with the saved tail ignored.

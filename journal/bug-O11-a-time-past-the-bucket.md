@@ -11,3 +11,6 @@ A time in the future is refused too, and one past the tip of a head that was rol
 **Tests.** `TestRestoreRefusesATimeThatTheBucketMayNotReach` in internal/archive, and `TestARestoreToATimeRefusesUnlessTheBucketHasAllThatWasConfirmedByThen` in test/recovery. The original reproduction passes.
 
 **Cost.** A restore to the present of an idle cluster waits up to a third of a lease. The head has one more field.
+
+**Attacked.** A `flushed` from a clock that was ahead stayed in the head for as long as later leaders were busy, and vouched for times that the bucket lacked. It now counts only if it is not after `written`.
+The test in test/recovery fails if a leader with a backlog notes the time too.

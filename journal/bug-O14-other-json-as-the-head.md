@@ -9,3 +9,5 @@
 **Test.** `TestJSONWithoutTheEnvelopeIsDamageAndNotAnotherVersion` in internal/head. The original reproduction passes.
 
 **Cost.** None.
+
+**Attacked.** Read. The test fails with the fix reverted.

@@ -9,3 +9,5 @@
 **Test.** `TestOnlyAWholeListingPassesForOne` in internal/bucket/s3. The original reproduction passes.
 
 **Cost.** A store that leaves `IsTruncated` out of its listings cannot be used.
+
+**Attacked.** Read. The test, which also has a listing that is cut short, fails with the fix reverted.

@@ -16,3 +16,7 @@ if it never jumped. Before, it had a fixed 10^13. No fixed distance can be had t
 which used to require that the revision stays and now requires that watchers list again. The three original reproductions pass.
 
 **Cost.** Every watcher lists again after a move, in or out. Revisions after one have 14 digits. `etcdutl snapshot status` no longer shows the revision at which a file was saved.
+
+**Attacked.** The old rule was put back for a restore, a recovery, an import and a file for etcd in turn. Each time one of the two in-process tests failed, and for the last two the round trip did too.
+The changed tests are as strict. A search found no loop or encoding that needs small revisions, and test/compat/kubernetes passes on a build whose first revision has 14 digits.
+A clock that is behind, or a source that overtakes its restore, left a watcher silent: that is [A1](bug-A1-a-watcher-from-further-ahead.md).

@@ -10,3 +10,5 @@ every recorded node is accounted for and some log or clean stop bears witness to
 **Test.** `TestARebuildWarnsOfALossIfTheNodesMayHaveRunSinceTheyLastSaidAnything` in internal/recovery, and its converse. The original reproduction passes.
 
 **Cost.** A follower that merely lagged behind the bucket when it halted now draws the warning too.
+
+**Attacked.** Read. The test fails if every saved log counts as current.

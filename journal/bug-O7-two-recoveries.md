@@ -9,3 +9,5 @@
 **Test.** `TestARecoveryThatLosesToAnotherFails` in internal/archive. The original reproduction passes.
 
 **Cost.** None.
+
+**Attacked.** Read. A put that landed, but whose jump has already left the history, is reported as lost, which errs on the safe side. The test fails with the fix reverted.

@@ -14,3 +14,6 @@ Otherwise it saves the entries under `logs/` in the bucket. At first it only war
 **Tests.** `TestACopyThatHasRunAheadOfADiskIsNotItsBucket` in internal/archive, and `TestALogThatACopyOfTheBucketDisplacesIsSetAside` in test/recovery, and `TestALogThatCannotBeSetAsideOnTheDiskIsSavedInTheBucket` in internal/node. The original reproduction passes.
 
 **Cost.** A start under another leader than the disk last saw reads up to three chunks, and may write the unflushed entries once more. A data directory has a new folder.
+
+**Attacked.** A disk with no room to set the log aside still lost it: mended, as above. `TestNodesKilledWithReallyFullDisksKeepEveryPromise` and the original reproduction pass after that.
+The way back from a log that was saved in the wrong bucket is tested only as far as a recovery finding it. The test of the lineage fails with the check turned off.

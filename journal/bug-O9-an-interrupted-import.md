@@ -9,3 +9,5 @@
 **Test.** `TestARebuildMakesNoClusterOfAnInterruptedImport` in internal/archive. The original reproduction passes.
 
 **Cost.** None.
+
+**Attacked.** Read, for an import that is interrupted after its snapshot's meta: a rebuild then keeps that snapshot. The test fails with the refusal reverted.
