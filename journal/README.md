@@ -255,3 +255,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [L8](bug-L8-healthy-in-an-outage.md) The status page said "healthy" in an outage
 - [L10](bug-L10-a-wrong-address-or-name.md) Misleading advice for a wrong --peer-advertise or a duplicate --name
 - [L12](bug-L12-the-last-batch.md) Damage to the last batch passed for a tear (narrowed, and still open)
+- [L0](bug-L0-the-later-work.md) What the later work had found
