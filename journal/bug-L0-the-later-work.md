@@ -21,6 +21,9 @@ Commit 58e2cc4 holds later work that CI refused. We read its journal, its change
 | Damage to a log's last batch loses a write unnoticed | Narrowed to power losses, and **open**: [L12](bug-L12-the-last-batch.md). |
 | A watch that arrives without a leader is refused | Does not apply. Its test is our `TestAWatchThatNoLeaderVouchesForIsAskedForAgain`, renamed. |
 | Without TLS, a token goes to an address that the proxy discovered | True, and left. By the code, calls go there only once it has given the ids of the cluster and the member, which stops a mistake. Only TLS stops an impostor, at a configured address too. |
+| The certificate of a deleted user can use leases | Grants and `Resolve` were closed by [S8](bug-S8-leases-for-those-who-are-shut-out.md). The rest is as in etcd, and was left. |
+| A leader that stays cut off goes on from a head that is put back | Covered by [R1](bug-R1-a-head-that-is-put-back.md) and its stories. |
+| One nonce that is used at every revision slows the search for other ids | True by the code, and left as speed work. It costs at most 8,192 probes for each segment searched, and changes no answer. |
 | A late put damages a snapshot whose values were packed since | Does not apply. Values are not packed here. |
 | Writes that reach a node before its first restore crash it | Does not apply. That was in prefetching, which is not here. |
 

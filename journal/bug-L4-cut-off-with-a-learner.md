@@ -13,5 +13,6 @@
 **What would not do.** Never choosing voters from a minority. A leader cannot tell a node that is cut off from one that was replaced long ago.
 
 **Tests.** `TestALeaderThatIsCutOffWithALearnerLeavesTheVotersToTheMajority` and `TestAMinorityThatHasAllTheVotesGivesThemUp`, in `test/sim`, failed before. Each rule has a planted mistake.
+With this, L5, L6 and L7, seeds 77,000,001 to 77,050,000 passed.
 
 **Cost.** When most nodes really have died, writes confirm through the bucket for up to three seconds longer.
