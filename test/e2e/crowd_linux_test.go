@@ -104,7 +104,7 @@ func TestACrowdOfClientsRecoversFromTheLeadersDeath(t *testing.T) {
 	pin(t, leader.PID(), &core)
 	// The stock client is back at its rate within one window.
 	for i := range 6 {
-		if writes := measure(fmt.Sprint(time.Duration(i)*window, " after")); i >= 2 && writes < int64(crowd*window/every)*3/4 {
+		if writes := measure(fmt.Sprint(time.Duration(i)*window, " after")); i >= 1 && writes < int64(crowd*window/every)*3/4 {
 			t.Error("it has not recovered")
 		}
 	}
