@@ -19,9 +19,9 @@ took, up to 8 s. A connection has 10 s to open, and one that is open is not dial
 | stock | 1,500, as from the first second | 0 |
 | package, before | 388 | 2,299 |
 | with `reported` and `left_behind` as they were | 0 | 2,083 |
-| with those held back too, three runs | 1,510, 1,500 and 484 | 0, 0 and 83 |
+| with those held back too, five runs | 1,510, 1,500, 484, 1,524 and 1,253 | 0, 0, 83, 0 and 70 |
 
-So it now recovers more often than not, but after half a minute. It also still falters under a load that the stock client carries, before any death. We infer that heartbeats, and a view for
+So it now recovers more often than not, but after 15 to 40 s. It also still falters under a load that the stock client carries, before any death. We infer that heartbeats, and a view for
 every client at each change, cost the nodes too much, and that the first wave of departures is still too dear. Next to try: leave a node without closing its connection, and encode a view once.
 
 **Tests.** `TestANodeThatOnlyTricklesIsLeftWhileAnotherAnswers`, and the last three of `internal/failover/liveness_test.go`. The original reproduction of X8 passes. That of X6 passes on a machine with

@@ -169,6 +169,15 @@ func TestANodeWhoseDataIsStaleIsLeftUntilItCatchesUp(t *testing.T) {
 	r.awaitReady(3)
 }
 
+func TestANodeThatLacksTheBucketIsNotReady(t *testing.T) {
+	var lacks atomic.Bool
+	r := newRig(t, etcdapi.Options{LacksBucket: lacks.Load})
+	lacks.Store(true)
+	r.awaitReady(0)
+	lacks.Store(false)
+	r.awaitReady(3)
+}
+
 // The views are those of a leader that is cut off from its peers, and of the two that replace it.
 func TestClientsOfALeaderThatIsCutOffMoveOnceAndOnlyToItsSuccessor(t *testing.T) {
 	members := func(silent ...uint64) (all []extension.Member) {

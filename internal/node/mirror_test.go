@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"log/slog"
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -81,6 +82,14 @@ func TestAReadOnlyNodeDoesNotStartOnAHeadThatWasRolledBack(t *testing.T) {
 	old.flush()
 	if _, err := b.parts.mirror(t.Context()); !errors.Is(err, head.RolledBack) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAReadOnlyNodeTellsClientsWhatItIs(t *testing.T) {
+	b := newBranch(t)
+	b.parts.clientAddr = new(net.TCPAddr)
+	if !b.startMirror().Cluster().ReadOnly {
+		t.Error("it passes for a member")
 	}
 }
 

@@ -1,10 +1,14 @@
 package proxy_test
 
 import (
+	"context"
 	"fmt"
+	"io"
+	"net"
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,4 +141,51 @@ func TestStreamsThatTakeTurnsAtTheProxysMemoryMissNothing(t *testing.T) {
 	}
 	_, err = writer.Delete(t.Context(), "k", clientv3.WithPrefix())
 	must(t, err)
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+// A stream moves one window in each round trip. Here that trip never ends: once the events begin, the node hears no more.
+func TestAWatcherGetsMegabytesThroughAProxyInOneRoundTrip(t *testing.T) {
+	const puts, valueBytes = 30, 100 << 10
+	node := apitest.NewNode(t)
+	_, address := node.Serve(t, node, etcdapi.Options{})
+	writer := dial(t, clientv3.Config{}, address)
+	for range puts {
+		_, err := writer.Put(t.Context(), "key", strings.Repeat("x", valueBytes))
+		must(t, err)
+	}
+	relay, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer relay.Close()
+	go func() {
+		for near, err := relay.Accept(); err == nil; near, err = relay.Accept() {
+			far, err := net.Dial("tcp", address)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			context.AfterFunc(t.Context(), func() { near.Close(); far.Close() })
+			var received atomic.Int64
+			go io.Copy(writerFunc(func(p []byte) (int, error) { received.Add(int64(len(p))); return near.Write(p) }), far)
+			go io.Copy(writerFunc(func(p []byte) (int, error) {
+				if received.Load() > valueBytes {
+					relay.Close()
+					return len(p), nil
+				}
+				return far.Write(p)
+			}), near)
+		}
+	}()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	watch := dial(t, clientv3.Config{}, start(t, proxy.Config{Endpoints: []string{relay.Addr().String()}})).Watch(ctx, "key", clientv3.WithRev(2))
+	for seen := 0; seen < puts; {
+		response, ok := <-watch
+		if seen += len(response.Events); !ok {
+			t.Fatalf("it got %d events of %d", seen, puts)
+		}
+	}
 }
