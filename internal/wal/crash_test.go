@@ -252,3 +252,51 @@ func TestReplaceIsTheWayBackFromAFullOrFailingDisk(t *testing.T) {
 		}
 	}
 }
+
+// Entries that compress this well fill no segment, so only their size in memory has the base stored.
+func TestACrashWhileTheBaseIsStoredLosesNothingSynced(t *testing.T) {
+	for _, prepared := range []bool{true, false} {
+		for at, struck := 0, true; struck; at++ {
+			tr := newTrial(t, 1)
+			must(t, tr.log.Prepare())
+			hasStruck := tr.failFrom(at, 1<<30, errPowerLost)
+			for range 12 {
+				old := tr.outcomes[0]
+				entries := []*entry.Entry{entry.Next(old.last(), 1, entry.Stamp{}, entry.Body{Effects: make([]byte, segmentBytes)})}
+				tr.outcomes = append(tr.outcomes, old.then(entries))
+				if tr.settle(tr.log.Append(entries)) != nil {
+					break
+				}
+				tr.trimmed = old.last().Index
+				if must(t, tr.log.Trim(tr.trimmed)); prepared {
+					_ = tr.log.Prepare()
+				}
+			}
+			struck = hasStruck()
+			tr.fs.Inject(nil)
+			tr.fs.Crash(rand.New(rand.NewPCG(1, uint64(at))))
+			if tr.mustOpen(); !struck && tr.found.Base == entry.Origin {
+				t.Fatal("no base was stored")
+			}
+		}
+	}
+}
+
+// A log that is taken for gone ends its node.
+func TestAFullOrFailingDiskIsNotTakenForADeletedLog(t *testing.T) {
+	for seed := range uint64(20) {
+		tr := newTrial(t, seed)
+		for range 20 {
+			tr.failFrom(tr.rand.IntN(30), 1+tr.rand.IntN(3), []error{syscall.ENOSPC, syscall.EIO}[seed%2])
+			for i := 0; i < 15 && tr.step() == nil; i++ {
+				must(t, tr.log.Check())
+			}
+			tr.fs.Inject(nil)
+			if must(t, tr.log.Check()); len(tr.outcomes) > 1 {
+				must(t, errors.Join(tr.replace(), tr.log.Check()))
+			}
+			tr.fs.Crash(tr.rand)
+			tr.mustOpen()
+		}
+	}
+}
