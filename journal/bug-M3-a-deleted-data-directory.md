@@ -12,3 +12,8 @@ Writing the log afresh in place was turned down, since the directory may by then
 The stories on real small disks now kill each node before they unmount its disk at the end.
 
 **Cost.** Ten listings of a small directory a second. For up to about 100 ms after the deletion the node still acknowledges; it counts as a lost disk from the deletion on.
+
+**Attacked.** One hole, now fixed: a leader whose directory was deleted during an outage of the bucket stepped down at once, nobody could take over, and linearizable reads stopped on every node.
+It now stops being ready at once, but leaves only when a probe of the bucket succeeds (`TestReadsGoOnIfTheLeadersDataDirectoryIsDeletedDuringAnOutage`).
+No confirmed write was lost when the directory of a lone node, or all three at once, were deleted under load, also during an outage. `Check` never took a log for gone beside
+`Prepare` and `Replace` on real files, nor on a full or failing disk (`TestAFullOrFailingDiskIsNotTakenForADeletedLog`).

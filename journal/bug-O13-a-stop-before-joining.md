@@ -9,3 +9,5 @@
 **Test.** `TestAStopBeforeJoiningIsNotCleanIfTheClusterMayNeedTheDisk` in `test/e2e`. The original reproduction passes.
 
 **Cost.** Such a stop may take 5 s longer. While the bucket is down, a node that had left cleanly gives the error too, since it cannot tell.
+
+**Attacked.** One hole, now fixed: a failure before the log was open, as after ten seconds of waiting for the peer port, was still dropped if a signal had come (`TestAStopIsNotCleanIfTheNodeCouldNotEvenReadItsLog`).

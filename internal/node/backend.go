@@ -39,7 +39,7 @@ func (m *member) await(ctx context.Context, call *replica.Call) error {
 		return nil
 	case <-ctx.Done():
 	}
-	if err := m.doAndWait(func() error { return m.replica.Cancel(call) }); err != nil {
+	if err := m.doAndWaitUntil(time.After(stuckAfter), func() error { return m.replica.Cancel(call) }); err != nil {
 		return fmt.Errorf("%w: %w", err, ctx.Err())
 	}
 	return nil

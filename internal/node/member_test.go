@@ -8,8 +8,12 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
@@ -18,6 +22,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/peer"
 	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/replica"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -47,6 +52,28 @@ func TestACallThatOutlivesItsMemberEnds(t *testing.T) {
 	stop()
 	m.run(stopped)
 	if _, err := m.Submit(stopped, store.Proposal{Command: store.Command{Kind: store.KindCompact}}); !errors.Is(err, store.ErrUnknown) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestACallEndsAfterItsDeadlineThoughNoStepDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &member{stepping: true}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := m.await(ctx, replica.NewWrite(store.Proposal{})); !errors.Is(err, store.ErrUnknown) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+// It may have waited ten seconds for its port.
+func TestAStopIsNotCleanIfTheNodeCouldNotEvenReadItsLog(t *testing.T) {
+	m := joinAlone(t) // which has locked the directory
+	defer m.log.Close()
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	if _, err := m.join(stopped); !errors.Is(err, errNotLeft) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -105,10 +132,19 @@ func TestEveryHealthCheckFailsWhileNoStepEnds(t *testing.T) {
 		}
 	}
 	await(true)
+	patient, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	watch, err := pb.NewWatchClient(conn).Watch(clientv3.WithRequireLeader(patient), grpc.WaitForReady(true))
+	if err != nil {
+		t.Fatal(err)
+	}
 	stuck, release := context.WithCancel(ctx)
 	defer release()
 	tasks.Go(func() { r.(*member).do(func() { <-stuck.Done() }) })
 	await(false)
+	if _, err := watch.Recv(); !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+		t.Errorf("a watch that requires a leader ended with %v", err)
+	}
 	release()
 	await(true)
 }

@@ -243,6 +243,28 @@ func TestANodeWhoseDataDirectoryIsDeletedLeavesTheVotersAndStops(t *testing.T) {
 }
 
 // The exit status is all that tells a script whether it may throw the disk away.
+func TestReadsGoOnIfTheLeadersDataDirectoryIsDeletedDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Nodes: 3, Flags: []string{"--lease", "5m", "--leader-timeout", "5s"}})
+	ctx := clustertest.Context(t)
+	n, err := c.Leader(ctx)
+	must(t, err)
+	must(t, c.Emulator().Set(ctx, emulator.Settings{FailureRate: 1}))
+	n.MayExit()
+	must(t, os.Rename(n.DataDir, n.DataDir+".deleted"))
+	must(t, cluster.Await(ctx, "it to notice, and to be no longer ready", func(ctx context.Context) error {
+		if _, err := n.Get(ctx, "/readyz"); err == nil || !strings.Contains(n.Log(), "the local log is gone") {
+			return errors.New("it has not")
+		}
+		return nil
+	}))
+	must(t, errorOf(clustertest.Client(t, c.Others(n)[0].ClientAddress).Get(ctx, "key")))
+	must(t, c.Emulator().Set(ctx, emulator.Settings{}))
+	if err := n.AwaitExit(clustertest.Context(t)); err == nil || n.Running() {
+		t.Fatalf("the node should have exited with an error once the bucket was back: %v", err)
+	}
+}
+
 func TestAStopBeforeJoiningIsNotCleanIfTheClusterMayNeedTheDisk(t *testing.T) {
 	t.Parallel()
 	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 3}), clustertest.Context(t)
