@@ -18,3 +18,6 @@ In 50,000 more seeds no write starved. One, 8313724, failed the check of memory,
 of parked writes, which were far within their own bound of `WindowBytes`. That check is unchanged.
 
 **Cost.** A map entry for each write that waits, and for one of them a second copy of the values that it needs, 64 MiB at most.
+
+**Attacked.** Seed 8313724 failed with "out of memory", as it did before this fix. The simulation's model was wrong: 14 writes whose values had been loaded waited for a full backlog, with 62 KB of
+a window of 16 MiB, for which the model allowed nothing. The check now leaves out what only such writes hold, only while the backlog is full, and one window at most. Every other byte counts as before.

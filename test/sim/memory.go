@@ -20,6 +20,10 @@ const memoryInterval = 500 * ms
 func (w *world) checkMemory() {
 	for _, p := range w.processes() {
 		held, uploading := reachableBytes(p.replica), p.uploadingBytes()
+		if held+uploading > w.memoryBytes && p.replica.Route().Queueing {
+			// Writes whose values have been loaded wait for room in the backlog, in a window of their own.
+			held = max(reachableBytes(p.replica, loadedWrites(p.replica)...), held-w.config.WindowBytes)
+		}
 		if held+uploading > w.memoryBytes {
 			w.fail("out of memory: beside its live keys %v holds %d bytes of records and %d of uploads, and has room for %d",
 				p.self, held, uploading, w.memoryBytes)
@@ -53,9 +57,12 @@ var uncounted = []reflect.Type{
 
 // reachableBytes adds up the byte slices that r keeps alive, counting each byte
 // once. It follows r's pointers, because the mistakes to be found are in the very
-// sums that r keeps of its memory.
-func reachableBytes(r *replica.Replica) (bytes int64) {
+// sums that r keeps of its memory. It does not follow those that are to be left out.
+func reachableBytes(r *replica.Replica, leftOut ...pointer) (bytes int64) {
 	m := memoryWalk{seen: map[pointer]bool{}}
+	for _, p := range leftOut {
+		m.seen[p] = true
+	}
 	m.walk(reflect.ValueOf(r))
 	slices.SortFunc(m.spans, func(a, b span) int { return cmp.Compare(a.start, b.start) })
 	var end uintptr
@@ -65,6 +72,13 @@ func reachableBytes(r *replica.Replica) (bytes int64) {
 		}
 	}
 	return bytes
+}
+
+func loadedWrites(r *replica.Replica) (writes []pointer) {
+	for _, write := range reflect.ValueOf(r).Elem().FieldByName("loaded").Seq2() {
+		writes = append(writes, pointer{write.Pointer(), write.Type()})
+	}
+	return writes
 }
 
 type memoryWalk struct {
