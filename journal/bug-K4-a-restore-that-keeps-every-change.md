@@ -13,3 +13,6 @@ At 3,000 writes a second the steps take 27 MB a minute.
 **Test.** `TestARunOfFewKeysDoesNotGrowWithTheirChanges` in `internal/store`. Both original reproductions pass.
 
 **Cost.** 64 bytes and two allocations for each key that changes during a restore.
+
+**Attacked.** What remains can go on for as long as the writes do: in the simulation a follower with a full store and a slow link was still restoring after five minutes.
+`TestAFollowerWithNoRoomForTheWritesOfItsRestoreCatchesUpInTheEnd` in `test/sim` shows it, and is marked as expected to fail. A fix needs the disk for the run, or the old state given up, and was not tried.

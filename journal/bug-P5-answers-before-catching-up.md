@@ -11,3 +11,6 @@ A read-only node has no such read, and is unchanged.
 **Tests.** `TestANodeWithAnEmptyDiskAnswersNothingUntilItHasCaughtUp` in `test/e2e` is the original reproduction with a fifth of the data. The original passes too.
 
 **Cost.** A node serves one round trip later after a start, plus the time to fetch the backlog from the leader.
+
+**Attacked,** with real processes. While a node caught up over a link of 1 MB/s, the leader was killed, or the bucket failed, or the node's link to the leader was cut for 2 s.
+Each time it came to serve, and had the confirmed revision. Nothing cancels its first read, and that is sent again like any other.

@@ -11,3 +11,6 @@ is the 1,025th, and the next takes its place, so the list stays bounded. The for
 where that checked its length and its last. The original reproduction passes.
 
 **Cost.** One more write of the manifest at a start, on a disk that has had over 1,024.
+
+**Attacked,** by reading. The change only forgets other incarnations than before, and adds none, so it cannot make a disk vouch for entries that it lacks. A process whose `Join` failed acknowledges nothing
+until a `Replace` has stored the list. The replaced test is stricter than the old one.

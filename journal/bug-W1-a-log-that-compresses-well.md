@@ -10,3 +10,6 @@ was stored, and at most that much more. Ending segments early was turned down: i
 **Test.** `TestAKilledLogGivesBackLittleOfWhatWasTrimmedHoweverWellThatCompressed` in `internal/wal`. The original reproduction passes.
 
 **Cost.** Two syncs for each 32 MiB, beside the appends. A start still decompresses the trimmed entries of a segment, a batch at a time. The format is unchanged.
+
+**Attacked.** The power was cut at every operation while `Append` or `Prepare` stores the base, and nothing synced was lost (`TestACrashWhileTheBaseIsStoredLosesNothingSynced`).
+The two also ran side by side on real files under the race detector.

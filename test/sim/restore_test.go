@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // smallNodePlan has the limits of a node of 1 GiB, with 50 MB of keys, divided by a scale.
@@ -51,6 +52,31 @@ func TestAFollowerWithNoRoomForTheWritesOfItsRestoreRestoresAgain(t *testing.T) 
 		w.until("a restore ends", func() bool { return away.shown != first })
 		w.expect(strings.Contains(log.String(), "restoring again"), "it has dropped the writes rather than hold a third copy of the data")
 		w.expect(away.replica.Status().Restoring, "it shows what it has restored, so as to free the state before")
+		away.replica.Quota = store.Quota{}
+	})
+}
+
+// As above, but the link stays slow.
+func TestAFollowerWithNoRoomForTheWritesOfItsRestoreCatchesUpInTheEnd(t *testing.T) {
+	known.Bug(t, "K4", "no progress in .*it is still restoring")
+	const scale = 2048
+	p := smallNodePlan(scale)
+	p.config.RecentBytes /= 16
+	tell(t, p, func(w *world) {
+		w.runFor(10 * second)
+		away := w.follower().process
+		away.replica.Quota = store.Quota{MemoryBytes: away.shown.MemoryBytes()}
+		away.pause()
+		away.node.limitBucketLink(15_000_000 / scale)
+		w.runFor(10 * second)
+		away.resume()
+		w.until("it is restoring", func() bool { return away.replica.Status().Restoring })
+		w.await(5*mendLimit, func() string {
+			if away.replica.Status().Restoring {
+				return "it is still restoring"
+			}
+			return ""
+		})
 		away.replica.Quota = store.Quota{}
 	})
 }
