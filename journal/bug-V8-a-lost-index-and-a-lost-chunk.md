@@ -13,3 +13,7 @@ The original reproduction passes.
 
 **Cost.** Indexes may list a gap, within the same version as [V1](bug-V1-a-value-is-known-by-its-key.md). If the lost chunk began an epoch, sound chunks of the lost index
 before it are unreadable too, as they were. Errors name the gap, whose name ends in `.e0`, and so give the last entry of the object to look for.
+
+**Attacked.** It broke. Rebuilt indexes can name an attempt at a chunk that no head had named, in place of a lost chunk and its sound neighbour. If the keeper had already listed that attempt as garbage it
+deleted it, and later the neighbour. It now lists the bucket afresh after a rebuild: `TestAChunkThatRebuiltIndexesNameIsNotDeletedAsTheGarbageThatItWas`.
+A delete that was already on its way can still land. Both earlier tests fail without their fix.

@@ -204,6 +204,27 @@ func TestAGapIsNotFilledByGuessingAndClosesWhenItsChunkIsBack(t *testing.T) {
 	l.wantReadable()
 }
 
+// An attempt at a chunk that no head named is garbage, until it is all that is left of its entries.
+func TestAChunkThatRebuiltIndexesNameIsNotDeletedAsTheGarbageThatItWas(t *testing.T) {
+	l := newLeader(t, small, Policy{FoldChunks: 4, DeleteGrace: 30 * time.Second})
+	l.run(10, 4)
+	chunks := must(l.reader().AllChunks(l.ctx, l.head.Manifest))
+	after, lost := chunks[1].After, chunks[2]
+	must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, after, l.records[after.Index:lost.Last.Index-1]))
+	l.takeOver()
+	l.run(1, 1) // which lists the bucket
+
+	index := IndexName(must(l.reader().indexes(l.ctx, l.head.Manifest))[0])
+	l.replace(ChunkName(lost), nil)
+	l.replace(index, nil)
+	l.archive.tables = l.reader().tables
+	l.archive.ReportDamage(index)
+	l.run(90, 1)
+	if err := l.readHistory(l.reader(), l.head.Manifest, after.Revision+1, chunks[1].Last.Revision); err != nil {
+		t.Fatalf("a chunk that was sound is gone: %v", err)
+	}
+}
+
 // rewriteSnapshot writes the second one again, with every key changed by spoil.
 func (l *leader) rewriteSnapshot(spoil func(*entry.KeyValue)) string {
 	s := l.head.Snapshots[1]
