@@ -15,3 +15,10 @@ only moves the trouble, since a client that stalls is waited for too.
 16 and 48 s behind. Both original cases pass.
 
 **Cost.** A client that changes its pace starts a new pass, which reads ahead again. With several such clients of different speeds, that can happen every few seconds.
+
+**Attacked.** It broke. A client that read 1.15 or 1.35 times as fast as the writes was taken for one that cannot catch up, waited behind a slower one at each review, and fell behind for good.
+Among 30 clients of mixed speeds so did most that could have caught up: the slow ones that a trailing pass had not waited for kept coming back. Moving a client only if another suffered cured the first case alone.
+Now a pass is left alone if it outruns the writes by a sixteenth, and a client is judged by the time that its own responses took. One that cannot be judged, since a trailing pass has yet to reach it, is tried again
+after 2, 8, 32 and then every 128 s. In eight random mixes of 30 clients, with stalls, from memory and from the bucket, every client that could catch up had done so or was gaining after five minutes, and none missed or repeated an event.
+`TestAWatcherThatGainsSlowlyIsNotHeldBackByOneThatCanNeverCatchUp` and `TestWatchersThatCanCatchUpDoSoAmongManyThatCannot` fail without that.
+The cost is that a fast client goes at the speed of one that gains slowly, if they share a pass: one was over a minute behind in those mixes. A failover of 50,000 watchers was not run.

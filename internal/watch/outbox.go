@@ -69,6 +69,8 @@ type outbox struct {
 	queued, sent int64
 	// sendingSince is when the response being sent was begun; zero if none is.
 	sendingSince time.Time
+	// busy is how long the earlier ones took in all.
+	busy time.Duration
 	// parked are watchers that found the outbox full. They cost no buffer.
 	parked []*watcher
 	// awaitsMemory says that it was refused some, and borrowed is what it has from the reserves.
@@ -161,7 +163,7 @@ func (s *Stream) finish() {
 	defer s.mu.Unlock()
 	s.credit(r.bytes)
 	*r = Response{}
-	s.sendingSince = time.Time{}
+	s.busy, s.sendingSince = s.timeSending(), time.Time{}
 	if s.done++; s.done < len(s.batch) {
 		s.sendingSince = time.Now()
 	} else if len(s.parked) > 0 {
@@ -242,6 +244,14 @@ func (s *Stream) park(w *watcher) {
 }
 
 // The methods below need the stream's lock.
+
+// timeSending returns how long the stream has spent on sending since it was opened.
+func (s *Stream) timeSending() time.Duration {
+	if s.sendingSince.IsZero() {
+		return s.busy
+	}
+	return s.busy + time.Since(s.sendingSince)
+}
 
 // push queues a response without events.
 func (s *Stream) push(r Response) {

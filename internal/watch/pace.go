@@ -76,33 +76,58 @@ func (a accounts) await(ctx context.Context, s *Stream, p pace) bool {
 	return ctx.Err() == nil
 }
 
-// reviewInterval is the least time over which a pass judges whether it is gaining on the present.
-const reviewInterval = 4 * patience
+const (
+	// reviewInterval is the least time over which a pass judges whether it is gaining on the present.
+	reviewInterval = 4 * patience
+	// To gain is to outrun the writes by one part in gainDivisor.
+	gainDivisor = 16
+	// trailMax bounds a trail's term.
+	trailMax = 64 * reviewInterval
+)
+
+// A trail says how long a trailing watcher may get nothing before it is tried among faster ones again.
+// Each trial that fails holds those back, so the term grows until the watcher is live.
+type trail struct {
+	since time.Time
+	term  time.Duration
+}
 
 // A stretch is what a pass has done since its last review.
 type stretch struct {
 	began         time.Time
 	next, present int64 // the pass's and the history's revisions then
 	waited        time.Duration
-	waitedFor     map[*Stream]bool
+	sending       map[*Stream]time.Duration // each one's timeSending then, or when it was first waited for
+}
+
+func (s stretch) note(stream *Stream) {
+	if _, noted := s.sending[stream]; !noted {
+		stream.mu.Lock()
+		defer stream.mu.Unlock()
+		s.sending[stream] = stream.timeSending()
+	}
 }
 
 func (p *pass) beginStretch() {
-	p.stretch = stretch{began: time.Now(), next: p.next, present: p.hub.history.Current().Revision(), waitedFor: map[*Stream]bool{}}
+	p.stretch = stretch{began: time.Now(), next: p.next, present: p.hub.history.Current().Revision(), sending: map[*Stream]time.Duration{}}
+	for w := range p.members {
+		p.stretch.note(w.stream)
+	}
 }
 
 // await is accounts.await, on the record of the stretch.
 func (p *pass) await(ctx context.Context, s *Stream) bool {
+	p.stretch.note(s)
 	began := time.Now()
 	worthIt := p.accounts.await(ctx, s, p.pace)
 	p.stretch.waited += time.Since(began)
-	p.stretch.waitedFor[s] = true
 	return worthIt
 }
 
 // review parts the clients that keep a pass from gaining on the present from those that they hold back.
 // The first belong in a trailing pass, and the others in any but that. So every other pass comes to an end,
-// and makes room for the watchers that wait for one.
+// and makes room for the watchers that wait for one. A client is judged by the time that its own responses
+// took, and not by whether it was waited for: only the slowest of a pass is, however slow the rest are.
 func (p *pass) review() {
 	s := p.stretch
 	took := time.Since(s.began)
@@ -110,15 +135,20 @@ func (p *pass) review() {
 		return
 	}
 	p.beginStretch()
-	read, written := p.next-s.next, p.stretch.present-s.present
-	if s.waited < took/2 || 2*read >= 3*written {
+	written := p.stretch.present - s.present
+	toGain := written + written/gainDivisor
+	if s.waited < took/2 || p.next-s.next > toGain {
 		return
 	}
 	for _, m := range p.members {
-		switch holdsBack := s.waitedFor[m.stream]; {
-		case holdsBack && p.pace != trailing:
-			m.pace = trailing
-		case !holdsBack && p.pace == trailing:
+		before, noted := s.sending[m.stream]
+		read, sending := p.next-max(m.from, s.next), p.stretch.sending[m.stream]-before
+		judged := noted && read > 0
+		tooSlow := judged && float64(read)*took.Seconds() <= float64(toGain)*sending.Seconds()
+		switch {
+		case tooSlow && p.pace != trailing:
+			m.pace, m.trail = trailing, trail{time.Now(), min(max(reviewInterval, 4*m.trail.term), trailMax)}
+		case !tooSlow && p.pace == trailing && (judged || time.Since(m.trail.since) >= m.trail.term):
 			m.pace = slow
 		default:
 			continue
