@@ -11,3 +11,6 @@
 **Cost.** After five misses a pass reads the next 32,768 revisions twice, and its watchers wait meanwhile.
 
 **Not mended.** A node with no room in its cache cannot keep what it looks ahead for, and its replay of such chunks is still slow. The README lists that.
+
+**Attacked.** Its test fails without the fix. With no room in the cache the same replay makes about 470 revisions a second.
+`TestAReplayOutrunsTheWritesThoughItsChunksOmitPreviousValuesAndTheCacheHasNoRoom` shows that, and is expected to fail. No fix was tried: it needs memory for what is fetched ahead.

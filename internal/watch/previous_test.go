@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/values"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // withValuesInTheBucket runs a test on a node that keeps no value once it is flushed.
@@ -382,45 +383,55 @@ func TestSlowWatchersOfAHugeDeletionHoldLittleOfItAndStopNobody(t *testing.T) {
 // A leader whose cache lacks a few values leaves them out of its chunks. The node that replays those
 // has room for them all, and a bucket that answers in 175 ms. It must go faster than the fleet writes.
 func TestAReplayOutrunsTheWritesThoughItsChunksOmitAFewPreviousValues(t *testing.T) {
-	const revisions, valueBytes, writesPerSecond = 9000, 6700, 3000
+	const revisions = 9000
 	for _, every := range []int{revisions, 100} {
 		t.Run(fmt.Sprintf("one in %d", every), func(t *testing.T) {
-			sizes := historytest.Options{RecentBytes: 1, Values: values.Options{MemoryBytes: 256 << 20}}
-			run(t, sizes, Options{}, func(r rig) {
-				r.Away(func() { // so that the cache sees none of it
-					for i := range revisions / every {
-						r.putLarge(machine(i+1), valueBytes)
-					}
-				})
-				r.Restart()
-				start := r.Revision() + 1
-				r.Away(func() {
-					for i := range revisions {
-						if i%every == 0 {
-							r.putLarge(machine(i/every+1), valueBytes) // its previous value is omitted
-						} else {
-							r.putLarge(machine(0), valueBytes) // and this one's is in the same chunk
-						}
-					}
-				})
-				r.Restart()
-				r.hub = NewHub(r.History, r.hub.options)
-				historytest.Background(r.t, r.hub.Run)
-				settle()
-
-				r.Bucket.Throttle(func(int64) time.Duration { return 175 * time.Millisecond })
-				c, began := r.connect(), time.Now()
-				c.watch(Request{Range: prefix("machine"), PrevKV: true, Start: start})
-				settle()
-				c.verify()
-				took := c.lastAt.Sub(began)
-				r.t.Logf("%d revisions took %v, and the stream fetched %d values by itself", revisions, took, r.History.ValueStats().FromBucket)
-				if took > revisions/writesPerSecond*time.Second {
-					r.t.Errorf("that is %.0f revisions a second", revisions/took.Seconds())
-				}
-			})
+			replayOmitting(t, revisions, every, values.Options{MemoryBytes: 256 << 20})
 		})
 	}
+}
+
+// replayOmitting times a replay of so many revisions, of which one in every has its previous value omitted.
+func replayOmitting(t *testing.T, revisions, every int, cache values.Options) {
+	const valueBytes, writesPerSecond = 6700, 3000
+	run(t, historytest.Options{RecentBytes: 1, Values: cache}, Options{}, func(r rig) {
+		r.Away(func() { // so that the cache sees none of it
+			for i := range revisions / every {
+				r.putLarge(machine(i+1), valueBytes)
+			}
+		})
+		r.Restart()
+		start := r.Revision() + 1
+		r.Away(func() {
+			for i := range revisions {
+				if i%every == 0 {
+					r.putLarge(machine(i/every+1), valueBytes) // its previous value is omitted
+				} else {
+					r.putLarge(machine(0), valueBytes) // and this one's is in the same chunk
+				}
+			}
+		})
+		r.Restart()
+		r.hub = NewHub(r.History, r.hub.options)
+		historytest.Background(r.t, r.hub.Run)
+		settle()
+
+		r.Bucket.Throttle(func(int64) time.Duration { return 175 * time.Millisecond })
+		c, began := r.connect(), time.Now()
+		c.watch(Request{Range: prefix("machine"), PrevKV: true, Start: start})
+		settle()
+		c.verify()
+		took := c.lastAt.Sub(began)
+		r.t.Logf("%d revisions took %v, and the stream fetched %d values by itself", revisions, took, r.History.ValueStats().FromBucket)
+		if took > time.Duration(revisions/writesPerSecond)*time.Second {
+			r.t.Errorf("that is %.0f revisions a second", float64(revisions)/took.Seconds())
+		}
+	})
+}
+
+func TestAReplayOutrunsTheWritesThoughItsChunksOmitPreviousValuesAndTheCacheHasNoRoom(t *testing.T) {
+	known.Bug(t, "K9", "revisions a second")
+	replayOmitting(t, 3000, 100, values.Options{})
 }
 
 func TestADamagedPreviousValueIsFoundBeforeItsRevisionIsBegunThoughTheCacheHasNoRoom(t *testing.T) {
