@@ -9,3 +9,5 @@
 **Test.** `TestAResumedStreamSoonGetsACheckpoint`, in internal/watch.
 
 **Cost.** One more small message for each stream of package `client` or a proxy, soon after it opens.
+
+**Attacked.** The change was read, and nothing found. Its test fails without the fix, and passed five times under the race detector on two busy cores.

@@ -9,3 +9,5 @@
 **Test.** `TestADamagedPreviousValueIsFoundBeforeItsRevisionIsBegunThoughTheCacheHasNoRoom`, in internal/watch. The original case, with real processes, passes.
 
 **Cost.** A node without room reads those values from the bucket twice.
+
+**Attacked.** The change was read, and nothing found. Its test fails without the fix, and passed five times under the race detector on two busy cores.

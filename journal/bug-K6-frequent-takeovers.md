@@ -15,3 +15,5 @@ whose deletion may already be on its way: the rule that makes deleting safe forb
 `TestASnapshotIsTakenThoughNoEpochLastsForItsUpload` shows what is open, and is expected to fail.
 
 **Cost.** A hurried snapshot takes more of the leader's link and of one core, and folding waits for up to 5 s behind it.
+
+**Attacked.** By reading, a keeper deletes only what its own listing shows to be garbage: the remembered times only shorten the wait, to a grace period since the object was first seen unnamed. Both tests fail without the fix.

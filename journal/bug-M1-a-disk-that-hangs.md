@@ -12,3 +12,6 @@ counts as a failed disk in `/readyz` and the metrics. The protocol is unchanged.
 
 **Cost.** A goroutine for each use of the cache of chunks. A disk that is only very slow is skipped too, and the bucket read instead.
 A node that has nothing to write does not notice that its disk hangs.
+
+**Attacked.** By reading, a machine that is merely starved costs a miss in a cache, or `/readyz` for as long as one write to the log has taken over 6 s. The test of the log fails without the fix.
+The three tests passed five times under the race detector, on two busy cores.

@@ -10,3 +10,5 @@ holds as much as before. Running out of descriptors there is a miss, and not dam
 **Test.** `TestSegmentsBeyondTheShareOfOpenFilesAreClosedAndStillRead` in `internal/values`. The original reproduction passes.
 
 **Cost.** Up to a sixteenth fewer connections, where the limit on open files is what bounds them. Values beyond 1 MiB for each descriptor of the limit are slower to read.
+
+**Attacked.** The change was read, and nothing found. Its test fails without the fix, and passed five times under the race detector on two busy cores.

@@ -15,3 +15,6 @@ The loader's errors for a lost value now end the snapshot, and the next begins f
 `TestALiveValueThatTheBucketHasDroppedIsNotRetained` in `internal/history`. Both original reproductions, with real processes, pass.
 
 **Cost.** The bucket has version 5 and its sections version 4. A snapshot holds the key of each large value twice, before compression.
+
+**Attacked.** Every use of a value's checksum was read: compares, `ignore_value`, parked writes, the cache, imports and snapshots. Each goes by revision and ordinal too, and the cache takes only committed values.
+The test of two values with one checksum fails without the fix.

@@ -16,3 +16,6 @@ They do now avoid a new node for as long as the bucket fails its first refill.
 
 **Cost.** A node whose cache is too small reads all values before it is ready. One that loses its cache is not ready until it has it back.
 A value that is lost for good keeps the nodes that lack it unready until its key is put or deleted. They serve meanwhile.
+
+**Attacked.** Six parts of the fix were taken out in turn, and the tests noticed two. `/readyz` could have ignored the list, a member kept none, or a failed refill counted as warm.
+`TestANodeIsNotReadyWhileItLacksAValue`, `TestAMemberThatHasRestoredDoubtsItsValues` and one more check now fail for those three. No test notices if a node without room reads its values again at a later marking.

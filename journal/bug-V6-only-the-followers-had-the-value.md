@@ -13,3 +13,5 @@ The original reproduction passes.
 
 **Cost.** A handover, which pauses writes for about one put. If no node has the value, three nodes make six of them, and then stop.
 Two nodes that each have what the other lacks still cannot make one snapshot between them.
+
+**Attacked.** The change was read, and nothing found beyond this: if each node lacks another of several damaged values, none can take the snapshot.

@@ -11,3 +11,5 @@ as soon as the newest is sound, so the next leader need not know. Damage that no
 The original reproduction passes.
 
 **Cost.** The floor waits for the next sound snapshot, so the bucket keeps more for that long.
+
+**Attacked.** The change was read, and nothing found. Its test fails without the fix, and passed five times under the race detector on two busy cores.

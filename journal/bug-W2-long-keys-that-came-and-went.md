@@ -13,3 +13,5 @@ Storing such lists uncompressed also worked, but would upload and download all t
 
 **Cost.** A change of format, in the same versions as [V1](bug-V1-a-value-is-known-by-its-key.md). About 20 bytes for each chunk in the head.
 One fold takes in a bounded share of such keys, so the head is longer for as long as they outrun it.
+
+**Attacked.** The change was read, and nothing found. Its test fails without the fix, and passed five times under the race detector on two busy cores.

@@ -11,3 +11,5 @@ The model now forgives only the very revision of a compaction, and with that it 
 **Test.** `TestASlowWatcherThatCompactionPassesGetsNoEventWithoutItsPreviousVersion`, in internal/watch. The original case, with real processes, passes.
 
 **Cost.** Such a watcher must list again, as with etcd.
+
+**Attacked.** The change was read, and nothing found. Its test fails without the fix, and passed five times under the race detector on two busy cores.

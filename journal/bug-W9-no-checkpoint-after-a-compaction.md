@@ -9,3 +9,5 @@
 **Test.** `TestACheckpointFollowsACompactionThoughNothingIsWritten`, in internal/watch. The original case, with real processes, passes.
 
 **Cost.** None.
+
+**Attacked.** The change was read, and nothing found. Its test fails without the fix, and passed five times under the race detector on two busy cores.

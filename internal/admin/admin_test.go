@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/store"
 )
@@ -76,5 +77,19 @@ func TestLongHeadersAreRefused(t *testing.T) {
 	}
 	if response.Body.Close(); response.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
 		t.Error(response.Status)
+	}
+}
+
+func TestANodeIsNotReadyWhileItLacksAValue(t *testing.T) {
+	for values, ready := range map[history.ValueStats]bool{
+		{Warm: true}:                true,
+		{}:                          false,
+		{Warm: true, Lacking: true}: false,
+		{Warm: true, Lacking: true, Unreadable: 1}: false,
+	} {
+		v := view{started: true, values: values}
+		if v.Ready = true; (v.notReady() == "") != ready {
+			t.Errorf("with %+v it says %q", values, v.notReady())
+		}
 	}
 }

@@ -275,6 +275,9 @@ func TestANodeLacksItsValuesUntilItHasReadEachLiveOne(t *testing.T) {
 						t.Fatal("it has not looked yet")
 					}
 					wantLacking(t, n, "with the bucket down", true)
+					if how == "starts" && n.History.Warm() {
+						t.Fatal("it would have clients come, and has read no value")
+					}
 					n.Lose(n.Chunks()[1])
 					n.Bucket.Disturb(func() error { return nil })
 					wantLacking(t, n, "with a value lost", true)

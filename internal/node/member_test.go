@@ -172,3 +172,11 @@ func TestARequestLimitBeyondWhatANodeCanForwardIsRefused(t *testing.T) {
 		t.Error("one such request would break the stream to the leader, again at each retry")
 	}
 }
+
+func TestAMemberThatHasRestoredDoubtsItsValues(t *testing.T) {
+	m := joinAlone(t)
+	defer m.log.Close()
+	if m.history.Reset(store.Empty()); !m.history.ValueStats().Lacking {
+		t.Error("it would be ready without having looked for them")
+	}
+}
