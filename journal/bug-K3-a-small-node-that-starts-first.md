@@ -12,3 +12,6 @@ With fewer large nodes the small one is needed as a voter, and the quota is the 
 The original reproduction passes.
 
 **Cost.** One handover. Writes that add data are refused until it and the change of voters are over: up to a third of the lease after the last large node is heard.
+
+**Attacked,** with real processes. Two small nodes started before three large ones, one of which was killed four times. Writes went on 4 s after that, with the three large nodes as the voters,
+and again when their leader was killed.

@@ -10,3 +10,5 @@ reports that it is closed, and a node without its client port exits. Failovers a
 **Test.** `TestAWatcherThatMisfiresBreaksOnlyTheConnectionsThatWereOpen` in `internal/deathwatch`. The original reproduction passes.
 
 **Cost.** None.
+
+**Attacked,** only by reading, and by running its test without the fix and on one busy core. Nothing was found.
