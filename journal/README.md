@@ -256,3 +256,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [L10](bug-L10-a-wrong-address-or-name.md) Misleading advice for a wrong --peer-advertise or a duplicate --name
 - [L12](bug-L12-the-last-batch.md) Damage to the last batch passed for a tear (narrowed, and still open)
 - [L0](bug-L0-the-later-work.md) What the later work had found
+- [J1](bug-J1-what-an-observer-missed.md) What an observer missed

@@ -3,11 +3,13 @@ package etcdapi_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
@@ -127,6 +129,26 @@ func TestAnObserverHearsEachWinnerAndNoOtherCandidate(t *testing.T) {
 	}
 	if failure(elections.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: first})) == nil {
 		t.Error("one who had resigned could proclaim")
+	}
+}
+
+func TestAnObserverHearsWinnersThatAreGoneBeforeItLooks(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	must(f.Put(ctx, "e/00", "00"))
+	observer := must(v3electionpb.NewElectionClient(f.ActiveConnection()).Observe(ctx, &v3electionpb.LeaderRequest{Name: []byte("e")}))
+	must(observer.Recv())
+	const winners = 50
+	for n := 1; n <= winners; n++ {
+		must(f.Put(ctx, fmt.Sprintf("e/%02d", n), ""))
+	}
+	for n := range winners {
+		resign := store.DeleteRange(&pb.DeleteRangeRequest{Key: fmt.Appendf(nil, "e/%02d", n)})
+		must(f.node.Submit(ctx, store.Proposal{Command: resign}))
+	}
+	for n := 1; n <= winners; n++ {
+		if heard := must(observer.Recv()); string(heard.Kv.Key) != fmt.Sprintf("e/%02d", n) {
+			t.Fatalf("heard of %s, and not of winner %d", heard.Kv.Key, n)
+		}
 	}
 }
 

@@ -46,22 +46,27 @@ func (p *startPosition) unansweredBytes() int { return 0 }
 
 func (p *startPosition) waiting() bool { return false }
 
-// An observePosition is for an election's observer. Each leg starts with the present
-// winner, whom the caller may have been told of already.
+// An observePosition is for an election's observer. Each leg starts with the winner
+// as of the last response, whom the caller has usually been told of already.
 type observePosition struct {
 	startPosition
 	key      []byte
 	revision int64
+	observed int64 // the last header's revision; belongs to the receiver
 }
 
 func (p *observePosition) receive(m any) (bool, error) {
-	response, ok := m.(interface{ GetKv() *mvccpb.KeyValue })
+	response, ok := m.(interface {
+		GetKv() *mvccpb.KeyValue
+		GetHeader() *pb.ResponseHeader
+	})
 	if !ok {
 		return false, errMessageType
 	}
 	kv := response.GetKv()
 	known := kv.GetModRevision() == p.revision && bytes.Equal(kv.GetKey(), p.key)
 	p.key, p.revision = slices.Clone(kv.GetKey()), kv.GetModRevision()
+	p.observed = response.GetHeader().GetRevision()
 	return !known, nil
 }
 

@@ -120,3 +120,29 @@ func TestAnObserverIsNotToldOfTheSameWinnerAgain(t *testing.T) {
 		t.Errorf("got %q", value)
 	}
 }
+
+func TestAnObserverHearsWhatCameAndWentWhileItWasBetweenNodes(t *testing.T) {
+	for _, compacted := range []bool{false, true} {
+		t.Run(fmt.Sprint("compacted ", compacted), func(t *testing.T) {
+			r := newRig(t, etcdapi.Options{})
+			r.put("post/a", nil)
+			stream, err := v3electionpb.NewElectionClient(r.conn).Observe(r.ctx, &v3electionpb.LeaderRequest{Name: []byte("post")})
+			r.must(err)
+			_, err = stream.Recv()
+			r.must(err)
+
+			r.resetAll() // and the stream moves only once it is read
+			r.awaitStates("the observer's departure", func([]NodeState) bool { return r.store.Watchers() == 0 })
+			if revision := r.put("other", nil); compacted {
+				r.commit(store.Command{Kind: store.KindCompact, Revision: revision})
+			}
+			owed := []int64{r.put("post/a", nil), r.put("post/b", nil)}
+			r.commit(store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte("post/a")}))
+			for _, revision := range append(owed, r.put("post/b", nil)) {
+				if response, err := stream.Recv(); err != nil || response.Kv.ModRevision != revision {
+					t.Fatalf("while owed revision %d, got %v, %v", revision, response, err)
+				}
+			}
+		})
+	}
+}

@@ -3,6 +3,7 @@ package failover
 import (
 	"context"
 	"io"
+	"strconv"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -111,6 +112,9 @@ func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, co
 	}
 	s.ctx, s.end = context.WithCancel(ctx)
 	s.dial = func(ctx context.Context) (grpc.ClientStream, error) {
+		if p, ok := s.position.(*observePosition); ok && p.observed > 0 {
+			ctx = metadata.AppendToOutgoingContext(ctx, extension.ObservedKey, strconv.FormatInt(p.observed, 10))
+		}
 		return streamer(ctx, desc, conn, method, options...)
 	}
 	var err error
