@@ -257,3 +257,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [L12](bug-L12-the-last-batch.md) Damage to the last batch passed for a tear (narrowed, and still open)
 - [L0](bug-L0-the-later-work.md) What the later work had found
 - [J1](bug-J1-what-an-observer-missed.md) What an observer missed
+- [J4](bug-J4-a-leader-that-is-a-day-ahead.md) A leader whose clock was a day ahead removed every token's record

@@ -172,3 +172,20 @@ func TestAForgedTokenIsCheckedOnceAndSpoilsNoOther(t *testing.T) {
 		t.Error("the genuine one:", err)
 	}
 }
+
+func TestALeaderWhoseClockIsFarAheadSignsNobodyOutOfOtherNodes(t *testing.T) {
+	node := populated(t)
+	administer(node, enable)
+	start := func(ahead time.Duration) fixture {
+		now := func() time.Time { return time.Unix(1e9, 0).Add(ahead) }
+		return serveFaulty(t, apitest.Faulty{Node: node}, etcdapi.Options{TokenTTL: time.Hour, Now: now})
+	}
+	signer := start(0)
+	token := signer.token("alice")
+	signer.server.Stop(t.Context())
+	node.SetWall(time.Unix(1e9, 0).Add(24 * time.Hour))
+	start(24 * time.Hour).token("alice") // logs its key
+	if err := start(0).use(t, token); err != nil {
+		t.Error(err)
+	}
+}

@@ -41,6 +41,9 @@ func (s *State) TokenExpiry(id auth.TokenID) int64 {
 	return record.Expiry
 }
 
+// TokenRecords returns the number of records of tokens and signing keys.
+func (s *State) TokenRecords() int { return s.tokens.byID.len() }
+
 func (t *tokenTable) countOf(owner uint32) int {
 	below := func(owner int64) int {
 		return t.byID.rank(func(r auth.TokenRecord) int { return cmp.Or(cmp.Compare(int64(r.Owner), owner), 1) })

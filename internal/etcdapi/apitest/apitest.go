@@ -143,3 +143,10 @@ func (f Faulty) Sync(ctx context.Context) error {
 	}
 	return f.OnSync(ctx)
 }
+
+// SetWall sets the leader's wall clock.
+func (n *Node) SetWall(now time.Time) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.now.Wall = now.UnixMilli()
+}
