@@ -393,6 +393,26 @@ func TestAMessageMustKeepArrivingButAStreamMayIdle(t *testing.T) {
 	})
 }
 
+func TestMessagesThatTakeTurnsOnASlowLinkHaveNotStalled(t *testing.T) {
+	onWire(t, service{}, func(w *wire) {
+		const calls, absent = 40, 81
+		for id := uint32(1); id <= absent; id += 2 {
+			w.open(id, unaryPath)
+		}
+		w.send(absent, prefixFor(500_000))
+		for part := range slices.Chunk(framed(4*rpc.StallBytes-100), rpc.StallBytes) {
+			for id := uint32(1); id < 2*calls; id += 2 { // a round takes two timeouts
+				w.send(id, part)
+				time.Sleep(2 * rpc.StallTimeout / calls)
+			}
+		}
+		stalled := slices.DeleteFunc(w.take(), func(frame string) bool { return !strings.HasSuffix(frame, "status 14") })
+		if want := []string{"81 status 14"}; !slices.Equal(stalled, want) {
+			w.t.Errorf("got %q, want %q", stalled, want)
+		}
+	})
+}
+
 func TestALargeMessageIsVettedAsSoonAsItIsAnnounced(t *testing.T) {
 	onWire(t, service{vet: func(context.Context, int) error { return status.Error(codes.Unauthenticated, "who?") }}, func(w *wire) {
 		w.open(1, streamPath)

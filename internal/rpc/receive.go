@@ -32,6 +32,8 @@ const (
 	// StallTimeout. That allows any size over a link of 2 KB/s.
 	StallTimeout = 10 * time.Second
 	StallBytes   = 16 << 10
+	// On a connection that brings busyBytes in that time, it may instead be waiting for its turn.
+	busyBytes = 4 * StallBytes
 )
 
 // ErrStalled ends a call whose client has stopped sending. Clients try again after this code.
@@ -45,6 +47,7 @@ func (c *Call) receive(data []byte, paddedBytes int, last bool) error {
 	if c.credit -= paddedBytes; c.credit < 0 {
 		return http2.StreamError{StreamID: c.id, Code: http2.ErrCodeFlowControl}
 	}
+	c.conn.arrived += int64(len(data))
 	wasIdle := c.prefixed == 0
 	c.halfClosed = last
 	c.giveCredit(paddedBytes - len(data))
@@ -170,7 +173,9 @@ func (c *Call) next() (*buffer, error) {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
 	var timeout <-chan time.Time
-	had := 0 // how much of the message there was when timeout was set
+	had := 0               // how much of the message there was when it had last grown enough
+	var since, timed int64 // what the connection had brought by then, and when timeout was set
+	var rivals int64       // the most calls that it has been seen to have since
 	for {
 		switch err := c.over(); {
 		case err != nil:
@@ -196,12 +201,18 @@ func (c *Call) next() (*buffer, error) {
 			c.readable = make(chan struct{}, 1)
 		case timeout == nil && (c.prefixed > 0 || !c.method.mayIdle):
 			timeout, had = time.After(StallTimeout), c.partial.len()
+			since, timed, rivals = c.conn.arrived, c.conn.arrived, int64(len(c.conn.calls))
 		default:
 			late := c.await(c.readable, timeout)
-			if late && len(c.inbox) == 0 && c.partial.len() < had+StallBytes {
-				c.refusal = ErrStalled
-			} else if late {
+			rivals = max(rivals, int64(len(c.conn.calls)))
+			switch arrived := c.conn.arrived; {
+			case !late:
+			case len(c.inbox) > 0 || c.partial.len() >= had+StallBytes:
 				timeout = nil
+			case arrived-timed >= busyBytes && arrived-since < 2*StallBytes*rivals:
+				timeout, timed = time.After(StallTimeout), arrived // the others have not had two turns yet
+			default:
+				c.refusal = ErrStalled
 			}
 		}
 	}

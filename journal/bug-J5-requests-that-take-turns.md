@@ -1,0 +1,11 @@
+# J5: Requests that took turns on a slow connection were ended as stalled
+
+**How it showed.** Forty requests of 64 KiB shared a connection of 32 KiB/s in turns, and were told that they "did not arrive in time".
+
+**Cause.** Each had to grow by 16 KiB in 10 s, whatever the others were doing.
+
+**Fix.** While the connection brings 64 KiB in 10 s, a request is stalled only once that has brought two turns of 16 KiB for each of its calls. JSON requests keep the old rule.
+
+**Test.** `TestMessagesThatTakeTurnsOnASlowLinkHaveNotStalled` in internal/rpc, which failed before. A request in it that really has stopped is still ended.
+
+**Cost.** A client that keeps one connection busy can hold its unfinished requests for longer: about 5 s for each call on it. They count against its share of `--max-inflight-bytes` as before.
