@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"time"
@@ -62,6 +64,11 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 // nameBytesMax is the longest name that a host can have.
 const nameBytesMax = 253
 
+func isEtcds(dataDir string) bool {
+	_, err := os.Stat(filepath.Join(dataDir, "member", "snap"))
+	return err == nil
+}
+
 func (c *Config) validate() error {
 	p := &c.Protocol
 	switch {
@@ -71,6 +78,8 @@ func (c *Config) validate() error {
 		return errors.New("--bucket is required, as s3://BUCKET/PREFIX")
 	case c.DataDir == "" && !c.ReadOnly:
 		return errors.New("--data-dir is required")
+	case c.DataDir != "" && isEtcds(c.DataDir):
+		return fmt.Errorf("--data-dir %s is etcd's, which Cairn cannot read: bring its keys over with `cairn import`, and give another directory", c.DataDir)
 	case p.Replicas < 1 || p.Replicas > head.ReplicasMax:
 		return fmt.Errorf("--replicas %d: must be from 1 to %d", p.Replicas, head.ReplicasMax)
 	case p.Lease < time.Second:

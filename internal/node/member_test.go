@@ -6,6 +6,9 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -178,5 +181,15 @@ func TestAMemberThatHasRestoredDoubtsItsValues(t *testing.T) {
 	defer m.log.Close()
 	if m.history.Reset(store.Empty()); !m.history.ValueStats().Lacking {
 		t.Error("it would be ready without having looked for them")
+	}
+}
+
+func TestEtcdsDataDirectoryIsRefused(t *testing.T) {
+	c := Config{Name: "only", Bucket: "s3://b/p", DataDir: t.TempDir(), Protocol: protocol.DefaultConfig()}
+	if err := os.MkdirAll(filepath.Join(c.DataDir, "member", "snap"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if err := c.validate(); err == nil || !strings.Contains(err.Error(), "cairn import") {
+		t.Errorf("it would serve an empty cluster in place of etcd's keys: %v", err)
 	}
 }

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+const variablePrefix = "CAIRN_"
+
+// notForFlags matches what Kubernetes sets for any service whose name begins with
+// "cairn", and the variables of `cairn dev` and of the project's tests.
+var notForFlags = regexp.MustCompile(`_SERVICE_(HOST|PORT)|_PORT($|_\d)|^CAIRN_(DEV|TEST|SIM|BENCH)_`)
+
+func variableOf(f *pflag.Flag) string {
+	return variablePrefix + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
+}
+
+// checkEnvironment refuses a variable that is nearly that of one of cmd's flags. One that is
+// like none may be some script's, so it is only mentioned.
+func checkEnvironment(cmd *cobra.Command) error {
+	known := map[string]bool{}
+	for _, other := range cmd.Root().Commands() {
+		other.Flags().VisitAll(func(f *pflag.Flag) { known[variableOf(f)] = true })
+	}
+	for _, setting := range os.Environ() {
+		variable, _, _ := strings.Cut(setting, "=")
+		if !strings.HasPrefix(variable, variablePrefix) || known[variable] || notForFlags.MatchString(variable) {
+			continue
+		}
+		meant := ""
+		cmd.Flags().VisitAll(func(f *pflag.Flag) {
+			if withinEdits(strings.ToUpper(variable), variableOf(f), min(2, len(f.Name)/3)) {
+				meant = variableOf(f)
+			}
+		})
+		if meant != "" {
+			return fmt.Errorf("%s sets no flag: did you mean %s?", variable, meant)
+		}
+		fmt.Fprintf(stderr, "cairn: %s sets no flag, and is ignored\n", variable)
+	}
+	return nil
+}
+
+// withinEdits reports whether adding, dropping or changing up to n letters makes b of a.
+func withinEdits(a, b string, n int) bool {
+	switch {
+	case a == "" || b == "":
+		return len(a)+len(b) <= n
+	case a[0] == b[0]:
+		return withinEdits(a[1:], b[1:], n)
+	}
+	return n > 0 && (withinEdits(a[1:], b, n-1) || withinEdits(a, b[1:], n-1) || withinEdits(a[1:], b[1:], n-1))
+}
