@@ -260,3 +260,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [J4](bug-J4-a-leader-that-is-a-day-ahead.md) A leader whose clock was a day ahead removed every token's record
 - [J5](bug-J5-requests-that-take-turns.md) Requests that took turns on a slow connection were ended as stalled
 - [J6](bug-J6-two-mistakes-that-passed-in-silence.md) etcd's data directory and a mistyped variable passed in silence
+- [J3](bug-J3-renewals-during-a-restore.md) A follower that restored renewed no key lease

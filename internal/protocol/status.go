@@ -38,6 +38,15 @@ func (m *Machine) Route() Route {
 	return Route{}
 }
 
+// RenewalRoute returns where a follower that is restoring, and so has no Route, can send
+// renewals of key leases. Their replies carry the whole answer, and need no state here.
+func (m *Machine) RenewalRoute() Route {
+	if m.leader != nil || m.head.Epoch != m.epoch || m.source == nil || m.lost() {
+		return Route{}
+	}
+	return Route{Leader: m.source.leader.Name, Epoch: m.epoch, Link: m.links}
+}
+
 // Status is a node's view of the cluster, for operators.
 type Status struct {
 	Route

@@ -176,6 +176,8 @@ var mistakes = []mistake{
 
 	{name: "a renewal's reply waits behind the entries", story: "TestAFollowerThatIsFarBehindRenews", edits: []edit{
 		{"replica/decide.go", "r.env.SendAhead(", "r.env.Send("}}},
+	{name: "a follower that restores holds renewals back", story: "TestAFollowerRenewsKeyLeasesWhileItRestores", edits: []edit{
+		{"replica/origin.go", "now >= r.urgentAt && r.sendRenewals()", "false"}}},
 	{name: "only a renewal's last copy can be answered", story: "TestARenewalIsAnsweredByTheReplyToItsFirstCopy", edits: []edit{
 		{"replica/origin.go", "c.serial == 0 || !renews(c.proposal)", "true"}}},
 

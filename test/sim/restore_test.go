@@ -81,6 +81,28 @@ func TestAFollowerWithNoRoomForTheWritesOfItsRestoreCatchesUpInTheEnd(t *testing
 	})
 }
 
+func TestAFollowerRenewsKeyLeasesWhileItRestores(t *testing.T) {
+	const scale = 2048
+	p := smallNodePlan(scale)
+	p.config.RecentBytes /= 16
+	tell(t, p, func(w *world) {
+		w.runFor(10 * second)
+		away := w.follower().process
+		away.pause()
+		away.node.limitBucketLink(15_000_000 / scale)
+		w.runFor(10 * second)
+		away.resume()
+		w.until("it is restoring", func() bool { return away.replica.Status().Restoring })
+		l := w.holder().process.grantKeyLease(ages)
+		w.runFor(second)
+		before := l.promised
+		away.renewKeyLease(l, ages)
+		w.runFor(second)
+		w.expect(away.replica.Status().Restoring, "it is still restoring")
+		w.expect(l.promised > before, "the renewal is confirmed")
+	})
+}
+
 func TestAFollowerKeepsUpWithEntriesThatAreLargerThanItsWindow(t *testing.T) {
 	p := usualPlan(4, 3)
 	p.config.WindowBytes, p.valueBytes, p.requestGap, p.linkLatency = 2<<10, 3<<10, 100*ms, 10*ms

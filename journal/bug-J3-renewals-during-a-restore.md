@@ -1,0 +1,12 @@
+# J3: A follower that restored renewed no key lease
+
+**How it showed.** In the simulation, a renewal at a follower that was restoring from the bucket got no answer, though the follower heard its leader. A restore can outlast a TTL.
+
+**Cause.** Such a follower has no route, since it could not show what the answers speak of. But the reply to a renewal is its whole answer.
+
+**Fix.** It sends renewals, and nothing else, to the leader that it follows. It still counts as without a leader, so a caller that requires one is sent away, and the proxy and package `client` leave it.
+No message has changed.
+
+**Test.** `TestAFollowerRenewsKeyLeasesWhileItRestores` in test/sim, which failed before, and a planted mistake. It was not run with real processes.
+
+**Cost.** None.
