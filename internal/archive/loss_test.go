@@ -200,6 +200,32 @@ func TestARebuildPassesOverARecoveryThatLostToALeader(t *testing.T) {
 	l.wantRebuilt(head.Missing, l.head.Tip.Index)
 }
 
+func TestTheIndexOfAnInterruptedRebuildShowsNoRollback(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(4, 3)
+	newest := l.contents(headName)
+	for range 3 {
+		l.write()
+	}
+	must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, l.head.Tip, l.records[l.head.Tip.Index:]))
+	l.replace(headName, nil)
+	l.bucket.intercept(func(verb, name string) error {
+		if verb == "put" && name == headName {
+			return errFlaky
+		}
+		return nil
+	})
+	a := l.reader()
+	if _, err := a.Rebuild(l.ctx, must(a.FindRemains(l.ctx, l.head.Cluster, head.Version{})), l.head.Head); err == nil {
+		t.Fatal("the rebuild was not interrupted")
+	}
+	l.bucket.intercept(nil)
+	l.replace(headName, newest)
+	if _, err := l.reader().CheckedHead(l.ctx); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAnIndexAloneShowsThatTheHeadWasRolledBack(t *testing.T) {
 	l := newLeader(t, small, Policy{FoldChunks: 3})
 	l.run(4, 3)

@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 type watchStream struct {
@@ -144,6 +145,19 @@ func TestAQuietWatchSurvivesACompactionAndThenABreak(t *testing.T) {
 	if len(response.Events) != 1 || response.Events[0].Kv.ModRevision != revision {
 		t.Errorf("got %v", response)
 	}
+}
+
+func TestAQuietWatchSurvivesABreakAndThenACompaction(t *testing.T) {
+	known.Bug(t, "J2", "compact_revision")
+	r := newRig(t, etcdapi.Options{})
+	w := r.watch()
+	w.create(&pb.WatchCreateRequest{Key: []byte("quiet")})
+	w.next()
+	r.resetAll() // and the stream moves only once it is read
+	r.awaitStates("the watch's departure", func([]NodeState) bool { return r.store.Watchers() == 0 })
+	r.put("other", nil)
+	r.commit(store.Command{Kind: store.KindCompact, Revision: r.put("other", nil)})
+	w.expectEvent(0, r.put("quiet", nil))
 }
 
 func TestAnIdleWatchStillGetsProgressNoticesAfterABreak(t *testing.T) {

@@ -180,6 +180,29 @@ func TestALeaderThatDoesLittleButStallForATenthOfASecondKeepsItsLease(t *testing
 	})
 }
 
+// No node is better than the leader, and none runs for as long as a round trip to the bucket.
+func TestWritesGoOnWhileEveryNodeKeepsStalling(t *testing.T) {
+	p := usualPlan(3, 3)
+	p.linkLatency, p.requestGap = 5*ms, 25*ms
+	tell(t, p, func(w *world) {
+		for range 8 {
+			shown := w.shown
+			for end := w.now + w.config.Lease/2; w.now < end; {
+				for _, n := range w.nodes {
+					n.process.pause()
+				}
+				w.runFor(160 * ms)
+				for _, n := range w.nodes {
+					n.process.resume()
+				}
+				w.watchStreams()
+				w.runFor(w.linkLatency)
+			}
+			w.expect(w.shown > shown+20, "writes are confirmed in each half of a lease")
+		}
+	})
+}
+
 // These stalls could each have deposed it, and it never runs for long enough to learn that they have not.
 func TestALeaderThatKeepsStallingForLongerHandsOverInTimeAndSaysWhy(t *testing.T) {
 	p := usualPlan(3, 3)
