@@ -20,3 +20,10 @@ These were left as they are. Each needs a stall of a second or more at one momen
 
 **Attacked.** Read by a second reader: no assertion was loosened. With a leader that waits for a put inside its step, `TestSlowBucketHoldsUpNoWrite...` still fails at the longer timeout.
 A stall of under 1.5 s is now seen only by `-full`.
+
+## Three more, from a run of all the tests at a load of 130
+
+- **`TestSilentSocketsDoNotKeepAPeerOut`** spoke for a peer whose own transport was running too. That one's stream could replace the test's before the welcome. The peer is now closed first.
+- **etcd's Go client panicked** in `test/faults`, with "send on closed channel". No node had ended a watch for damage, which leaves the answer to the client's own cancellation: by its code, it panics if that
+  and a progress notice arrive while the watch's goroutine is kept from finishing. We did not reproduce it. The load now keeps those answers, and only those, from the stock client, which shows them to nobody. Its bare streams still check them.
+- **`TestUnderRetentionTheBucketLevelsOff`** failed again, since its generator fell 7,000 writes behind and a watcher was rightly compacted.

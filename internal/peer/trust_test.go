@@ -187,6 +187,7 @@ func TestSilentSocketsDoNotKeepAPeerOut(t *testing.T) {
 	}
 	// A real peer would try again until the strangers had timed out, so this is one attempt.
 	b := d.start(t, "b")
+	b.Close() // or it would dial a when a dials it, and that stream would take this one's place
 	conn := tls.Client(must(net.Dial("tcp", a.Address)), b.config.Credentials.tls)
 	defer conn.Close()
 	conn.Write(hello{7, b.Identity, "a"}.encode())

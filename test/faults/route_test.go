@@ -42,7 +42,7 @@ func threeRoutes(config clientv3.Config, proxy *cluster.ClientProxy, member uint
 			return c.Client, nil
 		}},
 		{Name: viaDialOptions, Config: config, Member: member, New: func(config clientv3.Config) (*clientv3.Client, error) {
-			config.DialOptions = client.DialOptions()
+			config.DialOptions = slices.Concat(config.DialOptions, client.DialOptions())
 			return clientv3.New(config)
 		}},
 	}

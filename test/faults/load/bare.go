@@ -120,7 +120,7 @@ func (b *bareWatch) run() (err error) {
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(b.ctx)
 	defer cancel()
-	b.call, err = pb.NewWatchClient(b.endpoint.client.ActiveConnection()).Watch(ctx, waitForReady, grpc.MaxCallRecvMsgSize(responseBytesMax))
+	b.call, err = pb.NewWatchClient(b.endpoint.client.ActiveConnection()).Watch(context.WithValue(ctx, bareKey{}, true), waitForReady, grpc.MaxCallRecvMsgSize(responseBytesMax))
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -59,6 +60,7 @@ func (r Route) dial(ctx context.Context) (e *endpoint, err error) {
 }
 
 func (r Route) client(ctx context.Context) (c *clientv3.Client, err error) {
+	r.Config.DialOptions = append(slices.Clip(r.Config.DialOptions), withoutAnswersToCancels)
 	err = r.redial(ctx, func() (*clientv3.Client, error) {
 		c, err = r.New(r.Config)
 		return c, err
