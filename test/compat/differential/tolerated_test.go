@@ -18,6 +18,8 @@ func mayBeStale(request proto.Message) bool {
 	switch request := request.(type) {
 	case *pb.RangeRequest:
 		return request.Serializable
+	case *pb.LeaseKeepAliveRequest:
+		return true // the leader renews, but the header has the node's own revision
 	case *pb.TxnRequest:
 		for _, op := range slices.Concat(request.Success, request.Failure) {
 			if !op.GetRequestRange().GetSerializable() {
