@@ -264,3 +264,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [J2](bug-J2-a-quiet-watch-between-nodes.md) A quiet watch that is between nodes at a compaction (open)
 - [J0](bug-J0-cases-known-from-reading.md) Cases that were known only from reading
 - [E2](bug-E2-a-renewals-header.md) The differential test took a renewal's header for linearizable
+- [E3](bug-E3-a-json-campaign-held-up.md) A JSON Lock or Campaign that the network held up (open)

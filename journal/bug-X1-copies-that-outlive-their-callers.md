@@ -27,9 +27,17 @@ The original reproductions of X1, X2, X12 (real processes) and P3 pass unchanged
 X2's began with one of its two proxies silent, which a new client now waits out (X3). X1's second case timed out in two runs of three. In the one whose logs we read it had killed
 its nodes as the voters were still forming, so the last took over and the lock was rightly waited for.
 
-**What remains** is what any unknown write may do: a put that left before its caller gave up can land after the caller has won and let go again. Its node then
-withdraws the key, unless it has died or has still not heard the cancellation. Copies that have ids are called off, and cannot.
-
 **Cost.** A linearizable read and a ping more for each call, another ping through a proxy, and through the proxy or the package a round trip more for one without a lease. A call that fails
 may return up to 2 s after its context has ended, if the cluster does not answer. Some failures that were plain are now `request timed out` or an
 `UnknownError`, among them a waiter's own deadline, and a token that expired during a wait which then had to move.
+
+**Attacked.** Two things broke, and are mended.
+
+- A put that had left before its caller gave up could land after the caller had won and resigned, since a key that has come and gone compares as missing.
+  A state now keeps, in memory, when places were last deleted (`store/vacancy.go`), and the put carries the revision that it read. A state that was loaded, or has seen
+  65,536 places go, knows nothing of before, so the put fails and a caller that still waits has it made again. This costs up to a megabyte, and a flag in the peer transport's version 5.
+  Tests: `TestACampaignThatGaveUpDoesNotBringBackAWinnerThatHasResigned`, which failed before, and `internal/store/vacancy_test.go`.
+- The JSON gateway answered the ping for a client that had hung up. Its socket is now looked at too (on Linux). `TestANodeTakesNoPlaceForAJSONCallerThatHasHungUp` failed before.
+
+The ping hung nobody. Python's grpcio 1.51 and Node's grpc-js each took 80 contended locks and campaigned: directly, through the proxy, and through HAProxy 2.6 in TCP and in HTTP/2 mode.
+curl locked and campaigned through the gateway over HTTP/1.1 and HTTP/2. `test/compat/clients` passes. What is left is [E3](bug-E3-a-json-campaign-held-up.md).

@@ -1,9 +1,11 @@
 package etcdapi_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,10 +18,12 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func (f fixture) locks() v3lockpb.LockClient { return v3lockpb.NewLockClient(f.ActiveConnection()) }
@@ -284,5 +288,35 @@ func TestAWaiterThatIsDeniedLeavesTheQueueOrIsToldThatItMayNotHave(t *testing.T)
 		if left := node.History.Current().Keys() - keys; !errors.Is(err, want) || (left > 0) != leaderIsLost {
 			t.Errorf("got %v, and %d keys are left", err, left)
 		}
+	}
+}
+
+// The key is missing again, as the late write saw it.
+func TestACampaignThatGaveUpDoesNotBringBackAWinnerThatHasResigned(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	elections := v3electionpb.NewElectionClient(f.ActiveConnection())
+	r := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(must(f.Grant(ctx, 60)).ID)}
+	land := f.abandonCampaign(t, r)
+	won := must(elections.Campaign(ctx, r))
+	resigned := must(elections.Resign(ctx, &v3electionpb.ResignRequest{Leader: won.Leader})).Header.Revision
+	land()
+	if f.node.History.Current().Revision() != resigned {
+		t.Error("the key came back")
+	}
+	must(elections.Campaign(ctx, r))
+}
+
+// The network holds a request back, and loses the hang-up behind it. A node cannot tell that from a new call.
+func TestAJSONCampaignThatWasHeldUpDoesNotOverwriteWhatItsRepeatHasProclaimed(t *testing.T) {
+	known.Bug(t, "E3", "the winner's value is now")
+	f, ctx := serve(t), t.Context()
+	elections := v3electionpb.NewElectionClient(f.ActiveConnection())
+	r := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(must(f.Grant(ctx, 60)).ID), Value: []byte("starting")}
+	heldUp := bytes.NewReader(must(protojson.Marshal(r)))
+	won := must(elections.Campaign(ctx, r))
+	must(elections.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: won.Leader, Value: []byte("ready")}))
+	must(http.Post("http://"+f.address+"/v3/election/campaign", "application/json", heldUp)).Body.Close()
+	if got := must(elections.Leader(ctx, &v3electionpb.LeaderRequest{Name: r.Name})).Kv.Value; string(got) != "ready" {
+		t.Errorf("the winner's value is now %q", got)
 	}
 }

@@ -61,7 +61,7 @@ func decodeMeta(meta []byte) (*State, error) {
 	s := Empty()
 	s.position = entry.ReadPosition(&r)
 	s.stamp = entry.Stamp{Wall: readInt(&r), Clock: readInt(&r)}
-	s.epochBegan = readInt(&r)
+	s.epochBegan, s.vacancies.since = readInt(&r), s.Revision()
 	var last receipt
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		var id RequestID
