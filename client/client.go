@@ -42,6 +42,7 @@ var (
 )
 
 // An ID names one write. It is text, and can be stored or given to `cairn resolve`.
+// It also names the user who signed in with a password, so that no other is told "never" of a write that may yet land.
 type ID string
 
 // An UnknownError says that a write may have been applied, or may yet be.
@@ -63,6 +64,7 @@ func (e *UnknownError) GRPCStatus() *status.Status { return status.New(codes.Unk
 type Client struct {
 	*clientv3.Client
 	retrier *failover.Retrier
+	user    string // that its ids name
 }
 
 // New is clientv3.New for a Cairn cluster. Give it the addresses of at least three nodes:
@@ -71,13 +73,22 @@ func New(config clientv3.Config) (*Client, error) { return NewFor(0, config) }
 
 // NewFor is New for the cluster with that id, and needs only one of its nodes in order to start.
 func NewFor(cluster uint64, config clientv3.Config) (*Client, error) {
-	retrier := newRetrier()
+	user := userOf(config)
+	retrier := newRetrier(user)
 	config.DialOptions = retrier.DialOptions(cluster, config.DialOptions...)
 	etcd, err := clientv3.New(config)
 	if err != nil {
 		return nil, err
 	}
-	return &Client{etcd, retrier}, nil
+	return &Client{etcd, retrier, user}, nil
+}
+
+// userOf returns the user that a client's calls will be taken for, if its configuration shows that.
+func userOf(config clientv3.Config) string {
+	if config.Password == "" { // etcd's client then does not sign in
+		return ""
+	}
+	return config.Username
 }
 
 // DialOptions, in a clientv3.Config, give that client all that a Client does but
@@ -86,12 +97,12 @@ func NewFor(cluster uint64, config clientv3.Config) (*Client, error) {
 func DialOptions() []grpc.DialOption { return DialOptionsFor(0) }
 
 // DialOptionsFor is to DialOptions as NewFor is to New.
-func DialOptionsFor(cluster uint64) []grpc.DialOption { return newRetrier().DialOptions(cluster) }
+func DialOptionsFor(cluster uint64) []grpc.DialOption { return newRetrier("").DialOptions(cluster) }
 
-func newRetrier() *failover.Retrier {
+func newRetrier(user string) *failover.Retrier {
 	return &failover.Retrier{
 		Patience: patience, RetryOverload: true,
-		Unknown: func(id string, cause error) error { return &UnknownError{ID(id), cause} },
+		Unknown: func(id string, cause error) error { return &UnknownError{ID(outcome.WithSender(id, user)), cause} },
 	}
 }
 
@@ -99,7 +110,10 @@ func newRetrier() *failover.Retrier {
 // store the id first, to learn the outcome even after its own crash.
 func (c *Client) NewID(ctx context.Context) (ID, error) {
 	id, err := c.retrier.NewID(ctx, c.invoke)
-	return ID(id), err
+	if err != nil {
+		return "", err
+	}
+	return ID(outcome.WithSender(id, c.user)), nil
 }
 
 // WithID returns the context for the one write that id names. Making the same

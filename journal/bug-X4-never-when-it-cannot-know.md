@@ -15,7 +15,7 @@ to collide in the table of requests failed a quarter of a bystander's puts (S11)
 - An owner is 64 bits of a SHA-256, and the table's hash has a seed for each process.
 
 **Turned down.** Letting any user's `Resolve` call off everybody's copies: whoever saw an id could then stop its write. So the "never" of a user
-who is neither the sender nor root speaks, for a write that has not landed yet, only of their own requests. An id does not name its sender.
+who is neither the sender nor root speaks, for a write that has not landed yet, only of their own requests. But see below.
 
 **Tests.** In `internal/store`: `TestASeedDisownsOlderRequests`, `TestUsersWhoseNamesHashAlikeDoNotShareRequestIDs` and `TestIDsChosenToCollideLeaveNoLongRowOfSlots`.
 In `internal/etcdapi`: `TestWhatRootIsToldWasNeverAppliedNeverIs`, and `TestARequestIDIsItsSendersAlone`, which had required the false "never". Each failed before.
@@ -23,3 +23,12 @@ The original reproductions pass. That of S14 had expected "never" for the other 
 
 **Cost.** The store's meta and the peer transport have version 5, and a verdict a new refusal. A receipt takes 8 bytes more in memory, and 5 more
 when stored with an owner. Someone who knows another's id can tell from the refusal that it was applied, but not where.
+
+**Attacked.** Two things broke, and each has a test in `internal/etcdapi` that failed before.
+
+- Root's "never" called off nothing if any other user had asked about the id first (`TestRootsNeverHoldsThoughAStrangerHasAskedFirst`). Now it always does, and a user's own receipt is preferred to root's.
+- A stranger's "never" of a write on its way (`TestAStrangerIsNotToldNeverOfAWriteThatMayYetBeApplied`). An id may now name its sender, and then "never" is said only if a receipt makes it true of that user.
+
+**Still open (E5)** for an id that names nobody: one from a certificate's user, from `client.DialOptions`, or made by hand without the name. A node cannot tell a user who asks about
+their own lost request from one who asks about another's. It must say "never" to the first, and may not let the second stop a write. A certificate's name was not used, because a token
+in a call overrides it, and a wrong name would refuse the sender. `TestAStrangerIsNotToldNeverOfAWriteWhoseIDNamesNoSender` is marked.

@@ -25,12 +25,14 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/cairn-kv/cairn/client"
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/certs/certstest"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 var (
@@ -185,6 +187,45 @@ func TestWhatRootIsToldWasNeverAppliedNeverIs(t *testing.T) {
 	never := must(f.resolveAs(f.as("root"), id))
 	if err := failure(f.kv().Put(outcome.Attach(f.as("alice"), id, false), putOf("alice/a"))); never != 0 || !outcome.IsRefused(err) {
 		t.Errorf("root was told %d, and then the write got %v", never, err)
+	}
+}
+
+func TestRootsNeverHoldsThoughAStrangerHasAskedFirst(t *testing.T) {
+	f, id := serveUsers(t), store.RequestID{Nonce: [16]byte{1}, Since: 1}
+	must(f.resolveAs(f.as("bob"), id))
+	never := must(f.resolveAs(f.as("root"), id))
+	if err := failure(f.kv().Put(outcome.Attach(f.as("alice"), id, false), putOf("alice/a"))); never != 0 || !outcome.IsRefused(err) {
+		t.Errorf("root was told %d, and then the write got %v", never, err)
+	}
+}
+
+func TestAStrangerIsNotToldNeverOfAWriteThatMayYetBeApplied(t *testing.T) {
+	f := serveUsers(t)
+	connect := func(name string) *client.Client {
+		c := must(client.New(clientv3.Config{Endpoints: []string{f.address}, Username: name, Password: name, Logger: zap.NewNop()}))
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+	alice, bob, ctx := connect("alice"), connect("bob"), t.Context()
+	id := must(alice.NewID(ctx))
+	if revision, err := bob.Resolve(ctx, id); status.Code(err) != codes.PermissionDenied {
+		t.Errorf("bob is told %d, %v", revision, err)
+	}
+	if written := must(alice.Put(client.WithID(ctx, id), "alice/a", "")); must(alice.Resolve(ctx, id)) != written.Header.Revision {
+		t.Error("alice is not told her revision")
+	}
+	for _, c := range []*client.Client{alice, connect("root")} {
+		if revision, err := c.Resolve(ctx, must(alice.NewID(ctx))); revision != 0 || err != nil {
+			t.Errorf("%s is told %d, %v", c.Username, revision, err)
+		}
+	}
+}
+
+func TestAStrangerIsNotToldNeverOfAWriteWhoseIDNamesNoSender(t *testing.T) {
+	known.Bug(t, "E5", "bob was told never")
+	f, id := serveUsers(t), store.RequestID{Nonce: [16]byte{1}, Since: 1}
+	if failure(f.resolveAs(f.as("bob"), id)) == nil && failure(f.kv().Put(outcome.Attach(f.as("alice"), id, false), putOf("alice/a"))) == nil {
+		t.Error("bob was told never, and then the write was applied")
 	}
 }
 

@@ -44,6 +44,7 @@ func (s *Server) resolve(ctx context.Context, text string) (*wrapperspb.Int64Val
 		return nil, err
 	}
 	if revision == 0 { // which speaks only of the caller's own requests, but will be taken for "never"
+		id.Owner = auth.Caller{Name: outcome.Sender(text)}.Tag()
 		switch err := s.history.Current().CheckUnapplied(id); {
 		case errors.Is(err, store.TooOld):
 			return nil, outcome.ErrTooOld

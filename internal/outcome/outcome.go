@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -115,9 +116,28 @@ func FormatID(id store.RequestID) string {
 	return hex.EncodeToString(id.Nonce[:]) + "-" + strconv.FormatInt(id.Since, 10)
 }
 
-// ParseID reads what FormatID wrote.
+// WithSender returns an id that also names the user who sends it, if there is one. It is
+// the same id. Only Resolve looks at the name, to know whether its "never" speaks for that user.
+func WithSender(id, user string) string {
+	if user == "" || Sender(id) != "" {
+		return id
+	}
+	return id + "@" + url.PathEscape(user)
+}
+
+// Sender returns the user that an id names, if any.
+func Sender(id string) string {
+	_, escaped, _ := strings.Cut(id, "@")
+	if user, err := url.PathUnescape(escaped); err == nil {
+		return user
+	}
+	return escaped
+}
+
+// ParseID reads what FormatID or WithSender wrote.
 func ParseID(text string) (id store.RequestID, err error) {
-	digits, revision, _ := strings.Cut(text, "-")
+	bare, _, _ := strings.Cut(text, "@")
+	digits, revision, _ := strings.Cut(bare, "-")
 	nonce, nonceErr := hex.DecodeString(digits)
 	id.Since, err = strconv.ParseInt(revision, 10, 64)
 	if nonceErr != nil || len(nonce) != len(id.Nonce) || err != nil || id.Since < 1 {
