@@ -23,5 +23,11 @@ those behind it are then late by waiting, one after another.
 one renewal in flight, and now turns the overlap off, since it holds up the first for as long as it needs. The original reproductions pass unchanged.
 
 **Cost.** A granted lease ends half a second later, and up to 5 s more while commits are slow or just after a failover. A repeated grant costs a renewal.
-While commits are slow a node logs up to five renewals a second. A new holder still gives up if one commit takes about 5 s, or half of that on a node that has
-made no grant or renewal for 10 s.
+While commits are slow a node logs up to five renewals a second. A new holder still gives up if one commit takes about 5 s.
+
+**Attacked.** From puts of 1.6 s, new holders gave up at a node that had made no grant or renewal lately, as when etcd's client sends its grant elsewhere: two tries took over 5 s.
+Now, if the second try has not ended 4.4 s after the first began, the first is answered, with its delay off the TTL. `TestNewHoldersKeepTheirLeasesAtANodeThatDidNotGrantThem` failed before.
+The grant's margin breaks neither `test/compat/leases` nor the differential test, whose one failure was [E2](bug-E2-a-renewals-header.md).
+
+**Still open (E4).** A new holder gives up if one commit takes over 4.4 to 5 s, as with puts of 3 s. It is told so, and no TTL is false. A renewal cannot be confirmed before it commits.
+Answering from what the lease has left was not tried. `TestNewHoldersKeepTheirLeasesThoughACommitTakesOverFiveSeconds` is marked.

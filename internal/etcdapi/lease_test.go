@@ -20,6 +20,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // A slowNode is a node in a synctest bubble, whose leases go by the bubble's time. It decides
@@ -110,7 +111,10 @@ func TestTheTTLInTheAnswerToARepeatedGrantIsTrue(t *testing.T) {
 
 // hold renews a new lease until the test ends.
 func (n *slowNode) hold(c *clientv3.Client, ttl int64, holders *sync.WaitGroup) {
-	id := must(c.Grant(n.t.Context(), ttl)).ID
+	n.keep(c, must(c.Grant(n.t.Context(), ttl)).ID, holders)
+}
+
+func (n *slowNode) keep(c *clientv3.Client, id clientv3.LeaseID, holders *sync.WaitGroup) {
 	answers := must(c.KeepAlive(n.t.Context(), id))
 	holders.Go(func() {
 		for answer := range answers {
@@ -173,4 +177,34 @@ func TestARenewalDoesNotSucceedAtARevisionByWhichItsLeaseWasRevoked(t *testing.T
 	if r := must(stream.Recv()); r.TTL > 0 && r.Header.Revision >= revoked.Load() {
 		t.Errorf("a lease that was revoked at revision %d is renewed: %v", revoked.Load(), r)
 	}
+}
+
+// keepGrantedElsewhere has holders begin to renew, at a node that has yet to learn how slow commits are.
+func keepGrantedElsewhere(t *testing.T, put time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		var holders sync.WaitGroup
+		n := serveSlowly(t)
+		t.Cleanup(holders.Wait)
+		n.put.Store(int64(put))
+		shared := n.client()
+		for id := range int64(20) {
+			time.Sleep(310 * time.Millisecond)
+			n.tick()
+			must(n.Node.Submit(t.Context(), store.Proposal{Command: store.Command{Kind: store.KindGrant, Lease: 1 + id, TTL: 30}}))
+			n.keep(shared, clientv3.LeaseID(1+id), &holders)
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+// etcd's client sends a grant and its renewals to different nodes.
+func TestNewHoldersKeepTheirLeasesAtANodeThatDidNotGrantThem(t *testing.T) {
+	for put := time.Second; put <= 2*time.Second; put += 100 * time.Millisecond {
+		keepGrantedElsewhere(t, put)
+	}
+}
+
+func TestNewHoldersKeepTheirLeasesThoughACommitTakesOverFiveSeconds(t *testing.T) {
+	known.Bug(t, "E4", "a holder has given up its lease")
+	keepGrantedElsewhere(t, 3*time.Second)
 }
