@@ -265,3 +265,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [J0](bug-J0-cases-known-from-reading.md) Cases that were known only from reading
 - [E2](bug-E2-a-renewals-header.md) The differential test took a renewal's header for linearizable
 - [E3](bug-E3-a-json-campaign-held-up.md) A JSON Lock or Campaign that the network held up (open)
+- [E1](bug-E1-no-leader-while-connections-are-reset.md) `no leader` from a proxy whose connections were only being reset

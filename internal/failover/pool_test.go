@@ -3,14 +3,19 @@ package failover
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/wait"
@@ -222,4 +227,29 @@ func TestAWriteThatReachedNoNodeIsNotInDoubt(t *testing.T) {
 	if _, err := pb.NewKVClient(r.conn).Put(ctx, &pb.PutRequest{Key: []byte("key")}); err == nil || strings.Contains(err.Error(), "unknown") {
 		t.Errorf("got %v", err)
 	}
+}
+
+// A connection that is reset as it opens is tried again ever later. If that happens to all
+// of them, the pool must not sit out its pauses and then say that there is no leader.
+func TestAPoolWithNoNodeKeepsTryingUntilItSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tries atomic.Int32
+		conn, err := new(Retrier).Dial([]string{"127.0.0.1:1"}, 0, nil, grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+				tries.Add(1)
+				return nil, net.ErrClosed
+			}))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		for waited := time.Duration(0); waited < unreachableAfter; waited += unreachableAfter / 10 {
+			if time.Sleep(unreachableAfter / 10); tries.Swap(0) == 0 {
+				t.Errorf("it did not try after %v", waited)
+			}
+		}
+		if time.Sleep(time.Minute); tries.Load() > 45 {
+			t.Errorf("it tried %d times in the next minute", tries.Load())
+		}
+	})
 }
