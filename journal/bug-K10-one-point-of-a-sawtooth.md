@@ -5,10 +5,11 @@ when a starved watcher fell behind the retention of one second, and was rightly 
 
 **Cause.** The test's. The bucket saws between 9 and 27 MB whatever has been put, and the limit was half of what the machine managed to put.
 
-**Fix.** The run lasts 60 s and keeps 4 s. The lowest sample of its last third must be under a third of what was put. On a sound machine that is about 28 MB, as the old
-limit was, after half as many writes again. The limit on the head now holds for ten samples, and not one.
+**An attempt that failed.** We kept the benchmark's open loop, with 4 s of retention, and judged the lowest sample of the last third. That failed without deletion, as it should. But at a load of 130 it
+failed twice more: compare-and-sets piled up on 601 keys, the generator fell thousands of writes behind, and a watcher was rightly compacted.
 
-**Cost.** 20 s more in package `bench`.
+**Fix.** The test is now in test/e2e, with the original flags and a closed loop. It makes 16,000 writes, at most 400 a second, and each round waits for a watcher that checks every revision. With deletion turned
+off the bucket reaches 55 MB, as much as the old test put on a sound machine, and the test fails. The lowest sample of the last third must be under 24 MB, where the old limit on the last sample was 27 to 30. It was 16 and
+17 MB in two runs. The limit on the head holds for all of those samples. Package `bench` keeps a short run of its command.
 
-**Attacked.** With deletion turned off the test fails: the bucket held at least 67 MB, against a limit of 28. A sound run's lowest sample was 14 MB. So it notices a leak of about a fifth of what is put,
-where the old one noticed anything from a fiftieth to two fifths, by the phase of its one sample.
+**Cost.** None.

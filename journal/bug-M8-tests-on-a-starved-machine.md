@@ -26,4 +26,4 @@ A stall of under 1.5 s is now seen only by `-full`.
 - **`TestSilentSocketsDoNotKeepAPeerOut`** spoke for a peer whose own transport was running too. That one's stream could replace the test's before the welcome. The peer is now closed first.
 - **etcd's Go client panicked** in `test/faults`, with "send on closed channel". No node had ended a watch for damage, which leaves the answer to the client's own cancellation: by its code, it panics if that
   and a progress notice arrive while the watch's goroutine is kept from finishing. We did not reproduce it. The load now keeps those answers, and only those, from the stock client, which shows them to nobody. Its bare streams still check them.
-- **`TestUnderRetentionTheBucketLevelsOff`** failed again, since its generator fell 7,000 writes behind and a watcher was rightly compacted.
+- **`TestUnderRetentionTheBucketLevelsOff`** failed again, since its generator fell 7,000 writes behind and a watcher was rightly compacted. [It was replaced](bug-K10-one-point-of-a-sawtooth.md).

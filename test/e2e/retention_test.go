@@ -1,0 +1,80 @@
+package e2e
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+)
+
+// It makes a fixed number of writes, at most 400 a second, and each round waits for its watcher. So a slow machine
+// takes longer, and is asked for no more.
+func TestUnderRetentionTheBucketLevelsOff(t *testing.T) {
+	t.Parallel()
+	const keys, valueBytes, rounds, perRound = 600, 2000, 800, 20
+	c := clustertest.Start(t, cluster.Config{
+		Nodes: 3, EmulatorFlags: []string{"--latency=0"},
+		Flags: []string{"--retention=1s", "--delete-grace=1s", "--snapshot-bytes=1"},
+	})
+	client := clustertest.Client(t, c.Endpoints()...)
+	events, next := client.Watch(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(2)), int64(2)
+	least, headBytes := int64(math.MaxInt64), int64(0)
+	for round, pace := 0, time.Tick(50*time.Millisecond); round < rounds; round++ {
+		<-pace
+		ctx := clustertest.Context(t)
+		must(t, inParallel(ctx, perRound, perRound, func(ctx context.Context, i int) error {
+			value := make([]byte, valueBytes)
+			rand.Read(value)
+			return errorOf(client.Put(ctx, fmt.Sprint((round*perRound+i)%keys), string(value)))
+		}))
+		for next < int64(2+(round+1)*perRound) {
+			select {
+			case r := <-events:
+				must(t, r.Err())
+				for _, e := range r.Events {
+					if e.Kv.ModRevision != next {
+						t.Fatalf("the watcher got revision %d, and was owed %d", e.Kv.ModRevision, next)
+					}
+					next++
+				}
+			case <-ctx.Done():
+				t.Fatalf("the watcher never got revision %d", next)
+			}
+		}
+		// Between deletions the bucket grows by as much as it keeps, so one sample says little. What leaks raises every trough.
+		if round >= rounds*2/3 && round%10 == 0 {
+			info, err := os.Stat(c.ObjectPath("head"))
+			must(t, err)
+			least, headBytes = min(least, bytesUnder(filepath.Dir(c.ObjectPath("head")))), max(headBytes, info.Size())
+		}
+	}
+	// With the previous values and the snapshots, a bucket that nothing was deleted from would have 1.7 times this.
+	const written = rounds * perRound * valueBytes
+	t.Logf("of %d bytes of values, the bucket held %d at its lowest in the last third, and its head %d at most", written, least, headBytes)
+	if least > written*3/4 || headBytes > 8<<10 {
+		t.Error("that is too much")
+	}
+}
+
+// bytesUnder passes over the files that are deleted meanwhile.
+func bytesUnder(dir string) (bytes int64) {
+	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			if info, err := entry.Info(); err == nil {
+				bytes += info.Size()
+			}
+		}
+		return nil
+	})
+	return bytes
+}
