@@ -19,7 +19,7 @@ the absence of a confirmed write. Taking a torn tail for damage turns a power cu
   of each write. A checksum in every sector would tell a flipped bit from a missing sector, but a disk that
   tears inside a sector would then look damaged after a power cut, perhaps on all nodes at once. We accept the
   gap, which to the protocol is one rolled-back disk, and narrow it for free: each manifest records how far the log was synced.
-  A [witness that is not synced](bug-L12-the-last-batch.md) has since narrowed it further.
+  We have since [paid for the second sync](bug-L12-the-last-batch.md).
 
 ## Do the tests have teeth?
 
@@ -30,7 +30,7 @@ first run, which proves little, so we put five mistakes in by hand. Each was cau
 | mistake | caught by |
 |---|---|
 | `Open` does not sync what a killed process left in the page cache | `TestCrashesUponKillsUponCrashesLoseNothingSynced` |
-| a later header is not taken as proof | `TestCorruptionIsNoticedUnlessItLooksLikeATornLastBatch` |
+| a later header is not taken as proof | `TestCorruptionIsNoticedUnlessItLosesNothing` |
 | the manifest's `next` is ignored | the same |
 | a reused segment keeps its salt | `TestACrashAtAnyOperationLosesNothingSynced` |
 | a new segment's name is not synced before the manifest names it | the same |

@@ -254,7 +254,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [L11](bug-L11-a-stream-behind-thousands-of-calls.md) A watch stream starved behind unanswered calls
 - [L8](bug-L8-healthy-in-an-outage.md) The status page said "healthy" in an outage
 - [L10](bug-L10-a-wrong-address-or-name.md) Misleading advice for a wrong --peer-advertise or a duplicate --name
-- [L12](bug-L12-the-last-batch.md) Damage to the last batch passed for a tear (narrowed, and still open)
+- [L12](bug-L12-the-last-batch.md) Damage to the last batch passed for a tear
 - [L0](bug-L0-the-later-work.md) What the later work had found
 - [J1](bug-J1-what-an-observer-missed.md) What an observer missed
 - [J4](bug-J4-a-leader-that-is-a-day-ahead.md) A leader whose clock was a day ahead removed every token's record

@@ -18,7 +18,7 @@ Commit 58e2cc4 holds later work that CI refused. We read its journal, its change
 | A healthy voter ends its watch streams | One cause is fixed: [L9](bug-L9-a-winner-that-has-yet-to-speak.md). The run that showed it was not repeated. |
 | A wrong `--peer-advertise` or a duplicate `--name` gets misleading advice | Fixed: [L10](bug-L10-a-wrong-address-or-name.md). |
 | A watch stream starves behind thousands of calls | Fixed: [L11](bug-L11-a-stream-behind-thousands-of-calls.md). |
-| Damage to a log's last batch loses a write unnoticed | Narrowed to power losses, and **open**: [L12](bug-L12-the-last-batch.md). |
+| Damage to a log's last batch loses a write unnoticed | Fixed: [L12](bug-L12-the-last-batch.md). |
 | A watch that arrives without a leader is refused | Does not apply. Its test is our `TestAWatchThatNoLeaderVouchesForIsAskedForAgain`, renamed. |
 | Without TLS, a token goes to an address that the proxy discovered | True, and left. By the code, calls go there only once it has given the ids of the cluster and the member, which stops a mistake. Only TLS stops an impostor, at a configured address too. |
 | The certificate of a deleted user can use leases | Grants and `Resolve` were closed by [S8](bug-S8-leases-for-those-who-are-shut-out.md). The rest is as in etcd, and was left. |

@@ -1,20 +1,25 @@
-# L12: damage to the last batch passed for a tear (narrowed, and still open)
+# L12: damage to the last batch passed for a tear
 
-**How it shows.** A write is on two disks, and not yet in the bucket. All nodes stop uncleanly, one of those machines is lost, and the other's last batch is damaged. That log passes for whole.
-When an empty node is started under the lost name, the cluster goes on without the write and says nothing. Both copies are gone by then, so the most that a fix can do is refuse.
+**How it showed.** A write is on two disks, and not yet in the bucket. All nodes stop uncleanly, one of those machines is lost, and the other's last batch is damaged. That log passed for whole.
+When an empty node was started under the lost name, the cluster went on without the write and said nothing. Both copies are gone by then, so the most that a fix can do is refuse.
 
-**Cause.** Only a later header proves that a batch was synced, and the last has none.
+**Cause.** Only a later header proves that a batch was synced, and the last had none.
 
-**Fix, in part.** After each sync the log writes the next batch's header as a witness, and does not sync it. Readers already took that for a torn batch, so the format's version stays.
-Damage now shows after any crash of the process, and after a power loss once the kernel has written the witness out, which by Linux's defaults takes up to about 30 s.
+**Fix.** After each sync the log writes the next batch's header as a witness, and syncs that too before the append returns. It goes in the segment's last block, which no append
+uses for a batch. Readers already took such a header for a torn batch, so the format's version stays. Damage must now take both the batch and its witness to go unnoticed.
 
-**What is left.** A power loss sooner than that, a batch that ends its segment, and damage that takes the witness too.
+**Attempts that failed.**
 
-**Attempts that failed.** We took every header whose payload is broken for damage. That shows the flipped bit, but an ordinary power loss then empties a sound log: five of the log's tests and two of 400 seeds failed.
-No reader can do better, since a last batch that has lost a block is, byte for byte, one whose write was cut short. Only more writing before the acknowledgement tells them apart: a second sync for the witness,
-which doubles the time of every write, or enough redundancy to repair the batch. Neither was built.
+- Taking every header whose payload is broken for damage. An ordinary power loss then empties a sound log: five of the log's tests and two of 400 seeds failed.
+  No reader can do better, since a last batch that has lost a block is, byte for byte, one whose write was cut short.
+- A witness that was not synced, where the next batch would go. It was nearly free, but a power loss took it for up to 30 s, the next batch could tear it, and the end of a segment had no room for it.
 
-**Tests.** `TestDamageToTheLastBatchIsNoticedAfterAKill` failed before. `TestDamageToTheLastBatchIsNoticedAfterAPowerLoss` is marked as expected to fail.
-`TestAPreparedLogAppendsWithOneWriteAndOneSyncInBoundedSpace` now allows the witness after the sync, and nothing else.
+**Not built.** Letting no log that ends in a torn batch vouch beside an empty node: a power loss under load and one lost machine would often need a recovery, and a damaged header leaves no torn batch to see.
+Writing each batch twice under one sync: that would mend the damage, but double the log's size in an outage of the bucket.
 
-**Cost.** One write of 4 KiB to the page cache for each batch, which the next batch overwrites. One run of `BenchmarkThreeLogs` on a busy machine showed no rise in the median.
+**Tests.** `TestDamageToTheLastBatchIsNoticedAfterAKill` failed without any witness. `TestDamageToTheLastBatchIsNoticedAfterAPowerLoss` and
+`TestTheLossOfAnyOneBlockAfterAPowerLossIsNoticedUnlessItLosesNothing` failed with the one that was not synced. The test of corruption no longer excuses the last batch,
+and the test of an append's operations now requires two writes and two syncs, and nothing else.
+
+**Cost.** A second sync for each batch, so a write waits about twice as long for the disk. In two runs each of `BenchmarkThreeLogs` at 3,000 entries a second, on a very busy machine,
+the median went from 0.5 ms to 0.8 and 1.2 ms. The figures in [performance.md](../docs/performance.md) and [scaling.md](../docs/scaling.md) are from before.

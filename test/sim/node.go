@@ -170,7 +170,7 @@ func (n *node) rollBackDisk() {
 	}
 }
 
-// damageDisk flips a bit. In the last write it may pass for a tear, and so for a rollback.
+// damageDisk flips a bit.
 func (n *node) damageDisk() {
 	n.disk.Inject(nil)
 	names, _ := n.disk.List(dataDir)
