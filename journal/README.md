@@ -266,3 +266,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [E2](bug-E2-a-renewals-header.md) The differential test took a renewal's header for linearizable
 - [E3](bug-E3-a-json-campaign-held-up.md) A JSON Lock or Campaign that the network held up (open)
 - [E1](bug-E1-no-leader-while-connections-are-reset.md) `no leader` from a proxy whose connections were only being reset
+- [Y1](bug-Y1-a-snapshot-short-of-the-bucket.md) A halted node saved a snapshot that fell short of the bucket

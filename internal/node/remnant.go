@@ -14,10 +14,10 @@ import (
 )
 
 // A halted node has no leader to say whether it has every confirmed write. It has them if all
-// the other nodes have halted too, and none has a log that ends higher: a takeover would choose
-// its own. So it asks them before it saves a snapshot. If some are gone for good, nothing can
-// show that, and the operator must say that it will do. A flag would take a restart, which
-// loses the data, so that is said with a file.
+// the other nodes have halted too, and none has a log, or has seen a head, that ends higher:
+// a takeover would choose its own. So it asks them before it saves a snapshot. If some are gone
+// for good, nothing can show that, and the operator must say that it will do. A flag would take
+// a restart, which loses the data, so that is said with a file.
 
 const (
 	// pollTimeout is how long the other nodes have to notice the loss, and answer.
@@ -27,8 +27,9 @@ const (
 
 // A poll is the last round of questions to the other nodes.
 type poll struct {
-	id   uint64
-	ends map[string]entry.Position // of the logs of those that have answered
+	id      uint64
+	ends    map[string]entry.Position // of the logs of those that have answered
+	flushed entry.Position            // the furthest that any of them, or this node, knows the bucket to have reached
 }
 
 // Remnant implements etcdapi.Halter.
@@ -61,8 +62,13 @@ func (m *member) CheckRemnant(ctx context.Context, at entry.Position) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var silent, ahead []string
+	var flushed entry.Position
 	for id := randomID(); ; {
-		if err := m.doAndWait(func() error { silent, ahead = m.pollOthers(id, at); return nil }); err != nil {
+		if err := m.doAndWait(func() error {
+			silent, ahead = m.pollOthers(id, at)
+			flushed = m.poll.flushed
+			return nil
+		}); err != nil {
 			return err
 		}
 		if len(silent) == 0 || wait.Sleep(ctx, pollInterval) != nil {
@@ -73,6 +79,8 @@ func (m *member) CheckRemnant(ctx context.Context, at entry.Position) error {
 	switch {
 	case len(ahead) > 0:
 		why = fmt.Sprintf("the log of each of %v reaches further. Save the snapshot there", ahead)
+	case flushed.Compare(at) > 0:
+		why = fmt.Sprintf("it reaches revision %d, and the bucket had reached %d. Put the bucket's objects back, or try another node", at.Revision, flushed.Revision)
 	case len(silent) > 0:
 		why = fmt.Sprintf("it cannot tell what %v have, which do not answer or have not halted. Try again, or save the snapshot there", silent)
 	default:
@@ -84,7 +92,7 @@ func (m *member) CheckRemnant(ctx context.Context, at entry.Position) error {
 // pollOthers asks the nodes that have not answered poll id yet. It returns them, and those whose logs end after at.
 func (m *member) pollOthers(id uint64, at entry.Position) (silent, ahead []string) {
 	if m.poll.id != id {
-		m.poll = poll{id, map[string]entry.Position{}}
+		m.poll = poll{id, map[string]entry.Position{}, m.replica.Flushed()}
 	}
 	for _, name := range m.replica.Others() {
 		switch end, answered := m.poll.ends[name]; {
@@ -102,7 +110,10 @@ func (m *member) receiveHalt(from string, h *wire.Halt) {
 	switch {
 	case h.Answers && h.Poll == m.poll.id && m.poll.ends != nil:
 		m.poll.ends[from] = h.Last
+		if h.Flushed.Compare(m.poll.flushed) > 0 {
+			m.poll.flushed = h.Flushed
+		}
 	case !h.Answers && m.replica.Halted() != nil:
-		(*env)(m).Send(from, &wire.Halt{Poll: h.Poll, Answers: true, Last: m.replica.Status().Last})
+		(*env)(m).Send(from, &wire.Halt{Poll: h.Poll, Answers: true, Last: m.replica.Status().Last, Flushed: m.replica.Flushed()})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 )
 
@@ -49,6 +50,14 @@ func (m *Machine) Others() []string {
 	}
 	slices.Sort(names)
 	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == "" || name == m.Self.Name })
+}
+
+// Flushed returns the tip of the newest head that this node knows of. All up to it was confirmed.
+func (m *Machine) Flushed() entry.Position {
+	if m.othersSaw.Tip.Compare(m.head.Tip) > 0 {
+		return m.othersSaw.Tip
+	}
+	return m.head.Tip
 }
 
 // readCheckedHead reads the head, and says whether it may be used.

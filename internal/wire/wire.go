@@ -23,6 +23,7 @@ type Halt struct {
 	Poll    uint64
 	Answers bool
 	Last    entry.Position
+	Flushed entry.Position // the furthest that it knows the bucket to have reached
 }
 
 // messages makes an empty message of each type. A type's byte is its place here.
@@ -151,6 +152,7 @@ func (c *coder) message(m protocol.Message) byte {
 	case *Halt:
 		numbers(c, &m.Poll)
 		c.position(&m.Last)
+		c.position(&m.Flushed)
 		c.flags(&m.Answers)
 		return 14
 	}

@@ -322,3 +322,40 @@ func TestANodeThatHaltsBeforeItHasHadALeaderStillSavesASnapshot(t *testing.T) {
 		t.Error("it answered a read without having caught up")
 	}
 }
+
+// The bucket alone had the last write, and the node that knows of it never got to restore it.
+func TestAHaltedNodeSavesNoSnapshotThatFallsShortOfAHeadThatAnotherHasSeen(t *testing.T) {
+	t.Parallel()
+	s := newLossScene(t, cluster.Config{Nodes: 2, Replicas: 1, Proxies: true, EmulatorFlags: quickBucket, Flags: []string{"--leader-timeout", "2s"}})
+	leader, err := s.Leader(s.ctx)
+	s.must(err)
+	laggard := s.Others(leader)[0]
+	behind, ahead := clustertest.Client(t, laggard.ClientAddress), clustertest.Client(t, leader.ClientAddress)
+	s.must(cluster.Await(s.ctx, "a write", func(ctx context.Context) error { return s.write(ctx, behind, "early") }))
+	s.must(s.Emulator().SetClient(s.ctx, laggard.Name, emulator.Settings{Outage: emulator.OutageErrors}))
+	s.Isolate(laggard)
+	s.must(cluster.Await(s.ctx, "a write", func(ctx context.Context) error { return s.write(ctx, ahead, "late") }))
+	s.must(leader.Stop(s.ctx))
+	s.must(leader.WipeDisk())
+	for name := range s.download() {
+		if strings.HasPrefix(name, "chunks/") || strings.HasPrefix(name, "snapshots/") {
+			s.must(cluster.Await(s.ctx, "a deletion", func(ctx context.Context) error { return s.objects.Delete(ctx, name) }))
+		}
+	}
+	logged := len(leader.Log())
+	s.must(leader.Start())
+	s.must(cluster.Await(s.ctx, "a start", func(context.Context) error { return mustMention(leader.Log()[logged:], "msg=starting") }))
+	s.spoilHead()
+	s.Heal()
+	s.must(s.Emulator().ResetClient(s.ctx, laggard.Name))
+	s.must(cluster.Await(s.ctx, "a refusal", func(context.Context) error {
+		saved, err := s.saveFrom(behind)
+		if err == nil && saved.Get([]byte("late")) == nil {
+			t.Fatal("the snapshot lacks a confirmed write")
+		}
+		if refusal := fmt.Sprint(err); !strings.Contains(refusal, "may lack confirmed writes") || strings.Contains(refusal, "cannot tell") {
+			return fmt.Errorf("got %v", err)
+		}
+		return nil
+	}))
+}
