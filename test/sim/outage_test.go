@@ -197,7 +197,7 @@ func TestALeaderSaysWithinSecondsThatItsPutsFail(t *testing.T) {
 				w.afterRenewal()
 				w.expect(!failing(), "it says nothing before")
 				heal := outage(w, nil)
-				w.runFor(8 * second)
+				w.runFor(5 * second) // before a third of the lease has passed
 				w.expect(failing(), "it says so")
 				heal()
 				w.until("it says so no longer", func() bool { return !failing() })
