@@ -9,3 +9,5 @@
 **Test.** `TestARenewalDoesNotSucceedAtARevisionByWhichItsLeaseWasRevoked`, which failed before.
 
 **Cost.** None.
+
+**Attacked.** By reading, and the test fails with the fix turned off. A batch that is repeated takes all later ones with it, so the revisions on a stream never go back.

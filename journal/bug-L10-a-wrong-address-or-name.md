@@ -12,3 +12,5 @@ Any node that sees two processes take turns under one name warns of it. They sti
 In a run with real processes, the leader warned two seconds after the duplicate had started.
 
 **Cost.** None.
+
+**Attacked.** The test of the warning fails with it turned off.

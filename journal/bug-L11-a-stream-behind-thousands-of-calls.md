@@ -12,3 +12,6 @@
 The overload that first showed it was not run again.
 
 **Cost.** Not measured. The order changes only while a connection is full.
+
+**Attacked.** Up to 41 streams and calls shared a connection with windows of 64 KiB, with messages of up to 200 KB, and a third of them were cancelled at random. In 120 rounds under the race detector none hung,
+and every message came whole and in order. By reading, each change of whose turn it is wakes that call. The first test fails with a single queue.

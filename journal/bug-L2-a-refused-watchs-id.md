@@ -9,3 +9,5 @@
 **Test.** `TestARefusedWatchUsesUpNoIDAfterAMove`, which failed before.
 
 **Cost.** None.
+
+**Attacked.** By reading, and the test fails with the fix turned off. No way to give an id twice was found.

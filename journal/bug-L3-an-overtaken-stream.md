@@ -9,3 +9,5 @@
 **Test.** `TestAStreamOfThePresentThatHasSentNothingIsNotCalledCompacted`, which failed before for both.
 
 **Cost.** None.
+
+**Attacked.** By reading, and the test fails with the list's fix turned off. A list that begins again has an unchanged request, and is authorized anew.

@@ -9,3 +9,5 @@
 **Test.** `TestTheLeadersClockCanBeReadInAnOutagePastTheLease`, in `test/sim`, failed before.
 
 **Cost.** None.
+
+**Attacked.** By reading only. The answer still waits for the leader to be vouched for, and for its node to apply all that was committed.

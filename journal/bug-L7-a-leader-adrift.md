@@ -12,3 +12,5 @@ Watches end three seconds later, as in any other case. No rule depends on it.
 **Tests.** `TestALeaderThatIsCutOffFromEverythingAndItsFollowerSayThatThereIsNoLeader` failed before, and has a planted mistake. `TestALeaderThatReachesEitherItsFollowersOrTheBucketSaysThatItLeads` guards the other side.
 
 **Cost.** A new flag in the peer protocol's version 5, and a read of the head each second at a leader that has no quorum and lands no put.
+
+**Attacked.** By reading only. A leader that has no quorum, and whose bucket takes over 3 s to answer, can say needlessly that there is no leader. That was not run.

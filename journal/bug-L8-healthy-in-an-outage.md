@@ -9,3 +9,5 @@
 **Tests.** `TestALeaderSaysWithinSecondsThatItsPutsFail`, in `test/sim`, and `TestTheClusterShowsThatItsLeadersPutsFail`. The page's one new line of script has no test.
 
 **Cost.** None.
+
+**Attacked.** The story passed with the new rule turned off, since after its 8 s the leader is ailing anyway. It now allows 5 s, and fails without the rule.

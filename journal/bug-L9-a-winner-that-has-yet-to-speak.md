@@ -10,3 +10,5 @@ the other voters read the head before the winner knows that it has won.
 **Test.** `TestANodeIsNotLeftBehindByAWinnerThatHasYetToSpeak`, of the rule alone, failed before. `TestWatchersLeaveANodeThatTheClusterHasLeftBehind` guards the other side.
 
 **Cost.** A node that is cut off, and has never heard the winner, keeps its watchers until the winner's first flush.
+
+**Attacked.** By reading only. A node that is cut off is still left behind at the winner's first flush, which even an idle winner makes for its opening entry.

@@ -17,3 +17,6 @@ A node that had restored, but halted before it had a leader, could at first save
 
 **Attacked.** With real processes, a follower that was cut off saved a file without a confirmed write, and nodes that were waiting for a voter saved nothing. Both are mended, as above, and their tests
 failed before. The original reproduction still passes. The two in-process tests fail with their fixes turned off.
+
+**Attacked again.** A write that only the bucket had could still be missing from the file: see [Y1](bug-Y1-a-snapshot-short-of-the-bucket.md). Nodes that were asked for a snapshot before they had had a leader
+went on once the head was put back, and a watch from the start on each of them had every event.

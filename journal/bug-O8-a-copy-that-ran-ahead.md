@@ -17,3 +17,6 @@ Otherwise it saves the entries under `logs/` in the bucket. At first it only war
 
 **Attacked.** A disk with no room to set the log aside still lost it: mended, as above. `TestNodesKilledWithReallyFullDisksKeepEveryPromise` and the original reproduction pass after that.
 The way back from a log that was saved in the wrong bucket is tested only as far as a recovery finding it. The test of the lineage fails with the check turned off.
+
+**Attacked again.** With real processes, a deposed leader saved 30 unconfirmed writes under `logs/`. The cluster then passed `cairn verify` and restarted from a crash of all. After the head was spoiled,
+`cairn recover` named that log as dropped, kept every confirmed write, and brought none of those back.
