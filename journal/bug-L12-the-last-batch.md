@@ -20,6 +20,7 @@ Writing each batch twice under one sync: that would mend the damage, but double 
 **Tests.** `TestDamageToTheLastBatchIsNoticedAfterAKill` failed without any witness. `TestDamageToTheLastBatchIsNoticedAfterAPowerLoss` and
 `TestTheLossOfAnyOneBlockAfterAPowerLossIsNoticedUnlessItLosesNothing` failed with the one that was not synced. The test of corruption no longer excuses the last batch,
 and the test of an append's operations now requires two writes and two syncs, and nothing else.
+The story of a restart on full disks stopped catching its planted mistake, since a start there no longer ran out of space. A second story leaves no block free, and catches it. The 10,000 usual seeds passed.
 
 **Cost.** A second sync for each batch, so a write waits about twice as long for the disk. In two runs each of `BenchmarkThreeLogs` at 3,000 entries a second, on a very busy machine,
 the median went from 0.5 ms to 0.8 and 1.2 ms. The figures in [performance.md](../docs/performance.md) and [scaling.md](../docs/scaling.md) are from before.

@@ -190,6 +190,21 @@ func TestNodesRestartOnDisksThatTheLogFilled(t *testing.T) {
 	})
 }
 
+// A log that has run out of space may have left a block for the next manifest. Here none is left.
+func TestNodesRestartOnDisksThatTheLogFilledAndThatHaveNoBlockLeft(t *testing.T) {
+	tell(t, smallDiskPlan(), func(w *world) {
+		heal := w.fillDisks()
+		for _, n := range w.nodes {
+			capacity := n.diskCapacity
+			n.losePower()
+			n.resizeDisk(1)
+			n.start()
+			n.resizeDisk(capacity)
+		}
+		heal()
+	})
+}
+
 // No disk has room until something is flushed, and only a follower could flush.
 func TestALeaderCutFromTheBucketHandsOverThoughEveryDiskIsFull(t *testing.T) {
 	tell(t, smallDiskPlan(), func(w *world) {
