@@ -25,6 +25,7 @@ type storage struct {
 	head      head.Version // as stored
 	headBytes int
 	headLost  bool          // a story has deleted it, or put an older one back
+	forked    bool          // a story has led to two branches of the head, which only a recovery mends
 	strayAt   time.Duration // when the last put that is late or hung will be over
 }
 

@@ -23,12 +23,15 @@ func (w *world) sendHeartbeats(n *node, alive func() bool) {
 	})
 }
 
+// timeToAnnounce is what a winner needs before it serves: a put of its record, and then a read of the head.
+func (w *world) timeToAnnounce() time.Duration { return 2 * w.bucketLatency }
+
 func TestASilentLeaderIsReplacedAfterTheLeaderTimeout(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		w.afterRenewal()
 		old := w.holder()
 		old.process.pause()
-		w.expectGap(3*second, 490*ms)
+		w.expectGap(3*second, 490*ms+w.timeToAnnounce())
 		old.process.resume()
 	})
 }
@@ -61,7 +64,7 @@ func TestAFollowersOldStallDoesNotSlowItsTakeover(t *testing.T) {
 		}
 		w.longestGap = 0
 		old.kill()
-		w.expectGap(3*second, 250*ms)
+		w.expectGap(3*second, 250*ms+w.timeToAnnounce())
 		old.start()
 	})
 }

@@ -193,6 +193,14 @@ var mistakes = []mistake{
 		{"protocol/lease.go", "m.readCheckedHead(withRecords, ", "m.readCheckedHead(!m.mayPutHead(), "}}},
 	{name: "a bid is repeated without a look at the records", story: "TestACandidateThatWasCutOffConfirmsNothing", edits: []edit{
 		{"protocol/witness.go", "m.put != nil && m.putOverdue()", "false && m.putOverdue()"}}},
+	{name: "a winner serves before its record has landed", story: "TestALeaderThatWasCutOffAnswersNoStaleReadThough", edits: []edit{
+		{"protocol/announce.go", "case l.told.Epoch == l.epoch:", "default:"}}},
+	{name: "a winner does not read the head after its record", story: "TestASuccessorWhoseRecordLandsAfterARollback", edits: []edit{
+		{"protocol/lead.go", "!l.announced {", "l.told.Epoch != l.epoch {"}}},
+	{name: "a winner that cannot put its record leads on", story: "TestAWinnerThatCannotPutItsRecord", edits: []edit{
+		{"protocol/flush.go", "!l.announced && ", "false && "}}},
+	{name: "a record falls far behind writes that the bucket alone confirms", story: "TestNobodyTakesOverFromAHeadThatIsPutBackBefore", edits: []edit{
+		{"protocol/lead.go", "l.tellOfHead()", ""}}},
 	{name: "a head is known by one ETag for good", story: "TestWritesGoOnWhenTheHeadIsStoredAgain", edits: []edit{
 		{"protocol/lease.go", "m.learnETag(v)", ""}}},
 	{name: "a halted node tells an earlier leader nothing", story: "TestHaltedNodesDeposeALeaderThatWasCutOff", edits: []edit{

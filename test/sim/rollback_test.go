@@ -2,6 +2,8 @@ package sim
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,6 +32,12 @@ func (w *world) putBackBehind(away *node, last head.Head, after time.Duration, r
 	w.expect(!served(away), "it serves nothing")
 	reconnect()
 	w.replaceHead(newest)
+}
+
+func (w *world) clearWeatherOf(nodes ...*node) {
+	for _, n := range nodes {
+		n.weather = weather{}
+	}
 }
 
 func rollbackPlan(replicas int) plan {
@@ -91,20 +99,25 @@ func TestACandidateThatWasCutOffConfirmsNothingOnAHeadThatIsPutBack(t *testing.T
 	})
 }
 
-// Nothing in the bucket tells of the successor, which does not wait for its record before it serves.
+// replaceUnrecorded cuts off an idle leader, and lets the others elect one whose record does not land.
+func (w *world) replaceUnrecorded() (old *node, last head.Version, heal func()) {
+	old, w.idle = w.holder(), true
+	w.runFor(3 * second)
+	w.afterRenewal()
+	heal, last = w.isolate(old), w.head
+	w.runFor(200 * ms) // for their trials of the bucket
+	for _, n := range w.others(old) {
+		n.weather.losesRecord = true
+	}
+	w.until("there is a successor", func() bool { return w.holder() != old })
+	w.probe(second, w.others(old))
+	w.runFor(200 * ms)
+	return old, last, heal
+}
+
 func TestALeaderThatWasCutOffAnswersNoStaleReadThoughNoRecordTellsOfItsSuccessor(t *testing.T) {
-	known.Bug(t, "R1", "stale read|two histories")
 	tell(t, rollbackPlan(3), func(w *world) {
-		old := w.holder()
-		w.idle = true
-		w.runFor(3 * second)
-		w.afterRenewal()
-		heal, last := w.isolate(old), w.head
-		w.runFor(200 * ms) // for their trials of the bucket
-		for _, n := range w.others(old) {
-			n.weather.losesRecord = true
-		}
-		w.awaitService(second, w.others(old)...)
+		old, last, heal := w.replaceUnrecorded()
 		newest := w.head
 		w.replaceHead(last)
 		old.process.read(second, func() {})
@@ -113,6 +126,89 @@ func TestALeaderThatWasCutOffAnswersNoStaleReadThoughNoRecordTellsOfItsSuccessor
 		heal()
 		w.replaceHead(newest)
 		w.idle = false
+	})
+}
+
+// The old leader has rightly found nothing in the records, and goes on.
+func TestASuccessorWhoseRecordLandsAfterARollbackServesNothing(t *testing.T) {
+	tell(t, rollbackPlan(3), func(w *world) {
+		old, last, heal := w.replaceUnrecorded()
+		newest := w.head
+		w.replaceHead(last)
+		old.weather.refusesPuts = true // or only a recovery would end the story
+		w.clearWeatherOf(w.others(old)...)
+		served := w.probe(second, w.others(old))
+		w.runFor(second)
+		w.expect(!slices.ContainsFunc(w.others(old), served), "the successor serves nothing")
+		w.replaceHead(newest)
+		w.clearWeather()
+		heal()
+		w.idle = false
+	})
+}
+
+func TestAWinnerThatCannotPutItsRecordGivesWay(t *testing.T) {
+	tell(t, rollbackPlan(3), func(w *world) {
+		old, _, heal := w.replaceUnrecorded()
+		w.clearWeatherOf(w.others(w.holder())...)
+		heal()
+		w.awaitService(2*w.config.Lease, old)
+		w.clearWeather()
+		w.idle = false
+	})
+}
+
+// bidOverOlderHead puts back the last head that away knew, and lets it reach the bucket again, but not the leader.
+func (w *world) bidOverOlderHead(last head.Head, away ...*node) {
+	w.holder().cutFromBucket() // so it does not notice
+	w.replaceHead(head.Version{Head: last})
+	w.clearWeatherOf(away...)
+	for end := w.now + w.config.Lease; w.now < end; w.runFor(second) {
+		w.probe(second, away)
+	}
+	for _, n := range away {
+		w.expect(n.process.replica.Halted() != nil, "it has halted")
+	}
+	w.forked = true
+}
+
+// No voter has the writes that the bucket alone confirmed.
+func TestNobodyTakesOverFromAHeadThatIsPutBackBeforeItsLeaderNotices(t *testing.T) {
+	for _, replicas := range []int{1, 3} {
+		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
+			tell(t, rollbackPlan(replicas), func(w *world) {
+				w.idle = true
+				w.runFor(150 * second) // by when records are seldom refreshed
+				w.idle = false
+				leader := w.holder()
+				away := w.others(leader)
+				for _, n := range away {
+					n.weather.refusesPuts, n.weather.refusesReads = true, true
+				}
+				w.isolate(leader)
+				w.runFor(w.config.Lease + 2*second)
+				w.bidOverOlderHead(away[0].process.head, away...)
+			})
+		})
+	}
+}
+
+// The leader confirms a write and dies, and the head is put back by that one put.
+func TestNobodyTakesOverFromAHeadThatIsPutBackJustAfterItsLeaderDied(t *testing.T) {
+	known.Bug(t, "R1", "stale read|two histories")
+	tell(t, rollbackPlan(1), func(w *world) {
+		leader := w.holder()
+		w.idle = true
+		w.runFor(10 * second)
+		w.afterRenewal()
+		w.isolate(leader)
+		last := w.head
+		w.awaitService(second, leader)
+		leader.kill()
+		w.replaceHead(last)
+		w.idle = false
+		w.runFor(2 * w.config.Lease)
+		w.forked = true
 	})
 }
 

@@ -36,8 +36,10 @@ func tell(t *testing.T, p plan, story func(w *world)) {
 			w.longestGap = 0
 			story(w)
 			gaps = append(gaps, w.longestGap.Round(ms))
-			w.awaitHealth()
-			w.checkBucket()
+			if !w.forked {
+				w.awaitHealth()
+				w.checkBucket()
+			}
 		})
 		if err != nil {
 			t.Fatalf("%v\nreplay: go test ./test/sim -run %s -seed %d", err, t.Name(), seed)
