@@ -85,7 +85,7 @@ func (m *Machine) readCheckedHead(withRecords bool, done func(v head.Version, us
 // returns takes the answer, halts or resumes this process, and reports whether the
 // answer is a head that may be used.
 func (m *Machine) expectHead() func(head.Version, error) bool {
-	sent, marks := m.now, [...]head.Mark{m.head.Mark(), m.othersSaw}
+	sent, marks := m.now, [...]head.Mark{m.head.Mark(), m.othersSaw, m.told}
 	return func(v head.Version, err error) bool {
 		if err != nil {
 			if head.IsLoss(err) {

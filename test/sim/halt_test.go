@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/head"
@@ -143,16 +142,16 @@ func TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds(t *testing.T) {
 	p.policy.FoldChunks, p.requestGap = 1000, 200*ms
 	tell(t, p, func(w *world) {
 		n := w.holder()
-		// Its record must be no newer than the older head.
-		n.delayed = delayedPut{"nodes/", time.Hour}
 		w.runFor(second)
 		older, shown := w.head, w.shown
+		record, err := w.auditor().ReadNode(context.Background(), older.Cluster, n.name)
 		for w.shown < shown+2 {
 			w.runFor(ms)
 		}
 		n.kill()
 		w.runFor(second)
 		w.replaceHead(older)
+		w.expect(err == nil && w.auditor().PutNode(context.Background(), record) == nil, "its record is put back too")
 		n.start()
 	})
 }

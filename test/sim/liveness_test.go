@@ -23,7 +23,7 @@ func (w *world) sendHeartbeats(n *node, alive func() bool) {
 	})
 }
 
-// timeToAnnounce is what a winner needs before it serves: a put of its record, and then a read of the head.
+// timeToAnnounce is what a leader needs before it goes by a head: a put of its record, and then a read of the head.
 func (w *world) timeToAnnounce() time.Duration { return 2 * w.bucketLatency }
 
 func TestASilentLeaderIsReplacedAfterTheLeaderTimeout(t *testing.T) {

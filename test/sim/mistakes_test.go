@@ -194,13 +194,15 @@ var mistakes = []mistake{
 	{name: "a bid is repeated without a look at the records", story: "TestACandidateThatWasCutOffConfirmsNothing", edits: []edit{
 		{"protocol/witness.go", "m.put != nil && m.putOverdue()", "false && m.putOverdue()"}}},
 	{name: "a winner serves before its record has landed", story: "TestALeaderThatWasCutOffAnswersNoStaleReadThough", edits: []edit{
-		{"protocol/announce.go", "case l.told.Epoch == l.epoch:", "default:"}}},
+		{"protocol/announce.go", "!a.announced && l.told.Counter >= counter", "!a.announced"}}},
 	{name: "a winner does not read the head after its record", story: "TestASuccessorWhoseRecordLandsAfterARollback", edits: []edit{
-		{"protocol/lead.go", "!l.announced {", "l.told.Epoch != l.epoch {"}}},
+		{"protocol/lead.go", "!l.win.announced {", "l.told.Epoch != l.epoch {"}}},
 	{name: "a winner that cannot put its record leads on", story: "TestAWinnerThatCannotPutItsRecord", edits: []edit{
-		{"protocol/flush.go", "!l.announced && ", "false && "}}},
-	{name: "a record falls far behind writes that the bucket alone confirms", story: "TestNobodyTakesOverFromAHeadThatIsPutBackBefore", edits: []edit{
-		{"protocol/lead.go", "l.tellOfHead()", ""}}},
+		{"protocol/flush.go", "!l.win.announced && ", "false && "}}},
+	{name: "the bucket confirms a write of which no record tells", story: "TestNobodyTakesOverFromAHeadThatIsPutBackJustAfter", edits: []edit{
+		{"protocol/announce.go", "case l.stopped, ", "case true, "}}},
+	{name: "a winner does not read the records", story: "TestNobodyTakesOverFromAHeadThatIsPutBackBefore", edits: []edit{
+		{"protocol/lead.go", "l.win.counter = m.head.Counter", "l.win.counter, l.win.listed = m.head.Counter, true"}}},
 	{name: "a head is known by one ETag for good", story: "TestWritesGoOnWhenTheHeadIsStoredAgain", edits: []edit{
 		{"protocol/lease.go", "m.learnETag(v)", ""}}},
 	{name: "a halted node tells an earlier leader nothing", story: "TestHaltedNodesDeposeALeaderThatWasCutOff", edits: []edit{
@@ -275,7 +277,7 @@ var mistakes = []mistake{
 	{name: "a petition outlives its process", story: "TestAPetitionEndsWithTheProcess", edits: []edit{
 		{"protocol/lead.go", "p.record.Against = 0", ""}}},
 	{name: "a new leader's record waits for a put that hangs", story: "TestASuccessorsRecordTellsOfItsEpoch", edits: []edit{
-		{"protocol/lease.go", "m.record.Serial, m.recordAt = m.record.Serial+1, m.now", "m.record.Serial++"}}},
+		{"protocol/directory.go", "m.record.Serial, m.recordAt = m.record.Serial+1, m.now", "m.record.Serial++"}}},
 	{name: "a follower believes in a leader that is adrift", story: "TestALeaderThatIsCutOffFromEverythingAndItsFollower", edits: []edit{
 		{"protocol/lead.go", ", Adrift: l.adrift()", ""}}},
 	{name: "a named successor stays out", story: "TestALeaderThatGaveWayCanBeHandedTheLeaseAgain", edits: []edit{

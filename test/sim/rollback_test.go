@@ -193,22 +193,31 @@ func TestNobodyTakesOverFromAHeadThatIsPutBackBeforeItsLeaderNotices(t *testing.
 	}
 }
 
-// The leader confirms a write and dies, and the head is put back by that one put.
+// dieAfterOneWrite has a leader without voters confirm a write and die, and puts the head back by that one put.
+func (w *world) dieAfterOneWrite() {
+	leader := w.holder()
+	w.idle = true
+	w.runFor(10 * second)
+	w.afterRenewal()
+	w.isolate(leader)
+	last := w.head
+	w.awaitService(second, leader)
+	leader.kill()
+	w.replaceHead(last)
+	w.idle, w.forked = false, true
+	w.runFor(2 * w.config.Lease)
+}
+
 func TestNobodyTakesOverFromAHeadThatIsPutBackJustAfterItsLeaderDied(t *testing.T) {
+	tell(t, rollbackPlan(1), (*world).dieAfterOneWrite)
+}
+
+// Records are put without a condition, so one that hung can land on top of the one that told of the write.
+func TestNobodyTakesOverFromAHeadThatIsPutBackThoughAnOldRecordLandsLate(t *testing.T) {
 	known.Bug(t, "R1", "stale read|two histories")
 	tell(t, rollbackPlan(1), func(w *world) {
-		leader := w.holder()
-		w.idle = true
-		w.runFor(10 * second)
-		w.afterRenewal()
-		w.isolate(leader)
-		last := w.head
-		w.awaitService(second, leader)
-		leader.kill()
-		w.replaceHead(last)
-		w.idle = false
-		w.runFor(2 * w.config.Lease)
-		w.forked = true
+		w.holder().delayed = delayedPut{"nodes/", 20 * second}
+		w.dieAfterOneWrite()
 	})
 }
 

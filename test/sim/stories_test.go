@@ -218,7 +218,7 @@ func TestASlowBucketDelaysNoWrite(t *testing.T) {
 		w.expect(w.head.Tip.Index < w.shown, "confirmed writes are not flushed yet")
 		old.losePower()
 		old.wipeDisk()
-		w.expectGap(10*second, 2*3*second+second) // two puts at their slowest
+		w.expectGap(10*second, 3*3*second+second) // three puts at their slowest
 		w.clearWeather()
 		old.start()
 	})
@@ -352,7 +352,7 @@ func TestOfTwoVotersAFollowerWaitsJustLongEnoughToLearnThatItIsTheOneCutOff(t *t
 		old := w.holder()
 		w.longestGap = 0
 		old.losePower()
-		w.expectGap(6*second, 4500*ms)
+		w.expectGap(6*second, 4500*ms+2*w.timeToAnnounce()) // for the win, and for the head without voters
 		old.start()
 	})
 }
