@@ -23,15 +23,12 @@ func (w *world) sendHeartbeats(n *node, alive func() bool) {
 	})
 }
 
-// timeToAnnounce is what a leader needs before it goes by a head: a put of its record, and then a read of the head.
-func (w *world) timeToAnnounce() time.Duration { return 2 * w.bucketLatency }
-
 func TestASilentLeaderIsReplacedAfterTheLeaderTimeout(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		w.afterRenewal()
 		old := w.holder()
 		old.process.pause()
-		w.expectGap(3*second, 490*ms+w.timeToAnnounce())
+		w.expectFailover(3*second, 490*ms)
 		old.process.resume()
 	})
 }
@@ -47,7 +44,7 @@ func TestALeaderThatIsOnlyBusyIsGivenLonger(t *testing.T) {
 		w.expect(w.head.Epoch == epoch, "a step of 400 ms deposes nobody")
 
 		old.process.pause() // one that never ends
-		w.expectGap(3*second, second)
+		w.expectFailover(3*second, second)
 		old.process.resume()
 	})
 }
@@ -64,7 +61,7 @@ func TestAFollowersOldStallDoesNotSlowItsTakeover(t *testing.T) {
 		}
 		w.longestGap = 0
 		old.kill()
-		w.expectGap(3*second, 250*ms+w.timeToAnnounce())
+		w.expectFailover(3*second, 250*ms)
 		old.start()
 	})
 }

@@ -196,9 +196,6 @@ func TestNobodyTakesOverFromAHeadThatIsPutBackBeforeItsLeaderNotices(t *testing.
 // dieAfterOneWrite has a leader without voters confirm a write and die, and puts the head back by that one put.
 func (w *world) dieAfterOneWrite() {
 	leader := w.holder()
-	w.idle = true
-	w.runFor(10 * second)
-	w.afterRenewal()
 	w.isolate(leader)
 	last := w.head
 	w.awaitService(second, leader)
@@ -209,14 +206,24 @@ func (w *world) dieAfterOneWrite() {
 }
 
 func TestNobodyTakesOverFromAHeadThatIsPutBackJustAfterItsLeaderDied(t *testing.T) {
-	tell(t, rollbackPlan(1), (*world).dieAfterOneWrite)
+	tell(t, rollbackPlan(1), func(w *world) {
+		w.idle = true
+		w.runFor(10 * second)
+		w.afterRenewal()
+		w.dieAfterOneWrite()
+	})
 }
 
 // Records are put without a condition, so one that hung can land on top of the one that told of the write.
 func TestNobodyTakesOverFromAHeadThatIsPutBackThoughAnOldRecordLandsLate(t *testing.T) {
 	known.Bug(t, "R1", "stale read|two histories")
 	tell(t, rollbackPlan(1), func(w *world) {
-		w.holder().delayed = delayedPut{"nodes/", 20 * second}
+		leader := w.holder()
+		w.idle = true
+		w.runFor(10 * second)
+		leader.delayed = delayedPut{"nodes/", 5 * second}
+		w.until("a put of its record hangs", func() bool { return leader.delayed.prefix == "" })
+		w.runFor(4500 * ms)
 		w.dieAfterOneWrite()
 	})
 }

@@ -64,6 +64,21 @@ func tellAtTwoPaces(t *testing.T, p plan, story func(w *world)) {
 	}
 }
 
+// timeToAnnounce is the longest that a leader needs before it goes by a head: a put of its record, and then a read.
+func (w *world) timeToAnnounce() time.Duration { return 2 * (w.bucketLatency * 3 / 2) }
+
+// expectFailover is expectGap, but for the time that the winner takes to announce itself, which has a limit of its own.
+func (w *world) expectFailover(d, limit time.Duration) {
+	var announcing time.Duration
+	for end, epoch := w.now+d, w.head.Epoch; w.now < end; w.runFor(ms) {
+		if p := w.holder().process; w.head.Epoch > epoch && p.replica.Route().Leader == p.self.Name && !p.replica.Status().Leading {
+			announcing += ms
+		}
+	}
+	w.expect(announcing <= w.timeToAnnounce(), "the winner serves after one put and one read")
+	w.expectGap(0, limit+announcing)
+}
+
 // expectGap runs for d, and fails if writes have stopped for longer than limit.
 func (w *world) expectGap(d, limit time.Duration) {
 	w.runFor(d)
@@ -84,7 +99,7 @@ func TestAKilledLeaderIsReplacedInOnePut(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		old := w.holder()
 		old.kill()
-		w.expectGap(3*second, 400*ms)
+		w.expectFailover(3*second, 400*ms)
 		old.start()
 	})
 }
@@ -161,7 +176,7 @@ func TestALeaderCutFromTheBucketHandsOver(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		old := w.holder()
 		heal := old.cutFromBucket()
-		w.expectGap(20*second, 400*ms)
+		w.expectFailover(20*second, 400*ms)
 		w.expect(w.holder() != old, "another node leads")
 		heal()
 	})
