@@ -25,8 +25,23 @@ So does a winner without voters, once. An ordinary failover waits for nothing mo
 
 **Seeds.** With this, K1, O3, R2 and R3, the 50,000 fresh seeds from 11,000,001 all passed. An earlier form failed three of the first 4,000, as told above.
 
-**What is left.** The records can only tell what has been written to them. If the head is put back and used before any record of the new epoch has landed, the old leader still
-goes on: `TestALeaderThatWasCutOffAnswersNoStaleReadThoughNoRecordTellsOfItsSuccessor` is marked as expected to fail. A successor could wait for its record before it serves, at the price of
-a second put in every failover. Putting the record beside the bid would not do, because the record of a rival that lost and died looks the same. And neither helps against a candidate
-without voters, whose leader has no reason to write a record until it notices the rollback. [The guide](../docs/recovery.md#what-cannot-be-noticed) lists these cases.
+**Attacked.** The records could only tell what had been written to them. A successor served before its record had landed. And a leader that confirmed writes through the bucket,
+with or without voters in its head, wrote no record of them, so a node that was cut off took over from the older head. Stories showed each.
+
+**Second fix** (`protocol/announce.go`). Nothing is confirmed on a head's word until a record tells of it, and a later read has shown the head in place. That holds for a win, a change of voters, and a head with entries
+that the voters lack. Every winner also reads the records. To wait for the record alone is not enough: the old leader may have gone on just before it landed. To put the record beside the bid would not do,
+because the record of a rival that lost and died looks the same. A record every few seconds, which we tried first, missed a leader that dies just after a write.
+The tests are five more stories in `test/sim/rollback_test.go`, with five planted mistakes.
+
+**Its cost.** A failover takes one put and one read more. In the simulation, at 100 ms a request, the median gap after a kill went from about 100 to 330 ms, after a silent death from 370 to 540 ms,
+and with 2 s puts from 3.6 to 6.2 s. A change of voters costs the same. **Without voters a write takes two puts in place of one,** as does a renewal of the lease, which then lapses now and then if puts take over 2.5 s.
+The failover times in the README and in docs/performance.md were measured before this.
+
+Stories whose limits assumed the old count of requests were replaced. Five keep their limit for all but the announcement, which has one of its own (`expectFailover`). The one with a slow bucket allows a third put,
+and that of two voters two announcements. `TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds` now puts the record back too, or the rollback would be noticed.
+
+**What is left.** Records are put without a condition, so one that hung can land on top of a newer one. If its node then dies, and the head is put back, nothing tells:
+`TestNobodyTakesOverFromAHeadThatIsPutBackThoughAnOldRecordLandsLate` is marked as expected to fail. Conditional puts of the record are left to try.
+If the records are put back or destroyed with the head, no fix is possible: the bucket is then just as it would be had the others died at that head, and a node that is cut off must go on from that.
+[The guide](../docs/recovery.md#what-cannot-be-noticed) lists these cases.
 If the first copy of a bid lands on a head that was put back, nothing wrong is confirmed, but the others stay halted until a recovery.

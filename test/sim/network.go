@@ -29,6 +29,7 @@ type network struct {
 type route struct {
 	cuts  int // the faults that cut it
 	delay time.Duration
+	lag   time.Duration // a delay that does not vary
 	loss  float64
 	bandwidth
 }
@@ -116,7 +117,7 @@ func (p *process) SendAhead(to string, m protocol.Message) {
 			(&stream{from: p, to: q}).deliver([]protocol.Message{m})
 		}
 	}
-	w.after(w.about(w.linkLatency+path.delay), arrive)
+	w.after(path.lag+w.about(w.linkLatency+path.delay), arrive)
 }
 
 func (p *process) Queued(to string) (bytes int64) {
@@ -243,7 +244,7 @@ func (w *world) transmit(s *stream, batch []protocol.Message) {
 		}
 		return
 	}
-	at := w.now + w.about(w.linkLatency+path.delay)
+	at := w.now + path.lag + w.about(w.linkLatency+path.delay)
 	if !w.datagrams {
 		at = max(at, s.arrival)
 	}
