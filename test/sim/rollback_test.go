@@ -245,3 +245,16 @@ func TestWritesGoOnWhenTheHeadIsStoredAgainUnderAnotherETag(t *testing.T) {
 		})
 	}
 }
+
+// Each renewal then takes two puts, which must not pass for the leader's own trouble.
+func TestASlowBucketDeposesNoLeaderWithoutVoters(t *testing.T) {
+	tell(t, rollbackPlan(1), func(w *world) {
+		epoch := w.head.Epoch
+		for _, n := range w.nodes {
+			n.weather.slowWrites = 2 * second
+		}
+		w.runFor(60 * second)
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+		w.clearWeather()
+	})
+}
