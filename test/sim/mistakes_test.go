@@ -52,15 +52,15 @@ var mistakes = []mistake{
 			next.Epoch, next.Holder,`}}},
 	{name: "serving before the opening entry is committed", seed: 29, edits: []edit{
 		{"protocol/lead.go", "index < l.opening || ", ""}}},
-	{name: "the bucket does not win", seed: 1488, edits: []edit{
+	{name: "the bucket does not win", seed: 1807, edits: []edit{
 		{"protocol/takeover.go", "if !m.log.contains(m.head.Tip) {", "if m.log.last().Index < m.head.Tip.Index {"},
 		{"protocol/takeover.go", "r.HoldsTip && ", ""}}},
-	{name: "no phase with both voter sets", seed: 1890, edits: []edit{
+	{name: "no phase with both voter sets", seed: 2847, edits: []edit{
 		{"protocol/lead.go", "held = min(held, l.held(l.change.voters))", ""},
 		{"protocol/vouch.go", " && (!l.changeInDoubt() || l.vouchedBy(l.change.voters, w))", ""}}},
-	{name: "new voters need not hold the log", seed: 2014, edits: []edit{
+	{name: "new voters need not hold the log", seed: 3160, edits: []edit{
 		{"protocol/flush.go", " && max(tip, l.held(l.change.voters)) >= l.change.through", ""}}},
-	{name: "rule c with only r answers", seed: 1319, edits: []edit{
+	{name: "rule c with only r answers", seed: 1879, edits: []edit{
 		{"protocol/takeover.go", "answered == len(h.Voters) && ", ""}}},
 	{name: "rule c with old answers", story: "TestAnOldAnswerDoesNotCloseAnEpoch", edits: []edit{
 		{"protocol/takeover.go", "a.counter != m.head.Counter || ", ""},
@@ -93,12 +93,12 @@ var mistakes = []mistake{
 		{"store/lease.go", "old.Lease != 0 {\n\t\tedits", "old.Lease != 0 && current == nil {\n\t\tedits"}}},
 	{name: "a key is attached to a lease that is gone", seed: 16, edits: []edit{
 		{"store/txn.go", "s.Lease(id); !alive {", "s.Lease(id); !alive && false {"}}},
-	{name: "a repeat that deletes nothing is not fenced", seed: 794, edits: []edit{
+	{name: "a repeat that deletes nothing is not fenced", seed: 1366, edits: []edit{
 		{"store/decide.go", "fences := identified && ", "fences := identified && !v.Succeeded && "}}},
 	{name: "acknowledging before the sync", seed: 2422, edits: []edit{
 		{"protocol/follow.go", "min(s.matched, m.disk.synced)", "s.matched"},
 		{"protocol/lead.go", "index = l.disk.synced", "index = l.log.last().Index"}}},
-	{name: "a woken leader uploads before it reads the head", seed: 130, edits: []edit{
+	{name: "a woken leader uploads before it reads the head", seed: 315, edits: []edit{
 		{"protocol/lease.go", "m.stalled = m.now", ""}}},
 	{name: "a failed compare does not wait for what it saw", seed: 8, edits: []edit{
 		{"replica/decide.go", "through = r.newest().Position().Index", ""}}},
@@ -147,7 +147,7 @@ var mistakes = []mistake{
 	// Those that review found in real clusters, and that the simulation could not then see.
 	{name: "a deletion of nothing is resolved as applied", seed: 74, edits: []edit{
 		{"store/verdict.go", "v.Succeeded && !v.NoOp && ", "v.Succeeded && "}}},
-	{name: "the permit lasts the node's own leader timeout", seed: 2917, edits: []edit{
+	{name: "the permit lasts the node's own leader timeout", seed: 3229, edits: []edit{
 		{"protocol/lease.go", "min(m.now+permitLength, l.leaseEnd)", "min(m.now+m.LeaderTimeout, l.leaseEnd)"},
 		{"protocol/lease.go", "gap < permitLength || ", "gap < m.LeaderTimeout || "}}},
 	{name: "the backlog ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/small", edits: []edit{
@@ -225,9 +225,9 @@ var mistakes = []mistake{
 		{"replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},
 	{name: "a chunk's name ignores what it omits", seed: 120, edits: []edit{
 		{"archive/names.go", "if c.Omitted != 0 {", "if false {"}}},
-	{name: "only the newest snapshot is searched for a value", seed: 70, edits: []edit{
+	{name: "only the newest snapshot is searched for a value", seed: 385, edits: []edit{
 		{"archive/values.go", "older = older[:n-1]", "older = nil"}}},
-	{name: "the oldest retained revision is not searched for a value", seed: 9262, edits: []edit{
+	{name: "the oldest retained revision is not searched for a value", seed: 10709, edits: []edit{
 		{"archive/values.go", "s.missing(m.FirstRevision(), m.Tip.Revision)", "s.missing(m.FirstRevision()+1, m.Tip.Revision)"}}},
 	{name: "a leader keeps every write that waits for a value", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
 		{"replica/operands.go", "r.unloadedBytes-waiting[last].heldBytes >= r.WindowBytes", "false"}}},

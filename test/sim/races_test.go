@@ -97,7 +97,7 @@ func winUnawares(w *world) (old, winner, rival *node) {
 func TestAWinnerThatHasSealedItsEpochDoesNotLead(t *testing.T) {
 	tell(t, unflushedPlan(), func(w *world) {
 		old, winner, rival := winUnawares(w)
-		winner.weather = weather{slowWrites: ages}
+		winner.weather = weather{slowWrites: ages, sparesRecord: true}
 		epoch, heal := w.head.Epoch, w.isolate(rival)
 		w.until("the winner knows", func() bool { return winner.process.head.Epoch == epoch })
 		healOld := old.cutFromBucket() // or a winner that led would hand over to it, so little is left of its lease
