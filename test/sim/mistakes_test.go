@@ -86,7 +86,7 @@ var mistakes = []mistake{
 	{name: "rule d without its margin", story: "TestASlowClockDoesNotOutlastATakeoverWithoutVoters", edits: []edit{
 		{"protocol/takeover.go", "h.Lease+h.Lease/10", "h.Lease"}}},
 	{name: "committing on a lapsed lease", story: "TestAnAcknowledgementAfterTheLeaseCommitsNothing", edits: []edit{
-		{"protocol/lead.go", "if l.stopped || !l.leased() {", "if l.stopped {"}}},
+		{"protocol/lead.go", "if l.stopped || !l.leased() ||", "if l.stopped ||"}}},
 	{name: "an expiry leaves its keys", seed: 15, edits: []edit{
 		{"store/decide.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
 	{name: "a key stays attached to a lease that it has left", seed: 7, edits: []edit{
