@@ -32,3 +32,7 @@ A killed leader behind something that accepts connections for it costs one put m
 
 The trial's delay hid two planted mistakes. So the story of a relay that fails now also requires that the learners keep their leader, and that of a voter
 with a long timeout is told once more with a slow leader.
+
+**Attacked.** By reading, for a stale read now that only a change of voters that is in doubt counts for reads, and for a trial that blocks a takeover for good: neither was found. The stories of an old petition,
+an old request for a seal and a minority with the votes held with 60 seeds in place of 10. The stories that this fix changed are as strict as before, and every planted mistake is still caught.
+`TestARenewalIsAnsweredByTheReplyToItsFirstCopy` had a delay that varied so much that its follower kept losing the leader. The delay is now steady, and the story requires that the leader is kept, and an answer in 7.5 s in place of 12.

@@ -9,3 +9,5 @@
 **Test.** `TestWritesGoOnWhenTheHeadIsStoredAgainUnderAnotherETag`, in `test/sim`, with a planted mistake. Both original reproductions pass.
 
 **Cost.** None.
+
+**Attacked.** By reading: a put that is repeated under the new ETag has the same bytes, and needs a witness like any other. Its story held with 60 seeds in place of 10, and fails without the fix.
