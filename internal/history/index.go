@@ -181,6 +181,12 @@ func (h *History) Select(ctx context.Context, ranges []entry.KeyRange, from int6
 // a key in r. It is the first that did, if the index knows and r has at most keysMax
 // keys in it. It never waits for the bucket.
 func (h *History) NextChange(r entry.KeyRange, from int64, keysMax int) int64 {
+	next, _ := h.TryNextChange(r, from, keysMax)
+	return next
+}
+
+// TryNextChange is NextChange that also reports whether r had more than keysMax keys.
+func (h *History) TryNextChange(r entry.KeyRange, from int64, keysMax int) (next int64, wider bool) {
 	x := &h.index
 	if h.indexing.TryAcquire(1) {
 		x.mu.RLock()
@@ -194,21 +200,21 @@ func (h *History) NextChange(r entry.KeyRange, from int64, keysMax int) int64 {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	if from < x.from || from > x.through {
-		return from
+		return from, false
 	}
-	next := x.through + 1
+	next = x.through + 1
 	for k := range x.keys.from(r.Start) {
 		if !r.Contains(k.key) {
 			break
 		}
 		if keysMax--; keysMax < 0 {
-			return from
+			return from, true
 		}
 		if k.last >= from {
 			next = min(next, k.after(from-1).revision)
 		}
 	}
-	return next
+	return next, false
 }
 
 // extendIndex indexes all that has been published.

@@ -2,6 +2,8 @@ package watch
 
 import (
 	"fmt"
+	"math"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -124,4 +126,49 @@ func TestALargeRevisionsEventsAreSharedForAsLongAsTheyAreHeld(t *testing.T) {
 	if s.sweep(); len(s.revisions) != 0 {
 		t.Error("events that nobody holds are kept")
 	}
+}
+
+func TestWideWatchesTakeTurnsAtSkippingTheirPast(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
+		putAll(r.Node, descending("a", 100)...)
+		settle() // for the index
+		account := quota.NewLedger(quota.Limits{}).User("user")
+		wide, narrow := r.connect(), r.connect()
+		wide.Account, narrow.Account = account, account
+		endAllTurns, err := account.Begin(r.t.Context(), quota.Decoding, math.MaxInt64)
+		wide.must(err)
+		narrow.watch(Request{Range: prefix("a000"), Start: 1})
+		var begun atomic.Bool
+		go func() {
+			wide.watch(Request{Range: prefix("a"), Start: 1})
+			begun.Store(true)
+		}()
+		if settle(); begun.Load() {
+			r.t.Error("a wide watch did not wait for its turn")
+		}
+		narrow.verify()
+		endAllTurns()
+		settle()
+		if begun.Load() {
+			wide.verify()
+		} else {
+			r.t.Error("its turn never came")
+		}
+	})
+}
+
+func TestNothingIsListedOfARecordThatIsTooLargeForAPlan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{})
+		hub := NewHub(nil, Options{MatchesMax: 1000})
+		g, stream := hub.newGroup(n.Revision()+1), hub.NewStream()
+		for range 100 {
+			g.add(&watcher{Request: Request{Range: prefix("a")}, stream: stream, next: g.next})
+		}
+		putAll(n, descending("a", 1000)...)
+		records, _ := n.History.Recent(g.next)
+		if g.plan(&g.own, records, 0); !g.own.oversize || cap(g.own.debts) > 0 {
+			t.Errorf("oversize: %v, after room was made for %d debts", g.own.oversize, cap(g.own.debts))
+		}
+	})
 }

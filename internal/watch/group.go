@@ -14,6 +14,9 @@ const (
 	debtsKeptMax = 1 << 16
 )
 
+// countedChangesMin is how many changes a record has whose matches are counted before they are listed.
+const countedChangesMin = 256
+
 // A group is a set of watchers that move through history together: the live
 // ones, or those of one pass. Only its owner's goroutine touches it, but for plan.
 type group struct {
@@ -137,6 +140,9 @@ func (g *group) plan(p *plan, records []entry.Record, compacted int64) {
 
 // planRecord adds a record's debts to p, and reports whether all of them fit.
 func (g *group) planRecord(p *plan, record entry.Record) bool {
+	if g.overflows(p, record) {
+		return false
+	}
 	shared := g.shared.of(record)
 	for i := range record.Changes {
 		if p.matches > g.matchesMax+len(g.members) {
@@ -155,6 +161,26 @@ func (g *group) planRecord(p *plan, record entry.Record) bool {
 		p.events = c.appendEncoded(p.events)
 	}
 	return true
+}
+
+// overflows counts a large record's matches, and reports whether they would not fit p. Finding
+// that out by listing them makes tens of megabytes of garbage, in each pass over the record.
+func (g *group) overflows(p *plan, record entry.Record) bool {
+	if len(record.Changes) < countedChangesMin {
+		return false
+	}
+	matches := p.matches
+	for i := range record.Changes {
+		if matches > g.matchesMax+len(g.members) {
+			p.matches = matches
+			return true
+		}
+		p.hits = g.ranges.containing(record.Changes[i].Key, p.hits[:0])
+		for _, in := range p.hits {
+			matches += len(in.members)
+		}
+	}
+	return false
 }
 
 // discard empties p for another use.
