@@ -10,8 +10,10 @@ Found while mending V3
 
 **Test.** `TestJSONThatIsNotReadShutsNobodyElseOut` in internal/etcdapi.
 
-**Still open: events.** A JSON watch's events are counted whether or not they fit, so unread ones of about a third of `--max-inflight-bytes` still have everyone's requests refused.
-They cannot be dropped as a response is, since a slow watcher must miss nothing. Sending them to the overdrafts regardless would leave the memory unbounded. The cure is
-to hand the room that the node waited for over to the gateway, which was not built. `TestEventsThatAreNotReadAsJSONShutNobodyElseOut` shows it.
+**Events** cannot be dropped as a response is, since a slow watcher must miss nothing. They were counted whether or not they fitted, and at a proxy nothing waited for room at all.
+Now the gateway has large responses of a watch announced, and waits for a room of its client's before it reads one. The room lasts until the JSON is written.
+Sending them to the overdrafts regardless was tried first, and dropped: nothing bounded those.
+The tests are `TestEventsThatAreNotReadAsJSONShutNobodyElseOut`, and in internal/proxy `TestJSONWatchesThatAreNotReadStayWithinTheProxysLimit`.
+As at a node before, a JSON watch at a proxy now ends with `ResourceExhausted` if its client's line stands still for 20 s.
 
 **Cost.** Many large JSON responses at once may be refused after they were built.

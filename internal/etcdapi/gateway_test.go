@@ -18,7 +18,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 const watchOfA = `{"create_request":{"key":"YQ=="}}`
@@ -223,7 +222,6 @@ func TestAStreamKeepsItsConnectionOnlyIfAllOfItWasRead(t *testing.T) {
 }
 
 func TestEventsThatAreNotReadAsJSONShutNobodyElseOut(t *testing.T) {
-	known.Bug(t, "unread JSON events", "another address: .*too many bytes in flight")
 	const limit = 8 << 20
 	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t)}, etcdapi.Options{Limits: quota.Limits{quota.Bytes: limit}})
 	browser := overHTTP2(t)

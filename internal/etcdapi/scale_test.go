@@ -221,3 +221,28 @@ func TestJSONThatIsNotReadShutsNobodyElseOut(t *testing.T) {
 		t.Error("another address:", err)
 	}
 }
+
+// At a proxy, every response is like the first.
+func TestUnreadResponsesOfAFewKibibytesCountAsBytesInFlight(t *testing.T) {
+	const calls, size = 20, 20 << 10
+	for path, request := range map[string]string{
+		pb.Lease_LeaseTimeToLive_FullMethodName: "\x00\x00\x00\x00\x04\x08\x01\x10\x01", // lease 1, with its keys
+		"/v3/kv/range":                          `{"key":"aw==","range_end":"bA=="}`,
+	} {
+		f := serveKeys(t, 0, 0, 64<<20)
+		must(pb.NewLeaseClient(f.ActiveConnection()).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: 1, TTL: 3600}))
+		must(f.Put(t.Context(), strings.Repeat("k", size), "", clientv3.WithLease(1)))
+		deaf := overHTTP2(t)
+		deaf.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 1 << 10}
+		kind := "application/grpc"
+		if strings.HasPrefix(path, "/v3/") {
+			kind = "application/json"
+		}
+		for range calls {
+			defer must(deaf.Post("http://"+f.address+path, kind, strings.NewReader(request))).Body.Close()
+		}
+		if f.inFlight() < calls*size {
+			t.Errorf("%s: %d bytes are in flight", path, f.inFlight())
+		}
+	}
+}

@@ -16,7 +16,6 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/extension"
-	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
@@ -177,20 +176,13 @@ func (w *watchSender) send(r *watch.Response) error {
 	return err
 }
 
-// write sends one message. The gateway takes in the whole of it whether or not its own
-// client reads, so there a large one must first find room among the bytes in flight.
+// write sends one message.
 func (w *watchSender) write(events []watch.Event) error {
 	defer w.forget()
 	w.encodeHead()
 	size := len(w.encoded)
 	for _, event := range events {
 		size += event.Len()
-	}
-	if cost := jsonFactor * int64(size); size >= largeResponseBytes && connectionOf(w.ctx) == nil {
-		if !w.awaitRoom(w.ctx, w.Account(), cost) {
-			return limitError(errors.New("too many bytes in flight to send these events as JSON (--max-inflight-bytes)"))
-		}
-		defer w.Account().Release(quota.Bytes, cost)
 	}
 	for {
 		var err error

@@ -1,10 +1,13 @@
 package proxy_test
 
 import (
+	"bufio"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"runtime"
 	"strings"
 	"sync"
@@ -77,6 +80,27 @@ func TestWatchesThatAreNotReadStayWithinTheProxysLimit(t *testing.T) {
 		must(t, err)
 	}
 	requireLittleGrowth(t, before, 100<<20)
+}
+
+func TestJSONWatchesThatAreNotReadStayWithinTheProxysLimit(t *testing.T) {
+	writer, conn := startSmall(t, 8<<20)
+	browser := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}}
+	browser.Protocols.SetUnencryptedHTTP2(true)
+	defer browser.CloseIdleConnections()
+	var all []*bufio.Reader
+	for range 40 {
+		body := fmt.Sprintf(`{"create_request":{"key":%q}}`, base64.StdEncoding.EncodeToString(key))
+		response, err := (&http.Client{Transport: browser}).Post("http://"+conn.Target()+"/v3/watch", "", strings.NewReader(body))
+		must(t, err)
+		defer response.Body.Close()
+		all = append(all, bufio.NewReader(response.Body))
+		_, err = all[len(all)-1].ReadString('\n')
+		must(t, err)
+	}
+	before := liveBytes()
+	_, err := writer.Put(t.Context(), string(key), strings.Repeat("x", 1<<20))
+	must(t, err)
+	requireLittleGrowth(t, before, 45<<20)
 }
 
 func TestRequestsWhoseAnswersAreNotReadStayWithinTheProxysLimit(t *testing.T) {

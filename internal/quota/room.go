@@ -60,7 +60,7 @@ func (r *Room) TryGrow(bytes int64) bool {
 func (r *Room) fits(bytes, uncounted int64) bool {
 	a, l := r.account, r.account.ledger
 	if r.overdrawn {
-		// What is forced on a ledger, as events are at the gateway, has no bound but that no more responses are made.
+		// What is forced on a ledger has no bound but that no more responses are made.
 		return l.overdrafts.Load()+uncounted <= max(a.Share(Bytes), bytes) && l.held[Bytes].Load() < l.limits[Bytes]
 	}
 	return a.responses.bytes.Load()+uncounted <= l.limits[Bytes]/2 &&

@@ -11,8 +11,7 @@ import (
 
 // Answer builds the response to a transaction that was accepted with verdict v.
 // It asks at for the keys that the transaction saw, unless it needs none, and
-// for any older revision that it reads. Headers carry only revisions. Of what
-// it replaced, nothing is weighed.
+// for any older revision that it reads. Headers carry only revisions.
 func Answer(txn *pb.TxnRequest, v Verdict, at func(revision int64) (View, error), load Loader, scale Scale) (*pb.TxnResponse, error) {
 	ops := branch(txn, v.Succeeded)
 	response := &pb.TxnResponse{Header: header(v.Result()), Succeeded: v.Succeeded}
@@ -128,7 +127,7 @@ func (a *answerer) answerPut(r *pb.PutRequest) (*pb.ResponseOp, error) {
 	if err != nil || previous == nil || !r.PrevKv {
 		return putResponse(a.Revision(), nil), err
 	}
-	replaced, err := Messages([]*entry.KeyValue{previous}, false, a.load)
+	replaced, err := weighedMessages([]*entry.KeyValue{previous}, false, a.load, a.scale)
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +138,7 @@ func (a *answerer) answerDeleteRange(r *pb.DeleteRangeRequest) (*pb.ResponseOp, 
 	deleted, err := a.deleteRange(r)
 	response := &pb.DeleteRangeResponse{Header: header(a.Revision()), Deleted: int64(len(deleted))}
 	if err == nil && r.PrevKv {
-		response.PrevKvs, err = Messages(deleted, false, a.load)
+		response.PrevKvs, err = weighedMessages(deleted, false, a.load, a.scale)
 	}
 	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: response}}, err
 }

@@ -42,17 +42,22 @@ func Range(v View, r *pb.RangeRequest, load Loader, scale Scale) (*pb.RangeRespo
 	if r.Limit > 0 && int64(len(kvs)) > r.Limit {
 		kvs, response.More = kvs[:r.Limit], true
 	}
+	response.Kvs, err = weighedMessages(kvs, r.KeysOnly, load, scale)
+	return response, err
+}
+
+// weighedMessages is Messages, once scale has allowed them.
+func weighedMessages(kvs []*entry.KeyValue, keysOnly bool, load Loader, scale Scale) ([]*mvccpb.KeyValue, error) {
 	size := int64(messageBytes)
 	for _, kv := range kvs {
-		if size += int64(messageBytes + len(kv.Key)); !r.KeysOnly && !kv.NeedsLoading() {
+		if size += int64(messageBytes + len(kv.Key)); !keysOnly && !kv.NeedsLoading() {
 			size += int64(kv.Value.Len())
 		}
 	}
 	if err := scale.Weigh(size); err != nil {
 		return nil, err
 	}
-	response.Kvs, err = Messages(kvs, r.KeysOnly, load)
-	return response, err
+	return Messages(kvs, keysOnly, load)
 }
 
 // selectKeys returns the keys that r may answer with, one more than its limit if

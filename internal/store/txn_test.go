@@ -147,3 +147,24 @@ func TestEveryRangeOfALeasesKeysNeedsPermission(t *testing.T) {
 		}
 	}
 }
+
+// A sum is a Scale that allows everything.
+type sum int64
+
+func (s *sum) Weigh(bytes int64) error {
+	*s += sum(bytes)
+	return nil
+}
+
+// A write can be repeated under its id any number of times, and each copy gets the whole response.
+func TestWhatAWriteReplacedIsWeighed(t *testing.T) {
+	key := []byte("a")
+	for _, c := range []Command{Put(&pb.PutRequest{Key: key, PrevKv: true}), DeleteRange(&pb.DeleteRangeRequest{Key: key, PrevKv: true})} {
+		l := newLeader()
+		l.do(put("a", "old"))
+		var weight sum
+		if response, err := Answer(c.Txn, l.do(c), l.at, l.loadValues, &weight); err != nil || weight < messageBytes {
+			t.Errorf("%v weighs %d: %v", response, weight, err)
+		}
+	}
+}

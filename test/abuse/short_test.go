@@ -27,6 +27,7 @@ import (
 
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // send writes a request, hangs up its own side, and waits for the other side to.
@@ -174,5 +175,32 @@ func TestNoCallerDoesLastingHarm(t *testing.T) {
 		}
 	}
 	g.requireService(proxy.ClientAddress)
+	clustertest.RequirePeak(t, mebibytes, g.leader)
+}
+
+// Each has a window of 64 KiB towards the gateway, and a response as JSON, where a stream is budgeted at 24 KiB.
+func TestSmallEventsThatAreNotReadAsJSONStayWithinTheMemory(t *testing.T) {
+	known.SlowBug(t, "D3", "that is over its 512 MiB")
+	const mebibytes, connections, streams = 512, 8, 1000
+	ctx := clustertest.Context(t)
+	c := clustertest.Start(t, cluster.Config{Nodes: 1, Binary: *command, Flags: []string{"--memory-bytes", fmt.Sprint(mebibytes, "MiB")}})
+	g := target{Cluster: c, t: t, leader: c.Nodes()[0]}
+	for range connections {
+		raw := newRawClient(must(g.dialFrom(2)))
+		_ = raw.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 500}) // for the first answer
+		_ = raw.WriteWindowUpdate(0, 500*streams)
+		for id := uint32(1); id < 2*streams; id += 2 {
+			raw.block.Reset()
+			for _, f := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", "/v3/watch"}} {
+				_ = raw.encoder.WriteField(hpack.HeaderField{Name: f[0], Value: f[1]})
+			}
+			_ = raw.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: raw.block.Bytes(), EndHeaders: true})
+			_ = raw.WriteData(id, true, []byte(`{"create_request":{"key":"YQ=="}}`))
+		}
+	}
+	g.awaitUsage("the watches", func(used map[string]float64) bool { return used["max-watches"] == connections*streams })
+	for range 10 {
+		must(pb.NewKVClient(g.dial()).Put(ctx, &pb.PutRequest{Key: []byte("a"), Value: make([]byte, 31<<10)}))
+	}
 	clustertest.RequirePeak(t, mebibytes, g.leader)
 }
