@@ -28,5 +28,8 @@ every client at each change, cost the nodes too much, and that the first wave of
 CPU to spare, as it did before. `go test ./test/e2e -run TestACrowdOfClients -known` starves the nodes, and shows what is left.
 
 **Cost.** Where no other node answers within 250 ms, as with one endpoint or over a long path, a silent connection is kept ten seconds longer. So is a node that is reported, within a minute of another's loss.
-A write that follows a slow one can wait 8 s on a node that sits on it. A large message that needs over 10 s is begun again, at most once for each doubling. A bystander's key lease of under about 20 s can still
-be lost to a node that trickles.
+A write that follows a slow one can wait 8 s on a node that sits on it. A large message that needs over 10 s is begun again, at most once for each doubling.
+
+**Attacked.** A key lease of under about 20 s did not outlast the wait for a node that trickles. A renewal is safe to repeat, so its stream now moves by itself, and the connection
+stays: once a probe is overdue behind a large message, a renewal is unanswered, and another node answers promptly. That takes about 3.5 s, as leaving a deaf node does.
+The test is `TestARenewalDoesNotWaitBehindALargeMessageWhileAnotherNodeAnswers`.

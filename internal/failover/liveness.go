@@ -124,6 +124,7 @@ func (p *pool) checkProbes(now time.Time) (next time.Time) {
 				p.trickles.add(n, now)
 				p.leave(n, why)
 			} else {
+				p.divertRenewals(n, now)
 				n.startWaiting(now)
 			}
 		case p.anotherAnswers(n, l.probedAt, now) || now.Sub(deadline) > lastResortTimeout:
@@ -131,6 +132,17 @@ func (p *pool) checkProbes(now time.Time) (next time.Time) {
 		}
 	}
 	return next
+}
+
+// divertRenewals moves the renewals that wait behind a large message on n's link, if another
+// node answers. Their key leases may not last until the message has come, or n is left.
+func (p *pool) divertRenewals(n *node, now time.Time) {
+	for renewer := range n.traffic.renewers.Range {
+		if a := renewer.(*attempt); a.countedIn.Load() != nil && p.anotherAnswers(n, n.link.probedAt, now) {
+			a.diverted.Store(true)
+			a.cancel()
+		}
+	}
 }
 
 // mayFollowReport reports whether to leave n for what the nodes have said of it since then. Just after

@@ -1,14 +1,18 @@
 package failover
 
 import (
+	"context"
 	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/balancer"
 	"google.golang.org/grpc/resolver"
+	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/extension"
 )
@@ -105,6 +109,49 @@ func TestAfterALossANodeIsLeftOnlyForOneThatAnswersPromptlyOrAsALastResort(t *te
 			if left := p.nodes[0].link == nil; left != c.want {
 				t.Errorf("%s, with %+v: left is %v", why, c, left)
 			}
+		}
+	}
+}
+
+// The node is left only after ten seconds, which a short key lease does not outlast.
+func TestARenewalDoesNotWaitBehindALargeMessageWhileAnotherNodeAnswers(t *testing.T) {
+	for _, c := range []struct {
+		method                 string
+		answered, prompt, want bool
+	}{
+		{pb.Lease_LeaseKeepAlive_FullMethodName, false, true, true},
+		{pb.Lease_LeaseKeepAlive_FullMethodName, false, false, false},
+		{pb.Lease_LeaseKeepAlive_FullMethodName, true, true, false},
+		{pb.KV_RangeStream_FullMethodName, false, true, false},
+	} {
+		began, p := time.Now(), &pool{cc: closingConn{}}
+		for range 2 {
+			n := &node{link: &link{admitted: true, view: &extension.View{Ready: true}, socket: &socket{opened: began}, probing: true, probedAt: began, waitingSince: began.Add(time.Hour)}}
+			n.traffic.waiting.Store(new(atomic.Int32))
+			p.nodes = append(p.nodes, n)
+		}
+		slow := p.nodes[0].link
+		slow.waitingSince = began.Add(-time.Millisecond)
+		if slow.socket.bytes.Store(largeResponseBytes); c.prompt {
+			p.nodes[1].link.promptAt = began
+		}
+		var legs []context.Context
+		s := &stream{ctx: t.Context(), loop: retryLoop{retrier: &Retrier{Patience: time.Hour}, method: c.method}}
+		s.dial = func(ctx context.Context) (grpc.ClientStream, error) {
+			legs = append(legs, ctx)
+			_, err := (&picker{pool: p, usable: p.nodes[:1]}).Pick(balancer.PickInfo{FullMethodName: c.method, Ctx: ctx})
+			return nil, err
+		}
+		l, err := s.open()
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.attempt.received(false, !c.answered)
+		p.nodes[0].traffic.pushed.Store(false)
+		p.checkProbes(began.Add(2 * probeTimeout))
+		moves := legs[0].Err() != nil && s.loop.again(s.ctx, status.FromContextError(legs[0].Err()).Err()) == nil
+		if moves != c.want || p.nodes[0].link != slow {
+			t.Errorf("with %+v, moves is %v, and the node is kept is %v", c, moves, p.nodes[0].link == slow)
 		}
 	}
 }

@@ -34,6 +34,9 @@ type attempt struct {
 	avoid     *node                        // failed the copy before
 	picked    atomic.Pointer[node]         // stays nil if the copy was never sent
 	countedIn atomic.Pointer[atomic.Int32] // a traffic's waiting, while the copy has a request unanswered
+
+	cancel   context.CancelFunc // ends a stream's copy
+	diverted atomic.Bool        // the pool has done that, so that it goes on at another node
 }
 
 type attemptKey struct{}
@@ -126,11 +129,18 @@ func (k *picker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
 	a.picked.Store(n)
 	n.calls.Add(1)
 	a.asked()
+	renews := a.cancel != nil && info.FullMethodName == pb.Lease_LeaseKeepAlive_FullMethodName
+	if renews {
+		n.traffic.renewers.Store(a, nil)
+	}
 	// A lock may be granted long after its node last received anything.
 	answersAtOnce := info.FullMethodName != lockMethod && info.FullMethodName != campaignMethod
 	return balancer.PickResult{SubConn: k.subs[n], Done: func(done balancer.DoneInfo) {
 		n.calls.Add(-1)
 		a.countIn(nil)
+		if renews {
+			n.traffic.renewers.Delete(a)
+		}
 		if done.Err == nil && done.BytesReceived && answersAtOnce {
 			raise(&n.traffic.answered)
 		}

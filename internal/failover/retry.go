@@ -33,6 +33,8 @@ const (
 	leaderlessNodesMax = 2
 )
 
+var errDiverted = status.Error(codes.Unavailable, "cairn: the node's answers arrive too slowly")
+
 // A retryLoop paces the attempts of one call.
 type retryLoop struct {
 	retrier *Retrier
@@ -111,6 +113,9 @@ func (l *retryLoop) waitsForEver(ctx context.Context) bool {
 
 // again is backOff for a call that is always safe to repeat, after any failure.
 func (l *retryLoop) again(ctx context.Context, failure error) error {
+	if l.last.diverted.Load() && status.Code(failure) == codes.Canceled {
+		failure = errDiverted
+	}
 	if l.worked(failure) {
 		l.progressed()
 	}

@@ -160,6 +160,7 @@ type leg struct {
 func (s *stream) open() (*leg, error) {
 	for {
 		ctx, cancel := context.WithCancel(s.loop.begin(s.ctx))
+		s.loop.last.cancel = cancel
 		opened, err := s.dial(ctx)
 		if err == nil {
 			return &leg{ClientStream: opened, cancel: cancel, attempt: s.loop.last}, nil

@@ -1,6 +1,9 @@
 package failover
 
-import "sync/atomic"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // traffic is what the calls on one node tell the pool, without taking its lock.
 type traffic struct {
@@ -10,6 +13,8 @@ type traffic struct {
 	// answered says that a request has been answered, and pushed that a message has come which
 	// answers none, such as a watch's event. The pool clears both when it starts to wait.
 	answered, pushed atomic.Bool
+	// renewers is the set of attempts that are streams of renewals.
+	renewers sync.Map
 }
 
 // raise sets a flag. It mostly only reads, since every call of a busy proxy comes here.
