@@ -24,5 +24,16 @@ The three original reproductions, with real processes, pass.
 **Cost.** Availability. A client or proxy that does not name its cluster cannot start while half of its endpoints are down, which for two endpoints is one. After a
 recovery it waits for most of its endpoints, or must be restarted with fewer. The package cannot be used with a read-only node. The view has two new fields, which old readers ignore.
 
-**What is left.** Nodes that run on a copy of the bucket with no recovery look exactly like the original's. So does a recovered copy to a client that
-names the id, and at its start reaches only the copy.
+**Attacked.** Two more ways in were found and closed.
+
+- A node on a copy of the bucket with no recovery was used like the cluster's own. A view now has `home`, a hash of the bucket's name and prefix, and the pool keeps to one.
+  The cost is that a node which names the bucket by an alias is not used, and that clients must be restarted when a bucket is moved.
+- A read-only node on a recovered copy had a vote. If it was the first to answer a client that names the cluster, that client refused the real nodes for life.
+
+**What is left,** each with a marked test.
+
+- A copy with the same name and prefix in another store (`TestNoWriteStraysToACopyOfTheBucketUnderTheSameName`). Only the endpoint differs, and it may also differ between the nodes of one cluster.
+- A client that names the cluster, and at its start reaches only a copy (`TestANamedClusterIsNotMistakenForARecoveredCopyThatAnswersFirst`). It hears exactly what it would if that
+  were the cluster and the other nodes were gone, which is the case that naming exists for. A client that names none is safe, unless the copy has most of its endpoints.
+- A plain client of a read-only node (`TestAReadOnlyNodeGivesNoStaleAnswerToALinearizableRead`). Promise 19 allows it, but an etcd user would expect a refusal, as a learner of etcd gives.
+  Waiting for the bucket cannot help: a head that stands still may belong to a copy, to a stopped cluster, or to one whose voters are confirming writes without the bucket.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // redirect gives a relay's address to another server, and returns the one that had it.
@@ -195,6 +196,44 @@ func TestARecoveredCopyWithOneEndpointIsNotFollowedInAnOutage(t *testing.T) {
 	r.awaitReady(0)
 	r.servers[0].relay.redirect(recovered.addresses()[0])
 	if r.awaitVerdict(r.addresses()[0], "recovery") {
+		t.Error("the copy is used")
+	}
+}
+
+func TestAClusterOnACopyOfTheBucketUnderAnotherNameTakesNoCall(t *testing.T) {
+	t.Parallel()
+	r, copied := newCluster(t, etcdapi.Options{}, 7), newCluster(t, etcdapi.Options{}, 7)
+	copied.servers[0].change(func(c *etcdapi.Cluster) { c.Home, c.Epoch = 1, 3 })
+	r.dial(append(r.addresses()[:2], copied.addresses()[0])...)
+	if r.awaitVerdict(copied.addresses()[0], "another bucket") {
+		t.Fatal("the copy is used")
+	}
+	r.putFromSixCallers()
+	copied.requireUnwritten()
+}
+
+// meetCopyFirst dials a named cluster while only a node on a recovered copy of its bucket answers.
+func (r *rig) meetCopyFirst(copied *rig) (used bool) {
+	own := r.servers[0].relay.redirect(nowhere)
+	defer r.servers[0].relay.redirect(own)
+	r.named = 7
+	r.dial(r.addresses()[0], nowhere, copied.addresses()[0])
+	return r.awaitVerdict(copied.addresses()[0], "read-only")
+}
+
+func TestAReadOnlyNodeOnARecoveredCopyDoesNotShutTheNamedClusterOut(t *testing.T) {
+	t.Parallel()
+	r, copied := newCluster(t, etcdapi.Options{}, 7), newRecovered(t)
+	copied.servers[0].change(func(c *etcdapi.Cluster) { c.ReadOnly = true })
+	r.meetCopyFirst(copied)
+	if !r.awaitVerdict(r.addresses()[0], "recovery") {
+		t.Error("the cluster's own node is not used")
+	}
+}
+
+func TestANamedClusterIsNotMistakenForARecoveredCopyThatAnswersFirst(t *testing.T) {
+	known.Bug(t, "X10", "the copy is used")
+	if newCluster(t, etcdapi.Options{}, 7).meetCopyFirst(newRecovered(t)) {
 		t.Error("the copy is used")
 	}
 }

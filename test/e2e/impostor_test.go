@@ -1,0 +1,81 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/cairn-kv/cairn/client"
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/known"
+)
+
+// requireNoWriteToACopy gives a client three endpoints: a node, its proxy, and a node on a copy of its bucket
+// in another store, under that prefix. Then the first two go away.
+func requireNoWriteToACopy(t *testing.T, prefix string) {
+	ctx, own := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1})
+	node, dir := own.Nodes()[0], filepath.Join(t.TempDir(), "copy")
+	must(t, node.Stop(ctx))
+	must(t, own.CopyBucket(dir))
+	must(t, errors.Join(node.Start(), own.AwaitReady(ctx)))
+	objects, err := filepath.Glob(filepath.Join(dir, "*", cluster.Prefix+"*"))
+	must(t, err)
+	for _, object := range objects {
+		must(t, os.Rename(object, filepath.Join(filepath.Dir(object), prefix+strings.TrimPrefix(filepath.Base(object), cluster.Prefix))))
+	}
+	drill := clustertest.Start(t, cluster.Config{Replicas: 1, BucketFrom: dir})
+	copied, err := drill.AddNode("--bucket", strings.Replace(drill.BucketURL(), "/"+cluster.Prefix+"?", "/"+prefix+"?", 1))
+	must(t, err)
+	must(t, copied.AwaitReady(ctx))
+
+	proxy, err := own.AddClientProxy(ctx, own.Endpoints())
+	must(t, err)
+	c, err := client.New(clientv3.Config{Endpoints: []string{node.ClientAddress, proxy.ClientAddress, copied.ClientAddress}, Logger: zap.NewNop()})
+	must(t, err)
+	defer c.Close()
+	original, err := c.Get(ctx, "key")
+	must(t, err)
+	other, err := clustertest.Client(t, copied.ClientAddress).Get(ctx, "key")
+	if must(t, err); other.Header.ClusterId != original.Header.ClusterId {
+		t.Fatal("the second cluster is no copy of the first")
+	}
+	node.Kill()
+	proxy.Kill()
+	if _, err := c.Put(clientv3.WithRequireLeader(ctx), "key", ""); err == nil {
+		t.Error("the copy confirmed a write")
+	}
+}
+
+func TestNoWriteStraysToACopyOfTheBucketUnderAnotherPrefix(t *testing.T) {
+	t.Parallel()
+	requireNoWriteToACopy(t, "drill")
+}
+
+func TestNoWriteStraysToACopyOfTheBucketUnderTheSameName(t *testing.T) {
+	known.SlowBug(t, "X10", "the copy confirmed a write")
+	requireNoWriteToACopy(t, cluster.Prefix)
+}
+
+// A refusal would do.
+func TestAReadOnlyNodeGivesNoStaleAnswerToALinearizableRead(t *testing.T) {
+	known.SlowBug(t, "X9", "was confirmed, a read got")
+	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3})
+	writer := clustertest.Client(t, c.Endpoints()...)
+	mirror, err := c.AddNode("--read-only")
+	must(t, err)
+	must(t, mirror.AwaitReady(ctx))
+	reader := clustertest.Client(t, mirror.ClientAddress)
+	for range 10 {
+		written, err := writer.Put(ctx, "key", "")
+		must(t, err)
+		if read, err := reader.Get(ctx, "key"); err == nil && read.Header.Revision < written.Header.Revision {
+			t.Fatalf("after revision %d was confirmed, a read got %d", written.Header.Revision, read.Header.Revision)
+		}
+	}
+}
