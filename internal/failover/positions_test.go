@@ -53,20 +53,35 @@ func TestARangeStreamGoesOnAtTheRevisionThatItBeganAt(t *testing.T) {
 }
 
 func TestAListThatMovesAfterACompactionIsToldOfItOnlyIfItNamedARevision(t *testing.T) {
-	for named, want := range map[int64]error{0: errListInterrupted, 13: rpctypes.ErrGRPCCompacted} {
-		t.Run(fmt.Sprint("revision ", named), func(t *testing.T) {
+	for name, c := range map[string]struct {
+		named int64
+		moves bool
+		want  error
+	}{
+		"of the present":     {0, true, errListInterrupted},
+		"of a revision":      {13, true, rpctypes.ErrGRPCCompacted},
+		"that need not move": {0, false, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
 			r := newRig(t, etcdapi.Options{})
 			for i := range 12 {
 				r.put(fmt.Sprint("key", i), make([]byte, 600<<10))
 			}
-			stream, err := pb.NewKVClient(r.conn).RangeStream(r.ctx, &pb.RangeRequest{Key: []byte("key"), RangeEnd: []byte("kez"), Revision: named})
+			stream, err := pb.NewKVClient(r.conn).RangeStream(r.ctx, &pb.RangeRequest{Key: []byte("key"), RangeEnd: []byte("kez"), Revision: c.named})
 			r.must(err)
 			_, err = stream.Recv()
 			r.must(err)
 			r.commit(store.Command{Kind: store.KindCompact, Revision: r.put("other", nil)})
-			r.resetAll()
-			if err := drain(stream, func(*pb.RangeStreamResponse) {}); !errors.Is(err, want) {
+			if c.moves {
+				r.resetAll()
+			}
+			err = drain(stream, func(*pb.RangeStreamResponse) {})
+			// A starved machine can make any list move.
+			if moved := len(r.reasons()) > 0; !errors.Is(err, c.want) && (c.moves || !moved) {
 				t.Errorf("got %v", err)
+			}
+			if c.named == 0 && err != nil && !transient(err) {
+				t.Errorf("no client would list again after %v", err)
 			}
 		})
 	}
