@@ -15,3 +15,7 @@ it is 100,000 entries behind or below the floor. Without that proof it does not 
 **Tests.** `internal/node/mirror_test.go`. The original reproductions, with real processes, pass.
 
 **Cost.** The node downloads whole chunks, and not only their summaries, and keeps `--recent-bytes` of them. It refuses a copy of a bucket whose head is older than the nodes' records in it.
+
+**Attacked.** Forty random histories of puts, large values, grants and compactions were followed, in a test that is not kept. Between looks, the head was replaced by branches from random earlier points, with later epochs and
+counters. The node never went over, never skipped a revision, and was ready again when its own head came back. By reading, it does go over if it never saw the older head, and the entries that would show the branch are
+no longer retained or are damaged. recovery.md had said "never".

@@ -10,3 +10,6 @@ The list cannot be finished: only the node that began it kept that revision, and
 **Test.** `TestAListThatMovesAfterACompactionIsToldOfItOnlyIfItNamedARevision`. It replaces the original reproduction, which wanted the list to finish, and now meets this refusal.
 
 **Cost.** None.
+
+**Attacked.** A second reader compared the test with the reproduction. The finding itself offers this refusal as a fix. The test had lost the control, a list that does not move and must
+finish, and did not check that the error is one to try again after. It now has both.

@@ -36,4 +36,5 @@ recovery it waits for most of its endpoints, or must be restarted with fewer. Th
 - A client that names the cluster, and at its start reaches only a copy (`TestANamedClusterIsNotMistakenForARecoveredCopyThatAnswersFirst`). It hears exactly what it would if that
   were the cluster and the other nodes were gone, which is the case that naming exists for. A client that names none is safe, unless the copy has most of its endpoints.
 - A plain client of a read-only node (`TestAReadOnlyNodeGivesNoStaleAnswerToALinearizableRead`). Promise 19 allows it, but an etcd user would expect a refusal, as a learner of etcd gives.
+  We tried refusing every read that has to be linearizable. `TestRestoreFromALiveClusterHoldsExactlyTheKeysOfItsRevision` and `TestWhatWasGivenUpNeverComesBack` then failed, since they use the node as the guides say to.
   Waiting for the bucket cannot help: a head that stands still may belong to a copy, to a stopped cluster, or to one whose voters are confirming writes without the bucket.

@@ -19,3 +19,8 @@ only a few requests unanswered would throttle a stream that renews thousands of 
 
 **What is left.** Each stream may keep about 64 KiB unpaid, which only `--max-streams` bounds. So may its watches' keys, which the nodes' limits bound. Bytes that have arrived are unpaid until the stream's
 goroutine runs. Callers at one address share an account, so a large response can wait for many rounds behind thousands of streams that are never read.
+
+**Attacked.** A test that is not kept gave proxies 1 MiB for streams, and broke their connections at random bytes. It read slowly through one proxy, through two in a row, through package `client`
+and a proxy, and through the JSON gateway. Each gRPC stream had two watches, and made and cancelled others. Over nine runs, streams were shed about 8,000 times, 448 of them amid fragments. No event, key of a list or
+renewal was lost, repeated or out of order, no progress notice was early, and no announcement reached a caller. Under `-race` there was no race, but the route through two proxies took minutes: with room
+for one response at a time, much is sent twice. A caller that sent 8,000 renewals and read none for two seconds was refused for that limit. By reading, a stream that is shed is between nodes as far as a compaction goes, which clients.md now says.

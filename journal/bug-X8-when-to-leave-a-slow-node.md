@@ -33,3 +33,6 @@ A write that follows a slow one can wait 8 s on a node that sits on it. A large 
 **Attacked.** A key lease of under about 20 s did not outlast the wait for a node that trickles. A renewal is safe to repeat, so its stream now moves by itself, and the connection
 stays: once a probe is overdue behind a large message, a renewal is unanswered, and another node answers promptly. That takes about 3.5 s, as leaving a deaf node does.
 The test is `TestARenewalDoesNotWaitBehindALargeMessageWhileAnotherNodeAnswers`.
+The original reproduction, with its key lease cut to 6 s, lost that lease before the change, and passed twice after it. Where no other node answers within 250 ms, nothing moves.
+
+The rule for the minute after a loss held. With a `--leader-timeout` of 300 ms, seven leaders in a row were paused, about 7 s apart, under six callers of a proxy. The longest call took 0.43 to 0.73 s each time.
