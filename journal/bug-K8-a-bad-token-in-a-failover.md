@@ -12,3 +12,5 @@ its lost copy may have been applied.
 **Test.** The original reproduction, `TestAWriteWithATokenThatWasNeverGoodIsToldSoInAFailover`, is now in `internal/proxy`. It failed before.
 
 **Cost.** A round trip to a node for a write whose token the proxy has not seen used for a minute or two, and a few megabytes at most.
+
+**Attacked.** The diff was read. The test fails with the check taken out, and the differential test of users passes through the proxy and the package. Nothing broke.

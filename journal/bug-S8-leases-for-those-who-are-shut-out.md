@@ -11,3 +11,5 @@ share, so that they can learn what became of a write that was in flight as they 
 The differential test now requires `permission denied` of Cairn for a grant by someone whom etcd knows to have no roles.
 
 **Cost.** A difference from etcd. Anyone with a role can still fill the quota with leases, as a writer can with keys.
+
+**Attacked.** The diff was read, with the change to the differential test, which requires the exact refusal and passes on all three routes. The test fails with the check taken out. Nothing broke.

@@ -24,8 +24,9 @@ whose caller has since resigned, so that would bring X2 back.
 **Tests.** `internal/failover/place_test.go` has one for each rule and for X17, and `internal/etcdapi/lock_test.go` four for the node.
 `internal/proxy` has one for the ping. Each failed before.
 The original reproductions of X1, X2, X12 (real processes) and P3 pass unchanged. Two need another set-up by now, and pass with it.
-X2's began with one of its two proxies silent, which a new client now waits out (X3). X1's second case timed out in two runs of three. In the one whose logs we read it had killed
-its nodes as the voters were still forming, so the last took over and the lock was rightly waited for.
+X2's began with one of its two proxies silent, which a new client now waits out (X3). X1's second case often times out. It kills its two nodes one after the other,
+the last takes over in between, and the lock is rightly waited for. Waiting for the voters to form does not prevent that. Pausing the second node before killing the first does.
+A second reader ran both so, with their assertions unchanged, and they pass.
 
 **Cost.** A linearizable read and a ping more for each call, another ping through a proxy, and through the proxy or the package a round trip more for one without a lease. A call that fails
 may return up to 2 s after its context has ended, if the cluster does not answer. Some failures that were plain are now `request timed out` or an

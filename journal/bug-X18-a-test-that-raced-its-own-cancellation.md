@@ -8,3 +8,5 @@ could reach the client before the client had seen its context end, and the test 
 **Fix.** The fake answers only once the cancellation has come back to it over the connection. Every assertion is as it was.
 
 **Result.** `go test ./client -run TestResolveSettles -count 1000` passes. It cost nothing.
+
+**Attacked.** A second reader found that the change only orders the fake's answer after the cancellation. No assertion has changed.
