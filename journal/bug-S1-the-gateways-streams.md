@@ -22,3 +22,7 @@ is closed after a stream whose body was not all read when its answer began.
 reproductions pass.
 
 **Cost.** A malformed request now ends its stream, where etcd leaves that open. `GRPC_GO_LOG_*` do nothing for the `cairn` command.
+
+**Attacked.** 65,000 generated and broken requests went to the gateways of a node and a proxy, over HTTP/1 and HTTP/2, with and without users, under the race detector.
+Some had broken headers of several frames. Nothing crashed. After one of the three runs a watch was still held two minutes later. The same is seen if a client sends megabytes after the body
+of a call that waits, and closes: its kernel cannot deliver the end behind bytes that nobody reads, so it looks like a live client, and is counted as one.

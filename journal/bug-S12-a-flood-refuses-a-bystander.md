@@ -12,3 +12,6 @@ leader serves the newest first, so each try has a fresh chance. The leader is un
 **Test.** `TestAModestUsersWriteIsSubmittedAgainWhenAFloodHasItTurnedAway` in internal/etcdapi. The original reproduction passes.
 
 **Cost.** When many modest users overload a cluster together, their writes wait for up to 15 s before they are refused. Without authentication nothing changes.
+
+**Attacked.** By reading only. A refusal without a revision comes from a full line before anything was sent, or from a leader for a copy that is no repeat, and a copy is a repeat
+whenever an earlier one is unsettled. So nothing is submitted again that may have been applied, and a write that has been refused has no copy left.

@@ -14,3 +14,7 @@ the decoder from holding a buffer of their size for the connection's life. The H
 `TestLongHeadersAreRefused` in internal/admin. The original reproduction passes.
 
 **Cost.** A connection with long headers can be closed by others with long headers. etcd's clients send none.
+
+**Attacked.** `test/abuse -full -run TestSmallRequestsThatCostMuch/headers` failed in 3 of 6 runs after this fix, and in 2 of 6 before it, taken by turns on a busy machine.
+The fault is the test's: its bystander shares a process with 200 goroutines that never rest. A second bystander, in a process of its own, was served in 5 of 5 runs,
+each write within 0.44 s, while the test's own failed in three of them. The test is unchanged.

@@ -30,3 +30,7 @@ Three more had causes of their own.
 **Cost.** A response that has to wait is built twice, or a few times. One that is refused for want of room is refused after 20 s, not at once. Responses may
 hold three quarters of `--max-inflight-bytes` beyond it. A node that lacks its values serves wide reads four at a time. Transactions of many operations
 reach the limit sooner.
+
+**Attacked.** Twelve more kinds of unread response were piled up, and judged by peak resident memory: see [D1 to D3](bug-D1-responses-in-no-account.md) for those that broke it.
+Under a limit of 8 MiB, 16 clients made 5,591 transactions that read 1.6 MB, their own put, its previous value and a nested compare, beside 8 that kept giving up. No answer was wrong,
+none was refused, and all room came back. The short form of test/abuse passed 4 of 4 on two cores under the race detector, and 5 of 5 without it, at 183 to 235 MiB of 512.
