@@ -24,3 +24,5 @@ goroutine runs. Callers at one address share an account, so a large response can
 and a proxy, and through the JSON gateway. Each gRPC stream had two watches, and made and cancelled others. Over nine runs, streams were shed about 8,000 times, 448 of them amid fragments. No event, key of a list or
 renewal was lost, repeated or out of order, no progress notice was early, and no announcement reached a caller. Under `-race` there was no race, but the route through two proxies took minutes: with room
 for one response at a time, much is sent twice. A caller that sent 8,000 renewals and read none for two seconds was refused for that limit. By reading, a stream that is shed is between nodes as far as a compaction goes, which clients.md now says.
+
+One proxied write had timed out in a storm of broken connections with 200 KB for streams. In another such storm of 150 s, none of 9,500 through a proxy alone did, nor did any other write. The cause is not known.
