@@ -32,6 +32,7 @@ with or without voters in its head, wrote no record of them, so a node that was 
 that the voters lack. Every winner also reads the records. To wait for the record alone is not enough: the old leader may have gone on just before it landed. To put the record beside the bid would not do,
 because the record of a rival that lost and died looks the same. A record every few seconds, which we tried first, missed a leader that dies just after a write.
 The tests are five more stories in `test/sim/rollback_test.go`, with five planted mistakes.
+The 50,000 fresh seeds from 12,000,001 passed with it, and so did the three original reproductions with real processes.
 
 **Its cost.** A failover takes one put and one read more. In the simulation, at 100 ms a request, the median gap after a kill went from about 100 to 330 ms, after a silent death from 370 to 540 ms,
 and with 2 s puts from 3.6 to 6.2 s. A change of voters costs the same. **Without voters a write takes two puts in place of one,** as does a renewal of the lease, which then lapses now and then if puts take over 2.5 s.
