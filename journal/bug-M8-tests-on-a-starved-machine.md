@@ -27,3 +27,9 @@ A stall of under 1.5 s is now seen only by `-full`.
 - **etcd's Go client panicked** in `test/faults`, with "send on closed channel". No node had ended a watch for damage, which leaves the answer to the client's own cancellation: by its code, it panics if that
   and a progress notice arrive while the watch's goroutine is kept from finishing. We did not reproduce it. The load now keeps those answers, and only those, from the stock client, which shows them to nobody. Its bare streams still check them.
 - **`TestUnderRetentionTheBucketLevelsOff`** failed again, since its generator fell 7,000 writes behind and a watcher was rightly compacted. [It was replaced](bug-K10-one-point-of-a-sawtooth.md).
+
+## And six under the race detector, at a load of 170
+
+- Two cases of **`TestMajorityTakesOverFromALeaderThatIsCutOff`** lost all their links at once, and not only those that were cut. The relays ask the kernel who dialled. For a socket that had been closed they
+  went on to search its whole table three times, and with the bound above those searches held up the questions of every story in the process. A closed socket is no longer searched for, and only searches take turns.
+- Four stories confirmed 13 to 50 writes a second, and ran out of time: the small spare, the store at its quota, garbage on every port, and the full disks. None gave a wrong answer. They were left as they are.

@@ -213,8 +213,6 @@ var lookups = make(chan struct{}, 8)
 
 // dialler returns the node whose process holds conn's other end, or nil.
 func (c *Cluster) dialler(conn net.Conn) *Node {
-	lookups <- struct{}{}
-	defer func() { <-lookups }()
 	// The kernel's table can skip a row when it changes under a reader.
 	const attempts = 3
 	for range attempts {
@@ -230,16 +228,21 @@ func (c *Cluster) dialler(conn net.Conn) *Node {
 
 // farSocket returns the name under /proc of conn's other end, or "".
 func farSocket(conn net.Conn) string {
-	if inode := askForInode(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)); inode != 0 {
+	local, remote := conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)
+	if inode := askForInode(remote, local); inode != 0 {
 		return fmt.Sprintf("socket:[%d]", inode)
 	}
+	if kernelAnswers() {
+		return "" // it has been closed
+	}
+	lookups <- struct{}{}
+	defer func() { <-lookups }()
 	table, err := os.Open("/proc/net/tcp")
 	if err != nil {
 		return ""
 	}
 	defer table.Close()
-	far := fmt.Sprintf(":%04X", conn.RemoteAddr().(*net.TCPAddr).Port)
-	near := fmt.Sprintf(":%04X", conn.LocalAddr().(*net.TCPAddr).Port)
+	far, near := fmt.Sprintf(":%04X", remote.Port), fmt.Sprintf(":%04X", local.Port)
 	const localColumn, remoteColumn, inodeColumn = 1, 2, 9
 	for rows := bufio.NewScanner(table); rows.Scan(); {
 		if !bytes.Contains(rows.Bytes(), []byte(far)) {

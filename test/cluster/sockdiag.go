@@ -3,6 +3,7 @@ package cluster
 import (
 	"encoding/binary"
 	"net"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -40,3 +41,18 @@ func askForInode(local, remote *net.TCPAddr) uint32 {
 	}
 	return binary.NativeEndian.Uint32(reply[inodeAt:])
 }
+
+// kernelAnswers reports whether askForInode finds a socket that is known to be open.
+var kernelAnswers = sync.OnceValue(func() bool {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return false
+	}
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	return askForInode(conn.LocalAddr().(*net.TCPAddr), conn.RemoteAddr().(*net.TCPAddr)) != 0
+})
