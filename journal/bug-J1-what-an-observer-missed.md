@@ -10,3 +10,6 @@ What compaction has taken is still passed over in silence, as in etcd: the call 
 **Tests.** `TestAnObserverHearsWinnersThatAreGoneBeforeItLooks` in internal/etcdapi and `TestAnObserverHearsWhatCameAndWentWhileItWasBetweenNodes` in internal/failover. Both failed before.
 
 **Cost.** A new metadata key. An observer that moves, of an election that is empty or has changed, replays from its last response, which may be old and need the bucket. It hears of the present winner that much later.
+
+**Attacked.** It broke. "The winner has not changed since" was true also of a candidate that had only been waiting, so an observer that moved missed all who won before that one.
+The caller now names the winner that it was told of too, and only that one spares the replay: `TestAnObserverThatMovesHearsOfThoseAheadOfACandidateThatWasWaiting`, which failed before.

@@ -161,3 +161,26 @@ func TestAnObserverHearsWhatCameAndWentWhileItWasBetweenNodes(t *testing.T) {
 		})
 	}
 }
+
+// The present winner has not changed since the observer left, but was then only waiting.
+func TestAnObserverThatMovesHearsOfThoseAheadOfACandidateThatWasWaiting(t *testing.T) {
+	r := newRig(t, etcdapi.Options{})
+	r.put("post/a", nil)
+	owed := []int64{r.put("post/b", nil), r.put("post/c", nil)}
+	stream, err := v3electionpb.NewElectionClient(r.conn).Observe(r.ctx, &v3electionpb.LeaderRequest{Name: []byte("post")})
+	r.must(err)
+	_, err = stream.Recv()
+	r.must(err)
+
+	r.resetAll()
+	r.awaitStates("the observer's departure", func([]NodeState) bool { return r.store.Watchers() == 0 })
+	proclaimed := r.put("post/a", nil)
+	for _, key := range []string{"post/a", "post/b"} {
+		r.commit(store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte(key)}))
+	}
+	for _, revision := range append([]int64{proclaimed}, owed...) {
+		if response, err := stream.Recv(); err != nil || response.Kv.ModRevision != revision {
+			t.Fatalf("while owed revision %d, got %v, %v", revision, response, err)
+		}
+	}
+}

@@ -113,7 +113,8 @@ func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, co
 	s.ctx, s.end = context.WithCancel(ctx)
 	s.dial = func(ctx context.Context) (grpc.ClientStream, error) {
 		if p, ok := s.position.(*observePosition); ok && p.observed > 0 {
-			ctx = metadata.AppendToOutgoingContext(ctx, extension.ObservedKey, strconv.FormatInt(p.observed, 10))
+			ctx = metadata.AppendToOutgoingContext(ctx, extension.ObservedKey, strconv.FormatInt(p.observed, 10),
+				extension.ObservedKey, extension.Winner(p.key, p.revision))
 		}
 		return streamer(ctx, desc, conn, method, options...)
 	}
