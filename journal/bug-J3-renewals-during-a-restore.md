@@ -7,6 +7,9 @@
 **Fix.** It sends renewals, and nothing else, to the leader that it follows. It still counts as without a leader, so a caller that requires one is sent away, and the proxy and package `client` leave it.
 No message has changed.
 
-**Test.** `TestAFollowerRenewsKeyLeasesWhileItRestores` in test/sim, which failed before, and a planted mistake. Seeds 86,000,001 to 86,050,000 passed. It was not run with real processes.
+**Test.** `TestAFollowerRenewsKeyLeasesWhileItRestores` in test/sim, which failed before, and a planted mistake. Seeds 86,000,001 to 86,050,000 passed.
 
 **Cost.** None.
+
+**Attacked.** With real processes, a follower whose restore was held up by a slow bucket kept a lease of 4 s alive for 8 s, and answered 0 for one that was revoked while it was away.
+With users on it refused a stranger, and a user who had lost the permission meanwhile. One whose copy is older than the users themselves did not: see [H1](bug-H1-a-stranger-renews-through-an-old-copy.md).

@@ -376,3 +376,22 @@ func TestARangeThatEndsBeforeItStartsReachesNoKey(t *testing.T) {
 		t.Error("from another's key:", err)
 	}
 }
+
+// It may be restoring, from a time before there were users.
+func TestANodeThatHasNotHeardOfUsersRenewsNoLeaseForAStranger(t *testing.T) {
+	leader := populated(t)
+	must(leader.Submit(t.Context(), store.Proposal{Command: store.Command{Kind: store.KindGrant, Lease: 7, TTL: 600}}))
+	behind := apitest.Faulty{Node: apitest.NewNode(t), OnSubmit: leader.Submit, OnSync: func(context.Context) error { return context.DeadlineExceeded }}
+	stream := must(serveFaulty(t, behind, etcdapi.Options{}).leases().LeaseKeepAlive(t.Context()))
+	renew := func() (*pb.LeaseKeepAliveResponse, error) {
+		_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: 7}) // Recv has the error
+		return stream.Recv()
+	}
+	if response, err := renew(); response.GetTTL() == 0 {
+		t.Fatalf("while anyone may, got %v, %v", response, err)
+	}
+	administer(leader, enable)
+	if response, err := renew(); err == nil {
+		t.Errorf("a stranger got %v", response)
+	}
+}
