@@ -9,3 +9,5 @@
 **Test.** `TestALeaderWhoseClockIsFarAheadSignsNobodyOutOfOtherNodes` in internal/etcdapi.
 
 **Cost.** Up to 6 MB of memory, and 2 MB of a snapshot, for expired records.
+
+**Attacked.** By reading only, and nothing found. An expired record admits nobody, and those that are kept are too few to use up a user's share.

@@ -9,3 +9,5 @@
 **Test.** `TestMessagesThatTakeTurnsOnASlowLinkHaveNotStalled` in internal/rpc, which failed before. A request in it that really has stopped is still ended.
 
 **Cost.** A client that keeps one connection busy can hold its unfinished requests for longer: about 5 s for each call on it. They count against its share of `--max-inflight-bytes` as before.
+
+**Attacked.** `TestMessagesThatAreNeverFinished` in test/abuse passes with `-full`. By reading, padding and empty frames do not make a connection busy. A caller that does keep one busy was not tried.

@@ -10,3 +10,5 @@ Refusing every unknown one would stop a node for some script's `CAIRN_HOME`, so 
 **Tests.** `TestEtcdsDataDirectoryIsRefused` in internal/node and `TestAMistypedVariableIsRefusedAndOthersAreNot` in cmd/cairn. Both failed before.
 
 **Cost.** That line is plain text, also with `--log-format json`.
+
+**Attacked.** It held. `serve`, `proxy`, `inspect head`, `status` and `version` refused nothing in an environment with deploy/systemd/cairn.env, Kubernetes' variables for four services, and those of `cairn dev` and the tests.

@@ -13,3 +13,6 @@ off the bucket reaches 55 MB, as much as the old test put on a sound machine, an
 17 MB in two runs. The limit on the head holds for all of those samples. Package `bench` keeps a short run of its command.
 
 **Cost.** None.
+
+**Attacked.** Read by a second reader. The lowest sample is a kinder measure than the last, but its limit is lower. By the figures above, a leak of about a fifth of what is put should still fail it.
+The watcher checks each revision beside compaction, where the old test had the benchmark audit many watchers and every key.

@@ -242,7 +242,6 @@ func TestANodeWhoseDataDirectoryIsDeletedLeavesTheVotersAndStops(t *testing.T) {
 	must(t, c.AwaitReady(ctx))
 }
 
-// The exit status is all that tells a script whether it may throw the disk away.
 func TestReadsGoOnIfTheLeadersDataDirectoryIsDeletedDuringAnOutage(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, cluster.Config{Nodes: 3, Flags: []string{"--lease", "5m", "--leader-timeout", "5s"}})
@@ -265,6 +264,7 @@ func TestReadsGoOnIfTheLeadersDataDirectoryIsDeletedDuringAnOutage(t *testing.T)
 	}
 }
 
+// The exit status is all that tells a script whether it may throw the disk away.
 func TestAStopBeforeJoiningIsNotCleanIfTheClusterMayNeedTheDisk(t *testing.T) {
 	t.Parallel()
 	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 3}), clustertest.Context(t)
