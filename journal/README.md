@@ -270,3 +270,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [S16](bug-S16-wide-watches-depose-the-leader.md) A crowd of new wide watches deposed the leader
 - [D1, D2, D3](bug-D1-responses-in-no-account.md) More responses that were in no account (D3 is still open)
 - [H1](bug-H1-a-stranger-renews-through-an-old-copy.md) A stranger renewed leases through a node that had not heard of users
+- [U1](bug-U1-a-write-behind-lists-at-a-proxy.md) At a proxy, other calls' responses make a write's outcome unknown (open)

@@ -15,3 +15,5 @@ neither room nor an overdraft gets `request timed out` at once, where it waited 
 **Still open: D3.** 8,000 JSON watches that do not read events of 31 KiB take a node of 512 MiB to between 527 and 606 MiB. Each has a window of 64 KiB towards the gateway
 and one response as JSON, and only those of 32 KiB or more are announced and paid for. Charging smaller ones once they had arrived was tried, and did not lower the peak.
 `go test ./test/abuse -known -run TestSmallEventsThatAreNotReadAsJSON` shows it.
+
+**Attacked.** Twenty JSON watchers at a proxy with 8 MiB in flight each got all of 25 events of up to 1 MiB, in order. But clients that read everything can meet the cost above: see [U1](bug-U1-a-write-behind-lists-at-a-proxy.md).

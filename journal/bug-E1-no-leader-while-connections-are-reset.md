@@ -12,3 +12,5 @@ When the two meet, the pool sits out its pauses and then blames the cluster.
 **Test.** `TestAPoolWithNoNodeKeepsTryingUntilItSaysSo` in `internal/failover`, which failed before. The checker's run passes, as it mostly did.
 
 **Cost.** A pool that has lost every node makes some 15 more attempts at each that refuses it, once for each outage.
+
+**Attacked.** By reading only, which found nothing. What tests it fails without the fix, and passes under the race detector on one core.

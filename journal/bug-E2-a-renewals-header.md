@@ -10,3 +10,5 @@ has its own revision, as a follower of etcd's does. The test sent keep-alives to
 **Turned down.** The leader's revision in the header. The same node's next serializable read could then go back.
 
 **Cost.** None.
+
+**Second reading.** The comparison is as strict. Keep-alives no longer reach a node that lags, which `TestAFollowerThatIsFarBehindRenewsKeyLeases` covers.

@@ -31,3 +31,6 @@ The grant's margin breaks neither `test/compat/leases` nor the differential test
 
 **Still open (E4).** A new holder gives up if one commit takes over 4.4 to 5 s, as with puts of 3 s. It is told so, and no TTL is false. A renewal cannot be confirmed before it commits.
 Answering from what the lease has left was not tried. `TestNewHoldersKeepTheirLeasesThoughACommitTakesOverFiveSeconds` is marked.
+
+**Attacked again.** Answering the first try cost no old holder its lease. With TTLs of 5 to 20 s, and puts that suddenly took 1 to 2.4 s, no TTL was false, and in no case did more holders give up than without it.
+With puts of 2 s, a TTL of 8 s was always enough, and one of 5 s never.

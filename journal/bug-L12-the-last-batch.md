@@ -27,3 +27,6 @@ the median went from 0.5 ms to 0.8 and 1.2 ms. The figures in [performance.md](.
 
 **Attacked.** `test/power-cuts three`, at 800 writes a second, took no sound disk for a damaged one: 24 cuts with the witness that was not synced (seed 880011), and a shorter run with the present one (seed 880012),
 whose stage `teeth` passed too. The hole that the first witness left is why it is now synced.
+
+**Attacked.** Random appends, replacements, trims and kills, on segments of 8 and 32 KiB with entries of up to 50 KB, ended in a power loss or on a full disk. Then each block
+was zeroed in turn, 18,793 in all. No sound log passed for damaged, and no loss went unnoticed.

@@ -21,3 +21,5 @@ just before this fix. It passed 7 of 7 with the fix. Held to three cores, the by
 With only the first half of the fix the p99 was 240-530 ms. On two cores, and once on six that others were using, a write still took 0.8 s.
 
 **Cost.** A client's wide watches begin at the pace of a quarter of the cores. More of the attacker's streams get opened in the test's time, so its peak is 2.5 to 3.3 GB of 4, where it was 2.2.
+
+**Attacked.** By reading only, which found nothing. What tests it fails without the fix, and passes under the race detector on one core.

@@ -42,3 +42,6 @@ may return up to 2 s after its context has ended, if the cluster does not answer
 
 The ping hung nobody. Python's grpcio 1.51 and Node's grpc-js each took 80 contended locks and campaigned: directly, through the proxy, and through HAProxy 2.6 in TCP and in HTTP/2 mode.
 curl locked and campaigned through the gateway over HTTP/1.1 and HTTP/2. `test/compat/clients` passes. What is left is [E3](bug-E3-a-json-campaign-held-up.md).
+
+**Attacked again.** The table of vacancies agreed with a model in 720,000 questions. Nine callers took 19,499 locks, through package `client` and a proxy, while nodes, mostly leaders, were killed, emptied
+or paused 14 times. No lock had two holders, no call failed, the slowest took 0.9 s, and no key was left.

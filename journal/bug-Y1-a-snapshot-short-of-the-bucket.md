@@ -10,3 +10,5 @@ it had restored, and both nodes halted. The follower then saved a snapshot witho
 **Test.** `TestAHaltedNodeSavesNoSnapshotThatFallsShortOfAHeadThatAnotherHasSeen` in test/recovery, which failed before.
 
 **Cost.** A field in the message Halt, within the peer transport's version 5.
+
+**Attacked.** By reading only, which found nothing.

@@ -24,6 +24,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/proxy"
 	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // startSmall returns a client of a node, and a connection with narrow windows to its proxy, which has so much memory for streams.
@@ -101,6 +102,26 @@ func TestJSONWatchesThatAreNotReadStayWithinTheProxysLimit(t *testing.T) {
 	_, err := writer.Put(t.Context(), string(key), strings.Repeat("x", 1<<20))
 	must(t, err)
 	requireLittleGrowth(t, before, 45<<20)
+}
+
+// At a node the write's response would wait its turn.
+func TestAWriteIsAnsweredThoughItsNeighboursListsHaveYetToBeRead(t *testing.T) {
+	known.Bug(t, "U1", "the write got .*request timed out")
+	writer, conn := startSmall(t, 8<<20)
+	_, err := writer.Put(t.Context(), string(key), strings.Repeat("x", 1<<20))
+	must(t, err)
+	lists, endLists := context.WithCancel(t.Context())
+	defer endLists()
+	for range 16 { // which is more than the room and the overdrafts together
+		list, err := conn.NewStream(lists, new(grpc.StreamDesc), pb.KV_Range_FullMethodName)
+		must(t, err)
+		must(t, list.SendMsg(&pb.RangeRequest{Key: key}))
+		_, _ = list.Header() // it has been answered, or refused
+	}
+	defer time.AfterFunc(15*time.Second, endLists).Stop()
+	if _, err := pb.NewKVClient(conn).Put(t.Context(), &pb.PutRequest{Key: key, PrevKv: true}); err != nil {
+		t.Errorf("the write got %v", err)
+	}
 }
 
 func TestRequestsWhoseAnswersAreNotReadStayWithinTheProxysLimit(t *testing.T) {

@@ -1,0 +1,12 @@
+# U1: at a proxy, other calls' responses make a write's outcome unknown (open)
+
+**How it shows.** Found by attacking the fix of [D2](bug-D1-responses-in-no-account.md), with clients that read all that they are sent. A proxy had 8 MiB in flight. From one address, 16 callers
+listed 1 MB again and again, without a pause, while 100 put 8 KiB with `prev_kv`. Of 14,155 puts, 770 got `request timed out`, and 1,072 failed otherwise. Without that fix 24 of 10,675 failed, and none timed out.
+Without the lists none failed. The default limit is up to 256 times as large, and was not tried.
+
+**Cause.** A proxy has a response at hand before it knows its size. One of 4 KiB or more that finds neither room nor an overdraft is dropped, and lists may take all of both.
+The error is true: it says that the outcome is unknown.
+
+**Not fixed.** Letting the response wait is what D2 was. Keeping a part of the overdrafts for writes was not tried.
+
+**Test.** `TestAWriteIsAnsweredThoughItsNeighboursListsHaveYetToBeRead` in internal/proxy is marked as expected to fail.
