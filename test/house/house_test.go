@@ -196,3 +196,31 @@ func anchors(document string) (all []string) {
 	}
 	return all
 }
+
+var (
+	markedTest = regexp.MustCompile(`func (Test\w+)\(t \*testing\.T\) \{\n\tknown\.(Slow)?Bug\(`)
+	namedTest  = regexp.MustCompile("`(Test\\w+)`")
+)
+
+func TestTheKnownIssuesAreTheTestsThatAreMarkedAsExpectedToFail(t *testing.T) {
+	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
+	named := map[string]bool{}
+	for _, match := range namedTest.FindAllStringSubmatch(issues, -1) {
+		named[match[1]] = true
+	}
+	for _, pattern := range []string{"*/*_test.go", "*/*/*_test.go", "*/*/*/*_test.go"} {
+		names, _ := fs.Glob(repository, pattern)
+		for _, name := range names {
+			for _, match := range markedTest.FindAllStringSubmatch(read(t, name), -1) {
+				if !named[match[1]] {
+					t.Errorf("the README's known issues do not name %s, of %s", match[1], name)
+				}
+				delete(named, match[1])
+			}
+		}
+	}
+	for name := range named {
+		t.Errorf("the README's known issues name %s, which is not marked", name)
+	}
+}
