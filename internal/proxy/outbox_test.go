@@ -106,7 +106,6 @@ func TestJSONWatchesThatAreNotReadStayWithinTheProxysLimit(t *testing.T) {
 
 // At a node the write's response would wait its turn.
 func TestAWriteIsAnsweredThoughItsNeighboursListsHaveYetToBeRead(t *testing.T) {
-	known.Bug(t, "U1", "the write got .*request timed out")
 	writer, conn := startSmall(t, 8<<20)
 	_, err := writer.Put(t.Context(), string(key), strings.Repeat("x", 1<<20))
 	must(t, err)
@@ -232,5 +231,24 @@ func TestAWatcherGetsMegabytesThroughAProxyInOneRoundTrip(t *testing.T) {
 		if seen += len(response.Events); !ok {
 			t.Fatalf("it got %d events of %d", seen, puts)
 		}
+	}
+}
+
+func TestAListWaitsItsTurnAtAProxy(t *testing.T) {
+	known.Bug(t, "U2", "the list got .*too many bytes in flight")
+	writer, conn := startSmall(t, 8<<20)
+	_, err := writer.Put(t.Context(), string(key), strings.Repeat("x", 1<<20))
+	must(t, err)
+	lists, endLists := context.WithCancel(t.Context())
+	defer endLists()
+	for range 16 {
+		list, err := conn.NewStream(lists, new(grpc.StreamDesc), pb.KV_Range_FullMethodName)
+		must(t, err)
+		must(t, list.SendMsg(&pb.RangeRequest{Key: key}))
+		_, _ = list.Header() // it has been answered, or refused
+	}
+	defer time.AfterFunc(15*time.Second, endLists).Stop()
+	if _, err := pb.NewKVClient(conn).Range(t.Context(), &pb.RangeRequest{Key: key}); err != nil {
+		t.Errorf("the list got %v", err)
 	}
 }

@@ -132,13 +132,20 @@ func (r *Room) Release() {
 
 // Borrow is Reserve for a response that has been made already, and so cannot wait. If it
 // does not fit, it may still join the overdrafts. It returns what gives the bytes back.
-func (a *Account) Borrow(bytes int64) (release func(), _ error) {
-	if a.HasRoom(Bytes, bytes) {
+//
+// A read can be asked for again, but to refuse a write's response hides its outcome. So reads
+// leave a quarter of the limit, and half of the overdrafts, to requests and to writes.
+func (a *Account) Borrow(bytes int64, forRead bool) (release func(), _ error) {
+	spared, overdraftsMax := int64(0), a.Share(Bytes)
+	if forRead {
+		spared, overdraftsMax = a.ledger.limits[Bytes]/4, overdraftsMax/2
+	}
+	if a.HasRoom(Bytes, bytes+spared) {
 		a.Force(Bytes, bytes)
 		return func() { a.Release(Bytes, bytes) }, nil
 	}
 	release = func() { a.ledger.overdrafts.Add(-bytes) }
-	if a.ledger.overdrafts.Add(bytes) > max(a.Share(Bytes), bytes) {
+	if a.ledger.overdrafts.Add(bytes) > max(overdraftsMax, bytes) {
 		release()
 		return nil, a.Refuse(Bytes)
 	}
