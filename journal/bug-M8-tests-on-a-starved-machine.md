@@ -33,3 +33,8 @@ A stall of under 1.5 s is now seen only by `-full`.
 - Two cases of **`TestMajorityTakesOverFromALeaderThatIsCutOff`** lost all their links at once, and not only those that were cut. The relays ask the kernel who dialled. For a socket that had been closed they
   went on to search its whole table three times, and with the bound above those searches held up the questions of every story in the process. A closed socket is no longer searched for, and only searches take turns.
 - Four stories confirmed 13 to 50 writes a second, and ran out of time: the small spare, the store at its quota, garbage on every port, and the full disks. None gave a wrong answer. They were left as they are.
+
+## One that failed once in 300 runs
+
+`TestADiskThatKeepsLosingValuesIsLeftAloneForAWhile` woke at the very instant of the cache's own timer, which could then drop the segment before the marking that was meant to come too early.
+It now wakes between two ticks, and passed 2,400 runs.

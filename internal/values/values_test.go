@@ -247,6 +247,7 @@ func TestADiskThatKeepsLosingValuesIsLeftAloneForAWhile(t *testing.T) {
 		const count = 100
 		o := Options{Dir: t.TempDir(), MemoryBytes: 4 << 20}
 		c, _ := start(t, o)
+		time.Sleep(trimInterval / 2) // so that the test never wakes at the same instant as the cache
 		rotAndRefill := func() {
 			collect(c, 0, count, 1)
 			time.Sleep(2 * checkInterval)
