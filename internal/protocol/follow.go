@@ -49,6 +49,9 @@ func (m *Machine) receiveAppend(from head.Member, a *Append) {
 		m.env.Send(from.Name, &Refusal{Epoch: m.epoch, Sealed: m.sealed == m.epoch})
 		return
 	}
+	if m.secondWinner(from) {
+		return
+	}
 	if m.source == nil {
 		m.source = &source{leader: from}
 		m.logger.Info("following", "leader", from, "epoch", a.Epoch)
@@ -76,6 +79,12 @@ func (m *Machine) receiveAppend(from head.Member, a *Append) {
 		s.matched = max(s.matched, a.After.Index)
 		m.acceptPrepared(s, slices.Clip(a.Entries))
 	}
+}
+
+// secondWinner reports whether this node knows the current epoch to be another's than from's. An epoch
+// has two winners if a bid lands on a head that was put back. What one commits says nothing of the other's log.
+func (m *Machine) secondWinner(from head.Member) bool {
+	return m.head.Epoch == m.epoch && m.head.Holder != from || m.source != nil && m.source.leader != from
 }
 
 func (s *source) continuedBy(a *Append) bool {

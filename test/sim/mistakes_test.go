@@ -280,6 +280,8 @@ var mistakes = []mistake{
 		{"protocol/directory.go", "m.record.Serial, m.recordAt = m.record.Serial+1, m.now", "m.record.Serial++"}}},
 	{name: "a follower believes in a leader that is adrift", story: "TestALeaderThatIsCutOffFromEverythingAndItsFollower", edits: []edit{
 		{"protocol/lead.go", ", Adrift: l.adrift()", ""}}},
+	{name: "a follower listens to both winners of an epoch", story: "TestAFollowerDoesNotMixUpTwoWinners", edits: []edit{
+		{"protocol/follow.go", "if m.secondWinner(from) {", "if false {"}}},
 	{name: "a named successor stays out", story: "TestALeaderThatGaveWayCanBeHandedTheLeaseAgain", edits: []edit{
 		{"protocol/vacancy.go", "m.outUntil = 0", ""}}},
 	{name: "a dead successor is waited for", story: "TestNobodyWaitsForASuccessorThatIsDead", edits: []edit{

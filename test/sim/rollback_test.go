@@ -258,3 +258,46 @@ func TestASlowBucketDeposesNoLeaderWithoutVoters(t *testing.T) {
 		w.clearWeather()
 	})
 }
+
+// A bid that lands on a head that is put back wins an epoch that has a leader already. This
+// second winner has inherited a write that the first gave up, and a learner hears them both.
+func TestAFollowerDoesNotMixUpTwoWinnersOfOneEpoch(t *testing.T) {
+	p := rollbackPlan(5)
+	p.nodeCount = 6
+	tell(t, p, func(w *world) {
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		old, last := w.holder(), w.head
+		var voters []*node
+		var learner *node
+		for _, n := range w.others(old) {
+			if last.Voters.Names(n.name) {
+				voters = append(voters, n)
+			} else {
+				learner = n
+			}
+		}
+		late, rest := voters[0], voters[1:]
+		old.cutFromBucket()
+		w.cut([]*node{old}, rest)
+		old.process.write(w.newWrite(old.process), second)
+		w.runFor(20 * ms)
+		old.kill()
+
+		late.weather = weather{slowWrites: 2 * second, sparesRecord: true, refusesReads: true}
+		learner.weather.refusesReads = true
+		w.until("it has bid", func() bool { return late.process.headPuts[headKey{last.Counter + 1, last.Epoch + 1}] != 0 })
+		heal := w.partition([]*node{late, learner}, rest)
+		shown := w.shown
+		w.until("another serves", func() bool { return w.shown > shown })
+		first := w.holder()
+		w.expect(first != late, "its bid is still on its way")
+		first.cutFromBucket()
+		w.replaceHead(last)
+		w.forked = true
+		w.until("the learner follows the second winner", func() bool { return learner.process.replica.Route().Leader == late.name })
+		heal()
+		w.runFor(3 * second)
+	})
+}
