@@ -31,6 +31,8 @@ type slowNode struct {
 	listener *bufconn.Listener
 	put      atomic.Int64 // how long one takes
 
+	losesRenewals atomic.Bool
+
 	mu     sync.Mutex // guards passed
 	passed time.Time
 }
@@ -52,8 +54,15 @@ func (n *slowNode) tick() {
 }
 
 func (n *slowNode) Submit(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	if p.Command.Kind == store.KindRenew && n.losesRenewals.Load() {
+		<-ctx.Done()
+		return store.Verdict{}, store.ErrUnknown
+	}
 	n.tick()
 	v, _ := n.Node.Submit(ctx, p)
+	if p.Command.Kind == store.KindClock { // a leader answers that without a commit
+		return v, nil
+	}
 	if put := n.put.Load(); put > 0 && wait.Sleep(ctx, time.Duration(2*put-time.Now().UnixNano()%put)) != nil {
 		return store.Verdict{}, store.ErrUnknown
 	}
@@ -207,4 +216,44 @@ func TestNewHoldersKeepTheirLeasesAtANodeThatDidNotGrantThem(t *testing.T) {
 func TestNewHoldersKeepTheirLeasesThoughACommitTakesOverFiveSeconds(t *testing.T) {
 	known.Bug(t, "E4", "a holder has given up its lease")
 	keepGrantedElsewhere(t, 3*time.Second)
+}
+
+// Without voters, a head and then a record take 2 s each.
+func TestOldAndNewHoldersKeepTheirLeasesWhileCommitsTakeUpToEightSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var holders sync.WaitGroup
+		n := serveSlowly(t)
+		t.Cleanup(holders.Wait)
+		shared := n.client()
+		for i := range 20 {
+			if i == 5 {
+				n.put.Store(int64(4 * time.Second))
+			}
+			for _, c := range []*clientv3.Client{shared, n.client()} {
+				n.hold(c, 30, &holders)
+				time.Sleep(time.Duration(i) * 130 * time.Millisecond)
+			}
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestARenewalThatNeverCommitsPromisesOnlyWhatTheLeaseHasLeft(t *testing.T) {
+	for put, wantAnswer := range map[time.Duration]bool{0: false, 4 * time.Second: true} {
+		synctest.Test(t, func(t *testing.T) {
+			n := serveSlowly(t)
+			n.put.Store(int64(put))
+			c := n.client()
+			id := must(c.Grant(t.Context(), 20)).ID
+			n.losesRenewals.Store(true)
+			answered := false
+			for answer := range must(c.KeepAlive(t.Context(), id)) {
+				answered = true
+				n.expectTrue(int64(id), answer.TTL)
+			}
+			if answered != wantAnswer {
+				t.Errorf("after puts of %v, answered: %v", put, answered)
+			}
+		})
+	}
 }
