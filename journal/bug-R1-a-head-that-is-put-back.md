@@ -46,3 +46,12 @@ and that of two voters two announcements. `TestARollbackThatNobodyNoticesLosesNo
 If the records are put back or destroyed with the head, no fix is possible: the bucket is then just as it would be had the others died at that head, and a node that is cut off must go on from that.
 [The guide](../docs/recovery.md#what-cannot-be-noticed) lists these cases.
 If the first copy of a bid lands on a head that was put back, nothing wrong is confirmed, but the others stay halted until a recovery.
+
+**The second fix, attacked.** Two things broke: [T1](bug-T1-two-winners-of-one-epoch.md), which was older, and [T2](bug-T2-two-puts-outlast-a-renewal.md). Otherwise the simulation, run with and without the fix, found no lost write or stale read.
+It tried one node and three, with and without voters, puts of 2, 3 and 5 s, leases of 1 to 15 s, a kill, an outage just after a win, and a clean stop. It measured these further costs:
+
+- Without voters the lease holds at puts of 2 s. At 5 s, writes are refused for about 40% of the time, and with a lease of 5 s and puts of 2 s for about 70%. Before, it was 0 and 3%. Keep the lease above six puts.
+- Without voters, nothing is confirmed while the bucket refuses puts under `nodes/`. The cluster mends once it takes them.
+- A clean stop without voters at puts of 2 s often outlasts its 20 s, as it did before.
+
+The raised limits were read again. Each grew by the new requests at their slowest, and by no more. The worst gap went from 3.9 to 7.9 s with a slow bucket, and from 4.35 to 4.82 s with two voters.

@@ -220,6 +220,10 @@ func TestNewHoldersKeepTheirLeasesThoughACommitTakesOverFiveSeconds(t *testing.T
 
 // Without voters, a head and then a record take 2 s each.
 func TestOldAndNewHoldersKeepTheirLeasesWhileCommitsTakeUpToEightSeconds(t *testing.T) {
+	holdThroughTwoSlowPuts(t, 30)
+}
+
+func holdThroughTwoSlowPuts(t *testing.T, ttl int64) {
 	synctest.Test(t, func(t *testing.T) {
 		var holders sync.WaitGroup
 		n := serveSlowly(t)
@@ -230,7 +234,7 @@ func TestOldAndNewHoldersKeepTheirLeasesWhileCommitsTakeUpToEightSeconds(t *test
 				n.put.Store(int64(4 * time.Second))
 			}
 			for _, c := range []*clientv3.Client{shared, n.client()} {
-				n.hold(c, 30, &holders)
+				n.hold(c, ttl, &holders)
 				time.Sleep(time.Duration(i) * 130 * time.Millisecond)
 			}
 		}
