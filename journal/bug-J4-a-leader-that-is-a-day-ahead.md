@@ -11,3 +11,5 @@
 **Cost.** Up to 6 MB of memory, and 2 MB of a snapshot, for expired records.
 
 **Attacked.** By reading only, and nothing found. An expired record admits nobody, and those that are kept are too few to use up a user's share.
+
+**Still open.** `TestALeaderWhoseClockIsFarAheadSignsNobodyOutThoughManyTokensAreOnRecord` shows the case of over 65,536 records, and is marked as expected to fail. No fix was tried.

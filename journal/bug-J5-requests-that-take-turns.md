@@ -11,3 +11,5 @@
 **Cost.** A client that keeps one connection busy can hold its unfinished requests for longer: about 5 s for each call on it. They count against its share of `--max-inflight-bytes` as before.
 
 **Attacked.** `TestMessagesThatAreNeverFinished` in test/abuse passes with `-full`. By reading, padding and empty frames do not make a connection busy. A caller that does keep one busy was not tried.
+
+**Still open.** `TestJSONRequestsThatTakeTurnsOnASlowLinkHaveNotStalled` in internal/etcdapi shows it for JSON over HTTP/2. It takes 24 s, so it runs with `-known`, and is expected to fail. No fix was tried.

@@ -36,3 +36,6 @@ with a long timeout is told once more with a slow leader.
 **Attacked.** By reading, for a stale read now that only a change of voters that is in doubt counts for reads, and for a trial that blocks a takeover for good: neither was found. The stories of an old petition,
 an old request for a seal and a minority with the votes held with 60 seeds in place of 10. The stories that this fix changed are as strict as before, and every planted mistake is still caught.
 `TestARenewalIsAnsweredByTheReplyToItsFirstCopy` had a delay that varied so much that its follower kept losing the leader. The delay is now steady, and the story requires that the leader is kept, and an answer in 7.5 s in place of 12.
+
+**Still open.** `TestReadsGoOnThoughTheBucketFailsInTheMiddleOfATakeoverFromALeaderThatStalled` shows a bucket that fails between the trial and the bid, and is marked as expected to fail.
+A later trial would only narrow that window, since the seal must come before the bid. A firewall that rejects connections has the same effect, and has no test of its own.

@@ -30,3 +30,5 @@ whose stage `teeth` passed too. The hole that the first witness left is why it i
 
 **Attacked.** Random appends, replacements, trims and kills, on segments of 8 and 32 KiB with entries of up to 50 KB, ended in a power loss or on a full disk. Then each block
 was zeroed in turn, 18,793 in all. No sound log passed for damaged, and no loss went unnoticed.
+
+**Still open.** `TestDamageToTheLastBatchIsNoticedThoughItsWitnessIsGoneToo` shows damage to both, and is marked as expected to fail. No reader can notice that, and a second witness would only make it take three blocks.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attacked.** By reading, and the test fails with the fix turned off. No way to give an id twice was found.
+
+**Still open.** `TestARefusedWatchUsesUpNoIDAfterAMoveThoughTheNextIsOnItsWay` shows the gap, and is marked as expected to fail. No fix was tried.

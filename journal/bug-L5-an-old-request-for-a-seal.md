@@ -11,3 +11,5 @@ If nothing has been flushed since, an old request still counts.
 Two earlier fixes that had no test now have a story and a planted mistake each: `TestAPetitionEndsWithTheProcessThatMadeIt` and `TestASuccessorsRecordTellsOfItsEpochAtOnce`.
 
 **Cost.** None.
+
+**Still open.** `TestAnOldRequestForASealIsIgnoredInAnOutageThoughNothingWasFlushedSince` shows the idle case, and is marked as expected to fail. No fix was tried.

@@ -13,4 +13,7 @@ Watches end three seconds later, as in any other case. No rule depends on it.
 
 **Cost.** A new flag in the peer protocol's version 5, and a read of the head each second at a leader that has no quorum and lands no put.
 
-**Attacked.** By reading only. A leader that has no quorum, and whose bucket takes over 3 s to answer, can say needlessly that there is no leader. That was not run.
+**Attacked.** By reading only. A leader that has no quorum, and whose bucket takes over 3 s to answer, can say needlessly that there is no leader.
+
+**Still open.** It takes less than that. If every request to the bucket takes 1.5 s, a leader that loses its quorum says so for 3 to 9 s, and then goes on. At de2a8f9 it did for up to 5 s.
+`TestALeaderThatConfirmsWritesThroughASlowBucketSaysThatItLeads` in `test/sim` is marked as expected to fail. No fix was tried.

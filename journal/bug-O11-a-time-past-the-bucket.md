@@ -15,4 +15,7 @@ A time in the future is refused too, and one past the tip of a head that was rol
 **Attacked.** A `flushed` from a clock that was ahead stayed in the head for as long as later leaders were busy, and vouched for times that the bucket lacked. It now counts only if it is not after `written`.
 The test in test/recovery fails if a leader with a backlog notes the time too.
 
-**Attacked again.** By reading only. If leaders stay busy until the true time passes such a `flushed`, it counts again, and is then wrong by as much as the bucket trailed at that moment. That was not run.
+**Attacked again.** By reading only. If leaders stay busy until the true time passes such a `flushed`, it counts again, and is then wrong by as much as the bucket trailed at that moment.
+
+**Still open.** `TestARestoreToATimeLacksNoWriteThoughAnEarlierLeadersClockWasAhead` in test/sim shows that, and is marked as expected to fail: with puts of a second, the restore lacks 36 revisions and gives no warning.
+No fix was tried. A leader could drop a `flushed` that is after its own time.

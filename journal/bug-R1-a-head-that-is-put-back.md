@@ -55,3 +55,7 @@ It tried one node and three, with and without voters, puts of 2, 3 and 5 s, leas
 - A clean stop without voters at puts of 2 s often outlasts its 20 s, as it did before.
 
 The raised limits were read again. Each grew by the new requests at their slowest, and by no more. The worst gap went from 3.9 to 7.9 s with a slow bucket, and from 4.35 to 4.82 s with two voters.
+
+**Still open.** Two more stories in `test/sim/rollback_test.go` are marked as expected to fail. In `TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead`
+the winner gives up on the old leader's record after 3 s, and a confirmed write is lost. `TestNodesGoOnWhenTheNewestHeadIsBackThoughABidLandedOnTheOlderOne` shows the halt.
+No fix was tried for either. Writing them showed [R8](bug-R8-a-record-hides-another.md) and [R9](bug-R9-no-quorum-and-a-slow-bucket.md).

@@ -15,3 +15,6 @@ leader serves the newest first, so each try has a fresh chance. The leader is un
 
 **Attacked.** By reading only. A refusal without a revision comes from a full line before anything was sent, or from a leader for a copy that is no repeat, and a copy is a repeat
 whenever an earlier one is unsettled. So nothing is submitted again that may have been applied, and a write that has been refused has no copy left.
+
+**Still open.** Without users a bystander at another address is still refused. `TestAModestClientsWriteIsSubmittedAgainInAFloodThoughThereAreNoUsers` is marked as expected to fail.
+It passes if such callers' writes are submitted again too, which was not tried under a real overload.

@@ -19,3 +19,6 @@ A value that is lost for good keeps the nodes that lack it unready until its key
 
 **Attacked.** Six parts of the fix were taken out in turn, and the tests noticed two. `/readyz` could have ignored the list, a member kept none, or a failed refill counted as warm.
 `TestANodeIsNotReadyWhileItLacksAValue`, `TestAMemberThatHasRestoredDoubtsItsValues` and one more check now fail for those three. No test notices if a node without room reads its values again at a later marking.
+
+**Still open.** A node whose cache was full at its last refill does not read the values that it drops later. It stays ready though the bucket has lost one.
+`TestANodeWithAFullCacheLacksALaterValueThatItNeitherKeptNorRead` is marked as expected to fail. No fix was tried.

@@ -13,3 +13,6 @@ The original reproduction passes.
 **Cost.** The floor waits for the next sound snapshot, so the bucket keeps more for that long.
 
 **Attacked.** The change was read, and nothing found. Its test fails without the fix, and passed five times under the race detector on two busy cores.
+
+**Still open.** `TestTheFloorDoesNotRiseToADamagedSnapshotThatNobodyHasRead` shows damage that no node has met: a moment that could be restored no longer can be. It is marked as expected to fail.
+No fix was tried. The keeper would have to read a snapshot before it raises the floor to it.

@@ -17,3 +17,5 @@ before it are unreadable too, as they were. Errors name the gap, whose name ends
 **Attacked.** It broke. Rebuilt indexes can name an attempt at a chunk that no head had named, in place of a lost chunk and its sound neighbour. If the keeper had already listed that attempt as garbage it
 deleted it, and later the neighbour. It now lists the bucket afresh after a rebuild: `TestAChunkThatRebuiltIndexesNameIsNotDeletedAsTheGarbageThatItWas`.
 A delete that was already on its way can still land. Both earlier tests fail without their fix.
+
+**Still open.** `TestNoSoundChunkIsLostToADeleteThatLandsAfterTheIndexesAreRebuilt` shows that delete, and the sound neighbour is then lost too. It is marked as expected to fail. No fix was tried.

@@ -22,3 +22,5 @@ Now a pass is left alone if it outruns the writes by a sixteenth, and a client i
 after 2, 8, 32 and then every 128 s. In eight random mixes of 30 clients, with stalls, from memory and from the bucket, every client that could catch up had done so or was gaining after five minutes, and none missed or repeated an event.
 `TestAWatcherThatGainsSlowlyIsNotHeldBackByOneThatCanNeverCatchUp` and `TestWatchersThatCanCatchUpDoSoAmongManyThatCannot` fail without that.
 The cost is that a fast client goes at the speed of one that gains slowly, if they share a pass: one was over a minute behind in those mixes. A failover of 50,000 watchers was not run.
+
+**Still open.** `TestAFastWatcherIsNotHeldBackByOneThatGainsSlowly` shows that: a client that would have caught up alone is 7 s behind. It is marked as expected to fail. No fix was tried.

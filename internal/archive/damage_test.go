@@ -9,12 +9,14 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func wantNilOrBlames(t *testing.T, err error, name string) {
@@ -100,6 +102,29 @@ func TestTheFloorDoesNotRiseToASnapshotThatIsKnownToBeDamaged(t *testing.T) {
 		}
 		l.wantSound()
 	}
+}
+
+func TestTheFloorDoesNotRiseToADamagedSnapshotThatNobodyHasRead(t *testing.T) {
+	known.Bug(t, "V7", "cannot be restored: .*is damaged")
+	const period = time.Minute
+	l := newLeader(t, small, Policy{SnapshotChunks: 20, Retention: 5 * time.Second, RestorePeriod: period})
+	for len(l.head.Snapshots) < 2 {
+		l.run(1, 4)
+	}
+	bad := l.head.Snapshots[1]
+	l.run(15, 4)
+	moment, then := l.head.Tip, l.now
+	l.flipByte(metaName(bad), 10)
+	restore := func(when string) {
+		if _, _, err := l.reader().RestoreAt(l.ctx, Moment{Revision: moment.Revision}); err != nil {
+			t.Fatalf("%s: %v", when, err)
+		}
+	}
+	restore("the damage is not worked around")
+	for l.now.Sub(then) < period-time.Second {
+		l.run(1, 4)
+	}
+	restore("a moment within the period cannot be restored")
 }
 
 func TestKeeperStepsOverALostChunk(t *testing.T) {
@@ -219,6 +244,42 @@ func TestAChunkThatRebuiltIndexesNameIsNotDeletedAsTheGarbageThatItWas(t *testin
 	l.replace(index, nil)
 	l.archive.tables = l.reader().tables
 	l.archive.ReportDamage(index)
+	l.run(90, 1)
+	if err := l.readHistory(l.reader(), l.head.Manifest, after.Revision+1, chunks[1].Last.Revision); err != nil {
+		t.Fatalf("a chunk that was sound is gone: %v", err)
+	}
+}
+
+func TestNoSoundChunkIsLostToADeleteThatLandsAfterTheIndexesAreRebuilt(t *testing.T) {
+	known.Bug(t, "V8", "a chunk that was sound is gone")
+	l := newLeader(t, small, Policy{FoldChunks: 4, DeleteGrace: 30 * time.Second})
+	l.run(10, 4)
+	chunks := must(l.reader().AllChunks(l.ctx, l.head.Manifest))
+	after, lost := chunks[1].After, chunks[2]
+	attempt := ChunkName(must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, after, l.records[after.Index:lost.Last.Index-1])))
+	l.takeOver()
+	l.run(1, 1) // which lists the bucket
+	var sent atomic.Bool
+	l.bucket.intercept(func(verb, name string) error {
+		if verb == "delete" && name == attempt {
+			sent.Store(true)
+			return errFlaky // it hangs, and lands below
+		}
+		return nil
+	})
+	l.now = l.now.Add(time.Minute)
+	if err := l.keeper.Step(l.ctx); !sent.Load() {
+		t.Fatal("the delete was not sent:", err)
+	}
+	l.bucket.intercept(nil)
+
+	l.takeOver()
+	index := IndexName(must(l.reader().indexes(l.ctx, l.head.Manifest))[0])
+	l.replace(ChunkName(lost), nil)
+	l.replace(index, nil)
+	l.archive.ReportDamage(index)
+	l.run(2, 1)
+	l.replace(attempt, nil)
 	l.run(90, 1)
 	if err := l.readHistory(l.reader(), l.head.Manifest, after.Revision+1, chunks[1].Last.Revision); err != nil {
 		t.Fatalf("a chunk that was sound is gone: %v", err)

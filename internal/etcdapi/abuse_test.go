@@ -30,6 +30,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func serveUsersWith(t *testing.T, o etcdapi.Options) fixture {
@@ -405,5 +406,32 @@ func TestAModestUsersWriteIsSubmittedAgainWhenAFloodHasItTurnedAway(t *testing.T
 	}
 	if err := failure(f.kv().Put(alice, putOf("alice/a"))); !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 		t.Error("whoever floods:", err)
+	}
+}
+
+// Without users, a client is an address.
+func TestAModestClientsWriteIsSubmittedAgainInAFloodThoughThereAreNoUsers(t *testing.T) {
+	known.Bug(t, "S12", "the bystander: .*too many requests")
+	node := apitest.NewNode(t)
+	var copies, flooding atomic.Int32
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		switch {
+		case len(p.Command.Txn.GetSuccess()) > 1:
+			flooding.Add(1)
+			<-ctx.Done()
+			return store.Verdict{}, store.ErrRefused
+		case copies.Add(1) == 1:
+			return store.Verdict{Refusal: store.Overloaded}, nil
+		}
+		return node.Submit(ctx, p)
+	}}, etcdapi.Options{WriteTimeout: time.Hour})
+	const flood = 600
+	txn := nestedPuts("flood", 8)
+	for range flood {
+		go f.kv().Txn(f.Ctx(), txn)
+	}
+	eventually(t, "the flood is under way", func() bool { return flooding.Load() == flood })
+	if _, err := pb.NewKVClient(dialFrom(t, 2, f.address)).Put(t.Context(), putOf("a")); err != nil {
+		t.Error("the bystander:", err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,7 +18,9 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 const watchOfA = `{"create_request":{"key":"YQ=="}}`
@@ -190,6 +193,37 @@ func TestTheGatewayDropsNoRequestOfAStream(t *testing.T) {
 			}
 		}
 	}
+}
+
+// They share one connection of HTTP/2, which brings 32 KiB a second throughout.
+func TestJSONRequestsThatTakeTurnsOnASlowLinkHaveNotStalled(t *testing.T) {
+	known.SlowBug(t, "J5", "did not arrive in time")
+	f, browser := serve(t), overHTTP2(t)
+	f.watchJSON(t.Context(), browser, "", http.Header{}) // opens the connection
+	var calls sync.WaitGroup
+	var bodies []*io.PipeWriter
+	for range 24 {
+		r, w := io.Pipe()
+		bodies = append(bodies, w)
+		calls.Go(func() {
+			response := must(browser.Post("http://"+f.address+"/v3/kv/put", "application/json", r))
+			defer response.Body.Close()
+			if text, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+				t.Errorf("%d %s", response.StatusCode, text)
+			}
+		})
+	}
+	half := strings.Repeat("A", rpc.StallBytes)
+	for _, part := range []string{`{"key":"YQ==","value":"` + half, half + `"}`} {
+		for _, w := range bodies {
+			_, _ = io.WriteString(w, part) // fails if the call has been answered
+			if strings.HasSuffix(part, "}") {
+				w.Close()
+			}
+			time.Sleep(rpc.StallTimeout / 20)
+		}
+	}
+	calls.Wait()
 }
 
 // The limit used to set a header from the goroutine that reads, beside the handler. That ends a process.

@@ -20,6 +20,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // use makes one call with a token, without the stock client's retries.
@@ -184,6 +185,31 @@ func TestALeaderWhoseClockIsFarAheadSignsNobodyOutOfOtherNodes(t *testing.T) {
 	token := signer.token("alice")
 	signer.server.Stop(t.Context())
 	node.SetWall(time.Unix(1e9, 0).Add(24 * time.Hour))
+	start(24 * time.Hour).token("alice") // logs its key
+	if err := start(0).use(t, token); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALeaderWhoseClockIsFarAheadSignsNobodyOutThoughManyTokensAreOnRecord(t *testing.T) {
+	known.Bug(t, "J4", "invalid auth token")
+	node, now := populated(t), time.Unix(1e9, 0)
+	administer(node, enable)
+	start := func(ahead time.Duration) fixture {
+		return serveFaulty(t, apitest.Faulty{Node: node}, etcdapi.Options{TokenTTL: time.Hour, Now: func() time.Time { return now.Add(ahead) }})
+	}
+	signer := start(0)
+	token := signer.token("alice")
+	signer.server.Stop(t.Context())
+	for batch := range 1 << 16 / store.TokenBatchMax {
+		c := store.Command{Kind: store.KindTokens, Tokens: make([]auth.TokenRecord, store.TokenBatchMax)}
+		for i := range c.Tokens {
+			r := &c.Tokens[i]
+			r.Owner, r.Digest[0], r.Digest[1], r.Expiry = uint32(1+batch), byte(i>>8), byte(i), now.Add(12*time.Hour).UnixMilli()
+		}
+		must(node.Submit(t.Context(), store.Proposal{Command: c, Caller: auth.Node}))
+	}
+	node.SetWall(now.Add(24 * time.Hour))
 	start(24 * time.Hour).token("alice") // logs its key
 	if err := start(0).use(t, token); err != nil {
 		t.Error(err)

@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/internal/values"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // fillLarge writes a value that does not compress to each of some keys, and flushes
@@ -290,6 +291,23 @@ func TestANodeLacksItsValuesUntilItHasReadEachLiveOne(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestANodeWithAFullCacheLacksALaterValueThatItNeitherKeptNorRead(t *testing.T) {
+	known.Bug(t, "V2", "with a later value lost")
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Audit: true})
+		n.Away(func() { fillLarge(n, 5, 1000) })
+		wantLacking(t, n, "once it has read the first ones", false)
+		n.Put("lost", strings.Repeat("x", 1000))
+		n.Flush()
+		n.Lose(n.Chunks()[1])
+		fillLarge(n, 1, 1000) // so that it leaves memory
+		if err := n.History.Load(t.Context(), []*entry.KeyValue{n.History.Current().Get([]byte("lost"))}); err == nil {
+			t.Fatal("it still has the value")
+		}
+		wantLacking(t, n, "with a later value lost", true)
+	})
 }
 
 func TestANodeReadsTheValuesThatItHasNoRoomForOnlyOnce(t *testing.T) {

@@ -48,6 +48,7 @@ type weather struct {
 	sparesRecord bool
 	losesRecord  bool          // they alone fail
 	slowRecord   time.Duration // they alone take this much longer
+	cannotGet    string        // the name of one object
 }
 
 func (n *node) cutFromBucket() (heal func()) {
@@ -141,6 +142,9 @@ func request[T any](r remote, ctx context.Context, writes bool, land func() (T, 
 }
 
 func (r remote) Get(ctx context.Context, name string) ([]byte, string, error) {
+	if name == r.p.node.weather.cannotGet {
+		return nil, "", errUnavailable
+	}
 	var etag string
 	data, err := request(r, ctx, false, func() (data []byte, err error) {
 		data, etag, err = r.p.w.objects.Get(context.Background(), name)

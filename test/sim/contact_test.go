@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestALeaderThatIsCutOffFromEverythingAndItsFollowerSayThatThereIsNoLeader(t *testing.T) {
@@ -48,4 +50,46 @@ func TestALeaderThatReachesEitherItsFollowersOrTheBucketSaysThatItLeads(t *testi
 			})
 		})
 	}
+}
+
+// A call or a watch that requires a leader fails once its node has had none for three seconds.
+func TestALeaderThatConfirmsWritesThroughASlowBucketSaysThatItLeads(t *testing.T) {
+	known.Bug(t, "L7", "it has said for 3 s that there is no leader")
+	p := usualPlan(3, 3)
+	p.requestGap = 50 * ms
+	tell(t, p, func(w *world) {
+		leader, epoch, shown := w.holder(), w.head.Epoch, w.shown
+		leader.weather.slowReplies = 1500 * ms
+		resume := pauseOthers(w, leader)
+		var longest time.Duration
+		for ledAt, end := w.now, w.now+time.Minute; w.now < end; w.runFor(50 * ms) {
+			if leader.process.replica.Status().Leader == leader.name {
+				ledAt = w.now
+			}
+			longest = max(longest, w.now-ledAt)
+		}
+		w.expect(w.head.Epoch == epoch && w.shown > shown+10, "it has led throughout, and confirms writes")
+		if longest >= 3*second {
+			w.fail("it has said for 3 s that there is no leader, and for %v at the longest", longest)
+		}
+		w.clearWeather()
+		resume()
+	})
+}
+
+func TestALeaderThatLosesItsQuorumGoesOnWritingThoughEveryRequestToTheBucketIsSlow(t *testing.T) {
+	known.Bug(t, "R9", "not so: writes are committed")
+	p := usualPlan(3, 3)
+	p.requestGap = 200 * ms
+	tell(t, p, func(w *world) {
+		leader := w.holder()
+		leader.weather.slowReplies = 3 * second
+		resume := pauseOthers(w, leader)
+		w.runFor(second)
+		shown := w.shown
+		w.runFor(5 * time.Minute)
+		w.expect(w.shown > shown, "writes are committed")
+		w.clearWeather()
+		resume()
+	})
 }

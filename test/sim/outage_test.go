@@ -9,6 +9,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/replica"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // requireReads requires every node to answer a linearizable read, and to tell its clients that it serves.
@@ -132,6 +133,45 @@ func TestARequestForASealFromBeforeTheLastFlushIsIgnoredInAnOutage(t *testing.T)
 		leader.process.resume()
 		w.awaitService(second, w.nodes...)
 		heal()
+	})
+}
+
+func TestAnOldRequestForASealIsIgnoredInAnOutageThoughNothingWasFlushedSince(t *testing.T) {
+	known.Bug(t, "L5", "not so: every node answers a read")
+	tell(t, usualPlan(3, 3), func(w *world) {
+		leader := w.holder()
+		from, to := w.others(leader)[0].process, w.others(leader)[1].process
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		old := &protocol.Seal{Epoch: w.head.Epoch, Tip: w.head.Tip}
+		w.runFor(4 * second)
+		heal := bucketOutage(w, nil)
+		leader.process.pause()
+		w.runFor(700 * ms)
+		to.do(from.node.index, func() { to.replica.Receive(from.self, old) })
+		w.runFor(300 * ms)
+		leader.process.resume()
+		w.runFor(5 * second)
+		w.requireReads()
+		heal()
+		w.idle = false
+	})
+}
+
+// The voters have tried the bucket and sealed the epoch, and the bid is the first request to fail.
+func TestReadsGoOnThoughTheBucketFailsInTheMiddleOfATakeoverFromALeaderThatStalled(t *testing.T) {
+	known.Bug(t, "K1", "not so: every node answers a read")
+	tell(t, usualPlan(3, 3), func(w *world) {
+		leader := w.holder()
+		resume := pause(w, leader)
+		w.holdUpABid(time.Hour, w.others(leader))
+		heal := bucketOutage(w, nil)
+		resume()
+		w.runFor(5 * second)
+		w.requireReads()
+		heal()
+		w.clearWeather()
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/known"
@@ -226,6 +227,103 @@ func TestNobodyTakesOverFromAHeadThatIsPutBackThoughAnOldRecordLandsLate(t *test
 		w.runFor(4500 * ms)
 		w.dieAfterOneWrite()
 	})
+}
+
+// dieAfterWritesAlone cuts off an idle leader, has it confirm some writes through the bucket and die, and puts back the head from before them.
+func (w *world) dieAfterWritesAlone(writes int, then weather) {
+	leader := w.holder()
+	w.idle = true
+	w.runFor(10 * second)
+	w.afterRenewal()
+	for _, n := range w.others(leader) {
+		n.weather.refusesPuts, n.weather.refusesReads = true, true
+	}
+	last := w.head
+	w.isolate(leader)
+	for range writes {
+		w.awaitService(w.config.Lease, leader)
+	}
+	leader.kill()
+	w.replaceHead(last)
+	for _, n := range w.others(leader) {
+		n.weather = then
+	}
+	w.idle, w.forked = false, true
+	w.runFor(2 * w.config.Lease)
+}
+
+// After three seconds a winner makes do with the records that it can read.
+func TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead(t *testing.T) {
+	known.Bug(t, "R1", "stale read|two histories")
+	tell(t, rollbackPlan(3), func(w *world) {
+		w.dieAfterWritesAlone(2, weather{cannotGet: archive.NodeName(w.head.Cluster, w.holder().name)})
+	})
+}
+
+// The bid has the counter of the head that was lost. So has the record of the winner's follower, which is read before the old leader's.
+func TestNobodyTakesOverFromAHeadThatIsPutBackByOnePutThoughItsLeaderIsLastByName(t *testing.T) {
+	known.Bug(t, "R8", "stale read|two histories")
+	tell(t, rollbackPlan(3), func(w *world) {
+		if old, last := w.holder(), w.node("c"); old != last {
+			w.node("a").weather.refusesPuts, w.node("b").weather.refusesPuts = true, true
+			old.kill()
+			w.until("the last by name leads", func() bool { return w.holder() == last })
+			w.clearWeather()
+			old.start()
+			w.awaitHealth()
+		}
+		w.dieAfterWritesAlone(1, weather{slowReplies: 100 * ms, sparesRecord: true})
+	})
+}
+
+// The bidder takes its win at once, so its record tells of a second branch.
+func TestNodesGoOnWhenTheNewestHeadIsBackThoughABidLandedOnTheOlderOne(t *testing.T) {
+	known.Bug(t, "R1", "not so: the others go on from the newest head")
+	tell(t, rollbackPlan(3), func(w *world) {
+		old := w.holder()
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		last := w.head
+		old.kill()
+		bidder, rival := w.holdUpABid(2*second, w.others(old))
+		bidder.weather.refusesReads = true
+		w.finely("the rival has won", func() bool { return w.holder() == rival })
+		heal := w.isolate(bidder)
+		old.start()
+		w.awaitService(2*second, rival)
+		newest := w.head
+		w.replaceHead(last)
+		w.finely("the bid has landed", func() bool { return w.holder() == bidder })
+		w.clearWeather()
+		w.runFor(5 * second)
+		heal()
+		w.replaceHead(newest)
+		w.idle = false
+		w.runFor(2 * w.config.Lease)
+		w.expect(rival.process.replica.Halted() == nil, "the others go on from the newest head")
+	})
+}
+
+// finely is until, to the millisecond.
+func (w *world) finely(what string, holds func() bool) {
+	for end := w.now + w.config.Lease; !holds(); w.runFor(ms) {
+		w.expect(w.now < end, what)
+	}
+}
+
+// holdUpABid runs until one of two nodes has sent a bid, which hangs for d before it lands. Its later puts fail.
+func (w *world) holdUpABid(d time.Duration, two []*node) (bidder, other *node) {
+	bidder, other = two[0], two[1]
+	for _, n := range two {
+		n.delayed, n.weather = delayedPut{"head", d}, weather{refusesPuts: true, sparesRecord: true}
+	}
+	w.finely("a bid is sent", func() bool { return bidder.delayed.prefix == "" || other.delayed.prefix == "" })
+	if other.delayed.prefix == "" {
+		bidder, other = other, bidder
+	}
+	other.delayed, other.weather, bidder.weather.sparesRecord = delayedPut{}, weather{}, false
+	return bidder, other
 }
 
 // Under some kinds of encryption an ETag is no digest of the bytes.

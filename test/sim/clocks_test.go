@@ -1,0 +1,38 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/test/known"
+)
+
+// An idle leader notes in the head that all is flushed, and a busy successor carries that time on until it is true.
+func TestARestoreToATimeLacksNoWriteThoughAnEarlierLeadersClockWasAhead(t *testing.T) {
+	known.Bug(t, "O11", "had been confirmed by then")
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old := w.holder()
+		w.idle, old.wallSkew = true, 30*second
+		w.until("the head has its time", func() bool { return w.head.Flushed > w.wall().UnixMilli() })
+		then := time.UnixMilli(w.head.Flushed).Add(-100 * ms)
+		old.kill()
+		for _, n := range w.nodes {
+			n.weather.slowWrites = second
+		}
+		w.idle = false
+		w.runFor(then.Sub(w.wall()))
+		confirmed := w.states[w.shown].Revision()
+		w.until("the next head is written", func() bool { return w.head.Written > then.Add(100*ms).UnixMilli() })
+		noPause := func(context.Context, time.Duration) error { return nil }
+		state, _, err := archive.New(w.objects, archive.Options{Parallelism: 1, Now: w.wall, Sleep: noPause}).RestoreAt(context.Background(), archive.Moment{Time: then})
+		if w.expect(err == nil || errors.Is(err, archive.ErrNotRetained), "it restores or refuses"); err == nil && state.Revision() < confirmed {
+			w.fail("it restores revision %d, and %d had been confirmed by then", state.Revision(), confirmed)
+		}
+		w.clearWeather()
+		old.wallSkew = 0
+		old.start()
+	})
+}
