@@ -277,4 +277,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [T1](bug-T1-two-winners-of-one-epoch.md) A follower mixed up two winners of one epoch
 - [T2, T3](bug-T2-two-puts-outlast-a-renewal.md) Without voters, two puts of 2 s outlasted a renewal's wait (T3 is still open)
 - [R8](bug-R8-a-record-hides-another.md) One record hid another that told of a rollback (open)
+- [R8](bug-R8-a-record-hides-another.md) One record hid another that told of a rollback
 - [R9](bug-R9-no-quorum-and-a-slow-bucket.md) Without a quorum, a very slow bucket stopped writes altogether (open)

@@ -203,6 +203,8 @@ var mistakes = []mistake{
 		{"protocol/announce.go", "case l.stopped, ", "case true, "}}},
 	{name: "a winner does not read the records", story: "TestNobodyTakesOverFromAHeadThatIsPutBackBefore", edits: []edit{
 		{"protocol/lead.go", "l.win.counter = m.head.Counter", "l.win.counter, l.win.listed = m.head.Counter, true"}}},
+	{name: "a record of the same counter hides one that tells of a rollback", story: "TestNobodyTakesOverFromAHeadThatIsPutBackByOnePut", edits: []edit{
+		{"protocol/directory.go", "&& n.Seen.Check(&m.head.Head) != nil", "&& false"}}},
 	{name: "a head is known by one ETag for good", story: "TestWritesGoOnWhenTheHeadIsStoredAgain", edits: []edit{
 		{"protocol/lease.go", "m.learnETag(v)", ""}}},
 	{name: "a halted node tells an earlier leader nothing", story: "TestHaltedNodesDeposeALeaderThatWasCutOff", edits: []edit{

@@ -262,7 +262,6 @@ func TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead
 
 // The bid has the counter of the head that was lost. So has the record of the winner's follower, which is read before the old leader's.
 func TestNobodyTakesOverFromAHeadThatIsPutBackByOnePutThoughItsLeaderIsLastByName(t *testing.T) {
-	known.Bug(t, "R8", "stale read|two histories")
 	tell(t, rollbackPlan(3), func(w *world) {
 		if old, last := w.holder(), w.node("c"); old != last {
 			w.node("a").weather.refusesPuts, w.node("b").weather.refusesPuts = true, true
