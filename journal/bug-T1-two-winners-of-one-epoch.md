@@ -10,3 +10,5 @@ whose log had a write that the first had given up. It then heard what the first 
 **Test.** `TestAFollowerDoesNotMixUpTwoWinnersOfOneEpoch`, which failed before, and a planted mistake.
 
 **Cost.** None.
+
+**Attacked** by reading only: relayed Appends keep their leader as the sender, and a new epoch forgets the source.

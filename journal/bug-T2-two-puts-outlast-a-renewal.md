@@ -20,7 +20,7 @@ This is done only if the node's last grant or renewal that succeeded, in the las
 Their stand-in for a node now tells the clock at once, as a leader does.
 
 **Cost.** Such an answer is true, but its TTL is shorter, and it does not say that the renewal has committed. A client that ignores the TTL in it may count on too much, if the leader then dies.
-It costs one request to the leader. Nobody but its author has attacked this fix.
+It costs one request to the leader. A second reader attacked it by reading only: the clock is asked for as a linearizable read is, so a lease whose revocation was confirmed gets 0.
 
-**Still open.** Leases of 10 s are given up (T3).
+**Still open.** Leases of 10 s are given up (T3): `TestHoldersKeepShortLeasesWhileCommitsTakeUpToEightSeconds` is marked.
 E4 is left only at a node that has seen no slow commit lately, but without voters it now begins at puts of 1.1 s.

@@ -223,6 +223,11 @@ func TestOldAndNewHoldersKeepTheirLeasesWhileCommitsTakeUpToEightSeconds(t *test
 	holdThroughTwoSlowPuts(t, 30)
 }
 
+func TestHoldersKeepShortLeasesWhileCommitsTakeUpToEightSeconds(t *testing.T) {
+	known.Bug(t, "T3", "a holder has given up its lease")
+	holdThroughTwoSlowPuts(t, 5) // with real nodes 10 too, for they show no renewal before it commits
+}
+
 func holdThroughTwoSlowPuts(t *testing.T, ttl int64) {
 	synctest.Test(t, func(t *testing.T) {
 		var holders sync.WaitGroup
