@@ -59,3 +59,6 @@ The raised limits were read again. Each grew by the new requests at their slowes
 **Still open.** Two more stories in `test/sim/rollback_test.go` are marked as expected to fail. In `TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead`
 the winner gives up on the old leader's record after 3 s, and a confirmed write is lost. `TestNodesGoOnWhenTheNewestHeadIsBackThoughABidLandedOnTheOlderOne` shows the halt.
 No fix was tried for either. Writing them showed [R8](bug-R8-a-record-hides-another.md) and [R9](bug-R9-no-quorum-and-a-slow-bucket.md).
+
+**The last check** saw a leader that was cut off put the head once more, on the one that had been put back, 0.2 s before it halted (seed 270404). It confirmed nothing, and all served once the newest head was back.
+That breaks the letter of promise 45, and no fix is possible: a put that is on its way lands if the head that it expects is there. `TestALeaderThatWasCutOffPutsNothingOnAHeadThatIsPutBack` is marked as expected to fail.

@@ -398,3 +398,24 @@ func TestAFollowerDoesNotMixUpTwoWinnersOfOneEpoch(t *testing.T) {
 		w.runFor(3 * second)
 	})
 }
+
+// The put is on its way before there is anything to notice.
+func TestALeaderThatWasCutOffPutsNothingOnAHeadThatIsPutBack(t *testing.T) {
+	known.Bug(t, "R1", "not so: the head stays as it was put back")
+	tell(t, rollbackPlan(3), func(w *world) {
+		old := w.holder()
+		w.afterRenewal()
+		last := w.head
+		old.weather.slowWrites = 3 * second
+		w.runFor(1500 * ms)
+		heal := w.isolate(old)
+		w.awaitService(second, w.others(old)...)
+		newest := w.head
+		w.replaceHead(last)
+		w.runFor(4 * second)
+		w.expect(w.head.Counter == last.Counter, "the head stays as it was put back")
+		w.clearWeather()
+		heal()
+		w.replaceHead(newest)
+	})
+}
