@@ -62,3 +62,6 @@ No fix was tried for either. Writing them showed [R8](bug-R8-a-record-hides-anot
 
 **The last check** saw a leader that was cut off put the head once more, on the one that had been put back, 0.2 s before it halted (seed 270404). It confirmed nothing, and all served once the newest head was back.
 That breaks the letter of promise 45, and no fix is possible: a put that is on its way lands if the head that it expects is there. `TestALeaderThatWasCutOffPutsNothingOnAHeadThatIsPutBack` is marked as expected to fail.
+
+It also ran seed 31007 again, and **that failed**: a rival's ordinary bid was on its way, landed on the older head, and all three nodes stayed halted once the newest was back. Nothing wrong was confirmed.
+The earlier pass of that seed was luck. This part of R1 is open. Left to try: a mark that says that its head was never announced, so that it halts nobody once the other branch is back.
