@@ -38,3 +38,10 @@ A stall of under 1.5 s is now seen only by `-full`.
 
 `TestADiskThatKeepsLosingValuesIsLeftAloneForAWhile` woke at the very instant of the cache's own timer, which could then drop the segment before the marking that was meant to come too early.
 It now wakes between two ticks, and passed 2,400 runs.
+
+## One that began its outage too soon
+
+`TestDisksThatTheLogFilledDuringAnOutageMendByThemselves` failed on a quiet machine, with no write confirmed. It began the outage as soon as the head on the emulator's disk named three voters. The leader
+never got to go by that head, so the empty set of voters stayed in force, and rightly nothing was confirmed without the bucket. The race was there before, for as long as the put's reply took, and
+[R1's second fix](bug-R1-a-head-that-is-put-back.md) lengthened it by a put of the record. That is a cost of the fix: writes stop at once if an outage begins just as a cluster gains its voters.
+The story now waits until the nodes are ready, as the others do. Its load, limits and checks are unchanged.

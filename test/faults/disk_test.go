@@ -73,6 +73,8 @@ func TestDisksThatTheLogFilledDuringAnOutageMendByThemselves(t *testing.T) {
 			}
 			nodes := b.cluster.Nodes()
 			b.awaitAllVote()
+			// The head names the voters before their leader goes by it. Until then only the bucket can confirm a write.
+			b.must(b.cluster.AwaitReady(b.patience()))
 			b.setBucket(func(s *emulator.Settings) { s.Outage = emulator.OutageErrors })
 			b.write(diskBytes/2, 100_000_000, nodes...)
 			b.overfill(nodes)
