@@ -270,12 +270,10 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [S16](bug-S16-wide-watches-depose-the-leader.md) A crowd of new wide watches deposed the leader
 - [D1, D2, D3](bug-D1-responses-in-no-account.md) More responses that were in no account (D3 is still open)
 - [H1](bug-H1-a-stranger-renews-through-an-old-copy.md) A stranger renewed leases through a node that had not heard of users
-- [U1](bug-U1-a-write-behind-lists-at-a-proxy.md) At a proxy, other calls' responses make a write's outcome unknown (open)
 - [H2](bug-H2-each-node-lacks-another-value.md) No snapshot is taken while each node lacks another value (open)
 - [H3](bug-H3-saving-from-a-disk-that-hangs.md) Saving a snapshot from a node whose disk hangs never ends (open)
 - [U1, U2](bug-U1-a-write-behind-lists-at-a-proxy.md) At a proxy, other calls' responses make a write's outcome unknown
 - [T1](bug-T1-two-winners-of-one-epoch.md) A follower mixed up two winners of one epoch
 - [T2, T3](bug-T2-two-puts-outlast-a-renewal.md) Without voters, two puts of 2 s outlasted a renewal's wait (T3 is still open)
-- [R8](bug-R8-a-record-hides-another.md) One record hid another that told of a rollback (open)
 - [R8](bug-R8-a-record-hides-another.md) One record hid another that told of a rollback
 - [R9](bug-R9-no-quorum-and-a-slow-bucket.md) Without a quorum, a very slow bucket stopped writes altogether (open)

@@ -16,3 +16,5 @@ With that load for 5 s, in one process, 14,675 of 82,715 puts were refused befor
 
 **Still open (U2).** A list that finds no room at a proxy is refused, where a node has it wait: in that load 19 of 20 were, before and after. The proxy could drop it and ask again, which was not tried.
 `TestAListWaitsItsTurnAtAProxy` is marked as expected to fail.
+
+**Attacked** by reading. Reads go to the overdrafts from half of the limit, since the spared quarter comes off a client's share. The gateway takes a transaction that only reads, and the lists of key leases, for writes.
