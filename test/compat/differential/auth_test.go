@@ -2,16 +2,19 @@ package differential
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -34,6 +37,30 @@ func (r *run) shutOut(ctx context.Context) bool {
 	_, anonymous := users.UserList(ctx, &pb.AuthUserListRequest{}) // which fails only while authentication is on
 	user, err := users.UserGet(withToken(ctx, r.as.etcd), &pb.AuthUserGetRequest{Name: r.as.user})
 	return anonymous != nil && err == nil && len(user.Roles) == 0
+}
+
+// demandThatEtcdLetsIn pins etcd's side of that difference: it answers such a user as it would anyone. The grant is then undone.
+func (r *run) demandThatEtcdLetsIn(ctx context.Context, request *pb.LeaseGrantRequest) {
+	ctx, leases := withToken(ctx, r.as.etcd), pb.NewLeaseClient(r.etcd)
+	before, err := leases.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: request.ID})
+	require.NoError(r.t, err)
+	var want error
+	switch {
+	case request.TTL > etcdTTLMax:
+		want = rpctypes.ErrGRPCLeaseTTLTooLarge
+	case before.TTL != -1:
+		want = rpctypes.ErrGRPCLeaseExist
+	}
+	got, err := leases.LeaseGrant(ctx, request)
+	if fmt.Sprint(err) != fmt.Sprint(want) {
+		r.fatalf("%v from a user without roles\n etcd: %v\nwant: %v", request, err, want)
+	}
+	r.outcomes["LeaseGrantRequest without roles, at etcd alone "+status.Convert(err).Message()]++
+	if err == nil {
+		r.demandEqual(request, &pb.LeaseGrantResponse{Header: got.Header, ID: request.ID, TTL: request.TTL}, got)
+		_, err = leases.LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: request.ID})
+		require.NoError(r.t, err)
+	}
 }
 
 // A session is a run whose callers come and go, as do their rights.

@@ -193,7 +193,8 @@ func (r *run) callAt(node int, request proto.Message, method rpc) bool {
 	var want proto.Message
 	var wantErr error
 	var asking sync.WaitGroup
-	if _, grants := request.(*pb.LeaseGrantRequest); grants && r.shutOut(ctx) {
+	if grant, grants := request.(*pb.LeaseGrantRequest); grants && r.shutOut(ctx) {
+		r.demandThatEtcdLetsIn(ctx, grant)
 		wantErr = rpctypes.ErrGRPCPermissionDenied
 	} else {
 		asking.Go(func() { want, wantErr = withLeases(withToken(ctx, r.as.etcd), r.etcd, request, method) })

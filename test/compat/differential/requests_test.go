@@ -217,8 +217,9 @@ func (g *generator) compactRequest() *pb.CompactionRequest {
 	return &pb.CompactionRequest{Revision: revision, Physical: true}
 }
 
+const etcdTTLMax = 9_000_000_000
+
 func (g *generator) grantRequest() *pb.LeaseGrantRequest {
-	const etcdTTLMax = 9_000_000_000
 	r := &pb.LeaseGrantRequest{ID: g.leaseID(), TTL: leaseTTLMin + g.Int64N(1000)}
 	if g.oneIn(10) {
 		r.TTL = pick[int64](g, etcdTTLMax, etcdTTLMax+1, math.MaxInt64)

@@ -54,10 +54,7 @@ func TestTheRoundTripAtFullSize(t *testing.T) {
 	}
 	file, last := fullSnapshot(t)
 	c := clustertest.Start(t, cluster.Config{})
-	cairn, err := cluster.Build()
-	require.NoError(t, err)
-	began := time.Now()
-	t.Logf("%simport took %v", mustRun(t, cairn, "import", file, "--bucket", c.BucketURL()), time.Since(began))
+	imported := importInto(t, c, file)
 	require.NoError(t, os.Remove(file))
 
 	n, err := c.AddNode()
@@ -69,7 +66,7 @@ func TestTheRoundTripAtFullSize(t *testing.T) {
 		return regexp.MustCompile(`(VmHWM|RssAnon).*`).FindAllString(string(status), -1)
 	}
 	before, began := memory(), time.Now()
-	file = save(t, clustertest.Client(t, n.ClientAddress))
+	file = export(t, clustertest.Client(t, n.ClientAddress), imported)
 	t.Logf("saving took %v; the node's memory went from %v to %v", time.Since(began), before, memory())
 	n.Kill()
 
@@ -83,5 +80,5 @@ func TestTheRoundTripAtFullSize(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, last.Value.Bytes(), got.Kvs[0].Value)
 	require.Equal(t, last.ModRevision, got.Kvs[0].ModRevision)
-	require.Greater(t, got.Header.Revision, last.ModRevision)
+	require.Equal(t, revisionIn(t, file), got.Header.Revision)
 }

@@ -2,17 +2,21 @@
 package migration
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/compat/target"
@@ -38,11 +42,52 @@ func save(t *testing.T, c *clientv3.Client, flags ...string) (file string) {
 	return file
 }
 
+// revisionIn returns what etcd's own tool says of a file.
+func revisionIn(t *testing.T, file string) int64 {
+	said, err := exec.CommandContext(clustertest.Context(t), target.EtcdTool(t, "etcdutl"), "snapshot", "status", file, "-w", "json").Output()
+	require.NoError(t, err)
+	var status struct{ Revision int64 }
+	require.NoError(t, json.Unmarshal(said, &status))
+	return status.Revision
+}
+
+// requireJump checks that a jump made since began was neither shorter nor longer than it should be.
+func requireJump(t *testing.T, from, to int64, began time.Time) {
+	t.Helper()
+	least, _, _ := entry.JumpPast(from, began)
+	most, _, _ := entry.JumpPast(from, time.Now())
+	require.Greater(t, to, from)
+	require.GreaterOrEqual(t, to, least)
+	require.LessOrEqual(t, to, most)
+}
+
+// export is save for Cairn, which must be at that revision.
+func export(t *testing.T, c *clientv3.Client, revision int64) (file string) {
+	began := time.Now()
+	file = save(t, c)
+	requireJump(t, revision, revisionIn(t, file), began)
+	return file
+}
+
+// importInto returns the revision that the command reports.
+func importInto(t *testing.T, c *cluster.Cluster, file string) (revision int64) {
+	cairn, err := cluster.Build()
+	require.NoError(t, err)
+	from, began := revisionIn(t, file), time.Now()
+	said := mustRun(t, cairn, "import", file, "--bucket", c.BucketURL())
+	t.Logf("%simport took %v", said, time.Since(began))
+	_, reported, _ := strings.Cut(said, "goes on from revision")
+	_, err = fmt.Sscan(reported, &revision)
+	require.NoError(t, err, said)
+	requireJump(t, from, revision, began)
+	return revision
+}
+
 func intoCairn(t *testing.T, file string) *clientv3.Client {
 	c := clustertest.Start(t, cluster.Config{})
 	cairn, err := cluster.Build()
 	require.NoError(t, err)
-	mustRun(t, cairn, "import", file, "--bucket", c.BucketURL())
+	revision := importInto(t, c, file)
 	again, err := run(t, cairn, "import", file, "--bucket", c.BucketURL())
 	require.Error(t, err)
 	require.Contains(t, again, "already holds a cluster")
@@ -52,7 +97,16 @@ func intoCairn(t *testing.T, file string) *clientv3.Client {
 	}
 	require.NoError(t, c.AwaitReady(clustertest.Context(t)))
 	mustRun(t, cairn, "verify", "--bucket", c.BucketURL())
-	return clustertest.Client(t, c.Endpoints()[0])
+	head, err := c.Head(clustertest.Context(t))
+	require.NoError(t, err)
+	require.Equal(t, revision, head.Tip.Revision)
+	client := clustertest.Client(t, c.Endpoints()[0])
+	status, err := client.Status(clustertest.Context(t), c.Endpoints()[0])
+	if !errors.Is(err, rpctypes.ErrUserEmpty) {
+		require.NoError(t, err)
+		require.Equal(t, revision, status.Header.Revision)
+	}
+	return client
 }
 
 func intoEtcd(t *testing.T, file string, flags ...string) *clientv3.Client {
@@ -111,7 +165,7 @@ func revisionOf(t *testing.T, c *clientv3.Client) int64 {
 }
 
 // requireWatchersListAgain checks that those who had seen the source at one of the revisions
-// are told to list again, and that one who then lists misses nothing.
+// are told to list again, as is any watch from before the jump, and that one who then lists misses nothing.
 func requireWatchersListAgain(t *testing.T, c *clientv3.Client, seen ...int64) {
 	ctx, listed := clustertest.Context(t), revisionOf(t, c)
 	_, err := c.Put(ctx, "next", "")
@@ -119,7 +173,7 @@ func requireWatchersListAgain(t *testing.T, c *clientv3.Client, seen ...int64) {
 	next := <-c.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(listed+1))
 	require.Len(t, next.Events, 1)
 	require.Equal(t, listed+1, next.Events[0].Kv.ModRevision)
-	for _, revision := range seen {
+	for _, revision := range append(seen, listed-3, listed-2) {
 		require.Greater(t, listed, revision)
 		old := <-c.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(revision+1))
 		require.ErrorIs(t, old.Err(), rpctypes.ErrCompacted, "after revision %d", revision)
@@ -139,7 +193,9 @@ func TestTheRoundTripKeepsKeysRevisionsAndLeases(t *testing.T) {
 	requireWatchersListAgain(t, cairn, revision-2, revision-1, revision, churn(t, etcd))
 	revision = churn(t, cairn)
 
-	back := intoEtcd(t, save(t, cairn))
+	file := export(t, cairn, revision)
+	back := intoEtcd(t, file)
+	require.Equal(t, revisionIn(t, file), revisionOf(t, back))
 	require.Equal(t, contents(t, cairn), contents(t, back))
 	later, start := churn(t, cairn), revisionOf(t, back)
 	requireWatchersListAgain(t, back, revision-2, revision-1, revision, later)
@@ -159,11 +215,11 @@ func TestABumpedRevisionIsPassed(t *testing.T) {
 func TestABumpOnTheWayOutCountsFromTheStoresRevision(t *testing.T) {
 	t.Parallel()
 	cairn := clustertest.Client(t, target.StartCairn(t).Endpoints()...)
-	churn(t, cairn)
-	file := save(t, cairn)
+	file := export(t, cairn, churn(t, cairn))
 	etcd := intoEtcd(t, file, "--bump-revision", "1000", "--mark-compacted")
 	require.Equal(t, contents(t, cairn), contents(t, etcd))
-	require.Equal(t, revisionOf(t, intoEtcd(t, file))+1000, revisionOf(t, etcd))
+	require.Equal(t, revisionIn(t, file), revisionOf(t, intoEtcd(t, file)))
+	require.Equal(t, revisionIn(t, file)+1000, revisionOf(t, etcd))
 	_, err := etcd.Compact(t.Context(), churn(t, etcd), clientv3.WithCompactPhysical())
 	require.NoError(t, err)
 }
