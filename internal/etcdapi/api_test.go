@@ -291,22 +291,31 @@ func TestALateAnswerToAKeepAliveClaimsNoMoreThanTheLeaseHasLeft(t *testing.T) {
 }
 
 func TestKeepAlivesShareRenewals(t *testing.T) {
+	t.Run("by default", func(t *testing.T) { shareRenewals(t, etcdapi.Options{}, 200*time.Millisecond) })
+	t.Run("with no overlap", func(t *testing.T) { shareRenewals(t, etcdapi.Options{RenewalOverlap: time.Hour}, time.Hour) })
+}
+
+// shareRenewals allows one renewal in flight, and one more each time that overlap has passed.
+func shareRenewals(t *testing.T, o etcdapi.Options, overlap time.Duration) {
 	const streams, each = 4, 3000
 	node, ctx := apitest.NewNode(t), t.Context()
 	var inFlight, renewals atomic.Int32
+	var began atomic.Pointer[time.Time]
 	sent := make(chan struct{})
 	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
 		defer inFlight.Add(-1)
-		if renewals.Add(1); inFlight.Add(1) > 1 {
-			t.Error("two renewals are in flight")
+		renewals.Add(1)
+		if n := inFlight.Add(1); time.Since(*began.Load()) < time.Duration(n-1)*overlap {
+			t.Errorf("%d renewals are in flight after %v", n, time.Since(*began.Load()))
 		}
 		<-sent
 		return node.Submit(ctx, p)
-	}}, etcdapi.Options{RenewalOverlap: time.Hour})
+	}}, o)
 	for id := range int64(each) {
 		must(node.Submit(ctx, store.Proposal{Command: store.Command{Kind: store.KindGrant, Lease: id, TTL: 10 * id}}))
 	}
 	var open []pb.Lease_LeaseKeepAliveClient
+	began.Store(new(time.Now()))
 	for range streams {
 		stream := must(f.leases().LeaseKeepAlive(ctx))
 		for id := range int64(each) {

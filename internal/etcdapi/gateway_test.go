@@ -119,14 +119,14 @@ func TestACallAtTheGatewayEndsWhenItsClientHangsUp(t *testing.T) {
 	const named = `{"name":"YQ=="}`
 	for name, c := range map[string]struct {
 		path, body string
-		missing    int    // bytes of the body that are announced and never sent
+		missing    int    // bytes of the body that are announced, and not sent with it
 		later      string // is sent once the call has begun
 	}{
 		"half a watch":              {"watch", watchOfA[:20], 100, ""},
 		"a watch and half another":  {"watch", watchOfA + watchOfA[:20], 100, ""},
-		"a malformed watch":         {"watch", "}", 100, ""},
-		"a stranger's long watch":   {"watch", `{"create_request":{"key":"` + strings.Repeat("a", 5000), 100_000, ""},
-		"a watch and nonsense":      {"watch", watchOfA + "}", 100, ""},
+		"a malformed watch":         {"watch", "", 100, "}"},
+		"a stranger's long watch":   {"watch", `{"create_request":{"key":"`, 100_000, strings.Repeat("a", 5000)},
+		"a watch and nonsense":      {"watch", watchOfA, 100, "}"},
 		"a watch and a request":     {"watch", watchOfA, 0, "GET / HTTP/1.1\r\n"},
 		"half a renewal":            {"lease/keepalive", `{"ID":`, 100, ""},
 		"an observer and a request": {"election/observe", named, 0, "GET / HTTP/1.1\r\n"},
@@ -143,12 +143,37 @@ func TestACallAtTheGatewayEndsWhenItsClientHangsUp(t *testing.T) {
 			server, address := node.Serve(t, node, etcdapi.Options{})
 			conn := must(net.Dial("tcp", address))
 			fmt.Fprintf(conn, "POST /v3/%s HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", c.path, len(c.body)+c.missing, c.body)
-			if strings.Contains(name, "malformed") || strings.Contains(name, "nonsense") || strings.Contains(name, "stranger") {
-				must(http.ReadResponse(bufio.NewReader(conn), nil)) // these end at once, with the reason
-			} else {
-				eventually(t, "the call begins", func() bool { return server.Usage()[quota.Streams].Held > 0 })
-			}
+			eventually(t, "the call begins", func() bool { return server.Usage()[quota.Streams].Held > 0 })
 			fmt.Fprint(conn, c.later)
+			conn.Close()
+			eventually(t, "all is given back", func() bool {
+				return !slices.ContainsFunc(server.Usage(), func(u quota.Usage) bool { return u.Held > 0 })
+			})
+		})
+	}
+}
+
+func TestAWatchThatCannotBeReadIsToldWhyThoughItsBodyIsUnfinished(t *testing.T) {
+	for name, c := range map[string]struct{ body, reason string }{
+		"a malformed watch":       {"}", "invalid character"},
+		"a watch and nonsense":    {watchOfA + "}", "invalid character"},
+		"a stranger's long watch": {`{"create_request":{"key":"` + strings.Repeat("a", 5000), "user name is empty"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := populated(t)
+			if strings.Contains(name, "stranger") {
+				administer(node, enable)
+			}
+			server, address := node.Serve(t, node, etcdapi.Options{})
+			conn := must(net.Dial("tcp", address))
+			_ = conn.SetDeadline(time.Now().Add(time.Minute)) // it is open
+			fmt.Fprintf(conn, "POST /v3/watch HTTP/1.1\r\nHost: a\r\nContent-Length: 100000\r\n\r\n%s", c.body)
+			lines := bufio.NewScanner(must(http.ReadResponse(bufio.NewReader(conn), nil)).Body)
+			for lines.Scan() && strings.Contains(lines.Text(), `"created":true`) {
+			}
+			if !strings.Contains(lines.Text(), c.reason) {
+				t.Errorf("got %q, %v; want %s", lines.Text(), lines.Err(), c.reason)
+			}
 			conn.Close()
 			eventually(t, "all is given back", func() bool {
 				return !slices.ContainsFunc(server.Usage(), func(u quota.Usage) bool { return u.Held > 0 })

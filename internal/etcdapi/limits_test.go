@@ -172,11 +172,11 @@ func TestAWatchBeyondTheLimitIsRefusedAndItsStreamGoesOn(t *testing.T) {
 }
 
 func TestResponsesThatAreNotReadCountAsBytesInFlight(t *testing.T) {
-	node := apitest.NewNode(t)
-	must(node.Submit(t.Context(), store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("large"), Value: make([]byte, 1<<20)})}))
-	// A read waits for room for as long as a write may take.
-	_, address := node.Serve(t, node, etcdapi.Options{Limits: quota.Limits{quota.Bytes: 4 << 20}, WriteTimeout: 100 * time.Millisecond})
+	t.Parallel()
+	const patience = 20 * time.Second // a read waits for room for as long as a write may take
+	address := serveWith(t, etcdapi.Options{Limits: quota.Limits{quota.Bytes: 4 << 20}})
 	other := dialFrom(t, 2, address)
+	must(pb.NewKVClient(other).Put(t.Context(), &pb.PutRequest{Key: []byte("large"), Value: make([]byte, 1<<20)}))
 	for range 8 { // responses that are read do not add up
 		if err := get(t.Context(), other, "large"); err != nil {
 			t.Fatal(err)
@@ -185,16 +185,26 @@ func TestResponsesThatAreNotReadCountAsBytesInFlight(t *testing.T) {
 	deaf := dialFrom(t, 1, address, grpc.WithStaticStreamWindowSize(64<<10))
 	ctx, release := context.WithCancel(t.Context())
 	defer release()
-	for range 3 {
+	for i := range 2 { // one fits in the half that is for responses, and one overdraws
 		call := must(deaf.NewStream(ctx, &grpc.StreamDesc{}, pb.KV_Range_FullMethodName))
 		_ = call.SendMsg(&pb.RangeRequest{Key: []byte("large")})
-		must(call.Header())
+		if must(call.Header()) == nil {
+			t.Fatalf("read %d: %v", i, call.RecvMsg(new(pb.RangeResponse)))
+		}
 	}
-	if err := get(ctx, deaf, "large"); !limited(err, "--max-inflight-bytes") {
-		t.Error("a fourth read:", err)
+	began, third := time.Now(), make(chan error, 1)
+	go func() { third <- get(ctx, deaf, "large") }()
+	for waiting := true; waiting && time.Since(began) < 2*patience; time.Sleep(100 * time.Millisecond) {
+		waiting = len(third) == 0
+		if err := get(ctx, other, "large"); err != nil {
+			t.Error("another address:", err)
+		}
 	}
-	if err := get(ctx, other, "large"); err != nil {
-		t.Error("another address:", err)
+	if len(third) == 0 {
+		t.Fatal("a third read still waits")
+	}
+	if err := <-third; !limited(err, "--max-inflight-bytes") || time.Since(began) < patience {
+		t.Errorf("a third read, after %v: %v", time.Since(began), err)
 	}
 	release()
 	eventually(t, "dropped responses make room", func() bool { return get(t.Context(), deaf, "large") == nil })
