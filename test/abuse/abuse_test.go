@@ -8,8 +8,6 @@ package abuse
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -24,7 +22,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
@@ -64,7 +61,7 @@ type target struct {
 	t      *testing.T
 	leader *cluster.Node
 	auth   bool
-	tls    *tls.Config // the bystander's, or nil
+	caFile string // that the bystander trusts, if there is TLS
 
 	residentBytesMax int
 }
@@ -157,6 +154,7 @@ func (g target) usage() (cpuSeconds float64, residentBytes int) {
 // withstand runs attack, whose context ends in time, and judges what the bystander saw meanwhile.
 func (g target) withstand(attack func(context.Context)) {
 	epoch := must(g.Head(g.t.Context())).Epoch
+	standBy := g.startBystander()
 	cpuBefore, peak := g.usage()
 	ctx, stop := context.WithCancel(g.t.Context())
 	defer stop()
@@ -173,7 +171,7 @@ func (g target) withstand(attack func(context.Context)) {
 			}
 		}
 	})
-	times, err := g.standBy(ctx)
+	times, err := standBy(ctx)
 	<-ctx.Done()
 	running.Wait()
 	if err != nil {
@@ -197,39 +195,4 @@ func (g target) withstand(attack func(context.Context)) {
 		ms := func(i int) time.Duration { return times[i].Round(100 * time.Microsecond) }
 		g.t.Logf("the bystander: %d writes seen, median %v, p99 %v, slowest %v", n, ms(n/2), ms(n*99/100), ms(n-1))
 	}
-}
-
-// standBy connects and signs in once the attack is under way, from 127.0.0.1 as most
-// attackers do. It returns the time from each of its writes to the event.
-func (g target) standBy(attack context.Context) (times []time.Duration, _ error) {
-	_ = wait.Sleep(attack, *length/6)
-	ctx, cancel := context.WithCancelCause(g.t.Context())
-	defer cancel(nil)
-	late := time.AfterFunc(writeTimeout, func() { cancel(fmt.Errorf("no answer in %v", writeTimeout)) })
-	defer late.Stop()
-	config := clientv3.Config{Endpoints: []string{g.leader.ClientAddress}, Logger: zap.NewNop(), Context: ctx, TLS: g.tls}
-	if g.auth {
-		config.Username, config.Password = "bystander", "bystander"
-	}
-	client, err := clientv3.New(config)
-	if err != nil {
-		return nil, errors.Join(err, context.Cause(ctx))
-	}
-	defer client.Close()
-	events := client.Watch(ctx, "bystander/key", clientv3.WithCreatedNotify())
-	if created := <-events; !created.Created || created.Err() != nil {
-		return nil, errors.Join(errors.New("no watch"), created.Err(), context.Cause(ctx))
-	}
-	for len(times) == 0 || wait.Sleep(attack, writeInterval) == nil {
-		began := time.Now()
-		late.Reset(writeTimeout)
-		if _, err := client.Put(ctx, "bystander/key", "value"); err != nil {
-			return times, errors.Join(err, context.Cause(ctx))
-		}
-		if response := <-events; len(response.Events) != 1 {
-			return times, errors.Join(errors.New("no event"), response.Err(), context.Cause(ctx))
-		}
-		times = append(times, time.Since(began))
-	}
-	return times, nil
 }

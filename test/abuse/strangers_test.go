@@ -221,7 +221,7 @@ func TestReplayedTLSGreetings(t *testing.T) {
 	ca := certstest.NewCA(t)
 	own := ca.Issue("server")
 	g := start(t, false, "--cert-file", own.CertFile, "--key-file", own.KeyFile)
-	g.tls = ca.Client()
+	g.caFile = ca.CertFile
 	client, server := net.Pipe()
 	go tls.Client(client, ca.Client()).Handshake()
 	greeting := make([]byte, 16<<10)
