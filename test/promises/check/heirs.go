@@ -15,7 +15,10 @@ func (c *checker) checkHeirs(run *h.Run) {
 			c.fail(Inherited, "%s did not serve: %s", heir.Name, heir.Err)
 			continue
 		}
-		c.checkInheritance(heir)
+		if heir.Whole && !c.holds(Inherited, len(heir.Deleted) == 0) {
+			c.fail(Inherited, "the making of %s deleted %v", heir.Name, heir.Deleted)
+		}
+		c.checkInheritance(run, heir)
 		for _, r := range heir.Resumed {
 			if !c.holds(NewHistory, r.First != nil && r.First.Compacted > 0) {
 				c.fail(NewHistory, "a watcher of %s resumed from %d on %s, and was not told to list again: it got %+v", r.Of, r.From, heir.Name, r.First)
@@ -32,7 +35,7 @@ func (c *checker) checkHeirs(run *h.Run) {
 
 // checkInheritance demands that an heir begin with the keys of some revision of the run. It leaves
 // out those with leases, which may have expired since, and those that an earlier heir was given.
-func (c *checker) checkInheritance(heir *h.Heir) {
+func (c *checker) checkInheritance(run *h.Run, heir *h.Heir) {
 	lasting := func(kvs []h.KV) []h.KV {
 		return slices.DeleteFunc(slices.Clone(kvs), func(kv h.KV) bool { return kv.Lease != 0 || strings.HasPrefix(kv.Key, h.HeirKeys) })
 	}
@@ -43,6 +46,10 @@ func (c *checker) checkInheritance(heir *h.Heir) {
 	if newest == c.base {
 		c.fail(Complete, "%s held none of the run's writes, which proves nothing", heir.Name)
 		return
+	}
+	if owed := c.confirmed.runs[run].before(heir.T); heir.Whole {
+		c.note("%s had to hold revision %d, and its newest key is of %d", heir.Name, owed, newest)
+		newest = max(newest, owed)
 	}
 	// Only deletions and puts with leases can have followed the newest key, and those are never many in a row.
 	ok := false

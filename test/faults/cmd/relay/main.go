@@ -78,7 +78,7 @@ func relay(_ any, caller grpc.ServerStream) error {
 		if err := caller.RecvMsg(in); err != nil {
 			return err
 		}
-		if err := conn.Invoke(ctx, path, in, out, large); err != nil {
+		if err := invoke(ctx, md.Get("relay-patience"), func(ctx context.Context) error { return conn.Invoke(ctx, path, in, out, large) }); err != nil {
 			return err
 		}
 		return caller.SendMsg(out)
@@ -93,6 +93,27 @@ func relay(_ any, caller grpc.ServerStream) error {
 		}
 	}()
 	return pump(node, caller, response)
+}
+
+// invoke makes a call. Given a patience, it gives up after that, while its caller still listens, and
+// says what package client promises: that after any error but an UnknownError the write was not applied.
+func invoke(ctx context.Context, patience []string, call func(context.Context) error) error {
+	if len(patience) == 0 {
+		return call(ctx)
+	}
+	d, err := time.ParseDuration(patience[0])
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	err = call(ctx)
+	if _, unknown := errors.AsType[*client.UnknownError](err); err == nil {
+		return nil
+	} else if unknown {
+		return status.Error(codes.Unknown, "the relay was told that the outcome is unknown")
+	}
+	return status.Error(codes.Aborted, "cairn: refused, not applied, as the relay was told: "+err.Error())
 }
 
 func pump(from interface{ RecvMsg(any) error }, to interface{ SendMsg(any) error }, kind protoreflect.MessageType) error {
