@@ -230,6 +230,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [K2, O5, F1](bug-K2-advice-that-loses-nothing.md) Advice that loses nothing
 - [K7](bug-K7-reads-without-voters-or-bucket.md) Reads without voters or the bucket
 - [C1](bug-C1-no-checkpoint-on-streams-that-keep-breaking.md) A quiet watch whose stream kept breaking got no checkpoint
+- [C2](bug-C2-a-refused-start-rewrites-the-manifest.md) A start on another cluster's bucket rewrites a crashed node's manifest (open)
+- [C3](bug-C3-a-failover-takes-longer-than-promised.md) A failover after a silent death takes longer than was promised (open)
 - [S7](bug-S7-guesses-outlive-their-caller.md) Guesses that outlived their caller
 - [S12](bug-S12-a-flood-refuses-a-bystander.md) A flood of writes had a bystander's refused
 - [S15](bug-S15-forged-tokens.md) A forged token was checked three times

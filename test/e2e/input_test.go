@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func must(t *testing.T, err error) {
@@ -165,6 +166,23 @@ func TestDataDirectoryOfAnotherClusterOrNodeIsRefused(t *testing.T) {
 	requireRefusal(t, home, owner.Name, "--data-dir", owner.DataDir)
 	must(t, owner.Start())
 	requireUnchanged(t, home)
+}
+
+func TestDataDirectoryOfAnotherClusterIsLeftAsItIs(t *testing.T) {
+	known.SlowBug(t, "C2", "the refused start changed .*manifest")
+	t.Parallel()
+	home, other := startWithKey(t), startWithKey(t)
+	owner := home.Nodes()[0]
+	owner.Kill()
+	must(t, other.Nodes()[0].Stop(clustertest.Context(t)))
+	before := files(t, owner.DataDir)
+	requireRefusal(t, other, "cluster", "--name", owner.Name, "--data-dir", owner.DataDir)
+	after := files(t, owner.DataDir)
+	for name, data := range before {
+		if !bytes.Equal(data, after[name]) {
+			t.Errorf("the refused start changed %s", name)
+		}
+	}
 }
 
 func TestMissingBucketIsRefused(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // The simulated network has no heartbeats of its own, so every other test sees
@@ -29,6 +31,18 @@ func TestASilentLeaderIsReplacedAfterTheLeaderTimeout(t *testing.T) {
 		old := w.holder()
 		old.process.pause()
 		w.expectFailover(3*second, 490*ms)
+		old.process.resume()
+	})
+}
+
+// Promise 84, which unlike the story above allows nothing for the winner's announcement.
+func TestWritesGoOnAboutHalfASecondAfterALeaderFallsSilent(t *testing.T) {
+	known.Bug(t, "C3", "no write was confirmed for")
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.afterRenewal()
+		old := w.holder()
+		old.process.pause()
+		w.expectGap(3*second, 490*ms)
 		old.process.resume()
 	})
 }
