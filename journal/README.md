@@ -211,7 +211,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [M4](bug-M4-a-deathwatch-that-misfires.md) A deathwatch that misfires leaves a node that nobody can connect to
 - [M2](bug-M2-a-log-that-nobody-reads.md) A standard error that nobody reads freezes a node, and a closed one kills it
 - [K3](bug-K3-a-small-node-that-starts-first.md) A small node that starts first leads for good, and writes get a false `NOSPACE`
-- [X3, X9, X10](bug-X3-not-the-current-cluster.md) Something answers that is not the current cluster
+- [X3, X10](bug-X3-not-the-current-cluster.md) Something answers that is not the current cluster
+- [X9](bug-X9-a-read-only-node-is-asked-for-the-present.md) A read-only node was asked for the present, and answered with the past
 - [O12, W10](bug-O12-a-read-only-node-follows-entry-by-entry.md) A read-only node follows entry by entry
 - [X5, S6, X11](bug-X5-what-a-proxy-keeps-for-streams.md) What a proxy keeps for streams
 - [X15](bug-X15-a-list-that-moves-after-a-compaction.md) A list that moves after a compaction

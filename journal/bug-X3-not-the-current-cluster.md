@@ -15,8 +15,7 @@ recovery only when none of its own nodes works, and most endpoints agree. It nev
 **Turned down.** Serving a minority's choice until most endpoints disagree lets the first writes stray. Letting a node vouch for the silent endpoints
 that it lists as members helps little, since a node that has stopped is soon not listed.
 
-**A plain etcd client of a read-only node** still gets answers that may be behind, as guarantee 2 has always said. The node cannot make them linearizable: the bucket does
-not show what the voters have confirmed. Refusing them would end its purpose, since `etcdctl get`, `snapshot save` and every new watch ask for such a read.
+**A plain etcd client of a read-only node** has [a page of its own](bug-X9-a-read-only-node-is-asked-for-the-present.md).
 
 **Tests.** In `internal/failover/identity_test.go`, those from `TestAClusterWithAFewOfTheEndpoints...` to `TestAReadOnlyNodeTakesNoCall`.
 The three original reproductions, with real processes, pass.
@@ -35,6 +34,3 @@ recovery it waits for most of its endpoints, or must be restarted with fewer. Th
 - A copy with the same name and prefix in another store (`TestNoWriteStraysToACopyOfTheBucketUnderTheSameName`). Only the endpoint differs, and it may also differ between the nodes of one cluster.
 - A client that names the cluster, and at its start reaches only a copy (`TestANamedClusterIsNotMistakenForARecoveredCopyThatAnswersFirst`). It hears exactly what it would if that
   were the cluster and the other nodes were gone, which is the case that naming exists for. A client that names none is safe, unless the copy has most of its endpoints.
-- A plain client of a read-only node (`TestAReadOnlyNodeGivesNoStaleAnswerToALinearizableRead`). Promise 19 allows it, but an etcd user would expect a refusal, as a learner of etcd gives.
-  We tried refusing every read that has to be linearizable. `TestRestoreFromALiveClusterHoldsExactlyTheKeysOfItsRevision` and `TestWhatWasGivenUpNeverComesBack` then failed, since they use the node as the guides say to.
-  Waiting for the bucket cannot help: a head that stands still may belong to a copy, to a stopped cluster, or to one whose voters are confirming writes without the bucket.

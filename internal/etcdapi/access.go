@@ -63,7 +63,7 @@ func (s *Server) authorize(ctx context.Context, may rule) (*store.State, auth.Ca
 	state := s.history.Current()
 	caller, refusal := s.judge(ctx, state, may)
 	if refusal != auth.Allowed {
-		if err := s.sync(ctx); err != nil {
+		if err := s.catchUp(ctx); err != nil {
 			return nil, auth.Caller{}, err
 		}
 		state = s.history.Current()

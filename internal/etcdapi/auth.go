@@ -23,7 +23,7 @@ type authService struct {
 func (s authService) Authenticate(ctx context.Context, r *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
 	// A halted node cannot sync, yet root must be able to save a snapshot there.
 	if halted, _ := s.remnant(); halted == nil {
-		if err := s.sync(ctx); err != nil {
+		if err := s.catchUp(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -2,7 +2,6 @@ package etcdapi
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -96,9 +95,8 @@ func (s leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest)
 
 func (s leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
 	began := time.Now()
-	// A read-only node has no leader to ask, and answers as of its last entry.
 	v, err := s.submitOwn(ctx, store.Command{Kind: store.KindClock})
-	if err != nil && !errors.Is(err, errReadOnly) {
+	if err != nil {
 		return nil, err
 	}
 	state, _, err := s.authorize(ctx, func(state *store.State, c auth.Caller) auth.Refusal {

@@ -116,8 +116,22 @@ func (s *Server) sync(ctx context.Context) error { return s.syncWithin(ctx, s.op
 func (s *Server) syncWithin(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if s.backend.Sync(ctx) != nil {
+	switch err := s.backend.Sync(ctx); {
+	case errors.Is(err, store.ErrReadOnly):
+		return errMayBeBehind
+	case err != nil:
 		return rpctypes.ErrGRPCTimeout
+	}
+	return nil
+}
+
+var errMayBeBehind = status.Error(codes.FailedPrecondition,
+	"cairn: this node is read-only, and may be behind: ask for a serializable read (etcdctl --consistency=s) of a revision that it has, or watch from a revision")
+
+// catchUp is sync for what a read-only node must do with the state that it has.
+func (s *Server) catchUp(ctx context.Context) error {
+	if err := s.sync(ctx); !errors.Is(err, errMayBeBehind) {
+		return err
 	}
 	return nil
 }

@@ -101,7 +101,10 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 		return stream.Refuse(ctx, rpctypes.ErrCompacted)
 	}
 	foreign := func() bool { return entry.JumpedAhead(r.StartRevision, s.history.Current().Revision()) }
-	if (r.StartRevision == 0 || foreign()) && s.sync(ctx) != nil {
+	if r.StartRevision == 0 && s.backend.Cluster().ReadOnly {
+		return stream.Refuse(ctx, errMayBeBehind)
+	}
+	if (r.StartRevision == 0 || foreign()) && s.catchUp(ctx) != nil {
 		if stream.Resumable {
 			return errUnvouchedWatch
 		}

@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
@@ -64,7 +66,7 @@ func TestNoWriteStraysToACopyOfTheBucketUnderTheSameName(t *testing.T) {
 
 // A refusal would do.
 func TestAReadOnlyNodeGivesNoStaleAnswerToALinearizableRead(t *testing.T) {
-	known.SlowBug(t, "X9", "was confirmed, a read got")
+	t.Parallel()
 	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3})
 	writer := clustertest.Client(t, c.Endpoints()...)
 	mirror, err := c.AddNode("--read-only")
@@ -77,5 +79,60 @@ func TestAReadOnlyNodeGivesNoStaleAnswerToALinearizableRead(t *testing.T) {
 		if read, err := reader.Get(ctx, "key"); err == nil && read.Header.Revision < written.Header.Revision {
 			t.Fatalf("after revision %d was confirmed, a read got %d", written.Header.Revision, read.Header.Revision)
 		}
+	}
+}
+
+func TestAReadOnlyNodeAnswersOnlyWhatMayBeBehind(t *testing.T) {
+	t.Parallel()
+	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1})
+	writer := clustertest.Client(t, c.Endpoints()...)
+	lease, err := writer.Grant(ctx, 600)
+	must(t, err)
+	written, err := writer.Put(ctx, "key", "value")
+	must(t, err)
+	_, err = writer.UserAdd(ctx, "root", "secret")
+	must(t, err)
+	_, err = writer.UserGrantRole(ctx, "root", "root")
+	must(t, err)
+	_, err = writer.AuthEnable(ctx)
+	must(t, err)
+	must(t, c.Nodes()[0].Stop(ctx))
+	mirror, err := c.AddNode("--read-only")
+	must(t, err)
+	must(t, mirror.AwaitReady(ctx))
+	reader, err := clientv3.New(clientv3.Config{Endpoints: []string{mirror.ClientAddress}, Username: "root", Password: "secret", Logger: zap.NewNop()})
+	must(t, err)
+	defer reader.Close()
+
+	failure := func(_ any, err error) error { return err }
+	fromNow := <-reader.Watch(ctx, "key", clientv3.WithCreatedNotify())
+	for call, err := range map[string]error{
+		"a get":                      failure(reader.Get(ctx, "key")),
+		"a transaction":              failure(reader.Txn(ctx).Then(clientv3.OpGet("key")).Commit()),
+		"a get of the next revision": failure(reader.Get(ctx, "key", clientv3.WithSerializable(), clientv3.WithRev(written.Header.Revision+1))),
+		"a watch from the present":   fromNow.Err(),
+		"a time to live":             failure(reader.TimeToLive(ctx, lease.ID)),
+		"the list of key leases":     failure(reader.Leases(ctx)),
+		"the list of members":        failure(reader.MemberList(ctx)),
+		"the list of users":          failure(reader.UserList(ctx)),
+	} {
+		if err == nil || !strings.Contains(err.Error(), "read-only") {
+			t.Errorf("%s got %v", call, err)
+		}
+	}
+
+	read, err := reader.Get(ctx, "key", clientv3.WithSerializable())
+	if must(t, err); len(read.Kvs) != 1 {
+		t.Errorf("a serializable read got %v", read)
+	}
+	if seen := <-reader.Watch(ctx, "key", clientv3.WithRev(written.Header.Revision)); len(seen.Events) != 1 {
+		t.Errorf("a watch from a revision got %v", seen.Err())
+	}
+	snapshot, err := reader.SnapshotWithVersion(ctx)
+	must(t, err)
+	defer snapshot.Snapshot.Close()
+	must(t, failure(io.Copy(io.Discard, snapshot.Snapshot)))
+	if _, err := clustertest.Client(t, mirror.ClientAddress).Get(ctx, "key", clientv3.WithSerializable()); !errors.Is(err, rpctypes.ErrUserEmpty) {
+		t.Errorf("a stranger got %v", err)
 	}
 }

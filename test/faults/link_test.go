@@ -97,6 +97,11 @@ func (b *bulk) requireAllOn(n *cluster.Node) {
 	client := clustertest.Client(b.T, n.ClientAddress)
 	_, err := client.Get(b.patience(), "/") // so that the node has caught up
 	b.must(err)
+	b.requireAllAt(n, client)
+}
+
+func (b *bulk) requireAllAt(n *cluster.Node, client *clientv3.Client) {
+	b.Helper()
 	for key, value := range b.confirmed {
 		got, err := client.Get(b.patience(), key, clientv3.WithSerializable())
 		b.must(err)
@@ -162,5 +167,5 @@ func (b *bulk) requireAllOnceRestored(n *cluster.Node) {
 		}
 		was = is
 	}
-	b.requireAllOn(n)
+	b.requireAllAt(n, clustertest.Client(b.T, n.ClientAddress))
 }

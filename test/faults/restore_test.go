@@ -40,7 +40,7 @@ func TestRestoreFromALiveClusterHoldsExactlyTheKeysOfItsRevision(t *testing.T) {
 	tr.end()
 
 	for url, revision := range forks {
-		listed, err := clustertest.Client(t, tr.readOnlyNode(url)).Get(tr.patience(), "", clientv3.WithPrefix())
+		listed, err := clustertest.Client(t, tr.readOnlyNode(url)).Get(tr.patience(), "", clientv3.WithPrefix(), clientv3.WithSerializable())
 		tr.must(err)
 		got := map[string]record.KV{}
 		for _, kv := range listed.Kvs {

@@ -136,9 +136,10 @@ func (s *scene) requireKeys(n *cluster.Node, want ...string) {
 }
 
 // watch returns a watch of everything on n, once it is established.
-func (s *scene) watch(n *cluster.Node) clientv3.WatchChan {
-	events := clustertest.Client(s.t, n.ClientAddress).Watch(s.ctx, "", clientv3.WithPrefix(), clientv3.WithCreatedNotify())
-	<-events
+func (s *scene) watch(n *cluster.Node, options ...clientv3.OpOption) clientv3.WatchChan {
+	events := clustertest.Client(s.t, n.ClientAddress).Watch(s.ctx, "", append(options, clientv3.WithPrefix(), clientv3.WithCreatedNotify())...)
+	created := <-events
+	s.must(created.Err())
 	return events
 }
 
@@ -202,7 +203,7 @@ func TestWhatWasGivenUpNeverComesBack(t *testing.T) {
 	mirror, err := s.AddNode("--read-only")
 	s.must(err)
 	s.must(mirror.AwaitReady(s.ctx))
-	watches := []clientv3.WatchChan{s.watch(s.leader), s.watch(s.other), s.watch(mirror)}
+	watches := []clientv3.WatchChan{s.watch(s.leader), s.watch(s.other), s.watch(mirror, clientv3.WithRev(3))} // all after "flushed"
 	s.survivor.Kill()
 	s.must(s.survivor.WipeDisk())
 	var last int64
