@@ -1,14 +1,23 @@
-# J2: A quiet watch that is between nodes at a compaction (open)
+# J2: A quiet watch that is between nodes at a compaction
 
-**How it shows.** A watch through the proxy or package `client` loses its node. Before it has reached the next, a compaction passes its last checkpoint, which may be 30 s old.
-It is told of the compaction though none of its keys had changed. Its caller lists again, and misses nothing.
+**How it showed.** A watch through the proxy or package `client` loses its node. Before it has reached the next, a compaction passes its last checkpoint, which may be 30 s old.
+It was told of the compaction though none of its keys had changed. Its caller lists again, and misses nothing.
 
-**Cause.** The next node is asked for a start that is compacted, and must refuse that.
+**Cause.** The next node was asked for a start that is compacted, and could not tell that from a new watch, which it must refuse.
 
-**What was considered.** No fix was written.
+**Fix.** The request says that the watch was running. A node keeps its newest records whether or not they are compacted, so it looks there. If it has every record from the watch's
+start to the compaction, and none changed a key of the watch, the watch starts at the compaction. In any other case it ends as before. Those records end at a jump, so no watch crosses a recovery.
+The keys are sorted once for each compaction, and only if a watch asks: 50,000 watches that each read 90,000 records would cost more than their lists.
+
+**Turned down.**
 
 - Comparing the keys at the compaction's revision with what the watch has had cannot see a key that came and went. It would turn a needless error into a missed event.
 - More checkpoints narrow the window and do not close it. [C1](bug-C1-no-checkpoint-on-streams-that-keep-breaking.md) and [W9](bug-W9-no-checkpoint-after-a-compaction.md) have closed its widest cases.
-- The bucket keeps compacted chunks for a while, so a resumed watch could be replayed from those. That is the fix to try. History, the replay and the deletion of chunks all take the compaction for their limit now.
+- Reading compacted chunks from the bucket, or trimming the index late. History, the replay and the deletion of chunks all take the compaction for their limit, and a mistake there is a missed event.
 
-**Test.** `TestAQuietWatchSurvivesABreakAndThenACompaction` in internal/failover, marked as expected to fail.
+**Tests.** In internal/failover, `TestAQuietWatchSurvivesABreakAndThenACompaction`, which failed before. Those named `TestAWatchBetweenNodes...` demand the error wherever an event was taken, or may have been.
+
+**Cost.** A new field in [the request](../docs/formats/client.md#streams-that-can-be-resumed). For a minute after such a move, up to 32 MiB, or an eighth of what the node keeps of recent records.
+
+**Still open.** A node that has just restored, or has little memory, lacks those records, and ends the watch.
+`TestAQuietWatchSurvivesACompactionThoughItsNextNodeHasJustRestored` is marked as expected to fail.

@@ -2,14 +2,14 @@
 
 **How it showed.** Through the proxy or package `client`, once a stream had moved, the watch after a refused one got an id one higher than etcd gives it.
 
-**Cause.** After a move the ids are chosen before the node answers, and a refusal did not give its id back.
+**Cause.** After a move the client chose the ids, before it knew which requests the node would refuse.
 
-**Fix.** It does, if no later id has been chosen. A caller that sends more requests before the refusal arrives still sees a gap, since those have their ids already. No id is ever given twice.
+**The first fix** gave a refused watch's id back. That came too late if the next request was on its way already.
 
-**Test.** `TestARefusedWatchUsesUpNoIDAfterAMove`, which failed before.
+**Fix.** The node chooses, as it does before a move, and is [told where to go on from](../docs/formats/client.md#streams-that-can-be-resumed). The client's own numbering is gone.
+A request that resumes a watch is marked, so that it can name the id 0.
 
-**Cost.** None.
+**Tests.** Those of `internal/failover/ids_test.go`. Two of them looked inside the client's numbering, and now ask real servers for the same ids.
+`TestARefusedWatchUsesUpNoIDAfterAMoveThoughTheNextIsOnItsWay` fails without the fix.
 
-**Attacked.** By reading, and the test fails with the fix turned off. No way to give an id twice was found.
-
-**Still open.** `TestARefusedWatchUsesUpNoIDAfterAMoveThoughTheNextIsOnItsWay` shows the gap, and is marked as expected to fail. No fix was tried.
+**Cost.** A new key of metadata, and a new field. A client of this build needs nodes of this build.

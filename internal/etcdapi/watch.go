@@ -47,6 +47,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	out := &watchSender{Server: s.Server, ctx: ctx, stream: stream, Call: rpc.CallOf(ctx)}
 	stream.Shortcut = out
 	stream.Resumable = extension.IsResumable(ctx)
+	stream.NumberFrom(extension.NextWatchID(ctx))
 	g := &guard{ctx, cancel, stream}
 	s.guards.Store(g, nil)
 	defer s.guards.Delete(g)
@@ -127,8 +128,11 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 	if stream.Account == nil { // the call's own is the anonymous one if this node had yet to hear of the user
 		stream.Account, _ = s.accountFor(ctx)
 	}
+	resumption := extension.ResumptionOf(r)
 	return stream.Watch(ctx, watch.Request{
 		ID:       r.WatchId,
+		KeepID:   resumption != extension.NotResumed,
+		Running:  resumption == extension.Running,
 		Range:    entry.RangeOf(r.Key, r.RangeEnd),
 		Start:    r.StartRevision,
 		PrevKV:   r.PrevKv,

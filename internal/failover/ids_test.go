@@ -5,37 +5,53 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/test/known"
+	"github.com/cairn-kv/cairn/internal/etcdapi"
 )
 
-func TestARefusedWatchUsesUpNoIDAfterAMove(t *testing.T) {
-	p := newWatchPosition(false)
-	create := func(refused bool) int64 {
-		request := &pb.WatchCreateRequest{Key: []byte("a")}
-		p.send(createRequest(request))
-		p.created(&pb.WatchResponse{Created: true, Canceled: refused, WatchId: request.WatchId})
-		return request.WatchId
-	}
-	create(false)
-	p.resume()
-	create(true)
-	if id := create(false); id != 1 {
-		t.Errorf("the second watch has id %d, and etcd would give it 1", id)
+var (
+	soundWatch = &pb.WatchCreateRequest{Key: []byte("a")}
+	emptyWatch = &pb.WatchCreateRequest{Key: []byte("b"), RangeEnd: []byte("a")}
+)
+
+// movedStream returns a stream that has had watch 0, and has then gone on at another node.
+func movedStream(t *testing.T) watchStream {
+	w := newRig(t, etcdapi.Options{}).watch()
+	w.create(soundWatch)
+	w.expectCreated(0)
+	w.resetAll()
+	w.expectEvent(0, w.put("a", nil))
+	return w
+}
+
+// expectCreated takes allWatches for a refusal.
+func (w watchStream) expectCreated(id int64) {
+	w.Helper()
+	if r := w.next(); !r.Created || r.WatchId != id || r.Canceled != (id == allWatches) {
+		w.Fatalf("etcd would give the watch id %d, and the stream gave %v", id, r)
 	}
 }
 
+func TestARefusedWatchUsesUpNoIDAfterAMove(t *testing.T) {
+	w := movedStream(t)
+	w.create(emptyWatch)
+	w.expectCreated(allWatches)
+	w.create(soundWatch)
+	w.expectCreated(1)
+}
+
 func TestARefusedWatchUsesUpNoIDAfterAMoveThoughTheNextIsOnItsWay(t *testing.T) {
-	known.Bug(t, "L2", "etcd would give it 1")
-	p := newWatchPosition(false)
-	p.send(createRequest(&pb.WatchCreateRequest{Key: []byte("a")}))
-	p.created(&pb.WatchResponse{Created: true})
-	p.resume()
-	refused, next := &pb.WatchCreateRequest{Key: []byte("a")}, &pb.WatchCreateRequest{Key: []byte("a")}
-	p.send(createRequest(refused))
-	p.send(createRequest(next))
-	p.created(&pb.WatchResponse{Created: true, Canceled: true, WatchId: refused.WatchId})
-	answer := &pb.WatchResponse{Created: true, WatchId: next.WatchId}
-	if p.created(answer); answer.WatchId != 1 {
-		t.Errorf("the second watch has id %d, and etcd would give it 1", answer.WatchId)
-	}
+	w := movedStream(t)
+	w.create(emptyWatch)
+	w.create(soundWatch)
+	w.expectCreated(allWatches)
+	w.expectCreated(1)
+}
+
+func TestTheIDOfACanceledWatchIsNotGivenAgainAfterAMove(t *testing.T) {
+	w := movedStream(t)
+	w.cancel(0)
+	w.next()
+	w.resetAll()
+	w.create(soundWatch)
+	w.expectCreated(1)
 }

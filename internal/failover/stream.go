@@ -116,6 +116,9 @@ func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, co
 			ctx = metadata.AppendToOutgoingContext(ctx, extension.ObservedKey, strconv.FormatInt(p.observed, 10),
 				extension.ObservedKey, extension.Winner(p.key, p.revision))
 		}
+		if p, ok := s.position.(*watchPosition); ok && p.nextID > 0 {
+			ctx = metadata.AppendToOutgoingContext(ctx, extension.NextWatchIDKey, strconv.FormatInt(p.nextID, 10))
+		}
 		return streamer(ctx, desc, conn, method, options...)
 	}
 	var err error

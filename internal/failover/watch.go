@@ -31,11 +31,7 @@ type watchPosition struct {
 	bytes     int              // the weight of creating
 	progress  int              // requests for a notice that have not been answered
 
-	// A node numbers the watches of each leg from 0. So once the caller has been
-	// given an id, later legs are told which ids to use.
-	nextID    int64
-	assignIDs bool
-	requested map[int64]bool // the ids in creating
+	nextID int64 // from which the next leg's node is to number new watches; only the receiver changes it
 
 	fragments []*pb.WatchResponse // of one response, which is held until it is whole
 	whole     bool
@@ -44,6 +40,7 @@ type watchPosition struct {
 type watch struct {
 	request  *pb.WatchCreateRequest // with its id
 	next     int64                  // the first revision that the caller is owed
+	running  bool                   // its start was not compacted when it was created
 	restored bool                   // the present leg has it
 	ended    bool                   // the caller has been told so, but its id is still taken
 	canceled bool                   // the caller has asked for that
@@ -53,20 +50,17 @@ type creation struct {
 	request *pb.WatchCreateRequest
 	cancels []int64 // that were sent after it, and may concern it
 	bytes   int     // the weight of both
-	chosen  bool    // its id was chosen here
 }
 
 func newWatchPosition(callerResumes bool) *watchPosition {
-	return &watchPosition{callerResumes: callerResumes, watches: map[int64]*watch{}, requested: map[int64]bool{}}
+	return &watchPosition{callerResumes: callerResumes, watches: map[int64]*watch{}}
 }
 
 func (p *watchPosition) send(m proto.Message) {
 	switch request, _ := m.(*pb.WatchRequest); {
 	case request.GetCreateRequest() != nil:
 		request.GetCreateRequest().Filters = distinctFilters(request.GetCreateRequest())
-		c := &creation{request: request.GetCreateRequest()}
-		p.chooseID(c)
-		p.creating = append(p.creating, c)
+		p.creating = append(p.creating, &creation{request: request.GetCreateRequest()})
 		p.charge(request)
 	case request.GetCancelRequest() != nil && len(p.creating) > 0:
 		last := p.creating[len(p.creating)-1]
@@ -89,20 +83,6 @@ func (p *watchPosition) charge(request *pb.WatchRequest) {
 func (p *watchPosition) unansweredBytes() int { return p.bytes }
 
 func (p *watchPosition) waiting() bool { return len(p.creating)+len(p.restoring)+p.progress > 0 }
-
-func (p *watchPosition) chooseID(c *creation) {
-	r := c.request
-	if r.WatchId == 0 && p.assignIDs {
-		for p.watches[p.nextID] != nil || p.requested[p.nextID] {
-			p.nextID++
-		}
-		r.WatchId, c.chosen = p.nextID, true
-		p.nextID++
-	}
-	if r.WatchId != 0 {
-		p.requested[r.WatchId] = true
-	}
-}
 
 func (p *watchPosition) markCanceled(id int64) {
 	if w := p.watches[id]; w != nil {
@@ -183,17 +163,15 @@ func (p *watchPosition) created(r *pb.WatchResponse) {
 	c := p.creating[0]
 	p.creating[0], p.creating = nil, p.creating[1:]
 	p.bytes -= c.bytes
-	delete(p.requested, c.request.WatchId)
-	if r.Canceled && c.chosen && c.request.WatchId == p.nextID-1 {
-		p.nextID-- // as with etcd, a watch that is refused uses up no id
-	}
 	if !r.Canceled {
 		if c.request.WatchId == 0 {
-			p.nextID = r.WatchId + 1
+			p.nextID = max(p.nextID, r.WatchId+1)
 		}
 		request := essence(c.request) // a copy, since the sender may still be reading it
 		request.WatchId = r.WatchId
-		p.watches[r.WatchId] = &watch{request: request, next: cmp.Or(request.StartRevision, r.Header.GetRevision()+1), restored: true}
+		w := &watch{request: request, next: cmp.Or(request.StartRevision, r.Header.GetRevision()+1), restored: true}
+		w.running = w.next >= r.Header.GetRevision() || extension.ResumptionOf(c.request) == extension.Running
+		p.watches[r.WatchId] = w
 	}
 	for _, id := range c.cancels {
 		p.markCanceled(id)
@@ -221,8 +199,15 @@ func distinctFilters(r *pb.WatchCreateRequest) (kept []pb.WatchCreateRequest_Fil
 // advance notes that w has had its events through a revision. It reports whether
 // etcd would say so, which it does not for a watch that starts after that revision.
 func (w *watch) advance(revision int64) bool {
-	w.next = max(w.next, revision+1)
+	w.next, w.running = max(w.next, revision+1), true
 	return w.request.StartRevision <= revision
+}
+
+func (w *watch) resumption() extension.Resumption {
+	if w.running && !w.ended {
+		return extension.Running
+	}
+	return extension.Asked
 }
 
 // advanceAll is advance for all the watches that the present leg has.
@@ -242,10 +227,10 @@ func (p *watchPosition) interrupt(error) error {
 }
 
 func (p *watchPosition) resume() (requests []proto.Message) {
-	p.restoring, p.assignIDs = nil, p.nextID > 0
+	p.restoring = nil
 	for id, w := range p.watches {
-		// A request cannot ask for the id 0, but it is the first that a node chooses.
 		from := proto.CloneOf(w.request)
+		w.resumption().Mark(from)
 		from.StartRevision, w.restored = w.next, false
 		p.restoring = append(p.restoring, w)
 		requests = append(requests, createRequest(from))
@@ -255,7 +240,6 @@ func (p *watchPosition) resume() (requests []proto.Message) {
 	}
 	for _, c := range p.creating {
 		c.request = proto.CloneOf(c.request) // an earlier leg's sender may still be reading it
-		p.chooseID(c)
 		requests = append(requests, createRequest(c.request))
 		for _, id := range c.cancels {
 			requests = append(requests, cancelRequest(id))

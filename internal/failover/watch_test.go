@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -148,7 +149,6 @@ func TestAQuietWatchSurvivesACompactionAndThenABreak(t *testing.T) {
 }
 
 func TestAQuietWatchSurvivesABreakAndThenACompaction(t *testing.T) {
-	known.Bug(t, "J2", "compact_revision")
 	r := newRig(t, etcdapi.Options{})
 	w := r.watch()
 	w.create(&pb.WatchCreateRequest{Key: []byte("quiet")})
@@ -158,6 +158,78 @@ func TestAQuietWatchSurvivesABreakAndThenACompaction(t *testing.T) {
 	r.put("other", nil)
 	r.commit(store.Command{Kind: store.KindCompact, Revision: r.put("other", nil)})
 	w.expectEvent(0, r.put("quiet", nil))
+}
+
+// betweenNodes returns a stream with a watch of the keys from "b" to "d", which moves once it is next read.
+func betweenNodes(t *testing.T) watchStream {
+	w := newRig(t, etcdapi.Options{}).watch()
+	w.put("c", nil)
+	w.create(&pb.WatchCreateRequest{Key: []byte("b"), RangeEnd: []byte("d")})
+	w.next()
+	w.resetAll()
+	w.awaitStates("the watch's departure", func([]NodeState) bool { return w.store.Watchers() == 0 })
+	return w
+}
+
+func (r *rig) compact(revision int64) int64 {
+	r.commit(store.Command{Kind: store.KindCompact, Revision: revision})
+	return revision
+}
+
+func TestAWatchBetweenNodesIsToldOfACompactionThatTookOneOfItsEvents(t *testing.T) {
+	for name, keys := range map[string][]string{
+		"the first":               {"b", "a", "d"},
+		"the last":                {"a", "d", "c"},
+		"of a key that came back": {"c", "a", "c", "d"},
+		"of a key that has gone":  {"a", "b", "-b", "d"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := betweenNodes(t)
+			for _, key := range keys {
+				if gone, ok := strings.CutPrefix(key, "-"); ok {
+					w.commit(store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte(gone)}))
+				} else {
+					w.put(key, nil)
+				}
+			}
+			compacted := w.compact(w.put("other", nil))
+			w.put("b", nil)
+			if r := w.next(); r.CompactRevision != compacted {
+				t.Errorf("got %v", r)
+			}
+		})
+	}
+}
+
+func TestAWatchBetweenNodesGetsTheEventAtACompactionsOwnRevision(t *testing.T) {
+	w := betweenNodes(t)
+	w.put("a", nil)
+	w.put("d", nil)
+	w.expectEvent(0, w.compact(w.put("b", nil)))
+}
+
+// forget leaves the store's memory as a restore from the bucket would.
+func (r *rig) forget() { r.store.History.Reset(r.store.History.Current()) }
+
+func TestAWatchBetweenNodesIsToldOfACompactionOfWhatItsNextNodeNeverSaw(t *testing.T) {
+	w := betweenNodes(t)
+	w.put("b", nil)
+	w.forget()
+	w.put("other", nil)
+	compacted := w.compact(w.put("other", nil))
+	w.put("b", nil)
+	if r := w.next(); r.CompactRevision != compacted {
+		t.Errorf("got %v", r)
+	}
+}
+
+func TestAQuietWatchSurvivesACompactionThoughItsNextNodeHasJustRestored(t *testing.T) {
+	known.Bug(t, "J2", "compact_revision")
+	w := betweenNodes(t)
+	w.put("other", nil)
+	w.forget()
+	w.compact(w.put("other", nil))
+	w.expectEvent(0, w.put("b", nil))
 }
 
 func TestAnIdleWatchStillGetsProgressNoticesAfterABreak(t *testing.T) {

@@ -28,7 +28,7 @@ import (
 // forwardedKeys are the metadata that a node is shown. A caller cannot speak for the proxy with any other.
 var forwardedKeys = []string{
 	rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataClientAPIVersionKey,
-	outcome.IDKey, outcome.RepeatKey, extension.ResumableKey, extension.ObservedKey, extension.PlaceIDKey,
+	outcome.IDKey, outcome.RepeatKey, extension.ResumableKey, extension.NextWatchIDKey, extension.ObservedKey, extension.PlaceIDKey,
 }
 
 // A method is one call of the API, and the types of its messages.
