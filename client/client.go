@@ -72,6 +72,7 @@ type Client struct {
 func New(config clientv3.Config) (*Client, error) { return NewFor(0, config) }
 
 // NewFor is New for the cluster with that id, and needs only one of its nodes in order to start.
+// If the cluster has ever been recovered it needs most of them, since that one might run on a copy.
 func NewFor(cluster uint64, config clientv3.Config) (*Client, error) {
 	user := userOf(config)
 	retrier := newRetrier(user)

@@ -29,8 +29,26 @@ recovery it waits for most of its endpoints, or must be restarted with fewer. Th
   The cost is that a node which names the bucket by an alias is not used, and that clients must be restarted when a bucket is moved.
 - A read-only node on a recovered copy had a vote. If it was the first to answer a client that names the cluster, that client refused the real nodes for life.
 
-**What is left,** each with a marked test.
+## X10: the same name in another store, and a copy that answers first
 
-- A copy with the same name and prefix in another store (`TestNoWriteStraysToACopyOfTheBucketUnderTheSameName`). Only the endpoint differs, and it may also differ between the nodes of one cluster.
-- A client that names the cluster, and at its start reaches only a copy (`TestANamedClusterIsNotMistakenForARecoveredCopyThatAnswersFirst`). It hears exactly what it would if that
-  were the cluster and the other nodes were gone, which is the case that naming exists for. A client that names none is safe, unless the copy has most of its endpoints.
+**Another store.** Whatever is in a bucket is in its copy, so only the endpoint differs, and it may also differ between the nodes of one cluster. But one leader's process has one bucket,
+and a random id. A view now has both, as `store` and `holder`. The pool joins two endpoints once nodes with each have reported one holder, and uses no node whose endpoint is not joined to its own.
+A cluster that is stopped and started with a new endpoint never shows that. It is followed as a recovery is, by most endpoints and when no old node works, and only with an epoch later than any that the pool has seen.
+
+**A copy that answers first.** A copy of a bucket that has voters runs only after `cairn recover`. So a named client now takes a recovered cluster only from most of its endpoints, as a client without a name does.
+
+**Turned down.**
+
+- The line of epochs and holders, kept in the head. A copy that is taken in the client's present epoch goes on from it exactly as a takeover does, so it would catch only some, for a change to the protocol.
+- An object's time of modification, which a copy does not keep. Replication and copies of a disk do keep it, and an object that is put back loses it, so it would err both ways.
+
+**Tests.** `TestNoWriteStraysToACopyOfTheBucketUnderTheSameName` in test/e2e and `TestANamedClusterIsNotMistakenForARecoveredCopyThatAnswersFirst` failed before. Against false alarms there are
+`TestANodeThatReachesTheStoreByAnotherNameIsUsedThoughItIsTheLastInReach`, and the tests that follow the second.
+
+**Cost.** Availability. Naming no longer lets a client start from a minority of a cluster that has ever been recovered. If most of its endpoints have different addresses for the store, it starts only once they have a leader.
+A node with a new endpoint is not used by a client that has never had it in reach beside a known one, unless such nodes have most of its endpoints. The view has two more fields.
+
+**What is left, and why.** `TestACopyIsNotUsedThoughNothingTellsItFromTheOriginal` is marked as expected to fail. A node knows only its flags, its disk and its bucket, and a client only what nodes tell it.
+Take a copy of a stopped cluster, and start nodes on it. Now take a second world, in which the operator has *moved* the bucket there and the old nodes are gone. The nodes have the same bytes in both, and so say the same.
+While the original is out of reach, the client's input is the same too, so it serves both or neither. Serving neither would mean that a named client could never start from one node, that no client could follow
+a recovery or a new endpoint, and, where the URL is the same, that none could outlive a restart of its cluster.

@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/test/known"
@@ -213,28 +214,88 @@ func TestAClusterOnACopyOfTheBucketUnderAnotherNameTakesNoCall(t *testing.T) {
 }
 
 // meetCopyFirst dials a named cluster while only a node on a recovered copy of its bucket answers.
-func (r *rig) meetCopyFirst(copied *rig) (used bool) {
+func (r *rig) meetCopyFirst(copied *rig, refusal string) (used bool) {
 	own := r.servers[0].relay.redirect(nowhere)
 	defer r.servers[0].relay.redirect(own)
 	r.named = 7
 	r.dial(r.addresses()[0], nowhere, copied.addresses()[0])
-	return r.awaitVerdict(copied.addresses()[0], "read-only")
+	return r.awaitVerdict(copied.addresses()[0], refusal)
 }
 
 func TestAReadOnlyNodeOnARecoveredCopyDoesNotShutTheNamedClusterOut(t *testing.T) {
 	t.Parallel()
 	r, copied := newCluster(t, etcdapi.Options{}, 7), newRecovered(t)
 	copied.servers[0].change(func(c *etcdapi.Cluster) { c.ReadOnly = true })
-	r.meetCopyFirst(copied)
+	r.meetCopyFirst(copied, "read-only")
 	if !r.awaitVerdict(r.addresses()[0], "recovery") {
 		t.Error("the cluster's own node is not used")
 	}
 }
 
 func TestANamedClusterIsNotMistakenForARecoveredCopyThatAnswersFirst(t *testing.T) {
-	known.Bug(t, "X10", "the copy is used")
-	if newCluster(t, etcdapi.Options{}, 7).meetCopyFirst(newRecovered(t)) {
-		t.Error("the copy is used")
+	t.Parallel()
+	r, copied := newCluster(t, etcdapi.Options{}, 7), newRecovered(t)
+	if r.meetCopyFirst(copied, "recovery") {
+		t.Fatal("the copy is used")
+	}
+}
+
+func TestANamedClusterThatWasRecoveredIsServedFromMostOfItsEndpoints(t *testing.T) {
+	t.Parallel()
+	r, other := newRecovered(t), newCluster(t, etcdapi.Options{}, 8)
+	r.named = 7
+	r.dial(append(other.addresses(), nowhere, r.addresses()[0], r.addresses()[1])...)
+	r.putFromSixCallers()
+	other.requireUnwritten()
+}
+
+// reach has the servers reach their store at those addresses, under one leader.
+func (r *rig) reach(epoch entry.Epoch, holder entry.Incarnation, addresses ...uint64) *rig {
+	for i, s := range r.servers {
+		s.change(func(c *etcdapi.Cluster) { c.Epoch, c.Holder, c.Store = epoch, holder, addresses[i%len(addresses)] })
+	}
+	return r
+}
+
+func TestNodesThatReachOneStoreAtDifferentAddressesAreAllUsedAndACopyIsNot(t *testing.T) {
+	t.Parallel()
+	r, copied := newCluster(t, etcdapi.Options{}, 7).reach(1, 100, 1, 2, 3), newCluster(t, etcdapi.Options{}, 7).reach(2, 200, 4)
+	r.dial(append(r.addresses(), copied.addresses()[0])...)
+	r.awaitReady(3)
+	if r.awaitVerdict(copied.addresses()[0], "another endpoint") {
+		t.Fatal("the copy is used")
+	}
+	r.reach(2, 101, 1, 2, 5) // one of them has been given a new address
+	r.awaitStates("the new leader", func(states []NodeState) bool {
+		return !slices.ContainsFunc(states[:3], func(n NodeState) bool { return !n.Ready || n.Holder != 101 })
+	})
+	r.putFromSixCallers()
+	copied.requireUnwritten()
+}
+
+func TestAClusterIsFollowedToAnotherAddressOfItsStoreOnlyByALaterEpoch(t *testing.T) {
+	t.Parallel()
+	r := newCluster(t, etcdapi.Options{}, 7).reach(2, 100, 1)
+	r.dial(r.addresses()[0])
+	r.awaitReady(3)
+	r.reach(2, 200, 2)
+	r.awaitReady(0)
+	if r.awaitVerdict(r.addresses()[0], "another endpoint") {
+		t.Fatal("another leader of the same epoch is used")
+	}
+	r.reach(3, 101, 3)
+	r.putFromSixCallers()
+}
+
+func TestACopyIsNotUsedThoughNothingTellsItFromTheOriginal(t *testing.T) {
+	known.Bug(t, "X10", "a copy is used")
+	r, twin := newCluster(t, etcdapi.Options{}, 7).reach(1, 100, 1), newCluster(t, etcdapi.Options{}, 7).reach(2, 200, 1)
+	r.dial(append(r.addresses()[:2], twin.addresses()[0])...)
+	if r.awaitVerdict(twin.addresses()[0], "copy") {
+		t.Error("a copy is used whose store has the same URL")
+	}
+	if newCluster(t, etcdapi.Options{}, 7).meetCopyFirst(twin.reach(2, 200, 2), "copy") {
+		t.Error("a copy is used that was the only one to answer")
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/cairn-kv/cairn/client"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // requireNoWriteToACopy gives a client three endpoints: a node, its proxy, and a node on a copy of its bucket
@@ -49,6 +48,10 @@ func requireNoWriteToACopy(t *testing.T, prefix string) {
 	}
 	node.Kill()
 	proxy.Kill()
+	// A write that went to a dead node would be in doubt, and be repeated until the test's time was up.
+	if _, err := c.Get(clientv3.WithRequireLeader(ctx), "key"); err == nil {
+		t.Error("the copy answered a read")
+	}
 	if _, err := c.Put(clientv3.WithRequireLeader(ctx), "key", ""); err == nil {
 		t.Error("the copy confirmed a write")
 	}
@@ -60,8 +63,26 @@ func TestNoWriteStraysToACopyOfTheBucketUnderAnotherPrefix(t *testing.T) {
 }
 
 func TestNoWriteStraysToACopyOfTheBucketUnderTheSameName(t *testing.T) {
-	known.SlowBug(t, "X10", "the copy confirmed a write")
+	t.Parallel()
 	requireNoWriteToACopy(t, cluster.Prefix)
+}
+
+func TestANodeThatReachesTheStoreByAnotherNameIsUsedThoughItIsTheLastInReach(t *testing.T) {
+	t.Parallel()
+	ctx, own := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 2})
+	aliased, err := own.AddNode("--bucket", strings.Replace(own.BucketURL(), "=http://127.0.0.1", "=http://localhost", 1))
+	must(t, err)
+	must(t, own.AwaitReady(ctx))
+	proxy, err := own.AddClientProxy(ctx, own.Endpoints()[:1])
+	must(t, err)
+	c, err := client.New(clientv3.Config{Endpoints: []string{proxy.ClientAddress, aliased.ClientAddress}, Logger: zap.NewNop()})
+	must(t, err)
+	defer c.Close()
+	_, err = c.Put(ctx, "key", "")
+	must(t, err)
+	proxy.Kill()
+	_, err = c.Put(ctx, "key", "")
+	must(t, err)
 }
 
 // A refusal would do.

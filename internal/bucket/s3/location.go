@@ -60,7 +60,11 @@ func parseLocation(text string) (location, error) {
 // endpoint, since the nodes of one cluster may reach one bucket by different ways.
 func Fingerprint(text string) uint64 {
 	l, _ := parseLocation(text) // Open refuses such a URL
-	sum := sha256.Sum256([]byte(l.bucket + "/" + l.prefix))
+	return fingerprint(l.bucket + "/" + l.prefix)
+}
+
+func fingerprint(text string) uint64 {
+	sum := sha256.Sum256([]byte(text))
 	return binary.BigEndian.Uint64(sum[:])
 }
 
