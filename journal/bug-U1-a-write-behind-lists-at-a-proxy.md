@@ -12,9 +12,19 @@ With that load for 5 s, in one process, 14,675 of 82,715 puts were refused befor
 
 **Test.** `TestAWriteIsAnsweredThoughItsNeighboursListsHaveYetToBeRead`, in internal/proxy.
 
-**Cost.** A proxy, and the JSON gateway, refuse large reads sooner. Writes whose own responses fill all that room can still be told `request timed out`.
-
-**Still open (U2).** A list that finds no room at a proxy is refused, where a node has it wait: in that load 19 of 20 were, before and after. The proxy could drop it and ask again, which was not tried.
-`TestAListWaitsItsTurnAtAProxy` is marked as expected to fail.
+**Cost.** A proxy, and the JSON gateway, refuse large reads sooner.
 
 **Attacked** by reading. Reads go to the overdrafts from half of the limit, since the spared quarter comes off a client's share. The gateway takes a transaction that only reads, and the lists of key leases, for writes.
+
+## U2: a response that found no room was refused, where a node has it wait
+
+In that load 19 lists of 20 were refused, and a write whose own response found no room was told `request timed out`.
+
+**Fix.** The proxy drops the response, waits in its client's line for room of that size, and asks again. It waits with empty hands, as a node does, so the bound on memory holds and no two wait for each other.
+A write borrows first, and so passes the lists. If it must ask again, it does so under the same request id. If the line stands still for 20 s, a read is refused, and a write is told that it was applied.
+Only a transaction whose response shows no write at its top level is still told `request timed out` then.
+
+**Tests.** In internal/proxy, `TestAListWaitsItsTurnAtAProxy` and the four that follow it. All but the one on memory failed before. That test and U1's used to wait until each unread list
+was answered or refused, which a list that waits is not. They now wait until the node has answered it. U1's no longer ends the lists after 15 s, so its write cannot pass by waiting.
+
+**Cost.** A node builds such a response twice. The proxy's `cairn_proxy_call_seconds` counts both. The JSON gateway's own room for responses is as it was.

@@ -94,11 +94,23 @@ func (r *Retrier) exactlyOnce(once Invoker) Invoker {
 		began := time.Now()
 		err := w.run(ctx, func(ctx context.Context) error { return once(ctx, method, request, reply) })
 		r.lastWriteTook.Store(int64(time.Since(began)))
+		if answered, ok := ctx.Value(answeredKey{}).(*string); ok && err == nil {
+			*answered = w.id
+		}
 		if err == nil || !w.inDoubt {
 			return err
 		}
 		return w.settle(ctx, err)
 	}
+}
+
+// answeredKey leads to the id of a context's write, once that has been answered.
+type answeredKey struct{}
+
+// Repeatable returns a context for one call. If that is a write, and is made again after
+// it has been answered, it is a repeat: it gets the same answer, and is not applied again.
+func Repeatable(ctx context.Context) context.Context {
+	return context.WithValue(ctx, answeredKey{}, new(string))
 }
 
 // copyTimeout returns the limit for a write's first copy. While the cluster is slow, a fleet
@@ -131,6 +143,9 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 			return outcome.Refused(codes.InvalidArgument, err)
 		}
 		w.id, w.given, w.inDoubt = ids[0], true, outcome.IsRepeat(md[outcome.RepeatKey])
+	}
+	if answered, ok := ctx.Value(answeredKey{}).(*string); ok && *answered != "" {
+		w.id, w.inDoubt = *answered, true
 	}
 	for {
 		if !w.inDoubt && !w.given {

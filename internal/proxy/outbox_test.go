@@ -22,20 +22,25 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/proxy"
 	"github.com/cairn-kv/cairn/internal/quota"
-	"github.com/cairn-kv/cairn/test/known"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 // startSmall returns a client of a node, and a connection with narrow windows to its proxy, which has so much memory for streams.
 func startSmall(t *testing.T, bytes int64) (*clientv3.Client, *grpc.ClientConn) {
 	node := apitest.NewNode(t)
 	_, address := node.Serve(t, node, etcdapi.Options{})
-	small := start(t, proxy.Config{Endpoints: []string{address}, API: etcdapi.Options{Limits: quota.Limits{quota.Bytes: bytes}}})
+	return dial(t, clientv3.Config{}, address), dialSmall(t, address, etcdapi.Options{Limits: quota.Limits{quota.Bytes: bytes}})
+}
+
+func dialSmall(t *testing.T, node string, o etcdapi.Options) *grpc.ClientConn {
+	small := start(t, proxy.Config{Endpoints: []string{node}, API: o})
 	conn, err := grpc.NewClient(small, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
-	return dial(t, clientv3.Config{}, address), conn
+	return conn
 }
 
 func createRequest(r *pb.WatchCreateRequest) *pb.WatchRequest {
@@ -106,19 +111,9 @@ func TestJSONWatchesThatAreNotReadStayWithinTheProxysLimit(t *testing.T) {
 
 // At a node the write's response would wait its turn.
 func TestAWriteIsAnsweredThoughItsNeighboursListsHaveYetToBeRead(t *testing.T) {
-	writer, conn := startSmall(t, 8<<20)
-	_, err := writer.Put(t.Context(), string(key), strings.Repeat("x", 1<<20))
-	must(t, err)
-	lists, endLists := context.WithCancel(t.Context())
-	defer endLists()
-	for range 16 { // which is more than the room and the overdrafts together
-		list, err := conn.NewStream(lists, new(grpc.StreamDesc), pb.KV_Range_FullMethodName)
-		must(t, err)
-		must(t, list.SendMsg(&pb.RangeRequest{Key: key}))
-		_, _ = list.Header() // it has been answered, or refused
-	}
-	defer time.AfterFunc(15*time.Second, endLists).Stop()
-	if _, err := pb.NewKVClient(conn).Put(t.Context(), &pb.PutRequest{Key: key, PrevKv: true}); err != nil {
+	c := crowd(t)
+	c.leaveUnread(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: key})
+	if _, err := pb.NewKVClient(c.conn).Put(t.Context(), &pb.PutRequest{Key: key, PrevKv: true}); err != nil {
 		t.Errorf("the write got %v", err)
 	}
 }
@@ -234,21 +229,128 @@ func TestAWatcherGetsMegabytesThroughAProxyInOneRoundTrip(t *testing.T) {
 	}
 }
 
-func TestAListWaitsItsTurnAtAProxy(t *testing.T) {
-	known.Bug(t, "U2", "the list got .*too many bytes in flight")
-	writer, conn := startSmall(t, 8<<20)
-	_, err := writer.Put(t.Context(), string(key), strings.Repeat("x", 1<<20))
+// A crowded proxy has 8 MiB in flight, and its node has a value of 1 MiB.
+type crowded struct {
+	*testing.T
+	*apitest.Node
+	conn     *grpc.ClientConn
+	answered chan struct{} // gets an element as the node ends a call
+	unread   context.Context
+	end      context.CancelFunc // of the calls that are not read
+}
+
+var mebibyte = make([]byte, 1<<20)
+
+func crowd(t *testing.T) *crowded { return crowdFor(t, time.Minute) }
+
+// crowdFor takes how long a response waits for room.
+func crowdFor(t *testing.T, patience time.Duration) *crowded {
+	c := &crowded{T: t, Node: apitest.NewNode(t), answered: make(chan struct{}, 1000)}
+	c.unread, c.end = context.WithCancel(t.Context())
+	_, address := c.Serve(t, c, etcdapi.Options{ObserveRead: func(time.Time) { c.answered <- struct{}{} }})
+	c.conn = dialSmall(t, address, etcdapi.Options{Limits: quota.Limits{quota.Bytes: 8 << 20}, WriteTimeout: patience})
+	_, err := dial(t, clientv3.Config{}, address).Put(t.Context(), string(key), string(mebibyte))
 	must(t, err)
-	lists, endLists := context.WithCancel(t.Context())
-	defer endLists()
+	<-c.answered
+	return c
+}
+
+func (c *crowded) Submit(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	defer func() { c.answered <- struct{}{} }()
+	return c.Node.Submit(ctx, p)
+}
+
+// awaitAnswer gives the proxy time to act on the node's next answer. A slow machine can only make a test pass.
+func (c *crowded) awaitAnswer() {
+	<-c.answered
+	time.Sleep(100 * time.Millisecond)
+}
+
+// leaveUnread makes more calls than the room and the overdrafts together can hold the responses of.
+func (c *crowded) leaveUnread(method string, request any) {
 	for range 16 {
-		list, err := conn.NewStream(lists, new(grpc.StreamDesc), pb.KV_Range_FullMethodName)
+		call, err := c.conn.NewStream(c.unread, new(grpc.StreamDesc), method)
+		must(c.T, err)
+		must(c.T, call.SendMsg(request))
+		c.awaitAnswer()
+	}
+}
+
+// endOnceAnswered makes room only after the next call has found none.
+func (c *crowded) endOnceAnswered() {
+	go func() {
+		c.awaitAnswer()
+		c.end()
+	}()
+}
+
+func TestAListWaitsItsTurnAtAProxy(t *testing.T) {
+	c := crowd(t)
+	c.leaveUnread(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: key})
+	c.endOnceAnswered()
+	if list, err := pb.NewKVClient(c.conn).Range(t.Context(), &pb.RangeRequest{Key: key}); err != nil || len(list.Kvs) != 1 {
+		t.Errorf("the list got %v", err)
+	}
+}
+
+// rewrite is a small write with a large response.
+var rewrite = &pb.TxnRequest{Success: []*pb.RequestOp{
+	{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("counter"), PrevKv: true}}},
+	{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}},
+}}
+
+func TestAWriteWhoseResponseWaitsItsTurnIsAppliedOnce(t *testing.T) {
+	c := crowd(t)
+	c.leaveUnread(pb.KV_Txn_FullMethodName, rewrite)
+	c.endOnceAnswered()
+	txn, err := pb.NewKVClient(c.conn).Txn(t.Context(), rewrite)
+	must(t, err)
+	replaced, read := txn.Responses[0].GetResponsePut().PrevKv, txn.Responses[1].GetResponseRange().Kvs[0]
+	if now := c.History.Current().Revision(); replaced.Version != 16 || len(read.Value) != len(mebibyte) || txn.Header.Revision != 19 || now != 19 {
+		t.Errorf("it replaced version %d at revision %d, and the store is at %d", replaced.Version, txn.Header.Revision, now)
+	}
+}
+
+func TestAWriteWhoseResponseNeverFindsRoomIsSaidToBeApplied(t *testing.T) {
+	c := crowdFor(t, 50*time.Millisecond)
+	c.leaveUnread(pb.KV_Txn_FullMethodName, rewrite)
+	_, err := pb.NewKVClient(c.conn).Txn(t.Context(), rewrite)
+	if revision, _ := outcome.AppliedAt(err); revision != 19 {
+		t.Errorf("the write got %v", err)
+	}
+}
+
+func TestListsThatWaitTheirTurnStayWithinTheProxysLimit(t *testing.T) {
+	c := crowd(t)
+	before := liveBytes()
+	for range 100 {
+		list, err := c.conn.NewStream(c.unread, new(grpc.StreamDesc), pb.KV_Range_FullMethodName)
 		must(t, err)
 		must(t, list.SendMsg(&pb.RangeRequest{Key: key}))
-		_, _ = list.Header() // it has been answered, or refused
+		<-c.answered
 	}
-	defer time.AfterFunc(15*time.Second, endLists).Stop()
-	if _, err := pb.NewKVClient(conn).Range(t.Context(), &pb.RangeRequest{Key: key}); err != nil {
-		t.Errorf("the list got %v", err)
+	requireLittleGrowth(t, before, 32<<20)
+}
+
+func TestManyListsAndWritesThatAreReadAllGetThroughASmallProxy(t *testing.T) {
+	c := crowd(t)
+	var callers sync.WaitGroup
+	for i := range 24 {
+		callers.Go(func() {
+			for range 5 {
+				var err error
+				if kv := pb.NewKVClient(c.conn); i%2 == 0 {
+					_, err = kv.Range(t.Context(), &pb.RangeRequest{Key: key})
+				} else {
+					_, err = kv.Txn(t.Context(), rewrite)
+				}
+				if err != nil {
+					t.Errorf("caller %d got %v", i, err)
+				}
+			}
+		})
+	}
+	if callers.Wait(); c.History.Current().Revision() != 2+12*5 {
+		t.Errorf("60 writes have led from revision 2 to %d", c.History.Current().Revision())
 	}
 }
