@@ -16,7 +16,7 @@ The journal and the reviews named these, and nobody had run them. "Not reproduce
 | J10 | If every node stalls for over 130 ms at a time, the lease lapses | Measured in the simulation, and not a bug. With all three running for 5 ms in each 165, leaders change every lease or two, and writes go on, with gaps of up to 4.5 s: `TestWritesGoOnWhileEveryNodeKeepsStalling`. |
 | J11 | The README's tests do not compile on a Mac | Reproduced with `GOOS=darwin go vet`: test/cluster uses Linux alone. CONTRIBUTING.md asks for Linux. Not ported. |
 | J12 | There is no tag `v0.1.0` | True, and not a bug: no build is released, and no guide says to fetch it. |
-| J13 | An `Unavailable` moves a connection, so serializable reads can go back with no failover | True by the code, and not run. Such reads may be behind. docs/clients.md now says what counts as a failover. |
+| J13 | An `Unavailable` moves a connection, so serializable reads can go back with no failover | Reproduced, and [fixed](bug-J13-reads-go-back-with-no-failover.md). |
 | J14 | A machine that is put back with its memory can lose a write | Not reproduced: no time. Such a process denies what it acknowledged, and nothing in it can know. docs/guarantees.md now says that it assumes otherwise. |
 | J15 | If chunks are lost too, recovery stops at the gap though a node holds every key | Not run. A halted node can now save a snapshot: [O6](bug-O6-the-last-copy.md). |
 | J16 | The stock client sees only a closed channel for a damaged chunk. Nothing scrubs the bucket | Not reproduced: no time. `cairn verify` is the scrub, by hand. |

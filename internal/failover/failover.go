@@ -135,7 +135,10 @@ func parseEndpoint(endpoint string) (resolver.Address, error) {
 // An Affinity keeps a group of calls on one node for as long as that is usable,
 // so that they see what a client of a single node would. The calls of a connection
 // that name no Affinity share one.
-type Affinity struct{ node atomic.Pointer[node] }
+type Affinity struct {
+	node atomic.Pointer[node]
+	lead atomic.Pointer[lead]
+}
 
 type affinityKey struct{}
 

@@ -33,6 +33,7 @@ type attempt struct {
 	cluster   *atomic.Uint64               // the Retrier's
 	avoid     *node                        // failed the copy before
 	picked    atomic.Pointer[node]         // stays nil if the copy was never sent
+	floor     atomic.Pointer[floor]        // is set once picked is
 	countedIn atomic.Pointer[atomic.Int32] // a traffic's waiting, while the copy has a request unanswered
 
 	cancel   context.CancelFunc // ends a stream's copy
@@ -56,6 +57,7 @@ type picker struct {
 func (p *pool) publish(now time.Time) (next time.Time) {
 	k, newest := &picker{pool: p, cluster: p.cluster, subs: map[*node]balancer.SubConn{}}, p.newestView()
 	for _, n := range p.nodes {
+		n.works.Store(n.ready())
 		if !n.usable() || n.link.abandoned(now) {
 			continue
 		}
@@ -127,6 +129,7 @@ func (k *picker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
 		n = k.nodeFor(info.Ctx, a.avoid)
 	}
 	a.picked.Store(n)
+	a.floor.Store(k.affinityOf(info.Ctx).floor())
 	n.calls.Add(1)
 	a.asked()
 	renews := a.cancel != nil && info.FullMethodName == pb.Lease_LeaseKeepAlive_FullMethodName
@@ -147,12 +150,16 @@ func (k *picker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
 	}}, nil
 }
 
+func (k *picker) affinityOf(ctx context.Context) *Affinity {
+	if affinity, ok := ctx.Value(affinityKey{}).(*Affinity); ok {
+		return affinity
+	}
+	return &k.pool.affinity
+}
+
 // nodeFor returns the node of the call's Affinity, which it first moves if it must.
 func (k *picker) nodeFor(ctx context.Context, avoid *node) *node {
-	affinity, ok := ctx.Value(affinityKey{}).(*Affinity)
-	if !ok {
-		affinity = &k.pool.affinity
-	}
+	affinity := k.affinityOf(ctx)
 	for {
 		n := affinity.node.Load()
 		if n != avoid && slices.Contains(k.usable, n) {

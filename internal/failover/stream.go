@@ -273,6 +273,11 @@ func (s *stream) RecvMsg(m any) error {
 				return nil
 			}
 		}
+		list, isList := s.position.(*rangePosition)
+		if err := s.current.attempt.accept(m, isList && !list.begun); err != nil {
+			s.err = s.move(err)
+			continue
+		}
 		s.mu.Lock()
 		deliver, err := s.position.receive(m)
 		s.current.attempt.received(s.loop.method != pb.Watch_Watch_FullMethodName && s.loop.method != observeMethod, s.position.waiting())

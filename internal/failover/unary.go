@@ -48,7 +48,10 @@ type Invoker func(ctx context.Context, method string, request, reply any) error
 
 func (r *Retrier) interceptUnary(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoker grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	once := func(ctx context.Context, method string, request, reply any) error {
-		return invoker(ctx, method, request, reply, conn, options...)
+		if err := invoker(ctx, method, request, reply, conn, options...); err != nil {
+			return err
+		}
+		return acceptReply(ctx, request, reply)
 	}
 	call := r.repeating(once)
 	if outcome.TakesID(method, request) {
