@@ -11,4 +11,4 @@ it had restored, and both nodes halted. The follower then saved a snapshot witho
 
 **Cost.** A field in the message Halt, within the peer transport's version 5.
 
-**Attacked.** By reading only, which found nothing.
+**Attacked.** By reading, which found nothing at first. A later review found [N1](bug-N1-a-snapshot-of-the-second-branch.md).

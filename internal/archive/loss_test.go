@@ -465,6 +465,40 @@ func TestARebuildDoesNotChooseBetweenTheBucketsBranchAndACopys(t *testing.T) {
 	}
 }
 
+// A rival bids on a head that was put back, and halts once it has read the old leader's record.
+func TestARebuildPassesOverABranchThatHasOnlyItsOpeningEntry(t *testing.T) {
+	for name, story := range map[string]struct {
+		rival   func(*leader)
+		refused bool
+	}{
+		"in its log":         {rival: func(*leader) {}},
+		"in a chunk too":     {rival: (*leader).flush},
+		"and then a write":   {rival: (*leader).write, refused: true},
+		"which a head names": {rival: func(l *leader) { l.flush(); l.putRecord() }, refused: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLeader(t, small, Policy{})
+			l.run(2, 3)
+			older, rival := l.head.Mark(), l.copyBucket()
+			l.run(2, 3)
+			l.saveLog(older.Tip.Index, nil)
+			story.rival(rival)
+			log, entries := rival.savedLog("x", older.Tip.Index, nil)
+			if !story.refused {
+				log.Seen.Tip = older.Tip
+			}
+			l.save(log, entries)
+			l.copyObjectsOf(rival)
+			l.replace(headName, nil)
+			if !story.refused {
+				l.wantRebuilt(head.Missing, l.head.Tip.Index)
+			} else if _, err := l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{}); !errors.Is(err, ErrBranched) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
 // Nothing tells the copy's leader from a successor here, so the operator must be told.
 func TestABranchThatALaterEpochOutranksIsShown(t *testing.T) {
 	l := newLeader(t, small, Policy{})

@@ -15,6 +15,7 @@ import (
 //
 //   - on the branch, or before its floor;
 //   - from before a recovery on the branch, which gave it up;
+//   - an opening entry that was never flushed, where the leader before went on: see keepInsteadOf;
 //   - beyond the branch's end, behind a gap, which the operator is told is lost;
 //   - not known to be committed, and of an earlier epoch than one on the branch that
 //     was won in this bucket. That takeover kept all that had been confirmed. The
@@ -59,6 +60,11 @@ func (b *rebuilder) traces(e evidence, objects []dataObject) (traces []Trace, wo
 	for _, o := range objects {
 		if o.kind == indexesPrefix && o.writer <= won { // and not left by an interrupted recovery
 			traces = append(traces, Trace{o.Name, entry.Position{Epoch: o.writer, Index: o.last, Checksum: o.checksum}, o.writer, true})
+		}
+	}
+	for i, t := range traces {
+		if t.At == b.opening && !t.committed {
+			traces[i].At = b.parent
 		}
 	}
 	// The furthest goes first, so that it is the one that is named.

@@ -14,8 +14,9 @@ import (
 )
 
 // A halted node has no leader to say whether it has every confirmed write. It has them if all
-// the other nodes have halted too, and none has a log, or has seen a head, that ends higher:
-// a takeover would choose its own. So it asks them before it saves a snapshot. If some are gone
+// the other nodes have halted too, its log passes through all that they know to be committed, and no
+// other such log ends higher: a takeover would choose its own. To end highest is not enough, for an epoch
+// may have begun on a head that was put back. So it asks them before it saves a snapshot. If some are gone
 // for good, nothing can show that, and the operator must say that it will do. A flag would take
 // a restart, which loses the data, so that is said with a file.
 
@@ -27,9 +28,9 @@ const (
 
 // A poll is the last round of questions to the other nodes.
 type poll struct {
-	id      uint64
-	ends    map[string]entry.Position // of the logs of those that have answered
-	flushed entry.Position            // the furthest that any of them, or this node, knows the bucket to have reached
+	id        uint64
+	ends      map[string]entry.Position // of the logs of those that have answered
+	confirmed entry.Position            // the furthest that any of them, or this node, knows to be committed
 }
 
 // Remnant implements etcdapi.Halter.
@@ -62,11 +63,13 @@ func (m *member) CheckRemnant(ctx context.Context, at entry.Position) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var silent, ahead []string
-	var flushed entry.Position
+	var confirmed entry.Position
+	var holds bool
 	for id := randomID(); ; {
 		if err := m.doAndWait(func() error {
 			silent, ahead = m.pollOthers(id, at)
-			flushed = m.poll.flushed
+			confirmed = m.poll.confirmed
+			holds = confirmed.Index <= at.Index && m.replica.Holds(confirmed)
 			return nil
 		}); err != nil {
 			return err
@@ -79,8 +82,8 @@ func (m *member) CheckRemnant(ctx context.Context, at entry.Position) error {
 	switch {
 	case len(ahead) > 0:
 		why = fmt.Sprintf("the log of each of %v reaches further. Save the snapshot there", ahead)
-	case flushed.Compare(at) > 0:
-		why = fmt.Sprintf("it reaches revision %d, and the bucket had reached %d. Put the bucket's objects back, or try another node", at.Revision, flushed.Revision)
+	case !holds:
+		why = fmt.Sprintf("its log does not pass through revision %d of epoch %d, which was confirmed. Try another node, or put the bucket's objects back", confirmed.Revision, confirmed.Epoch)
 	case len(silent) > 0:
 		why = fmt.Sprintf("it cannot tell what %v have, which do not answer or have not halted. Try again, or save the snapshot there", silent)
 	default:
@@ -92,13 +95,13 @@ func (m *member) CheckRemnant(ctx context.Context, at entry.Position) error {
 // pollOthers asks the nodes that have not answered poll id yet. It returns them, and those whose logs end after at.
 func (m *member) pollOthers(id uint64, at entry.Position) (silent, ahead []string) {
 	if m.poll.id != id {
-		m.poll = poll{id, map[string]entry.Position{}, m.replica.Flushed()}
+		m.poll = poll{id, map[string]entry.Position{}, m.replica.Confirmed()}
 	}
 	for _, name := range m.replica.Others() {
 		switch end, answered := m.poll.ends[name]; {
 		case !answered:
 			silent = append(silent, name)
-			(*env)(m).Send(name, &wire.Halt{Poll: id})
+			(*env)(m).Send(name, &wire.Halt{Poll: id, Confirmed: m.poll.confirmed})
 		case end.Compare(at) > 0:
 			ahead = append(ahead, name)
 		}
@@ -110,10 +113,14 @@ func (m *member) receiveHalt(from string, h *wire.Halt) {
 	switch {
 	case h.Answers && h.Poll == m.poll.id && m.poll.ends != nil:
 		m.poll.ends[from] = h.Last
-		if h.Flushed.Compare(m.poll.flushed) > 0 {
-			m.poll.flushed = h.Flushed
+		if h.Confirmed.Compare(m.poll.confirmed) > 0 {
+			m.poll.confirmed = h.Confirmed
 		}
 	case !h.Answers && m.replica.Halted() != nil:
-		(*env)(m).Send(from, &wire.Halt{Poll: h.Poll, Answers: true, Last: m.replica.Status().Last, Flushed: m.replica.Flushed()})
+		answer := &wire.Halt{Poll: h.Poll, Answers: true, Confirmed: m.replica.Confirmed()}
+		if m.replica.Holds(h.Confirmed) {
+			answer.Last = m.replica.Status().Last
+		}
+		(*env)(m).Send(from, answer)
 	}
 }

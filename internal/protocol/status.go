@@ -47,6 +47,19 @@ func (m *Machine) RenewalRoute() Route {
 	return Route{Leader: m.source.leader.Name, Epoch: m.epoch, Link: m.links}
 }
 
+// Confirmed returns the furthest position that this node knows to be committed.
+func (m *Machine) Confirmed() entry.Position {
+	if flushed := m.Flushed(); flushed.Index >= m.settled || m.settled < m.log.base.Index {
+		return flushed
+	}
+	return m.log.position(m.settled)
+}
+
+// Holds reports whether the log has got as far as a committed position, and by way of it.
+func (m *Machine) Holds(p entry.Position) bool {
+	return p.Index < m.log.base.Index || m.log.contains(p)
+}
+
 // Status is a node's view of the cluster, for operators.
 type Status struct {
 	Route

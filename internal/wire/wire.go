@@ -20,10 +20,10 @@ type Damage struct{ Object string }
 
 // A Halt is a halted node's question of where the others' logs end. Only one that has halted answers.
 type Halt struct {
-	Poll    uint64
-	Answers bool
-	Last    entry.Position
-	Flushed entry.Position // the furthest that it knows the bucket to have reached
+	Poll      uint64
+	Answers   bool
+	Last      entry.Position // is zero if the log does not pass through the question's Confirmed
+	Confirmed entry.Position // the furthest that the sender knows to be committed
 }
 
 // messages makes an empty message of each type. A type's byte is its place here.
@@ -152,7 +152,7 @@ func (c *coder) message(m protocol.Message) byte {
 	case *Halt:
 		numbers(c, &m.Poll)
 		c.position(&m.Last)
-		c.position(&m.Flushed)
+		c.position(&m.Confirmed)
 		c.flags(&m.Answers)
 		return 14
 	}

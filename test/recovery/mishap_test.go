@@ -6,11 +6,16 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -358,4 +363,80 @@ func TestAHaltedNodeSavesNoSnapshotThatFallsShortOfAHeadThatAnotherHasSeen(t *te
 		}
 		return nil
 	}))
+}
+
+// A recordHider stands before the bucket, and fails the reads of one node's record until the head is next put.
+type recordHider struct {
+	bucket http.Handler
+	node   atomic.Pointer[cluster.Node]
+}
+
+func (h *recordHider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if n := h.node.Load(); n != nil && r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/"+n.Name) {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	h.bucket.ServeHTTP(w, r)
+}
+
+func (s *lossScene) newRecordHider() (_ *recordHider, bucketURL string) {
+	target, err := url.Parse(s.EmulatorURL())
+	s.must(err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	h := &recordHider{bucket: proxy}
+	proxy.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	proxy.ModifyResponse = func(r *http.Response) error {
+		if r.Request.Method == http.MethodPut && strings.HasSuffix(r.Request.URL.Path, "/head") && r.StatusCode == http.StatusOK {
+			h.node.Store(nil)
+		}
+		return nil
+	}
+	server := httptest.NewServer(h)
+	s.t.Cleanup(func() {
+		server.Listener.Close()
+		server.CloseClientConnections()
+	})
+	return h, strings.Replace(s.BucketURL(), s.EmulatorURL(), server.URL, 1)
+}
+
+// A bid lands on a head that was put back. Its winner halts before it confirms anything, but its log ends in a later epoch than the true one.
+func TestNeitherASnapshotNorARecoveryKeepsABranchThatBeganOnAHeadThatWasPutBack(t *testing.T) {
+	t.Parallel()
+	s := newLossScene(t, cluster.Config{Replicas: 3, Proxies: true, EmulatorFlags: append([]string{"--failure-rate", "0"}, quickBucket...), Flags: []string{"--leader-timeout", "2s"}})
+	hider, bucketURL := s.newRecordHider()
+	for range 3 {
+		_, err := s.AddNode("--bucket", bucketURL)
+		s.must(err)
+	}
+	s.awaitThreeVoters()
+	s.writeSome("early")
+	leader, err := s.Leader(s.ctx)
+	s.must(err)
+	others := s.Others(leader)
+	for _, n := range others {
+		s.must(s.Emulator().SetClient(s.ctx, n.Name, emulator.Settings{Outage: emulator.OutageErrors}))
+	}
+	leader.Pause()
+	s.Isolate(leader)
+	older := s.readHead()
+	leader.Resume()
+	alone := clustertest.Client(t, leader.ClientAddress)
+	s.must(cluster.Await(s.ctx, "a write", func(ctx context.Context) error { return s.write(ctx, alone, "late") }))
+
+	leader.Pause()
+	s.replaceHead(older)
+	hider.node.Store(leader)
+	defer time.AfterFunc(15*time.Second, func() { hider.node.Store(nil) }).Stop() // a node that has stalled reads the records first
+	for _, n := range others {
+		s.must(s.Emulator().ResetClient(s.ctx, n.Name))
+	}
+	for _, n := range others {
+		s.must(cluster.Await(s.ctx, n.Name+" to halt", func(context.Context) error { return mustMention(n.Log(), string(head.RolledBack)) }))
+	}
+	leader.Resume()
+	s.Heal()
+	s.awaitHalt(head.RolledBack)
+	s.awaitWholeSnapshot(clustertest.Client(t, others[0].ClientAddress), clustertest.Client(t, others[1].ClientAddress), alone)
+	s.recover()
+	s.requireAllKept()
 }
