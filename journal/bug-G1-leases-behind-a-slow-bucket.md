@@ -20,7 +20,7 @@ those behind it are then late by waiting, one after another.
 
 **Tests.** `internal/etcdapi/lease_test.go` has four, with etcd's client in a synctest bubble. `internal/failover/unary_test.go` has the time limit. Each failed before.
 `TestKeepAlivesShareRenewals` still requires
-one renewal in flight, and now turns the overlap off, since it holds up the first for as long as it needs. The original reproductions pass unchanged.
+one renewal in flight, with the overlap off, and by default one more for each 200 ms. The original reproductions pass unchanged.
 
 **Cost.** A granted lease ends half a second later, and up to 5 s more while commits are slow or just after a failover. A repeated grant costs a renewal.
 While commits are slow a node logs up to five renewals a second. A new holder still gives up if one commit takes about 5 s.

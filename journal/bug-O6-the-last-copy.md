@@ -13,7 +13,7 @@ A node that had restored, but halted before it had a leader, could at first save
 
 **Tests.** `TestIfTheBucketIsEmptiedTheDataCanBeSavedFromTheHaltedNodes` in test/recovery, with users on, `TestAHaltedNodeThatMayLackConfirmedWritesSavesNoSnapshotUnlessToldTo` and `TestANodeThatHaltsBeforeItHasHadALeaderStillSavesASnapshot` beside it, `TestAHaltedNodeSavesTheWritesThatItHasNotShown` in internal/etcdapi, and `TestARebuildRefusesToDestroyWhatOnlyRunningNodesHave` in internal/recovery. The original reproduction passes.
 
-**Cost.** A node's record has one more field, and peers one more message. A node that crashed long ago, and still has a record, makes a halted one ask for that file. A halted node checks passwords against the users that it last knew, as it already did tokens.
+**Cost.** A node's record has one more field, and peers one more message. A node that crashed long ago, and still has a record, makes a halted one ask for that file. A halted node checks passwords against the users at the end of its log ([Q1](bug-Q1-a-halted-node-goes-by-old-users.md)).
 
 **Attacked.** With real processes, a follower that was cut off saved a file without a confirmed write, and nodes that were waiting for a voter saved nothing. Both are mended, as above, and their tests
 failed before. The original reproduction still passes. The two in-process tests fail with their fixes turned off.

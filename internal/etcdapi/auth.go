@@ -22,12 +22,14 @@ type authService struct {
 
 func (s authService) Authenticate(ctx context.Context, r *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
 	// A halted node cannot sync, yet root must be able to save a snapshot there.
-	if halted, _ := s.remnant(); halted == nil {
+	state, _ := s.remnant()
+	if state == nil {
 		if err := s.catchUp(ctx); err != nil {
 			return nil, err
 		}
+		state = s.history.Current()
 	}
-	policy := s.history.Current().Policy()
+	policy := state.Policy()
 	user := policy.User(r.Name)
 	switch {
 	case !policy.Enabled():

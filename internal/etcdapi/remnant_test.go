@@ -8,9 +8,13 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
@@ -50,5 +54,53 @@ func TestAHaltedNodeSavesTheWritesThatItHasNotShown(t *testing.T) {
 	}
 	if err != io.EOF || !bytes.Contains(file, large) {
 		t.Errorf("the snapshot ended with %v, and has the value: %t", err, bytes.Contains(file, large))
+	}
+}
+
+// The change may have been confirmed, and the file has all that was written after it.
+func TestAHaltedNodeGoesByTheUsersThatItHasNotShown(t *testing.T) {
+	newPassword := auth.Change{Op: auth.ChangePassword, User: auth.Root, Secret: must(bcrypt.GenerateFromPassword([]byte("new"), bcrypt.MinCost))}
+	demotion := auth.Change{Op: auth.RevokeRole, User: "alice", Role: auth.Root}
+	for name, c := range map[string]struct {
+		unshown         auth.Change
+		user, rootsWord string
+		want            error
+	}{
+		"a stranger":      {enable, "", auth.Root, rpctypes.ErrGRPCUserEmpty},
+		"an old password": {newPassword, auth.Root, "new", rpctypes.ErrGRPCAuthFailed},
+		"a former root":   {demotion, "alice", auth.Root, rpctypes.ErrGRPCPermissionDenied},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := haltedNode{Node: populated(t)}
+			if c.user != "" {
+				administer(n.Node, enable, auth.Change{Op: auth.GrantRole, User: "alice", Role: auth.Root})
+			}
+			shown := n.History.Current()
+			_, body := shown.Decide(store.Proposal{Command: store.Command{Kind: store.KindAuth, Auth: &c.unshown}, Caller: auth.Node}, entry.Stamp{})
+			n.state, n.record = shown.Apply(entry.Next(shown.Position(), 1, entry.Stamp{}, *body))
+			_, address := n.Serve(t, n, etcdapi.Options{ScratchDir: t.TempDir()})
+			conn := dialFrom(t, 1, address)
+			save := func(user, password string) error {
+				ctx := t.Context()
+				if user != "" {
+					signedIn, err := pb.NewAuthClient(conn).Authenticate(ctx, &pb.AuthenticateRequest{Name: user, Password: password})
+					if err != nil {
+						return err
+					}
+					ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, signedIn.Token)
+				}
+				for stream := must(pb.NewMaintenanceClient(conn).Snapshot(ctx, &pb.SnapshotRequest{})); ; {
+					if _, err := stream.Recv(); err != nil {
+						return err
+					}
+				}
+			}
+			if err := save(c.user, c.user); !errors.Is(err, c.want) {
+				t.Errorf("the snapshot ended with %v, want %v", err, c.want)
+			}
+			if err := save(auth.Root, c.rootsWord); err != io.EOF {
+				t.Errorf("root's ended with %v", err)
+			}
+		})
 	}
 }
