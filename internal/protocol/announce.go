@@ -3,6 +3,7 @@ package protocol
 import (
 	"slices"
 
+	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 )
 
@@ -59,7 +60,44 @@ func (l *leader) unopposed() bool {
 	return l.win.announced || l.win.listed && l.othersSaw.Check(&l.head.Head) == nil
 }
 
-// mayAdopt reports whether this leader may go by a head of its own that has a witness.
+// A claim is what a head of its own lets a leader tell clients: that the entries through
+// tip are committed and, without voters, that nobody else serves before leaseEnd.
+type claim struct {
+	counter  uint64
+	tip      entry.Index
+	leaseEnd Instant
+	probe    uint64 // it vouches for the reads up to this one
+	announcement
+}
+
+// unrivalled reports whether, without voters, no other node can serve yet. The leader lease
+// alone does not show that: a rival may be waiting out an earlier head that was put back.
+func (l *leader) unrivalled() bool { return l.now < l.claimed.leaseEnd }
+
+// heard reports whether the head with that counter is announced. No read is needed
+// while an earlier one keeps every rival from bidding.
+func (l *leader) heard(a *announcement, counter uint64) bool {
+	return l.told.Counter >= counter && len(l.head.Voters) == 0 && l.unrivalled() || l.announce(a, counter)
+}
+
+func (l *leader) goBy(c claim) {
+	l.claimed, l.unannounced = c, nil
+	l.headVouches(c.probe)
+}
+
+func (l *leader) announceClaim() {
+	if c := l.unannounced; c != nil && l.heard(&c.announcement, c.counter) {
+		l.goBy(*c)
+	}
+}
+
+// announcesLater reports whether next is taken in before it is announced, so that its record goes
+// up beside the put of the head after it. That is so where each write waits for both.
+func (l *leader) announcesLater(next *head.Head) bool {
+	return len(l.head.Voters) == 0 && len(next.Voters) == 0 && !l.stopped
+}
+
+// mayAdopt reports whether this leader may take in a head of its own that has a witness.
 // One that names the same voters, and no entry that they lack, need not be announced.
 func (l *leader) mayAdopt(n *landing) bool {
 	voters := l.head.Voters
@@ -69,10 +107,13 @@ func (l *leader) mayAdopt(n *landing) bool {
 		return true
 	case same && l.answering(voters) && l.now < n.at+l.commonSilence/4:
 		return false // their disks may be a little behind the bucket
+	case l.unannounced != nil:
+		return false // two records on their way could land in either order
+	case l.announcesLater(&n.Head):
+		return true
 	case !n.telling:
 		n.telling = true
 		l.recordNow()
 	}
-	// No read is needed while the lease keeps every rival from bidding.
-	return l.told.Counter >= n.Counter && len(voters) == 0 && l.leased() || l.announce(&n.announcement, n.Counter)
+	return l.heard(&n.announcement, n.Counter)
 }

@@ -236,6 +236,9 @@ func (m *Machine) Settle() {
 		m.tendDirectory()
 		return
 	}
+	if m.leader != nil {
+		m.leader.announceClaim()
+	}
 	m.witness()
 	if m.leader != nil {
 		m.leader.settle()

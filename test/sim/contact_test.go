@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestALeaderThatIsCutOffFromEverythingAndItsFollowerSayThatThereIsNoLeader(t *testing.T) {
@@ -54,7 +52,6 @@ func TestALeaderThatReachesEitherItsFollowersOrTheBucketSaysThatItLeads(t *testi
 
 // A call or a watch that requires a leader fails once its node has had none for three seconds.
 func TestALeaderThatConfirmsWritesThroughASlowBucketSaysThatItLeads(t *testing.T) {
-	known.Bug(t, "L7", "it has said for 3 s that there is no leader")
 	p := usualPlan(3, 3)
 	p.requestGap = 50 * ms
 	tell(t, p, func(w *world) {
@@ -78,7 +75,6 @@ func TestALeaderThatConfirmsWritesThroughASlowBucketSaysThatItLeads(t *testing.T
 }
 
 func TestALeaderThatLosesItsQuorumGoesOnWritingThoughEveryRequestToTheBucketIsSlow(t *testing.T) {
-	known.Bug(t, "R9", "not so: writes are committed")
 	p := usualPlan(3, 3)
 	p.requestGap = 200 * ms
 	tell(t, p, func(w *world) {
@@ -92,4 +88,29 @@ func TestALeaderThatLosesItsQuorumGoesOnWritingThoughEveryRequestToTheBucketIsSl
 		w.clearWeather()
 		resume()
 	})
+}
+
+// Here the records are read side by side, as by a real node. The first write waits for seven requests in a row,
+// and the voters are emptied by four more. Those that follow wait for two or three.
+func TestWritesThroughASlowBucketPauseOnlyWhileTheVotersAreEmptied(t *testing.T) {
+	for _, request := range []time.Duration{2 * second, 3 * second} {
+		t.Run(fmt.Sprint(request), func(t *testing.T) {
+			p := usualPlan(3, 3)
+			p.requestGap = 200 * ms
+			tell(t, p, func(w *world) {
+				w.bucketLatency = request
+				resume := pauseOthers(w, w.holder())
+				for _, limit := range []time.Duration{11 * request, 5 * request} {
+					for shown, at, end := w.shown, w.now, w.now+90*second; w.now < end; w.runFor(50 * ms) {
+						if w.shown > shown {
+							shown, at = w.shown, w.now
+						}
+						w.expect(w.now-at < limit, "writes are committed")
+					}
+				}
+				w.bucketLatency = p.bucketLatency
+				resume()
+			})
+		})
+	}
 }

@@ -200,7 +200,19 @@ var mistakes = []mistake{
 	{name: "a winner that cannot put its record leads on", story: "TestAWinnerThatCannotPutItsRecord", edits: []edit{
 		{"protocol/flush.go", "!l.win.announced && ", "false && "}}},
 	{name: "the bucket confirms a write of which no record tells", story: "TestNobodyTakesOverFromAHeadThatIsPutBackJustAfter", edits: []edit{
-		{"protocol/announce.go", "case l.stopped, ", "case true, "}}},
+		{"protocol/announce.go", "case l.stopped, ", "case true, "},
+		{"protocol/flush.go", "l.announcesLater(&next)", "false"}}},
+	{name: "a head commits as soon as it is taken in", story: "TestALeaderWithoutVotersConfirmsNothingByHeads.*/writes", edits: []edit{
+		{"protocol/lead.go", "max(l.claimed.tip, held)", "max(l.head.Tip.Index, held)"}}},
+	{name: "a lease that is not announced vouches for a read", story: "TestALeaderWithoutVotersConfirmsNothingByHeads.*/reads", edits: []edit{
+		{"protocol/announce.go", "l.now < l.claimed.leaseEnd", "l.leased()"}}},
+	{name: "a head waits for the last one's record", story: "TestWithoutVotersARecordGoesUpBeside", edits: []edit{
+		{"protocol/announce.go", "len(next.Voters) == 0 && !l.stopped", "false"}}},
+	{name: "the lease is renewed only by a head that is announced", story: "TestALeaderThatLosesItsQuorumGoesOnWriting", edits: []edit{
+		{"protocol/witness.go", "l.leaseEnd = m.put.firstSent + v.Lease", ""},
+		{"protocol/announce.go", "l.claimed, l.unannounced = c, nil", "l.claimed, l.unannounced, l.leaseEnd = c, nil, c.leaseEnd"}}},
+	{name: "a slow bucket passes for one that is gone", story: "TestALeaderThatConfirmsWritesThroughASlowBucket", edits: []edit{
+		{"protocol/contact.go", "\tl.glance()\n", ""}}},
 	{name: "a winner does not read the records", story: "TestNobodyTakesOverFromAHeadThatIsPutBackBefore", edits: []edit{
 		{"protocol/lead.go", "l.win.counter = m.head.Counter", "l.win.counter, l.win.listed = m.head.Counter, true"}}},
 	{name: "a record of the same counter hides one that tells of a rollback", story: "TestNobodyTakesOverFromAHeadThatIsPutBackByOnePut", edits: []edit{

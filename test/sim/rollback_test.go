@@ -419,3 +419,50 @@ func TestALeaderThatWasCutOffPutsNothingOnAHeadThatIsPutBack(t *testing.T) {
 		w.replaceHead(newest)
 	})
 }
+
+// The leader takes in a head before it is announced, and puts the next. Neither may confirm a write, or
+// lengthen the time in which it answers reads, for a rival waits out only the lease of the head that is put back.
+func TestALeaderWithoutVotersConfirmsNothingByHeadsOfWhichNoRecordTells(t *testing.T) {
+	for name, writes := range map[string]bool{"writes": true, "reads": false} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, rollbackPlan(1), func(w *world) {
+				old := w.holder()
+				w.idle = true
+				w.runFor(10 * second)
+				w.afterRenewal()
+				w.runFor(200 * ms)
+				last, leaseEnd, others := w.head, old.process.leaseEnd, w.others(old)
+				w.isolate(old)
+				for _, n := range others {
+					n.weather.refusesPuts, n.weather.refusesReads = true, true
+				}
+				old.weather.losesRecord = true
+				if writes {
+					w.probe(second, []*node{old})
+				}
+				w.runFor(12 * second)
+				w.expect(w.head.Counter > last.Counter, "it has put the head again")
+				old.cutFromBucket()
+				w.replaceHead(last)
+				w.forked, old.process.leaseEnd = true, leaseEnd
+				w.clearWeatherOf(others...)
+				w.awaitService(w.config.Lease, others...)
+				old.process.read(second, func() {})
+				w.runFor(2 * second)
+			})
+		})
+	}
+}
+
+// A write waits for the put that is under way, its own head and its record, but for no other head's record.
+func TestWithoutVotersARecordGoesUpBesideTheNextHead(t *testing.T) {
+	p := usualPlan(1, 1)
+	p.requestGap = 200 * ms
+	tell(t, p, func(w *world) {
+		w.holder().weather.slowWrites = 2 * second
+		counter := w.head.Counter
+		w.runFor(2 * time.Minute)
+		w.expect(w.head.Counter-counter > 40, "heads follow each other more quickly than two puts would allow")
+		w.clearWeather()
+	})
+}
