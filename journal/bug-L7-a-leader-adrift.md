@@ -15,5 +15,9 @@ Watches end three seconds later, as in any other case. No rule depends on it.
 
 **Attacked.** By reading only. A leader that has no quorum, and whose bucket takes over 3 s to answer, can say needlessly that there is no leader.
 
-**Still open.** It takes less than that. If every request to the bucket takes 1.5 s, a leader that loses its quorum says so for 3 to 9 s, and then goes on. At de2a8f9 it did for up to 5 s.
-`TestALeaderThatConfirmsWritesThroughASlowBucketSaysThatItLeads` in `test/sim` is marked as expected to fail. No fix was tried.
+**It took less than that.** If every request to the bucket took 1.5 s, a leader that lost its quorum said so for 3 to 9 s, and then went on. Its reads of the head began with the records,
+and each waited for the one before. And one whose put was slow to be announced counted as ailing, which was enough.
+
+**Second fix.** While it is in doubt, and has not seen the head for a second, a leader reads the head alone, each second (`glance`). It is adrift only once it has not seen the head for four.
+`TestALeaderThatConfirmsWritesThroughASlowBucketSaysThatItLeads` failed before, and has a planted mistake. Over ten seeds it never said `no leader` at 2 s a request. At 3 s it did for 1.6 s at most,
+and calls fail only after 3. The cost is one more read each second at such a leader. One that can read the head, but neither put nor read the records, now says that it leads.

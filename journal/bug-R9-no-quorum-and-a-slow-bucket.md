@@ -1,22 +1,35 @@
-# R9: without a quorum, a very slow bucket stopped writes altogether (open)
+# R9: without a quorum, a very slow bucket stopped writes altogether
 
-**How it shows.** In the simulation, a leader loses both followers while every request to the bucket, reads too, takes about 3 s. It keeps renewing its lease and empties the voters,
-but commits nothing in five minutes. These are the longest gaps between commits in the first minute, over ten seeds:
+**How it showed.** In the simulation, a leader lost both followers while every request to the bucket, reads too, took about 3 s. It kept putting the head and emptied the voters,
+but committed nothing in five minutes. At 2 s a request, writes paused for up to a minute.
 
-| each request takes | at de2a8f9 | now |
-|---|---|---|
-| 1.5 s | 4 to 15 s | 17 to 20 s |
-| 2 s | 4 to 27 s | 24 to 51 s |
-| 2.5 s | 5 to 32 s | the whole minute, but for one of 34 s |
-| 3 s | 6 to 38 s | the whole minute |
+**Cause.** A put renewed the lease only once it was taken in, and [R1's fixes](bug-R1-a-head-that-is-put-back.md) had put three requests before that: a read of the records, a put of its own, and a read of the head.
+The lease runs from when the put was sent, so it was nearly or wholly over by then. A leader with a lapsed lease commits nothing, and has no short way for its next head either. So it never caught up.
 
-If only the puts are slow, commits go on: at 2 s a put the longest gaps are 7 to 9 s, where they were 4 to 6.
+That explains 12 s, and we had seen over 15 after the landing alone. The rest is the simulation's: it reads the listing and the three records one after another, and `slowReplies` delays each,
+where a node reads them side by side. So in that story one read of the records takes 12 s. We left the story as it was.
 
-**Cause,** in part. With its lease running, a leader without voters needs two requests for each put of the head. Once the lease has lapsed it needs four, since [R1's fixes](bug-R1-a-head-that-is-put-back.md) have it read the
-records before it puts its own, and the head after. In a trace at 2.5 s a request, a put was taken in 15.4 s after it had landed, so its lease was already over, and nothing could be uploaded or committed.
-That is more than four requests explain. A lease of 20 s did not help at 3 s a request. With one of 30 s writes went on, with gaps of up to 156 s.
+**Fix** (`protocol/announce.go`). The lease had two uses, which are now apart.
 
-**Why it stays.** The record cannot go beside the read of the records, for it would then tell of a head on a second branch. And without the last read a rival may have bid from a head that was put back.
-Undoing the fix would bring back the loss of confirmed writes, which is worse. Letting uploads go on with a lapsed lease would break promise 12. No fix was built.
+- It permits uploads and commits. For that a put renews it as soon as it is known to have landed, as it did before R1. That alone confirms nothing.
+- Without voters it shows that nobody else serves. For that only a head that is announced counts (`unrivalled`), since a rival may be waiting out one that was put back.
 
-**Test.** `TestALeaderThatLosesItsQuorumGoesOnWritingThoughEveryRequestToTheBucketIsSlow` in `test/sim`, marked as expected to fail.
+A leader commits by the tip of the last head that is announced (`claim`), and no longer by that of the last that it has taken in. So without voters it can take a head in as soon as that has a witness,
+and put the next while the record goes up. Only one head is ahead in this way, so that two records are not on their way at once. A head that changes the voters is announced first, as before.
+
+**Result.** The longest gap between commits in three minutes, over ten seeds. It comes just after the quorum is lost, and afterwards commits follow each other at about one request.
+
+| each request takes | at de2a8f9 | now | with the records read one by one: at de2a8f9 | before | now |
+|---|---|---|---|---|---|
+| 1.5 s | 4 to 11 s | 8 to 15 s | 4 to 13 s | 17 to 20 s | 16 to 29 s |
+| 2 s | 5 to 12 s | 12 to 19 s | 9 to 31 s | 24 to 51 s | 20 to 46 s |
+| 3 s | 8 to 17 s | 15 to 25 s | 8 to 48 s | for ever | 50 to 67 s |
+
+The column "before" is of an earlier run, of one minute. A cluster that has no voters to begin with pauses for 5 to 10 s at 3 s a request, and did for 4 to 8 at de2a8f9.
+
+**Tests.** `TestALeaderThatLosesItsQuorumGoesOnWritingThoughEveryRequestToTheBucketIsSlow` failed before. `TestWritesThroughASlowBucketPauseOnlyWhileTheVotersAreEmptied` bounds the gaps.
+`TestALeaderWithoutVotersConfirmsNoWriteByAHeadOfWhichNoRecordTells` and `TestALeaderWithoutVotersAnswersNoReadByAHeadOfWhichNoRecordTells` guard R1, and
+`TestWithoutVotersARecordGoesUpBesideTheNextHead` the overlap. There are four new planted mistakes, and two older ones were brought up to date.
+
+**Cost.** What is left of the gap is R1's: the first write after the quorum is lost waits for seven requests in a row. A busy leader without voters makes up to twice as many puts a second as it did with R1's fixes alone.
+A leader whose put has landed on a head that was put back may upload chunks until it has read the records. No head names them.

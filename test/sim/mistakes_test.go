@@ -76,7 +76,7 @@ var mistakes = []mistake{
 		{"protocol/takeover.go", " || m.sealed >= next.Epoch", ""}}},
 	{name: "an old leader adopts its successor's flushed tip", seed: 230, edits: []edit{
 		{"protocol/lease.go", `m.leader.stepDown("another node has written the head")`, `
-			m.head.Tip.Index = max(m.head.Tip.Index, min(v.Tip.Index, m.log.last().Index))
+			m.leader.claimed.tip = max(m.head.Tip.Index, min(v.Tip.Index, m.log.last().Index))
 			m.leader.commit()
 			m.leader.stepDown("too late")`}}},
 	{name: "a follower shows what it loaded from the bucket", seed: 323, edits: []edit{
@@ -202,9 +202,9 @@ var mistakes = []mistake{
 	{name: "the bucket confirms a write of which no record tells", story: "TestNobodyTakesOverFromAHeadThatIsPutBackJustAfter", edits: []edit{
 		{"protocol/announce.go", "case l.stopped, ", "case true, "},
 		{"protocol/flush.go", "l.announcesLater(&next)", "false"}}},
-	{name: "a head commits as soon as it is taken in", story: "TestALeaderWithoutVotersConfirmsNothingByHeads.*/writes", edits: []edit{
+	{name: "a head commits as soon as it is taken in", story: "TestALeaderWithoutVotersConfirmsNoWriteByAHead", edits: []edit{
 		{"protocol/lead.go", "max(l.claimed.tip, held)", "max(l.head.Tip.Index, held)"}}},
-	{name: "a lease that is not announced vouches for a read", story: "TestALeaderWithoutVotersConfirmsNothingByHeads.*/reads", edits: []edit{
+	{name: "a lease that is not announced vouches for a read", story: "TestALeaderWithoutVotersAnswersNoReadByAHead", edits: []edit{
 		{"protocol/announce.go", "l.now < l.claimed.leaseEnd", "l.leased()"}}},
 	{name: "a head waits for the last one's record", story: "TestWithoutVotersARecordGoesUpBeside", edits: []edit{
 		{"protocol/announce.go", "len(next.Voters) == 0 && !l.stopped", "false"}}},

@@ -420,38 +420,44 @@ func TestALeaderThatWasCutOffPutsNothingOnAHeadThatIsPutBack(t *testing.T) {
 	})
 }
 
-// The leader takes in a head before it is announced, and puts the next. Neither may confirm a write, or
-// lengthen the time in which it answers reads, for a rival waits out only the lease of the head that is put back.
-func TestALeaderWithoutVotersConfirmsNothingByHeadsOfWhichNoRecordTells(t *testing.T) {
-	for name, writes := range map[string]bool{"writes": true, "reads": false} {
-		t.Run(name, func(t *testing.T) {
-			tell(t, rollbackPlan(1), func(w *world) {
-				old := w.holder()
-				w.idle = true
-				w.runFor(10 * second)
-				w.afterRenewal()
-				w.runFor(200 * ms)
-				last, leaseEnd, others := w.head, old.process.leaseEnd, w.others(old)
-				w.isolate(old)
-				for _, n := range others {
-					n.weather.refusesPuts, n.weather.refusesReads = true, true
-				}
-				old.weather.losesRecord = true
-				if writes {
-					w.probe(second, []*node{old})
-				}
-				w.runFor(12 * second)
-				w.expect(w.head.Counter > last.Counter, "it has put the head again")
-				old.cutFromBucket()
-				w.replaceHead(last)
-				w.forked, old.process.leaseEnd = true, leaseEnd
-				w.clearWeatherOf(others...)
-				w.awaitService(w.config.Lease, others...)
-				old.process.read(second, func() {})
-				w.runFor(2 * second)
-			})
-		})
-	}
+// The leader takes in a head before it is announced, and puts the next.
+func TestALeaderWithoutVotersConfirmsNoWriteByAHeadOfWhichNoRecordTells(t *testing.T) {
+	tell(t, usualPlan(1, 1), func(w *world) {
+		w.idle = true
+		w.runFor(3 * second)
+		tip := w.head.Tip
+		w.holder().weather.losesRecord = true
+		served := w.probe(10*second, w.nodes)
+		w.runFor(7 * second)
+		w.expect(w.head.Tip != tip && !served(w.holder()), "the write is in the head, and is not confirmed")
+		w.clearWeather()
+		w.idle = false
+	})
+}
+
+// Such heads renew its lease, but a rival waits out only that of the head which is put back.
+func TestALeaderWithoutVotersAnswersNoReadByAHeadOfWhichNoRecordTells(t *testing.T) {
+	tell(t, rollbackPlan(1), func(w *world) {
+		old := w.holder()
+		w.idle = true
+		w.runFor(10 * second)
+		w.afterRenewal()
+		last, leaseEnd, others := w.head, old.process.leaseEnd, w.others(old)
+		w.isolate(old)
+		for _, n := range others {
+			n.weather.refusesPuts, n.weather.refusesReads = true, true
+		}
+		old.weather.losesRecord = true
+		w.runFor(12 * second)
+		w.expect(w.head.Counter > last.Counter, "it has put the head again")
+		old.cutFromBucket()
+		w.replaceHead(last)
+		w.forked, old.process.leaseEnd = true, leaseEnd
+		w.clearWeatherOf(others...)
+		w.awaitService(w.config.Lease, others...)
+		old.process.read(second, func() {})
+		w.runFor(2 * second)
+	})
 }
 
 // A write waits for the put that is under way, its own head and its record, but for no other head's record.
