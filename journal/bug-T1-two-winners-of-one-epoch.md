@@ -12,3 +12,4 @@ whose log had a write that the first had given up. It then heard what the first 
 **Cost.** None.
 
 **Attacked** by reading only: relayed Appends keep their leader as the sender, and a new epoch forgets the source.
+The 3,000 runs of [a search](bug-N3-a-halt-without-a-trace.md) that put heads back among kills, pauses and partitions showed no second history and no panic, but were not aimed at this case.

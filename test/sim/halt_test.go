@@ -86,6 +86,28 @@ func TestAPausedLeaderDoesNotGoOnFromTheHeadThatItLastKnew(t *testing.T) {
 	}
 }
 
+// The leader's record has told of a head that it had yet to go by. If the nodes halt for that head, and the
+// bucket then has no trace of it, `cairn recover` finds nothing to mend.
+func TestTheBucketShowsTheLossForWhichTheNodesHaveHalted(t *testing.T) {
+	tell(t, usualPlan(1, 1), func(w *world) {
+		ctx, n := context.Background(), w.holder()
+		for told := uint64(0); told <= n.process.head.Counter; {
+			w.runFor(ms)
+			record, _ := w.auditor().ReadNode(ctx, w.head.Cluster, n.name)
+			told = record.Seen.Counter
+		}
+		n.process.pause()
+		w.runFor(w.config.Lease)
+		newest := w.head
+		w.replaceHead(head.Version{Head: n.process.head})
+		n.process.resume()
+		w.runFor(5 * second)
+		_, err := w.auditor().CheckedHead(ctx)
+		w.expect(n.process.replica.Halted() != nil && errors.Is(err, head.RolledBack), "it has halted, and the bucket shows why")
+		w.replaceHead(newest)
+	})
+}
+
 // The other nodes can tell it before the bucket can, and even if their records were put back too.
 func TestHaltedNodesDeposeALeaderThatWasCutOff(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
