@@ -26,3 +26,6 @@ renewal was lost, repeated or out of order, no progress notice was early, and no
 for one response at a time, much is sent twice. A caller that sent 8,000 renewals and read none for two seconds was refused for that limit. By reading, a stream that is shed is between nodes as far as a compaction goes, which clients.md now says.
 
 One proxied write had timed out in a storm of broken connections with 200 KB for streams. In another such storm of 150 s, none of 9,500 through a proxy alone did, nor did any other write. The cause is not known.
+
+**Attacked again.** A quiet observer kept what it had paid for a response that was dropped: see [Q2](bug-Q2-paid-for-and-never-sent.md). Another test that is not kept mixed watches, lists, observers, locks, renewals and JSON
+under limits of 1 to 16 MiB, with calls canceled and connections broken. Nothing was lost or repeated, no lock had two holders, and every charge was given back once the calls had ended.

@@ -49,12 +49,16 @@ type position interface {
 type holder interface {
 	// release fills in a response that was held, if there is one.
 	release(response any) bool
+	// holds reports whether there is one, though it may have to wait for others.
+	holds() bool
 }
 
 // A Budget pays for what a stream keeps.
 type Budget interface {
 	// Keep reports whether the stream may keep requests of that weight in all. If not, it takes no more until it has fewer.
 	Keep(requestBytes int) bool
+	// Dropped says that the responses that were announced will not be given to the caller. The receiver calls it.
+	Dropped()
 }
 
 type budgetKey struct{}
@@ -282,10 +286,15 @@ func (s *stream) RecvMsg(m any) error {
 		deliver, err := s.position.receive(m)
 		s.current.attempt.received(s.loop.method != pb.Watch_Watch_FullMethodName && s.loop.method != observeMethod, s.position.waiting())
 		s.noteShrinking()
+		h, isHolder := s.position.(holder)
+		held := isHolder && h.holds()
 		s.mu.Unlock()
 		if deliver {
 			s.loop.progressed()
 			return nil
+		}
+		if s.budget != nil && !held && proto.Size(m.(proto.Message)) >= extension.AnnouncedBytesMin {
+			s.budget.Dropped()
 		}
 		s.err = err
 	}

@@ -132,6 +132,8 @@ func (p *watchPosition) receive(m any) (bool, error) {
 	return false, nil
 }
 
+func (p *watchPosition) holds() bool { return len(p.fragments) > 0 }
+
 func (p *watchPosition) release(m any) bool {
 	if !p.whole {
 		return false

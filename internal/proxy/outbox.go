@@ -162,6 +162,9 @@ func (o *outbox) expect(ctx context.Context, node grpc.ClientStream, bytes int64
 	o.paid = needed
 }
 
+// Dropped implements failover.Budget.
+func (o *outbox) Dropped() { o.forget() }
+
 // forget gives back what was paid for announced responses.
 func (o *outbox) forget() {
 	if o.paid > 0 {

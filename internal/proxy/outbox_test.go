@@ -17,6 +17,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -352,5 +353,57 @@ func TestManyListsAndWritesThatAreReadAllGetThroughASmallProxy(t *testing.T) {
 	}
 	if callers.Wait(); c.History.Current().Revision() != 2+12*5 {
 		t.Errorf("60 writes have led from revision 2 to %d", c.History.Current().Revision())
+	}
+}
+
+// After each move the node tells the proxy of the winner again, which the observer is spared.
+func TestAQuietObserverThatHasMovedHoldsNoneOfTheProxysMemory(t *testing.T) {
+	const valueBytes = 400 << 10
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	node := apitest.NewNode(t)
+	_, address := node.Serve(t, node, etcdapi.Options{})
+	writer := dial(t, clientv3.Config{}, address)
+	_, err := writer.Put(ctx, "election/winner", strings.Repeat("x", valueBytes))
+	must(t, err)
+	relay, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer relay.Close()
+	links := make(chan net.Conn, 100) // that have carried the winner
+	go func() {
+		for near, err := relay.Accept(); err == nil; near, err = relay.Accept() {
+			if far, err := net.Dial("tcp", address); err == nil {
+				context.AfterFunc(ctx, func() { near.Close(); far.Close() })
+				go io.Copy(far, near)
+				go func() {
+					if _, err := io.CopyN(near, far, valueBytes); err == nil {
+						links <- near
+						_, _ = io.Copy(near, far) // until either is closed
+					}
+				}()
+			}
+		}
+	}()
+	conn := dialSmall(t, relay.Addr().String(), etcdapi.Options{Limits: quota.Limits{quota.Bytes: 1 << 20}})
+	observer, err := v3electionpb.NewElectionClient(conn).Observe(ctx, &v3electionpb.LeaderRequest{Name: []byte("election")})
+	must(t, err)
+	_, err = observer.Recv()
+	must(t, err)
+	(<-links).Close()
+	select {
+	case <-links:
+	case <-ctx.Done():
+		t.Fatal("the observer did not move")
+	}
+
+	watcher, err := pb.NewWatchClient(conn).Watch(ctx)
+	must(t, err)
+	must(t, watcher.Send(createRequest(&pb.WatchCreateRequest{Key: key})))
+	for i := range 4 { // the first response says that the watch is created
+		if _, err := watcher.Recv(); err != nil {
+			t.Fatalf("the observer's neighbour got %d responses, and then %v", i, err)
+		}
+		_, err = writer.Put(ctx, string(key), strings.Repeat("x", valueBytes))
+		must(t, err)
 	}
 }
