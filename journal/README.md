@@ -280,7 +280,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [H3](bug-H3-saving-from-a-disk-that-hangs.md) Saving a snapshot from a node whose disk hangs never ends (open)
 - [U1, U2](bug-U1-a-write-behind-lists-at-a-proxy.md) At a proxy, other calls' responses make a write's outcome unknown
 - [T1](bug-T1-two-winners-of-one-epoch.md) A follower mixed up two winners of one epoch
-- [T2, T3](bug-T2-two-puts-outlast-a-renewal.md) Without voters, two puts of 2 s outlasted a renewal's wait (T3 is still open)
+- [T2, T3](bug-T2-two-puts-outlast-a-renewal.md) Without voters, two puts of 2 s outlasted a renewal's wait (T3 is narrowed, and still open)
 - [R8](bug-R8-a-record-hides-another.md) One record hid another that told of a rollback
 - [N1](bug-N1-a-snapshot-of-the-second-branch.md) A halted node saved a snapshot of the wrong branch
 - [N2](bug-N2-recover-refused-an-empty-branch.md) `cairn recover` refused the halt that it is advised for

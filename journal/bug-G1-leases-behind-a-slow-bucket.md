@@ -35,4 +35,4 @@ Answering from what the lease has left was not tried. `TestNewHoldersKeepTheirLe
 **Attacked again.** Answering the first try cost no old holder its lease. With TTLs of 5 to 20 s, and puts that suddenly took 1 to 2.4 s, no TTL was false, and in no case did more holders give up than without it.
 With puts of 2 s, a TTL of 8 s was always enough, and one of 5 s never.
 
-**Later.** A commit without voters came to take two puts, which brought much of this back: see [T2](bug-T2-two-puts-outlast-a-renewal.md).
+**Later.** A commit without voters came to take two puts, which brought much of this back: see [T2](bug-T2-two-puts-outlast-a-renewal.md), which also narrows E4.

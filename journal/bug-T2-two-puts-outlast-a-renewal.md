@@ -22,5 +22,47 @@ Their stand-in for a node now tells the clock at once, as a leader does.
 **Cost.** Such an answer is true, but its TTL is shorter, and it does not say that the renewal has committed. A client that ignores the TTL in it may count on too much, if the leader then dies.
 It costs one request to the leader. A second reader attacked it by reading only: the clock is asked for as a linearizable read is, so a lease whose revocation was confirmed gets 0.
 
-**Still open.** Leases of 10 s are given up (T3): `TestHoldersKeepShortLeasesWhileCommitsTakeUpToEightSeconds` is marked.
-E4 is left only at a node that has seen no slow commit lately, but without voters it now begins at puts of 1.1 s.
+## Second fix
+
+**A shorter commit.** A head's record now goes up beside the next head ([R9](bug-R9-no-quorum-and-a-slow-bucket.md)). At 2 s a put, a commit takes 4 to 6 s in place of 4 to 8.
+Writes that do not fit in the head need a chunk first, and then it takes up to 9 s, where we had seen 13. That is still over the 5 s that a first renewal is allowed, so the early answer has to stay.
+
+**Renewals.** A stand-in that shows nothing before it commits, as a real node, showed five more ways to lose a holder:
+
+- A node knew that commits are slow only from its own grants and renewals (E4). Now it goes by how long the last entry that it saw committed had waited, unless that was an epoch's first.
+- 4.4 s, the client's 500 ms and the stream's 200 ms came to over 5 s. It is now 4.2 s.
+- A holder that had been told of 5 s still waited that long for its next answer. Now it waits 300 ms. An early answer of under 3 s is not given, for rounding down cost the holder more than it gained.
+- A try that committed after 4.4 s was made again, with no way back to it. Now it is answered if the second takes another second, or at once if the lease is short.
+- Tries behind a slow one began with the least margin. Now theirs follows from how long that one has waited.
+
+A late grant that had the widest margin already is no longer renewed twice before it is answered, if it keeps half of its TTL.
+
+**Tests.** `TestHoldersKeepShortLeasesWithoutVotersWhilePutsTakeTwoSeconds` and `TestNewHoldersKeepTheirLeasesAtAnyNodeThoughACommitTakesOverFiveSeconds` failed before in every case.
+The older stand-in now also tells how long its last commit took. With real processes we ran the checker's *shrink-slow-leases* with its holders' TTL lowered from 60 s.
+At 15 s, 6 of 12 holders gave up before, and none now. At 10 s all 12 did before, and from 1 to 7 in three runs while this was being built. The checker's writes often do not fit in the head.
+
+**Cost.** More answers are early, each for one request to the leader: those at any node, and those to holders of short leases.
+
+## Why an early answer is true
+
+It names `E - c`, rounded down, where `E` is the lease's expiry in the committed state and `c` the leader's clock, with the time since and 200 ms added.
+
+1. The clock is asked for as a linearizable read is. So the leader had no successor then, and the state has every confirmed revocation.
+2. `E` is committed, so every later leader inherits it, after a rollback too unless that [cannot be noticed](../docs/recovery.md#what-cannot-be-noticed). A renewal never lowers it, whether it commits or is lost.
+3. A lease expires only once a leader's clock has passed its expiry. This leader's runs no faster than time does. A successor's goes on from the stamp of its last entry,
+   which is a reading of an earlier leader's, and it stands still in between. So no leader's clock passes `E` sooner than `E - c` from now.
+4. If an expiry is already on its way to the bucket, the clock is past `E`, and no early answer is given.
+
+The new tests check each TTL against the committed state alone, which is the least that a successor has.
+
+## Still open
+
+**T3.** When puts turn slow, a holder's lease ends 0.5 s after its TTL unless a renewal commits, and etcd's client sends that after a third of the TTL and up to 0.5 s. So no true answer can keep
+a lease of under 9 s through a commit of 6 s, or one of under 13.5 s through 9 s. `TestHoldersKeepShortLeasesWhileCommitsTakeUpToEightSeconds` stays marked. What would do, and why we did not build it:
+
+- To confirm a renewal by the head alone. A rollback that nobody notices would then end a lease early, which is R1.
+- To put the record beside its own head, with the head's bytes in it for a successor to repeat. That changes takeovers, halts and recovery, and risks wrong answers to cure a slow one.
+- To have every successor renew all leases, as etcd's does, or always to add a wide margin. Dead holders would keep their keys for longer, against promise 31.
+
+**E4.** If commits turn slow just after a quick grant, and none lands in the first renewal's 4.2 s, the node cannot tell that from an outage. To answer early in every outage would weaken guarantee 6 further.
+`TestNewHoldersKeepTheirLeasesThoughACommitTakesOverFiveSeconds`, whose grants take no time, shows just that, and stays marked.

@@ -43,6 +43,11 @@ func (s leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (
 		if s.renewer.observe(began, nil); secondsLate(began, margin) == 0 {
 			return response, nil
 		}
+		// A renewal would be as late, and can have no wider margin.
+		if late := secondsLate(began, margin); margin == marginMax && s.commitsSlowly() && 2*late <= response.TTL {
+			response.TTL -= late
+			return response, nil
+		}
 	}
 	switch left, err := s.renewGranted(ctx, response.ID, early); {
 	case err == nil:

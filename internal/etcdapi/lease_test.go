@@ -32,6 +32,7 @@ type slowNode struct {
 	put      atomic.Int64 // how long one takes
 
 	losesRenewals atomic.Bool
+	commitTook    atomic.Int64
 
 	mu     sync.Mutex // guards passed
 	passed time.Time
@@ -63,10 +64,18 @@ func (n *slowNode) Submit(ctx context.Context, p store.Proposal) (store.Verdict,
 	if p.Command.Kind == store.KindClock { // a leader answers that without a commit
 		return v, nil
 	}
+	began := time.Now()
 	if put := n.put.Load(); put > 0 && wait.Sleep(ctx, time.Duration(2*put-time.Now().UnixNano()%put)) != nil {
 		return store.Verdict{}, store.ErrUnknown
 	}
+	n.commitTook.Store(int64(time.Since(began)))
 	return v, nil
+}
+
+func (n *slowNode) Cluster() etcdapi.Cluster {
+	c := n.Node.Cluster()
+	c.CommitTook = time.Duration(n.commitTook.Load())
+	return c
 }
 
 func (n *slowNode) client() *clientv3.Client {
@@ -218,14 +227,14 @@ func TestNewHoldersKeepTheirLeasesThoughACommitTakesOverFiveSeconds(t *testing.T
 	keepGrantedElsewhere(t, 3*time.Second)
 }
 
-// Without voters, a head and then a record take 2 s each.
+// Without voters, a chunk, a head and then a record take 2 s each.
 func TestOldAndNewHoldersKeepTheirLeasesWhileCommitsTakeUpToEightSeconds(t *testing.T) {
 	holdThroughTwoSlowPuts(t, 30)
 }
 
 func TestHoldersKeepShortLeasesWhileCommitsTakeUpToEightSeconds(t *testing.T) {
 	known.Bug(t, "T3", "a holder has given up its lease")
-	holdThroughTwoSlowPuts(t, 5) // with real nodes 10 too, for they show no renewal before it commits
+	holdThroughTwoSlowPuts(t, 5)
 }
 
 func holdThroughTwoSlowPuts(t *testing.T, ttl int64) {

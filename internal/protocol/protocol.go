@@ -148,6 +148,7 @@ type Machine struct {
 	remembered []entry.Incarnation
 	settled    entry.Index // known to be committed, from a leader or the bucket
 	shown      entry.Index // known to be committed, from a leader
+	commitTook time.Duration
 	restore    restore
 
 	directory
@@ -325,6 +326,11 @@ func (m *Machine) see(epoch entry.Epoch) {
 func (m *Machine) show(index entry.Index) {
 	m.settled = max(m.settled, index)
 	if index > m.shown && !m.restore.needed {
+		// An epoch's first commit waits for the takeover, and says nothing of the next.
+		m.commitTook = 0
+		if m.log.base.Index <= m.shown && index <= m.log.last().Index && m.log.position(m.shown).Epoch == m.epoch {
+			m.commitTook = m.now - m.log.item(index).at
+		}
 		m.shown = index
 		m.app.Show(index)
 	}

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
@@ -85,6 +86,8 @@ type Status struct {
 	// Silent names the nodes that this one has heard before, but not within the
 	// leader timeout. They are dead, paused, or cut off from this node.
 	Silent []string
+	// CommitTook is how long the newest entry that is shown was in this node's log before that.
+	CommitTook time.Duration
 }
 
 // FollowerStatus is a follower as its leader sees it.
@@ -100,7 +103,7 @@ func (m *Machine) Status() Status {
 	s := Status{
 		Route: m.Route(), Head: m.head.Head,
 		Restoring: m.restore.needed, DiskFailed: m.disk.failed,
-		Last: m.log.last(), Committed: m.shown,
+		Last: m.log.last(), Committed: m.shown, CommitTook: m.commitTook,
 	}
 	if m.head.Tip.Index < s.Last.Index {
 		s.BacklogBytes = m.log.sizeAfter(m.head.Tip.Index)

@@ -469,6 +469,7 @@ func TestWithoutVotersARecordGoesUpBesideTheNextHead(t *testing.T) {
 		counter := w.head.Counter
 		w.runFor(2 * time.Minute)
 		w.expect(w.head.Counter-counter > 40, "heads follow each other more quickly than two puts would allow")
+		w.expect(w.holder().process.replica.Status().CommitTook >= 2*second, "the node knows that commits are slow")
 		w.clearWeather()
 	})
 }
