@@ -40,6 +40,7 @@ A late grant that had the widest margin already is no longer renewed twice befor
 **Tests.** `TestHoldersKeepShortLeasesWithoutVotersWhilePutsTakeTwoSeconds` and `TestNewHoldersKeepTheirLeasesAtAnyNodeThoughACommitTakesOverFiveSeconds` failed before in every case.
 The older stand-in now also tells how long its last commit took. With real processes we ran the checker's *shrink-slow-leases* with its holders' TTL lowered from 60 s.
 At 15 s, 6 of 12 holders gave up before, and none now. At 10 s all 12 did before, and from 1 to 7 in three runs while this was being built. The checker's writes often do not fit in the head.
+With holders alone, as in the table above, none of 32 gave up a lease of 10 s, at the leader or at a follower.
 
 **Cost.** More answers are early, each for one request to the leader: those at any node, and those to holders of short leases.
 
