@@ -41,11 +41,8 @@ The failover times in the README and in docs/performance.md were measured before
 Stories whose limits assumed the old count of requests were replaced. Five keep their limit for all but the announcement, which has one of its own (`expectFailover`). The one with a slow bucket allows a third put,
 and that of two voters two announcements. `TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds` now puts the record back too, or the rollback would be noticed.
 
-**What is left.** Records are put without a condition, so one that hung can land on top of a newer one. If its node then dies, and the head is put back, nothing tells:
-`TestNobodyTakesOverFromAHeadThatIsPutBackThoughAnOldRecordLandsLate` is marked as expected to fail. Conditional puts of the record are left to try.
-If the records are put back or destroyed with the head, no fix is possible: the bucket is then just as it would be had the others died at that head, and a node that is cut off must go on from that.
+**What is left.** If the records are put back or destroyed with the head, no fix is possible: the bucket is then just as it would be had the others died at that head, and a node that is cut off must go on from that.
 [The guide](../docs/recovery.md#what-cannot-be-noticed) lists these cases.
-If the first copy of a bid lands on a head that was put back, nothing wrong is confirmed, but the others stay halted until a recovery.
 
 **The second fix, attacked.** Two things broke: [T1](bug-T1-two-winners-of-one-epoch.md), which was older, and [T2](bug-T2-two-puts-outlast-a-renewal.md). Otherwise the simulation, run with and without the fix, found no lost write or stale read.
 It tried one node and three, with and without voters, puts of 2, 3 and 5 s, leases of 1 to 15 s, a kill, an outage just after a win, and a clean stop. It measured these further costs:
@@ -56,12 +53,50 @@ It tried one node and three, with and without voters, puts of 2, 3 and 5 s, leas
 
 The raised limits were read again. Each grew by the new requests at their slowest, and by no more. The worst gap went from 3.9 to 7.9 s with a slow bucket, and from 4.35 to 4.82 s with two voters.
 
-**Still open.** Two more stories in `test/sim/rollback_test.go` are marked as expected to fail. In `TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead`
-the winner gives up on the old leader's record after 3 s, and a confirmed write is lost. `TestNodesGoOnWhenTheNewestHeadIsBackThoughABidLandedOnTheOlderOne` shows the halt.
-No fix was tried for either. Writing them showed [R8](bug-R8-a-record-hides-another.md) and [R9](bug-R9-no-quorum-and-a-slow-bucket.md).
+**Three more stories** showed a record that hung and landed on a newer one, a record that could not be read, and nodes that stayed halted. The third fix, below, is for those.
+Writing them showed [R8](bug-R8-a-record-hides-another.md) and [R9](bug-R9-no-quorum-and-a-slow-bucket.md).
 
 **The last check** saw a leader that was cut off put the head once more, on the one that had been put back, 0.2 s before it halted (seed 270404). It confirmed nothing, and all served once the newest head was back.
 That breaks the letter of promise 45, and no fix is possible: a put that is on its way lands if the head that it expects is there. `TestALeaderThatWasCutOffPutsNothingOnAHeadThatIsPutBack` is marked as expected to fail.
 
 It also ran seed 31007 again, and **that failed**: a rival's ordinary bid was on its way, landed on the older head, and all three nodes stayed halted once the newest was back. Nothing wrong was confirmed.
-The earlier pass of that seed was luck. This part of R1 is open. Left to try: a mark that says that its head was never announced, so that it halts nobody once the other branch is back.
+The earlier pass of that seed was luck.
+
+## The third fix
+
+Each part has a story in `test/sim/rollback_test.go` or `branches_test.go` that failed without it, and a planted mistake. No format changed, and no round trip was added to a write or an ordinary failover.
+
+| how it showed | fix | story |
+|---|---|---|
+| An old put of the leader's record landed on the one that told of a write, which was lost. | Records are put over the ETag that was known when they were made (`Archive.ReplaceNode`). | `…ThoughAnOldRecordLandsLate` |
+| A winner gave up on a record after 3 s, or after an hour of waiting, and a write was lost. | It waits. A record is stale only if the head shows an hour of service since it was written (`ReadNodesBeyond`). | `…CannotBeRead`, `…CannotBeReadForHours` |
+| A winner read the records before its own had landed. Meanwhile a rival served on an older head, the winner's head was put back over that, and it served too. | An announcement reads the records after the put, beside the head. | `TestAWinnerWhoseRecordIsSlow…` |
+| A loser's bid landed on the older head, and only a recovery ended the halt. | A branch of which no record tells has confirmed nothing. So the halt ends when the first branch's leader is in the head again, and the records pass. | `…ThoughABidLandedOnTheOlderOne`, `…ThoughALosersBidLandedOnTheOlderOne`, and `TestNodesStayHalted…` for the other side |
+| A bidder that was cut off led at once, and its record halted the others for good. | A bid that no quorum backs waits for the records, however quick it was. | `…ThoughACutOffBidderHeardOfItsWin` |
+| A leader that had read of its successor in the records still put the head. | Nobody puts the head while a record tells of a later one. | `TestALeaderThatHasReadOfItsSuccessor…` |
+
+**Its cost.**
+
+- A recent record that the bucket refuses, while it serves other objects, stops a takeover until it is readable or deleted. It used to delay it by 3 s. The log names it. Damaged records are passed over as before.
+  A new process cannot replace a record of its own name that it cannot read.
+- A put of a record that follows one whose answer was lost takes a read and a second put. Of two that overlap one is sent again, so a bidder begins none while its bid is young.
+- An announcement reads the records at the same time as the head, unless the leader serves and has heard a quorum within 500 ms. To read them then too broke the limit of the story with slow links to all followers. A bid that no quorum backs takes one read more.
+
+**What we did not take.** Announcements as objects with the mark in their names would need neither conditions nor reads of single records. But each write without voters would leave one to delete,
+and in a bucket that keeps versions those deletions slow the very listing that a takeover waits for.
+
+**Stories that changed.** The two in which a late put overwrites a record now have it ignore its condition, as another process of that name would. In T1's the records are deleted, or the second winner would no longer lead.
+The candidate that was cut off is now also required to put no head.
+
+**Still open: a second winner that somebody has gone by.** If the bidder still had a quorum's word, or another node read its head before any record told of the first, then both branches are in records, saved logs and disks.
+Nothing wrong is confirmed, and it takes a recovery: `TestNodesGoOnWhenTheNewestHeadIsBackThoughASecondWinnerHasLed`. We worked through a mark that says that its head was never announced, and did not build it.
+A record is written *before* the announcement, so one that lacks the news proves nothing: only a winner that lives can disown its win. And its followers hold an opening entry with the other branch's epoch,
+which could outrank a confirmed write in a later takeover unless each of them drops it. That risks lost data to save a recovery.
+
+**Still open: a put on the older head.** We checked the argument above, and it holds. The leader of seed 270404 had read the records just before it put, and the successor's had not landed. The bucket was then exactly
+as if the successor's bid had never landed, and in that case the leader must go on. No read closes the time between itself and the put's landing, and the put's condition cannot tell a head from its copy.
+A leader that has been cut off for a second already reads before it puts. In a rerun of seed 31007 one put *after* it had been sent the successor's record, which led to the table's last row.
+
+**Suspected, from reading.** A second winner that leads at once, within 500 ms of a quorum's word, has an opening entry in the first winner's epoch. If it inherited a longer tail, dies, and a third bid follows
+before any voter of the first has read the head, that log could outrank the first's unflushed writes. And a leader that has heard a quorum within 500 ms would miss a rival
+that won and announced itself on an older head in that time, if its own head were put back again during one read.

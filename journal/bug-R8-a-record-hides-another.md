@@ -12,5 +12,10 @@ into its record as the epoch begins. If its name sorts before the old leader's, 
 
 **Cost.** None.
 
-**Attacked** by reading, which found no false halt, and one suspicion that has not been run. If that winner dies first, a second bid has a higher counter, and a voter's record of it would hide the mark again.
-That probably takes five voters. Left to try: keeping a mark that the head fails, whatever its counter.
+**Attacked** by reading, which found no false halt, and one suspicion: that a second bid hides the mark again. Two stories showed it, each with a lost write.
+
+- The first winner dies, the second bid has a higher counter, and a voter's record of it displaced the mark (`TestNobodyTakesOverFromAHeadThatIsPutBackThoughASecondBidFollowsTheFirst`).
+- If the lost put only changed the voters, the second bid *passed* its mark: counter and epoch were higher, and the tip was the same (`…ByAChangeOfVotersThoughASecondBidFollows`).
+
+**Second fix.** A node keeps the newest mark of each leader, for as long as its own head fails it (`head.Marks`). And a bid raises both counter and epoch, so their difference counts the leaders' own puts:
+a head with fewer of those than a mark fails it. Each has a planted mistake. It costs nothing.

@@ -3,6 +3,7 @@ package head
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -58,6 +59,8 @@ func (k Mark) Check(h *Head) error {
 		return nil // a recovery may give up anything that came before it
 	}
 	older := h.Counter < k.Counter || h.Epoch < k.Epoch || h.Tip.Index < k.Tip.Index
+	// A bid raises both the counter and the epoch. So no number of bids makes up for a leader's put that was lost.
+	older = older || k.Counter != 0 && h.Counter+uint64(k.Epoch) < k.Counter+uint64(h.Epoch)
 	different := h.Counter == k.Counter && h.Mark() != k || h.Tip.Index == k.Tip.Index && k.Tip.Index > 0 && h.Tip != k.Tip
 	if older || different || k.rivals(h) {
 		return fmt.Errorf("%w: it has epoch %d and reaches revision %d, but a later head had epoch %d and reached revision %d",
@@ -80,6 +83,37 @@ func (k Mark) SameLeader(h *Head) bool {
 // rivals reports whether h gives the marked epoch to another holder.
 func (k Mark) rivals(h *Head) bool {
 	return k.Counter != 0 && h.Epoch == k.Epoch && h.Holder != k.Holder
+}
+
+// Marks are the newest known of each leader's heads. The highest alone would not do: after a rollback
+// it may be of the second branch, and hide the first. Methods return new Marks and leave the old intact.
+type Marks []Mark
+
+// With returns ks and k.
+func (ks Marks) With(k Mark) Marks {
+	i := slices.IndexFunc(ks, func(old Mark) bool { return old.Epoch == k.Epoch && old.Holder == k.Holder })
+	switch {
+	case i < 0:
+		return append(slices.Clip(ks), k)
+	case ks[i].Counter < k.Counter:
+		return slices.Replace(slices.Clone(ks), i, i+1, k)
+	}
+	return ks
+}
+
+// Beyond returns those that h fails.
+func (ks Marks) Beyond(h *Head) Marks {
+	return slices.DeleteFunc(slices.Clone(ks), func(k Mark) bool { return k.Check(h) == nil })
+}
+
+// Check returns the Loss of the first mark that h fails.
+func (ks Marks) Check(h *Head) error {
+	for _, k := range ks {
+		if err := k.Check(h); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Encode returns the mark's stored form.

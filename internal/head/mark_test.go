@@ -22,6 +22,7 @@ func TestAMarkAdmitsOnlyItsHeadAndLaterOnes(t *testing.T) {
 		"another cluster's":    {change: func(h *Head) { h.Cluster, h.Counter = 8, 99 }, want: Replaced},
 		"the one before":       {change: func(h *Head) { h.Counter-- }, want: RolledBack},
 		"an older one, led on": {change: func(h *Head) { h.Counter, h.Epoch, h.Tip.Index = 12, 4, 15 }, want: RolledBack, forked: true},
+		"an older one, bid on": {change: func(h *Head) { h.Counter, h.Epoch = 11, 5 }, want: RolledBack, forked: true},
 		"a rival's":            {change: func(h *Head) { h.Counter, h.Holder, h.Tip.Index = 50, Member{"b", 2}, 90 }, want: RolledBack, forked: true},
 	} {
 		h := marked

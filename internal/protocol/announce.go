@@ -9,7 +9,7 @@ import (
 
 // If a head is put back, a node that was cut off can learn of the later ones only from the
 // records. So nothing is confirmed on a head's word until its holder has announced it: has put
-// a record that tells of it, and has afterwards found it still in place. A rival does the
+// a record that tells of it, and has afterwards found it in place and unopposed. A rival does the
 // reverse, for it puts the head and then reads the records. One of the two sees the other.
 
 // An announcement is the state of that for one head.
@@ -18,18 +18,41 @@ type announcement struct {
 	checkAt   Instant // not before
 }
 
-// announce reports whether the head with that counter is announced, and sees to the read.
+// announce reports whether the head with that counter is announced, and sees to the reads.
+// A head that is in place may have been away while the record was put, and a rival may have
+// served meanwhile. So the records are read beside it, unless this leader has served and is still backed.
 func (l *leader) announce(a *announcement, counter uint64) bool {
-	if !a.announced && l.told.Counter >= counter && l.now >= a.checkAt {
-		a.checkAt = l.now + l.Patience
-		l.readCheckedHead(false, func(v head.Version, usable bool) {
-			if a.checkAt = l.now + l.Heartbeat; usable {
-				l.learnHead(v) // which deposes this leader, unless the head is its own
-				a.announced = true
-			}
+	if a.announced || l.told.Counter < counter || l.now < a.checkAt {
+		return a.announced
+	}
+	a.checkAt = l.now + l.Patience
+	var (
+		inPlace *head.Head
+		listed  bool
+		answers int
+	)
+	answered := func() {
+		if answers++; answers == 2 {
+			a.checkAt = l.now + l.Heartbeat
+			a.announced = a.announced || listed && inPlace != nil && l.othersSaw.Check(inPlace) == nil
+		}
+	}
+	if listed = l.serving() && l.backed(); listed {
+		answered()
+	} else {
+		l.learnNodes(func(err error) {
+			listed = err == nil
+			answered()
 		})
 	}
-	return a.announced
+	l.readCheckedHead(false, func(v head.Version, usable bool) {
+		if usable {
+			l.learnHead(v) // which deposes this leader, unless the head is its own
+			inPlace = &v.Head
+		}
+		answered()
+	})
+	return false
 }
 
 // A win is the head that began a leader's epoch. It commits nothing until that is announced.
@@ -39,6 +62,7 @@ type win struct {
 	counter uint64
 	listed  bool
 	listAt  Instant // not before
+	warnAt  Instant
 }
 
 func (l *leader) announceWin() {
@@ -48,8 +72,12 @@ func (l *leader) announceWin() {
 	} else if l.now >= w.listAt {
 		w.listAt = l.now + l.Patience
 		l.learnNodes(func(err error) {
-			// One record that stays unreadable must not stop every takeover.
-			w.listed, w.listAt = w.listed || err == nil || l.now >= l.since+l.Patience, l.now+l.Heartbeat
+			w.listed, w.listAt = w.listed || err == nil, l.now+max(l.Heartbeat, min((l.now-l.since)/16, l.Patience))
+			if !w.listed && l.now >= max(w.warnAt, l.since+l.Patience) {
+				w.warnAt = l.now + l.Lease
+				l.logger.Error("cannot serve before the nodes' records are read. If the bucket will never return one, "+
+					"and no older head has been put back, delete that record", "error", err)
+			}
 		})
 	}
 }

@@ -21,10 +21,10 @@ import (
 // A halt lasts while the bucket lacks the newest head.
 type halt struct {
 	loss  error
-	since Instant
-	// forked says that some node has gone on from an older head. After that a later
-	// head proves nothing, and only a recovery ends the halt.
-	forked bool
+	since Instant // only a later read ends it
+	// forked are the marks by which some node was first seen to have gone on from an older head.
+	// After that a later head may be of either branch, unless it is by the leader of one of these.
+	forked head.Marks
 	saved  bool
 	saving bool
 	saveAt Instant // not before
@@ -41,7 +41,10 @@ func (m *Machine) Halted() error {
 
 // Others returns the name of every other node that may hold confirmed writes, as far as this one knows.
 func (m *Machine) Others() []string {
-	names := []string{m.head.Holder.Name, m.othersSaw.Holder.Name}
+	names := []string{m.head.Holder.Name}
+	for _, k := range m.othersSaw {
+		names = append(names, k.Holder.Name)
+	}
 	for _, v := range m.head.Voters {
 		names = append(names, v.Name)
 	}
@@ -54,10 +57,13 @@ func (m *Machine) Others() []string {
 
 // Flushed returns the tip of the newest head that this node knows of. All up to it was confirmed.
 func (m *Machine) Flushed() entry.Position {
-	if m.othersSaw.Tip.Compare(m.head.Tip) > 0 {
-		return m.othersSaw.Tip
+	tip := m.head.Tip
+	for _, k := range m.othersSaw {
+		if k.Tip.Compare(tip) > 0 {
+			tip = k.Tip
+		}
 	}
-	return m.head.Tip
+	return tip
 }
 
 // readCheckedHead reads the head, and says whether it may be used.
@@ -71,7 +77,7 @@ func (m *Machine) readCheckedHead(withRecords bool, done func(v head.Version, us
 			done(head.Version{}, false)
 			return
 		}
-		usable := m.expectHead()
+		usable := m.expectHead(withRecords)
 		m.env.ReadHead(func(v head.Version, err error) { done(v, usable(v, err)) })
 	}
 	if withRecords {
@@ -84,30 +90,35 @@ func (m *Machine) readCheckedHead(withRecords bool, done func(v head.Version, us
 // expectHead must be called as a read of the head is sent. The function that it
 // returns takes the answer, halts or resumes this process, and reports whether the
 // answer is a head that may be used.
-func (m *Machine) expectHead() func(head.Version, error) bool {
-	sent, marks := m.now, [...]head.Mark{m.head.Mark(), m.othersSaw, m.told}
+func (m *Machine) expectHead(afterRecords bool) func(head.Version, error) bool {
+	sent, marks := m.now, append(head.Marks{m.head.Mark(), m.told}, m.othersSaw...)
 	return func(v head.Version, err error) bool {
 		if err != nil {
 			if head.IsLoss(err) {
-				m.noteLoss(err, false)
+				m.noteLoss(err, nil)
 			}
 			return false
 		}
-		for _, k := range marks {
-			if loss := k.Check(&v.Head); loss != nil {
-				m.noteLoss(loss, k.Forked(&v.Head))
-				return false
-			}
+		if loss := marks.Check(&v.Head); loss != nil {
+			m.noteLoss(loss, slices.DeleteFunc(marks.Beyond(&v.Head), func(k head.Mark) bool { return !k.Forked(&v.Head) }))
+			return false
 		}
-		if h := m.halt; h != nil && sent > h.since && (!h.forked || v.Recovered > m.head.Recovered) {
-			m.logger.Info("the bucket has a good head again", "epoch", v.Epoch, "tip", v.Tip)
-			m.halt = nil
+		if h := m.halt; h != nil && sent > h.since {
+			switch {
+			case len(h.forked) == 0 || v.Recovered > m.head.Recovered:
+				m.logger.Info("the bucket has a good head again", "epoch", v.Epoch, "tip", v.Tip)
+				m.halt = nil
+			case afterRecords && slices.ContainsFunc(h.forked, func(k head.Mark) bool { return k.SameLeader(&v.Head) }):
+				// The first branch is back. The second has confirmed nothing, or a record would
+				// tell of it. The halt lasts a little longer, so that the others see this head too.
+				h.forked, h.since = nil, m.now+m.Patience
+			}
 		}
 		return m.halt == nil
 	}
 }
 
-func (m *Machine) noteLoss(loss error, forked bool) {
+func (m *Machine) noteLoss(loss error, forked head.Marks) {
 	if m.halt == nil {
 		if m.leader != nil {
 			m.leader.stepDown(loss.Error())
@@ -118,7 +129,9 @@ func (m *Machine) noteLoss(loss error, forked bool) {
 		// The record tells of the newest head, and so stops nodes that know no better.
 		m.record.Serial++
 	}
-	m.halt.loss, m.halt.forked = loss, m.halt.forked || forked
+	if m.halt.loss = loss; len(m.halt.forked) == 0 {
+		m.halt.forked = forked
+	}
 }
 
 // settleHalted is all that a halted process does.

@@ -51,7 +51,7 @@ type Env interface {
 	ReadHead(done func(head.Version, error))
 	PutHead(h head.Head, over string, done func(etag string, err error))
 	PutChunk(epoch entry.Epoch, after entry.Position, records []entry.Record, done func(head.Chunk, error)) (cancel func())
-	PutNode(n head.Node, done func(error))
+	PutNode(n head.Node, done func(error))                   // never lands on top of a later call's
 	ReadNodes(known []string, done func([]head.Node, error)) // some, even with an error
 
 	// InlineChunk makes a chunk for the head to carry, at once and without I/O.

@@ -31,7 +31,7 @@ func (m *Machine) load() {
 		m.app.Show(r.reached)
 	}
 	r.loading = true
-	usable := m.expectHead()
+	usable := m.expectHead(false)
 	m.app.Load(func(v head.Version, adopt func() entry.Position, err error) {
 		r.loading = false
 		if err != nil {

@@ -27,9 +27,13 @@ type storage struct {
 	headLost  bool          // a story has deleted it, or put an older one back
 	forked    bool          // a story has led to two branches of the head, which only a recovery mends
 	strayAt   time.Duration // when the last put that is late or hung will be over
+
+	bucketSkew time.Duration // of the clock that dates its objects
 }
 
-func (w *world) openStorage() { w.objects = memory.New(w.wall) }
+func (w *world) openStorage() {
+	w.objects = memory.New(func() time.Time { return w.wall().Add(w.bucketSkew) })
+}
 
 // auditor reads the bucket in no time, and with nothing cached.
 func (w *world) auditor() *archive.Archive {
@@ -173,6 +177,9 @@ func (r remote) Put(ctx context.Context, name string, data []byte, cond bucket.C
 		return "", err
 	}
 	if n := r.p.node; n.delayed.prefix != "" && strings.HasPrefix(name, n.delayed.prefix) && bucket.CheckGuard(ctx) == nil {
+		if n.delayedBlindly {
+			cond = bucket.Condition{}
+		}
 		r.p.w.after(n.delayed.by, func() { _, _ = r.p.landPut(name, data, cond) })
 		n.delayed.prefix = ""
 		return "", errors.Join(errUnavailable, r.p.sleep(ctx, requestTimeout))

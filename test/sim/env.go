@@ -95,13 +95,15 @@ func (p *process) UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func
 }
 
 func (p *process) PutNode(n head.Node, done func(error)) {
-	ask(p, func(_ any, err error) { done(err) }, func() (any, error) { return nil, p.archive.PutNode(p.ctx, n) })
+	attempt := p.archive.ReplaceNode(n)
+	ask(p, func(_ any, err error) { done(err) }, func() (any, error) { return nil, attempt(p.ctx) })
 }
 
 func (p *process) ReadNodes(known []string, done func([]head.Node, error)) {
+	h := p.head
 	ask(p, done, func() ([]head.Node, error) {
 		p.w.running.parallel = len(known) + 1
-		return p.archive.ReadNodes(p.ctx, p.head.Cluster, known)
+		return p.archive.ReadNodesBeyond(p.ctx, &h, known)
 	})
 }
 

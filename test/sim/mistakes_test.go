@@ -194,7 +194,9 @@ var mistakes = []mistake{
 	{name: "a bid is repeated without a look at the records", story: "TestACandidateThatWasCutOffConfirmsNothing", edits: []edit{
 		{"protocol/witness.go", "m.put != nil && m.putOverdue()", "false && m.putOverdue()"}}},
 	{name: "a winner serves before its record has landed", story: "TestALeaderThatWasCutOffAnswersNoStaleReadThough", edits: []edit{
-		{"protocol/announce.go", "!a.announced && l.told.Counter >= counter", "!a.announced"}}},
+		{"protocol/announce.go", " || l.told.Counter < counter", ""}}},
+	{name: "a winner reads the records only before its own has landed", story: "TestAWinnerWhoseRecordIsSlow", edits: []edit{
+		{"protocol/announce.go", "listed = l.serving() && l.backed()", "listed = true"}}},
 	{name: "a winner does not read the head after its record", story: "TestASuccessorWhoseRecordLandsAfterARollback", edits: []edit{
 		{"protocol/lead.go", "!l.win.announced {", "l.told.Epoch != l.epoch {"}}},
 	{name: "a winner that cannot put its record leads on", story: "TestAWinnerThatCannotPutItsRecord", edits: []edit{
@@ -216,7 +218,28 @@ var mistakes = []mistake{
 	{name: "a winner does not read the records", story: "TestNobodyTakesOverFromAHeadThatIsPutBackBefore", edits: []edit{
 		{"protocol/lead.go", "l.win.counter = m.head.Counter", "l.win.counter, l.win.listed = m.head.Counter, true"}}},
 	{name: "a record of the same counter hides one that tells of a rollback", story: "TestNobodyTakesOverFromAHeadThatIsPutBackByOnePut", edits: []edit{
-		{"protocol/directory.go", "&& n.Seen.Check(&m.head.Head) != nil", "&& false"}}},
+		{"head/mark.go", "return old.Epoch == k.Epoch && old.Holder == k.Holder", "return true"},
+		{"protocol/directory.go", ".Beyond(&m.head.Head)", ""}}},
+	{name: "a record of a higher counter hides one that tells of a rollback", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughASecondBid", edits: []edit{
+		{"head/mark.go", "return old.Epoch == k.Epoch && old.Holder == k.Holder", "return true"},
+		{"protocol/directory.go", ".Beyond(&m.head.Head)", ""}}},
+	{name: "two bids make up for a change of voters that was lost", story: "TestNobodyTakesOverFromAHeadThatIsPutBackByAChangeOfVoters", edits: []edit{
+		{"head/mark.go", "older || k.Counter != 0 && ", "older || false && "}}},
+	{name: "the head is put though a record tells of a later one", story: "TestALeaderThatHasReadOfItsSuccessor", edits: []edit{
+		{"protocol/lease.go", "may = may && m.othersSaw.Check(&m.head.Head) == nil", ""}}},
+	{name: "a record is put without a condition", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughAnOldRecord", edits: []edit{
+		{"archive/archive.go", `bucket.Condition{Absent: over == "", ETag: over.(string)}`, "bucket.Condition{}"}}},
+	{name: "a winner makes do with the records that it can read", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead$", edits: []edit{
+		{"protocol/announce.go", "w.listed || err == nil,", "w.listed || err == nil || l.now >= l.since+l.Patience,"}}},
+	{name: "waiting makes a record stale", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeReadForHours", edits: []edit{
+		{"archive/archive.go", " && dispensable(o.Modified)", ""}}},
+	{name: "a bidder that is cut off leads at once", story: "TestNodesGoOnWhenTheNewestHeadIsBackThoughACutOffBidder", edits: []edit{
+		{"protocol/witness.go", "len(m.head.Voters) == m.head.Quorum && ", ""}}},
+	{name: "only a recovery ends a halt after a second bid", story: "TestNodesGoOnWhenTheNewestHeadIsBackThoughALosersBid", edits: []edit{
+		{"protocol/halt.go", "case afterRecords && ", "case false && "}}},
+	{name: "a halt after a second bid ends without a read of the records", story: "TestNodesStayHaltedWhenTheFirstBranchIsBack", edits: []edit{
+		{"protocol/halt.go", "case afterRecords && ", "case "},
+		{"protocol/lease.go", "m.halt != nil && len(m.halt.forked) > 0", "false"}}},
 	{name: "a head is known by one ETag for good", story: "TestWritesGoOnWhenTheHeadIsStoredAgain", edits: []edit{
 		{"protocol/lease.go", "m.learnETag(v)", ""}}},
 	{name: "a record takes back what it has told", story: "TestTheBucketShowsTheLossForWhichTheNodesHaveHalted", edits: []edit{

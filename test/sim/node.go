@@ -47,6 +47,8 @@ type node struct {
 	weather weather // between it and the bucket
 	delayed delayedPut
 	record  head.Member // that the bucket has for it
+	// delayedBlindly has the delayed put land whatever its condition, as another process's of the same name would.
+	delayedBlindly bool
 }
 
 func newNode(w *world, index int) *node {

@@ -96,7 +96,11 @@ func TestACandidateThatWasCutOffConfirmsNothingOnAHeadThatIsPutBack(t *testing.T
 		away.weather.refusesPuts, away.weather.refusesReads = true, true
 		heal := w.isolate(away)
 		w.runFor(2 * w.config.Lease)
-		w.putBackBehind(away, away.process.head, second, heal)
+		last := away.process.head
+		w.putBackBehind(away, last, second, func() {
+			w.expect(w.head.Counter == last.Counter, "it has put no head")
+			heal()
+		})
 	})
 }
 
@@ -215,9 +219,8 @@ func TestNobodyTakesOverFromAHeadThatIsPutBackJustAfterItsLeaderDied(t *testing.
 	})
 }
 
-// Records are put without a condition, so one that hung can land on top of the one that told of the write.
+// A put that hung must not land on top of the one that told of the write.
 func TestNobodyTakesOverFromAHeadThatIsPutBackThoughAnOldRecordLandsLate(t *testing.T) {
-	known.Bug(t, "R1", "stale read|two histories")
 	tell(t, rollbackPlan(1), func(w *world) {
 		leader := w.holder()
 		w.idle = true
@@ -252,9 +255,7 @@ func (w *world) dieAfterWritesAlone(writes int, then weather) {
 	w.runFor(2 * w.config.Lease)
 }
 
-// After three seconds a winner makes do with the records that it can read.
 func TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead(t *testing.T) {
-	known.Bug(t, "R1", "stale read|two histories")
 	tell(t, rollbackPlan(3), func(w *world) {
 		w.dieAfterWritesAlone(2, weather{cannotGet: archive.NodeName(w.head.Cluster, w.holder().name)})
 	})
@@ -275,9 +276,8 @@ func TestNobodyTakesOverFromAHeadThatIsPutBackByOnePutThoughItsLeaderIsLastByNam
 	})
 }
 
-// The bidder takes its win at once, so its record tells of a second branch.
+// The others see a second winner of their epoch, and halt. No record tells of it, so it has confirmed nothing.
 func TestNodesGoOnWhenTheNewestHeadIsBackThoughABidLandedOnTheOlderOne(t *testing.T) {
-	known.Bug(t, "R1", "not so: the others go on from the newest head")
 	tell(t, rollbackPlan(3), func(w *world) {
 		old := w.holder()
 		w.idle = true
@@ -393,6 +393,15 @@ func TestAFollowerDoesNotMixUpTwoWinnersOfOneEpoch(t *testing.T) {
 		first.cutFromBucket()
 		w.replaceHead(last)
 		w.forked = true
+		// It leads only if it finds nothing in the records, and is then kept from confirming by the bucket.
+		for _, n := range rest {
+			n.weather.losesRecord = true
+		}
+		w.finely("the bid has landed", func() bool { return w.holder() == late })
+		for _, n := range rest {
+			w.expect(w.objects.Delete(context.Background(), archive.NodeName(last.Cluster, n.name)) == nil, "the records can be deleted")
+		}
+		late.weather = weather{refusesPuts: true}
 		w.until("the learner follows the second winner", func() bool { return learner.process.replica.Route().Leader == late.name })
 		heal()
 		w.runFor(3 * second)

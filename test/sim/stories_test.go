@@ -282,7 +282,7 @@ func TestARecordOverwrittenByALatePutIsRepaired(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		n := w.follower()
 		n.kill()
-		n.delayed = delayedPut{"nodes/", 2 * second}
+		n.delayed, n.delayedBlindly = delayedPut{"nodes/", 2 * second}, true
 		n.start()
 		w.runFor(second)
 		n.kill()
@@ -310,7 +310,7 @@ func overwriteRecordLate(t *testing.T, nodes int, late time.Duration) {
 		n.kill()
 		// As when a second process is given the name, well between two of the
 		// first one's refreshes: they come after about 100 and 160 seconds.
-		n.delayed = delayedPut{"nodes/", late}
+		n.delayed, n.delayedBlindly = delayedPut{"nodes/", late}, true
 		n.start()
 		w.runFor(second)
 		n.kill()
