@@ -89,13 +89,15 @@ func TestAPausedLeaderDoesNotGoOnFromTheHeadThatItLastKnew(t *testing.T) {
 // The leader's record has told of a head that it had yet to go by. If the nodes halt for that head, and the
 // bucket then has no trace of it, `cairn recover` finds nothing to mend.
 func TestTheBucketShowsTheLossForWhichTheNodesHaveHalted(t *testing.T) {
-	tell(t, usualPlan(1, 1), func(w *world) {
+	tell(t, usualPlan(3, 3), func(w *world) {
 		ctx, n := context.Background(), w.holder()
-		for told := uint64(0); told <= n.process.head.Counter; {
-			w.runFor(ms)
-			record, _ := w.auditor().ReadNode(ctx, w.head.Cluster, n.name)
-			told = record.Seen.Counter
+		for _, other := range w.others(n) {
+			other.kill() // without a quorum, a head is announced before it is taken in
 		}
+		w.finely("its record is ahead of it", func() bool {
+			record, _ := w.auditor().ReadNode(ctx, w.head.Cluster, n.name)
+			return record.Seen.Counter > n.process.head.Counter
+		})
 		n.process.pause()
 		w.runFor(w.config.Lease)
 		newest := w.head
@@ -105,6 +107,9 @@ func TestTheBucketShowsTheLossForWhichTheNodesHaveHalted(t *testing.T) {
 		_, err := w.auditor().CheckedHead(ctx)
 		w.expect(n.process.replica.Halted() != nil && errors.Is(err, head.RolledBack), "it has halted, and the bucket shows why")
 		w.replaceHead(newest)
+		for _, other := range w.others(n) {
+			other.start()
+		}
 	})
 }
 
