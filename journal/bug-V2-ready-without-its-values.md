@@ -20,5 +20,16 @@ A value that is lost for good keeps the nodes that lack it unready until its key
 **Attacked.** Six parts of the fix were taken out in turn, and the tests noticed two. `/readyz` could have ignored the list, a member kept none, or a failed refill counted as warm.
 `TestANodeIsNotReadyWhileItLacksAValue`, `TestAMemberThatHasRestoredDoubtsItsValues` and one more check now fail for those three. No test notices if a node without room reads its values again at a later marking.
 
-**Still open.** A node whose cache was full at its last refill does not read the values that it drops later. It stays ready though the bucket has lost one.
-`TestANodeWithAFullCacheLacksALaterValueThatItNeitherKeptNorRead` is marked as expected to fail. No fix was tried.
+**Later values.** A node whose cache was full at its last refill did not read the values that it dropped later, nor any twice. It stayed ready though the bucket had lost one.
+It now remembers which values it has read, and when. A marking follows within 10 s once a value that the cache refused may have left memory, and each missing value that is not on the list is read.
+Each is read again after an hour, 256 MiB at a marking. A read by a client that meets a loss takes the value off the list.
+To be unready until such a value has been read would keep a busy node unready for ever, so it is in doubt only once a read has failed.
+
+These failed before: `TestANodeWithAFullCacheLacksALaterValueThatItNeitherKeptNorRead`, `TestANodeWithAFullCacheReadsAValueThatLeavesItsMemoryLater` and
+`TestANodeWithAFullCacheLacksAValueThatWasLostAfterItReadIt`. `TestABusyNodeWithAFullCacheStaysReadyAndReadsEachNewValue` guards the other side.
+
+Only a node with a full cache pays. It downloads what it drops, and all that it lacks once an hour, and keeps a map entry for each such value. If it is written to or has reads to repeat, it is not ready while the bucket fails those reads.
+
+**Still open.** A read shows that the value was sound then. A loss just after it is not known until the next, which `TestANodeWithAFullCacheLacksAValueSoonAfterTheBucketHasLostIt` shows.
+No interval closes that, and a shorter one costs more: at 40 GB an hour is already 11 MB/s. The one design without it is that a node which does not hold every value is never ready.
+That was turned down. Disks that are too small would then stop every rolling upgrade, and take every node out of a Kubernetes service, with nothing lost at all.

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -15,8 +18,20 @@ import (
 // If the bucket's copy of a value is damaged, the nodes' caches have the last ones. So the next
 // node may go only once this one has every live value, or has read those that it has no room for.
 // Each such read of a damaged object also tells the leader, who mends it.
+//
+// A busy node with a full cache always has values that it has yet to read, and would never be
+// ready. So once it is full, a value is in doubt only after an attempt to read it has failed.
 
-// An audit keeps track of that. Only tendValues changes it.
+const (
+	// auditInterval is the pause between markings that only the audit needs.
+	auditInterval = 10 * time.Second
+	// A read shows only that the value was sound then. After rereadAge it is repeated, for
+	// rereadBytesMax of values at each marking.
+	rereadAge      = time.Hour
+	rereadBytesMax = 256 << 20
+)
+
+// An audit keeps track of that. Only tendValues changes it, but for refused and read.
 type audit struct {
 	skips atomic.Int64 // how often History has skipped ahead. It changes under History.mu
 	// passed is skips as of the last marking, if no value is in doubt, and otherwise 0.
@@ -26,6 +41,44 @@ type audit struct {
 	marked  int64 // skips as of the last marking
 	full    bool  // the last refill ran out of room, and every marking will find values missing
 	doubted []*entry.KeyValue
+
+	refused   atomic.Bool // since the last marking began, the cache had no room for a recent record's value
+	inMemory  int64       // the first revision in memory as it began
+	began     time.Time   // of the History
+	settledAt time.Time
+	rereadAt  time.Time // when the oldest read is to be repeated, or zero
+
+	mu sync.Mutex // guards read
+	// read has the live values that the cache lacks and that were sound in the bucket, and how long after began.
+	read map[*entry.KeyValue]time.Duration
+}
+
+// auditDue reports whether a value may have left memory unread, or a read is to be repeated.
+func (h *History) auditDue() bool {
+	a := &h.audit
+	if !h.options.Audit || time.Since(a.settledAt) < auditInterval {
+		return false
+	}
+	_, inMemory := h.bounds()
+	return a.refused.Load() && inMemory != a.inMemory || !a.rereadAt.IsZero() && time.Now().After(a.rereadAt)
+}
+
+// cacheRecent puts a recent record's value into the cache. Without room, it must be read once the record has gone.
+func (h *History) cacheRecent(id entry.ValueID, value []byte) {
+	if !h.options.Values.Put(id, value) {
+		h.audit.refused.Store(true)
+	}
+}
+
+// noteLoss takes back an earlier read of a live value that the bucket has now failed to give.
+func (h *History) noteLoss(kv *entry.KeyValue) {
+	a := &h.audit
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if _, wasRead := a.read[kv]; wasRead {
+		delete(a.read, kv)
+		h.refillDue.Store(true)
+	}
 }
 
 // lacking reports whether some live value may be neither here nor sound in the bucket.
@@ -37,25 +90,38 @@ func (h *History) doubt(missing []*entry.KeyValue, skips int64) {
 	if h.options.Audit && (!a.full || skips != a.marked) {
 		a.doubted = slices.Clone(missing)
 	}
+	if skips != a.marked { // the new state shares nothing with the old
+		a.mu.Lock()
+		clear(a.read)
+		a.mu.Unlock()
+	}
 	a.marked = skips
 	h.clearDoubts()
 }
 
-// settleDoubts follows the refill after a marking, which ended with err, and returns that or a worse error.
-func (h *History) settleDoubts(ctx context.Context, err error) error {
+// settleDoubts follows the refill of missing, which ended with err, and returns that or a worse error.
+func (h *History) settleDoubts(ctx context.Context, missing []*entry.KeyValue, err error) error {
 	a := &h.audit
-	h.clearDoubts()
+	if !h.options.Audit {
+		return err
+	}
 	if err == nil || err == errCacheFull {
 		a.full = err != nil
 	}
-	if err == errCacheFull && len(a.doubted) > 0 {
-		unread := slices.Clone(a.doubted)
-		if failure := h.readValues(ctx, a.doubted, func(i int, _ []byte) { unread[i] = nil }); failure != nil {
+	unread := h.unread(missing)
+	if err == errCacheFull && len(unread) > 0 {
+		wanted := slices.Clone(unread)
+		if failure := h.readValues(ctx, wanted, func(i int, _ []byte) {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			a.read[wanted[i]], unread[i] = time.Since(a.began), nil
+		}); failure != nil {
 			err = failure
 		}
-		a.doubted = unread
-		h.clearDoubts()
 	}
+	a.doubted = unread
+	h.clearDoubts()
+	a.schedule()
 	a.unreadable.Store(int64(len(a.doubted)))
 	if len(a.doubted) > 0 && isLoss(err) {
 		return fmt.Errorf("%d keys have no value until it is mended, or they are put again or deleted, the first being %.200q: %w", len(a.doubted), a.doubted[0].Key, err)
@@ -63,12 +129,46 @@ func (h *History) settleDoubts(ctx context.Context, err error) error {
 	return err
 }
 
+// unread returns those of missing that are to be read now, and leaves none of them in read.
+func (h *History) unread(missing []*entry.KeyValue) (unread []*entry.KeyValue) {
+	a, state := &h.audit, h.Current()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.read, func(kv *entry.KeyValue, _ time.Duration) bool { return !h.lacks(state, kv) })
+	old, rereadBytes := time.Since(a.began)-rereadAge, 0
+	for _, kv := range missing {
+		switch at, wasRead := a.read[kv]; {
+		case !wasRead && h.lacks(state, kv):
+			unread = append(unread, kv)
+		case wasRead && at <= old && rereadBytes < rereadBytesMax:
+			delete(a.read, kv)
+			unread, rereadBytes = append(unread, kv), rereadBytes+kv.Value.Len()
+		}
+	}
+	return unread
+}
+
+// schedule sets the times by which auditDue goes.
+func (a *audit) schedule() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.settledAt, a.rereadAt = time.Now(), time.Time{}
+	for _, at := range a.read {
+		if due := a.began.Add(at + rereadAge); a.rereadAt.IsZero() || due.Before(a.rereadAt) {
+			a.rereadAt = due
+		}
+	}
+}
+
+// lacks reports whether kv is live in state, and the cache is without its value.
+func (h *History) lacks(state *store.State, kv *entry.KeyValue) bool {
+	return !h.options.Values.Keep(kv.ValueID()) && state.Get(kv.Key).Equal(kv)
+}
+
 // clearDoubts drops the values that the cache now has, and those that are no longer live.
 func (h *History) clearDoubts() {
 	a, state := &h.audit, h.Current()
-	a.doubted = slices.DeleteFunc(a.doubted, func(kv *entry.KeyValue) bool {
-		return kv == nil || h.options.Values.Keep(kv.ValueID()) || !state.Get(kv.Key).Equal(kv)
-	})
+	a.doubted = slices.DeleteFunc(a.doubted, func(kv *entry.KeyValue) bool { return kv == nil || !h.lacks(state, kv) })
 	if len(a.doubted) > 0 {
 		a.passed.Store(0)
 		return

@@ -294,7 +294,6 @@ func TestANodeLacksItsValuesUntilItHasReadEachLiveOne(t *testing.T) {
 }
 
 func TestANodeWithAFullCacheLacksALaterValueThatItNeitherKeptNorRead(t *testing.T) {
-	known.Bug(t, "V2", "with a later value lost")
 	synctest.Test(t, func(t *testing.T) {
 		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Audit: true})
 		n.Away(func() { fillLarge(n, 5, 1000) })
@@ -308,6 +307,70 @@ func TestANodeWithAFullCacheLacksALaterValueThatItNeitherKeptNorRead(t *testing.
 		}
 		wantLacking(t, n, "with a later value lost", true)
 	})
+}
+
+// The value stays in memory past the marking that its refusal brings about, and leaves with no large value written.
+func TestANodeWithAFullCacheReadsAValueThatLeavesItsMemoryLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Audit: true})
+		n.Away(func() { fillLarge(n, 5, 1000) })
+		n.Put("lost", strings.Repeat("x", 1000))
+		wantLacking(t, n, "while it has the value in memory", false)
+		n.Flush()
+		n.Lose(n.Chunks()[1])
+		n.Put("small", "")
+		n.Flush()
+		wantLacking(t, n, "once that is gone", true)
+		n.Put("lost", "")
+		wantLacking(t, n, "once its key is put again", false)
+	})
+}
+
+func TestABusyNodeWithAFullCacheStaysReadyAndReadsEachNewValue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Audit: true})
+		n.Away(func() { fillLarge(n, 5, 1000) })
+		wantLacking(t, n, "at first", false)
+		n.Bucket.Throttle(func(int64) time.Duration { return 2 * time.Second })
+		reads := n.Bucket.Reads.Load()
+		for range 100 {
+			if fillLarge(n, 3, 1000); n.History.ValueStats().Lacking {
+				t.Fatal("it is not ready while it reads")
+			}
+		}
+		if n.Bucket.Reads.Load() == reads {
+			t.Error("it has read none")
+		}
+	})
+}
+
+// readAndLost returns a node without room, once the bucket has lost the values that the node has read.
+func readAndLost(t *testing.T) *historytest.Node {
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1, Audit: true})
+	n.Away(func() { fillLarge(n, 5, 1000) })
+	wantLacking(t, n, "once it has read them", false)
+	n.Lose(n.Chunks()[0])
+	return n
+}
+
+func TestANodeWithAFullCacheLacksAValueThatWasLostAfterItReadIt(t *testing.T) {
+	for how, notice := range map[string]func(*testing.T, *historytest.Node){
+		"after an hour": func(*testing.T, *historytest.Node) { time.Sleep(time.Hour) },
+		"once a client has asked for it": func(t *testing.T, n *historytest.Node) {
+			_ = n.History.Load(t.Context(), []*entry.KeyValue{n.History.Current().Get([]byte("key/0000")).Clone()})
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := readAndLost(t)
+			notice(t, n)
+			wantLacking(t, n, how, true)
+		})
+	}
+}
+
+func TestANodeWithAFullCacheLacksAValueSoonAfterTheBucketHasLostIt(t *testing.T) {
+	known.Bug(t, "V2", "a minute after the loss")
+	synctest.Test(t, func(t *testing.T) { wantLacking(t, readAndLost(t), "a minute after the loss", true) })
 }
 
 func TestANodeReadsTheValuesThatItHasNoRoomForOnlyOnce(t *testing.T) {
