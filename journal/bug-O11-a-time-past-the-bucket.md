@@ -17,5 +17,8 @@ The test in test/recovery fails if a leader with a backlog notes the time too.
 
 **Attacked again.** By reading only. If leaders stay busy until the true time passes such a `flushed`, it counts again, and is then wrong by as much as the bucket trailed at that moment.
 
-**Still open.** `TestARestoreToATimeLacksNoWriteThoughAnEarlierLeadersClockWasAhead` in test/sim shows that, and is marked as expected to fail: with puts of a second, the restore lacks 36 revisions and gives no warning.
-No fix was tried. A leader could drop a `flushed` that is after its own time.
+**Fix.** Whoever writes a head drops a `flushed` that is after its own time (`Head.SetWritten`). A leader puts the head before it confirms anything, so no later leader's write precedes a `flushed` that it has kept.
+The restore is then refused, or waits for the bucket, as for any time that nothing vouches for. That costs nothing else.
+
+**Test.** `TestARestoreToATimeLacksNoWriteThoughAnEarlierLeadersClockWasAhead` in test/sim. With puts of a second the restore lacked 36 revisions, and gave no warning. Carrying the time on is now a planted mistake.
+A time still goes by the clock of the leader that made the writes, as the guide says.

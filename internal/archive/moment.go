@@ -38,7 +38,6 @@ func (a *Archive) awaitTime(ctx context.Context, at time.Time) error {
 		if loss != nil && !errors.Is(loss, head.RolledBack) {
 			return loss
 		}
-		// A busy leader carries Flushed on from one whose clock may have been ahead.
 		if v.Counter == 0 || at.UnixMilli() < v.Flushed && v.Flushed <= v.Written {
 			return nil
 		}

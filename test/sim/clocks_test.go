@@ -7,12 +7,10 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
-// An idle leader notes in the head that all is flushed, and a busy successor carries that time on until it is true.
+// An idle leader notes in the head that all is flushed, and a busy successor must not carry that time on until it is true.
 func TestARestoreToATimeLacksNoWriteThoughAnEarlierLeadersClockWasAhead(t *testing.T) {
-	known.Bug(t, "O11", "had been confirmed by then")
 	tell(t, usualPlan(3, 3), func(w *world) {
 		old := w.holder()
 		w.idle, old.wallSkew = true, 30*second

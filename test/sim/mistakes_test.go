@@ -319,6 +319,8 @@ var mistakes = []mistake{
 		{"protocol/directory.go", "m.record.Serial, m.recordAt = m.record.Serial+1, m.now", "m.record.Serial++"}}},
 	{name: "a follower believes in a leader that is adrift", story: "TestALeaderThatIsCutOffFromEverythingAndItsFollower", edits: []edit{
 		{"protocol/lead.go", ", Adrift: l.adrift()", ""}}},
+	{name: "a time of flushing that is still to come is carried on", story: "TestARestoreToATimeLacksNoWriteThoughAnEarlierLeadersClockWasAhead", edits: []edit{
+		{"head/head.go", "h.Flushed > wall {", "false {"}}},
 	{name: "a follower listens to both winners of an epoch", story: "TestAFollowerDoesNotMixUpTwoWinners", edits: []edit{
 		{"protocol/follow.go", "if m.secondWinner(from) {", "if false {"}}},
 	{name: "a named successor stays out", story: "TestALeaderThatGaveWayCanBeHandedTheLeaseAgain", edits: []edit{
