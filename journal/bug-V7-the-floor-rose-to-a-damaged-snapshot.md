@@ -14,5 +14,11 @@ The original reproduction passes.
 
 **Attacked.** The change was read, and nothing found. Its test fails without the fix, and passed five times under the race detector on two busy cores.
 
-**Still open.** `TestTheFloorDoesNotRiseToADamagedSnapshotThatNobodyHasRead` shows damage that no node has met: a moment that could be restored no longer can be. It is marked as expected to fail.
-No fix was tried. The keeper would have to read a snapshot before it raises the floor to it.
+**Damage that nobody had met** still let the floor rise, and a moment that could be restored no longer could be. The keeper now reads every object of a snapshot, and checks every section, before it raises the floor to it.
+A damaged one is reported like any other, passed over and dropped. The reading is spread over the keeper's steps as the writing was, and rests while the flush is behind.
+It stays with its snapshot though a newer one comes of age, and a process that leads again goes on where it was, or the floor might never rise.
+
+These failed before: `TestTheFloorDoesNotRiseToADamagedSnapshotThatNobodyHasRead` and `TestTheFloorPassesOverASnapshotWhicheverOfItsObjectsIsDamaged`.
+`TestTheFloorRisesThoughNoEpochLastsForTheReadingOfItsSnapshot` covers takeovers.
+
+The leader downloads one snapshot for each rise of the floor, which comes up to 128 steps later. Damage to an object after it has been read is damage to the snapshot at the floor, which has no older one to fall back on.

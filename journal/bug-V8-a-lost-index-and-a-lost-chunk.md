@@ -18,4 +18,15 @@ before it are unreadable too, as they were. Errors name the gap, whose name ends
 deleted it, and later the neighbour. It now lists the bucket afresh after a rebuild: `TestAChunkThatRebuiltIndexesNameIsNotDeletedAsTheGarbageThatItWas`.
 A delete that was already on its way can still land. Both earlier tests fail without their fix.
 
-**Still open.** `TestNoSoundChunkIsLostToADeleteThatLandsAfterTheIndexesAreRebuilt` shows that delete, and the sound neighbour is then lost too. It is marked as expected to fail. No fix was tried.
+**The late delete.** It took the sound neighbour with it. The cause is that a rebuild broke the rule for deleting: it named what the keeper had judged that no head could name again.
+A rebuild cannot know which deletes are on their way, so the keeper no longer sends one that could matter. An attempt at the live history that reaches from one named chunk into another stays until the floor has passed it.
+One that lies within a single chunk can stand in for nothing but that chunk, when it is lost already, and goes as before. So does a chunk of another history.
+
+Trying every range for the attempt showed a second way, with no delete at all. An attempt that began inside the sound chunk was named, and the start of that chunk fell into a gap.
+A rebuild now passes over a chunk that follows none and begins inside a later writer's.
+
+**Tests.** `TestNoSoundChunkIsLostToADeleteThatLandsAfterTheIndexesAreRebuilt` required that the delete be sent. It now lets it land late if it is sent, for four ranges, of which the first is the old one.
+Two fail without the fix, and the other two still require the delete. `TestNoLeftoverUploadCostsARebuildASoundChunk` tries 45 ranges against each of three losses, and
+`TestAnAttemptThatSpansTwoChunksGoesOnceTheFloorHasPassedIt` sees the attempt go in the end. Both failed before.
+
+**Cost.** Such an attempt stays for as long as its history does. Each listing reads its footer, and one chunk.

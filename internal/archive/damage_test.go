@@ -16,7 +16,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func wantNilOrBlames(t *testing.T, err error, name string) {
@@ -105,7 +104,6 @@ func TestTheFloorDoesNotRiseToASnapshotThatIsKnownToBeDamaged(t *testing.T) {
 }
 
 func TestTheFloorDoesNotRiseToADamagedSnapshotThatNobodyHasRead(t *testing.T) {
-	known.Bug(t, "V7", "cannot be restored: .*is damaged")
 	const period = time.Minute
 	l := newLeader(t, small, Policy{SnapshotChunks: 20, Retention: 5 * time.Second, RestorePeriod: period})
 	for len(l.head.Snapshots) < 2 {
@@ -125,6 +123,53 @@ func TestTheFloorDoesNotRiseToADamagedSnapshotThatNobodyHasRead(t *testing.T) {
 		l.run(1, 4)
 	}
 	restore("a moment within the period cannot be restored")
+}
+
+// threeLongSnapshots returns a leader whose floor may rise to the second, which takes several steps to read.
+func threeLongSnapshots(t *testing.T) *leader {
+	l := newLeader(t, Options{PartBytes: 1}, Policy{SnapshotChunks: 15, DeleteGrace: time.Hour})
+	for i := range 40 {
+		l.put(string(key(i)), 1000)
+	}
+	for len(l.head.Snapshots) < 3 {
+		l.put("clock", 1000)
+		l.run(1, 0)
+	}
+	_ = l.Compact(l.ctx, l.State().Revision())
+	return l
+}
+
+func TestTheFloorPassesOverASnapshotWhicheverOfItsObjectsIsDamaged(t *testing.T) {
+	for _, place := range []int{0, 1, 20, 41} {
+		for how, spoil := range map[string]func(*leader, string){
+			"missing":          func(l *leader, name string) { l.replace(name, nil) },
+			"wrong at first":   func(l *leader, name string) { l.flipByte(name, 10) },
+			"short of its end": func(l *leader, name string) { l.replace(name, l.contents(name)[:len(l.contents(name))-1]) },
+		} {
+			l := threeLongSnapshots(t)
+			first := l.head.Snapshots[0]
+			spoil(l, snapshotObjects(l.head.Snapshots[1])[place])
+			if l.run(30, 0); l.head.Floor != first.At {
+				t.Fatalf("with object %d %s the floor is at %v, want %v", place, how, l.head.Floor, first.At)
+			}
+			l.wantSound()
+		}
+	}
+}
+
+func TestTheFloorRisesThoughNoEpochLastsForTheReadingOfItsSnapshot(t *testing.T) {
+	l := threeLongSnapshots(t)
+	second := l.head.Snapshots[1]
+	if l.run(1, 0); l.head.Floor.Index != 0 {
+		t.Fatal("one step has read it all")
+	}
+	for range 10 {
+		l.leadAgain()
+		l.run(1, 0)
+	}
+	if l.head.Floor != second.At {
+		t.Errorf("the floor is at %v, want %v", l.head.Floor, second.At)
+	}
 }
 
 func TestKeeperStepsOverALostChunk(t *testing.T) {
@@ -250,39 +295,96 @@ func TestAChunkThatRebuiltIndexesNameIsNotDeletedAsTheGarbageThatItWas(t *testin
 	}
 }
 
+// Whatever range an attempt that no head named has, its delete hangs if one is sent, and lands after the rebuild.
 func TestNoSoundChunkIsLostToADeleteThatLandsAfterTheIndexesAreRebuilt(t *testing.T) {
-	known.Bug(t, "V8", "a chunk that was sound is gone")
-	l := newLeader(t, small, Policy{FoldChunks: 4, DeleteGrace: 30 * time.Second})
-	l.run(10, 4)
-	chunks := must(l.reader().AllChunks(l.ctx, l.head.Manifest))
-	after, lost := chunks[1].After, chunks[2]
-	attempt := ChunkName(must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, after, l.records[after.Index:lost.Last.Index-1])))
-	l.takeOver()
-	l.run(1, 1) // which lists the bucket
-	var sent atomic.Bool
-	l.bucket.intercept(func(verb, name string) error {
-		if verb == "delete" && name == attempt {
-			sent.Store(true)
-			return errFlaky // it hangs, and lands below
-		}
-		return nil
-	})
-	l.now = l.now.Add(time.Minute)
-	if err := l.keeper.Step(l.ctx); !sent.Load() {
-		t.Fatal("the delete was not sent:", err)
-	}
-	l.bucket.intercept(nil)
+	for shape, span := range map[string]func(sound, lost head.Chunk) (after, last entry.Index){
+		"into the lost chunk": func(s, l head.Chunk) (_, _ entry.Index) { return s.After.Index, l.Last.Index - 1 },
+		"to its end":          func(s, l head.Chunk) (_, _ entry.Index) { return s.After.Index, l.Last.Index },
+		"within the sound":    func(s, _ head.Chunk) (_, _ entry.Index) { return s.After.Index, s.Last.Index - 1 },
+		"within the lost":     func(_, l head.Chunk) (_, _ entry.Index) { return l.After.Index, l.Last.Index - 1 },
+	} {
+		t.Run(shape, func(t *testing.T) {
+			l := newLeader(t, small, Policy{FoldChunks: 4, DeleteGrace: 30 * time.Second})
+			l.run(10, 4)
+			chunks := must(l.reader().AllChunks(l.ctx, l.head.Manifest))
+			sound, lost := chunks[1], chunks[2]
+			after, last := span(sound, lost)
+			attempt := ChunkName(must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, l.states[after].Position(), l.records[after:last])))
+			l.takeOver()
+			l.run(1, 1) // which lists the bucket
+			var sent atomic.Bool
+			l.bucket.intercept(func(verb, name string) error {
+				if verb == "delete" && name == attempt {
+					sent.Store(true)
+					return errFlaky // it hangs, and lands below
+				}
+				return nil
+			})
+			l.now = l.now.Add(time.Minute)
+			if err := l.keeper.Step(l.ctx); !sent.Load() && strings.HasPrefix(shape, "within") {
+				t.Fatal("the delete was not sent:", err)
+			}
+			l.bucket.intercept(nil)
 
+			l.takeOver()
+			index := IndexName(must(l.reader().indexes(l.ctx, l.head.Manifest))[0])
+			l.replace(ChunkName(lost), nil)
+			l.replace(index, nil)
+			l.archive.ReportDamage(index)
+			if l.run(2, 1); sent.Load() {
+				l.replace(attempt, nil)
+			}
+			l.run(90, 1)
+			if err := l.readHistory(l.reader(), l.head.Manifest, sound.After.Revision+1, sound.Last.Revision); err != nil {
+				t.Fatalf("a chunk that was sound is gone: %v", err)
+			}
+		})
+	}
+}
+
+// A leader leaves an upload of some entries, and its successor cuts them otherwise. One of those chunks is lost with its index.
+func TestNoLeftoverUploadCostsARebuildASoundChunk(t *testing.T) {
+	const entries = 9 // in three chunks
+	for after := range entry.Index(entries) {
+		for last := after + 1; last <= entries; last++ {
+			for lost := range 3 {
+				l := newLeader(t, small, Policy{FoldChunks: 5, DeleteGrace: 2 * time.Second})
+				l.flush()
+				for i := range entries {
+					l.put(string(key(i)), 10)
+				}
+				must(l.archive.PutChunk(l.ctx, l.head.Cluster, 1, l.states[1+after].Position(), l.records[1+after:1+last]))
+				// It is known that the history goes through these, as it is after a snapshot.
+				l.head.Snapshots = []head.Snapshot{must(l.archive.PutSnapshot(l.ctx, l.head.Head, l.State(), func(context.Context, []*entry.KeyValue, []byte) error { return nil }))}
+				l.takeOver()
+				for records := range slices.Chunk(l.records[1:1+entries], 3) {
+					l.head.Manifest = l.head.Extend([]head.Chunk{must(l.archive.PutChunk(l.ctx, l.head.Cluster, 2, l.head.Tip, records))})
+				}
+				chunks := slices.Clone(l.head.Chunks[1:])
+				l.run(1, 1)
+				l.loseIndexAndChunk(chunks[lost])
+				l.run(10, 1)
+				for i, c := range chunks {
+					if err := l.readHistory(l.reader(), l.head.Manifest, c.After.Revision+1, c.Last.Revision); i != lost && err != nil {
+						t.Errorf("with a leftover of %d to %d, and chunk %d lost, chunk %d gives %v", after+1, last, lost, i, err)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAnAttemptThatSpansTwoChunksGoesOnceTheFloorHasPassedIt(t *testing.T) {
+	l := newLeader(t, small, Policy{SnapshotChunks: 5, Retention: 20 * time.Second})
+	l.run(3, 4)
+	after := l.head.Chunks[1].After
+	attempt := ChunkName(must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, after, l.records[after.Index:])))
 	l.takeOver()
-	index := IndexName(must(l.reader().indexes(l.ctx, l.head.Manifest))[0])
-	l.replace(ChunkName(lost), nil)
-	l.replace(index, nil)
-	l.archive.ReportDamage(index)
-	l.run(2, 1)
-	l.replace(attempt, nil)
-	l.run(90, 1)
-	if err := l.readHistory(l.reader(), l.head.Manifest, after.Revision+1, chunks[1].Last.Revision); err != nil {
-		t.Fatalf("a chunk that was sound is gone: %v", err)
+	if l.run(10, 4); !slices.Contains(l.names(chunksPrefix), attempt) {
+		t.Fatal("it was deleted above the floor")
+	}
+	if l.run(40, 4); slices.Contains(l.names(chunksPrefix), attempt) {
+		t.Fatalf("it is still there, with the floor at %v", l.head.Floor)
 	}
 }
 

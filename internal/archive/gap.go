@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"sort"
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
@@ -50,7 +52,7 @@ func (a *Archive) withGaps(ctx context.Context, h head.Head) (head.Manifest, err
 		})
 	}
 
-	endingAt, end, wall := byEnd(found), m.Index.Last, m.Index.Wall
+	endingAt, end, wall := byEnd(withoutStrays(found, m.Floor.Index)), m.Index.Last, m.Index.Wall
 	for end.Index > m.Floor.Index {
 		run := chainTo(endingAt, end, m.Floor.Index)
 		if len(run) == 0 {
@@ -70,6 +72,21 @@ func (a *Archive) withGaps(ctx context.Context, h head.Head) (head.Manifest, err
 	}
 	m.Index = head.Index{}
 	return m, nil
+}
+
+// withoutStrays leaves out each chunk that follows none, and begins inside a later writer's. No head has named
+// it, since a leader uploads only what the head lacks. To name it now would put the start of that other in a gap.
+func withoutStrays(chunks []head.Chunk, floor entry.Index) (kept []head.Chunk) {
+	slices.SortStableFunc(chunks, func(x, y head.Chunk) int { return cmp.Compare(x.After.Index, y.After.Index) })
+	ends := map[entry.Position]bool{}
+	for _, c := range chunks {
+		if c.After.Index <= floor || ends[c.After] || !slices.ContainsFunc(kept, func(other head.Chunk) bool {
+			return other.Epoch > c.Epoch && other.After.Index < c.After.Index && c.After.Index < other.Last.Index
+		}) {
+			kept, ends[c.Last] = append(kept, c), true
+		}
+	}
+	return kept
 }
 
 // gapsAmong returns the labels of the gaps among the named objects.
@@ -95,4 +112,24 @@ func (a *Archive) inGap(ctx context.Context, o dataObject, gaps []label) bool {
 		}
 	}
 	return i >= 0
+}
+
+// mayDisplace reports whether o is a chunk that rebuilt indexes could name in place of a sound one, were
+// another lost. That is an attempt at m's own history which reaches from one of m's chunks into another.
+// It stays until the floor has passed it, since a delete that was sent may land after the rebuild.
+func (a *Archive) mayDisplace(ctx context.Context, o dataObject, m head.Manifest, chunks []head.Chunk) (bool, error) {
+	if o.kind != chunksPrefix || o.last <= m.Floor.Index || o.last > m.Tip.Index && o.writer < m.Tip.Epoch {
+		return false, nil
+	}
+	// Of two that end together a rebuild takes the later writer's.
+	i := sort.Search(len(chunks), func(i int) bool { return chunks[i].Last.Index >= o.last })
+	if i < len(chunks) && chunks[i].After.Index < o.first && chunks[i].Epoch >= o.writer {
+		return false, nil
+	}
+	c, err := a.identifyChunk(ctx, o.Object)
+	if err != nil || c.Last.Index != o.last {
+		return false, err
+	}
+	kinship, err := a.Kinship(ctx, m, c.Last)
+	return kinship != OffHistory, err
 }

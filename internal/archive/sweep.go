@@ -22,7 +22,8 @@ import (
 //     uses a name twice.
 //
 // Two attempts at one chunk may have omitted different previous values. Rebuilding the
-// indexes could name either, so both stay for as long as one is named. So does any chunk within a gap.
+// indexes could name either, so both stay for as long as one is named. So does any chunk within a gap,
+// and any that could take the place of a sound one: see mayDisplace.
 // Objects of a later epoch, and names that Cairn did not make, are left alone. So is
 // all from before a recovery, for as long as the history before it can be restored:
 // an operator may want what the recovery passed over.
@@ -95,6 +96,10 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	chunks, err := k.archive.AllChunks(ctx, h.Manifest)
+	if err != nil {
+		return err
+	}
 	kept := map[label]bool{}
 	for _, o := range listed {
 		if _, live := named[o.Name]; live && o.kind == chunksPrefix {
@@ -106,7 +111,13 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 	for _, o := range listed {
 		bytes, live := named[o.Name]
 		if !live && !k.archive.inGap(ctx, o, gaps) && k.mayDelete(o, h) && !kept[o.withoutSerial()] {
-			garbage = append(garbage, o)
+			spared, err := k.archive.mayDisplace(ctx, o, h.Manifest, chunks)
+			if err != nil {
+				return err
+			}
+			if !spared {
+				garbage = append(garbage, o)
+			}
 		}
 		if !live || bytes == 0 || bytes == o.Bytes {
 			delete(before, o.Name)
