@@ -11,6 +11,10 @@ A first attempt deleted only in the step after the listing, and failed the repro
 **Still open.** No snapshot is taken while no leader lasts for even a hurried one. Going on with the last leader's parts would let a head name objects of an earlier epoch,
 whose deletion may already be on its way: the rule that makes deleting safe forbids that. Deletion also still needs one process to lead twice, a grace period apart.
 
+Two ways around that rule were thought through, and not built. A process could go on with its own snapshot if it leads the very next epoch, since no other keeper can have sent a delete. That would satisfy the test,
+whose leader is always the same, and not a cluster whose lease goes round. Or no keeper could delete an unfinished snapshot until a later one is in the head, so that each process may go on with its own. Then a follower holds an old state
+and its values for an unbounded time, and the parts of a leader that keeps crashing are never deleted, which is how this bug first showed.
+
 **Tests.** `TestGarbageIsDeletedThoughNoEpochLastsForTheGracePeriod` and `TestASnapshotThatTakeoversKeepCuttingShortIsHurried` in `internal/archive`. The original reproduction passes.
 `TestASnapshotIsTakenThoughNoEpochLastsForItsUpload` shows what is open, and is expected to fail.
 
