@@ -115,10 +115,11 @@ func (a *Archive) inGap(ctx context.Context, o dataObject, gaps []label) bool {
 }
 
 // mayDisplace reports whether o is a chunk that rebuilt indexes could name in place of a sound one, were
-// another lost. That is an attempt at m's own history which reaches from one of m's chunks into another.
+// another lost. That is an attempt at h's own history which reaches from one of h's chunks into another.
 // It stays until the floor has passed it, since a delete that was sent may land after the rebuild.
-func (a *Archive) mayDisplace(ctx context.Context, o dataObject, m head.Manifest, chunks []head.Chunk) (bool, error) {
-	if o.kind != chunksPrefix || o.last <= m.Floor.Index || o.last > m.Tip.Index && o.writer < m.Tip.Epoch {
+func (a *Archive) mayDisplace(ctx context.Context, o dataObject, h head.Head, chunks []head.Chunk) (bool, error) {
+	// Once this epoch has flushed, an earlier one's entries past the tip are of another history.
+	if o.kind != chunksPrefix || o.last <= h.Floor.Index || o.last > h.Tip.Index && h.Tip.Epoch == h.Epoch {
 		return false, nil
 	}
 	// Of two that end together a rebuild takes the later writer's.
@@ -130,6 +131,6 @@ func (a *Archive) mayDisplace(ctx context.Context, o dataObject, m head.Manifest
 	if err != nil || c.Last.Index != o.last {
 		return false, err
 	}
-	kinship, err := a.Kinship(ctx, m, c.Last)
+	kinship, err := a.Kinship(ctx, h.Manifest, c.Last)
 	return kinship != OffHistory, err
 }

@@ -111,7 +111,7 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 	for _, o := range listed {
 		bytes, live := named[o.Name]
 		if !live && !k.archive.inGap(ctx, o, gaps) && k.mayDelete(o, h) && !kept[o.withoutSerial()] {
-			spared, err := k.archive.mayDisplace(ctx, o, h.Manifest, chunks)
+			spared, err := k.archive.mayDisplace(ctx, o, h, chunks)
 			if err != nil {
 				return err
 			}
