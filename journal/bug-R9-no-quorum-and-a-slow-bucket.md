@@ -21,15 +21,17 @@ and put the next while the record goes up. Only one head is ahead in this way, s
 
 | each request takes | at de2a8f9 | now | with the records read one by one: at de2a8f9 | before | now |
 |---|---|---|---|---|---|
-| 1.5 s | 4 to 11 s | 8 to 15 s | 4 to 13 s | 17 to 20 s | 16 to 29 s |
-| 2 s | 5 to 12 s | 12 to 19 s | 9 to 31 s | 24 to 51 s | 20 to 46 s |
-| 3 s | 8 to 17 s | 15 to 25 s | 8 to 48 s | for ever | 50 to 67 s |
+| 1.5 s | 4 to 11 s | 8 to 15 s | 4 to 13 s | 17 to 20 s | 26 to 45 s |
+| 2 s | 5 to 12 s | 11 to 19 s | 9 to 31 s | 24 to 51 s | 40 to 52 s |
+| 3 s | 8 to 17 s | 17 to 30 s | 8 to 48 s | for ever | 48 to 104 s |
 
-The column "before" is of an earlier run, of one minute. A cluster that has no voters to begin with pauses for 5 to 10 s at 3 s a request, and did for 4 to 8 at de2a8f9.
+The column "before" is of an earlier run, of one minute. "Now" includes R1's later fix, which reads the records once more. A cluster that has no voters to begin with pauses for 6 to 8 s at 3 s a request, and did for 4 to 8 at de2a8f9.
 
 **Tests.** `TestALeaderThatLosesItsQuorumGoesOnWritingThoughEveryRequestToTheBucketIsSlow` failed before. `TestWritesThroughASlowBucketPauseOnlyWhileTheVotersAreEmptied` bounds the gaps.
 `TestALeaderWithoutVotersConfirmsNoWriteByAHeadOfWhichNoRecordTells` and `TestALeaderWithoutVotersAnswersNoReadByAHeadOfWhichNoRecordTells` guard R1, and
 `TestWithoutVotersARecordGoesUpBesideTheNextHead` the overlap. There are four new planted mistakes, and two older ones were brought up to date.
+`TestTheRecordInTheBucketTellsOfEveryWriteThatTheBucketAloneConfirmed` looks every 5 ms. A form of it failed with and without this fix, until records were put on a condition (R1).
+The 50,000 fresh seeds from 62,000,000 passed with this fix and L7's.
 
 **Cost.** What is left of the gap is R1's: the first write after the quorum is lost waits for seven requests in a row. A busy leader without voters makes up to twice as many puts a second as it did with R1's fixes alone.
 A leader whose put has landed on a head that was put back may upload chunks until it has read the records. No head names them.

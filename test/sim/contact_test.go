@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -109,6 +110,30 @@ func TestWritesThroughASlowBucketPauseOnlyWhileTheVotersAreEmptied(t *testing.T)
 					}
 				}
 				w.bucketLatency = p.bucketLatency
+				resume()
+			})
+		})
+	}
+}
+
+// Puts of the head and of the record overlap, and now and then one takes long enough to be repeated.
+func TestTheRecordInTheBucketTellsOfEveryWriteThatTheBucketAloneConfirmed(t *testing.T) {
+	for _, replicas := range []int{1, 3} {
+		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
+			p := usualPlan(3, replicas)
+			p.requestGap = 200 * ms
+			tell(t, p, func(w *world) {
+				leader := w.holder()
+				leader.weather.slowWrites = 2 * second
+				resume := pauseOthers(w, leader)
+				w.runFor(second)
+				before := leader.process.replica.Status().Committed
+				for end := w.now + time.Minute; w.now < end; w.runFor(5 * ms) {
+					committed := leader.process.replica.Status().Committed
+					record, err := w.auditor().ReadNode(context.Background(), w.head.Cluster, leader.name)
+					w.expect(committed == before || err == nil && record.Seen.Tip.Index >= committed, "the record tells of all that is committed")
+				}
+				w.clearWeather()
 				resume()
 			})
 		})
