@@ -292,3 +292,16 @@ func TestEventsThatAreNotReadAsJSONShutNobodyElseOut(t *testing.T) {
 		t.Error("another address:", err)
 	}
 }
+
+// The gateway makes its call once it has one whole request, whatever then becomes of the body.
+func TestAJSONWriteThatWasMadeIsNotSaidToBeRefusedForWhatFollowedIt(t *testing.T) {
+	node := apitest.NewNode(t)
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		must(node.Submit(ctx, p))
+		return store.Verdict{}, store.ErrUnknown
+	}}, etcdapi.Options{MaxRequestBytes: 100})
+	code, text := post(http.DefaultClient, "http://"+f.address+"/v3/kv/put", `{"key":"YQ=="}`+strings.Repeat(" ", 1100<<10))
+	if node.History.Current().Get([]byte("a")) == nil || !strings.Contains(text, "request timed out") {
+		t.Errorf("at revision %d the write got %d %s", node.History.Current().Revision(), code, text)
+	}
+}

@@ -1,0 +1,12 @@
+# Q3: A JSON write of unknown outcome could be told that it was refused
+
+**How it showed.** By reading, and then in a test. A put that was applied, and whose answer the node lost, got `400 request body too large` because too much white space followed it.
+By reading, so could one whose last newline found no room, or whose body's end came 10 s late over HTTP/2. All those errors say that nothing was written.
+
+**Cause.** The gateway decodes one request, skips the rest of the body, ignores any error in that, and makes the call. If the call failed, its error was replaced by the body's.
+
+**Fix.** Once a request is whole, the call's own error stands.
+
+**Test.** `TestAJSONWriteThatWasMadeIsNotSaidToBeRefusedForWhatFollowedIt` in internal/etcdapi, which failed before.
+
+**Cost.** None.
