@@ -273,6 +273,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [Q1](bug-Q1-a-halted-node-goes-by-old-users.md) A halted node saved a snapshot for a caller who had lost the right to one
 - [Q2](bug-Q2-paid-for-and-never-sent.md) A quiet observer that had moved kept a proxy's memory
 - [Q3](bug-Q3-refused-after-it-was-made.md) A JSON write of unknown outcome could be told that it was refused
+- [Q4](bug-Q4-two-events-in-one-line.md) A test waited for ever if two events came in one response
 - [Y1](bug-Y1-a-snapshot-short-of-the-bucket.md) A halted node saved a snapshot that fell short of the bucket
 - [S16](bug-S16-wide-watches-depose-the-leader.md) A crowd of new wide watches deposed the leader
 - [D1, D2, D3](bug-D1-responses-in-no-account.md) More responses that were in no account (D3 is still open)

@@ -44,10 +44,12 @@ func TestARequestWithTrailersDoesNotEndItsConnection(t *testing.T) {
 		t.Fatal(response, err)
 	}
 	must(f.Put(t.Context(), "a", "later"))
-	for range 2 {
-		if line, err := events.ReadString('\n'); err != nil {
+	for seen := 0; seen < 2; { // one response may have both
+		line, err := events.ReadString('\n')
+		if err != nil || !strings.Contains(line, `"kv"`) {
 			t.Fatal(line, err)
 		}
+		seen += strings.Count(line, `"kv"`)
 	}
 }
 

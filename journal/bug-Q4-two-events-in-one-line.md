@@ -1,0 +1,9 @@
+# Q4: A test waited for ever if two events came in one response
+
+**How it showed.** `TestARequestWithTrailersDoesNotEndItsConnection` in internal/etcdapi hung once on a busy machine, until the package timed out.
+
+**Cause.** The test's. It wrote twice, and waited for two lines of JSON. A watch that is a moment behind gets both events in one, as with etcd.
+
+**Fix.** It counts events, and fails on a line that has none. It then passed 6,000 runs, in 41 of which both events came in one line.
+
+**Cost.** None.
