@@ -287,5 +287,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [N1](bug-N1-a-snapshot-of-the-second-branch.md) A halted node saved a snapshot of the wrong branch
 - [N2](bug-N2-recover-refused-an-empty-branch.md) `cairn recover` refused the halt that it is advised for
 - [N3](bug-N3-a-halt-without-a-trace.md) The nodes halted, and `cairn recover` found nothing to mend
+- [N4](bug-N4-outranked-by-a-false-takeover.md) A rebuild dropped confirmed writes, and said that they were none
 - [R9](bug-R9-no-quorum-and-a-slow-bucket.md) Without a quorum, a very slow bucket stopped writes altogether (open)
 - [R9](bug-R9-no-quorum-and-a-slow-bucket.md) Without a quorum, a very slow bucket stopped writes altogether

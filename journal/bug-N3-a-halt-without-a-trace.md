@@ -9,6 +9,7 @@ its record again, with the head before, and so destroyed the only trace of the r
 **Fix.** A process's record never goes back behind what it has told.
 
 **Test.** `TestTheBucketShowsTheLossForWhichTheNodesHaveHalted` in `test/sim`, which failed before, and a planted mistake. The first 1,000 runs of the search then showed no such halt.
-In none of the runs, before or after, did the snapshot of [N1](bug-N1-a-snapshot-of-the-second-branch.md) or the rebuild of [N2](bug-N2-recover-refused-an-empty-branch.md) lack a write that had been shown. One rebuild in a hundred refused.
+In none of those runs did the snapshot of [N1](bug-N1-a-snapshot-of-the-second-branch.md) or the rebuild of [N2](bug-N2-recover-refused-an-empty-branch.md) lack a write that had been shown. One rebuild in a hundred refused.
+A later run found [N4](bug-N4-outranked-by-a-false-takeover.md).
 
 **Cost.** In that state a node no longer starts on the older head, as it did: it takes the newest head, or a recovery.

@@ -10,6 +10,8 @@ import (
 
 	"pgregory.net/rapid"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/cairn-kv/cairn/internal/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/codec"
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -496,6 +498,24 @@ func TestARebuildPassesOverABranchThatHasOnlyItsOpeningEntry(t *testing.T) {
 				t.Errorf("got %v", err)
 			}
 		})
+	}
+}
+
+// The head that was lost had changed only the voters, and they confirmed writes that the rival never saw.
+func TestAnEpochThatWasWonOnAHeadThatWasPutBackOutranksNothing(t *testing.T) {
+	for _, loss := range []head.Loss{head.RolledBack, head.Missing} {
+		l := newLeader(t, small, Policy{})
+		l.run(2, 3)
+		rival := l.copyBucket()
+		l.putHead()
+		l.do(store.Put(&pb.PutRequest{Key: key(1)}))
+		l.saveLog(l.head.Tip.Index, nil)
+		l.save(rival.savedLog("x", l.head.Tip.Index, nil))
+		l.replace(headName, rival.contents(headName))
+		if loss == head.Missing {
+			l.replace(headName, nil)
+		}
+		l.wantRebuilt(loss, l.State().Position().Index)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
 )
 
 // A rebuild keeps the branch that ends highest, and then accounts for every other
@@ -86,6 +87,16 @@ func (b *rebuilder) prove(ctx context.Context, e evidence, objects []dataObject)
 		}
 	}
 	traces, won := b.traces(e, objects)
+	// A takeover from a head that was put back need not have kept what the lost head's voters confirmed.
+	marks := append(e.marks(), storedMark{b.over.Mark(), headName})
+	for _, later := range marks {
+		h := head.Head{Cluster: later.Cluster, Counter: later.Counter, Epoch: later.Epoch, Holder: later.Holder, Recovered: recovered, Manifest: head.Manifest{Tip: later.Tip}}
+		for _, k := range marks {
+			if h.Counter != 0 && k.Forked(&h) && k.Check(&h) != nil {
+				won = min(won, k.Epoch)
+			}
+		}
+	}
 	for _, t := range traces {
 		b.epoch, b.highest = max(b.epoch, t.epoch), max(b.highest, t.At.Revision)
 		if t.At.Index <= b.Manifest.Floor.Index || t.epoch < recovered {
