@@ -216,7 +216,8 @@ var mistakes = []mistake{
 	{name: "a slow bucket passes for one that is gone", story: "TestALeaderThatConfirmsWritesThroughASlowBucket", edits: []edit{
 		{"protocol/contact.go", "\tl.glance()\n", ""}}},
 	{name: "a winner does not read the records", story: "TestNobodyTakesOverFromAHeadThatIsPutBackBefore", edits: []edit{
-		{"protocol/lead.go", "l.win.counter = m.head.Counter", "l.win.counter, l.win.listed = m.head.Counter, true"}}},
+		{"protocol/lead.go", "l.win.counter = m.head.Counter", "l.win.counter, l.win.listed = m.head.Counter, true"},
+		{"protocol/announce.go", "listed = l.serving() && l.backed()", "listed = true"}}},
 	{name: "a record of the same counter hides one that tells of a rollback", story: "TestNobodyTakesOverFromAHeadThatIsPutBackByOnePut", edits: []edit{
 		{"head/mark.go", "return old.Epoch == k.Epoch && old.Holder == k.Holder", "return true"},
 		{"protocol/directory.go", ".Beyond(&m.head.Head)", ""}}},
