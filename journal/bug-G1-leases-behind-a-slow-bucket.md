@@ -36,3 +36,5 @@ Answering from what the lease has left was not tried. `TestNewHoldersKeepTheirLe
 With puts of 2 s, a TTL of 8 s was always enough, and one of 5 s never.
 
 **Later.** A commit without voters came to take two puts, which brought much of this back: see [T2](bug-T2-two-puts-outlast-a-renewal.md), which also narrows E4.
+
+**Attacked once more.** A test that is not kept gave commits random delays of up to 12 s, before and after the decision, and lost some answers. Of about 72,000 renewals and 1,900 grants, none was answered out of order or with more time than its lease had.

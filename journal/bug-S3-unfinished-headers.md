@@ -18,4 +18,4 @@ the decoder from holding a buffer of their size for the connection's life. The H
 **Attacked.** `test/abuse -full -run TestSmallRequestsThatCostMuch/headers` failed in 3 of 6 runs after this fix, and in 2 of 6 before it, taken by turns on a busy machine.
 The fault was the test's: its bystander shared a process with 200 goroutines that never rest. A second bystander, in a process of its own, was served in 5 of 5 runs,
 each write within 0.44 s, while the test's own failed in three of them. So the bystander of every attack is now a process of its own,
-with the same limits. With four processors on a busy machine, the case had failed in 5 of 6 runs, and then passed 10 of 10, each write within 61 ms.
+with the same limits. With four processors on a busy machine, the case had failed in 5 of 6 runs, and then passed 10 of 10, each write within 61 ms. With the pacing of readers taken out of the node, it failed 2 of 2.
