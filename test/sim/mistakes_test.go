@@ -265,9 +265,9 @@ var mistakes = []mistake{
 		{"replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},
 	{name: "a chunk's name ignores what it omits", seed: 120, edits: []edit{
 		{"archive/names.go", "if c.Omitted != 0 {", "if false {"}}},
-	{name: "only the newest snapshot is searched for a value", seed: 385, edits: []edit{
+	{name: "only the newest snapshot is searched for a value", seed: 1185, edits: []edit{
 		{"archive/values.go", "older = older[:n-1]", "older = nil"}}},
-	{name: "the oldest retained revision is not searched for a value", seed: 10709, edits: []edit{
+	{name: "the oldest retained revision is not searched for a value", seed: 14946, edits: []edit{
 		{"archive/values.go", "s.missing(m.FirstRevision(), m.Tip.Revision)", "s.missing(m.FirstRevision()+1, m.Tip.Revision)"}}},
 	{name: "a leader keeps every write that waits for a value", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
 		{"replica/operands.go", "r.unloadedBytes-waiting[last].heldBytes >= r.WindowBytes", "false"}}},
