@@ -23,7 +23,8 @@ func (l *Log) empty() error {
 	l.mu.Lock()
 	l.segments, l.current, l.failed = nil, nil, syscall.ENOSPC
 	l.mu.Unlock()
-	l.closeFile() // an open file keeps its blocks
+	closeFile(&l.file) // an open file keeps its blocks
+	closeFile(&l.witnessFile)
 	if err := l.fs.SyncDir(l.dir); err != nil {
 		return err
 	}

@@ -42,8 +42,10 @@ func (l *Log) missing() string {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return ""
 	}
-	if !slices.Contains(names, manifestName) {
-		return manifestName
+	for _, name := range [...]string{manifestName, witnessName(l.witnesses)} {
+		if !slices.Contains(names, name) {
+			return name
+		}
 	}
 	for _, s := range l.segments {
 		if !slices.Contains(names, s.name()) {

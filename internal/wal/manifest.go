@@ -12,7 +12,7 @@ import (
 
 const (
 	magic   = "cairnwal"
-	version = 3
+	version = 4
 
 	incarnationsMax = 1024
 )
@@ -27,6 +27,7 @@ type manifest struct {
 	first        uint64              // the serial of the first batch in the segments
 	next         uint64              // every batch with a lower serial has been synced
 	counter      uint64              // numbers files and salts; only grows
+	witnesses    uint64              // the number of their file
 	segments     []*segment          // in the order of writing: full ones, the current one, spares
 }
 
@@ -48,7 +49,7 @@ func (s *segment) name() string { return fmt.Sprintf("%016x%s", s.file, segmentS
 func (m *manifest) encode() []byte {
 	b := codec.AppendBytes(binary.AppendUvarint([]byte(magic), version), m.node)
 	b = entry.AppendPosition(b, m.base)
-	for _, v := range [...]uint64{m.cluster, m.first, m.next, m.counter, uint64(len(m.incarnations))} {
+	for _, v := range [...]uint64{m.cluster, m.first, m.next, m.counter, m.witnesses, uint64(len(m.incarnations))} {
 		b = binary.AppendUvarint(b, v)
 	}
 	for _, incarnation := range m.incarnations {
@@ -76,7 +77,7 @@ func decodeManifest(file []byte) (manifest, error) {
 		return manifest{}, fmt.Errorf("%w %d: this build reads %d. %s", codec.ErrUnknownVersion, v, version, codec.Migration)
 	}
 	m := manifest{node: string(r.Bytes()), base: entry.ReadPosition(&r)}
-	m.cluster, m.first, m.next, m.counter = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
+	m.cluster, m.first, m.next, m.counter, m.witnesses = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()
 	for range r.Count() {
 		m.incarnations = append(m.incarnations, entry.Incarnation(r.Uint64()))
 	}
