@@ -12,6 +12,8 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"time"
 
@@ -22,6 +24,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/outcome"
 )
@@ -42,7 +45,8 @@ var (
 )
 
 // An ID names one write. It is text, and can be stored or given to `cairn resolve`.
-// It also names the user who signed in with a password, so that no other is told "never" of a write that may yet land.
+// It also names the user of its Client's configuration, since only that user and root may be told "never".
+// If the configuration shows none, as with DialOptions, add "@" and the user's name before you resolve it.
 type ID string
 
 // An UnknownError says that a write may have been applied, or may yet be.
@@ -86,10 +90,27 @@ func NewFor(cluster uint64, config clientv3.Config) (*Client, error) {
 
 // userOf returns the user that a client's calls will be taken for, if its configuration shows that.
 func userOf(config clientv3.Config) string {
-	if config.Password == "" { // etcd's client then does not sign in
+	if token, ok := auth.ParseToken(config.Token); ok {
+		return token.Caller.Name
+	}
+	if config.Username != "" && config.Password != "" { // or else etcd's client does not sign in
+		return config.Username
+	}
+	if config.TLS == nil {
 		return ""
 	}
-	return config.Username
+	var shown *tls.Certificate
+	if get := config.TLS.GetClientCertificate; get != nil {
+		shown, _ = get(new(tls.CertificateRequestInfo)) // a wrong name, or none, can only have Resolve refused
+	} else if len(config.TLS.Certificates) > 0 {
+		shown = &config.TLS.Certificates[0]
+	}
+	if shown != nil && len(shown.Certificate) > 0 {
+		if leaf, err := x509.ParseCertificate(shown.Certificate[0]); err == nil {
+			return leaf.Subject.CommonName
+		}
+	}
+	return ""
 }
 
 // DialOptions, in a clientv3.Config, give that client all that a Client does but

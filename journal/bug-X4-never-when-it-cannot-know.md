@@ -29,6 +29,10 @@ when stored with an owner. Someone who knows another's id can tell from the refu
 - Root's "never" called off nothing if any other user had asked about the id first (`TestRootsNeverHoldsThoughAStrangerHasAskedFirst`). Now it always does, and a user's own receipt is preferred to root's.
 - A stranger's "never" of a write on its way (`TestAStrangerIsNotToldNeverOfAWriteThatMayYetBeApplied`). An id may now name its sender, and then "never" is said only if a receipt makes it true of that user.
 
-**Still open (E5)** for an id that names nobody: one from a certificate's user, from `client.DialOptions`, or made by hand without the name. A node cannot tell a user who asks about
-their own lost request from one who asks about another's. It must say "never" to the first, and may not let the second stop a write. A certificate's name was not used, because a token
-in a call overrides it, and a wrong name would refuse the sender. `TestAStrangerIsNotToldNeverOfAWriteWhoseIDNamesNoSender` is marked.
+**E5: an id that names nobody.** A node cannot tell a user who asks about their own lost request from one who asks about another's, and it said "never" to both. Now it
+says so only if that holds for every user, or if the caller has a request on record under that id which was not denied (a `Resolve` can be denied too). Anyone else is refused, and told to add their name if they sent it.
+Package `client` now also takes the name from a token or a certificate, since a wrong one can only bring the same refusal. Where it or the proxy asks about a copy that it has just sent, it
+ends the id in a bare `@`, which means the caller. `TestAStrangerIsNotToldNeverOfAWriteWhoseIDNamesNoSender` failed before, and `TestASenderIsToldNeverOfItsOwnWrite` covers the senders.
+Two tests had required a stranger's "never" on their way, and now require the refusal. Senders in other tests, and the recorder of `test/promises`, now say that the id is theirs.
+
+**Its cost.** With users, a sender other than root must add their name to an id from `client.DialOptions`, or made by hand, to be told "never".

@@ -32,7 +32,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 var (
@@ -181,6 +180,14 @@ func (f fixture) resolveAs(ctx context.Context, id store.RequestID) (int64, erro
 	return revision.Value, err
 }
 
+// askAsStranger requires the refusal that a user gets for an id which may be another's.
+func (f fixture) askAsStranger(t *testing.T, ctx context.Context, id store.RequestID) {
+	t.Helper()
+	if revision, err := f.resolveAs(ctx, id); status.Code(err) != codes.PermissionDenied {
+		t.Fatalf("a stranger is told %d, %v", revision, err)
+	}
+}
+
 // An operator finds an id in a program's log, and asks about it while a copy is still on its way.
 func TestWhatRootIsToldWasNeverAppliedNeverIs(t *testing.T) {
 	f, id := serveUsers(t), store.RequestID{Nonce: [16]byte{1}, Since: 1}
@@ -192,7 +199,7 @@ func TestWhatRootIsToldWasNeverAppliedNeverIs(t *testing.T) {
 
 func TestRootsNeverHoldsThoughAStrangerHasAskedFirst(t *testing.T) {
 	f, id := serveUsers(t), store.RequestID{Nonce: [16]byte{1}, Since: 1}
-	must(f.resolveAs(f.as("bob"), id))
+	f.askAsStranger(t, f.as("bob"), id)
 	never := must(f.resolveAs(f.as("root"), id))
 	if err := failure(f.kv().Put(outcome.Attach(f.as("alice"), id, false), putOf("alice/a"))); never != 0 || !outcome.IsRefused(err) {
 		t.Errorf("root was told %d, and then the write got %v", never, err)
@@ -222,18 +229,48 @@ func TestAStrangerIsNotToldNeverOfAWriteThatMayYetBeApplied(t *testing.T) {
 }
 
 func TestAStrangerIsNotToldNeverOfAWriteWhoseIDNamesNoSender(t *testing.T) {
-	known.Bug(t, "E5", "bob was told never")
 	f, id := serveUsers(t), store.RequestID{Nonce: [16]byte{1}, Since: 1}
 	if failure(f.resolveAs(f.as("bob"), id)) == nil && failure(f.kv().Put(outcome.Attach(f.as("alice"), id, false), putOf("alice/a"))) == nil {
 		t.Error("bob was told never, and then the write was applied")
 	}
 }
 
+func TestASenderIsToldNeverOfItsOwnWrite(t *testing.T) {
+	ca, node, ctx := certstest.NewCA(t), populated(t), t.Context()
+	administer(node, enable)
+	o := secure(ca)
+	o.ClientCertAuth = true
+	_, address := node.Serve(t, node, o)
+	connect := func(config clientv3.Config) *client.Client {
+		config.Endpoints, config.Logger = []string{address}, zap.NewNop()
+		c := must(client.New(config))
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+	alice := connect(clientv3.Config{TLS: ca.Client(ca.Issue("alice"))})
+	bob := connect(clientv3.Config{TLS: ca.Client(ca.Issue("alice")), Token: must(alice.Authenticate(ctx, "bob", "bob")).Token})
+	for name, c := range map[string]*client.Client{"alice": alice, "bob": bob} {
+		id := must(c.NewID(ctx))
+		if revision, err := c.Resolve(ctx, id); revision != 0 || err != nil || !strings.HasSuffix(string(id), "@"+name) {
+			t.Errorf("of %s, %s is told %d, %v", id, name, revision, err)
+		}
+	}
+	bare, _, _ := strings.Cut(string(must(alice.NewID(ctx))), "@")
+	if _, err := alice.Resolve(ctx, client.ID(bare)); !strings.Contains(fmt.Sprint(err), "add @ and your user name") {
+		t.Error("without a name:", err)
+	}
+	must(alice.Resolve(ctx, client.ID(outcome.AsOwn(bare))))
+	// A repeat that changed nothing has shown whose its id is.
+	bare, _, _ = strings.Cut(string(must(alice.NewID(ctx))), "@")
+	must(alice.Delete(client.WithID(ctx, client.ID(bare)), "alice/missing"))
+	must(alice.Resolve(ctx, client.ID(bare)))
+}
+
 func TestARequestIDIsItsSendersAlone(t *testing.T) {
 	f := serveUsers(t)
 	alice, bob := f.as("alice"), f.as("bob")
 	id := store.RequestID{Nonce: [16]byte{1}, Since: 1}
-	must(f.resolveAs(bob, id)) // must not fence it
+	f.askAsStranger(t, bob, id) // must not fence it
 	written := must(f.kv().Put(outcome.Attach(alice, id, false), putOf("alice/a"))).Header.Revision
 	if hers := must(f.resolveAs(alice, id)); hers != written {
 		t.Errorf("alice is told %d", hers)

@@ -29,7 +29,7 @@ func repeatOf(ctx context.Context, n byte) context.Context {
 
 func (f fixture) resolve(ctx context.Context, n byte) (int64, error) {
 	revision := new(wrapperspb.Int64Value)
-	err := f.ActiveConnection().Invoke(ctx, outcome.ResolvePath, wrapperspb.String(outcome.FormatID(requestID(n))), revision)
+	err := f.ActiveConnection().Invoke(ctx, outcome.ResolvePath, wrapperspb.String(outcome.AsOwn(outcome.FormatID(requestID(n)))), revision)
 	return revision.Value, err
 }
 

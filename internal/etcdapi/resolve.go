@@ -39,30 +39,38 @@ func (s *Server) resolve(ctx context.Context, text string) (*wrapperspb.Int64Val
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "cairn: %v", err)
 	}
-	revision, err := s.settle(ctx, id)
+	v, err := s.fence(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	if revision == 0 { // which speaks only of the caller's own requests, but will be taken for "never"
-		id.Owner = auth.Caller{Name: outcome.Sender(text)}.Tag()
-		switch err := s.history.Current().CheckUnapplied(id); {
+	if v.AppliedAt() == 0 { // which speaks only of the caller's own requests, but will be taken for "never"
+		state := s.history.Current()
+		sender, named := outcome.Sender(text)
+		id.Owner = auth.Caller{Name: sender}.Tag()
+		sent := v.Refusal != store.Fenced && v.Refusal.Denial() == auth.Allowed // a fence gets no other verdict by itself
+		unknownSender := !named && !sent && state.Policy().Enabled()
+		if unknownSender {
+			id.Owner = nobody
+		}
+		switch err := state.CheckUnapplied(id); {
 		case errors.Is(err, store.TooOld):
 			return nil, outcome.ErrTooOld
+		case err != nil && unknownSender:
+			return nil, status.Errorf(codes.PermissionDenied, "cairn: %v. If you sent it, add @ and your user name to its id", err)
 		case err != nil:
 			return nil, status.Errorf(codes.PermissionDenied, "cairn: %v", err)
 		}
 	}
-	return wrapperspb.Int64(revision), nil
+	return wrapperspb.Int64(v.AppliedAt()), nil
 }
 
-// settle returns the revision at which the caller's request was applied, or else
-// sees to it that no copy ever is, and returns 0.
-func (s *Server) settle(ctx context.Context, id store.RequestID) (revision int64, err error) {
+// fence returns the verdict on the caller's request, and sees to it that no copy ever gets another.
+func (s *Server) fence(ctx context.Context, id store.RequestID) (store.Verdict, error) {
 	v, err := s.submitFor(ctx, store.Proposal{Command: store.Command{Kind: store.KindFence}, ID: id, Repeat: true})
 	if v.Refusal == store.Accepted || v.Refusal == store.TooOld || v.Refusal == store.SinceAhead {
-		return v.AppliedAt(), err
+		return v, err
 	}
-	return 0, nil // any other refusal has been logged, and so is final
+	return v, nil // any other refusal has been logged, and so is final
 }
 
 // errorForAllCopies returns what to tell the sender of a call that failed with err.
@@ -91,23 +99,25 @@ func (s *Server) errorForAllCopies(ctx context.Context, method string, request a
 	case refusal != auth.Allowed: // clients sign in again on exactly this error, which speaks only of this copy
 		return refusal.Err()
 	}
-	revision, unsettled := s.settle(ctx, id)
+	v, unsettled := s.fence(ctx, id)
 	switch {
-	case unsettled == nil && revision == 0:
+	case unsettled == nil && v.AppliedAt() == 0:
 		return err
 	case unsettled == nil:
-		return outcome.Applied(revision, err)
+		return outcome.Applied(v.AppliedAt(), err)
 	case errors.Is(unsettled, outcome.ErrTooOld) || errors.Is(unsettled, refusalErrors[store.SinceAhead]):
 		return unsettled
 	}
 	return errUnknown
 }
 
-// ownedBy returns id as a caller's. One who cannot be identified gets a tag that finds
-// only the requests from when there were no users, whereas 0 would find everyone's.
+// nobody is an owner that finds only the receipts that hold for all users, whereas 0 would find everyone's.
+const nobody = math.MaxUint64
+
+// ownedBy returns id as a caller's, or as nobody's if they cannot be identified.
 func ownedBy(id store.RequestID, caller auth.Caller, refusal auth.Refusal) store.RequestID {
 	if id.Owner = caller.Tag(); id.Owner == 0 && refusal != auth.Allowed {
-		id.Owner = math.MaxUint64
+		id.Owner = nobody
 	}
 	return id
 }

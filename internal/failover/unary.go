@@ -204,7 +204,7 @@ func (w *write) settle(ctx context.Context, failure error) error {
 	asking, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	revision := new(wrapperspb.Int64Value)
-	if w.ask(asking, outcome.ResolvePath, wrapperspb.String(w.id), revision) == nil && revision.Value == 0 {
+	if w.ask(asking, outcome.ResolvePath, wrapperspb.String(outcome.AsOwn(w.id)), revision) == nil && revision.Value == 0 {
 		return failure
 	}
 	return w.loop.retrier.Unknown(w.id, cmp.Or(ctx.Err(), failure))

@@ -119,19 +119,28 @@ func FormatID(id store.RequestID) string {
 // WithSender returns an id that also names the user who sends it, if there is one. It is
 // the same id. Only Resolve looks at the name, to know whether its "never" speaks for that user.
 func WithSender(id, user string) string {
-	if user == "" || Sender(id) != "" {
+	if user == "" || strings.Contains(id, "@") {
 		return id
 	}
 	return id + "@" + url.PathEscape(user)
 }
 
-// Sender returns the user that an id names, if any.
-func Sender(id string) string {
-	_, escaped, _ := strings.Cut(id, "@")
-	if user, err := url.PathUnescape(escaped); err == nil {
-		return user
+// AsOwn is WithSender for whoever sent a request and asks about it at once, with the same credentials, and
+// need not know their name. What it returns would mislead anybody else, so it must not be stored or shown.
+func AsOwn(id string) string {
+	if strings.Contains(id, "@") {
+		return id
 	}
-	return escaped
+	return id + "@"
+}
+
+// Sender returns the user that an id names, or "" for the caller.
+func Sender(id string) (user string, named bool) {
+	_, escaped, named := strings.Cut(id, "@")
+	if user, err := url.PathUnescape(escaped); err == nil {
+		return user, named
+	}
+	return escaped, named
 }
 
 // ParseID reads what FormatID or WithSender wrote.

@@ -19,7 +19,7 @@ var (
 )
 
 // ErrOtherUsers answers a question about a request that another user made.
-var ErrOtherUsers = errors.New("the request id is another user's: resolve it as that user")
+var ErrOtherUsers = errors.New("the request id may be another user's: resolve it as that user")
 
 // A Refusal is why the store did not carry out a command. Its values are stored.
 type Refusal uint8
