@@ -4,12 +4,14 @@
 
 **Cause.** A record was removed once the leader's clock and the sender's had both passed it. A leader that sends is both.
 
-**Fix.** Removal only frees room, since an expired record admits nobody. So none is removed until there are over 65,536. Beyond that, the earliest to expire go first, as before, and a wrong clock can still take live ones.
+**Fix.** The cluster's own clock, by which key leases expire, never runs fast. A record now also stays until that has counted the life which the record had when it was sent.
+That is a difference of two readings of one wall clock, so an offset does not matter. Records that are still kept are stepped over, up to 4,096 of them, so that one from a clock that is behind holds up no other.
 
-**Test.** `TestALeaderWhoseClockIsFarAheadSignsNobodyOutOfOtherNodes` in internal/etcdapi.
+**First fix, replaced.** No record was removed until there were over 65,536. Beyond that a wrong clock still took live ones.
 
-**Cost.** Up to 6 MB of memory, and 2 MB of a snapshot, for expired records.
+**Turned down.** Letting only followers ask for removals leaves a single node with none, and two wrong clocks with the bug. Removing only to make room still takes others' live records once one user's share is full.
 
-**Attacked.** By reading only, and nothing found. An expired record admits nobody, and those that are kept are too few to use up a user's share.
+**Tests.** `TestALeaderWhoseClockIsFarAheadSignsNobodyOutOfOtherNodes` and `TestALeaderWhoseClockIsFarAheadSignsNobodyOutThoughManyTokensAreOnRecord` in internal/etcdapi each failed before their fix.
+In internal/store, the test of removal now requires all three clocks, and there is `TestARecordFromAClockThatIsBehindHoldsUpNoOthersRemoval`.
 
-**Still open.** `TestALeaderWhoseClockIsFarAheadSignsNobodyOutThoughManyTokensAreOnRecord` shows the case of over 65,536 records, and is marked as expected to fail. No fix was tried.
+**Cost.** A record has one more number, under a new tag, so the store's meta and the peer transport have version 6. An expired record stays longer by the time that the cluster had no leader.

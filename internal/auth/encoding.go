@@ -43,13 +43,13 @@ func readPermission(r *codec.Reader) *authpb.Permission {
 }
 
 // TokenRecordBytesMax bounds a TokenRecord's encoding.
-const TokenRecordBytesMax = binary.MaxVarintLen32 + len(TokenID{}.Digest) + binary.MaxVarintLen64
+const TokenRecordBytesMax = binary.MaxVarintLen32 + len(TokenID{}.Digest) + 2*binary.MaxVarintLen64
 
 // AppendTokenRecords appends a list of records.
 func AppendTokenRecords(b []byte, records []TokenRecord) []byte {
 	return appendList(b, records, func(b []byte, r TokenRecord) []byte {
 		b = append(binary.AppendUvarint(b, uint64(r.Owner)), r.Digest[:]...)
-		return binary.AppendUvarint(b, uint64(r.Expiry))
+		return binary.AppendUvarint(binary.AppendUvarint(b, uint64(r.Expiry)), uint64(r.KeptUntil))
 	})
 }
 
@@ -58,7 +58,7 @@ func ReadTokenRecords(r *codec.Reader) (records []TokenRecord) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		record := TokenRecord{TokenID: TokenID{Owner: uint32(r.Uvarint())}}
 		copy(record.Digest[:], r.Take(len(record.Digest)))
-		record.Expiry = int64(r.Uvarint())
+		record.Expiry, record.KeptUntil = int64(r.Uvarint()), int64(r.Uvarint())
 		records = append(records, record)
 	}
 	return records

@@ -69,4 +69,7 @@ func newTokenID(owner uint32, b []byte) TokenID {
 type TokenRecord struct {
 	TokenID
 	Expiry int64 // in Unix milliseconds
+	// KeptUntil is a time on the cluster's clock, which never runs fast, before which the record is not removed.
+	// The leader sets it.
+	KeptUntil int64
 }

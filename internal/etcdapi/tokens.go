@@ -39,9 +39,6 @@ const (
 	// knownTokensMax bounds each generation of a tokenCache, and the records that wait to
 	// be logged, to a few megabytes.
 	knownTokensMax = 1 << 16
-	// Up to keptRecords, which take 6 MB, no record is removed. An expired one admits nobody,
-	// and a leader whose clock is ahead would take live ones for expired.
-	keptRecords = 1 << 16
 )
 
 // A tokenCache is what a node knows of tokens beyond what has been logged.
@@ -237,10 +234,7 @@ func (s *Server) keepTokens() {
 func (s *Server) logTokens(ctx context.Context, records ...auth.TokenRecord) error {
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
-	c := store.Command{Kind: store.KindTokens, Tokens: records}
-	if s.history.Current().TokenRecords() > keptRecords {
-		c.Wall = s.options.Now().UnixMilli()
-	}
+	c := store.Command{Kind: store.KindTokens, Tokens: records, Wall: s.options.Now().UnixMilli()}
 	v, err := s.backend.Submit(ctx, store.Proposal{Command: c, Caller: auth.Node})
 	return errors.Join(err, v.Err())
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // use makes one call with a token, without the stock client's retries.
@@ -192,7 +191,6 @@ func TestALeaderWhoseClockIsFarAheadSignsNobodyOutOfOtherNodes(t *testing.T) {
 }
 
 func TestALeaderWhoseClockIsFarAheadSignsNobodyOutThoughManyTokensAreOnRecord(t *testing.T) {
-	known.Bug(t, "J4", "invalid auth token")
 	node, now := populated(t), time.Unix(1e9, 0)
 	administer(node, enable)
 	start := func(ahead time.Duration) fixture {

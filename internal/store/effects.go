@@ -28,6 +28,7 @@ const (
 	tagLease
 	tagLeaseEnd
 	tagPolicy
+	_ // token records without KeptUntil
 	tagTokens
 )
 

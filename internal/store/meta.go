@@ -12,7 +12,7 @@ import (
 )
 
 // metaVersion numbers the format in docs/formats/store-meta.md.
-const metaVersion = 5
+const metaVersion = 6
 
 // AppendMeta appends all of s but its keys. Equal states give equal bytes.
 func (s *State) AppendMeta(b []byte) []byte {

@@ -11,11 +11,13 @@ import (
 const (
 	// tokenRecordsMax bounds the tokens that are extended, of which one user may have
 	// half: that is one for each machine of a fleet of 120,000. A record takes about
-	// 100 bytes of memory, and 28 of a snapshot.
+	// 120 bytes of memory, and 33 of a snapshot.
 	tokenRecordsMax = 1 << 18
 	// TokenBatchMax bounds the records that one command adds, and the expired ones
 	// that it removes, to about a millisecond of a step.
 	TokenBatchMax = 512
+	// tokenVisitsMax bounds the records that it looks at, to find those.
+	tokenVisitsMax = 8 * TokenBatchMax
 )
 
 // A tokenTable is the records of the nodes' signing keys, and of the tokens that are in
@@ -36,13 +38,12 @@ func byTokenExpiry(a, b auth.TokenRecord) int {
 }
 
 // TokenExpiry returns the expiry that is on record for a token or a signing key, or 0.
-func (s *State) TokenExpiry(id auth.TokenID) int64 {
-	record, _ := s.tokens.byID.get(func(r auth.TokenRecord) int { return compareTokenIDs(r.TokenID, id) })
-	return record.Expiry
-}
+func (s *State) TokenExpiry(id auth.TokenID) int64 { return s.tokens.get(id).Expiry }
 
-// TokenRecords returns the number of records of tokens and signing keys.
-func (s *State) TokenRecords() int { return s.tokens.byID.len() }
+func (t *tokenTable) get(id auth.TokenID) auth.TokenRecord {
+	record, _ := t.byID.get(func(r auth.TokenRecord) int { return compareTokenIDs(r.TokenID, id) })
+	return record
+}
 
 func (t *tokenTable) countOf(owner uint32) int {
 	below := func(owner int64) int {
@@ -75,23 +76,25 @@ func (t *tokenTable) apply(records []auth.TokenRecord) {
 	t.byExpiry = t.byExpiry.with(queue, byTokenExpiry, nil)
 }
 
-// recordTokens extends the records in c, and removes some that have expired. That
-// takes both the leader's clock and the sender's, so that a follower's wrong clock signs
-// nobody out. A leader sends such commands too, and then has only its own.
+// recordTokens extends the records in c, and removes some that have expired. A wall clock may be
+// ahead, so a record also stays until the cluster's clock has counted the life that its sender gave it.
 func (s *State) recordTokens(c *Command, now entry.Stamp, fx *effects) {
 	if !s.policy.Enabled() {
 		return
 	}
+	visits := 0
 	s.tokens.byExpiry.ascend(nil, func(r auth.TokenRecord) bool {
 		expired := r.Expiry < min(now.Wall, c.Wall)
-		if expired {
+		if expired && r.KeptUntil < now.Clock {
 			fx.tokens = append(fx.tokens, auth.TokenRecord{TokenID: r.TokenID})
 		}
-		return expired && len(fx.tokens) < TokenBatchMax
+		visits++
+		return expired && len(fx.tokens) < TokenBatchMax && visits < tokenVisitsMax
 	})
 	for _, r := range c.Tokens {
-		known, isKey := s.TokenExpiry(r.TokenID), r.Owner == 0
-		if r.Expiry > known && (known != 0 || isKey || withinShare(s.tokens.countOf(r.Owner), s.tokens.byID.len(), tokenRecordsMax)) {
+		known, isKey := s.tokens.get(r.TokenID), r.Owner == 0
+		if r.Expiry > known.Expiry && (known.Expiry != 0 || isKey || withinShare(s.tokens.countOf(r.Owner), s.tokens.byID.len(), tokenRecordsMax)) {
+			r.KeptUntil = max(known.KeptUntil, now.Clock+r.Expiry-c.Wall)
 			fx.tokens = append(fx.tokens, r)
 		}
 	}

@@ -27,7 +27,7 @@ func (l *leader) record(sendersWall int64, records ...auth.TokenRecord) {
 	l.propose(Proposal{Command: Command{Kind: KindTokens, Tokens: records, Wall: sendersWall}, Caller: auth.Node})
 }
 
-func TestATokensRecordOnlyGrowsAndGoesOnceBothClocksHavePassedIt(t *testing.T) {
+func TestATokensRecordOnlyGrowsAndGoesOnceAllThreeClocksHavePassedIt(t *testing.T) {
 	l, id := leaderWithUsers(), tokenID(1, 1)
 	policy := l.Policy()
 	l.record(0, auth.TokenRecord{TokenID: id, Expiry: 100})
@@ -35,12 +35,25 @@ func TestATokensRecordOnlyGrowsAndGoesOnceBothClocksHavePassedIt(t *testing.T) {
 	if l.Policy() != policy {
 		t.Error("a record changed the policy")
 	}
-	for _, c := range []struct{ leader, sender, want int64 }{{0, 0, 100}, {101, 0, 100}, {0, 101, 100}, {101, 101, 0}} {
+	logged := l.now.Clock
+	for _, c := range []struct{ leader, sender, passed, want int64 }{
+		{1e6, 1e6, 100, 100}, {0, 0, 101, 100}, {101, 0, 101, 100}, {0, 101, 101, 100}, {101, 101, 101, 0},
+	} {
 		l.load(nil)
-		l.now.Wall = c.leader
+		l.now.Wall, l.now.Clock = c.leader, logged+c.passed
 		if l.record(c.sender); l.TokenExpiry(id) != c.want || len(l.Policy().Users()) != 1 {
 			t.Errorf("%+v: the expiry is %d, and the users are %q", c, l.TokenExpiry(id), l.Policy().Users())
 		}
+	}
+}
+
+func TestARecordFromAClockThatIsBehindHoldsUpNoOthersRemoval(t *testing.T) {
+	l, behind, expired := leaderWithUsers(), tokenID(0, 1), tokenID(1, 1)
+	l.record(0, auth.TokenRecord{TokenID: behind, Expiry: 1000})
+	l.record(5000, auth.TokenRecord{TokenID: expired, Expiry: 5100})
+	l.now.Wall, l.now.Clock = 5200, l.now.Clock+200
+	if l.record(5200); l.TokenExpiry(behind) == 0 || l.TokenExpiry(expired) != 0 {
+		t.Errorf("the records are %v", l.tokens.all())
 	}
 }
 
