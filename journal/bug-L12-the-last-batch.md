@@ -36,7 +36,8 @@ whose stage `teeth` passed too. The hole that the first witness left is why it i
 was zeroed in turn, 18,793 in all. No sound log passed for damaged, and no loss went unnoticed.
 
 **Tests of the two blocks.** `TestDamageToTheLastBatchIsNoticedThoughItsWitnessIsGoneToo` and `TestTheLossOfAnyBlocksAfterAPowerLossIsNoticedUnlessItLosesNothing` failed with one witness.
-`TestPowerLossesThatSpoilTheWitnessBeingWrittenAreNotDamage` fails if a start does not write its witness again. The attacks above were on the earlier designs.
+`TestPowerLossesThatSpoilTheWitnessBeingWrittenAreNotDamage` fails if a start does not write its witness again. The attacks above were on the earlier designs. On this one `test/power-cuts three teeth`
+passed, with 20 cuts at 800 writes a second (seed 880021). The simulation found that a file of witnesses alone, left by a first start on a full disk, must not count as a log without its manifest.
 
 **Their cost.** An 8 KiB file, a descriptor, and a sync more at a start and when the log is replaced. An append does what it did. Damage to the older witness alone now empties a log
 that has lost nothing, since that is what the loss of a batch and its witness leaves.
