@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"io/fs"
+	"slices"
 	"syscall"
 )
 
@@ -43,4 +44,13 @@ func (l *Log) forgetEmptied() error {
 		return err
 	}
 	return l.fs.SyncDir(l.dir)
+}
+
+// sweepIfUnnamed takes back the files of a first manifest that could not be written. A segment
+// without any would pass for damage. The caller holds layout.
+func (l *Log) sweepIfUnnamed() {
+	if names, err := l.fs.List(l.dir); err == nil && len(l.segments) == 0 && !slices.Contains(names, manifestName) {
+		l.sweep()
+		_ = l.fs.SyncDir(l.dir) // at worst a log with no entries is called damaged
+	}
 }

@@ -134,3 +134,15 @@ func TestPreparingSparesNeverFillsTheDisk(t *testing.T) {
 		t.Errorf("only %d bytes are left", free)
 	}
 }
+
+func TestAFirstStartOnANearlyFullDiskLeavesNothingThatLooksDamaged(t *testing.T) {
+	for seed := range uint64(40) {
+		fs := memfs.New()
+		fs.SetCapacity(int64(1+seed%4) * 4096)
+		for incarnation := range entry.Incarnation(2) {
+			_, found, err := wal.Open(fs, dir, wal.Options{Incarnation: incarnation + 1, SegmentBytes: segmentBytes})
+			must(t, errors.Join(err, found.Damage))
+			fs.Crash(rand.New(rand.NewPCG(seed, 0)))
+		}
+	}
+}
