@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -17,6 +18,8 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -250,6 +253,42 @@ func TestANodeTakesNoPlaceForACallerThatItCannotHear(t *testing.T) {
 	f.server.Stop(context.Background()) // waits for the call
 	if node.History.Current().Revision() != 1 {
 		t.Error("the key was put")
+	}
+}
+
+// The request has arrived, and its client answers no ping. One that has given up would not, or only behind its cancellation.
+func TestANodeTakesNoPlaceForAJSONCallerOnHTTP2ThatItCannotHear(t *testing.T) {
+	f := serve(t)
+	body := must(protojson.Marshal(f.lockRequest()))
+	conn := must(net.Dial("tcp", f.address))
+	defer conn.Close()
+	var block bytes.Buffer
+	framer, encoder := http2.NewFramer(conn, conn), hpack.NewEncoder(&block)
+	for _, field := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", "/v3/lock/lock"}} {
+		must(0, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+	}
+	must(conn.Write([]byte(http2.ClientPreface)))
+	must(0, errors.Join(framer.WriteSettings(),
+		framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true}), framer.WriteData(1, true, body)))
+	for heard := false; !heard; {
+		switch frame := must(framer.ReadFrame()).(type) {
+		case *http2.PingFrame:
+			heard = !frame.IsAck()
+		case *http2.HeadersFrame:
+			heard = true
+		}
+	}
+	conn.Close()
+	f.server.Stop(context.Background()) // waits for the call
+	if f.node.History.Current().Revision() != 1 {
+		t.Error("the key was put")
+	}
+}
+
+func TestAJSONCallerOnHTTP2TakesALock(t *testing.T) {
+	f := serve(t)
+	if code, text := post(overHTTP2(t), "http://"+f.address+"/v3/lock/lock", string(must(protojson.Marshal(f.lockRequest())))); code != http.StatusOK {
+		t.Error(code, text)
 	}
 }
 
