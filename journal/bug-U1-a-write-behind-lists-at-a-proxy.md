@@ -14,7 +14,9 @@ With that load for 5 s, in one process, 14,675 of 82,715 puts were refused befor
 
 **Cost.** A proxy, and the JSON gateway, refuse large reads sooner.
 
-**Attacked** by reading. Reads go to the overdrafts from half of the limit, since the spared quarter comes off a client's share. The gateway takes a transaction that only reads, and the lists of key leases, for writes.
+**Attacked** by reading. The gateway took a transaction that only reads, and the lists of key leases, for writes: they used up the room of writes, and were told `request timed out` in place of a refusal.
+It now looks at what a response shows. `TestAJSONTransactionIsRefusedAsAListIsUnlessItWrote`, in internal/etcdapi, failed before.
+One client's reads go to the overdrafts from half of the limit. That is meant: its share is three quarters, and its own writes need the spared quarter, as at a node.
 
 ## U2: a response that found no room was refused, where a node has it wait
 

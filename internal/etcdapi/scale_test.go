@@ -222,6 +222,23 @@ func TestJSONThatIsNotReadShutsNobodyElseOut(t *testing.T) {
 	}
 }
 
+// To say "timed out" would hide a refusal, and to take the room of writes would hide their outcomes.
+func TestAJSONTransactionIsRefusedAsAListIsUnlessItWrote(t *testing.T) {
+	const list = `{"request_range":{"key":"aw==","range_end":"bA=="}}`
+	for ops, want := range map[string]int{
+		list: http.StatusTooManyRequests,
+		`{"request_txn":{"success":[` + list + `]}}`:                           http.StatusTooManyRequests,
+		list + `,{"request_txn":{"success":[{"request_put":{"key":"YQ=="}}]}}`: http.StatusServiceUnavailable,
+	} {
+		f, browser := serveKeys(t, 3, 1<<20, 8<<20), overHTTP2(t)
+		browser.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}
+		defer must(browser.Post("http://"+f.address+"/v3/kv/range", "", strings.NewReader(`{"key":"aw==","range_end":"bA=="}`))).Body.Close()
+		if code, text := post(http.DefaultClient, "http://"+f.address+"/v3/kv/txn", `{"success":[`+ops+`]}`); code != want {
+			t.Errorf("%s: %d %.200s", ops, code, text)
+		}
+	}
+}
+
 // At a proxy, every response is like the first.
 func TestUnreadResponsesOfAFewKibibytesCountAsBytesInFlight(t *testing.T) {
 	const calls, size = 20, 20 << 10
