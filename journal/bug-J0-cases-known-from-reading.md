@@ -8,7 +8,7 @@ The journal and the reviews named these, and nobody had run them. "Not reproduce
 | J2 | A quiet watch between nodes is told of a compaction | Reproduced, and **open**: [J2](bug-J2-a-quiet-watch-between-nodes.md). |
 | J3 | A follower that restores renews no key lease | Reproduced and fixed: [J3](bug-J3-renewals-during-a-restore.md). |
 | J4 | A leader that is a day ahead removes every token's record | Reproduced, and fixed up to 65,536 records: [J4](bug-J4-a-leader-that-is-a-day-ahead.md). |
-| J5 | Large requests on one slow connection are ended as stalled | Reproduced, and fixed for gRPC: [J5](bug-J5-requests-that-take-turns.md). |
+| J5 | Large requests on one slow connection are ended as stalled | Reproduced, and fixed: [J5](bug-J5-requests-that-take-turns.md). |
 | J6 | etcd's data directory gives an empty cluster | Reproduced and fixed: [J6](bug-J6-two-mistakes-that-passed-in-silence.md). |
 | J7 | A mistyped `CAIRN_` variable is ignored | Reproduced and fixed, on the same page. |
 | J8 | An interrupted rebuild's index looks like a rollback | Not a bug any more: 6f1ced9 passes over such an index. `TestTheIndexOfAnInterruptedRebuildShowsNoRollback` is new, and fails without that line. |

@@ -4,7 +4,7 @@
 
 **Cause.** Each had to grow by 16 KiB in 10 s, whatever the others were doing.
 
-**Fix.** While the connection brings 64 KiB in 10 s, a request is stalled only once that has brought two turns of 16 KiB for each of its calls. JSON requests keep the old rule.
+**Fix.** While the connection brings 64 KiB in 10 s, a request is stalled only once that has brought two turns of 16 KiB for each of its calls. JSON requests over HTTP/2 at first kept the old rule, and now share this one.
 
 **Test.** `TestMessagesThatTakeTurnsOnASlowLinkHaveNotStalled` in internal/rpc, which failed before. A request in it that really has stopped is still ended.
 
@@ -12,4 +12,5 @@
 
 **Attacked.** `TestMessagesThatAreNeverFinished` in test/abuse passes with `-full`. By reading, padding and empty frames do not make a connection busy. A caller that does keep one busy was not tried.
 
-**Still open.** `TestJSONRequestsThatTakeTurnsOnASlowLinkHaveNotStalled` in internal/etcdapi shows it for JSON over HTTP/2. It takes 24 s, so it runs with `-known`, and is expected to fail. No fix was tried.
+**JSON.** `TestJSONRequestsThatTakeTurnsOnASlowLinkHaveNotStalled` in internal/etcdapi showed it in real time. `TestHTTPRequestsThatTakeTurnsOnASlowLinkHaveNotStalled` in internal/rpc
+does on a simulated clock, and also requires the end of one that has stopped. Both failed before.

@@ -20,7 +20,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 const watchOfA = `{"create_request":{"key":"YQ=="}}`
@@ -224,7 +223,7 @@ func TestTheGatewayDropsNoRequestOfAStream(t *testing.T) {
 
 // They share one connection of HTTP/2, which brings 32 KiB a second throughout.
 func TestJSONRequestsThatTakeTurnsOnASlowLinkHaveNotStalled(t *testing.T) {
-	known.SlowBug(t, "J5", "did not arrive in time")
+	t.Parallel()
 	f, browser := serve(t), overHTTP2(t)
 	f.watchJSON(t.Context(), browser, "", http.Header{}) // opens the connection
 	var calls sync.WaitGroup

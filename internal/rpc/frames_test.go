@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"runtime"
 	"slices"
 	"strings"
@@ -14,6 +16,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -408,6 +411,39 @@ func TestMessagesThatTakeTurnsOnASlowLinkHaveNotStalled(t *testing.T) {
 		}
 		stalled := slices.DeleteFunc(w.take(), func(frame string) bool { return !strings.HasSuffix(frame, "status 14") })
 		if want := []string{"81 status 14"}; !slices.Equal(stalled, want) {
+			w.t.Errorf("got %q, want %q", stalled, want)
+		}
+	})
+}
+
+func TestHTTPRequestsThatTakeTurnsOnASlowLinkHaveNotStalled(t *testing.T) {
+	read := func(w http.ResponseWriter, r *http.Request) {
+		for range 4 {
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(rpc.StallTimeout))
+			if _, err := io.CopyN(io.Discard, r.Body, rpc.StallBytes); err != nil {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+		}
+	}
+	onWire(t, service{http: http.HandlerFunc(read)}, func(w *wire) {
+		const calls, absent = 40, 81
+		var block bytes.Buffer
+		encoder := hpack.NewEncoder(&block)
+		for field := range slices.Chunk([]string{":method", "POST", ":scheme", "http", ":path", "/"}, 2) {
+			encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+		}
+		for id := uint32(1); id <= absent; id += 2 {
+			w.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})
+		}
+		for range 4 {
+			for id := uint32(1); id < 2*calls; id += 2 { // a round takes two timeouts
+				w.send(id, make([]byte, rpc.StallBytes))
+				time.Sleep(2 * rpc.StallTimeout / calls)
+			}
+		}
+		stalled := slices.DeleteFunc(w.take(), func(frame string) bool { return !strings.HasSuffix(frame, "http 503") })
+		if want := []string{"81 http 503"}; !slices.Equal(stalled, want) {
 			w.t.Errorf("got %q, want %q", stalled, want)
 		}
 	})

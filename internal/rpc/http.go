@@ -28,6 +28,7 @@ type exchange struct {
 	// The connection's lock guards these.
 	unread   []byte
 	deadline time.Time // for reading; zero if there is none
+	turns    turns     // since that was set; are zero, and excuse nothing, if it was set to interrupt
 }
 
 // httpMethod is the method of every exchange.
@@ -102,9 +103,15 @@ func (x *exchange) Read(p []byte) (int, error) {
 		case x.deadline.IsZero():
 			c.await(c.readable, nil)
 		case time.Until(x.deadline) <= 0:
-			return 0, os.ErrDeadlineExceeded
+			if !x.turns.excuse(c.conn) {
+				return 0, os.ErrDeadlineExceeded
+			}
+			x.deadline = time.Now().Add(StallTimeout)
 		default:
 			c.await(c.readable, time.After(time.Until(x.deadline)))
+			if x.turns.rivals > 0 {
+				x.turns.count(c.conn)
+			}
 		}
 	}
 }
@@ -126,11 +133,15 @@ func (x *exchange) take(p []byte) int {
 // Close does nothing: the body ends with the call.
 func (x *exchange) Close() error { return nil }
 
-// SetReadDeadline is for http.ResponseController.
+// SetReadDeadline is for http.ResponseController. A deadline that lies ahead is put off while
+// the request is only waiting for its turn on the connection.
 func (x *exchange) SetReadDeadline(t time.Time) error {
 	x.call.conn.mu.Lock()
 	defer x.call.conn.mu.Unlock()
-	x.deadline = t
+	x.deadline, x.turns = t, turns{}
+	if time.Until(t) > 0 {
+		x.turns = x.call.conn.turnsFromNow()
+	}
 	wait.Wake(x.call.readable)
 	return nil
 }

@@ -173,9 +173,8 @@ func (c *Call) next() (*buffer, error) {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
 	var timeout <-chan time.Time
-	had := 0               // how much of the message there was when it had last grown enough
-	var since, timed int64 // what the connection had brought by then, and when timeout was set
-	var rivals int64       // the most calls that it has been seen to have since
+	had := 0        // how much of the message there was when it had last grown enough
+	var turns turns // since then
 	for {
 		switch err := c.over(); {
 		case err != nil:
@@ -201,21 +200,38 @@ func (c *Call) next() (*buffer, error) {
 			c.readable = make(chan struct{}, 1)
 		case timeout == nil && (c.prefixed > 0 || !c.method.mayIdle):
 			timeout, had = time.After(StallTimeout), c.partial.len()
-			since, timed, rivals = c.conn.arrived, c.conn.arrived, int64(len(c.conn.calls))
+			turns = c.conn.turnsFromNow()
 		default:
 			late := c.await(c.readable, timeout)
-			rivals = max(rivals, int64(len(c.conn.calls)))
-			switch arrived := c.conn.arrived; {
+			turns.count(c.conn)
+			switch {
 			case !late:
 			case len(c.inbox) > 0 || c.partial.len() >= had+StallBytes:
 				timeout = nil
-			case arrived-timed >= busyBytes && arrived-since < 2*StallBytes*rivals:
-				timeout, timed = time.After(StallTimeout), arrived // the others have not had two turns yet
+			case turns.excuse(c.conn):
+				timeout = time.After(StallTimeout)
 			default:
 				c.refusal = ErrStalled
 			}
 		}
 	}
+}
+
+// turns tell a request that waits for its turn on a busy connection from one that has stalled. They need the connection's lock.
+type turns struct {
+	since, timed int64 // what the connection had brought when the wait began, and when its latest StallTimeout did
+	rivals       int64 // the most calls that it has been seen to have since
+}
+
+func (c *conn) turnsFromNow() turns { return turns{c.arrived, c.arrived, int64(len(c.calls))} }
+
+func (t *turns) count(c *conn) { t.rivals = max(t.rivals, int64(len(c.calls))) }
+
+// excuse reports whether the request gets another StallTimeout, since the others have not had two turns yet.
+func (t *turns) excuse(c *conn) bool {
+	busy := c.arrived-t.timed >= busyBytes
+	t.timed = c.arrived
+	return busy && c.arrived-t.since < 2*StallBytes*t.rivals
 }
 
 // vet lets go of the connection's lock while it asks Options.Vet.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -38,6 +39,7 @@ type service struct {
 	stream func(*rpc.Call) error
 	limits quota.Limits
 	vet    func(context.Context, int) error
+	http   http.Handler
 }
 
 type fixture struct {
@@ -90,6 +92,7 @@ func newFixture(t testing.TB, s service) fixture {
 	account := f.ledger.Open("everyone")
 	f.Server = rpc.NewServer(rpc.Options{
 		Account:   func(context.Context) (*quota.Account, error) { return account, nil },
+		HTTP:      s.http,
 		OverLimit: func(err error) error { return status.Error(codes.ResourceExhausted, err.Error()) },
 		Stream: func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 			return handle(service, stream)
