@@ -279,7 +279,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [D1, D2, D3](bug-D1-responses-in-no-account.md) More responses that were in no account (D3 is still open)
 - [H1](bug-H1-a-stranger-renews-through-an-old-copy.md) A stranger renewed leases through a node that had not heard of users
 - [H2](bug-H2-each-node-lacks-another-value.md) No snapshot is taken while each node lacks another value (open)
-- [H3](bug-H3-saving-from-a-disk-that-hangs.md) Saving a snapshot from a node whose disk hangs never ends (open)
+- [H3](bug-H3-saving-from-a-disk-that-hangs.md) Saving a snapshot from a node whose disk hangs never ended
 - [U1, U2](bug-U1-a-write-behind-lists-at-a-proxy.md) At a proxy, other calls' responses make a write's outcome unknown
 - [T1](bug-T1-two-winners-of-one-epoch.md) A follower mixed up two winners of one epoch
 - [T2, T3](bug-T2-two-puts-outlast-a-renewal.md) Without voters, two puts of 2 s outlasted a renewal's wait (T3 is narrowed, and still open)

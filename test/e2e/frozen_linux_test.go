@@ -12,12 +12,10 @@ import (
 
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // On a frozen file system every write hangs, as on a network volume that has gone away.
 func TestSavingASnapshotFromANodeWhoseDiskHangsEnds(t *testing.T) {
-	known.SlowBug(t, "H3", "neither saved nor refused")
 	c, ctx := clustertest.Start(t, cluster.Config{}), clustertest.Context(t)
 	n, err := c.NewNode()
 	must(t, err)
