@@ -11,10 +11,12 @@ leader serves the newest first, so each try has a fresh chance. The leader is un
 
 **Test.** `TestAModestUsersWriteIsSubmittedAgainWhenAFloodHasItTurnedAway` in internal/etcdapi. The original reproduction passes.
 
-**Cost.** When many modest users overload a cluster together, their writes wait for up to 15 s before they are refused. Without authentication nothing changes.
+**Cost.** When many modest users overload a cluster together, their writes wait for up to 15 s before they are refused.
 
 **Attacked.** By reading only. A refusal without a revision comes from a full line before anything was sent, or from a leader for a copy that is no repeat, and a copy is a repeat
 whenever an earlier one is unsettled. So nothing is submitted again that may have been applied, and a write that has been refused has no copy left.
 
-**Still open.** Without users a bystander at another address is still refused. `TestAModestClientsWriteIsSubmittedAgainInAFloodThoughThereAreNoUsers` is marked as expected to fail.
-It passes if such callers' writes are submitted again too, which was not tried under a real overload.
+**Without users** a bystander at another address was still refused. Its writes are now submitted again too, with three limits, since in a fleet every address is modest.
+Its costly writes count as well. A node does it for 4,096 writes at a time, so that an overload by all does not feed itself. And it stops 2 s before the call's deadline, since a refusal says more than a timeout.
+Clients that share an address, as behind one proxy, are one client. `TestAModestClientsWriteIsSubmittedAgainInAFloodThoughThereAreNoUsers` failed before, and
+`TestWithoutUsersOnlySoManyWritesAreSubmittedAgainAndNoneTooLate` holds the limits. The cost is that in any overload some writes wait for up to 15 s before they are refused.

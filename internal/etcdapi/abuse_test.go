@@ -30,7 +30,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/rpc"
 	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func serveUsersWith(t *testing.T, o etcdapi.Options) fixture {
@@ -411,7 +410,6 @@ func TestAModestUsersWriteIsSubmittedAgainWhenAFloodHasItTurnedAway(t *testing.T
 
 // Without users, a client is an address.
 func TestAModestClientsWriteIsSubmittedAgainInAFloodThoughThereAreNoUsers(t *testing.T) {
-	known.Bug(t, "S12", "the bystander: .*too many requests")
 	node := apitest.NewNode(t)
 	var copies, flooding atomic.Int32
 	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
@@ -433,5 +431,32 @@ func TestAModestClientsWriteIsSubmittedAgainInAFloodThoughThereAreNoUsers(t *tes
 	eventually(t, "the flood is under way", func() bool { return flooding.Load() == flood })
 	if _, err := pb.NewKVClient(dialFrom(t, 2, f.address)).Put(t.Context(), putOf("a")); err != nil {
 		t.Error("the bystander:", err)
+	}
+}
+
+// A refusal is worth more than a deadline that passes, and a fleet's writes must not all be tried again.
+func TestWithoutUsersOnlySoManyWritesAreSubmittedAgainAndNoneTooLate(t *testing.T) {
+	const addresses, each, beyond = 5, 820, 4
+	var copies atomic.Int32
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t), OnSubmit: func(context.Context, store.Proposal) (store.Verdict, error) {
+		copies.Add(1)
+		return store.Verdict{Refusal: store.Overloaded}, nil
+	}}, etcdapi.Options{WriteTimeout: time.Hour})
+	hurried, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if failure(f.kv().Put(hurried, putOf("a"))) == nil || copies.Load() > 1 {
+		t.Errorf("a write with little time left was submitted %d times", copies.Load())
+	}
+	ended := make(chan error, addresses*each)
+	for address := range byte(addresses) {
+		kv := pb.NewKVClient(dialFrom(t, 2+address, f.address))
+		for range each {
+			go func() { ended <- failure(kv.Put(t.Context(), putOf("a"))) }()
+		}
+	}
+	for range beyond {
+		if err := <-ended; !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+			t.Fatal(err)
+		}
 	}
 }

@@ -220,7 +220,7 @@ func TestRefusedIsSaidOnlyWhenItIsTrue(t *testing.T) {
 func TestAnOverloadedNodeSaysNothingOfEarlierCopies(t *testing.T) {
 	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t), OnSubmit: func(context.Context, store.Proposal) (store.Verdict, error) {
 		return store.Verdict{Refusal: store.Overloaded}, nil
-	}}, etcdapi.Options{})
+	}}, etcdapi.Options{WriteTimeout: time.Second}) // which leaves no time to submit it again
 	ctx, id, put := t.Context(), store.RequestID{Since: 1}, &pb.PutRequest{Key: []byte("a")}
 	if err := failure(f.kv().Put(outcome.Attach(ctx, id, false), put)); !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
 		t.Errorf("a first copy: %v", err)

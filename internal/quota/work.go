@@ -91,3 +91,6 @@ func (a *Account) Do(ctx context.Context, w Work, n int64, f func() error) error
 // AddWrites counts writes that are too cheap to queue, as they begin and end. It
 // returns how much of them a has under way.
 func (a *Account) AddWrites(n int64) int64 { return a.writes.Add(n) }
+
+// AddCostlyWrites is AddWrites for those that queue.
+func (a *Account) AddCostlyWrites(n int64) int64 { return a.costlyWrites.Add(n) }
