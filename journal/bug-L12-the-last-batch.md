@@ -37,7 +37,8 @@ was zeroed in turn, 18,793 in all. No sound log passed for damaged, and no loss 
 
 **Tests of the two blocks.** `TestDamageToTheLastBatchIsNoticedThoughItsWitnessIsGoneToo` and `TestTheLossOfAnyBlocksAfterAPowerLossIsNoticedUnlessItLosesNothing` failed with one witness.
 `TestPowerLossesThatSpoilTheWitnessBeingWrittenAreNotDamage` fails if a start does not write its witness again. The attacks above were on the earlier designs. On this one `test/power-cuts three teeth`
-passed, with 20 cuts at 800 writes a second (seed 880021). The simulation found that a file of witnesses alone, left by a first start on a full disk, must not count as a log without its manifest.
+passed, with 20 cuts at 800 writes a second (seed 880021). A first start now needs three blocks, so the simulation began to see it fail, and found that what it left passed for a log
+that had lost its manifest. An empty file now marks a directory whose manifest is yet to come (`TestAFirstStartOnANearlyFullDiskLeavesNothingThatLooksDamaged`).
 
 **Their cost.** An 8 KiB file, a descriptor, and a sync more at a start and when the log is replaced. An append does what it did. Damage to the older witness alone now empties a log
 that has lost nothing, since that is what the loss of a batch and its witness leaves.

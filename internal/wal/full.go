@@ -3,7 +3,6 @@ package wal
 import (
 	"errors"
 	"io/fs"
-	"slices"
 	"syscall"
 )
 
@@ -33,24 +32,28 @@ func (l *Log) empty() error {
 	return nil
 }
 
-// forgetEmptied must succeed, once there is a manifest again, before any entry
-// counts as durable. Otherwise the loss of that manifest would pass for an empty log.
-func (l *Log) forgetEmptied() error {
-	err := l.fs.Remove(l.path(emptiedName))
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
+// markUnborn says, in a directory with no manifest, that the segment which is about to be made has not lost one.
+func (l *Log) markUnborn() error {
+	if len(l.segments) > 0 {
 		return nil
-	case err != nil:
+	}
+	if err := l.create(unbornName, func(File) error { return nil }); err != nil {
 		return err
 	}
 	return l.fs.SyncDir(l.dir)
 }
 
-// sweepIfUnnamed takes back the files of a first manifest that could not be written. A segment
-// without any would pass for damage. The caller holds layout.
-func (l *Log) sweepIfUnnamed() {
-	if names, err := l.fs.List(l.dir); err == nil && len(l.segments) == 0 && !slices.Contains(names, manifestName) {
-		l.sweep()
-		_ = l.fs.SyncDir(l.dir) // at worst a log with no entries is called damaged
+// forgetEmptied must succeed, once there is a manifest again, before any entry
+// counts as durable. Otherwise the loss of that manifest would pass for an empty log.
+func (l *Log) forgetEmptied() error {
+	for _, name := range [...]string{unbornName, emptiedName} {
+		err := l.fs.Remove(l.path(name))
+		if err == nil {
+			err = l.fs.SyncDir(l.dir)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
+	return nil
 }
