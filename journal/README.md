@@ -276,7 +276,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [Q4](bug-Q4-two-events-in-one-line.md) A test waited for ever if two events came in one response
 - [Y1](bug-Y1-a-snapshot-short-of-the-bucket.md) A halted node saved a snapshot that fell short of the bucket
 - [S16](bug-S16-wide-watches-depose-the-leader.md) A crowd of new wide watches deposed the leader
-- [D1, D2, D3](bug-D1-responses-in-no-account.md) More responses that were in no account (D3 is still open)
+- [D1, D2, D3](bug-D1-responses-in-no-account.md) More responses that were in no account
 - [H1](bug-H1-a-stranger-renews-through-an-old-copy.md) A stranger renewed leases through a node that had not heard of users
 - [H2](bug-H2-each-node-lacks-another-value.md) No snapshot is taken while each node lacks another value (open)
 - [H3](bug-H3-saving-from-a-disk-that-hangs.md) Saving a snapshot from a node whose disk hangs never ended

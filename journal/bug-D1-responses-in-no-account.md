@@ -12,8 +12,11 @@ D1, D2, D3. Found by attacking the fix of [V3](bug-V3-values-in-no-account.md), 
 **Cost.** A deletion whose `prev_kv` is more than its client's share ends with the error that says it was applied. At a proxy, a write whose response finds
 neither room nor an overdraft gets `request timed out` at once, where it waited for up to 20 s.
 
-**Still open: D3.** 8,000 JSON watches that do not read events of 31 KiB take a node of 512 MiB to between 527 and 606 MiB. Each has a window of 64 KiB towards the gateway
+**D3.** 8,000 JSON watches that did not read events of 31 KiB took a node of 512 MiB to 606 MiB at once, and to over 800 within seconds. Each has a window of 64 KiB towards the gateway
 and one response as JSON, and only those of 32 KiB or more are announced and paid for. Charging smaller ones once they had arrived was tried, and did not lower the peak.
-`go test ./test/abuse -known -run TestSmallEventsThatAreNotReadAsJSON` shows it.
+Nor could any charge for events have done: the 8,000 took 417 MiB before the first, over half of it in stacks. So each of the gateway's streams now counts as ten against `--max-streams`,
+where it counted as two, and the rest are refused with 429. The peak was then 377 and 393 MiB.
+`TestSmallEventsThatAreNotReadAsJSONStayWithinTheMemory` in test/abuse no longer requires that all 8,000 be let in. It asks from eight addresses, so as to fill the whole limit, and waits for the events to pile up.
+It fails without the fix. The cost is a fifth as many JSON streams: about 1,600 for one client at 512 MiB, and 39,000 at 12 GiB. Each may carry many watches.
 
 **Attacked.** Twenty JSON watchers at a proxy with 8 MiB in flight each got all of 25 events of up to 1 MiB, in order. But clients that read everything can meet the cost above: see [U1](bug-U1-a-write-behind-lists-at-a-proxy.md).

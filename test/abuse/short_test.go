@@ -13,7 +13,9 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -27,7 +29,6 @@ import (
 
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // send writes a request, hangs up its own side, and waits for the other side to.
@@ -180,13 +181,13 @@ func TestNoCallerDoesLastingHarm(t *testing.T) {
 
 // Each has a window of 64 KiB towards the gateway, and a response as JSON, where a stream is budgeted at 24 KiB.
 func TestSmallEventsThatAreNotReadAsJSONStayWithinTheMemory(t *testing.T) {
-	known.SlowBug(t, "D3", "that is over its 512 MiB")
 	const mebibytes, connections, streams = 512, 8, 1000
 	ctx := clustertest.Context(t)
 	c := clustertest.Start(t, cluster.Config{Nodes: 1, Binary: *command, Flags: []string{"--memory-bytes", fmt.Sprint(mebibytes, "MiB")}})
 	g := target{Cluster: c, t: t, leader: c.Nodes()[0]}
-	for range connections {
-		raw := newRawClient(must(g.dialFrom(2)))
+	var answered atomic.Int32 // with a watch or a refusal
+	for i := range connections {
+		raw := newCountingClient(must(g.dialFrom(byte(2+i))), &answered)
 		_ = raw.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 500}) // for the first answer
 		_ = raw.WriteWindowUpdate(0, 500*streams)
 		for id := uint32(1); id < 2*streams; id += 2 {
@@ -198,9 +199,12 @@ func TestSmallEventsThatAreNotReadAsJSONStayWithinTheMemory(t *testing.T) {
 			_ = raw.WriteData(id, true, []byte(`{"create_request":{"key":"YQ=="}}`))
 		}
 	}
-	g.awaitUsage("the watches", func(used map[string]float64) bool { return used["max-watches"] == connections*streams })
+	g.awaitUsage("as many watches as it takes", func(used map[string]float64) bool {
+		return used["max-watches"] >= 1000 && answered.Load() == connections*streams
+	})
 	for range 10 {
 		must(pb.NewKVClient(g.dial()).Put(ctx, &pb.PutRequest{Key: []byte("a"), Value: make([]byte, 31<<10)}))
 	}
+	time.Sleep(5 * time.Second) // for the events to pile up: on a slower machine the test only sees less
 	clustertest.RequirePeak(t, mebibytes, g.leader)
 }

@@ -38,9 +38,19 @@ type rawClient struct {
 	closed  chan struct{}
 }
 
-func newRawClient(conn net.Conn) *rawClient {
+func newRawClient(conn net.Conn) *rawClient { return newCountingClient(conn, nil) }
+
+// newCountingClient also counts the frames of headers that it gets, unless headers is nil.
+func newCountingClient(conn net.Conn, headers *atomic.Int32) *rawClient {
 	c := &rawClient{Framer: http2.NewFramer(conn, nil), closed: make(chan struct{})}
 	go func() {
+		for framer := http2.NewFramer(nil, conn); headers != nil; {
+			if frame, err := framer.ReadFrame(); err != nil {
+				break
+			} else if frame.Header().Type == http2.FrameHeaders {
+				headers.Add(1)
+			}
+		}
 		_, _ = io.Copy(io.Discard, conn)
 		close(c.closed)
 	}()
