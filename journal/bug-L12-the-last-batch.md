@@ -37,8 +37,8 @@ was zeroed in turn, 18,793 in all. No sound log passed for damaged, and no loss 
 
 **Tests of the two blocks.** `TestDamageToTheLastBatchIsNoticedThoughItsWitnessIsGoneToo` and `TestTheLossOfAnyBlocksAfterAPowerLossIsNoticedUnlessItLosesNothing` failed with one witness.
 `TestPowerLossesThatSpoilTheWitnessBeingWrittenAreNotDamage` fails if a start does not write its witness again. The attacks above were on the earlier designs. On this one `test/power-cuts three teeth`
-passed, with 20 cuts at 800 writes a second (seed 880021). A first start now needs three blocks, so the simulation began to see it fail, and found that what it left passed for a log
-that had lost its manifest. An empty file now marks a directory whose manifest is yet to come (`TestAFirstStartOnANearlyFullDiskLeavesNothingThatLooksDamaged`).
+passed, with 20 cuts at 800 writes a second (seed 880021). A first start now needs more than one block, so the simulation began to see it fail. What it left passed for a log
+that had lost its manifest, and its incarnation was not remembered (seeds 270 and 2477). A new log now begins as an emptied one, which takes one block (`TestAFirstStartOnANearlyFullDiskLeavesNothingThatLooksDamaged`).
 
 **Their cost.** An 8 KiB file, a descriptor, and a sync more at a start and when the log is replaced. An append does what it did. Damage to the older witness alone now empties a log
 that has lost nothing, since that is what the loss of a batch and its witness leaves.

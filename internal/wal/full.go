@@ -32,28 +32,19 @@ func (l *Log) empty() error {
 	return nil
 }
 
-// markUnborn says, in a directory with no manifest, that the segment which is about to be made has not lost one.
-func (l *Log) markUnborn() error {
-	if len(l.segments) > 0 {
-		return nil
-	}
-	if err := l.create(unbornName, func(File) error { return nil }); err != nil {
-		return err
-	}
-	return l.fs.SyncDir(l.dir)
-}
+// beginEmptied makes a directory without a manifest an emptied log. So one free block is enough to
+// remember the incarnation, and a segment whose manifest is yet to come does not pass for damage.
+func (l *Log) beginEmptied() error { return l.store(l.manifest, emptiedName) }
 
 // forgetEmptied must succeed, once there is a manifest again, before any entry
 // counts as durable. Otherwise the loss of that manifest would pass for an empty log.
 func (l *Log) forgetEmptied() error {
-	for _, name := range [...]string{unbornName, emptiedName} {
-		err := l.fs.Remove(l.path(name))
-		if err == nil {
-			err = l.fs.SyncDir(l.dir)
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	err := l.fs.Remove(l.path(emptiedName))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
 	}
-	return nil
+	return l.fs.SyncDir(l.dir)
 }

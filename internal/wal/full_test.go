@@ -141,7 +141,9 @@ func TestAFirstStartOnANearlyFullDiskLeavesNothingThatLooksDamaged(t *testing.T)
 		fs.SetCapacity(int64(1+seed%4) * 4096)
 		for incarnation := range entry.Incarnation(2) {
 			_, found, err := wal.Open(fs, dir, wal.Options{Incarnation: incarnation + 1, SegmentBytes: segmentBytes})
-			must(t, errors.Join(err, found.Damage))
+			if must(t, errors.Join(err, found.Damage)); found.Incarnations[0] != 1 {
+				t.Fatalf("seed %d: it remembers %v", seed, found.Incarnations)
+			}
 			fs.Crash(rand.New(rand.NewPCG(seed, 0)))
 		}
 	}

@@ -84,9 +84,6 @@ func decodeManifest(file []byte) (manifest, error) {
 	for range r.Count() {
 		m.segments = append(m.segments, &segment{file: r.Uvarint(), size: int(r.Uvarint()), salt: r.Uint64(), filled: r.Bool()})
 	}
-	if len(m.segments) == 0 {
-		r.Fail("no segments")
-	}
 	if err := r.Finish(); err != nil {
 		return manifest{}, err
 	}
