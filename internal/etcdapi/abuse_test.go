@@ -436,7 +436,7 @@ func TestAModestClientsWriteIsSubmittedAgainInAFloodThoughThereAreNoUsers(t *tes
 
 // A refusal is worth more than a deadline that passes, and a fleet's writes must not all be tried again.
 func TestWithoutUsersOnlySoManyWritesAreSubmittedAgainAndNoneTooLate(t *testing.T) {
-	const addresses, each, beyond = 5, 820, 4
+	const room, beyond = 3, 2
 	var copies atomic.Int32
 	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t), OnSubmit: func(context.Context, store.Proposal) (store.Verdict, error) {
 		copies.Add(1)
@@ -447,12 +447,10 @@ func TestWithoutUsersOnlySoManyWritesAreSubmittedAgainAndNoneTooLate(t *testing.
 	if failure(f.kv().Put(hurried, putOf("a"))) == nil || copies.Load() > 1 {
 		t.Errorf("a write with little time left was submitted %d times", copies.Load())
 	}
-	ended := make(chan error, addresses*each)
-	for address := range byte(addresses) {
-		kv := pb.NewKVClient(dialFrom(t, 2+address, f.address))
-		for range each {
-			go func() { ended <- failure(kv.Put(t.Context(), putOf("a"))) }()
-		}
+	f.server.LeaveResubmits(room)
+	ended := make(chan error, room+beyond)
+	for range room + beyond {
+		go func() { ended <- failure(f.kv().Put(t.Context(), putOf("a"))) }()
 	}
 	for range beyond {
 		if err := <-ended; !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {

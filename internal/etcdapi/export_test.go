@@ -2,3 +2,6 @@ package etcdapi
 
 // SignatureChecks returns how many tokens' signatures s has checked.
 func (s *Server) SignatureChecks() int64 { return s.tokens.checks.Load() }
+
+// LeaveResubmits uses up all but n of the places for writes without a user that are submitted again.
+func (s *Server) LeaveResubmits(n int64) { s.resubmitting.Add(unnamedResubmitsMax - n) }
