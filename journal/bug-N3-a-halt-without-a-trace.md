@@ -11,5 +11,6 @@ its record again, with the head before, and so destroyed the only trace of the r
 **Test.** `TestTheBucketShowsTheLossForWhichTheNodesHaveHalted` in `test/sim`, which failed before, and a planted mistake. The first 1,000 runs of the search then showed no such halt.
 In none of those runs did the snapshot of [N1](bug-N1-a-snapshot-of-the-second-branch.md) or the rebuild of [N2](bug-N2-recover-refused-an-empty-branch.md) lack a write that had been shown. One rebuild in a hundred refused.
 A later run found [N4](bug-N4-outranked-by-a-false-takeover.md).
+The 50,000 fresh seeds from 64,400,001 passed with this fix, before those of R9 and R1 were merged with it.
 
 **Cost.** In that state a node no longer starts on the older head, as it did: it takes the newest head, or a recovery.
