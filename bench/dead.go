@@ -94,6 +94,9 @@ func deadCommand() *cobra.Command {
 	f.StringSliceVar(&d.faults, "faults", deathNames(), "what to do")
 	f.IntVar(&d.rounds, "rounds", 10, "how many times to do each")
 	f.DurationVar(&d.steady, "duration", 20*time.Second, "length of the steady measurement that comes first")
+	// A rest lets clients find a mended node before the next death; on an earlier build 9 s of it brought the median from 1.2-1.6 s to
+	// 0.53 s. Idle clients show what a fleet adds to a failover, which is no gain in speed. Both are off because they make a run longer
+	// or heavier. Give them to measure those cases. See journal/136-measuring-a-dead-machine.md.
 	f.DurationVar(&d.rest, "rest", 0, "time for clients to reconnect to a mended node before the next round; without it they crowd on one node")
 	f.IntVar(&d.idle, "idle-clients", 0, "how many idle users of package client to connect as well")
 	f.StringSliceVar(&d.endpoints, "endpoints", nil, "servers of your own, which you strike and mend --rounds times")

@@ -70,9 +70,17 @@ func loadCommand() *cobra.Command {
 	f.StringSliceVar(&v.load.WatchEndpoints, "watch-endpoints", nil, "the servers for watchers (default: --endpoints)")
 	f.DurationVar(&v.duration, "duration", time.Minute, "how long to measure each rate")
 	f.Float64SliceVar(&v.rates, "then", nil, "more rates to measure, after --rate")
+	// This gains the figures of a failover on a cluster that the benchmark did not start. It is off because the load then goes on
+	// until someone strikes the leader. Give it when you will. It gains no speed, so there is no figure. See
+	// journal/55-several-generators.md.
 	f.BoolVar(&v.takeover, "takeover", false, "at the end, keep up --rate until you have struck the leader, and measure that")
 	f.Int64Var(&v.generators, "generators", 1, "how many generators move in step: each with its own --prefix, all with one new --seed")
+	// This measures what users of package client get: a p99 of 0.82 s across an unplugged leader, at a tenth of the size, where the
+	// stock client waited 40 s at full size (README.md). It is off because most users have the stock client, with which etcd is
+	// measured too. Give it to measure the package. See journal/140-one-failover-with-two-faces.md.
 	f.BoolVar(&v.usePackage, "package-client", false, "connect through package client, which chooses the nodes and repeats calls itself")
+	// This shows what a list of all keys does to writes. It is off because that would spoil the steady figures. Give it if your
+	// clients list. It gains no speed, so there is no figure. See journal/215-six-million-keys.md.
 	f.DurationVar(&v.listAfter, "list-after", 0, "so long into the last rate, list all of the fleet's keys in pages (default: never)")
 	cmd.MarkFlagsMutuallyExclusive("package-client", "watch-endpoints")
 	return cmd

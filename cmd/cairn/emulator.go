@@ -37,6 +37,8 @@ func emulatorCommand() *cobra.Command {
 	flags.StringVar(&dir, "dir", ".cairn/emulator", "directory that holds the buckets")
 	flags.TextVar(&settings.Latency, "latency", settings.Latency, "`span` of time added to each request, or 0")
 	flags.Float64Var(&settings.FailureRate, "failure-rate", settings.FailureRate, "share of requests that are answered 500")
+	// A limit shows how a cluster fares on a narrow link to its bucket. It is off because it would slow every other use. Give it to
+	// try such a link. It gains no speed, so there is no figure. See journal/115-a-slow-link-to-the-bucket.md.
 	flags.IntVar(&settings.BytesPerSecond, "bytes-per-second", 0, "speed of a link that all requests share, in each direction, or 0 for no limit")
 	return cmd
 }

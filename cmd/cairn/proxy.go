@@ -47,15 +47,27 @@ func proxyCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringSliceVar(&cfg.Endpoints, "endpoints", nil, "client addresses of some of the cluster's nodes; the rest are found")
+	// Naming the cluster lets the proxy start while most endpoints are down, and keeps it from settling on another cluster. It is off
+	// because the id exists only once the cluster does, and a restore changes it. Give it if there are fewer than three endpoints, or
+	// their addresses may be reused. The gain was not measured. See journal/175-one-cluster-for-life.md.
 	flags.StringVar(&cfg.ClusterID, "cluster-id", "", "serve only this cluster, named as by cairn status (default: the one that most endpoints lead to at the start)")
 	flags.StringVar(&cfg.ClientListen, "client-listen", "127.0.0.1:23790", "address for etcd clients")
 	flags.StringSliceVar(&cfg.ClientAdvertise, "client-advertise", nil, "URLs that the member list gives for every node (default: the address that the caller reached)")
+	// This gains metrics and health checks for callers that have no certificate. It is off because the client port serves them too.
+	// Give it if that port demands certificates, or for --enable-pprof. The gain was not measured. No journal entry decides this: see
+	// docs/clients.md.
 	flags.StringVar(&cfg.HTTPListen, "http-listen", "", "one more address for metrics and health checks, without TLS")
 	flags.StringVar(&cfg.NodeTLS.CAFile, "cacert", "", "CA of the nodes' certificates; like the next two files, read for each connection")
 	flags.StringVar(&cfg.NodeTLS.CertFile, "cert", "", "certificate to show to the nodes")
 	flags.StringVar(&cfg.NodeTLS.KeyFile, "key", "", "key of --cert")
+	// This lets a client that is known by its certificate keep its user behind the proxy. It is off because everyone who reaches the
+	// proxy then has that user's rights. Turn it on for a sidecar that has its one client's certificate. The gain was not measured. No
+	// journal entry decides this: see docs/clients.md.
 	flags.BoolVar(&cfg.LendIdentity, "lend-identity", false, "let every caller without a token act as the user that --cert names")
 	clientTLSFlags(flags, &cfg.ClientTLS)
+	// This gains a proxy that other machines can use without certificates. It is off because they could then reach, through it, nodes
+	// that would refuse them. Turn it on only where the network is trusted. What it saves was not measured. No journal entry decides
+	// this: see docs/clients.md.
 	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "allow a --client-listen beyond loopback without TLS, or with --cert but no --trusted-ca-file")
 	sizeFlag(flags, &cfg.API.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "largest request; give the nodes' own figure")
 	for _, r := range []quota.Resource{quota.Connections, quota.Streams} {
@@ -63,6 +75,9 @@ func proxyCommand() *cobra.Command {
 	}
 	sizeFlag(flags, &cfg.API.Limits[quota.Bytes], quota.Bytes.Flag(), quota.Defaults[quota.Bytes], "most bytes in flight; one address may have three quarters")
 	logs.flags(flags)
+	// Profiles show where time and memory go. They are off because anyone who reaches --http-listen could take them. Turn them on to
+	// look into a slow or large proxy, on a private network. The gain is no figure, and what they cost was not measured.
+	// journal/142-watches-pass-through-the-proxy.md has a profile of the proxy.
 	flags.BoolVar(&cfg.Profiling, "enable-pprof", false, "serve Go's profiles at /debug/pprof/ on --http-listen")
 	return cmd
 }

@@ -28,8 +28,13 @@ func recoverCommand() *cobra.Command {
 	location := newBucketFlag(cmd, "bucket", "the cluster's home")
 	var options recovery.Options
 	flags := cmd.Flags()
+	// This lets a script recover. It is off because a recovery may lose confirmed writes, so someone should read the plan first. Give
+	// it in drills, or once the plan has been read. The gain was not measured. See journal/80-recovery.md.
 	yes := flags.Bool("yes", false, "do not ask")
 	cluster := flags.String("cluster", "", "id of the cluster to recover, if the prefix holds objects of several")
+	// This gains a cluster that runs again when the better way is closed. It is off because it drops confirmed writes that some disk
+	// or node may still have. Give it only when the nodes that the refusal names are gone for good. The gain was not measured. See
+	// journal/bug-K2-recover-refuses.md and journal/bug-O6-the-last-copy.md.
 	flags.BoolVar(&options.AcceptLoss, "accept-loss", false, "go on even though the command has named a way that loses less")
 	flags.StringVar(&options.Listen, "reply-listen", "", "address for the nodes' replies (default: any port, on the route to them)")
 	flags.StringVar(&options.Advertise, "reply-advertise", "", "address that the nodes dial to reply (default: --reply-listen)")

@@ -48,6 +48,9 @@ func serveCommand() *cobra.Command {
 	limitFlags(flags, &cfg)
 	logs.flags(flags)
 	flags.BoolVar(&cfg.Deathwatch, "deathwatch", true, "on Linux, keep a small second process that hangs up on everyone at once if this one is killed")
+	// Profiles show where time and memory go. They are off because anyone who reaches the HTTP port could take them. Turn them on to
+	// look into a slow or large node, on a private network. The gain is no figure, and what they cost was not measured.
+	// journal/56-what-gives-way.md shows them in use.
 	flags.BoolVar(&cfg.Profiling, "enable-pprof", false, "serve Go's profiles at /debug/pprof/ on --http-listen")
 	return cmd
 }
@@ -57,6 +60,9 @@ func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.StringVar(&cfg.Name, "name", hostname, "this node's name, unique in the cluster")
 	flags.StringVar(&cfg.Bucket, "bucket", "", "the cluster's home: s3://BUCKET/PREFIX[?endpoint=http://HOST:PORT]")
 	flags.StringVar(&cfg.DataDir, "data-dir", "", "directory for the local log and the cache")
+	// This gains a node that needs only read access to the bucket, and serves while the cluster is down. It is off because such a node
+	// lags, does not vote, and refuses writes and linearizable reads. Turn it on for readers that can use the past, or to save a
+	// snapshot of a cluster that is down. The gain was not measured. See journal/bug-X9-a-read-only-node-is-asked-for-the-present.md.
 	flags.BoolVar(&cfg.ReadOnly, "read-only", false, "serve what the bucket alone holds, and write nothing to it")
 	flags.StringVar(&cfg.ClientListen, "client-listen", "127.0.0.1:2379", "address for etcd clients")
 	flags.StringVar(&cfg.ClientAdvertise, "client-advertise", "", "URL that clients are told (default: from --client-listen)")
@@ -68,12 +74,19 @@ func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
 }
 
 func peerTLSFlags(flags *pflag.FlagSet, files *peer.Files) {
+	// With these three a peer needs a certificate of yours, besides write access to the bucket. They are off because that access is
+	// already the power to rewrite the cluster, and certificates must be issued and renewed. Give them where a policy demands your own
+	// CA. Neither gain nor cost was measured. See journal/15-peer-streams.md.
 	flags.StringVar(&files.CA, "peer-trusted-ca-file", "", "CA that peers' certificates must come from (default: trust the bucket alone)")
 	flags.StringVar(&files.Cert, "peer-cert-file", "", "certificate to show to peers")
 	flags.StringVar(&files.Key, "peer-key-file", "", "key of --peer-cert-file")
 }
 
 func clientTLSFlags(flags *pflag.FlagSet, tls *certs.Options) {
+	// The first two turn on TLS, which keeps values and passwords from the network. The third admits only clients with a certificate,
+	// and the fourth shuts out revoked ones. They are off because only the operator has the files. Give the first two whenever clients
+	// come from other machines, and the others if clients have certificates. Neither gain nor cost was measured. No journal entry
+	// decides this: see docs/security.md.
 	flags.StringVar(&tls.CertFile, "cert-file", "", "certificate to show to clients; like the next three files, reloaded when it changes")
 	flags.StringVar(&tls.KeyFile, "key-file", "", "key of --cert-file")
 	flags.StringVar(&tls.TrustedCAFile, "trusted-ca-file", "", "CA that every client must show a certificate from")
@@ -83,8 +96,14 @@ func clientTLSFlags(flags *pflag.FlagSet, tls *certs.Options) {
 
 func clientSecurityFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	clientTLSFlags(flags, &cfg.ClientTLS)
+	// This spares clients passwords, and the nodes a bcrypt for each client that is new to them, as after a failover. It is off, as in
+	// etcd, because whoever the CA signs for can then be any user. Turn it on for a fleet, with a CA that is for this cluster alone.
+	// The gain was not measured. See journal/85-who-is-calling.md.
 	flags.BoolVar(&cfg.API.ClientCertAuth, "client-cert-auth", false, "take a client certificate's common name as its user")
 	flags.IntVar(&cfg.TokenSeconds, "auth-token-ttl", int(etcdapi.DefaultTokenTTL.Seconds()), "`seconds` that a token stays good after its last use")
+	// This gains a cluster that other machines can use without certificates. It is off because whoever is on the network can then read
+	// and change all traffic. Turn it on only where the network is trusted, or something else encrypts it. What it saves was not
+	// measured. No journal entry decides this: see docs/security.md.
 	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "allow a --client-listen beyond loopback without TLS")
 }
 

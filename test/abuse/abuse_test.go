@@ -32,6 +32,9 @@ import (
 )
 
 var (
+	// -full runs the attacks, of which CI has only a short form. It is off because the attacks fill the machine, and their limits need
+	// it otherwise quiet. Give it after a change to a limit or to how requests are read. The gain was not measured. See
+	// journal/110-announced-bytes-and-the-anonymous.md.
 	full    = flag.Bool("full", false, "run the attacks")
 	command = flag.String("binary", "", "attack this cairn command, and not one built from the tree")
 	length  = flag.Duration("length", 6*time.Second, "how long each attack lasts")

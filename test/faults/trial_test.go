@@ -27,6 +27,9 @@ import (
 	"github.com/cairn-kv/cairn/test/faults/truth"
 )
 
+// -full tries the customer's rate, and sees stalls of under 1.5 s that the small runs allow. It is off because it takes long and
+// needs a quiet machine. Give it before a release. What else it finds was not measured. See
+// journal/bug-M8-tests-on-a-starved-machine.md.
 var full = flag.Bool("full", false, "run at 3,000 writes a second, for longer, one story at a time")
 
 // storiesAtOnce is the default -parallel on a big machine. All their clients

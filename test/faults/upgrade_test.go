@@ -20,6 +20,8 @@ import (
 )
 
 var (
+	// -upgrades finds a change to a format that lacks a new version. It is off because it compiles a second build, from git's history.
+	// Give it after a change to a format or a message. The gain was not measured. See journal/186-no-older-builds.md.
 	upgrades  = flag.Bool("upgrades", false, "run the rolling upgrades too, as -full and -older do")
 	olderFlag = flag.String("older", "", "the cairn binary to upgrade from and go back to (default: the oldest commit of this build's formats)")
 )

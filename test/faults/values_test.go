@@ -18,6 +18,9 @@ import (
 	"github.com/cairn-kv/cairn/test/faults/record"
 )
 
+// -cold reaches the paths that fetch values, which a working cache hides; with reading and the simulation it found four bugs. It
+// is off because the stories are then slower, and one has run out of time. Give it after a change to how values are kept or
+// loaded. See journal/208-testing-without-values-at-hand.md.
 var cold = flag.Bool("cold", false, "keep destroying the nodes' cached values in every story that has the usual load")
 
 // rotInterval is far shorter than a node takes to fetch its values again.

@@ -16,6 +16,8 @@ import (
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
+// -picture makes the README's pictures. It is off because that takes two minutes and checks nothing more. Give it after a change
+// to the page. The gain was not measured, and no journal entry decides this.
 var pictureDir = flag.String("picture", "", "directory for pictures of the status page, which take two minutes")
 
 func must(t *testing.T, err error) {

@@ -21,6 +21,8 @@ import (
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
+// -clocks tries real nodes whose clocks are hours wrong, which showed two bugs. It is off because it compiles the standard library
+// again. Give it after a change to retention or to restoring by time. See journal/103-wrong-clocks.md.
 var clocks = flag.Bool("clocks", false, "run the tests of wrong wall clocks, which compile the standard library again")
 
 // jumpingNow replaces the start of time.Now. It is five hours ahead from the Unix

@@ -20,7 +20,10 @@ var (
 	firstSeed = flag.Uint64("first", 1, "the first seed to run")
 	seedCount = flag.Uint64("seeds", 0, "how many seeds to run (default $CAIRN_SIM_SEEDS, or 10,000, or 200 with -short or -race)")
 	failsMax  = flag.Int64("failures", 5, "stop after this many seeds have failed")
-	messages  = flag.Bool("messages", false, "trace every message too")
+	// -messages shows what the nodes told each other. It is off because that buries the rest of a trace. Give it when a seed's trace
+	// does not explain its failure. The gain was not measured. journal/63-simulation.md is about the simulation, but does not decide
+	// this.
+	messages = flag.Bool("messages", false, "trace every message too")
 )
 
 // hurried reports whether to do only a little. A run has one goroutine at a time,
