@@ -19,7 +19,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func must(t *testing.T, err error) {
@@ -169,7 +168,6 @@ func TestDataDirectoryOfAnotherClusterOrNodeIsRefused(t *testing.T) {
 }
 
 func TestDataDirectoryOfAnotherClusterIsLeftAsItIs(t *testing.T) {
-	known.SlowBug(t, "C2", "the refused start changed .*manifest")
 	t.Parallel()
 	home, other := startWithKey(t), startWithKey(t)
 	owner := home.Nodes()[0]
