@@ -231,7 +231,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [K2, O5, F1](bug-K2-advice-that-loses-nothing.md) Advice that loses nothing
 - [K7](bug-K7-reads-without-voters-or-bucket.md) Reads without voters or the bucket
 - [C1](bug-C1-no-checkpoint-on-streams-that-keep-breaking.md) A quiet watch whose stream kept breaking got no checkpoint
-- [C2](bug-C2-a-refused-start-rewrites-the-manifest.md) A start on another cluster's bucket rewrites a crashed node's manifest (open)
+- [C2](bug-C2-a-refused-start-rewrites-the-manifest.md) A start on another cluster's bucket rewrote a crashed node's manifest
 - [C3](bug-C3-a-failover-takes-longer-than-promised.md) A failover after a silent death takes longer than was promised (open)
 - [S7](bug-S7-guesses-outlive-their-caller.md) Guesses that outlived their caller
 - [S12](bug-S12-a-flood-refuses-a-bystander.md) A flood of writes had a bystander's refused
@@ -288,5 +288,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [N2](bug-N2-recover-refused-an-empty-branch.md) `cairn recover` refused the halt that it is advised for
 - [N3](bug-N3-a-halt-without-a-trace.md) The nodes halted, and `cairn recover` found nothing to mend
 - [N4](bug-N4-outranked-by-a-false-takeover.md) A rebuild dropped confirmed writes, and said that they were none
-- [R9](bug-R9-no-quorum-and-a-slow-bucket.md) Without a quorum, a very slow bucket stopped writes altogether (open)
 - [R9](bug-R9-no-quorum-and-a-slow-bucket.md) Without a quorum, a very slow bucket stopped writes altogether
+- [J14](bug-J14-put-back-with-its-memory.md) A machine that is put back with its memory can lose a write (open)
+- [F1](bug-F1-replaced-under-its-own-name.md) A node that was replaced under its own name went on from a head that was put back

@@ -5,7 +5,7 @@ The journal and the reviews named these, and nobody had run them. "Not reproduce
 | id | case | verdict |
 |---|---|---|
 | J1 | `Observe` can miss a value | Reproduced and fixed: [J1](bug-J1-what-an-observer-missed.md). |
-| J2 | A quiet watch between nodes is told of a compaction | Reproduced, and **open**: [J2](bug-J2-a-quiet-watch-between-nodes.md). |
+| J2 | A quiet watch between nodes is told of a compaction | Reproduced, narrowed, and still **open**: [J2](bug-J2-a-quiet-watch-between-nodes.md). |
 | J3 | A follower that restores renews no key lease | Reproduced and fixed: [J3](bug-J3-renewals-during-a-restore.md). |
 | J4 | A leader that is a day ahead removes every token's record | Reproduced, and fixed up to 65,536 records: [J4](bug-J4-a-leader-that-is-a-day-ahead.md). |
 | J5 | Large requests on one slow connection are ended as stalled | Reproduced, and fixed: [J5](bug-J5-requests-that-take-turns.md). |
@@ -17,8 +17,8 @@ The journal and the reviews named these, and nobody had run them. "Not reproduce
 | J11 | The README's tests do not compile on a Mac | Reproduced with `GOOS=darwin go vet`: test/cluster uses Linux alone. CONTRIBUTING.md asks for Linux. Not ported. |
 | J12 | There is no tag `v0.1.0` | True, and not a bug: no build is released, and no guide says to fetch it. |
 | J13 | An `Unavailable` moves a connection, so serializable reads can go back with no failover | Reproduced, and [fixed](bug-J13-reads-go-back-with-no-failover.md). |
-| J14 | A machine that is put back with its memory can lose a write | Not reproduced: no time. Such a process denies what it acknowledged, and nothing in it can know. docs/guarantees.md now says that it assumes otherwise. |
-| J15 | If chunks are lost too, recovery stops at the gap though a node holds every key | Not run. A halted node can now save a snapshot: [O6](bug-O6-the-last-copy.md). |
+| J14 | A machine that is put back with its memory can lose a write | Reproduced, and **open**, since no fix is possible: [J14](bug-J14-put-back-with-its-memory.md). |
+| J15 | If chunks are lost too, recovery stops at the gap though a node holds every key | Run, and nothing is lost. `cairn recover` refuses, and a halted node saves a snapshot of every key: `TestIfAChunkIsLostWithTheHeadTheKeysBeyondItCanBeSavedFromTheHaltedNodes`. |
 | J16 | The stock client sees only a closed channel for a damaged chunk. Nothing scrubs the bucket | Not reproduced: no time. `cairn verify` is the scrub, by hand. |
 | J17 | A node of 256 MiB does not fit under load, nor a large one that refills during a replay. Stalled watchers keep a copy of each huge deletion | Not reproduced: no time. |
 | J18 | A new leader, or a node that has restored, applies large entries inside a step | Not reproduced: no time. |
@@ -28,7 +28,7 @@ The journal and the reviews named these, and nobody had run them. "Not reproduce
 | J22 | A slow reader keeps others' large events waiting. A guesser holds up sign-ins through a proxy. Whole TLS greetings delay a peer | Not reproduced: no time. [S7](bug-S7-guesses-outlive-their-caller.md) mends a part of the second. |
 | J23 | None of `test/abuse` runs in CI, and three of its cases failed on a busy machine | Not run again: no time. |
 | J24 | A snapshot from a read-only node without a disk reads twelve times its size | Not run. It is slow, and right. |
-| J25 | A second process with the same `--name` that reaches only the bucket spoils a record | Not run. A node now writes its record again every minute: [R2](bug-R2-records-that-cannot-be-read.md). |
+| J25 | A second process with the same `--name` that reaches only the bucket spoils a record | Run with real processes for three minutes each, under the name of the leader and of a follower, with a restart and a failover. No write was lost, none waited 50 ms but for the failover, and a restarted node was ready in about 3 s. But see [F1](bug-F1-replaced-under-its-own-name.md). |
 
 These belong to bugs that have their own pages, which say what was run. They were not run again here.
 

@@ -80,6 +80,11 @@ func (k Mark) SameLeader(h *Head) bool {
 	return k.Counter != 0 && h.Epoch == k.Epoch && h.Holder == k.Holder
 }
 
+// Covers reports whether k is of a later epoch than other, or of the same leader's and no older.
+func (k Mark) Covers(other Mark) bool {
+	return k.Epoch > other.Epoch || k.Epoch == other.Epoch && k.Holder == other.Holder && k.Counter >= other.Counter
+}
+
 // rivals reports whether h gives the marked epoch to another holder.
 func (k Mark) rivals(h *Head) bool {
 	return k.Counter != 0 && h.Epoch == k.Epoch && h.Holder != k.Holder

@@ -278,3 +278,39 @@ func TestAHeadIsRebuiltFromTheObjectsAloneAndNoClusterIsFoundedOverThem(t *testi
 	s.startAll()
 	s.requireAllKept()
 }
+
+// The guide advises an empty node under the name of one that is gone. This one had only hung.
+func TestANodeThatWasReplacedUnderItsOwnNameServesNothingOnAHeadThatIsPutBack(t *testing.T) {
+	s := startLoss(t, 1)
+	old := s.Nodes()[0]
+	s.writeSome("early")
+	old.Pause()
+	heir, err := s.NewNode("--name", old.Name)
+	s.must(err)
+	last := s.readHead()
+	s.must(heir.Start())
+	toHeir := clustertest.Client(t, heir.ClientAddress)
+	s.must(cluster.Await(s.ctx, "a write", func(ctx context.Context) error { return s.write(ctx, toHeir, "by the heir") }))
+	heir.Kill()
+	s.replaceHead(last)
+
+	old.Resume()
+	toOld := clustertest.Client(t, old.ClientAddress)
+	s.must(cluster.Await(s.ctx, "a halt", func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		if r, err := toOld.Get(ctx, "by the heir"); err == nil {
+			t.Fatalf("it answered a read at revision %d", r.Header.Revision)
+		}
+		if s.write(ctx, toOld, "by the old one") == nil {
+			t.Fatal("it confirmed a write")
+		}
+		if !strings.Contains(old.Log(), string(head.RolledBack)) {
+			return errors.New("it has not halted")
+		}
+		return nil
+	}))
+	if said, _ := s.cairn("", "verify"); !strings.Contains(said, string(head.RolledBack)) {
+		t.Errorf("the bucket no longer shows the loss: %s", said)
+	}
+}

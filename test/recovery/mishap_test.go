@@ -440,3 +440,33 @@ func TestNeitherASnapshotNorARecoveryKeepsABranchThatBeganOnAHeadThatWasPutBack(
 	s.recover()
 	s.requireAllKept()
 }
+
+func TestIfAChunkIsLostWithTheHeadTheKeysBeyondItCanBeSavedFromTheHaltedNodes(t *testing.T) {
+	s := startQuick(t, 3, "--recent-bytes", "1") // as if they had run for long
+	s.awaitThreeVoters()
+	s.writeSome("early")
+	s.awaitFlush()
+	before := s.download()
+	s.writeSome("in the gap")
+	s.awaitFlush()
+	gap := s.download()
+	s.writeSome("late")
+	s.awaitFlush()
+
+	s.replaceHead(nil)
+	s.awaitHalt(head.Missing)
+	s.awaitSavedLogs()
+	for name := range gap {
+		if before[name] == nil && strings.Contains(name, "chunks/") {
+			s.must(cluster.Await(s.ctx, "a deletion", func(ctx context.Context) error { return s.objects.Delete(ctx, name) }))
+		}
+	}
+	if said, err := s.cairn("", "recover", "--yes"); err == nil || !strings.Contains(said, "snapshot save") {
+		t.Fatalf("recover did not refuse: %v", err)
+	}
+	var clients []*clientv3.Client
+	for _, n := range s.Nodes() {
+		clients = append(clients, clustertest.Client(t, n.ClientAddress))
+	}
+	s.awaitWholeSnapshot(clients...)
+}

@@ -228,6 +228,10 @@ var mistakes = []mistake{
 		{"head/mark.go", "older || k.Counter != 0 && ", "older || false && "}}},
 	{name: "the head is put though a record tells of a later one", story: "TestALeaderThatHasReadOfItsSuccessor", edits: []edit{
 		{"protocol/lease.go", "may = may && m.othersSaw.Check(&m.head.Head) == nil", ""}}},
+	{name: "a record of the node's own name tells it nothing", story: "TestALeaderThatWasReplacedUnderItsOwnName", edits: []edit{
+		{"protocol/directory.go", "n.Member != m.Self && n.Seen.Cluster", "n.Name != m.Self.Name && n.Seen.Cluster"}}},
+	{name: "a replacement's record is overwritten", story: "TestALeaderThatWasReplacedUnderItsOwnName", edits: []edit{
+		{"archive/archive.go", "&& !n.Seen.Covers(other.Seen)", "&& false"}}},
 	{name: "a record is put without a condition", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughAnOldRecord", edits: []edit{
 		{"archive/archive.go", `bucket.Condition{Absent: over == "", ETag: over.(string)}`, "bucket.Condition{}"}}},
 	{name: "a winner makes do with the records that it can read", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead$", edits: []edit{

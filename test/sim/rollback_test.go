@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -406,6 +407,38 @@ func TestAFollowerDoesNotMixUpTwoWinnersOfOneEpoch(t *testing.T) {
 		heal()
 		w.runFor(3 * second)
 	})
+}
+
+// A node has one process here, so the story leaves in the bucket what a second one would have.
+func TestALeaderThatWasReplacedUnderItsOwnNameServesNothingOnAHeadThatIsPutBack(t *testing.T) {
+	for _, pause := range []time.Duration{20 * second, 2 * time.Minute} {
+		t.Run(fmt.Sprint(pause), func(t *testing.T) {
+			tell(t, usualPlan(1, 1), func(w *world) {
+				w.idle = true
+				w.runFor(3 * time.Minute)
+				w.afterRenewal()
+				w.runFor(second)
+				old := w.holder()
+				old.process.pause()
+				w.runFor(pause)
+				heir := head.Node{Member: old.process.self, Serial: 1, Seen: w.head.Mark()}
+				heir.Incarnation++
+				heir.Seen.Holder, heir.Seen.Epoch, heir.Seen.Counter = heir.Member, w.head.Epoch+1, w.head.Counter+2
+				name := archive.NodeName(w.head.Cluster, old.name)
+				_, err := w.objects.Put(context.Background(), name, heir.Encode(), bucket.Condition{})
+				w.expect(err == nil, "the record can be put")
+				w.replaceHead(w.head)
+
+				old.process.resume()
+				served := w.probe(2*w.config.Lease, w.nodes)
+				w.runFor(2 * time.Minute)
+				w.expect(!served(old) && old.process.replica.Halted() != nil, "it has halted, and served nothing")
+				record, _, _ := w.objects.Get(context.Background(), name)
+				w.expect(bytes.Equal(record, heir.Encode()), "the record still tells of the later head")
+				w.forked = true
+			})
+		})
+	}
 }
 
 // The put is on its way before there is anything to notice.

@@ -1,0 +1,18 @@
+# F1: A node that was replaced under its own name went on from a head that was put back
+
+**Found by** a tester of [R1](bug-R1-a-head-that-is-put-back.md)'s third fix, with real processes.
+
+**How it showed.** A single node hung. An empty one was started under its name, as the guide advises, and confirmed a write. The last head that the first knew was put back, and it woke.
+It answered a linearizable read without that write, and gave the revision out again. It also overwrote its successor's record, so that `cairn verify` saw nothing.
+
+**Cause.** Only records of other names were taken as news of a later head. One of the node's own name was only something to write over, and was read for its ETag alone.
+
+**Fix.** Every other process's record counts, whatever its name. And none is replaced by a record that tells of less: `Archive.ReplaceNode` refuses until the node has seen that head or a later one.
+The first part alone leaves a race, since the node may put its record before it reads the others.
+
+**Turned down.** Carrying the other's mark over into the node's own record. A record has one mark, and its landing is what announces the node's own head.
+
+**Tests.** `TestANodeThatWasReplacedUnderItsOwnNameServesNothingOnAHeadThatIsPutBack` in test/recovery is the tester's case, and failed before.
+A story in `test/sim/rollback_test.go` catches a planted mistake in each part.
+
+**Cost.** None in a healthy cluster. A node that halts in this way cannot publish its address, so `cairn recover` has only the log that it saves in the bucket.
