@@ -7,7 +7,7 @@ The journal and the reviews named these, and nobody had run them. "Not reproduce
 | J1 | `Observe` can miss a value | Reproduced and fixed: [J1](bug-J1-what-an-observer-missed.md). |
 | J2 | A quiet watch between nodes is told of a compaction | Reproduced, narrowed, and still **open**: [J2](bug-J2-a-quiet-watch-between-nodes.md). |
 | J3 | A follower that restores renews no key lease | Reproduced and fixed: [J3](bug-J3-renewals-during-a-restore.md). |
-| J4 | A leader that is a day ahead removes every token's record | Reproduced, and fixed up to 65,536 records: [J4](bug-J4-a-leader-that-is-a-day-ahead.md). |
+| J4 | A leader that is a day ahead removes every token's record | Reproduced and fixed: [J4](bug-J4-a-leader-that-is-a-day-ahead.md). |
 | J5 | Large requests on one slow connection are ended as stalled | Reproduced, and fixed: [J5](bug-J5-requests-that-take-turns.md). |
 | J6 | etcd's data directory gives an empty cluster | Reproduced and fixed: [J6](bug-J6-two-mistakes-that-passed-in-silence.md). |
 | J7 | A mistyped `CAIRN_` variable is ignored | Reproduced and fixed, on the same page. |
@@ -26,7 +26,7 @@ The journal and the reviews named these, and nobody had run them. "Not reproduce
 | J20 | Write p99 went from 4.5 to 158 ms in the hour's storm | Not reproduced: no time. It takes an hour and a quiet machine. |
 | J21 | No paged list of 40 GB finished under writes | Not reproduced: no disk of that size. |
 | J22 | A slow reader keeps others' large events waiting. A guesser holds up sign-ins through a proxy. Whole TLS greetings delay a peer | Not reproduced: no time. [S7](bug-S7-guesses-outlive-their-caller.md) mends a part of the second. |
-| J23 | None of `test/abuse` runs in CI, and three of its cases failed on a busy machine | Not run again: no time. |
+| J23 | None of `test/abuse` runs in CI, and three of its cases failed on a busy machine | A short form now runs in CI. |
 | J24 | A snapshot from a read-only node without a disk reads twelve times its size | Not run. It is slow, and right. |
 | J25 | A second process with the same `--name` that reaches only the bucket spoils a record | Run with real processes for three minutes each, under the name of the leader and of a follower, with a restart and a failover. No write was lost, none waited 50 ms but for the failover, and a restarted node was ready in about 3 s. But see [F1](bug-F1-replaced-under-its-own-name.md). |
 
