@@ -24,7 +24,7 @@ In that load 19 lists of 20 were refused, and a write whose own response found n
 
 **Fix.** The proxy drops the response, waits in its client's line for room of that size, and asks again. It waits with empty hands, as a node does, so the bound on memory holds and no two wait for each other.
 A write borrows first, and so passes the lists. If it must ask again, it does so under the same request id. If the line stands still for 20 s, a read is refused, and a write is told that it was applied.
-Only a transaction whose response shows no write at its top level is still told `request timed out` then.
+Only a transaction whose response shows no write at its top level was still told `request timed out` then: see [Z1](bug-Z1-timed-out-though-the-outcome-was-at-hand.md).
 
 **Tests.** In internal/proxy, `TestAListWaitsItsTurnAtAProxy` and the four that follow it. All but the one on memory failed before. That test and U1's used to wait until each unread list
 was answered or refused, which a list that waits is not. They now wait until the node has answered it. U1's no longer ends the lists after 15 s, so its write cannot pass by waiting.

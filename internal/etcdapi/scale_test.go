@@ -239,6 +239,21 @@ func TestAJSONTransactionIsRefusedAsAListIsUnlessItWrote(t *testing.T) {
 	}
 }
 
+func TestAJSONTransactionWhoseResponseFindsNoRoomIsToldWhetherItWrote(t *testing.T) {
+	const list = `{"request_range":{"key":"aw==","range_end":"bA=="}}`
+	for op, want := range map[string]string{
+		`{"request_put":{"key":"YQ=="}}`:          `"cairn: applied at revision 5,`,
+		`{"request_delete_range":{"key":"YQ=="}}`: `"cairn: too many bytes in flight`,
+	} {
+		f, browser := serveKeys(t, 3, 1<<20, 8<<20), overHTTP2(t)
+		browser.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}
+		defer must(browser.Post("http://"+f.address+"/v3/kv/range", "", strings.NewReader(`{"key":"aw==","range_end":"bA=="}`))).Body.Close()
+		if code, text := post(http.DefaultClient, "http://"+f.address+"/v3/kv/txn", `{"success":[`+list+`,`+op+`]}`); !strings.Contains(text, want) {
+			t.Errorf("%s: %d %.200s", op, code, text)
+		}
+	}
+}
+
 // At a proxy, every response is like the first.
 func TestUnreadResponsesOfAFewKibibytesCountAsBytesInFlight(t *testing.T) {
 	const calls, size = 20, 20 << 10

@@ -23,7 +23,6 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
-	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/proxy"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -37,8 +36,11 @@ func startSmall(t *testing.T, bytes int64) (*clientv3.Client, *grpc.ClientConn) 
 }
 
 func dialSmall(t *testing.T, node string, o etcdapi.Options) *grpc.ClientConn {
-	small := start(t, proxy.Config{Endpoints: []string{node}, API: o})
-	conn, err := grpc.NewClient(small, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	return dialNarrow(t, start(t, proxy.Config{Endpoints: []string{node}, API: o}))
+}
+
+func dialNarrow(t *testing.T, address string) *grpc.ClientConn {
+	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
 	return conn
@@ -242,14 +244,11 @@ type crowded struct {
 
 var mebibyte = make([]byte, 1<<20)
 
-func crowd(t *testing.T) *crowded { return crowdFor(t, time.Minute) }
-
-// crowdFor takes how long a response waits for room.
-func crowdFor(t *testing.T, patience time.Duration) *crowded {
+func crowd(t *testing.T) *crowded {
 	c := &crowded{T: t, Node: apitest.NewNode(t), answered: make(chan struct{}, 1000)}
 	c.unread, c.end = context.WithCancel(t.Context())
 	_, address := c.Serve(t, c, etcdapi.Options{ObserveRead: func(time.Time) { c.answered <- struct{}{} }})
-	c.conn = dialSmall(t, address, etcdapi.Options{Limits: quota.Limits{quota.Bytes: 8 << 20}, WriteTimeout: patience})
+	c.conn = dialSmall(t, address, etcdapi.Options{Limits: quota.Limits{quota.Bytes: 8 << 20}, WriteTimeout: time.Minute})
 	_, err := dial(t, clientv3.Config{}, address).Put(t.Context(), string(key), string(mebibyte))
 	must(t, err)
 	<-c.answered
@@ -309,15 +308,6 @@ func TestAWriteWhoseResponseWaitsItsTurnIsAppliedOnce(t *testing.T) {
 	replaced, read := txn.Responses[0].GetResponsePut().PrevKv, txn.Responses[1].GetResponseRange().Kvs[0]
 	if now := c.History.Current().Revision(); replaced.Version != txn.Header.Revision-3 || len(read.Value) != len(mebibyte) || now > 2+17 {
 		t.Errorf("it replaced version %d at revision %d, and the store is at %d", replaced.Version, txn.Header.Revision, now)
-	}
-}
-
-func TestAWriteWhoseResponseNeverFindsRoomIsSaidToBeApplied(t *testing.T) {
-	c := crowdFor(t, 50*time.Millisecond)
-	c.leaveUnread(pb.KV_Txn_FullMethodName, rewrite)
-	_, err := pb.NewKVClient(c.conn).Txn(t.Context(), rewrite)
-	if _, applied := outcome.AppliedAt(err); err != nil && !applied {
-		t.Errorf("the write got %v", err)
 	}
 }
 

@@ -42,14 +42,16 @@ func must(t *testing.T, err error) {
 }
 
 // start serves a proxy until the test ends, and returns its address.
-func start(t *testing.T, config proxy.Config) string {
+func start(t *testing.T, config proxy.Config) string { return serve(t, config).Addr().String() }
+
+func serve(t *testing.T, config proxy.Config) *proxy.Proxy {
 	config.ClientListen = "127.0.0.1:0"
 	p, err := proxy.Listen(config, quiet)
 	must(t, err)
 	served := make(chan error, 1)
 	go func() { served <- p.Serve(t.Context()) }()
 	t.Cleanup(func() { must(t, <-served) })
-	return p.Addr().String()
+	return p
 }
 
 func dial(t *testing.T, config clientv3.Config, address string) *clientv3.Client {
