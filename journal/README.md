@@ -281,6 +281,9 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [H2](bug-H2-each-node-lacks-another-value.md) No snapshot is taken while each node lacks another value (open)
 - [H3](bug-H3-saving-from-a-disk-that-hangs.md) Saving a snapshot from a node whose disk hangs never ended
 - [U1, U2](bug-U1-a-write-behind-lists-at-a-proxy.md) At a proxy, other calls' responses make a write's outcome unknown
+- [Z1](bug-Z1-timed-out-though-the-outcome-was-at-hand.md) A write whose response found no room was told `request timed out`, though its outcome was at hand
+- [Z2](bug-Z2-its-own-cluster-taken-for-a-copy.md) A client took its own cluster for a copy, after a new endpoint for the store
+- [Z3](bug-Z3-what-a-proxy-says-of-its-store.md) A proxy changed its name for the store, and reported an old leader with a new epoch
 - [T1](bug-T1-two-winners-of-one-epoch.md) A follower mixed up two winners of one epoch
 - [T2, T3](bug-T2-two-puts-outlast-a-renewal.md) Without voters, two puts of 2 s outlasted a renewal's wait (T3 is narrowed, and still open)
 - [R8](bug-R8-a-record-hides-another.md) One record hid another that told of a rollback

@@ -287,6 +287,42 @@ func TestAClusterIsFollowedToAnotherAddressOfItsStoreOnlyByALaterEpoch(t *testin
 	r.putFromSixCallers()
 }
 
+// The one endpoint is a leader that was cut off, read of its successor in the head, and is restarted with a new address for its store.
+func TestAClusterIsFollowedToAnotherAddressOfItsStoreThoughTheOldOneSawTheTakeoverBegin(t *testing.T) {
+	t.Parallel()
+	r := newCluster(t, etcdapi.Options{}, 7).reach(2, 100, 1)
+	r.dial(r.addresses()[0])
+	r.awaitReady(3)
+	for _, s := range r.servers {
+		s.change(func(c *etcdapi.Cluster) { c.Epoch, c.Holder, c.Winner = 3, 0, 101 })
+	}
+	r.awaitStates("the new epoch", func(states []NodeState) bool {
+		return !slices.ContainsFunc(states, func(n NodeState) bool { return n.Epoch != 3 })
+	})
+	r.reach(3, 200, 2).awaitReady(0) // a copy's head may name the same winner
+	if r.awaitVerdict(r.addresses()[0], "another endpoint") {
+		t.Fatal("another leader of the same epoch is used")
+	}
+	r.reach(3, 101, 3).awaitReady(3)
+	r.putFromSixCallers()
+}
+
+// A proxy reports this address to its own clients, which may have no way to join it to another.
+func TestAPoolKeepsItsNameForTheStoreThoughANewLeaderHasAnotherAddress(t *testing.T) {
+	t.Parallel()
+	r := newCluster(t, etcdapi.Options{}, 7).reach(2, 100, 1)
+	r.dial(r.addresses()...)
+	r.awaitReady(3)
+	r.servers[0].change(func(c *etcdapi.Cluster) { c.Epoch, c.Holder, c.Store = 3, 101, 2 })
+	r.awaitReady(2)
+	r.reach(3, 101, 2, 1, 1).awaitReady(3)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if slices.ContainsFunc(r.states, func(n NodeState) bool { return n.Usable && n.Store != 1 }) {
+		t.Errorf("the pool has %+v", r.states)
+	}
+}
+
 func TestACopyIsNotUsedThoughNothingTellsItFromTheOriginal(t *testing.T) {
 	known.Bug(t, "X10", "a copy is used")
 	r, twin := newCluster(t, etcdapi.Options{}, 7).reach(1, 100, 1), newCluster(t, etcdapi.Options{}, 7).reach(2, 200, 1)

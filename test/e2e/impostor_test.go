@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -81,6 +82,35 @@ func TestANodeThatReachesTheStoreByAnotherNameIsUsedThoughItIsTheLastInReach(t *
 	_, err = c.Put(ctx, "key", "")
 	must(t, err)
 	proxy.Kill()
+	_, err = c.Put(ctx, "key", "")
+	must(t, err)
+}
+
+func TestAClientFollowsItsOnlyNodeToANewNameForTheStoreThoughThatWasDeposedFirst(t *testing.T) {
+	t.Parallel()
+	ctx, own := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 3, Proxies: true})
+	node, err := own.Leader(ctx)
+	must(t, err)
+	c, err := client.New(clientv3.Config{Endpoints: []string{node.ClientAddress}, Logger: zap.NewNop()})
+	must(t, err)
+	defer c.Close()
+	written, err := c.Put(ctx, "key", "")
+	must(t, err)
+	own.Isolate(node)
+	must(t, cluster.Await(ctx, "the node to read of its successor", func(ctx context.Context) error {
+		read, err := c.Get(ctx, "key", clientv3.WithSerializable())
+		if err == nil && read.Header.RaftTerm == written.Header.RaftTerm {
+			return errors.New("it is in the same epoch")
+		}
+		return err
+	}))
+	// The takeover must be over, or the node's return could lead to another.
+	_, err = clustertest.Client(t, own.Others(node)[0].ClientAddress).Get(ctx, "key")
+	must(t, err)
+	node.Kill()
+	own.Heal()
+	node.Flags = append(node.Flags, "--bucket", strings.Replace(own.BucketURL(), "=http://127.0.0.1", "=http://localhost", 1))
+	must(t, errors.Join(node.Start(), own.AwaitReady(ctx)))
 	_, err = c.Put(ctx, "key", "")
 	must(t, err)
 }
