@@ -20,3 +20,6 @@ where it counted as two, and the rest are refused with 429. The peak was then 37
 It fails without the fix. The cost is a fifth as many JSON streams: about 1,600 for one client at 512 MiB, and 39,000 at 12 GiB. Each may carry many watches.
 
 **Attacked.** Twenty JSON watchers at a proxy with 8 MiB in flight each got all of 25 events of up to 1 MiB, in order. But clients that read everything can meet the cost above: see [U1](bug-U1-a-write-behind-lists-at-a-proxy.md).
+
+**D3, attacked** with real processes. JSON watches filled the limit of a node and of a proxy three times over. Each that was let in got its event, and all places came back.
+A second reader ran the changed test: 804 MiB without the fix, 398 with it, and 378 from one address, as it first was.

@@ -21,3 +21,6 @@ closing yet, and every balancer. It would also send each client a response that 
 **What to do.** After an unknown outcome, revoke the lease and call with another.
 
 **Test.** `TestAJSONCampaignThatWasHeldUpDoesNotOverwriteWhatItsRepeatHasProclaimed` in `internal/etcdapi`, marked.
+
+**Attacked** with real processes, at a node and at a proxy. A `Campaign` of curl's over HTTP/2, delivered late and without its hang-up, left the proclaimed value alone.
+Of 1,600 `Lock` calls with random deadlines, no two held the lock at once.

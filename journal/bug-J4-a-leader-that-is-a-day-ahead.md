@@ -15,3 +15,6 @@ That is a difference of two readings of one wall clock, so an offset does not ma
 In internal/store, the test of removal now requires all three clocks, and there is `TestARecordFromAClockThatIsBehindHoldsUpNoOthersRemoval`.
 
 **Cost.** A record has one more number, under a new tag, so the store's meta and the peer transport have version 6. An expired record stays longer by the time that the cluster had no leader.
+
+**Attacked** at 710dbe3, with real processes, one of whose `time.Now` was offset. The offset does matter. A leader that was 15 s ahead, with a TTL of 20 s, extended a token so far that the other nodes
+logged none of its later uses, and then removed the record. A node with a right clock refused the token 10 s after its last use. It passed with no offset, and with the first fix.

@@ -14,3 +14,5 @@
 
 **JSON.** `TestJSONRequestsThatTakeTurnsOnASlowLinkHaveNotStalled` in internal/etcdapi showed it in real time. `TestHTTPRequestsThatTakeTurnsOnASlowLinkHaveNotStalled` in internal/rpc
 does on a simulated clock, and also requires the end of one that has stopped. Both failed before.
+
+**JSON, attacked** with real processes, at a node and at a proxy. Thirty puts of 36 KB that shared a connection of 32 KiB a second were all confirmed, and one beside them that had stopped got 503.

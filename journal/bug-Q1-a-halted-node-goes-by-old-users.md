@@ -10,3 +10,6 @@ in the part of a halted node's log that it had not shown, a stranger, the old pa
 **Test.** `TestAHaltedNodeGoesByTheUsersThatItHasNotShown` in internal/etcdapi, whose three cases failed before.
 
 **Cost.** A change of users whose outcome was unknown counts there, if it is in the log. Root may then have to try both passwords.
+
+**Attacked** with real processes at 710dbe3. Nodes halted after a crash, with all their users and a change of root's password unflushed. They refused a stranger, the old password, an old token and another user, and saved 64 MiB for root.
+But a stranger's call took the lock on snapshots before it was judged. While strangers kept asking, 11 of root's 200 calls got `already saving a snapshot`. None did before this fix.

@@ -10,3 +10,6 @@ By reading, so could one whose last newline found no room, or whose body's end c
 **Test.** `TestAJSONWriteThatWasMadeIsNotSaidToBeRefusedForWhatFollowedIt` in internal/etcdapi, which failed before.
 
 **Cost.** None.
+
+**Attacked** with real processes, over HTTP/1.1 and HTTP/2. Puts with 5 MiB of spaces behind them, whose leader was paused, got `request timed out` and were applied later. No put that was followed by spaces,
+nonsense or a late end was told anything false, at a node or a proxy. Over HTTP/1.1 the late one gets `499 context canceled`, and was not applied. Of five JSON transactions whose responses found no room, only the two that wrote nothing were refused.

@@ -7,3 +7,5 @@
 **Fix.** It counts events, and fails on a line that has none. It then passed 6,000 runs, in 41 of which both events came in one line.
 
 **Cost.** None.
+
+**Read again.** The test is stricter than it was: any two lines used to do.

@@ -20,3 +20,7 @@ whenever an earlier one is unsettled. So nothing is submitted again that may hav
 Its costly writes count as well. A node does it for 4,096 writes at a time, so that an overload by all does not feed itself. And it stops 2 s before the call's deadline, since a refusal says more than a timeout.
 Clients that share an address, as behind one proxy, are one client. `TestAModestClientsWriteIsSubmittedAgainInAFloodThoughThereAreNoUsers` failed before, and
 `TestWithoutUsersOnlySoManyWritesAreSubmittedAgainAndNoneTooLate` holds the limits. The cost is that in any overload some writes wait for up to 15 s before they are refused.
+
+**Attacked without users** at 710dbe3, with real processes and 32,000 transactions under way. Of 54,850 puts by modest addresses, in one run with cuts, pauses and three takeovers and one with none, none was applied twice,
+lost, or applied though refused. With no faults, none of 5,582 without a deadline was refused, and 300 of 2,704 with 5 s were. But so were 1,088 of 2,717 through a proxy that carried nothing else:
+it gives a copy as little as 2 s, which leaves the node no time to submit it again.

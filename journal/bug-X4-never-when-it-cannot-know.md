@@ -36,3 +36,7 @@ ends the id in a bare `@`, which means the caller. `TestAStrangerIsNotToldNeverO
 Two tests had required a stranger's "never" on their way, and now require the refusal. Senders in other tests, and the recorder of `test/promises`, now say that the id is theirs.
 
 **Its cost.** With users, a sender other than root must add their name to an id from `client.DialOptions`, or made by hand, to be told "never".
+
+**E5, attacked** with real processes at 710dbe3. In 963 races of a put with a `Resolve` by its sender, a stranger or root, at nodes and a proxy while leaders were paused, no "never" was false.
+Two faults were found in how package `client` learns its name. `client.New` panicked if `GetClientCertificate` used the context of its argument. And a wrong name can do more than bring a refusal:
+an id made under bob's token, on a client with alice's certificate, named alice. She was told "never", and then his put was applied.

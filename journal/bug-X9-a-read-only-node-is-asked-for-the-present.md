@@ -16,3 +16,6 @@ Three tests and the promise checker read such a node as the guides then said to.
 
 **Cost.** Reads there need `--consistency=s`, and watches a revision. Key leases, users and roles cannot be listed there, since those calls have no serializable form: start
 an ordinary node on a restored prefix for that. `etcdctl endpoint health` and a plain `/health` call the node unhealthy. `/readyz` is as it was.
+
+**Attacked** with real processes: 32 kinds of JSON request, at a node that lacked a confirmed write. Only serializable reads, the plain list of members, `Status`, `HashKV` and the list of alarms were answered.
+`Resolve` there gets `request timed out`, which does not say why.
