@@ -470,3 +470,45 @@ func TestIfAChunkIsLostWithTheHeadTheKeysBeyondItCanBeSavedFromTheHaltedNodes(t 
 	}
 	s.awaitWholeSnapshot(clients...)
 }
+
+func TestARestoreOfTheLastMomentWarnsUnlessItsSourceWasAtRestThroughout(t *testing.T) {
+	s := startQuick(t, 1)
+	node := s.Nodes()[0]
+	// The destination is first written to once the source has been read.
+	var meanwhile atomic.Pointer[func()]
+	emulator, err := url.Parse(s.EmulatorURL())
+	s.must(err)
+	forward := httputil.NewSingleHostReverseProxy(emulator)
+	gate := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if do := meanwhile.Load(); r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/head") && do != nil && meanwhile.CompareAndSwap(do, nil) {
+			(*do)()
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	defer gate.Close()
+	restore := func(source string, warns bool, steps ...func() error) {
+		do := func() {
+			for _, step := range steps {
+				if err := step(); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+		meanwhile.Store(&do)
+		to := strings.NewReplacer("/"+cluster.Prefix+"?", "/"+source+"?", s.EmulatorURL(), gate.URL).Replace(s.BucketURL())
+		if said, err := s.cairn("", "restore", "--to", to); err != nil || strings.Contains(said, "Warning") != warns {
+			t.Errorf("from a source that is %s: %v: %s", source, err, said)
+		}
+	}
+	client := clustertest.Client(t, node.ClientAddress)
+	write := func() error {
+		return cluster.Await(s.ctx, "a write", func(ctx context.Context) error { return s.write(ctx, client, "late") })
+	}
+	stop := func() error { return node.Stop(s.ctx) }
+
+	s.writeSome("early")
+	restore("running", true, write)
+	restore("stopping", true, write, stop)
+	restore("started", true, node.Start, write, stop)
+	restore("stopped", false)
+}
