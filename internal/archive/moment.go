@@ -103,6 +103,8 @@ func (a *Archive) lastEntryBy(ctx context.Context, m head.Manifest, at time.Time
 			passed, corrected = wall > then, corrected || wall != r.Wall
 			if !passed {
 				last = r.Index
+			} else if r.JumpTo != 0 && last == m.Floor.Index {
+				last = 0 // the floor is from another history, which went on until this one began
 			}
 		})
 		if err != nil {

@@ -249,3 +249,20 @@ func TestALongReplayIsAppliedInSeveralRuns(t *testing.T) {
 	}
 	l.wantRestorable(nil)
 }
+
+// The keys went on changing in the source, of which the fork knows nothing.
+func TestAForkIsNotRestoredToATimeBeforeItWasMade(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(3, 3)
+	between := l.now.Add(time.Minute)
+	l.now = between.Add(time.Minute)
+	fork := New(memory.New(time.Now), l.opts)
+	if _, _, err := l.reader().Fork(l.ctx, fork, Moment{Revision: 2}, 99); err != nil {
+		t.Fatal(err)
+	}
+	for then, want := range map[time.Time]error{between: ErrNotRetained, l.now: nil} {
+		if _, _, err := fork.RestoreAt(l.ctx, Moment{Time: then}); !errors.Is(err, want) {
+			t.Errorf("%v before the fork: got %v, want %v", l.now.Sub(then), err, want)
+		}
+	}
+}
