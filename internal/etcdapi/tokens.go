@@ -22,7 +22,8 @@ import (
 //
 // A token lasts for the TTL after its last use. It is given a tenth more than that, and
 // a use that finds less than the TTL left logs a later expiry, in the background. So a
-// busy token costs ten records in each TTL, and no call waits for one.
+// busy token costs ten records in each TTL for each node that it is used on, and no call
+// waits for one.
 
 const (
 	// DefaultTokenTTL is longer than etcd's five minutes. That means fewer records, and
@@ -171,19 +172,21 @@ func (s *Server) bearer(state *store.State, text string) (auth.Caller, auth.Refu
 		return auth.Caller{}, auth.InvalidToken
 	}
 	id := t.ID()
-	expiry := max(s.tokens.cache.expiry(id), state.TokenExpiry(id))
+	own := s.tokens.cache.expiry(id)
+	expiry := max(own, state.TokenExpiry(id))
 	if expiry == 0 {
 		keyID := auth.KeyID(t.Key)
 		if trusted := keyID == s.tokens.keyID || state.TokenExpiry(keyID) >= now.UnixMilli(); !trusted || !s.tokens.signed(&t, id) {
 			return auth.Caller{}, auth.InvalidToken
 		}
-		expiry = t.Expiry
+		own, expiry = t.Expiry, t.Expiry
 		s.tokens.cache.remember(id, expiry)
 	}
 	if now.UnixMilli() > expiry || state.Policy().MayEnter(t.Caller) != auth.Allowed {
 		return t.Caller, auth.InvalidToken
 	}
-	if expiry < now.Add(s.options.TokenTTL).UnixMilli() {
+	// Another node's record does not count here: if its clock is ahead, that is kept for less time than it says.
+	if own < now.Add(s.options.TokenTTL).UnixMilli() {
 		s.tokens.cache.extend(id, s.tokenExpiry(now))
 		s.tokens.notify()
 	}

@@ -213,3 +213,43 @@ func TestALeaderWhoseClockIsFarAheadSignsNobodyOutThoughManyTokensAreOnRecord(t 
 		t.Error(err)
 	}
 }
+
+// The leader's record of the token seems good to the other node for longer than the leader will keep it.
+func TestATokenInUseOutlivesARecordThatALeaderWhoseClockIsAheadMadeOfIt(t *testing.T) {
+	const ttl, ahead = 20 * time.Minute, 15 * time.Minute
+	node := populated(t)
+	administer(node, enable)
+	var elapsed atomic.Int64
+	clock := func(ahead time.Duration) time.Time { return time.Unix(1e9, elapsed.Load()).Add(ahead) }
+	start := func(ahead time.Duration) fixture {
+		return serveFaulty(t, apitest.Faulty{Node: node}, etcdapi.Options{TokenTTL: ttl, Now: func() time.Time { return clock(ahead) }})
+	}
+	pass := func(d time.Duration) {
+		elapsed.Add(int64(d))
+		node.Pass(d)
+		node.SetWall(clock(ahead))
+	}
+	// Tokens that wait to be logged go together, so this one's record shows that those before it are in.
+	useAndLog := func(f fixture, tokens ...string) {
+		last, _ := auth.ParseToken(tokens[len(tokens)-1])
+		for _, token := range tokens {
+			if err := f.use(t, token); err != nil {
+				t.Fatal(err)
+			}
+		}
+		eventually(t, "the use is logged", func() bool { return node.History.Current().TokenExpiry(last.ID()) != 0 })
+	}
+	right, leader := start(0), start(ahead)
+	pass(0)
+	token, marker := right.token("alice"), right.token(auth.Root)
+	useAndLog(leader, token)
+	pass(16 * time.Minute)
+	useAndLog(right, token, marker)
+	pass(8 * time.Minute)
+	start(ahead).token("alice") // logs its key, and removes what has expired
+	for _, f := range []fixture{right, start(0)} {
+		if err := f.use(t, token); err != nil {
+			t.Error(err)
+		}
+	}
+}

@@ -93,8 +93,9 @@ func (s *State) recordTokens(c *Command, now entry.Stamp, fx *effects) {
 	})
 	for _, r := range c.Tokens {
 		known, isKey := s.tokens.get(r.TokenID), r.Owner == 0
-		if r.Expiry > known.Expiry && (known.Expiry != 0 || isKey || withinShare(s.tokens.countOf(r.Owner), s.tokens.byID.len(), tokenRecordsMax)) {
-			r.KeptUntil = max(known.KeptUntil, now.Clock+r.Expiry-c.Wall)
+		r.Expiry, r.KeptUntil = max(known.Expiry, r.Expiry), max(known.KeptUntil, now.Clock+r.Expiry-c.Wall)
+		extends := r.Expiry > known.Expiry || known.Expiry != 0 && r.KeptUntil > known.KeptUntil
+		if extends && (known.Expiry != 0 || isKey || withinShare(s.tokens.countOf(r.Owner), s.tokens.byID.len(), tokenRecordsMax)) {
 			fx.tokens = append(fx.tokens, r)
 		}
 	}
