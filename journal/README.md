@@ -294,3 +294,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [R9](bug-R9-no-quorum-and-a-slow-bucket.md) Without a quorum, a very slow bucket stopped writes altogether
 - [J14](bug-J14-put-back-with-its-memory.md) A machine that is put back with its memory can lose a write (open)
 - [F1](bug-F1-replaced-under-its-own-name.md) A node that was replaced under its own name went on from a head that was put back
+- [F2](bug-F2-a-restore-that-did-not-warn.md) `cairn restore` left out confirmed writes, and did not warn
+- [F3](bug-F3-a-time-before-the-cluster-began.md) A restored cluster could be restored to a time before it began
+- [F4](bug-F4-a-clock-that-steps-back.md) A restore to a time lacked a write, after the leader's clock had been set back

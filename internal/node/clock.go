@@ -47,5 +47,5 @@ func (c *steadyClock) at(instant protocol.Instant, wall time.Time) protocol.Now 
 	default:
 		c.jumped = offset
 	}
-	return protocol.Now{Instant: instant, Wall: (instant + c.offset).Milliseconds()}
+	return protocol.Now{Instant: instant, Wall: (instant + c.offset).Milliseconds(), WallDoubt: max(c.offset-offset, 0)}
 }

@@ -27,3 +27,19 @@ func TestStampsPassOverAJumpOfTheWallClockUnlessItLasts(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockSaysForAMinuteBeforeItStepsBackHowFarItMayBeAhead(t *testing.T) {
+	for jump, want := range map[time.Duration]time.Duration{-time.Hour: time.Hour, time.Hour: 0} {
+		var clock steadyClock
+		start, booted := time.Unix(1e9, 0), 24*time.Hour
+		clock.at(booted, start)
+		for d := time.Second; d <= wallStepHold; d += time.Second {
+			if got := clock.at(booted+d, start.Add(d+jump)).WallDoubt; got != want {
+				t.Fatalf("%v after a jump of %v: %v", d, jump, got)
+			}
+		}
+		if d := 2 * wallStepHold; clock.at(booted+d, start.Add(d+jump)).WallDoubt != 0 {
+			t.Errorf("it still doubts a jump of %v that it has followed", jump)
+		}
+	}
+}

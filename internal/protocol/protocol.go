@@ -31,7 +31,12 @@ type Instant = time.Duration
 type Now struct {
 	Instant Instant
 	Wall    int64 // Unix milliseconds; no rule depends on it
+	// WallDoubt is how far the machine's clock has been set back, while Wall has yet to follow it.
+	WallDoubt time.Duration
 }
+
+// earliestWall is the time for a head. A Flushed that was ahead would vouch for writes that are stamped after Wall has stepped back.
+func (n Now) earliestWall() int64 { return n.Wall - n.WallDoubt.Milliseconds() }
 
 // Env is the world. No method blocks or calls back before it returns. Each done
 // is called exactly once, as an input: between Advance and Settle.
@@ -177,7 +182,7 @@ func New(cfg Config, env Env, app App, logger *slog.Logger, start Start, now Now
 	cfg.Silence = max(cfg.Silence, cfg.LeaderTimeout)
 	m := &Machine{
 		Config: cfg, env: env, app: app, logger: logger, commonSilence: commonSilence,
-		now: now.Instant, wall: now.Wall,
+		now: now.Instant, wall: now.earliestWall(),
 		log:        log{base: start.Base},
 		remembered: start.Incarnations,
 		restore:    restore{needed: true, from: start.Head.Tip},
@@ -204,7 +209,7 @@ func New(cfg Config, env Env, app App, logger *slog.Logger, start Start, now Now
 // Advance begins a step.
 func (m *Machine) Advance(now Now) {
 	before := m.now
-	m.now, m.wall = now.Instant, now.Wall
+	m.now, m.wall = now.Instant, now.earliestWall()
 	gap := m.now - before
 	m.excusePeers(before, gap)
 	m.noteStall(gap)

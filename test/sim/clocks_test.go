@@ -34,3 +34,27 @@ func TestARestoreToATimeLacksNoWriteThoughAnEarlierLeadersClockWasAhead(t *testi
 		old.start()
 	})
 }
+
+// The machine's clock is set right, and a minute later the node follows it. No head lands after that.
+func TestARestoreToATimeLacksNoWriteThoughTheLeadersClockHasJustBeenSetBack(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		leader := w.holder()
+		w.idle, leader.wallSkew = true, 25*second
+		w.until("the head has its time", func() bool { return w.head.Flushed > w.wall().UnixMilli() })
+		leader.wallDoubt = leader.wallSkew
+		w.runFor(60 * second)
+		w.afterRenewal()
+		leader.cutFromBucket()
+		leader.wallSkew, leader.wallDoubt = 0, 0
+		w.awaitService(second, leader)
+		confirmed, then := w.states[w.shown].Revision(), w.wall().Add(second)
+		w.runFor(second)
+		noPause := func(context.Context, time.Duration) error { return nil }
+		state, _, err := archive.New(w.objects, archive.Options{Parallelism: 1, Now: w.wall, Sleep: noPause}).RestoreAt(context.Background(), archive.Moment{Time: then})
+		if w.expect(err == nil || errors.Is(err, archive.ErrNotRetained), "it restores or refuses"); err == nil && state.Revision() < confirmed {
+			w.fail("it restores revision %d, and %d had been confirmed by then", state.Revision(), confirmed)
+		}
+		w.clearWeather()
+		w.idle = false
+	})
+}

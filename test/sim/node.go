@@ -29,6 +29,7 @@ type node struct {
 
 	clockRate int64 // in thousandths
 	wallSkew  time.Duration
+	wallDoubt time.Duration // as in protocol.Now
 
 	leaderTimeout time.Duration
 
