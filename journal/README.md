@@ -297,3 +297,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F2](bug-F2-a-restore-that-did-not-warn.md) `cairn restore` left out confirmed writes, and did not warn
 - [F3](bug-F3-a-time-before-the-cluster-began.md) A restored cluster could be restored to a time before it began
 - [F4](bug-F4-a-clock-that-steps-back.md) A restore to a time lacked a write, after the leader's clock had been set back
+- [F5](bug-F5-a-read-only-node-ran-ahead.md) A read-only node ran ahead of the cluster

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"net"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -131,4 +133,38 @@ func TestAReadOnlyNodeShowsEveryRevisionUpToACompaction(t *testing.T) {
 	if records, _ := m.history.Recent(next); len(records) != 3 || m.history.Current().Compacted() != next+2 {
 		t.Errorf("it has %d records, and is compacted to %d", len(records), m.history.Current().Compacted())
 	}
+}
+
+func TestAReadOnlyNodeShowsNoEntryBeforeItsLeaderDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBranch(t)
+		b.head.Lease = 15 * time.Second
+		m := b.startMirror()
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go m.run(ctx)
+		require := func(after time.Duration, want entry.Position) {
+			t.Helper()
+			if time.Sleep(after); m.history.Current().Position() != want {
+				t.Fatalf("it is at %v, not %v", m.history.Current().Position(), want)
+			}
+		}
+		first := b.head.Tip
+		b.head.Pending = 2
+		b.flush(puts("key", 2)...)
+		require(5*time.Second, first)
+
+		second := b.head.Tip
+		b.head.Pending = 1
+		b.flush(puts("key", 1)...)
+		require(b.head.Lease, second)
+		require(5*time.Second, b.head.Tip) // its leader is gone
+
+		stop()
+		synctest.Wait()
+		began := time.Now()
+		if b.startMirror(); time.Since(began) <= b.head.Lease {
+			t.Errorf("another started on that head in %v", time.Since(began))
+		}
+	})
 }

@@ -7,7 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -185,5 +187,39 @@ func TestAReadOnlyNodeAnswersOnlyWhatMayBeBehind(t *testing.T) {
 	must(t, failure(io.Copy(io.Discard, snapshot.Snapshot)))
 	if _, err := clustertest.Client(t, mirror.ClientAddress).Get(ctx, "key", clientv3.WithSerializable()); !errors.Is(err, rpctypes.ErrUserEmpty) {
 		t.Errorf("a stranger got %v", err)
+	}
+}
+
+// Without voters a write is in the bucket a put before its leader shows it.
+func TestALinearizableReadHasWhatAReadOnlyNodeHasShown(t *testing.T) {
+	t.Parallel()
+	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 1, EmulatorFlags: []string{"--latency", "150ms"}}), clustertest.Context(t)
+	member := clustertest.Client(t, c.Endpoints()...)
+	mirror, err := c.AddNode("--read-only")
+	must(t, err)
+	must(t, mirror.AwaitReady(ctx))
+	writing, stop := context.WithCancel(ctx)
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	for range 4 {
+		writers.Go(func() {
+			for writing.Err() == nil {
+				_, _ = member.Put(writing, "key", "")
+			}
+		})
+	}
+	reader := clustertest.Client(t, mirror.ClientAddress)
+	for shown, looks := int64(0), 0; looks < 8; {
+		seen, err := reader.Get(ctx, "key", clientv3.WithSerializable())
+		must(t, err)
+		if seen.Header.Revision == shown {
+			time.Sleep(5 * time.Millisecond)
+			continue
+		}
+		shown, looks = seen.Header.Revision, looks+1
+		if current, err := member.Get(ctx, "key"); err == nil && current.Header.Revision < shown {
+			t.Fatalf("it has shown revision %d, and the leader then answers at %d", shown, current.Header.Revision)
+		}
 	}
 }

@@ -40,6 +40,9 @@ func (p *process) ReadHead(done func(head.Version, error)) {
 
 func (p *process) PutHead(h head.Head, over string, done func(string, error)) {
 	p.noteHeadPut(&h)
+	if h.Tip != p.head.Tip && h.Tip.Index > p.w.shown && !h.Released && h.Confirms(p.w.shown+1) {
+		p.w.fail("%v lets a read-only node show entries after %d, which no member has shown", p.self, p.w.shown)
+	}
 	ctx := bucket.WithGuard(p.ctx, func() error {
 		if p.now().Instant >= p.permit.Head || p.permit.HeadEpoch != h.Epoch {
 			return errNoPermit

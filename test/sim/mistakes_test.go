@@ -326,6 +326,8 @@ var mistakes = []mistake{
 		{"protocol/lead.go", ", Adrift: l.adrift()", ""}}},
 	{name: "a time of flushing that is still to come is carried on", story: "TestARestoreToATimeLacksNoWriteThoughAnEarlierLeadersClockWasAhead", edits: []edit{
 		{"head/head.go", "h.Flushed > wall {", "false {"}}},
+	{name: "a head does not say what is yet to be committed", story: "TestWithoutVotersARecordGoesUpBesideTheNextHead", edits: []edit{
+		{"protocol/flush.go", "next.Pending = ", "_ = "}}},
 	{name: "a time of flushing goes by a clock that has been set back", story: "TestARestoreToATimeLacksNoWriteThoughTheLeadersClock", edits: []edit{
 		{"protocol/protocol.go", " - n.WallDoubt.Milliseconds()", ""}}},
 	{name: "a follower listens to both winners of an epoch", story: "TestAFollowerDoesNotMixUpTwoWinners", edits: []edit{

@@ -1,0 +1,20 @@
+# F5: A read-only node ran ahead of the cluster
+
+**Found by** a tester of the core, with real processes and no fault.
+
+**How it showed.** On one node, or three that had lost their quorum, a watcher at a `--read-only` node was told of a write. A linearizable read at the leader then lacked it, and called its revision future.
+That happened after a fifth to a third of the watch's responses. No write was lost.
+
+**Cause.** The node showed a head's tip as soon as it had read it. A leader that commits through the bucket does so only once that head has been [announced](bug-R1-a-head-that-is-put-back.md), and answers reads meanwhile.
+
+**Fix.** A head says how many entries at its tip are `pending`. A read-only node shows that tip once a later head has none of them pending, or is released, or a lease has passed. By then the leader has committed them, or can commit nothing more.
+
+**Turned down.** Having reads at the leader wait for every head in doubt would add two puts to each read without voters, and stop reads as soon as the bucket fails.
+
+**Tests.** `TestALinearizableReadHasWhatAReadOnlyNodeHasShown` in test/e2e failed three times of three before. `TestAReadOnlyNodeShowsNoEntryBeforeItsLeaderDoes` in internal/node has the waits.
+The simulation checks `pending` in every head, and catches a planted mistake.
+
+**Cost.** The bucket's format is now 6. Without voters a read-only node is a second or two further behind, and up to a third of a lease for the last write before a rest. It takes a lease longer to start on a bucket whose leader died with entries pending.
+With a quorum hardly any entry is pending.
+
+**Not covered, by reading.** A leader goes on answering reads through its voters after its lease has lapsed. If those had never synced the pending entries, and the bucket failed before it learned that its head had landed, its reads lack them until the bucket is back.
