@@ -46,6 +46,27 @@ func byEnd(chunks []head.Chunk) map[entry.Position]head.Chunk {
 	return endingAt
 }
 
+// dropUnusedJumps removes the chunks that hold only the jump of a recovery which no node has gone on from,
+// and returns the highest of their revisions. known is the latest epoch that a node is known to have seen.
+//
+// Such a jump has confirmed nothing, yet it outranks all else. And the head before it may have been put
+// back, which nothing notices, so that the cluster has gone on from there.
+func dropUnusedJumps(endingAt map[entry.Position]head.Chunk, known entry.Epoch) (highest int64) {
+	isJump := func(c head.Chunk) bool { return c.Last.Index == c.After.Index+1 && c.Last.Revision > c.After.Revision+1 }
+	for end, c := range endingAt {
+		if !isJump(c) {
+			known = max(known, end.Epoch)
+		}
+	}
+	for end, c := range endingAt {
+		if end.Epoch > known && isJump(c) {
+			highest = max(highest, end.Revision)
+			delete(endingAt, end)
+		}
+	}
+	return highest
+}
+
 // chainTo returns the gapless run of chunks that ends at end, oldest first. It
 // reaches back as far as it can, but no further than the entry after since.
 func chainTo(endingAt map[entry.Position]head.Chunk, end entry.Position, since entry.Index) (chunks []head.Chunk) {

@@ -374,6 +374,14 @@ func TestARebuildKeepsARecoveryThatGaveUpWhatANodeRemembers(t *testing.T) {
 
 	recovered := must(l.reader().CurrentHead(l.ctx))
 	l.replace(headName, nil)
+	// Until a node has gone on from it, it is made again: with the same entries, the same warning, and a later jump.
+	again := must(l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{}))
+	if again.Last.Index != kept || again.Lost.Object == "" || again.highest < recovered.Tip.Revision || again.epoch < recovered.Epoch {
+		t.Errorf("the remains reach %v, lack %v, and know of revision %d in epoch %d", again.Last, again.Lost, again.highest, again.epoch)
+	}
+	if err := l.reader().PutNode(l.ctx, head.Node{Member: head.Member{Name: "later", Incarnation: 1}, Seen: recovered.Mark()}); err != nil {
+		t.Fatal(err)
+	}
 	if remains := must(l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{})); remains.Last != recovered.Tip {
 		t.Errorf("the remains reach %v, not %v", remains.Last, recovered.Tip)
 	}

@@ -15,7 +15,7 @@ import (
 // trace of history in the bucket. Each must be one of these, or it refuses:
 //
 //   - on the branch, or before its floor;
-//   - from before a recovery on the branch, which gave it up;
+//   - from before a recovery on the branch, which gave it up, and which some node has gone on from;
 //   - an opening entry that was never flushed, where the leader before went on: see keepInsteadOf;
 //   - beyond the branch's end, behind a gap, which the operator is told is lost;
 //   - not known to be committed, and of an earlier epoch than one on the branch that

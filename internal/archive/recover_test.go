@@ -171,3 +171,14 @@ func TestASourceThatHadJustJumpedAndStaysInUseForDaysUsesNoRevisionOfItsRestore(
 		t.Errorf("the restore starts at revision %d, and the source has reached %d", h.Tip.Revision, used)
 	}
 }
+
+// It would outrank every log.
+func TestTheJumpOfARecoveryThatWasUndoneIsNoPartOfTheTail(t *testing.T) {
+	l, _ := stranded(t)
+	before := l.contents(headName)
+	must(l.reader().Recover(l.ctx, l.head, nil))
+	l.replace(headName, before)
+	if tail := must(l.reader().UploadedTail(l.ctx, &l.head.Head)); len(tail) > 0 {
+		t.Errorf("the tail ends at %v", tail[len(tail)-1].Position)
+	}
+}
