@@ -153,3 +153,62 @@ func TestARebuildRefusesToDestroyWhatOnlyRunningNodesHave(t *testing.T) {
 		}
 	})
 }
+
+// The operator thought better of the first rebuild, and put the head back before any node had started.
+func TestARebuildKeepsAJumpOnlyIfSomeNodeHasGoneOnFromIt(t *testing.T) {
+	var want entry.Position
+	rebuild := func(r *ruin) (h head.Head) {
+		r.write(true)
+		r.haltBoth()
+		p, err := r.survey(Options{})
+		r.must(err)
+		h, err = p.Carry(r.Context())
+		r.must(err)
+		return h
+	}
+	follow := func(r *ruin) {
+		h := rebuild(r)
+		var err error
+		r.state, _, err = r.archive.Restore(r.Context(), nil)
+		r.must(err)
+		r.mark = h.Mark()
+		r.takeOver()
+	}
+	eachRuin(t, map[string]func(*ruin){
+		"nobody has": func(r *ruin) {
+			rebuild(r)
+			r.takeOver()
+			r.write(true)
+			r.write(false)
+			r.haltBoth()
+			want = r.mark.Tip
+		},
+		"a record shows it": func(r *ruin) {
+			follow(r)
+			r.record("a", head.Node{})
+			want = r.mark.Tip
+		},
+		"a chunk shows it": func(r *ruin) {
+			follow(r)
+			r.write(true)
+			want = r.mark.Tip
+		},
+	}, func(r *ruin) {
+		remains, err := r.archive.FindRemains(r.Context(), r.mark.Cluster, head.Version{})
+		if r.must(err); remains.Last != want {
+			r.Errorf("it keeps %v, not %v", remains.Last, want)
+		}
+	})
+}
+
+func TestARecoveryNamesEveryNodeThatDidNotAnswer(t *testing.T) {
+	a, b := head.Member{Name: "a"}, head.Member{Name: "b"}
+	p := votersPlan{
+		head:    head.Version{Head: head.Head{Voters: head.Voters{a, b}}},
+		asked:   []head.Node{{Member: a}, {Member: head.Member{Name: "heard"}}, {Member: head.Member{Name: "learner"}}},
+		answers: []answer{{name: "heard"}},
+	}
+	if said := p.String(); strings.Count(said, "did not answer") != 3 || !strings.Contains(said, "learner did not answer") || !strings.Contains(said, "disks of [a b learner]") {
+		t.Error(said)
+	}
+}
