@@ -298,3 +298,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F3](bug-F3-a-time-before-the-cluster-began.md) A restored cluster could be restored to a time before it began
 - [F4](bug-F4-a-clock-that-steps-back.md) A restore to a time lacked a write, after the leader's clock had been set back
 - [F5](bug-F5-a-read-only-node-ran-ahead.md) A read-only node ran ahead of the cluster
+- [F6](bug-F6-a-recovery-that-was-undone.md) A rebuild preferred a recovery that had been undone, and dropped every write since
+- [F7](bug-F7-a-silent-learner.md) `cairn recover` did not mention a learner that had not answered
+- [F8](bug-F8-a-halted-node-said-it-had-left.md) A halted node said that it had left, though its disk was needed

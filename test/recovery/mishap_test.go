@@ -512,3 +512,16 @@ func TestARestoreOfTheLastMomentWarnsUnlessItsSourceWasAtRestThroughout(t *testi
 	restore("started", true, node.Start, write, stop)
 	restore("stopped", false)
 }
+
+func TestAHaltedNodeThatMayNotSaveItsLogDoesNotSayThatItHasLeft(t *testing.T) {
+	s := startQuick(t, 1)
+	s.writeSome("early")
+	foreign, err := head.Decode(s.readHead())
+	s.must(err)
+	foreign.Cluster++
+	s.replaceHead(foreign.Encode())
+	s.awaitHalt(head.Replaced)
+	if n := s.Nodes()[0]; n.Stop(s.ctx) == nil || !strings.Contains(n.Log(), "may need this node's disk") {
+		t.Error("it stopped as if its disk could be thrown away")
+	}
+}

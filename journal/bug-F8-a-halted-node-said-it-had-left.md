@@ -1,0 +1,14 @@
+# F8: A halted node said that it had left, though its disk was needed
+
+**Found by** a tester of the operator's tools, with real processes.
+
+**How it showed.** Another cluster's head was copied over this one's. The nodes halted, and saved no log there, as they should. On SIGTERM each logged "left the cluster" and exited with status 0.
+With their disks thrown away, two confirmed writes were lost.
+
+**Cause.** A halted node had left once it had no log to save, and that was also so when it may not save one.
+
+**Fix.** Such a node still stops at once, but with status 1, and says that its disk may be needed.
+
+**Test.** `TestAHaltedNodeThatMayNotSaveItsLogDoesNotSayThatItHasLeft` in test/recovery, which failed before.
+
+**Cost.** None.
