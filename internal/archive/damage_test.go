@@ -274,6 +274,33 @@ func TestAGapIsNotFilledByGuessingAndClosesWhenItsChunkIsBack(t *testing.T) {
 	l.wantReadable()
 }
 
+// Only the newest index leads to the others, and the lost chunk is the first of its epoch.
+func TestHistoryBeforeTheNewestIndexOutlivesTheLossOfThatAndItsFirstChunk(t *testing.T) {
+	l := newLeader(t, small, Policy{FoldChunks: 4})
+	for l.run(4, 4); len(l.head.Chunks) > 0; {
+		l.run(1, 4)
+	}
+	earlier := l.head.Index
+	l.takeOver()
+	for l.head.Index == earlier {
+		l.run(1, 4)
+	}
+	chunks := must(l.reader().AllChunks(l.ctx, l.head.Manifest))
+	first := chunks[slices.IndexFunc(chunks, func(c head.Chunk) bool { return c.After == l.head.Index.After })]
+	if first.After != earlier.Last || first.Last.Epoch == earlier.Last.Epoch {
+		t.Fatalf("the newest index begins with %s", ChunkName(first))
+	}
+	l.replace(ChunkName(first), nil)
+	l.replace(IndexName(l.head.Index), nil)
+	l.takeOver()
+	l.flush()
+	_ = l.keeper.Step(l.ctx)
+	l.run(3, 1)
+	if err := l.readHistory(l.reader(), l.head.Manifest, 2, earlier.Last.Revision); err != nil {
+		t.Error(err)
+	}
+}
+
 // An attempt at a chunk that no head named is garbage, until it is all that is left of its entries.
 func TestAChunkThatRebuiltIndexesNameIsNotDeletedAsTheGarbageThatItWas(t *testing.T) {
 	l := newLeader(t, small, Policy{FoldChunks: 4, DeleteGrace: 30 * time.Second})

@@ -29,7 +29,7 @@ func (a *Archive) withGaps(ctx context.Context, h head.Head) (head.Manifest, err
 	if err != nil {
 		return m, err
 	}
-	var known []entry.Position
+	known := []entry.Position{m.Index.After} // all that is known of the earlier indexes, if this one is lost
 	for _, s := range m.Snapshots {
 		known = append(known, s.At)
 	}
