@@ -301,3 +301,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F6](bug-F6-a-recovery-that-was-undone.md) A rebuild preferred a recovery that had been undone, and dropped every write since
 - [F7](bug-F7-a-silent-learner.md) `cairn recover` did not mention a learner that had not answered
 - [F8](bug-F8-a-halted-node-said-it-had-left.md) A halted node said that it had left, though its disk was needed
+- [F9](bug-F9-a-format-that-was-not-refused.md) A bucket of the previous format was not refused
+- [F30](bug-F30-no-key-changes.md) The bucket keeps growing while no key changes (open)
+- [F31](bug-F31-the-newest-index.md) Losing the newest index and one chunk cost all earlier history

@@ -16,11 +16,8 @@ In internal/store, the test of removal now requires all three clocks, and there 
 
 **Cost.** A record has one more number, under a new tag, so the store's meta and the peer transport have version 6. An expired record stays longer by the time that the cluster had no leader.
 
-**Attacked** at 710dbe3, with real processes, one of whose `time.Now` was offset. The offset does matter. A leader that was 15 s ahead, with a TTL of 20 s, extended a token so far that the other nodes
+**A tester broke that fix** at 710dbe3, with real processes, one of whose `time.Now` was offset. The offset does matter. A leader that was 15 s ahead, with a TTL of 20 s, extended a token so far that the other nodes
 logged none of its later uses, and then removed the record. A node with a right clock refused the token 10 s after its last use. It passed with no offset, and with the first fix.
-
-**A tester of that fix broke it,** with real processes, and with only two records. An offset does matter. A leader that is ahead logs a use with an expiry that is far off. The other nodes saw no need to log theirs,
-so the record was kept for only one life, and a token that was in use ended.
 
 **Third fix.** A node goes only by its own last extension in deciding whether to log a use, and the store keeps a record longer even if its expiry does not grow.
 `TestATokenInUseOutlivesARecordThatALeaderWhoseClockIsAheadMadeOfIt` failed before. A busy token now costs ten records in each TTL for each node that it is used on, and one after each restart of such a node.

@@ -93,6 +93,10 @@ Nothing wrong is confirmed, and it takes a recovery: `TestNodesGoOnWhenTheNewest
 A record is written *before* the announcement, so one that lacks the news proves nothing: only a winner that lives can disown its win. And its followers hold an opening entry with the other branch's epoch,
 which could outrank a confirmed write in a later takeover unless each of them drops it. That risks lost data to save a recovery.
 
+**Still open: one node that stays halted.** A tester of this fix found it with real processes, in three runs of nine. A node that saw a second branch resumes only for a head of a leader that it knew of then.
+If the first branch had a takeover of which it had not heard, it stays halted while the others serve, until it is restarted: `TestEveryNodeGoesOnWhenTheNewestHeadIsBackThoughOneHadNotHeardOfItsEpoch`.
+Counting leaders that it learns of later would count the second branch's too. A rival of the very epoch that it saw could be told apart, and later epochs could not. Neither was built, since a mistake there joins two histories.
+
 **Still open: a put on the older head.** We checked the argument above, and it holds. The leader of seed 270404 had read the records just before it put, and the successor's had not landed. The bucket was then exactly
 as if the successor's bid had never landed, and in that case the leader must go on. No read closes the time between itself and the put's landing, and the put's condition cannot tell a head from its copy.
 A leader that has been cut off for a second already reads before it puts. In a rerun of seed 31007 one put *after* it had been sent the successor's record, which led to the table's last row.

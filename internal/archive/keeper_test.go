@@ -338,3 +338,20 @@ func TestASnapshotIsTakenThoughNoEpochLastsForItsUpload(t *testing.T) {
 	known.Bug(t, "K6", "no snapshot was finished")
 	slowSnapshots(t, time.Second).wantSnapshotThroughEpochsOf(8 * time.Second)
 }
+
+// Renewals of key leases are such entries.
+func TestTheFloorRisesThoughNoEntryChangesAKey(t *testing.T) {
+	known.Bug(t, "F30", "the floor has stayed")
+	l := newLeader(t, small, Policy{FoldChunks: 4, SnapshotChunks: 10, Retention: 20 * time.Second})
+	l.run(5, 4)
+	rest := func() entry.Position {
+		for range 200 {
+			l.append(entry.Body{})
+			l.run(1, 0)
+		}
+		return l.head.Floor
+	}
+	if before := rest(); rest() == before {
+		t.Errorf("the floor has stayed at %v, with the tip at %v", before, l.head.Tip)
+	}
+}

@@ -11,7 +11,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
-// metaVersion numbers the format in docs/formats/store-meta.md.
+// metaVersion numbers the format in docs/formats/store-meta.md. When it or an effect changes, raise
+// the format of package head too: only that is checked before a node goes on from a bucket.
 const metaVersion = 6
 
 // AppendMeta appends all of s but its keys. Equal states give equal bytes.

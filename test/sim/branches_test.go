@@ -2,10 +2,12 @@ package sim
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
@@ -119,6 +121,46 @@ func TestNodesGoOnWhenTheNewestHeadIsBackThoughASecondWinnerHasLed(t *testing.T)
 		w.idle = false
 		w.runFor(2 * w.config.Lease)
 		w.expect(rival.process.replica.Halted() == nil, "the others go on from the newest head")
+	})
+}
+
+// The learner saw the second branch before any record told it of the takeover on the first.
+func TestEveryNodeGoesOnWhenTheNewestHeadIsBackThoughOneHadNotHeardOfItsEpoch(t *testing.T) {
+	known.Bug(t, "R1", "not so: the learner goes on too")
+	p := rollbackPlan(3)
+	p.nodeCount = 4
+	tell(t, p, func(w *world) {
+		w.idle = true
+		w.runFor(10 * second)
+		w.afterRenewal()
+		old, rival := w.holder(), w.head
+		learner := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return !rival.Voters.Names(n.name) })]
+		w.runFor(w.config.Lease / 2)
+		for _, n := range w.others(learner) {
+			n.weather.losesRecord = true
+		}
+		learner.weather.refusesReads = true
+		heal := w.isolate(learner)
+		old.kill()
+		w.finely("another has won", func() bool { return w.holder() != old })
+		newest := w.head
+		for _, n := range w.others(learner) {
+			n.cutFromBucket()
+		}
+		// What a bid that was held up makes of the older head.
+		rival.Counter, rival.Epoch, rival.Holder = rival.Counter+1, rival.Epoch+1, head.Member{Name: old.name, Incarnation: 1}
+		w.replaceHead(rival)
+		learner.weather = weather{}
+		w.until("the learner has halted", func() bool { return learner.process.replica.Halted() != nil })
+		w.replaceHead(newest)
+		w.clearWeather()
+		heal()
+		old.start()
+		w.idle = false
+		shown := w.shown
+		w.runFor(4 * w.config.Lease)
+		w.expect(w.shown > shown, "the others serve")
+		w.expect(learner.process.replica.Halted() == nil, "the learner goes on too")
 	})
 }
 

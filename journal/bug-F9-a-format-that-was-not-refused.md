@@ -1,0 +1,13 @@
+# F9: A bucket of the previous format was not refused
+
+**Found by** a tester of the operator's tools, with real processes of two builds.
+
+**How it showed.** A node was started on a bucket from before [J4](bug-J4-a-leader-that-is-a-day-ahead.md)'s second fix. It panicked at a token's record, or called the snapshots damaged and wrote to the bucket.
+
+**Cause.** That fix raised the versions of the store's meta and of the peer transport. Only the head's is checked before a node goes on.
+
+**Fix.** The bucket's format is 6. A comment at the meta's version says to raise both.
+
+**Test.** `TestAnAlteredHeadIsRefused` in internal/head now refuses format 5, and fails with the format at 5.
+
+**Cost.** None more: that data could not be read before either.
