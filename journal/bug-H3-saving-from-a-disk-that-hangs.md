@@ -11,3 +11,6 @@ The work that hangs keeps the node's one place for a snapshot, so later calls ar
 `TestASnapshotIsGivenUpForItsDiskAndNotForItsClient` in internal/etcdapi runs anywhere.
 
 **Cost.** A disk that writes under about 1 MB a second fails a snapshot too. While it hangs, the node holds that snapshot's state and one part in memory.
+
+**Attacked.** With the disk frozen part of the way through, the call failed after 20 s, reads went on, and the next snapshot after the thaw was whole. A freeze of 12 s and a client that stopped for 25 s failed nothing.
+A node that is paused for over 20 s fails the call too, and blames its disk.

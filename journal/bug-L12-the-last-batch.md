@@ -45,3 +45,6 @@ that has lost nothing, since that is what the loss of a batch and its witness le
 
 **The limit.** A disk that returns an older, sound witness and has lost the batch too is in a state that it really was in, so no reader can object. That is a disk
 that was [rolled back](../docs/formats/wal.md#what-cannot-be-told), which the protocol allows for in a minority.
+
+**Attacked with real processes.** Nothing broke. Eight kinds of damage to the last copy of a write were each refused. Starts were killed, or given `ENOSPC` or `EIO`, at some 500 of their calls, and run with 0 to 5 blocks free.
+Disks filled and nodes were killed at random under load, and `test/power-cuts three` passed on ext4 and XFS (seeds 770131 and 770133). A directory of version 3 is refused, and left as it is.

@@ -22,3 +22,6 @@ The restore is then refused, or waits for the bucket, as for any time that nothi
 
 **Test.** `TestARestoreToATimeLacksNoWriteThoughAnEarlierLeadersClockWasAhead` in test/sim. With puts of a second the restore lacked 36 revisions, and gave no warning. Carrying the time on is now a planted mistake.
 A time still goes by the clock of the leader that made the writes, as the guide says.
+
+**Attacked with real processes.** The fix held for a successor. It does not cover a leader whose own clock is set back, since that confirms writes before its next put. With a step of 25 s, an outage of the bucket
+and a crash of all, a restore to a time lacked such a write and gave no warning, in both of two runs. With a right clock it was refused.

@@ -33,3 +33,6 @@ Only a node with a full cache pays. It downloads what it drops, and all that it 
 **Still open.** A read shows that the value was sound then. A loss just after it is not known until the next, which `TestANodeWithAFullCacheLacksAValueSoonAfterTheBucketHasLostIt` shows.
 No interval closes that, and a shorter one costs more: at 40 GB an hour is already 11 MB/s. The one design without it is that a node which does not hold every value is never ready.
 That was turned down. Disks that are too small would then stop every rolling upgrade, and take every node out of a Kubernetes service, with nothing lost at all.
+
+**Attacked with real processes.** Nothing broke. Full nodes were unready within seconds of dropping a value that the bucket had lost, and replacing each in turn, once all were ready, lost nothing. They stayed ready under overwrites, a rising floor and 5% errors.
+No test in `internal/history` fails if a refusal is not noted in `audit.refused`.

@@ -30,3 +30,6 @@ Two fail without the fix, and the other two still require the delete. `TestNoLef
 `TestAnAttemptThatSpansTwoChunksGoesOnceTheFloorHasPassedIt` sees the attempt go in the end. Both failed before.
 
 **Cost.** Such an attempt stays for as long as its history does. Each listing reads its footer, and one chunk.
+
+**Attacked with real processes.** Killed leaders left uploads, and 20 times a chunk beside one was lost with its index. No sound chunk was deleted, and no event was wrong.
+But the cost above is understated. Earlier indexes are found only through the newest. If that one is lost with a chunk that began an epoch, the gap takes in their chunks too, and they are deleted: nine lost entries made a gap of 468, and a restore into it failed.
