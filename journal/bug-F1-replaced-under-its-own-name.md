@@ -16,3 +16,5 @@ The first part alone leaves a race, since the node may put its record before it 
 A story in `test/sim/rollback_test.go` catches a planted mistake in each part.
 
 **Cost.** None in a healthy cluster. A node that halts in this way cannot publish its address, so `cairn recover` has only the log that it saves in the bucket.
+
+**Attacked.** The tester's case passes with the replacement dead or running. Service came back, with every write, after the newest head and after `cairn recover`.

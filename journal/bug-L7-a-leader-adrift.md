@@ -21,3 +21,5 @@ and each waited for the one before. And one whose put was slow to be announced c
 **Second fix.** While it is in doubt, and has not seen the head for a second, a leader reads the head alone, each second (`glance`). It is adrift only once it has not seen the head for four.
 `TestALeaderThatConfirmsWritesThroughASlowBucketSaysThatItLeads` failed before, and has a planted mistake. Over ten seeds it never said `no leader` at 2 s a request. At 3 s it did for 1.6 s at most,
 and calls fail only after 3. The cost is one more read each second at such a leader. One that can read the head, but neither put nor read the records, now says that it leads.
+
+**The second fix, attacked** with real processes. At 1.5, 2 and 3 s a request, a leader without a quorum kept a watch that requires a leader for all of 80 s. It ended the watch about 9 s after the bucket fell silent too.

@@ -11,3 +11,6 @@ the entry before it and end in that one's epoch. So it has every write of both b
 **Tests.** `TestARebuildPassesOverABranchThatHasOnlyItsOpeningEntry` in internal/archive, and N1's, in which `cairn recover` refused before.
 
 **Cost.** Such a rebuild loads the data twice. It still refuses, and names an object of each branch, if the true branch has had a takeover of its own since the older head, or the other has had two.
+
+**Attacked.** In [R1's search](bug-R1-a-head-that-is-put-back.md#the-third-fix) with real processes 176 rebuilds kept every confirmed write. Five refused at first, each with a branch of the deposed leader's beside its successor's.
+Beside a second epoch the command may warn that the logs of running nodes are from an earlier loss, though it loses nothing.

@@ -14,3 +14,5 @@ A later run found [N4](bug-N4-outranked-by-a-false-takeover.md).
 The 50,000 fresh seeds from 64,400,001 passed with this fix, before those of R9 and R1 were merged with it.
 
 **Cost.** In that state a node no longer starts on the older head, as it did: it takes the newest head, or a recovery.
+
+**Attacked.** In [R1's search](bug-R1-a-head-that-is-put-back.md#the-third-fix) with real processes, `cairn recover` never found nothing to mend. A second reader checked the story, which was moved to three voters: it still catches its mistake.

@@ -11,3 +11,5 @@ and the third node won an epoch on it, by its own seal. All halted and saved the
 **Test.** `TestAnEpochThatWasWonOnAHeadThatWasPutBackOutranksNothing` in internal/archive, which failed before.
 
 **Cost.** A rebuild refuses a little more often after such a bid.
+
+**Attacked.** No rebuild in [R1's search](bug-R1-a-head-that-is-put-back.md#the-third-fix) with real processes dropped a confirmed write. Voters came and went in it, but we did not check that any run met this very case.

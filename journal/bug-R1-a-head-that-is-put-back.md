@@ -104,3 +104,10 @@ A leader that has been cut off for a second already reads before it puts. In a r
 **Suspected, from reading.** A second winner that leads at once, within 500 ms of a quorum's word, has an opening entry in the first winner's epoch. If it inherited a longer tail, dies, and a third bid follows
 before any voter of the first has read the head, that log could outrank the first's unflushed writes. And a leader that has heard a quorum within 500 ms would miss a rival
 that won and announced itself on an older head in that time, if its own head were put back again during one read.
+
+**The third fix, attacked** with real processes, in a search that is not kept. In 360 runs under light load, nodes were paused and cut off, and their puts and reads held up. In 329 an older head was then put back,
+often the one that a held bid expected. No read was stale, and no write that was looked for afterwards was lost: 12 runs ended before that check. In 11 the nodes stayed halted with the newest head back, until a recovery.
+Beside the node that stays halted, the tester found [F1](bug-F1-replaced-under-its-own-name.md). A second reader found the changed stories and planted mistakes as strict as before.
+
+The checker's *head-put-back-at-once* failed with seed 880101, and **the fault was the checker's.** A hedged copy of the winner's own bid landed on the older head, and so restored the newest.
+The cluster rightly went on, and rightly halted when the checker put its saved head back 17 s later. The checker can do that again.

@@ -35,3 +35,6 @@ The 50,000 fresh seeds from 62,000,000 passed with this fix and L7's.
 
 **Cost.** What is left of the gap is R1's: the first write after the quorum is lost waits for seven requests in a row. A busy leader without voters makes up to twice as many puts a second as it did with R1's fixes alone.
 A leader whose put has landed on a head that was put back may upload chunks until it has read the records. No head names them.
+
+**Attacked** with real processes, once each at 1.5, 2 and 3 s a request, with both followers paused. The longest gaps were 10, 13 and 18 s, and no write was lost when the leader was then killed.
+The checker's *shrink-slow-leases*, *shrink-strand-leader*, *shrink-pause-leader*, *bucket-late-puts* and *bucket-lost-replies* passed with seed 880102.

@@ -56,6 +56,9 @@ It names `E - c`, rounded down, where `E` is the lease's expiry in the committed
 
 The new tests check each TTL against the committed state alone, which is the least that a successor has.
 
+**Attacked** with real processes. `TestAShortenedTTLHoldsThoughItsLeaderFailsJustAfterwards` (test/faults, `-full`) gets a shortened grant and an early answer, and then kills the leader, pauses it or cuts it off.
+No lease ended early in four runs of each. A successor's clock starts some seconds back, so the test would miss a TTL that was false by less.
+
 ## Still open
 
 **T3.** When puts turn slow, a holder's lease ends 0.5 s after its TTL unless a renewal commits, and etcd's client sends that after a third of the TTL and up to 0.5 s. So no true answer can keep

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -91,6 +93,123 @@ func TestAFollowerThatIsFarBehindRenewsKeyLeases(t *testing.T) {
 	if got, err := far.Get(m7, "/m7/", clientv3.WithPrefix(), clientv3.WithSerializable()); err != nil || got.Header.Revision >= b.revision {
 		t.Errorf("the follower is not behind: %v, %v", got, err)
 	}
+}
+
+// A toldTTL is what a holder was last told of its lease.
+type toldTTL struct {
+	lease   clientv3.LeaseID
+	seconds int64
+	at      time.Time // no later than when the node sent it
+}
+
+// No TTL is shortened before its request has waited this long.
+const shortenedAfter = 4 * time.Second
+
+// Without voters a takeover outlasts most leases, and their clock stands still for it. So that time is
+// not counted here: each lease must have left what it was told, less the time for which some node led.
+func TestAShortenedTTLHoldsThoughItsLeaderFailsJustAfterwards(t *testing.T) {
+	if !*full {
+		t.Skip("it waits for leases to expire, for over a minute each time: give -full")
+	}
+	for _, fault := range []string{"killed", "paused", "cut off"} {
+		t.Run(fault, func(t *testing.T) {
+			const renewedTTL, grantedTTL = 40, 20
+			b := beginBulk(t, cluster.Config{Nodes: 3, Replicas: 1, Proxies: true})
+			putsTake := func(d time.Duration, nodes ...*cluster.Node) {
+				b.setBucket(func(s *emulator.Settings) { *s = emulator.Settings{PutLatency: emulator.Exactly(d)} }, nodes...)
+			}
+			leader, follower := b.leader(), b.follower()
+			asked, survivor := clustertest.Client(t, leader.ClientAddress), clustertest.Client(t, follower.ClientAddress)
+			if fault == "cut off" {
+				asked = survivor
+			}
+			renewed, err := asked.Grant(b.patience(), renewedTTL)
+			b.must(err)
+
+			// The node learns that commits are slow, and widens its margin as far as it goes.
+			putsTake(2700 * time.Millisecond)
+			b.must(errorOf(asked.Put(b.patience(), "/slow", "")))
+			b.must(errorOf(asked.KeepAliveOnce(b.patience(), renewed.ID)))
+			sent := time.Now()
+			granted, err := asked.Grant(b.patience(), grantedTTL)
+			b.must(err)
+
+			putsTake(time.Hour, leader)
+			if fault == "killed" {
+				b.cluster.Isolate(leader) // so that no log keeps the next renewal
+			}
+			told := []toldTTL{{granted.ID, granted.TTL, sent.Add(shortenedAfter)}, b.firstAnswer(asked, renewed.ID)}
+			if told[0].seconds >= grantedTTL || told[1].seconds >= renewedTTL {
+				t.Fatalf("not every TTL was shortened: %+v", told)
+			}
+			switch fault {
+			case "killed":
+				leader.Kill()
+			case "paused":
+				leader.Pause()
+			case "cut off":
+				b.cluster.Isolate(leader)
+				b.setBucket(func(s *emulator.Settings) { s.Outage = emulator.OutageSilence }, leader)
+			}
+			failed := time.Now()
+			b.setBucket(func(*emulator.Settings) {})
+
+			vacant, read := failed, failed // the head was still the old leader's when the last read but one began
+			b.awaitHead("a successor", func(h head.Head) bool {
+				if h.Holder.Name == leader.Name {
+					vacant, read = read, time.Now()
+				}
+				return h.Holder.Name != leader.Name
+			})
+			b.mend()
+			b.requireTTLsHold(survivor, told, vacant.Sub(failed))
+		})
+	}
+}
+
+// firstAnswer renews a lease again and again, without waiting, until one renewal is answered.
+func (b *bulk) firstAnswer(client *clientv3.Client, lease clientv3.LeaseID) toldTTL {
+	ctx, cancel := context.WithCancel(b.patience())
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cancel()
+	for answers := make(chan toldTTL); ; b.must(ctx.Err()) {
+		asking.Go(func() {
+			sent := time.Now()
+			if answer, err := client.KeepAliveOnce(ctx, lease); err == nil {
+				select {
+				case answers <- toldTTL{lease, answer.TTL, sent.Add(shortenedAfter)}:
+				case <-ctx.Done():
+				}
+			}
+		})
+		select {
+		case told := <-answers:
+			return told
+		case <-time.After(250 * time.Millisecond):
+		}
+	}
+}
+
+// requireTTLsHold follows leases until they have expired. Their clock has stood still for so long.
+func (b *bulk) requireTTLsHold(client *clientv3.Client, told []toldTTL, stood time.Duration) {
+	b.must(cluster.Await(b.patience(), "the leases to expire", func(ctx context.Context) (alive error) {
+		for _, x := range told {
+			answer, err := client.TimeToLive(ctx, x.lease)
+			if err != nil {
+				return err
+			}
+			// An answer is rounded down, and is -1 for a lease that is gone.
+			due := time.Duration(x.seconds)*time.Second + stood - time.Since(x.at)
+			if left := time.Duration(answer.TTL+1) * time.Second; left < due {
+				b.Fatalf("a lease that was told of %d s has at most %v left, and not %v", x.seconds, left, due)
+			}
+			if answer.TTL >= 0 {
+				alive = errors.New("one is alive")
+			}
+		}
+		return alive
+	}))
 }
 
 func errorOf[T any](_ T, err error) error { return err }
