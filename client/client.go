@@ -11,10 +11,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -45,8 +47,8 @@ var (
 )
 
 // An ID names one write. It is text, and can be stored or given to `cairn resolve`.
-// It also names the user of its Client's configuration, since only that user and root may be told "never".
-// If the configuration shows none, as with DialOptions, add "@" and the user's name before you resolve it.
+// It also names the user who sends it: only that user and root may be told "never", and no other may write under it.
+// If neither the configuration nor the call's metadata shows that user, as with DialOptions, add "@" and the user's name before you resolve it.
 type ID string
 
 // An UnknownError says that a write may have been applied, or may yet be.
@@ -68,7 +70,6 @@ func (e *UnknownError) GRPCStatus() *status.Status { return status.New(codes.Unk
 type Client struct {
 	*clientv3.Client
 	retrier *failover.Retrier
-	user    string // that its ids name
 }
 
 // New is clientv3.New for a Cairn cluster. Give it the addresses of at least three nodes:
@@ -78,33 +79,46 @@ func New(config clientv3.Config) (*Client, error) { return NewFor(0, config) }
 // NewFor is New for the cluster with that id, and needs only one of its nodes in order to start.
 // If the cluster has ever been recovered it needs most of them, since that one might run on a copy.
 func NewFor(cluster uint64, config clientv3.Config) (*Client, error) {
-	user := userOf(config)
-	retrier := newRetrier(user)
+	retrier := newRetrier()
+	retrier.Sender = senderOf(&config)
 	config.DialOptions = retrier.DialOptions(cluster, config.DialOptions...)
 	etcd, err := clientv3.New(config)
 	if err != nil {
 		return nil, err
 	}
-	return &Client{etcd, retrier, user}, nil
+	return &Client{etcd, retrier}, nil
 }
 
-// userOf returns the user that a client's calls will be taken for, if its configuration shows that.
-func userOf(config clientv3.Config) string {
+// senderOf returns a function for the user that a call will be taken for, as far as config and the call show that.
+// It may give config a copy of its TLS, to see which certificate a handshake chooses.
+func senderOf(config *clientv3.Config) func(context.Context) string {
+	var signedIn string
 	if token, ok := auth.ParseToken(config.Token); ok {
-		return token.Caller.Name
+		signedIn = token.Caller.Name
+	} else if config.Password != "" { // or else etcd's client does not sign in
+		signedIn = config.Username
 	}
-	if config.Username != "" && config.Password != "" { // or else etcd's client does not sign in
-		return config.Username
+	var certified atomic.Value
+	certified.Store("")
+	if config.TLS != nil && config.TLS.GetClientCertificate != nil {
+		get := config.TLS.GetClientCertificate
+		config.TLS = config.TLS.Clone()
+		config.TLS.GetClientCertificate = func(request *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			shown, err := get(request)
+			if err == nil {
+				certified.Store(nameIn(shown))
+			}
+			return shown, err
+		}
+	} else if config.TLS != nil && len(config.TLS.Certificates) > 0 {
+		certified.Store(nameIn(&config.TLS.Certificates[0]))
 	}
-	if config.TLS == nil {
-		return ""
+	return func(ctx context.Context) string {
+		return cmp.Or(signedIn, failover.UserInToken(ctx), certified.Load().(string))
 	}
-	var shown *tls.Certificate
-	if get := config.TLS.GetClientCertificate; get != nil {
-		shown, _ = get(new(tls.CertificateRequestInfo)) // a wrong name, or none, can only have Resolve refused
-	} else if len(config.TLS.Certificates) > 0 {
-		shown = &config.TLS.Certificates[0]
-	}
+}
+
+func nameIn(shown *tls.Certificate) string {
 	if shown != nil && len(shown.Certificate) > 0 {
 		if leaf, err := x509.ParseCertificate(shown.Certificate[0]); err == nil {
 			return leaf.Subject.CommonName
@@ -119,12 +133,12 @@ func userOf(config clientv3.Config) string {
 func DialOptions() []grpc.DialOption { return DialOptionsFor(0) }
 
 // DialOptionsFor is to DialOptions as NewFor is to New.
-func DialOptionsFor(cluster uint64) []grpc.DialOption { return newRetrier("").DialOptions(cluster) }
+func DialOptionsFor(cluster uint64) []grpc.DialOption { return newRetrier().DialOptions(cluster) }
 
-func newRetrier(user string) *failover.Retrier {
+func newRetrier() *failover.Retrier {
 	return &failover.Retrier{
 		Patience: patience, RetryOverload: true,
-		Unknown: func(id string, cause error) error { return &UnknownError{ID(outcome.WithSender(id, user)), cause} },
+		Unknown: func(id string, cause error) error { return &UnknownError{ID(id), cause} },
 	}
 }
 
@@ -135,7 +149,7 @@ func (c *Client) NewID(ctx context.Context) (ID, error) {
 	if err != nil {
 		return "", err
 	}
-	return ID(outcome.WithSender(id, c.user)), nil
+	return ID(outcome.WithSender(id, c.retrier.Sender(ctx))), nil
 }
 
 // WithID returns the context for the one write that id names. Making the same

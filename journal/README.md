@@ -304,3 +304,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F9](bug-F9-a-format-that-was-not-refused.md) A bucket of the previous format was not refused
 - [F30](bug-F30-no-key-changes.md) The bucket keeps growing while no key changes (open)
 - [F31](bug-F31-the-newest-index.md) Losing the newest index and one chunk cost all earlier history
+- [F10, F11](bug-F10-an-id-that-names-the-wrong-user.md) An id named the wrong user, who was told "never"; and `client.New` could panic

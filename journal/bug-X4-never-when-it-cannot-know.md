@@ -31,7 +31,7 @@ when stored with an owner. Someone who knows another's id can tell from the refu
 
 **E5: an id that names nobody.** A node cannot tell a user who asks about their own lost request from one who asks about another's, and it said "never" to both. Now it
 says so only if that holds for every user, or if the caller has a request on record under that id which was not denied (a `Resolve` can be denied too). Anyone else is refused, and told to add their name if they sent it.
-Package `client` now also takes the name from a token or a certificate, since a wrong one can only bring the same refusal. Where it or the proxy asks about a copy that it has just sent, it
+Package `client` now also takes the name from a token or a certificate, since a wrong one seemed only to bring the same refusal (it did not: see [F10](bug-F10-an-id-that-names-the-wrong-user.md)). Where it or the proxy asks about a copy that it has just sent, it
 ends the id in a bare `@`, which means the caller. `TestAStrangerIsNotToldNeverOfAWriteWhoseIDNamesNoSender` failed before, and `TestASenderIsToldNeverOfItsOwnWrite` covers the senders.
 Two tests had required a stranger's "never" on their way, and now require the refusal. Senders in other tests, and the recorder of `test/promises`, now say that the id is theirs.
 

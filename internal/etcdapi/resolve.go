@@ -82,7 +82,7 @@ func (s *Server) errorForAllCopies(ctx context.Context, method string, request a
 	if !repeat || malformed != nil || !outcome.TakesID(method, request) {
 		return err
 	}
-	if _, applied := outcome.AppliedAt(err); applied {
+	if _, applied := outcome.AppliedAt(err); applied || errors.Is(err, outcome.ErrOtherSender) { // which speaks only of this copy
 		return err
 	}
 	state := s.history.Current()

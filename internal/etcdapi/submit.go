@@ -62,6 +62,9 @@ func (s *Server) submitFor(ctx context.Context, p store.Proposal) (store.Verdict
 	if err != nil {
 		return store.Verdict{}, err
 	}
+	if before.Policy().Enabled() && !p.ID.IsZero() && p.Command.Kind != store.KindFence && !outcome.MaySend(ctx, caller.Name) {
+		return store.Verdict{}, outcome.ErrOtherSender
+	}
 	p.Caller, p.ID.Owner = caller, caller.Tag()
 	v, err := s.submit(ctx, p)
 	switch after := s.history.Current(); {

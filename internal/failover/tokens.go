@@ -4,12 +4,14 @@ import (
 	"context"
 	"hash/maphash"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/extension"
 )
 
@@ -20,6 +22,14 @@ const (
 )
 
 var tokenSeed = maphash.MakeSeed()
+
+// UserInToken returns the user whose token is in a call's metadata, if any.
+func UserInToken(ctx context.Context) string {
+	if token, ok := auth.ParseToken(strings.TrimPrefix(tokenOf(ctx), "Bearer ")); ok {
+		return token.Caller.Name
+	}
+	return ""
+}
 
 // tokenOf returns the token in a call's metadata, if any.
 func tokenOf(ctx context.Context) string {

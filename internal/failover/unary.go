@@ -133,8 +133,9 @@ type write struct {
 	timeout time.Duration // for the next copy
 
 	id      string
-	given   bool // the id is the caller's own
-	inDoubt bool // some copy may have been applied
+	sender  sender // of an id that is not given
+	given   bool   // the id is the caller's own
+	inDoubt bool   // some copy may have been applied
 }
 
 // run sends copies until it has an answer, or gives up.
@@ -157,9 +158,10 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 			} else if err != nil {
 				return err
 			}
+			w.sender.guess(ctx, r)
 		}
 		labeled := metadata.Join(md)
-		labeled[outcome.IDKey], labeled[outcome.RepeatKey] = []string{w.id}, []string{strconv.FormatBool(w.inDoubt)}
+		labeled[outcome.IDKey], labeled[outcome.RepeatKey] = []string{w.sender.label(w.id)}, []string{strconv.FormatBool(w.inDoubt)}
 		began := time.Now()
 		limited, cancel := context.WithTimeout(metadata.NewOutgoingContext(w.loop.begin(ctx), labeled), w.timeout)
 		err = send(limited)
@@ -185,6 +187,9 @@ func (w *write) mayRepeatAfter(ctx context.Context, err error) bool {
 		r.seenBy(ctx).Store(nil) // it was from before a recovery or a restore
 		w.loop.stay()
 		return true
+	case w.sender.disproved(err):
+		w.loop.stay()
+		return true
 	case !w.inDoubt && w.loop.lacksLeader(err):
 		return false
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
@@ -207,7 +212,7 @@ func (w *write) settle(ctx context.Context, failure error) error {
 	if w.ask(asking, outcome.ResolvePath, wrapperspb.String(outcome.AsOwn(w.id)), revision) == nil && revision.Value == 0 {
 		return failure
 	}
-	return w.loop.retrier.Unknown(w.id, cmp.Or(ctx.Err(), failure))
+	return w.loop.retrier.Unknown(w.sender.label(w.id), cmp.Or(ctx.Err(), failure))
 }
 
 // refused reports whether err shows that the copy it answers was not applied.
@@ -224,6 +229,31 @@ func refused(err error) bool {
 // unusableID reports whether err says that the cluster takes no copy under an id, because of its revision.
 func unusableID(err error) bool {
 	return errors.Is(err, outcome.ErrTooOld) || errors.Is(err, outcome.ErrSinceAhead)
+}
+
+// A sender is the user that the ids of one call name. It is a guess, since credentials can reach a call unseen. But
+// every copy carries it and a node checks it, so the id in an error names no user but the one whose copy may land.
+type sender struct {
+	name    string
+	guessed bool
+}
+
+// guess follows NewID, since a certificate is known only once there is a connection.
+func (s *sender) guess(ctx context.Context, r *Retrier) {
+	if r.Sender != nil && !s.guessed {
+		s.name, s.guessed = r.Sender(ctx), true
+	}
+}
+
+func (s *sender) label(id string) string { return outcome.WithSender(id, s.name) }
+
+// disproved reports whether err refutes the guess. The call then goes on without a name.
+func (s *sender) disproved(err error) bool {
+	if s.name == "" || !errors.Is(err, outcome.ErrOtherSender) {
+		return false
+	}
+	s.name = ""
+	return true
 }
 
 // A sighting is a revision that a response showed, and when.

@@ -45,6 +45,10 @@ var ErrTooOld = status.Error(codes.OutOfRange, "cairn: "+store.TooOld.Error())
 // ErrSinceAhead answers an id whose revision the cluster has not reached. No copy was applied.
 var ErrSinceAhead = status.Error(codes.InvalidArgument, "cairn: "+store.SinceAhead.Error())
 
+// ErrOtherSender answers a write whose id names another user than its caller. That user may have been
+// told "never". This copy was not applied.
+var ErrOtherSender = status.Error(codes.PermissionDenied, "cairn: the request id names another user than the one who sends it")
+
 // ErrPlaceLost answers a Lock or a Campaign whose key went while it waited. The words are etcd's.
 var ErrPlaceLost = status.Error(codes.Unknown, "mutex: session is expired")
 
@@ -59,8 +63,8 @@ func IsRefused(err error) bool {
 }
 
 // Applied returns the error for a request that was applied, but whose response
-// cannot be given. Its code is Unavailable if another copy may yet get the response,
-// as the reason's code says, and otherwise AlreadyExists.
+// cannot be given. Its code is Unavailable if the reason's is, so that clients send another copy.
+// Otherwise it is AlreadyExists, on which they do not, though some such reasons pass.
 func Applied(revision int64, reason error) error {
 	code, why := codes.AlreadyExists, status.Convert(reason)
 	if why.Code() == codes.Unavailable {
@@ -117,7 +121,7 @@ func FormatID(id store.RequestID) string {
 }
 
 // WithSender returns an id that also names the user who sends it, if there is one. It is
-// the same id. Only Resolve looks at the name, to know whether its "never" speaks for that user.
+// the same id. A node takes a write under it from no other user, so Resolve's "never" need speak only for that one.
 func WithSender(id, user string) string {
 	if user == "" || strings.Contains(id, "@") {
 		return id
@@ -169,6 +173,16 @@ func Attached(ctx context.Context) (id store.RequestID, repeat bool, err error) 
 	}
 	id, err = ParseID(ids[0])
 	return id, IsRepeat(metadata.ValueFromIncomingContext(ctx, RepeatKey)), err
+}
+
+// MaySend reports whether the id of an incoming request, if it has one, names that user or nobody.
+func MaySend(ctx context.Context, user string) bool {
+	ids := metadata.ValueFromIncomingContext(ctx, IDKey)
+	if len(ids) == 0 {
+		return true
+	}
+	sender, _ := Sender(ids[0])
+	return sender == "" || sender == user
 }
 
 // IsRepeat reads the values of RepeatKey. Taking a first copy for a repeat is

@@ -117,7 +117,8 @@ type inDoubt struct{ error }
 // that knows of others. The rest would take it that the write was not applied, and might make it again.
 func (d inDoubt) errorFor(ctx context.Context) error {
 	_, repeat, _ := outcome.Attached(ctx)
-	ofOneCopy := errors.Is(d.error, outcome.ErrTooOld) || errors.Is(d.error, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(d.error, rpctypes.ErrGRPCUserEmpty)
+	ofOneCopy := errors.Is(d.error, outcome.ErrTooOld) || errors.Is(d.error, outcome.ErrOtherSender) ||
+		errors.Is(d.error, rpctypes.ErrGRPCInvalidAuthToken) || errors.Is(d.error, rpctypes.ErrGRPCUserEmpty)
 	if _, applied := outcome.AppliedAt(d.error); applied || repeat && ofOneCopy {
 		return d.error
 	}
