@@ -137,7 +137,7 @@ func DialOptionsFor(cluster uint64) []grpc.DialOption { return newRetrier().Dial
 
 func newRetrier() *failover.Retrier {
 	return &failover.Retrier{
-		Patience: patience, RetryOverload: true,
+		Patience: patience, RetryOverload: true, SignsIn: true,
 		Unknown: func(id string, cause error) error { return &UnknownError{ID(id), cause} },
 	}
 }

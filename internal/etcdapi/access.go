@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // A rule says whether a state allows a caller something. It is asked only while
@@ -120,6 +121,17 @@ type streamCallerKey struct{}
 // needs a token that is still good.
 func forgetCaller(ctx context.Context) context.Context {
 	return context.WithValue(ctx, streamCallerKey{}, nil)
+}
+
+// keepUsingToken counts a call as using its token until ctx ends. A standby may wait for a lock for longer than
+// the TTL, and if this node dies, its call is made again with that token. One that has ended stays so.
+func (s *Server) keepUsingToken(ctx context.Context) {
+	for ctx := forgetCaller(ctx); ; {
+		s.judge(ctx, s.history.Current(), anyone)
+		if wait.Sleep(ctx, s.options.TokenTTL/10) != nil {
+			return
+		}
+	}
 }
 
 // rememberCaller returns the context for a long-lived stream.

@@ -119,7 +119,7 @@ func (l *retryLoop) again(ctx context.Context, failure error) error {
 	if l.worked(failure) {
 		l.progressed()
 	}
-	if !transient(failure) || l.lacksLeader(failure) {
+	if !transient(failure) && !signedInAgain(ctx, failure) || l.lacksLeader(failure) {
 		return failure
 	}
 	return l.backOff(ctx, failure)

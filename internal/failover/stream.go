@@ -108,7 +108,7 @@ func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, co
 	case method == pb.Lease_LeaseKeepAlive_FullMethodName:
 		s.position = new(keepAlivePosition)
 	case method == observeMethod:
-		s.position = new(observePosition)
+		s.position, ctx = new(observePosition), r.signingIn(ctx, conn)
 	case !desc.ClientStreams:
 		s.position = new(startPosition)
 	default:

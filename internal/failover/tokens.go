@@ -2,17 +2,21 @@ package failover
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/outcome"
 )
 
 // A generation of a tokenSet ends at either bound.
@@ -38,6 +42,37 @@ func tokenOf(ctx context.Context) string {
 		return tokens[0]
 	}
 	return ""
+}
+
+// signInKey leads to the connection of a call that must get a new token by itself.
+type signInKey struct{}
+
+// signingIn returns the context for a call that etcd's client cannot be left to make again once it has signed
+// in: a stream that has begun, or a write that is in doubt, whose caller would get the error of a failed sign-in.
+func (r *Retrier) signingIn(ctx context.Context, conn *grpc.ClientConn) context.Context {
+	if !r.SignsIn || tokenOf(ctx) != "" { // one in the metadata cannot be replaced
+		return ctx
+	}
+	return context.WithValue(ctx, signInKey{}, conn)
+}
+
+// signedInAgain reports whether a call failed for want of a good token, and its connection now has one.
+// Only etcd's interceptor can replace that, and it runs outside ours. So it is given a read that fails in the same way.
+func signedInAgain(ctx context.Context, failure error) bool {
+	conn, ok := ctx.Value(signInKey{}).(*grpc.ClientConn)
+	if !ok || !lacksToken(failure) {
+		return false
+	}
+	_, err := pb.NewMaintenanceClient(conn).Status(context.WithValue(ctx, signInKey{}, nil), new(pb.StatusRequest))
+	return err == nil
+}
+
+// lacksToken reports whether err is for want of a good token, which may also be why a response was withheld.
+func lacksToken(err error) bool {
+	revision, applied := outcome.AppliedAt(err)
+	return slices.ContainsFunc([]error{rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty}, func(reason error) bool {
+		return errors.Is(err, reason) || applied && errors.Is(err, outcome.Applied(revision, reason))
+	})
 }
 
 // A tokenSet is the tokens that the cluster has lately accepted. A caller with any other gets an id only by

@@ -55,9 +55,9 @@ func (r *Retrier) interceptUnary(ctx context.Context, method string, request, re
 	}
 	call := r.repeating(once)
 	if outcome.TakesID(method, request) {
-		call = r.exactlyOnce(once)
+		ctx, call = r.signingIn(ctx, conn), r.exactlyOnce(once)
 	} else if method == lockMethod || method == campaignMethod {
-		call = r.queueing(once)
+		ctx, call = r.signingIn(ctx, conn), r.queueing(once)
 	}
 	err := call(ctx, method, request, reply)
 	switch response, ok := reply.(interface{ GetHeader() *pb.ResponseHeader }); {
@@ -189,6 +189,8 @@ func (w *write) mayRepeatAfter(ctx context.Context, err error) bool {
 		return true
 	case w.sender.disproved(err):
 		w.loop.stay()
+		return true
+	case w.inDoubt && signedInAgain(ctx, err):
 		return true
 	case !w.inDoubt && w.loop.lacksLeader(err):
 		return false
