@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -251,5 +252,22 @@ func TestAClientKeepsToItsFirstCluster(t *testing.T) {
 	}
 	if r := <-c.Watch(t.Context(), "key", clientv3.WithCreatedNotify()); !errors.Is(r.Err(), client.ErrOtherCluster) {
 		t.Errorf("a watch got %v", r.Err())
+	}
+}
+
+func TestAnIDThatIsTakenAfterARepeatIsNoOlderForThat(t *testing.T) {
+	node := apitest.NewNode(t)
+	put := func(ctx context.Context, c *client.Client) {
+		if _, err := c.Put(ctx, "key", ""); err != nil {
+			t.Fatal(err)
+		}
+	}
+	first, restarted := connect(t, node, nil), connect(t, node, nil)
+	stored, _ := first.NewID(t.Context())
+	put(client.WithID(t.Context(), stored), first)
+	put(t.Context(), first)
+	put(client.WithID(t.Context(), stored), restarted)
+	if id, err := restarted.NewID(t.Context()); !strings.HasSuffix(string(id), "-3") {
+		t.Errorf("at revision 3 it got %s, %v", id, err)
 	}
 }

@@ -59,6 +59,8 @@ func (r *Retrier) interceptUnary(ctx context.Context, method string, request, re
 	} else if method == lockMethod || method == campaignMethod {
 		ctx, call = r.signingIn(ctx, conn), r.queueing(once)
 	}
+	// A repeat's header is that of its first response, which is no older than the call unless the id is.
+	began, isOld := time.Now(), hasID(ctx)
 	err := call(ctx, method, request, reply)
 	switch response, ok := reply.(interface{ GetHeader() *pb.ResponseHeader }); {
 	case errors.Is(err, rpctypes.ErrGRPCUserEmpty):
@@ -66,7 +68,9 @@ func (r *Retrier) interceptUnary(ctx context.Context, method string, request, re
 	case errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken):
 		r.accepted.remove(tokenOf(ctx))
 	case err == nil && ok && response.GetHeader().GetRevision() > 0 && !strings.HasPrefix(method, outcome.AuthPrefix): // anyone may sign in
-		r.seenBy(ctx).Store(&sighting{response.GetHeader().Revision, time.Now()})
+		if !isOld {
+			r.seenBy(ctx).Store(&sighting{response.GetHeader().Revision, began})
+		}
 		r.accepted.add(tokenOf(ctx))
 	}
 	return err
@@ -114,6 +118,13 @@ type answeredKey struct{}
 // it has been answered, it is a repeat: it gets the same answer, and is not applied again.
 func Repeatable(ctx context.Context) context.Context {
 	return context.WithValue(ctx, answeredKey{}, new(string))
+}
+
+// hasID reports whether a call comes with an id: its caller's, or that of its last answer.
+func hasID(ctx context.Context) bool {
+	md, _ := metadata.FromOutgoingContext(ctx)
+	answered, ok := ctx.Value(answeredKey{}).(*string)
+	return len(md[outcome.IDKey]) > 0 || ok && *answered != ""
 }
 
 // copyTimeout returns the limit for a write's first copy. While the cluster is slow, a fleet
@@ -258,7 +269,7 @@ func (s *sender) disproved(err error) bool {
 	return true
 }
 
-// A sighting is a revision that a response showed, and when.
+// A sighting is a revision that a response showed, and when its call began.
 type sighting struct {
 	revision int64
 	at       time.Time
