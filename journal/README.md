@@ -307,3 +307,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F10, F11](bug-F10-an-id-that-names-the-wrong-user.md) An id named the wrong user, who was told "never"; and `client.New` could panic
 - [F12, F13](bug-F12-a-repeat-with-an-ended-token.md) A call that had to be made again failed for good, because its token had ended
 - [F17](bug-F17-an-id-born-old.md) A fresh request id could be born ten minutes old
+- [F19](bug-F19-a-stranger-holds-the-snapshot-lock.md) A stranger could make root's snapshot of a halted node fail

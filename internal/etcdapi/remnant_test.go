@@ -104,3 +104,22 @@ func TestAHaltedNodeGoesByTheUsersThatItHasNotShown(t *testing.T) {
 		})
 	}
 }
+
+func TestAStrangerKeepsNobodyFromSavingAHaltedNode(t *testing.T) {
+	n := haltedNode{Node: populated(t)}
+	administer(n.Node, enable)
+	shown := n.History.Current()
+	_, body := shown.Decide(store.Proposal{Command: store.Put(putOf("k")), Caller: auth.Node}, entry.Stamp{})
+	n.state, n.record = shown.Apply(entry.Next(shown.Position(), 1, entry.Stamp{}, *body))
+	denied, saved := make(chan struct{}), make(chan struct{})
+	defer close(saved)
+	_, address := n.Serve(t, n, etcdapi.Options{ScratchDir: t.TempDir(), ObserveDenial: func(auth.Denial) { close(denied); <-saved }})
+	conn := dialFrom(t, 1, address)
+	must(pb.NewMaintenanceClient(conn).Snapshot(t.Context(), &pb.SnapshotRequest{}))
+	<-denied
+	token := must(pb.NewAuthClient(conn).Authenticate(t.Context(), &pb.AuthenticateRequest{Name: auth.Root, Password: auth.Root})).Token
+	root := metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, token)
+	if _, err := must(pb.NewMaintenanceClient(conn).Snapshot(root, &pb.SnapshotRequest{})).Recv(); err != nil {
+		t.Error("while a stranger was being refused, root got", err)
+	}
+}
