@@ -308,3 +308,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F12, F13](bug-F12-a-repeat-with-an-ended-token.md) A call that had to be made again failed for good, because its token had ended
 - [F17](bug-F17-an-id-born-old.md) A fresh request id could be born ten minutes old
 - [F19](bug-F19-a-stranger-holds-the-snapshot-lock.md) A stranger could make root's snapshot of a halted node fail
+- [F18](bug-F18-the-example-after-a-burst.md) The example scheduler went blind after a burst of tasks

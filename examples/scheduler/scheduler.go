@@ -22,7 +22,7 @@ func schedule(ctx context.Context, client *clientv3.Client) error {
 			machine, task, _ := strings.Cut(binding, "/")
 			if _, alive := tasksOn[machine]; alive {
 				tasksOn[machine]++
-			} else if err := move(ctx, client, kv, pendingPrefix+task, machineExists(machine, false)); err != nil {
+			} else if moved, err := move(ctx, client, kv, pendingPrefix+task, machineExists(machine, false)); !moved {
 				return err
 			}
 		}
@@ -33,7 +33,7 @@ func schedule(ctx context.Context, client *clientv3.Client) error {
 		for task, kv := range fleet.under(pendingPrefix) {
 			idlest := slices.MinFunc(machines, func(a, b string) int { return tasksOn[a] - tasksOn[b] })
 			tasksOn[idlest]++
-			if err := move(ctx, client, kv, boundPrefix+idlest+"/"+task, machineExists(idlest, true)); err != nil {
+			if moved, err := move(ctx, client, kv, boundPrefix+idlest+"/"+task, machineExists(idlest, true)); !moved {
 				return err
 			}
 		}
@@ -43,14 +43,16 @@ func schedule(ctx context.Context, client *clientv3.Client) error {
 
 // move renames a task's key at one revision, if it is still as the scheduler saw
 // it, so a task is never in two places or in none. Losing is no error: it means
-// that something changed, and the watch will bring the news.
-func move(ctx context.Context, client *clientv3.Client, task *mvccpb.KeyValue, to string, provided clientv3.Cmp) error {
+// that something changed, and the watch will bring the news. The caller should
+// wait for that: the rest of what it saw may be as stale, and trying it all after
+// each change would take a million transactions for a burst of 1,400 tasks.
+func move(ctx context.Context, client *clientv3.Client, task *mvccpb.KeyValue, to string, provided clientv3.Cmp) (moved bool, err error) {
 	from := string(task.Key)
-	_, err := client.Txn(ctx).
+	response, err := client.Txn(ctx).
 		If(clientv3.Compare(clientv3.ModRevision(from), "=", task.ModRevision), provided).
 		Then(clientv3.OpDelete(from), clientv3.OpPut(to, string(task.Value))).
 		Commit()
-	return err
+	return err == nil && response.Succeeded, err
 }
 
 func machineExists(machine string, exists bool) clientv3.Cmp {

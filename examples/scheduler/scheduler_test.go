@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
@@ -78,4 +81,80 @@ func TestEachTaskRunsOnceThoughSchedulersRaceAndMachinesAndLeadersDie(t *testing
 	}
 	leader.Kill()
 	awaitAllOn("birch", "cedar")
+}
+
+type countingKV struct {
+	clientv3.KV
+	transactions atomic.Int64
+}
+
+func (kv *countingKV) Txn(ctx context.Context) clientv3.Txn {
+	kv.transactions.Add(1)
+	return kv.KV.Txn(ctx)
+}
+
+// A singleWatcher hands over one revision at a time, as a node may.
+type singleWatcher struct{ clientv3.Watcher }
+
+func (w singleWatcher) Watch(ctx context.Context, key string, options ...clientv3.OpOption) clientv3.WatchChan {
+	single := make(chan clientv3.WatchResponse)
+	go func() {
+		defer close(single)
+		for response := range w.Watcher.Watch(ctx, key, options...) {
+			for events := response.Events; len(events) > 0; events = events[len(response.Events):] {
+				n := 1
+				for n < len(events) && events[n].Kv.ModRevision == events[0].Kv.ModRevision {
+					n++
+				}
+				response.Events = events[:n]
+				select {
+				case single <- response:
+				case <-ctx.Done():
+					return
+				}
+			}
+		}
+	}()
+	return single
+}
+
+func TestABurstOfTasksTakesAFewTransactionsForEach(t *testing.T) {
+	const tasks = 50
+	c := clustertest.Start(t, cluster.Config{Nodes: 3})
+	client := clustertest.Client(t, c.Endpoints()...)
+	kv := &countingKV{KV: client.KV}
+	client.KV, client.Watcher = kv, singleWatcher{client.Watcher}
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(clustertest.Context(t))
+	defer cancel()
+	put := func(key string) {
+		if _, err := client.Put(ctx, key, ""); err != nil {
+			t.Fatal(err)
+		}
+	}
+	awaitAllBound := func() {
+		err := cluster.Await(ctx, "every task to be bound", func(ctx context.Context) error {
+			pending, err := client.Get(ctx, pendingPrefix, clientv3.WithPrefix())
+			if err == nil && pending.Count > 0 {
+				err = fmt.Errorf("%d are pending", pending.Count)
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+
+	put(machinesPrefix + "ash")
+	for task := range tasks {
+		put(fmt.Sprint(pendingPrefix, task))
+	}
+	running.Go(func() { _ = schedule(ctx, client) })
+	awaitAllBound()
+	put(pendingPrefix + "last")
+	awaitAllBound()
+	if n := kv.transactions.Load(); n > 3*tasks {
+		t.Errorf("%d tasks took %d transactions", tasks, n)
+	}
 }
