@@ -309,3 +309,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F17](bug-F17-an-id-born-old.md) A fresh request id could be born ten minutes old
 - [F19](bug-F19-a-stranger-holds-the-snapshot-lock.md) A stranger could make root's snapshot of a halted node fail
 - [F18](bug-F18-the-example-after-a-burst.md) The example scheduler went blind after a burst of tasks
+- [F16](bug-F16-created-ahead-of-its-replay.md) npm's watcher missed changes if its node died before their replay

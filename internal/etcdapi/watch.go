@@ -220,6 +220,9 @@ func (w *watchSender) begin(r *watch.Response) error {
 	}
 	h := &w.head
 	h.Header, h.WatchId, h.Fragment = w.fillHeader(&w.header, r.Revision), r.ID, false
+	if r.Start > 0 && !w.stream.Resumable {
+		h.Header.Revision = extension.CreatedAt(r.Revision, r.Start)
+	}
 	if r.Checkpoint {
 		h.WatchId = extension.CheckpointID
 	}

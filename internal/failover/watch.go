@@ -174,6 +174,9 @@ func (p *watchPosition) created(r *pb.WatchResponse) {
 		w := &watch{request: request, next: cmp.Or(request.StartRevision, r.Header.GetRevision()+1), restored: true}
 		w.running = w.next >= r.Header.GetRevision() || extension.ResumptionOf(c.request) == extension.Running
 		p.watches[r.WatchId] = w
+		if r.Header != nil && !p.callerResumes {
+			r.Header.Revision = extension.CreatedAt(r.Header.Revision, w.next)
+		}
 	}
 	for _, id := range c.cancels {
 		p.markCanceled(id)

@@ -15,6 +15,8 @@ import (
 type Response struct {
 	ID       int64
 	Revision int64
+	// Start is the first revision that a watch is owed, in the response that says it was created.
+	Start int64
 	// Events are all that the watch gets of one or more revisions. Stream.AppendEvents
 	// has their encodings, whose memory is used again once the response is sent.
 	Events []Event

@@ -75,6 +75,9 @@ func (w *watches) create(request *pb.WatchCreateRequest) {
 	if created.Canceled {
 		return
 	}
+	if request.StartRevision > 0 { // as docs/compatibility.md says; this is the response that Cairn's is compared with
+		created.Header.Revision = min(created.Header.Revision, max(request.StartRevision-1, 1))
+	}
 	w.open[created.WatchId] = request
 	if 0 < request.StartRevision && request.StartRevision < w.compacted {
 		w.await(false, func(r *pb.WatchResponse) bool { return r.Canceled })

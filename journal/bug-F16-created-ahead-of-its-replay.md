@@ -1,0 +1,13 @@
+# F16. npm's watcher missed changes if its node died before their replay
+
+**Found** by a tester of the clients and connectors. npm's etcd3 watched from revision 2, whose changes were only in the bucket. It was told `created` at revision 601, and its node was killed
+100 ms later. It resumed from 602, and never got the 600 changes, nor an error.
+
+**The cause.** That client resumes after the revision in any response's header, also that of `created`. By reading it would do so with etcd too, but a replay from the bucket makes the window far wider.
+
+**The fix.** `created` has the revision before the watch's start, if that is in the past, from a node and from a proxy. A resumable stream still gets the present, which package `failover` needs.
+`TestAWatchIsCreatedAtNoRevisionThatItHasYetToReplay` in internal/proxy failed before. The differential test now requires exactly this revision, where it required etcd's.
+
+**Its cost.** One more difference from etcd. A program that reads that header to learn how far a replay must go gets too low a revision, and must ask for progress instead.
+
+**Turned down:** holding `created` back until the first replayed response. A stream can still break between the two.
