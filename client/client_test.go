@@ -271,3 +271,19 @@ func TestAnIDThatIsTakenAfterARepeatIsNoOlderForThat(t *testing.T) {
 		t.Errorf("at revision 3 it got %s, %v", id, err)
 	}
 }
+
+// AutoSyncInterval sets the endpoints to those that a node knows of, which may be only its own.
+func TestAClientTurnsToItsFormerEndpointsOnceTheLastHasDied(t *testing.T) {
+	node := apitest.NewNode(t)
+	last, lastAddress := node.Serve(t, node, etcdapi.Options{})
+	_, former := node.Serve(t, node, etcdapi.Options{})
+	c := dial(t, lastAddress, former)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for i, step := range []func(){func() {}, func() { c.SetEndpoints(lastAddress) }, func() { last.Stop(ctx) }, func() { c.SetEndpoints(former) }} {
+		step()
+		if _, err := c.Put(ctx, "key", ""); err != nil {
+			t.Fatalf("step %d: %v", i, err)
+		}
+	}
+}

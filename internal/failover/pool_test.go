@@ -253,3 +253,20 @@ func TestAPoolWithNoNodeKeepsTryingUntilItSaysSo(t *testing.T) {
 		}
 	})
 }
+
+func TestAPoolTurnsToNodesThatAreNoLongerAnnouncedOnceTheLastHasDied(t *testing.T) {
+	r := newRig(t, etcdapi.Options{})
+	for _, s := range r.servers {
+		s.change(func(c *etcdapi.Cluster) { c.Members = c.Members[:1] })
+	}
+	r.awaitStates("the others to be forgotten", func(states []NodeState) bool { return len(states) == 1 })
+	r.servers[0].relay.silent.Store(true)
+	r.resetAll()
+	r.awaitReady(2)
+	if r.inUse() == r.servers[0] {
+		t.Error("the dead node answered")
+	}
+	r.servers[0].relay.silent.Store(false)
+	r.resetAll()
+	r.awaitStates("the others to be forgotten again", func(states []NodeState) bool { return len(states) == 1 && states[0].Ready })
+}

@@ -1,0 +1,40 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+)
+
+// A client that was left with the leader's address alone would be stranded by its death.
+func TestAStockClientThatSyncsKeepsTheVotersThatAreDown(t *testing.T) {
+	t.Parallel()
+	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 3}), clustertest.Context(t)
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	leader, err := c.Leader(ctx)
+	check(err)
+	for _, n := range c.Others(leader) {
+		check(n.Stop(ctx))
+	}
+	check(cluster.Await(ctx, "the leader to go on alone", func(ctx context.Context) error {
+		h, err := c.Head(ctx)
+		if err == nil && len(h.Voters) > 1 {
+			err = fmt.Errorf("the voters are %v", h.Voters)
+		}
+		return err
+	}))
+	client := clustertest.Client(t, leader.ClientAddress)
+	_, err = client.Put(ctx, "key", "")
+	check(err)
+	if check(client.Sync(ctx)); len(client.Endpoints()) != 3 {
+		t.Error("the endpoints are", client.Endpoints())
+	}
+}
