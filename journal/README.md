@@ -311,3 +311,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F18](bug-F18-the-example-after-a-burst.md) The example scheduler went blind after a burst of tasks
 - [F16](bug-F16-created-ahead-of-its-replay.md) npm's watcher missed changes if its node died before their replay
 - [F14](bug-F14-stranded-by-a-sync.md) A client that took its endpoints from the member list was stranded on a dead node
+- [F15](bug-F15-a-modest-proxy-in-a-flood.md) Without users, a flood still had a modest proxy's writes refused

@@ -30,6 +30,8 @@ type Retrier struct {
 	Patience time.Duration
 	// RetryOverload sends a write again that the leader was too busy to take.
 	RetryOverload bool
+	// ModestWrites does that without RetryOverload, for half the Patience, while no more writes than this are under way.
+	ModestWrites int64
 	// Unknown returns the error for a write that may have been applied.
 	Unknown func(id string, cause error) error
 	// SignsIn says that r's connections are those of etcd's client, which signs in again when a call's token has ended.
@@ -41,6 +43,7 @@ type Retrier struct {
 	// OnRetry, if not nil, is called whenever a call is sent again.
 	OnRetry func(method string)
 
+	writes                     atomic.Int64 // under way
 	lastWriteTook              atomic.Int64 // a time.Duration
 	seenWithToken, seenWithout atomic.Pointer[sighting]
 	accepted                   tokenSet

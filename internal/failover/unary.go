@@ -98,6 +98,8 @@ func (r *Retrier) exactlyOnce(once Invoker) Invoker {
 		if message, ok := request.(proto.Message); ok {
 			w.timeout += time.Duration(proto.Size(message)) * time.Second / slowLinkBytesPerSecond
 		}
+		r.writes.Add(1)
+		defer r.writes.Add(-1)
 		began := time.Now()
 		err := w.run(ctx, func(ctx context.Context) error { return once(ctx, method, request, reply) })
 		r.lastWriteTook.Store(int64(time.Since(began)))
@@ -207,9 +209,19 @@ func (w *write) mayRepeatAfter(ctx context.Context, err error) bool {
 		return false
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
 		w.loop.stay()
-		return w.inDoubt || r.RetryOverload
+		return w.inDoubt || r.RetryOverload || w.outlastsFlood(ctx)
 	}
 	return transient(err) || status.Code(err) == codes.DeadlineExceeded
+}
+
+// outlastsFlood reports whether to go on with a write that the leader has turned away. A node would for a modest
+// client, but a copy's time limit leaves it no room to. It stops in time for the caller to be told of a refusal.
+func (w *write) outlastsFlood(ctx context.Context) bool {
+	r, since := w.loop.retrier, w.loop.failingSince
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < w.timeout+pauseMax {
+		return false
+	}
+	return r.writes.Load() <= r.ModestWrites && (since.IsZero() || time.Since(since) < r.Patience/2)
 }
 
 // settle returns the error for a write that is in doubt. That one copy was turned

@@ -30,3 +30,18 @@ func TestACopysTimeLimitGrowsThoughTheNodeIsFirstToSayThatItHasPassed(t *testing
 		}
 	})
 }
+
+func TestAWriteIsTriedThroughAFloodOnlyWhileFewAreUnderWayAndNotForEver(t *testing.T) {
+	for others, want := range []time.Duration{30 * time.Second, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			r, began := &Retrier{Patience: time.Minute, ModestWrites: 1}, time.Now()
+			r.writes.Store(int64(others))
+			err := r.exactlyOnce(func(ctx context.Context, _ string, _, _ any) error {
+				return rpctypes.ErrGRPCRequestTooManyRequests
+			})(outcome.Attach(t.Context(), store.RequestID{Since: 1}, false), pb.KV_Put_FullMethodName, new(pb.PutRequest), nil)
+			if took := time.Since(began); err != rpctypes.ErrGRPCRequestTooManyRequests || took < want || took > want+pauseMax {
+				t.Errorf("beside %d others it got %v after %v", others, err, took)
+			}
+		})
+	}
+}
