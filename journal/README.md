@@ -312,3 +312,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F16](bug-F16-created-ahead-of-its-replay.md) npm's watcher missed changes if its node died before their replay
 - [F14](bug-F14-stranded-by-a-sync.md) A client that took its endpoints from the member list was stranded on a dead node
 - [F15](bug-F15-a-modest-proxy-in-a-flood.md) Without users, a flood still had a modest proxy's writes refused
+- [F20](bug-F20-no-room-to-be-told.md) Thousands of watches whose tokens had ended were closed for good

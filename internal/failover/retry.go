@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/wait"
 )
 
@@ -111,6 +113,11 @@ func (l *retryLoop) waitsForEver(ctx context.Context) bool {
 	return (l.method == pb.Watch_Watch_FullMethodName || l.method == observeMethod) && !requiresLeader(ctx)
 }
 
+// lasts reports whether the call is a stream that has no end of its own.
+func (l *retryLoop) lasts() bool {
+	return l.method == pb.Watch_Watch_FullMethodName || l.method == pb.Lease_LeaseKeepAlive_FullMethodName || l.method == observeMethod
+}
+
 // again is backOff for a call that is always safe to repeat, after any failure.
 func (l *retryLoop) again(ctx context.Context, failure error) error {
 	if l.last.diverted.Load() && status.Code(failure) == codes.Canceled {
@@ -118,6 +125,9 @@ func (l *retryLoop) again(ctx context.Context, failure error) error {
 	}
 	if l.worked(failure) {
 		l.progressed()
+	}
+	if l.retrier.SignsIn && l.method == pb.Auth_Authenticate_FullMethodName && foundNoRoom(failure) {
+		return l.backOff(ctx, failure) // each stream that is resumed signs in, and would end with this error
 	}
 	if !transient(failure) && !signedInAgain(ctx, failure) || l.lacksLeader(failure) {
 		return failure
@@ -141,6 +151,14 @@ func transient(err error) bool {
 	code := status.Code(err)
 	return code == codes.Unavailable || code == codes.Internal
 }
+
+// foundNoRoom reports whether err is a refusal by one of a node's limits on what its clients hold.
+func foundNoRoom(err error) bool {
+	return status.Code(err) == codes.ResourceExhausted && strings.HasPrefix(status.Convert(err).Message(), "cairn: too many ")
+}
+
+// wasAnonymous reports whether such a refusal was of a call without valid credentials.
+func wasAnonymous(err error) bool { return strings.Contains(err.Error(), quota.ErrAnonymous.Error()) }
 
 // isNoLeader reports whether err answers a caller that asked not to wait for a leader.
 func isNoLeader(err error) bool { return errors.Is(err, rpctypes.ErrGRPCNoLeader) }

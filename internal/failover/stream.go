@@ -141,9 +141,10 @@ type stream struct {
 	dial   func(context.Context) (grpc.ClientStream, error)
 	budget Budget // may be nil
 
-	// These two belong to the receiver.
-	loop retryLoop
-	err  error // that ended the stream
+	// These three belong to the receiver.
+	moved bool
+	loop  retryLoop
+	err   error // that ended the stream
 
 	shrunk chan struct{} // wakes a caller that waits for the backlog to shrink
 
@@ -321,6 +322,15 @@ func (s *stream) move(cause error) error {
 	if err != nil {
 		return err
 	}
+	// etcd's client takes a lack of room as final, and a whole fleet's streams move at once. One that lacks a good
+	// token can go on only once its caller has signed in, which that does when a watch or a keep-alive breaks.
+	if s.moved && s.loop.lasts() && foundNoRoom(cause) {
+		cause = status.Error(codes.Unavailable, status.Convert(cause).Message())
+		if wasAnonymous(cause) && s.loop.method != observeMethod {
+			return cause
+		}
+	}
+	s.moved = true
 	if _, wasShed := s.current.ClientStream.(shedStream); wasShed {
 		s.loop.stay()
 	} else if err := s.loop.again(s.ctx, cause); err != nil {
