@@ -313,3 +313,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F14](bug-F14-stranded-by-a-sync.md) A client that took its endpoints from the member list was stranded on a dead node
 - [F15](bug-F15-a-modest-proxy-in-a-flood.md) Without users, a flood still had a modest proxy's writes refused
 - [F20](bug-F20-no-room-to-be-told.md) Thousands of watches whose tokens had ended were closed for good
+- [F21](bug-F21-a-quiet-watch-and-its-token.md) A quiet watch that had outlived its token was told of a compaction at a failover

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
@@ -18,6 +19,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
@@ -55,8 +57,8 @@ func campaign(ctx context.Context, f fixture) *v3electionpb.LeaderKey {
 	return must(v3electionpb.NewElectionClient(f.ActiveConnection()).Campaign(ctx, &v3electionpb.CampaignRequest{Name: aliceQueue})).Leader
 }
 
-func TestACallThatWaitsInAQueueKeepsItsTokenAlive(t *testing.T) {
-	for _, call := range []string{"Lock", "Observe"} {
+func TestACallThatWaitsKeepsItsTokenAlive(t *testing.T) {
+	for _, call := range []string{"Lock", "Observe", "Watch"} {
 		t.Run(call, func(t *testing.T) {
 			a := newAging(t, 100*time.Millisecond)
 			f := a.serve(nil)
@@ -66,6 +68,8 @@ func TestACallThatWaitsInAQueueKeepsItsTokenAlive(t *testing.T) {
 			ctx := metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, token)
 			if conn := dialFrom(t, 1, f.address); call == "Lock" {
 				go v3lockpb.NewLockClient(conn).Lock(ctx, &v3lockpb.LockRequest{Name: aliceQueue})
+			} else if call == "Watch" {
+				must(pb.NewWatchClient(conn).Watch(extension.AskResumable(ctx)))
 			} else {
 				must(v3electionpb.NewElectionClient(conn).Observe(ctx, &v3electionpb.LeaderRequest{Name: aliceQueue}))
 			}

@@ -59,6 +59,18 @@ func (s *Server) patrol() {
 	}
 }
 
+// useWatchersTokens counts each resumable watch stream as using its token. If this node dies, the stream goes on
+// elsewhere only with a good one. Its caller could resume it, but from a revision that may have been compacted.
+func (s *Server) useWatchersTokens() {
+	for wait.Sleep(s.running, s.options.TokenTTL/2) == nil {
+		for g := range s.guards.Range {
+			if g := g.(*guard); g.stream.Resumable {
+				s.judge(forgetCaller(g.ctx), s.history.Current(), anyone)
+			}
+		}
+	}
+}
+
 // endUnreadWatches frees the memory of streams whose clients have stopped reading, when
 // other streams need it. Such a client resumes its watches if it ever reads again.
 func (s *Server) endUnreadWatches() {
