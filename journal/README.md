@@ -314,3 +314,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F15](bug-F15-a-modest-proxy-in-a-flood.md) Without users, a flood still had a modest proxy's writes refused
 - [F20](bug-F20-no-room-to-be-told.md) Thousands of watches whose tokens had ended were closed for good
 - [F21](bug-F21-a-quiet-watch-and-its-token.md) A quiet watch that had outlived its token was told of a compaction at a failover
+- [M9](bug-M9-timers-that-were-due-at-once.md) A test of key leases crashed the race detector now and then
