@@ -18,3 +18,7 @@ A story in `test/sim/rollback_test.go` catches a planted mistake in each part.
 **Cost.** None in a healthy cluster. A node that halts in this way cannot publish its address, so `cairn recover` has only the log that it saves in the bucket.
 
 **Attacked.** The tester's case passes with the replacement dead or running. Service came back, with every write, after the newest head and after `cairn recover`.
+
+**The fix caused a new bug,** which its tester found with real processes. A leader without voters was stuck for good once a process of its name had run for a second. That twin's record told of the leader's newest head.
+The leader could take that head in only after its record had told of the one before, which was now refused. So a record that tells of this very process's head is replaced as before.
+`TestALeaderWithoutVotersGoesOnThoughATwinsRecordTellsOfItsOwnNewestHead` in test/sim failed without that, and catches a planted mistake.

@@ -232,6 +232,8 @@ var mistakes = []mistake{
 		{"protocol/directory.go", "n.Member != m.Self && n.Seen.Cluster", "n.Name != m.Self.Name && n.Seen.Cluster"}}},
 	{name: "a replacement's record is overwritten", story: "TestALeaderThatWasReplacedUnderItsOwnName", edits: []edit{
 		{"archive/archive.go", "&& !n.Seen.Covers(other.Seen)", "&& false"}}},
+	{name: "a twin's word of the node's own head keeps its record out", story: "TestALeaderWithoutVotersGoesOnThoughATwins", edits: []edit{
+		{"archive/archive.go", " && other.Seen.Holder != n.Member", ""}}},
 	{name: "a record is put without a condition", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughAnOldRecord", edits: []edit{
 		{"archive/archive.go", `bucket.Condition{Absent: over == "", ETag: over.(string)}`, "bucket.Condition{}"}}},
 	{name: "a winner makes do with the records that it can read", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead$", edits: []edit{

@@ -441,6 +441,22 @@ func TestALeaderThatWasReplacedUnderItsOwnNameServesNothingOnAHeadThatIsPutBack(
 	}
 }
 
+// The twin has read the leader's newest head, which the leader takes in only once its record has told of the one before.
+func TestALeaderWithoutVotersGoesOnThoughATwinsRecordTellsOfItsOwnNewestHead(t *testing.T) {
+	tell(t, usualPlan(1, 1), func(w *world) {
+		w.runFor(3 * second)
+		leader := w.holder()
+		leader.weather.losesRecord = true
+		w.runFor(2 * second)
+		twin := head.Node{Member: leader.process.self, Serial: 1, Seen: w.head.Mark()}
+		twin.Incarnation++
+		_, err := w.objects.Put(context.Background(), archive.NodeName(w.head.Cluster, leader.name), twin.Encode(), bucket.Condition{})
+		w.expect(err == nil, "the record can be put")
+		w.clearWeather()
+		w.awaitService(5*second, leader)
+	})
+}
+
 // The put is on its way before there is anything to notice.
 func TestALeaderThatWasCutOffPutsNothingOnAHeadThatIsPutBack(t *testing.T) {
 	known.Bug(t, "R1", "not so: the head stays as it was put back")
