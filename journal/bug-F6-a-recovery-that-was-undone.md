@@ -17,4 +17,14 @@ to a later epoch and revision. The same goes for the chunks that a recovery with
 
 **Cost.** A second rebuild repeats the first one's warnings and refusals if no node ran between them.
 
+**A tester broke that fix in two ways,** with real processes.
+
+- A recovery without voters jumps in the very epoch that the next bid then wins, so its jump passed for used. One more crash, and a second recovery kept none of 30 keys. A jump now counts only if
+  something has reached its revision too. The test of the tail has that case, and there is `TestARebuildPassesOverARecoveryOfVotersThatWasUndone`.
+- If the undone rebuild's head was later put back, every node took it for a new recovery, and dropped all writes since in silence. A rebuilt head now says the latest epoch of which it found a trace.
+  A leader that has flushed in a later one came after it, so that head is refused as an older one: `TestTheHeadOfARebuildThatWasUndoneIsAnOlderOne`.
+
+All three failed before. The head has one more field, in format 6. If a rebuild found no trace of an epoch that had served, because its records and chunks were all gone, a disk of that epoch is now refused, and a node
+of it that was only cut off halts. They used to start over, and drop their writes.
+
 **Not covered.** If nodes did run on the first recovery, they refuse the old head. An operator who deletes their records to get past that must also move away the chunks of that branch.

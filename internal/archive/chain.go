@@ -47,19 +47,25 @@ func byEnd(chunks []head.Chunk) map[entry.Position]head.Chunk {
 }
 
 // dropUnusedJumps removes the chunks that hold only the jump of a recovery which no node has gone on from,
-// and returns the highest of their revisions. known is the latest epoch that a node is known to have seen.
+// and returns the highest of their revisions. seen are positions that nodes are known to have reached.
 //
 // Such a jump has confirmed nothing, yet it outranks all else. And the head before it may have been put
 // back, which nothing notices, so that the cluster has gone on from there.
-func dropUnusedJumps(endingAt map[entry.Position]head.Chunk, known entry.Epoch) (highest int64) {
-	isJump := func(c head.Chunk) bool { return c.Last.Index == c.After.Index+1 && c.Last.Revision > c.After.Revision+1 }
-	for end, c := range endingAt {
-		if !isJump(c) {
-			known = max(known, end.Epoch)
-		}
+func dropUnusedJumps(endingAt map[entry.Position]head.Chunk, seen ...entry.Position) (highest int64) {
+	isJump := func(c head.Chunk) bool {
+		return c.Last.Index == c.After.Index+1 && c.Last.Revision > c.After.Revision+1
 	}
 	for end, c := range endingAt {
-		if end.Epoch > known && isJump(c) {
+		if !isJump(c) {
+			seen = append(seen, end)
+		}
+	}
+	// The other branch may have the jump's own epoch, or a later jump.
+	reaches := func(end entry.Position) bool {
+		return slices.ContainsFunc(seen, func(p entry.Position) bool { return p.Epoch >= end.Epoch && p.Revision >= end.Revision })
+	}
+	for end, c := range endingAt {
+		if isJump(c) && !reaches(end) {
 			highest = max(highest, end.Revision)
 			delete(endingAt, end)
 		}

@@ -98,7 +98,7 @@ func (b *rebuilder) prove(ctx context.Context, e evidence, objects []dataObject)
 		}
 	}
 	for _, t := range traces {
-		b.epoch, b.highest = max(b.epoch, t.epoch), max(b.highest, t.At.Revision)
+		b.epoch, b.surveyed, b.highest = max(b.epoch, t.epoch), max(b.surveyed, t.epoch), max(b.highest, t.At.Revision)
 		if t.At.Index <= b.Manifest.Floor.Index || t.epoch < recovered {
 			continue
 		}

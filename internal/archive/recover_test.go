@@ -178,7 +178,44 @@ func TestTheJumpOfARecoveryThatWasUndoneIsNoPartOfTheTail(t *testing.T) {
 	before := l.contents(headName)
 	must(l.reader().Recover(l.ctx, l.head, nil))
 	l.replace(headName, before)
-	if tail := must(l.reader().UploadedTail(l.ctx, &l.head.Head)); len(tail) > 0 {
-		t.Errorf("the tail ends at %v", tail[len(tail)-1].Position)
+	for range 2 { // the next bid has the jump's own epoch
+		if tail := must(l.reader().UploadedTail(l.ctx, &l.head.Head)); len(tail) > 0 {
+			t.Errorf("in epoch %d the tail ends at %v", l.head.Epoch, tail[len(tail)-1].Position)
+		}
+		l.head.Epoch++
 	}
+}
+
+// undo runs a recovery, puts the head before it back, and has the cluster go on. It returns the recovery's head.
+func (l *leader) undo(recover func()) (undone []byte) {
+	l.putRecord()
+	before := l.contents(headName)
+	recover()
+	undone = l.contents(headName)
+	l.replace(headName, before)
+	l.head = must(l.reader().CurrentHead(l.ctx))
+	l.takeOver()
+	l.head.Holder = head.Member{Name: "a"}
+	l.run(3, 3)
+	l.putRecord()
+	return undone
+}
+
+func TestARebuildPassesOverARecoveryOfVotersThatWasUndone(t *testing.T) {
+	l := newLeader(t, small, Policy{DeleteGrace: DefaultDeleteGrace})
+	l.run(3, 3)
+	l.undo(func() { must(l.reader().Recover(l.ctx, l.head, nil)) })
+	l.replace(headName, nil)
+	l.wantRebuilt(head.Missing, l.head.Tip.Index)
+}
+
+func TestTheHeadOfARebuildThatWasUndoneIsAnOlderOne(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(3, 3)
+	undone := l.undo(func() {
+		l.replace(headName, nil)
+		must(l.reader().Rebuild(l.ctx, must(l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{})), l.head.Head))
+	})
+	l.replace(headName, undone)
+	l.wantRebuilt(head.RolledBack, l.head.Tip.Index)
 }

@@ -55,6 +55,10 @@ func (k Mark) Check(h *Head) error {
 		return Missing
 	case h.Cluster != k.Cluster:
 		return fmt.Errorf("%w: it is of cluster %x, not %x", Replaced, h.Cluster, k.Cluster)
+	case h.Recovered > k.Epoch && h.Surveyed != 0 && k.Tip.Epoch > h.Surveyed && k.Holder != Member{}:
+		// A leader writes its record before it serves, so that one came after the recovery, on the head before it.
+		return fmt.Errorf("%w: it is from a recovery that knew of epoch %d, but a later head had epoch %d and reached revision %d",
+			RolledBack, h.Surveyed, k.Epoch, k.Tip.Revision)
 	case h.Recovered > k.Epoch:
 		return nil // a recovery may give up anything that came before it
 	}
