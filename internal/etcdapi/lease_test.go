@@ -227,6 +227,30 @@ func TestNewHoldersKeepTheirLeasesThoughACommitTakesOverFiveSeconds(t *testing.T
 	keepGrantedElsewhere(t, 3*time.Second)
 }
 
+// The stall ends so near to the 5 s that a first renewal may take that the second try is not waited for.
+func TestAnOldHolderIsToldItsFullTTLAfterASingleStall(t *testing.T) {
+	known.Bug(t, "F32", "the renewal was answered with")
+	synctest.Test(t, func(t *testing.T) {
+		n := serveSlowly(t)
+		c := n.client()
+		id := must(c.Grant(t.Context(), 10)).ID
+		stream := must(pb.NewLeaseClient(c.ActiveConnection()).LeaseKeepAlive(t.Context()))
+		for _, takes := range []time.Duration{0, 4100 * time.Millisecond} {
+			const period = 4100 * time.Millisecond // a commit ends with the next period but one
+			time.Sleep(period - time.Duration(time.Now().UnixNano())%period - time.Millisecond)
+			n.put.Store(int64(takes))
+			if err := stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(id)}); err != nil {
+				t.Fatal(err)
+			}
+			synctest.Wait()
+			n.put.Store(int64(150 * time.Millisecond))
+			if ttl := must(stream.Recv()).TTL; ttl != 10 {
+				t.Errorf("the renewal was answered with %d s", ttl)
+			}
+		}
+	})
+}
+
 // Without voters, a chunk, a head and then a record take 2 s each.
 func TestOldAndNewHoldersKeepTheirLeasesWhileCommitsTakeUpToEightSeconds(t *testing.T) {
 	holdThroughTwoSlowPuts(t, 30)
