@@ -316,3 +316,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F21](bug-F21-a-quiet-watch-and-its-token.md) A quiet watch that had outlived its token was told of a compaction at a failover
 - [M9](bug-M9-timers-that-were-due-at-once.md) A test of key leases crashed the race detector now and then
 - [F32](bug-F32-a-short-ttl-after-one-stall.md) One stall makes the answer to a renewal short (open)
+- [F33](bug-F33-pauses-on-slow-links.md) On slow links to all followers, confirmations pause for over a second (open)

@@ -15,6 +15,6 @@ That happened after a fifth to a third of the watch's responses. No write was lo
 The simulation checks `pending` in every head, and catches a planted mistake.
 
 **Cost.** The bucket's format is now 6. Without voters a read-only node is a second or two further behind, and up to a third of a lease for the last write before a rest. It takes a lease longer to start on a bucket whose leader died with entries pending.
-With a quorum hardly any entry is pending.
+With a quorum hardly any entry is pending. A snapshot from such a node is as far behind, so after a single node has crashed, wait a lease before you save one there.
 
 **Not covered, by reading.** A leader goes on answering reads through its voters after its lease has lapsed. If those had never synced the pending entries, and the bucket failed before it learned that its head had landed, its reads lack them until the bucket is back.

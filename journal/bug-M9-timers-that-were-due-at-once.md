@@ -10,3 +10,5 @@ and on a simulated clock all of them use one context of the detector's, which tw
 **Fix.** Those timers run for at least a nanosecond. The test is unchanged.
 
 **Cost.** None.
+
+With the fix, 50 runs of that test under the detector all passed.

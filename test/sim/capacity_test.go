@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // These stories run out of bandwidth, memory or disk. They keep the shipped times,
@@ -253,14 +254,22 @@ func TestASlowLinkToOneFollowerDelaysNoWrite(t *testing.T) {
 }
 
 // Clients write twice as much as the links between the nodes can carry.
-func TestSlowLinksToAllFollowersDeposeNobody(t *testing.T) {
+func TestSlowLinksToAllFollowersDeposeNobody(t *testing.T) { tellOfSlowLinks(t, 1) }
+
+// The story's own seeds happen not to show it.
+func TestSlowLinksToAllFollowersHoldNoWriteUpForASecondHoweverLongTheyLast(t *testing.T) {
+	known.SlowBug(t, "F33", "no write was confirmed for")
+	tellOfSlowLinks(t, 20)
+}
+
+func tellOfSlowLinks(t *testing.T, spells time.Duration) {
 	p := scaledPlan(128)
 	p.valueBytes, p.requestGap, p.heartbeats = 2<<10, 10*ms, true
 	p.memoryBytes = p.memoryNeeded()
 	tell(t, p, func(w *world) {
 		epoch, leader := w.head.Epoch, w.holder()
 		leader.limitPeerLinks(10e6 / 128)
-		w.expectGap(20*second, second)
+		w.expectGap(spells*20*second, second)
 		w.expect(w.head.Epoch == epoch, "the leader stays")
 		leader.limitPeerLinks(0)
 	})

@@ -1,0 +1,18 @@
+# F33: On slow links to all followers, confirmations pause for over a second (open)
+
+**Found by** `TestSlowLinksToAllFollowersDeposeNobody`, one of whose ten seeds failed when [F5](bug-F5-a-read-only-node-ran-ahead.md) made the heads on those links a few bytes longer.
+Followers need not be sent those bytes, and no longer are, so the story runs as it did and passes. But that is the luck of its seeds. Of 100:
+
+| build | median of the longest pause | seeds over 1 s | worst |
+|---|---|---|---|
+| de2a8f9 | 0.48 s | 0 | 0.95 s |
+| 710dbe3 | 0.59 s | 4 | 1.15 s |
+| with those bytes | 0.60 s | 11 | 1.27 s |
+
+**Cause.** The followers are behind, so writes commit through the bucket. Since [R1](bug-R1-a-head-that-is-put-back.md) each such commit takes three requests, and not one.
+In the run that was traced, one commit of four entries confirmed no write, so the pause was two commits long.
+
+**What was tried.** Not waiting for the voters' disks when they are a whole head behind changed nothing. The voters' answer to a later probe could stand in for the last read.
+That was not built: it changes the rule that keeps a head which is put back from forking the history, to save a third of a pause.
+
+**Test.** `TestSlowLinksToAllFollowersHoldNoWriteUpForASecondHoweverLongTheyLast` in test/sim is the same story, twenty times as long. It needs `-known`.
