@@ -13,4 +13,7 @@
 - Falling back only while commits are slow does not help, since a node cannot tell one stall from the first of many slow commits.
 - Remembering which leases a stream has had an answer for takes memory for each lease of each stream. And a stream that a proxy has moved, as at most stalls, would count as new all the same.
 
+**Longer stalls do it too.** With seeds 270620 and 270623, leases of 10 s were answered with as little as 1 s when an outage of the bucket ended. By reading, `commitsSlowly` looks at the last commit alone, so one stall of
+any length passes for commits that keep being slow. No fix of that was tried, and the marked test does not cover it. `promises run --proxy 2 --faults bucket-long-outage,bucket-outage-reset-leader` has the faults that showed it.
+
 **Test.** `TestAnOldHolderIsToldItsFullTTLAfterASingleStall` in internal/etcdapi, marked.
