@@ -12,4 +12,4 @@ that was confirmed. A takeover compares only the logs that pass through the buck
 
 **Cost.** The message Halt keeps its layout, and its last position now also counts writes that only the voters hold. That part has no test of its own.
 
-**Attacked.** In 147 runs of [R1's search](bug-R1-a-head-that-is-put-back.md#the-third-fix) with real processes some halted node saved a snapshot, and none lacked a confirmed write. Saving with the file that accepts a loss was not tried.
+**Attacked.** In 147 runs of [R1's search](bug-R1-a-head-that-is-put-back.md#the-third-fix) with real processes some halted node saved a snapshot, and none lacked a confirmed write. Saving with the file that accepts a loss was tried later, and broke: [F40](bug-F40-sent-to-a-second-winner.md).

@@ -13,3 +13,4 @@ and the third node won an epoch on it, by its own seal. All halted and saved the
 **Cost.** A rebuild refuses a little more often after such a bid.
 
 **Attacked.** No rebuild in [R1's search](bug-R1-a-head-that-is-put-back.md#the-third-fix) with real processes dropped a confirmed write. Voters came and went in it, but we did not check that any run met this very case.
+In this story a snapshot could still lack the writes, if the leader died just after its first commit: [F40](bug-F40-sent-to-a-second-winner.md).

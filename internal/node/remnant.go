@@ -97,6 +97,9 @@ func (m *member) pollOthers(id uint64, at entry.Position) (silent, ahead []strin
 	if m.poll.id != id {
 		m.poll = poll{id, map[string]entry.Position{}, m.replica.Confirmed()}
 	}
+	if reach := m.replica.Reach(); reach.Compare(at) < 0 {
+		at = reach
+	}
 	for _, name := range m.replica.Others() {
 		switch end, answered := m.poll.ends[name]; {
 		case !answered:
@@ -119,7 +122,7 @@ func (m *member) receiveHalt(from string, h *wire.Halt) {
 	case !h.Answers && m.replica.Halted() != nil:
 		answer := &wire.Halt{Poll: h.Poll, Answers: true, Confirmed: m.replica.Confirmed()}
 		if m.replica.Holds(h.Confirmed) {
-			answer.Last = m.replica.Status().Last
+			answer.Last = m.replica.Reach()
 		}
 		(*env)(m).Send(from, answer)
 	}

@@ -66,6 +66,19 @@ func (m *Machine) Flushed() entry.Position {
 	return tip
 }
 
+// Reach returns the position by which a halted node's log is ranked against the others'. Once an epoch is known
+// to have begun on a head that was put back, an opening entry counts for nothing until it is committed or followed.
+// Its winner may have asked the wrong voters, and it would outrank the writes that the right ones confirmed.
+func (m *Machine) Reach() entry.Position {
+	last := m.log.last()
+	forked := m.halt != nil && len(m.halt.forked) > 0 ||
+		slices.ContainsFunc(m.othersSaw, func(k head.Mark) bool { return k.Forked(&m.head.Head) && k.Check(&m.head.Head) != nil })
+	for forked && last.Index > max(m.settled, m.log.base.Index) && m.log.position(last.Index-1).Epoch != last.Epoch {
+		last = m.log.position(last.Index - 1)
+	}
+	return last
+}
+
 // readCheckedHead reads the head, and says whether it may be used.
 //
 // A process that may have been replaced without knowing it cannot check the head

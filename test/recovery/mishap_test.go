@@ -369,10 +369,12 @@ func TestAHaltedNodeSavesNoSnapshotThatFallsShortOfAHeadThatAnotherHasSeen(t *te
 type recordHider struct {
 	bucket http.Handler
 	node   atomic.Pointer[cluster.Node]
+	also   atomic.Pointer[cluster.Node] // another, for as long
 }
 
 func (h *recordHider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if n := h.node.Load(); n != nil && r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, "/"+n.Name) {
+	isOf := func(n *cluster.Node) bool { return n != nil && strings.HasSuffix(r.URL.Path, "/"+n.Name) }
+	if n := h.node.Load(); n != nil && r.Method == http.MethodGet && (isOf(n) || isOf(h.also.Load())) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
@@ -439,6 +441,87 @@ func TestNeitherASnapshotNorARecoveryKeepsABranchThatBeganOnAHeadThatWasPutBack(
 	s.awaitWholeSnapshot(clustertest.Client(t, others[0].ClientAddress), clustertest.Client(t, others[1].ClientAddress), alone)
 	s.recover()
 	s.requireAllKept()
+}
+
+// As above, but the leader has found a new voter, and dies before that has heard that their write is committed.
+func TestAHaltedNodeWithAConfirmedWriteDoesNotSendTheOperatorToASecondWinner(t *testing.T) {
+	t.Parallel()
+	s := newLossScene(t, cluster.Config{Replicas: 3, Proxies: true, EmulatorFlags: append([]string{"--failure-rate", "0"}, quickBucket...), Flags: []string{"--leader-timeout", "2s"}})
+	hider, bucketURL := s.newRecordHider()
+	for range 3 {
+		_, err := s.AddNode("--bucket", bucketURL)
+		s.must(err)
+	}
+	s.awaitThreeVoters()
+	s.writeSome("early")
+	s.awaitFlush()
+	leader, err := s.Leader(s.ctx)
+	s.must(err)
+	others := s.Others(leader)
+	voter, err := s.AddNode()
+	s.must(err)
+	s.must(voter.AwaitReady(s.ctx))
+	for _, n := range others {
+		s.must(s.Emulator().SetClient(s.ctx, n.Name, emulator.Settings{Outage: emulator.OutageErrors}))
+	}
+	leader.Pause()
+	s.Isolate(leader, voter)
+	older := s.readHead()
+	leader.Resume()
+	pair, err := s.AwaitHead(s.ctx, "two voters", func(h head.Head) bool { return len(h.Voters) == 2 && h.Voters.Names(voter.Name) })
+	s.must(err)
+	_, err = s.AwaitHead(s.ctx, "a renewal", func(h head.Head) bool { return h.Counter > pair.Counter })
+	s.must(err)
+
+	toLeader, confirmed := clustertest.Client(t, leader.ClientAddress), make(chan error)
+	_, err = toLeader.Get(s.ctx, "early0")
+	s.must(err)
+	s.must(s.Emulator().SetClient(s.ctx, leader.Name, emulator.Settings{Outage: emulator.OutageErrors}))
+	voter.Pause()
+	ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second)
+	defer cancel()
+	go func() { confirmed <- s.write(ctx, toLeader, "late") }()
+	time.Sleep(300 * time.Millisecond)
+	s.Cut(leader, voter)
+	voter.Resume()
+	if err := <-confirmed; err != nil {
+		t.Skipf("this machine was too slow to send the write before the link was cut: %v", err)
+	}
+	s.replaceHead(older)
+	leader.Kill()
+
+	hider.also.Store(voter)
+	hider.node.Store(leader)
+	defer time.AfterFunc(15*time.Second, func() { hider.node.Store(nil) }).Stop()
+	for _, n := range others {
+		s.must(s.Emulator().ResetClient(s.ctx, n.Name))
+	}
+	left := append(others, voter)
+	for _, n := range left {
+		s.must(cluster.Await(s.ctx, n.Name+" to halt", func(context.Context) error { return mustMention(n.Log(), string(head.RolledBack)) }))
+	}
+	s.Heal()
+
+	// The operator accepts the loss of what the leader had, on each node that finds no other fault.
+	for _, n := range left {
+		c, refusal := clustertest.Client(t, n.ClientAddress), ""
+		s.must(cluster.Await(s.ctx, "the others to answer", func(context.Context) error {
+			_, err := s.saveFrom(c)
+			if refusal = fmt.Sprint(err); strings.Contains(refusal, "cannot tell") {
+				return mustMention(refusal, "what ["+leader.Name+"] have")
+			}
+			return mustMention(refusal, "may lack confirmed writes")
+		}))
+		if !strings.Contains(refusal, "cannot tell") {
+			if n == voter {
+				t.Errorf("the node that has the write says: %s", refusal)
+			}
+			continue
+		}
+		_, path, _ := strings.Cut(refusal, "create the file ")
+		s.must(os.WriteFile(strings.Fields(path)[0], nil, 0o600))
+		s.awaitWholeSnapshot(c)
+	}
 }
 
 func TestIfAChunkIsLostWithTheHeadTheKeysBeyondItCanBeSavedFromTheHaltedNodes(t *testing.T) {
