@@ -22,3 +22,4 @@ A story in `test/sim/rollback_test.go` catches a planted mistake in each part.
 **The fix caused a new bug,** which its tester found with real processes. A leader without voters was stuck for good once a process of its name had run for a second. That twin's record told of the leader's newest head.
 The leader could take that head in only after its record had told of the one before, which was now refused. So a record that tells of this very process's head is replaced as before.
 `TestALeaderWithoutVotersGoesOnThoughATwinsRecordTellsOfItsOwnNewestHead` in test/sim failed without that, and catches a planted mistake.
+A later epoch of a second branch still passed for a later head: [F41](bug-F41-a-later-epoch-of-another-branch.md).

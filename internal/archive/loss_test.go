@@ -527,6 +527,35 @@ func TestAnEpochThatWasWonOnAHeadThatWasPutBackOutranksNothing(t *testing.T) {
 	}
 }
 
+func TestARecordIsReplacedOnlyByOneThatHasGoneOnFromItOrFromARecovery(t *testing.T) {
+	for name, c := range map[string]struct {
+		change   func(*head.Head)
+		replaced bool
+	}{
+		"a takeover":                  {func(h *head.Head) { h.Counter++ }, true},
+		"a lossy recovery":            {func(h *head.Head) { h.Counter, h.Recovered, h.Tip = h.Counter+1, h.Epoch, entry.Origin }, true},
+		"two bids on an older head":   {func(h *head.Head) {}, false},
+		"bids on one that lacks more": {func(h *head.Head) { h.Counter, h.Tip = h.Counter+1, entry.Origin }, false},
+	} {
+		l := newLeader(t, small, Policy{})
+		l.run(2, 3)
+		namesake := head.Node{Member: head.Member{Name: "a", Incarnation: 1}, Seen: l.head.Mark()}
+		if err := l.archive.PutNode(l.ctx, namesake); err != nil {
+			t.Fatal(err)
+		}
+		l.head.Epoch++
+		if c.change(&l.head.Head); l.head.Tip == entry.Origin {
+			l.head.Chunks, l.head.Index = nil, head.Index{}
+		}
+		l.replace(headName, l.head.Encode())
+		own, a := head.Node{Member: head.Member{Name: "a", Incarnation: 2}, Seen: l.head.Mark()}, l.reader()
+		_ = a.ReplaceNode(own)(l.ctx) // which learns of the other
+		if err := a.ReplaceNode(own)(l.ctx); (err == nil) != c.replaced {
+			t.Errorf("after %s: %v", name, err)
+		}
+	}
+}
+
 // Nothing tells the copy's leader from a successor here, so the operator must be told.
 func TestABranchThatALaterEpochOutranksIsShown(t *testing.T) {
 	l := newLeader(t, small, Policy{})

@@ -84,9 +84,10 @@ func (k Mark) SameLeader(h *Head) bool {
 	return k.Counter != 0 && h.Epoch == k.Epoch && h.Holder == k.Holder
 }
 
-// Covers reports whether k is of a later epoch than other, or of the same leader's and no older.
+// Covers reports whether k's head passes other's Check. A later epoch alone does not show that, since it
+// may be a second branch's. A mark does not tell of a recovery, so one from after that may not cover.
 func (k Mark) Covers(other Mark) bool {
-	return k.Epoch > other.Epoch || k.Epoch == other.Epoch && k.Holder == other.Holder && k.Counter >= other.Counter
+	return other.Check(&Head{Cluster: k.Cluster, Counter: k.Counter, Epoch: k.Epoch, Holder: k.Holder, Lease: k.Lease, Manifest: Manifest{Tip: k.Tip}}) == nil
 }
 
 // rivals reports whether h gives the marked epoch to another holder.
