@@ -105,6 +105,8 @@ A leader that has been cut off for a second already reads before it puts. In a r
 before any voter of the first has read the head, that log could outrank the first's unflushed writes. And a leader that has heard a quorum within 500 ms would miss a rival
 that won and announced itself on an older head in that time, if its own head were put back again during one read.
 
+`cairn recover` did rank logs in that way: [F42](bug-F42-a-recovery-kept-an-opening-entry.md).
+
 **The third fix, attacked** with real processes, in a search that is not kept. In 360 runs under light load, nodes were paused and cut off, and their puts and reads held up. In 329 an older head was then put back,
 often the one that a held bid expected. No read was stale, and no write that was looked for afterwards was lost: 12 runs ended before that check. In 11 the nodes stayed halted with the newest head back, until a recovery.
 Beside the node that stays halted, the tester found [F1](bug-F1-replaced-under-its-own-name.md). A second reader found the changed stories and planted mistakes as strict as before.

@@ -1,0 +1,97 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/entry"
+)
+
+// A recovery picks a log as a takeover does: the one that ends highest, of those that pass through
+// the bucket's tip. But a bid may have landed on an older head while that was put back. Its winner
+// confirmed nothing, yet its opening entry may be in a log, and end higher than confirmed writes.
+// So an opening entry that nothing follows counts for nothing if the head does not know its epoch,
+// and gives way to a log of the same epoch that has gone on.
+
+// A fetcher returns a node's entries after have, through last.
+type fetcher func(ctx context.Context, name string, have, last entry.Position) ([]*entry.Entry, error)
+
+func (p *votersPlan) chooseTail(ctx context.Context, fetch fetcher) error {
+	var tried []entry.Position
+	for above := p.head.Tip; ; {
+		tail, from, err := p.highestTail(ctx, fetch, above, tried)
+		if err != nil || len(tail) == 0 {
+			return err
+		}
+		tried, p.epoch = append(tried, p.end(tail)), max(p.epoch, p.end(tail).Epoch)
+		doubtful := p.onlyOpens(tail)
+		for p.onlyOpens(tail) && p.end(tail).Epoch > p.head.Epoch {
+			tail = tail[:len(tail)-1]
+		}
+		if p.improves(tail) {
+			p.tail, p.tailFrom = tail, from
+		}
+		if !doubtful {
+			return nil
+		}
+		if above = p.last(); p.onlyOpens(p.tail) {
+			above.Index = 0
+		}
+	}
+}
+
+// improves reports whether tail is to be kept in place of the plan's.
+func (p *votersPlan) improves(tail []*entry.Entry) bool {
+	if p.end(tail).Epoch == p.last().Epoch && p.onlyOpens(tail) != p.onlyOpens(p.tail) {
+		return p.onlyOpens(p.tail)
+	}
+	return p.end(tail).Compare(p.last()) > 0
+}
+
+// highestTail returns the one that ends highest, and whose log it is, if any ends higher than above and at none of but.
+func (p *votersPlan) highestTail(ctx context.Context, fetch fetcher, above entry.Position, but []entry.Position) (tail []*entry.Entry, from string, err error) {
+	uploaded, err := p.archive.UploadedTail(ctx, &p.head.Head, but...)
+	if err != nil {
+		return nil, "", err
+	}
+	// A damaged run ends early, and so may be one that was tried.
+	if end := p.end(uploaded); end.Compare(above) > 0 && !slices.Contains(but, end) {
+		tail, above = uploaded, end
+	}
+	// The head may have been lost and put back, and the nodes that saved their logs be gone since.
+	switch saved, node, err := p.archive.SavedTail(ctx, p.head.Cluster, p.head.Tip, above, but...); {
+	case err != nil:
+		return nil, "", err
+	case len(saved) > 0:
+		tail, from, above = saved, node, p.end(saved)
+	}
+	var best string
+	for _, a := range p.answers {
+		if a.HoldsTip && a.Last.Compare(above) > 0 && !slices.Contains(but, a.Last) {
+			best, above = a.name, a.Last
+		}
+	}
+	if best == "" {
+		return tail, from, nil
+	}
+	tail, err = fetch(ctx, best, p.head.Tip, above)
+	return tail, best, err
+}
+
+// end returns where the history would end with tail.
+func (p *votersPlan) end(tail []*entry.Entry) entry.Position {
+	if n := len(tail); n > 0 {
+		return tail[n-1].Position
+	}
+	return p.head.Tip
+}
+
+// onlyOpens reports whether tail's last entry is the first of its epoch, and does nothing.
+func (p *votersPlan) onlyOpens(tail []*entry.Entry) bool {
+	n := len(tail)
+	if n == 0 {
+		return false
+	}
+	e := tail[n-1]
+	return e.Epoch != p.end(tail[:n-1]).Epoch && len(e.Changes)+len(e.Effects) == 0 && e.JumpTo == 0
+}
