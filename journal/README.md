@@ -320,3 +320,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F40](bug-F40-sent-to-a-second-winner.md) A halted node with a confirmed write sent the operator to one that lacked it
 - [F41](bug-F41-a-later-epoch-of-another-branch.md) A record of a second branch could replace a namesake's that told of the first
 - [F42](bug-F42-a-recovery-kept-an-opening-entry.md) A recovery without voters could keep a second winner's log
+- [F43](bug-F43-one-unreadable-leftover.md) One leftover chunk that could not be read stopped all deleting

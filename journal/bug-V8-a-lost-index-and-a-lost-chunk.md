@@ -33,3 +33,5 @@ Two fail without the fix, and the other two still require the delete. `TestNoLef
 
 **Attacked with real processes.** Killed leaders left uploads, and 20 times a chunk beside one was lost with its index. No sound chunk was deleted, and no event was wrong.
 But the cost above is understated. Earlier indexes are found only through the newest. If that one is lost with a chunk that began an epoch, the gap takes in their chunks too, and they are deleted: nine lost entries made a gap of 468, and a restore into it failed.
+
+A leftover chunk that could not be read stopped every sweep: [F43](bug-F43-one-unreadable-leftover.md).

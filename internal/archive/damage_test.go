@@ -415,6 +415,31 @@ func TestAnAttemptThatSpansTwoChunksGoesOnceTheFloorHasPassedIt(t *testing.T) {
 	}
 }
 
+func TestALeftoverChunkThatCannotBeReadStaysAndHoldsUpNoOtherDeletion(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(3, 4)
+	leave := func(after, last entry.Position) string {
+		return ChunkName(must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, after, l.records[after.Index:last.Index])))
+	}
+	second := l.head.Chunks[1]
+	unreadable, garbage := leave(second.After, l.head.Tip), leave(second.After, l.records[second.After.Index].Position)
+	l.takeOver()
+	l.bucket.intercept(func(verb, name string) error {
+		if verb == "get" && name == unreadable {
+			return errFlaky
+		}
+		return nil
+	})
+	var reported bool
+	for range 10 {
+		l.now = l.now.Add(l.keeper.policy.DeleteGrace)
+		reported = errors.Is(l.keeper.Step(l.ctx), errFlaky) || reported
+	}
+	if left := l.names(chunksPrefix); !reported || !slices.Contains(left, unreadable) || slices.Contains(left, garbage) {
+		t.Errorf("reported: %t; %s should stay and %s go, of %v", reported, unreadable, garbage, left)
+	}
+}
+
 // rewriteSnapshot writes the second one again, with every key changed by spoil.
 func (l *leader) rewriteSnapshot(spoil func(*entry.KeyValue)) string {
 	s := l.head.Snapshots[1]

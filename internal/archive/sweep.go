@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -108,14 +109,17 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 	}
 	var garbage []dataObject
 	gaps := gapsAmong(named)
+	// A chunk that cannot be read is spared, and holds up nothing else. After one, no more are tried.
+	var unread error
+	reading, stopReading := context.WithCancel(ctx)
+	defer stopReading()
 	for _, o := range listed {
 		bytes, live := named[o.Name]
 		if !live && !k.archive.inGap(ctx, o, gaps) && k.mayDelete(o, h) && !kept[o.withoutSerial()] {
-			spared, err := k.archive.mayDisplace(ctx, o, h, chunks)
-			if err != nil {
-				return err
-			}
-			if !spared {
+			if spared, err := k.archive.mayDisplace(reading, o, h, chunks); err != nil {
+				unread = cmp.Or(unread, err)
+				stopReading()
+			} else if !spared {
 				garbage = append(garbage, o)
 			}
 		}
@@ -131,7 +135,7 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 			_ = k.archive.damaged(name, errors.New("it is missing or has the wrong size"))
 		}
 	}
-	return nil
+	return unread
 }
 
 // schedule has the garbage deleted once its grace has passed. What is garbage stays so,

@@ -1,0 +1,13 @@
+# F43: One leftover chunk that could not be read stopped all deleting
+
+**Found by** a tester of [V8](bug-V8-a-lost-index-and-a-lost-chunk.md)'s fix, by reading.
+
+**How it showed.** In a test of the keeper. The bucket failed every read of one chunk that no head named, and nothing at all was deleted. That would have lasted until the floor had passed the chunk. No data was at risk.
+
+**Cause.** The keeper reads such a chunk to see whether it must stay, and an error ended the whole search for garbage.
+
+**Fix.** That chunk stays, the error is reported, and the search goes on. It reads no further leftovers, so that an outage does not cost each its retries.
+
+**Test.** `TestALeftoverChunkThatCannotBeReadStaysAndHoldsUpNoOtherDeletion` in internal/archive, which failed before.
+
+**Cost.** Later leftovers that would need a read stay too, until the floor has passed the one that fails.
