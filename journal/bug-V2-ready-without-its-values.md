@@ -35,4 +35,4 @@ No interval closes that, and a shorter one costs more: at 40 GB an hour is alrea
 That was turned down. Disks that are too small would then stop every rolling upgrade, and take every node out of a Kubernetes service, with nothing lost at all.
 
 **Attacked with real processes.** Nothing broke. Full nodes were unready within seconds of dropping a value that the bucket had lost, and replacing each in turn, once all were ready, lost nothing. They stayed ready under overwrites, a rising floor and 5% errors.
-No test in `internal/history` fails if a refusal is not noted in `audit.refused`.
+No test in `internal/history` failed if a refusal was not noted in `audit.refused`. The code was right, and `TestANodeReadsTheOneValueThatItsCacheRefusedOnceThatHasLeftItsMemory` now does.

@@ -326,6 +326,26 @@ func TestANodeWithAFullCacheReadsAValueThatLeavesItsMemoryLater(t *testing.T) {
 	})
 }
 
+// One refusal makes no marking due in a cache that has some memory, so only the audit can bring one about.
+func TestANodeReadsTheOneValueThatItsCacheRefusedOnceThatHasLeftItsMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Audit: true, Values: values.Options{MemoryBytes: 64 << 10}})
+		incompressible := make([]byte, 128<<10)
+		rand.NewChaCha8([32]byte{}).Read(incompressible)
+		n.Put("kept", string(incompressible))
+		n.Flush()
+		wantLacking(t, n, "with a value that fills the cache", false)
+		n.Put("lost", string(incompressible))
+		wantLacking(t, n, "while it has the value in memory", false)
+		n.Flush()
+		n.Lose(n.Chunks()[1])
+		n.Put("small", "")
+		time.Sleep(time.Minute) // a record that leaves memory before its values were copied brings a marking about too
+		n.Flush()
+		wantLacking(t, n, "once that is gone", true)
+	})
+}
+
 func TestABusyNodeWithAFullCacheStaysReadyAndReadsEachNewValue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := historytest.Start(t, historytest.Options{RecentBytes: 1, Audit: true})
