@@ -112,4 +112,6 @@ often the one that a held bid expected. No read was stale, and no write that was
 Beside the node that stays halted, the tester found [F1](bug-F1-replaced-under-its-own-name.md). A second reader found the changed stories and planted mistakes as strict as before.
 
 The checker's *head-put-back-at-once* failed with seed 880101, and **the fault was the checker's.** A hedged copy of the winner's own bid landed on the older head, and so restored the newest.
-The cluster rightly went on, and rightly halted when the checker put its saved head back 17 s later. The checker can do that again.
+The cluster rightly went on, and rightly halted when the checker put its saved head back 17 s later.
+The checker now counts how often the bucket has taken each head. If the very bytes that it took away land again, it puts the older head back once more, and judges all from there.
+That one put is no longer held against a node, and any other is, as before: `TestAHeadIsPutBackAgainOnlyIfACopyOfTheNewestHasLandedOnIt` in test/promises/cluster.
