@@ -16,3 +16,5 @@ but the manifest then vouches for the batches that were written since the last o
 
 **Cost.** One more read of the bucket at each start. While the bucket is down, a node says only later that its directory is in use or unreadable.
 A start that is refused for another reason, such as an empty bucket, still writes the manifest, which then names the same entries and incarnations.
+
+**Attacked** at a30f388. Three killed nodes were started after the head of another cluster had been copied over their own. Each refused, with its manifest unchanged, and with the right head back they had every write.

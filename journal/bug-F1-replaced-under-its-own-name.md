@@ -23,3 +23,6 @@ A story in `test/sim/rollback_test.go` catches a planted mistake in each part.
 The leader could take that head in only after its record had told of the one before, which was now refused. So a record that tells of this very process's head is replaced as before.
 `TestALeaderWithoutVotersGoesOnThoughATwinsRecordTellsOfItsOwnNewestHead` in test/sim failed without that, and catches a planted mistake.
 A later epoch of a second branch still passed for a later head: [F41](bug-F41-a-later-epoch-of-another-branch.md).
+
+**Attacked** at a30f388, with real processes. The first case passed. Of 38 rounds of twins and replacements under load, one left a single leader stuck for good, as did three of three runs aimed at that.
+At 0639e1a, 41 such tries left none stuck. With the same condition patched in, 45 rounds lost no write and halted no node, and the first case still passed.

@@ -12,3 +12,5 @@ A source that runs without voters never got one.
 **Test.** `TestARestoreOfTheLastMomentWarnsUnlessItsSourceWasAtRestThroughout` in test/recovery. Three of its four cases failed before.
 
 **Cost.** One more read of the head. A single node that crashed gets the warning too, though its bucket has everything: nothing shows that it is not running.
+
+**Attacked** at a30f388. The four cases of the tester who found it passed with real processes.

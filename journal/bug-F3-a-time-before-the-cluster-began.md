@@ -11,3 +11,5 @@
 **Test.** `TestAForkIsNotRestoredToATimeBeforeItWasMade` in internal/archive, which failed before.
 
 **Cost.** The same times are refused if the floor happens to be the last entry before a recovery. `--revision` gives that state.
+
+**Attacked** at a30f388. The first case is refused with real processes.

@@ -13,3 +13,5 @@
 **Tests.** `TestARestoreToATimeLacksNoWriteThoughTheLeadersClockHasJustBeenSetBack` in test/sim, with a planted mistake, and `TestAClockSaysForAMinuteBeforeItStepsBackHowFarItMayBeAhead` in internal/node. Both failed before.
 
 **Cost.** While a clock has jumped back by mistake, a restore to the present of an idle cluster is refused. With a `--lease` of over a minute the fix needs a write in that minute, since no head need be put otherwise.
+
+**Attacked** at a30f388. The first case, its control and the case of a busy successor passed with real processes.

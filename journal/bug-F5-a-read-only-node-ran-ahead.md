@@ -18,3 +18,6 @@ The simulation checks `pending` in every head, and catches a planted mistake.
 With a quorum hardly any entry is pending. A snapshot from such a node is as far behind, so after a single node has crashed, wait a lease before you save one there.
 
 **Not covered, by reading.** A leader goes on answering reads through its voters after its lease has lapsed. If those had never synced the pending entries, and the bucket failed before it learned that its head had landed, its reads lack them until the bucket is back.
+
+**Attacked** at a30f388, with real processes. The first cases passed. On one, two and three nodes that were killed, stopped, paused, cut off and given a failing bucket, none of 3,411 linearizable reads
+lacked what a read-only node had just shown, and each of those caught up. On a build without the fix, 31 of 76 did.

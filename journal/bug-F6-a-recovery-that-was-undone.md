@@ -28,3 +28,6 @@ All three failed before. The head has one more field, in format 6. If a rebuild 
 of it that was only cut off halts. They used to start over, and drop their writes.
 
 **Not covered.** If nodes did run on the first recovery, they refuse the old head. An operator who deletes their records to get past that must also move away the chunks of that branch.
+
+**Attacked** with real processes. At a30f388 the first case passed, as did a dozen other orders of an undone rebuild and a second loss, and two rebuilds in a row. The three cases above failed then, and passed at 0639e1a.
+The change to `TestARebuildKeepsARecoveryThatGaveUpWhatANodeRemembers` had a second reader: it still fails if a rebuild does not pass over what a recovery gave up, and caught three mistakes planted in the first fix.

@@ -12,3 +12,5 @@ reason to say no never showed, and 28 of 300 keys were lost.
 **Test.** `TestARecoveryNamesEveryNodeThatDidNotAnswer` in internal/recovery, which failed before.
 
 **Cost.** A learner that died long ago without leaving is named too.
+
+**Attacked** at a30f388. In the first case the learner is named, both as silent and among the disks.

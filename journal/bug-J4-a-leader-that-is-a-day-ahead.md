@@ -21,3 +21,6 @@ logged none of its later uses, and then removed the record. A node with a right 
 
 **Third fix.** A node goes only by its own last extension in deciding whether to log a use, and the store keeps a record longer even if its expiry does not grow.
 `TestATokenInUseOutlivesARecordThatALeaderWhoseClockIsAheadMadeOfIt` failed before. A busy token now costs ten records in each TTL for each node that it is used on, and one after each restart of such a node.
+
+**The third fix was attacked** at a30f388, with real processes. The case that broke the second passed. With a TTL of 10 s and the first leader 3, 8, 11 or 100 s ahead, 96 tokens were used 1,355 times at random nodes.
+No node with a right clock refused one within the TTL of its last use.
