@@ -608,3 +608,16 @@ func TestAHaltedNodeThatMayNotSaveItsLogDoesNotSayThatItHasLeft(t *testing.T) {
 		t.Error("it stopped as if its disk could be thrown away")
 	}
 }
+
+func TestAHaltedNodeWhosePrefixWasEmptiedDoesNotSayThatItHasLeft(t *testing.T) {
+	s := startQuick(t, 1)
+	s.writeSome("early")
+	for name := range s.download() {
+		s.must(cluster.Await(s.ctx, "a deletion", func(ctx context.Context) error { return s.objects.Delete(ctx, name) }))
+	}
+	s.replaceHead(nil)
+	s.awaitHalt(head.Missing)
+	if n := s.Nodes()[0]; n.Stop(s.ctx) == nil || !strings.Contains(n.Log(), "may need this node's disk") {
+		t.Error("it stopped as if the bucket alone were enough")
+	}
+}
