@@ -19,3 +19,6 @@ and `TestAClientAsksForItsCertificateOnlyInAHandshake`.
 takes one more round trip for each write, and must correct the name in an id from `NewID`.
 
 **Not tried:** only guessing better. No guess covers credentials that gRPC adds after the last interceptor.
+
+**Attacked** by a tester of the fix, on real nodes. The first cases pass, and so did 90 s of writes while users, passwords and nodes changed. But a put was applied twice, 3 times of 3, when its repeat was taken for another user:
+after a certificate was renewed under another name, at a client or at a proxy that lends it, and between two proxies that lend different names. Package `client` drops a refuted name even while a copy is in doubt.

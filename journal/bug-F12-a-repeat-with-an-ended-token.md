@@ -18,3 +18,6 @@ lacks one: it sends a `Status` through etcd's interceptor, which signs in. If th
 `TestAWriteUnderAStoredIDSignsInAgain` and `TestAWriteThatIsInDoubtSignsInAgain`.
 
 **Its cost.** With users, a goroutine for each call that waits, and ten records in each TTL for its token. A write of the package's with a password that is no longer right may try it twice.
+
+**Attacked** by a tester of the fix, on real nodes. The first cases pass. Watches, observers and locks had waited for twice the TTL, directly, through a proxy and through package `client`.
+Their user then lost its role or its password, or was deleted or made anew, and two nodes were killed in turn. None got an event or the lock, and no put got in.

@@ -14,3 +14,7 @@ addresses, and try them while none of the present ones works. Such an address mu
 **Its cost.** The member list can show as a voter a node that is down, as etcd's does, or one that is back and does not vote yet. In an outage a client may call a node that `SetEndpoints` had removed.
 
 **Its limit.** etcd's own client, if it syncs with a node that was started while all the others were down, still has only that address until its next sync after their return.
+
+**Attacked** by a tester of the fix, on real nodes. The first cases pass. A former address that led to another cluster, to a copy in another store or to a recovered copy got no write, and 33,716 writes were each applied and watched once while endpoints changed and nodes failed.
+The fixes brought two new faults, each 3 times of 3. After `SetEndpoints` to a recovered copy that was still starting, the original confirmed a put, which was gone once the client had followed the recovery.
+And when another cluster got the address of a voter that had been stopped for good, a stock client that syncs moved there, and wrote to it.

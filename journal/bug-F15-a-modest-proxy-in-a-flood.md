@@ -10,3 +10,5 @@
 **Its cost.** If many modest proxies overload the leader together, their callers hear of it up to 15 s later, and the leader gets their copies meanwhile. That case was not measured.
 
 **Turned down:** having a node drop its margin for a write with an id. Copies would then time out, and a clear refusal would become an unknown outcome.
+
+**Attacked** by a tester of the fix, on real nodes. In the same flood none of 3,208 puts through the proxy was refused, and the check of the answers passed.

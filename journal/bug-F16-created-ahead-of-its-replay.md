@@ -11,3 +11,6 @@
 **Its cost.** One more difference from etcd. A program that reads that header to learn how far a replay must go gets too low a revision, and must ask for progress instead.
 
 **Turned down:** holding `created` back until the first replayed response. A stream can still break between the two.
+
+**Attacked** by a tester of the fix, on real nodes. The first case passes, and so did 3,137 watches through proxies, a chain of them and package `client` while nodes failed. But npm's watcher got events twice, 3 times of 3,
+when it was created at a node that was behind its start and later resumed again. A second reader found the two changed tests as strict as before.

@@ -6,3 +6,5 @@
 
 **The fix.** It stops at the first that loses. A loss means that a key under its prefix has changed, so the watch will have it look again. That costs nothing.
 `TestABurstOfTasksTakesAFewTransactionsForEach` in examples/scheduler failed before.
+
+**Attacked** by a tester of the fix, on real nodes. After 1,000 tasks, one more was bound in 2 s.

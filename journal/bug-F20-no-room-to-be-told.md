@@ -11,3 +11,5 @@ Otherwise it backs off and tries the next node. A sign-in through package `clien
 **Tests,** in internal/failover, which failed before: `TestAStreamThatMovesIsNotEndedForGoodByALackOfRoom` and `TestASignInOfEtcdsClientWaitsForRoom`.
 
 **Its cost.** A watch that has moved waits without an error while no node has room for it.
+
+**Attacked** by a tester of the fix, on real nodes. All 8,000 watches got their event after expired tokens and a kill, after a new password (also with package `client`), and after `auth enable`.

@@ -7,3 +7,5 @@
 **The fix.** A node counts each watch stream of a proxy's or of package `client` as using its token, twice in each TTL. The case `Watch` of `TestACallThatWaitsKeepsItsTokenAlive` in internal/etcdapi failed before.
 
 **Its cost.** Two records in each TTL for each such token, and those tokens count towards the 130,000 that one user can keep alive.
+
+**Attacked** by a tester of the fix, on real nodes. The first case passes. With package `client` the compaction error still came, 3 times of 3, if it had opened another stream after the watch: the watch moves with that newer token, which nothing keeps alive.

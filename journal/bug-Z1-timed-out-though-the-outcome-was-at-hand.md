@@ -21,3 +21,6 @@ The first of these replaces a test of the same name, which had been loosened to 
 with large responses took 27,455 calls. None failed, and the store had each write once, at the revision that its caller was told.
 
 **Cost.** None.
+
+**Attacked** by a tester of the fix, on real nodes. Of 6,872 JSON transactions with large responses, at a node and a proxy while nodes were killed, 177 were told that they were applied and 124 were refused, all truly.
+A second reader found the replaced test stricter than the old one.

@@ -13,3 +13,5 @@
 **Tests.** `TestAPoolKeepsItsNameForTheStoreThoughANewLeaderHasAnotherAddress` in internal/failover and `TestAProxyReportsNoHolderWithAnEpochThatIsNotThatHolders` in internal/proxy, which failed before.
 
 **Cost.** None.
+
+**Read again** by a tester of the fix, who found nothing. It was not attacked on real nodes.
