@@ -315,6 +315,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F20](bug-F20-no-room-to-be-told.md) Thousands of watches whose tokens had ended were closed for good
 - [F21](bug-F21-a-quiet-watch-and-its-token.md) A quiet watch that had outlived its token was told of a compaction at a failover
 - [M9](bug-M9-timers-that-were-due-at-once.md) A test of key leases crashed the race detector now and then
+- [F22](bug-F22-a-repeat-as-another-user.md) A write was applied twice if its repeat was taken for another user (one case is open)
 - [F32](bug-F32-a-short-ttl-after-one-stall.md) One stall makes the answer to a renewal short (open)
 - [F33](bug-F33-pauses-on-slow-links.md) On slow links to all followers, confirmations pause for over a second (open)
 - [F40](bug-F40-sent-to-a-second-winner.md) A halted node with a confirmed write sent the operator to one that lacked it

@@ -33,6 +33,7 @@ var refusalErrors = map[store.Refusal]error{
 	store.Fenced:           outcome.Refused(codes.Aborted, store.Fenced),
 	store.TooOld:           outcome.ErrTooOld,
 	store.SinceAhead:       outcome.ErrSinceAhead,
+	store.OtherSender:      outcome.ErrOtherSender,
 }
 
 // proposal returns c with the id that its client gave it, if any.
@@ -41,7 +42,8 @@ func proposal(ctx context.Context, c store.Command) (store.Proposal, error) {
 	if err != nil {
 		return store.Proposal{}, outcome.Refused(codes.InvalidArgument, err)
 	}
-	return store.Proposal{Command: c, ID: id, Repeat: repeat}, nil
+	nameless, private := outcome.Nameless(ctx)
+	return store.Proposal{Command: c, ID: id, Repeat: repeat, Unnamed: nameless && repeat, Private: private}, nil
 }
 
 // write has a client's command carried out.

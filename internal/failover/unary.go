@@ -174,7 +174,7 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 			w.sender.guess(ctx, r)
 		}
 		labeled := metadata.Join(md)
-		labeled[outcome.IDKey], labeled[outcome.RepeatKey] = []string{w.sender.label(w.id)}, []string{strconv.FormatBool(w.inDoubt)}
+		labeled[outcome.IDKey], labeled[outcome.RepeatKey] = []string{w.label()}, []string{strconv.FormatBool(w.inDoubt)}
 		began := time.Now()
 		limited, cancel := context.WithTimeout(metadata.NewOutgoingContext(w.loop.begin(ctx), labeled), w.timeout)
 		err = send(limited)
@@ -191,6 +191,15 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 	}
 }
 
+// label returns the id as a copy carries it. Copies can be taken for different users, as when a certificate is replaced.
+// If the id names one, a node refuses the others. If it does not, and is private, the leader decides only one copy.
+func (w *write) label() string {
+	if w.given {
+		return w.id
+	}
+	return outcome.AsOwn(w.sender.label(w.id))
+}
+
 // mayRepeatAfter notes what a copy's failure says, and reports whether to send another.
 func (w *write) mayRepeatAfter(ctx context.Context, err error) bool {
 	r := w.loop.retrier
@@ -200,7 +209,7 @@ func (w *write) mayRepeatAfter(ctx context.Context, err error) bool {
 		r.seenBy(ctx).Store(nil) // it was from before a recovery or a restore
 		w.loop.stay()
 		return true
-	case w.sender.disproved(err):
+	case !w.inDoubt && w.sender.disproved(err): // or the guess may have been true of an earlier copy
 		w.loop.stay()
 		return true
 	case w.inDoubt && signedInAgain(ctx, err):
@@ -234,7 +243,7 @@ func (w *write) settle(ctx context.Context, failure error) error {
 	asking, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	revision := new(wrapperspb.Int64Value)
-	if w.ask(asking, outcome.ResolvePath, wrapperspb.String(outcome.AsOwn(w.id)), revision) == nil && revision.Value == 0 {
+	if w.ask(asking, outcome.ResolvePath, wrapperspb.String(outcome.AsOwn(w.sender.label(w.id))), revision) == nil && revision.Value == 0 {
 		return failure
 	}
 	return w.loop.retrier.Unknown(w.sender.label(w.id), cmp.Or(ctx.Err(), failure))

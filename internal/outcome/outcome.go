@@ -46,7 +46,7 @@ var ErrTooOld = status.Error(codes.OutOfRange, "cairn: "+store.TooOld.Error())
 var ErrSinceAhead = status.Error(codes.InvalidArgument, "cairn: "+store.SinceAhead.Error())
 
 // ErrOtherSender answers a write whose id names another user than its caller. That user may have been
-// told "never". This copy was not applied.
+// told "never". It also answers one whose id names nobody, if another user may have sent a copy. This copy was not applied.
 var ErrOtherSender = status.Error(codes.PermissionDenied, "cairn: the request id names another user than the one who sends it")
 
 // ErrPlaceLost answers a Lock or a Campaign whose key went while it waited. The words are etcd's.
@@ -131,6 +131,8 @@ func WithSender(id, user string) string {
 
 // AsOwn is WithSender for whoever sent a request and asks about it at once, with the same credentials, and
 // need not know their name. What it returns would mislead anybody else, so it must not be stored or shown.
+//
+// On a write it says that the id is private: it has been shown to nobody else. So a request under it is a copy, whichever user it is taken for.
 func AsOwn(id string) string {
 	if strings.Contains(id, "@") {
 		return id
@@ -183,6 +185,16 @@ func MaySend(ctx context.Context, user string) bool {
 	}
 	sender, _ := Sender(ids[0])
 	return sender == "" || sender == user
+}
+
+// Nameless reports whether an incoming request has an id that names nobody, and whether that is private: see AsOwn.
+func Nameless(ctx context.Context) (nameless, private bool) {
+	ids := metadata.ValueFromIncomingContext(ctx, IDKey)
+	if len(ids) == 0 {
+		return false, false
+	}
+	sender, marked := Sender(ids[0])
+	return sender == "", sender == "" && marked
 }
 
 // IsRepeat reads the values of RepeatKey. Taking a first copy for a repeat is

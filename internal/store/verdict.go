@@ -24,8 +24,8 @@ var ErrOtherUsers = errors.New("the request id may be another user's: resolve it
 // A Refusal is why the store did not carry out a command. Its values are stored.
 type Refusal uint8
 
-// The refusals. Overloaded, TooOld and SinceAhead speak only of one copy of a
-// request. The rest mean that it was never applied.
+// The refusals. Overloaded, TooOld, SinceAhead and OtherSender speak only of one
+// copy of a request. The rest mean that it was never applied.
 const (
 	Accepted Refusal = iota // not a refusal
 	Compacted
@@ -43,8 +43,9 @@ const (
 	LeaseFull
 	FencedForAll  // is Fenced, whichever user sends a copy
 	ValuesMissing // is never stored or sent: see DecideWithin
-	// The rest are package auth's, in its order.
-	refusalEnd = ValuesMissing + Refusal(auth.Refusals)
+	// Then come package auth's, in its order.
+	OtherSender = ValuesMissing + Refusal(auth.Refusals) // is never stored
+	refusalEnd  = OtherSender + 1
 )
 
 func denial(r auth.Refusal) Refusal {
@@ -56,7 +57,7 @@ func denial(r auth.Refusal) Refusal {
 
 // Denial returns the refusal of package auth that r stands for, if any.
 func (r Refusal) Denial() auth.Refusal {
-	if r <= ValuesMissing {
+	if r <= ValuesMissing || r == OtherSender {
 		return auth.Allowed
 	}
 	return auth.Refusal(r - ValuesMissing)
@@ -79,6 +80,7 @@ var refusalTexts = [...]string{
 	NoSpace:          "the live data has reached its quota",
 	LeaseFull:        "the key lease would hold more than one revision can delete: spread its keys over several leases",
 	ValuesMissing:    "the values that the request needs have not been loaded",
+	OtherSender:      "another user has sent a request under this id",
 }
 
 func (r Refusal) Error() string {
