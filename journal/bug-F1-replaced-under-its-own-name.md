@@ -26,3 +26,5 @@ A later epoch of a second branch still passed for a later head: [F41](bug-F41-a-
 
 **Attacked** at a30f388, with real processes. The first case passed. Of 38 rounds of twins and replacements under load, one left a single leader stuck for good, as did three of three runs aimed at that.
 At 0639e1a, 41 such tries left none stuck. With the same condition patched in, 45 rounds lost no write and halted no node, and the first case still passed.
+
+**Attacked again** with real processes. No leader was stuck after over 160 brief twins, before and after F41. In 26 rounds of twins and replacements under load no node halted, and no write was lost.

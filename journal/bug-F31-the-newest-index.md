@@ -13,3 +13,5 @@
 **Test.** `TestHistoryBeforeTheNewestIndexOutlivesTheLossOfThatAndItsFirstChunk` in internal/archive, which failed before.
 
 **Cost.** None. If the lost chunk is a later one that begins an epoch, the lost index's chunks before it are still unreadable, as V8 says.
+
+**Attacked** with real processes. The first case now restores, as does its control. In eight more losses of an index and a chunk, watchers lacked no more revisions than that chunk had entries.

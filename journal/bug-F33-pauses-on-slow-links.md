@@ -16,3 +16,6 @@ In the run that was traced, one commit of four entries confirmed no write, so th
 That was not built: it changes the rule that keeps a head which is put back from forking the history, to save a third of a pause.
 
 **Test.** `TestSlowLinksToAllFollowersHoldNoWriteUpForASecondHoweverLongTheyLast` in test/sim is the same story, twenty times as long. It needs `-known`.
+
+**A second reader** found the story's limit, load and seeds unchanged, and got the first two rows of the table again. At d587957 itself, 8 of 100 seeds are over 1 s, and the worst is 1.13 s.
+The long story is over 1 s in all ten seeds there, in six at 710dbe3, and in none at de2a8f9. All this is in the simulation.

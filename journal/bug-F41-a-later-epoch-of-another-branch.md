@@ -12,3 +12,5 @@ The record of the node's replacement was then overwritten, though it was all tha
 **Test.** `TestARecordIsReplacedOnlyByOneThatHasGoneOnFromItOrFromARecovery` in internal/archive, which failed before.
 
 **Cost.** One read of the head as a node first writes its record after a recovery that gave something up.
+
+**Attacked** with real processes, for records that are wrongly refused: see [F1](bug-F1-replaced-under-its-own-name.md). Nodes also came back under their names after two or three recoveries in a row. The bug itself was not reached.

@@ -14,3 +14,5 @@ A record or saved log that tells of that winner's head mostly leads to a rebuild
 **Cost.** If the best log ends in an opening entry, the command looks again, and may fetch another.
 
 **Not covered.** If the first winner's opening entry reached no log that survives, a second winner's of the same epoch looks just like it. An ordinary takeover ranks as before: see the third bid that R1 suspects.
+
+**Attacked** with real processes, for a recovery that keeps less than before. Nine recoveries without voters passed the checks that they had before, five of them just after a bid had landed. No second winner was arranged.

@@ -11,3 +11,5 @@
 **Test.** `TestALeftoverChunkThatCannotBeReadStaysAndHoldsUpNoOtherDeletion` in internal/archive, which failed before.
 
 **Cost.** Later leftovers that would need a read stay too, until the floor has passed the one that fails.
+
+A reader of the fix found that a read which is given up spares its chunk. It was not tried with real processes.

@@ -21,3 +21,5 @@ With a quorum hardly any entry is pending. A snapshot from such a node is as far
 
 **Attacked** at a30f388, with real processes. The first cases passed. On one, two and three nodes that were killed, stopped, paused, cut off and given a failing bucket, none of 3,411 linearizable reads
 lacked what a read-only node had just shown, and each of those caught up. On a build without the fix, 31 of 76 did.
+
+**Attacked again** at d587957, where followers are sent no `pending`. With one, two and three members under kills, pauses and partitions, none of 1,772 linearizable reads lacked what a read-only node had shown.

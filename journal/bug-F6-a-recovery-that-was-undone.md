@@ -31,3 +31,9 @@ of it that was only cut off halts. They used to start over, and drop their write
 
 **Attacked** with real processes. At a30f388 the first case passed, as did a dozen other orders of an undone rebuild and a second loss, and two rebuilds in a row. The three cases above failed then, and passed at 0639e1a.
 The change to `TestARebuildKeepsARecoveryThatGaveUpWhatANodeRemembers` had a second reader: it still fails if a rebuild does not pass over what a recovery gave up, and caught three mistakes planted in the first fix.
+
+**Attacked again** at d587957, with real processes. Six series of plain recoveries kept every key, and took back the paused nodes, old disks and read-only nodes that had missed them. Two things broke.
+
+- The cost was more than is said above. The whole bucket was put back by one failover, and rebuilt. A node that had been paused then woke, and wrote its record. From then on every node that started exited, and once the leader was killed
+  nothing served until a second recovery. A read-only node never followed that rebuild, nor one after a winner had crashed between its first flush and its record. Nothing was lost. In a trial build that applied the rule only to the recovery's own head, all of these passed.
+- A leader that is paused while a recovery is made and undone can go on in its own epoch. If the recovery's head is put back after that, no node notices: at most 29 of 100 keys were left, in five runs of five.

@@ -12,3 +12,5 @@ and on a simulated clock all of them use one context of the detector's, which tw
 **Cost.** None.
 
 With the fix, 50 runs of that test under the detector all passed.
+
+A reader of the fix found that it changes only timers that were already due, by a nanosecond. Five more runs under the detector passed.

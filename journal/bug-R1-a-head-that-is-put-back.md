@@ -116,3 +116,6 @@ The cluster rightly went on, and rightly halted when the checker put its saved h
 The checker now counts how often the bucket has taken each head. If the very bytes that it took away land again, it puts the older head back once more, and judges all from there.
 That one put is no longer held against a node, and any other is, as before: `TestAHeadIsPutBackAgainOnlyIfACopyOfTheNewestHasLandedOnIt` in test/promises/cluster.
 Seed 880101 then passed, though no copy landed. With a proxy that sent each head again after 280 ms, copies did land with seeds 880101 and 880103, and both passed. The old checker failed the first and did not finish the second in 170 s.
+
+A second reader found that change as strict in what it asks of the nodes. It excuses more than one put, though: all up to the moment that the older head is put back again, such as the next renewal. Those rest on the newest head, since
+a copy lands only if no other put has. Seed 880101 met such a copy again, and passed.
