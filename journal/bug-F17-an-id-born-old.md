@@ -9,3 +9,5 @@ and a repeat's header is that of its first response.
 `TestAnIDThatIsTakenAfterARepeatIsNoOlderForThat` in ./client failed before.
 
 **Its cost.** One more `Status` before the next write, if nothing else has been answered for ten seconds.
+
+**Run again** by a tester of the fix, on real nodes. An id that was taken just after a repeat of nearly ten minutes' age could be resolved 80 s later.
