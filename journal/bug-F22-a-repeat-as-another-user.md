@@ -22,3 +22,5 @@ Those refusals are not logged, and speak of one copy. The caller is told that th
 **Still open.** The caller's own id names nobody, and its first copy lands after another user's repeat. The leader cannot tell that from a stranger who has read a stored id and
 used it first, and who must not be able to stop the write. Nor can the id be taken for private, since its caller may have shown it. Naming the sender in the id avoids the case.
 `TestALateFirstCopyUnderAStoredIDThatNamesNobodyIsNotAppliedAfterAnotherUsersRepeat` shows it.
+
+**Run again** by the tester who found it, on real nodes. In 3 runs of each of the three cases the key had one version. The last of the costs showed too, with a client that had both a certificate and a password.
