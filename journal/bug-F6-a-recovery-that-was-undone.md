@@ -37,3 +37,9 @@ The change to `TestARebuildKeepsARecoveryThatGaveUpWhatANodeRemembers` had a sec
 - The cost was more than is said above. The whole bucket was put back by one failover, and rebuilt. A node that had been paused then woke, and wrote its record. From then on every node that started exited, and once the leader was killed
   nothing served until a second recovery. A read-only node never followed that rebuild, nor one after a winner had crashed between its first flush and its record. Nothing was lost. In a trial build that applied the rule only to the recovery's own head, all of these passed.
 - A leader that is paused while a recovery is made and undone can go on in its own epoch. If the recovery's head is put back after that, no node notices: at most 29 of 100 keys were left, in five runs of five.
+
+**Third fix.** The epoch was the wrong evidence, and is gone. A mark now has its head's time, and a rebuilt head has the command's, or the latest in any mark that it found. Until a node has bid on it, that head is an older one
+if some mark is later. `TestTheHeadOfARebuildThatWasUndoneIsAnOlderOne` has the paused leader too, and `TestARebuildGivesUpAllThatCameBeforeIt` the other side. Both failed before.
+
+**Its cost.** This one check goes by wall clocks. If the command's is behind the last leader's by more than the outage, and a node that the rebuild knew nothing of comes back before the first bid, that node halts
+or is refused, and it may take a second recovery. If the command's is ahead, the undone head passes until the leaders' clocks have caught up with it.

@@ -90,6 +90,7 @@ func (b *rebuilder) prove(ctx context.Context, e evidence, objects []dataObject)
 	// A takeover from a head that was put back need not have kept what the lost head's voters confirmed.
 	marks := append(e.marks(), storedMark{b.over.Mark(), headName})
 	for _, later := range marks {
+		b.written = max(b.written, later.Written)
 		h := head.Head{Cluster: later.Cluster, Counter: later.Counter, Epoch: later.Epoch, Holder: later.Holder, Recovered: recovered, Manifest: head.Manifest{Tip: later.Tip}}
 		for _, k := range marks {
 			if h.Counter != 0 && k.Forked(&h) && k.Check(&h) != nil {
@@ -98,7 +99,7 @@ func (b *rebuilder) prove(ctx context.Context, e evidence, objects []dataObject)
 		}
 	}
 	for _, t := range traces {
-		b.epoch, b.surveyed, b.highest = max(b.epoch, t.epoch), max(b.surveyed, t.epoch), max(b.highest, t.At.Revision)
+		b.epoch, b.highest = max(b.epoch, t.epoch), max(b.highest, t.At.Revision)
 		if t.At.Index <= b.Manifest.Floor.Index || t.epoch < recovered {
 			continue
 		}

@@ -187,16 +187,17 @@ func TestTheJumpOfARecoveryThatWasUndoneIsNoPartOfTheTail(t *testing.T) {
 }
 
 // undo runs a recovery, puts the head before it back, and has the cluster go on. It returns the recovery's head.
-func (l *leader) undo(recover func()) (undone []byte) {
+func (l *leader) undo(goOn, recover func()) (undone []byte) {
 	l.putRecord()
 	before := l.contents(headName)
 	recover()
 	undone = l.contents(headName)
 	l.replace(headName, before)
 	l.head = must(l.reader().CurrentHead(l.ctx))
-	l.takeOver()
-	l.head.Holder = head.Member{Name: "a"}
+	goOn()
 	l.run(3, 3)
+	l.head.Written = l.now.UnixMilli()
+	l.putHead()
 	l.putRecord()
 	return undone
 }
@@ -204,18 +205,45 @@ func (l *leader) undo(recover func()) (undone []byte) {
 func TestARebuildPassesOverARecoveryOfVotersThatWasUndone(t *testing.T) {
 	l := newLeader(t, small, Policy{DeleteGrace: DefaultDeleteGrace})
 	l.run(3, 3)
-	l.undo(func() { must(l.reader().Recover(l.ctx, l.head, nil)) })
+	l.undo(l.takeOver, func() { must(l.reader().Recover(l.ctx, l.head, nil)) })
 	l.replace(headName, nil)
 	l.wantRebuilt(head.Missing, l.head.Tip.Index)
 }
 
 func TestTheHeadOfARebuildThatWasUndoneIsAnOlderOne(t *testing.T) {
+	for _, paused := range []bool{false, true} { // a leader that slept through it all goes on in its own epoch
+		l := newLeader(t, small, Policy{})
+		l.head.Holder = head.Member{Name: "a"}
+		l.run(3, 3)
+		goOn := l.takeOver
+		if paused {
+			goOn = func() {}
+		}
+		undone := l.undo(goOn, func() { l.rebuild() })
+		l.replace(headName, undone)
+		l.wantRebuilt(head.RolledBack, l.head.Tip.Index)
+	}
+}
+
+func (l *leader) rebuild() head.Head {
+	l.replace(headName, nil)
+	return must(l.reader().Rebuild(l.ctx, must(l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{})), l.head.Head))
+}
+
+func TestARebuildGivesUpAllThatCameBeforeIt(t *testing.T) {
 	l := newLeader(t, small, Policy{})
+	l.head.Holder = head.Member{Name: "a"}
 	l.run(3, 3)
-	undone := l.undo(func() {
-		l.replace(headName, nil)
-		must(l.reader().Rebuild(l.ctx, must(l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{})), l.head.Head))
-	})
-	l.replace(headName, undone)
-	l.wantRebuilt(head.RolledBack, l.head.Tip.Index)
+	unseen := l.head.Head // of which the bucket has no trace
+	unseen.Epoch, unseen.Tip.Epoch, unseen.Written = unseen.Epoch+1, unseen.Epoch+1, l.now.UnixMilli()
+	l.head.Written = l.now.Add(time.Hour).UnixMilli() // by a clock that is ahead of the command's
+	l.putRecord()
+	h := l.rebuild()
+	if err := errors.Join(unseen.Mark().Check(&h), l.head.Mark().Check(&h)); err != nil {
+		t.Error(err)
+	}
+	h.Counter, h.Epoch, unseen.Written = h.Counter+1, h.Epoch+1, l.now.Add(2*time.Hour).UnixMilli()
+	if err := unseen.Mark().Check(&h); err != nil {
+		t.Errorf("once a node has gone on from it: %v", err)
+	}
 }

@@ -37,11 +37,12 @@ type Mark struct {
 	Holder  Member         `json:"holder"`
 	Lease   time.Duration  `json:"lease_ns"`
 	Tip     entry.Position `json:"tip"`
+	Written int64          `json:"written,omitempty"`
 }
 
 // Mark returns h's mark.
 func (h *Head) Mark() Mark {
-	return Mark{Cluster: h.Cluster, Counter: h.Counter, Epoch: h.Epoch, Holder: h.Holder, Lease: h.Lease, Tip: h.Tip}
+	return Mark{Cluster: h.Cluster, Counter: h.Counter, Epoch: h.Epoch, Holder: h.Holder, Lease: h.Lease, Tip: h.Tip, Written: h.Written}
 }
 
 // Check returns a Loss unless h can be the marked head or a later one. The read
@@ -55,13 +56,13 @@ func (k Mark) Check(h *Head) error {
 		return Missing
 	case h.Cluster != k.Cluster:
 		return fmt.Errorf("%w: it is of cluster %x, not %x", Replaced, h.Cluster, k.Cluster)
-	case h.Recovered > k.Epoch && h.Surveyed != 0 && k.Tip.Epoch > h.Surveyed && k.Holder != Member{}:
-		// A leader writes its record before it serves, so that one came after the recovery, on the head before it.
-		return fmt.Errorf("%w: it is from a recovery that knew of epoch %d, but a later head had epoch %d and reached revision %d",
-			RolledBack, h.Surveyed, k.Epoch, k.Tip.Revision)
+	case h.Recovered > k.Epoch && h.Epoch == h.Recovered && h.Surveyed != 0 && k.Written > h.Surveyed:
+		// The rebuild was undone, and the cluster went on from the head before it. Only the time can show that.
+		return fmt.Errorf("%w: it is from a recovery, but a later head had epoch %d and reached revision %d", RolledBack, k.Epoch, k.Tip.Revision)
 	case h.Recovered > k.Epoch:
 		return nil // a recovery may give up anything that came before it
 	}
+	k.Written = h.Written // which tells no two other heads apart
 	older := h.Counter < k.Counter || h.Epoch < k.Epoch || h.Tip.Index < k.Tip.Index
 	// A bid raises both the counter and the epoch. So no number of bids makes up for a leader's put that was lost.
 	older = older || k.Counter != 0 && h.Counter+uint64(k.Epoch) < k.Counter+uint64(h.Epoch)
