@@ -75,7 +75,7 @@ func loadCommand() *cobra.Command {
 	// journal/55-several-generators.md.
 	f.BoolVar(&v.takeover, "takeover", false, "at the end, keep up --rate until you have struck the leader, and measure that")
 	f.Int64Var(&v.generators, "generators", 1, "how many generators move in step: each with its own --prefix, all with one new --seed")
-	// This measures what users of package client get: a p99 of 0.82 s across an unplugged leader, at a tenth of the size, where the
+	// This measures what users of package client get: a p99 of 1.07 s across an unplugged leader, at a tenth of the size, where the
 	// stock client waited 40 s at full size (README.md). It is off because most users have the stock client, with which etcd is
 	// measured too. Give it to measure the package. See journal/140-one-failover-with-two-faces.md.
 	f.BoolVar(&v.usePackage, "package-client", false, "connect through package client, which chooses the nodes and repeats calls itself")
