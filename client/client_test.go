@@ -287,3 +287,25 @@ func TestAClientTurnsToItsFormerEndpointsOnceTheLastHasDied(t *testing.T) {
 		}
 	}
 }
+
+// The program may be pointing it at a recovery that is still starting, while the original goes on.
+func TestAClientThatIsMovedAwayFromAllItsNodesDoesNotTurnBack(t *testing.T) {
+	node := apitest.NewNode(t)
+	_, first := node.Serve(t, node, etcdapi.Options{})
+	_, second := node.Serve(t, node, etcdapi.Options{})
+	const starting = "127.0.0.1:1"
+	for _, lists := range [][][]string{{{starting}}, {{first}, {starting}}, {{first, starting}, {starting}}} {
+		c := dial(t, first, second)
+		for _, list := range lists {
+			if _, err := c.Put(t.Context(), "key", ""); err != nil {
+				t.Fatal(err)
+			}
+			c.SetEndpoints(list...)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := c.Put(ctx, "key", ""); err == nil {
+			t.Errorf("after %v a node that it had left confirmed a write", lists)
+		}
+	}
+}

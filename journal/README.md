@@ -310,12 +310,16 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F19](bug-F19-a-stranger-holds-the-snapshot-lock.md) A stranger could make root's snapshot of a halted node fail
 - [F18](bug-F18-the-example-after-a-burst.md) The example scheduler went blind after a burst of tasks
 - [F16](bug-F16-created-ahead-of-its-replay.md) npm's watcher missed changes if its node died before their replay
-- [F14](bug-F14-stranded-by-a-sync.md) A client that took its endpoints from the member list was stranded on a dead node
+- [F14](bug-F14-stranded-by-a-sync.md) A client that took its endpoints from the member list was stranded on a dead node (open for etcd's own client)
 - [F15](bug-F15-a-modest-proxy-in-a-flood.md) Without users, a flood still had a modest proxy's writes refused
 - [F20](bug-F20-no-room-to-be-told.md) Thousands of watches whose tokens had ended were closed for good
 - [F21](bug-F21-a-quiet-watch-and-its-token.md) A quiet watch that had outlived its token was told of a compaction at a failover
 - [M9](bug-M9-timers-that-were-due-at-once.md) A test of key leases crashed the race detector now and then
 - [F22](bug-F22-a-repeat-as-another-user.md) A write was applied twice if its repeat was taken for another user (one case is open)
+- [F23](bug-F23-created-behind-its-start.md) npm's watcher got events twice after it had resumed at a node that was behind (open at a read-only node)
+- [F24](bug-F24-a-quiet-watch-and-a-newer-token.md) A quiet watch of package `client` was still told of a compaction, once its client had opened another stream
+- [F25](bug-F25-back-to-the-original.md) A client wrote to the cluster that `SetEndpoints` had taken it away from
+- [F26](bug-F26-a-lost-voters-address.md) A stock client that synced moved to another cluster, which had a lost voter's address
 - [F32](bug-F32-a-short-ttl-after-one-stall.md) One stall makes the answer to a renewal short (open)
 - [F33](bug-F33-pauses-on-slow-links.md) On slow links to all followers, confirmations pause for over a second (open)
 - [F40](bug-F40-sent-to-a-second-winner.md) A halted node with a confirmed write sent the operator to one that lacked it

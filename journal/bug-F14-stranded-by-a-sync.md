@@ -5,16 +5,16 @@ The cluster worked, and the client never did again. That held for package `clien
 
 **The cause.** A node listed only the nodes that were up or voted, and a voter that is lost is dropped. In etcd the list never shrinks by itself.
 
-**The fixes.** `MemberList` keeps a former voter, and not as a learner, for as long as its seat is empty. A node that has restarted cannot know of those, so package `client` and the proxy also keep their last eight
-addresses, and try them while none of the present ones works. Such an address must prove its cluster, and lead to the member that it led to before, and has no say in whether to follow a recovery.
+**The fix.** Package `client` and the proxy keep their last eight addresses, and try them while none of the present ones works. Such an address must prove its cluster, and lead to the member that it led to before,
+and has no say in whether to follow a recovery. [F25](bug-F25-back-to-the-original.md) narrowed this.
 
-**Tests:** `TestAStockClientThatSyncsKeepsTheVotersThatAreDown` in test/e2e, `TestAClientTurnsToItsFormerEndpointsOnceTheLastHasDied` in ./client, and
-`TestAPoolTurnsToNodesThatAreNoLongerAnnouncedOnceTheLastHasDied` in internal/failover failed before. `TestAFormerVoterKeepsItsSeatUntilAnotherTakesIt` in internal/node has the rule.
+**Tests:** `TestAClientTurnsToItsFormerEndpointsOnceTheLastHasDied` in ./client and `TestAPoolTurnsToNodesThatAreNoLongerAnnouncedOnceTheLastHasDied` in internal/failover failed before.
 
-**Its cost.** The member list can show as a voter a node that is down, as etcd's does, or one that is back and does not vote yet. In an outage a client may call a node that `SetEndpoints` had removed.
+**Its cost.** In an outage a client may call a node that `SetEndpoints` had removed, if it kept another that worked then.
 
-**Its limit.** etcd's own client, if it syncs with a node that was started while all the others were down, still has only that address until its next sync after their return.
+**Still open** for etcd's own client, as `TestAStockClientThatSyncsKeepsTheVotersThatAreDown` in test/e2e shows. We had `MemberList` keep a former voter for as long as its seat was empty.
+That did not help at a node that was started while the others were down, and it [led clients to another cluster](bug-F26-a-lost-voters-address.md), which is worse. So it was undone.
 
-**Attacked** by a tester of the fix, on real nodes. The first cases pass. A former address that led to another cluster, to a copy in another store or to a recovered copy got no write, and 33,716 writes were each applied and watched once while endpoints changed and nodes failed.
+**Attacked** by a tester of those first fixes, on real nodes. The first cases pass. A former address that led to another cluster, to a copy in another store or to a recovered copy got no write, and 33,716 writes were each applied and watched once while endpoints changed and nodes failed.
 The fixes brought two new faults, each 3 times of 3. After `SetEndpoints` to a recovered copy that was still starting, the original confirmed a put, which was gone once the client had followed the recovery.
 And when another cluster got the address of a voter that had been stopped for good, a stock client that syncs moved there, and wrote to it.

@@ -1,9 +1,7 @@
 package etcdapi
 
 import (
-	"cmp"
 	"context"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -25,24 +23,12 @@ func (s clusterService) MemberList(ctx context.Context, r *pb.MemberListRequest)
 		}
 	}
 	response := &pb.MemberListResponse{Header: s.header(0)}
-	for _, m := range s.backend.Cluster().listed() {
+	for _, m := range s.backend.Cluster().Members {
 		response.Members = append(response.Members, &pb.Member{
 			ID: m.ID, Name: m.Name, PeerURLs: urls(m.PeerURL), ClientURLs: urls(m.ClientURL), IsLearner: m.Learner,
 		})
 	}
 	return response, nil
-}
-
-// listed returns the members as etcd would, where a voter that is down is a member still. A client that takes its
-// endpoints from the list leaves out learners, and would otherwise be left with the one node that stayed up.
-func (c Cluster) listed() []Member {
-	listed := slices.Clone(c.Members)
-	for _, m := range c.Seated {
-		m.Learner = false
-		listed = append(slices.DeleteFunc(listed, func(other Member) bool { return other.ID == m.ID }), m)
-	}
-	slices.SortStableFunc(listed, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
-	return listed
 }
 
 func urls(url string) []string {

@@ -142,3 +142,21 @@ func TestCallsThatWaitInAQueueSignInAgainAtTheNextNode(t *testing.T) {
 		t.Error("Observe:", err)
 	}
 }
+
+func TestAQuietWatchSignsInAgainAtTheNextNode(t *testing.T) {
+	a, ctx := newAging(t, time.Hour), t.Context()
+	first, second := a.serve(nil), a.serve(nil)
+	c := a.alice(first.address)
+	stream := must(pb.NewWatchClient(c.ActiveConnection()).Watch(ctx))
+	request := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("alice/a")}}
+	if err := errors.Join(stream.Send(&pb.WatchRequest{RequestUnion: request}), failure(stream.Recv())); err != nil {
+		t.Fatal(err)
+	}
+	a.endTokens()
+	c.SetEndpoints(second.address)
+	eventually(t, "the first node has lost the watch", func() bool { return a.Watchers() == 0 })
+	must(second.kv().Put(second.as("alice"), putOf("alice/a")))
+	if r, err := stream.Recv(); len(r.GetEvents()) != 1 {
+		t.Error(r, err)
+	}
+}

@@ -23,9 +23,11 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // watch opens a stream without the stock client, and asks for one watch on it.
@@ -232,5 +234,37 @@ func TestAWatcherFromAHistoryThatJumpedFurtherIsToldToListAgain(t *testing.T) {
 	}
 	if r := <-f.Watch(ctx, "a", clientv3.WithRev(jumped)); !errors.Is(r.Err(), rpctypes.ErrCompacted) {
 		t.Errorf("the stock client got %v, %v", r, r.Err())
+	}
+}
+
+// serveBehind returns a server at revision 1, which learns of three more when it syncs, unless that fails.
+func serveBehind(t *testing.T, failure error) fixture {
+	node := apitest.NewNode(t)
+	return serveFaulty(t, apitest.Faulty{Node: node, OnSync: func(ctx context.Context) error {
+		for failure == nil && node.History.Current().Revision() < 4 {
+			must(node.Submit(ctx, store.Proposal{Command: store.Put(putOf("a"))}))
+		}
+		return failure
+	}}, etcdapi.Options{})
+}
+
+// npm's etcd3 resumes after the revision of any response.
+func TestANodeThatIsBehindDoesNotTakeAResumedWatcherBack(t *testing.T) {
+	resumed := &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 5}
+	for _, ctx := range []context.Context{t.Context(), extension.AskResumable(t.Context())} {
+		if r, err := serveBehind(t, nil).watch(ctx, resumed).Recv(); r.GetHeader().GetRevision() != 4 {
+			t.Error("with a leader:", r, err)
+		}
+		if r, err := serveBehind(t, context.DeadlineExceeded).watch(ctx, resumed).Recv(); status.Code(err) != codes.Unavailable {
+			t.Error("without one:", r, err)
+		}
+	}
+}
+
+func TestAReadOnlyNodeThatIsBehindDoesNotTakeAResumedWatcherBack(t *testing.T) {
+	known.Bug(t, "F23", "created at revision 1")
+	r, err := serveBehind(t, store.ErrReadOnly).watch(t.Context(), &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 5}).Recv()
+	if err == nil && !r.Canceled && r.Header.Revision < 4 {
+		t.Error("a watch from 5 was created at revision", r.Header.Revision)
 	}
 }

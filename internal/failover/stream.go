@@ -2,11 +2,13 @@ package failover
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strconv"
 	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -115,6 +117,7 @@ func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, co
 		return streamer(ctx, desc, conn, method, options...)
 	}
 	s.ctx, s.end = context.WithCancel(ctx)
+	s.signIn = func() bool { return signedInAgain(r.signingIn(s.ctx, conn), rpctypes.ErrGRPCInvalidAuthToken) }
 	s.dial = func(ctx context.Context) (grpc.ClientStream, error) {
 		if p, ok := s.position.(*observePosition); ok && p.observed > 0 {
 			ctx = metadata.AppendToOutgoingContext(ctx, extension.ObservedKey, strconv.FormatInt(p.observed, 10),
@@ -139,7 +142,8 @@ type stream struct {
 	ctx    context.Context
 	end    context.CancelFunc
 	dial   func(context.Context) (grpc.ClientStream, error)
-	budget Budget // may be nil
+	signIn func() bool // reports whether the next leg will have a good token
+	budget Budget      // may be nil
 
 	// These three belong to the receiver.
 	moved bool
@@ -296,6 +300,9 @@ func (s *stream) RecvMsg(m any) error {
 		}
 		if s.budget != nil && !held && proto.Size(m.(proto.Message)) >= extension.AnnouncedBytesMin {
 			s.budget.Dropped()
+		}
+		if errors.Is(err, errWatchLacksToken) && s.signIn() { // the caller would resume from its last event, which may be compacted
+			err = s.move(err)
 		}
 		s.err = err
 	}

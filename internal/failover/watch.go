@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -147,16 +148,25 @@ func (p *watchPosition) release(m any) bool {
 }
 
 // restored takes the answer to a request that resume made. If the node refuses, the
-// caller's token has expired or its rights have changed. Ending the whole stream has
-// it sign in again and resume by itself, as it would without us.
+// caller's token has expired or its rights have changed. Unless the stream can sign in, ending
+// it has the caller do so and resume by itself, as it would without us.
 func (p *watchPosition) restored(r *pb.WatchResponse) error {
+	if r.Canceled && r.CancelReason == rpctypes.ErrGRPCInvalidAuthToken.Error() {
+		return errWatchLacksToken
+	}
 	if r.Canceled {
-		return status.Error(codes.Unavailable, "cairn: a watch on this stream cannot go on at another node: "+r.CancelReason)
+		return cannotGoOn(r.CancelReason)
 	}
 	p.restoring[0].restored = true
 	p.restoring = p.restoring[1:]
 	return nil
 }
+
+func cannotGoOn(reason string) error {
+	return status.Error(codes.Unavailable, "cairn: a watch on this stream cannot go on at another node: "+reason)
+}
+
+var errWatchLacksToken = cannotGoOn(rpctypes.ErrGRPCInvalidAuthToken.Error())
 
 func (p *watchPosition) created(r *pb.WatchResponse) {
 	if len(p.creating) == 0 {

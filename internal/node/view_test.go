@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/protocol"
 )
@@ -24,25 +23,6 @@ func TestANodeIsNotLeftBehindByAWinnerThatHasYetToSpeak(t *testing.T) {
 	} {
 		if got := goesOnWithout(&c.status); got != c.want {
 			t.Errorf("when %s, it is left behind: %v", name, got)
-		}
-	}
-}
-
-func TestAFormerVoterKeepsItsSeatUntilAnotherTakesIt(t *testing.T) {
-	var r roster
-	for _, step := range []struct{ voters, learners, want string }{
-		{"abc", "d", "abc"}, {"a", "", "abc"}, {"a", "cd", "abc"}, {"ac", "", "acb"}, {"acd", "b", "acd"}, {"d", "", "dac"},
-	} {
-		var members []etcdapi.Member
-		for i, name := range step.voters + step.learners {
-			members = append(members, etcdapi.Member{ID: uint64(name), Name: string(name), Learner: i >= len(step.voters)})
-		}
-		got := ""
-		for _, m := range r.seat(members, 3) {
-			got += m.Name
-		}
-		if got != step.want {
-			t.Errorf("%+v: %s are seated", step, got)
 		}
 	}
 }

@@ -7,10 +7,12 @@ import (
 
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // A client that was left with the leader's address alone would be stranded by its death.
 func TestAStockClientThatSyncsKeepsTheVotersThatAreDown(t *testing.T) {
+	known.Bug(t, "F14", `the endpoints are \[[^ ]+\]`)
 	t.Parallel()
 	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 3}), clustertest.Context(t)
 	check := func(err error) {
@@ -36,5 +38,29 @@ func TestAStockClientThatSyncsKeepsTheVotersThatAreDown(t *testing.T) {
 	check(err)
 	if check(client.Sync(ctx)); len(client.Endpoints()) != 3 {
 		t.Error("the endpoints are", client.Endpoints())
+	}
+}
+
+// Its address may go to another cluster, which a stock client would then take for its own.
+func TestAVoterThatWasStoppedLeavesTheMemberList(t *testing.T) {
+	t.Parallel()
+	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 3}), clustertest.Context(t)
+	leader, err := c.Leader(ctx)
+	if err == nil {
+		err = c.Others(leader)[0].Stop(ctx)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	client := clustertest.Client(t, leader.ClientAddress)
+	if err := cluster.Await(ctx, "the list to shrink", func(ctx context.Context) error {
+		client.SetEndpoints(leader.ClientAddress)
+		err := client.Sync(ctx)
+		if err == nil && len(client.Endpoints()) != 2 {
+			err = fmt.Errorf("the endpoints are %v", client.Endpoints())
+		}
+		return err
+	}); err != nil {
+		t.Error(err)
 	}
 }

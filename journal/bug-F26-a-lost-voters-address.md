@@ -1,0 +1,12 @@
+# F26. A stock client that synced moved to another cluster, which had a lost voter's address
+
+**Found** by a tester of [F14](bug-F14-stranded-by-a-sync.md)'s first fix, which caused it. A follower was stopped for good, and 20 s later a node of another cluster had its address.
+etcd's own client, with `AutoSyncInterval`, took all its endpoints from that node, and the other cluster confirmed its writes.
+
+**The cause.** `MemberList` kept a former voter for as long as its seat was empty. etcd does too, but has `member remove`.
+
+**The fix.** That part of F14's fix is undone. `TestAVoterThatWasStoppedLeavesTheMemberList` in test/e2e failed before.
+
+**Its cost.** F14 is open again for etcd's own client. That is a stall, where this lost writes.
+
+**Turned down:** keeping a seat for some minutes, or only while one voter is left. Either makes the case rarer, and neither ends it.
