@@ -1,19 +1,48 @@
-# F32: One stall makes the answer to a renewal short (open)
+# F32: One stall makes the answer to a renewal short (narrowed, and open)
 
-**Found by** the check of the promises, with seed 270612.
+**Found by** the check of the promises, with seeds 270612, 270620 and 270623.
 
-**How it shows.** At the end of two single stalls of about 4 s, 180 renewals of leases of 10 s were answered with 6 to 9 s. Each TTL was true, and no lease ended early. The checker's `renewed` demands the whole TTL.
+**How it showed.** At the end of a stall of about 4 s, renewals of leases of 10 s were answered with 6 to 9 s, and at the end of an outage of the bucket with as little as 1 s.
+Each TTL was true, and no lease ended early. The checker's `renewed` demands the whole TTL.
 
-**Cause.** A renewal that comes out late is made again. etcd's Go client allows a lease's first renewal 5 s, so after 4.2 s the late one is answered instead, less what it has lost
-([G1](bug-G1-leases-behind-a-slow-bucket.md)). If a stall ends less than a commit before that, every holder is answered so, though only new ones need it.
+**Cause.** A renewal that comes out late is made again. If its holder may be about to give up, the late one is answered instead, less what it has lost
+([G1](bug-G1-leases-behind-a-slow-bucket.md), [T2](bug-T2-two-puts-outlast-a-renewal.md)). That was built for commits that keep being slow, but the first of those looks just like one stall.
 
-**Why it is open.** Three fixes were worked through, and none was built.
+**Fix.** The node need not tell them apart, if it makes use of what has committed.
 
-- Waiting for the second try has a new holder give up its lease, which is worse than a short answer that is true.
-- Falling back only while commits are slow does not help, since a node cannot tell one stall from the first of many slow commits.
-- Remembering which leases a stream has had an answer for takes memory for each lease of each stream. And a stream that a proxy has moved, as at most stalls, would count as new all the same.
+- etcd's client repeats an unanswered renewal every 500 ms, and the repeats have wider margins. When a stall ends they commit along with the first. If one is still within its margin, the whole TTL is true, and is the answer to all before it.
+- If the stream has had no answer for so long that etcd's client has given up all the leases that wait, the second try gets 2.1 s.
+- An answer that comes before its commit was always at least a second short. Now it is whole if the lease has that much left, and is longer than 8 s.
 
-**Longer stalls do it too.** With seeds 270620 and 270623, leases of 10 s were answered with as little as 1 s when an outage of the bucket ended. By reading, `commitsSlowly` looks at the last commit alone, so one stall of
-any length passes for commits that keep being slow. No fix of that was tried, and the marked test does not cover it. `promises run --proxy 2 --faults bucket-long-outage,bucket-outage-reset-leader` has the faults that showed it.
+**Tests.** `TestRenewalsAreAnsweredWithTheirFullTTLAfterAnOutage` and `TestAnEarlyAnswerIsNoShorterThanItNeedBe`, in internal/etcdapi. Without any one of the three parts, one of them fails.
+E4's marked test stopped failing with puts of 3 s, by a narrow margin. E4 is not fixed, so it now goes on to puts of 4 s.
 
-**Test.** `TestAnOldHolderIsToldItsFullTTLAfterASingleStall` in internal/etcdapi, marked.
+The three runs were repeated once each, unchanged, side by side on six cores:
+
+| seed | short answers before | now | outcome |
+|---|---|---|---|
+| 270612 | 180 | 14 | **Failed** `renewed`, and no other rule. |
+| 270620 | 2,755 | 0 | Passed. |
+| 270623 | 500 | 0 | Passed. |
+
+**Does a holder lose by it?** A test that is not kept ran 7,200 of etcd's holders on a simulated clock, with TTLs of 5 to 30 s, through stalls of 3 to 11.5 s and through puts of 1.2 to 2.6 s.
+In four runs 2,414 to 2,417 gave up before, and 2,408 to 2,411 now. None that always kept its lease gave it up in over two of the four, and no TTL was false.
+After a stall as many gave up leases of 8 s or more as before, though most short answers were gone. So it is the stall that makes them give up, and not the short answer.
+
+**Cost.** After a stall of over 7 s and over two thirds of the TTL and a second, a late answer may come up to 2.1 s later, if commits are still slow. A client that waits longer than etcd's usually does could give up meanwhile.
+
+**Attempts that failed.** That test showed holders lost by each of these.
+
+- Waiting for the second try if only the oldest batch's holders have given up. Those behind it on the stream have not.
+- Taking off only the lateness of the least late repeat, and giving leases of 7 s a whole early answer.
+
+**Still open.** A short answer is given if a holder may be about to give up, and neither a repeat nor the second try has committed in time. So it is for a client that sends no repeats, for a stall that outlasts
+the margins of the repeats in flight (about 11 s), and for one that ends in two steps, as in all 14 answers above.
+`TestAnOldHolderIsToldItsFullTTLAfterASingleStall` and `TestALongerLeaseIsToldItsFullTTLAfterAnOutageOfTwoThirdsOfIt` are marked.
+
+No waiting can cure all of it. In one of those 14, the answer after the short one came 10.7 s after the last whole one, so a holder that had been kept waiting would have given up. These were worked through, and not built:
+
+- To count commits as slow only after two. A holder of 10 s does not outlast the second, and keeps its lease today.
+- To remember which leases a stream has had an answer for, and let those wait a second more. It would have cured most of the 14. But it takes memory for each lease of each stream, a stream that a proxy has moved counts as new,
+  and a client that begins to keep the same lease alive anew allows only 5 s again.
+- To give every renewal the widest margin. Dead holders would keep their keys 5 s longer, against promise 31.

@@ -225,6 +225,7 @@ func TestNewHoldersKeepTheirLeasesAtANodeThatDidNotGrantThem(t *testing.T) {
 func TestNewHoldersKeepTheirLeasesThoughACommitTakesOverFiveSeconds(t *testing.T) {
 	known.Bug(t, "E4", "a holder has given up its lease")
 	keepGrantedElsewhere(t, 3*time.Second)
+	keepGrantedElsewhere(t, 4*time.Second)
 }
 
 // The stall ends so near to the 5 s that a first renewal may take that the second try is not waited for.

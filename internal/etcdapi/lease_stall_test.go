@@ -1,0 +1,89 @@
+package etcdapi_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
+)
+
+// stall has nothing commit for so long, and then all that has waited.
+func (b *busyBucket) stall(d time.Duration) {
+	ended := make(chan struct{})
+	b.mu.Lock()
+	before := b.last
+	b.last = ended
+	b.mu.Unlock()
+	time.Sleep(d)
+	<-before
+	close(ended)
+}
+
+// After the shorter outages a repeat is still within its margin. After the longer ones only a second try is.
+func TestRenewalsAreAnsweredWithTheirFullTTLAfterAnOutage(t *testing.T) {
+	for _, outage := range []time.Duration{4100, 7300, 8800, 11200, 12300, 15000} {
+		t.Run(fmt.Sprint(outage*time.Millisecond), func(t *testing.T) { renewThroughOutage(t, 10, outage*time.Millisecond) })
+	}
+	t.Run("etcd's client would have given up", func(t *testing.T) { renewThroughOutage(t, 15, 13300*time.Millisecond) })
+}
+
+// No repeat is in time, and etcd's client would be about to give up, so the second try is not waited for.
+func TestALongerLeaseIsToldItsFullTTLAfterAnOutageOfTwoThirdsOfIt(t *testing.T) {
+	known.Bug(t, "F32", "was answered with")
+	renewThroughOutage(t, 20, 13300*time.Millisecond)
+}
+
+// renewThroughOutage renews each of two leases every 500 ms, as etcd's client does while it has no answer. It never gives up.
+func renewThroughOutage(t *testing.T, ttl int64, outage time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		var sending sync.WaitGroup
+		b := newBusyBucket(t)
+		t.Cleanup(sending.Wait)
+		b.slowTo(60 * time.Millisecond)
+		c := b.serve()()
+		ids := []int64{int64(must(c.Grant(t.Context(), ttl)).ID), int64(must(c.Grant(t.Context(), ttl)).ID)}
+		stream := must(pb.NewLeaseClient(c.ActiveConnection()).LeaseKeepAlive(t.Context()))
+		const renewals = 80
+		sending.Go(func() { b.stall(outage) })
+		synctest.Wait()
+		sending.Go(func() {
+			for i := range renewals {
+				_ = stream.Send(&pb.LeaseKeepAliveRequest{ID: ids[i%2]}) // Recv reports the cause
+				time.Sleep(250 * time.Millisecond)
+			}
+		})
+		for i := range renewals {
+			answer := must(stream.Recv())
+			lease, _ := b.History.Current().Lease(answer.ID)
+			if left := lease.Expiry - b.now().Milliseconds(); answer.ID != ids[i%2] || left < answer.TTL*1000 {
+				t.Fatalf("answer %d is %v, and its lease has %d ms", i, answer, left)
+			}
+			if answer.TTL != ttl {
+				t.Errorf("renewal %d was answered with %d s", i, answer.TTL)
+			}
+		}
+	})
+}
+
+// A renewal that is answered before it commits has the whole TTL, if the margin of the one before has left that much.
+func TestAnEarlyAnswerIsNoShorterThanItNeedBe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := serveSlowly(t)
+		n.put.Store(int64(3 * time.Second))
+		c := n.client()
+		id := must(c.Grant(t.Context(), 20)).ID
+		n.tick()
+		must(n.Node.Submit(t.Context(), store.Proposal{Command: store.Command{Kind: store.KindRenew, Leases: []int64{int64(id)}, Margin: 5000}}))
+		n.losesRenewals.Store(true)
+		answer := must(c.KeepAliveOnce(t.Context(), id))
+		if n.expectTrue(int64(id), answer.TTL); answer.TTL != 20 {
+			t.Errorf("the renewal was answered with %d s", answer.TTL)
+		}
+	})
+}
