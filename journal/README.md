@@ -320,7 +320,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F24](bug-F24-a-quiet-watch-and-a-newer-token.md) A quiet watch of package `client` was still told of a compaction, once its client had opened another stream
 - [F25](bug-F25-back-to-the-original.md) A client wrote to the cluster that `SetEndpoints` had taken it away from
 - [F26](bug-F26-a-lost-voters-address.md) A stock client that synced moved to another cluster, which had a lost voter's address
-- [F32](bug-F32-a-short-ttl-after-one-stall.md) One stall makes the answer to a renewal short (open)
 - [F32](bug-F32-a-short-ttl-after-one-stall.md) One stall makes the answer to a renewal short (narrowed, and open)
 - [F33](bug-F33-pauses-on-slow-links.md) On slow links to all followers, confirmations pause for over a second (open)
 - [F40](bug-F40-sent-to-a-second-winner.md) A halted node with a confirmed write sent the operator to one that lacked it
