@@ -219,6 +219,7 @@ func (p *process) WriteLog(write protocol.LogWrite, done func(error)) {
 			_ = p.log.Prepare() // a log is correct without it
 		}
 		n.disk.Inject(nil)
+		p.unremembered = p.unremembered && err != nil
 		full := (w.diskBytes > 0 || n.diskResized) && errors.Is(err, syscall.ENOSPC)
 		if err != nil && !n.diskFails && !full {
 			w.fail("%v made a write that a sound log refuses: %v", p.self, err)
