@@ -36,6 +36,9 @@ After a stall as many gave up leases of 8 s or more as before, though most short
 - Waiting for the second try if only the oldest batch's holders have given up. Those behind it on the stream have not.
 - Taking off only the lateness of the least late repeat, and giving leases of 7 s a whole early answer.
 
+**Second fix.** `TestRoutesRideOutARandomMixOfFaults` had failed by this bug, in one run of three. Its leader was cut off, which takes about 4 s to mend, and its clients send no repeats. If the epoch has changed while a renewal waited,
+that explains its lateness, and the second try is waited for. `TestAnOldHolderIsToldItsFullTTLAfterASlowFailover` failed before. The cost is that a new holder gives up after a failover that is one commit shorter than before.
+
 **Still open.** A short answer is given if a holder may be about to give up, and neither a repeat nor the second try has committed in time. So it is for a client that sends no repeats, for a stall that outlasts
 the margins of the repeats in flight (about 11 s), and for one that ends in two steps, as in all 14 answers above.
 `TestAnOldHolderIsToldItsFullTTLAfterASingleStall` and `TestALongerLeaseIsToldItsFullTTLAfterAnOutageOfTwoThirdsOfIt` are marked.

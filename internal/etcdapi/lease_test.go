@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/outcome"
@@ -33,6 +34,7 @@ type slowNode struct {
 
 	losesRenewals atomic.Bool
 	commitTook    atomic.Int64
+	takeovers     atomic.Uint64
 
 	mu     sync.Mutex // guards passed
 	passed time.Time
@@ -75,6 +77,9 @@ func (n *slowNode) Submit(ctx context.Context, p store.Proposal) (store.Verdict,
 func (n *slowNode) Cluster() etcdapi.Cluster {
 	c := n.Node.Cluster()
 	c.CommitTook = time.Duration(n.commitTook.Load())
+	if takeovers := n.takeovers.Load(); takeovers > 0 { // the successor's commits are quick
+		c.Epoch, c.CommitTook = c.Epoch+entry.Epoch(takeovers), 0
+	}
 	return c
 }
 
@@ -231,6 +236,12 @@ func TestNewHoldersKeepTheirLeasesThoughACommitTakesOverFiveSeconds(t *testing.T
 // The stall ends so near to the 5 s that a first renewal may take that the second try is not waited for.
 func TestAnOldHolderIsToldItsFullTTLAfterASingleStall(t *testing.T) {
 	known.Bug(t, "F32", "the renewal was answered with")
+	renewThroughAStall(t, 0)
+}
+
+func TestAnOldHolderIsToldItsFullTTLAfterASlowFailover(t *testing.T) { renewThroughAStall(t, 1) }
+
+func renewThroughAStall(t *testing.T, takeovers uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		n := serveSlowly(t)
 		c := n.client()
@@ -245,6 +256,7 @@ func TestAnOldHolderIsToldItsFullTTLAfterASingleStall(t *testing.T) {
 			}
 			synctest.Wait()
 			n.put.Store(int64(150 * time.Millisecond))
+			n.takeovers.Add(takeovers)
 			if ttl := must(stream.Recv()).TTL; ttl != 10 {
 				t.Errorf("the renewal was answered with %d s", ttl)
 			}
