@@ -18,3 +18,5 @@ That did not help at a node that was started while the others were down, and it 
 **Attacked** by a tester of those first fixes, on real nodes. The first cases pass. A former address that led to another cluster, to a copy in another store or to a recovered copy got no write, and 33,716 writes were each applied and watched once while endpoints changed and nodes failed.
 The fixes brought two new faults, each 3 times of 3. After `SetEndpoints` to a recovered copy that was still starting, the original confirmed a put, which was gone once the client had followed the recovery.
 And when another cluster got the address of a voter that had been stopped for good, a stock client that syncs moved there, and wrote to it.
+
+Since F25's fix it is [open for package `client` too](bug-F50-a-sync-at-a-learner.md), if a learner answers the sync.

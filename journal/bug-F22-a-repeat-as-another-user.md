@@ -24,3 +24,6 @@ used it first, and who must not be able to stop the write. Nor can the id be tak
 `TestALateFirstCopyUnderAStoredIDThatNamesNobodyIsNotAppliedAfterAnotherUsersRepeat` shows it.
 
 **Run again** by the tester who found it, on real nodes. In 3 runs of each of the three cases the key had one version. The last of the costs showed too, with a client that had both a certificate and a password.
+
+**Attacked** by another tester, with 46,189 puts while nodes failed, replies were lost, and certificates and lending proxies changed among three users. None was applied twice, no refusal or resolution was false,
+and no put failed for a client whose user stayed the same. But the fix lets [a stranger stop a first write](bug-F51-a-stranger-stops-a-stored-id.md) under a stored id that names nobody.

@@ -13,3 +13,7 @@ The case as it was first run can no longer finish, since it heals the follower o
 
 **Still open.** A read-only node cannot sync, and a sync does not reach a revision of the future. `TestAReadOnlyNodeThatIsBehindDoesNotTakeAResumedWatcherBack` shows the first.
 **Turned down:** the revision before the start in the header, which the cluster may not have reached; and holding `created` until the node gets there, which blocks etcd's Go client for as long, with all its later watches.
+
+**Attacked** by a tester, with a watch of a future revision beside a quiet one and a busy one, on real nodes that were cut off from each other and the bucket, or halted. Nothing spun: etcd's client opened 7 streams in 43 s.
+The proxy and package `client` lost no watch, nor did etcd's client at a read-only node. But the cost can be a watch: when its stream was ended, etcd's client resumed the quiet one from a compacted revision, and was told so,
+3 times of 3. That watch lived through the outage before this fix, and does without the future one.

@@ -8,3 +8,5 @@ and the watch ended with `required revision has been compacted`.
 **The fix.** If a watch cannot be restored for its token, the stream signs in and moves again. `TestAQuietWatchSignsInAgainAtTheNextNode` in internal/etcdapi failed before.
 
 **Its cost.** None that we know of. If the sign-in fails, the stream ends as it did.
+
+**Attacked** by a tester. The first case passes. So did 2,400 quiet watches of 12 clients, half of them through a proxy, in four rounds of a compaction, tokens that ended and a node's death.

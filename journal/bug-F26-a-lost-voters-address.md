@@ -10,3 +10,5 @@ etcd's own client, with `AutoSyncInterval`, took all its endpoints from that nod
 **Its cost.** F14 is open again for etcd's own client. That is a stall, where this lost writes.
 
 **Turned down:** keeping a seat for some minutes, or only while one voter is left. Either makes the case rarer, and neither ends it.
+
+**Run again** by a tester: neither etcd's client nor ours strayed. A second reader found that the one test which was deleted covered only the code that went, and that F14's is unchanged but for its mark.

@@ -126,3 +126,18 @@ func TestALateFirstCopyUnderAStoredIDThatNamesNobodyIsNotAppliedAfterAnotherUser
 		t.Error("it was applied twice")
 	}
 }
+
+// Package client cannot know that a stored id has not been used, so it sends even the first copy as a repeat.
+func TestAStrangerDoesNotStopTheFirstWriteUnderAStoredIDThatNamesNobody(t *testing.T) {
+	known.Bug(t, "F51", "names another user")
+	f := serveFaulty(t, apitest.Faulty{Node: sharing(t)}, etcdapi.Options{})
+	var token changingToken
+	token.Store(f.token("alice"))
+	c := must(client.New(clientv3.Config{Endpoints: []string{f.address}, Logger: zap.NewNop(), DialOptions: []grpc.DialOption{grpc.WithPerRPCCredentials(&token)}}))
+	defer c.Close()
+	id := must(c.NewID(t.Context()))
+	must(f.kv().Put(client.WithID(f.as("bob"), id), putOf("alice/b")))
+	if _, err := c.Put(client.WithID(t.Context(), id), "alice/a", ""); err != nil {
+		t.Error(err)
+	}
+}

@@ -4,7 +4,12 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+
+	"github.com/cairn-kv/cairn/client"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/known"
@@ -62,5 +67,36 @@ func TestAVoterThatWasStoppedLeavesTheMemberList(t *testing.T) {
 		return err
 	}); err != nil {
 		t.Error(err)
+	}
+}
+
+// A sync leaves out learners, even the one that answered it.
+func TestAClientThatSyncedAtALearnerTurnsBackToIt(t *testing.T) {
+	known.Bug(t, "F50", "it is stranded")
+	t.Parallel()
+	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 2, Replicas: 1, Flags: []string{"--lease", "3s"}}), clustertest.Context(t)
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	leader, err := c.Leader(ctx)
+	check(err)
+	learner := c.Others(leader)[0].ClientAddress
+	ours, err := client.New(clientv3.Config{Endpoints: []string{learner}, Logger: zap.NewNop()})
+	check(err)
+	defer ours.Close()
+	check(ours.Sync(ctx))
+	leader.Kill()
+	stock := clustertest.Client(t, learner)
+	check(cluster.Await(ctx, "the learner to take over", func(ctx context.Context) error {
+		_, err := stock.Put(ctx, "key", "")
+		return err
+	}))
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	if _, err := ours.Put(ctx, "key", ""); err != nil {
+		t.Error("it is stranded at", ours.Endpoints(), err)
 	}
 }
