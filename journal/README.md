@@ -315,6 +315,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F20](bug-F20-no-room-to-be-told.md) Thousands of watches whose tokens had ended were closed for good
 - [F21](bug-F21-a-quiet-watch-and-its-token.md) A quiet watch that had outlived its token was told of a compaction at a failover
 - [M9](bug-M9-timers-that-were-due-at-once.md) A test of key leases crashed the race detector now and then
+- [M10](bug-M10-a-full-disk-and-an-emptied-one.md) The simulation emptied one voter's disk while another's had been full from its start
 - [F22](bug-F22-a-repeat-as-another-user.md) A write was applied twice if its repeat was taken for another user (one case is open)
 - [F23](bug-F23-created-behind-its-start.md) npm's watcher got events twice after it had resumed at a node that was behind (open at a read-only node)
 - [F24](bug-F24-a-quiet-watch-and-a-newer-token.md) A quiet watch of package `client` was still told of a compaction, once its client had opened another stream
@@ -328,3 +329,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F43](bug-F43-one-unreadable-leftover.md) One leftover chunk that could not be read stopped all deleting
 - [F50](bug-F50-a-sync-at-a-learner.md) Package `client` is stranded by a sync that a learner answers (open)
 - [F51](bug-F51-a-stranger-stops-a-stored-id.md) A stranger can stop the first write under a stored id that names nobody (open)
+- [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead (open)
+- [F56](bug-F56-voters-with-full-disks.md) A new cluster makes voters of nodes whose disks are full (open)

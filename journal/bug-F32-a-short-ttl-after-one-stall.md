@@ -49,3 +49,7 @@ No waiting can cure all of it. In one of those 14, the answer after the short on
 - To remember which leases a stream has had an answer for, and let those wait a second more. It would have cured most of the 14. But it takes memory for each lease of each stream, a stream that a proxy has moved counts as new,
   and a client that begins to keep the same lease alive anew allows only 5 s again.
 - To give every renewal the widest margin. Dead holders would keep their keys 5 s longer, against promise 31.
+
+**Attacked** at 24aec65, with real processes. In twelve stalls of 2.5 to 7 s, of followers, leader or bucket, none of over 350 leases that were left alone ended before its last answer said. About as many more were revoked and granted anew meanwhile.
+An answer can then have the old lease's TTL, as a renewal that came just before the revoke may. In 27 failovers of up to 4.7 s, with 90 of etcd's holders each, 54 gave up before both fixes and 21 since, none with over 8 s.
+Short answers fell from 201 to none. A second reader found the changed tests as strict as before. E4's still runs puts of 3 s, but while it is marked it would not tell if those failed again.

@@ -43,3 +43,7 @@ if some mark is later. `TestTheHeadOfARebuildThatWasUndoneIsAnOlderOne` has the 
 
 **Its cost.** This one check goes by wall clocks. If the command's is behind the last leader's by more than the outage, and a node that the rebuild knew nothing of comes back before the first bid, that node halts
 or is refused, and it may take a second recovery. If the command's is ahead, the undone head passes until the leaders' clocks have caught up with it.
+
+**Attacked a third time** at 24aec65, with real processes. No documented recovery left a node halted: six series of plain ones, six of a whole bucket put back, and four with the nodes' clocks five minutes ahead.
+The sleeping leader's writes were kept in eight runs and two controls, also if every node was down as the undone head came back. But the second cost loses writes that the fix before had kept: [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md).
+A second reader found that the changed tests catch three planted mistakes. They ask less in one way, which is that bug: the later head must now have a later time.

@@ -17,3 +17,5 @@ With their disks thrown away, two confirmed writes were lost.
 A node whose prefix was emptied saved its log and still exited with status 0, though its memory had [the only copy](../docs/recovery.md#if-the-objects-are-lost-too).
 
 **Second fix.** Every halted node exits with status 1, once it has saved what it may. `TestAHaltedNodeWhosePrefixWasEmptiedDoesNotSayThatItHasLeft` failed before.
+
+**Attacked again** at 24aec65, with real processes. All twelve nodes exited with status 1, with the prefix emptied or the head replaced in three ways. With the right head back in those three, all 100 keys were there.

@@ -247,3 +247,17 @@ func TestARebuildGivesUpAllThatCameBeforeIt(t *testing.T) {
 		t.Errorf("once a node has gone on from it: %v", err)
 	}
 }
+
+func TestTheHeadOfARebuildThatWasUndoneIsAnOlderOneThoughTheCommandsClockWasAhead(t *testing.T) {
+	known.Bug(t, "F55", "got <nil>, want the bucket.s head has been rolled back")
+	l := newLeader(t, small, Policy{})
+	l.head.Holder = head.Member{Name: "a"}
+	l.run(3, 3)
+	undone := l.undo(l.takeOver, func() {
+		l.now = l.now.Add(time.Hour)
+		l.rebuild()
+		l.now = l.now.Add(-time.Hour)
+	})
+	l.replace(headName, undone)
+	l.wantRebuilt(head.RolledBack, l.head.Tip.Index)
+}

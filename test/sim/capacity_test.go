@@ -237,6 +237,33 @@ func TestAFullDiskKeepsWhatIsNotFlushed(t *testing.T) {
 	})
 }
 
+// The two that have no room to note that they ran are made voters all the same.
+func TestANewClusterSurvivesACrashThoughTwoOfItsDisksWereFull(t *testing.T) {
+	known.Bug(t, "F56", "too many disks were lost")
+	for seed := uint64(1); seed <= tellings; seed++ {
+		err := newWorld(usualPlan(3, 3), newDice(seed), nil).play(func(w *world) {
+			w.startClients()
+			w.nodes[0].start()
+			w.until("the node with room has the lease", func() bool { return w.head.Epoch > 0 })
+			for _, n := range w.nodes[1:] {
+				n.disk.WriteFile("filler", make([]byte, 8<<10))
+				n.resizeDisk(1)
+				n.start()
+			}
+			w.runFor(2 * second)
+			for _, n := range w.nodes {
+				n.losePower()
+				n.resizeDisk(0)
+				n.start()
+			}
+			w.awaitHealth()
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 // One follower's link carries a tenth of the load. It falls behind and loses its
 // vote, while the leader holds no more for it than for any other.
 func TestASlowLinkToOneFollowerDelaysNoWrite(t *testing.T) {
