@@ -1,4 +1,4 @@
-# F50. Package `client` is stranded by a sync that a learner answers (open)
+# F50. Package `client` was stranded by a sync that a learner answered
 
 **Found** by a tester of [F25](bug-F25-back-to-the-original.md)'s fix, which caused it. Three nodes had `--replicas 1`, and the client had them all, with `AutoSyncInterval`. So its list became the leader alone.
 That was paused, and came back as a learner. The next sync gave the new leader alone, which was then killed. The cluster worked again, and the client did not, 3 times of 3.
@@ -7,5 +7,6 @@ It did without the sync, without the pause, and with the pool as it was before t
 **The cause.** The pool forgets its former addresses when a new list has no node that works, since "a sync keeps the node that answered it". But etcd's sync leaves out learners.
 By reading, it can also happen with more replicas, while only one node votes.
 
-**Still open.** It was found too late for a fix, and none was tried. F25's fix stays, since that bug lost a write and this is a stall. One could keep the former addresses if a node that works has announced all the new ones.
-`TestAClientThatSyncedAtALearnerTurnsBackToIt` in test/e2e shows it.
+**The fix.** The former addresses are kept if a node that works has announced all the new ones. `TestAClientThatSyncedAtALearnerTurnsBackToIt` in test/e2e failed before.
+
+**Its cost.** `SetEndpoints` to addresses that the old cluster lists as its own members' leaves the way back open.

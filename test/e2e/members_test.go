@@ -72,7 +72,6 @@ func TestAVoterThatWasStoppedLeavesTheMemberList(t *testing.T) {
 
 // A sync leaves out learners, even the one that answered it.
 func TestAClientThatSyncedAtALearnerTurnsBackToIt(t *testing.T) {
-	known.Bug(t, "F50", "it is stranded")
 	t.Parallel()
 	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 2, Replicas: 1, Flags: []string{"--lease", "3s"}}), clustertest.Context(t)
 	check := func(err error) {
