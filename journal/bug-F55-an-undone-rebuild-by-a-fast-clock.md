@@ -1,4 +1,4 @@
-# F55: An undone rebuild's head passes if the command's clock was ahead (open)
+# F55: An undone rebuild's head passes if the command's clock was ahead (narrowed, and open)
 
 **Found by** a tester of [F6](bug-F6-a-recovery-that-was-undone.md)'s third fix, with real processes. Cairn's code was unchanged, but Go's `time.Now` was built to add an offset, since there was one machine.
 
@@ -8,7 +8,10 @@ So they did with the wrong clock at 060a9d0, just before that fix. It breaks pro
 
 **Cause.** `Mark.Check` knows such a head by a mark that was written after `Surveyed`. The fix put that in place of the epoch, which had caught this case. By reading, a record from a leader whose clock was ahead raises `Surveyed` too.
 
-**Why it is open.** It was found too late, and no fix was tried. Either kind of evidence could count, and both only until a node has bid on that head. A node of an epoch that the rebuild knew nothing of would then halt until that bid.
-A leader that slept through the rebuild, with a clock that is behind, would still leave no evidence.
+**Fix.** Either kind of evidence counts, until a node has bid on that head. `TestTheHeadOfARebuildThatWasUndoneIsAnOlderOneThoughTheCommandsClockWasAhead` in internal/archive failed before.
 
-**Test.** `TestTheHeadOfARebuildThatWasUndoneIsAnOlderOneThoughTheCommandsClockWasAhead` in internal/archive, marked.
+**Cost.** The head has one more field. If a rebuild found no trace of an epoch that had served, as when the whole bucket was put back, a node of that epoch is refused or halts until another has bid. If it was running, its record
+can keep the others from starting, and it takes a second recovery. `TestARebuildGivesUpAllThatCameBeforeIt` had demanded that such a node go on at once, and now demands the refusal: only the clocks tell it from this bug.
+
+**Still open.** A leader that slept through the rebuild keeps its epoch. If the command's clock was ahead of its own too, its marks are just those of a leader from before the rebuild whose record was a minute old,
+and a recovery must give those up. `TestTheHeadOfARebuildThatWasUndoneIsAnOlderOneThoughItsClockWasAheadAndTheLeaderSlept` is marked.

@@ -99,7 +99,7 @@ func (b *rebuilder) prove(ctx context.Context, e evidence, objects []dataObject)
 		}
 	}
 	for _, t := range traces {
-		b.epoch, b.highest = max(b.epoch, t.epoch), max(b.highest, t.At.Revision)
+		b.epoch, b.traced, b.highest = max(b.epoch, t.epoch), max(b.traced, t.epoch), max(b.highest, t.At.Revision)
 		if t.At.Index <= b.Manifest.Floor.Index || t.epoch < recovered {
 			continue
 		}

@@ -239,8 +239,13 @@ func TestARebuildGivesUpAllThatCameBeforeIt(t *testing.T) {
 	l.head.Written = l.now.Add(time.Hour).UnixMilli() // by a clock that is ahead of the command's
 	l.putRecord()
 	h := l.rebuild()
-	if err := errors.Join(unseen.Mark().Check(&h), l.head.Mark().Check(&h)); err != nil {
+	later := l.head.Head // than its record, but in the same epoch
+	later.Counter, later.Written = later.Counter+1, l.now.UnixMilli()
+	if err := errors.Join(later.Mark().Check(&h), l.head.Mark().Check(&h)); err != nil {
 		t.Error(err)
+	}
+	if err := unseen.Mark().Check(&h); !errors.Is(err, head.RolledBack) { // only the clocks could tell it from a leader since
+		t.Errorf("before any node has gone on from it: %v", err)
 	}
 	h.Counter, h.Epoch, unseen.Written = h.Counter+1, h.Epoch+1, l.now.Add(2*time.Hour).UnixMilli()
 	if err := unseen.Mark().Check(&h); err != nil {
@@ -249,11 +254,19 @@ func TestARebuildGivesUpAllThatCameBeforeIt(t *testing.T) {
 }
 
 func TestTheHeadOfARebuildThatWasUndoneIsAnOlderOneThoughTheCommandsClockWasAhead(t *testing.T) {
-	known.Bug(t, "F55", "got <nil>, want the bucket.s head has been rolled back")
 	l := newLeader(t, small, Policy{})
+	l.undoARebuildByAClockThatIsAhead(l.takeOver)
+}
+
+func TestTheHeadOfARebuildThatWasUndoneIsAnOlderOneThoughItsClockWasAheadAndTheLeaderSlept(t *testing.T) {
+	known.Bug(t, "F55", "got <nil>, want the bucket.s head has been rolled back")
+	newLeader(t, small, Policy{}).undoARebuildByAClockThatIsAhead(func() {})
+}
+
+func (l *leader) undoARebuildByAClockThatIsAhead(goOn func()) {
 	l.head.Holder = head.Member{Name: "a"}
 	l.run(3, 3)
-	undone := l.undo(l.takeOver, func() {
+	undone := l.undo(goOn, func() {
 		l.now = l.now.Add(time.Hour)
 		l.rebuild()
 		l.now = l.now.Add(-time.Hour)

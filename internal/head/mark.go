@@ -56,8 +56,9 @@ func (k Mark) Check(h *Head) error {
 		return Missing
 	case h.Cluster != k.Cluster:
 		return fmt.Errorf("%w: it is of cluster %x, not %x", Replaced, h.Cluster, k.Cluster)
-	case h.Recovered > k.Epoch && h.Epoch == h.Recovered && h.Surveyed != 0 && k.Written > h.Surveyed:
-		// The rebuild was undone, and the cluster went on from the head before it. Only the time can show that.
+	case h.Recovered > k.Epoch && h.Epoch == h.Recovered && h.Surveyed != 0 && (k.Written > h.Surveyed || k.Tip.Epoch > h.SurveyedEpoch && k.Holder != Member{}):
+		// The rebuild was undone, and the cluster went on from the head before it. The time does not show that
+		// if the clocks disagree, nor the epoch if a leader slept through it all.
 		return fmt.Errorf("%w: it is from a recovery, but a later head had epoch %d and reached revision %d", RolledBack, k.Epoch, k.Tip.Revision)
 	case h.Recovered > k.Epoch:
 		return nil // a recovery may give up anything that came before it
