@@ -19,4 +19,4 @@ That did not help at a node that was started while the others were down, and it 
 The fixes brought two new faults, each 3 times of 3. After `SetEndpoints` to a recovered copy that was still starting, the original confirmed a put, which was gone once the client had followed the recovery.
 And when another cluster got the address of a voter that had been stopped for good, a stock client that syncs moved there, and wrote to it.
 
-Since F25's fix it is [open for package `client` too](bug-F50-a-sync-at-a-learner.md), if a learner answers the sync.
+F25's fix [opened it for package `client` too](bug-F50-a-sync-at-a-learner.md), if a learner answered the sync. That is fixed.

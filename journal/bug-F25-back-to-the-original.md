@@ -10,4 +10,4 @@ The client then followed the recovery, where that put was missing.
 
 **Its cost.** F14's fix does not cover a sync that replaces all the addresses at once, as the first does if the nodes advertise others than the client was given.
 
-**Attacked** by a tester. The first case passes. But a sync does not keep the node that answered it if that is a learner, so the fix [strands a client](bug-F50-a-sync-at-a-learner.md).
+**Attacked** by a tester. The first case passes. But a sync does not keep the node that answered it if that is a learner, so the fix [stranded a client](bug-F50-a-sync-at-a-learner.md).

@@ -15,3 +15,11 @@ can keep the others from starting, and it takes a second recovery. `TestARebuild
 
 **Still open.** A leader that slept through the rebuild keeps its epoch. If the command's clock was ahead of its own too, its marks are just those of a leader from before the rebuild whose record was a minute old,
 and a recovery must give those up. `TestTheHeadOfARebuildThatWasUndoneIsAnOlderOneThoughItsClockWasAheadAndTheLeaderSlept` is marked.
+
+**Attacked** at a110f88, with real processes. The first case now halts and keeps all 100 keys, as does a sleeping leader with right clocks. Rebuilds by the guide left no node down: six series of plain recoveries, eleven of a whole bucket put back,
+four with the nodes' clocks ahead, and three just after a takeover. The cost showed in two ways, twice each, where 24aec65 went on without 20 writes. With all other disks wiped, a paused node that woke before the first bid kept the rest from starting,
+and the second recovery needed `--accept-loss`. With no log saved, every disk was refused, and `cairn recover` found "nothing to recover" until the head was moved away. It then kept every key.
+A recovery of voters has no such check at all: [F60](bug-F60-an-undone-recovery-of-voters.md).
+
+A second reader found the change to the test justified. It asks less only in that cost, and catches four planted mistakes. Neither it nor the tests of undone recoveries notice if a bid's epoch counts in place of the tip's,
+if a mark without a holder counts, or if `SurveyedEpoch` takes in a recovery that no node went on from.

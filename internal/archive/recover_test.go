@@ -225,6 +225,16 @@ func TestTheHeadOfARebuildThatWasUndoneIsAnOlderOne(t *testing.T) {
 	}
 }
 
+func TestTheHeadOfARecoveryOfVotersThatWasUndoneIsAnOlderOneThoughTheLeaderSlept(t *testing.T) {
+	known.Bug(t, "F60", "got <nil>, want the bucket.s head has been rolled back")
+	l := newLeader(t, small, Policy{})
+	l.head.Holder = head.Member{Name: "a"}
+	l.run(3, 3)
+	undone := l.undo(func() {}, func() { must(l.reader().Recover(l.ctx, l.head, nil)) })
+	l.replace(headName, undone)
+	l.wantRebuilt(head.RolledBack, l.head.Tip.Index)
+}
+
 func (l *leader) rebuild() head.Head {
 	l.replace(headName, nil)
 	return must(l.reader().Rebuild(l.ctx, must(l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{})), l.head.Head))
