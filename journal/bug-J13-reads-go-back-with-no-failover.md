@@ -1,5 +1,7 @@
 # J13: serializable reads went back with no failover
 
+**Found by** reading, and then reproduced.
+
 **How it showed.** A connection through the proxy or package `client` wrote a key. One call then failed as `Unavailable`, at a node that went on working. The next serializable read lacked the key.
 docs/clients.md promised that it would show, "except across a failover", and had since been weakened to count any such call as one.
 

@@ -1,5 +1,7 @@
 # N1: a halted node saved a snapshot of the wrong branch
 
+**Found by** a review of the changes to the log, the head and the archive.
+
 **How it showed.** In a review, and then with real processes. A leader that was cut off confirmed a write through the bucket, and an older head was put back. Another node's bid landed on it, and
 all halted, as they should. `etcdctl snapshot save` on the winner or its follower then gave a file without that write, and no error. The node that had it would have sent the operator to them.
 

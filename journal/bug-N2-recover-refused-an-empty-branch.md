@@ -1,5 +1,7 @@
 # N2: `cairn recover` refused the halt that it is advised for
 
+**Found by** a review of the changes to the log, the head and the archive.
+
 **How it showed.** In the story of [N1](bug-N1-a-snapshot-of-the-second-branch.md). A bid had landed on a head that was put back, and the guide says to rebuild the head. The command
 refused, since there were two branches, and had the operator move the objects of one out of the prefix, naming one at a time. A wrong choice would have lost confirmed writes.
 

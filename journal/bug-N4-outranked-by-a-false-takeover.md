@@ -1,5 +1,7 @@
 # N4: a rebuild dropped confirmed writes, and said that they were none
 
+**Found by** a review of the changes to the log, the head and the archive.
+
 **How it showed.** Once in 1,500 further runs of [N3](bug-N3-a-halt-without-a-trace.md)'s search. A leader added a voter, and the two confirmed three writes that were not yet flushed. The head from before was put back,
 and the third node won an epoch on it, by its own seal. All halted and saved their logs. The rebuild kept the winner's, and named the others as a branch that holds no confirmed write.
 

@@ -1,5 +1,7 @@
 # Q1: A halted node saved a snapshot for a caller who had lost the right to one
 
+**Found by** a review of the changes to the API and the proxy.
+
 **How it showed.** By reading the fix of [O6](bug-O6-the-last-copy.md), and then in a test. If the change that turned authentication on, changed root's password, or took the root role from a user was
 in the part of a halted node's log that it had not shown, a stranger, the old password or the former root got the whole store. Root's new password was refused.
 

@@ -1,5 +1,7 @@
 # Q2: A quiet observer that had moved kept a proxy's memory
 
+**Found by** a review of the changes to the API and the proxy.
+
 **How it showed.** By reading the fix of [X5](bug-X5-what-a-proxy-keeps-for-streams.md), and then in a test. An election's winner had a value of 400 KiB, and the proxy 1 MiB for streams. After one failover,
 a watcher at the observer's address got no large event, and no error, for as long as the election was quiet. At the default limit that takes about 500 observers of a value of 1 MiB, or fewer and several failovers.
 

@@ -1,5 +1,7 @@
 # X9: a read-only node was asked for the present, and answered with the past
 
+**Found by** the outside checks of de2a8f9.
+
 **How it showed.** A plain etcd client of a `--read-only` node got stale answers to linearizable reads. By the same cause a confirmed revision was called future, a watch from
 the present began too early, and a key lease that had been granted was said to have expired.
 
