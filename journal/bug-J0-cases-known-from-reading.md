@@ -23,7 +23,7 @@ The journal and the reviews named these, and nobody had run them. "Not reproduce
 | J17 | A node of 256 MiB does not fit under load, nor a large one that refills during a replay. Stalled watchers keep a copy of each huge deletion | Not reproduced: no time. |
 | J18 | A new leader, or a node that has restored, applies large entries inside a step | Not reproduced: no time. |
 | J19 | A node is not left if only its watchers lag, or if its path loses only large packets | Not reproduced: no time. |
-| J20 | Write p99 went from 4.5 to 158 ms in the hour's storm | Not reproduced: no time. It takes an hour and a quiet machine. |
+| J20 | Write p99 went from 4.5 to 158 ms in the hour's storm | Not reproduced in [three such storms](../docs/results/2027-01-06-what-the-fixes-cost.md#the-storm), each with a failover. The p99 was under 9 ms. |
 | J21 | No paged list of 40 GB finished under writes | Not reproduced: no disk of that size. |
 | J22 | A slow reader keeps others' large events waiting. A guesser holds up sign-ins through a proxy. Whole TLS greetings delay a peer | Not reproduced: no time. [S7](bug-S7-guesses-outlive-their-caller.md) mends a part of the second. |
 | J23 | None of `test/abuse` runs in CI, and three of its cases failed on a busy machine | A short form now runs in CI. |
