@@ -552,10 +552,24 @@ func FuzzPart(f *testing.F) {
 func FuzzTables(f *testing.F) {
 	l := busy(f)
 	t := must(l.archive.table(l.ctx, source{index: l.head.Index}))
-	f.Add(appendIndexTable(nil, t))
-	f.Add(t.chunks[0].append(entry.AppendPosition(nil, t.chunks[0].After)))
-	f.Fuzz(func(t *testing.T, raw []byte) {
-		_, _ = decodeFooter(must(splitSections("", 0, appendSection(appendSection(nil, "", raw), "", nil))), 0)
+	keys := []byte(keysOf(l.records[:20]))
+	f.Add(appendIndexTable(nil, t), keys)
+	footer := t.chunks[0].append(entry.AppendPosition(nil, t.chunks[0].After))
+	f.Add(footer, keys)
+	f.Add(footer, []byte(must(splitSections("", 0, appendSection(nil, "", keys)))[0]))
+	f.Fuzz(func(t *testing.T, raw, keys []byte) {
+		sections := must(splitSections("", 0, appendSection(appendSection(nil, "", raw), "", keys)))
+		if footer, err := decodeFooter(sections, 0); err == nil {
+			list := keyList(must(footer.keys.unpack(nil)))
+			if !bytes.Equal(list, keys) {
+				t.Fatal("a footer's keys changed in a round trip")
+			}
+			_, _ = mergeKeys([]keyList{list, list.after(footer.chunks[0].After.Revision)})
+		}
+		// A footer keeps its keys packed, so it is their reader that meets bytes which do not unpack.
+		if footer, err := decodeFooter([]section{sections[0], keys}, 0); err == nil && footer.keys.rawBytes() <= wholeBytesMax {
+			_, _ = footer.keys.unpack(nil)
+		}
 		if table, err := decodeIndexTable(raw); err == nil {
 			again := must(decodeIndexTable(appendIndexTable(nil, table)))
 			if !slices.Equal(again.chunkList(), table.chunkList()) || !slices.Equal(again.earlier, table.earlier) {
