@@ -30,9 +30,18 @@ These failed before: `TestANodeWithAFullCacheLacksALaterValueThatItNeitherKeptNo
 
 Only a node with a full cache pays. It downloads what it drops, and all that it lacks once an hour, and keeps a map entry for each such value. If it is written to or has reads to repeat, it is not ready while the bucket fails those reads.
 
-**Still open.** A read shows that the value was sound then. A loss just after it is not known until the next, which `TestANodeWithAFullCacheLacksAValueSoonAfterTheBucketHasLostIt` shows.
-No interval closes that, and a shorter one costs more: at 40 GB an hour is already 11 MB/s. The one design without it is that a node which does not hold every value is never ready.
-That was turned down. Disks that are too small would then stop every rolling upgrade, and take every node out of a Kubernetes service, with nothing lost at all.
+**A loss just after a read** was not known until the next, an hour later. Reading more often costs too much: at 40 GB an hour is already 11 MB/s. But objects are immutable, so a listing shows most damage.
+A node that relies on the bucket for any value now lists it every 10 s, or after four times as long as the last listing took. If a live chunk or an object of a snapshot has gone, or has another size or time than
+at the last listing, the node reads again the values that it may have held: by revision for a chunk, and by key for a part. The listing decides nothing by itself, so a false alarm costs only reads.
+
+`TestANodeWithAFullCacheLacksAValueSoonAfterTheBucketHasLostIt` failed before. `TestAListingCastsDoubtOnceOnTheValuesOfAnObjectThatHasGoneOrChanged` in `internal/archive` covers each kind of object and damage.
+The cost, to a node with a full cache alone, is a request for each thousand objects: with two hours of history about one a second.
+
+**Still open.** Damage that no listing shows is found only by the hourly read, which `TestANodeWithAFullCacheLacksAValueSoonAfterItHasRottedInTheBucket` shows. That is bytes which change inside the store, or an object
+that is overwritten before the node has first listed it, and has the right size or is a snapshot's. Nor is any loss known in the seconds before the next listing, or while listings fail.
+
+No fix can close that. A node learns of the bucket only by asking it, and the damage may come just after the answer, or after `/readyz` has answered. Only a node that does not rely on the bucket is safe from it, so
+one that does not hold every value would have to be never ready. That was turned down. Disks that are too small would then stop every rolling upgrade, and take every node out of a Kubernetes service, with nothing lost at all.
 
 **Attacked with real processes.** Nothing broke. Full nodes were unready within seconds of dropping a value that the bucket had lost, and replacing each in turn, once all were ready, lost nothing. They stayed ready under overwrites, a rising floor and 5% errors.
 No test in `internal/history` failed if a refusal was not noted in `audit.refused`. The code was right, and `TestANodeReadsTheOneValueThatItsCacheRefusedOnceThatHasLeftItsMemory` now does.

@@ -51,6 +51,14 @@ func (c *lru[K, V]) add(key K, value V, bytes int64) (dropped []V) {
 	return dropped
 }
 
+func (c *lru[K, V]) remove(key K) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e, ok := c.items[key]; ok {
+		c.drop(e)
+	}
+}
+
 // dropOldest removes and returns the value that was used longest ago, if there is any.
 func (c *lru[K, V]) dropOldest() (value V, bytes int64, ok bool) {
 	c.mu.Lock()

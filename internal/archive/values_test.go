@@ -383,3 +383,46 @@ func TestSnapshotsResumeOnceTheKeyOfALostValueIsDeleted(t *testing.T) {
 		t.Errorf("the snapshots are %v", l.head.Snapshots)
 	}
 }
+
+func TestAListingCastsDoubtOnceOnTheValuesOfAnObjectThatHasGoneOrChanged(t *testing.T) {
+	for what, name := range map[string]func(head.Manifest) string{
+		"chunk": func(m head.Manifest) string { return ChunkName(m.Chunks[2]) },
+		"part":  func(m head.Manifest) string { return partName(m.Snapshots[0], 1) },
+		"meta":  func(m head.Manifest) string { return metaName(m.Snapshots[0]) },
+	} {
+		for how, harm := range map[string]func(*leader, string){
+			"deleted":     func(l *leader, name string) { l.replace(name, nil) },
+			"truncated":   func(l *leader, name string) { l.replace(name, l.contents(name)[:10]) },
+			"overwritten": func(l *leader, name string) { l.now = l.now.Add(time.Second); l.flipByte(name, 10) },
+		} {
+			t.Run(what+" "+how, func(t *testing.T) {
+				l := heavy(t)
+				_ = l.Amend(l.ctx, head.Amendment{Floor: l.head.Snapshots[0].At}) // so that each value has one copy
+				a, m, kvs := l.reader(), l.head.Manifest, allKeys(l.State())
+				var stock Stock
+				doubted := func() []*entry.KeyValue {
+					var doubts []Doubt
+					var err error
+					if stock, doubts, err = a.TakeStock(l.ctx, l.head.Cluster, m, stock); err != nil {
+						t.Fatal(err)
+					}
+					return slices.DeleteFunc(slices.Clone(kvs), func(kv *entry.KeyValue) bool {
+						return !slices.ContainsFunc(doubts, func(d Doubt) bool { return d.Covers(kv) })
+					})
+				}
+				if must(l.readValues(a, m, kvs)); len(doubted()) > 0 {
+					t.Fatal("a sound bucket is in doubt")
+				}
+				harm(l, name(m))
+				lost, _ := l.readValues(l.reader(), m, kvs)
+				suspects := doubted()
+				if found, _ := l.readValues(a, m, suspects); lost == 0 || found != lost || what != "meta" && len(suspects) > heavyKeys/4 {
+					t.Errorf("%d values are lost, and reading the %d in doubt finds %d of those", lost, len(suspects), found)
+				}
+				if again := doubted(); len(again) > 0 {
+					t.Errorf("%d are in doubt again", len(again))
+				}
+			})
+		}
+	}
+}

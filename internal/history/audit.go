@@ -29,6 +29,9 @@ const (
 	// rereadBytesMax of values at each marking.
 	rereadAge      = time.Hour
 	rereadBytesMax = 256 << 20
+	// A listing shows far sooner that an object has gone or changed. The next follows after
+	// auditInterval, or after listingRest times as long as the last one took.
+	listingRest = 4
 )
 
 // An audit keeps track of that. Only tendValues changes it, but for refused and read.
@@ -47,6 +50,9 @@ type audit struct {
 	began     time.Time   // of the History
 	settledAt time.Time
 	rereadAt  time.Time // when the oldest read is to be repeated, or zero
+
+	stock  archive.Stock // of the last listing
+	listAt time.Time     // not before
 
 	mu sync.Mutex // guards read
 	// read has the live values that the cache lacks and that were sound in the bucket, and how long after began.
@@ -70,7 +76,7 @@ func (h *History) cacheRecent(id entry.ValueID, value []byte) {
 	}
 }
 
-// noteLoss takes back an earlier read of a live value that the bucket has now failed to give.
+// noteLoss takes back an earlier read of a live value that the bucket has now failed to give, or may have lost.
 func (h *History) noteLoss(kv *entry.KeyValue) {
 	a := &h.audit
 	a.mu.Lock()
@@ -78,6 +84,42 @@ func (h *History) noteLoss(kv *entry.KeyValue) {
 	if _, wasRead := a.read[kv]; wasRead {
 		delete(a.read, kv)
 		h.refillDue.Store(true)
+	}
+}
+
+// takeStock takes back the reads of values whose objects have gone or changed, if a listing is due.
+func (h *History) takeStock(ctx context.Context) {
+	a, began := &h.audit, time.Now()
+	a.mu.Lock()
+	relies := len(a.read) > 0
+	a.mu.Unlock()
+	if !relies || began.Before(a.listAt) {
+		return
+	}
+	h.mu.Lock()
+	known := h.head
+	h.mu.Unlock()
+	stock, doubts, err := h.archive.TakeStock(ctx, known.Cluster, known.Manifest, a.stock)
+	if err != nil {
+		if errors.Is(err, archive.ErrGone) {
+			_ = h.readHead(ctx) // for the next attempt
+		} else if ctx.Err() == nil {
+			h.options.Logger.Warn("cannot check that the bucket still has the values which this node has no room for", "error", err)
+		}
+		a.listAt = time.Now().Add(auditInterval)
+		return
+	}
+	a.stock, a.listAt = stock, time.Now().Add(max(auditInterval, listingRest*time.Since(began)))
+	if len(doubts) == 0 {
+		return
+	}
+	a.mu.Lock()
+	read := slices.Collect(maps.Keys(a.read))
+	a.mu.Unlock()
+	for _, kv := range read {
+		if slices.ContainsFunc(doubts, func(d archive.Doubt) bool { return d.Covers(kv) }) {
+			h.noteLoss(kv)
+		}
 	}
 }
 

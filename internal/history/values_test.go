@@ -389,8 +389,34 @@ func TestANodeWithAFullCacheLacksAValueThatWasLostAfterItReadIt(t *testing.T) {
 }
 
 func TestANodeWithAFullCacheLacksAValueSoonAfterTheBucketHasLostIt(t *testing.T) {
-	known.Bug(t, "V2", "a minute after the loss")
 	synctest.Test(t, func(t *testing.T) { wantLacking(t, readAndLost(t), "a minute after the loss", true) })
+}
+
+// readAndRotten is readAndLost for damage that no listing shows.
+func readAndRotten(t *testing.T) *historytest.Node {
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1, Audit: true})
+	n.Away(func() { fillLarge(n, 5, 1000) })
+	wantLacking(t, n, "once it has read them", false)
+	n.Rot(n.Chunks()[0])
+	return n
+}
+
+func TestANodeWithAFullCacheLacksAValueThatRottedAfterItReadIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := readAndRotten(t)
+		time.Sleep(time.Hour)
+		wantLacking(t, n, "after an hour", true)
+	})
+	synctest.Test(t, func(t *testing.T) {
+		n := readAndRotten(t)
+		_ = n.History.Load(t.Context(), []*entry.KeyValue{n.History.Current().Get([]byte("key/0000")).Clone()})
+		wantLacking(t, n, "once a client has asked for it", true)
+	})
+}
+
+func TestANodeWithAFullCacheLacksAValueSoonAfterItHasRottedInTheBucket(t *testing.T) {
+	known.Bug(t, "V2", "a minute after the damage")
+	synctest.Test(t, func(t *testing.T) { wantLacking(t, readAndRotten(t), "a minute after the damage", true) })
 }
 
 func TestANodeReadsTheValuesThatItHasNoRoomForOnlyOnce(t *testing.T) {

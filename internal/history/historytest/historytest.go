@@ -306,12 +306,16 @@ func (n *Node) Lose(c head.Chunk) {
 	}
 }
 
+// Rot has every read of a chunk return wrong bytes, though a listing shows it as it was.
+func (n *Node) Rot(c head.Chunk) { n.Bucket.rotten.Store(archive.ChunkName(c), nil) }
+
 // A Bucket counts the ranged reads of the one that it wraps, and can disturb them.
 type Bucket struct {
 	bucket.Bucket
 	Reads, BytesRead atomic.Int64
 	before           atomic.Pointer[func() error]
 	duration         atomic.Pointer[func(bytes int64) time.Duration]
+	rotten           sync.Map // its keys are names
 }
 
 // Disturb has each ranged read call before first, and fail if that does.
@@ -334,5 +338,8 @@ func (b *Bucket) GetRange(ctx context.Context, name string, offset, length int64
 	}
 	b.Reads.Add(1)
 	b.BytesRead.Add(length)
+	if _, rotten := b.rotten.Load(name); rotten {
+		return make([]byte, length), nil
+	}
 	return b.Bucket.GetRange(ctx, name, offset, length)
 }
