@@ -329,6 +329,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F43](bug-F43-one-unreadable-leftover.md) One leftover chunk that could not be read stopped all deleting
 - [F50](bug-F50-a-sync-at-a-learner.md) Package `client` was stranded by a sync that a learner answered
 - [F51](bug-F51-a-stranger-stops-a-stored-id.md) A stranger can stop the first write under a stored id that names nobody (open)
-- [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead (narrowed, and open)
+- [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead
 - [F56](bug-F56-voters-with-full-disks.md) A new cluster makes voters of nodes whose disks are full (open)
-- [F60](bug-F60-an-undone-recovery-of-voters.md) The head of an undone recovery of voters passes if the leader slept through it (open)
+- [F60](bug-F60-an-undone-recovery-of-voters.md) The head of an undone recovery of voters passes if the leader slept through it

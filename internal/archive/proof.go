@@ -89,9 +89,13 @@ func (b *rebuilder) prove(ctx context.Context, e evidence, objects []dataObject)
 	traces, won := b.traces(e, objects)
 	// A takeover from a head that was put back need not have kept what the lost head's voters confirmed.
 	marks := append(e.marks(), storedMark{b.over.Mark(), headName})
+	// An earlier epoch may have more lapses, if a recovery gave it up unseen.
+	b.lapses = slices.MaxFunc(marks, func(x, y storedMark) int {
+		return cmp.Or(cmp.Compare(x.Epoch, y.Epoch), cmp.Compare(x.Lapses, y.Lapses))
+	}).Lapses
 	for _, later := range marks {
 		b.written = max(b.written, later.Written)
-		h := head.Head{Cluster: later.Cluster, Counter: later.Counter, Epoch: later.Epoch, Holder: later.Holder, Recovered: recovered, Manifest: head.Manifest{Tip: later.Tip}}
+		h := head.Head{Cluster: later.Cluster, Counter: later.Counter, Epoch: later.Epoch, Holder: later.Holder, Recovered: recovered, Lapses: later.Lapses, Manifest: head.Manifest{Tip: later.Tip}}
 		for _, k := range marks {
 			if h.Counter != 0 && k.Forked(&h) && k.Check(&h) != nil {
 				won = min(won, k.Epoch)

@@ -35,6 +35,14 @@ func (l *leader) jumpTarget() int64 {
 	return to
 }
 
+// wantJumpFrom checks that a recovery kept all through last, which the jump's revision does not show.
+func (l *leader) wantJumpFrom(h head.Head, last entry.Position) {
+	l.t.Helper()
+	if jump := h.Chunks[len(h.Chunks)-1]; jump.After != last || jump.Last != h.Tip || h.Tip.Index != last.Index+1 {
+		l.t.Errorf("the recovery jumps from %v to %v, and the tail ends at %v", jump.After, h.Tip, last)
+	}
+}
+
 // mute is a bucket that loses the reply to each put that replaces an object.
 type mute struct{ bucket.Bucket }
 
@@ -58,6 +66,7 @@ func TestRecoveryKeepsTheTailEvenIfItsReplyIsLost(t *testing.T) {
 	if want := l.jumpTarget(); state.Revision() != want || state.Compacted() != want || state.Bytes() != old.Bytes() {
 		t.Errorf("recovered to revision %d, compacted at %d", state.Revision(), state.Compacted())
 	}
+	l.wantJumpFrom(v.Head, tail[len(tail)-1].Position)
 	l.wantSound()
 }
 
@@ -117,10 +126,11 @@ func TestARecoveryOfATailCanBeInterruptedAtEachRequest(t *testing.T) {
 			}
 			must(a.Recover(l.ctx, v, tail))
 		}
-		state, _, err := a.Restore(l.ctx, nil)
+		state, recovered, err := a.Restore(l.ctx, nil)
 		if want := l.State(); err != nil || state.Revision() != l.jumpTarget() || state.Bytes() != want.Bytes() {
 			t.Fatalf("after %d requests, not all was kept: %v", allowed, err)
 		}
+		l.wantJumpFrom(recovered.Head, tail[len(tail)-1].Position)
 		if l.wantSound(); !interrupted {
 			return
 		}
@@ -226,11 +236,78 @@ func TestTheHeadOfARebuildThatWasUndoneIsAnOlderOne(t *testing.T) {
 }
 
 func TestTheHeadOfARecoveryOfVotersThatWasUndoneIsAnOlderOneThoughTheLeaderSlept(t *testing.T) {
-	known.Bug(t, "F60", "got <nil>, want the bucket.s head has been rolled back")
 	l := newLeader(t, small, Policy{})
 	l.head.Holder = head.Member{Name: "a"}
 	l.run(3, 3)
-	undone := l.undo(func() {}, func() { must(l.reader().Recover(l.ctx, l.head, nil)) })
+	undone := l.undo(l.wake, func() { must(l.reader().Recover(l.ctx, l.head, nil)) })
+	l.replace(headName, undone)
+	l.wantRebuilt(head.RolledBack, l.head.Tip.Index)
+}
+
+// wake goes on in the same epoch after the lease has lapsed, as every recovery waits for it to.
+func (l *leader) wake() { l.head.Lapses++ }
+
+func TestARecoveryGivesUpTheLapsesBeforeIt(t *testing.T) {
+	for name, recover := range map[string]func(*leader) head.Head{
+		"rebuild": (*leader).rebuild,
+		"voters":  func(l *leader) head.Head { return must(l.reader().Recover(l.ctx, l.head, nil)) },
+	} {
+		l := newLeader(t, small, Policy{})
+		l.head.Holder = head.Member{Name: "a"}
+		l.run(3, 3)
+		givenUp := l.head.Mark() // unseen, by an earlier recovery
+		givenUp.Lapses = 9
+		if err := l.reader().PutNode(l.ctx, head.Node{Member: head.Member{Name: "late"}, Seen: givenUp}); err != nil {
+			t.Fatal(err)
+		}
+		l.takeOver()
+		l.wake()
+		l.run(3, 3)
+		l.putRecord()
+		h, before := recover(l), l.head.Mark()
+		if err := errors.Join(before.Check(&h), givenUp.Check(&h)); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		if before.Lapses++; !errors.Is(before.Check(&h), head.RolledBack) {
+			t.Errorf("%s: a later lapse passes", name)
+		}
+	}
+}
+
+// Only an epoch in which a leader has flushed can have come after the recovery, and only a head with a holder tells of one.
+func TestARebuildGivesUpTheBidsAndRecoveriesOfWhichItFoundNoTrace(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.head.Holder = head.Member{Name: "a"}
+	l.run(3, 3)
+	l.putRecord()
+	h := l.rebuild()
+	bid := l.head.Mark()
+	bid.Counter, bid.Epoch = bid.Counter+1, bid.Epoch+1
+	recovery := bid
+	recovery.Holder, recovery.Tip.Epoch = head.Member{}, bid.Epoch
+	if err := errors.Join(bid.Check(&h), recovery.Check(&h)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheHeadOfASecondRebuildThatWasUndoneIsAnOlderOneThoughItsClockWasAhead(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.head.Holder = head.Member{Name: "a"}
+	l.run(3, 3)
+	l.undo(func() {}, func() { l.rebuild() }) // which leaves a jump in a far later epoch
+	l.undoARebuildByAClockThatIsAhead(l.takeOver)
+}
+
+// Its own epoch is above that of a log which it passed over, and so above the next leader's.
+func TestTheHeadOfARecoveryOfVotersThatWasUndoneIsAnOlderOneThoughItSkippedAnEpoch(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.head.Holder = head.Member{Name: "a"}
+	l.run(3, 3)
+	undone := l.undo(l.takeOver, func() {
+		over := l.head
+		over.Epoch++
+		must(l.reader().Recover(l.ctx, over, nil))
+	})
 	l.replace(headName, undone)
 	l.wantRebuilt(head.RolledBack, l.head.Tip.Index)
 }
@@ -269,8 +346,8 @@ func TestTheHeadOfARebuildThatWasUndoneIsAnOlderOneThoughTheCommandsClockWasAhea
 }
 
 func TestTheHeadOfARebuildThatWasUndoneIsAnOlderOneThoughItsClockWasAheadAndTheLeaderSlept(t *testing.T) {
-	known.Bug(t, "F55", "got <nil>, want the bucket.s head has been rolled back")
-	newLeader(t, small, Policy{}).undoARebuildByAClockThatIsAhead(func() {})
+	l := newLeader(t, small, Policy{})
+	l.undoARebuildByAClockThatIsAhead(l.wake)
 }
 
 func (l *leader) undoARebuildByAClockThatIsAhead(goOn func()) {

@@ -38,11 +38,12 @@ type Mark struct {
 	Lease   time.Duration  `json:"lease_ns"`
 	Tip     entry.Position `json:"tip"`
 	Written int64          `json:"written,omitempty"`
+	Lapses  uint64         `json:"lapses,omitempty"`
 }
 
 // Mark returns h's mark.
 func (h *Head) Mark() Mark {
-	return Mark{Cluster: h.Cluster, Counter: h.Counter, Epoch: h.Epoch, Holder: h.Holder, Lease: h.Lease, Tip: h.Tip, Written: h.Written}
+	return Mark{Cluster: h.Cluster, Counter: h.Counter, Epoch: h.Epoch, Holder: h.Holder, Lease: h.Lease, Tip: h.Tip, Written: h.Written, Lapses: h.Lapses}
 }
 
 // Check returns a Loss unless h can be the marked head or a later one. The read
@@ -56,14 +57,12 @@ func (k Mark) Check(h *Head) error {
 		return Missing
 	case h.Cluster != k.Cluster:
 		return fmt.Errorf("%w: it is of cluster %x, not %x", Replaced, h.Cluster, k.Cluster)
-	case h.Recovered > k.Epoch && h.Epoch == h.Recovered && h.Surveyed != 0 && (k.Written > h.Surveyed || k.Tip.Epoch > h.SurveyedEpoch && k.Holder != Member{}):
-		// The rebuild was undone, and the cluster went on from the head before it. The time does not show that
-		// if the clocks disagree, nor the epoch if a leader slept through it all.
+	case h.Recovered > k.Epoch && h.Epoch == h.Recovered && k.outlived(h):
 		return fmt.Errorf("%w: it is from a recovery, but a later head had epoch %d and reached revision %d", RolledBack, k.Epoch, k.Tip.Revision)
 	case h.Recovered > k.Epoch:
 		return nil // a recovery may give up anything that came before it
 	}
-	k.Written = h.Written // which tells no two other heads apart
+	k.Written, k.Lapses = h.Written, h.Lapses // which tell no two other heads apart
 	older := h.Counter < k.Counter || h.Epoch < k.Epoch || h.Tip.Index < k.Tip.Index
 	// A bid raises both the counter and the epoch. So no number of bids makes up for a leader's put that was lost.
 	older = older || k.Counter != 0 && h.Counter+uint64(k.Epoch) < k.Counter+uint64(h.Epoch)
@@ -73,6 +72,14 @@ func (k Mark) Check(h *Head) error {
 			RolledBack, h.Epoch, h.Tip.Revision, k.Epoch, k.Tip.Revision)
 	}
 	return nil
+}
+
+// outlived reports whether the recovery that made h was undone, and the cluster went on from the head before it.
+// The lapses show that of a leader that slept through it all, and the tip of a new leader, once it has flushed.
+func (k Mark) outlived(h *Head) bool {
+	return k.Epoch >= h.SurveyedEpoch && k.Lapses > h.Lapses ||
+		h.SurveyedEpoch != 0 && k.Tip.Epoch > h.SurveyedEpoch && k.Holder != Member{} ||
+		h.Surveyed != 0 && k.Written > h.Surveyed
 }
 
 // Forked reports, of a head that was rolled back, whether some node has already

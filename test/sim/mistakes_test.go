@@ -87,6 +87,12 @@ var mistakes = []mistake{
 		{"protocol/takeover.go", "h.Lease+h.Lease/10", "h.Lease"}}},
 	{name: "committing on a lapsed lease", story: "TestAnAcknowledgementAfterTheLeaseCommitsNothing", edits: []edit{
 		{"protocol/lead.go", "if l.stopped || !l.leased() ||", "if l.stopped ||"}}},
+	{name: "a lapse is not counted", story: "TestALeaderTellsOfEachLapse", edits: []edit{
+		{"protocol/flush.go", "l.lapsed || !l.leased()", "l.lapsed"}}},
+	{name: "a lapse that an earlier put ends is not counted", story: "TestALeaderTellsOfEachLapse", edits: []edit{
+		{"protocol/flush.go", "l.lapsed || !l.leased()", "!l.leased()"}}},
+	{name: "a lapse is not recorded", story: "TestALeaderTellsOfEachLapse", edits: []edit{
+		{"protocol/lease.go", "landed && v.Lapses != m.head.Lapses", "false"}}},
 	{name: "an expiry leaves its keys", seed: 15, edits: []edit{
 		{"store/decide.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
 	{name: "a key stays attached to a lease that it has left", seed: 7, edits: []edit{
