@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"strings"
 	"sync"
 )
 
@@ -38,9 +37,12 @@ func ServerConfig(o Options, logger *slog.Logger) (*tls.Config, error) {
 	case o.ClientCRLFile != "" && o.TrustedCAFile == "":
 		return nil, errors.New("--client-crl-file needs --trusted-ca-file")
 	}
-	f := &follower{Options: o, logger: logger, seen: o.stamp()}
+	f := &follower{Options: o, logger: logger}
 	var err error
-	if f.config, err = o.load(); err != nil {
+	if f.seen, err = o.read(); err != nil {
+		return nil, err
+	}
+	if f.config, err = o.parse(f.seen); err != nil {
 		return nil, err
 	}
 	return &tls.Config{GetConfigForClient: f.current}, nil
@@ -51,39 +53,51 @@ type follower struct {
 	logger *slog.Logger
 
 	mu     sync.Mutex // guards seen and config
-	seen   string     // the stamp of the last attempt to load
+	seen   contents   // at the last attempt to load
 	config *tls.Config
 }
 
 func (f *follower) current(*tls.ClientHelloInfo) (*tls.Config, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if stamp := f.stamp(); stamp != f.seen {
-		f.seen = stamp
-		// A certificate and its key are not replaced at one instant.
-		if config, err := f.load(); err != nil {
-			f.logger.Warn("keeping the client port's last certificates", "error", err)
-		} else {
-			f.config = config
-			f.logger.Info("reloaded the client port's certificates", "expires", config.Certificates[0].Leaf.NotAfter)
-		}
+	now, err := f.read()
+	if now == f.seen {
+		return f.config, nil
+	}
+	f.seen = now
+	var config *tls.Config
+	if err == nil {
+		config, err = f.parse(now)
+	}
+	if err != nil { // a certificate and its key are not replaced at one instant
+		f.logger.Warn("keeping the client port's last certificates", "error", err)
+	} else {
+		f.config = config
+		f.logger.Info("reloaded the client port's certificates", "expires", config.Certificates[0].Leaf.NotAfter)
 	}
 	return f.config, nil
 }
 
-// stamp returns a text that changes when any of the files does.
-func (o Options) stamp() string {
-	var stamp strings.Builder
-	for _, path := range []string{o.CertFile, o.KeyFile, o.TrustedCAFile, o.ClientCRLFile} {
-		if info, err := os.Stat(path); err == nil {
-			fmt.Fprintln(&stamp, info.ModTime().UnixNano(), info.Size(), info.Mode())
+// contents are what the files held. A file's time and size need not change with that.
+type contents struct{ cert, key, ca, crl string }
+
+func (o Options) read() (c contents, err error) {
+	read := func(flag, path string) string {
+		if path == "" || err != nil {
+			return ""
 		}
+		text, failed := os.ReadFile(path)
+		if failed != nil {
+			err = fmt.Errorf("%s: %w", flag, failed)
+		}
+		return string(text)
 	}
-	return stamp.String()
+	c = contents{read("--cert-file", o.CertFile), read("--key-file", o.KeyFile), read("--trusted-ca-file", o.TrustedCAFile), read("--client-crl-file", o.ClientCRLFile)}
+	return c, err
 }
 
-func (o Options) load() (*tls.Config, error) {
-	cert, err := tls.LoadX509KeyPair(o.CertFile, o.KeyFile)
+func (o Options) parse(c contents) (*tls.Config, error) {
+	cert, err := tls.X509KeyPair([]byte(c.cert), []byte(c.key))
 	if err != nil {
 		return nil, fmt.Errorf("--cert-file and --key-file: %w", err)
 	}
@@ -97,12 +111,12 @@ func (o Options) load() (*tls.Config, error) {
 	}
 	if o.TrustedCAFile != "" {
 		config.ClientAuth = tls.RequireAndVerifyClientCert
-		if config.ClientCAs, err = ReadPool(o.TrustedCAFile); err != nil {
+		if config.ClientCAs, err = parsePool([]byte(c.ca), o.TrustedCAFile); err != nil {
 			return nil, fmt.Errorf("--trusted-ca-file: %w", err)
 		}
 	}
 	if o.ClientCRLFile != "" {
-		revoked, err := readRevoked(o.ClientCRLFile)
+		revoked, err := parseRevoked([]byte(c.crl))
 		if err != nil {
 			return nil, fmt.Errorf("--client-crl-file: %w", err)
 		}
@@ -117,6 +131,10 @@ func ReadPool(path string) (*x509.CertPool, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parsePool(text, path)
+}
+
+func parsePool(text []byte, path string) (*x509.CertPool, error) {
 	pool := x509.NewCertPool()
 	if !pool.AppendCertsFromPEM(text) {
 		return nil, fmt.Errorf("no certificate in %s", path)
@@ -127,11 +145,7 @@ func ReadPool(path string) (*x509.CertPool, error) {
 // serials is a set of certificates' serial numbers.
 type serials map[string]bool
 
-func readRevoked(path string) (serials, error) {
-	der, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
+func parseRevoked(der []byte) (serials, error) {
 	var lists [][]byte
 	for block, rest := pem.Decode(der); block != nil; block, rest = pem.Decode(rest) {
 		lists = append(lists, block.Bytes)

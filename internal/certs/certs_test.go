@@ -1,12 +1,14 @@
 package certs_test
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -68,6 +70,42 @@ func TestFilesAreFollowedAndAHalfMadeChangeIsNot(t *testing.T) {
 	replace(t, o.TrustedCAFile, other.CertFile)
 	expect("from the new CA", "second", stranger)
 	expect("from the old CA", "refused", bob)
+}
+
+func TestAFileIsFollowedThoughItKeepsItsTimeAndSize(t *testing.T) {
+	ca := certstest.NewCA(t)
+	first, second := ca.Issue("first"), ca.Issue("second")
+	fill := func(path, from string) {
+		text, err := os.ReadFile(from)
+		text = append(text, bytes.Repeat([]byte("\n"), 4096-len(text))...)
+		if err := errors.Join(err, os.WriteFile(path, text, 0o600), os.Chtimes(path, time.Time{}, time.Unix(1, 0))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	o := certs.Options{CertFile: filepath.Join(t.TempDir(), "cert"), KeyFile: filepath.Join(t.TempDir(), "key")}
+	fill(o.CertFile, first.CertFile)
+	fill(o.KeyFile, first.KeyFile)
+	server, err := certs.ServerConfig(o, quiet)
+	if err != nil {
+		t.Fatal(err)
+	}
+	fill(o.CertFile, second.CertFile)
+	if err := os.Remove(o.KeyFile); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := handshake(server, ca.Client()); got != "first" {
+		t.Errorf("while the key cannot be read: got %q, %v", got, err)
+	}
+	fill(o.CertFile, first.CertFile)
+	fill(o.KeyFile, first.KeyFile)
+	if got, err := handshake(server, ca.Client()); got != "first" {
+		t.Errorf("once both are put back: got %q, %v", got, err)
+	}
+	fill(o.CertFile, second.CertFile)
+	fill(o.KeyFile, second.KeyFile)
+	if got, err := handshake(server, ca.Client()); got != "second" {
+		t.Errorf("once both are replaced: got %q, %v", got, err)
+	}
 }
 
 func TestOptionsThatProtectLessThanTheySeemToAreRefused(t *testing.T) {
