@@ -17,6 +17,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wal"
 )
 
 // A branch writes one history into a bucket. A copy of it goes on from the same point.
@@ -84,6 +85,22 @@ func TestAReadOnlyNodeDoesNotStartOnAHeadThatWasRolledBack(t *testing.T) {
 	old.flush()
 	if _, err := b.parts.mirror(t.Context()); !errors.Is(err, head.RolledBack) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAReadOnlyNodeRefusesTheDataDirectoryOfAnotherCluster(t *testing.T) {
+	b := newBranch(t)
+	b.parts.DataDir = t.TempDir()
+	log, _, err := wal.Open(wal.OS, b.parts.DataDir, wal.Options{Cluster: b.head.Cluster + 1, Node: "a", Incarnation: 1})
+	b.must(err)
+	b.must(log.Close())
+	before, err := wal.OS.List(b.parts.DataDir)
+	b.must(err)
+	if _, err := b.parts.mirror(t.Context()); !errors.Is(err, wal.ErrForeign) {
+		t.Errorf("got %v", err)
+	}
+	if after, err := wal.OS.List(b.parts.DataDir); !slices.Equal(before, after) {
+		t.Errorf("the directory had %v, and has %v: %v", before, after, err)
 	}
 }
 
