@@ -11,3 +11,5 @@
 **Test.** `TestAnAlteredHeadIsRefused` in internal/head now refuses format 5, and fails with the format at 5.
 
 **Cost.** None more: that data could not be read before either.
+
+**Attacked** at 785a99f, with real processes. Without its head, such a bucket still passed: [F70](bug-F70-another-format-without-its-head.md).

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -12,6 +13,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -54,6 +57,7 @@ func TestAnOldBucketOrDiskIsRefusedUnchangedAndASnapshotCarriesTheDataAcross(t *
 	serve := func(flags ...string) []string { return slices.Concat([]string{"serve"}, n.Flags, flags) }
 	withOldDisk := serve("--data-dir", oldNode.DataDir)
 	requireRefused(s, withOldDisk...)
+	requireRefused(s, append(withOldDisk, "--read-only")...)
 	for range 2 { // with its head, and without
 		for _, args := range [][]string{
 			withOldDisk, serve("--data-dir", t.TempDir()), serve("--data-dir", t.TempDir(), "--read-only"),
@@ -97,4 +101,47 @@ func (s *scene) readFiles(dir string) map[string][]byte {
 		return err
 	}))
 	return files
+}
+
+// A rebuild would pass over the saved logs, and put a head of its own format on objects that it may misread.
+func TestABucketOfAnotherFormatIsRefusedThoughItsHeadIsLost(t *testing.T) {
+	s := startQuick(t, 1)
+	n := s.Nodes()[0]
+	s.writeSome("early")
+	s.replaceHead(nil)
+	s.awaitSavedLogs()
+	n.Kill()
+	ours := s.download()
+	for _, sound := range []string{"", "logs/", "nodes/"} {
+		old, objects := newLossScene(t, cluster.Config{Replicas: 1, EmulatorFlags: quickBucket}), map[string][]byte{}
+		for name, data := range ours {
+			if rest, ok := bytes.CutPrefix(data, []byte(`{"format":`)); ok && (sound == "" || !strings.HasPrefix(name, sound)) {
+				data = slices.Concat([]byte(`{"format":9`), rest)
+			}
+			objects[name] = data
+		}
+		old.upload(objects)
+		if sound != "" { // then the rest is damage
+			if _, err := archive.New(old.objects, archive.Options{}).CheckedHead(old.ctx); !errors.Is(err, head.Missing) {
+				t.Errorf("with sound objects under %s: %v", sound, err)
+			}
+			continue
+		}
+		for _, damaged := range [][]byte{nil, []byte("damaged")} {
+			old.replaceHead(damaged)
+			before := old.download()
+			commands := [][]string{{"recover", "--yes", "--accept-loss"}, {"status"}, {"verify"}}
+			if damaged != nil { // which the others report as such
+				commands = commands[:1]
+			}
+			for _, args := range commands {
+				if said, err := old.cairn("", args...); err == nil || !strings.Contains(said, "only the build that wrote") {
+					t.Errorf("cairn %s ended with %v", args, err)
+				}
+			}
+			if !maps.EqualFunc(before, old.download(), slices.Equal) {
+				t.Error("the bucket has changed")
+			}
+		}
+	}
 }

@@ -1,0 +1,14 @@
+# F70: A bucket of another format was rebuilt if its head was lost
+
+**Found by** a tester of the operator's tools, who attacked [F9](bug-F9-a-format-that-was-not-refused.md)'s fix with real processes of two builds.
+
+**How it showed.** A cluster of 5f183ba lost its head, and its nodes saved their logs. A later build's `cairn recover` called their records damaged, passed over the logs in silence, and asked for `--accept-loss`.
+With that it dropped three confirmed writes, and left a bucket that the old build refused. If a user had ever signed in, it panicked. That breaks promises 43 and 48.
+
+**Cause.** Only the head's format was checked. In a record or a saved log, another format [counts as damage](bug-R2-records-that-cannot-be-read.md).
+
+**Fix.** Without a sound head, those stand in for it. If one has another format and none has this build's, the bucket is refused.
+
+**Test.** `TestABucketOfAnotherFormatIsRefusedThoughItsHeadIsLost` in test/recovery. It also shows that one sound record or log makes the rest mere damage again.
+
+**Cost.** Two more listings and a read when the head is lost. If a flipped bit has hit the format of the only record too, that must be moved away, and the error names it.
