@@ -60,6 +60,34 @@ func TestDamageIsNamedAndNeverGivesAWrongAnswer(t *testing.T) {
 	}
 }
 
+func TestVerifyNamesEachOfManyDamagedObjects(t *testing.T) {
+	l := busy(t)
+	m := l.head.Manifest
+	chunks, snapshot := must(l.archive.AllChunks(l.ctx, m)), snapshotObjects(m.Snapshots[len(m.Snapshots)-1])
+	want := func(what string, spoil func([]byte) []byte, unnamed int, names ...string) {
+		t.Helper()
+		for _, name := range names {
+			defer l.replace(name, l.contents(name))
+			l.replace(name, spoil(l.contents(name)))
+		}
+		report, err := l.reader().Verify(l.ctx)
+		for _, name := range names[unnamed:] {
+			if !slices.ContainsFunc(report.Damaged, func(d *DamageError) bool { return d.Object == name }) {
+				t.Errorf("%s: %s is not named", what, name)
+			}
+		}
+		if err != nil || len(report.Damaged) != len(names) {
+			t.Errorf("%s: verify found %v: %v", what, report.Damaged, err)
+		}
+	}
+	lost := func([]byte) []byte { return nil }
+	want("a whole snapshot", lost, 0, snapshot...)
+	want("its parts", func(b []byte) []byte { return b[:len(b)/2] }, 0, snapshot[1:]...)
+	want("longer objects", func(b []byte) []byte { return append(slices.Clip(b), 0) }, 0, ChunkName(chunks[1]), IndexName(m.Index), snapshot[1])
+	// Only its index knew the first one's name, so the gap that it leaves is named instead.
+	want("a chunk and its index", lost, 1, ChunkName(chunks[1]), IndexName(m.Index), ChunkName(chunks[len(chunks)-1]), snapshot[1])
+}
+
 func TestKeeperReplacesADamagedSnapshot(t *testing.T) {
 	l := newLeader(t, small, Policy{SnapshotChunks: 5})
 	l.run(5, 4)

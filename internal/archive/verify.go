@@ -33,7 +33,7 @@ func (a *Archive) Verify(ctx context.Context) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	v := verifier{Archive: a, report: Report{Head: h.Head}, snapshots: h.Snapshots}
+	v := verifier{Archive: a, report: Report{Head: h.Head}, snapshots: h.Snapshots, sizes: map[string]sized{}}
 	if err := h.Check(); err != nil {
 		return v.report, &DamageError{headName, err}
 	}
@@ -42,8 +42,16 @@ func (a *Archive) Verify(ctx context.Context) (Report, error) {
 		return v.report, err
 	}
 	chunks, err := a.chunksAfter(ctx, h.Manifest, h.Floor.Index)
+	if isDamage(err) { // a chunk is lost with its index, and the rest must be checked all the same
+		var bridged head.Manifest
+		bridged, err = a.withGaps(ctx, h.Head)
+		chunks = slices.DeleteFunc(bridged.Chunks, func(c head.Chunk) bool { return c.Last.Index <= h.Floor.Index })
+	}
 	if err == nil {
 		err = v.checkHistory(ctx, chunks)
+	}
+	if err == nil {
+		err = v.checkSizes(ctx)
 	}
 	return v.report, err
 }
@@ -55,6 +63,33 @@ type verifier struct {
 	// state is what the history so far comes to. After a bad chunk it is nil
 	// until the next snapshot.
 	state *store.State
+	sizes map[string]sized // of the objects that have passed, and are read only by ranges
+}
+
+// sized is the size that an object should have, and the count of sound ones that it is in, if any.
+type sized struct {
+	bytes int64
+	sound *int
+}
+
+// checkSizes finds bytes after an object's end, which no read reaches.
+func (v *verifier) checkSizes(ctx context.Context) error {
+	listed, err := v.listData(ctx, v.report.Head.Cluster)
+	for _, o := range listed {
+		if want, ok := v.sizes[o.Name]; ok && o.Bytes > want.bytes && v.blame(&DamageError{o.Name, errors.New("it has the wrong size")}) && want.sound != nil {
+			*want.sound--
+		}
+	}
+	return err
+}
+
+// blame reports whether the damage is news.
+func (v *verifier) blame(damage *DamageError) bool {
+	if slices.ContainsFunc(v.report.Damaged, func(d *DamageError) bool { return d.Object == damage.Object }) {
+		return false
+	}
+	v.report.Damaged = append(v.report.Damaged, damage)
+	return true
 }
 
 // note records the outcome of one check, and returns an error that is neither
@@ -65,9 +100,7 @@ func (v *verifier) note(err error, sound *int) error {
 	case err == nil:
 		*sound++
 	case isDamage:
-		if !slices.ContainsFunc(v.report.Damaged, func(d *DamageError) bool { return d.Object == damage.Object }) {
-			v.report.Damaged = append(v.report.Damaged, damage)
-		}
+		v.blame(damage)
 	case errors.Is(err, ErrGone):
 		v.report.Gone++
 	default:
@@ -87,7 +120,11 @@ func (v *verifier) checkIndexes(ctx context.Context, m head.Manifest) error {
 	}
 	progress := v.newProgress("verifying indexes", len(indexes))
 	for _, x := range indexes {
-		if err := v.note(v.checkIndex(ctx, x, m.Floor.Index), &v.report.Indexes); err != nil {
+		err := v.checkIndex(ctx, x, m.Floor.Index)
+		if err == nil {
+			v.sizes[IndexName(x)] = sized{x.Bytes, &v.report.Indexes}
+		}
+		if err := v.note(err, &v.report.Indexes); err != nil {
 			return err
 		}
 		progress.advance()
@@ -156,6 +193,9 @@ func (v *verifier) checkHistory(ctx context.Context, chunks []head.Chunk) error 
 			if !v.apply(r) {
 				o.err = disagrees(ChunkName(o.Chunk), fmt.Sprintf("the history before entry %v", r.Position))
 			}
+		}
+		if o.err == nil && o.Inline == "" {
+			v.sizes[ChunkName(o.Chunk)] = sized{o.Bytes, &v.report.Chunks}
 		}
 		progress.advance()
 		return v.note(o.err, &v.report.Chunks)
@@ -231,8 +271,28 @@ func (v *verifier) checkSnapshots(ctx context.Context, reached entry.Index) erro
 		if err := v.note(err, &v.report.Snapshots); err != nil {
 			return err
 		}
+		if isDamage(err) {
+			if err := v.checkParts(ctx, s); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+// checkParts reads each part of a damaged snapshot by itself, since the other checks end at the first.
+func (v *verifier) checkParts(ctx context.Context, s head.Snapshot) error {
+	sizes := map[string]int64{}
+	if t, err := v.contents(ctx, s); err == nil {
+		for _, p := range partsOf(s, t) {
+			sizes[p.name] = p.bytes
+		}
+	}
+	weigh := func(name string) int64 { return cmp.Or(sizes[name], int64(v.opts.PartBytes)) }
+	return pipeline(ctx, v.Archive, snapshotObjects(s), weigh, func(ctx context.Context, name string) (outcome error, _ error) {
+		_, _, outcome = v.download(ctx, snapshotObject(s, name), 0, sizes[name], nil)
+		return outcome, nil
+	}, func(outcome error) error { return v.note(outcome, new(int)) })
 }
 
 // compareSnapshot goes part by part, so that two states are never in memory.
@@ -262,6 +322,9 @@ func (v *verifier) checkValues(ctx context.Context, s head.Snapshot) error {
 	_, contents, err := v.readMeta(ctx, s)
 	if err != nil {
 		return err
+	}
+	for _, p := range partsOf(s, contents) {
+		v.sizes[p.name] = sized{bytes: p.bytes}
 	}
 	// The search would pass over the table of a part that has no large value.
 	if _, err := collect(ctx, v.Archive, partsOf(s, contents), func(ctx context.Context, p part) (int, error) {
