@@ -335,3 +335,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F70](bug-F70-another-format-without-its-head.md) A bucket of another format was rebuilt if its head was lost
 - [F71](bug-F71-a-certificate-that-was-never-loaded.md) A replaced certificate was never loaded
 - [F72](bug-F72-a-read-only-node-took-anothers-disk.md) A read-only node took another cluster's data directory
+- [F76](bug-F76-verify-stopped-early.md) `cairn verify` did not name every damaged object
+- [F77](bug-F77-a-hand-over-in-an-outage.md) `etcdctl move-leader` during an outage of the bucket stopped all reads

@@ -245,3 +245,21 @@ func TestALeaderSaysWithinSecondsThatItsPutsFail(t *testing.T) {
 		})
 	}
 }
+
+func TestReadsGoOnThoughTheLeaderIsAskedToHandOverInAnOutage(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		heal := bucketOutage(w, nil)
+		for range 2 { // before the leader has noticed it, and after its lease has lapsed
+			handOver(w, w.follower())
+			w.runFor(5 * second)
+			w.requireReads()
+			w.runFor(w.config.Lease)
+		}
+		heal()
+		w.awaitHealth()
+		successor := w.follower()
+		handOver(w, successor)
+		w.runFor(2 * second)
+		w.expect(w.holder() == successor, "it hands over once the bucket is back")
+	})
+}
