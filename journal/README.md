@@ -317,7 +317,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [M9](bug-M9-timers-that-were-due-at-once.md) A test of key leases crashed the race detector now and then
 - [M10](bug-M10-a-full-disk-and-an-emptied-one.md) The simulation emptied one voter's disk while another's had been full from its start
 - [F22](bug-F22-a-repeat-as-another-user.md) A write was applied twice if its repeat was taken for another user (one case is open)
-- [F23](bug-F23-created-behind-its-start.md) npm's watcher got events twice after it had resumed at a node that was behind (open at a read-only node)
+- [F23](bug-F23-created-behind-its-start.md) npm's watcher got events twice after it had resumed at a node that was behind
 - [F24](bug-F24-a-quiet-watch-and-a-newer-token.md) A quiet watch of package `client` was still told of a compaction, once its client had opened another stream
 - [F25](bug-F25-back-to-the-original.md) A client wrote to the cluster that `SetEndpoints` had taken it away from
 - [F26](bug-F26-a-lost-voters-address.md) A stock client that synced moved to another cluster, which had a lost voter's address

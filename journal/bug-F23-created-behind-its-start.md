@@ -4,16 +4,19 @@
 
 **The cause.** That client resumes after the revision in any header, and `created` had the node's. By reading etcd does the same.
 
-**The fix.** A node syncs before it creates a watch from beyond its next revision. If it cannot, it ends the stream with `Unavailable`, and the client resumes elsewhere. A watch that package `failover` restores
-does not wait, since its caller sees no second `created`. `TestANodeThatIsBehindDoesNotTakeAResumedWatcherBack` in internal/etcdapi failed before.
+**The fix.** `created` always has the revision before the watch's start, wherever the node or the cluster has got to. Since F16 that header had been the watch's position for a start in the past. Now it is for any start,
+so no node needs to know whether it is behind, and none waits.
 
-The case as it was first run can no longer finish, since it heals the follower only after `created`. With the follower healed after 2 s or 10 s, npm got each event once.
+**Tests.** In internal/etcdapi, `TestANodeThatIsBehindDoesNotTakeAResumedWatcherBack`, `TestAReadOnlyNodeThatIsBehindDoesNotTakeAResumedWatcherBack` and `TestAQuietWatchOutlastsAnOutageBesideAWatchOfTheFuture`.
+All three fail with the first fix. The first had required that fix's sync, and now requires the header. The differential test and F16's now require exactly this revision for a start in the future too.
+npm's etcd3 itself, with a watch of a future revision whose connection was broken, got events from before its start with the first fix, and none with this one.
 
-**Its cost.** Such a watch takes a round trip to the leader. While there is none it holds up its stream's later requests, and ends that stream every 7 s, with its other watches.
+**Its cost.** A watch of the future is told a revision that does not exist yet, where etcd tells the present. It is only the client's own start, less one. etcd's gRPC proxy likewise puts a watch's start in the
+`created` that it makes up. A program must not take that header for the store's revision. Package `failover` does not: its streams are told the present.
 
-**Still open.** A read-only node cannot sync, and a sync does not reach a revision of the future. `TestAReadOnlyNodeThatIsBehindDoesNotTakeAResumedWatcherBack` shows the first.
-**Turned down:** the revision before the start in the header, which the cluster may not have reached; and holding `created` until the node gets there, which blocks etcd's Go client for as long, with all its later watches.
+**The first fix, now undone.** A node synced before it created a watch from beyond its next revision, and if it could not, ended the stream with `Unavailable`. That left the bug at a read-only node, which cannot sync, and for
+a watch of the future. And a tester found that it could cost a watch. In an outage, a watch of the future ended its stream every 7 s, so etcd's client resumed a quiet one beside it from a compacted revision,
+and was told so, 3 times of 3.
 
-**Attacked** by a tester, with a watch of a future revision beside a quiet one and a busy one, on real nodes that were cut off from each other and the bucket, or halted. Nothing spun: etcd's client opened 7 streams in 43 s.
-The proxy and package `client` lost no watch, nor did etcd's client at a read-only node. But the cost can be a watch: when its stream was ended, etcd's client resumed the quiet one from a compacted revision, and was told so,
-3 times of 3. That watch lived through the outage before this fix, and does without the future one.
+**Turned down.** Any header that is true of the store takes such a client back if its start is in the future. Holding `created` until the node gets there blocks etcd's Go client for as long, with all its later
+watches, and for ever if it meant to make those writes itself.

@@ -95,9 +95,6 @@ func (s watchService) receive(ctx context.Context, conn pb.Watch_WatchServer, st
 // vouches for that in time, it is refused, and the stream's other watches go on.
 // A stream that can be resumed is ended instead, since another node may have a leader.
 //
-// A watch that starts beyond this node's next revision waits for the leader too. Its client may have been further
-// at another node, and some resume after the revision in any header. Without a leader they must try elsewhere.
-//
 // A stream whose token has expired since its first watch has one refused, as with etcd.
 // The next ends the stream: etcd's Go client signs in again for nothing less.
 func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.WatchCreateRequest, tokenRefused *bool) error {
@@ -117,10 +114,6 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 	if foreign() { // it would wait for that revision, and miss all until then
 		return stream.Refuse(ctx, rpctypes.ErrCompacted)
 	}
-	resumption := extension.ResumptionOf(r)
-	if resumption == extension.NotResumed && r.StartRevision-1 > s.history.Current().Revision() && s.catchUp(ctx) != nil {
-		return errUnvouchedWatch
-	}
 	if len(r.Key) == 0 {
 		r.Key = []byte{0}
 	}
@@ -135,6 +128,7 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 	if stream.Account == nil { // the call's own is the anonymous one if this node had yet to hear of the user
 		stream.Account, _ = s.accountFor(ctx)
 	}
+	resumption := extension.ResumptionOf(r)
 	return stream.Watch(ctx, watch.Request{
 		ID:       r.WatchId,
 		KeepID:   resumption != extension.NotResumed,
@@ -227,7 +221,7 @@ func (w *watchSender) begin(r *watch.Response) error {
 	h := &w.head
 	h.Header, h.WatchId, h.Fragment = w.fillHeader(&w.header, r.Revision), r.ID, false
 	if r.Start > 0 && !w.stream.Resumable {
-		h.Header.Revision = extension.CreatedAt(r.Revision, r.Start)
+		h.Header.Revision = extension.CreatedAt(r.Start)
 	}
 	if r.Checkpoint {
 		h.WatchId = extension.CheckpointID

@@ -23,11 +23,9 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
-	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // watch opens a stream without the stock client, and asks for one watch on it.
@@ -237,34 +235,43 @@ func TestAWatcherFromAHistoryThatJumpedFurtherIsToldToListAgain(t *testing.T) {
 	}
 }
 
-// serveBehind returns a server at revision 1, which learns of three more when it syncs, unless that fails.
-func serveBehind(t *testing.T, failure error) fixture {
-	node := apitest.NewNode(t)
-	return serveFaulty(t, apitest.Faulty{Node: node, OnSync: func(ctx context.Context) error {
-		for failure == nil && node.History.Current().Revision() < 4 {
-			must(node.Submit(ctx, store.Proposal{Command: store.Put(putOf("a"))}))
-		}
-		return failure
-	}}, etcdapi.Options{})
+// serveBehind returns a server at revision 1, whose syncs end as given and bring it no further.
+func serveBehind(t *testing.T, outcome error) fixture {
+	return serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t), OnSync: func(context.Context) error { return outcome }}, etcdapi.Options{})
 }
 
 // npm's etcd3 resumes after the revision of any response.
 func TestANodeThatIsBehindDoesNotTakeAResumedWatcherBack(t *testing.T) {
-	resumed := &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 5}
-	for _, ctx := range []context.Context{t.Context(), extension.AskResumable(t.Context())} {
-		if r, err := serveBehind(t, nil).watch(ctx, resumed).Recv(); r.GetHeader().GetRevision() != 4 {
-			t.Error("with a leader:", r, err)
-		}
-		if r, err := serveBehind(t, context.DeadlineExceeded).watch(ctx, resumed).Recv(); status.Code(err) != codes.Unavailable {
-			t.Error("without one:", r, err)
+	for name, outcome := range map[string]error{"from the future": nil, "without a leader": context.DeadlineExceeded} {
+		r, err := serveBehind(t, outcome).watch(t.Context(), &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 5}).Recv()
+		if r.GetCanceled() || r.GetHeader().GetRevision() != 4 {
+			t.Errorf("%s: %v, %v", name, r, err)
 		}
 	}
 }
 
 func TestAReadOnlyNodeThatIsBehindDoesNotTakeAResumedWatcherBack(t *testing.T) {
-	known.Bug(t, "F23", "created at revision 1")
 	r, err := serveBehind(t, store.ErrReadOnly).watch(t.Context(), &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 5}).Recv()
 	if err == nil && !r.Canceled && r.Header.Revision < 4 {
 		t.Error("a watch from 5 was created at revision", r.Header.Revision)
+	}
+}
+
+// If the stream were ended, etcd's client would resume the quiet watch from its start, which may be compacted by then.
+func TestAQuietWatchOutlastsAnOutageBesideAWatchOfTheFuture(t *testing.T) {
+	f, ctx := serveBehind(t, context.DeadlineExceeded), t.Context()
+	stream := f.watch(ctx, &pb.WatchCreateRequest{Key: []byte("quiet"), StartRevision: 2})
+	must(stream.Recv())
+	future := &pb.WatchCreateRequest{Key: []byte("other"), StartRevision: 100}
+	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: future}}); err != nil {
+		t.Fatal(err)
+	}
+	if r, err := stream.Recv(); !r.GetCreated() || r.Canceled {
+		t.Fatalf("the watch of the future got %v, %v", r, err)
+	}
+	must(f.Put(ctx, "other", ""))
+	revision := must(f.Put(ctx, "quiet", "")).Header.Revision
+	if r := must(stream.Recv()); len(r.Events) != 1 || r.Events[0].Kv.ModRevision != revision {
+		t.Errorf("the quiet watch got %v", r)
 	}
 }

@@ -185,7 +185,7 @@ func (p *watchPosition) created(r *pb.WatchResponse) {
 		w.running = w.next >= r.Header.GetRevision() || extension.ResumptionOf(c.request) == extension.Running
 		p.watches[r.WatchId] = w
 		if r.Header != nil && !p.callerResumes {
-			r.Header.Revision = extension.CreatedAt(r.Header.Revision, w.next)
+			r.Header.Revision = extension.CreatedAt(w.next)
 		}
 	}
 	for _, id := range c.cancels {

@@ -21,7 +21,7 @@ func TestAWatchIsCreatedAtNoRevisionThatItHasYetToReplay(t *testing.T) {
 	}
 	proxied := dial(t, clientv3.Config{}, start(t, proxy.Config{Endpoints: []string{address}}))
 	for name, c := range map[string]*clientv3.Client{"a node": direct, "a proxy": proxied} {
-		for from, want := range map[int64]int64{0: 5, 1: 1, 3: 2, 5: 4, 6: 5, 9: 5} {
+		for from, want := range map[int64]int64{0: 5, 1: 1, 3: 2, 5: 4, 6: 5, 9: 8} {
 			if r := <-c.Watch(t.Context(), "key", clientv3.WithRev(from), clientv3.WithCreatedNotify()); !r.Created || r.Header.Revision != want {
 				t.Errorf("%s created a watch from %d at %d, %v", name, from, r.Header.GetRevision(), r.Err())
 			}

@@ -76,7 +76,7 @@ func (w *watches) create(request *pb.WatchCreateRequest) {
 		return
 	}
 	if request.StartRevision > 0 { // as docs/compatibility.md says; this is the response that Cairn's is compared with
-		created.Header.Revision = min(created.Header.Revision, max(request.StartRevision-1, 1))
+		created.Header.Revision = max(request.StartRevision-1, 1)
 	}
 	w.open[created.WatchId] = request
 	if 0 < request.StartRevision && request.StartRevision < w.compacted {
