@@ -337,3 +337,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F72](bug-F72-a-read-only-node-took-anothers-disk.md) A read-only node took another cluster's data directory
 - [F76](bug-F76-verify-stopped-early.md) `cairn verify` did not name every damaged object
 - [F77](bug-F77-a-hand-over-in-an-outage.md) `etcdctl move-leader` during an outage of the bucket stopped all reads
+- [F78](bug-F78-one-object-that-cannot-be-deleted.md) One object that could not be deleted stopped all deleting

@@ -12,4 +12,6 @@
 
 **Cost.** Later leftovers that would need a read stay too, until the floor has passed the one that fails.
 
-A reader of the fix found that a read which is given up spares its chunk. It was not tried with real processes.
+A reader of the fix found that a read which is given up spares its chunk.
+
+**Attacked** at 785a99f, with real processes. Deleting went on past 16 to 18 leftovers whose reads failed, where the build before the fix deleted nothing. A read that hangs did harm: [F78](bug-F78-one-object-that-cannot-be-deleted.md).

@@ -468,6 +468,52 @@ func TestALeftoverChunkThatCannotBeReadStaysAndHoldsUpNoOtherDeletion(t *testing
 	}
 }
 
+// The read may hang, and nothing is folded meanwhile.
+func TestALeftoverChunkThatCannotBeReadIsTriedOnceInAStep(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(3, 4)
+	after := l.head.Chunks[1].After
+	unreadable := ChunkName(must(l.archive.PutChunk(l.ctx, l.head.Cluster, l.head.Epoch, after, l.records[after.Index:l.head.Tip.Index])))
+	l.takeOver()
+	var reads atomic.Int64
+	l.bucket.intercept(func(verb, name string) error {
+		if verb == "get" && name == unreadable {
+			reads.Add(1)
+			return errFlaky
+		}
+		return nil
+	})
+	if err := l.keeper.Step(l.ctx); !errors.Is(err, errFlaky) || reads.Load() != 1 {
+		t.Errorf("after %d reads the step ended with %v", reads.Load(), err)
+	}
+}
+
+func TestAnObjectThatCannotBeDeletedHoldsUpNoOtherAndGoesOnceItCan(t *testing.T) {
+	l := newLeader(t, small, Policy{SnapshotChunks: 5, Retention: 20 * time.Second, DeleteGrace: 2 * time.Second})
+	l.run(3, 4)
+	held := l.names(chunksPrefix)[0]
+	l.bucket.intercept(func(verb, name string) error {
+		if verb == "delete" && name == held {
+			return errFlaky
+		}
+		return nil
+	})
+	var reported bool
+	for range 150 {
+		l.now = l.now.Add(time.Second)
+		l.put("key", 10)
+		l.flush()
+		reported = errors.Is(l.keeper.Step(l.ctx), errFlaky) || reported
+	}
+	if left := l.names(chunksPrefix); !reported || left[0] != held || len(left) > 50 {
+		t.Errorf("reported: %t; %d chunks are left, from %s", reported, len(left), left[0])
+	}
+	l.bucket.intercept(nil)
+	if l.run(10, 0); slices.Contains(l.names(chunksPrefix), held) {
+		t.Error("it is still there")
+	}
+}
+
 // rewriteSnapshot writes the second one again, with every key changed by spoil.
 func (l *leader) rewriteSnapshot(spoil func(*entry.KeyValue)) string {
 	s := l.head.Snapshots[1]

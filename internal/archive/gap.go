@@ -127,7 +127,7 @@ func (a *Archive) mayDisplace(ctx context.Context, o dataObject, h head.Head, ch
 	if i < len(chunks) && chunks[i].After.Index < o.first && chunks[i].Epoch >= o.writer {
 		return false, nil
 	}
-	c, err := a.identifyChunk(ctx, o.Object)
+	c, err := a.identifyChunk(withoutRetries(ctx), o.Object)
 	if err != nil || c.Last.Index != o.last {
 		return false, err
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/head"
 )
 
@@ -69,11 +70,15 @@ func (k *Keeper) sweep(ctx context.Context) error {
 
 func (k *Keeper) deleteGarbage(ctx context.Context, names *[]string) error {
 	a := k.archive
-	return pipeline(ctx, a, (*names)[:min(len(*names), deletesPerStep)], nil, func(ctx context.Context, name string) (struct{}, error) {
-		return struct{}{}, a.retry(ctx, func() error { return a.bucket.Delete(ctx, name) })
-	}, func(struct{}) error {
-		*names = (*names)[1:]
-		return nil
+	return pipeline(ctx, a, (*names)[:min(len(*names), deletesPerStep)], nil, func(ctx context.Context, name string) (failed, _ error) {
+		return a.retry(ctx, func() error { return a.bucket.Delete(ctx, name) }), nil
+	}, func(failed error) error {
+		if failed != nil && bucket.CheckGuard(ctx) != nil {
+			return failed // which says nothing of the object
+		}
+		// One that cannot be deleted must not hold up the rest. The next listing finds it again.
+		*names, k.swept = (*names)[1:], k.swept && failed == nil
+		return failed
 	})
 }
 

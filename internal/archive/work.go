@@ -42,7 +42,7 @@ func transient(err error) bool {
 func (a *Archive) retry(ctx context.Context, attempt func() error) error {
 	for n := 1; ; n++ {
 		err := attempt()
-		if err == nil || !transient(err) || ctx.Err() != nil || bucket.CheckGuard(ctx) != nil {
+		if err == nil || !transient(err) || ctx.Err() != nil || bucket.CheckGuard(ctx) != nil || ctx.Value(noRetriesKey{}) != nil {
 			return err
 		}
 		if n%attemptsMax == 0 {
@@ -63,6 +63,13 @@ type restoreRetriesKey struct{}
 // downloaded would be lost, and on a slow link that may have taken many minutes.
 func withRestoreRetries(ctx context.Context) context.Context {
 	return context.WithValue(ctx, restoreRetriesKey{}, true)
+}
+
+type noRetriesKey struct{}
+
+// withoutRetries is for a request that can be done without. If it hangs, each attempt holds up its caller's other work.
+func withoutRetries(ctx context.Context) context.Context {
+	return context.WithValue(ctx, noRetriesKey{}, true)
 }
 
 // start runs job beside its caller or, with a Parallelism of 1, before it returns.

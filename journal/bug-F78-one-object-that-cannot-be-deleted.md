@@ -1,0 +1,14 @@
+# F78: One object that could not be deleted stopped all deleting
+
+**Found by** a tester of [F43](bug-F43-one-unreadable-leftover.md)'s fix, with real processes.
+
+**How it showed.** The bucket refused to delete one old chunk, as under a legal hold. It then grew from 107 to 749 objects in three minutes, while the head named under 200. That breaks promise 41. No data was at risk.
+And if the read of a leftover chunk hung, nothing was folded or snapshotted for two minutes after each listing, and the head grew to 107 KB.
+
+**Cause.** The keeper deleted in order, began again at the one that had failed, and listed only once all were gone. The read had eight attempts of 15 s each.
+
+**Fix.** An object whose deletion fails is passed over until the next listing. A leftover is read once for each listing.
+
+**Tests.** `TestAnObjectThatCannotBeDeletedHoldsUpNoOtherAndGoesOnceItCan` and `TestALeftoverChunkThatCannotBeReadIsTriedOnceInAStep` in internal/archive. Both failed before.
+
+**Cost.** After an outage, a few objects stay for one more grace. Each object that cannot be deleted costs the keeper a step of some seconds for each listing, and a read that hangs costs it 15 s.
