@@ -24,9 +24,11 @@ func TestALeaderTellsOfEachLapse(t *testing.T) {
 			leader, counter := w.holder(), w.head.Counter
 			leader.delayed = delayedPut{"head", w.config.Lease * 5 / 6}
 			w.until("the put is on its way", func() bool { return leader.delayed.prefix == "" })
-			leader.weather.refusesPuts = true
+			for _, n := range w.nodes {
+				n.weather.refusesPuts = true
+			}
 			w.until("it lands", func() bool { return w.head.Counter > counter })
-			leader.weather.refusesPuts = false
+			w.clearWeather()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
