@@ -468,6 +468,31 @@ func TestALeftoverChunkThatCannotBeReadStaysAndHoldsUpNoOtherDeletion(t *testing
 	}
 }
 
+func TestAChunkThatIsPutBackIsReadAgainWithinAMinuteThoughItWasIndexedAsUnreadable(t *testing.T) {
+	for _, withItsIndex := range []bool{false, true} {
+		l := newLeader(t, small, Policy{FoldChunks: 5, DeleteGrace: DefaultDeleteGrace})
+		l.run(3, 4)
+		chunk := l.head.Chunks[1]
+		sound := l.contents(ChunkName(chunk))
+		l.replace(ChunkName(chunk), nil)
+		l.takeOver()
+		if l.run(10, 4); withItsIndex {
+			l.replace(ChunkName(chunk), sound)
+			l.loseIndexAndChunk(chunk)
+		}
+		l.run(120, 0)
+		if err := l.readHistory(l.reader(), l.head.Manifest, chunk.After.Revision+1, chunk.Last.Revision); !isDamage(err) {
+			t.Fatalf("while it is away: %v", err)
+		}
+		l.replace(ChunkName(chunk), sound)
+		l.run(60, 0)
+		l.wantReadable()
+		if requests := l.bucket.count(func() { l.run(60, 0) }); len(requests) > 0 {
+			t.Errorf("went on to make %v", requests)
+		}
+	}
+}
+
 // The read may hang, and nothing is folded meanwhile.
 func TestALeftoverChunkThatCannotBeReadIsTriedOnceInAStep(t *testing.T) {
 	l := newLeader(t, small, Policy{})

@@ -103,15 +103,8 @@ func gapsAmong(named map[string]int64) (gaps []label) {
 }
 
 // inGap reports whether o is a chunk that must stay, since it may belong in one of the gaps.
-// If an operator has put back the one that a gap ends with, it has the indexes rebuilt.
-func (a *Archive) inGap(ctx context.Context, o dataObject, gaps []label) bool {
-	i := slices.IndexFunc(gaps, func(g label) bool { return o.kind == chunksPrefix && g.first <= o.last && o.last <= g.last })
-	if i >= 0 && o.last == gaps[i].last && o.checksum == gaps[i].checksum {
-		if c, _ := a.identifyChunk(ctx, o.Object); c.Last.Index == o.last { // or the next listing tries again
-			a.reported(func(h *harm) { h.index = max(h.index, o.last) })
-		}
-	}
-	return i >= 0
+func inGap(o dataObject, gaps []label) bool {
+	return o.kind == chunksPrefix && slices.ContainsFunc(gaps, func(g label) bool { return g.first <= o.last && o.last <= g.last })
 }
 
 // mayDisplace reports whether o is a chunk that rebuilt indexes could name in place of a sound one, were

@@ -120,7 +120,7 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 	defer stopReading()
 	for _, o := range listed {
 		bytes, live := named[o.Name]
-		if !live && !k.archive.inGap(ctx, o, gaps) && k.mayDelete(o, h) && !kept[o.withoutSerial()] {
+		if !live && !inGap(o, gaps) && k.mayDelete(o, h) && !kept[o.withoutSerial()] {
 			if spared, err := k.archive.mayDisplace(reading, o, h, chunks); err != nil {
 				unread = cmp.Or(unread, err)
 				stopReading()

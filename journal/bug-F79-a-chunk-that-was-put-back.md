@@ -1,0 +1,14 @@
+# F79: A chunk that was put back stayed damaged, if it had been indexed while it was away
+
+**Found by** a tester of the core, with real processes.
+
+**How it showed.** A recent chunk was deleted, the leader was restarted, and the new one indexed it as unreadable. The operator put it back. Two minutes later reads and watches of its revisions still failed on every node,
+and `cairn verify` blamed the index. The guide says that nodes notice a repair within a minute. No answer was wrong.
+
+**Cause.** Readers believe the index, and never look at such a chunk again. The keeper looked only for the chunk that ends a gap, and only when it listed for garbage, which an idle cluster never does.
+
+**Fix.** While the indexes have a gap or an unreadable chunk above the floor, the keeper lists the chunks every 20 s. It rebuilds the indexes if one of those can be read.
+
+**Test.** `TestAChunkThatIsPutBackIsReadAgainWithinAMinuteThoughItWasIndexedAsUnreadable` in internal/archive, with and without a lost index. It failed before.
+
+**Cost.** Those listings, for as long as such damage lasts.
