@@ -318,6 +318,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [M10](bug-M10-a-full-disk-and-an-emptied-one.md) The simulation emptied one voter's disk while another's had been full from its start
 - [F22](bug-F22-a-repeat-as-another-user.md) A write was applied twice if its repeat was taken for another user (one case is open)
 - [F23](bug-F23-created-behind-its-start.md) npm's watcher got events twice after it had resumed at a node that was behind
+- [F22](bug-F22-a-repeat-as-another-user.md) A write was applied twice if its repeat was taken for another user
+- [F23](bug-F23-created-behind-its-start.md) npm's watcher got events twice after it had resumed at a node that was behind (open at a read-only node)
 - [F24](bug-F24-a-quiet-watch-and-a-newer-token.md) A quiet watch of package `client` was still told of a compaction, once its client had opened another stream
 - [F25](bug-F25-back-to-the-original.md) A client wrote to the cluster that `SetEndpoints` had taken it away from
 - [F26](bug-F26-a-lost-voters-address.md) A stock client that synced moved to another cluster, which had a lost voter's address
@@ -330,6 +332,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F50](bug-F50-a-sync-at-a-learner.md) Package `client` was stranded by a sync that a learner answered
 - [F51](bug-F51-a-stranger-stops-a-stored-id.md) A stranger can stop the first write under a stored id that names nobody (open)
 - [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead
+- [F51](bug-F51-a-stranger-stops-a-stored-id.md) A stranger could stop the first write under a stored id that names nobody
+- [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead (narrowed, and open)
 - [F56](bug-F56-voters-with-full-disks.md) A new cluster makes voters of nodes whose disks are full (open)
 - [F60](bug-F60-an-undone-recovery-of-voters.md) The head of an undone recovery of voters passes if the leader slept through it
 - [F70](bug-F70-another-format-without-its-head.md) A bucket of another format was rebuilt if its head was lost

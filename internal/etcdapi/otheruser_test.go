@@ -22,7 +22,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // A changingToken stands for a certificate that is replaced, or for proxies that lend different names.
@@ -46,20 +45,26 @@ func sharing(t *testing.T) *apitest.Node {
 func TestAWriteIsAppliedOnceThoughItsRepeatIsTakenForAnotherUser(t *testing.T) {
 	type call func(context.Context, *client.Client) error
 	put := func(ctx context.Context, c *client.Client) error { return failure(c.Put(ctx, "alice/a", "")) }
-	lock := func(ctx context.Context, c *client.Client) error { // which bob is refused
+	given := func(write call) call {
+		return func(ctx context.Context, c *client.Client) error {
+			return write(client.WithID(ctx, must(c.NewID(ctx))), c)
+		}
+	}
+	denied := func(ctx context.Context, c *client.Client) error { return failure(c.Put(ctx, "lock/a", "")) } // to bob
+	lock := func(ctx context.Context, c *client.Client) error {                                              // which bob is refused
 		return failure(v3lockpb.NewLockClient(c.ActiveConnection()).Lock(ctx, &v3lockpb.LockRequest{Name: []byte("lock")}))
 	}
 	for name, c := range map[string]struct {
 		call        call
 		named, late bool // its id names alice; its first copy lands after the call, and not just before the repeat
 	}{
-		"a put":                  {call: put},
-		"a late put":             {call: put, late: true},
-		"a put with a name":      {call: put, named: true},
-		"a late put with a name": {call: put, named: true, late: true},
-		"a put under a given id": {call: func(ctx context.Context, c *client.Client) error {
-			return put(client.WithID(ctx, must(c.NewID(ctx))), c)
-		}},
+		"a put":                       {call: put},
+		"a late put":                  {call: put, late: true},
+		"a put with a name":           {call: put, named: true},
+		"a late put with a name":      {call: put, named: true, late: true},
+		"a put under a given id":      {call: given(put)},
+		"a late put under a given id": {call: given(put), late: true},
+		"a late put under a given id whose repeat is denied": {call: given(denied), late: true},
 		"a late lock":             {call: lock, late: true},
 		"a late lock with a name": {call: lock, named: true, late: true},
 	} {
@@ -119,7 +124,6 @@ func TestAStrangerWhoUsesAnIDStopsNoFirstCopyAndNoRepeatThatNamesItsSender(t *te
 }
 
 func TestALateFirstCopyUnderAStoredIDThatNamesNobodyIsNotAppliedAfterAnotherUsersRepeat(t *testing.T) {
-	known.Bug(t, "F22", "applied twice")
 	f, id := serveFaulty(t, apitest.Faulty{Node: sharing(t)}, etcdapi.Options{}), requestID(1)
 	repeat := must(f.kv().Put(outcome.Attach(f.as("bob"), id, true), putOf("alice/a")))
 	if first, err := f.kv().Put(outcome.Attach(f.as("alice"), id, false), putOf("alice/a")); err == nil && first.Header.Revision != repeat.Header.Revision {
@@ -129,7 +133,6 @@ func TestALateFirstCopyUnderAStoredIDThatNamesNobodyIsNotAppliedAfterAnotherUser
 
 // Package client cannot know that a stored id has not been used, so it sends even the first copy as a repeat.
 func TestAStrangerDoesNotStopTheFirstWriteUnderAStoredIDThatNamesNobody(t *testing.T) {
-	known.Bug(t, "F51", "names another user")
 	f := serveFaulty(t, apitest.Faulty{Node: sharing(t)}, etcdapi.Options{})
 	var token changingToken
 	token.Store(f.token("alice"))
@@ -139,5 +142,34 @@ func TestAStrangerDoesNotStopTheFirstWriteUnderAStoredIDThatNamesNobody(t *testi
 	must(f.kv().Put(client.WithID(f.as("bob"), id), putOf("alice/b")))
 	if _, err := c.Put(client.WithID(t.Context(), id), "alice/a", ""); err != nil {
 		t.Error(err)
+	}
+}
+
+// The first answer is bob's. No later copy may contradict it, and none that he had no right to make may stop alice's.
+func TestUnderAnIDThatNamesNobodyOnlyTheSameRequestIsACopy(t *testing.T) {
+	f := serveFaulty(t, apitest.Faulty{Node: sharing(t)}, etcdapi.Options{})
+	send := func(user string, n byte, suffix, repeat string, txn *pb.TxnRequest) error {
+		id := outcome.FormatID(requestID(n)) + suffix
+		return failure(f.kv().Txn(metadata.AppendToOutgoingContext(f.as(user), outcome.IDKey, id, outcome.RepeatKey, repeat), txn))
+	}
+	put, deletion := store.Put(putOf("alice/a")).Txn, store.DeleteRange(&pb.DeleteRangeRequest{Key: []byte("alice/a")}).Txn
+
+	must(0, send("bob", 1, "", "true", deletion))
+	must(0, send("bob", 2, "@", "false", put))
+	if err := send("alice", 1, "", "false", deletion); !errors.Is(err, outcome.ErrOtherSender) {
+		t.Error("the first copy of a deletion that has found nothing:", err)
+	}
+	if err := send("alice", 2, "", "true", put); !errors.Is(err, outcome.ErrOtherSender) {
+		t.Error("a repeat under the id that a failed call has shown:", err)
+	}
+	for i, suffix := range []string{"", "@", "@bob"} {
+		n, hers := byte(3+i), store.Put(putOf("lock/a")).Txn
+		must(0, send("bob", n, suffix, "true", put))
+		if send("bob", n+10, suffix, "true", hers) == nil {
+			t.Fatal("bob may write her key")
+		}
+		if err := errors.Join(send("alice", n, "", "true", hers), send("alice", n+10, "", "true", hers)); err != nil {
+			t.Errorf("after bob has used %q: %v", suffix, err)
+		}
 	}
 }

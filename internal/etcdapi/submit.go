@@ -42,8 +42,7 @@ func proposal(ctx context.Context, c store.Command) (store.Proposal, error) {
 	if err != nil {
 		return store.Proposal{}, outcome.Refused(codes.InvalidArgument, err)
 	}
-	nameless, private := outcome.Nameless(ctx)
-	return store.Proposal{Command: c, ID: id, Repeat: repeat, Unnamed: nameless && repeat, Private: private}, nil
+	return store.Proposal{Command: c, ID: id, Repeat: repeat}, nil
 }
 
 // write has a client's command carried out.
@@ -64,8 +63,13 @@ func (s *Server) submitFor(ctx context.Context, p store.Proposal) (store.Verdict
 	if err != nil {
 		return store.Verdict{}, err
 	}
-	if before.Policy().Enabled() && !p.ID.IsZero() && p.Command.Kind != store.KindFence && !outcome.MaySend(ctx, caller.Name) {
-		return store.Verdict{}, outcome.ErrOtherSender
+	if before.Policy().Enabled() && !p.ID.IsZero() && p.Command.Kind != store.KindFence {
+		if !outcome.MaySend(ctx, caller.Name) {
+			return store.Verdict{}, outcome.ErrOtherSender
+		}
+		if nameless, private := outcome.Nameless(ctx); nameless {
+			p.Digest = p.Command.Digest(private)
+		}
 	}
 	p.Caller, p.ID.Owner = caller, caller.Tag()
 	v, err := s.submit(ctx, p)

@@ -36,6 +36,8 @@ type Retrier struct {
 	Unknown func(id string, cause error) error
 	// SignsIn says that r's connections are those of etcd's client, which signs in again when a call's token has ended.
 	SignsIn bool
+	// Relays says that r speaks for a node, and so leaves it to a caller to keep the copies under its own id to one user.
+	Relays bool
 	// Sender, if not nil, returns the user that a call is likely to be taken for. The ids that r makes name that user.
 	Sender func(context.Context) string
 	// ConfirmCaller, if not nil, fails unless a call's caller is still waiting, which a live context may not show.

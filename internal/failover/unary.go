@@ -242,8 +242,12 @@ func (w *write) settle(ctx context.Context, failure error) error {
 	}
 	asking, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	id := w.label() // under a given one that names nobody, a copy may be on its way as another user
+	if w.loop.retrier.Relays {
+		id = outcome.AsOwn(id)
+	}
 	revision := new(wrapperspb.Int64Value)
-	if w.ask(asking, outcome.ResolvePath, wrapperspb.String(outcome.AsOwn(w.sender.label(w.id))), revision) == nil && revision.Value == 0 {
+	if w.ask(asking, outcome.ResolvePath, wrapperspb.String(id), revision) == nil && revision.Value == 0 {
 		return failure
 	}
 	return w.loop.retrier.Unknown(w.sender.label(w.id), cmp.Or(ctx.Err(), failure))

@@ -13,6 +13,7 @@ import (
 type effects struct {
 	id        RequestID // zero if there is no receipt
 	verdict   Verdict
+	digest    Digest
 	compacts  bool
 	compactTo int64
 	floor     int64 // 0 if it stays
@@ -30,6 +31,7 @@ const (
 	tagPolicy
 	_ // token records without KeptUntil
 	tagTokens
+	tagDigest
 )
 
 // receiptBytes is room enough for a receipt, unless revisions are vast.
@@ -38,6 +40,9 @@ const receiptBytes = 32
 func (fx *effects) append(b []byte) []byte {
 	if !fx.id.IsZero() {
 		b = fx.verdict.Append(fx.id.append(append(b, tagReceipt)))
+		if fx.digest != 0 {
+			b = appendInt(append(b, tagDigest), int64(fx.digest))
+		}
 	}
 	if fx.compacts {
 		b = appendInt(append(b, tagCompaction), fx.compactTo)
@@ -67,6 +72,8 @@ func decodeEffects(b []byte) (fx effects, err error) {
 		switch tag := r.Byte(); tag {
 		case tagReceipt:
 			fx.id, fx.verdict = readRequestID(&r), ReadVerdict(&r)
+		case tagDigest:
+			fx.digest = Digest(r.Uvarint())
 		case tagCompaction:
 			fx.compacts, fx.compactTo = true, readInt(&r)
 		case tagFloor:
@@ -89,7 +96,9 @@ func decodeEffects(b []byte) (fx effects, err error) {
 // applyEffects modifies s, which nobody else has seen yet.
 func (s *State) applyEffects(fx *effects) {
 	if !fx.id.IsZero() {
-		s.requests.add(newReceipt(fx.id, fx.verdict, s.stamp.Clock))
+		r := newReceipt(fx.id, fx.verdict, s.stamp.Clock)
+		r.digest = fx.digest
+		s.requests.add(r)
 	}
 	if fx.compacts {
 		s.compacted = fx.compactTo

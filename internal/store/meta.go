@@ -13,7 +13,7 @@ import (
 
 // metaVersion numbers the format in docs/formats/store-meta.md. When it or an effect changes, raise
 // the format of package head too: only that is checked before a node goes on from a bucket.
-const metaVersion = 6
+const metaVersion = 7
 
 // AppendMeta appends all of s but its keys. Equal states give equal bytes.
 func (s *State) AppendMeta(b []byte) []byte {
@@ -27,6 +27,9 @@ func (s *State) AppendMeta(b []byte) []byte {
 		v := r.verdict()
 		v.Revision -= last.revision
 		b = appendInt(appendInt(v.Append(append(b, r.nonce[:]...)), r.clock-last.clock), int64(r.owner))
+		if r.owner != 0 {
+			b = appendInt(b, int64(r.digest))
+		}
 		last = *r
 	}
 
@@ -70,7 +73,9 @@ func decodeMeta(meta []byte) (*State, error) {
 		v := ReadVerdict(&r)
 		v.Revision += last.revision
 		last = newReceipt(id, v, last.clock+readInt(&r))
-		last.owner = r.Uvarint()
+		if last.owner = r.Uvarint(); last.owner != 0 {
+			last.digest = Digest(r.Uvarint())
+		}
 		s.requests.add(last)
 	}
 	if r.Err() != nil {

@@ -297,3 +297,26 @@ func TestAUsersResolveCallsDoNotPushOutOthersWrites(t *testing.T) {
 		t.Error("the flood's sender is refused for good")
 	}
 }
+
+func TestAnotherUsersCopyIsKnownThoughNodesMakeOtherCommandsOfItAndTheStateIsLoaded(t *testing.T) {
+	l := newLeader()
+	for i, pair := range [][2]Command{
+		{{Kind: KindGrant, Lease: 1, TTL: 60, Margin: 500}, {Kind: KindGrant, Lease: 1, TTL: 60, Margin: 5000}},
+		{{Kind: KindAuth, Auth: &auth.Change{Op: auth.AddUser, User: "a", Secret: []byte("salted")}}, {Kind: KindAuth, Auth: &auth.Change{Op: auth.AddUser, User: "a", Secret: []byte("otherwise")}}},
+	} {
+		id := l.newID(i)
+		send := func(owner uint64, c Command) Refusal {
+			id.Owner = owner
+			p, err := DecodeProposal(Proposal{Command: c, ID: id, Digest: c.Digest(false)}.Append(nil))
+			if err != nil {
+				t.Fatal(err)
+			}
+			return l.propose(p).Refusal
+		}
+		first := send(1, pair[0])
+		l.load(allKeys(l))
+		if again, other := send(2, pair[1]), send(2, put("key", "")); first != Accepted || again != OtherSender || other != Accepted {
+			t.Errorf("%d: the first copy: %v; another user's: %v; another request: %v", i, first, again, other)
+		}
+	}
+}
