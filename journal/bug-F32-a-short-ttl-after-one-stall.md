@@ -53,3 +53,21 @@ No waiting can cure all of it. In one of those 14, the answer after the short on
 **Attacked** at 24aec65, with real processes. In twelve stalls of 2.5 to 7 s, of followers, leader or bucket, none of over 350 leases that were left alone ended before its last answer said. About as many more were revoked and granted anew meanwhile.
 An answer can then have the old lease's TTL, as a renewal that came just before the revoke may. In 27 failovers of up to 4.7 s, with 90 of etcd's holders each, 54 gave up before both fixes and 21 since, none with over 8 s.
 Short answers fell from 201 to none. A second reader found the changed tests as strict as before. E4's still runs puts of 3 s, but while it is marked it would not tell if those failed again.
+
+## Third fix: the node makes the repeats
+
+**Could it still fail `TestRoutesRideOutARandomMixOfFaults`?** That test's clients send no repeats, so yes. It passed 24 runs of 24, four at a time on eight cores. Under the race detector, with five runs on six cores of an overloaded machine, the nodes gave 195 short answers.
+There tries took seconds each, and runs failed by other stalls too, so that shows only that the path is reached.
+
+**Fix.** A stream whose oldest try has waited 2 s begins a spare renewal of all that waits, with the widest margin, and another every 2 s. A spare answers no request, and counts as a client's repeat does.
+None is begun while commits are known to be slow. A node may have 100 renewals in flight in place of 32, which covers the 20 s for which one can wait. A late try waits at least 50 ms for those that committed along with it.
+What makes a TTL true is unchanged.
+
+**Tests.** The two marked tests above pass unchanged. `TestAClientThatSendsNoRepeatsIsToldItsFullTTLAfterAStallOfAnyLength` failed before too.
+A test that is not kept ran 3,300 of etcd's holders, with TTLs of 5 to 30 s, through stalls of 3 to 11.5 s and puts of 1.2 to 2.6 s. In two runs 688 and 688 gave up before, and 687 and 692 now. No TTL was false.
+
+**Cost.** In a stall each stream that waits renews its leases once more every 2 s, and a node goes on logging five renewals a second for 20 s in place of 6.4. A lease whose renewal waited over 2 s can outlast its TTL by 5 s, as after a second try.
+
+**What is left.** The first try commits, and the spares only a step later, as when they go in the next put. If that step is longer than the patience that is left, the answer is short. The patience is least after a stall of just under 4.2 s, or of over half the TTL.
+`TestAnOldHolderIsToldItsFullTTLAfterAStallThatEndsInTwoSteps` is marked. A first renewal looks the same, and its holder would give up if it were kept waiting.
+So the random mix can still fail: by such a stall, or if two commits in a row take over 2 s, where the guarantees allow a short answer and that test does not.

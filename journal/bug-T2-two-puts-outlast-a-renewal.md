@@ -70,3 +70,10 @@ a lease of under 9 s through a commit of 6 s, or one of under 13.5 s through 9 s
 
 **E4.** If commits turn slow just after a quick grant, and none lands in the first renewal's 4.2 s, the node cannot tell that from an outage. To answer early in every outage would weaken guarantee 6 further.
 `TestNewHoldersKeepTheirLeasesThoughACommitTakesOverFiveSeconds`, whose grants take no time, shows just that, and stays marked.
+
+**Tried since, for both.**
+
+- To answer early whether or not commits are known to be slow. That ends E4, but every renewal in an outage is then short, against promise 58: four tests fail, among them those of [F32](bug-F32-a-short-ttl-after-one-stall.md).
+  One, `TestARenewalThatNeverCommitsPromisesOnlyWhatTheLeaseHasLeft`, gives a node the same first 4.2 s as E4's does, and demands no answer. So no node can pass both.
+  T3's marked test passes then too, but its stand-in shows a renewal before it commits, so that proves nothing against the bound above.
+- To give every grant and renewal a margin of over 5 s. Neither marked test passes, holders give up in two other tests, and dead holders would keep their keys longer.

@@ -33,9 +33,8 @@ func TestRenewalsAreAnsweredWithTheirFullTTLAfterAnOutage(t *testing.T) {
 	t.Run("etcd's client would have given up", func(t *testing.T) { renewThroughOutage(t, 15, 13300*time.Millisecond) })
 }
 
-// No repeat is in time, and etcd's client would be about to give up, so the second try is not waited for.
+// No repeat of the client's is in time, and etcd's client would be about to give up, so the second try is not waited for.
 func TestALongerLeaseIsToldItsFullTTLAfterAnOutageOfTwoThirdsOfIt(t *testing.T) {
-	known.Bug(t, "F32", "was answered with")
 	renewThroughOutage(t, 20, 13300*time.Millisecond)
 }
 
@@ -86,4 +85,43 @@ func TestAnEarlyAnswerIsNoShorterThanItNeedBe(t *testing.T) {
 			t.Errorf("the renewal was answered with %d s", answer.TTL)
 		}
 	})
+}
+
+// The client sends no repeats. The renewal commits as the stall ends, and all that came after it a step later.
+func renewOnceThroughAStall(t *testing.T, ttl int64, stall, step time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		var stalls sync.WaitGroup
+		b := newBusyBucket(t)
+		t.Cleanup(stalls.Wait)
+		b.slowTo(60 * time.Millisecond)
+		c := b.serve()()
+		id := int64(must(c.Grant(t.Context(), ttl)).ID)
+		stream := must(pb.NewLeaseClient(c.ActiveConnection()).LeaseKeepAlive(t.Context()))
+		must(0, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
+		must(stream.Recv())
+		stalls.Go(func() { b.stall(stall) })
+		synctest.Wait()
+		must(0, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
+		synctest.Wait()
+		stalls.Go(func() { b.stall(stall + step) })
+		answer := must(stream.Recv())
+		lease, _ := b.History.Current().Lease(id)
+		if left := lease.Expiry - b.now().Milliseconds(); left < answer.TTL*1000 {
+			t.Fatalf("the answer is %v, and its lease has %d ms", answer, left)
+		}
+		if answer.TTL != ttl {
+			t.Errorf("after %v, the renewal was answered with %d s", stall, answer.TTL)
+		}
+	})
+}
+
+func TestAClientThatSendsNoRepeatsIsToldItsFullTTLAfterAStallOfAnyLength(t *testing.T) {
+	for stall := 190 * time.Millisecond; stall < 19*time.Second; stall += 200 * time.Millisecond {
+		renewOnceThroughAStall(t, 20, stall, 10*time.Millisecond)
+	}
+}
+
+func TestAnOldHolderIsToldItsFullTTLAfterAStallThatEndsInTwoSteps(t *testing.T) {
+	known.Bug(t, "F32", "the renewal was answered with")
+	renewOnceThroughAStall(t, 20, 4100*time.Millisecond, 500*time.Millisecond)
 }
