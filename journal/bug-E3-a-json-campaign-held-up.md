@@ -6,13 +6,13 @@ It overwrites the value or, after a resignation, takes a place again. etcd does 
 **Narrowed.** We had said that no client of the gateway can be asked whether it still waits. That was wrong for HTTP/2, and those are now pinged as gRPC's are
 ([X1](bug-X1-copies-that-outlive-their-callers.md)), which costs them a round trip. `TestANodeTakesNoPlaceForAJSONCallerOnHTTP2ThatItCannotHear` failed before. On HTTP/1 a hang-up that has arrived is heeded.
 
-**Why the rest cannot be fixed in a node.** Take two runs. In both, a client wins with some lease and proclaims, and then a `Campaign` with that lease and the first value arrives on a connection of its own.
+**Why a node cannot answer both as etcd does and safely.** Take two runs. In both, a client wins with some lease and proclaims, and then a `Campaign` with that lease and the first value arrives on a connection of its own.
 
 1. In one, the client has just sent it, and waits. etcd sets the value and answers, and its own election recipe does the same, so Cairn must.
 2. In the other, it was sent first. A balancer held it, and now passes it on, not having heard that the client has gone. The value must not change.
 
 The request has no id, time or revision, so its bytes are the same. The balancer acknowledges TCP, answers pings and takes interim responses by itself, the same in both runs.
-The API has no message that the client itself must answer. So the node sees the same in both, acts the same in both, and is wrong in one. The marked test is both runs at once.
+The API has no message that the client itself must answer. So the node sees the same in both, acts the same in both, and is wrong in one. The test is both runs at once.
 Only the client can tell them apart: by a new lease, or by calling off an id, as package `client` and the proxy do.
 
 **Not built.** With no balancer between, a node could send `100 Continue` over HTTP/1.1 and wait for the client's kernel to acknowledge it or reset. That would miss a client that has given up without
@@ -20,7 +20,24 @@ closing yet, and every balancer. It would also send each client a response that 
 
 **What to do.** After an unknown outcome, revoke the lease and call with another.
 
-**Test.** `TestAJSONCampaignThatWasHeldUpDoesNotOverwriteWhatItsRepeatHasProclaimed` in `internal/etcdapi`, marked.
+**Test.** `TestAJSONCampaignThatWasHeldUpDoesNotOverwriteWhatItsRepeatHasProclaimed` in `internal/etcdapi`, which was marked until the refusal below.
 
 **Attacked** with real processes, at a node and at a proxy. A `Campaign` of curl's over HTTP/2, delivered late and without its hang-up, left the proclaimed value alone.
 Of 1,600 `Lock` calls with random deadlines, no two held the lock at once.
+
+## A refusal for the overwrite
+
+The argument assumes that the first run must succeed. A node can refuse both, which is never a wrong answer, and the first run is rare: a winner that has proclaimed seldom campaigns again without resigning.
+So a `Campaign` over HTTP/1 is now refused if its key has been put more than once and has another value. A proxy passes the mark on. A repeat with the same value still finds its place.
+
+**Tests.** The marked test passes unchanged. `TestAJSONCampaignIsRefusedOnlyIfItWouldUndoAProclamation`, and `TestAJSONCampaignDoesNotUndoAProclamationThroughAProxy` in internal/proxy, failed before too.
+
+**Cost.** One more listed difference from etcd. The store does not say who put a key, so a client that campaigns a third time with a new value, without resigning, is refused too.
+
+**Still open.** For the rest the first run is plain use, and cannot be refused.
+
+- To lock again with the same lease after an `Unlock` is what every client does. `TestAJSONLockThatWasHeldUpDoesNotTakeAPlaceThatItsRepeatHasGivenUp` is marked.
+- A balancer that speaks HTTP/2 to the node looks like a client, so to refuse its calls is to refuse everybody's.
+- A client that gives each try another value can have the second overwritten by the first, until it proclaims.
+
+A redirect is a message that only a client answers, so the argument overlooked that too. But curl follows none unless it is told to, and every `Lock` would need one.

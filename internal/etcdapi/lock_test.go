@@ -347,7 +347,6 @@ func TestACampaignThatGaveUpDoesNotBringBackAWinnerThatHasResigned(t *testing.T)
 
 // The network holds a request back, and loses the hang-up behind it. A node cannot tell that from a new call.
 func TestAJSONCampaignThatWasHeldUpDoesNotOverwriteWhatItsRepeatHasProclaimed(t *testing.T) {
-	known.Bug(t, "E3", "the winner's value is now")
 	f, ctx := serve(t), t.Context()
 	elections := v3electionpb.NewElectionClient(f.ActiveConnection())
 	r := &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: int64(must(f.Grant(ctx, 60)).ID), Value: []byte("starting")}
@@ -357,5 +356,37 @@ func TestAJSONCampaignThatWasHeldUpDoesNotOverwriteWhatItsRepeatHasProclaimed(t 
 	must(http.Post("http://"+f.address+"/v3/election/campaign", "application/json", heldUp)).Body.Close()
 	if got := must(elections.Leader(ctx, &v3electionpb.LeaderRequest{Name: r.Name})).Kv.Value; string(got) != "ready" {
 		t.Errorf("the winner's value is now %q", got)
+	}
+}
+
+func TestAJSONCampaignIsRefusedOnlyIfItWouldUndoAProclamation(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	lease := int64(must(f.Grant(ctx, 60)).ID)
+	for i, c := range []struct {
+		value string
+		want  int
+	}{{"a", http.StatusOK}, {"b", http.StatusOK}, {"b", http.StatusOK}, {"a", http.StatusBadRequest}} {
+		body := must(protojson.Marshal(&v3electionpb.CampaignRequest{Name: []byte("e"), Lease: lease, Value: []byte(c.value)}))
+		response := must(http.Post("http://"+f.address+"/v3/election/campaign", "application/json", bytes.NewReader(body)))
+		if response.Body.Close(); response.StatusCode != c.want {
+			t.Errorf("call %d: %s", i, response.Status)
+		}
+	}
+	// A caller that can be pinged is answered as etcd would.
+	must(v3electionpb.NewElectionClient(f.ActiveConnection()).Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: lease, Value: []byte("a")}))
+}
+
+// Nothing tells it from the next call of a client that takes the lock again.
+func TestAJSONLockThatWasHeldUpDoesNotTakeAPlaceThatItsRepeatHasGivenUp(t *testing.T) {
+	known.Bug(t, "E3", "the key came back")
+	f, ctx := serve(t), t.Context()
+	locks := v3lockpb.NewLockClient(f.ActiveConnection())
+	r := &v3lockpb.LockRequest{Name: []byte("l"), Lease: int64(must(f.Grant(ctx, 60)).ID)}
+	heldUp := bytes.NewReader(must(protojson.Marshal(r)))
+	key := must(locks.Lock(ctx, r)).Key
+	must(locks.Unlock(ctx, &v3lockpb.UnlockRequest{Key: key}))
+	must(http.Post("http://"+f.address+"/v3/lock/lock", "application/json", heldUp)).Body.Close()
+	if must(f.Get(ctx, string(key))).Count != 0 {
+		t.Error("the key came back")
 	}
 }

@@ -29,6 +29,7 @@ import (
 var forwardedKeys = []string{
 	rpctypes.TokenFieldNameGRPC, rpctypes.TokenFieldNameSwagger, rpctypes.MetadataRequireLeaderKey, rpctypes.MetadataClientAPIVersionKey,
 	outcome.IDKey, outcome.RepeatKey, extension.ResumableKey, extension.NextWatchIDKey, extension.ObservedKey, extension.PlaceIDKey,
+	extension.UnpingedKey,
 }
 
 // A method is one call of the API, and the types of its messages.

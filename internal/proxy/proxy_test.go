@@ -279,3 +279,26 @@ func TestLargeMetadataStopsAtTheProxy(t *testing.T) {
 		}
 	}
 }
+
+func TestAJSONCampaignDoesNotUndoAProclamationThroughAProxy(t *testing.T) {
+	node := apitest.NewNode(t)
+	_, direct := node.Serve(t, node, etcdapi.Options{})
+	address := start(t, proxy.Config{Endpoints: []string{direct}})
+	_, err := pb.NewLeaseClient(dial(t, clientv3.Config{}, address).ActiveConnection()).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: 1, TTL: 60})
+	must(t, err)
+	const campaign = `{"name": "ZQ==", "lease": 1, "value": "MQ=="}`
+	for _, c := range []struct {
+		call, body string
+		want       int
+	}{
+		{"campaign", campaign, http.StatusOK},
+		{"proclaim", `{"leader": {"name": "ZQ==", "key": "ZS8x", "rev": 2, "lease": 1}, "value": "Mg=="}`, http.StatusOK},
+		{"campaign", campaign, http.StatusBadRequest},
+	} {
+		response, err := http.Post("http://"+address+"/v3/election/"+c.call, "application/json", strings.NewReader(c.body))
+		must(t, err)
+		if response.Body.Close(); response.StatusCode != c.want {
+			t.Errorf("%s: %s", c.call, response.Status)
+		}
+	}
+}
