@@ -264,7 +264,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [J5](bug-J5-requests-that-take-turns.md) Requests that took turns on a slow connection were ended as stalled
 - [J6](bug-J6-two-mistakes-that-passed-in-silence.md) etcd's data directory and a mistyped variable passed in silence
 - [J3](bug-J3-renewals-during-a-restore.md) A follower that restored renewed no key lease
-- [J2](bug-J2-a-quiet-watch-between-nodes.md) A quiet watch that is between nodes at a compaction (a part is still open)
+- [J2](bug-J2-a-quiet-watch-between-nodes.md) A quiet watch that is between nodes at a compaction
 - [J13](bug-J13-reads-go-back-with-no-failover.md) Serializable reads went back with no failover
 - [J0](bug-J0-cases-known-from-reading.md) Cases that were known only from reading
 - [E2](bug-E2-a-renewals-header.md) The differential test took a renewal's header for linearizable

@@ -5,7 +5,7 @@ The journal and the reviews named these, and nobody had run them. "Not reproduce
 | id | case | verdict |
 |---|---|---|
 | J1 | `Observe` can miss a value | Reproduced and fixed: [J1](bug-J1-what-an-observer-missed.md). |
-| J2 | A quiet watch between nodes is told of a compaction | Reproduced, narrowed, and still **open**: [J2](bug-J2-a-quiet-watch-between-nodes.md). |
+| J2 | A quiet watch between nodes is told of a compaction | Reproduced and fixed: [J2](bug-J2-a-quiet-watch-between-nodes.md). |
 | J3 | A follower that restores renews no key lease | Reproduced and fixed: [J3](bug-J3-renewals-during-a-restore.md). |
 | J4 | A leader that is a day ahead removes every token's record | Reproduced and fixed: [J4](bug-J4-a-leader-that-is-a-day-ahead.md). |
 | J5 | Large requests on one slow connection are ended as stalled | Reproduced, and fixed: [J5](bug-J5-requests-that-take-turns.md). |

@@ -5,7 +5,7 @@ It was told of the compaction though none of its keys had changed. Its caller li
 
 **Cause.** The next node was asked for a start that is compacted, and could not tell that from a new watch, which it must refuse.
 
-**Fix.** The request says that the watch was running. A node keeps its newest records whether or not they are compacted, so it looks there. If it has every record from the watch's
+**The first fix.** The request says that the watch was running. A node keeps its newest records whether or not they are compacted, so it looks there. If it has every record from the watch's
 start to the compaction, and none changed a key of the watch, the watch starts at the compaction. In any other case it ends as before. Those records end at a jump, so no watch crosses a recovery.
 The keys are sorted once for each compaction, and only if a watch asks: 50,000 watches that each read 90,000 records would cost more than their lists.
 
@@ -19,9 +19,21 @@ The keys are sorted once for each compaction, and only if a watch asks: 50,000 w
 
 **Cost.** A new field in [the request](../docs/formats/client.md#streams-that-can-be-resumed). For a minute after such a move, up to 32 MiB, or an eighth of what the node keeps of recent records.
 
-**Still open.** A node that has just restored, or has little memory, lacks those records, and ends the watch.
-`TestAQuietWatchSurvivesACompactionThoughItsNextNodeHasJustRestored` is marked as expected to fail.
-
 **Attacked** by a tester of the fix, who found no way to miss an event. Two tests with models of their own are kept: `TestACompactionIsSkippedOnlyIfItTookNoChangeAndNoJump` in internal/history, and
 `TestAWatchBetweenNodesGetsEveryEventOrIsToldOfTheCompaction` in internal/failover. On three real nodes, 600 watches went through 236 compactions, 10 kills and 5 pauses in 100 s, by way of a proxy, package `client`
 or both. 34 were told of a compaction, rightly or not. None had a gap otherwise, and no id was skipped.
+
+## The second fix
+
+A node that had just restored, or had little memory, lacked those records, and ended the watch. But the bucket keeps compacted history for the restore period, and its indexes list the keys without their values.
+
+**Fix.** Such a watch is created at once, and then waits in a list. History reads the changed keys once for all that have gathered, from memory and from the bucket's indexes, and sifts them 2 MiB at a time. That replaces the sorted
+summary, so no budget limits how far it looks. A watch goes on only if every revision from its start through the compaction showed a change, and none before the compaction was to its keys. So a jump or a gap ends it.
+No compacted event is delivered, and replay and the deletion of chunks keep their limits, which was the objection above. Watches that need only memory have a list of their own, and do not wait for the bucket.
+
+**Tests.** `TestAQuietWatchSurvivesACompactionThoughItsNextNodeHasJustRestored` failed before. Its rig now puts the records in the bucket before it forgets them, as is so after any restore. The model in
+`TestACompactionIsSkippedOnlyIfItTookNoChangeAndNoJump` now also demands that a watch which missed nothing goes on. Those named `...FromAnotherNode...` in internal/watch have a bucket that fails, has lost the chunk or has deleted it, and 6 MB of keys.
+
+**Cost.** Such a watch waits for a read of the bucket's indexes, and through an outage, as a replay does. Its stream gets no checkpoint meanwhile. This was not measured with 50,000 watchers.
+
+**What no fix can do.** If the bucket has deleted or lost that stretch, nothing tells whether a key came and went, and the error is the only safe answer. It is also given to a watch that is over four million revisions before the compaction.

@@ -12,7 +12,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 type watchStream struct {
@@ -208,8 +207,11 @@ func TestAWatchBetweenNodesGetsTheEventAtACompactionsOwnRevision(t *testing.T) {
 	w.expectEvent(0, w.compact(w.put("b", nil)))
 }
 
-// forget leaves the store's memory as a restore from the bucket would.
-func (r *rig) forget() { r.store.History.Reset(r.store.History.Current()) }
+// forget leaves the store as a restore would: its records are in the bucket, and no longer in memory.
+func (r *rig) forget() {
+	r.must(r.store.Flush(r.ctx))
+	r.store.History.Reset(r.store.History.Current())
+}
 
 func TestAWatchBetweenNodesIsToldOfACompactionOfWhatItsNextNodeNeverSaw(t *testing.T) {
 	w := betweenNodes(t)
@@ -224,7 +226,6 @@ func TestAWatchBetweenNodesIsToldOfACompactionOfWhatItsNextNodeNeverSaw(t *testi
 }
 
 func TestAQuietWatchSurvivesACompactionThoughItsNextNodeHasJustRestored(t *testing.T) {
-	known.Bug(t, "J2", "compact_revision")
 	w := betweenNodes(t)
 	w.put("other", nil)
 	w.forget()

@@ -2,98 +2,145 @@ package history
 
 import (
 	"bytes"
-	"cmp"
+	"context"
 	"slices"
-	"sync"
-	"time"
 
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/background"
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/head"
 )
+
+// A compaction deletes nothing at once: memory keeps its newest records, and the bucket all of them for the
+// restore period. Nobody is shown those, but their keys tell whether a watch has missed anything.
 
 const (
-	// lastChangesBytesMax is enough for a minute of a fleet's writes.
-	lastChangesBytesMax = 32 << 20
-	// lastChangeBytes is about what a lastChange takes, beside its key.
-	lastChangeBytes = 64
-	// lastChangesKept outlasts a failover.
-	lastChangesKept = time.Minute
+	// skippedRevisionsMax is over twenty minutes of a fleet's writes.
+	skippedRevisionsMax = 4 << 20
+	// siftedBytesMax bounds the changes that are held at once. Each takes about siftedChangeBytes beside its key.
+	siftedBytesMax    = 2 << 20
+	siftedChangeBytes = 64
 )
 
-// lastChanges tells which keys changed just before a compaction. It is made of the records that are still
-// in memory when somebody first asks, and serves all the watches that the same failover has moved.
-type lastChanges struct {
-	mu      sync.Mutex // guards summary, and is held while one is made
-	summary *summary
+// A Cursor is a watch's keys, and the first revision that it is owed.
+type Cursor struct {
+	Range entry.KeyRange
+	Next  int64
 }
 
-// A summary is immutable. It has each key that changed from revision from until just before compacted.
-type summary struct {
+// SkipCompacted moves each cursor that is before the compaction's revision up to that, if it is certain that none of
+// its keys changed in between. It leaves the others. It reads history once for all of them, and moves none if the bucket fails.
+func (h *History) SkipCompacted(ctx context.Context, cursors []Cursor) (compacted int64, err error) {
+	compacted = h.Current().Compacted()
+	m, inMemory := h.bounds()
+	oldest := max(compacted-skippedRevisionsMax, min(m.FirstRevision(), inMemory))
+	s := sieve{from: compacted, compacted: compacted}
+	for i := range cursors {
+		if c := &cursors[i]; oldest <= c.Next && c.Next < compacted {
+			s.quiet, s.from = append(s.quiet, c), min(s.from, c.Next)
+		}
+	}
+	if len(s.quiet) == 0 {
+		return compacted, nil
+	}
+	s.seen = make([]bool, compacted+1-s.from)
+	if err := h.eachChange(ctx, s.from, compacted, s.add); isLoss(err) {
+		return compacted, nil
+	} else if err != nil {
+		return 0, err
+	}
+	s.sift()
+	// Each revision has a change. One that showed none is part of a jump, which no watch may cross.
+	whole := compacted + 1
+	for whole > s.from && s.seen[whole-1-s.from] {
+		whole--
+	}
+	for _, c := range s.quiet {
+		if c.Next >= whole {
+			c.Next = compacted
+		}
+	}
+	return compacted, nil
+}
+
+// eachChange tells yield of every change from one revision through another, in any order. The key is only lent.
+func (h *History) eachChange(ctx context.Context, from, through int64, yield func(key []byte, revision int64)) error {
+	for from <= through {
+		records, inMemory := h.Recent(from)
+		for _, record := range records[:min(int64(len(records)), through+1-from)] {
+			for i := range record.Changes {
+				yield(record.Changes[i].Key, record.Revision)
+			}
+		}
+		if from += int64(len(records)); inMemory && len(records) == 0 {
+			break
+		} else if inMemory {
+			continue
+		}
+		_, next := h.bounds()
+		last := min(through, next-1)
+		if err := h.eachFlushedChange(ctx, from, last, yield); err != nil {
+			return err
+		}
+		from = last + 1
+	}
+	return nil
+}
+
+func (h *History) eachFlushedChange(ctx context.Context, from, through int64, yield func(key []byte, revision int64)) error {
+	if err := h.searching.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer h.searching.Release(1)
+	return h.withManifest(ctx, from, through, func(m head.Manifest) error {
+		return h.archive.Keys(ctx, m, from, through, func(key []byte, changes []archive.Change) {
+			for _, c := range changes {
+				yield(key, c.Revision)
+			}
+		})
+	})
+}
+
+// A sieve is given the changes from one revision through a compaction's, and drops the cursors that were owed any before that.
+type sieve struct {
 	from, compacted int64
-	changes         []lastChange // sorted by key
-	made            time.Time
+	quiet           []*Cursor
+	seen            []bool // for each of those revisions
+
+	changes []keyChange // that have yet to be sifted
+	bytes   int
 }
 
-type lastChange struct {
+type keyChange struct {
 	key      []byte
 	revision int64
 }
 
-// SkipCompacted returns the compaction's revision, if that is later than from and it is
-// certain that no key in r changed in between. Otherwise it returns from.
-func (h *History) SkipCompacted(r entry.KeyRange, from int64) int64 {
-	if state := h.Current(); state == nil || from >= state.Compacted() {
-		return from
+func (s *sieve) add(key []byte, revision int64) {
+	if s.seen[revision-s.from] = true; revision == s.compacted {
+		return
 	}
-	s := h.summaryOfCompacted()
-	if from < s.from {
-		return from
+	s.changes = append(s.changes, keyChange{bytes.Clone(key), revision})
+	if s.bytes += len(key) + siftedChangeBytes; s.bytes > siftedBytesMax {
+		s.sift()
 	}
-	i, _ := slices.BinarySearchFunc(s.changes, r.Start, func(c lastChange, key []byte) int { return bytes.Compare(c.key, key) })
-	for ; i < len(s.changes) && r.Contains(s.changes[i].key); i++ {
-		if s.changes[i].revision >= from {
-			return from
-		}
-	}
-	return s.compacted
 }
 
-func (h *History) summaryOfCompacted() *summary {
-	l := &h.lastChanges
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if compacted := h.Current().Compacted(); l.summary == nil || l.summary.compacted != compacted {
-		l.summary = h.summarize(compacted)
-	}
-	return l.summary
-}
-
-// summarize goes back from a compaction for as long as memory has every record, and so never across a jump.
-func (h *History) summarize(compacted int64) *summary {
-	s, room := &summary{from: compacted, compacted: compacted, made: time.Now()}, min(lastChangesBytesMax, h.options.RecentBytes/8)
-	for records, _ := h.Recent(s.from - 1); len(records) > 0; records, _ = h.Recent(s.from - 1) {
-		changes := records[0].Changes
-		for i := range changes {
-			room -= int64(len(changes[i].Key) + lastChangeBytes)
+func (s *sieve) sift() {
+	slices.SortFunc(s.changes, func(a, b keyChange) int { return bytes.Compare(a.key, b.key) })
+	looks := 0
+	s.quiet = slices.DeleteFunc(s.quiet, func(c *Cursor) bool {
+		i, _ := slices.BinarySearchFunc(s.changes, c.Range.Start, func(k keyChange, key []byte) int { return bytes.Compare(k.key, key) })
+		for ; i < len(s.changes) && c.Range.Contains(s.changes[i].key); i++ {
+			if s.changes[i].revision >= c.Next {
+				return true
+			}
+			if looks++; looks%keysBetweenYields == 0 {
+				background.Yield()
+			}
 		}
-		if room < 0 {
-			break
-		}
-		s.from--
-		for i := range changes {
-			s.changes = append(s.changes, lastChange{bytes.Clone(changes[i].Key), s.from})
-		}
-	}
-	slices.SortFunc(s.changes, func(a, b lastChange) int {
-		return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(b.revision, a.revision))
+		return false
 	})
-	s.changes = slices.CompactFunc(s.changes, func(a, b lastChange) bool { return bytes.Equal(a.key, b.key) })
-	return s
-}
-
-func (l *lastChanges) expire(now time.Time) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.summary != nil && now.Sub(l.summary.made) > lastChangesKept {
-		l.summary = nil
-	}
+	s.changes, s.bytes = s.changes[:0], 0
+	background.Yield()
 }

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/entry"
+	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/store"
 )
@@ -57,8 +58,15 @@ func TestACompactionIsSkippedOnlyIfItTookNoChangeAndNoJump(t *testing.T) {
 						}
 					case step < 110:
 						keys, from := historytest.Range(r), max(1, compacted+2-r.Int64N(1<<r.IntN(7)))
-						to := n.History.SkipCompacted(keys, from)
+						cursors := []history.Cursor{{Range: historytest.Range(r), Next: max(1, compacted-r.Int64N(200))}, {Range: keys, Next: from}}
+						if _, err := n.History.SkipCompacted(t.Context(), cursors); err != nil {
+							t.Fatal(err)
+						}
+						to := cursors[1].Next
 						if to == from {
+							if max(jumped, 1) < from && from < compacted && !changedBetween(n.Records(), keys, from, compacted) {
+								t.Fatalf("%q stayed at %d, and has missed nothing before the compaction at %d", keys, from, compacted)
+							}
 							continue
 						}
 						if skips++; to != compacted || to < from || from <= jumped && jumped <= to || changedBetween(n.Records(), keys, from, to) {

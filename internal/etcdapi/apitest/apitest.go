@@ -13,6 +13,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/history"
 	"github.com/cairn-kv/cairn/internal/store"
 	"github.com/cairn-kv/cairn/internal/watch"
@@ -97,6 +98,20 @@ func (n *Node) commit(body *entry.Body) bool {
 		n.History.Publish(state.Apply(entry.Next(state.Position(), 1, n.now, *body)))
 	}
 	return body != nil
+}
+
+// Flush puts the whole history in the bucket. It is for one use, on a Node whose every entry has changed a key.
+func (n *Node) Flush(ctx context.Context) error {
+	var records []entry.Record
+	for next := entry.Origin.Revision + 1; next <= n.History.Current().Revision(); next++ {
+		recent, _ := n.History.Recent(next)
+		records = append(records, recent[0])
+	}
+	chunk, err := n.Archive.PutChunk(ctx, 0, 1, entry.Origin, records)
+	if err == nil {
+		n.History.SetHead(head.Head{Manifest: head.Manifest{Tip: entry.Origin}.Extend([]head.Chunk{chunk})})
+	}
+	return err
 }
 
 // Watchers returns how many watches there are.

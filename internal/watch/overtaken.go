@@ -1,0 +1,66 @@
+package watch
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/cairn-kv/cairn/internal/history"
+	"github.com/cairn-kv/cairn/internal/wait"
+)
+
+// overtaken holds watchers that a compaction passed while they were between nodes, until history has told
+// whether they missed anything. A failover brings thousands, so all that have gathered are looked up at once.
+type overtaken struct {
+	wake chan struct{}
+
+	mu       sync.Mutex // guards watchers
+	watchers []*watcher
+}
+
+// admit passes on a watcher that comes from another node.
+func (h *Hub) admit(w *watcher) {
+	if w.next >= h.history.Current().Compacted() {
+		h.post(task{place: w})
+		return
+	}
+	o := &h.overtakenInBucket
+	if _, inMemory := h.history.Recent(w.next); inMemory {
+		o = &h.overtakenInMemory // so that it does not wait behind those who need the bucket
+	}
+	o.mu.Lock()
+	o.watchers = append(o.watchers, w)
+	o.mu.Unlock()
+	wait.Wake(o.wake)
+}
+
+func (o *overtaken) run(ctx context.Context, h *Hub) {
+	for {
+		select {
+		case <-o.wake:
+		case <-ctx.Done():
+			return
+		}
+		o.mu.Lock()
+		watchers := slices.DeleteFunc(o.watchers, func(w *watcher) bool { return w.ended.Load() })
+		o.watchers = nil
+		o.mu.Unlock()
+
+		cursors := make([]history.Cursor, len(watchers))
+		for i, w := range watchers {
+			cursors[i] = history.Cursor{Range: w.Range, Next: w.next}
+		}
+		compacted, err := h.history.SkipCompacted(ctx, cursors)
+		for i, w := range watchers {
+			if w.next = cursors[i].Next; err == nil && w.next < compacted {
+				w.stream.dismiss(w, Response{CompactRevision: compacted})
+			} else {
+				h.admit(w) // there may have been another compaction
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			h.options.Logger.Warn("watches that have met a compaction are waiting for the bucket", "watches", len(watchers), "error", err)
+			_ = wait.Sleep(ctx, patience)
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package watch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/history/historytest"
+)
+
+func TestAWatcherFromAnotherNodeWaitsForTheBucketToTellWhatItHasMissed(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
+		r.Away(func() {
+			r.Put("gone", "")
+			r.Delete("gone", "")
+		})
+		r.Put("other", "")
+		r.Compact(r.Put("other", ""))
+		r.Bucket.Disturb(func() error { return errors.New("no answer") })
+		c := r.connect()
+		c.watch(Request{Range: prefix("quiet"), Start: 2, Running: true})
+		c.watch(Request{Range: prefix("gone"), Start: 2, Running: true})
+		c.watch(Request{Range: prefix("quiet"), Start: 4, Running: true}) // memory has all that it needs
+		r.Put("quiet", "")
+		c.expect("1 created at 5", "2 created at 5", "3 created at 5", "3 PUT quiet@6")
+
+		r.Bucket.Disturb(func() error { return nil })
+		settle()
+		c.sortByID()
+		c.expect("1 PUT quiet@6", "2 compacted to 5")
+	})
+}
+
+func TestAWatcherFromAnotherNodeIsToldOfACompactionIfTheBucketCannotTellWhatItHasMissed(t *testing.T) {
+	for name, remove := range map[string]func(rig){
+		"deleted": func(r rig) { r.Expire(3) },
+		"damaged": func(r rig) { r.Lose(r.Chunks()[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, historytest.Options{}, Options{}, func(r rig) {
+				r.Away(func() {
+					r.Put("other", "")
+					r.Flush()
+					r.Compact(r.Put("other", ""))
+				})
+				remove(r)
+				c := r.connect()
+				c.watch(Request{Range: prefix("quiet"), Start: 2, Running: true})
+				c.expect("1 created at 3", "1 compacted to 3")
+			})
+		})
+	}
+}
+
+// Their keys take 6 MB, so they are sifted in several parts.
+func TestWatchersFromAnotherNodeAreToldApartHoweverManyKeysHaveChanged(t *testing.T) {
+	key := func(i int) string { return fmt.Sprintf("%04d/", i) }
+	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
+		for i := 0; i < 600; i += 2 {
+			if r.Put(key(i)+strings.Repeat("k", 20_000), ""); i%100 == 0 {
+				r.Flush()
+			}
+		}
+		compacted := r.Put("other", "")
+		r.Compact(compacted)
+		c := r.connect()
+		var want []string
+		for i := range 600 {
+			id := c.watch(Request{Range: prefix(key(i)), Start: 2, Running: true})
+			if want = append(want, fmt.Sprint(id, " created at ", compacted)); i%2 == 0 {
+				want = append(want, fmt.Sprint(id, " compacted to ", compacted))
+			}
+		}
+		settle()
+		c.sortByID()
+		c.expect(want...)
+	})
+}
+
+func (c *client) sortByID() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	slices.SortStableFunc(c.got, func(a, b response) int { return cmp.Compare(a.ID, b.ID) })
+}
