@@ -343,3 +343,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F77](bug-F77-a-hand-over-in-an-outage.md) `etcdctl move-leader` during an outage of the bucket stopped all reads
 - [F78](bug-F78-one-object-that-cannot-be-deleted.md) One object that could not be deleted stopped all deleting
 - [F79](bug-F79-a-chunk-that-was-put-back.md) A chunk that was put back stayed damaged, if it had been indexed while it was away
+- [F80](bug-F80-a-recovery-that-was-shut-out.md) A second `cairn recover` shut the first out from a survivor, whose writes were then lost

@@ -6,6 +6,9 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 )
 
+// Visitor is the name under which `cairn recover` is a passing peer. No node can have it.
+const Visitor = "_recovery"
+
 // A Node is the record at nodes/<cluster>/<name>, written only by that node. It is
 // how nodes find each other, and how they reach a leader that cannot hear them.
 // Nothing that keeps a promise depends on it, unless the bucket loses its head.

@@ -52,7 +52,7 @@ func (m *Machine) Others() []string {
 		names = append(names, p.name)
 	}
 	slices.Sort(names)
-	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == "" || name == m.Self.Name })
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == "" || name == m.Self.Name || name == head.Visitor })
 }
 
 // Flushed returns the tip of the newest head that this node knows of. All up to it was confirmed.

@@ -147,7 +147,7 @@ func ID(h *head.Head) string { return fmt.Sprintf("%x", h.Cluster) }
 func Survey(ctx context.Context, h head.Head, records []head.Node, given ...*Report) Cluster {
 	c := fromHead(&h)
 	// `cairn recover` leaves a record, and never served clients.
-	records = slices.DeleteFunc(slices.Clone(records), func(r head.Node) bool { return r.Left && r.ClientURL == "" })
+	records = slices.DeleteFunc(slices.Clone(records), func(r head.Node) bool { return r.Name == head.Visitor })
 	for _, r := range given {
 		c.node(r.Name).Report = r
 	}

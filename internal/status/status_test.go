@@ -69,6 +69,7 @@ func TestTheTableExplainsAPortOnLoopbackAndLeavesOutAPastRecovery(t *testing.T) 
 	c := Survey(t.Context(), head.Head{}, []head.Node{
 		{Member: head.Member{Name: "a"}, PeerAddress: "a.internal:2380", HTTPAddress: "127.0.0.1:0"},
 		{Member: head.Member{Name: "_recovery"}, Left: true},
+		{Member: head.Member{Name: "_recovery"}}, // as one that was killed leaves it
 	})
 	var table strings.Builder
 	if err := c.WriteTable(&table); err != nil || !strings.Contains(table.String(), "--http-listen") || len(c.Nodes) != 1 {

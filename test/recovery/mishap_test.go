@@ -22,6 +22,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/emulator"
 	"github.com/cairn-kv/cairn/internal/etcdsnap"
@@ -620,4 +621,20 @@ func TestAHaltedNodeWhosePrefixWasEmptiedDoesNotSayThatItHasLeft(t *testing.T) {
 	if n := s.Nodes()[0]; n.Stop(s.ctx) == nil || !strings.Contains(n.Log(), "may need this node's disk") {
 		t.Error("it stopped as if the bucket alone were enough")
 	}
+}
+
+func TestAHaltedNodeDoesNotWaitForARecoveryThatWasKilled(t *testing.T) {
+	s := startQuick(t, 1)
+	n := s.Nodes()[0]
+	s.writeSome("early")
+	h, err := s.Head(s.ctx)
+	s.must(err)
+	s.must(n.Stop(s.ctx))
+	left := head.Node{Member: head.Member{Name: "_recovery", Incarnation: 1}, PeerAddress: "127.0.0.1:1", Serial: 1, Seen: head.Mark{Cluster: h.Cluster}}
+	s.must(archive.New(s.objects, archive.Options{}).PublishNode(s.ctx, left))
+	s.must(n.Start())
+	s.writeSome("late")
+	s.replaceHead(nil)
+	s.awaitHalt(head.Missing)
+	s.saveSnapshot()
 }

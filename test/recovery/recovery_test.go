@@ -198,6 +198,18 @@ func TestTheSurvivorsLogIsKept(t *testing.T) {
 	}
 }
 
+// Another command may have taken this one's record, or the node may be unable to dial back.
+func TestARecoveryDoesNotGoOnWithoutANodeThatIsRunning(t *testing.T) {
+	s := start(t)
+	s.put(s.survivor, "tail", "")
+	s.other.Pause() // lest it take over
+	s.leader.Kill()
+	s.other.Kill()
+	s.requireRefusal("nodes that are running did not answer", "", "--yes", "--reply-advertise", "127.0.0.1:1")
+	s.recover(s.survivor.Name + " answered")
+	s.requireKeys(s.survivor, "flushed", "tail")
+}
+
 func TestWhatWasGivenUpNeverComesBack(t *testing.T) {
 	s := start(t)
 	mirror, err := s.AddNode("--read-only")

@@ -1,0 +1,17 @@
+# F80: A second `cairn recover` shut the first out from a survivor, whose writes were then lost
+
+**Found by** a tester of the operator's tools, with real processes.
+
+**How it showed.** Two of three voters were gone, and the third had 20 confirmed writes that the bucket lacked. Two commands were started within half a second. One said that the survivor "did not answer", and with `--yes`
+recovered from the bucket alone, in four runs of four. It had no tail to upload, and so won the race even against one that had. That breaks promises 47 and 48.
+
+**Cause.** All such commands are one peer, with one record, so the survivor knew only the later one's key. And a node that turned the command away counted as a dead one.
+
+**Fix.** A node that has shown its key in a handshake is running. If it then does not answer, the command refuses, unless given `--accept-loss`. That also covers a survivor that cannot read the bucket,
+cannot dial back, or is of another build. A name for each command would have mended only this case.
+
+The record of a command that was killed also made a halted node refuse `etcdctl snapshot save`, and showed in `cairn status`. Both now pass over that name.
+
+**Tests.** `TestARecoveryDoesNotGoOnWithoutANodeThatIsRunning` and `TestAHaltedNodeDoesNotWaitForARecoveryThatWasKilled` in test/recovery. Both failed before.
+
+**Cost.** Two commands at once may both fail, and one must be run again.
