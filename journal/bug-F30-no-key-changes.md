@@ -1,4 +1,4 @@
-# F30: The bucket keeps growing while no key changes (open)
+# F30: The bucket keeps growing while no key changes
 
 **Found by** a tester of the core, with real processes and no fault.
 
@@ -7,7 +7,15 @@ With the default flags that is a chunk a second, until a retention after the nex
 
 **Cause.** A watch may start at the compaction's revision, so the floor must be before that revision's entry. While no key changes, that is the last revision, and history has no gaps from the floor on.
 
-**Why it is open.** No fix was built. Letting the floor pass that entry would refuse a watch that etcd serves. Keeping it apart from the run of chunks touches every reader of history,
-where a mistake is a missed event. A revision that changes nothing would be a gap to clients that count them.
+**Fix.** The floor may rise to a snapshot at the compaction revision, once two snapshots are at it. The head then keeps a [prelude](../docs/formats/bucket.md#while-no-key-changes): the chunk with that revision,
+and the snapshot and chunks before it, which have any previous values that it omits. So only chunks without a revision go that would have stayed. The three calls that read history by revision, and the search for a value,
+turn to the prelude for that one revision. All other readers are as they were. A cluster that never had a key needs no prelude.
 
-**Test.** `TestTheFloorRisesThoughNoEntryChangesAKey` in internal/archive, marked.
+**Turned down.** Letting the floor pass that entry would refuse a watch that etcd serves. A revision that changes nothing would be a gap to clients that count them. Keeping the one chunk alone is simpler, since an event
+at the compaction revision has no `prev_kv`. But a stalled watcher whose response was made before the compaction would be told of a later one that never was. Keeping the old index would need a second way to rebuild indexes.
+
+**Tests.** `TestTheFloorRisesThoughNoEntryChangesAKey` in internal/archive failed before. Those in `prelude_test.go` read the revision and its omitted values through takeovers, damage and a rebuild of the head.
+`TestSizesAndFailuresNeverChangeAnAnswer` now has such rests too. `TestChunksOfRenewalsAreDeletedAndTheLastRevisionCanStillBeWatched` in test/e2e does it with real processes.
+
+**Cost.** The bucket has version 8. A cluster at rest goes on keeping one snapshot from before the rest, as it did. A time within a rest can no longer be restored once it is older than both periods, as with any other history.
+A leader reads the footers of the prelude's chunks once, and so does a node that needs an omitted value from them. If one of them is lost, the values in those before it are out of reach until it is put back.

@@ -48,6 +48,7 @@ func TestSizesAndFailuresNeverChangeAnAnswer(t *testing.T) {
 		for range 3 {
 			l.inline, l.omit = draw("inline", 0, 1) == 1, draw("omit", 0, 1) == 1
 			l.run(draw("seconds", 1, 7, 25), draw("writes", 0, 1, 4))
+			l.rest(draw("seconds of rest", 0, 20))
 			if draw("takeover", 0, 1) == 1 {
 				l.takeOver()
 			}
@@ -341,7 +342,6 @@ func TestASnapshotIsTakenThoughNoEpochLastsForItsUpload(t *testing.T) {
 
 // Renewals of key leases are such entries.
 func TestTheFloorRisesThoughNoEntryChangesAKey(t *testing.T) {
-	known.Bug(t, "F30", "the floor has stayed")
 	l := newLeader(t, small, Policy{FoldChunks: 4, SnapshotChunks: 10, Retention: 20 * time.Second})
 	l.run(5, 4)
 	rest := func() entry.Position {

@@ -24,7 +24,7 @@ import (
 //     uses a name twice.
 //
 // Two attempts at one chunk may have omitted different previous values. Rebuilding the
-// indexes could name either, so both stay for as long as one is named. So does any chunk within a gap,
+// indexes could name either, so both stay for as long as one is named. So does any chunk within a gap or the prelude,
 // and any that could take the place of a sound one: see mayDisplace.
 // Objects of a later epoch, and names that Cairn did not make, are left alone. So is
 // all from before a recovery, for as long as the history before it can be restored:
@@ -180,6 +180,8 @@ func (k *Keeper) mayDelete(o dataObject, h head.Head) bool {
 	switch {
 	case o.writer < h.Recovered && h.Floor.Epoch < h.Recovered:
 		return false
+	case o.kind == chunksPrefix && h.Prelude.Spans(o.last): // even if one is lost, and the chain to the rest with it
+		return false
 	case o.writer != h.Epoch:
 		return o.writer < h.Epoch
 	case o.kind == chunksPrefix:
@@ -198,14 +200,20 @@ func (a *Archive) named(ctx context.Context, m head.Manifest) (map[string]int64,
 	if err != nil {
 		return nil, err
 	}
+	var prelude head.Manifest
+	if m.Prelude.Exists() {
+		if prelude, err = a.wholePrelude(ctx, m.Prelude); err != nil && !isDamage(err) {
+			return nil, err
+		}
+	}
 	named := make(map[string]int64, len(chunks))
 	for _, x := range indexes {
 		named[IndexName(x)] = x.Bytes
 	}
-	for _, c := range chunks {
+	for _, c := range slices.Concat(prelude.Chunks, chunks) {
 		named[ChunkName(c)] = c.Bytes
 	}
-	for _, s := range m.Snapshots {
+	for _, s := range slices.Concat(prelude.Snapshots, m.Snapshots) {
 		for _, name := range snapshotObjects(s) {
 			named[name] = 0
 		}

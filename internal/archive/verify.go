@@ -51,6 +51,9 @@ func (a *Archive) Verify(ctx context.Context) (Report, error) {
 		err = v.checkHistory(ctx, chunks)
 	}
 	if err == nil {
+		err = v.checkPrelude(ctx)
+	}
+	if err == nil {
 		err = v.checkSizes(ctx)
 	}
 	return v.report, err

@@ -20,12 +20,31 @@ type Manifest struct {
 	// Floor is where history starts: at the oldest snapshot or, while it is
 	// zero, at the empty state.
 	Floor entry.Position `json:"floor,omitzero"`
+	// Prelude is zero, or has the changes of the floor's own revision.
+	Prelude Prelude `json:"prelude,omitzero"`
 	// Snapshots are oldest first.
 	Snapshots []Snapshot `json:"snapshots,omitempty"`
 	// Index is the newest index, or zero. It names the earlier ones.
 	Index Index `json:"index,omitzero"`
 	// Chunks follow Index, and end at Tip.
 	Chunks []Chunk `json:"chunks,omitempty"`
+}
+
+// A Prelude is the stretch of history that led up to the floor's revision. It is kept below the
+// floor while a watch may start at that revision. One that began before the compaction is also owed the values that it replaced.
+type Prelude struct {
+	// Snapshot is where it starts, or zero for the empty state.
+	Snapshot Snapshot `json:"snapshot,omitzero"`
+	// Chunk is its last, and holds that revision. Those before are live too, though nothing names them.
+	Chunk Chunk `json:"chunk"`
+}
+
+// Exists reports whether p is not zero.
+func (p Prelude) Exists() bool { return p != Prelude{} }
+
+// Spans reports whether a chunk that ends with that entry may be one of p's.
+func (p Prelude) Spans(last entry.Index) bool {
+	return p.Snapshot.At.Index < last && last <= p.Chunk.Last.Index
 }
 
 // A Chunk names an object that holds the entries after After, through Last.
@@ -101,7 +120,12 @@ type Snapshot struct {
 }
 
 // FirstRevision returns the oldest revision whose changes are sure to be retained.
-func (m Manifest) FirstRevision() int64 { return m.Floor.Revision + 1 }
+func (m Manifest) FirstRevision() int64 {
+	if m.Prelude.Exists() {
+		return m.Floor.Revision
+	}
+	return m.Floor.Revision + 1
+}
 
 // InlineBytes returns the size of the objects that m itself carries.
 func (m Manifest) InlineBytes() (bytes int64) {
@@ -143,6 +167,8 @@ type Amendment struct {
 	Snapshots []Snapshot
 	// Floor drops the history up to there. It is the oldest of Snapshots.
 	Floor entry.Position
+	// Prelude goes with Floor. If that rises, it replaces the manifest's even if it is zero.
+	Prelude Prelude
 }
 
 // Amend returns m with a applied.
@@ -154,7 +180,7 @@ func (m Manifest) Amend(a Amendment) Manifest {
 		m.Snapshots = a.Snapshots
 	}
 	if a.Floor.Index > m.Floor.Index {
-		m.Floor = a.Floor
+		m.Floor, m.Prelude = a.Floor, a.Prelude
 	}
 	if m.Index.Last.Index <= m.Floor.Index {
 		m.Index = Index{}
@@ -186,6 +212,9 @@ func (m Manifest) Check() error {
 	}
 	if m.Floor.Index > 0 && (len(m.Snapshots) == 0 || m.Snapshots[0].At != m.Floor) {
 		return fmt.Errorf("no snapshot is at the floor %v", m.Floor)
+	}
+	if last := m.Prelude.Chunk.Last; m.Prelude.Exists() && (last.Revision != m.Floor.Revision || last.Index > m.Floor.Index) {
+		return fmt.Errorf("the prelude ends at %v, which does not lead to the floor %v", last, m.Floor)
 	}
 	for _, s := range m.Snapshots {
 		if s.At.Index > m.Tip.Index {

@@ -13,6 +13,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -63,6 +65,54 @@ func TestUnderRetentionTheBucketLevelsOff(t *testing.T) {
 	t.Logf("of %d bytes of values, the bucket held %d at its lowest in the last third, and its head %d at most", written, least, headBytes)
 	if least > written*3/4 || headBytes > 8<<10 {
 		t.Error("that is too much")
+	}
+}
+
+// The last revision is a deletion, of which no snapshot tells, and the node that is asked has only the bucket.
+func TestChunksOfRenewalsAreDeletedAndTheLastRevisionCanStillBeWatched(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{
+		Nodes: 3, EmulatorFlags: []string{"--latency=0"},
+		Flags: []string{"--retention=1s", "--restore-period=0", "--delete-grace=1s", "--snapshot-bytes=1"},
+	})
+	client := clustertest.Client(t, c.Endpoints()...)
+	const keys = 20
+	for i := range keys {
+		must(t, errorOf(client.Put(clustertest.Context(t), fmt.Sprint("k", i), "v")))
+	}
+	deletion, err := client.Delete(clustertest.Context(t), "k", clientv3.WithPrefix())
+	must(t, err)
+	for range 5 {
+		lease, err := client.Grant(clustertest.Context(t), 3)
+		must(t, err)
+		must(t, errorOf(client.KeepAlive(t.Context(), lease.ID)))
+	}
+	await := func(what string, wanted func(head.Head) bool) head.Head {
+		h, err := c.AwaitHead(clustertest.Context(t), what, func(h head.Head) bool {
+			_, _ = client.Grant(clustertest.Context(t), 3) // one more entry that changes no key
+			return wanted(h)
+		})
+		must(t, err)
+		return h
+	}
+	await("a prelude", func(h head.Head) bool { return h.Floor.Revision == deletion.Header.Revision })
+	h := await("a chunk of renewals", func(h head.Head) bool { return len(h.Chunks) > 0 && h.Chunks[len(h.Chunks)-1].Inline == "" })
+	await("its deletion", func(head.Head) bool {
+		_, err := os.Stat(c.ObjectPath(archive.ChunkName(h.Chunks[len(h.Chunks)-1])))
+		return os.IsNotExist(err)
+	})
+
+	n, err := c.AddNode()
+	must(t, err)
+	must(t, n.AwaitReady(clustertest.Context(t)))
+	r := <-clustertest.Client(t, n.ClientAddress).Watch(clustertest.Context(t), "k", clientv3.WithPrefix(), clientv3.WithRev(deletion.Header.Revision))
+	if must(t, r.Err()); len(r.Events) != keys {
+		t.Fatalf("got %d events", len(r.Events))
+	}
+	for _, e := range r.Events {
+		if e.Kv.ModRevision != deletion.Header.Revision || e.Type != clientv3.EventTypeDelete {
+			t.Errorf("the event of %s is wrong", e.Kv.Key)
+		}
 	}
 }
 

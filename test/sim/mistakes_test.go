@@ -282,7 +282,7 @@ var mistakes = []mistake{
 	{name: "only the newest snapshot is searched for a value", seed: 1185, edits: []edit{
 		{"archive/values.go", "older = older[:n-1]", "older = nil"}}},
 	{name: "the oldest retained revision is not searched for a value", seed: 14946, edits: []edit{
-		{"archive/values.go", "s.missing(m.FirstRevision(), m.Tip.Revision)", "s.missing(m.FirstRevision()+1, m.Tip.Revision)"}}},
+		{"archive/values.go", "s.missing(m.Floor.Revision+1, m.Tip.Revision)", "s.missing(m.Floor.Revision+2, m.Tip.Revision)"}}},
 	{name: "a leader keeps every write that waits for a value", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
 		{"replica/operands.go", "r.unloadedBytes-waiting[last].heldBytes >= r.WindowBytes", "false"}}},
 	{name: "a leader loads all values at once", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
