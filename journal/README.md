@@ -278,7 +278,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [S16](bug-S16-wide-watches-depose-the-leader.md) A crowd of new wide watches deposed the leader
 - [D1, D2, D3](bug-D1-responses-in-no-account.md) More responses that were in no account
 - [H1](bug-H1-a-stranger-renews-through-an-old-copy.md) A stranger renewed leases through a node that had not heard of users
-- [H2](bug-H2-each-node-lacks-another-value.md) No snapshot is taken while each node lacks another value (open)
+- [H2](bug-H2-each-node-lacks-another-value.md) No snapshot is taken while each node lacks another value
 - [H3](bug-H3-saving-from-a-disk-that-hangs.md) Saving a snapshot from a node whose disk hangs never ended
 - [U1, U2](bug-U1-a-write-behind-lists-at-a-proxy.md) At a proxy, other calls' responses make a write's outcome unknown
 - [Z1](bug-Z1-timed-out-though-the-outcome-was-at-hand.md) A write whose response found no room was told `request timed out`, though its outcome was at hand

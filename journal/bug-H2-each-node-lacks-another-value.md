@@ -1,14 +1,22 @@
-# H2: No snapshot is taken while each node lacks another value (open)
+# H2: No snapshot is taken while each node lacks another value
 
 **How it shows.** Three objects are missing from the bucket, and each node's cache has lost a value of a different one. Two nodes still serve each key.
 The lease goes round six times, and no snapshot follows, so the bucket stays without those values.
 
 **Cause.** A snapshot is made from one node's cache and the bucket. [V6](bug-V6-only-the-followers-had-the-value.md) looks for a node that has every value.
 
-**What was tried.** Three designs were thought through, and none was built. Each risks more than this bug, which loses nothing while the nodes run, and which one put for each key mends.
+**Fix.** The values travel by way of the bucket. A process that cannot take a snapshot for the second time finishes it without the values that it lacks, and the head names that as its
+[salvage](../docs/formats/bucket.md#damage). That is one more place to look for a value, and nothing else. The next leader reads from it what it lacks, and takes a whole snapshot or a fuller salvage.
+A part is never packed again with other values, since a put that failed may yet land.
+
+**Turned down.**
 
 - The leader asks the others for a value. That takes a new request and reply between nodes, with values of any size on the links that carry the heartbeats.
 - A node that has the value puts the key again. That changes its revision, which wakes watchers and fails compares that should pass.
-- A snapshot leaves the value out. The floor could then rise past the damaged object, and putting that back would no longer help.
+- An ordinary snapshot leaves the value out. The floor could then rise past the damaged object, and putting that back would no longer help.
 
-**Test.** `TestASnapshotIsTakenThoughEachNodeLacksAnotherDamagedValue` in test/faults, with `-known`.
+**Tests.** `TestASnapshotIsTakenThoughEachNodeLacksAnotherDamagedValue` in test/faults failed before, and now has its snapshot from the fifth leader. Those in internal/archive's `salvage_test.go` add values that only one node has,
+one that none has, and failed puts.
+
+**Cost.** The bucket has version 9. If no node has a value, each process uploads the data about once for each damaged object, and the lease goes round again after each. In return the other values of that object are safe again.
+A head that is rebuilt names no salvage. Its objects stay until the floor has passed the rebuild, but are not read.

@@ -12,6 +12,6 @@ The log of a node that lacks a value [names the key](bug-V2-ready-without-its-va
 The original reproduction passes.
 
 **Cost.** A handover, which pauses writes for about one put. If no node has the value, three nodes make six of them, and then stop.
-Two nodes that each have what the other lacks still cannot make one snapshot between them.
+Two nodes that each had what the other lacked could not make one snapshot between them until [H2](bug-H2-each-node-lacks-another-value.md) was fixed, which adds more handovers.
 
 **Attacked.** The change was read, and nothing found beyond this: if each node lacks another of several damaged values, none can take the snapshot.

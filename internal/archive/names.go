@@ -52,9 +52,17 @@ func SnapshotName(s head.Snapshot) string {
 	return fmt.Sprintf("%s%s.%d/", folder(snapshotsPrefix, s.Cluster), rangeName(1, s.At, s.Epoch), s.Serial)
 }
 
-const metaSuffix = "meta"
+const (
+	metaSuffix    = "meta"
+	salvageSuffix = "salvage"
+)
 
-func metaName(s head.Snapshot) string { return SnapshotName(s) + metaSuffix }
+func metaName(s head.Snapshot) string {
+	if s.Partial {
+		return SnapshotName(s) + salvageSuffix
+	}
+	return SnapshotName(s) + metaSuffix
+}
 
 func partName(s head.Snapshot, part int) string { return fmt.Sprintf("%s%06d", SnapshotName(s), part) }
 
@@ -81,7 +89,7 @@ func (l label) withoutSerial() label {
 	return l
 }
 
-var labelPattern = regexp.MustCompile(`^([a-z]+/)[0-9a-f]{16}/(\d{16,19})-(\d{16,19})\.([0-9a-f]{16})\.e(\d{1,19})(?:\.(\d{1,19})(?:/meta|/\d+)?)?$`)
+var labelPattern = regexp.MustCompile(`^([a-z]+/)[0-9a-f]{16}/(\d{16,19})-(\d{16,19})\.([0-9a-f]{16})\.e(\d{1,19})(?:\.(\d{1,19})(?:/meta|/salvage|/\d+)?)?$`)
 
 // parseLabel reports false for a name that Cairn did not make.
 func parseLabel(name string) (label, bool) {

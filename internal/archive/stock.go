@@ -57,7 +57,7 @@ func (a *Archive) TakeStock(ctx context.Context, cluster uint64, m head.Manifest
 			doubts = append(doubts, Doubt{after: c.After.Revision, last: c.Last.Revision})
 		}
 	}
-	for _, s := range m.Snapshots {
+	for _, s := range m.SnapshotsAndSalvage() {
 		for i, name := range snapshotObjects(s) {
 			if changed(name, 0) {
 				a.tables.remove(name) // or this node could still read what no other can

@@ -213,7 +213,7 @@ func (a *Archive) named(ctx context.Context, m head.Manifest) (map[string]int64,
 	for _, c := range slices.Concat(prelude.Chunks, chunks) {
 		named[ChunkName(c)] = c.Bytes
 	}
-	for _, s := range slices.Concat(prelude.Snapshots, m.Snapshots) {
+	for _, s := range slices.Concat(prelude.Snapshots, m.SnapshotsAndSalvage()) {
 		for _, name := range snapshotObjects(s) {
 			named[name] = 0
 		}

@@ -54,6 +54,9 @@ func (a *Archive) Verify(ctx context.Context) (Report, error) {
 		err = v.checkPrelude(ctx)
 	}
 	if err == nil {
+		err = v.checkSalvage(ctx)
+	}
+	if err == nil {
 		err = v.checkSizes(ctx)
 	}
 	return v.report, err

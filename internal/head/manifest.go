@@ -24,6 +24,8 @@ type Manifest struct {
 	Prelude Prelude `json:"prelude,omitzero"`
 	// Snapshots are oldest first.
 	Snapshots []Snapshot `json:"snapshots,omitempty"`
+	// Salvage is zero, or a Partial snapshot that may have the last copies of some values.
+	Salvage Snapshot `json:"salvage,omitzero"`
 	// Index is the newest index, or zero. It names the earlier ones.
 	Index Index `json:"index,omitzero"`
 	// Chunks follow Index, and end at Tip.
@@ -117,6 +119,8 @@ type Snapshot struct {
 	Wall    int64          `json:"wall"`   // of that entry
 	Weight  int64          `json:"weight"` // bytes of keys and values, uncompressed
 	Parts   int            `json:"parts"`
+	// Partial says that it lacks some large values. Only a manifest's Salvage does.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // FirstRevision returns the oldest revision whose changes are sure to be retained.
@@ -125,6 +129,14 @@ func (m Manifest) FirstRevision() int64 {
 		return m.Floor.Revision
 	}
 	return m.Floor.Revision + 1
+}
+
+// SnapshotsAndSalvage returns all that m has in the form of a snapshot, above the floor or at it.
+func (m Manifest) SnapshotsAndSalvage() []Snapshot {
+	if !m.Salvage.Partial {
+		return m.Snapshots
+	}
+	return append(slices.Clip(m.Snapshots), m.Salvage)
 }
 
 // InlineBytes returns the size of the objects that m itself carries.
@@ -165,6 +177,8 @@ type Amendment struct {
 	Index Index
 	// Snapshots replaces the list.
 	Snapshots []Snapshot
+	// Salvage replaces the manifest's, and may point to zero.
+	Salvage *Snapshot
 	// Floor drops the history up to there. It is the oldest of Snapshots.
 	Floor entry.Position
 	// Prelude goes with Floor. If that rises, it replaces the manifest's even if it is zero.
@@ -178,6 +192,9 @@ func (m Manifest) Amend(a Amendment) Manifest {
 	}
 	if a.Snapshots != nil {
 		m.Snapshots = a.Snapshots
+	}
+	if a.Salvage != nil {
+		m.Salvage = *a.Salvage
 	}
 	if a.Floor.Index > m.Floor.Index {
 		m.Floor, m.Prelude = a.Floor, a.Prelude
@@ -217,6 +234,9 @@ func (m Manifest) Check() error {
 		return fmt.Errorf("the prelude ends at %v, which does not lead to the floor %v", last, m.Floor)
 	}
 	for _, s := range m.Snapshots {
+		if s.Partial {
+			return fmt.Errorf("the snapshot at %v lacks values", s.At)
+		}
 		if s.At.Index > m.Tip.Index {
 			return fmt.Errorf("the snapshot at %v is past the tip %v", s.At, m.Tip)
 		}

@@ -21,9 +21,9 @@ const keeperInterval = time.Second
 type keeper struct {
 	epoch entry.Epoch // 0 while none runs
 	stop  context.CancelFunc
-	// offered names those to whom this node has given way for a lost value, since the snapshot at offeredSince.
+	// offered names those to whom this node has given way for a lost value, since offeredSince was the newest snapshot or salvage.
 	offered      []string
-	offeredSince entry.Position
+	offeredSince head.Snapshot
 }
 
 // tendKeeper has a keeper run for as long as this node leads and serves.
@@ -64,10 +64,10 @@ func (m *member) tendKeeper() {
 
 // giveWay hands over to another node, whose cache may have a value that this one's and the bucket lack.
 // It goes round by name, so that every node soon has its turn. It offers each the lease only once
-// until there is a new snapshot, so that this ends if none has the value.
+// until there is a new snapshot or salvage, so that this ends if none has the value.
 func (k *keeper) giveWay(s protocol.Status, handOver func(name string) error) {
-	if n := len(s.Head.Snapshots); n > 0 && s.Head.Snapshots[n-1].At != k.offeredSince {
-		k.offered, k.offeredSince = nil, s.Head.Snapshots[n-1].At
+	if all := s.Head.SnapshotsAndSalvage(); len(all) > 0 && all[len(all)-1] != k.offeredSince {
+		k.offered, k.offeredSince = nil, all[len(all)-1]
 	}
 	var names []string
 	for _, f := range s.Followers {
