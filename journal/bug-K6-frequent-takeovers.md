@@ -8,16 +8,19 @@
 A keeper whose listing shows two abandoned snapshots writes the next almost without pauses, unless the flush is behind.
 A first attempt deleted only in the step after the listing, and failed the reproduction: the hurried snapshot took the rest of the epoch.
 
-**Still open.** No snapshot is taken while no leader lasts for even a hurried one. Going on with the last leader's parts would let a head name objects of an earlier epoch,
-whose deletion may already be on its way: the rule that makes deleting safe forbids that. Deletion also still needs one process to lead twice, a grace period apart.
+**Over several epochs.** No snapshot was taken while no leader lasted for even a hurried one. Going on with an earlier epoch's parts would let a head name objects whose deletion may already be on its way.
+So the head now names the hurried snapshot as its [draft](../docs/formats/bucket.md#what-is-kept), from the epoch in which it is begun. Every keeper spares a draft, and one that has left the head never returns, so no part of it can have been condemned.
+Its process keeps the state between its epochs, and goes on whenever it leads again. There is one draft at most, and one that is left for 18 epochs is replaced, so the parts of a leader that keeps crashing are still deleted.
 
-Two ways around that rule were thought through, and not built. A process could go on with its own snapshot if it leads the very next epoch, since no other keeper can have sent a delete. That would satisfy the test,
-whose leader is always the same, and not a cluster whose lease goes round. Or no keeper could delete an unfinished snapshot until a later one is in the head, so that each process may go on with its own. Then a follower holds an old state
-and its values for an unbounded time, and the parts of a leader that keeps crashing are never deleted, which is how this bug first showed.
+**Still open.** A draft dies with its process, and deletion too needs one process to lead twice, a grace period apart. So leaders that each crash before they have led for one upload take no snapshot.
+For another process to go on, it would need the draft's state beside its own, which takes a restore in each short epoch and memory that no budget has. And two processes would put the same part's name,
+with other bytes if their memory and so their parts differ, where either put may land last. That risks a damaged snapshot, or a node's death, to cure a slow restore, and was not built.
 
 **Tests.** `TestGarbageIsDeletedThoughNoEpochLastsForTheGracePeriod` and `TestASnapshotThatTakeoversKeepCuttingShortIsHurried` in `internal/archive`. The original reproduction passes.
-`TestASnapshotIsTakenThoughNoEpochLastsForItsUpload` shows what is open, and is expected to fail.
+`TestASnapshotIsTakenThoughNoEpochLastsForItsUpload` failed before there were drafts. Three more beside it have the lease go round while the others delete, a draft replaced, and one let go of.
+`TestASnapshotIsTakenThoughNoProcessLastsForItsUpload` shows what is open, and is expected to fail.
 
 **Cost.** A hurried snapshot takes more of the leader's link and of one core, and folding waits for up to 5 s behind it.
+Drafts give the bucket version 10, and cost a put of the head in each epoch that works on one. A follower with a draft keeps what it kept as the leader, in memory and on its disk, until some snapshot is finished or the draft is replaced.
 
 **Attacked.** By reading, a keeper deletes only what its own listing shows to be garbage: the remembered times only shorten the wait, to a grace period since the object was first seen unnamed. Both tests fail without the fix.

@@ -336,8 +336,81 @@ func TestASnapshotThatTakeoversKeepCuttingShortIsHurried(t *testing.T) {
 }
 
 func TestASnapshotIsTakenThoughNoEpochLastsForItsUpload(t *testing.T) {
-	known.Bug(t, "K6", "no snapshot was finished")
 	slowSnapshots(t, time.Second).wantSnapshotThroughEpochsOf(8 * time.Second)
+}
+
+// takeTurns gives each process an epoch of 8 s, so many times or until there is a snapshot. A nil one is new each time.
+func (l *leader) takeTurns(rounds int, processes ...*Archive) {
+	for turn := 0; turn < rounds*len(processes) && len(l.head.Snapshots) == 0; turn++ {
+		l.keeper.Close()
+		if l.takeOver(); processes[turn%len(processes)] != nil {
+			l.archive = processes[turn%len(processes)]
+			l.keeper = NewKeeper(l.archive, l, l.policy)
+		}
+		for began := l.now; l.now.Sub(began) < 8*time.Second; {
+			l.run(1, 1)
+		}
+	}
+}
+
+func TestASnapshotIsTakenThoughTheLeaseGoesRoundAndTheOthersCollectGarbage(t *testing.T) {
+	l := slowSnapshots(t, time.Second)
+	l.policy.DeleteGrace = 10 * time.Second
+	processes := []*Archive{l.reader(), l.reader(), l.reader()}
+	if l.takeTurns(12, processes...); len(l.head.Snapshots) == 0 || l.head.Snapshots[0].Epoch == l.head.Epoch {
+		t.Fatalf("the snapshots in epoch %d are %v", l.head.Epoch, l.head.Snapshots)
+	}
+	l.policy.SnapshotBytes = 1 << 30
+	l.leadAgain()
+	l.run(60, 0)
+	l.wantSound()
+	l.wantRestorable(nil)
+	if left := l.names(snapshotsPrefix); len(left) != 1+l.head.Snapshots[0].Parts || l.retained != 0 {
+		t.Errorf("%d are in progress, and the bucket holds %v", l.retained, left)
+	}
+}
+
+func TestADraftWhoseProcessStaysAwayIsReplacedAndNeverTakenUpAgain(t *testing.T) {
+	l := slowSnapshots(t, time.Second)
+	l.policy.DeleteGrace = 10 * time.Second
+	away, other := l.reader(), l.reader()
+	for l.head.Draft.Name == "" {
+		l.takeTurns(1, away)
+	}
+	draft := l.head.Draft.Name
+	if l.takeTurns(draftEpochsMax+3, other); l.head.Draft.Name == draft {
+		t.Fatal("it is still the draft")
+	}
+	l.takeTurns(12, away, other)
+	if len(l.head.Snapshots) == 0 || SnapshotName(l.head.Snapshots[0]) == draft || len(l.names(draft)) > 0 {
+		t.Fatalf("the snapshots are %v, and %v are left", l.head.Snapshots, l.names(draft))
+	}
+	l.wantSound()
+}
+
+func TestAFollowerLetsGoOfItsDraftOnceAnotherHasTakenASnapshot(t *testing.T) {
+	l := slowSnapshots(t, time.Second)
+	follower := l.reader()
+	for l.head.Draft.Name == "" {
+		l.takeTurns(1, follower)
+	}
+	l.keeper.Close()
+	l.takeOver()
+	if follower.TidyDraft(&l.head.Head); l.retained != 1 {
+		t.Fatal("it has let go too soon")
+	}
+	l.run(20, 0)
+	if follower.TidyDraft(&l.head.Head); l.retained != 0 || len(l.head.Snapshots) == 0 {
+		t.Errorf("%d are in progress, and %d complete", l.retained, len(l.head.Snapshots))
+	}
+}
+
+func TestASnapshotIsTakenThoughNoProcessLastsForItsUpload(t *testing.T) {
+	known.Bug(t, "K6", "no snapshot was finished")
+	l := slowSnapshots(t, time.Second)
+	if l.takeTurns(40, nil); len(l.head.Snapshots) == 0 {
+		t.Error("no snapshot was finished")
+	}
 }
 
 // Renewals of key leases are such entries.

@@ -18,7 +18,7 @@ import (
 // keeper deletes only what no head can ever name again. That is an object which
 // the last head it wrote does not name, and which is
 //
-//   - of an earlier epoch: a leader adds to the head only what it made itself;
+//   - of an earlier epoch: a leader adds to the head only what it made itself, or the head has as its draft;
 //   - its own epoch's chunk, ending at or before the tip: chunks are added only at the tip;
 //   - its own index or snapshot, other than the one it is working on: it never
 //     uses a name twice.
@@ -133,7 +133,7 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 		}
 	}
 	k.schedule(garbage)
-	k.hurry = abandonedSnapshots(garbage, h) >= abandonedMax
+	k.hurry = abandonedSnapshots(garbage, h) >= abandonedMax || h.Draft.Name != ""
 	// The listing doubles as a check on what was named all through it.
 	for _, name := range slices.Sorted(maps.Keys(before)) {
 		if _, live := named[name]; live {
@@ -179,6 +179,8 @@ func abandonedSnapshots(garbage []dataObject, h head.Head) int {
 func (k *Keeper) mayDelete(o dataObject, h head.Head) bool {
 	switch {
 	case o.writer < h.Recovered && h.Floor.Epoch < h.Recovered:
+		return false
+	case inDraft(h.Manifest, o.Name):
 		return false
 	case o.kind == chunksPrefix && h.Prelude.Spans(o.last): // even if one is lost, and the chain to the rest with it
 		return false

@@ -41,8 +41,8 @@ func TestAnAlteredHeadIsRefused(t *testing.T) {
 		want     error
 	}{
 		{`"epoch":2`, `"epoch":3`, codec.ErrCorrupt},
-		{`"format":9`, `"format":8`, codec.ErrUnknownVersion},
-		{`"format":9`, `"format":10`, codec.ErrUnknownVersion},
+		{`"format":10`, `"format":9`, codec.ErrUnknownVersion},
+		{`"format":10`, `"format":11`, codec.ErrUnknownVersion},
 		{`}}`, ``, codec.ErrCorrupt},
 	} {
 		if _, err := Decode(bytes.Replace(h.Encode(), []byte(c.from), []byte(c.to), 1)); !errors.Is(err, c.want) {

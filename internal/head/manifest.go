@@ -26,6 +26,8 @@ type Manifest struct {
 	Snapshots []Snapshot `json:"snapshots,omitempty"`
 	// Salvage is zero, or a Partial snapshot that may have the last copies of some values.
 	Salvage Snapshot `json:"salvage,omitzero"`
+	// Draft is zero, or a snapshot that is being written over several epochs.
+	Draft Draft `json:"draft,omitzero"`
 	// Index is the newest index, or zero. It names the earlier ones.
 	Index Index `json:"index,omitzero"`
 	// Chunks follow Index, and end at Tip.
@@ -123,6 +125,12 @@ type Snapshot struct {
 	Partial bool `json:"partial,omitempty"`
 }
 
+// A Draft keeps an unfinished snapshot's objects from being deleted. Nobody reads them.
+type Draft struct {
+	Name  string      `json:"name"`  // what theirs begin with
+	Epoch entry.Epoch `json:"epoch"` // the last in which it was worked on
+}
+
 // FirstRevision returns the oldest revision whose changes are sure to be retained.
 func (m Manifest) FirstRevision() int64 {
 	if m.Prelude.Exists() {
@@ -177,8 +185,9 @@ type Amendment struct {
 	Index Index
 	// Snapshots replaces the list.
 	Snapshots []Snapshot
-	// Salvage replaces the manifest's, and may point to zero.
+	// Salvage and Draft replace the manifest's, and may point to zero.
 	Salvage *Snapshot
+	Draft   *Draft
 	// Floor drops the history up to there. It is the oldest of Snapshots.
 	Floor entry.Position
 	// Prelude goes with Floor. If that rises, it replaces the manifest's even if it is zero.
@@ -195,6 +204,9 @@ func (m Manifest) Amend(a Amendment) Manifest {
 	}
 	if a.Salvage != nil {
 		m.Salvage = *a.Salvage
+	}
+	if a.Draft != nil {
+		m.Draft = *a.Draft
 	}
 	if a.Floor.Index > m.Floor.Index {
 		m.Floor, m.Prelude = a.Floor, a.Prelude

@@ -29,7 +29,9 @@ type keeper struct {
 // tendKeeper has a keeper run for as long as this node leads and serves.
 func (m *member) tendKeeper() {
 	var epoch entry.Epoch
-	if s := m.Status(); s.Leading {
+	s := m.Status()
+	m.archive.TidyDraft(&s.Head)
+	if s.Leading {
 		epoch = s.Epoch
 	}
 	if epoch == m.keeper.epoch {

@@ -145,6 +145,7 @@ func (p *process) tendKeeper() {
 	p.keeper = keeper{route.Epoch, stop}
 	k := archive.NewKeeper(p.archive, &holder{p, route.Epoch, p.head}, p.w.policy)
 	p.spawn(func() {
+		defer k.Close()
 		p.w.running.parallel = 4
 		for p.sleep(ctx, p.w.about(second)) == nil {
 			var damage *archive.DamageError
