@@ -303,6 +303,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F8](bug-F8-a-halted-node-said-it-had-left.md) A halted node said that it had left, though its disk was needed
 - [F9](bug-F9-a-format-that-was-not-refused.md) A bucket of the previous format was not refused
 - [F30](bug-F30-no-key-changes.md) The bucket keeps growing while no key changes
+- [J16](bug-J16-a-channel-that-is-only-closed.md) A watch's channel is closed with no error (open)
 - [F31](bug-F31-the-newest-index.md) Losing the newest index and one chunk cost all earlier history
 - [F10, F11](bug-F10-an-id-that-names-the-wrong-user.md) An id named the wrong user, who was told "never"; and `client.New` could panic
 - [F12, F13](bug-F12-a-repeat-with-an-ended-token.md) A call that had to be made again failed for good, because its token had ended

@@ -19,9 +19,9 @@ The journal and the reviews named these, and nobody had run them. "Not reproduce
 | J13 | An `Unavailable` moves a connection, so serializable reads can go back with no failover | Reproduced, and [fixed](bug-J13-reads-go-back-with-no-failover.md). |
 | J14 | A machine that is put back with its memory can lose a write | Reproduced, and **open**, since no fix is possible: [J14](bug-J14-put-back-with-its-memory.md). |
 | J15 | If chunks are lost too, recovery stops at the gap though a node holds every key | Run, and nothing is lost. `cairn recover` refuses, and a halted node saves a snapshot of every key: `TestIfAChunkIsLostWithTheHeadTheKeysBeyondItCanBeSavedFromTheHaltedNodes`. |
-| J16 | The stock client sees only a closed channel for a damaged chunk. Nothing scrubs the bucket | Not reproduced: no time. `cairn verify` is the scrub, by hand. |
+| J16 | The stock client sees only a closed channel for a damaged chunk. Nothing scrubs the bucket | Reproduced, narrowed, and still **open**: [J16](bug-J16-a-channel-that-is-only-closed.md). The leader's listing finds objects that are missing or of the wrong size. For other damage `cairn verify` is the scrub, by hand. |
 | J17 | A node of 256 MiB does not fit under load, nor a large one that refills during a replay. Stalled watchers keep a copy of each huge deletion | Not reproduced: no time. |
-| J18 | A new leader, or a node that has restored, applies large entries inside a step | Not reproduced: no time. |
+| J18 | A new leader, or a node that has restored, applies large entries inside a step | Reproduced in the simulation, and not a bug: `TestALargeDeletionThatIsAppliedInsideAStepCostsOnlyTime`. Writes wait for that work wherever it is done. A step of 1 s, twice what [600,000 keys take](122-large-deletions.md), costs no takeover. One of 10 s costs one, and loses nothing. Not run with real processes. |
 | J19 | A node is not left if only its watchers lag, or if its path loses only large packets | Not reproduced: no time. |
 | J20 | Write p99 went from 4.5 to 158 ms in the hour's storm | Not reproduced in [three such storms](../docs/results/2027-01-06-what-the-fixes-cost.md#the-storm), each with a failover. The p99 was under 9 ms. |
 | J21 | No paged list of 40 GB finished under writes | Not reproduced: no disk of that size. |

@@ -3,10 +3,8 @@ package etcdapi
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -207,7 +205,7 @@ func (w *watchSender) write(events []watch.Event) error {
 // begin fills in the head, or returns the error that ends the stream.
 func (w *watchSender) begin(r *watch.Response) error {
 	if r.Damage != nil {
-		r.Reason = strings.ToValidUTF8(fmt.Sprint("cairn: cannot read the history: ", r.Damage), "?")
+		r.Reason = watch.DamageReason(r.Damage)
 		// etcd's Go client hides why a single watch was canceled, but tells why a stream ended.
 		if len(w.stream.Ranges()) == 0 {
 			return status.Error(codes.DataLoss, r.Reason)

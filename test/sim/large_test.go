@@ -65,6 +65,41 @@ func TestALargeDeletionIsAppliedOnceWheneverItsLeaderGoes(t *testing.T) {
 	})
 }
 
+// A step takes no time here, so a pause of the winner stands for the step in which it applies the deletion.
+func TestALargeDeletionThatIsAppliedInsideAStepCostsOnlyTime(t *testing.T) {
+	for _, step := range []time.Duration{second, 10 * second} {
+		p := largePlan()
+		p.computeTime = 50 * ms
+		t.Run(step.String(), func(t *testing.T) {
+			tell(t, p, func(w *world) {
+				w.idle = true
+				x := w.deleteAll(w.follower())
+				for !x.answered {
+					w.runFor(ms)
+				}
+				w.expect(x.revision > w.head.Tip.Revision, "only the logs have the deletion")
+				epoch, computed := w.head.Epoch, w.computed
+				for _, n := range w.nodes {
+					n.kill()
+					n.start()
+				}
+				for w.head.Epoch == epoch {
+					w.runFor(ms)
+				}
+				winner := w.holder().process
+				winner.pause()
+				w.runFor(step)
+				winner.resume()
+				w.runFor(15 * second)
+				w.expect(w.head.Tip.Revision >= x.revision, "it reaches the bucket")
+				w.expect(w.computed-computed < len(w.nodes), "some node has applied it inside a step")
+				w.expect(w.head.Epoch <= epoch+1 || step > w.config.Patience && w.head.Epoch == epoch+2, "only a very long step costs a takeover, and then one")
+				w.awaitHealth()
+			})
+		})
+	}
+}
+
 func TestWhileTheBacklogStaysFullNoWriteIsPassedOverForEver(t *testing.T) {
 	p := usualPlan(3, 3)
 	p.config.BacklogBytes, p.valueBytes, p.linkLatency, p.requestGap = 64<<10, 3<<10, 10*ms, 25*ms
