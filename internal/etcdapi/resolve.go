@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -109,6 +110,17 @@ func (s *Server) errorForAllCopies(ctx context.Context, method string, request a
 		return unsettled
 	}
 	return errUnknown
+}
+
+// invitingNoSecondWrite returns an interceptor that applies outcome.WithoutID to another's errors.
+func invitingNoSecondWrite(next grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		response, err := next(ctx, request, info, handler)
+		if err != nil && outcome.TakesID(info.FullMethod, request) && len(metadata.ValueFromIncomingContext(ctx, outcome.IDKey)) == 0 {
+			err = outcome.WithoutID(err)
+		}
+		return response, err
+	}
 }
 
 // nobody is an owner that finds only the receipts that hold for all users, whereas 0 would find everyone's.

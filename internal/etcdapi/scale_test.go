@@ -228,7 +228,7 @@ func TestAJSONTransactionIsRefusedAsAListIsUnlessItWrote(t *testing.T) {
 	for ops, want := range map[string]int{
 		list: http.StatusTooManyRequests,
 		`{"request_txn":{"success":[` + list + `]}}`:                           http.StatusTooManyRequests,
-		list + `,{"request_txn":{"success":[{"request_put":{"key":"YQ=="}}]}}`: http.StatusServiceUnavailable,
+		list + `,{"request_txn":{"success":[{"request_put":{"key":"YQ=="}}]}}`: http.StatusConflict,
 	} {
 		f, browser := serveKeys(t, 3, 1<<20, 8<<20), overHTTP2(t)
 		browser.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}

@@ -1,17 +1,41 @@
 package etcdapi_test
 
 import (
+	"context"
+	"errors"
 	"runtime"
 	"strings"
 	"sync"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/history/historytest"
+	"github.com/cairn-kv/cairn/internal/outcome"
 )
+
+// npm's client repeats any call that is Unavailable, and has no ids.
+func TestOnlyAWriteWithAnIDIsInvitedToAskAgainForItsResponse(t *testing.T) {
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1})
+	n.Put("large", strings.Repeat("o", 1000))
+	n.Bucket.Disturb(func() error { return errors.New("the bucket is down") })
+	n.Restart()
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{})
+	txn := &pb.TxnRequest{Success: []*pb.RequestOp{
+		{Request: &pb.RequestOp_RequestPut{RequestPut: putOf("a")}},
+		{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("large")}}},
+	}}
+	for ctx, want := range map[context.Context]codes.Code{t.Context(): codes.AlreadyExists, outcome.Attach(t.Context(), requestID(1), false): codes.Unavailable} {
+		err := failure(f.kv().Txn(ctx, txn))
+		if _, applied := outcome.AppliedAt(err); !applied || status.Code(err) != want {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
 
 // This befalls a node that is paused in the middle of a read.
 func TestAReadOfThePresentIsNotCalledCompactedBecauseItsValueWentMeanwhile(t *testing.T) {

@@ -75,6 +75,15 @@ func Applied(revision int64, reason error) error {
 	return status.Errorf(code, appliedFormat+"%s", revision, text)
 }
 
+// WithoutID returns err as it is told to the sender of a write that has no id. Some clients repeat
+// any call that is Unavailable, and would make a write that was applied once more.
+func WithoutID(err error) error {
+	if _, applied := AppliedAt(err); applied {
+		return status.Error(codes.AlreadyExists, status.Convert(err).Message())
+	}
+	return err
+}
+
 // AppliedAt returns the revision in an error that came from Applied.
 func AppliedAt(err error) (revision int64, ok bool) {
 	_, mismatch := fmt.Sscanf(status.Convert(err).Message(), appliedFormat, &revision)
