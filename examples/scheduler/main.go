@@ -20,6 +20,7 @@ import (
 	"os"
 	"os/signal"
 	"strings"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
@@ -32,11 +33,16 @@ const (
 	boundPrefix    = fleetPrefix + "bound/"
 )
 
+// connect sets a keepalive. Without one, a call or a watch at a node that hangs would wait for ever.
+func connect(endpoints []string) (*clientv3.Client, error) {
+	return clientv3.New(clientv3.Config{Endpoints: endpoints, DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second})
+}
+
 func main() {
 	endpoints := flag.String("endpoints", "127.0.0.1:2379", "the cluster's client addresses, with commas between")
 	machines := flag.String("machines", "ash,birch,cedar", "the machines whose agents run in this process")
 	flag.Parse()
-	client, err := clientv3.New(clientv3.Config{Endpoints: strings.Split(*endpoints, ",")})
+	client, err := connect(strings.Split(*endpoints, ","))
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -157,4 +158,46 @@ func TestABurstOfTasksTakesAFewTransactionsForEach(t *testing.T) {
 	if n := kv.transactions.Load(); n > 3*tasks {
 		t.Errorf("%d tasks took %d transactions", tasks, n)
 	}
+}
+
+func TestAMachineWithASlashInItsNameIsRefused(t *testing.T) {
+	if err := serve(t.Context(), nil, "rack1/m1", nil); err == nil {
+		t.Error("it was offered")
+	}
+}
+
+func TestTasksAreBoundThoughTheSchedulersNodeHangs(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Nodes: 3})
+	hung := c.Nodes()[0]
+	client, err := connect([]string{hung.ClientAddress})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(clustertest.Context(t))
+	defer cancel()
+	operator := clustertest.Client(t, c.Others(hung)[0].ClientAddress)
+	bind := func(task string) {
+		isNew := []clientv3.Cmp{clientv3.Compare(clientv3.Version(pendingPrefix+task), "=", 0)}
+		submit := []clientv3.Op{clientv3.OpPut(machinesPrefix+"ash", ""), clientv3.OpPut(pendingPrefix+task, "")}
+		err := cluster.Await(ctx, task+" to be bound", func(ctx context.Context) error {
+			bound, err := operator.Txn(ctx).If(clientv3.Compare(clientv3.Version(boundPrefix+"ash/"+task), ">", 0)).
+				Else(clientv3.OpTxn(isNew, submit, nil)).Commit()
+			if err == nil && !bound.Succeeded {
+				err = errors.New("it is pending")
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	running.Go(func() { _ = schedule(ctx, client) })
+	bind("first")
+	client.SetEndpoints(c.Endpoints()...) // its watch stays where it is
+	hung.Pause()
+	bind("second")
 }
