@@ -97,7 +97,7 @@ func TestFollowingTheClusterOnceTakesNothingFromOtherAnonymousCalls(t *testing.T
 	conn := dialFrom(t, 1, f.address)
 	for want := range int64(3) {
 		stream := must(conn.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, extension.FollowPath))
-		if err := errors.Join(stream.SendMsg(wrapperspb.Bytes(make([]byte, 1500))), stream.RecvMsg(new(wrapperspb.StringValue))); err != nil {
+		if err := errors.Join(stream.SendMsg(wrapperspb.Bytes(append([]byte{extension.Version}, make([]byte, 1499)...))), stream.RecvMsg(new(wrapperspb.StringValue))); err != nil {
 			t.Fatal(err)
 		}
 		if held := f.server.Usage()[quota.Streams].Held; held != want {
