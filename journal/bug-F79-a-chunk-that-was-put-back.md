@@ -3,7 +3,7 @@
 **Found by** a tester of the core, with real processes.
 
 **How it showed.** A recent chunk was deleted, the leader was restarted, and the new one indexed it as unreadable. The operator put it back. Two minutes later reads and watches of its revisions still failed on every node,
-and `cairn verify` blamed the index. The guide says that nodes notice a repair within a minute. No answer was wrong.
+and `cairn verify` blamed the index. The guide says that nodes notice a repair within a minute. No answer was wrong. A chunk that was put back with its index took 343 s to be noticed.
 
 **Cause.** Readers believe the index, and never look at such a chunk again. The keeper looked only for the chunk that ends a gap, and only when it listed for garbage, which an idle cluster never does.
 

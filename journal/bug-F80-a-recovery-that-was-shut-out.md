@@ -1,14 +1,17 @@
-# F80: A second `cairn recover` shut the first out from a survivor, whose writes were then lost
+# F80: `cairn recover` went on without nodes that were running, and lost their writes
 
 **Found by** a tester of the operator's tools, with real processes.
 
 **How it showed.** Two of three voters were gone, and the third had 20 confirmed writes that the bucket lacked. Two commands were started within half a second. One said that the survivor "did not answer", and with `--yes`
 recovered from the bucket alone, in four runs of four. It had no tail to upload, and so won the race even against one that had. That breaks promises 47 and 48.
 
-**Cause.** All such commands are one peer, with one record, so the survivor knew only the later one's key. And a node that turned the command away counted as a dead one.
+The same tester then lost 20 confirmed writes with no node or disk failing, in five runs of five, and at de2a8f9 too. The bucket refused the nodes' puts, but not the operator's. The head stood still, so the command went on,
+said that none of the three healthy nodes had answered, and recovered from the bucket alone.
+
+**Cause.** All such commands are one peer, with one record, so the survivor knew only the later one's key. A node that has a leader answers no request for a seal. And a node that did not answer counted as a dead one.
 
 **Fix.** A node that has shown its key in a handshake is running. If it then does not answer, the command refuses, unless given `--accept-loss`. That also covers a survivor that cannot read the bucket,
-cannot dial back, or is of another build. A name for each command would have mended only this case.
+cannot dial back, or is of another build. A name for each command would have mended only the first case. Both cases, run again, now lose nothing.
 
 The record of a command that was killed also made a halted node refuse `etcdctl snapshot save`, and showed in `cairn status`. Both now pass over that name.
 

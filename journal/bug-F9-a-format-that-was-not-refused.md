@@ -13,3 +13,5 @@
 **Cost.** None more: that data could not be read before either.
 
 **Attacked** at 785a99f, with real processes. Without its head, such a bucket still passed: [F70](bug-F70-another-format-without-its-head.md).
+The same tester found the mistake made again: 112b8ef changed the meaning of `surveyed` within format 6, so later nodes took a head that cd98519 had rebuilt for an older one. Nothing was lost.
+The format has been raised since, and builds from before that refuse the bucket or find nothing of theirs in it.
