@@ -348,3 +348,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F85](bug-F85-applied-and-told-to-try-again.md) A write without an id was told "applied" with a code on which npm's client repeats it
 - [F86](bug-F86-the-example-and-a-node-that-hangs.md) The example scheduler stopped when one node hung
 - [F87](bug-F87-a-proxy-of-an-earlier-build.md) A proxy of an earlier build was not refused, and failed calls
+- [F88](bug-F88-a-reader-waited-for-its-own-budget.md) A reader of a missing index could wait for ever, and hold up all downloads

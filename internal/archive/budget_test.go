@@ -2,9 +2,11 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -57,4 +59,20 @@ func (l *leader) wantRecords(a *Archive) {
 	if err := a.Records(l.ctx, l.head.Manifest, func(r entry.Record) error { l.wantRecord(r); return nil }); err != nil {
 		l.t.Fatal(err)
 	}
+}
+
+// To tell whether an index was lost or replaced, its reader fetches the newest.
+func TestAReaderOfAMissingIndexDoesNotWaitForItsOwnBudget(t *testing.T) {
+	l := newLeader(t, small, Policy{FoldChunks: 2})
+	l.run(6, 3)
+	old := l.head.Index
+	l.run(4, 3)
+	l.replace(IndexName(old), nil)
+	synctest.Test(t, func(t *testing.T) { // which fails if it waits for ever
+		o := l.opts
+		o.TransferBytes = old.Keys
+		if _, err := New(l.bucket, o).table(t.Context(), source{index: old}); !isDamage(err) && !errors.Is(err, ErrGone) {
+			t.Errorf("got %v", err)
+		}
+	})
 }

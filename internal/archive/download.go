@@ -65,9 +65,9 @@ type sharedDownload struct {
 
 // share runs download unless another call is already running it for e, and
 // returns the result either way.
-func (a *Archive) share(ctx context.Context, e extent, download func() ([]section, error)) ([]section, error) {
+func (a *Archive) share(ctx context.Context, o object, e extent, download func(object) ([]section, error)) ([]section, error) {
 	if a.opts.Parallelism == 1 {
-		return download()
+		return download(o)
 	}
 	for all := &a.downloads; ; {
 		all.mu.Lock()
@@ -85,7 +85,9 @@ func (a *Archive) share(ctx context.Context, e extent, download func() ([]sectio
 			var release func()
 			release, d.err = a.fetching.acquire(ctx, e.bytes)
 			if d.err == nil {
-				d.sections, d.err = download()
+				// To tell why o is missing may take another download, which must not wait for this one's budget.
+				release = sync.OnceFunc(release)
+				d.sections, d.err = download(o.beforeExplaining(release))
 				release()
 			}
 			d.abandoned = d.err != nil && ctx.Err() != nil
@@ -106,9 +108,18 @@ func (a *Archive) share(ctx context.Context, e extent, download func() ([]sectio
 	}
 }
 
+func (o object) beforeExplaining(first func()) object {
+	namedBy := o.namedBy
+	o.namedBy = func(ctx context.Context, m head.Manifest) bool {
+		first()
+		return namedBy(ctx, m)
+	}
+	return o
+}
+
 // fetch is download for concurrent readers, who share the request.
 func (a *Archive) fetch(ctx context.Context, o object, offset, bytes int64) ([]section, error) {
-	return a.share(ctx, extent{o.name, offset, bytes}, func() ([]section, error) {
+	return a.share(ctx, o, extent{o.name, offset, bytes}, func(o object) ([]section, error) {
 		_, sections, err := a.download(ctx, o, offset, bytes, nil)
 		return sections, err
 	})
@@ -117,7 +128,7 @@ func (a *Archive) fetch(ctx context.Context, o object, offset, bytes int64) ([]s
 // fetchCached is fetch through the disk cache.
 func (a *Archive) fetchCached(ctx context.Context, o object, offset, bytes int64) ([]section, error) {
 	e := extent{o.name, offset, bytes}
-	return a.share(ctx, e, func() ([]section, error) {
+	return a.share(ctx, o, e, func(o object) ([]section, error) {
 		if sections := a.cached(e, e); sections != nil {
 			return sections, nil
 		}
