@@ -331,6 +331,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F42](bug-F42-a-recovery-kept-an-opening-entry.md) A recovery without voters could keep a second winner's log
 - [F43](bug-F43-one-unreadable-leftover.md) One leftover chunk that could not be read stopped all deleting
 - [F50](bug-F50-a-sync-at-a-learner.md) Package `client` was stranded by a sync that a learner answered
+- [J19](bug-J19-a-path-that-loses-large-answers.md) A node whose path lost only large packets kept getting new callers
 - [F51](bug-F51-a-stranger-stops-a-stored-id.md) A stranger can stop the first write under a stored id that names nobody (open)
 - [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead
 - [F51](bug-F51-a-stranger-stops-a-stored-id.md) A stranger could stop the first write under a stored id that names nobody

@@ -152,6 +152,30 @@ func TestANodeThatGetsOnlySmallPacketsIsLeftAndNotUsedAgain(t *testing.T) {
 	}
 }
 
+// Each new connection to it works, until a response is large.
+func TestANodeWhoseLargeAnswersAreLostIsPassedOverWhileAnotherIsReady(t *testing.T) {
+	r := newRig(t, etcdapi.Options{})
+	r.put("large", make([]byte, 8*packetBytes))
+	victim := r.inUse()
+	victim.relay.smallAnswersOnly.Store(true)
+	for range 12 {
+		r.awaitReady(3)
+		_, err := pb.NewKVClient(r.conn).Range(WithAffinity(r.ctx, new(Affinity)), &pb.RangeRequest{Key: []byte("large")})
+		r.must(err)
+	}
+	if left := r.reasons(); len(left) > 2 {
+		t.Errorf("nodes were left as %v", left)
+	}
+	for _, s := range r.servers {
+		if s != victim {
+			s.relay.redirect(nowhere)
+		}
+	}
+	if r.inUse() != victim {
+		t.Error("it is not used as the last node")
+	}
+}
+
 func TestANodeWhoseDataIsStaleIsLeftUntilItCatchesUp(t *testing.T) {
 	r := boundedRig(t)
 	w := r.watch()

@@ -31,6 +31,8 @@ const (
 	promptAnswer = 250 * time.Millisecond
 	// crowdedFor is how long the other nodes may be busy with the clients of one that is lost.
 	crowdedFor = time.Minute
+	// shunnedFor is how long a node that keeps falling silent is passed over.
+	shunnedFor = time.Minute
 	// checkInterval is how often the pool looks at its calls, and the least time between probes.
 	checkInterval = time.Second
 	// behindTimeout is long enough for every survivor to have heard of a new leader.
@@ -128,10 +130,23 @@ func (p *pool) checkProbes(now time.Time) (next time.Time) {
 				n.startWaiting(now)
 			}
 		case p.anotherAnswers(n, l.probedAt, now) || now.Sub(deadline) > lastResortTimeout:
+			n.noteSilence(now)
 			p.leaveAtOwnRisk(n, why, now)
 		}
 	}
 	return next
+}
+
+// noteSilence shuns a node that has fallen silent on one connection after another. A path that loses only large
+// packets lets each new one pass, and its callers would wait longer each time, since every return counts as a mistake.
+func (n *node) noteSilence(now time.Time) {
+	if !n.usable() {
+		return
+	}
+	if now.Sub(n.silentAt) < 2*shunnedFor {
+		n.shunnedUntil = now.Add(shunnedFor)
+	}
+	n.silentAt = now
 }
 
 // divertRenewals moves the renewals that wait behind a large message on n's link, if another

@@ -47,7 +47,7 @@ type picker struct {
 	pool          *pool
 	cluster       uint64
 	usable, ready []*node
-	subs          map[*node]balancer.SubConn // of the usable
+	subs          map[*node]balancer.SubConn // of the usable, and of those that are only shunned
 	leader        *node
 	failure       error // for every call, once no node has been usable for a while
 }
@@ -56,17 +56,20 @@ type picker struct {
 // it must be called again.
 func (p *pool) publish(now time.Time) (next time.Time) {
 	k, newest := &picker{pool: p, cluster: p.cluster, subs: map[*node]balancer.SubConn{}}, p.newestView()
+	hasChoice := slices.ContainsFunc(p.nodes, func(n *node) bool { return n.ready() && now.After(n.shunnedUntil) })
 	for _, n := range p.nodes {
 		n.works.Store(n.ready())
 		if !n.usable() || n.link.abandoned(now) {
 			continue
 		}
-		k.usable, k.subs[n] = append(k.usable, n), n.sub
-		if n.ready() {
-			k.ready = append(k.ready, n)
-		}
-		if newest != nil && n.member == newest.Leader {
+		if k.subs[n] = n.sub; newest != nil && n.member == newest.Leader {
 			k.leader = n
+		}
+		if hasChoice && now.Before(n.shunnedUntil) {
+			continue
+		}
+		if k.usable = append(k.usable, n); n.ready() {
+			k.ready = append(k.ready, n)
 		}
 	}
 	state := connectivity.Ready
@@ -86,7 +89,7 @@ func (p *pool) publish(now time.Time) (next time.Time) {
 		state, k.failure = connectivity.TransientFailure, cmp.Or(p.refusal(), p.unreachable())
 	}
 	if old := p.picker; old == nil || !maps.Equal(old.subs, k.subs) || !slices.Equal(old.ready, k.ready) ||
-		old.leader != k.leader || !errors.Is(old.failure, k.failure) {
+		!slices.Equal(old.usable, k.usable) || old.leader != k.leader || !errors.Is(old.failure, k.failure) {
 		p.picker = k
 		p.cc.UpdateState(balancer.State{ConnectivityState: state, Picker: k})
 	}

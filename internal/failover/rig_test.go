@@ -194,6 +194,8 @@ type relay struct {
 	bytesPerSecond atomic.Int64
 	// smallPacketsOnly stops a client's bytes for good once it sends packetBytes at a time.
 	smallPacketsOnly atomic.Bool
+	// smallAnswersOnly does the same to the server's.
+	smallAnswersOnly atomic.Bool
 
 	mu    sync.Mutex // guards conns
 	conns []net.Conn
@@ -238,7 +240,7 @@ func (r *relay) pump(to, from net.Conn, fromServer bool) {
 		if fromServer {
 			r.answers.Add(1)
 		}
-		stuck = stuck || !fromServer && n >= packetBytes && r.smallPacketsOnly.Load()
+		stuck = stuck || n >= packetBytes && (!fromServer && r.smallPacketsOnly.Load() || fromServer && r.smallAnswersOnly.Load())
 		if !stuck && !r.silent.Load() && (fromServer || !r.deaf.Load()) {
 			_, _ = to.Write(buffer[:n]) // the other pump finds the error
 		}
