@@ -20,3 +20,7 @@ The fixes brought two new faults, each 3 times of 3. After `SetEndpoints` to a r
 And when another cluster got the address of a voter that had been stopped for good, a stock client that syncs moved there, and wrote to it.
 
 F25's fix [opened it for package `client` too](bug-F50-a-sync-at-a-learner.md), if a learner answered the sync. That is fixed.
+
+**Why no member list can end it for etcd's own client.** Its sync replaces its endpoints with the voters in the list, and it never looks at a cluster's id. A node cannot know whether a voter that is down will return, or lose its address to a stranger.
+If the address is listed, the second gives F26, which loses writes. If it is not, the first gives this bug. What is left is to give the sync no list, since it then keeps its endpoints. But its request is that of `etcdctl member list`,
+which would then fail just while nodes are down, and a client that kept the old addresses is as open to F26. This is from reading etcd's client: nothing was built.

@@ -52,3 +52,17 @@ A node with a new endpoint is not used by a client that has never had it in reac
 Take a copy of a stopped cluster, and start nodes on it. Now take a second world, in which the operator has *moved* the bucket there and the old nodes are gone. The nodes have the same bytes in both, and so say the same.
 While the original is out of reach, the client's input is the same too, so it serves both or neither. Serving neither would mean that a named client could never start from one node, that no client could follow
 a recovery or a new endpoint, and, where the URL is the same, that none could outlive a restart of its cluster.
+
+### The three cases, one by one
+
+**A copy with the very same `--bucket` gets one address.** The argument above does not cover this: the original is in reach, and the two name different leaders. We built the simple rule, which admits a new connection only if it shares a leader
+with an admitted one or with most endpoints, or if no admitted node is ready. With stand-ins for nodes it kept the copy out while the original was well. But it let it in at the original's next failover, for good.
+And when the one admitted node was paused and the new leader was the only other, a call took 11.6 s in place of 11 ms. So it was not kept. To remember the refusal would strand that client.
+
+Not built: a proof in place of a guess. If a node of an older epoch completes a linearizable read that began after the newcomer was seen to serve a later one, the two are different clusters, and that could be remembered.
+It takes a new call, and a wait for it before each new connection is used. A copy that comes while the original has no leader would still get in.
+
+**It gets most addresses while the original is out of reach.** The argument holds. With the same URL this is, byte for byte, a cluster that was stopped and started with empty disks, which promises 36 and 55 make a client follow.
+
+**It is all that a client which names its cluster reaches as it starts.** The argument holds, for a new client knows nothing but the id. The only refusal is to demand most endpoints, which is what `client.New` does, so a caller can have it by not naming the cluster.
+Neither helps a client that is given one endpoint, as promise 59 allows.

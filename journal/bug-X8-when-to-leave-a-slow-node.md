@@ -36,3 +36,7 @@ The test is `TestARenewalDoesNotWaitBehindALargeMessageWhileAnotherNodeAnswers`.
 The original reproduction, with its key lease cut to 6 s, lost that lease before the change, and passed twice after it. Where no other node answers within 250 ms, nothing moves.
 
 The rule for the minute after a loss held. With a `--leader-timeout` of 300 ms, seven leaders in a row were paused, about 7 s apart, under six callers of a proxy. The longest call took 0.43 to 0.73 s each time.
+
+**X6, tried again.** To see the most that leaving nodes more cheaply could gain, the marked test was run once with a pool that never probes, and leaves a node only when its connection breaks. It carried the load before the death,
+11,923 writes in 8 s where the unchanged pool made 194, and yet it did not recover: 59 to 2,258 in each later window, where 12,000 are due. The unchanged pool made 266 to 13,458. The machine was overloaded by other work,
+and there was no run with stock clients, so this shows little. It suggests that departures are not the whole cause, and that repeats and new connections should be looked at next. Nothing was changed.
