@@ -31,6 +31,7 @@ The argument assumes that the first run must succeed. A node can refuse both, wh
 So a `Campaign` over HTTP/1 is now refused if its key has been put more than once and has another value. A proxy passes the mark on. A repeat with the same value still finds its place.
 
 **Tests.** The marked test passes unchanged. `TestAJSONCampaignIsRefusedOnlyIfItWouldUndoAProclamation`, and `TestAJSONCampaignDoesNotUndoAProclamationThroughAProxy` in internal/proxy, failed before too.
+A real node overwrote the value before, and now refuses.
 
 **Cost.** One more listed difference from etcd. The store does not say who put a key, so a client that campaigns a third time with a new value, without resigning, is refused too.
 

@@ -47,3 +47,5 @@ Package `client` also no longer asks as the owner of a given id that names nobod
 
 **Its cost.** The bucket and the store's meta have version 7, and the peer transport 8. A receipt takes 56 bytes of memory in place of 48, which is 8 MB for a million. With users, a write under an id that names nobody,
 as a proxy's do, costs its node a SHA-256 of the request, and about 10 bytes of log. With users, package `client` reports most refusals under a given id that names nobody as unknown outcomes, with the refusal as the cause.
+
+**Run again** on three real nodes, with two users and ids made by hand. F22 and F51 each showed at all three before, and at none now.

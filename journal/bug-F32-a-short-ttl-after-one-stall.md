@@ -71,3 +71,7 @@ A test that is not kept ran 3,300 of etcd's holders, with TTLs of 5 to 30 s, thr
 **What is left.** The first try commits, and the spares only a step later, as when they go in the next put. If that step is longer than the patience that is left, the answer is short. The patience is least after a stall of just under 4.2 s, or of over half the TTL.
 `TestAnOldHolderIsToldItsFullTTLAfterAStallThatEndsInTwoSteps` is marked. A first renewal looks the same, and its holder would give up if it were kept waiting.
 So the random mix can still fail: by such a stall, or if two commits in a row take over 2 s, where the guarantees allow a short answer and that test does not.
+
+**Run again,** on an overloaded machine. Seed 270612, unchanged, still **failed** `renewed`, with 6 short answers where it had 14. The three that it printed were in *shrink-to-one-wipe*. Seed 270611, with seven of its faults, **failed** it with 508.
+The three that it printed were in *stop-all-wipe*, while the new leader's process stalled again and again. Three rounds of that fault alone then passed, both with this fix and without it, so the failure is not shown to be older than the fix.
+No other rule broke in any of these runs, and no lease ended early.
