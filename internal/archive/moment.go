@@ -34,6 +34,7 @@ const (
 func (a *Archive) awaitTime(ctx context.Context, at time.Time) error {
 	ctx = withRestoreRetries(ctx)
 	for waited := time.Duration(0); ; waited += restorePause {
+		asked := a.opts.Now()
 		v, loss := a.CheckedHead(ctx)
 		if loss != nil && !errors.Is(loss, head.RolledBack) {
 			return loss
@@ -49,6 +50,7 @@ func (a *Archive) awaitTime(ctx context.Context, at time.Time) error {
 			return fmt.Errorf("%s is %w: %w", at.Format(time.RFC3339), ErrNotRetained, loss)
 		case at.After(a.opts.Now().Add(stampSlack)):
 			return fmt.Errorf("%s is %w: it is in the future", at.Format(time.RFC3339), ErrNotRetained)
+		case at.After(asked) && waited <= stampSlack: // writes may yet be confirmed by then
 		case len(v.Voters) == 0:
 			return nil
 		case waited > v.Lease:

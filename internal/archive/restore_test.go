@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"reflect"
 	"slices"
@@ -248,6 +249,25 @@ func TestALongReplayIsAppliedInSeveralRuns(t *testing.T) {
 		l.run(1, 20)
 	}
 	l.wantRestorable(nil)
+}
+
+// Without voters the bucket has all that has been confirmed so far, but not what will be by then.
+func TestARestoreToAMomentThatIsAboutToComeWaitsForIt(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(3, 3)
+	soon, o := l.now.Add(900*time.Millisecond), l.opts
+	var meanwhile sync.Once
+	pass := func() {
+		l.now = l.now.Add(500 * time.Millisecond)
+		l.put("by then", 10)
+		l.flush()
+		l.now = l.now.Add(500 * time.Millisecond)
+	}
+	o.Sleep = func(context.Context, time.Duration) error { meanwhile.Do(pass); return nil }
+	state, _, err := New(l.bucket, o).RestoreAt(l.ctx, Moment{Time: soon})
+	if meanwhile.Do(pass); err != nil || state.Get([]byte("by then")) == nil {
+		t.Errorf("it lacks a write from before that moment: %v", err)
+	}
 }
 
 // The keys went on changing in the source, of which the fork knows nothing.
