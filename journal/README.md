@@ -350,3 +350,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F86](bug-F86-the-example-and-a-node-that-hangs.md) The example scheduler stopped when one node hung
 - [F87](bug-F87-a-proxy-of-an-earlier-build.md) A proxy of an earlier build was not refused, and failed calls
 - [F88](bug-F88-a-reader-waited-for-its-own-budget.md) A reader of a missing index could wait for ever, and hold up all downloads
+- [F89](bug-F89-a-restore-to-the-next-second.md) A restore to a moment less than a second ahead lacked the writes until then
+- [F95](bug-F95-a-name-that-no-snapshot-holds.md) A role with a very long name made `etcdctl snapshot save` fail

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -129,6 +130,20 @@ func TestEveryMethodTurnsAStrangerAway(t *testing.T) {
 	if err := failure(snapshot.Recv()); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
 		t.Error("Snapshot without root:", err)
 	}
+}
+
+func TestNoUserOrRoleGetsANameThatASnapshotCannotHold(t *testing.T) {
+	f := serveKeys(t, 0, 0, 64<<20)
+	for bytes, want := range map[int]error{32768: nil, 32769: rpctypes.ErrRequestTooLarge} {
+		name := strings.Repeat("n", bytes)
+		user := failure(f.UserAddWithOptions(t.Context(), name, "", &clientv3.UserAddOptions{NoPassword: true}))
+		if role := failure(f.RoleAdd(t.Context(), name)); !errors.Is(user, want) || !errors.Is(role, want) {
+			t.Errorf("with %d bytes: %v, %v", bytes, user, role)
+		}
+	}
+	snapshot := must(f.Snapshot(t.Context()))
+	defer snapshot.Close()
+	must(io.ReadAll(snapshot))
 }
 
 func TestTheGatewayTakesATokenAndGRPCACertificateToo(t *testing.T) {

@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/base64"
@@ -63,8 +64,14 @@ func (s *Server) hash(ctx context.Context, password, hashed string) (hash []byte
 	return hash, err
 }
 
+// nameBytesMax is the longest key in one of etcd's snapshots, where users and roles are kept by name.
+const nameBytesMax = 32768
+
 // change has c made. A handler's response counts for nothing beside an error.
 func (s authService) change(ctx context.Context, c auth.Change) (*pb.ResponseHeader, error) {
+	if (c.Op == auth.AddUser || c.Op == auth.AddRole) && max(len(c.User), len(c.Role)) > nameBytesMax {
+		return nil, cmp.Or(s.vet(ctx), rpctypes.ErrGRPCRequestTooLarge)
+	}
 	v, err := s.write(ctx, store.Command{Kind: store.KindAuth, Auth: &c})
 	return s.header(v.Result()), err
 }
