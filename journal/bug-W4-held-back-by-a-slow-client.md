@@ -23,4 +23,16 @@ after 2, 8, 32 and then every 128 s. In eight random mixes of 30 clients, with s
 `TestAWatcherThatGainsSlowlyIsNotHeldBackByOneThatCanNeverCatchUp` and `TestWatchersThatCanCatchUpDoSoAmongManyThatCannot` fail without that.
 The cost is that a fast client goes at the speed of one that gains slowly, if they share a pass: one was over a minute behind in those mixes. A failover of 50,000 watchers was not run.
 
-**Still open.** `TestAFastWatcherIsNotHeldBackByOneThatGainsSlowly` shows that: a client that would have caught up alone is 7 s behind. It is marked as expected to fail. No fix was tried.
+## A client that gains slowly
+
+**Fix.** A pass that mostly waited, and gains on the present at less than the speed of the writes, now branches at its review. The members that would gain twice as fast, and those that it has yet to reach, get a pass of their own,
+an *offshoot*. They wait for no vacancy and board no other pass, and nobody boards theirs. An offshoot can branch in turn.
+
+**A wrong guess.** An offshoot at first handed its watchers over as any pass does, just after it had waited for them. They had then missed too much to go live, and boarded the slow pass again. Now it goes on until it need not wait.
+
+**Turned down,** by reasoning: a pace for each speed. Speeds are measured against the writes, so bursts would move clients to and fro, and a client that barely gains cannot afford the new passes.
+
+**Tests.** `TestAFastWatcherIsNotHeldBackByOneThatGainsSlowly`, `TestAFastWatcherDoesNotWaitToBeReachedByOneThatGainsSlowly` and `TestWatchersThatGainAtDifferentSpeedsEachCatchUpInTheirOwnTime`. Before, their fast clients were 7, 37 and 7 s behind.
+
+**Cost and limits.** Up to four more passes may read history at once, each with its own buffers. Clients still share a pass for the few seconds until a review, while one gains less than twice as fast as the other,
+while the slower reads twice as fast as the writes, or while there are four offshoots already. A failover of 50,000 watchers was not run.

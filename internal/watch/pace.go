@@ -1,7 +1,9 @@
 package watch
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 )
 
@@ -118,6 +120,7 @@ func (p *pass) beginStretch() {
 // await is accounts.await, on the record of the stretch.
 func (p *pass) await(ctx context.Context, s *Stream) bool {
 	p.stretch.note(s)
+	p.waits++
 	began := time.Now()
 	worthIt := p.accounts.await(ctx, s, p.pace)
 	p.stretch.waited += time.Since(began)
@@ -128,7 +131,7 @@ func (p *pass) await(ctx context.Context, s *Stream) bool {
 // The first belong in a trailing pass, and the others in any but that. So every other pass comes to an end,
 // and makes room for the watchers that wait for one. A client is judged by the time that its own responses
 // took, and not by whether it was waited for: only the slowest of a pass is, however slow the rest are.
-func (p *pass) review() {
+func (p *pass) review(ctx context.Context) {
 	s := p.stretch
 	took := time.Since(s.began)
 	if took < reviewInterval {
@@ -137,14 +140,27 @@ func (p *pass) review() {
 	p.beginStretch()
 	written := p.stretch.present - s.present
 	toGain := written + written/gainDivisor
-	if s.waited < took/2 || p.next-s.next > toGain {
+	if s.waited < took/2 {
+		return
+	}
+	// judge reports whether m by itself would have gone through no more than so many revisions.
+	judge := func(m *member, revisions int64) (judged, tooSlow bool) {
+		before, noted := s.sending[m.stream]
+		read, sending := p.next-max(m.from, s.next), p.stretch.sending[m.stream]-before
+		judged = noted && read > 0
+		return judged, judged && float64(read)*took.Seconds() <= float64(revisions)*sending.Seconds()
+	}
+	if went := p.next - s.next; went > toGain {
+		if gained := went - written; gained < written {
+			p.branch(ctx, func(m *member) bool {
+				judged, tooSlow := judge(m, written+2*gained)
+				return judged && !tooSlow || m.from > p.next
+			})
+		}
 		return
 	}
 	for _, m := range p.members {
-		before, noted := s.sending[m.stream]
-		read, sending := p.next-max(m.from, s.next), p.stretch.sending[m.stream]-before
-		judged := noted && read > 0
-		tooSlow := judged && float64(read)*took.Seconds() <= float64(toGain)*sending.Seconds()
+		judged, tooSlow := judge(m, toGain)
 		switch {
 		case tooSlow && p.pace != trailing:
 			m.pace, m.trail = trailing, trail{time.Now(), min(max(reviewInterval, 4*m.trail.term), trailMax)}
@@ -155,4 +171,37 @@ func (p *pass) review() {
 		}
 		p.submit(p.release(m))
 	}
+}
+
+// branch gives a pass of their own to the members that a slowly gaining one holds back: those that would gain
+// twice as fast, and those that it has yet to reach. They neither wait for a vacancy nor board any other pass,
+// so they are no worse off for it. If there are too many such passes they stay, until a later review.
+func (p *pass) branch(ctx context.Context, heldBack func(*member) bool) {
+	var leaving []*member
+	for _, m := range p.members {
+		if heldBack(m) {
+			leaving = append(leaving, m)
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	offshoots := 0
+	for _, other := range p.passes {
+		if other.offshoot {
+			offshoots++
+		}
+	}
+	if len(leaving) == 0 || len(leaving) == len(p.members) || offshoots >= offshootsMax {
+		return
+	}
+	watchers := make([]*watcher, len(leaving))
+	for i, m := range leaving {
+		watchers[i] = p.release(m)
+		m.pace = min(p.pace, slow) // a trailing pass may never end
+	}
+	first := slices.MinFunc(watchers, func(a, b *watcher) int { return cmp.Compare(a.next, b.next) })
+	offshoot := newPass(p.replayer, first, p.fromMemory)
+	offshoot.offshoot, offshoot.boarding = true, watchers
+	p.passes = append(p.passes, offshoot)
+	p.running.Go(func() { offshoot.run(ctx) })
 }

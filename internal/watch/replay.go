@@ -19,6 +19,8 @@ const (
 	// history, and selectiveRivalsMax how many if they read only a few blocks.
 	rivalsMax          = 2
 	selectiveRivalsMax = 8
+	// offshootsMax is how many more passes there may be, for watchers that have left a slower one: see pass.branch.
+	offshootsMax = 4
 	// A pass turns back for latecomers until it has read 1/youth of what is left.
 	youth = 8
 	// patience is the unit of every wait in replay.
@@ -33,9 +35,10 @@ const (
 // behind, and a fast client for a slow one. So a watcher shares only with those
 // that are at most spread times as far behind, and that keep the same pace.
 type replayer struct {
-	hub   *Hub
-	wake  chan struct{}
-	turns turns
+	hub     *Hub
+	wake    chan struct{}
+	turns   turns
+	running sync.WaitGroup // its couriers and passes
 
 	arrivedMu sync.Mutex // guards arrived; the hub takes it
 	arrived   []*watcher
@@ -72,13 +75,10 @@ func (r *replayer) submit(watchers ...*watcher) {
 }
 
 func (r *replayer) run(ctx context.Context) {
-	var (
-		running sync.WaitGroup
-		waiting []*watcher // for a vacancy
-	)
-	defer running.Wait()
+	var waiting []*watcher // for a vacancy
+	defer r.running.Wait()
 	for range turnsCouriers {
-		running.Go(func() { r.turns.serve(ctx) })
+		r.running.Go(func() { r.turns.serve(ctx) })
 	}
 	for {
 		// Passes drift apart as they go, which can also make room.
@@ -120,7 +120,7 @@ func (r *replayer) run(ctx context.Context) {
 			p.position, p.boarding = min(p.position, w.next), append(p.boarding, w)
 			if isNew {
 				r.passes = append(r.passes, p)
-				running.Go(func() { p.run(ctx) })
+				r.running.Go(func() { p.run(ctx) })
 			}
 		}
 		r.mu.Unlock()
@@ -134,7 +134,7 @@ func (r *replayer) passFor(w *watcher) (best *pass, isNew bool) {
 	rivals, selectiveRivals := 0, 0
 	for _, p := range r.passes {
 		switch {
-		case p.pace != w.pace || p.fromMemory != inMemory:
+		case p.offshoot || p.pace != w.pace || p.fromMemory != inMemory:
 		case !inMemory && !(r.near(p.position, w.next) && r.near(w.next, p.position)):
 		case p.selective:
 			selectiveRivals++
