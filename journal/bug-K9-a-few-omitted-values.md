@@ -10,7 +10,17 @@
 
 **Cost.** After five misses a pass reads the next 32,768 revisions twice, and its watchers wait meanwhile.
 
-**Not mended.** A node with no room in its cache cannot keep what it looks ahead for, and its replay of such chunks is still slow. The README lists that.
+**Attacked.** Its test fails without the fix. With no room in the cache the same replay made about 470 revisions a second, since the node could not keep what it had looked ahead for.
 
-**Attacked.** Its test fails without the fix. With no room in the cache the same replay makes about 470 revisions a second.
-`TestAReplayOutrunsTheWritesThoughItsChunksOmitPreviousValuesAndTheCacheHasNoRoom` shows that, and is expected to fail. No fix was tried: it needs memory for what is fetched ahead.
+## Without room in the cache
+
+**Fix.** What the cache refuses is held in memory until the pass has gone by. That comes out of the memory for reading ahead, of which one pass may hold a quarter, and it looks only as far ahead as that reaches.
+A pass also looks ahead after two misses within 512 revisions, since at that rate it would never catch up.
+
+**Wrong guesses.** Holding the values was not enough for a short replay: it made 1,400 to 2,400 revisions a second, since it first waited for nine misses, one by one. And to try the cache first, and then read again for memory, wasted a round.
+
+**Tests.** `TestAReplayOutrunsTheWritesThoughItsChunksOmitPreviousValuesAndTheCacheHasNoRoom` failed before. Its 3,000 revisions now take 0.7 s of simulated time.
+`TestAReplayHoldsTheValuesThatTheCacheHasNoRoomForAStretchAtATime` checks the bound, and that the memory is given back.
+
+**Cost and limits.** Two misses that are close together now make a pass read up to 32,768 revisions twice. Other readers have less memory to read ahead with. If they have all of it, a pass holds nothing, and is as slow as before until its next look ahead.
+It was not measured with real processes.

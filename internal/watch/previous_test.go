@@ -15,7 +15,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/values"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // withValuesInTheBucket runs a test on a node that keeps no value once it is flushed.
@@ -430,8 +429,40 @@ func replayOmitting(t *testing.T, revisions, every int, cache values.Options) {
 }
 
 func TestAReplayOutrunsTheWritesThoughItsChunksOmitPreviousValuesAndTheCacheHasNoRoom(t *testing.T) {
-	known.Bug(t, "K9", "revisions a second")
 	replayOmitting(t, 3000, 100, values.Options{})
+}
+
+// The values are three times what may be held, and each stretch of them must be given back for the next.
+func TestAReplayHoldsTheValuesThatTheCacheHasNoRoomForAStretchAtATime(t *testing.T) {
+	const keys, valueBytes, readAheadBytes = 120, 6700, 1 << 20
+	run(t, historytest.Options{RecentBytes: 1, ReadAheadBytes: readAheadBytes}, Options{}, func(r rig) {
+		var start int64
+		for range 2 {
+			start = r.Revision() + 1
+			r.Away(func() {
+				for i := range keys {
+					r.putLarge(fmt.Sprint("machine", i), valueBytes)
+				}
+			})
+		}
+		c := r.connect()
+		c.watch(Request{Range: prefix("machine"), PrevKV: true, Start: start})
+		settle()
+		c.verify()
+
+		// Nothing is still held, so another look ahead gets its whole share, and no more.
+		ahead := r.History.CacheOmitted(r.t.Context(), start, nil)
+		defer ahead.Close()
+		var held int64
+		for _, record := range r.Records()[keys:] {
+			if !r.History.LoadAtHand(r.States[start-1].Get(record.Changes[0].Key), nil).NeedsLoading() {
+				held++
+			}
+		}
+		if bytes := held * valueBytes; held != ahead.Through+1-start || bytes > readAheadBytes/4 || bytes < readAheadBytes/5 {
+			r.t.Errorf("%d values are held, for %d revisions", held, ahead.Through+1-start)
+		}
+	})
 }
 
 func TestADamagedPreviousValueIsFoundBeforeItsRevisionIsBegunThoughTheCacheHasNoRoom(t *testing.T) {
