@@ -11,6 +11,8 @@ A first attempt deleted only in the step after the listing, and failed the repro
 **Over several epochs.** No snapshot was taken while no leader lasted for even a hurried one. Going on with an earlier epoch's parts would let a head name objects whose deletion may already be on its way.
 So the head now names the hurried snapshot as its [draft](../docs/formats/bucket.md#what-is-kept), from the epoch in which it is begun. Every keeper spares a draft, and one that has left the head never returns, so no part of it can have been condemned.
 Its process keeps the state between its epochs, and goes on whenever it leads again. There is one draft at most, and one that is left for 18 epochs is replaced, so the parts of a leader that keeps crashing are still deleted.
+At first only a listing could call for a draft. With real processes and a handover every 3 s, no epoch lasted for the listing and a step after it. So a process also counts its own snapshots
+that were cut short: `TestASnapshotIsTakenThoughNoEpochLastsForAListing`. The same run, which had no snapshot in 45 epochs, then had one from epoch 7 to 31, which `cairn verify` found sound.
 
 **Still open.** A draft dies with its process, and deletion too needs one process to lead twice, a grace period apart. So leaders that each crash before they have led for one upload take no snapshot.
 For another process to go on, it would need the draft's state beside its own, which takes a restore in each short epoch and memory that no budget has. And two processes would put the same part's name,
@@ -21,6 +23,6 @@ with other bytes if their memory and so their parts differ, where either put may
 `TestASnapshotIsTakenThoughNoProcessLastsForItsUpload` shows what is open, and is expected to fail.
 
 **Cost.** A hurried snapshot takes more of the leader's link and of one core, and folding waits for up to 5 s behind it.
-Drafts give the bucket version 10, and cost a put of the head in each epoch that works on one. A follower with a draft keeps what it kept as the leader, in memory and on its disk, until some snapshot is finished or the draft is replaced.
+Drafts give the bucket version 10, and cost a put of the head every nine epochs. A follower with a draft keeps what it kept as the leader, in memory and on its disk, until some snapshot is finished or the draft is replaced.
 
 **Attacked.** By reading, a keeper deletes only what its own listing shows to be garbage: the remembered times only shorten the wait, to a grace period since the object was first seen unnamed. Both tests fail without the fix.

@@ -35,7 +35,7 @@ A node that relies on the bucket for any value now lists it every 10 s, or after
 at the last listing, the node reads again the values that it may have held: by revision for a chunk, and by key for a part. The listing decides nothing by itself, so a false alarm costs only reads.
 
 `TestANodeWithAFullCacheLacksAValueSoonAfterTheBucketHasLostIt` failed before. `TestAListingCastsDoubtOnceOnTheValuesOfAnObjectThatHasGoneOrChanged` in `internal/archive` covers each kind of object and damage.
-The cost, to a node with a full cache alone, is a request for each thousand objects: with two hours of history about one a second.
+The cost, to a node with a full cache alone, is a request for each thousand objects: with two hours of history about one a second. In one run with real processes, such a node was unready 2 s after a chunk was deleted, and ready again once the leader had mended that.
 
 **Still open.** Damage that no listing shows is found only by the hourly read, which `TestANodeWithAFullCacheLacksAValueSoonAfterItHasRottedInTheBucket` shows. That is bytes which change inside the store, or an object
 that is overwritten before the node has first listed it, and has the right size or is a snapshot's. Nor is any loss known in the seconds before the next listing, or while listings fail.

@@ -16,7 +16,7 @@ import (
 // A draft gets into the head only in the epoch in which it was begun, and one that has left never returns.
 // So if a head names it, all have since then, and no keeper can have condemned a part of it.
 
-// draftEpochsMax is how long a draft waits for its process to lead again, before another may take its place.
+// draftEpochsMax is how long a draft waits for its process to renew it, before another may take its place.
 const draftEpochsMax = 2 * head.ReplicasMax
 
 // A shelf holds this process's draft between its epochs.
@@ -24,6 +24,20 @@ type shelf struct {
 	mu      sync.Mutex // guards the rest
 	writer  *snapshotWriter
 	release func(keys int)
+	// cutShort counts this process's snapshots that ended with their epochs, while the head's newest was that.
+	cutShort int
+	newest   head.Snapshot
+}
+
+// countCutShort adds to the count, and returns it.
+func (s *shelf) countCutShort(m head.Manifest, more int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if newest := newestSnapshot(m); newest != s.newest {
+		s.cutShort, s.newest = 0, newest
+	}
+	s.cutShort += more
+	return s.cutShort
 }
 
 // swap puts a draft, or nil, on the shelf and returns what was there.
@@ -54,21 +68,27 @@ func inDraft(m head.Manifest, object string) bool {
 	return m.Draft.Name != "" && strings.HasPrefix(object, m.Draft.Name)
 }
 
-// tendDraft goes on with this process's draft if there is one. Otherwise it makes one of the
-// snapshot in progress, if takeovers keep cutting those short and no other process is at work on one.
-func (k *Keeper) tendDraft(ctx context.Context) error {
-	h := k.holder.Head()
-	if w, release := k.archive.shelf.swap(nil, nil); w != nil && w.isDraftOf(h.Manifest) {
+// resumeDraft goes on with this process's draft, if there is one.
+func (k *Keeper) resumeDraft(m head.Manifest) {
+	if w, release := k.archive.shelf.swap(nil, nil); w != nil && w.isDraftOf(m) {
 		k.endSnapshot()
-		k.snapshot, k.release, k.hurry = w, release, true
+		k.snapshot, k.release = w, release
 	} else if w != nil {
 		release(math.MaxInt)
 	}
+	// The listing would show that too, but an epoch may not last for one.
+	k.hurry = k.hurry || m.Draft.Name != "" || k.archive.shelf.countCutShort(m, 0) >= abandonedMax
+}
+
+// nameDraft makes a draft of the snapshot in progress, if takeovers keep cutting those short and
+// no other process is at work on one. If it is the draft already, it now and then renews that.
+func (k *Keeper) nameDraft(ctx context.Context, h head.Head) error {
 	w := k.snapshot
 	switch {
-	case w == nil || h.Draft.Epoch == h.Epoch:
-		return nil
 	case w.isDraftOf(h.Manifest):
+		if h.Epoch < h.Draft.Epoch+draftEpochsMax/2 {
+			return nil
+		}
 	case !k.hurry || w.Epoch != h.Epoch || h.Draft.Name != "" && h.Epoch <= h.Draft.Epoch+draftEpochsMax:
 		return nil
 	}
@@ -77,6 +97,9 @@ func (k *Keeper) tendDraft(ctx context.Context) error {
 
 // Close gives up a snapshot that is in progress, unless it may be the head's draft. Call it once the last Step has returned.
 func (k *Keeper) Close() {
+	if k.snapshot != nil {
+		k.archive.shelf.countCutShort(k.holder.Head().Manifest, 1)
+	}
 	if w := k.snapshot; w != nil && (w.isDraftOf(k.holder.Head().Manifest) || k.inDoubt != nil && k.inDoubt.Draft != nil) {
 		k.snapshot, k.release = k.archive.shelf.swap(w, k.release)
 	}

@@ -370,6 +370,18 @@ func TestASnapshotIsTakenThoughTheLeaseGoesRoundAndTheOthersCollectGarbage(t *te
 	}
 }
 
+func TestASnapshotIsTakenThoughNoEpochLastsForAListing(t *testing.T) {
+	l := slowSnapshots(t, time.Second)
+	for epoch := 0; len(l.head.Snapshots) == 0; epoch++ {
+		if epoch == 20 {
+			t.Fatal("no snapshot was finished")
+		}
+		l.leadAgain()
+		l.run(1, 0)
+	}
+	l.wantSound()
+}
+
 func TestADraftWhoseProcessStaysAwayIsReplacedAndNeverTakenUpAgain(t *testing.T) {
 	l := slowSnapshots(t, time.Second)
 	l.policy.DeleteGrace = 10 * time.Second

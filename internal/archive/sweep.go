@@ -133,7 +133,7 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 		}
 	}
 	k.schedule(garbage)
-	k.hurry = abandonedSnapshots(garbage, h) >= abandonedMax || h.Draft.Name != ""
+	k.hurry = abandonedSnapshots(garbage, h) >= abandonedMax
 	// The listing doubles as a check on what was named all through it.
 	for _, name := range slices.Sorted(maps.Keys(before)) {
 		if _, live := named[name]; live {

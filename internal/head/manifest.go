@@ -128,7 +128,7 @@ type Snapshot struct {
 // A Draft keeps an unfinished snapshot's objects from being deleted. Nobody reads them.
 type Draft struct {
 	Name  string      `json:"name"`  // what theirs begin with
-	Epoch entry.Epoch `json:"epoch"` // the last in which it was worked on
+	Epoch entry.Epoch `json:"epoch"` // in which its process last claimed it
 }
 
 // FirstRevision returns the oldest revision whose changes are sure to be retained.
