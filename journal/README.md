@@ -352,3 +352,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F88](bug-F88-a-reader-waited-for-its-own-budget.md) A reader of a missing index could wait for ever, and hold up all downloads
 - [F89](bug-F89-a-restore-to-the-next-second.md) A restore to a moment less than a second ahead lacked the writes until then
 - [F95](bug-F95-a-name-that-no-snapshot-holds.md) A role with a very long name made `etcdctl snapshot save` fail
+- [F80](bug-F80-a-recovery-that-was-shut-out.md) A second `cairn recover` shut the first out from a survivor, whose writes were then lost
+- [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead (narrowed, and open)
+- [F56](bug-F56-voters-with-full-disks.md) A new cluster makes voters of nodes whose disks are full
+- [F60](bug-F60-an-undone-recovery-of-voters.md) The head of an undone recovery of voters passes if the leader slept through it (open)

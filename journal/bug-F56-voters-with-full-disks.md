@@ -1,4 +1,4 @@
-# F56: A new cluster makes voters of nodes whose disks are full (open)
+# F56: A new cluster makes voters of nodes whose disks are full
 
 **Found by** the second reader of [M10](bug-M10-a-full-disk-and-an-emptied-one.md), with real processes.
 
@@ -10,6 +10,10 @@ With one full disk the cluster went on, in two runs, and so it did in one where 
 **Cause.** `fit` asks only that the first entry which a node has not synced be younger than `Silence`. In a cluster's first half second that is true of a node that has synced nothing.
 Its disk has not recorded its incarnation, so after a restart it does not count towards closing the epoch.
 
-**Why it is open.** It was found too late. A trial build that denies a node a vote until it has synced something passes the test. Nothing else was run on it.
+**Fix.** A node is made a voter only once it has acknowledged something as synced. A process whose disk had no room to record it calls nothing synced until it has replaced its log, which records it.
+The leader already held itself to that. No message changed.
 
-**Test.** `TestANewClusterSurvivesACrashThoughTwoOfItsDisksWereFull` in test/sim, marked.
+**Tests.** `TestANewClusterSurvivesACrashThoughTwoOfItsDisksWereFull` in test/sim failed before, and has a planted mistake. Every run of the simulation now fails if a head names a voter whose disk has not recorded it.
+The case with real processes on full disks was run again, four times: the head named no voters at the kill, and all three voted after the restart.
+
+**Cost.** In a new cluster the first voters wait for one sync. With most disks full it has no voters, so after a crash it waits out the leader lease.

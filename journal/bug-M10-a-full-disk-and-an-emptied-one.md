@@ -16,3 +16,5 @@ No check is weaker within the promises. The count decides whether another disk m
 What is no longer tried is that the cluster stays safe when such a voter and an emptied one meet, but for the reckless runs.
 
 But the seed also shows a bug, which the change does not mend: a should not have been made a voter. With two such nodes the cluster stops though no disk is lost. That is [F56](bug-F56-voters-with-full-disks.md).
+
+**Undone.** Since F56's fix no such node is made a voter, so the simulation counts lost disks as it did before, and fails a run in which one is. Seed 69060448 passes.

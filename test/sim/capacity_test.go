@@ -239,7 +239,6 @@ func TestAFullDiskKeepsWhatIsNotFlushed(t *testing.T) {
 
 // The two that have no room to note that they ran are made voters all the same.
 func TestANewClusterSurvivesACrashThoughTwoOfItsDisksWereFull(t *testing.T) {
-	known.Bug(t, "F56", "too many disks were lost")
 	for seed := uint64(1); seed <= tellings; seed++ {
 		err := newWorld(usualPlan(3, 3), newDice(seed), nil).play(func(w *world) {
 			w.startClients()

@@ -311,6 +311,8 @@ var mistakes = []mistake{
 		{"protocol/vacancy.go", "min(m.LeaderTimeout, m.commonSilence)", "m.LeaderTimeout"}}},
 	{name: "a voter that is too small keeps its vote", story: "TestALeaderThatIsTooSmall", edits: []edit{
 		{"protocol/voters.go", "case l.tooSmall(p.member):", "case false:"}}},
+	{name: "a node whose disk has not recorded it is made a voter", story: "TestANewClusterSurvivesACrash", edits: []edit{
+		{"protocol/voters.go", "p.remembered() && ", ""}}},
 	{name: "a record is written once", story: "TestARecordOverwrittenByALatePutIsRepaired", edits: []edit{
 		{"protocol/directory.go", "refresh := ", "refresh := false && "}}},
 	{name: "any acknowledgement withdraws a petition", story: "TestALeaderThatCannotBeHeardGivesWay", edits: []edit{
