@@ -13,6 +13,7 @@ On the first branch that loses nothing, since the entries before a true winner's
 
 **Test.** `TestAHaltedNodeWithAConfirmedWriteDoesNotSendTheOperatorToASecondWinner` in test/recovery, which failed before. It is skipped if the leader takes over 300 ms to send its write.
 
-**Cost.** None in a healthy cluster, and no message changed. A node of the second branch that has read nothing of the first ranks its log as before.
+**Cost.** None in a healthy cluster, and no message changed. A node of the second branch that had read nothing of the first still ranked its log as before.
+The simulation showed that later. Since [R10](bug-R10-a-third-bid.md) a second winner has no opening entry, unless no record told of the first branch.
 
 **Attacked** with R1's search, on real processes. In 42 of 110 runs some halted node saved a snapshot, and none lacked a confirmed write. The search does not create the file that accepts a loss.

@@ -13,6 +13,7 @@ A record or saved log that tells of that winner's head mostly leads to a rebuild
 
 **Cost.** If the best log ends in an opening entry, the command looks again, and may fetch another.
 
-**Not covered.** If the first winner's opening entry reached no log that survives, a second winner's of the same epoch looks just like it. An ordinary takeover ranks as before: see the third bid that R1 suspects.
+**Not covered.** If the first winner's opening entry reached no log that survives, a second winner's of the same epoch looks just like it. An ordinary takeover ranks as before.
+Since [R10](bug-R10-a-third-bid.md) only one winner of an epoch has an opening entry, unless the records were lost too. The recovery's case was not reproduced.
 
 **Attacked** with real processes, for a recovery that keeps less than before. Nine recoveries without voters passed the checks that they had before, five of them just after a bid had landed. No second winner was arranged.

@@ -102,7 +102,7 @@ as if the successor's bid had never landed, and in that case the leader must go 
 A leader that has been cut off for a second already reads before it puts. In a rerun of seed 31007 one put *after* it had been sent the successor's record, which led to the table's last row.
 
 **Suspected, from reading.** A second winner that leads at once, within 500 ms of a quorum's word, has an opening entry in the first winner's epoch. If it inherited a longer tail, dies, and a third bid follows
-before any voter of the first has read the head, that log could outrank the first's unflushed writes. And a leader that has heard a quorum within 500 ms would miss a rival
+before any voter of the first has read the head, that log could outrank the first's unflushed writes. That was real, and is mended: [R10](bug-R10-a-third-bid.md). And a leader that has heard a quorum within 500 ms would miss a rival
 that won and announced itself on an older head in that time, if its own head were put back again during one read.
 
 `cairn recover` did rank logs in that way: [F42](bug-F42-a-recovery-kept-an-opening-entry.md).

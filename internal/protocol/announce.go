@@ -55,8 +55,9 @@ func (l *leader) announce(a *announcement, counter uint64) bool {
 	return false
 }
 
-// A win is the head that began a leader's epoch. It commits nothing until that is announced.
-// It first reads the others' records, since its own bid may have been over a head that was put back.
+// A win is the head that began a leader's epoch. It first reads the others' records, since its own bid may have been over a head that was put back.
+// It appends nothing until the win is announced. So though an epoch may have two winners, its entries have one author,
+// and a log that ends in an epoch holds all that was confirmed before it. Every ranking of logs relies on both.
 type win struct {
 	announcement
 	counter uint64
@@ -68,7 +69,9 @@ type win struct {
 func (l *leader) announceWin() {
 	w := &l.win
 	if w.listed {
-		l.announce(&w.announcement, w.counter)
+		if l.announce(&w.announcement, w.counter) && !l.opened() {
+			l.Propose(entry.Body{})
+		}
 	} else if l.now >= w.listAt {
 		w.listAt = l.now + l.Patience
 		l.learnNodes(func(err error) {

@@ -117,7 +117,7 @@ type Seal struct {
 // A Report answers a Seal.
 type Report struct {
 	Attempt   uint64
-	Led       bool // this process led the epoch
+	Led       bool // this process led the epoch, and no other has served in it
 	Remembers bool // the disk remembers the Seal's Voter
 	HoldsTip  bool
 	Last      entry.Position

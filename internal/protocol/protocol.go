@@ -142,6 +142,7 @@ type Machine struct {
 	epochSince Instant
 	sealed     entry.Epoch // this epoch and all below it are refused
 	led        entry.Epoch // the last epoch that this process led
+	sole       entry.Epoch // the last that it won, and in which no other winner can have served
 
 	head      head.Version // the newest seen; a leader's is always its own
 	headSince Instant

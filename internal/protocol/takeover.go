@@ -96,7 +96,7 @@ func (m *Machine) seal() { m.sealed, m.source = m.epoch, nil }
 func (m *Machine) report(s *Seal) Report {
 	return Report{
 		Attempt:   s.Attempt,
-		Led:       m.led == s.Epoch,
+		Led:       m.led == s.Epoch && m.sole == s.Epoch,
 		Remembers: slices.Contains(m.remembered, s.Voter),
 		HoldsTip:  m.log.contains(s.Tip),
 		Last:      m.log.last(),
@@ -105,6 +105,11 @@ func (m *Machine) report(s *Seal) Report {
 
 func (m *Machine) receiveSeal(from head.Member, s *Seal) {
 	m.see(s.Epoch)
+	// This log could not show that it passes through that tip, and would be passed over. A bid
+	// from that head should lose, but would win if the head had been put back.
+	if s.Tip.Index < m.log.base.Index {
+		return
+	}
 	// A request from before the last flush may have spent seconds in a slow stream, and its
 	// sender's trial is as old. Ignoring it stops no takeover: a bid from that head would lose.
 	if s.Epoch == m.epoch && m.lost() && (s.Tip.Index >= m.head.Tip.Index || m.maySeal()) {

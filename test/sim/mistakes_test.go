@@ -204,9 +204,16 @@ var mistakes = []mistake{
 	{name: "a winner serves before its record has landed", story: "TestALeaderThatWasCutOffAnswersNoStaleReadThough", edits: []edit{
 		{"protocol/announce.go", " || l.told.Counter < counter", ""}}},
 	{name: "a winner reads the records only before its own has landed", story: "TestAWinnerWhoseRecordIsSlow", edits: []edit{
+		{"protocol/giveway.go", "\tl.readPetitions()\n", ""},
 		{"protocol/announce.go", "listed = l.serving() && l.backed()", "listed = true"}}},
 	{name: "a winner does not read the head after its record", story: "TestASuccessorWhoseRecordLandsAfterARollback", edits: []edit{
-		{"protocol/lead.go", "!l.win.announced {", "l.told.Epoch != l.epoch {"}}},
+		{"protocol/announce.go", "if l.announce(&w.announcement, w.counter) &&", "if w.announced = l.told.Epoch == l.epoch; w.announced &&"}}},
+	{name: "a winner appends before it is announced", story: "TestATakeoverDoesNotPreferASecondWinnersLog", edits: []edit{
+		{"protocol/lead.go", "l.opening = m.log.last().Index + 1", "l.opening = m.Propose(entry.Body{}).Index"}}},
+	{name: "a second winner's word closes the epoch", story: "TestASecondWinnersWord", edits: []edit{
+		{"protocol/takeover.go", " && m.sole == s.Epoch", ""}}},
+	{name: "a voter reports a log that starts after the taker's tip", story: "TestNobodyTakesOverFromAHeadThatIsPutBackPastAVotersLog", edits: []edit{
+		{"protocol/takeover.go", "s.Tip.Index < m.log.base.Index", "false"}}},
 	{name: "a winner that cannot put its record leads on", story: "TestAWinnerThatCannotPutItsRecord", edits: []edit{
 		{"protocol/flush.go", "!l.win.announced && ", "false && "}}},
 	{name: "the bucket confirms a write of which no record tells", story: "TestNobodyTakesOverFromAHeadThatIsPutBackJustAfter", edits: []edit{
@@ -245,6 +252,7 @@ var mistakes = []mistake{
 	{name: "a record is put without a condition", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughAnOldRecord", edits: []edit{
 		{"archive/archive.go", `bucket.Condition{Absent: over == "", ETag: over.(string)}`, "bucket.Condition{}"}}},
 	{name: "a winner makes do with the records that it can read", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead$", edits: []edit{
+		{"protocol/announce.go", "listed = err == nil", "listed = true"},
 		{"protocol/announce.go", "w.listed || err == nil,", "w.listed || err == nil || l.now >= l.since+l.Patience,"}}},
 	{name: "waiting makes a record stale", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeReadForHours", edits: []edit{
 		{"archive/archive.go", " && dispensable(o.Modified)", ""}}},
@@ -254,6 +262,7 @@ var mistakes = []mistake{
 		{"protocol/halt.go", "case afterRecords && ", "case false && "}}},
 	{name: "a halt after a second bid ends without a read of the records", story: "TestNodesStayHaltedWhenTheFirstBranchIsBack", edits: []edit{
 		{"protocol/halt.go", "case afterRecords && ", "case "},
+		{"protocol/takeover.go", " && m.sole == s.Epoch", ""},
 		{"protocol/lease.go", "m.halt != nil && len(m.halt.forked) > 0", "false"}}},
 	{name: "a head is known by one ETag for good", story: "TestWritesGoOnWhenTheHeadIsStoredAgain", edits: []edit{
 		{"protocol/lease.go", "m.learnETag(v)", ""}}},

@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/head"
+)
+
+// In these stories a second winner leads on a head that was put back, while the first branch has a write that only its voters hold.
+
+var outOfReach = weather{refusesPuts: true, refusesReads: true}
+
+func setWeather(to weather, nodes ...*node) {
+	for _, n := range nodes {
+		n.weather = to
+	}
+}
+
+// votersAndLearner returns the followers of a cluster with one node to spare.
+func (w *world) votersAndLearner() (voters []*node, learner *node) {
+	for _, n := range w.others(w.holder()) {
+		if w.head.Voters.Names(n.name) {
+			voters = append(voters, n)
+		} else {
+			learner = n
+		}
+	}
+	return voters, learner
+}
+
+// confirmUnflushed has the winner confirm a write with its side, which then hears no more from the bucket.
+func (w *world) confirmUnflushed(side ...*node) {
+	winner := w.holder().process
+	w.finely("the winner serves", func() bool { return winner.replica.Status().Leading })
+	setWeather(outOfReach, side...)
+	x := w.newWrite(winner)
+	winner.write(x, second)
+	w.finely("a write is confirmed", func() bool { return x.answered })
+}
+
+// The second winner cannot read the records, and gives way. A head of the next epoch would pass them all.
+func TestASecondWinnersWordDoesNotCloseTheFirstOnesEpoch(t *testing.T) {
+	p := rollbackPlan(3)
+	p.nodeCount = 4
+	tell(t, p, func(w *world) {
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		old, last := w.holder(), w.head
+		voters, learner := w.votersAndLearner()
+		learner.weather = outOfReach
+		resume := pause(w, old)
+		later, first := w.holdUpABid(600*ms, voters)
+		later.weather.refusesReads = true
+		w.finely("the first has won", func() bool { return w.holder() == first })
+		w.partition([]*node{later, learner}, []*node{first, old})
+		resume()
+		w.confirmUnflushed(first, old)
+		w.replaceHead(last)
+		w.finely("the bid has landed", func() bool { return w.holder() == later })
+		later.weather = weather{}
+		w.finely("the second winner leads", func() bool { return later.process.replica.Route().Leader == later.name })
+		setWeather(weather{refusesReads: true}, later, learner)
+		w.runFor(w.config.Lease)
+		w.expect(later.process.replica.Route().Epoch != last.Epoch+1, "the second winner has given way")
+		w.clearWeatherOf(later, learner)
+		w.idle, w.forked = false, true
+		w.runFor(2 * w.config.Lease)
+	})
+}
+
+// The second winner has inherited more than the first, so an entry of its own would end the highest log of the epoch.
+func TestATakeoverDoesNotPreferASecondWinnersLogToAConfirmedWrite(t *testing.T) {
+	p := rollbackPlan(5)
+	p.nodeCount = 5
+	tell(t, p, func(w *world) {
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		old, last := w.holder(), w.head
+		later, rest := w.others(old)[0], w.others(old)[1:]
+		old.weather = outOfReach
+		heal := w.cut([]*node{old}, rest)
+		for range 6 {
+			old.process.write(w.newWrite(old.process), second)
+			w.runFor(5 * ms)
+		}
+		old.kill()
+		later.delayed, later.weather = delayedPut{"head", 600 * ms}, weather{refusesPuts: true, refusesReads: true, sparesRecord: true}
+		w.finely("a bid is sent", func() bool { return later.delayed.prefix == "" })
+		later.weather = outOfReach
+		heal = both(heal, w.cut([]*node{later}, rest))
+		w.finely("the first has won", func() bool { return w.holder() != old })
+		heal = both(heal, w.cut(rest, []*node{later}))
+		w.confirmUnflushed(rest...)
+		newest := w.head
+		w.replaceHead(last)
+		w.finely("the bid has landed", func() bool { return w.holder() == later })
+		later.weather = weather{refusesPuts: true, losesRecord: true, cannotGet: archive.NodeName(last.Cluster, newest.Holder.Name)}
+		w.finely("the second winner leads", func() bool { return later.process.replica.Route().Leader == later.name })
+		w.runFor(100 * ms)
+		for _, n := range w.nodes {
+			n.losePower()
+		}
+		w.replaceHead(newest)
+		w.clearWeather()
+		heal()
+		for _, n := range w.nodes {
+			n.start()
+		}
+		w.idle = false
+	})
+}
+
+// The second branch halts for another reason, and knows nothing of the first. A snapshot is saved where the log reaches furthest.
+func TestNoHaltedNodeOfASecondBranchReachesFurtherThanAConfirmedWrite(t *testing.T) {
+	p := rollbackPlan(3)
+	p.nodeCount = 4
+	tell(t, p, func(w *world) {
+		w.idle = true
+		w.runFor(10 * second)
+		w.afterRenewal()
+		old, last := w.holder(), w.head
+		voters, learner := w.votersAndLearner()
+		setWeather(outOfReach, voters...)
+		w.partition(voters, []*node{old, learner})
+		w.finely("the voters change", func() bool { return w.head.Voters.Names(learner.name) })
+		w.runFor(300 * ms)
+		w.confirmUnflushed(old, learner)
+		old.kill()
+		w.replaceHead(last)
+		setWeather(weather{cannotGet: archive.NodeName(last.Cluster, old.name)}, voters...)
+		w.finely("a bid has landed", func() bool { return w.holder() != old })
+		w.runFor(second)
+		w.replaceHead(head.Version{})
+		learner.weather = weather{losesRecord: true}
+		w.until("all have halted", func() bool {
+			return !slices.ContainsFunc(w.processes(), func(p *process) bool { return p.replica.Halted() == nil })
+		})
+		for _, n := range voters {
+			w.expect(n.process.replica.Reach().Compare(learner.process.replica.Reach()) < 0, "the node with the write reaches furthest")
+		}
+		w.forked = true
+	})
+}
+
+// A voter has let go of what the bucket held. The taker has not heard of that head, nor has any record.
+func TestNobodyTakesOverFromAHeadThatIsPutBackPastAVotersLog(t *testing.T) {
+	p := rollbackPlan(3)
+	p.config.RecentBytes, p.config.FlushInterval = 1, 200*ms
+	tell(t, p, func(w *world) {
+		w.idle = true
+		w.runFor(10 * second)
+		w.afterRenewal()
+		old, last := w.holder(), w.head
+		taker, voter := w.others(old)[0], w.others(old)[1]
+		taker.weather, voter.weather = outOfReach, outOfReach
+		w.cut([]*node{old}, []*node{taker})
+		w.awaitService(second, old)
+		w.finely("the voter has the next head", func() bool { return voter.process.head.Tip != last.Tip })
+		old.kill()
+		w.replaceHead(last)
+		w.clearWeatherOf(taker)
+		w.idle, w.forked = false, true
+		w.runFor(w.config.Lease)
+	})
+}
