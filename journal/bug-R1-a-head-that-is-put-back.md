@@ -92,10 +92,14 @@ The candidate that was cut off is now also required to put no head.
 Nothing wrong is confirmed, and it takes a recovery: `TestNodesGoOnWhenTheNewestHeadIsBackThoughASecondWinnerHasLed`. We worked through a mark that says that its head was never announced, and did not build it.
 A record is written *before* the announcement, so one that lacks the news proves nothing: only a winner that lives can disown its win. And its followers hold an opening entry with the other branch's epoch,
 which could outrank a confirmed write in a later takeover unless each of them drops it. That risks lost data to save a recovery.
+Since [R10](bug-R10-a-third-bid.md) there is no such entry, and the story still fails. The winner and its followers would each have to take the head back out of their record, their saved log and their disk,
+and a winner that has died could not. That was not built either.
 
-**Still open: one node that stays halted.** A tester of this fix found it with real processes, in three runs of nine. A node that saw a second branch resumes only for a head of a leader that it knew of then.
-If the first branch had a takeover of which it had not heard, it stays halted while the others serve, until it is restarted: `TestEveryNodeGoesOnWhenTheNewestHeadIsBackThoughOneHadNotHeardOfItsEpoch`.
-Counting leaders that it learns of later would count the second branch's too. A rival of the very epoch that it saw could be told apart, and later epochs could not. Neither was built, since a mistake there joins two histories.
+**Narrowed, and open: one node that stays halted.** A tester of this fix found it with real processes, in three runs of nine. A node that saw a second branch resumed only for a head of a leader that it knew of then.
+If the first branch had a takeover of which it had not heard, it stayed halted while the others serve, until it is restarted: `TestEveryNodeGoesOnWhenTheNewestHeadIsBackThoughOneHadNotHeardOfItsEpoch`.
+Counting leaders that it learns of later would count the second branch's too. A head that gives the very epoch which it saw to another holder cannot follow from that one, and now ends the halt if it passes every mark and a fresh read of the records.
+That story passes, and has a planted mistake. It costs nothing, and was not run again with real processes. A mark cannot tell whose a later epoch is, and a mistake there joins two histories, so that case is left:
+`TestEveryNodeGoesOnWhenTheNewestHeadIsBackThoughOneSeesOnlyALaterEpoch`.
 
 **Still open: a put on the older head.** We checked the argument above, and it holds. The leader of seed 270404 had read the records just before it put, and the successor's had not landed. The bucket was then exactly
 as if the successor's bid had never landed, and in that case the leader must go on. No read closes the time between itself and the put's landing, and the put's condition cannot tell a head from its copy.

@@ -23,12 +23,20 @@ type halt struct {
 	loss  error
 	since Instant // only a later read ends it
 	// forked are the marks by which some node was first seen to have gone on from an older head.
-	// After that a later head may be of either branch, unless it is by the leader of one of these.
+	// After that a later head may be of either branch, unless ofFirstBranch can tell.
 	forked head.Marks
+	second head.Mark // of the head that failed them
 	saved  bool
 	saving bool
 	saveAt Instant // not before
 	warnAt Instant
+}
+
+// ofFirstBranch reports whether v, which passes every mark, is known not to follow from the second branch's head:
+// it is by a leader of the first, or it gives that head's own epoch to another.
+func (h *halt) ofFirstBranch(v *head.Head) bool {
+	return slices.ContainsFunc(h.forked, func(k head.Mark) bool { return k.SameLeader(v) }) ||
+		v.Epoch == h.second.Epoch && v.Holder != h.second.Holder
 }
 
 // Halted returns a head.Loss while the bucket lacks the newest head, or else nil.
@@ -108,12 +116,12 @@ func (m *Machine) expectHead(afterRecords bool) func(head.Version, error) bool {
 	return func(v head.Version, err error) bool {
 		if err != nil {
 			if head.IsLoss(err) {
-				m.noteLoss(err, nil)
+				m.noteLoss(err, head.Mark{}, nil)
 			}
 			return false
 		}
 		if loss := marks.Check(&v.Head); loss != nil {
-			m.noteLoss(loss, slices.DeleteFunc(marks.Beyond(&v.Head), func(k head.Mark) bool { return !k.Forked(&v.Head) }))
+			m.noteLoss(loss, v.Mark(), slices.DeleteFunc(marks.Beyond(&v.Head), func(k head.Mark) bool { return !k.Forked(&v.Head) }))
 			return false
 		}
 		if h := m.halt; h != nil && sent > h.since {
@@ -121,7 +129,7 @@ func (m *Machine) expectHead(afterRecords bool) func(head.Version, error) bool {
 			case len(h.forked) == 0 || v.Recovered > m.head.Recovered:
 				m.logger.Info("the bucket has a good head again", "epoch", v.Epoch, "tip", v.Tip)
 				m.halt = nil
-			case afterRecords && slices.ContainsFunc(h.forked, func(k head.Mark) bool { return k.SameLeader(&v.Head) }):
+			case afterRecords && h.ofFirstBranch(&v.Head):
 				// The first branch is back. The second has confirmed nothing, or a record would
 				// tell of it. The halt lasts a little longer, so that the others see this head too.
 				h.forked, h.since = nil, m.now+m.Patience
@@ -131,7 +139,7 @@ func (m *Machine) expectHead(afterRecords bool) func(head.Version, error) bool {
 	}
 }
 
-func (m *Machine) noteLoss(loss error, forked head.Marks) {
+func (m *Machine) noteLoss(loss error, seen head.Mark, forked head.Marks) {
 	if m.halt == nil {
 		if m.leader != nil {
 			m.leader.stepDown(loss.Error())
@@ -143,7 +151,7 @@ func (m *Machine) noteLoss(loss error, forked head.Marks) {
 		m.record.Serial++
 	}
 	if m.halt.loss = loss; len(m.halt.forked) == 0 {
-		m.halt.forked = forked
+		m.halt.forked, m.halt.second = forked, seen
 	}
 }
 

@@ -126,7 +126,24 @@ func TestNodesGoOnWhenTheNewestHeadIsBackThoughASecondWinnerHasLed(t *testing.T)
 
 // The learner saw the second branch before any record told it of the takeover on the first.
 func TestEveryNodeGoesOnWhenTheNewestHeadIsBackThoughOneHadNotHeardOfItsEpoch(t *testing.T) {
+	tellOfAnUnheardEpoch(t, func(*world, *node) {})
+}
+
+// As above, but the first branch has gone on to a further epoch by the time that the learner reads the head.
+func TestEveryNodeGoesOnWhenTheNewestHeadIsBackThoughOneSeesOnlyALaterEpoch(t *testing.T) {
 	known.Bug(t, "R1", "not so: the learner goes on too")
+	tellOfAnUnheardEpoch(t, func(w *world, learner *node) {
+		learner.weather.refusesReads = true
+		w.runFor(w.config.Lease)
+		leader := w.holder()
+		leader.kill()
+		w.until("another leads", func() bool { return w.holder() != leader })
+		leader.start()
+		w.clearWeather()
+	})
+}
+
+func tellOfAnUnheardEpoch(t *testing.T, onceItIsBack func(w *world, learner *node)) {
 	p := rollbackPlan(3)
 	p.nodeCount = 4
 	tell(t, p, func(w *world) {
@@ -157,6 +174,7 @@ func TestEveryNodeGoesOnWhenTheNewestHeadIsBackThoughOneHadNotHeardOfItsEpoch(t 
 		heal()
 		old.start()
 		w.idle = false
+		onceItIsBack(w, learner)
 		shown := w.shown
 		w.runFor(4 * w.config.Lease)
 		w.expect(w.shown > shown, "the others serve")

@@ -260,6 +260,8 @@ var mistakes = []mistake{
 		{"protocol/witness.go", "len(m.head.Voters) == m.head.Quorum && ", ""}}},
 	{name: "only a recovery ends a halt after a second bid", story: "TestNodesGoOnWhenTheNewestHeadIsBackThoughALosersBid", edits: []edit{
 		{"protocol/halt.go", "case afterRecords && ", "case false && "}}},
+	{name: "only a leader that a halted node knew is of the first branch", story: "TestEveryNodeGoesOnWhenTheNewestHeadIsBackThoughOneHadNot", edits: []edit{
+		{"protocol/halt.go", "v.Epoch == h.second.Epoch && ", "false && "}}},
 	{name: "a halt after a second bid ends without a read of the records", story: "TestNodesStayHaltedWhenTheFirstBranchIsBack", edits: []edit{
 		{"protocol/halt.go", "case afterRecords && ", "case "},
 		{"protocol/takeover.go", " && m.sole == s.Epoch", ""},
