@@ -355,5 +355,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F80](bug-F80-a-recovery-that-was-shut-out.md) A second `cairn recover` shut the first out from a survivor, whose writes were then lost
 - [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead (narrowed, and open)
 - [F56](bug-F56-voters-with-full-disks.md) A new cluster makes voters of nodes whose disks are full
+- [R12](bug-R12-a-head-outlasts-its-lease.md) Without a quorum and on a very slow bucket, each head outlasts its own lease (narrowed, and open)
 - [R10, R11](bug-R10-a-third-bid.md) A takeover after a head was put back lost writes that only the voters held
 - [F60](bug-F60-an-undone-recovery-of-voters.md) The head of an undone recovery of voters passes if the leader slept through it (open)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestALeaderThatIsCutOffFromEverythingAndItsFollowerSayThatThereIsNoLeader(t *testing.T) {
@@ -70,6 +72,41 @@ func TestALeaderThatConfirmsWritesThroughASlowBucketSaysThatItLeads(t *testing.T
 		if longest >= 3*second {
 			w.fail("it has said for 3 s that there is no leader, and for %v at the longest", longest)
 		}
+		w.clearWeather()
+		resume()
+	})
+}
+
+// A read from before then cannot clear the doubt, and here takes for ever.
+func TestALeaderThatComesIntoDoubtWaitsForNoEarlierRead(t *testing.T) {
+	tell(t, rollbackPlan(3), func(w *world) {
+		leader := w.holder()
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		leader.weather.slowReplies = 20 * second
+		resume := pauseOthers(w, leader)
+		leader.process.read(second, func() {})
+		w.runFor(400 * ms)
+		w.clearWeather()
+		w.runFor(second)
+		w.awaitService(second, leader)
+		resume()
+		w.idle = false
+	})
+}
+
+// The lease lapses while each head waits for its witness and its announcement.
+func TestALeaderThatLosesItsQuorumConfirmsWritesWithinAMinuteThoughTheBucketIsSlow(t *testing.T) {
+	known.Bug(t, "R12", "no progress in 1m0s")
+	p := usualPlan(3, 3)
+	p.requestGap = 200 * ms
+	tell(t, p, func(w *world) {
+		leader := w.holder()
+		leader.weather.slowReplies = 3 * second
+		resume := pauseOthers(w, leader)
+		w.runFor(5 * second)
+		w.awaitService(time.Minute, leader)
 		w.clearWeather()
 		resume()
 	})

@@ -228,6 +228,8 @@ var mistakes = []mistake{
 	{name: "the lease is renewed only by a head that is announced", story: "TestALeaderThatLosesItsQuorumGoesOnWriting", edits: []edit{
 		{"protocol/witness.go", "l.leaseEnd = m.put.firstSent + v.Lease", ""},
 		{"protocol/announce.go", "l.claimed, l.unannounced = c, nil", "l.claimed, l.unannounced, l.leaseEnd = c, nil, c.leaseEnd"}}},
+	{name: "a leader in doubt waits for a read from before", story: "TestALeaderThatComesIntoDoubt", edits: []edit{
+		{"protocol/lease.go", " && r.sent >= m.leaderDoubted()", ""}}},
 	{name: "a slow bucket passes for one that is gone", story: "TestALeaderThatConfirmsWritesThroughASlowBucket", edits: []edit{
 		{"protocol/contact.go", "\tl.glance()\n", ""}}},
 	{name: "a winner does not read the records", story: "TestNobodyTakesOverFromAHeadThatIsPutBackBefore", edits: []edit{
