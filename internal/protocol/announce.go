@@ -136,7 +136,7 @@ func (l *leader) mayAdopt(n *landing) bool {
 	switch {
 	case l.stopped, same && (n.Tip == l.head.Tip || l.held(voters) >= n.Tip.Index):
 		return true
-	case same && l.answering(voters) && l.now < n.at+l.commonSilence/4:
+	case same && l.answering(voters) && !l.votersLag() && l.now < n.at+l.commonSilence/4:
 		return false // their disks may be a little behind the bucket
 	case l.unannounced != nil:
 		return false // two records on their way could land in either order

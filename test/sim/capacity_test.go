@@ -8,7 +8,6 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // These stories run out of bandwidth, memory or disk. They keep the shipped times,
@@ -282,9 +281,8 @@ func TestASlowLinkToOneFollowerDelaysNoWrite(t *testing.T) {
 // Clients write twice as much as the links between the nodes can carry.
 func TestSlowLinksToAllFollowersDeposeNobody(t *testing.T) { tellOfSlowLinks(t, 1) }
 
-// The story's own seeds happen not to show it.
+// Now and then a commit confirms no write, so two must fit in the second.
 func TestSlowLinksToAllFollowersHoldNoWriteUpForASecondHoweverLongTheyLast(t *testing.T) {
-	known.SlowBug(t, "F33", "no write was confirmed for")
 	tellOfSlowLinks(t, 20)
 }
 
