@@ -39,3 +39,6 @@ an old request for a seal and a minority with the votes held with 60 seeds in pl
 
 **Still open.** `TestReadsGoOnThoughTheBucketFailsInTheMiddleOfATakeoverFromALeaderThatStalled` shows a bucket that fails between the trial and the bid, and is marked as expected to fail.
 A later trial would only narrow that window, since the seal must come before the bid. A firewall that rejects connections has the same effect, and has no test of its own.
+
+We worked through letting the sealed voters vouch for reads, and did not build it. A bid that is in doubt may have landed, and its winner can commit through the bucket with no voter's help.
+So every node that has had a report would first have to promise not to serve, and to keep that through a later win. That risks a stale read to cure a stall.

@@ -12,4 +12,8 @@ Two earlier fixes that had no test now have a story and a planted mistake each: 
 
 **Cost.** None.
 
-**Still open.** `TestAnOldRequestForASealIsIgnoredInAnOutageThoughNothingWasFlushedSince` shows the idle case, and is marked as expected to fail. No fix was tried.
+**Still open.** `TestAnOldRequestForASealIsIgnoredInAnOutageThoughNothingWasFlushedSince` shows the idle case, and is marked as expected to fail.
+
+**Tried.** With every request obeyed only by a node whose own trial has landed, that story passes. But a takeover then waits for the slower of two trials, which broke the limit of
+`TestASilentLeaderIsReplacedAfterTheLeaderTimeout` (730 ms, over 715), and one voter that is cut from the bucket would block it. A request that repeats a number from its receiver's latest stance would cost neither.
+That changes two messages and `cairn recover`, and leaves [K1](bug-K1-a-hiccup-in-an-outage.md)'s window, so it was not built.
