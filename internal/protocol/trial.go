@@ -44,6 +44,10 @@ func (m *Machine) wantsTrial() bool {
 	if v := m.vacancy; v != nil && v.agreedAt != 0 {
 		return v.attempt == nil
 	}
+	// The trial overlaps the end of that long wait too.
+	if v := m.vacancy; v != nil && v.droppedAt-m.commonSilence/2 <= m.now && m.now < v.droppedAt {
+		return true
+	}
 	// A leader that is often late must not cost a put each time.
 	return m.head.Voters.Names(m.Self.Name) && m.landedSent < m.lateSince && m.now >= m.recordSent+m.Silence
 }
