@@ -206,6 +206,19 @@ func TestNobodyWaitsForASuccessorThatIsDead(t *testing.T) {
 	})
 }
 
+func TestNobodyWaitsForASuccessorThatIsDeadThoughItLivedToBeNamed(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old, successor := w.holder(), w.follower()
+		successor.weather.refusesPuts = true
+		handOver(w, successor)
+		w.finely("the leader has stepped down", func() bool { return old.process.replica.Route().Leader == "" })
+		successor.kill()
+		w.expectGap(4*second, second)
+		w.clearWeather()
+		successor.start()
+	})
+}
+
 func TestAFollowersTroubleCostsNothing(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		epoch := w.head.Epoch
