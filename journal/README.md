@@ -325,7 +325,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F25](bug-F25-back-to-the-original.md) A client wrote to the cluster that `SetEndpoints` had taken it away from
 - [F26](bug-F26-a-lost-voters-address.md) A stock client that synced moved to another cluster, which had a lost voter's address
 - [F32](bug-F32-a-short-ttl-after-one-stall.md) One stall makes the answer to a renewal short (narrowed, and open)
-- [F33](bug-F33-pauses-on-slow-links.md) On slow links to all followers, confirmations pause for over a second
+- [F33](bug-F33-pauses-on-slow-links.md) On slow links to all followers, confirmations pause for over a second (narrowed, and open)
 - [F40](bug-F40-sent-to-a-second-winner.md) A halted node with a confirmed write sent the operator to one that lacked it
 - [F41](bug-F41-a-later-epoch-of-another-branch.md) A record of a second branch could replace a namesake's that told of the first
 - [F42](bug-F42-a-recovery-kept-an-opening-entry.md) A recovery without voters could keep a second winner's log

@@ -20,7 +20,7 @@ Their stories are as they were. No format or message changed.
 A winner that checks the records against the head which it replaced is defeated by a fourth bid. To read the records before each bid would slow every failover.
 
 **Cost.** The opening entry no longer travels beside the announcement. With a quorum, a failover takes one round trip and one sync more. Where the bucket must commit that entry, it takes up to a put and a read more:
-with two voters, at 100 ms a request, the simulation's median gap went from 4.73 to 4.92 s. One seed then broke that story's limit of 5.1 s by 14 ms, so such a voter now tries the bucket just before its wait ends, which wins a put back.
+with two voters, at 100 ms a request, the simulation's median gap went from 4.73 to 4.92 s. One seed then broke that story's limit of 5.1 s by 14 ms, so such a voter now tries the bucket just before its wait ends, which brings the median to 4.81 s.
 Our first form flushed the inherited entries meanwhile, which took a head of its own and broke that limit.
 
 A winner that steps down before it is announced no longer closes its epoch alone. Until it has put its record and read the others', a takeover needs the voters, as if it had died.

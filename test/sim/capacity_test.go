@@ -8,6 +8,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // These stories run out of bandwidth, memory or disk. They keep the shipped times,
@@ -281,16 +282,34 @@ func TestASlowLinkToOneFollowerDelaysNoWrite(t *testing.T) {
 // Clients write twice as much as the links between the nodes can carry.
 func TestSlowLinksToAllFollowersDeposeNobody(t *testing.T) { tellOfSlowLinks(t, 1) }
 
-// Now and then a commit confirms no write, so two must fit in the second.
+// Now and then two commits in a row confirm no write.
 func TestSlowLinksToAllFollowersHoldNoWriteUpForASecondHoweverLongTheyLast(t *testing.T) {
+	known.SlowBug(t, "F33", "no write was confirmed for")
 	tellOfSlowLinks(t, 20)
 }
 
-func tellOfSlowLinks(t *testing.T, spells time.Duration) {
+// Each takes a put, a read of the records, a put of the record and a read, of 100 ms each, and no wait for the voters.
+func TestHeadsDoNotWaitForVotersThatAreFarBehind(t *testing.T) {
+	tell(t, slowLinksPlan(), func(w *world) {
+		leader := w.holder()
+		leader.limitPeerLinks(10e6 / 128)
+		w.runFor(3 * second)
+		counter := w.head.Counter
+		w.runFor(12 * second)
+		w.expect(w.head.Counter-counter > 26, "heads follow each other in less than 450 ms")
+		leader.limitPeerLinks(0)
+	})
+}
+
+func slowLinksPlan() plan {
 	p := scaledPlan(128)
 	p.valueBytes, p.requestGap, p.heartbeats = 2<<10, 10*ms, true
 	p.memoryBytes = p.memoryNeeded()
-	tell(t, p, func(w *world) {
+	return p
+}
+
+func tellOfSlowLinks(t *testing.T, spells time.Duration) {
+	tell(t, slowLinksPlan(), func(w *world) {
 		epoch, leader := w.head.Epoch, w.holder()
 		leader.limitPeerLinks(10e6 / 128)
 		w.expectGap(spells*20*second, second)

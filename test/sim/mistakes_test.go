@@ -230,7 +230,7 @@ var mistakes = []mistake{
 		{"protocol/announce.go", "l.claimed, l.unannounced = c, nil", "l.claimed, l.unannounced, l.leaseEnd = c, nil, c.leaseEnd"}}},
 	{name: "a leader in doubt waits for a read from before", story: "TestALeaderThatComesIntoDoubt", edits: []edit{
 		{"protocol/lease.go", " && r.sent >= m.leaderDoubted()", ""}}},
-	{name: "voters that are far behind are waited for", story: "TestSlowLinksToAllFollowersHoldNoWriteUp", edits: []edit{
+	{name: "voters that are far behind are waited for", story: "TestHeadsDoNotWaitForVoters", edits: []edit{
 		{"protocol/lead.go", "return len(l.head.Voters) > 0 && l.waited(", "return false && l.waited("}}},
 	{name: "a slow bucket passes for one that is gone", story: "TestALeaderThatConfirmsWritesThroughASlowBucket", edits: []edit{
 		{"protocol/contact.go", "\tl.glance()\n", ""}}},
