@@ -17,9 +17,22 @@ The simulation checks `pending` in every head, and catches a planted mistake.
 **Cost.** The bucket's format is now 6. Without voters a read-only node is a second or two further behind, and up to a third of a lease for the last write before a rest. It takes a lease longer to start on a bucket whose leader died with entries pending.
 With a quorum hardly any entry is pending. A snapshot from such a node is as far behind, so after a single node has crashed, wait a lease before you save one there.
 
-**Not covered, by reading.** A leader goes on answering reads through its voters after its lease has lapsed. If those had never synced the pending entries, and the bucket failed before it learned that its head had landed, its reads lack them until the bucket is back.
-
 **Attacked** at a30f388, with real processes. The first cases passed. On one, two and three nodes that were killed, stopped, paused, cut off and given a failing bucket, none of 3,411 linearizable reads
 lacked what a read-only node had just shown, and each of those caught up. On a build without the fix, 31 of 76 did.
 
 **Attacked again** at d587957, where followers are sent no `pending`. With one, two and three members under kills, pauses and partitions, none of 1,772 linearizable reads lacked what a read-only node had shown.
+
+## A leader that could not commit what it had put
+
+**Found** by reading the fix above, and then reproduced. The read-only node assumes that after a lease the leader has committed a head's tip or stopped serving. But a leader whose lease has lapsed commits nothing
+and goes on answering reads, through its voters or through reads of the head. Once the simulation held each read to what a read-only node would show, seeds 69, 241, 447, 508 and 533 had stale reads.
+
+**Fix.** A read that arrives over a lease after a head was first sent waits for that head's tip to commit. Only a later read of the head, which shows that the put has not landed, excuses it.
+
+**Turned down.** If the read-only node waited for a later head however long that took, it would never show the last confirmed writes of a cluster that is down, nor start on its bucket.
+
+**Tests.** `TestNoReadLacksWhatAReadOnlyNodeShowsOfAHeadThatIsNotAnnounced` in test/sim has both ways of vouching, and each failed before. It catches a planted mistake. `TestWithoutVotersReadsGoOnThoughAPutOfTheHeadIsRefused`
+keeps the rule narrow. The 50,000 seeds from 7,300,000 pass. The case was not run with real processes.
+
+**Cost.** Linearizable reads stop after a lease if the bucket fails just as a head is put with entries that the voters then fail to sync within that lease, or, without voters, if heads land and the leader's record does not.
+They go on when the bucket is back. The leader cannot know whether there is a read-only node, so this holds without one too. `cairn status` does not show it.

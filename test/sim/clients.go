@@ -92,6 +92,9 @@ func (w *world) patience() time.Duration { return w.between(50*ms, 8*second) }
 // was shown before. With one history, that makes every read linearizable.
 func (p *process) read(timeout time.Duration, then func()) {
 	w, seen := p.w, p.w.shown
+	if !w.headLost {
+		seen = max(seen, w.mirrored)
+	}
 	p.submit(replica.NewRead(), timeout, func(_ store.Verdict, err error) {
 		if err != nil {
 			return

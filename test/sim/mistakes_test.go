@@ -355,6 +355,8 @@ var mistakes = []mistake{
 		{"head/head.go", "h.Flushed > wall {", "false {"}}},
 	{name: "a head does not say what is yet to be committed", story: "TestWithoutVotersARecordGoesUpBesideTheNextHead", edits: []edit{
 		{"protocol/flush.go", "next.Pending = ", "_ = "}}},
+	{name: "a read ignores what a read-only node may show", story: "TestNoReadLacksWhatAReadOnlyNodeShows", edits: []edit{
+		{"protocol/vouch.go", "through, l.exposed(),", "through, 0,"}}},
 	{name: "a time of flushing goes by a clock that has been set back", story: "TestARestoreToATimeLacksNoWriteThoughTheLeadersClock", edits: []edit{
 		{"protocol/protocol.go", " - n.WallDoubt.Milliseconds()", ""}}},
 	{name: "a follower listens to both winners of an epoch", story: "TestAFollowerDoesNotMixUpTwoWinners", edits: []edit{

@@ -105,6 +105,53 @@ func TestWithoutTheBucketReadsGoOnThoughTheLogHasFilledTheDisks(t *testing.T) {
 	})
 }
 
+// A read-only node shows a head's pending entries after a lease. Every read is checked against that.
+func TestNoReadLacksWhatAReadOnlyNodeShowsOfAHeadThatIsNotAnnounced(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes  int
+		outage fault
+	}{
+		"the voters vouch": {3, bucketOutage},
+		"the head vouches": {1, func(w *world, n *node) func() {
+			n.weather.losesRecord = true
+			return w.clearWeather
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := usualPlan(c.nodes, c.nodes)
+			p.requestGap = 100 * ms
+			tell(t, p, func(w *world) {
+				lasts := 2 * w.config.Lease
+				for _, n := range w.nodes {
+					n.diskHangs = w.now + lasts
+				}
+				w.until("a head has entries that are not committed", func() bool { return w.head.Tip.Index > w.shown })
+				heal := c.outage(w, w.holder())
+				w.runFor(lasts)
+				w.expect(w.mirrored > w.shown, "a read-only node is ahead of every member")
+				heal()
+			})
+		})
+	}
+}
+
+// The put is still in doubt, but the head that is read shows that no read-only node has its entries.
+func TestWithoutVotersReadsGoOnThoughAPutOfTheHeadIsRefused(t *testing.T) {
+	p := usualPlan(1, 1)
+	p.requestGap = 100 * ms
+	tell(t, p, func(w *world) {
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		heal, leader := refusedPuts(w, nil), w.holder().process
+		leader.write(w.newWrite(leader), second)
+		w.runFor(2 * w.config.Lease)
+		w.idle = false
+		w.requireReads()
+		heal()
+	})
+}
+
 // Any node that reaches the bucket may have taken over by then.
 func TestWithoutVotersOrTheBucketReadsGoOnOnlyWhileTheLeaseLasts(t *testing.T) {
 	p := usualPlan(1, 1)
