@@ -10,11 +10,18 @@ said that none of the three healthy nodes had answered, and recovered from the b
 
 **Cause.** All such commands are one peer, with one record, so the survivor knew only the later one's key. A node that has a leader answers no request for a seal. And a node that did not answer counted as a dead one.
 
-**Fix.** A node that has shown its key in a handshake is running. If it then does not answer, the command refuses, unless given `--accept-loss`. That also covers a survivor that cannot read the bucket,
+**The first fix.** A node that has shown its key in a handshake is running. If it then does not answer, the command refuses, unless given `--accept-loss`. That also covers a survivor that cannot read the bucket,
 cannot dial back, or is of another build. A name for each command would have mended only the first case. Both cases, run again, now lose nothing.
+
+**A tester broke that,** with real processes. A node that is restarted while the bucket refuses it waits before it starts its transport, and so shows no key. Nor does one that is paused. The same 20 writes were lost, in four runs of four.
+And a rebuild had no such check, though nodes were running that could not save their logs.
+
+**The second fix** replaces the first, and asks less of a node. It counts as running if its peer address accepts a connection and holds it for a second. Both kinds of recovery refuse to go on without such a node's log.
 
 The record of a command that was killed also made a halted node refuse `etcdctl snapshot save`, and showed in `cairn status`. Both now pass over that name.
 
-**Tests.** `TestARecoveryDoesNotGoOnWithoutANodeThatIsRunning` and `TestAHaltedNodeDoesNotWaitForARecoveryThatWasKilled` in test/recovery. Both failed before.
+**Tests.** `TestARecoveryDoesNotGoOnWithoutANodeThatIsRunning`, `TestNoRecoveryGoesOnWithoutANodeThatHasOnlyItsPortOpen` and `TestAHaltedNodeDoesNotWaitForARecoveryThatWasKilled` in test/recovery. Each failed before.
+`TestWhatWasGivenUpNeverComesBack` and the two tests of F60 recover past paused nodes on purpose, and now give `--accept-loss` for that.
 
-**Cost.** Two commands at once may both fail, and one must be run again.
+**Cost.** Two commands at once may both fail, and one must be run again. It takes `--accept-loss` to go on past a node that hangs, or whose address something else now has,
+and to recover a copy of a bucket whose own nodes are in reach. A node that the command cannot reach still counts as gone, and the plan says so.

@@ -160,9 +160,6 @@ func (t *Transport) greet(ctx context.Context, conn *tls.Conn, name string) (ent
 	if err := t.keys.verify(ctx, conn, head.Member{Name: name}); err != nil {
 		return 0, err
 	}
-	if t.config.Proved != nil {
-		t.config.Proved(name)
-	}
 	// The peer may be waiting for the bucket. If it takes longer than this, it
 	// still remembers the answer for our next attempt.
 	conn.SetDeadline(time.Now().Add(roundTripMax))

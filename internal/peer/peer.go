@@ -48,7 +48,7 @@ type Identity struct {
 	ClientURL string
 }
 
-// Config describes a Transport. Only Logger, PauseMax and Proved are optional.
+// Config describes a Transport. Only Logger and PauseMax are optional.
 //
 // The callbacks run on the transport's goroutines with none of its locks held,
 // and may call any of its methods but Close.
@@ -78,8 +78,6 @@ type Config struct {
 	// Down says that the stream to or from a peer broke or, with refused, that
 	// nobody listens at its address. The latter repeats for each attempt to dial.
 	Down func(name string, refused bool)
-	// Proved says that a peer that was dialled has shown its key. So it is running, though it may yet turn this one away.
-	Proved func(name string)
 	// Up says that there is a new stream to a peer. What was sent earlier may be lost.
 	Up func(name string)
 	// Alive reports a heartbeat from a peer. Heartbeats travel against the direction

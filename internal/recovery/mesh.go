@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/archive"
@@ -36,7 +35,6 @@ type mesh struct {
 	record    head.Node
 	nodes     []head.Node
 	inbox     chan delivery
-	running   sync.Map // the names of the nodes that have shown their keys
 }
 
 type delivery struct {
@@ -73,7 +71,6 @@ func joinMesh(ctx context.Context, a *archive.Archive, cluster uint64, o Options
 		Lookup:  func(ctx context.Context, name string) (head.Node, error) { return a.ReadNode(ctx, cluster, name) },
 		Receive: m.receive, Hello: func(peer.Identity) {}, Up: func(string) {},
 		Alive: func(string) {}, Sending: func(string) {}, Down: func(string, bool) {},
-		Proved: func(name string) { m.running.Store(name, nil) },
 	})
 	for _, n := range nodes {
 		m.transport.Meet(n.Name, n.PeerAddress)
@@ -161,21 +158,6 @@ func (m *mesh) seal(ctx context.Context, h *head.Head) (answers []answer, err er
 		return len(answers) >= len(m.nodes)
 	})
 	return answers, err
-}
-
-// checkHeard returns ErrUnheard if a node that is running is not among those that have answered.
-func (m *mesh) checkHeard(answers []answer) error {
-	var unheard []string
-	for _, n := range m.nodes {
-		if _, running := m.running.Load(n.Name); running && !slices.ContainsFunc(answers, func(a answer) bool { return a.name == n.Name }) {
-			unheard = append(unheard, n.Name)
-		}
-	}
-	if len(unheard) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%w: %v. Try again once no other `cairn recover` is running. The nodes must be of this build, reach the bucket, "+
-		"have lost their leader, and be able to dial this command back: see docs/recovery.md. To go on without what they have, give --accept-loss", ErrUnheard, unheard)
 }
 
 // fetch returns a node's entries after have, through last.

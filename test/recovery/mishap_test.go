@@ -638,3 +638,24 @@ func TestAHaltedNodeDoesNotWaitForARecoveryThatWasKilled(t *testing.T) {
 	s.awaitHalt(head.Missing)
 	s.saveSnapshot()
 }
+
+// The bucket may refuse the nodes, and not the operator. A node that starts then waits, with its port open.
+func TestNoRecoveryGoesOnWithoutANodeThatHasOnlyItsPortOpen(t *testing.T) {
+	s := startQuick(t, 3)
+	s.awaitThreeVoters()
+	s.writeSome("early")
+	for _, n := range s.Nodes() {
+		n.Pause()
+	}
+	s.requireRefusal("nodes that are running", "", "--yes")
+	newest := s.readHead()
+	s.replaceHead(nil)
+	if said, err := s.cairn("", "recover", "--yes"); err == nil || !strings.Contains(said, "nodes that are running") {
+		t.Fatalf("the head was rebuilt, or not for that reason: %v", err)
+	}
+	s.replaceHead(newest)
+	for _, n := range s.Nodes() {
+		n.Resume()
+	}
+	s.requireAllKept()
+}

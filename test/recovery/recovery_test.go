@@ -88,7 +88,18 @@ func (s *scene) cairn(typed string, args ...string) (string, error) {
 
 func (s *scene) recover(mentions ...string) {
 	s.t.Helper()
-	said, err := s.cairn("yes\n", "recover")
+	s.recoverWith(nil, mentions...)
+}
+
+// recoverPastPaused gives up what the nodes that are paused have.
+func (s *scene) recoverPastPaused(mentions ...string) {
+	s.t.Helper()
+	s.recoverWith([]string{"--accept-loss"}, mentions...)
+}
+
+func (s *scene) recoverWith(flags []string, mentions ...string) {
+	s.t.Helper()
+	said, err := s.cairn("yes\n", append([]string{"recover"}, flags...)...)
 	s.must(err)
 	for _, want := range mentions {
 		if !strings.Contains(said, want) {
@@ -205,7 +216,7 @@ func TestARecoveryDoesNotGoOnWithoutANodeThatIsRunning(t *testing.T) {
 	s.other.Pause() // lest it take over
 	s.leader.Kill()
 	s.other.Kill()
-	s.requireRefusal("nodes that are running did not answer", "", "--yes", "--reply-advertise", "127.0.0.1:1")
+	s.requireRefusal("nodes that are running", "", "--yes", "--reply-advertise", "127.0.0.1:1")
 	s.recover(s.survivor.Name + " answered")
 	s.requireKeys(s.survivor, "flushed", "tail")
 }
@@ -228,7 +239,7 @@ func TestWhatWasGivenUpNeverComesBack(t *testing.T) {
 		t.Fatalf("the bucket has reached %v, so there is nothing to lose", h.Tip)
 	}
 
-	s.recover("from the bucket alone")
+	s.recoverPastPaused("from the bucket alone")
 	s.must(s.survivor.Start())
 	s.put(s.survivor, "new", "")
 	// One at a time: together they are a quorum of the old history, which answers

@@ -15,7 +15,7 @@ func TestTheHeadOfARecoveryOfVotersIsRefusedOnceALeaderHasSleptThroughItsUndoing
 	s := startQuick(t, 3)
 	s.awaitThreeVoters()
 	s.undoBehindTheLeadersBack(func() []byte {
-		s.recover("did not answer")
+		s.recoverPastPaused("did not answer")
 		return s.readHead()
 	})
 }
@@ -24,7 +24,7 @@ func TestARebuiltHeadIsRefusedOnceALeaderHasSleptThroughItsUndoingWhateverTheClo
 	s := startQuick(t, 1)
 	s.undoBehindTheLeadersBack(func() []byte {
 		s.replaceHead(nil)
-		s.recover(string(head.Missing))
+		s.recoverPastPaused(string(head.Missing))
 		h, err := head.Decode(s.readHead())
 		s.must(err)
 		h.Surveyed += time.Hour.Milliseconds() // as by a clock that is ahead
