@@ -24,3 +24,6 @@ A recovery of voters had no such check at all: [F60](bug-F60-an-undone-recovery-
 A second reader found the change to the test justified. It asks less only in that cost, and catches four planted mistakes. Neither it nor the tests of undone recoveries notice if a bid's epoch counts in place of the tip's,
 if a mark without a holder counts, or if `SurveyedEpoch` takes in a recovery that no node went on from.
 `TestARebuildGivesUpTheBidsAndRecoveriesOfWhichItFoundNoTrace` and `TestTheHeadOfASecondRebuildThatWasUndoneIsAnOlderOneThoughItsClockWasAhead` now catch those three.
+
+**Attacked** again at e13a727. Each of those three mistakes was planted, and one of those two tests caught it. With real processes, the head of a rebuild that followed an undone recovery was refused in three runs of three.
+In two of them its `Surveyed` had been moved two minutes ahead, in place of a wrong clock.

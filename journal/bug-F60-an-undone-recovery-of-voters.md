@@ -25,3 +25,9 @@ The two marked tests in internal/archive have lost their marks. Their stand-in f
 
 **Cost.** Bucket format 7 and peer transport 8. One put of the leader's record after each lapse. If the whole bucket is put back to before a lapse and recovered, with no log saved, the disks are refused until a node has bid,
 as they already were if it went back past a takeover.
+
+**Attacked** at e13a727, with real processes. In seven runs the leader slept through a recovery or a rebuild, paused or without the bucket, some after earlier lapses. The undone head was then put back, with nodes running, killed,
+stopped or wiped. None went on from it, and a recovery kept all 100 keys. 24 ordinary recoveries, each just after a lapse, left no node down. In one more the whole bucket had gone back past a takeover, the guide's step for that was
+left out, and every disk was refused.
+
+A second reader found the changed tests stricter than before. Those in internal/archive catch each of seven planted mistakes, and the simulation its three.

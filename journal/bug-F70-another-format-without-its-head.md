@@ -12,3 +12,6 @@ With that it dropped three confirmed writes, and left a bucket that the old buil
 **Test.** `TestABucketOfAnotherFormatIsRefusedThoughItsHeadIsLost` in test/recovery. It also shows that one sound record or log makes the rest mere damage again.
 
 **Cost.** Two more listings and a read when the head is lost. If a flipped bit has hit the format of the only record too, that must be moved away, and the error names it.
+
+**Attacked** at e13a727, with real processes. With the head missing, nodes and the command refused a bucket of 785a99f, and left it unchanged. With the head damaged the command did too, but a node on an old disk saved its log in the new format.
+That let a rebuild with `--accept-loss` through, in three runs of three, and so it was with the head and all records missing. No key was lost, but the old build refused the result.

@@ -12,3 +12,5 @@ as the old, as from a reproducible image. A list of revoked certificates would g
 **Test.** `TestAFileIsFollowedThoughItKeepsItsTimeAndSize` in internal/certs failed before.
 
 **Cost.** Up to four reads of a file for each handshake, in place of as many `stat`s.
+
+**Attacked** at e13a727, by reading and by running both cases again with a real node. The next connection got the new certificate in each. A replaced list of revoked certificates was not tried.

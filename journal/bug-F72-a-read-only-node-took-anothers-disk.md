@@ -12,3 +12,6 @@ but such a cache may have the last copy of a value that its bucket has lost. Tha
 **Tests.** `TestAReadOnlyNodeRefusesTheDataDirectoryOfAnotherCluster` in internal/node, and one more case in `TestAnOldBucketOrDiskIsRefusedUnchangedAndASnapshotCarriesTheDataAcross`.
 
 **Cost.** One read of the head as it starts, if the directory has a log.
+
+**Attacked** at e13a727, with real processes. The directory was refused and left unchanged, also if the bucket was down as the node started. An empty prefix left it unchanged too. A directory of the node's own cluster was accepted,
+and its member then started from it with all its keys.

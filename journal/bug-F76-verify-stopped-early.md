@@ -14,3 +14,6 @@ though the keeper's alert for it says to run `cairn verify`. That breaks promise
 **Cost.** One listing, and a second reading of a snapshot that is damaged.
 
 **What cannot be named.** An object whose name only a lost index knew. For a chunk, the range of entries is given instead. Earlier indexes need no putting back, since the keeper rebuilds them all.
+
+**Attacked** at e13a727, with real processes. It named each of 130 single harms, and blamed nothing in 87 runs beside a cluster that was writing and deleting. It failed for all 35 mixes of two or four harms, and named every object in 32.
+In the others an index was lost and a chunk's end damaged. That chunk is called missing, under a name with the right range but epoch 0, which no object has.

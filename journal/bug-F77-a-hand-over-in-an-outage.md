@@ -14,3 +14,7 @@ until the bucket was back, in three runs of three. That breaks promise 34.
 **Cost.** A hand-over begins one put later. Writes go on meanwhile.
 
 **Not changed.** If the successor alone cannot reach the bucket, another node takes over after a few seconds, and the command says so. If the bucket fails just after that put, it is [K1](bug-K1-a-hiccup-in-an-outage.md).
+
+**Attacked** at e13a727, with real processes. Reads went on if the whole bucket was down, or all puts failed or hung. The hand-over still comes if the bucket is back within a lease, though `etcdctl` has given up by then.
+If the head could be put, but gets or the puts of records failed, the leader stepped down and reads stopped until that ended, in seven runs of seven. If only puts of the head fail, they stop after ten seconds with no command at all,
+as at 785a99f: the followers can put their records, so the leader gives way.

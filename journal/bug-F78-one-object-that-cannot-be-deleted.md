@@ -12,3 +12,6 @@ And if the read of a leftover chunk hung, nothing was folded or snapshotted for 
 **Tests.** `TestAnObjectThatCannotBeDeletedHoldsUpNoOtherAndGoesOnceItCan` and `TestALeftoverChunkThatCannotBeReadIsTriedOnceInAStep` in internal/archive. Both failed before.
 
 **Cost.** After an outage, a few objects stay for one more grace. Each object that cannot be deleted costs the keeper a step of some seconds for each listing, and a read that hangs costs it 15 s.
+
+**Attacked** at e13a727, with real processes. With one delete refused, the bucket stayed under 150 objects. With a leftover's read hanging, indexes and snapshots went on. But a delete that hangs still has all its attempts:
+nothing was folded, snapshotted or deleted for the 100 s that were watched, and the head grew past 110 KB, in two runs of two.

@@ -12,3 +12,6 @@ and `cairn verify` blamed the index. The guide says that nodes notice a repair w
 **Test.** `TestAChunkThatIsPutBackIsReadAgainWithinAMinuteThoughItWasIndexedAsUnreadable` in internal/archive, with and without a lost index. It failed before.
 
 **Cost.** Those listings, for as long as such damage lasts.
+
+**Attacked** at e13a727, with real processes. The first case now heals on every node. A chunk that was put back with its index, 20 s after a rebuild, could be read after 101 s in an idle cluster and 102 s in a busy one, which is more than the guide's minute.
+By reading, the pause between rebuilds and a node's next try each take up to a minute.

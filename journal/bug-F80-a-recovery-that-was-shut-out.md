@@ -25,3 +25,8 @@ The record of a command that was killed also made a halted node refuse `etcdctl 
 
 **Cost.** Two commands at once may both fail, and one must be run again. It takes `--accept-loss` to go on past a node that hangs, or whose address something else now has,
 and to recover a copy of a bucket whose own nodes are in reach. A node that the command cannot reach still counts as gone, and the plan says so.
+
+**Attacked** with real processes. The first fix held for both of its cases, a survivor on a narrow link, and a command without the peers' certificates, and broke as told above. At 918516e the command refused in all seven runs with nodes
+that were restarted, paused or unable to save their logs. It refused none of six recoveries in which the missing nodes were dead. By reading, a node that is restarted at a new address while the bucket refuses it is still taken for gone.
+
+A second reader found the changed test in internal/status stricter than before. It catches two planted mistakes.

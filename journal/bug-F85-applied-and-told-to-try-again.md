@@ -12,3 +12,7 @@ So a put was applied three times, and a create-if-absent that had won came back 
 **Tests.** `TestOnlyAWriteWithAnIDIsInvitedToAskAgainForItsResponse` in internal/etcdapi failed before. `TestAJSONTransactionIsRefusedAsAListIsUnlessItWrote` had demanded the 503, and now demands 409.
 
 **Cost.** None. An unknown outcome is still `Unavailable`, as with etcd, and npm's client repeats that too.
+
+**Attacked** at e13a727, with real processes. npm's client got `AlreadyExists` from a node and through a proxy, JSON got 409 through a proxy, and each write was applied once.
+
+A second reader found the change to the test justified. It catches three planted mistakes. It asks less in one way: the package's tests of JSON no longer notice if a write with an id gets 409 in place of 503.

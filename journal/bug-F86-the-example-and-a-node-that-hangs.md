@@ -11,3 +11,5 @@
 **Tests.** `TestTasksAreBoundThoughTheSchedulersNodeHangs` and `TestAMachineWithASlashInItsNameIsRefused` in examples/scheduler. Both fail without their fix.
 
 **Cost.** A silent machine keeps its tasks for 30 s, and not 10.
+
+**Attacked** at e13a727, with real processes. With each of the three nodes paused in turn, all ten tasks were bound, and both machines kept their leases.

@@ -11,3 +11,7 @@
 **Test.** `TestAClientOfAnotherVersionGetsNoView` in internal/etcdapi failed before.
 
 **Cost.** Proxies and programs with package `client` must be upgraded with the nodes, whenever that version changes.
+
+**Attacked** at e13a727, with real processes. A proxy of 785a99f was refused, logged why, and passed on no write. Its callers saw only their deadlines. A new proxy before a node of 785a99f is not refused, since that node takes the version for padding.
+
+A second reader found the changed test in abuse_test.go as strict as before. It catches two planted mistakes.
