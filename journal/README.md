@@ -336,7 +336,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead
 - [F51](bug-F51-a-stranger-stops-a-stored-id.md) A stranger could stop the first write under a stored id that names nobody
 - [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead (narrowed, and open)
-- [F56](bug-F56-voters-with-full-disks.md) A new cluster makes voters of nodes whose disks are full (open)
 - [F60](bug-F60-an-undone-recovery-of-voters.md) The head of an undone recovery of voters passes if the leader slept through it
 - [F70](bug-F70-another-format-without-its-head.md) A bucket of another format was rebuilt if its head was lost
 - [F71](bug-F71-a-certificate-that-was-never-loaded.md) A replaced certificate was never loaded
