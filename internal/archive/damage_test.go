@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -490,6 +492,60 @@ func TestAChunkThatIsPutBackIsReadAgainWithinAMinuteThoughItWasIndexedAsUnreadab
 		if requests := l.bucket.count(func() { l.run(60, 0) }); len(requests) > 0 {
 			t.Errorf("went on to make %v", requests)
 		}
+	}
+}
+
+// Nodes look for the new indexes every 20 s, so this leaves them time to notice within a minute.
+func TestAChunkThatIsPutBackJustAfterARebuildDoesNotWaitForThePauseBetweenRebuilds(t *testing.T) {
+	l := newLeader(t, small, Policy{FoldChunks: 5, DeleteGrace: DefaultDeleteGrace})
+	l.run(10, 4)
+	chunk := must(l.archive.AllChunks(l.ctx, l.head.Manifest))[1]
+	sound := l.contents(ChunkName(chunk))
+	l.loseIndexAndChunk(chunk)
+	l.run(2, 1)
+	l.replace(ChunkName(chunk), sound)
+	l.run(25, 0)
+	l.wantReadable()
+}
+
+func TestFoldingGoesOnWhileADeleteHangs(t *testing.T) {
+	l := newLeader(t, small, Policy{FoldChunks: 2, DeleteGrace: time.Second})
+	l.run(3, 4)
+	junk := IndexName(head.Index{Cluster: l.head.Cluster, Epoch: 1, Last: l.head.Tip})
+	l.replace(junk, []byte("x"))
+	l.takeOver()
+	hangs, folded := make(chan struct{}), make(chan struct{})
+	hang, fold := sync.OnceFunc(func() { close(hangs) }), sync.OnceFunc(func() { close(folded) })
+	patience, cancel := context.WithTimeout(l.ctx, time.Minute)
+	defer cancel()
+	l.bucket.intercept(func(verb, name string) error {
+		if verb == "delete" && name == junk {
+			hang()
+			select {
+			case <-folded:
+			case <-patience.Done():
+			}
+		}
+		return nil
+	})
+	// The keeper sleeps on the goroutine that owns the leader, which goes on flushing meanwhile.
+	l.archive.opts.Sleep = func(ctx context.Context, _ time.Duration) error {
+		select {
+		case <-hangs:
+			if before := len(l.head.Chunks); before == 0 && l.head.Index.Serial > 0 && l.State().Get([]byte("meanwhile")) != nil {
+				fold()
+			} else {
+				l.put("meanwhile", 10)
+				l.flush()
+			}
+		default:
+			runtime.Gosched()
+		}
+		return ctx.Err()
+	}
+	l.run(4, 0)
+	if patience.Err() != nil || slices.Contains(l.names(indexesPrefix), junk) {
+		t.Errorf("nothing was folded while it hung, or it was never deleted: %v", patience.Err())
 	}
 }
 

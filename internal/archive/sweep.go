@@ -69,17 +69,24 @@ func (k *Keeper) sweep(ctx context.Context) error {
 }
 
 func (k *Keeper) deleteGarbage(ctx context.Context, names *[]string) error {
-	a := k.archive
-	return pipeline(ctx, a, (*names)[:min(len(*names), deletesPerStep)], nil, func(ctx context.Context, name string) (failed, _ error) {
-		return a.retry(ctx, func() error { return a.bucket.Delete(ctx, name) }), nil
-	}, func(failed error) error {
-		if failed != nil && bucket.CheckGuard(ctx) != nil {
-			return failed // which says nothing of the object
-		}
-		// One that cannot be deleted must not hold up the rest. The next listing finds it again.
-		*names, k.swept = (*names)[1:], k.swept && failed == nil
-		return failed
+	if len(*names) == 0 {
+		return nil
+	}
+	a, passedOver := k.archive, false
+	err := k.whileFolding(ctx, func(ctx context.Context) error {
+		return pipeline(ctx, a, (*names)[:min(len(*names), deletesPerStep)], nil, func(ctx context.Context, name string) (failed, _ error) {
+			return a.retry(ctx, func() error { return a.bucket.Delete(ctx, name) }), nil
+		}, func(failed error) error {
+			if failed != nil && (ctx.Err() != nil || bucket.CheckGuard(ctx) != nil) {
+				return failed // which says nothing of the object
+			}
+			// One that cannot be deleted must not hold up the rest. The next listing finds it again.
+			*names, passedOver = (*names)[1:], failed != nil
+			return failed
+		})
 	})
+	k.swept = k.swept && !passedOver
+	return err
 }
 
 func (k *Keeper) findGarbage(ctx context.Context) error {
@@ -93,7 +100,12 @@ func (k *Keeper) findGarbage(ctx context.Context) error {
 			delete(before, ChunkName(c))
 		}
 	}
-	listed, err := k.listWhileFolding(ctx)
+	var listed []dataObject
+	cluster := k.holder.Head().Cluster
+	err = k.whileFolding(ctx, func(ctx context.Context) (err error) {
+		listed, err = k.archive.listData(ctx, cluster)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -223,28 +235,23 @@ func (a *Archive) named(ctx context.Context, m head.Manifest) (map[string]int64,
 	return named, nil
 }
 
-// listWhileFolding lists the immutable objects. Hours of small chunks take many
-// seconds to list, during which the head must not grow.
-func (k *Keeper) listWhileFolding(ctx context.Context) ([]dataObject, error) {
-	a, cluster := k.archive, k.holder.Head().Cluster
+// whileFolding runs a job during which the head must not grow: hours of small chunks take many seconds to list, and a delete may hang.
+func (k *Keeper) whileFolding(ctx context.Context, job func(context.Context) error) error {
 	var (
-		objects []dataObject
-		listErr error
-		lister  sync.WaitGroup
+		a      = k.archive
+		jobErr error
+		worker sync.WaitGroup
 	)
-	listing, listed := context.WithCancel(ctx)
-	a.start(&lister, func() {
-		defer listed()
-		objects, listErr = a.listData(listing, cluster)
+	working, done := context.WithCancel(ctx)
+	a.start(&worker, func() {
+		defer done()
+		jobErr = job(working)
 	})
 	var foldErr error
-	for foldErr == nil && listing.Err() == nil && a.opts.Sleep(listing, time.Second) == nil {
+	for foldErr == nil && working.Err() == nil && a.opts.Sleep(working, time.Second) == nil {
 		foldErr = k.fold(ctx)
 	}
-	listed()
-	lister.Wait()
-	if foldErr != nil {
-		return nil, foldErr
-	}
-	return objects, listErr
+	done()
+	worker.Wait()
+	return cmp.Or(foldErr, jobErr)
 }

@@ -174,6 +174,10 @@ func (v *verifier) checkHistory(ctx context.Context, chunks []head.Chunk) error 
 	progress := v.newProgress("verifying chunks", len(chunks))
 	err := pipeline(ctx, v.Archive, chunks, chunkBytes, func(ctx context.Context, c head.Chunk) (downloadedChunk, error) {
 		o := downloadedChunk{Chunk: c}
+		if c.Epoch == 0 {
+			o.err = &DamageError{ChunkName(c), errors.New("it stands for the chunks of those entries, which are missing or corrupt, and whose names were lost with an index")}
+			return o, nil
+		}
 		o.blocks, o.keys, o.err = v.downloadAndCheckChunk(ctx, c)
 		return o, nil
 	}, func(o downloadedChunk) error {
