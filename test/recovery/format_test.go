@@ -130,9 +130,9 @@ func TestABucketOfAnotherFormatIsRefusedThoughItsHeadIsLost(t *testing.T) {
 		for _, damaged := range [][]byte{nil, []byte("damaged")} {
 			old.replaceHead(damaged)
 			before := old.download()
-			commands := [][]string{{"recover", "--yes", "--accept-loss"}, {"status"}, {"verify"}}
+			commands := [][]string{{"recover", "--yes", "--accept-loss"}, append([]string{"serve"}, n.Flags...), {"status"}, {"verify"}}
 			if damaged != nil { // which the others report as such
-				commands = commands[:1]
+				commands = commands[:2]
 			}
 			for _, args := range commands {
 				if said, err := old.cairn("", args...); err == nil || !strings.Contains(said, "only the build that wrote") {
