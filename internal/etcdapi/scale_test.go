@@ -239,6 +239,19 @@ func TestAJSONTransactionIsRefusedAsAListIsUnlessItWrote(t *testing.T) {
 	}
 }
 
+func TestAJSONTransactionWithAnIDIsInvitedToAskAgainForAResponseThatFoundNoRoom(t *testing.T) {
+	f, browser := serveKeys(t, 3, 1<<20, 8<<20), overHTTP2(t)
+	browser.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}
+	defer must(browser.Post("http://"+f.address+"/v3/kv/range", "", strings.NewReader(`{"key":"aw==","range_end":"bA=="}`))).Body.Close()
+	txn := `{"success":[{"request_range":{"key":"aw==","range_end":"bA=="}},{"request_put":{"key":"YQ=="}}]}`
+	request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+f.address+"/v3/kv/txn", strings.NewReader(txn)))
+	request.Header.Set("Grpc-Metadata-"+outcome.IDKey, outcome.FormatID(requestID(1)))
+	response := must(http.DefaultClient.Do(request))
+	if response.Body.Close(); response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("got %s", response.Status)
+	}
+}
+
 func TestAJSONTransactionWhoseResponseFindsNoRoomIsToldWhetherItWrote(t *testing.T) {
 	const list = `{"request_range":{"key":"aw==","range_end":"bA=="}}`
 	for op, want := range map[string]string{
