@@ -94,7 +94,9 @@ var mistakes = []mistake{
 	{name: "a lapse is not recorded", story: "TestALeaderTellsOfEachLapse", edits: []edit{
 		{"protocol/lease.go", "landed && v.Lapses != m.head.Lapses", "false"}}},
 	{name: "a hand-over does not wait for the bucket", story: "TestReadsGoOnThoughTheLeaderIsAskedToHandOver", edits: []edit{
-		{"protocol/giveway.go", "l.head.Counter > a.counter ||", "true ||"}}},
+		{"protocol/giveway.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "true"}}},
+	{name: "a hand-over waits only for a put of the head", story: "TestReadsGoOnThoughTheLeaderIsAskedToHandOverWhileOnly", edits: []edit{
+		{"protocol/giveway.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "l.head.Counter > a.counter"}}},
 	{name: "an expiry leaves its keys", seed: 15, edits: []edit{
 		{"store/decide.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
 	{name: "a key stays attached to a lease that it has left", seed: 7, edits: []edit{

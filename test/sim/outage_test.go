@@ -310,3 +310,32 @@ func TestReadsGoOnThoughTheLeaderIsAskedToHandOverInAnOutage(t *testing.T) {
 		w.expect(w.holder() == successor, "it hands over once the bucket is back")
 	})
 }
+
+func TestReadsGoOnThoughTheLeaderIsAskedToHandOverWhileOnlyItsHeadCanBePut(t *testing.T) {
+	for name, spoilt := range map[string]weather{"reads fail": {refusesReads: true}, "records cannot be put": {losesRecord: true}} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, usualPlan(3, 3), func(w *world) {
+				for _, n := range w.nodes {
+					n.weather = spoilt
+				}
+				handOver(w, w.follower())
+				w.runFor(5 * second)
+				w.requireReads()
+				w.clearWeather()
+			})
+		})
+	}
+}
+
+// The followers' records land, so the leader takes the fault for its own, and gives way.
+func TestReadsGoOnWhileOnlyTheRecordsCanBePut(t *testing.T) {
+	known.Bug(t, "F96", "not so: every node answers a read")
+	tell(t, usualPlan(3, 3), func(w *world) {
+		for _, n := range w.nodes {
+			n.weather = weather{refusesPuts: true, sparesRecord: true}
+		}
+		w.runFor(2 * w.config.Lease)
+		w.requireReads()
+		w.clearWeather()
+	})
+}
