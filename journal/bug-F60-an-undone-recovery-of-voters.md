@@ -23,6 +23,8 @@ Having such a leader win a new epoch would have needed no field. But a takeover 
 **Tests.** Two in test/recovery/undo_test.go play this case and F55's on real processes, and both failed before. The simulation checks every head for an untold lapse, and `TestALeaderTellsOfEachLapse` catches three planted mistakes.
 The two marked tests in internal/archive have lost their marks. Their stand-in for a leader now counts its lapse as it wakes, as a real one does.
 
+Seed 71003267 then failed that check. A leader that had just stalled made the head that releases its lease, and could send it only after a lapse. It now makes that head once it may send it.
+
 **Cost.** Bucket format 7 and peer transport 8. One put of the leader's record after each lapse. If the whole bucket is put back to before a lapse and recovered, with no log saved, the disks are refused until a node has bid,
 as they already were if it went back past a takeover.
 

@@ -15,5 +15,6 @@ With that it dropped three confirmed writes, and left a bucket that the old buil
 
 **Attacked** at e13a727, with real processes. With the head missing, nodes and the command refused a bucket of 785a99f, and left it unchanged. With the head damaged the command did too, but a node on an old disk saved its log in the new format.
 That let a rebuild with `--accept-loss` through, in three runs of three, and so it was with the head and all records missing. No key was lost, but the old build refused the result.
+
 **A second fix.** A tester, with real processes, damaged the head of the format before, and started a node on an old disk. It saved its log in the new format, which let the rest pass. Nothing was lost.
 A node now makes the same check for a damaged head, and the test has that case. If the records are gone as well as the head, nothing tells the format.

@@ -18,5 +18,6 @@ until the bucket was back, in three runs of three. That breaks promise 34.
 **Attacked** at e13a727, with real processes. Reads went on if the whole bucket was down, or all puts failed or hung. The hand-over still comes if the bucket is back within a lease, though `etcdctl` has given up by then.
 If the head could be put, but gets or the puts of records failed, the leader stepped down and reads stopped until that ended, in seven runs of seven. If only puts of the head fail, they stop after ten seconds with no command at all,
 as at 785a99f: the followers can put their records, so the leader gives way.
+
 **A second fix.** A tester, with real processes, had the head's puts land while reads failed, or puts of the records did. The leader handed over, and reads stopped. It now also puts its record and reads both first.
 `TestReadsGoOnThoughTheLeaderIsAskedToHandOverWhileOnlyItsHeadCanBePut` catches the first fix as a planted mistake. A hand-over can still happen after the command has timed out, if the bucket is back within the lease.

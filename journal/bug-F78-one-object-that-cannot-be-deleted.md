@@ -15,5 +15,6 @@ And if the read of a leftover chunk hung, nothing was folded or snapshotted for 
 
 **Attacked** at e13a727, with real processes. With one delete refused, the bucket stayed under 150 objects. With a leftover's read hanging, indexes and snapshots went on. But a delete that hangs still has all its attempts:
 nothing was folded, snapshotted or deleted for the 100 s that were watched, and the head grew past 110 KB, in two runs of two.
+
 **A second fix.** A tester, with real processes, had one delete hang, and the head grew to 138 KB. The keeper now folds while it deletes, as it does while it lists: `TestFoldingGoesOnWhileADeleteHangs`.
 Snapshots and other deletes still wait for such a one, for two minutes after each listing.

@@ -15,5 +15,6 @@ and `cairn verify` blamed the index. The guide says that nodes notice a repair w
 
 **Attacked** at e13a727, with real processes. The first case now heals on every node. A chunk that was put back with its index, 20 s after a rebuild, could be read after 101 s in an idle cluster and 102 s in a busy one, which is more than the guide's minute.
 By reading, the pause between rebuilds and a node's next try each take up to a minute.
+
 **A second fix.** A tester, with real processes, put back a chunk just after the indexes had been rebuilt without it, and waited 102 s. The keeper paused for a minute between rebuilds, and nodes looked once a minute.
 A repair now skips that pause, and nodes look every 20 s: `TestAChunkThatIsPutBackJustAfterARebuildDoesNotWaitForThePauseBetweenRebuilds`.
