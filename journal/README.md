@@ -317,10 +317,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F21](bug-F21-a-quiet-watch-and-its-token.md) A quiet watch that had outlived its token was told of a compaction at a failover
 - [M9](bug-M9-timers-that-were-due-at-once.md) A test of key leases crashed the race detector now and then
 - [M10](bug-M10-a-full-disk-and-an-emptied-one.md) The simulation emptied one voter's disk while another's had been full from its start
-- [F22](bug-F22-a-repeat-as-another-user.md) A write was applied twice if its repeat was taken for another user (one case is open)
-- [F23](bug-F23-created-behind-its-start.md) npm's watcher got events twice after it had resumed at a node that was behind
 - [F22](bug-F22-a-repeat-as-another-user.md) A write was applied twice if its repeat was taken for another user
-- [F23](bug-F23-created-behind-its-start.md) npm's watcher got events twice after it had resumed at a node that was behind (open at a read-only node)
+- [F23](bug-F23-created-behind-its-start.md) npm's watcher got events twice after it had resumed at a node that was behind
 - [F24](bug-F24-a-quiet-watch-and-a-newer-token.md) A quiet watch of package `client` was still told of a compaction, once its client had opened another stream
 - [F25](bug-F25-back-to-the-original.md) A client wrote to the cluster that `SetEndpoints` had taken it away from
 - [F26](bug-F26-a-lost-voters-address.md) A stock client that synced moved to another cluster, which had a lost voter's address
@@ -332,10 +330,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F43](bug-F43-one-unreadable-leftover.md) One leftover chunk that could not be read stopped all deleting
 - [F50](bug-F50-a-sync-at-a-learner.md) Package `client` was stranded by a sync that a learner answered
 - [J19](bug-J19-a-path-that-loses-large-answers.md) A node whose path lost only large packets kept getting new callers
-- [F51](bug-F51-a-stranger-stops-a-stored-id.md) A stranger can stop the first write under a stored id that names nobody (open)
-- [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead
 - [F51](bug-F51-a-stranger-stops-a-stored-id.md) A stranger could stop the first write under a stored id that names nobody
-- [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead (narrowed, and open)
+- [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead
 - [F60](bug-F60-an-undone-recovery-of-voters.md) The head of an undone recovery of voters passes if the leader slept through it
 - [F70](bug-F70-another-format-without-its-head.md) A bucket of another format was rebuilt if its head was lost
 - [F71](bug-F71-a-certificate-that-was-never-loaded.md) A replaced certificate was never loaded
@@ -351,10 +347,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F88](bug-F88-a-reader-waited-for-its-own-budget.md) A reader of a missing index could wait for ever, and hold up all downloads
 - [F89](bug-F89-a-restore-to-the-next-second.md) A restore to a moment less than a second ahead lacked the writes until then
 - [F95](bug-F95-a-name-that-no-snapshot-holds.md) A role with a very long name made `etcdctl snapshot save` fail
-- [F80](bug-F80-a-recovery-that-was-shut-out.md) A second `cairn recover` shut the first out from a survivor, whose writes were then lost
-- [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead (narrowed, and open)
 - [F56](bug-F56-voters-with-full-disks.md) A new cluster makes voters of nodes whose disks are full
 - [R12](bug-R12-a-head-outlasts-its-lease.md) Without a quorum and on a very slow bucket, each head outlasts its own lease (narrowed, and open)
 - [R10, R11](bug-R10-a-third-bid.md) A takeover after a head was put back lost writes that only the voters held
-- [F60](bug-F60-an-undone-recovery-of-voters.md) The head of an undone recovery of voters passes if the leader slept through it (open)
 - [F96](bug-F96-only-the-head-cannot-be-put.md) Reads stop if only the head cannot be put (open)
