@@ -351,3 +351,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [R12](bug-R12-a-head-outlasts-its-lease.md) Without a quorum and on a very slow bucket, each head outlasts its own lease (narrowed, and open)
 - [R10, R11](bug-R10-a-third-bid.md) A takeover after a head was put back lost writes that only the voters held
 - [F96](bug-F96-only-the-head-cannot-be-put.md) Reads stop if only the head cannot be put (open)
+- [F60](bug-F60-an-undone-recovery-of-voters.md) The head of an undone recovery of voters passes if the leader slept through it (open)
+- [F80](bug-F80-a-recovery-that-was-shut-out.md) A second `cairn recover` shut the first out from a survivor, whose writes were then lost
+- [F81](bug-F81-a-refusal-that-nobody-heard.md) After 7 s without a leader, Python's and npm's new watches were dead, with no error

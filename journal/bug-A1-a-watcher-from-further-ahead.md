@@ -13,7 +13,7 @@ between them. A finer unit would soon outgrow a JSON number, and etcd's watch re
 
 **Tests.** `TestAWatcherFromAHistoryThatJumpedFurtherIsToldToListAgain` in internal/etcdapi, which failed before. What is open: `TestASourceThatHadJustJumpedAndStaysInUseForDaysUsesNoRevisionOfItsRestore` in internal/archive.
 
-**Cost.** A difference from etcd, for a client that means to wait for such a revision. The response has no compaction revision.
+**Cost.** A difference from etcd, for a client that means to wait for such a revision. The response had no compaction revision, which was [F81](bug-F81-a-refusal-that-nobody-heard.md).
 
 **Attacked.** The refusal reached the stock client as the compaction error directly, through the proxy, through package `client` and through both, and another watch on the same stream was not ended.
 

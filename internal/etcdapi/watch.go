@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/rpc"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
@@ -89,9 +90,7 @@ func (s watchService) receive(ctx context.Context, conn pb.Watch_WatchServer, st
 }
 
 // create starts a watch. One without a start revision begins after every write
-// that was confirmed before it was asked for, on whichever node. If no leader
-// vouches for that in time, it is refused, and the stream's other watches go on.
-// A stream that can be resumed is ended instead, since another node may have a leader.
+// that was confirmed before it was asked for, on whichever node, so it needs a leader.
 //
 // A stream whose token has expired since its first watch has one refused, as with etcd.
 // The next ends the stream: etcd's Go client signs in again for nothing less.
@@ -103,19 +102,22 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 	if r.StartRevision == 0 && s.backend.Cluster().ReadOnly {
 		return stream.Refuse(ctx, errMayBeBehind)
 	}
-	if (r.StartRevision == 0 || foreign()) && s.catchUp(ctx) != nil {
-		if stream.Resumable {
-			return errUnvouchedWatch
+	for (r.StartRevision == 0 || foreign()) && s.catchUp(ctx) != nil {
+		if err := awaitLeader(ctx, stream); err != nil {
+			return err
 		}
-		return stream.Refuse(ctx, rpctypes.ErrNoLeader)
-	}
-	if foreign() { // it would wait for that revision, and miss all until then
-		return stream.Refuse(ctx, rpctypes.ErrCompacted)
 	}
 	if len(r.Key) == 0 {
 		r.Key = []byte{0}
 	}
-	if _, _, err := s.authorize(forgetCaller(ctx), mayRead(r.Key, r.RangeEnd)); err != nil {
+	_, _, err := s.authorize(forgetCaller(ctx), mayRead(r.Key, r.RangeEnd))
+	for errors.Is(err, rpctypes.ErrGRPCTimeout) {
+		if err := awaitLeader(ctx, stream); err != nil {
+			return err
+		}
+		_, _, err = s.authorize(forgetCaller(ctx), mayRead(r.Key, r.RangeEnd))
+	}
+	if err != nil {
 		expired := stream.Account != nil && errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken)
 		if expired && *tokenRefused {
 			return errAnonymousStream
@@ -131,6 +133,7 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 		ID:       r.WatchId,
 		KeepID:   resumption != extension.NotResumed,
 		Running:  resumption == extension.Running,
+		Foreign:  foreign(),
 		Range:    entry.RangeOf(r.Key, r.RangeEnd),
 		Start:    r.StartRevision,
 		PrevKV:   r.PrevKv,
@@ -139,6 +142,16 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 		Fragment: r.Fragment,
 		Progress: r.ProgressNotify,
 	})
+}
+
+// awaitLeader comes between two tries to reach a leader for a new watch. That is never refused for want of one:
+// etcd refuses a watch only for its caller's mistake, and several clients do not notice. The stream's other watches
+// go on meanwhile. A stream that can be resumed is ended instead, since another node may have a leader.
+func awaitLeader(ctx context.Context, stream *watch.Stream) error {
+	if stream.Resumable {
+		return errUnvouchedWatch
+	}
+	return wait.Sleep(ctx, patrolInterval)
 }
 
 // A watchSender puts a stream's responses on its call. A protobuf message is its

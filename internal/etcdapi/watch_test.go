@@ -16,14 +16,17 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/history/historytest"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -141,11 +144,13 @@ func TestTheStockClientGetsAllOfARevisionsPreviousValuesOrTheCompaction(t *testi
 	}
 }
 
-func TestAWatchFromNowStartsAfterWhatTheLeaderHasConfirmedOrIsRefused(t *testing.T) {
+func TestAWatchFromNowStartsAfterWhatTheLeaderHasConfirmedHoweverLongThatTakes(t *testing.T) {
 	var cutOff atomic.Bool
+	var failures atomic.Int64
 	node := apitest.NewNode(t)
 	f, ctx := serveFaulty(t, apitest.Faulty{Node: node, OnSync: func(ctx context.Context) error {
 		if cutOff.Load() {
+			failures.Add(1)
 			return context.DeadlineExceeded
 		}
 		return failure(node.Submit(ctx, store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("a"), Value: []byte("elsewhere")})}))
@@ -153,15 +158,48 @@ func TestAWatchFromNowStartsAfterWhatTheLeaderHasConfirmedOrIsRefused(t *testing
 
 	fromNow := f.Watch(ctx, "a")
 	cutOff.Store(true)
-	if r := <-f.Watch(ctx, "a"); !errors.Is(r.Err(), rpctypes.ErrNoLeader) {
-		t.Errorf("without a leader: %v", r.Err())
-	}
 	if r := <-f.Watch(ctx, "a", clientv3.WithRev(2)); len(r.Events) != 1 {
 		t.Errorf("without a leader, but with a start: %v", r)
 	}
+	made := make(chan clientv3.WatchChan, 1)
+	go func() { made <- f.Watch(ctx, "a") }()
+	eventually(t, "it has tried again and again", func() bool { return failures.Load() >= 3 || len(made) > 0 })
 	must(f.Put(ctx, "a", "here"))
 	if r := <-fromNow; len(r.Events) != 1 || string(r.Events[0].Kv.Value) != "here" {
 		t.Errorf("the first event: %v", r)
+	}
+	if len(made) > 0 {
+		t.Fatal("without a leader, a watch from now was answered")
+	}
+	cutOff.Store(false)
+	late := <-made
+	must(f.Put(ctx, "a", "later"))
+	if r := <-late; len(r.Events) != 1 || string(r.Events[0].Kv.Value) != "later" {
+		t.Errorf("the first event of the watch that waited: %v, %v", r, r.Err())
+	}
+}
+
+// Only a leader can say that the right was not granted a moment ago.
+func TestAWatchIsNotRefusedForWantOfALeaderToAskAboutItsRights(t *testing.T) {
+	node := populated(t)
+	administer(node, enable, revokeAlice)
+	var failures atomic.Int64
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSync: func(ctx context.Context) error {
+		if len(metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)) == 0 { // a sign-in
+			return nil
+		}
+		if failures.Add(1) <= 3 {
+			return context.DeadlineExceeded
+		}
+		administer(node, auth.Change{Op: auth.GrantRole, User: "alice", Role: "alice"})
+		return nil
+	}}, etcdapi.Options{})
+	request := &pb.WatchCreateRequest{Key: []byte("alice/a"), StartRevision: 1}
+	if r, err := f.watch(extension.AskResumable(f.as("alice")), request).Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("a stream that can be resumed got %v, %v", r, err)
+	}
+	if r, err := f.watch(f.as("alice"), request).Recv(); !r.GetCreated() || r.Canceled {
+		t.Errorf("another got %v, %v", r, err)
 	}
 }
 
@@ -282,8 +320,13 @@ func TestAWatcherFromAHistoryThatJumpedFurtherIsToldToListAgain(t *testing.T) {
 	f, ctx := serve(t), t.Context()
 	const jumped = 31_852_171_204_816
 	for start, refused := range map[int64]bool{jumped: true, 1_000_000_000: false, math.MaxInt64: false} {
-		r := must(f.watch(ctx, &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: start}).Recv())
-		if r.Canceled != refused || refused && r.CancelReason != rpctypes.ErrCompacted.Error() {
+		stream := f.watch(ctx, &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: start})
+		created := must(stream.Recv())
+		must(0, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: created.WatchId}}}))
+		// python3-etcd3 knows the error only in etcd's form.
+		if r := created; r.Canceled {
+			t.Fatalf("from revision %d: %v", start, r)
+		} else if r = must(stream.Recv()); !r.Canceled || r.WatchId != created.WatchId || (r.CompactRevision > 0) != refused {
 			t.Fatalf("from revision %d: %v", start, r)
 		}
 	}

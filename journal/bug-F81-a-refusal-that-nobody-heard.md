@@ -1,0 +1,16 @@
+# F81: After 7 s without a leader, Python's and npm's new watches were dead, with no error
+
+**Found by** a tester of the clients, with real processes.
+
+**How it showed.** A watch from the present was made while two of three nodes were paused for 10 s. python3-etcd3 and python3-etcd3gw returned normally, and never had an event. npm's etcd3 reported `no leader`,
+and no other watcher of that client ever connected. Both Python clients were as silent about [a start revision of another history](bug-A1-a-watcher-from-further-ahead.md). That breaks promise 5.
+
+**Cause.** The node refused the watch, with one response that is both `created` and `canceled`. etcd sends that only for a caller's mistake, and of these four clients only Go's handles it.
+A watch was also refused, with `request timed out`, if the node had to ask a leader about its rights and found none.
+
+**Fix.** Such a watch waits for a leader. Ending its stream would not do: python3-etcd3gw does not notice that either. A revision of another history gets etcd's own form of the compaction error: `created`, and then `canceled` with a `compact_revision`.
+
+**Tests.** In internal/etcdapi: `TestAWatchFromNowStartsAfterWhatTheLeaderHasConfirmedHoweverLongThatTakes`, `TestAWatchIsNotRefusedForWantOfALeaderToAskAboutItsRights` and
+`TestAWatcherFromAHistoryThatJumpedFurtherIsToldToListAgain`. The first and the last used to demand the refusal.
+
+**Cost.** Go's `Watch` blocks until there is a leader, its context ends, or the node finds that it is left behind. Later requests on that stream wait too. A caller that requires a leader is told after 3 s, as before.
