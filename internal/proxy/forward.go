@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -19,6 +20,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/outcome"
@@ -175,9 +177,11 @@ func (m method) relay(ctx context.Context, cancel context.CancelCauseFunc, desc 
 		} else if err != nil {
 			return err
 		}
+		watched, _ := response.(*pb.WatchResponse)
+		last := etcdapi.AfterRefusal(out.call, watched) // passing it on empties it
 		if bytes, ok := extension.Announced(response); ok {
 			out.expect(ctx, node, bytes)
-		} else if err := out.pass(node, response); err != nil {
+		} else if err := cmp.Or(out.pass(node, response), last); err != nil {
 			return err
 		}
 	}

@@ -20,13 +20,14 @@ const prefixBytes = 5
 // A Call is one gRPC call, and its grpc.ServerStream. As with any, one goroutine at
 // a time may send, and one may receive.
 type Call struct {
-	conn     *conn
-	id       uint32
-	method   *method
-	ctx      context.Context
-	cancel   context.CancelFunc
-	account  *quota.Account
-	exchange *exchange // nil for gRPC
+	conn      *conn
+	id        uint32
+	userAgent string
+	method    *method
+	ctx       context.Context
+	cancel    context.CancelFunc
+	account   *quota.Account
+	exchange  *exchange // nil for gRPC
 	// Announce, if not nil, returns a message to send before one of that size, or nil. It is set before any is sent.
 	Announce func(size int) []byte
 

@@ -25,17 +25,20 @@ const (
 	statusMessageBytesMax = 4096
 	// metadataBytesFree are not worth charging for, beside a call's goroutine.
 	metadataBytesFree = 4096
+	// userAgentBytesMax is the longest user agent that is kept, since it is not charged for.
+	userAgentBytesMax = 512
 )
 
 var errMetadataTooLarge = status.Error(codes.ResourceExhausted, "the call's metadata is too large")
 
 // A request is what a call's headers say.
 type request struct {
-	path     string
-	isGRPC   bool
-	timeout  time.Duration // negative if there is none
-	metadata metadata.MD
-	cost     int64 // of the metadata
+	path      string
+	userAgent string
+	isGRPC    bool
+	timeout   time.Duration // negative if there is none
+	metadata  metadata.MD
+	cost      int64 // of the metadata
 }
 
 // parseRequest sets isGRPC even if it fails, since that decides how to say so.
@@ -44,7 +47,11 @@ func parseRequest(f *http2.MetaHeadersFrame) (r request, malformed error) {
 	for _, h := range f.RegularFields() {
 		var err error
 		switch h.Name {
-		case "te", "user-agent", "grpc-accept-encoding":
+		case "te", "grpc-accept-encoding":
+		case "user-agent":
+			if len(h.Value) <= userAgentBytesMax {
+				r.userAgent = h.Value
+			}
 		case "grpc-encoding": // is refused with the first message that uses it
 		case "content-type":
 			rest, ok := strings.CutPrefix(h.Value, contentType)
@@ -73,6 +80,9 @@ func parseRequest(f *http2.MetaHeadersFrame) (r request, malformed error) {
 	return r, malformed
 }
 
+// UserAgent returns what the client calls itself, or nothing if that is very long.
+func (c *Call) UserAgent() string { return c.userAgent }
+
 var timeoutUnits = [256]time.Duration{
 	'H': time.Hour, 'M': time.Minute, 'S': time.Second, 'm': time.Millisecond, 'u': time.Microsecond, 'n': time.Nanosecond,
 }
@@ -98,6 +108,7 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 	c.pacing.calls++
 	call := &Call{conn: c, id: f.StreamID, window: c.callWindow, credit: c.server.callWindowBytes(), halfClosed: f.StreamEnded()}
 	r, err := parseRequest(f)
+	call.userAgent = r.userAgent
 	switch {
 	case r.isGRPC:
 		call.method = c.server.methods[r.path]
