@@ -10,11 +10,17 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/crypto/bcrypt"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/store"
 )
+
+// errUnvouchedSignIn must not be one of etcd's errors. Its Go client signs in for each stream that
+// it resumes, and ends all the stream's watches upon any of those, whatever the code.
+var errUnvouchedSignIn = status.Error(codes.Unavailable, "cairn: this node has no leader to check a password with")
 
 type authService struct {
 	pb.UnsafeAuthServer
@@ -25,8 +31,8 @@ func (s authService) Authenticate(ctx context.Context, r *pb.AuthenticateRequest
 	// A halted node cannot sync, yet root must be able to save a snapshot there.
 	state, _ := s.remnant()
 	if state == nil {
-		if err := s.catchUp(ctx); err != nil {
-			return nil, err
+		if s.backend.Cluster().LeftBehind || s.catchUp(ctx) != nil {
+			return nil, errUnvouchedSignIn
 		}
 		state = s.history.Current()
 	}

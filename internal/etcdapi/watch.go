@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -38,6 +39,11 @@ type watchService struct {
 // JSON gateway depends on that.
 func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	if s.backend.Cluster().LeftBehind {
+		// etcd's Go client takes its endpoints in turn, and signs in before each stream. With two, every
+		// stream would come here. gRPC itself takes one that is turned away to the next, with no sign-in between.
+		if ctx := conn.Context(); len(metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)) > 0 && !extension.IsResumable(ctx) {
+			rpc.CallOf(ctx).TurnAway()
+		}
 		return errLeftBehind
 	}
 	ctx, cancel := context.WithCancelCause(s.rememberCaller(conn.Context()))

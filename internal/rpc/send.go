@@ -193,11 +193,16 @@ func (c *Call) Stalled() bool {
 }
 
 // Abort ends the call at once, also in the middle of a message. Clients try again after its code.
-func (c *Call) Abort() {
+func (c *Call) Abort() { c.reset(http2.ErrCodeInternal) }
+
+// TurnAway ends a call that has had no effect and no answer. gRPC makes it once more, and else reports Unavailable.
+func (c *Call) TurnAway() { c.reset(http2.ErrCodeRefusedStream) }
+
+func (c *Call) reset(code http2.ErrCode) {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
 	if !c.ended {
-		c.conn.reset(c.id, http2.ErrCodeInternal)
+		c.conn.reset(c.id, code)
 		c.conn.flush()
 	}
 }
