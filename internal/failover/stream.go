@@ -78,6 +78,9 @@ var errShed = status.Error(codes.Unavailable, "cairn: the proxy is short of memo
 // received. The next RecvMsg resumes it. Only its receiver may call this, and not amid fragments.
 func Shed(resumable grpc.ClientStream) {
 	s := resumable.(*stream)
+	if s.err != nil { // it has no node, and is handing over
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.current.cancel()
@@ -269,6 +272,25 @@ func (s *stream) sendQueue(l *leg) {
 }
 
 func (s *stream) RecvMsg(m any) error {
+	wasOver := s.err != nil
+	err := s.receive(m)
+	p, isWatch := s.position.(*watchPosition)
+	r, _ := m.(*pb.WatchResponse)
+	if !isWatch || r == nil || status.Code(err) != codes.Unavailable || isNoLeader(err) {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !wasOver {
+		p.giveUp()
+	}
+	if p.handOver(r) {
+		return nil
+	}
+	return err
+}
+
+func (s *stream) receive(m any) error {
 	for s.err == nil {
 		if s.releaseHeld(m) {
 			return nil

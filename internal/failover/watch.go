@@ -36,11 +36,15 @@ type watchPosition struct {
 
 	fragments []*pb.WatchResponse // of one response, which is held until it is whole
 	whole     bool
+
+	header *pb.ResponseHeader // of the last checkpoint that the caller was not shown
+	untold []*watch           // that are owed a notice before the stream ends
 }
 
 type watch struct {
 	request  *pb.WatchCreateRequest // with its id
 	next     int64                  // the first revision that the caller is owed
+	untold   bool                   // a checkpoint has moved next, and the caller may not know
 	running  bool                   // its start was not compacted when it was created
 	restored bool                   // the present leg has it
 	ended    bool                   // the caller has been told so, but its id is still taken
@@ -104,7 +108,7 @@ func (p *watchPosition) receive(m any) (bool, error) {
 		p.created(r)
 		return true, nil
 	case w == nil && r.WatchId == extension.CheckpointID:
-		p.advanceAll(r.Header.GetRevision())
+		p.checkpoint(r.Header)
 		return p.callerResumes && len(p.restoring) == 0, nil
 	case w == nil && r.WatchId == allWatches:
 		p.progress = max(0, p.progress-1)
@@ -223,6 +227,41 @@ func (w *watch) resumption() extension.Resumption {
 		return extension.Running
 	}
 	return extension.Asked
+}
+
+// checkpoint is advanceAll for a notice that most callers are not shown.
+func (p *watchPosition) checkpoint(header *pb.ResponseHeader) {
+	if !p.callerResumes {
+		p.header = proto.CloneOf(header)
+		for _, w := range p.watches {
+			w.untold = w.untold || w.restored && w.next <= header.GetRevision()
+		}
+	}
+	p.advanceAll(header.GetRevision())
+}
+
+// handOver fills in the next progress notice, if any, for a caller that is about to resume the stream by itself.
+// Without one it would resume a quiet watch from its last event, which may be compacted.
+func (p *watchPosition) handOver(r *pb.WatchResponse) bool {
+	for len(p.untold) > 0 {
+		w := p.untold[0]
+		if p.untold = p.untold[1:]; !w.ended && !w.canceled {
+			r.Reset()
+			r.Header, r.WatchId = proto.CloneOf(p.header), w.request.WatchId
+			r.Header.Revision = w.next - 1
+			return true
+		}
+	}
+	return false
+}
+
+// giveUp says that the stream will end, and that its caller will resume it.
+func (p *watchPosition) giveUp() {
+	for _, w := range p.watches {
+		if w.untold {
+			p.untold = append(p.untold, w)
+		}
+	}
 }
 
 // advanceAll is advance for all the watches that the present leg has.

@@ -4,15 +4,20 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/proxy"
 	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/store"
 )
 
 func TestARefusalEndsTheStreamOfAClientThatWouldOtherwiseFallSilent(t *testing.T) {
@@ -47,5 +52,51 @@ func TestARefusalEndsTheStreamOfAClientThatWouldOtherwiseFallSilent(t *testing.T
 				t.Errorf("at a %s, %v then got %v, %v", route, c, r, err)
 			}
 		}
+	}
+}
+
+func TestAQuietWatchOutlivesAChangeOfRightsThoughItsLastEventIsCompacted(t *testing.T) {
+	t.Parallel()
+	hash, err := bcrypt.GenerateFromPassword([]byte("alice"), bcrypt.MinCost)
+	must(t, err)
+	sibling := &authpb.Permission{Key: []byte("sibling")}
+	for name, change := range map[string]auth.Change{
+		"auth enable":          {Op: auth.Enable, Secret: []byte("again")},
+		"a password set again": {Op: auth.ChangePassword, User: "alice", Secret: hash},
+		"a sibling's right":    {Op: auth.RevokePermission, Role: "alice", Permission: sibling},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, ctx := populated(t), t.Context()
+			administer(t, node, auth.Change{Op: auth.GrantPermission, Role: "alice", Permission: sibling})
+			if change.Op == auth.Enable {
+				administer(t, node, auth.Change{Op: auth.Disable})
+			}
+			_, direct := node.Serve(t, node, etcdapi.Options{})
+			alice := dial(t, clientv3.Config{Username: "alice", Password: "alice"}, start(t, proxy.Config{Endpoints: []string{direct}}))
+			commit := func(c store.Command) int64 {
+				_, err := node.Submit(ctx, store.Proposal{Command: c, Caller: auth.Node})
+				must(t, err)
+				return node.History.Current().Revision()
+			}
+			put := func(key string) int64 { return commit(store.Put(&pb.PutRequest{Key: []byte(key)})) }
+			quiet, busy := alice.Watch(ctx, "key"), alice.Watch(ctx, "key2")
+			alice.Watch(ctx, "sibling")
+			put("other")
+			commit(store.Command{Kind: store.KindCompact, Revision: put("other")})
+			for range 2 { // the second comes after the compaction's checkpoint
+				put("key2")
+				<-busy
+			}
+			administer(t, node, change)
+			put("sibling") // which ends the stream, if the patrol has not
+			revision := put("key")
+			r := <-quiet
+			for r.IsProgressNotify() && r.Header.Revision < revision {
+				r = <-quiet
+			}
+			if len(r.Events) != 1 || r.Events[0].Kv.ModRevision != revision {
+				t.Errorf("got %+v: %v", r, r.Err())
+			}
+		})
 	}
 }

@@ -1,0 +1,15 @@
+# F83: A change of rights ended quiet watches of package `client` and the proxy as compacted
+
+**Found by** a tester of the clients, with real processes.
+
+**How it showed.** After `auth enable`, a revocation of another watch's right, or a password that was set again, a watch that had missed nothing ended with the compaction error. That breaks promise 57.
+
+**Cause.** A stream that cannot go on with its token ends, so that etcd's client signs in and resumes it. That client is not shown checkpoints, and so resumed from each watch's last event.
+
+**Fix.** Before a stream ends in a way that its caller will resume, each watch that a checkpoint has moved gets a progress notice. To cancel only the watch at fault would not do: [clients overlook that](bug-F82-a-refusal-stopped-the-other-watches.md).
+
+**Test.** `TestAQuietWatchOutlivesAChangeOfRightsThoughItsLastEventIsCompacted` in internal/proxy.
+
+**Cost.** A watch can get a notice that it did not ask for.
+
+**Not changed.** A stock client that talks to a node itself has no checkpoints. It resumes from its last event or notice, as after any broken stream, and is told if that is compacted. So is any watch if a compaction comes just as its caller resumes it.
