@@ -1,8 +1,11 @@
 package etcdapi_test
 
 import (
+	"bufio"
 	"context"
+	"net/http"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -98,4 +101,30 @@ func TestAStockClientWithAPasswordAndTwoEndpointsLeavesTheOneThatIsLeftBehind(t 
 		}
 	}
 	t.Error("stream after stream goes to the node that is left behind")
+}
+
+func TestANodeThatIsLeftBehindKeepsTheWatchOfAClientThatWouldNotNoticeItsEnd(t *testing.T) {
+	node, ctx := apitest.NewNode(t), t.Context()
+	var cut atomic.Bool
+	_, address := node.Serve(t, cutNode{node, &cut}, etcdapi.Options{})
+	watch := func(agent string) (nextLine func() string) {
+		request := must(http.NewRequestWithContext(ctx, "POST", "http://"+address+"/v3/watch", strings.NewReader(`{"create_request":{"key":"YQ==","start_revision":1}}`)))
+		request.Header.Set("User-Agent", agent)
+		response := must(http.DefaultClient.Do(request))
+		t.Cleanup(func() { response.Body.Close() })
+		lines := bufio.NewScanner(response.Body)
+		lines.Scan() // that it was created
+		return func() string { lines.Scan(); return lines.Text() }
+	}
+	before, other := watch("python-requests/2.28.1"), watch("curl/8")
+	cut.Store(true)
+	if line := other(); !strings.Contains(line, "going on without this node") {
+		t.Error("another client got", line)
+	}
+	during := watch("python-requests/2.28.1")
+	cut.Store(false)
+	must(node.Submit(ctx, store.Proposal{Command: store.Put(putOf("a"))}))
+	if a, b := before(), during(); !strings.Contains(a, "events") || !strings.Contains(b, "events") {
+		t.Errorf("a watch from before the cut got %q, and one from during it %q", a, b)
+	}
 }

@@ -33,6 +33,7 @@ type guard struct {
 	ctx    context.Context
 	end    context.CancelCauseFunc
 	stream *watch.Stream
+	stays  bool // see staysKey
 }
 
 // checkWatch returns the error that ends a stream that may not watch these keys.
@@ -50,7 +51,9 @@ func (s *Server) patrol() {
 	for checked := auth.Initial(); wait.Sleep(s.running, patrolInterval) == nil; {
 		if s.backend.Cluster().LeftBehind {
 			for g := range s.guards.Range {
-				g.(*guard).end(errLeftBehind)
+				if g := g.(*guard); !g.stays {
+					g.end(errLeftBehind)
+				}
 			}
 		} else if state := s.history.Current(); state != nil && state.Policy() != checked {
 			checked = state.Policy()

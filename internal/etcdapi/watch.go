@@ -38,7 +38,8 @@ type watchService struct {
 // Watch goes on sending after the client has closed its side, as etcd does: the
 // JSON gateway depends on that.
 func (s watchService) Watch(conn pb.Watch_WatchServer) error {
-	if s.backend.Cluster().LeftBehind {
+	stays := len(metadata.ValueFromIncomingContext(conn.Context(), staysKey)) > 0
+	if s.backend.Cluster().LeftBehind && !stays {
 		// etcd's Go client takes its endpoints in turn, and signs in before each stream. With two, every
 		// stream would come here. gRPC itself takes one that is turned away to the next, with no sign-in between.
 		if ctx := conn.Context(); len(metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)) > 0 && !extension.IsResumable(ctx) {
@@ -54,7 +55,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	stream.Shortcut = out
 	stream.Resumable = extension.IsResumable(ctx)
 	stream.NumberFrom(extension.NextWatchID(ctx))
-	g := &guard{ctx, cancel, stream}
+	g := &guard{ctx, cancel, stream, stays}
 	s.guards.Store(g, nil)
 	defer s.guards.Delete(g)
 	go func() { // ends with the stream, just after this call

@@ -1,0 +1,13 @@
+# F90: A node that was cut off silenced python3-etcd3gw's watches for good
+
+**Found by** a tester of the clients, with real processes.
+
+**How it showed.** A follower was cut off for 25 s. The watcher had no further event and no error, also after the cut healed. On etcd it gets every event then. That breaks promise 5.
+
+**Cause.** The node ends its watch streams, so that clients resume them elsewhere. This client does not resume, and [reports nothing](bug-F91-a-client-that-reports-nothing.md).
+
+**Fix.** The node keeps a JSON watch whose user agent is that of Python's `requests`. Nothing else tells this client from one that resumes.
+
+**Test.** `TestANodeThatIsLeftBehindKeepsTheWatchOfAClientThatWouldNotNoticeItsEnd` in internal/etcdapi.
+
+**Cost.** Other programs that watch through `requests` wait for the cut to heal too, as on etcd, unless they require a leader or change their user agent. That is an exception to promise 25.
