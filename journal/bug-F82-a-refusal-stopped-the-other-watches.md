@@ -8,7 +8,7 @@ And python3-etcd3 said nothing of a watch that a read-only node or `--max-watche
 **Cause.** The node ends the stream, and refuses the watch at fault when it is resumed. npm's client asks for one watch at a time, and after a refusal never asks for the next. Python's takes a refusal for success.
 
 **Fix.** A node or proxy sends the refusal, and then ends the stream with `Unavailable` and the reason. npm's client resumes the other watches, and Python's reports the error. It does so only for gRPC's user agents for Node and Python,
-and for Python only if the reason is not one of etcd's.
+and for Python only if the reason is not one of etcd's. That includes a watch that is canceled for damage.
 
 **Turned down,** from the clients' sources. No one answer suits all:
 

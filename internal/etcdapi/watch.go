@@ -182,7 +182,7 @@ const piecesKeptMax = 128
 
 // TrySend implements watch.Shortcut. It leaves all that is unusual to send.
 func (w *watchSender) TrySend(r *watch.Response) bool {
-	if r.Created && r.Canceled || w.begin(r) != nil || w.fitting(r, r.Events) < len(r.Events) {
+	if r.Canceled || w.begin(r) != nil || w.fitting(r, r.Events) < len(r.Events) {
 		return false
 	}
 	defer w.forget()
@@ -207,15 +207,15 @@ func (w *watchSender) send(r *watch.Response) error {
 
 // AfterRefusal returns the error with which a watch stream must end once r has been sent on it, if any.
 //
-// npm's etcd3 reports a refusal, and then asks for no other watch until its stream breaks. python3-etcd3 takes a refusal
-// for success, and reports only the end of a stream: it is left as with etcd, unless the reason is one that etcd lacks.
+// npm's etcd3 reports a refusal, and then asks for no other watch until its stream breaks. python3-etcd3 overlooks a refusal
+// or a cancellation, but reports the end of a stream: it is left as with etcd, unless the reason is one that etcd lacks.
 // To end everyone's stream would have Go's client resume each quiet watch from its last event, which may be compacted.
 func AfterRefusal(call *rpc.Call, r *pb.WatchResponse) error {
-	if !r.GetCreated() || !r.Canceled {
+	if !r.GetCanceled() {
 		return nil
 	}
-	if agent := call.UserAgent(); strings.Contains(agent, "grpc-node") || strings.Contains(agent, "grpc-python") && strings.Contains(r.CancelReason, "cairn: ") {
-		return status.Error(codes.Unavailable, "cairn: a watch on this stream was refused: "+r.CancelReason)
+	if agent := call.UserAgent(); strings.Contains(agent, "grpc-node") && r.Created || strings.Contains(agent, "grpc-python") && strings.Contains(r.CancelReason, "cairn: ") {
+		return status.Error(codes.Unavailable, "cairn: a watch on this stream cannot be served: "+r.CancelReason)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -243,6 +244,14 @@ func TestDamageEndsOneWatchOrElseTheStreamThatHasNoOther(t *testing.T) {
 	must(alone.Recv())
 	if _, err := alone.Recv(); status.Code(err) != codes.DataLoss || !strings.Contains(err.Error(), archive.ChunkName(lost)) {
 		t.Errorf("a stream with no other watch ends with %v", err)
+	}
+
+	python, _, _ := openWatch(t.Context(), dialFrom(t, 1, f.address, grpc.WithUserAgent("grpc-python/1.51.1")), "b")
+	must(0, python.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: doomed}}))
+	must(python.Recv())
+	must(python.Recv()) // which python3-etcd3 overlooks
+	if r, err := addWatch(python, "c"); status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), archive.ChunkName(lost)) {
+		t.Errorf("Python's stream goes on with %v, %v", r, err)
 	}
 
 	shared := f.watch(t.Context(), &pb.WatchCreateRequest{Key: []byte("b")})
