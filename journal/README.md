@@ -355,7 +355,8 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F80](bug-F80-a-recovery-that-was-shut-out.md) A second `cairn recover` shut the first out from a survivor, whose writes were then lost
 - [F81](bug-F81-a-refusal-that-nobody-heard.md) After 7 s without a leader, Python's and npm's new watches were dead, with no error
 - [F82](bug-F82-a-refusal-stopped-the-other-watches.md) Revoking the right to one key stopped an npm client's other watches for good
-- [F83](bug-F83-a-change-of-rights-and-a-quiet-watch.md) A change of rights ended quiet watches of package `client` and the proxy as compacted
+- [F83](bug-F83-a-change-of-rights-and-a-quiet-watch.md) A change of rights ended quiet watches of package `client` and the proxy as compacted (open at a node itself)
 - [F84](bug-F84-a-sign-in-at-a-node-that-is-cut-off.md) One follower that was cut off ended watches of stock Go clients that have a password
 - [F90](bug-F90-a-client-that-never-resumes.md) A node that was cut off silenced python3-etcd3gw's watches for good
 - [F91](bug-F91-a-client-that-reports-nothing.md) python3-etcd3gw is not told that its watch was refused or has ended (open)
+- [F97](bug-F97-early-answers-are-short.md) While commits are slow, renewals are answered with short TTLs (open)

@@ -12,4 +12,6 @@
 
 **Cost.** A watch can get a notice that it did not ask for.
 
-**Not changed.** A stock client that talks to a node itself has no checkpoints. It resumes from its last event or notice, as after any broken stream, and is told if that is compacted. So is any watch if a compaction comes just as its caller resumes it.
+**Still open.** A stock client that talks to a node itself has no checkpoints. It resumes from its last event or notice, as after any broken stream, and is told if that is compacted. So is any watch if a compaction comes just as its caller resumes it.
+A node could send such notices too, but only once every event before them is out, and it must end the stream at once so that none gets out after a revocation. That was not built.
+`TestAStockClientsQuietWatchOutlivesAChangeOfRightsAtANodeToo` is marked.

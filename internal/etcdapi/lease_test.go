@@ -292,6 +292,21 @@ func holdThroughTwoSlowPuts(t *testing.T, ttl int64) {
 	})
 }
 
+func TestARenewalIsToldItsFullTTLThoughCommitsAreSlow(t *testing.T) {
+	known.Bug(t, "F97", "a renewal was answered with")
+	synctest.Test(t, func(t *testing.T) {
+		n := serveSlowly(t)
+		n.put.Store(int64(5 * time.Second))
+		c := n.client()
+		id := must(c.Grant(t.Context(), 20)).ID
+		for range 5 {
+			if answer := must(c.KeepAliveOnce(t.Context(), id)); answer.TTL != 20 {
+				t.Fatalf("a renewal was answered with %d s", answer.TTL)
+			}
+		}
+	})
+}
+
 func TestARenewalThatNeverCommitsPromisesOnlyWhatTheLeaseHasLeft(t *testing.T) {
 	for put, wantAnswer := range map[time.Duration]bool{0: false, 4 * time.Second: true} {
 		synctest.Test(t, func(t *testing.T) {

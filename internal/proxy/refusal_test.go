@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/proxy"
 	"github.com/cairn-kv/cairn/internal/quota"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestARefusalEndsTheStreamOfAClientThatWouldOtherwiseFallSilent(t *testing.T) {
@@ -57,6 +58,15 @@ func TestARefusalEndsTheStreamOfAClientThatWouldOtherwiseFallSilent(t *testing.T
 
 func TestAQuietWatchOutlivesAChangeOfRightsThoughItsLastEventIsCompacted(t *testing.T) {
 	t.Parallel()
+	changeRightsUnderAQuietWatch(t, true)
+}
+
+func TestAStockClientsQuietWatchOutlivesAChangeOfRightsAtANodeToo(t *testing.T) {
+	known.Bug(t, "F83", "required revision has been compacted")
+	changeRightsUnderAQuietWatch(t, false)
+}
+
+func changeRightsUnderAQuietWatch(t *testing.T, proxied bool) {
 	hash, err := bcrypt.GenerateFromPassword([]byte("alice"), bcrypt.MinCost)
 	must(t, err)
 	sibling := &authpb.Permission{Key: []byte("sibling")}
@@ -71,8 +81,11 @@ func TestAQuietWatchOutlivesAChangeOfRightsThoughItsLastEventIsCompacted(t *test
 			if change.Op == auth.Enable {
 				administer(t, node, auth.Change{Op: auth.Disable})
 			}
-			_, direct := node.Serve(t, node, etcdapi.Options{})
-			alice := dial(t, clientv3.Config{Username: "alice", Password: "alice"}, start(t, proxy.Config{Endpoints: []string{direct}}))
+			_, address := node.Serve(t, node, etcdapi.Options{})
+			if proxied {
+				address = start(t, proxy.Config{Endpoints: []string{address}})
+			}
+			alice := dial(t, clientv3.Config{Username: "alice", Password: "alice"}, address)
 			commit := func(c store.Command) int64 {
 				_, err := node.Submit(ctx, store.Proposal{Command: c, Caller: auth.Node})
 				must(t, err)
