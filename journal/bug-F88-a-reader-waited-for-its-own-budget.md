@@ -11,3 +11,5 @@
 **Test.** `TestAReaderOfAMissingIndexDoesNotWaitForItsOwnBudget` in internal/archive was deadlocked before.
 
 **Cost.** None.
+
+**Attacked** by reading. The two other holders of that budget read only chunks and snapshots, whose absence takes no download to explain. No checked run that lost indexes stalled, but none was made to fill the budget.

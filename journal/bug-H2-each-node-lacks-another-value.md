@@ -20,3 +20,6 @@ one that none has, and failed puts.
 
 **Cost.** The bucket has version 9. If no node has a value, each process uploads the data about once for each damaged object, and the lease goes round again after each. In return the other values of that object are safe again.
 A head that is rebuilt names no salvage. Its objects stay until the floor has passed the rebuild, but are not read.
+
+**Attacked.** Nothing was lost or wrong. With three values on one node each, five takeovers and two salvages led to a snapshot, from which wiped nodes served all three. Three checked runs that kept removing a third of the chunks and snapshots' objects, and rotting every cache, made 15 salvages.
+The cost is real: with 20 lost chunks whose values no node had, 192 s saw 78 takeovers and 42 salvages, where there had been 6 takeovers. No put failed. By its code `cairn inspect objects` does not list a salvage. The test lost only its mark.

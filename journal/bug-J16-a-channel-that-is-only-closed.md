@@ -12,3 +12,6 @@
 **Still open.** The first closing is silent: `TestAStockClientWithOtherWatchesIsToldWhyDamageHasEndedOne`. By the client's code (v3.7.4), a server can give a running watch an error in two ways alone, and both were tried before.
 A compaction is false. The end of the stream takes all the program's other watches with it. Ending it as `Unavailable`, and refusing the watch as it resumes, would restart them all for as long as the program tries again.
 Holding back the answer to every new watch until its history has been read would hold up all those that the client has queued behind it.
+
+**Attacked.** With real processes, directly and through a proxy, the second attempt named the object. Forty damaged watches that were retried at once disturbed none of forty sound ones on their stream, and the race detector found nothing.
+One more cost showed. The client keeps a refusal's reason, and gives it to each watch of that stream that the server ends later. So a compacted watch of another key got its own error, and then this one.

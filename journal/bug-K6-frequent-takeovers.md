@@ -26,3 +26,6 @@ with other bytes if their memory and so their parts differ, where either put may
 Drafts give the bucket version 10, and cost a put of the head every nine epochs. A follower with a draft keeps what it kept as the leader, in memory and on its disk, until some snapshot is finished or the draft is replaced.
 
 **Attacked.** By reading, a keeper deletes only what its own listing shows to be garbage: the remembered times only shorten the wait, to a grace period since the object was first seen unnamed. Both tests fail without the fix.
+
+**Drafts attacked.** Nothing was lost or wrong. In four checked runs of about 250 epochs in all, with slow uploads, rotten caches, little or no grace and deletes that landed up to 20 s late, 11 drafts were finished in a later epoch, and `cairn verify` always passed.
+A follower that lost its cache finished its draft from the bucket. A draft that had lost a part was finished, and replaced within 25 s. After a recovery and after a rebuild the draft was given up, and a new node had every key. The test lost only its mark.

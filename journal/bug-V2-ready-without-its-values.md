@@ -45,3 +45,6 @@ one that does not hold every value would have to be never ready. That was turned
 
 **Attacked with real processes.** Nothing broke. Full nodes were unready within seconds of dropping a value that the bucket had lost, and replacing each in turn, once all were ready, lost nothing. They stayed ready under overwrites, a rising floor and 5% errors.
 No test in `internal/history` failed if a refusal was not noted in `audit.refused`. The code was right, and `TestANodeReadsTheOneValueThatItsCacheRefusedOnceThatHasLeftItsMemory` now does.
+
+**The listing attacked.** A real node with a full cache stayed ready under overwrites while the floor rose with no grace. It was unready within 5 s once the objects that held its values were deleted, or overwritten at the same size, and ready 2 s after they were back.
+The listing now lets `TestANodeWithAFullCacheLacksAValueThatWasLostAfterItReadIt` pass without the hourly read or a client's, so that proves less. `TestANodeWithAFullCacheLacksAValueThatRottedAfterItReadIt` demands both in its place.
