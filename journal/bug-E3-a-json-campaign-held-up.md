@@ -42,3 +42,6 @@ A real node overwrote the value before, and now refuses.
 - A client that gives each try another value can have the second overwritten by the first, until it proclaims.
 
 A redirect is a message that only a client answers, so the argument overlooked that too. But curl follows none unless it is told to, and every `Lock` would need one.
+
+**Attacked** after the refusal, with curl at two real nodes and a proxy, over HTTP/1.0 and 1.1, and at `/v3` and `/v3beta`. No `Campaign` undid a proclamation, and a repeat or a call after a resignation was not refused.
+Over HTTP/2 it overwrites, as above. A second reader found the unmarked test unchanged.

@@ -49,3 +49,7 @@ Package `client` also no longer asks as the owner of a given id that names nobod
 as a proxy's do, costs its node a SHA-256 of the request, and about 10 bytes of log. With users, package `client` reports most refusals under a given id that names nobody as unknown outcomes, with the refusal as the cause.
 
 **Run again** on three real nodes, with two users and ids made by hand. F22 and F51 each showed at all three before, and at none now.
+
+**Attacked** after the second fix, with 67,737 puts and transactions on three real nodes that were killed, wiped and paused. Their copies came as different users, by hand, through a proxy and from package `client`,
+and 2,992 first copies came after every node had restored from the bucket. None was applied twice, and no revision, refusal or resolution was false. Grants, locks and changes to users were not tried.
+A second reader found the changed tests as strict as before.

@@ -20,3 +20,7 @@ and was told so, 3 times of 3.
 
 **Turned down.** Any header that is true of the store takes such a client back if its start is in the future. Holding `created` until the node gets there blocks etcd's Go client for as long, with all its later
 watches, and for ever if it meant to make those writes itself.
+
+**Attacked** with real processes. 600 of npm's watches, from the past, the present and the future, went through over 500 broken connections to nodes, a read-only node and a proxy. Each got exactly its events.
+With no break, so did watches of the future by `etcdctl` and both Python clients. A second reader found the differential test and F16's as strict as before, since each still demands one exact revision.
+The first test above no longer tries a resumable stream, whose header package `failover` now sets.

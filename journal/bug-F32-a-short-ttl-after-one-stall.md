@@ -75,3 +75,8 @@ So the random mix can still fail: by such a stall, or if two commits in a row ta
 **Run again,** on an overloaded machine. Seed 270612, unchanged, still **failed** `renewed`, with 6 short answers where it had 14. The three that it printed were in *shrink-to-one-wipe*. Seed 270611, with seven of its faults, **failed** it with 508.
 The three that it printed were in *stop-all-wipe*, while the new leader's process stalled again and again. Three rounds of that fault alone then passed, both with this fix and without it, so the failure is not shown to be older than the fix.
 No other rule broke in any of these runs, and no lease ended early.
+
+**Attacked** after the third fix, with 30,000 leases on real nodes, on 1,000 streams without users and on 3,000 with. There were stalls of 4 and 7 s, a paused leader and 35 s without the bucket, and some holders stopped after a late answer.
+No lease ended before its last answer said, every one ended, and writes were quick again within seconds. With users, two stalls logged 16 to 43% more entries than before the fix.
+In one of four such pairs of runs, when the machine was most overloaded, 1,019 leases of 10 s expired while their holders waited, against 1 before the fix. In the other three none did.
+A second reader found the two unmarked tests unchanged but for their comments.

@@ -11,3 +11,5 @@
 **Test.** `TestARestoreToAMomentThatIsAboutToComeWaitsForIt` in internal/archive failed before.
 
 **Cost.** That second.
+
+**Attacked** with real processes, on one node and on three. Twelve restores to a moment 0.5 to 0.95 s ahead each had the write that was confirmed just before it. Six were followed by a write just after it, and none had that.

@@ -11,3 +11,5 @@
 **Test.** `TestNoUserOrRoleGetsANameThatASnapshotCannotHold` in internal/etcdapi failed before.
 
 **Cost.** None.
+
+**Attacked** at a real node and through a proxy. Names of 32,769 bytes were refused. With a user and a role of 32,768, and a key of 100,000, `etcdctl` saved and restored a snapshot.

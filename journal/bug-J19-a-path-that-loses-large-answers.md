@@ -14,3 +14,6 @@ connection was admitted, and every third new caller was dealt to it. Each return
 **Its cost.** A node that was only slow twice gets none of that client's calls for a minute. While the fault lasts, the callers that reach it as each minute ends still wait about 2 s.
 
 **The other half** of J19, a node whose watchers lag while its reads do not, was not reproduced. By reading, such a node is still kept.
+
+**Attacked** with a real proxy and package `client`, behind relays. One node fell silent four times, and in between the other two fell silent or reset their connections. No call failed and no event was missed.
+The longest put and get took 3.4 s, and 3.3 s before the fix. With every node silent for 15 s, callers of the proxy waited 17.9 s, and 15.1 s before, in one run each.

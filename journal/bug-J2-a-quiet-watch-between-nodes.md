@@ -37,3 +37,8 @@ No compacted event is delivered, and replay and the deletion of chunks keep thei
 **Cost.** Such a watch waits for a read of the bucket's indexes, and through an outage, as a replay does. Its stream gets no checkpoint meanwhile. This was not measured with 50,000 watchers.
 
 **What no fix can do.** If the bucket has deleted or lost that stretch, nothing tells whether a key came and went, and the error is the only safe answer. It is also given to a watch that is over four million revisions before the compaction.
+
+**Attacked** again, on three real nodes, through 273 compactions, kills, wipes, pauses, cuts and outages of the bucket. About 130,000 watches were marked as running by hand, and 7,000 went by way of a proxy or package `client`.
+None missed an event, and none crossed the jump of three recoveries. But a quiet watch that has skipped one compaction is replayed from there, and a second that lands meanwhile still ends it.
+With the second aimed at their arrival, that befell about 1% of them, and 0.7% before this fix. A second reader found the changed tests justified: the case of a node
+with no records at all, which the rig had, is now in internal/watch.
