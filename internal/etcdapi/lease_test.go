@@ -295,11 +295,12 @@ func holdThroughTwoSlowPuts(t *testing.T, ttl int64) {
 func TestARenewalIsToldItsFullTTLThoughCommitsAreSlow(t *testing.T) {
 	known.Bug(t, "F97", "a renewal was answered with")
 	synctest.Test(t, func(t *testing.T) {
-		n := serveSlowly(t)
-		n.put.Store(int64(5 * time.Second))
-		c := n.client()
+		b := newBusyBucket(t)
+		b.slowTo(3 * time.Second)
+		c := b.serve()()
 		id := must(c.Grant(t.Context(), 20)).ID
 		for range 5 {
+			time.Sleep(2 * time.Second)
 			if answer := must(c.KeepAliveOnce(t.Context(), id)); answer.TTL != 20 {
 				t.Fatalf("a renewal was answered with %d s", answer.TTL)
 			}
