@@ -23,3 +23,5 @@ A head that is rebuilt names no salvage. Its objects stay until the floor has pa
 
 **Attacked.** Nothing was lost or wrong. With three values on one node each, five takeovers and two salvages led to a snapshot, from which wiped nodes served all three. Three checked runs that kept removing a third of the chunks and snapshots' objects, and rotting every cache, made 15 salvages.
 The cost is real: with 20 lost chunks whose values no node had, 192 s saw 78 takeovers and 42 salvages, where there had been 6 takeovers. No put failed. By its code `cairn inspect objects` does not list a salvage. The test lost only its mark.
+
+**A second fix,** for that tester's find. A process now writes two salvages at most between snapshots, where it wrote one for each of 64 objects: `TestManyLostObjectsDoNotCostASalvageEach`. `cairn inspect objects` lists the salvage.

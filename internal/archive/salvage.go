@@ -16,14 +16,16 @@ import (
 // and its last object has another name than a snapshot's, so that a rebuild does not take it for one. Each has all that
 // could be read of the one before, so the next leader has what both had, and in the end one lacks nothing.
 
-// salvagesMax bounds the damaged objects for which a process writes a salvage, between two snapshots.
-const salvagesMax = 64
+// salvagesMax bounds the salvages that a process writes between two snapshots. Its first has all that it can give,
+// so more are of use only after new damage. Each costs an upload of all the data, and a round of takeovers.
+const salvagesMax = 2
 
 // losses are what has kept this process from taking a snapshot. Unlike a keeper, they outlive an epoch.
 type losses struct {
 	mu       sync.Mutex      // guards the rest
 	newest   head.Snapshot   // when it last gave one up
 	salvaged map[string]bool // the objects for whose sake it has written a salvage since. It is nil until it gives up
+	written  int             // how many
 }
 
 func newestSnapshot(m head.Manifest) head.Snapshot {
@@ -38,7 +40,10 @@ func (l *losses) note(m head.Manifest, without []*DamageError) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if newest := newestSnapshot(m); l.salvaged == nil || l.newest != newest {
-		l.newest, l.salvaged = newest, map[string]bool{}
+		l.newest, l.salvaged, l.written = newest, map[string]bool{}, 0
+	}
+	if len(without) > 0 {
+		l.written++
 	}
 	for _, damage := range without {
 		l.salvaged[damage.Object] = true
@@ -50,7 +55,7 @@ func (l *losses) note(m head.Manifest, without []*DamageError) {
 func (l *losses) worthSalvaging(m head.Manifest, object string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.salvaged != nil && l.newest == newestSnapshot(m) && !l.salvaged[object] && len(l.salvaged) < salvagesMax
+	return l.salvaged != nil && l.newest == newestSnapshot(m) && !l.salvaged[object] && l.written < salvagesMax
 }
 
 // doWithout reports whether w may go on without the values that a load has failed for. It needs w.packing.

@@ -102,6 +102,23 @@ func TestASalvageKeepsWhatCanBeHadAndIsNeverTakenForASnapshot(t *testing.T) {
 	}
 }
 
+// A load reports only the first damage that it meets, which may be another each time.
+func TestManyLostObjectsDoNotCostASalvageEach(t *testing.T) {
+	l, processes := scattered(t, "")
+	for _, c := range l.head.Chunks {
+		l.replace(ChunkName(c), nil)
+	}
+	salvages := map[head.Snapshot]bool{}
+	for _, key := range "abcdefghijklmn" {
+		processes[0].has += string(key) // so that a later one is met first
+		processes[0].lead()
+		salvages[l.head.Salvage] = true
+	}
+	if len(salvages) > 3 { // one of which is none
+		t.Errorf("there were %d", len(salvages)-1)
+	}
+}
+
 // A put that failed may yet land, on top of a later attempt.
 func TestNoPartIsPutBothWithAndWithoutAValue(t *testing.T) {
 	for _, has := range [][2]string{{"abc", ""}, {"", "abc"}} {
