@@ -23,3 +23,5 @@ A leader reads the footers of the prelude's chunks once, and so does a node that
 **Attacked.** Nothing was lost or wrong. Four runs of real processes made 73 preludes while every read, transaction and watch was checked, with kills, wiped disks, damaged objects, a read-only node, little or no grace, and deletes that landed up to 20 s late.
 `restore`, `recover`, a rebuild and `verify` worked on a prelude, also on one whose revision is a jump. A lost chunk of it was named, and read again once it was back. A watcher that stalls from before the compaction until there is a prelude was not tried.
 One flaw showed: `cairn inspect chunk` did not find the prelude's chunk, and by its code `inspect objects` lists nothing of a prelude. The changed tests are as strict as before, and the simulation still catches the reworded mistake.
+
+**A second fix,** for that tester's find. `cairn inspect objects` and `inspect chunk` now know the prelude, which the test in test/e2e checks.

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
@@ -90,6 +91,18 @@ func (a *Archive) wholePrelude(ctx context.Context, p head.Prelude) (head.Manife
 	}
 	a.tables.add(name, t, t.size())
 	return whole, nil
+}
+
+// Live returns all the snapshots and chunks that m keeps, oldest first, with its prelude's and its salvage.
+func (a *Archive) Live(ctx context.Context, m head.Manifest) (snapshots []head.Snapshot, chunks []head.Chunk, err error) {
+	var prelude head.Manifest
+	if m.Prelude.Exists() {
+		if prelude, err = a.wholePrelude(ctx, m.Prelude); err != nil && !isDamage(err) {
+			return nil, nil, err
+		}
+	}
+	chunks, err = a.AllChunks(ctx, m)
+	return slices.Concat(prelude.Snapshots, m.SnapshotsAndSalvage()), slices.Concat(prelude.Chunks, chunks), err
 }
 
 // inPrelude looks for values that the prelude's revision replaced, and its chunk omits.

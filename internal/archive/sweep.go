@@ -210,24 +210,18 @@ func (a *Archive) named(ctx context.Context, m head.Manifest) (map[string]int64,
 	if err != nil {
 		return nil, err
 	}
-	chunks, err := a.AllChunks(ctx, m)
+	snapshots, chunks, err := a.Live(ctx, m)
 	if err != nil {
 		return nil, err
-	}
-	var prelude head.Manifest
-	if m.Prelude.Exists() {
-		if prelude, err = a.wholePrelude(ctx, m.Prelude); err != nil && !isDamage(err) {
-			return nil, err
-		}
 	}
 	named := make(map[string]int64, len(chunks))
 	for _, x := range indexes {
 		named[IndexName(x)] = x.Bytes
 	}
-	for _, c := range slices.Concat(prelude.Chunks, chunks) {
+	for _, c := range chunks {
 		named[ChunkName(c)] = c.Bytes
 	}
-	for _, s := range slices.Concat(prelude.Snapshots, m.SnapshotsAndSalvage()) {
+	for _, s := range snapshots {
 		for _, name := range snapshotObjects(s) {
 			named[name] = 0
 		}

@@ -47,10 +47,10 @@ func (in *Inspector) Head() error {
 
 // Objects prints a line for each live snapshot and chunk.
 func (in *Inspector) Objects(ctx context.Context) error {
-	for _, s := range in.head.Snapshots {
+	snapshots, chunks, err := in.archive.Live(ctx, in.head.Manifest)
+	for _, s := range snapshots {
 		in.printSnapshot(s)
 	}
-	chunks, err := in.archive.AllChunks(ctx, in.head.Manifest)
 	for _, c := range chunks {
 		in.printChunk(c)
 	}
@@ -59,7 +59,7 @@ func (in *Inspector) Objects(ctx context.Context) error {
 
 // Chunk prints the entries of the chunk that has a name, or holds a revision.
 func (in *Inspector) Chunk(ctx context.Context, which string) error {
-	chunks, err := in.archive.AllChunks(ctx, in.head.Manifest)
+	_, chunks, err := in.archive.Live(ctx, in.head.Manifest)
 	if err != nil {
 		return err
 	}
@@ -141,8 +141,12 @@ func (in *Inspector) printChunk(c head.Chunk) {
 }
 
 func (in *Inspector) printSnapshot(s head.Snapshot) {
-	fmt.Fprintf(in.out, "%s: revision %d, %s, %d bytes of keys and values in %d parts\n",
-		archive.SnapshotName(s), s.At.Revision, timestamp(s.Wall), s.Weight, s.Parts)
+	var partial string
+	if s.Partial {
+		partial = ", a salvage that lacks some values"
+	}
+	fmt.Fprintf(in.out, "%s: revision %d, %s, %d bytes of keys and values in %d parts%s\n",
+		archive.SnapshotName(s), s.At.Revision, timestamp(s.Wall), s.Weight, s.Parts, partial)
 }
 
 func (in *Inspector) printEntry(e *entry.Entry) {

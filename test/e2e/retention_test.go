@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -101,6 +103,19 @@ func TestChunksOfRenewalsAreDeletedAndTheLastRevisionCanStillBeWatched(t *testin
 		_, err := os.Stat(c.ObjectPath(archive.ChunkName(h.Chunks[len(h.Chunks)-1])))
 		return os.IsNotExist(err)
 	})
+
+	binary, err := cluster.Build()
+	must(t, err)
+	for _, args := range [][]string{{"objects"}, {"chunk", fmt.Sprint(deletion.Header.Revision)}} {
+		must(t, cluster.Await(clustertest.Context(t), "inspect to know the prelude", func(ctx context.Context) error { // an index may go meanwhile
+			inspect := exec.CommandContext(ctx, binary, append([]string{"inspect", "--bucket", c.BucketURL()}, args...)...)
+			inspect.Env = []string{"AWS_ACCESS_KEY_ID=operator", "AWS_SECRET_ACCESS_KEY=none"}
+			if said, err := inspect.CombinedOutput(); err != nil || !strings.Contains(string(said), archive.ChunkName(h.Prelude.Chunk)) {
+				return fmt.Errorf("inspect %s ended with %v, having said: %s", args, err, said)
+			}
+			return nil
+		}))
+	}
 
 	n, err := c.AddNode()
 	must(t, err)
