@@ -105,6 +105,7 @@ func TestASalvageKeepsWhatCanBeHadAndIsNeverTakenForASnapshot(t *testing.T) {
 // A load reports only the first damage that it meets, which may be another each time.
 func TestManyLostObjectsDoNotCostASalvageEach(t *testing.T) {
 	l, processes := scattered(t, "")
+	processes[0].process.opts.PartBytes = 1 << 20 // so that there is one load
 	for _, c := range l.head.Chunks {
 		l.replace(ChunkName(c), nil)
 	}
