@@ -14,3 +14,7 @@ A watch was also refused, with `request timed out`, if the node had to ask a lea
 `TestAWatcherFromAHistoryThatJumpedFurtherIsToldToListAgain`. The first and the last used to demand the refusal.
 
 **Cost.** Go's `Watch` blocks until there is a leader, its context ends, or the node finds that it is left behind. Later requests on that stream wait too. A caller that requires a leader is told after 3 s, as before.
+
+**Attacked** at f85151f, with real processes. The first case passed. With two nodes paused for 16 s, new watches of Go, npm and package `client` waited and then worked, directly and through a proxy, also behind one that was given up.
+One thing broke, as it did before this fix: python3-etcd3 with a timeout of 2 s, and 3 s without a leader. Its watch of one key timed out. Its next, of another key, took the late answer for its own, and got the first key's events with no error.
+etcd answers at once. A second reader found the two changed tests as strict as before.

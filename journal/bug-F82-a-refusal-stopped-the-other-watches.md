@@ -22,3 +22,7 @@ and for Python only if the reason is not one of etcd's. That includes a watch th
 
 **Cost.** npm's client opens one more stream for each refusal. Python's other watches on that stream end too, with the error. A balancer that replaces the user agent brings the bug back.
 After a new password, npm's watches each get `invalid auth token`, where on etcd they go on.
+
+**Attacked** at f85151f, with real processes. Through 108 revocations under load, while nodes failed, npm's client never stuck and skipped no event. It and python3-etcd3 were told of `--max-watches`, directly and through a proxy.
+The fix has two more costs, which neither etcd nor the build before it has. A refusal ends npm's other watches with an error if they are quiet and their last events are compacted, even through a proxy, or if its token has expired.
+And one case is not mended: after its password is set again, python3-etcd3 gets an error, but a watch that it then makes is refused in silence. On etcd its first watch goes on.

@@ -15,3 +15,7 @@
 **Still open.** A stock client that talks to a node itself has no checkpoints. It resumes from its last event or notice, as after any broken stream, and is told if that is compacted. So is any watch if a compaction comes just as its caller resumes it.
 A node could send such notices too, but only once every event before them is out, and it must end the stream at once so that none gets out after a revocation. That was not built.
 `TestAStockClientsQuietWatchOutlivesAChangeOfRightsAtANodeToo` is marked.
+
+**Attacked** at f85151f, with real processes. Four runs had 198 revocations under writes and compactions, some with new passwords, nodes that were killed or paused, or readers that paused.
+Go's watchers got a million events and 8,500 such notices. No notice ran ahead of an event, no event was skipped, and none got out after its right had gone. Quiet watches ended as compacted only for stock clients at a node.
+The end of a stream [after a refusal of npm's](bug-F82-a-refusal-stopped-the-other-watches.md) sends no notices.

@@ -13,3 +13,6 @@ Behind it lay a second bug. With exactly two endpoints, each sign-in that worked
 **Tests.** In internal/etcdapi: `TestAStockClientWithAPasswordKeepsItsWatchThoughItsSignInsFindNoLeader` and `TestAStockClientWithAPasswordAndTwoEndpointsLeavesTheOneThatIsLeftBehind`.
 
 **Cost.** A stream that is turned away is not told why. A balancer that ends HTTP/2 may hide the code.
+
+**Attacked** at f85151f, with real processes. The first case passed, 30 of 30. In two more cuts of 25 s, Go's client, `etcdctl`, npm's and package `client` missed no event, with passwords, one to three endpoints or a proxy.
+A right that was revoked during a cut let no later event out. With no leader at all, a Go watch that requires one was still told so.

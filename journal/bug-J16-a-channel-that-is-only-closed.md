@@ -15,3 +15,6 @@ Holding back the answer to every new watch until its history has been read would
 
 **Attacked.** With real processes, directly and through a proxy, the second attempt named the object. Forty damaged watches that were retried at once disturbed none of forty sound ones on their stream, and the race detector found nothing.
 One more cost showed. The client keeps a refusal's reason, and gives it to each watch of that stream that the server ends later. So a compacted watch of another key got its own error, and then this one.
+
+**Attacked again** at f85151f, with other clients, directly and through a proxy. python3-etcd3 and `etcdctl` were told the object's name at once. So was npm's if it had another watch, which missed nothing though the first was tried again without end.
+But if the damaged watch is its only one, npm's client emits `disconnected` and never `error`, and resumes it over ten times a second for as long as it runs.
