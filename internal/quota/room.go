@@ -3,6 +3,7 @@ package quota
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,7 @@ const roomInterval = 20 * time.Millisecond
 
 // responses is an Account's part in this.
 type responses struct {
+	admitting sync.Mutex   // is held from finding room to taking it, or two responses might take the same
 	bytes     atomic.Int64 // that its Rooms have, but for an overdraft
 	overdrawn atomic.Bool
 	line      chan struct{} // has an element while somebody is first
@@ -46,11 +48,13 @@ func (r *Room) Bytes() int64 { return r.bytes }
 // TryGrow makes r as large as bytes, if there is room now. A client's responses get half
 // of the limit, which leaves a quarter for its next requests.
 func (r *Room) TryGrow(bytes int64) bool {
+	r.account.responses.admitting.Lock()
+	defer r.account.responses.admitting.Unlock()
 	before := r.bytes
 	if !r.fits(bytes, bytes-before) { // even a moment beyond a limit could have a request refused
 		return false
 	}
-	if r.Resize(bytes); !r.fits(bytes, 0) { // another was as quick
+	if r.Resize(bytes); !r.fits(bytes, 0) { // another client was as quick
 		r.Resize(before)
 	}
 	return r.bytes == bytes
@@ -140,6 +144,8 @@ func (a *Account) Borrow(bytes int64, forRead bool) (release func(), _ error) {
 	if forRead {
 		spared, overdraftsMax = a.ledger.limits[Bytes]/4, overdraftsMax/2
 	}
+	a.responses.admitting.Lock()
+	defer a.responses.admitting.Unlock()
 	if a.HasRoom(Bytes, bytes+spared) {
 		a.Force(Bytes, bytes)
 		return func() { a.Release(Bytes, bytes) }, nil

@@ -53,3 +53,31 @@ func TestResponsesThatAreNotReadAreBoundedAndLeaveRoomForRequests(t *testing.T) 
 		}
 	})
 }
+
+// Five of these responses fit in the client's share, and leave room. Six would have its next request refused.
+func TestResponsesThatComeAtOnceDoNotShutOutTheirClientsRequests(t *testing.T) {
+	const responseBytes = 1<<20 + 100
+	a := NewLedger(Limits{Bytes: 8 << 20}).Open("a")
+	a.Force(Bytes, 4*responseBytes)
+	var callers sync.WaitGroup
+	for i := range 8 {
+		callers.Go(func() {
+			for range 20_000 {
+				room, release := a.Room(), func() {}
+				if i%2 == 0 {
+					room.TryGrow(responseBytes)
+				} else if giveBack, err := a.Borrow(responseBytes, false); err == nil {
+					release = giveBack
+				}
+				err := a.Take(Bytes, 100)
+				room.Release()
+				if release(); err != nil {
+					t.Error(err)
+					return
+				}
+				a.Release(Bytes, 100)
+			}
+		})
+	}
+	callers.Wait()
+}

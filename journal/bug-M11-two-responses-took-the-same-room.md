@@ -1,0 +1,13 @@
+# M11: Two responses could take the same room, and have their client's next request refused
+
+**Found by** CI on a busy machine, where `TestManyListsAndWritesThatAreReadAllGetThroughASmallProxy` failed once under the race detector. It did not fail in 64 more runs.
+
+**How it showed.** Four small writes of an honest client were refused for too many bytes in flight. The refusals were true.
+
+**Cause,** by reading. A response looked for room and then took it, in two steps. Two that did so at once took their client beyond its share, where no request is let in.
+
+**Fix.** A client's responses do both under one lock. What is given back leaves the node's count before the client's, since in the other order it passed for another client's, and had requests refused too.
+
+**Test.** `TestResponsesThatComeAtOnceDoNotShutOutTheirClientsRequests` in internal/quota failed before, with the same error.
+
+**Cost.** That lock, for each large response.
