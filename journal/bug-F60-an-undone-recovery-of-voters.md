@@ -33,3 +33,6 @@ stopped or wiped. None went on from it, and a recovery kept all 100 keys. 24 ord
 left out, and every disk was refused.
 
 A second reader found the changed tests stricter than before. Those in internal/archive catch each of seven planted mistakes, and the simulation its three.
+
+**Attacked** at 227ea6e, for the head that releases a lease. The last node was stopped 125 times, most with pauses of up to 16 s or a slow bucket, and each clean stop was followed by a start on empty disks. No write was lost, and none hung.
+With a lease of 4 s and the bucket at 1 to 1.5 s, eight stops timed out and said so, about as often as before the change. With the default lease none of 31 did. One node died of a SIGHUP whose sender was not found.

@@ -18,3 +18,6 @@ That let a rebuild with `--accept-loss` through, in three runs of three, and so 
 
 **A second fix.** A tester, with real processes, damaged the head of the format before, and started a node on an old disk. It saved its log in the new format, which let the rest pass. Nothing was lost.
 A node now makes the same check for a damaged head, and the test has that case. If the records are gone as well as the head, nothing tells the format.
+
+**Attacked** again at 227ea6e, with real processes, twice. With the head damaged, nodes on old and empty disks and both forms of the command refused the bucket, and left it unchanged. The node did rewrite the manifest of its old disk,
+yet the old build then recovered every key, in the one run that tried. A second reader found the changed test stricter than before: it fails without the second fix.

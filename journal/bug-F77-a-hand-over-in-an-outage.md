@@ -21,3 +21,7 @@ as at 785a99f: the followers can put their records, so the leader gives way.
 
 **A second fix.** A tester, with real processes, had the head's puts land while reads failed, or puts of the records did. The leader handed over, and reads stopped. It now also puts its record and reads both first.
 `TestReadsGoOnThoughTheLeaderIsAskedToHandOverWhileOnlyItsHeadCanBePut` catches the first fix as a planted mistake. A hand-over can still happen after the command has timed out, if the bucket is back within the lease.
+
+**Attacked** again at 227ea6e, with real processes. Reads went on if all gets failed, if gets or puts of the records failed or hung, if gets of the head hung, and if chunks could not be put or read. If only puts of the head hang they still stop,
+with or without the command, which is F96. With the bucket at 0.7 to 1.5 s, `etcdctl` gave up three times of three, and the hand-over then came.
+A second reader found that the two tests catch a leader that skips the reads, the record or everything. Neither fails any longer if it skips only the put of the head.

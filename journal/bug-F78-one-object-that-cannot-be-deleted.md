@@ -18,3 +18,6 @@ nothing was folded, snapshotted or deleted for the 100 s that were watched, and 
 
 **A second fix.** A tester, with real processes, had one delete hang, and the head grew to 138 KB. The keeper now folds while it deletes, as it does while it lists: `TestFoldingGoesOnWhileADeleteHangs`.
 Snapshots and other deletes still wait for such a one, for two minutes after each listing.
+
+**Attacked** again at 227ea6e, with real processes. While one delete hung for 80 s the head stayed under 7 KB, and snapshots and other deletes waited, as told above.
+A run of 150 s with a slow bucket, a grace of one second and random faults lost nothing and gave no wrong answer.

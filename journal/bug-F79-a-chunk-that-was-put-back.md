@@ -18,3 +18,5 @@ By reading, the pause between rebuilds and a node's next try each take up to a m
 
 **A second fix.** A tester, with real processes, put back a chunk just after the indexes had been rebuilt without it, and waited 102 s. The keeper paused for a minute between rebuilds, and nodes looked once a minute.
 A repair now skips that pause, and nodes look every 20 s: `TestAChunkThatIsPutBackJustAfterARebuildDoesNotWaitForThePauseBetweenRebuilds`.
+
+**Attacked** again at 227ea6e, with real processes. The same repair could be read on every node after 20 s in a busy cluster and 25 s in an idle one, and `cairn verify` passed.

@@ -36,3 +36,7 @@ an *offshoot*. They wait for no vacancy and board no other pass, and nobody boar
 
 **Cost and limits.** Up to four more passes may read history at once, each with its own buffers. Clients still share a pass for the few seconds until a review, while one gains less than twice as fast as the other,
 while the slower reads twice as fast as the writes, or while there are four offshoots already. A failover of 50,000 watchers was not run.
+
+**Attacked** at 227ea6e, with real processes of 256 MiB, and it held. In seven runs, three with kills, pauses or a failing bucket, 974 watches of mixed speeds got two million events, with up to three offshoots at once.
+None missed, repeated or misordered one, or got a wrong `prev_kv`, and no pass was left at the end. No node took more than 223 MiB, but for a build with the race detector, which reported nothing.
+A second reader found the unmarked test as strict as before: it fails if a pass never branches, or if a branch skips or repeats a revision. No test in internal/watch fails without the limit of four offshoots.
