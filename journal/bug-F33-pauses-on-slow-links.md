@@ -26,3 +26,6 @@ To put the next head beside the announcement, as without voters, would halve a c
 
 **A second reader** found the story's limit, load and seeds unchanged, and got the first two rows of the table again. At d587957 itself, 8 of 100 seeds are over 1 s, and the worst is 1.13 s.
 The long story is over 1 s in all ten seeds there, in six at 710dbe3, and in none at de2a8f9. All this is in the simulation.
+
+**Attacked** at dad9ca1, with real processes, links of 150 kB/s to both followers, and 100 ms a request. No write was lost and no read stale, also when the leader was killed meanwhile.
+The fix made no difference that two runs of each build could show: on a busy machine the longest pause was 1.3 to 1.4 s with it, and 1.3 s at 785a99f. A second reader found the long story's limit, load and seeds unchanged.

@@ -36,3 +36,9 @@ keeps the rule narrow. The 50,000 seeds from 7,300,000 pass. The case was not ru
 
 **Cost.** Linearizable reads stop after a lease if the bucket fails just as a head is put with entries that the voters then fail to sync within that lease, or, without voters, if heads land and the leader's record does not.
 They go on when the bucket is back. The leader cannot know whether there is a read-only node, so this holds without one too. `cairn status` does not show it.
+
+**Attacked** at 918516e and dad9ca1, with real processes, for both ways of vouching. At 785a99f, 168 of 225 linearizable reads lacked what a read-only node had just shown. Now none did: they waited, and went on with the bucket.
+
+Without voters that cost is the usual case, since under load a head is nearly always waiting for its record. When the bucket refused puts and served reads, a leader without voters that was taking writes stopped its reads after a lease,
+in six runs of seven. At 785a99f it did in none of seven, and an idle one still does not. A slow bucket does the same: on one node reads paused for 1 s at 8 s a put, for 7 s at 11 s, and throughout at 16 s. Up to 6 s nothing changed.
+A second reader found that the simulation's check of reads had only become stricter.

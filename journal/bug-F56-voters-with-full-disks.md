@@ -17,3 +17,6 @@ The leader already held itself to that. No message changed.
 The case with real processes on full disks was run again, four times: the head named no voters at the kill, and all three voted after the restart.
 
 **Cost.** In a new cluster the first voters wait for one sync. With most disks full it has no voters, so after a crash it waits out the leader lease.
+
+**Attacked** at dad9ca1, with real processes. Ten new clusters with two full disks were killed within 2 s of their first write. None had voters then, and each came back with that write.
+That proves little: at 785a99f all eleven such runs came back too, though four had made a voter of a node with a full disk. A second reader found the simulation stricter than before, since it no longer excuses such a voter as a lost disk.

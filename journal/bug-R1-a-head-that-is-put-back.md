@@ -123,3 +123,6 @@ Seed 880101 then passed, though no copy landed. With a proxy that sent each head
 
 A second reader found that change as strict in what it asks of the nodes. It excuses more than one put, though: all up to the moment that the older head is put back again, such as the next renewal. Those rest on the newest head, since
 a copy lands only if no other put has. Seed 880101 met such a copy again, and passed.
+
+**Attacked** at dad9ca1, for the node that stays halted, with real processes. A learner that had not heard of a takeover saw a loser's bid in the head, and the newest head was then put back.
+At 785a99f it stayed halted in three runs of three. Now it served again in all three, with the confirmed write. A second reader found the story's steps and limits unchanged. Three branches at once were not tried.

@@ -28,3 +28,12 @@ A winner that steps down before it is announced no longer closes its epoch alone
 **Not covered.** All this rests on the records. If they are put back or deleted with the head, both winners can be announced.
 
 **Seeds.** The usual 10,000 passed. Of 10,000 fresh ones from 71,000,000, seed 71003267 failed the check that a leader tells of its lapses, which is another fix's. The 50,000 that a change of the protocol asks for were not run.
+
+**Attacked** at 918516e and dad9ca1, with real processes. The table's last two rows each lost a confirmed write at 785a99f, in three runs of three. Now nobody takes over in either, in as many runs.
+Eight runs under load, on one to five nodes, had 3,055 faults and 882 takeovers, but no head put back. None lost a write, answered a stale read or stayed without a leader.
+
+The cost is higher than told above. At 2 s a put, a winner without a quorum serves two puts later: its first chunk now ends just after a bare renewal has begun, and the next head waits for that.
+When one of two nodes stops, reads pause for 11 s, where it was 7. Three nodes take 17 s of their 20 to stop together, where it was 13. At 3 s a put the leader of two no longer stops in time. With a quorum the gap is as it was.
+
+A second reader found the stories unchanged, and all the mistakes caught. But with only their old edits, two of the three widened mistakes passed every story of a rollback:
+"a winner reads the records only before its own has landed" and "a halt after a second bid ends without a read of the records". For those the tests had become less strict. Another story catches the third.

@@ -15,3 +15,6 @@ Of the 300 seeds, 16 still fail. The story's own ten pass, so a change of dice m
 
 **Still open.** To drop either read would change the rule that keeps a head which is put back from forking the history, and was not tried.
 `TestALeaderThatLosesItsQuorumConfirmsWritesWithinAMinuteThoughTheBucketIsSlow` is marked as expected to fail.
+
+**Attacked** at 918516e and dad9ca1, with real processes, one run each. Both followers were killed as each request to the bucket began to take 1.5, 2 or 3 s. The longest pause in writes was 12, 12 and 18 s,
+against 12, 16 and 54 s at 785a99f. At 4 s neither build served for a minute, and both went on once the bucket was quick. A second reader found that no existing story had changed.
