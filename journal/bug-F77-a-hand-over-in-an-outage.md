@@ -25,3 +25,4 @@ as at 785a99f: the followers can put their records, so the leader gives way.
 **Attacked** again at 227ea6e, with real processes. Reads went on if all gets failed, if gets or puts of the records failed or hung, if gets of the head hung, and if chunks could not be put or read. If only puts of the head hang they still stop,
 with or without the command, which is F96. With the bucket at 0.7 to 1.5 s, `etcdctl` gave up three times of three, and the hand-over then came.
 A second reader found that the two tests catch a leader that skips the reads, the record or everything. Neither fails any longer if it skips only the put of the head.
+`TestALeaderThatCannotPutTheHeadDoesNotHandOverWhenAsked` was added for the mistake that those tests had stopped catching.

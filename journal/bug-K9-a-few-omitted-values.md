@@ -27,5 +27,5 @@ It was not measured with real processes.
 
 **Attacked** at 227ea6e, with real processes of 256 MiB, on full disks or read-only, and it held. Values were held in six of [W4's seven runs](bug-W4-held-back-by-a-slow-client.md). Every `prev_kv` was right, and nothing was held once the watchers had gone.
 With values of 100 KB, a replay of 1,800 revisions took 27 s, and without the fix had not ended after 90. With values of 900 KB, of which such a node holds about two, it is no faster than before: one made five revisions a second.
-A second reader found the unmarked test as strict as before. But the fix's two tests passed though the memory was never given back, and though a held value was not copied, which gave real watchers wrong previous values.
+A second reader found the unmarked test as strict as before. But the fix's two tests passed though the memory was never given back, and though a held value was not copied, which gave real watchers wrong previous values. That reader made them catch both.
 No test in internal/watch failed for a pass that does not close its last look ahead.

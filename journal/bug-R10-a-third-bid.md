@@ -19,7 +19,7 @@ Their stories are as they were. No format or message changed.
 **What we did not take.** To rank a lone opening entry lower, as [F42](bug-F42-a-recovery-kept-an-opening-entry.md) does, needs a new field in a report, and can still drop the first winner's committed opening entry.
 A winner that checks the records against the head which it replaced is defeated by a fourth bid. To read the records before each bid would slow every failover.
 
-**Cost.** The opening entry no longer travels beside the announcement. With a quorum, a failover takes one round trip and one sync more. Where the bucket must commit that entry, it takes up to a put and a read more:
+**Cost.** The opening entry no longer travels beside the announcement. With a quorum, a failover takes one round trip and one sync more. Where the bucket must commit that entry, it takes a put or two more:
 with two voters, at 100 ms a request, the simulation's median gap went from 4.73 to 4.92 s. One seed then broke that story's limit of 5.1 s by 14 ms, so such a voter now tries the bucket just before its wait ends, which brings the median to 4.81 s.
 Our first form flushed the inherited entries meanwhile, which took a head of its own and broke that limit.
 
@@ -37,3 +37,4 @@ When one of two nodes stops, reads pause for 11 s, where it was 7. Three nodes t
 
 A second reader found the stories unchanged, and all the mistakes caught. But with only their old edits, two of the three widened mistakes passed every story of a rollback:
 "a winner reads the records only before its own has landed" and "a halt after a second bid ends without a read of the records". For those the tests had become less strict. Another story catches the third.
+That reader then wrote one more story, and made another check throughout. Both mistakes are now caught with their old edits alone.

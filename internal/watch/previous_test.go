@@ -450,6 +450,11 @@ func TestAReplayHoldsTheValuesThatTheCacheHasNoRoomForAStretchAtATime(t *testing
 		settle()
 		c.verify()
 
+		// Whatever one of these kept would be missing below.
+		for range 8 {
+			r.History.CacheOmitted(r.t.Context(), start, nil).Close()
+		}
+
 		// Nothing is still held, so another look ahead gets its whole share, and no more.
 		ahead := r.History.CacheOmitted(r.t.Context(), start, nil)
 		defer ahead.Close()
@@ -499,5 +504,24 @@ func TestASlowWatcherThatCompactionPassesGetsNoEventWithoutItsPreviousVersion(t 
 		if last := c.got[len(c.got)-1]; last.CompactRevision != r.Revision() {
 			r.t.Errorf("the watch ended with %q", describe(last))
 		}
+	})
+}
+
+// The bucket's blocks are decoded into memory that is used again.
+func TestTheValuesThatAReplayHoldsAreItsOwn(t *testing.T) {
+	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
+		var start int64
+		for range 2 {
+			start = r.Revision() + 1
+			r.Away(func() {
+				for i := range 40 {
+					r.putLarge(fmt.Sprint("machine", i), 200_000)
+				}
+			})
+		}
+		c := r.connect()
+		c.watch(Request{Range: prefix("machine"), PrevKV: true, Start: start})
+		settle()
+		c.verify()
 	})
 }

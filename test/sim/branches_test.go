@@ -208,8 +208,10 @@ func TestNodesStayHaltedWhenTheFirstBranchIsBackIfTheSecondHasServed(t *testing.
 		w.replaceHead(newest)
 		w.clearWeather()
 		w.idle, w.forked = false, true
-		w.runFor(2 * w.config.Lease)
-		w.expect(first.process.replica.Halted() != nil && w.head.Counter == newest.Counter, "it is still halted, and has put no head")
+		for end := w.now + 2*w.config.Lease; w.now < end; {
+			w.runFor(10 * ms)
+			w.expect(first.process.replica.Halted() != nil && w.head.Counter == newest.Counter, "it is still halted, and has put no head")
+		}
 	})
 }
 
@@ -348,6 +350,39 @@ func TestAWinnerWhoseRecordIsSlowConfirmsNothingIfASecondHasServedMeanwhile(t *t
 		later.kill()
 		w.replaceHead(newest)
 		w.clearWeather()
+		w.idle, w.forked = false, true
+		w.runFor(w.config.Lease)
+	})
+}
+
+// A winner that hears most nodes reads no petitions, so only its announcement can tell it of the second.
+func TestAWinnerWhoseRecordIsSlowConfirmsNothingThoughItHearsAFollower(t *testing.T) {
+	tell(t, rollbackPlan(1), func(w *world) {
+		old := w.holder()
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		last := w.head
+		old.weather = outOfReach
+		resume := pause(w, old)
+		first, later := w.others(old)[0], w.others(old)[1]
+		first.weather.refusesPuts, later.weather.refusesPuts, later.delayed = true, true, delayedPut{"head", 3 * second}
+		w.until("a bid hangs", func() bool { return later.delayed.prefix == "" })
+		later.weather.refusesReads, first.weather = true, weather{slowRecord: 8 * second}
+		w.isolate(later)
+		w.finely("the first has won", func() bool { return w.holder() == first })
+		resume()
+		w.runFor(1500 * ms)
+		first.weather.refusesReads = true
+		newest := w.head
+		w.replaceHead(last)
+		w.finely("the bid has landed", func() bool { return w.holder() == later })
+		later.weather = weather{}
+		w.until("the second serves", func() bool { return later.process.replica.Status().Leading })
+		w.awaitService(second, later)
+		later.kill()
+		w.replaceHead(newest)
+		w.clearWeatherOf(first)
 		w.idle, w.forked = false, true
 		w.runFor(w.config.Lease)
 	})

@@ -95,6 +95,8 @@ var mistakes = []mistake{
 		{"protocol/lease.go", "landed && v.Lapses != m.head.Lapses", "false"}}},
 	{name: "a hand-over does not wait for the bucket", story: "TestReadsGoOnThoughTheLeaderIsAskedToHandOver", edits: []edit{
 		{"protocol/giveway.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "true"}}},
+	{name: "a hand-over waits for all but the head", story: "TestALeaderThatCannotPutTheHeadDoesNotHandOver", edits: []edit{
+		{"protocol/giveway.go", " && l.head.Counter > a.counter", ""}}},
 	{name: "a hand-over waits only for a put of the head", story: "TestReadsGoOnThoughTheLeaderIsAskedToHandOverWhileOnly", edits: []edit{
 		{"protocol/giveway.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "l.head.Counter > a.counter"}}},
 	{name: "an expiry leaves its keys", seed: 15, edits: []edit{
@@ -206,7 +208,6 @@ var mistakes = []mistake{
 	{name: "a winner serves before its record has landed", story: "TestALeaderThatWasCutOffAnswersNoStaleReadThough", edits: []edit{
 		{"protocol/announce.go", " || l.told.Counter < counter", ""}}},
 	{name: "a winner reads the records only before its own has landed", story: "TestAWinnerWhoseRecordIsSlow", edits: []edit{
-		{"protocol/giveway.go", "\tl.readPetitions()\n", ""},
 		{"protocol/announce.go", "listed = l.serving() && l.backed()", "listed = true"}}},
 	{name: "a winner does not read the head after its record", story: "TestASuccessorWhoseRecordLandsAfterARollback", edits: []edit{
 		{"protocol/announce.go", "if l.announce(&w.announcement, w.counter) &&", "if w.announced = l.told.Epoch == l.epoch; w.announced &&"}}},
@@ -270,7 +271,6 @@ var mistakes = []mistake{
 		{"protocol/halt.go", "v.Epoch == h.second.Epoch && ", "false && "}}},
 	{name: "a halt after a second bid ends without a read of the records", story: "TestNodesStayHaltedWhenTheFirstBranchIsBack", edits: []edit{
 		{"protocol/halt.go", "case afterRecords && ", "case "},
-		{"protocol/takeover.go", " && m.sole == s.Epoch", ""},
 		{"protocol/lease.go", "m.halt != nil && len(m.halt.forked) > 0", "false"}}},
 	{name: "a head is known by one ETag for good", story: "TestWritesGoOnWhenTheHeadIsStoredAgain", edits: []edit{
 		{"protocol/lease.go", "m.learnETag(v)", ""}}},

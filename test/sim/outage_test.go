@@ -152,6 +152,19 @@ func TestWithoutVotersReadsGoOnThoughAPutOfTheHeadIsRefused(t *testing.T) {
 	})
 }
 
+// A head that has landed is then nearly always waiting for its record, and a read-only node may come to show it.
+func TestWithoutVotersReadsGoOnThoughPutsAreRefusedInTheMiddleOfWrites(t *testing.T) {
+	known.Bug(t, "F101", "not so: every node answers a read")
+	p := usualPlan(1, 1)
+	p.requestGap = 10 * ms
+	tell(t, p, func(w *world) {
+		heal := refusedPuts(w, nil)
+		w.runFor(2 * w.config.Lease)
+		w.requireReads()
+		heal()
+	})
+}
+
 // Any node that reaches the bucket may have taken over by then.
 func TestWithoutVotersOrTheBucketReadsGoOnOnlyWhileTheLeaseLasts(t *testing.T) {
 	p := usualPlan(1, 1)
@@ -325,6 +338,21 @@ func TestReadsGoOnThoughTheLeaderIsAskedToHandOverWhileOnlyItsHeadCanBePut(t *te
 			})
 		})
 	}
+}
+
+// Later the leader gives way by itself, as the next story shows.
+func TestALeaderThatCannotPutTheHeadDoesNotHandOverWhenAsked(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		leader := w.holder().process
+		for _, n := range w.nodes {
+			n.weather = weather{refusesPuts: true, sparesRecord: true}
+		}
+		w.runFor(300 * ms) // for a put that is on its way
+		handOver(w, w.follower())
+		w.runFor(4 * second)
+		w.expect(leader.replica.Status().Leading, "it still leads")
+		w.clearWeather()
+	})
 }
 
 // The followers' records land, so the leader takes the fault for its own, and gives way.
