@@ -362,3 +362,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F97](bug-F97-early-answers-are-short.md) While commits are slow, renewals are answered with short TTLs (open)
 - [M11](bug-M11-two-responses-took-the-same-room.md) Two responses could take the same room, and have their client's next request refused
 - [F101](bug-F101-no-reads-while-a-head-waits-for-its-record.md) Without voters, reads stop if puts fail in the middle of writes (open)
+- [F93](bug-F93-a-second-compaction.md) A quiet watch that had just skipped one compaction was ended by the next

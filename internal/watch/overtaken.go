@@ -55,6 +55,8 @@ func (o *overtaken) run(ctx context.Context, h *Hub) {
 			if w.next = cursors[i].Next; err == nil && w.next < compacted {
 				w.stream.dismiss(w, Response{CompactRevision: compacted})
 			} else {
+				// In replay from the compaction, the next one would end it though it had missed nothing.
+				w.next, _ = h.history.TryNextChange(w.Range, w.next, skipKeysFree)
 				h.admit(w) // there may have been another compaction
 			}
 		}

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -53,6 +54,24 @@ func TestAWatcherFromAnotherNodeIsToldOfACompactionIfTheBucketCannotTellWhatItHa
 			})
 		})
 	}
+}
+
+func TestAQuietWatcherThatHasSkippedACompactionIsOutOfReachOfTheNext(t *testing.T) {
+	run(t, historytest.Options{}, Options{}, func(r rig) {
+		r.Put("other", "")
+		r.Compact(r.Put("other", ""))
+		changed := r.Put("busy", "")
+		last := r.Put("other", "")
+		settle()
+		h := NewHub(r.History, Options{}) // which does not run, so the test gets its tasks
+		historytest.Background(r.t, func(ctx context.Context) { h.overtakenInMemory.run(ctx, h) })
+		for key, want := range map[string]int64{"quiet": last + 1, "busy": changed} {
+			h.admit(&watcher{Request: Request{Range: prefix(key), Running: true}, next: 2})
+			if w := (<-h.tasks).place; w.next != want {
+				r.t.Errorf("%s goes on from %d, not %d", key, w.next, want)
+			}
+		}
+	})
 }
 
 // Their keys take 6 MB, so they are sifted in several parts.
