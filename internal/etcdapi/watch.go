@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -23,6 +24,9 @@ import (
 
 // anonymousRequestsMax bounds the refusals that a stream without a user can pile up unread.
 const anonymousRequestsMax = 64
+
+// pythonPause comes before a stream of python3-etcd3 is turned down, since that client opens the next at once.
+const pythonPause = 250 * time.Millisecond
 
 // errAnonymousStream has etcd's Go client open another stream, with a new token if it can get one.
 var errAnonymousStream = status.Error(codes.Unavailable, "cairn: too many requests on a stream without a valid user")
@@ -45,6 +49,9 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 		if ctx := conn.Context(); len(metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)) > 0 && !extension.IsResumable(ctx) {
 			rpc.CallOf(ctx).TurnAway()
 		}
+		if ImpatienceOf(rpc.CallOf(conn.Context()).UserAgent()) != nil {
+			_ = wait.Sleep(conn.Context(), pythonPause)
+		}
 		return errLeftBehind
 	}
 	ctx, cancel := context.WithCancelCause(s.rememberCaller(conn.Context()))
@@ -52,6 +59,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	stream := s.hub.NewStream()
 	defer stream.Close()
 	out := &watchSender{Server: s.Server, ctx: ctx, stream: stream, Call: rpc.CallOf(ctx)}
+	out.impatience = ImpatienceOf(out.UserAgent())
 	stream.Shortcut = out
 	stream.Resumable = extension.IsResumable(ctx)
 	stream.NumberFrom(extension.NextWatchID(ctx))
@@ -59,7 +67,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	s.guards.Store(g, nil)
 	defer s.guards.Delete(g)
 	go func() { // ends with the stream, just after this call
-		if err := s.receive(ctx, conn, stream); !errors.Is(err, io.EOF) {
+		if err := s.receive(ctx, out.impatience.readAhead(ctx, cancel, conn.Recv), stream); !errors.Is(err, io.EOF) {
 			cancel(err)
 		}
 	}()
@@ -71,11 +79,11 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	return err
 }
 
-func (s watchService) receive(ctx context.Context, conn pb.Watch_WatchServer, stream *watch.Stream) error {
+func (s watchService) receive(ctx context.Context, recv func() (*pb.WatchRequest, error), stream *watch.Stream) error {
 	var seen int64 // the latest revision that a resumed watch may have seen on another node
 	tokenRefused := false
 	for requests := 1; ; requests++ {
-		request, err := conn.Recv()
+		request, err := recv()
 		switch {
 		case err != nil:
 		case requests%anonymousRequestsMax == 0 && s.vet(ctx) != nil:
@@ -167,8 +175,9 @@ func awaitLeader(ctx context.Context, stream *watch.Stream) error {
 type watchSender struct {
 	*Server
 	*rpc.Call
-	ctx    context.Context
-	stream *watch.Stream
+	ctx        context.Context
+	stream     *watch.Stream
+	impatience *Impatience
 
 	// These are kept only so that a response makes no garbage.
 	head    pb.WatchResponse // all but the events
@@ -182,7 +191,7 @@ const piecesKeptMax = 128
 
 // TrySend implements watch.Shortcut. It leaves all that is unusual to send.
 func (w *watchSender) TrySend(r *watch.Response) bool {
-	if r.Canceled || w.begin(r) != nil || w.fitting(r, r.Events) < len(r.Events) {
+	if r.Canceled || r.Created && w.impatience != nil || w.begin(r) != nil || w.fitting(r, r.Events) < len(r.Events) {
 		return false
 	}
 	defer w.forget()
@@ -193,6 +202,9 @@ func (w *watchSender) TrySend(r *watch.Response) bool {
 
 func (w *watchSender) send(r *watch.Response) error {
 	err := w.begin(r)
+	if err == nil {
+		err = w.impatience.Answer(&w.head)
+	}
 	for events, more := r.Events, true; more && err == nil; {
 		n := w.fitting(r, events)
 		more = n < len(events)
@@ -246,7 +258,8 @@ func (w *watchSender) begin(r *watch.Response) error {
 	if r.Damage != nil {
 		r.Reason = watch.DamageReason(r.Damage)
 		// etcd's Go client hides why a single watch was canceled, but tells why a stream ended.
-		if len(w.stream.Ranges()) == 0 {
+		// npm's does the opposite, and would ask again without end.
+		if len(w.stream.Ranges()) == 0 && !strings.Contains(w.UserAgent(), "grpc-node") {
 			return status.Error(codes.DataLoss, r.Reason)
 		}
 	}

@@ -87,6 +87,16 @@ func Shed(resumable grpc.ClientStream) {
 	s.current, s.err = &leg{ClientStream: shedStream{}, cancel: func() {}, attempt: new(attempt)}, s.position.interrupt(errShed)
 }
 
+// EndWatches ends a watch stream whose caller will resume it by itself. RecvMsg gives the progress notices
+// that the caller needs for that, and then err, which must be Unavailable. Only its receiver may call this.
+func EndWatches(resumable grpc.ClientStream, err error) {
+	s := resumable.(*stream)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.position.(*watchPosition).giveUp()
+	s.err = err
+}
+
 // A shedStream stands in for the leg that was shed.
 type shedStream struct{ grpc.ClientStream }
 

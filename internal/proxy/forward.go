@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -166,8 +165,9 @@ func (m method) relay(ctx context.Context, cancel context.CancelCauseFunc, desc 
 	if err != nil {
 		return err
 	}
+	impatience := etcdapi.ImpatienceOf(out.call.UserAgent())
 	go func() { // ends with the caller's stream, just after this call
-		if err := m.relayRequests(desc, caller, node); err != nil {
+		if err := m.relayRequests(desc, caller, node, impatience); err != nil {
 			cancel(err)
 		}
 	}()
@@ -178,21 +178,30 @@ func (m method) relay(ctx context.Context, cancel context.CancelCauseFunc, desc 
 			return err
 		}
 		watched, _ := response.(*pb.WatchResponse)
+		if err := impatience.Answer(watched); err != nil {
+			return err
+		}
 		last := etcdapi.AfterRefusal(out.call, watched) // passing it on empties it
 		if bytes, ok := extension.Announced(response); ok {
 			out.expect(ctx, node, bytes)
-		} else if err := cmp.Or(out.pass(node, response), last); err != nil {
+		} else if err := out.pass(node, response); err != nil {
 			return err
+		} else if last != nil {
+			failover.EndWatches(node, last)
 		}
 	}
 }
 
-func (m method) relayRequests(desc *grpc.StreamDesc, caller grpc.ServerStream, node grpc.ClientStream) error {
+func (m method) relayRequests(desc *grpc.StreamDesc, caller grpc.ServerStream, node grpc.ClientStream, impatience *etcdapi.Impatience) error {
 	for more := true; more; more = desc.ClientStreams {
 		request := m.request.New().Interface()
 		if err := caller.RecvMsg(request); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
+			return err
+		}
+		watching, _ := request.(*pb.WatchRequest)
+		if err := impatience.Ask(watching); err != nil {
 			return err
 		}
 		if node.SendMsg(request) != nil {

@@ -1,0 +1,14 @@
+# F100: After a new password, python3-etcd3 watched again and silently got nothing
+
+**Found by** a tester of the clients, with real processes.
+
+
+**How it showed.** A password was set again, which ended the stream. The program watched again. That call returned normally, and no event or error ever came. That breaks promises 5 and 17.
+
+**Cause.** The client never signs in again, and takes the refusal of its old token for success. [F82's fix](bug-F82-a-refusal-stopped-the-other-watches.md) left etcd's own refusals as they are, but on etcd the first watch would have gone on.
+
+**Fix.** If Python's stream has never had a watch, a node or proxy ends it with `invalid auth token` in place of that refusal, and the call raises.
+
+**Test.** `TestPythonIsToldThatItsTokenIsStaleIfItHasNoWatchToLose` in internal/proxy.
+
+**Cost.** The program must make a new client, to sign in. On a stream that has had a watch, the first refusal for an expired token is as silent as on etcd.

@@ -1,0 +1,17 @@
+# F92: python3-etcd3 with a timeout gave one watch's events to another
+
+**Found by** a tester of the clients, with real processes.
+
+
+**How it showed.** With a timeout of 2 s and no leader for 3 s, a watch of `a` timed out. The next, of `b`, succeeded, and got the events of `a` and never its own, at a node or through the proxy. That breaks promise 5.
+
+**Cause.** The client takes the next `created` for the watch that it is waiting for. etcd answers at once without a leader, but [Cairn waits for one](bug-F81-a-refusal-that-nobody-heard.md).
+
+**Fix.** That client asks for a second watch while the first is unanswered only if it has given the first up. A node or proxy then ends the stream with `Unavailable`, and sends neither answer. To see that, a node reads ahead on such a stream.
+A watch that only waits, as in a failover, ends nothing. Other clients have the same user agent, so a stream that once asks twice within 50 ms, with no answer between, is left alone for good.
+
+**Tests.** `TestPythonsStreamEndsOnlyIfItHasGivenUpOnAWatchAndAsksForAnother` in internal/proxy, and `TestAPythonClientThatAsksForManyWatchesAtOnceIsLeftAlone` in internal/etcdapi.
+
+**Cost.** The second watch raises an error, and the stream's other watches get it too. So does another Python client that asks for two, over 50 ms apart, while there is no leader.
+
+**What stays, as on etcd.** The client can still mix them up if the first answer is on its way just as it asks again, or if a stalled node or network delivers both requests together.
