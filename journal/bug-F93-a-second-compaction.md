@@ -7,10 +7,11 @@ though none of their keys had changed. They were told, and missed nothing. That 
 
 **Cause.** The watch went to replay from the first compaction, and replay ends whatever a compaction has passed.
 
-**Fix.** It first moves on to its next change, by the index, as a new watch does. With that, the tester's run ended 0 of 56,520.
+**Fix.** It first moves on to its next change, by the index, as a new watch does. With that, the tester's run ended 0 of 56,520. A second run, on a machine that was far short of CPU, ended 29 of 78,480, so the window is narrower and not closed.
 
 **Test.** `TestAQuietWatcherThatHasSkippedACompactionIsOutOfReachOfTheNext` in internal/watch.
 
 **Cost.** A look at up to 32 keys for each such watch.
 
-**Not covered,** by reading: a watch of more keys than that, or a node that has yet to build its index. It is in replay, and is told of a compaction that overtakes it there, like any other.
+**Still open.** A watch that goes to replay, and is still there when the next compaction lands, is told of it. Why those 29 were behind was not traced. To close that, replay would have to hand a running watch back to be looked up again,
+which was not tried. `TestAQuietWatcherOutlivesACompactionThatComesJustAsItIsPlaced` is marked.

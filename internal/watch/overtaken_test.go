@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/history/historytest"
+	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestAWatcherFromAnotherNodeWaitsForTheBucketToTellWhatItHasMissed(t *testing.T) {
@@ -71,6 +73,25 @@ func TestAQuietWatcherThatHasSkippedACompactionIsOutOfReachOfTheNext(t *testing.
 				r.t.Errorf("%s goes on from %d, not %d", key, w.next, want)
 			}
 		}
+	})
+}
+
+func TestAQuietWatcherOutlivesACompactionThatComesJustAsItIsPlaced(t *testing.T) {
+	known.Bug(t, "F93", "compacted to")
+	run(t, historytest.Options{RecentBytes: 1}, Options{}, func(r rig) {
+		admitted := r.Put("other", "")
+		c := r.connect()
+		var w *watcher
+		_ = c.request(r.t.Context(), func(now *store.State) {
+			w = c.create(Request{ID: 1, Range: prefix("quiet"), Start: admitted + 1, Running: true}, now)
+		})
+		r.Put("other", "")
+		r.Compact(r.Put("other", ""))
+		r.Flush()
+		settle()
+		r.hub.post(task{place: w})
+		r.Put("quiet", "")
+		c.expect("1 created at 2", "1 PUT quiet@5")
 	})
 }
 
