@@ -80,3 +80,18 @@ No other rule broke in any of these runs, and no lease ended early.
 No lease ended before its last answer said, every one ended, and writes were quick again within seconds. With users, two stalls logged 16 to 43% more entries than before the fix.
 In one of four such pairs of runs, when the machine was most overloaded, 1,019 leases of 10 s expired while their holders waited, against 1 before the fix. In the other three none did.
 A second reader found the two unmarked tests unchanged but for their comments.
+
+**With and without the third fix,** at 6d8269f: 50,000 leases of 10 to 40 s and 3,000 puts a second, through stalls of the bucket (3 s), the followers (3 s), the leader (4 s), and bucket and followers together (5 s). Other work shared the cores, unevenly.
+Each cell is the leases gone 15 s after the last stall, with the fix / without it. Their holders never stopped renewing.
+
+| users | streams | cores | pairs |
+|---|---|---|---|
+| no | 50,000 | 8, then 4 | 0 / 0, 0 / 0 |
+| yes | 10,000 | 8 | 0 / 0, 0 / 0 |
+| yes | 50,000 | 8 | 10,325 / 2,015, too slow to count / 1,448, 68 / 0, 0 / 0 |
+| yes | 25,000 | 4 | 3,258 / 563, 2,553 / 3,218, 180 / 1,108 |
+| yes | 50,000 | 4 | both too slow to count |
+
+With users, a stall can overload the cluster with or without the fix: a node that cannot catch up in 50 ms logs each stream's renewal alone, and so each spare. The fix makes that worse.
+In all seven overloaded pairs it answered 12 to 49% fewer renewals, and made fewer puts in the last 20 s. That more leases expire is likely, but these few pairs do not prove it. Leaders fell about as often (4 needless epochs against 5), and none in 39 s with no fault.
+A build that begins no spares while users are on lost 0 and 1 leases in two runs, beside 68 and 690 with the fix. So the spares should go where there are users. That change was not made here.
