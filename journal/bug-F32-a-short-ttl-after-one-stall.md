@@ -54,7 +54,7 @@ No waiting can cure all of it. In one of those 14, the answer after the short on
 An answer can then have the old lease's TTL, as a renewal that came just before the revoke may. In 27 failovers of up to 4.7 s, with 90 of etcd's holders each, 54 gave up before both fixes and 21 since, none with over 8 s.
 Short answers fell from 201 to none. A second reader found the changed tests as strict as before. E4's still runs puts of 3 s, but while it is marked it would not tell if those failed again.
 
-## Third fix: the node makes the repeats
+## Third fix, which was undone: the node makes the repeats
 
 **Could it still fail `TestRoutesRideOutARandomMixOfFaults`?** That test's clients send no repeats, so yes. It passed 24 runs of 24, four at a time on eight cores. Under the race detector, with five runs on six cores of an overloaded machine, the nodes gave 195 short answers.
 There tries took seconds each, and runs failed by other stalls too, so that shows only that the path is reached.
@@ -94,4 +94,7 @@ Each cell is the leases gone 15 s after the last stall, with the fix / without i
 
 With users, a stall can overload the cluster with or without the fix: a node that cannot catch up in 50 ms logs each stream's renewal alone, and so each spare. The fix makes that worse.
 In all seven overloaded pairs it answered 12 to 49% fewer renewals, and made fewer puts in the last 20 s. That more leases expire is likely, but these few pairs do not prove it. Leaders fell about as often (4 needless epochs against 5), and none in 39 s with no fault.
-A build that begins no spares while users are on lost 0 and 1 leases in two runs, beside 68 and 690 with the fix. So the spares should go where there are users. That change was not made here.
+A build that begins no spares while users are on lost 0 and 1 leases in two runs, beside 68 and 690 with the fix.
+
+**So the third fix was undone,** with its own two tests, and the two before it are marked again. Without users it gave no fewer short answers at that load, and with them it fed [an overload](bug-F102-renewals-that-go-alone.md)
+in which leases expire. A short TTL that is true is the lesser bug.

@@ -1,15 +1,20 @@
 package etcdapi_test
 
 import (
+	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
@@ -35,6 +40,7 @@ func TestRenewalsAreAnsweredWithTheirFullTTLAfterAnOutage(t *testing.T) {
 
 // No repeat of the client's is in time, and etcd's client would be about to give up, so the second try is not waited for.
 func TestALongerLeaseIsToldItsFullTTLAfterAnOutageOfTwoThirdsOfIt(t *testing.T) {
+	known.Bug(t, "F32", "was answered with")
 	renewThroughOutage(t, 20, 13300*time.Millisecond)
 }
 
@@ -87,41 +93,41 @@ func TestAnEarlyAnswerIsNoShorterThanItNeedBe(t *testing.T) {
 	})
 }
 
-// The client sends no repeats. The renewal commits as the stall ends, and all that came after it a step later.
-func renewOnceThroughAStall(t *testing.T, ttl int64, stall, step time.Duration) {
-	synctest.Test(t, func(t *testing.T) {
-		var stalls sync.WaitGroup
-		b := newBusyBucket(t)
-		t.Cleanup(stalls.Wait)
-		b.slowTo(60 * time.Millisecond)
-		c := b.serve()()
-		id := int64(must(c.Grant(t.Context(), ttl)).ID)
-		stream := must(pb.NewLeaseClient(c.ActiveConnection()).LeaseKeepAlive(t.Context()))
-		must(0, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
-		must(stream.Recv())
-		stalls.Go(func() { b.stall(stall) })
-		synctest.Wait()
-		must(0, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
-		synctest.Wait()
-		stalls.Go(func() { b.stall(stall + step) })
-		answer := must(stream.Recv())
-		lease, _ := b.History.Current().Lease(id)
-		if left := lease.Expiry - b.now().Milliseconds(); left < answer.TTL*1000 {
-			t.Fatalf("the answer is %v, and its lease has %d ms", answer, left)
+func TestRenewalsOfManyStreamsShareEntriesThoughTheNodeCannotCatchUp(t *testing.T) {
+	known.Bug(t, "F102", "renewals took 100 entries")
+	const streams = 100
+	node := populated(t)
+	administer(node, enable)
+	var (
+		stalled atomic.Bool
+		entries atomic.Int64
+	)
+	stall := func(ctx context.Context) error {
+		if stalled.Load() {
+			return wait.Sleep(ctx, 3*time.Second)
 		}
-		if answer.TTL != ttl {
-			t.Errorf("after %v, the renewal was answered with %d s", stall, answer.TTL)
-		}
-	})
-}
-
-func TestAClientThatSendsNoRepeatsIsToldItsFullTTLAfterAStallOfAnyLength(t *testing.T) {
-	for stall := 190 * time.Millisecond; stall < 19*time.Second; stall += 200 * time.Millisecond {
-		renewOnceThroughAStall(t, 20, stall, 10*time.Millisecond)
+		return nil
 	}
-}
-
-func TestAnOldHolderIsToldItsFullTTLAfterAStallThatEndsInTwoSteps(t *testing.T) {
-	known.Bug(t, "F32", "the renewal was answered with")
-	renewOnceThroughAStall(t, 20, 4100*time.Millisecond, 500*time.Millisecond)
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSync: stall, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		if p.Command.Kind == store.KindRenew {
+			entries.Add(1)
+		}
+		return node.Submit(ctx, p)
+	}}, etcdapi.Options{})
+	alice := f.as("alice")
+	leases := pb.NewLeaseClient(f.ActiveConnection())
+	id := must(leases.LeaseGrant(alice, &pb.LeaseGrantRequest{TTL: 60})).ID
+	entries.Store(0)
+	stalled.Store(true)
+	var holders sync.WaitGroup
+	for range streams {
+		holders.Go(func() {
+			stream := must(leases.LeaseKeepAlive(alice))
+			must(0, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
+			must(stream.Recv())
+		})
+	}
+	if holders.Wait(); entries.Load() >= streams {
+		t.Errorf("the renewals took %d entries or more", streams)
+	}
 }

@@ -233,8 +233,9 @@ func TestNewHoldersKeepTheirLeasesThoughACommitTakesOverFiveSeconds(t *testing.T
 	keepGrantedElsewhere(t, 4*time.Second)
 }
 
-// The stall ends so near to the 5 s that a first renewal may take that no second try could be waited for.
+// The stall ends so near to the 5 s that a first renewal may take that the second try is not waited for.
 func TestAnOldHolderIsToldItsFullTTLAfterASingleStall(t *testing.T) {
+	known.Bug(t, "F32", "the renewal was answered with")
 	renewThroughAStall(t, 0)
 }
 
