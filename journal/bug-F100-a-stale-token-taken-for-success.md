@@ -12,3 +12,6 @@
 **Test.** `TestPythonIsToldThatItsTokenIsStaleIfItHasNoWatchToLose` in internal/proxy.
 
 **Cost.** The program must make a new client, to sign in. On a stream that has had a watch, the first refusal for an expired token is as silent as on etcd.
+
+**Attacked** at e1b317d, with real processes. After a new password every new watch raised `invalid auth token`, at a node and through the proxy. One flaw showed, which is older than this fix: if a right was revoked and granted again 2 s later,
+the watch that the program made in between was refused with `permission denied`, and was as silent. On etcd the first watch went on.

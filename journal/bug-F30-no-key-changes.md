@@ -25,3 +25,5 @@ A leader reads the footers of the prelude's chunks once, and so does a node that
 One flaw showed: `cairn inspect chunk` did not find the prelude's chunk, and by its code `inspect objects` lists nothing of a prelude. The changed tests are as strict as before, and the simulation still catches the reworded mistake.
 
 **A second fix,** for that tester's find. `cairn inspect objects` and `inspect chunk` now know the prelude, which the test in test/e2e checks.
+
+**Attacked again** at e1b317d. `cairn inspect chunk` now prints the prelude's chunk. The sweep shares the changed code: `verify`, `restore`, a rebuild, and watches at wiped and read-only nodes still worked on a prelude, with no grace for deletes.

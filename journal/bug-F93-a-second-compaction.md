@@ -15,3 +15,6 @@ though none of their keys had changed. They were told, and missed nothing. That 
 
 **Still open.** A watch that goes to replay, and is still there when the next compaction lands, is told of it. Why those 29 were behind was not traced. To close that, replay would have to hand a running watch back to be looked up again,
 which was not tried. `TestAQuietWatcherOutlivesACompactionThatComesJustAsItIsPlaced` is marked.
+
+**Attacked** at e1b317d, with real processes. On a busy machine the aimed run ended 5 of 71,640 watches. A checked run with 81 compactions, kills, wiped disks, pauses, cuts and outages of the bucket had about 44,000 watches.
+None missed a change in silence, and one was told needlessly.

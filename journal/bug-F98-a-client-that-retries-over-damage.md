@@ -12,3 +12,5 @@
 **Test.** `TestNpmIsToldThatDamageHasEndedItsOnlyWatch` in internal/proxy.
 
 **Still open** through the proxy, which would have to make up a cancellation from the node's error. That was not tried. `TestNpmIsToldThatDamageHasEndedItsOnlyWatchThroughAProxyToo` is marked.
+
+**Attacked** at e1b317d, with real processes. At a node the watcher had one `error`, and a watch that the client made next got all its events. Through the proxy it still retries, as said above.

@@ -12,3 +12,5 @@
 **Test.** `TestANodeThatIsLeftBehindDoesNotLetPythonsClientSpin` in internal/etcdapi.
 
 **Cost.** A new watch learns of the error that much later.
+
+**Attacked** at e1b317d, with real processes. In each of two cuts of 25 s the client opened 94 streams, and used 0.6 s of a processor.

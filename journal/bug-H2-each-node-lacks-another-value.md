@@ -25,3 +25,6 @@ A head that is rebuilt names no salvage. Its objects stay until the floor has pa
 The cost is real: with 20 lost chunks whose values no node had, 192 s saw 78 takeovers and 42 salvages, where there had been 6 takeovers. No put failed. By its code `cairn inspect objects` does not list a salvage. The test lost only its mark.
 
 **A second fix,** for that tester's find. A process now writes two salvages at most between snapshots, where it wrote one for each of 64 objects: `TestManyLostObjectsDoNotCostASalvageEach`. `cairn inspect objects` lists the salvage.
+
+**Attacked again** at e1b317d. With 20 lost chunks whose values no node had, there were 14 takeovers and 5 salvages in 20 s, and then no takeover for 70 s. No put failed, and every node served the three values that one each had held.
+With six such values on each node, in 18 lost chunks, two salvages still led to a snapshot, from which wiped nodes served all 18.

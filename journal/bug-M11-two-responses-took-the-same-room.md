@@ -11,3 +11,6 @@
 **Test.** `TestResponsesThatComeAtOnceDoNotShutOutTheirClientsRequests` in internal/quota failed before, with the same error.
 
 **Cost.** That lock, for each large response.
+
+**Attacked** at e1b317d, with real processes. One client made lists of 1 MB on 40 goroutines and small writes on 8, for 15 s at a node and then through a proxy, each with 16 MiB in flight. None of 8,748 calls was refused or hung,
+and the nodes gave every byte back. That run was not tried on the build before, so it shows only that the lock does no harm.
