@@ -1,13 +1,23 @@
-# F102: With users, a stall can start an overload in which held leases expire (open)
+# F102: With users, a stall can start an overload in which held leases expire
 
 **Found by** a tester of [F32](bug-F32-a-short-ttl-after-one-stall.md)'s third fix, with real processes. It is older than that fix, and F32's page has the runs.
 
-**How it shows.** With users, 25,000 or more streams of renewals and busy cores, a stall of 3 s was followed by an overload that kept itself going. In later stalls up to 3,218 of 50,000 leases expired though their holders were renewing them.
+**How it showed.** With users, 25,000 or more streams of renewals and busy cores, a stall of 3 s was followed by an overload that kept itself going. In later stalls up to 3,218 of 50,000 leases expired though their holders were renewing them.
 None did without users, with 10,000 streams, or in the one run on a quiet machine. Nobody checked whether a lease ended before its last answer said.
 
-**Cause,** from the code and the counts of entries. A node checks its callers' rights itself, so that their renewals can share an entry. If it cannot catch up within 50 ms it has the leader check each, in an entry of its own.
-That is meant for a node that is [restoring](bug-J3-renewals-during-a-restore.md). But in a stall every stream does it, and those entries then keep the node behind.
+**Cause,** from the code and the counts of entries. A node checks its callers' rights itself, so that their renewals can share an entry. If it could not catch up within 50 ms it had the leader check each, in an entry of its own.
+That is meant for a node that is [restoring](bug-J3-renewals-during-a-restore.md). But in a stall every stream did it, and those entries then kept the node behind.
 
-**Why it is open.** It was found too late to test a fix. Two are left to try: to share an entry among the streams of one user, and to go alone only while the node is restoring.
+**Fix.** At most 64 renewals go alone at a time. The others wait until the node has caught up, and share an entry, or until one of those has ended.
 
-**Test.** `TestRenewalsOfManyStreamsShareEntriesThoughTheNodeCannotCatchUp` in internal/etcdapi, marked.
+**Test.** `TestTheRenewalsOfManyStreamsDoNotEachTakeAnEntryInAStall` in internal/etcdapi failed before. The first case was run again with real processes, with 25,000 streams on four cores, in three pairs side by side:
+
+| | with the fix | without |
+|---|---|---|
+| entries other than puts, with the 50,000 grants | 64,445, 64,856, 64,057 | 429,767, 476,084, 495,118 |
+| puts a second in the last 20 s | 1,921, 1,401, 1,744 | 388, 471, 377 |
+| leases gone | 0, 72, 0 | 24, 64, 273 |
+
+So the overload is gone. Leases of 10 s can still run out in that last stall of 5 s, on so few cores.
+
+**Cost.** With users, a node that is restoring renews for 64 streams at a time.

@@ -14,7 +14,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
@@ -93,41 +92,49 @@ func TestAnEarlyAnswerIsNoShorterThanItNeedBe(t *testing.T) {
 	})
 }
 
-func TestRenewalsOfManyStreamsShareEntriesThoughTheNodeCannotCatchUp(t *testing.T) {
-	known.Bug(t, "F102", "renewals took 100 entries")
-	const streams = 100
+// If each took an entry of its own, those would keep the node behind once the stall was over.
+func TestTheRenewalsOfManyStreamsDoNotEachTakeAnEntryInAStall(t *testing.T) {
+	const streams, entriesMax = 300, 100
 	node := populated(t)
 	administer(node, enable)
 	var (
-		stalled atomic.Bool
-		entries atomic.Int64
+		stall   atomic.Pointer[context.Context]
+		entries atomic.Int64 // that were asked for during it
 	)
-	stall := func(ctx context.Context) error {
-		if stalled.Load() {
-			return wait.Sleep(ctx, 3*time.Second)
+	waitOut := func(ctx context.Context) error {
+		if stall := stall.Load(); stall != nil {
+			select {
+			case <-(*stall).Done():
+			case <-ctx.Done():
+			}
 		}
-		return nil
+		return ctx.Err()
 	}
-	f := serveFaulty(t, apitest.Faulty{Node: node, OnSync: stall, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
-		if p.Command.Kind == store.KindRenew {
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSync: waitOut, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		if stall := stall.Load(); stall != nil && (*stall).Err() == nil && p.Command.Kind == store.KindRenew {
 			entries.Add(1)
+		}
+		if waitOut(ctx) != nil {
+			return store.Verdict{}, store.ErrUnknown
 		}
 		return node.Submit(ctx, p)
 	}}, etcdapi.Options{})
-	alice := f.as("alice")
-	leases := pb.NewLeaseClient(f.ActiveConnection())
+	alice, leases := f.as("alice"), pb.NewLeaseClient(f.ActiveConnection())
 	id := must(leases.LeaseGrant(alice, &pb.LeaseGrantRequest{TTL: 60})).ID
-	entries.Store(0)
-	stalled.Store(true)
+	stalled, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	stall.Store(&stalled)
 	var holders sync.WaitGroup
 	for range streams {
 		holders.Go(func() {
 			stream := must(leases.LeaseKeepAlive(alice))
 			must(0, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
-			must(stream.Recv())
+			if answer, err := stream.Recv(); err != nil || answer.TTL <= 0 {
+				t.Errorf("got %v, %v", answer, err)
+			}
 		})
 	}
-	if holders.Wait(); entries.Load() >= streams {
-		t.Errorf("the renewals took %d entries or more", streams)
+	if holders.Wait(); entries.Load() > entriesMax {
+		t.Errorf("the renewals took %d entries", entries.Load())
 	}
 }
