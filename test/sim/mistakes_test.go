@@ -95,6 +95,8 @@ var mistakes = []mistake{
 		{"protocol/lease.go", "landed && v.Lapses != m.head.Lapses", "false"}}},
 	{name: "a hand-over does not wait for the bucket", story: "TestReadsGoOnThoughTheLeaderIsAskedToHandOver", edits: []edit{
 		{"protocol/giveway.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "true"}}},
+	{name: "a winner that heard late goes on bidding", story: "TestAWinnerThatHeardLateOfItsWin", edits: []edit{
+		{"protocol/lead.go", "m.vacancy = nil", ""}}},
 	{name: "a hand-over waits for all but the head", story: "TestALeaderThatCannotPutTheHeadDoesNotHandOver", edits: []edit{
 		{"protocol/giveway.go", " && l.head.Counter > a.counter", ""}}},
 	{name: "a hand-over waits only for a put of the head", story: "TestReadsGoOnThoughTheLeaderIsAskedToHandOverWhileOnly", edits: []edit{

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 var (
@@ -95,5 +97,13 @@ func TestASeedReplaysIdentically(t *testing.T) {
 		if a.events.pushed != b.events.pushed || a.newest().Position() != b.newest().Position() || a.Uint64() != b.Uint64() {
 			t.Errorf("seed %d runs differently when it is traced", seed)
 		}
+	}
+}
+
+// Any change of the dice may hide this. Its page in the journal says what the seed does.
+func TestAFollowerThatCannotHearItsOnlyOtherVoterDoesNotDeposeIt(t *testing.T) {
+	known.Bug(t, "F104", "does not serve")
+	if _, err := runSeed(72072876, nil); err != nil {
+		t.Fatal(err)
 	}
 }

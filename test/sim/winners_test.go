@@ -167,3 +167,26 @@ func TestNobodyTakesOverFromAHeadThatIsPutBackPastAVotersLog(t *testing.T) {
 		w.runFor(w.config.Lease)
 	})
 }
+
+// It hears of its own epoch from another node, and takes that for one whose holder is silent.
+func TestAWinnerThatHeardLateOfItsWinAnnouncesItsLaterHeadsAtOnce(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old, epoch := w.holder(), w.head.Epoch
+		winner, other := w.others(old)[0], w.others(old)[1]
+		other.weather = weather{refusesPuts: true}
+		old.kill()
+		w.finely("it has bid", func() bool { return w.head.Epoch > epoch })
+		heal := winner.cutFromBucket() // before the answer
+		w.runFor(2 * w.config.Patience)
+		heal()
+		w.until("it serves", func() bool { return winner.process.replica.Status().Leading })
+		w.clearWeather()
+		old.start()
+		w.awaitHealth()
+		other.kill()
+		w.until("a head drops that voter", func() bool { return !w.head.Voters.Names(other.name) })
+		w.runFor(second)
+		w.expect(!winner.process.replica.Status().Head.Voters.Names(other.name), "the leader goes by that head")
+		other.start()
+	})
+}
