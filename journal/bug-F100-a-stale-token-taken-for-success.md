@@ -15,3 +15,7 @@
 
 **Attacked** at e1b317d, with real processes. After a new password every new watch raised `invalid auth token`, at a node and through the proxy. One flaw showed, which is older than this fix: if a right was revoked and granted again 2 s later,
 the watch that the program made in between was refused with `permission denied`, and was as silent. On etcd the first watch went on.
+
+**A second fix,** for that, as the tester had tried it. A missing right ends such a stream too. `TestPythonIsToldThatItLacksARightIfItHasNoWatchToLose` failed before.
+On a stream that has a watch, that client still overlooks such a refusal, as it does on etcd.
+One case of `TestARefusalEndsTheStreamOfAClientThatWouldOtherwiseFallSilent` had demanded the silent refusal, and now demands the error.

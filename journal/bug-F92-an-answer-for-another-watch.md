@@ -19,3 +19,5 @@ A watch that only waits, as in a failover, ends nothing. Other clients have the 
 **Attacked** at e1b317d, with real processes. With timeouts of 0.3 s and 1 s, while nodes were paused and killed, 20 watches timed out, at a node and through the proxy. None of the 241 that were checked for their event was silent or had another's.
 About 14,000 streams with that user agent, with half-closes, floods of cancels and many watches at once, all got their events. One flaw showed: reading ahead took a waiting request out of every account.
 400 streams with one large request each brought a node with no leader to 2.4 GB, at `--memory-bytes 1GiB`, and none was refused. With another user agent, or before this fix, 250 such streams left it under 0.4 GB.
+
+**A second fix,** for that memory, as the tester had tried it. Nothing is read ahead of a request of over 1 KiB, so a stream with so long a key is left alone. `TestNothingIsReadAheadOfALargeRequest` failed before.

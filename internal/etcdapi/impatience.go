@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	patienceMin = 50 * time.Millisecond
 	// readAheadMax bounds the requests that are read while a new watch waits. All but two are tiny.
 	readAheadMax = 256
+	// Nothing is read ahead of a request of over readAheadBytesMax.
+	readAheadBytesMax = 1 << 10
 )
 
 var errWatchGivenUp = status.Error(codes.Unavailable, "cairn: a watch was asked for while the last was still waiting, and their answers could be mixed up")
@@ -64,7 +67,7 @@ func (i *Impatience) Ask(r *pb.WatchRequest) error {
 
 // Answer notes a response that is about to be sent. If it fails, the stream must end instead.
 //
-// The client takes a refusal for success, and never signs in again. So a stale token ends a stream that has no watch to lose.
+// The client takes a refusal for success, and never signs in again. So a stale token or a missing right ends a stream that has no watch to lose.
 func (i *Impatience) Answer(r *pb.WatchResponse) error {
 	if i == nil || !r.GetCreated() {
 		return nil
@@ -75,6 +78,9 @@ func (i *Impatience) Answer(r *pb.WatchResponse) error {
 	i.served = i.served || !r.Canceled
 	if !i.served && r.CancelReason == rpctypes.ErrGRPCInvalidAuthToken.Error() {
 		return rpctypes.ErrGRPCInvalidAuthToken
+	}
+	if !i.served && r.CancelReason == rpctypes.ErrGRPCPermissionDenied.Error() {
+		return rpctypes.ErrGRPCPermissionDenied
 	}
 	return i.err
 }
@@ -104,11 +110,17 @@ func (i *Impatience) readAhead(ctx context.Context, end context.CancelCauseFunc,
 				return
 			}
 			dropPadding(r)
+			large := proto.Size(r) > readAheadBytesMax
 			select {
 			case ahead <- r:
 			case <-ctx.Done():
 				err = ctx.Err()
 				return
+			}
+			if large { // it stays charged to its client only until the next is asked for
+				i.mu.Lock()
+				i.pipelines = true
+				i.mu.Unlock()
 			}
 		}
 	}()

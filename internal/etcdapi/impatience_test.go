@@ -1,12 +1,14 @@
 package etcdapi
 
 import (
+	"errors"
 	"io"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
 func TestAPythonClientThatAsksForManyWatchesAtOnceIsLeftAlone(t *testing.T) {
@@ -33,4 +35,32 @@ func TestAPythonClientThatAsksForManyWatchesAtOnceIsLeftAlone(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// A request is charged to its client only until the next is asked for.
+func TestNothingIsReadAheadOfALargeRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		asked := 0
+		recv := ImpatienceOf("grpc-python/1.51.1").readAhead(t.Context(), func(err error) { t.Error(err) }, func() (*pb.WatchRequest, error) {
+			if asked++; asked > 1 {
+				return nil, io.EOF
+			}
+			return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: make([]byte, 1<<20)}}}, nil
+		})
+		_, err := recv()
+		if synctest.Wait(); err != nil || asked != 1 {
+			t.Errorf("%d were asked for while the first was in use: %v", asked, err)
+		}
+	})
+}
+
+func TestPythonIsToldThatItLacksARightIfItHasNoWatchToLose(t *testing.T) {
+	denied := &pb.WatchResponse{Created: true, Canceled: true, CancelReason: rpctypes.ErrGRPCPermissionDenied.Error()}
+	fresh, running := ImpatienceOf("grpc-python/1.51.1"), ImpatienceOf("grpc-python/1.51.1")
+	if err := fresh.Answer(denied); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+		t.Errorf("a stream with no watch ends with %v", err)
+	}
+	if err := errors.Join(running.Answer(&pb.WatchResponse{Created: true}), running.Answer(denied)); err != nil {
+		t.Errorf("one with a watch ends with %v", err)
+	}
 }

@@ -37,14 +37,19 @@ func TestARefusalEndsTheStreamOfAClientThatWouldOtherwiseFallSilent(t *testing.T
 		for _, c := range []struct {
 			agent, reason string
 			ends          bool
-		}{{npm, denied, true}, {npm, limited, true}, {python, denied, false}, {python, limited, true}, {"", denied, false}, {"", limited, false}} {
+		}{{npm, denied, true}, {npm, limited, true}, {python, denied, true}, {python, limited, true}, {"", denied, false}, {"", limited, false}} {
 			conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUserAgent(c.agent))
 			must(t, err)
 			defer conn.Close()
 			stream, err := pb.NewWatchClient(conn).Watch(signIn(t, conn, "alice"))
 			must(t, err)
 			must(t, stream.Send(createRequest(&pb.WatchCreateRequest{Key: []byte(keys[c.reason])})))
-			if r, err := stream.Recv(); !r.GetCanceled() || !strings.Contains(r.CancelReason, c.reason) {
+			if r, err := stream.Recv(); c.agent == python && c.reason == denied { // it has no watch to lose, and is told at once
+				if status.Code(err) != codes.PermissionDenied {
+					t.Errorf("at a %s, %v got %v, %v", route, c, r, err)
+				}
+				continue
+			} else if !r.GetCanceled() || !strings.Contains(r.CancelReason, c.reason) {
 				t.Fatalf("at a %s, %v got %v, %v", route, c, r, err)
 			}
 			_ = stream.Send(createRequest(&pb.WatchCreateRequest{Key: key})) // Recv has its error too
