@@ -351,8 +351,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [R12](bug-R12-a-head-outlasts-its-lease.md) Without a quorum and on a very slow bucket, each head outlasts its own lease (narrowed, and open)
 - [R10, R11](bug-R10-a-third-bid.md) A takeover after a head was put back lost writes that only the voters held
 - [F96](bug-F96-only-the-head-cannot-be-put.md) Reads stop if only the head cannot be put (open)
-- [F60](bug-F60-an-undone-recovery-of-voters.md) The head of an undone recovery of voters passes if the leader slept through it (open)
-- [F80](bug-F80-a-recovery-that-was-shut-out.md) A second `cairn recover` shut the first out from a survivor, whose writes were then lost
 - [F81](bug-F81-a-refusal-that-nobody-heard.md) After 7 s without a leader, Python's and npm's new watches were dead, with no error
 - [F82](bug-F82-a-refusal-stopped-the-other-watches.md) Revoking the right to one key stopped an npm client's other watches for good
 - [F83](bug-F83-a-change-of-rights-and-a-quiet-watch.md) A change of rights ended quiet watches of package `client` and the proxy as compacted (open at a node itself)
@@ -362,13 +360,12 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F97](bug-F97-early-answers-are-short.md) While commits are slow, renewals are answered with short TTLs (open)
 - [M11](bug-M11-two-responses-took-the-same-room.md) Two responses could take the same room, and have their client's next request refused
 - [F101](bug-F101-no-reads-while-a-head-waits-for-its-record.md) Without voters, reads stop if puts fail in the middle of writes (open)
-- [F93](bug-F93-a-second-compaction.md) A quiet watch that had just skipped one compaction was ended by the next
 - [F93](bug-F93-a-second-compaction.md) A quiet watch that had just skipped one compaction was ended by the next (narrowed, and open)
 - [F92](bug-F92-an-answer-for-another-watch.md) python3-etcd3 with a timeout gave one watch's events to another
 - [F94](bug-F94-a-refusal-ends-healthy-watches.md) One refused watch ends an npm client's healthy watches (partly open)
 - [F98](bug-F98-a-client-that-retries-over-damage.md) npm's client retried without end if its only watch needed a damaged object (open through the proxy)
 - [F99](bug-F99-a-client-that-spins.md) python3-etcd3 spun at a node that was left behind
 - [F100](bug-F100-a-stale-token-taken-for-success.md) After a new password, python3-etcd3 watched again and silently got nothing
-- [F102](bug-F102-renewals-that-go-alone.md) With users, a stall can start an overload in which held leases expire
+- [F102](bug-F102-renewals-that-go-alone.md) With users, a stall can start an overload in which held leases expire (open at a node that is restoring)
 - [F103](bug-F103-a-winner-that-went-on-bidding.md) A winner that heard late of its win held up its own record
 - [F104](bug-F104-a-deaf-follower-wins-the-race.md) With two voters, a follower that cannot hear the leader can depose it (open)

@@ -19,3 +19,6 @@ the watch that the program made in between was refused with `permission denied`,
 **A second fix,** for that, as the tester had tried it. A missing right ends such a stream too. `TestPythonIsToldThatItLacksARightIfItHasNoWatchToLose` failed before.
 On a stream that has a watch, that client still overlooks such a refusal, as it does on etcd.
 One case of `TestARefusalEndsTheStreamOfAClientThatWouldOtherwiseFallSilent` had demanded the silent refusal, and now demands the error.
+
+**Attacked** at 5f08a42, by running that case again at a node. In three runs of three the call raised until the right was back, and the next watch got its event.
+A second reader found the changed case as strict: it fails without the fix, at a node and at a proxy. That a stream with a watch outlives such a refusal is checked only by the unit test.

@@ -18,6 +18,14 @@ That is meant for a node that is [restoring](bug-J3-renewals-during-a-restore.md
 | puts a second in the last 20 s | 1,921, 1,401, 1,744 | 388, 471, 377 |
 | leases gone | 0, 72, 0 | 24, 64, 273 |
 
-So the overload is gone. Leases of 10 s can still run out in that last stall of 5 s, on so few cores.
+So the overload did not show in these runs. Leases of 10 s can still run out in that last stall of 5 s, on so few cores.
 
 **Cost.** With users, a node that is restoring renews for 64 streams at a time.
+
+**Attacked** at 5f08a42, with real processes, and **the fix has caused a new bug.** 3,000 streams, each with a lease of 10 s, renewed for 25 s at a follower whose restore was held up. With the other follower dead, so that a commit took 165 ms,
+1,180 and 1,197 leases expired in two runs, and none in two before the fix. Such a node never catches up, so it makes 64 renewals for each commit. None expired with 1,000 streams, with quick commits, or at a follower that was not restoring.
+In no run did a stranger renew, a watched lease end before its last answer said, or goroutines pile up, though over 1,400 callers in each had a deadline of under 240 ms. A follower on a slow link was not tried.
+A trial build that has no such bound while the node is restoring lost none in two runs.
+
+A second reader found the new test **less strict** than the marked one that it replaced, which still fails. That one let commits go on while the node could not catch up, and counted every entry. The new one stalls both, and counts only during the stall.
+It fails without the fix, but it and the package's other tests of renewals pass if a token is never given back.

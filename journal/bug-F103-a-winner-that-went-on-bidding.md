@@ -11,3 +11,6 @@
 **Test.** `TestAWinnerThatHeardLateOfItsWinAnnouncesItsLaterHeadsAtOnce` in test/sim, which catches the old behaviour as a planted mistake. The seed passes.
 
 **Cost.** None.
+
+**Attacked** at 5f08a42, with real processes. In three takeovers the bucket answered the winner seconds late, and later both other nodes were killed. Writes went on within 0.3 s of that, and no confirmed one was lost.
+The build before the fix did as well, so these runs show no harm, but did not reach the bug. The planted mistake is caught.

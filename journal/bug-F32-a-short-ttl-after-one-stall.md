@@ -98,3 +98,5 @@ A build that begins no spares while users are on lost 0 and 1 leases in two runs
 
 **So the third fix was undone,** with its own two tests, and the two before it are marked again. Without users it gave no fewer short answers at that load, and with them it fed [an overload](bug-F102-renewals-that-go-alone.md)
 in which leases expire. A short TTL that is true is the lesser bug.
+
+A second reader found the code and those two tests just as they were before the third fix. So the tests demand what they did then, and less than with that fix: nothing now tries stalls of every length, or one that ends in two steps.

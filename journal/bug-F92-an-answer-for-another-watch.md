@@ -21,3 +21,5 @@ About 14,000 streams with that user agent, with half-closes, floods of cancels a
 400 streams with one large request each brought a node with no leader to 2.4 GB, at `--memory-bytes 1GiB`, and none was refused. With another user agent, or before this fix, 250 such streams left it under 0.4 GB.
 
 **A second fix,** for that memory, as the tester had tried it. Nothing is read ahead of a request of over 1 KiB, so a stream with so long a key is left alone. `TestNothingIsReadAheadOfALargeRequest` failed before.
+
+**Attacked** at 5f08a42, by running that case again. 250 streams left the node at 0.4 GB and 400 at 0.5 GB, and all but 33 were refused. By reading, a stream that has once sent so large a request can have its watches mixed up as before the first fix.
