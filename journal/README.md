@@ -366,6 +366,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F98](bug-F98-a-client-that-retries-over-damage.md) npm's client retried without end if its only watch needed a damaged object (open through the proxy)
 - [F99](bug-F99-a-client-that-spins.md) python3-etcd3 spun at a node that was left behind
 - [F100](bug-F100-a-stale-token-taken-for-success.md) After a new password, python3-etcd3 watched again and silently got nothing
-- [F102](bug-F102-renewals-that-go-alone.md) With users, a stall can start an overload in which held leases expire (open at a node that is restoring)
+- [F102](bug-F102-renewals-that-go-alone.md) With users, a stall can start an overload in which held leases expire (narrowed, and open)
 - [F103](bug-F103-a-winner-that-went-on-bidding.md) A winner that heard late of its win held up its own record
 - [F104](bug-F104-a-deaf-follower-wins-the-race.md) With two voters, a follower that cannot hear the leader can depose it (open)

@@ -20,12 +20,18 @@ That is meant for a node that is [restoring](bug-J3-renewals-during-a-restore.md
 
 So the overload did not show in these runs. Leases of 10 s can still run out in that last stall of 5 s, on so few cores.
 
-**Cost.** With users, a node that is restoring renews for 64 streams at a time.
+**Cost.** With users, a node that cannot catch up renews for 64 streams at a time.
 
-**Attacked** at 5f08a42, with real processes, and **the fix has caused a new bug.** 3,000 streams, each with a lease of 10 s, renewed for 25 s at a follower whose restore was held up. With the other follower dead, so that a commit took 165 ms,
+**Attacked** at 5f08a42, with real processes, and **the fix had caused a new bug.** 3,000 streams, each with a lease of 10 s, renewed for 25 s at a follower whose restore was held up. With the other follower dead, so that a commit took 165 ms,
 1,180 and 1,197 leases expired in two runs, and none in two before the fix. Such a node never catches up, so it makes 64 renewals for each commit. None expired with 1,000 streams, with quick commits, or at a follower that was not restoring.
 In no run did a stranger renew, a watched lease end before its last answer said, or goroutines pile up, though over 1,400 callers in each had a deadline of under 240 ms. A follower on a slow link was not tried.
 A trial build that has no such bound while the node is restoring lost none in two runs.
 
 A second reader found the new test **less strict** than the marked one that it replaced, which still fails. That one let commits go on while the node could not catch up, and counted every entry. The new one stalls both, and counts only during the stall.
 It fails without the fix, but it and the package's other tests of renewals pass if a token is never given back.
+
+**A second fix,** as the tester had tried it. A node that is restoring has no such bound. `TestANodeThatCannotCatchUpRenewsForEveryStream` fails without that, and also if a token is never given back.
+Run again with real processes, the restoring node lost none of 3,000, and the first case, on eight cores, took 64,432 entries and lost none.
+
+**Still open.** A node that only lags has the bound, and neither kind shares entries. So the first test is back, marked: `TestRenewalsOfManyStreamsShareEntriesThoughTheNodeCannotCatchUp`.
+What is left to try is to share an entry among the streams of one user.

@@ -10,10 +10,13 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
@@ -136,5 +139,113 @@ func TestTheRenewalsOfManyStreamsDoNotEachTakeAnEntryInAStall(t *testing.T) {
 	}
 	if holders.Wait(); entries.Load() > entriesMax {
 		t.Errorf("the renewals took %d entries", entries.Load())
+	}
+}
+
+// A behindNode never catches up. If it is restoring, its renewals commit only once so many are in flight together.
+type behindNode struct {
+	*apitest.Node
+	restoring bool
+	behind    atomic.Bool
+
+	together   int64
+	arrived    atomic.Int64
+	allArrived chan struct{}
+}
+
+func (n *behindNode) Cluster() etcdapi.Cluster {
+	c := n.Node.Cluster()
+	c.Restoring = n.restoring
+	return c
+}
+
+func (n *behindNode) Sync(ctx context.Context) error {
+	if n.behind.Load() {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+func (n *behindNode) Submit(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	if n.restoring && n.behind.Load() && p.Command.Kind == store.KindRenew {
+		if n.arrived.Add(1) == n.together {
+			close(n.allArrived)
+		}
+		select {
+		case <-n.allArrived:
+		case <-ctx.Done():
+			return store.Verdict{}, store.ErrUnknown
+		}
+	}
+	return n.Node.Submit(ctx, p)
+}
+
+// One that is restoring has no other way, so if commits are slow it must have them all in flight at once.
+func TestANodeThatCannotCatchUpRenewsForEveryStream(t *testing.T) {
+	const streams = 300
+	for _, restoring := range []bool{false, true} {
+		n := &behindNode{Node: populated(t), restoring: restoring, together: streams, allArrived: make(chan struct{})}
+		administer(n.Node, enable)
+		_, address := n.Serve(t, n, etcdapi.Options{})
+		conn := dialFrom(t, 1, address)
+		token := must(pb.NewAuthClient(conn).Authenticate(t.Context(), &pb.AuthenticateRequest{Name: "alice", Password: "alice"})).Token
+		alice, leases := metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, token), pb.NewLeaseClient(conn)
+		id := must(leases.LeaseGrant(alice, &pb.LeaseGrantRequest{TTL: 600})).ID
+		n.behind.Store(true)
+		var (
+			holders sync.WaitGroup
+			failed  atomic.Int64
+		)
+		for range streams {
+			holders.Go(func() {
+				stream := must(leases.LeaseKeepAlive(alice))
+				must(0, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
+				if answer, err := stream.Recv(); err != nil || answer.TTL <= 0 {
+					failed.Add(1)
+				}
+			})
+		}
+		if holders.Wait(); failed.Load() > 0 {
+			t.Errorf("restoring: %t; %d were not renewed", restoring, failed.Load())
+		}
+	}
+}
+
+func TestRenewalsOfManyStreamsShareEntriesThoughTheNodeCannotCatchUp(t *testing.T) {
+	known.Bug(t, "F102", "renewals took 100 entries")
+	const streams = 100
+	node := populated(t)
+	administer(node, enable)
+	var (
+		stalled atomic.Bool
+		entries atomic.Int64
+	)
+	stall := func(ctx context.Context) error {
+		if stalled.Load() {
+			return wait.Sleep(ctx, 3*time.Second)
+		}
+		return nil
+	}
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSync: stall, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		if p.Command.Kind == store.KindRenew {
+			entries.Add(1)
+		}
+		return node.Submit(ctx, p)
+	}}, etcdapi.Options{})
+	alice := f.as("alice")
+	leases := pb.NewLeaseClient(f.ActiveConnection())
+	id := must(leases.LeaseGrant(alice, &pb.LeaseGrantRequest{TTL: 60})).ID
+	entries.Store(0)
+	stalled.Store(true)
+	var holders sync.WaitGroup
+	for range streams {
+		holders.Go(func() {
+			stream := must(leases.LeaseKeepAlive(alice))
+			must(0, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
+			must(stream.Recv())
+		})
+	}
+	if holders.Wait(); entries.Load() >= streams {
+		t.Errorf("the renewals took %d entries or more", streams)
 	}
 }
