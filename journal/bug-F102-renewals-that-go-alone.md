@@ -35,3 +35,6 @@ Run again with real processes, the restoring node lost none of 3,000, and the fi
 
 **Still open.** A node that only lags has the bound, and neither kind shares entries. So the first test is back, marked: `TestRenewalsOfManyStreamsShareEntriesThoughTheNodeCannotCatchUp`.
 What is left to try is to share an entry among the streams of one user.
+
+**A second reader** of 18b40f2 found the objection met: the marked test is the old one unchanged, and the new one fails without the second fix, and if a token is never given back.
+But a renewal that already waits for a token when a restore begins stays under the bound (the new test fails if its node says so only after 3 s), and that test's stand-in does not show that a real node reports its restore.
