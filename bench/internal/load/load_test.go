@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -149,6 +150,27 @@ func TestAnIgnoredCompareIsCaught(t *testing.T) {
 		return handle(ctx, request)
 	}))
 	wantVerdict(t, play(t, endpoint, time.Minute), "both replaced")
+}
+
+// Its sender has noted its revision, and has yet to find that the value which it compared with was replaced.
+func TestAnIgnoredCompareIsNamedThoughAWatcherSeesItFirst(t *testing.T) {
+	l := newLedger(fleet)
+	var base *write
+	var versions []wire.KeyValue
+	for _, revision := range []int64{10, 20, 30} {
+		w := l.add(1, 0, 0)
+		if w.revision.Store(revision); base == nil {
+			base = w
+		} else {
+			w.previous.Store(base.id)
+		}
+		versions = append(versions, wire.KeyValue{Key: fleet.Name(1), Value: fleet.AppendValue(nil, 1, l.tag(w)), Revision: revision})
+	}
+	watches := fleet.Watches()
+	watch := watches[slices.IndexFunc(watches, func(w workload.Watch) bool { return w.Contains(1) })]
+	watch.PrevKV = true
+	_, err := l.checkEvent(&watch, 20, &wire.Event{Current: versions[2], Previous: versions[1]})
+	wantVerdict(t, err, "both replaced revision 10")
 }
 
 func TestAReadIsRightOnlyWhileItsValueWasCurrent(t *testing.T) {
