@@ -27,3 +27,7 @@ One flaw showed: `cairn inspect chunk` did not find the prelude's chunk, and by 
 **A second fix,** for that tester's find. `cairn inspect objects` and `inspect chunk` now know the prelude, which the test in test/e2e checks.
 
 **Attacked again** at e1b317d. `cairn inspect chunk` now prints the prelude's chunk. The sweep shares the changed code: `verify`, `restore`, a rebuild, and watches at wiped and read-only nodes still worked on a prelude, with no grace for deletes.
+
+**A third fix,** for a bug that the first one made and CI found. `TestSizesAndFailuresNeverChangeAnAnswer` failed in 12 of 30 processes: `verify` missed a chunk of the prelude.
+An earlier chunk of the prelude was still inside the head. It left the head with the floor, and so was never put. Now no prelude is made until those chunks are objects, which costs only that the floor rises later.
+`TestAPreludeWaitsUntilItsInlineChunksAreObjects` shows it, and the random test, which is unchanged, then passed 65 of 65 runs. Nobody has attacked this fix.

@@ -44,6 +44,10 @@ func (a *Archive) preludeFor(ctx context.Context, m head.Manifest, s head.Snapsh
 	if p.Chunk = chunks[0]; m.Floor.Index > 0 {
 		p.Snapshot = m.Snapshots[0]
 	}
+	// Those before it must be objects too. One that is still inside the head would leave it with the floor, and be nowhere.
+	if slices.ContainsFunc(m.Chunks, func(c head.Chunk) bool { return c.Inline != "" && c.Last.Index < p.Chunk.Last.Index }) {
+		return p, false, nil
+	}
 	// It must be an object and not a gap, and must not be above the floor too, or it would be read twice.
 	return p, p.Chunk.Inline == "" && p.Chunk.Epoch != 0 && p.Chunk.Last.Index <= s.At.Index, nil
 }

@@ -125,3 +125,14 @@ func TestAHeadIsRebuiltThoughAPreludeLiesApartFromTheRest(t *testing.T) {
 	must(l.reader().Rebuild(l.ctx, remains, l.head.Head))
 	l.wantSound()
 }
+
+func TestAPreludeWaitsUntilItsInlineChunksAreObjects(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	for _, l.inline = range []bool{true, false} {
+		l.put("key", 10)
+		l.flush()
+	}
+	if _, possible, err := l.archive.preludeFor(l.ctx, l.head.Manifest, head.Snapshot{At: l.head.Tip}); possible || err != nil {
+		t.Errorf("possible: %t, %v", possible, err)
+	}
+}
