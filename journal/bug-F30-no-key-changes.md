@@ -30,4 +30,5 @@ One flaw showed: `cairn inspect chunk` did not find the prelude's chunk, and by 
 
 **A third fix,** for a bug that the first one made and CI found. `TestSizesAndFailuresNeverChangeAnAnswer` failed in 12 of 30 processes: `verify` missed a chunk of the prelude.
 An earlier chunk of the prelude was still inside the head. It left the head with the floor, and so was never put. Now no prelude is made until those chunks are objects, which costs only that the floor rises later.
-`TestAPreludeWaitsUntilItsInlineChunksAreObjects` shows it, and the random test, which is unchanged, then passed 65 of 65 runs. Nobody has attacked this fix.
+`TestAPreludeWaitsUntilItsInlineChunksAreObjects` shows the wait, and `TestAPreludeIsWholeThoughSomeOfItsChunksWereInsideTheHead` the loss. Both fail without it. The random test, which is unchanged, then passed 65 of 65 runs.
+A tester read this fix, and found no flaw.

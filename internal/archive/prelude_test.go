@@ -136,3 +136,19 @@ func TestAPreludeWaitsUntilItsInlineChunksAreObjects(t *testing.T) {
 		t.Errorf("possible: %t, %v", possible, err)
 	}
 }
+
+func TestAPreludeIsWholeThoughSomeOfItsChunksWereInsideTheHead(t *testing.T) {
+	policy := resting
+	policy.FoldChunks = 100 // so that the floor could rise before a fold
+	l := newLeader(t, small, policy)
+	for _, l.inline = range []bool{true, false} {
+		l.put("key", 10)
+		l.flush()
+	}
+	if l.rest(200); !l.head.Prelude.Exists() {
+		t.Fatalf("the head is %+v", l.head.Manifest)
+	}
+	l.wantSound()
+	l.wantReadable()
+	l.wantRestorable(nil)
+}
