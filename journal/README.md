@@ -370,3 +370,4 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F103](bug-F103-a-winner-that-went-on-bidding.md) A winner that heard late of its win held up its own record
 - [F104](bug-F104-a-deaf-follower-wins-the-race.md) With two voters, a follower that cannot hear the leader can depose it (open)
 - [M12](bug-M12-two-true-verdicts.md) A test of the benchmark's checker got another true verdict
+- [J27](bug-J27-a-put-that-changed-on-the-way.md) One bit that changed on the way to the bucket lost a confirmed write

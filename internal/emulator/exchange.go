@@ -1,6 +1,8 @@
 package emulator
 
 import (
+	"crypto/md5"
+	"encoding/base64"
 	"io"
 	"net/http"
 	"os"
@@ -124,10 +126,14 @@ func (x *exchange) supported() bool {
 
 func (x *exchange) receivePut(conditions Conditions) (action, error) {
 	var err error
-	if x.upload, err = x.disk.receive(x.body); err != nil {
+	digest := md5.New()
+	if x.upload, err = x.disk.receive(io.TeeReader(x.body, digest)); err != nil {
 		return nil, err
 	}
 	x.ledger.transferred(x.Request, x.upload.bytes)
+	if sum := x.r.Header.Get("Content-MD5"); sum != "" && sum != base64.StdEncoding.EncodeToString(digest.Sum(nil)) {
+		return nil, errBadDigest
+	}
 	cond := x.Condition
 	if conditions == ConditionsRacy {
 		err = x.disk.check(x.bucket, x.key, cond)

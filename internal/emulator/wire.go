@@ -22,6 +22,7 @@ type s3Error struct {
 }
 
 var (
+	errBadDigest      = s3Error{http.StatusBadRequest, "BadDigest", "The body does not match its Content-MD5."}
 	errBucketName     = s3Error{http.StatusBadRequest, "InvalidBucketName", "The path does not begin with a bucket's name."}
 	errKeyTooLong     = s3Error{http.StatusBadRequest, "KeyTooLongError", "The key, once escaped, is too long for a file name."}
 	errMaxKeys        = s3Error{http.StatusBadRequest, "InvalidArgument", "max-keys is not a positive number."}

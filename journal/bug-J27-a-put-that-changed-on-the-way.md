@@ -1,0 +1,15 @@
+# J27: One bit that changed on the way to the bucket lost a confirmed write
+
+**Found by** a reviewer, from reading. The author of the fix reproduced it with real processes.
+
+**How it showed.** A proxy before the bucket flipped one bit of one put. The store acknowledged it, and a node without voters confirmed the write. The chunk was damaged, or the head was,
+so the write had no sound copy in the bucket. With voters the same fault would cost history, and the keys once the nodes were replaced.
+
+**Cause.** Objects have checksums, but only their readers looked at them. A put had none that the store knows, and its body was not signed. TCP's own is 16 bits, and TLS may end at a balancer.
+
+**Fix.** Every put has a `Content-MD5`. The store refuses a body that differs, which to the node is a failed put like any other. The SDK's newer checksums are cheaper, but not every store knows them.
+The emulator checks the header now. A store that ignores it is no worse off than before, and the probe does not tell.
+
+**Test.** `TestAWriteSurvivesThoughABitOfItChangesOnTheWayToTheBucket` in test/e2e, for a head and for a chunk. Both failed before.
+
+**Cost.** One pass of MD5 over all that is put, before the put begins. No format changes.
