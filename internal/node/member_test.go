@@ -27,6 +27,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/protocol"
 	"github.com/cairn-kv/cairn/internal/replica"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/wait"
 )
 
 // joinAlone returns a member that is not running yet.
@@ -191,5 +192,26 @@ func TestEtcdsDataDirectoryIsRefused(t *testing.T) {
 	}
 	if err := c.validate(); err == nil || !strings.Contains(err.Error(), "cairn import") {
 		t.Errorf("it would serve an empty cluster in place of etcd's keys: %v", err)
+	}
+}
+
+// Only a node that is restoring lets every stream renew its key leases at once (F102).
+func TestTheAPIIsToldWhetherItsMemberIsRestoring(t *testing.T) {
+	m := joinAlone(t)
+	if !m.Cluster().Restoring {
+		t.Error("it is not told that a member which has loaded nothing is restoring")
+	}
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { m.run(ctx) })
+	for m.Status().Restoring {
+		if wait.Sleep(ctx, tickInterval) != nil {
+			t.Fatal("the restore never ended")
+		}
+	}
+	if m.Cluster().Restoring {
+		t.Error("it is not told that the restore has ended")
 	}
 }
