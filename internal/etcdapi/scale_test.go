@@ -236,6 +236,13 @@ func TestAJSONTransactionIsRefusedAsAListIsUnlessItWrote(t *testing.T) {
 		if code, text := post(http.DefaultClient, "http://"+f.address+"/v3/kv/txn", `{"success":[`+ops+`]}`); code != want {
 			t.Errorf("%s: %d %.200s", ops, code, text)
 		}
+		if want == http.StatusConflict { // but under an id it is safe to ask again
+			id := outcome.FormatID(requestID(1))
+			code, text := post(http.DefaultClient, "http://"+f.address+"/v3/kv/txn", `{"success":[`+ops+`]}`, "Grpc-Metadata-"+outcome.IDKey, id)
+			if code != http.StatusServiceUnavailable || !strings.Contains(text, "applied at revision") {
+				t.Errorf("with an id: %d %.200s", code, text)
+			}
+		}
 	}
 }
 
