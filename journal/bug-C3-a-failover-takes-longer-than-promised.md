@@ -10,6 +10,7 @@ The guides had been changed to say so, but a weaker promise is no fix, and no te
 **What was tried.** No fix. Without those two requests a head that is put back forks the history, which is worse.
 
 **Test.** `TestWritesGoOnAboutHalfASecondAfterALeaderFallsSilent` in test/sim. It is `TestASilentLeaderIsReplacedAfterTheLeaderTimeout` as that stood at de2a8f9.
+The three tests whose names end in `AsQuickAsBeforeWinnersAnnouncedThemselves` are the other stories whose limits were raised for R1, [with their old limits](221-a-second-reading-of-every-changed-test.md).
 
 **Seen again** by the check of the promises. *failover-storm* pauses each leader half a second after it is named, and a winner serves only after 0.56 to 0.9 s. In two runs that were short of CPU, 16 and 17 calls through proxies
 missed their deadline of 10 s, which breaks promise 55. With 16 cores none did, in 16 rounds.

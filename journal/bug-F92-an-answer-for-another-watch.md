@@ -1,4 +1,4 @@
-# F92: python3-etcd3 with a timeout gave one watch's events to another
+# F92: python3-etcd3 with a timeout gave one watch's events to another (narrowed, and open)
 
 **Found by** a tester of the clients, with real processes.
 
@@ -23,3 +23,5 @@ About 14,000 streams with that user agent, with half-closes, floods of cancels a
 **A second fix,** for that memory, as the tester had tried it. Nothing is read ahead of a request of over 1 KiB, so a stream with so long a key is left alone. `TestNothingIsReadAheadOfALargeRequest` failed before.
 
 **Attacked** at 5f08a42, by running that case again. 250 streams left the node at 0.4 GB and 400 at 0.5 GB, and all but 33 were refused. By reading, a stream that has once sent so large a request can have its watches mixed up as before the first fix.
+
+**Still open.** `TestPythonsStreamEndsThoughTheWatchThatItGaveUpHadALongKey` in internal/etcdapi shows that, and passes with a short key. It was not run with the real client, and no fix was tried.

@@ -9,6 +9,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestAPythonClientThatAsksForManyWatchesAtOnceIsLeftAlone(t *testing.T) {
@@ -63,4 +65,28 @@ func TestPythonIsToldThatItLacksARightIfItHasNoWatchToLose(t *testing.T) {
 	if err := errors.Join(running.Answer(&pb.WatchResponse{Created: true}), running.Answer(denied)); err != nil {
 		t.Errorf("one with a watch ends with %v", err)
 	}
+}
+
+// Or the client takes the answer to the first for the second's, and gets the wrong key's events.
+func TestPythonsStreamEndsThoughTheWatchThatItGaveUpHadALongKey(t *testing.T) {
+	known.Bug(t, "F92", "the stream goes on")
+	synctest.Test(t, func(t *testing.T) {
+		keys, ended := [][]byte{make([]byte, 2<<10), []byte("b")}, make(chan error, 1)
+		recv := ImpatienceOf("grpc-python/1.51.1").readAhead(t.Context(), func(err error) { ended <- err }, func() (*pb.WatchRequest, error) {
+			if len(keys) == 0 {
+				return nil, io.EOF
+			}
+			time.Sleep(time.Second) // the client's timeout
+			create := &pb.WatchCreateRequest{Key: keys[0]}
+			keys = keys[1:]
+			return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}, nil
+		})
+		if _, err := recv(); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Minute) // there is no leader to vouch for its start
+		if len(ended) == 0 {
+			t.Error("the stream goes on, though a second watch was asked for")
+		}
+	})
 }

@@ -65,6 +65,15 @@ func TestALeaderThatIsOnlyBusyIsGivenLonger(t *testing.T) {
 
 // A process that has stalled must read the records and the head before it may bid.
 func TestAFollowersOldStallDoesNotSlowItsTakeover(t *testing.T) {
+	tellOfAKillAfterStalls(t, (*world).expectFailover)
+}
+
+func TestAFailoverAfterAKillIsAsQuickAsBeforeWinnersAnnouncedThemselves(t *testing.T) {
+	known.Bug(t, "C3", "no write was confirmed for")
+	tellOfAKillAfterStalls(t, (*world).expectGap)
+}
+
+func tellOfAKillAfterStalls(t *testing.T, expectGap func(w *world, d, limit time.Duration)) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		old := w.holder()
 		for _, n := range w.others(old) {
@@ -75,7 +84,7 @@ func TestAFollowersOldStallDoesNotSlowItsTakeover(t *testing.T) {
 		}
 		w.longestGap = 0
 		old.kill()
-		w.expectFailover(3*second, 250*ms)
+		expectGap(w, 3*second, 250*ms)
 		old.start()
 	})
 }

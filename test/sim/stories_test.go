@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // tellings is how many seeds each story is told with. They vary only latencies
@@ -172,11 +173,19 @@ func TestAFollowerThatCannotHearDoesNotWinItsVoteBack(t *testing.T) {
 	})
 }
 
-func TestALeaderCutFromTheBucketHandsOver(t *testing.T) {
+func TestALeaderCutFromTheBucketHandsOver(t *testing.T) { tellOfAHandOver(t, (*world).expectFailover) }
+
+// Few seeds show it, so any change to the protocol may hide it.
+func TestAHandOverIsAsQuickAsBeforeWinnersAnnouncedThemselves(t *testing.T) {
+	known.SlowBug(t, "C3", "no write was confirmed for")
+	tellOfAHandOver(t, (*world).expectGap)
+}
+
+func tellOfAHandOver(t *testing.T, expectGap func(w *world, d, limit time.Duration)) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		old := w.holder()
 		heal := old.cutFromBucket()
-		w.expectFailover(20*second, 400*ms)
+		expectGap(w, 20*second, 400*ms)
 		w.expect(w.holder() != old, "another node leads")
 		heal()
 	})
@@ -371,6 +380,15 @@ func TestAClusterShrinksToOneNodeAndGrowsBack(t *testing.T) {
 }
 
 func TestOfTwoVotersAFollowerWaitsJustLongEnoughToLearnThatItIsTheOneCutOff(t *testing.T) {
+	tellOfTwoVoters(t, 2) // for the win, and for the head without voters
+}
+
+func TestOfTwoVotersAFailoverIsAsQuickAsBeforeWinnersAnnouncedThemselves(t *testing.T) {
+	known.Bug(t, "C3", "no write was confirmed for")
+	tellOfTwoVoters(t, 0)
+}
+
+func tellOfTwoVoters(t *testing.T, announcements time.Duration) {
 	tell(t, usualPlan(2, 3), func(w *world) {
 		epoch, heal := w.head.Epoch, w.isolate(w.follower())
 		w.runFor(10 * second)
@@ -380,7 +398,7 @@ func TestOfTwoVotersAFollowerWaitsJustLongEnoughToLearnThatItIsTheOneCutOff(t *t
 		old := w.holder()
 		w.longestGap = 0
 		old.losePower()
-		w.expectGap(6*second, 4500*ms+2*w.timeToAnnounce()) // for the win, and for the head without voters
+		w.expectGap(6*second, 4500*ms+announcements*w.timeToAnnounce())
 		old.start()
 	})
 }
