@@ -59,6 +59,7 @@ func TestALeaderThatIsOnlyBusyIsGivenLonger(t *testing.T) {
 
 		old.process.pause() // one that never ends
 		w.expectFailover(3*second, second)
+		w.expectGap(0, second) // even with the announcement
 		old.process.resume()
 	})
 }

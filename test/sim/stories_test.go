@@ -101,6 +101,7 @@ func TestAKilledLeaderIsReplacedInOnePut(t *testing.T) {
 		old := w.holder()
 		old.kill()
 		w.expectFailover(3*second, 400*ms)
+		w.expectGap(0, 400*ms) // even with the announcement
 		old.start()
 	})
 }
@@ -255,7 +256,7 @@ func TestASlowBucketDelaysNoWrite(t *testing.T) {
 		w.expect(w.head.Tip.Index < w.shown, "confirmed writes are not flushed yet")
 		old.losePower()
 		old.wipeDisk()
-		w.expectGap(10*second, 3*3*second+second) // three puts at their slowest
+		w.expectGap(10*second, 2*3*second+second) // two puts at their slowest, which is three at their usual speed
 		w.clearWeather()
 		old.start()
 	})
