@@ -128,6 +128,7 @@ func (p *watchPosition) receive(m any) (bool, error) {
 	}
 	if !r.Fragment {
 		w.advance(r.Events[len(r.Events)-1].Kv.GetModRevision())
+		w.untold = false // and older clients resume at a notice's own revision, so one would repeat this event
 	}
 	if !r.Fragment && len(p.fragments) == 0 {
 		return true, nil

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/extension"
@@ -260,5 +262,34 @@ func TestACompactedWatchIsReportedOnceAndCanStillBeCanceled(t *testing.T) {
 	w.cancel(0)
 	if canceled := w.next(); !canceled.Canceled || canceled.CompactRevision != 0 {
 		t.Errorf("got %v", canceled)
+	}
+}
+
+// etcd's client 3.4 resumes at a notice's revision, and not after it.
+func TestAWatchIsHandedOverWithNoNoticeAtTheRevisionOfItsOwnEvent(t *testing.T) {
+	p := newWatchPosition(false)
+	at := func(revision int64) *pb.ResponseHeader { return &pb.ResponseHeader{Revision: revision} }
+	notices := func(responses ...*pb.WatchResponse) (revisions []int64) {
+		for _, r := range responses {
+			if _, err := p.receive(r); err != nil {
+				t.Fatal(err)
+			}
+		}
+		p.giveUp()
+		for r := new(pb.WatchResponse); p.handOver(r); {
+			revisions = append(revisions, r.Header.Revision)
+		}
+		return revisions
+	}
+	checkpoint := func(revision int64) *pb.WatchResponse {
+		return &pb.WatchResponse{Header: at(revision), WatchId: extension.CheckpointID}
+	}
+	event := &pb.WatchResponse{Header: at(6), Events: []*mvccpb.Event{{Kv: &mvccpb.KeyValue{ModRevision: 6}}}}
+	p.send(createRequest(&pb.WatchCreateRequest{Key: []byte("key")}))
+	if got := notices(&pb.WatchResponse{Header: at(1), Created: true}, checkpoint(5), event, checkpoint(6)); got != nil {
+		t.Errorf("after its event it is told of %v", got)
+	}
+	if got := notices(checkpoint(7)); !slices.Equal(got, []int64{7}) {
+		t.Errorf("after a later checkpoint it is told of %v", got)
 	}
 }

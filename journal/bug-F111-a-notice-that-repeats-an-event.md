@@ -1,0 +1,13 @@
+# F111: Through the proxy, etcd's client 3.4 got an event twice
+
+**Found by** a tester of the clients, with real processes. [F83](bug-F83-a-change-of-rights-and-a-quiet-watch.md)'s fix caused it.
+
+**How it showed.** `etcdctl watch` 3.4 at a proxy got an event, and got it again when its user's password was set. That breaks promise 5.
+
+**Cause.** Before such a stream ends, each watch that a checkpoint has moved gets a progress notice. A later event did not take that back, so the notice had the event's own revision. That client resumes at a notice's revision, and not after it.
+
+**Fix.** A watch that has had an event since its last checkpoint gets no notice. It knows where to resume.
+
+**Test.** `TestAWatchIsHandedOverWithNoNoticeAtTheRevisionOfItsOwnEvent` in internal/failover failed before. The tester's case passes.
+
+**Cost.** None.
