@@ -167,3 +167,21 @@ func BenchmarkFleet(b *testing.B) {
 		})
 	}
 }
+
+func TestAnImportedPermissionWithoutAKeyGrantsNothing(t *testing.T) {
+	e := after(enabled, auth.Change{Op: auth.AddRole, Role: "r"}, auth.Change{Op: auth.GrantRole, User: "alice", Role: "r"}).Whole()
+	for _, end := range []string{"\x00", "t"} {
+		e.Roles["r"] = &authpb.Role{Name: []byte("r"), KeyPermission: []*authpb.Permission{
+			{PermType: authpb.Permission_READWRITE, RangeEnd: []byte(end)},
+			{PermType: authpb.Permission_READWRITE, Key: []byte("own")},
+		}}
+		p := auth.Initial().Apply(e)
+		for key, want := range map[string]auth.Refusal{"own": auth.Allowed, "secret": auth.PermissionDenied} {
+			for _, access := range []auth.Access{auth.Read, auth.Write} {
+				if got := p.May(auth.Caller{Name: "alice"}, access, entry.RangeOf([]byte(key), nil)); got != want {
+					t.Errorf("with the end %q, %s got %v", end, key, got.Err())
+				}
+			}
+		}
+	}
+}

@@ -82,6 +82,9 @@ func newRole(definition *authpb.Role) *role {
 	r := &role{Role: definition}
 	byKey := func(a, b *authpb.Permission) int { return bytes.Compare(a.Key, b.Key) }
 	for _, p := range slices.SortedFunc(slices.Values(r.KeyPermission), byKey) {
+		if len(p.Key) == 0 { // which only an import brings: older etcd takes it, and to etcd it is past every key
+			continue
+		}
 		keys := entry.RangeOf(p.Key, p.RangeEnd)
 		if p.PermType == authpb.Permission_READ || p.PermType == authpb.Permission_READWRITE {
 			r.covers[Read].add(keys)
