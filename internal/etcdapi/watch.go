@@ -118,6 +118,11 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 	if r.StartRevision == 0 && s.backend.Cluster().ReadOnly {
 		return stream.Refuse(ctx, errMayBeBehind)
 	}
+	if m, ok := s.backend.(Mirror); ok && foreign() { // it may have yet to see a recovery
+		if err := m.Refresh(ctx); err != nil {
+			return err
+		}
+	}
 	for (r.StartRevision == 0 || foreign()) && s.catchUp(ctx) != nil {
 		if err := awaitLeader(ctx, stream); err != nil {
 			return err
