@@ -46,9 +46,14 @@ func (a *Archive) withGaps(ctx context.Context, h head.Head) (head.Manifest, err
 			return m, err
 		}
 	}
+	return bridge(m, found, known, h.Recovered), nil
+}
+
+// bridge replaces m's index by those of the chunks found that lead up to a known position, and by gaps.
+func bridge(m head.Manifest, found []head.Chunk, known []entry.Position, recovered entry.Epoch) head.Manifest {
 	isOurs := func(p entry.Position) bool {
 		return slices.ContainsFunc(known, func(k entry.Position) bool {
-			return k == p || k.Epoch == p.Epoch && k.Index > p.Index && p.Epoch >= h.Recovered
+			return k == p || k.Epoch == p.Epoch && k.Index > p.Index && p.Epoch >= recovered
 		})
 	}
 
@@ -71,7 +76,7 @@ func (a *Archive) withGaps(ctx context.Context, h head.Head) (head.Manifest, err
 		m.Chunks, end, wall = slices.Concat(run, m.Chunks), run[0].After, run[0].Wall
 	}
 	m.Index = head.Index{}
-	return m, nil
+	return m
 }
 
 // withoutStrays leaves out each chunk that follows none, and begins inside a later writer's. No head has named

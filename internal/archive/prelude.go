@@ -134,6 +134,13 @@ func (v *verifier) checkPrelude(ctx context.Context) error {
 		return nil
 	}
 	m, err := v.wholePrelude(ctx, v.report.Head.Prelude)
+	if isDamage(err) { // a chunk is lost, and the rest must be checked all the same
+		last := v.report.Head.Prelude.Chunk
+		m.Index = head.Index{Cluster: last.Cluster, Last: last.After}
+		var found []head.Chunk
+		found, err = v.findChunks(ctx, m, m.Floor.Index)
+		m = bridge(m, found, nil, v.report.Head.Recovered)
+	}
 	if err != nil {
 		return v.note(err, nil)
 	}

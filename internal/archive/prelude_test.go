@@ -152,3 +152,25 @@ func TestAPreludeIsWholeThoughSomeOfItsChunksWereInsideTheHead(t *testing.T) {
 	l.wantReadable()
 	l.wantRestorable(nil)
 }
+
+func TestVerifyNamesEachDamagedObjectOfAPrelude(t *testing.T) {
+	l, _ := rested(t, 45)
+	chunks := must(l.reader().wholePrelude(l.ctx, l.head.Prelude)).Chunks
+	gaps := []head.Chunk{chunks[1], chunks[len(chunks)-2]}
+	want := []string{snapshotObjects(l.head.Prelude.Snapshot)[0], ChunkName(l.head.Prelude.Chunk)}
+	for _, name := range want {
+		l.replace(name, nil)
+	}
+	for _, c := range gaps { // whose names nothing else has
+		l.replace(ChunkName(c), nil)
+		want = append(want, ChunkName(gap(c.Cluster, c.After, c.Last, 0)))
+	}
+	var got []string
+	for _, damage := range must(l.reader().Verify(l.ctx)).Damaged {
+		got = append(got, damage.Object)
+	}
+	slices.Sort(got)
+	if slices.Sort(want); !slices.Equal(got, want) {
+		t.Errorf("verify named %v, not %v", got, want)
+	}
+}

@@ -175,7 +175,7 @@ func (v *verifier) checkHistory(ctx context.Context, chunks []head.Chunk) error 
 	err := pipeline(ctx, v.Archive, chunks, chunkBytes, func(ctx context.Context, c head.Chunk) (downloadedChunk, error) {
 		o := downloadedChunk{Chunk: c}
 		if c.Epoch == 0 {
-			o.err = &DamageError{ChunkName(c), errors.New("it stands for the chunks of those entries, which are missing or corrupt, and whose names were lost with an index")}
+			o.err = &DamageError{ChunkName(c), errors.New("it stands for the chunks of those entries, which are missing or corrupt, and whose names no index has")}
 			return o, nil
 		}
 		o.blocks, o.keys, o.err = v.downloadAndCheckChunk(ctx, c)

@@ -92,7 +92,11 @@ func (in *Inspector) Chunk(ctx context.Context, which string) error {
 // at or before a revision.
 func (in *Inspector) Snapshot(ctx context.Context, which string) error {
 	revision, _ := strconv.ParseInt(which, 10, 64)
-	for _, s := range slices.Backward(in.head.Snapshots) {
+	snapshots := in.head.Snapshots
+	if before := in.head.Prelude.Snapshot; before.At.Index > 0 {
+		snapshots = slices.Concat([]head.Snapshot{before}, snapshots)
+	}
+	for _, s := range slices.Backward(snapshots) {
 		if archive.SnapshotName(s) != strings.TrimSuffix(which, "/")+"/" && s.At.Revision > revision {
 			continue
 		}

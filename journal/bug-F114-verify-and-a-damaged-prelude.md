@@ -1,0 +1,14 @@
+# F114: One lost chunk made `cairn verify` skip the rest of a prelude
+
+**Found by** a tester of the operator's tools, with real processes. [F30](bug-F30-no-key-changes.md)'s fix caused it.
+
+**How it showed.** With two chunks and the snapshot of a prelude lost, the command failed, but named only one chunk. That breaks promise 50. And `cairn inspect snapshot` did not know the prelude's snapshot.
+
+**Cause.** The check of the prelude ended at the first break in its chain, as that of the history did before [F76](bug-F76-verify-stopped-early.md).
+
+**Fix.** It bridges gaps in the same way, and `inspect` looks at that snapshot too.
+
+**Test.** `TestVerifyNamesEachDamagedObjectOfAPrelude` in internal/archive and `TestThePreludesSnapshotCanBeInspected` in internal/inspect failed before.
+The tester's case now reports all three. No index lists a prelude's chunks, so a lost one is given by its range of entries, under epoch 0, and the tester's script does not count that as its name.
+
+**Cost.** One more listing, if a prelude is damaged.
