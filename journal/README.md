@@ -371,4 +371,9 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F103](bug-F103-a-winner-that-went-on-bidding.md) A winner that heard late of its win held up its own record
 - [F104](bug-F104-a-deaf-follower-wins-the-race.md) With two voters, a follower that cannot hear the leader can depose it (open)
 - [M12](bug-M12-two-true-verdicts.md) A test of the benchmark's checker got another true verdict
+- [F110](bug-F110-one-forbidden-lease.md) One lease that its user might not renew made the others expire
+- [F111](bug-F111-a-notice-that-repeats-an-event.md) Through the proxy, etcd's client 3.4 got an event twice
+- [F112](bug-F112-a-permission-without-a-key.md) An imported permission that granted nothing in etcd granted every key
+- [F113](bug-F113-behind-a-recovery.md) A read-only node that was behind a recovery called the current revision compacted
+- [F114](bug-F114-verify-and-a-damaged-prelude.md) One lost chunk made `cairn verify` skip the rest of a prelude
 - [J27](bug-J27-a-put-that-changed-on-the-way.md) One bit that changed on the way to the bucket lost a confirmed write

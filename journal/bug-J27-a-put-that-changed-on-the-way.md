@@ -10,6 +10,6 @@ so the write had no sound copy in the bucket. With voters the same fault would c
 **Fix.** Every put has a `Content-MD5`. The store refuses a body that differs, which to the node is a failed put like any other. The SDK's newer checksums are cheaper, but not every store knows them.
 The emulator checks the header now. A store that ignores it is no worse off than before, and the probe does not tell.
 
-**Test.** `TestAWriteSurvivesThoughABitOfItChangesOnTheWayToTheBucket` in test/e2e, for a head and for a chunk. Both failed before.
+**Test.** `TestAWriteSurvivesThoughABitOfItChangesOnTheWayToTheBucket` in test/e2e, for a head and for a chunk. Both failed before. The tests against SeaweedFS still pass.
 
-**Cost.** One pass of MD5 over all that is put, before the put begins. No format changes.
+**Cost.** One pass of MD5 over all that is put, before the put begins. At full size that [does not show](../docs/results/2027-01-06-what-the-fixes-cost.md#a-checksum-on-every-put). No format changes.
