@@ -42,17 +42,9 @@ type watchService struct {
 // Watch goes on sending after the client has closed its side, as etcd does: the
 // JSON gateway depends on that.
 func (s watchService) Watch(conn pb.Watch_WatchServer) error {
-	stays := len(metadata.ValueFromIncomingContext(conn.Context(), staysKey)) > 0
+	stays := asksToStay(conn.Context())
 	if s.backend.Cluster().LeftBehind && !stays {
-		// etcd's Go client takes its endpoints in turn, and signs in before each stream. With two, every
-		// stream would come here. gRPC itself takes one that is turned away to the next, with no sign-in between.
-		if ctx := conn.Context(); len(metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)) > 0 && !extension.IsResumable(ctx) {
-			rpc.CallOf(ctx).TurnAway()
-		}
-		if ImpatienceOf(rpc.CallOf(conn.Context()).UserAgent()) != nil {
-			_ = wait.Sleep(conn.Context(), pythonPause)
-		}
-		return errLeftBehind
+		return turnWatchAway(conn.Context())
 	}
 	ctx, cancel := context.WithCancelCause(s.rememberCaller(conn.Context()))
 	defer cancel(nil)
@@ -77,6 +69,23 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 		return rpctypes.ErrGRPCWatchCanceled
 	}
 	return err
+}
+
+func asksToStay(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, staysKey)) > 0
+}
+
+// turnWatchAway ends a new stream at a node that is left behind.
+func turnWatchAway(ctx context.Context) error {
+	// etcd's Go client takes its endpoints in turn, and signs in before each stream. With two, every
+	// stream would come here. gRPC itself takes one that is turned away to the next, with no sign-in between.
+	if len(metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)) > 0 && !extension.IsResumable(ctx) {
+		rpc.CallOf(ctx).TurnAway()
+	}
+	if ImpatienceOf(rpc.CallOf(ctx).UserAgent()) != nil {
+		_ = wait.Sleep(ctx, pythonPause)
+	}
+	return errLeftBehind
 }
 
 func (s watchService) receive(ctx context.Context, recv func() (*pb.WatchRequest, error), stream *watch.Stream) error {
