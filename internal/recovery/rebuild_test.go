@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/bucket"
 	"github.com/cairn-kv/cairn/internal/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/head"
@@ -18,6 +20,7 @@ import (
 // A ruin is a bucket without a head, into which a test puts what a cluster has left.
 type ruin struct {
 	*testing.T
+	bucket  bucket.Bucket
 	archive *archive.Archive
 	state   *store.State
 	mark    head.Mark // of the newest head
@@ -28,7 +31,8 @@ func eachRuin(t *testing.T, stories map[string]func(*ruin), check func(*ruin)) {
 	for name, story := range stories {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				r := &ruin{T: t, archive: archive.New(memory.New(time.Now), archive.Options{}), state: store.Empty()}
+				r := &ruin{T: t, bucket: memory.New(time.Now), state: store.Empty()}
+				r.archive = archive.New(r.bucket, archive.Options{})
 				r.mark = head.Mark{Cluster: 7, Counter: 1, Epoch: 1, Lease: time.Second, Tip: entry.Origin}
 				story(r)
 				check(r)
@@ -150,6 +154,49 @@ func TestARebuildRefusesToDestroyWhatOnlyRunningNodesHave(t *testing.T) {
 		}
 		if p, err := r.survey(Options{AcceptLoss: true}); err != nil || !strings.Contains(p.String(), "LOST") {
 			r.Errorf("with the loss accepted: %v, %v", p, err)
+		}
+	})
+}
+
+func TestARebuildThatFailsTellsNobodyToRestartANodeThatMayHaveTheOnlyCopy(t *testing.T) {
+	spoil := func(part string) func(*ruin) {
+		return func(r *ruin) {
+			r.write(true)
+			r.haltBoth()
+			objects, err := r.bucket.List(r.Context(), "")
+			r.must(err)
+			for _, o := range objects {
+				if strings.Contains(o.Name, part) {
+					data, _, err := r.bucket.Get(r.Context(), o.Name)
+					r.must(err)
+					data[30] ^= 1
+					_, err = r.bucket.Put(r.Context(), o.Name, data, bucket.Condition{})
+					r.must(err)
+				}
+			}
+		}
+	}
+	eachRuin(t, map[string]func(*ruin){"a saved log is damaged": spoil("entries"), "a chunk is": spoil("chunks/")}, func(r *ruin) {
+		_, err := r.survey(Options{})
+		if said := fmt.Sprint(err); strings.Contains(said, "restart") || !strings.Contains(said, "Do not stop them") || !strings.Contains(said, "out of the prefix") {
+			r.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestAPlanWithAGapDoesNotSayThatItKeepsAllThatWasConfirmed(t *testing.T) {
+	eachRuin(t, map[string]func(*ruin){"the log begins after the gap": func(r *ruin) {
+		r.write(true)
+		r.write(false)
+		base := r.mark.Tip
+		r.write(false)
+		r.record("a", head.Node{Halted: true})
+		r.must(r.archive.SaveLog(r.Context(), head.SavedLog{Node: "a", Seen: r.mark, Base: base, Last: r.mark.Tip}, r.log[2:]))
+	}}, func(r *ruin) {
+		p, err := r.survey(Options{AcceptLoss: true})
+		r.must(err)
+		if plan := p.String(); !strings.Contains(plan, "LOST") || strings.Contains(plan, "That is all") {
+			r.Errorf("the plan is:\n%s", plan)
 		}
 	})
 }
