@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/base64"
+	"errors"
 
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -18,9 +19,13 @@ import (
 	"github.com/cairn-kv/cairn/internal/store"
 )
 
-// errUnvouchedSignIn must not be one of etcd's errors. Its Go client signs in for each stream that
+// These must not be etcd's errors. Its Go client signs in for each stream that
 // it resumes, and ends all the stream's watches upon any of those, whatever the code.
-var errUnvouchedSignIn = status.Error(codes.Unavailable, "cairn: this node has no leader to check a password with")
+var (
+	errUnvouchedSignIn = status.Error(codes.Unavailable, "cairn: this node has no leader to check a password with")
+	errStoppedSignIn   = status.Error(codes.Unavailable, "cairn: this node is stopping, and checks no more passwords")
+	errUnloggedKey     = status.Error(codes.Unavailable, "cairn: the other nodes would not take this one's tokens yet, since writes are held up")
+)
 
 type authService struct {
 	pb.UnsafeAuthServer
@@ -30,7 +35,8 @@ type authService struct {
 func (s authService) Authenticate(ctx context.Context, r *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
 	// A halted node cannot sync, yet root must be able to save a snapshot there.
 	state, _ := s.remnant()
-	if state == nil {
+	halted := state != nil
+	if !halted {
 		if s.backend.Cluster().LeftBehind || s.catchUp(ctx) != nil {
 			return nil, errUnvouchedSignIn
 		}
@@ -48,11 +54,17 @@ func (s authService) Authenticate(ctx context.Context, r *pb.AuthenticateRequest
 		s.options.ObserveDenial(auth.DeniedPassword)
 		return nil, auth.NoPassword.Err()
 	}
-	if err := s.checkPassword(ctx, user, r.Password); err != nil {
+	if err := s.checkPassword(ctx, user, r.Password); errors.Is(err, context.Canceled) && s.running.Err() != nil {
+		return nil, errStoppedSignIn
+	} else if err != nil {
 		return nil, err
 	}
 	// If the password has changed meanwhile, the token is worth nothing.
-	return &pb.AuthenticateResponse{Header: s.currentHeader(), Token: s.issueToken(ctx, policy, user)}, nil
+	token, err := s.issueToken(ctx, policy, user, halted)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.AuthenticateResponse{Header: s.currentHeader(), Token: token}, nil
 }
 
 // hash returns what to store of a password that is given plain or hashed.

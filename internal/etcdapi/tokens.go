@@ -34,8 +34,7 @@ const (
 	keySpanMin = time.Hour
 	// recordInterval is how often a node looks for records to log, unless it is woken.
 	recordInterval = 100 * time.Millisecond
-	// recordTimeout bounds one attempt to log records, and how long a sign-in waits for
-	// its node's key. After that its token works at once here, and elsewhere soon.
+	// recordTimeout bounds one attempt to log records.
 	recordTimeout = 2 * time.Second
 	// knownTokensMax bounds each generation of a tokenCache, and the records that wait to
 	// be logged, to a few megabytes.
@@ -153,14 +152,29 @@ func (s *Server) tokenExpiry(now time.Time) int64 {
 	return now.Add(s.options.TokenTTL + s.options.TokenTTL/10).UnixMilli()
 }
 
-// issueToken returns a token for one of policy's users.
-func (s *Server) issueToken(ctx context.Context, policy *auth.Policy, u *authpb.User) string {
+// issueToken returns a token for one of policy's users, once the other nodes will take it.
+// A node that is halted or read-only logs nothing, so its tokens are good only there.
+func (s *Server) issueToken(ctx context.Context, policy *auth.Policy, u *authpb.User, halted bool) (string, error) {
 	now := s.options.Now()
 	expiry := s.tokenExpiry(now)
 	if s.history.Current().TokenExpiry(s.tokens.keyID) < expiry {
-		_ = s.logTokens(ctx, s.keyRecord(now)) // keepTokens tries again
+		if err := s.logTokens(ctx, s.keyRecord(now)); err != nil && !halted && !errors.Is(err, store.ErrReadOnly) && !s.awaitKey(ctx) {
+			return "", errUnloggedKey
+		}
 	}
-	return policy.Token(u, expiry, s.tokens.key)
+	return policy.Token(u, expiry, s.tokens.key), nil
+}
+
+// awaitKey reports whether this process's key is on record, or keepTokens has put it there in the time that a write may take.
+func (s *Server) awaitKey(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, s.options.WriteTimeout)
+	defer cancel()
+	for s.history.Current().TokenExpiry(s.tokens.keyID) < s.options.Now().UnixMilli() {
+		if wait.Sleep(ctx, recordInterval) != nil || s.running.Err() != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // bearer returns the caller who shows a token, which counts as a use of it. It does

@@ -1,0 +1,13 @@
+# F118: A clean stop of a node failed sign-ins through the proxy
+
+**Found by** a tester of the clients, with real processes.
+
+**How it showed.** In a rolling restart, about a third of the sign-ins that were under way failed with `Canceled`. None did after `kill -9`. That breaks promise 55.
+
+**Cause.** The wait for a turn at bcrypt ends when the node stops, and its error went out as it was. A proxy takes that code as final.
+
+**Fix.** It is an `Unavailable` in Cairn's words.
+
+**Test.** `TestASignInAtANodeThatStopsIsToldToTryAgain` in internal/etcdapi failed before. In the tester's case all 216 sign-ins then passed.
+
+**Cost.** None.
