@@ -100,3 +100,20 @@ A build that begins no spares while users are on lost 0 and 1 leases in two runs
 in which leases expire. A short TTL that is true is the lesser bug.
 
 A second reader found the code and those two tests just as they were before the third fix. So the tests demand what they did then, and less than with that fix: nothing now tries stalls of every length, or one that ends in two steps.
+
+## Fourth fix: a silent client is not etcd's
+
+**How the random mix could fail.** Its seed is fixed, and its third round cuts links of the leader's for about 3 s while the bucket loses replies. A renewal comes out late, in the same epoch, and is made again.
+If the second try then meets a takeover, the first is answered after 4.2 s, with a short TTL. In 13 runs, five of them under the race detector and some at a load of 150, that never happened. But first tries took up to 2.0 s
+within an epoch, and others up to 2.9 s across a takeover, so one after the other would have done it.
+
+**Fix.** The 4.2 s are for etcd's Go client, which allows a first renewal 5 s. That client repeats an unanswered renewal every 500 ms, also through the proxy. So a stream that has sent nothing for 3 s is another's, which can only go by its TTL.
+It is kept waiting for the second try for up to half of the least TTL, and 10 s at most. That is not done if the call has a deadline, or commits were known to be slow, when its holder may have been told of less.
+No more renewals are made than before, and what makes a TTL true is unchanged. Nor has the random mix been changed.
+
+**Tests.** `TestAnOldHolderIsToldItsFullTTLAfterASingleStall` passes unchanged, and is no longer marked. `TestTheSecondTryIsWaitedForOnlyIfItsClientWillWait` has the two stalls of the mix, and failed before.
+
+**Cost.** A client with a timeout that it does not send, of between 4.2 s and half of its TTL, can time out where it had a short answer. So can etcd's, if all its repeats are held up for 3 s. The lease has been renewed by then.
+
+**Still open.** A client that repeats is answered as before, so `TestALongerLeaseIsToldItsFullTTLAfterAnOutageOfTwoThirdsOfIt` stays marked. The random mix now needs a renewal that waits 10 s, a try of over 5 s, or
+[an early answer](bug-F97-early-answers-are-short.md), which takes a commit of 2.1 s and then a try of 4.2 s. None of its small run's faults lasts that long.

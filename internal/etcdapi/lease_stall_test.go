@@ -3,6 +3,7 @@ package etcdapi_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,7 +12,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
@@ -76,6 +80,75 @@ func renewThroughOutage(t *testing.T, ttl int64, outage time.Duration) {
 			}
 		}
 	})
+}
+
+// A scriptedNode commits each renewal after the next of some delays, and then after the last.
+type scriptedNode struct {
+	*apitest.Node
+	delays     []time.Duration
+	tries      atomic.Int64
+	commitTook atomic.Int64
+}
+
+func (n *scriptedNode) Submit(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	if p.Command.Kind == store.KindRenew {
+		delay := n.delays[min(int(n.tries.Add(1)), len(n.delays))-1]
+		if wait.Sleep(ctx, delay) != nil {
+			return store.Verdict{}, store.ErrUnknown
+		}
+		n.commitTook.Store(int64(delay))
+	}
+	return n.Node.Submit(ctx, p)
+}
+
+func (n *scriptedNode) Cluster() etcdapi.Cluster {
+	c := n.Node.Cluster()
+	c.CommitTook = time.Duration(n.commitTook.Load())
+	return c
+}
+
+// The first try is late, and the second meets another stall. Only a client that may be about to give up is answered before that ends.
+func TestTheSecondTryIsWaitedForOnlyIfItsClientWillWait(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		ttl                     int64
+		first, second, answered time.Duration
+		repeats, hasDeadline    bool
+		whole                   bool
+	}{
+		"a silent client":          {ttl: 20, first: 1900 * ms, second: 2900 * ms, answered: 4800 * ms, whole: true},
+		"after a longer stall":     {ttl: 20, first: 4500 * ms, second: 4900 * ms, answered: 9400 * ms, whole: true},
+		"half of the TTL is up":    {ttl: 10, first: 1900 * ms, second: 4000 * ms, answered: 5000 * ms},
+		"a client that repeats":    {ttl: 20, first: 1900 * ms, second: 4000 * ms, answered: 4200 * ms, repeats: true},
+		"a client with a deadline": {ttl: 20, first: 1900 * ms, second: 4000 * ms, answered: 4200 * ms, hasDeadline: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := &scriptedNode{Node: apitest.NewNode(t), delays: []time.Duration{c.first, c.second}}
+				listener, server := bufconn.Listen(1<<20), etcdapi.New(n, n.History, n.Hub, etcdapi.Options{})
+				go server.ServePipe(listener)
+				conn := must(grpc.NewClient("passthrough:node", grpc.WithTransportCredentials(insecure.NewCredentials()),
+					grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) })))
+				var sending sync.WaitGroup
+				t.Cleanup(func() { sending.Wait(); conn.Close(); listener.Close(); server.Stop(t.Context()) })
+				ctx, leases := t.Context(), pb.NewLeaseClient(conn)
+				if c.hasDeadline {
+					limited, cancel := context.WithTimeout(ctx, 5*time.Second)
+					defer cancel()
+					ctx = limited
+				}
+				request := &pb.LeaseKeepAliveRequest{ID: must(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: c.ttl})).ID}
+				stream, began := must(leases.LeaseKeepAlive(ctx)), time.Now()
+				sending.Go(func() {
+					for stream.Send(request) == nil && c.repeats && wait.Sleep(ctx, 500*ms) == nil {
+					}
+				})
+				if ttl := must(stream.Recv()).TTL; (ttl == c.ttl) != c.whole || time.Since(began).Round(ms) != c.answered {
+					t.Errorf("it was answered with %d s after %v", ttl, time.Since(began))
+				}
+			})
+		})
+	}
 }
 
 // A renewal that is answered before it commits has the whole TTL, if the margin of the one before has left that much.

@@ -233,9 +233,8 @@ func TestNewHoldersKeepTheirLeasesThoughACommitTakesOverFiveSeconds(t *testing.T
 	keepGrantedElsewhere(t, 4*time.Second)
 }
 
-// The stall ends so near to the 5 s that a first renewal may take that the second try is not waited for.
+// The second try ends too late for etcd's client, if this were its first renewal. But that client would have sent repeats.
 func TestAnOldHolderIsToldItsFullTTLAfterASingleStall(t *testing.T) {
-	known.Bug(t, "F32", "the renewal was answered with")
 	renewThroughAStall(t, 0)
 }
 
