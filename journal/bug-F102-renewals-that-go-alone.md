@@ -38,3 +38,22 @@ What is left to try is to share an entry among the streams of one user.
 
 **A second reader** of 18b40f2 found the objection met: the marked test is the old one unchanged, and the new one fails without the second fix, and if a token is never given back.
 But a renewal that already waits for a token when a restore begins stays under the bound (the new test fails if its node says so only after 3 s), and that test's stand-in does not show that a real node reports its restore.
+
+## Third fix: one user's streams share an entry
+
+**The rest was real.** A real follower was kept a minute behind by a slow link, with the other one dead, so that a commit took over a second. 3,000 streams of one user each renewed a lease of 10 s there for 25 s, and 1,705 of the leases expired.
+
+**Fix.** A node that cannot catch up gathers each user's renewals for 50 ms, and for as long as they then wait for one of the 64 tokens. It sends them as one, in that user's name, so the leader checks every lease as before.
+If the leader refuses, each stream goes alone as it used to, and so is refused only for its own leases. If the node catches up first, it checks the callers itself, but only those that came before it began to.
+No format has changed, and nothing has for a node that keeps up.
+
+**Tests.** The marked test passes unchanged. `TestAStreamIsRefusedOnlyForItsOwnLeaseThoughItSharesAnEntry` and `TestANodeDoesNotCheckARenewalByACatchUpThatBeganBeforeIt` guard the last two rules.
+The tests of the first two fixes had one user, whose streams would now never meet the bound. So they run with a user for each stream as well, and the second counts leases in flight where it counted entries.
+Each of these is noticed: no bound, a bound while restoring, either kind of token never given back, the node's name in place of the user's, and a refusal that is passed to all.
+
+The case above was run again, side by side with the old build on an overloaded machine. No lease expired and no answer was short. The 3,000 grants and all renewals took 3,081 entries, against 9,695. The first case, with 25,000 streams, was not run again.
+
+**Cost.** A renewal at a node that is behind takes 50 ms more. One stream with a lease that it has just lost the right to sends that user's others the old way, once.
+
+**Still open.** Different users share nothing, so a node that lags renews for 64 of them with each commit: `TestRenewalsOfManyUsersShareEntriesThoughTheNodeCannotCatchUp` is marked.
+It would take a command that has many callers and a verdict for each, which is a new format.

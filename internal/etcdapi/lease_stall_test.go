@@ -2,8 +2,10 @@ package etcdapi_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,11 +14,13 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/crypto/bcrypt"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/store"
@@ -168,8 +172,25 @@ func TestAnEarlyAnswerIsNoShorterThanItNeedBe(t *testing.T) {
 	})
 }
 
+// signInCrowd adds so many users like alice, and returns a context for each.
+func signInCrowd(t *testing.T, node *apitest.Node, conn *grpc.ClientConn, users int) (crowd []context.Context) {
+	hash := must(bcrypt.GenerateFromPassword([]byte("password"), bcrypt.MinCost))
+	for i := range users {
+		name := fmt.Sprint("user", i)
+		administer(node, auth.Change{Op: auth.AddUser, User: name, Secret: hash}, auth.Change{Op: auth.GrantRole, User: name, Role: "alice"})
+		token := must(pb.NewAuthClient(conn).Authenticate(t.Context(), &pb.AuthenticateRequest{Name: name, Password: "password"})).Token
+		crowd = append(crowd, metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, token))
+	}
+	return crowd
+}
+
 // If each took an entry of its own, those would keep the node behind once the stall was over.
 func TestTheRenewalsOfManyStreamsDoNotEachTakeAnEntryInAStall(t *testing.T) {
+	t.Run("one user", func(t *testing.T) { renewManyInAStall(t, 1) })
+	t.Run("a user each", func(t *testing.T) { renewManyInAStall(t, 300) })
+}
+
+func renewManyInAStall(t *testing.T, users int) {
 	const streams, entriesMax = 300, 100
 	node := populated(t)
 	administer(node, enable)
@@ -195,15 +216,15 @@ func TestTheRenewalsOfManyStreamsDoNotEachTakeAnEntryInAStall(t *testing.T) {
 		}
 		return node.Submit(ctx, p)
 	}}, etcdapi.Options{})
-	alice, leases := f.as("alice"), pb.NewLeaseClient(f.ActiveConnection())
-	id := must(leases.LeaseGrant(alice, &pb.LeaseGrantRequest{TTL: 60})).ID
+	crowd, leases := signInCrowd(t, node, f.ActiveConnection(), users), pb.NewLeaseClient(f.ActiveConnection())
+	id := must(leases.LeaseGrant(crowd[0], &pb.LeaseGrantRequest{TTL: 60})).ID
 	stalled, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	stall.Store(&stalled)
 	var holders sync.WaitGroup
-	for range streams {
+	for i := range streams {
 		holders.Go(func() {
-			stream := must(leases.LeaseKeepAlive(alice))
+			stream := must(leases.LeaseKeepAlive(crowd[i%users]))
 			must(0, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
 			if answer, err := stream.Recv(); err != nil || answer.TTL <= 0 {
 				t.Errorf("got %v, %v", answer, err)
@@ -215,11 +236,12 @@ func TestTheRenewalsOfManyStreamsDoNotEachTakeAnEntryInAStall(t *testing.T) {
 	}
 }
 
-// A behindNode never catches up. If it is restoring, its renewals commit only once so many are in flight together.
+// A behindNode never catches up. If it is restoring, its renewals commit only once so many leases are in flight together.
 type behindNode struct {
 	*apitest.Node
 	restoring bool
 	behind    atomic.Bool
+	entries   atomic.Int64 // of renewals
 
 	together   int64
 	arrived    atomic.Int64
@@ -240,8 +262,11 @@ func (n *behindNode) Sync(ctx context.Context) error {
 }
 
 func (n *behindNode) Submit(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	if p.Command.Kind == store.KindRenew {
+		n.entries.Add(1)
+	}
 	if n.restoring && n.behind.Load() && p.Command.Kind == store.KindRenew {
-		if n.arrived.Add(1) == n.together {
+		if n.arrived.Add(int64(len(p.Command.Leases))) == n.together {
 			close(n.allArrived)
 		}
 		select {
@@ -256,36 +281,141 @@ func (n *behindNode) Submit(ctx context.Context, p store.Proposal) (store.Verdic
 // One that is restoring has no other way, so if commits are slow it must have them all in flight at once.
 func TestANodeThatCannotCatchUpRenewsForEveryStream(t *testing.T) {
 	const streams = 300
-	for _, restoring := range []bool{false, true} {
-		n := &behindNode{Node: populated(t), restoring: restoring, together: streams, allArrived: make(chan struct{})}
+	for _, c := range []struct {
+		users     int
+		restoring bool
+	}{{1, false}, {1, true}, {streams, false}, {streams, true}} {
+		n := &behindNode{Node: populated(t), restoring: c.restoring, together: streams, allArrived: make(chan struct{})}
 		administer(n.Node, enable)
 		_, address := n.Serve(t, n, etcdapi.Options{})
 		conn := dialFrom(t, 1, address)
-		token := must(pb.NewAuthClient(conn).Authenticate(t.Context(), &pb.AuthenticateRequest{Name: "alice", Password: "alice"})).Token
-		alice, leases := metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, token), pb.NewLeaseClient(conn)
-		id := must(leases.LeaseGrant(alice, &pb.LeaseGrantRequest{TTL: 600})).ID
+		crowd, leases := signInCrowd(t, n.Node, conn, c.users), pb.NewLeaseClient(conn)
+		for id := range int64(streams) {
+			must(leases.LeaseGrant(crowd[0], &pb.LeaseGrantRequest{ID: 1 + id, TTL: 600}))
+		}
 		n.behind.Store(true)
 		var (
 			holders sync.WaitGroup
 			failed  atomic.Int64
 		)
-		for range streams {
+		for i := range streams {
 			holders.Go(func() {
-				stream := must(leases.LeaseKeepAlive(alice))
-				must(0, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
+				stream := must(leases.LeaseKeepAlive(crowd[i%c.users]))
+				must(0, stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(1 + i)}))
 				if answer, err := stream.Recv(); err != nil || answer.TTL <= 0 {
 					failed.Add(1)
 				}
 			})
 		}
 		if holders.Wait(); failed.Load() > 0 {
-			t.Errorf("restoring: %t; %d were not renewed", restoring, failed.Load())
+			t.Errorf("%+v: %d were not renewed", c, failed.Load())
 		}
 	}
 }
 
+// Only the leader knows that one of the leases has been given a key which the user may not write. It refuses all that share an entry with that.
+func TestAStreamIsRefusedOnlyForItsOwnLeaseThoughItSharesAnEntry(t *testing.T) {
+	const streams, forbidden = 200, 1
+	node := populated(t)
+	administer(node, enable)
+	var (
+		behind atomic.Bool
+		attach sync.Once
+	)
+	caughtUp := make(chan struct{})
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSync: func(ctx context.Context) error {
+		if behind.Load() {
+			select {
+			case <-caughtUp:
+			case <-ctx.Done():
+			}
+		}
+		return ctx.Err()
+	}, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		if p.Command.Kind == store.KindRenew && slices.Contains(p.Command.Leases, forbidden) {
+			attach.Do(func() {
+				must(node.Submit(ctx, store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("bob/a"), Lease: forbidden}), Caller: auth.Node}))
+			})
+		}
+		return node.Submit(ctx, p)
+	}}, etcdapi.Options{ReadTimeout: time.Minute})
+	alice, leases := f.as("alice"), pb.NewLeaseClient(f.ActiveConnection())
+	for id := range int64(streams) {
+		must(leases.LeaseGrant(alice, &pb.LeaseGrantRequest{ID: 1 + id, TTL: 600}))
+	}
+	behind.Store(true)
+	refused := askToRenew(alice, leases, forbidden)
+	var others []pb.Lease_LeaseKeepAliveClient
+	for id := int64(forbidden + 1); id <= streams; id++ {
+		others = append(others, askToRenew(alice, leases, id))
+	}
+	for _, stream := range others {
+		if answer, err := stream.Recv(); answer.GetTTL() <= 0 {
+			t.Fatalf("got %v, %v", answer, err)
+		}
+	}
+	close(caughtUp)
+	if answer, err := refused.Recv(); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
+		t.Errorf("got %v, %v", answer, err)
+	}
+}
+
+// askToRenew sends one renewal on a stream of its own.
+func askToRenew(caller context.Context, leases pb.LeaseClient, id int64) pb.Lease_LeaseKeepAliveClient {
+	stream := must(leases.LeaseKeepAlive(caller))
+	must(0, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
+	return stream
+}
+
+// A right may have been revoked between the two requests, so the node may vouch only for the first.
+func TestANodeDoesNotCheckARenewalByACatchUpThatBeganBeforeIt(t *testing.T) {
+	const tokens, blocker, first, second = 64, 1, 2, 3
+	node := populated(t)
+	administer(node, enable)
+	var behind, waited atomic.Bool
+	blocked, vouched := make(chan struct{}, tokens), make(chan struct{}, 1)
+	waits, caughtUp, unblocked := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSync: func(ctx context.Context) error {
+		if deadline, _ := ctx.Deadline(); behind.Load() && time.Until(deadline) > time.Second && !waited.Swap(true) {
+			close(waits)
+			<-caughtUp
+		} else if behind.Load() {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		if slices.Contains(p.Command.Leases, blocker) {
+			wait.Wake(blocked)
+			<-unblocked
+		}
+		if slices.Contains(p.Command.Leases, first) {
+			wait.Wake(vouched)
+		}
+		if slices.Contains(p.Command.Leases, second) && p.Caller == auth.Node {
+			t.Error("the node vouched for the second")
+		}
+		return node.Submit(ctx, p)
+	}}, etcdapi.Options{WriteTimeout: time.Hour})
+	crowd, leases := signInCrowd(t, node, f.ActiveConnection(), tokens+1), pb.NewLeaseClient(f.ActiveConnection())
+	behind.Store(true)
+	for _, user := range crowd[1:] {
+		askToRenew(user, leases, blocker)
+	}
+	for range tokens {
+		<-blocked
+	}
+	early := askToRenew(crowd[0], leases, first)
+	<-waits
+	late := askToRenew(crowd[0], leases, second)
+	time.Sleep(300 * time.Millisecond) // if it has not joined by then, this run shows nothing
+	close(caughtUp)
+	<-vouched
+	close(unblocked)
+	must(early.Recv())
+	must(late.Recv())
+}
+
 func TestRenewalsOfManyStreamsShareEntriesThoughTheNodeCannotCatchUp(t *testing.T) {
-	known.Bug(t, "F102", "renewals took 100 entries")
 	const streams = 100
 	node := populated(t)
 	administer(node, enable)
@@ -320,5 +450,26 @@ func TestRenewalsOfManyStreamsShareEntriesThoughTheNodeCannotCatchUp(t *testing.
 	}
 	if holders.Wait(); entries.Load() >= streams {
 		t.Errorf("the renewals took %d entries or more", streams)
+	}
+}
+
+// A node that lags has only 64 of those entries in flight.
+func TestRenewalsOfManyUsersShareEntriesThoughTheNodeCannotCatchUp(t *testing.T) {
+	known.Bug(t, "F102", "each user's renewal took an entry")
+	const users = 100
+	n := &behindNode{Node: populated(t)}
+	administer(n.Node, enable)
+	_, address := n.Serve(t, n, etcdapi.Options{})
+	conn := dialFrom(t, 1, address)
+	crowd, leases := signInCrowd(t, n.Node, conn, users), pb.NewLeaseClient(conn)
+	id := must(leases.LeaseGrant(crowd[0], &pb.LeaseGrantRequest{TTL: 600})).ID
+	n.entries.Store(0)
+	n.behind.Store(true)
+	var holders sync.WaitGroup
+	for _, user := range crowd {
+		holders.Go(func() { must(askToRenew(user, leases, id).Recv()) })
+	}
+	if holders.Wait(); n.entries.Load() >= users {
+		t.Error("each user's renewal took an entry")
 	}
 }
