@@ -357,7 +357,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F83](bug-F83-a-change-of-rights-and-a-quiet-watch.md) A change of rights ended quiet watches of package `client` and the proxy as compacted (open at a node itself)
 - [F84](bug-F84-a-sign-in-at-a-node-that-is-cut-off.md) One follower that was cut off ended watches of stock Go clients that have a password
 - [F90](bug-F90-a-client-that-never-resumes.md) A node that was cut off silenced python3-etcd3gw's watches for good
-- [F91](bug-F91-a-client-that-reports-nothing.md) python3-etcd3gw is not told that its watch was refused or has ended (open)
+- [F91](bug-F91-a-client-that-reports-nothing.md) python3-etcd3gw is not told that its watch was refused or has ended (narrowed, and open)
 - [F97](bug-F97-early-answers-are-short.md) While commits are slow, renewals are answered with short TTLs (open)
 - [M11](bug-M11-two-responses-took-the-same-room.md) Two responses could take the same room, and have their client's next request refused
 - [F101](bug-F101-no-reads-while-a-head-waits-for-its-record.md) Without voters, reads stop if puts fail in the middle of writes (open)

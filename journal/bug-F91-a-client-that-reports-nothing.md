@@ -11,3 +11,25 @@ one beyond a limit, one from another history's revision, and a stream that ends 
 would raise an error, which would hide the reason from every other JSON client. Where waiting is an answer, Cairn now waits: see [F81](bug-F81-a-refusal-that-nobody-heard.md) and [F90](bug-F90-a-client-that-never-resumes.md).
 
 **Test.** `TestPythonGatewayClientIsToldThatItsWatchHasEnded` in test/compat/clients, marked as expected to fail.
+
+## Narrowed: a redirect that cannot be followed
+
+We had overlooked that the reason need not be hidden, nor other clients touched. The client calls `requests` in its caller's thread, and that raises an exception for a redirect to an unknown scheme, with the address in its text.
+
+**Fix.** If the first response to a watch of `requests` is a refusal for a reason of Cairn's own, or has a status of 500 or more, it is sent as a 307 to `watch-refused:` and the reason, and the stream ends.
+That covers every limit, a read-only node and known damage, at a node or a proxy.
+
+**Tests.** `TestAWatchOfPythonsRequestsIsRefusedSoThatItRaises` in internal/etcdapi, and with the real client and processes `TestPythonGatewayClientIsToldOfRefusalsThatEtcdLacks`. Both failed before.
+
+**Cost.** Other programs that watch through `requests` get that exception too, where they had a response or a status, unless they change their user agent. It is one more listed difference from etcd.
+
+**An attempt that failed.** A trial build did the same for a start revision that is compacted or of another history, and etcd3gw was told. But a watcher of a dozen lines on `requests`, which goes on from `compact_revision` and tries again after
+an exception, got no event in 20 tries. With etcd's answer it has one at its second. So that silenced a correct client to help a faulty one. A stale token is the same, since such a program signs in again when it reads that reason.
+
+**Why the rest cannot be fixed.**
+
+- *At creation,* the two clients send the same bytes, and run the same code until `post` returns. So an answer raises in both or in neither. If it does, the correct one never reads etcd's answer. If not, the next case holds.
+- *Once `post` has returned,* the client's caller waits on a queue. Only two lines put anything there: the caller's own `cancel`, and the one that passes on a member of `events`. So no bytes, and no way of closing the connection, reach the caller but as an event.
+  An event that did not happen is a wrong answer, and the true ones are compacted, or no longer that user's to see.
+
+Only the client can mend that.

@@ -306,3 +306,42 @@ func TestAJSONWriteThatWasMadeIsNotSaidToBeRefusedForWhatFollowedIt(t *testing.T
 		t.Errorf("at revision %d the write got %d %s", node.History.Current().Revision(), code, text)
 	}
 }
+
+// python3-etcd3gw's caller is told of nothing but an exception in requests, such as for a redirect that it cannot follow.
+func TestAWatchOfPythonsRequestsIsRefusedSoThatItRaises(t *testing.T) {
+	const python = "python-requests/2.28.1"
+	once := &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	watch := func(f fixture, agent, body string) *http.Response {
+		request := must(http.NewRequestWithContext(t.Context(), "POST", "http://"+f.address+"/v3/watch", strings.NewReader(body)))
+		request.Header.Set("User-Agent", agent)
+		response := must(once.Do(request))
+		t.Cleanup(func() { response.Body.Close() })
+		return response
+	}
+	for limit, usual := range map[quota.Resource]int{quota.Watches: http.StatusOK, quota.Streams: http.StatusTooManyRequests} {
+		var limits quota.Limits
+		limits[limit] = 8
+		f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNode(t)}, etcdapi.Options{Limits: limits})
+		response := watch(f, python, watchOfA)
+		for range 8 {
+			if response.StatusCode == http.StatusOK {
+				response = watch(f, python, watchOfA)
+			}
+		}
+		if to := response.Header.Get("Location"); response.StatusCode != http.StatusTemporaryRedirect || !strings.HasPrefix(to, "watch-refused:cairn-") {
+			t.Fatalf("beyond the limit on %v: %s, to %q", limit, response.Status, to)
+		}
+		if body := must(io.ReadAll(response.Body)); !strings.Contains(string(body), "cairn: ") {
+			t.Errorf("the body is %s", body)
+		}
+		if response := watch(f, "curl/8", watchOfA); response.StatusCode != usual {
+			t.Errorf("another client got %s", response.Status)
+		}
+	}
+	// These are etcd's.
+	for body, want := range map[string]int{`{"create_request":{"key":"YQ==","start_revision":-1}}`: http.StatusOK, `{]`: http.StatusBadRequest} {
+		if response := watch(serve(t), python, body); response.StatusCode != want {
+			t.Errorf("%s got %s", body, response.Status)
+		}
+	}
+}

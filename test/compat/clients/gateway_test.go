@@ -121,6 +121,30 @@ func TestPythonGatewayClientWorks(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 }
 
+func TestPythonGatewayClientIsToldOfRefusalsThatEtcdLacks(t *testing.T) {
+	t.Parallel()
+	const script = `
+import os, sys
+from etcd3gw.client import Etcd3Client
+host, port = sys.argv[1].split(":")
+try:
+    watches = [Etcd3Client(host=host, port=port, api_path="/v3/").watch("key") for _ in range(10)]
+except Exception as e:
+    print(e, flush=True)
+os._exit(0)
+`
+	ctx, c := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1, Flags: []string{"--max-watches", "8"}})
+	limited := c.Endpoints()
+	proxy, err := c.AddClientProxy(ctx, limited)
+	require.NoError(t, err)
+	readOnly := clustertest.Start(t, cluster.Config{Nodes: 1, Flags: []string{"--read-only", "--bucket", c.BucketURL()}}).Endpoints()[0]
+	for address, want := range map[string]string{limited[0]: "max-watches", proxy.ClientAddress: "max-watches", readOnly: "this-node-is-read-only"} {
+		output, err := exec.CommandContext(ctx, "/usr/bin/python3", "-c", script, address).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Contains(t, string(output), want)
+	}
+}
+
 func TestPythonGatewayClientIsToldThatItsWatchHasEnded(t *testing.T) {
 	known.Bug(t, "F91", "neither an error nor an end")
 	const script = `
