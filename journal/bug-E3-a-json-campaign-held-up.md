@@ -30,7 +30,7 @@ Of 1,600 `Lock` calls with random deadlines, no two held the lock at once.
 The argument assumes that the first run must succeed. A node can refuse both, which is never a wrong answer, and the first run is rare: a winner that has proclaimed seldom campaigns again without resigning.
 So a `Campaign` over HTTP/1 is now refused if its key has been put more than once and has another value. A proxy passes the mark on. A repeat with the same value still finds its place.
 
-**Tests.** The marked test passes unchanged. `TestAJSONCampaignIsRefusedOnlyIfItWouldUndoAProclamation`, and `TestAJSONCampaignDoesNotUndoAProclamationThroughAProxy` in internal/proxy, failed before too.
+**Tests.** The marked test passes unchanged. A test of what is refused, since replaced, and `TestAJSONCampaignDoesNotUndoAProclamationThroughAProxy` in internal/proxy failed before too.
 A real node overwrote the value before, and now refuses.
 
 **Cost.** One more listed difference from etcd. The store does not say who put a key, so a client that campaigns a third time with a new value, without resigning, is refused too.
@@ -45,3 +45,34 @@ A redirect is a message that only a client answers, so the argument overlooked t
 
 **Attacked** after the refusal, with curl at two real nodes and a proxy, over HTTP/1.0 and 1.1, and at `/v3` and `/v3beta`. No `Campaign` undid a proclamation, and a repeat or a call after a resignation was not refused.
 Over HTTP/2 it overwrites, as above. A second reader found the unmarked test unchanged.
+
+## No call over HTTP/1 changes a value
+
+**Fix.** The third case above need not stay. A `Campaign` over HTTP/1 is now refused whenever its key is there with another value, so none overwrites anything.
+`TestAJSONCampaignIsRefusedOnlyIfItWouldChangeItsKeysValue` failed before. It takes the place of the test that demanded that overwrite, and keeps its other demands.
+
+**Cost.** A client that gives each try another value is refused if an earlier try has its place, which may be the winner's. It must repeat that value, or revoke the lease.
+
+## An attempt that failed: the redirect
+
+A redirect would be a ping, through any balancer. Its address could name the present revision, so that the call which follows holds only if the key has not come or gone since. A trial build answered each `Lock` with a 307, and real clients
+called it while another lease held the lock:
+
+| client | what it did |
+|---|---|
+| `curl -L`, Python's `requests` | waited, as it should |
+| `curl --fail` | **exited with 0 at once** |
+| `requests` with `allow_redirects=False` | **returned a response that is `ok`** |
+| Python's `urllib` | raised an error, so it could never lock |
+
+So a script would go on as if it held the lock, with no fault at all. That is worse than this bug, which leaves a key in a queue and never makes two holders. The user agent does not say whether redirects are followed.
+
+## Why the rest cannot be fixed
+
+Take a `Lock`, an `Unlock`, and then a `Lock` with the same bytes. In one run the client has just sent the last. In the other it sent that first and gave up, and a balancer held it. A node can do three things:
+
+1. **Decide from what has arrived.** That is the same in both runs, so it takes a place in both or refuses both. To refuse both is to let no lease lock twice, against promises 17 and 85.
+2. **Ask, and go on with the call.** Acknowledgements, pings and interim responses all end at the balancer, and no client of etcd's answers an interim response. It learns nothing.
+3. **Ask by ending the call.** A client that does not know to call again takes that for success or for failure. The first is the table above, and the second is to refuse both.
+
+The same holds for a `Campaign` that comes through a balancer over HTTP/2. A fix needs the client's help, which package `client` and the proxy give.

@@ -359,18 +359,22 @@ func TestAJSONCampaignThatWasHeldUpDoesNotOverwriteWhatItsRepeatHasProclaimed(t 
 	}
 }
 
-func TestAJSONCampaignIsRefusedOnlyIfItWouldUndoAProclamation(t *testing.T) {
+// The second call may be the first that its client sent, and has given up.
+func TestAJSONCampaignIsRefusedOnlyIfItWouldChangeItsKeysValue(t *testing.T) {
 	f, ctx := serve(t), t.Context()
 	lease := int64(must(f.Grant(ctx, 60)).ID)
 	for i, c := range []struct {
 		value string
 		want  int
-	}{{"a", http.StatusOK}, {"b", http.StatusOK}, {"b", http.StatusOK}, {"a", http.StatusBadRequest}} {
+	}{{"b", http.StatusOK}, {"a", http.StatusBadRequest}, {"b", http.StatusOK}, {"a", http.StatusBadRequest}} {
 		body := must(protojson.Marshal(&v3electionpb.CampaignRequest{Name: []byte("e"), Lease: lease, Value: []byte(c.value)}))
 		response := must(http.Post("http://"+f.address+"/v3/election/campaign", "application/json", bytes.NewReader(body)))
 		if response.Body.Close(); response.StatusCode != c.want {
 			t.Errorf("call %d: %s", i, response.Status)
 		}
+	}
+	if got := must(f.Get(ctx, "e/", clientv3.WithPrefix())).Kvs[0].Value; string(got) != "b" {
+		t.Errorf("the winner's value is now %q", got)
 	}
 	// A caller that can be pinged is answered as etcd would.
 	must(v3electionpb.NewElectionClient(f.ActiveConnection()).Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: lease, Value: []byte("a")}))
