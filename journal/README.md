@@ -197,7 +197,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [W1](bug-W1-a-log-that-compresses-well.md) After writes that compress well, killed nodes run out of memory at every start
 - [R4](bug-R4-a-thousand-killed-starts.md) After 1,024 killed starts, sound disks count as lost
 - [K4, R7](bug-K4-a-restore-that-keeps-every-change.md) A restoring follower keeps every change, and so restores for ever
-- [V2](bug-V2-ready-without-its-values.md) Ready without its values
+- [V2](bug-V2-ready-without-its-values.md) Ready without its values (narrowed, and open)
 - [V9](bug-V9-a-sweep-that-waited.md) A sweep that waited forgot every value
 - [V7](bug-V7-the-floor-rose-to-a-damaged-snapshot.md) The floor rose to a damaged snapshot
 - [V8](bug-V8-a-lost-index-and-a-lost-chunk.md) A lost index and a lost chunk

@@ -117,3 +117,5 @@ No more renewals are made than before, and what makes a TTL true is unchanged. N
 
 **Still open.** A client that repeats is answered as before, so `TestALongerLeaseIsToldItsFullTTLAfterAnOutageOfTwoThirdsOfIt` stays marked. The random mix now needs a renewal that waits 10 s, a try of over 5 s, or
 [an early answer](bug-F97-early-answers-are-short.md), which takes a commit of 2.1 s and then a try of 4.2 s. None of its small run's faults lasts that long.
+
+**Run again.** The random mix passed seven runs of seven with the fix, three of them under the race detector, on an overloaded machine. It had passed without the fix too, so the proof is the test above.

@@ -41,10 +41,24 @@ The cost, to a node with a full cache alone, is a request for each thousand obje
 that is overwritten before the node has first listed it, and has the right size or is a snapshot's. Nor is any loss known in the seconds before the next listing, or while listings fail.
 
 No fix can close that. A node learns of the bucket only by asking it, and the damage may come just after the answer, or after `/readyz` has answered. Only a node that does not rely on the bucket is safe from it, so
-one that does not hold every value would have to be never ready. That was turned down. Disks that are too small would then stop every rolling upgrade, and take every node out of a Kubernetes service, with nothing lost at all.
+one that does not hold every value would have to be never ready. That was turned down. Disks that are too small would then stop every rolling upgrade, with nothing lost at all. It was tried later: see below.
 
 **Attacked with real processes.** Nothing broke. Full nodes were unready within seconds of dropping a value that the bucket had lost, and replacing each in turn, once all were ready, lost nothing. They stayed ready under overwrites, a rising floor and 5% errors.
 No test in `internal/history` failed if a refusal was not noted in `audit.refused`. The code was right, and `TestANodeReadsTheOneValueThatItsCacheRefusedOnceThatHasLeftItsMemory` now does.
 
 **The listing attacked.** A real node with a full cache stayed ready under overwrites while the floor rose with no grace. It was unready within 5 s once the objects that held its values were deleted, or overwritten at the same size, and ready 2 s after they were back.
 The listing now lets `TestANodeWithAFullCacheLacksAValueThatWasLostAfterItReadIt` pass without the hourly read or a client's, so that proves less. `TestANodeWithAFullCacheLacksAValueThatRottedAfterItReadIt` demands both in its place.
+
+## Two attempts that failed
+
+Take a node that answers `/readyz` with success while it lacks a value. In a second run that value rots just after the node's last read of it. The node has seen the same in both, so it gives the same answer.
+So a node can only read more often, which shortens the time and never ends it, or never be ready while it lacks a value. Trial builds did each.
+
+**Never ready.** Three real nodes with no room for values were given 30, and one was restarted. As built, all were ready in 3 s. With the trial the cluster was still not ready after a minute, and by its code never would be, though the bucket was sound and every key could be read.
+So a rolling upgrade stops for good, and the disruption budget in deploy/kubernetes lets no machine be drained, not even to give it a larger disk. That takes no damage at all, where promise 38 lets a full cache cost only time.
+And it saves the value only for as long as the operator waits: one who must go on has lost the check that does tell a sound bucket from a damaged one.
+
+**Read again after 10 s.** The marked test then passes, but only because it has five small values. A marking reads 256 MiB, so with 4 GB a round takes 150 s or more, and with 40 GB 25 minutes.
+The bug would be hidden and not gone, and each such node would download 25 MB/s for ever. `TestANodeReadsTheValuesThatItHasNoRoomForOnlyOnce` fails by it.
+
+In a replacement of one machine after another, a new node has read every value that it lacks since it started. So the hour applies only to the first machine, and `cairn verify` before that one closes all of it but the time that it takes.
