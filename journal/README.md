@@ -197,7 +197,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [W1](bug-W1-a-log-that-compresses-well.md) After writes that compress well, killed nodes run out of memory at every start
 - [R4](bug-R4-a-thousand-killed-starts.md) After 1,024 killed starts, sound disks count as lost
 - [K4, R7](bug-K4-a-restore-that-keeps-every-change.md) A restoring follower keeps every change, and so restores for ever
-- [V2](bug-V2-ready-without-its-values.md) Ready without its values
+- [V2](bug-V2-ready-without-its-values.md) Ready without its values (narrowed, and open)
 - [V9](bug-V9-a-sweep-that-waited.md) A sweep that waited forgot every value
 - [V7](bug-V7-the-floor-rose-to-a-damaged-snapshot.md) The floor rose to a damaged snapshot
 - [V8](bug-V8-a-lost-index-and-a-lost-chunk.md) A lost index and a lost chunk
@@ -357,7 +357,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F83](bug-F83-a-change-of-rights-and-a-quiet-watch.md) A change of rights ended quiet watches of package `client` and the proxy as compacted (open at a node itself)
 - [F84](bug-F84-a-sign-in-at-a-node-that-is-cut-off.md) One follower that was cut off ended watches of stock Go clients that have a password
 - [F90](bug-F90-a-client-that-never-resumes.md) A node that was cut off silenced python3-etcd3gw's watches for good
-- [F91](bug-F91-a-client-that-reports-nothing.md) python3-etcd3gw is not told that its watch was refused or has ended (open)
+- [F91](bug-F91-a-client-that-reports-nothing.md) python3-etcd3gw is not told that its watch was refused or has ended (narrowed, and open)
 - [F97](bug-F97-early-answers-are-short.md) While commits are slow, renewals are answered with short TTLs (open)
 - [M11](bug-M11-two-responses-took-the-same-room.md) Two responses could take the same room, and have their client's next request refused
 - [F101](bug-F101-no-reads-while-a-head-waits-for-its-record.md) Without voters, reads stop if puts fail in the middle of writes (open)
