@@ -362,7 +362,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [M11](bug-M11-two-responses-took-the-same-room.md) Two responses could take the same room, and have their client's next request refused
 - [F101](bug-F101-no-reads-while-a-head-waits-for-its-record.md) Without voters, reads stop if puts fail in the middle of writes (open)
 - [F93](bug-F93-a-second-compaction.md) A quiet watch that had just skipped one compaction was ended by the next (narrowed, and open)
-- [F92](bug-F92-an-answer-for-another-watch.md) python3-etcd3 with a timeout gave one watch's events to another (narrowed, and open)
+- [F92](bug-F92-an-answer-for-another-watch.md) python3-etcd3 with a timeout gave one watch's events to another
 - [F94](bug-F94-a-refusal-ends-healthy-watches.md) One refused watch ends an npm client's healthy watches (partly open)
 - [F98](bug-F98-a-client-that-retries-over-damage.md) npm's client retried without end if its only watch needed a damaged object (open through the proxy)
 - [F99](bug-F99-a-client-that-spins.md) python3-etcd3 spun at a node that was left behind

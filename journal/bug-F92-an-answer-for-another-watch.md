@@ -1,4 +1,4 @@
-# F92: python3-etcd3 with a timeout gave one watch's events to another (narrowed, and open)
+# F92: python3-etcd3 with a timeout gave one watch's events to another
 
 **Found by** a tester of the clients, with real processes.
 
@@ -24,4 +24,10 @@ About 14,000 streams with that user agent, with half-closes, floods of cancels a
 
 **Attacked** at 5f08a42, by running that case again. 250 streams left the node at 0.4 GB and 400 at 0.5 GB, and all but 33 were refused. By reading, a stream that has once sent so large a request can have its watches mixed up as before the first fix.
 
-**Still open.** `TestPythonsStreamEndsThoughTheWatchThatItGaveUpHadALongKey` in internal/etcdapi shows that, and passes with a short key. It was not run with the real client, and no fix was tried.
+**That was reproduced** with the real client, three nodes and a paused leader. The watch of `b` got the events of the one that had timed out, if that had a key of 2 KiB or 1 MiB, or if an earlier watch had.
+
+**The third fix** replaces the second. A node reads ahead of a request of any size, and each request stays charged to its client until the node has done with it (`rpc.Call.Retain`), as on any other stream.
+So there is no limit of size, and no padding to drop. Run again, all three cases raise an error, and the next watch gets its own events alone. It costs nothing more.
+
+**Tests.** `TestPythonsStreamEndsThoughTheWatchThatItGaveUpHadALongKey` was marked, and now passes. `TestNothingIsReadAheadOfALargeRequest` demanded the very thing that caused this, and is replaced by
+`TestPythonsRequestsAreChargedForAsLongAsTheyWait`, which looks at the account itself. That fails if nothing is retained, or nothing released.

@@ -10,16 +10,13 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 )
 
 const (
 	// patienceMin is less than any sensible timeout. A client that asks again sooner was not waiting for the answer.
 	patienceMin = 50 * time.Millisecond
-	// readAheadMax bounds the requests that are read while a new watch waits. All but two are tiny.
+	// readAheadMax bounds the requests that are read while a new watch waits.
 	readAheadMax = 256
-	// Nothing is read ahead of a request of over readAheadBytesMax.
-	readAheadBytesMax = 1 << 10
 )
 
 var errWatchGivenUp = status.Error(codes.Unavailable, "cairn: a watch was asked for while the last was still waiting, and their answers could be mixed up")
@@ -91,13 +88,18 @@ func (i *Impatience) isNeeded() bool {
 	return !i.pipelines
 }
 
-// readAhead returns recv for a caller that may be busy with one request when the next arrives.
-func (i *Impatience) readAhead(ctx context.Context, end context.CancelCauseFunc, recv func() (*pb.WatchRequest, error)) func() (*pb.WatchRequest, error) {
+// readAhead returns recv for a caller that may be busy with one request when the next arrives. As with recv,
+// each stays charged to its client until the caller asks for the next: retain is rpc.Call's.
+func (i *Impatience) readAhead(ctx context.Context, end context.CancelCauseFunc, recv func() (*pb.WatchRequest, error), retain func() (release func())) func() (*pb.WatchRequest, error) {
 	if i == nil {
 		return recv
 	}
+	type retained struct {
+		request *pb.WatchRequest
+		release func()
+	}
 	var err error // may be read once ahead is closed
-	ahead := make(chan *pb.WatchRequest, readAheadMax)
+	ahead := make(chan retained, readAheadMax)
 	go func() { // ends with the stream
 		defer close(ahead)
 		for i.isNeeded() {
@@ -109,38 +111,25 @@ func (i *Impatience) readAhead(ctx context.Context, end context.CancelCauseFunc,
 				end(err)
 				return
 			}
-			dropPadding(r)
-			large := proto.Size(r) > readAheadBytesMax
 			select {
-			case ahead <- r:
+			case ahead <- retained{r, retain()}:
 			case <-ctx.Done():
 				err = ctx.Err()
 				return
 			}
-			if large { // it stays charged to its client only until the next is asked for
-				i.mu.Lock()
-				i.pipelines = true
-				i.mu.Unlock()
-			}
 		}
 	}()
+	var release func() // of the request that the caller has
 	return func() (*pb.WatchRequest, error) {
-		if r, ok := <-ahead; ok {
-			return r, nil
+		if release != nil {
+			release()
+		}
+		next, ok := <-ahead
+		if release = next.release; ok {
+			return next.request, nil
 		} else if err != nil {
 			return nil, err
 		}
 		return recv()
-	}
-}
-
-// dropPadding leaves only a request for a new watch large.
-func dropPadding(r *pb.WatchRequest) {
-	r.ProtoReflect().SetUnknown(nil)
-	if cancel := r.GetCancelRequest(); cancel != nil {
-		cancel.ProtoReflect().SetUnknown(nil)
-	}
-	if progress := r.GetProgressRequest(); progress != nil {
-		progress.ProtoReflect().SetUnknown(nil)
 	}
 }

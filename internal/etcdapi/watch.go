@@ -67,7 +67,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	s.guards.Store(g, nil)
 	defer s.guards.Delete(g)
 	go func() { // ends with the stream, just after this call
-		if err := s.receive(ctx, out.impatience.readAhead(ctx, cancel, conn.Recv), stream); !errors.Is(err, io.EOF) {
+		if err := s.receive(ctx, out.impatience.readAhead(ctx, cancel, conn.Recv, out.Retain), stream); !errors.Is(err, io.EOF) {
 			cancel(err)
 		}
 	}()

@@ -127,7 +127,28 @@ func (c *Call) charge(n int64) error {
 
 // release undoes the charge for the message that was last received.
 func (c *Call) release() {
-	c.held, c.inUse = c.held-c.inUse, 0
+	c.letGo(c.inUse)
+	c.inUse = 0
+}
+
+// Retain keeps the message that was last received charged, though the next is asked for,
+// until release is called, once, or the call ends.
+func (c *Call) Retain() (release func()) {
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	n := c.inUse
+	c.inUse = 0
+	return func() {
+		c.conn.mu.Lock()
+		defer c.conn.mu.Unlock()
+		if !c.finished.Load() { // or run releases everything
+			c.letGo(n)
+		}
+	}
+}
+
+func (c *Call) letGo(n int64) {
+	c.held -= n
 	if excess := c.charged - c.held; excess > 0 {
 		c.account.Release(quota.Bytes, excess)
 		c.charged = c.held
