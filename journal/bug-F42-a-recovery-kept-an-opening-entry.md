@@ -13,7 +13,19 @@ A record or saved log that tells of that winner's head mostly leads to a rebuild
 
 **Cost.** If the best log ends in an opening entry, the command looks again, and may fetch another.
 
-**Not covered.** If the first winner's opening entry reached no log that survives, a second winner's of the same epoch looks just like it. An ordinary takeover ranks as before.
-Since [R10](bug-R10-a-third-bid.md) only one winner of an epoch has an opening entry, unless the records were lost too. The recovery's case was not reproduced.
+**What that left.** If the first winner's opening entry reached no log that survives, a second winner's of the same epoch looks just like it. An ordinary takeover ranks as before.
+Since [R10](bug-R10-a-third-bid.md) only one winner of an epoch has an opening entry, unless the records were lost too.
 
 **Attacked** with real processes, for a recovery that keeps less than before. Nine recoveries without voters passed the checks that they had before, five of them just after a bid had landed. No second winner was arranged.
+
+**That was reproduced** with real processes. The first winner was killed as its bid landed. An older head was put back and the records were deleted, and a new node won the same epoch and uploaded its opening entry.
+With the newest head and records back, the command kept that entry, and dropped ten confirmed writes of a node that had answered. It said that only the missing disks' writes were lost. That breaks promise 47.
+
+**The second fix** is a refusal. If the log that would be kept ends in an opening entry, and another that survives has entries which it lacks, the command names both and changes nothing.
+To rank the other higher would bring back, after an ordinary takeover, writes of which a client may have been told "never".
+`TestARecoveryDoesNotDropWritesForTheOpeningEntryOfAWinnerThatLeftNoRecord` in test/recovery is that case, and then keeps every write by following the guide.
+`TestARecoveryRefusesToDropEntriesForAnOpeningEntryAlone` has each pair of sources.
+
+**Its cost.** It takes `--accept-loss` if the voters are lost between an ordinary takeover and its first write, and a log survives with entries that the takeover dropped.
+
+**Not covered.** A second winner that left no record and went on past its opening entry has led like any other, and its log still ranks highest. See [what cannot be noticed](../docs/recovery.md#what-cannot-be-noticed).

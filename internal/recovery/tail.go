@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cairn-kv/cairn/internal/entry"
@@ -12,6 +14,9 @@ import (
 // confirmed nothing, yet its opening entry may be in a log, and end higher than confirmed writes.
 // So an opening entry that nothing follows counts for nothing if the head does not know its epoch,
 // and gives way to a log of the same epoch that has gone on.
+
+// ErrOutranked says that a recovery would drop entries that survive, for a takeover that may have been a false one.
+var ErrOutranked = errors.New("the log that ends highest lacks entries that another has, so nothing was changed")
 
 // A fetcher returns a node's entries after have, through last.
 type fetcher func(ctx context.Context, name string, have, last entry.Position) ([]*entry.Entry, error)
@@ -38,6 +43,40 @@ func (p *votersPlan) chooseTail(ctx context.Context, fetch fetcher) error {
 			above.Index = 0
 		}
 	}
+}
+
+// checkNothingDropped refuses a tail that ends in an opening entry, if another log has gone on from before that. The
+// head's own winner drops only what was never confirmed. But nothing tells its entry from that of a second winner.
+func (p *votersPlan) checkNothingDropped(ctx context.Context, fetch fetcher) error {
+	if !p.onlyOpens(p.tail) {
+		return nil
+	}
+	var tried []entry.Position
+	for _, e := range p.tail {
+		tried = append(tried, e.Position)
+	}
+	for {
+		other, from, err := p.highestTail(ctx, fetch, p.head.Tip, tried)
+		if err != nil || len(other) == 0 {
+			return err
+		}
+		tried = append(tried, p.end(other))
+		for p.onlyOpens(other) {
+			other = other[:len(other)-1]
+		}
+		if n := len(other); n > len(p.tail) || n > 0 && other[n-1].Position != p.tail[n-1].Position {
+			return fmt.Errorf("%w: epoch %d begins at revision %d in %s, and has no write, but revision %d is reached in %s.\n"+
+				"If no older head has been put back, those entries were never confirmed: give --accept-loss. To keep them, see docs/recovery.md",
+				ErrOutranked, p.last().Epoch, p.last().Revision, sourceText(p.tailFrom), p.end(other).Revision, sourceText(from))
+		}
+	}
+}
+
+func sourceText(node string) string {
+	if node == "" {
+		return "chunks that no head names"
+	}
+	return "the log of " + node
 }
 
 // improves reports whether tail is to be kept in place of the plan's.

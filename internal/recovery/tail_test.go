@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -66,6 +67,41 @@ func TestARecoveryDoesNotPreferASecondWinnersOpeningEntryToWrites(t *testing.T) 
 					})}
 				if slices.ContainsFunc(errs, func(err error) bool { return err != nil }) || p.last() != p.end(c.want) || p.epoch != p.end(c.one).Epoch {
 					t.Errorf("%s, %s and %s: it keeps %v, not %v, and would outrank epoch %d; %v", name, here, there, p.last(), p.end(c.want), p.epoch, errs)
+				}
+			}
+		}
+	}
+}
+
+func TestARecoveryRefusesToDropEntriesForAnOpeningEntryAlone(t *testing.T) {
+	places := []string{"saved", "running", "uploaded"}
+	for name, c := range map[string]struct {
+		one, other []*entry.Entry
+		want       error
+	}{
+		"it drops one":                  {logOf(1, 2), logOf(1, 1), ErrOutranked},
+		"it drops all":                  {logOf(2), logOf(1, 1, 1), ErrOutranked},
+		"it has all of the other":       {logOf(1, 1, 2), logOf(1, 1), nil},
+		"the other lags":                {logOf(1, 1, 1, 2), logOf(1, 1), nil},
+		"the other is the same":         {logOf(1, 1, 2), logOf(1, 1, 2), nil},
+		"the other only opens too":      {logOf(1, 1, 1, 2), logOf(1, 1, 2), nil},
+		"its own epoch has gone on":     {logOf(1, 2, 2), logOf(1, 1, 1, 1), nil},
+		"the other opens a later one":   {logOf(1, 1, 2), logOf(1, 1, 3), nil},
+		"it drops one behind a rival's": {logOf(1, 2), logOf(1, 1, 3), ErrOutranked},
+	} {
+		for _, here := range places {
+			for _, there := range places {
+				p := &votersPlan{archive: archive.New(memory.New(time.Now), archive.Options{})}
+				p.head.Cluster, p.head.Counter, p.head.Epoch, p.head.Tip = 7, 1, 2, entry.Origin
+				logs := map[string][]*entry.Entry{"one": c.one, "other": c.other}
+				fetch := func(_ context.Context, name string, _, _ entry.Position) ([]*entry.Entry, error) {
+					return logs[name], nil
+				}
+				if err := errors.Join(p.leave(t.Context(), here, "one", c.one), p.leave(t.Context(), there, "other", c.other), p.chooseTail(t.Context(), fetch)); err != nil {
+					t.Fatal(err)
+				}
+				if err := p.checkNothingDropped(t.Context(), fetch); !errors.Is(err, c.want) {
+					t.Errorf("%s, %s and %s: %v", name, here, there, err)
 				}
 			}
 		}
