@@ -341,7 +341,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F77](bug-F77-a-hand-over-in-an-outage.md) `etcdctl move-leader` during an outage of the bucket stopped all reads
 - [F78](bug-F78-one-object-that-cannot-be-deleted.md) One object that could not be deleted stopped all deleting
 - [F79](bug-F79-a-chunk-that-was-put-back.md) A chunk that was put back stayed damaged, if it had been indexed while it was away
-- [F80](bug-F80-a-recovery-that-was-shut-out.md) `cairn recover` went on without nodes that were running, and lost their writes
+- [F80](bug-F80-a-recovery-that-was-shut-out.md) `cairn recover` went on without nodes that were running, and lost their writes (narrowed, and open)
 - [F85](bug-F85-applied-and-told-to-try-again.md) A write without an id was told "applied" with a code on which npm's client repeats it
 - [F86](bug-F86-the-example-and-a-node-that-hangs.md) The example scheduler stopped when one node hung
 - [F87](bug-F87-a-proxy-of-an-earlier-build.md) A proxy of an earlier build was not refused, and failed calls

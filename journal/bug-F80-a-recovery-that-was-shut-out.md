@@ -1,4 +1,4 @@
-# F80: `cairn recover` went on without nodes that were running, and lost their writes
+# F80: `cairn recover` went on without nodes that were running, and lost their writes (narrowed, and open)
 
 **Found by** a tester of the operator's tools, with real processes.
 
@@ -33,3 +33,12 @@ A second reader found the changed test in internal/status stricter than before. 
 
 Another read the three tests that now give `--accept-loss`. They still catch what they are for: four planted mistakes, in the jump, the lapses, and how a node takes a recovery's head. They no longer notice a recovery that is wrongly refused as needless,
 or as the end of the last copy, which they did before. Other tests in test/recovery catch each of those.
+
+**A node at a new address** was then run, with real processes. The only survivor was restarted on other ports while the bucket refused it, and a recovery lost its confirmed write. The plan said that it would.
+The plan was carried out even if the node had been let in, and had put its record, while the question was on the screen.
+
+**The third fix** is for that second case. After the answer the command reads the records again, and makes the same check of each node that has not answered.
+`TestARecoveryDoesNotGoOnWithoutANodeThatHasShownItselfSinceThePlanWasMade` failed before. It costs a read of the records, and up to three seconds. A node that starts while the store is being loaded is still too late.
+
+**Still open, with no fix possible in the command.** Until the bucket takes its record, such a node has told nobody where it is. The bucket and every known address look just as if it were dead, and to refuse then is to refuse
+every recovery. `TestARecoveryDoesNotGoOnWithoutANodeThatTheBucketRefusesAtANewAddress` shows it, with `-known`. A `--peer-advertise` name that moves with the node avoids it.

@@ -47,11 +47,10 @@ func joinMesh(ctx context.Context, a *archive.Archive, cluster uint64, o Options
 	if err != nil {
 		return nil, err
 	}
-	nodes, err := a.CurrentNodes(ctx, cluster)
+	nodes, err := nodesToAsk(ctx, a, cluster)
 	if err != nil {
 		return nil, err
 	}
-	nodes = slices.DeleteFunc(nodes, func(n head.Node) bool { return n.Left || n.Name == head.Visitor })
 	listener, err := net.Listen("tcp", cmp.Or(o.Listen, net.JoinHostPort(hostFacing(nodes), "0")))
 	if err != nil {
 		return nil, err
@@ -76,6 +75,12 @@ func joinMesh(ctx context.Context, a *archive.Archive, cluster uint64, o Options
 		m.transport.Meet(n.Name, n.PeerAddress)
 	}
 	return m, nil
+}
+
+// nodesToAsk returns the records of the nodes that have not left.
+func nodesToAsk(ctx context.Context, a *archive.Archive, cluster uint64) ([]head.Node, error) {
+	nodes, err := a.CurrentNodes(ctx, cluster)
+	return slices.DeleteFunc(nodes, func(n head.Node) bool { return n.Left || n.Name == head.Visitor }), err
 }
 
 // hostFacing returns this machine's address on its route to the nodes.

@@ -1,0 +1,65 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/recovery"
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/known"
+)
+
+// moveSurvivor leaves one node with the key "tail", running at a new address that the bucket does not let it publish.
+func (s *scene) moveSurvivor() (moved *cluster.Node) {
+	s.put(s.survivor, "tail", "")
+	s.requireKeys(s.survivor, "flushed", "tail")
+	s.other.Pause() // lest it take over
+	s.survivor.Pause()
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	moved, err := s.NewNode("--name", s.survivor.Name, "--data-dir", s.survivor.DataDir)
+	s.must(err)
+	s.must(s.Emulator().SetClient(s.ctx, moved.Name, emulator.Settings{Outage: emulator.OutageErrors}))
+	s.must(moved.Start())
+	s.must(cluster.Await(s.ctx, "a start", func(context.Context) error { return mustMention(moved.Log(), "waiting for the bucket") }))
+	return moved
+}
+
+func TestARecoveryDoesNotGoOnWithoutANodeThatTheBucketRefusesAtANewAddress(t *testing.T) {
+	known.SlowBug(t, "F80", `has the keys \["flushed"\], not`)
+	s := start(t)
+	moved := s.moveSurvivor()
+	if _, err := s.cairn("", "recover", "--yes"); err == nil {
+		s.must(s.Emulator().ResetClient(s.ctx, moved.Name))
+		s.requireKeys(moved, "flushed", "tail")
+	}
+}
+
+// The bucket lets it in while the question is on the screen.
+func TestARecoveryDoesNotGoOnWithoutANodeThatHasShownItselfSinceThePlanWasMade(t *testing.T) {
+	s := start(t)
+	moved := s.moveSurvivor()
+	objects, err := s3.Open(s.ctx, s.BucketURL())
+	s.must(err)
+	a := archive.New(objects, archive.Options{})
+	plan, err := recovery.Survey(s.ctx, a, recovery.Options{Logger: slog.New(slog.DiscardHandler)})
+	s.must(err)
+	h, err := s.Head(s.ctx)
+	s.must(err)
+	s.must(s.Emulator().ResetClient(s.ctx, moved.Name))
+	s.must(cluster.Await(s.ctx, "its record", func(ctx context.Context) error {
+		record, _ := a.ReadNode(ctx, h.Cluster, s.survivor.Name)
+		return mustMention(record.PeerAddress, moved.PeerAddress)
+	}))
+	if _, err := plan.Carry(s.ctx); !errors.Is(err, recovery.ErrUnheard) {
+		t.Fatalf("the plan was carried out, or not refused for that reason: %v", err)
+	}
+	s.recover(s.survivor.Name + " answered")
+	s.requireKeys(moved, "flushed", "tail")
+}
