@@ -3,14 +3,19 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"os"
+	"strings"
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/archive"
 	"github.com/cairn-kv/cairn/internal/bucket/s3"
 	"github.com/cairn-kv/cairn/internal/emulator"
+	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/internal/recovery"
 	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
@@ -62,4 +67,55 @@ func TestARecoveryDoesNotGoOnWithoutANodeThatHasShownItselfSinceThePlanWasMade(t
 	}
 	s.recover(s.survivor.Name + " answered")
 	s.requireKeys(moved, "flushed", "tail")
+}
+
+func TestTheKeysOfASurvivorCanBeSavedThoughAChunkIsLostWithTheOtherVoters(t *testing.T) {
+	s := startQuick(t, 3, "--leader-timeout", "2s", "--recent-bytes", "1") // as if they had run for long
+	s.awaitThreeVoters()
+	s.writeSome("early")
+	s.awaitFlush()
+	before := s.download()
+	s.writeSome("in the gap")
+	s.awaitFlush()
+	gap := s.download()
+	s.writeSome("late")
+	s.awaitFlush()
+	leader, err := s.Leader(s.ctx)
+	s.must(err)
+	other, survivor := s.Others(leader)[0], s.Others(leader)[1]
+	s.writeSome("last")
+	c := clustertest.Client(t, survivor.ClientAddress)
+	s.must(cluster.Await(s.ctx, "a read", func(ctx context.Context) error {
+		_, err := s.keys(ctx, c)
+		return err
+	}))
+	for _, n := range s.Nodes() {
+		n.Pause() // lest it take over
+	}
+	leader.Kill()
+	other.Kill()
+	survivor.Resume()
+	for name := range gap {
+		if before[name] == nil && strings.Contains(name, "chunks/") {
+			s.must(cluster.Await(s.ctx, "a deletion", func(ctx context.Context) error { return s.objects.Delete(ctx, name) }))
+		}
+	}
+	if said, err := s.cairn("", "recover", "--yes"); err == nil || !strings.Contains(said, "Do not stop") {
+		t.Errorf("recover did not refuse, or did not say how to save the keys: %v", err)
+	}
+
+	s.replaceHead(nil)
+	s.must(cluster.Await(s.ctx, "a halt", func(context.Context) error { return mustMention(survivor.Log(), string(head.Missing)) }))
+	s.must(cluster.Await(s.ctx, "a saved log", func(context.Context) error { return mustMention(survivor.Log(), "saved the log") }))
+	if said, err := s.cairn("", "recover", "--yes"); err == nil || !strings.Contains(said, "snapshot save") {
+		t.Fatalf("recover did not refuse: %v", err)
+	}
+	s.must(cluster.Await(s.ctx, "a node that doubts only those that are gone", func(context.Context) error {
+		_, err := s.saveFrom(c)
+		if err := mustMention(fmt.Sprint(err), "cannot tell"); err != nil {
+			return err
+		}
+		return os.WriteFile(consentFile.FindStringSubmatch(err.Error())[1], nil, 0o600)
+	}))
+	s.awaitWholeSnapshot(c)
 }
