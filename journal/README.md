@@ -341,7 +341,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F77](bug-F77-a-hand-over-in-an-outage.md) `etcdctl move-leader` during an outage of the bucket stopped all reads
 - [F78](bug-F78-one-object-that-cannot-be-deleted.md) One object that could not be deleted stopped all deleting
 - [F79](bug-F79-a-chunk-that-was-put-back.md) A chunk that was put back stayed damaged, if it had been indexed while it was away
-- [F80](bug-F80-a-recovery-that-was-shut-out.md) `cairn recover` went on without nodes that were running, and lost their writes
+- [F80](bug-F80-a-recovery-that-was-shut-out.md) `cairn recover` went on without nodes that were running, and lost their writes (narrowed, and open)
 - [F85](bug-F85-applied-and-told-to-try-again.md) A write without an id was told "applied" with a code on which npm's client repeats it
 - [F86](bug-F86-the-example-and-a-node-that-hangs.md) The example scheduler stopped when one node hung
 - [F87](bug-F87-a-proxy-of-an-earlier-build.md) A proxy of an earlier build was not refused, and failed calls
@@ -362,7 +362,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [M11](bug-M11-two-responses-took-the-same-room.md) Two responses could take the same room, and have their client's next request refused
 - [F101](bug-F101-no-reads-while-a-head-waits-for-its-record.md) Without voters, reads stop if puts fail in the middle of writes (open)
 - [F93](bug-F93-a-second-compaction.md) A quiet watch that had just skipped one compaction was ended by the next (narrowed, and open)
-- [F92](bug-F92-an-answer-for-another-watch.md) python3-etcd3 with a timeout gave one watch's events to another (narrowed, and open)
+- [F92](bug-F92-an-answer-for-another-watch.md) python3-etcd3 with a timeout gave one watch's events to another
 - [F94](bug-F94-a-refusal-ends-healthy-watches.md) One refused watch ends an npm client's healthy watches (partly open)
 - [F98](bug-F98-a-client-that-retries-over-damage.md) npm's client retried without end if its only watch needed a damaged object (open through the proxy)
 - [F99](bug-F99-a-client-that-spins.md) python3-etcd3 spun at a node that was left behind
