@@ -32,9 +32,10 @@ func (k *Keeper) noteClock() {
 	}
 }
 
-// oldSince returns the latest Clock of an entry that is at least that old.
+// oldSince returns the latest Clock of an entry that is at least that old. The Clock may have
+// stood still since seenAt, so the time that has passed says nothing of entries that came later.
 func (k *Keeper) oldSince(age time.Duration) int64 {
-	return k.clock + (k.archive.opts.Now().Sub(k.seenAt) - age).Milliseconds()
+	return k.clock + min(k.archive.opts.Now().Sub(k.seenAt)-age, 0).Milliseconds()
 }
 
 // isOlder reports whether the chunk that holds an entry is at least that old.

@@ -57,3 +57,16 @@ func TestNoWallClockEndsHistoryEarlyOrKeepsItForEver(t *testing.T) {
 		}
 	}
 }
+
+func TestWritesThatFollowAnOutageDoNotTakeItsAge(t *testing.T) {
+	l := newLeader(t, small, Policy{Retention: 100 * time.Second})
+	l.run(30, 3)
+	old := l.State().Revision()
+	// The keeper's step hangs through the outage, and goes on once there are new chunks.
+	l.now, l.stood = l.now.Add(201*time.Second), 200*time.Second
+	l.put("young", 10)
+	l.flush()
+	if err := l.keeper.compact(l.ctx); err != nil || l.State().Compacted() != old {
+		t.Errorf("it compacted to %d, and the outage came after %d: %v", l.State().Compacted(), old, err)
+	}
+}

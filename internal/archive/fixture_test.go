@@ -102,6 +102,7 @@ type leader struct {
 	random  *rand.Rand
 	now     time.Time
 	skew    time.Duration // of the wall clock by which entries are stamped
+	stood   time.Duration // that the cluster's clock has not counted
 	bucket  *spy
 	opts    Options
 	policy  Policy
@@ -164,7 +165,7 @@ func (l *leader) putHead() {
 }
 
 func (l *leader) stamp() entry.Stamp {
-	return entry.Stamp{Wall: l.now.Add(l.skew).UnixMilli(), Clock: l.now.Sub(birth).Milliseconds()}
+	return entry.Stamp{Wall: l.now.Add(l.skew).UnixMilli(), Clock: (l.now.Sub(birth) - l.stood).Milliseconds()}
 }
 
 func (l *leader) append(body entry.Body) {
