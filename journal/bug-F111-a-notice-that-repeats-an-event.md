@@ -11,3 +11,6 @@
 **Test.** `TestAWatchIsHandedOverWithNoNoticeAtTheRevisionOfItsOwnEvent` in internal/failover failed before. The tester's case passes.
 
 **Cost.** None.
+
+**Attacked** at b89f418 with `etcdctl watch` 3.4 and 3.7 at a proxy, over 20 events, 20 changes of the password and five kills, with and without other writes around each event. Each came once. At 2b1ef41, 3.4 got ten of them twice.
+Nothing was found. The test failed 5 of 5 runs without the fix, and passed 60 of 60 with it under the race detector.

@@ -11,3 +11,6 @@
 **Test.** `TestAnImportedPermissionWithoutAKeyGrantsNothing` in internal/auth failed before. The tester's case passes.
 
 **Cost.** None.
+
+**Attacked** at b89f418 with the finder's import from etcd 3.4, beside etcd 3.7. A get, a put and a get of all keys are refused by both. A sound permission that is added to the role works, and the empty one can be revoked.
+It also grants nothing after a start from the bucket alone. Nothing was found. The test failed 5 of 5 runs without the fix, and passed 10 of 10 with it.

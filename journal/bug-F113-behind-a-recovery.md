@@ -11,3 +11,7 @@
 **Test.** `TestAReadOnlyNodeThatHasYetToSeeARecoveryDoesNotCallItsRevisionsCompacted` in test/recovery failed before. The tester's case passes.
 
 **Cost.** There, a watch from another history is told so about two seconds later, and not while the bucket cannot be read. Later requests on its stream wait with it.
+
+**Attacked** at b89f418 with the finder's case, which passes, and then with watches from another history at that node. One was told after 4.5 s under writes on a busy machine, 2 to 4 s after an outage had ended, and after 1.8 s with the head deleted.
+One that waited did not hold up a clean stop, and a watch from the node's own revision was created at once in an outage. Nothing was found. The test failed 5 of 5 runs without the fix, and passed 10 of 10 with it.
+By reading, it would pass without the fix if its first watch took over 2 s to arrive.

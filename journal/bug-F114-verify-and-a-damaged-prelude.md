@@ -12,3 +12,6 @@
 The tester's case now reports all three. No index lists a prelude's chunks, so a lost one is given by its range of entries, under epoch 0, and the tester's script does not count that as its name.
 
 **Cost.** One more listing, if a prelude is damaged.
+
+**Attacked** at b89f418 only with the finder's case, on a prelude of 16 chunks: the snapshot is named, both lost chunks are given by their exact ranges, and `cairn inspect snapshot` shows the prelude's. The change was read, and nothing was found.
+Both tests failed 5 of 5 runs without the fix, and passed 10 of 10 with it.

@@ -11,3 +11,7 @@
 **Test.** The two in internal/etcdapi/starting_test.go failed before. The tester's cases then kept all their watches. A first rerun was void, since its directories were deleted under it.
 
 **Cost.** None.
+
+**Attacked** at b89f418 with 30 stock clients that had a password and watched, at one endpoint, each pair, all three and a proxy. There were two runs with three voters and one with none. Each had, in random order: a kill, a clean stop, a pause, a restart that could not hear its peers,
+a kill of all with one back 12 s early, a restart in an outage of the bucket, another at 2 s a put, and an emptied disk just before a silent outage. Most also reset the clients' connections. No watch ended, and each got every event once.
+Nothing was found. Both tests failed 5 of 5 runs without the fix, and passed 60 of 60 with it under the race detector.

@@ -12,3 +12,6 @@ A plan with a gap also said both that writes are lost and that it keeps all that
 **Test.** `TestARebuildThatFailsTellsNobodyToRestartANodeThatMayHaveTheOnlyCopy` and `TestAPlanWithAGapDoesNotSayThatItKeepsAllThatWasConfirmed` in internal/recovery failed before. The tester's case now gets the warning.
 
 **Cost.** None.
+
+**Attacked** at b89f418 on one node, by doing what each message said. After the saved log's entries were lost, with all other objects or with the head and all but five chunks, the second run refused because of the last copy, and the node kept its 51 keys.
+After a damaged chunk was taken out as advised, the recovery kept all 30 keys from the saved log. Several nodes were not tried, and nothing was found. Both tests failed 5 of 5 runs without the fix, and passed 60 of 60 with it under the race detector.

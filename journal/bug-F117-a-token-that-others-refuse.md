@@ -11,3 +11,8 @@
 **Test.** `TestANodeGivesOutNoTokenThatTheOthersWouldRefuse` in internal/etcdapi failed before. The tester's case then kept all its watches.
 
 **Cost.** Availability. A node that has been unable to write since it started, since `auth enable`, or for two of `--token-ttl`'s spans and at least two hours, signs nobody in. Its tokens used to work at that node alone.
+
+**Attacked** at b89f418, and **the cost above breaks promise 34.** With three voters, the bucket refused puts of chunks until the backlog was full, and a follower was restarted. It passed `/readyz` and `/serving`, but each sign-in there failed after 22 s, and so did `etcdctl snapshot save`.
+Of 24 new stock clients with all three endpoints and a `DialTimeout` of 5 s, 13 could be made and read, and 9 in a second run. Of 12 with that node alone, none could. At 2b1ef41 all 36 could, and so they can without the restart. One sign-in through a proxy took 22 s.
+The fix does its work there: 18 of 18 running watches went on, where two ended at 2b1ef41. Sign-ins were prompt, and their tokens good at the other running nodes, in an outage with voters, and at a full store after a restart of all.
+Root could save a snapshot at halted nodes, and at a read-only node in an outage or with the head deleted. The finder's case passes, and see also [F115](bug-F115-a-sign-in-at-a-node-that-starts.md). The test failed 5 of 5 runs without the fix, and passed 60 of 60 with it under the race detector.

@@ -11,3 +11,6 @@
 **Test.** `TestASignInAtANodeThatStopsIsToldToTryAgain` in internal/etcdapi failed before. In the tester's case all 216 sign-ins then passed.
 
 **Cost.** None.
+
+**Attacked** at b89f418 with 24 clean stops in turn, under about 37,000 sign-ins at the nodes themselves. All that failed had errors of the connection. Forty stock clients with a password, at two or three endpoints, were made to resume their watches just before each stop, and kept them.
+The finder's case passed all 216 sign-ins. Nothing was found. The test failed 5 of 5 runs without the fix, and passed 60 of 60 with it under the race detector.
