@@ -12,3 +12,10 @@ The restore period went by the same sum.
 **Test.** `TestWritesThatFollowAnOutageDoNotTakeItsAge` in internal/archive failed before. The tester's case then passed 60 of 60 outages.
 
 **Cost.** None.
+
+**Attacked** at ff68d02, with real processes, `--retention 8s` and `--restore-period 12s`. The first case passed 40 of 40 outages. Eight clusters, of one node and of three, then ran for four minutes each.
+Half wrote throughout, and half fell idle before each fault. There were 148 faults: 16 s of the bucket's errors or silence, 16 s with every node paused, kills, stops and pauses of one node, kills of all, and hand-overs.
+No compaction took a revision less than 8.4 s after the write that replaced it was sent, and the head's floor none after less than 14.6 s. No `cairn restore` was run. Once at rest, each cluster compacted to its last revision within 12 s of its last write.
+
+History can end late, though. An idle leader's time is in no entry, so a takeover forgets it. Three idle nodes whose leader was moved about every 6 s compacted nothing in 60 s, and did so 5 s after that ended.
+That takes takeovers more often than `--retention` with no write between, and only keeps history longer. By reading, it is older than this fix.
