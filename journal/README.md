@@ -298,7 +298,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F2](bug-F2-a-restore-that-did-not-warn.md) `cairn restore` left out confirmed writes, and did not warn
 - [F3](bug-F3-a-time-before-the-cluster-began.md) A restored cluster could be restored to a time before it began
 - [F4](bug-F4-a-clock-that-steps-back.md) A restore to a time lacked a write, after the leader's clock had been set back
-- [F5](bug-F5-a-read-only-node-ran-ahead.md) A read-only node ran ahead of the cluster
+- [F5](bug-F5-a-read-only-node-ran-ahead.md) A read-only node ran ahead of the cluster (its cost is open)
 - [F6](bug-F6-a-recovery-that-was-undone.md) A rebuild preferred a recovery that had been undone, and dropped every write since
 - [F7](bug-F7-a-silent-learner.md) `cairn recover` did not mention a learner that had not answered
 - [F8](bug-F8-a-halted-node-said-it-had-left.md) A halted node said that it had left, though its disk was needed
@@ -327,19 +327,19 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F33](bug-F33-pauses-on-slow-links.md) On slow links to all followers, confirmations pause for over a second (narrowed, and open)
 - [F40](bug-F40-sent-to-a-second-winner.md) A halted node with a confirmed write sent the operator to one that lacked it
 - [F41](bug-F41-a-later-epoch-of-another-branch.md) A record of a second branch could replace a namesake's that told of the first
-- [F42](bug-F42-a-recovery-kept-an-opening-entry.md) A recovery without voters could keep a second winner's log
+- [F42](bug-F42-a-recovery-kept-an-opening-entry.md) A recovery without voters could keep a second winner's log (narrowed, and open)
 - [F43](bug-F43-one-unreadable-leftover.md) One leftover chunk that could not be read stopped all deleting
 - [F50](bug-F50-a-sync-at-a-learner.md) Package `client` was stranded by a sync that a learner answered
 - [J19](bug-J19-a-path-that-loses-large-answers.md) A node whose path lost only large packets kept getting new callers
-- [F51](bug-F51-a-stranger-stops-a-stored-id.md) A stranger could stop the first write under a stored id that names nobody
-- [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead
+- [F51](bug-F51-a-stranger-stops-a-stored-id.md) A stranger could stop the first write under a stored id that names nobody (narrowed, and open)
+- [F55](bug-F55-an-undone-rebuild-by-a-fast-clock.md) An undone rebuild's head passes if the command's clock was ahead (its cost is open)
 - [F60](bug-F60-an-undone-recovery-of-voters.md) The head of an undone recovery of voters passes if the leader slept through it
-- [F70](bug-F70-another-format-without-its-head.md) A bucket of another format was rebuilt if its head was lost
+- [F70](bug-F70-another-format-without-its-head.md) A bucket of another format was rebuilt if its head was lost (narrowed, and open)
 - [F71](bug-F71-a-certificate-that-was-never-loaded.md) A replaced certificate was never loaded
 - [F72](bug-F72-a-read-only-node-took-anothers-disk.md) A read-only node took another cluster's data directory
-- [F76](bug-F76-verify-stopped-early.md) `cairn verify` did not name every damaged object
+- [F76](bug-F76-verify-stopped-early.md) `cairn verify` did not name every damaged object (narrowed, and open)
 - [F77](bug-F77-a-hand-over-in-an-outage.md) `etcdctl move-leader` during an outage of the bucket stopped all reads
-- [F78](bug-F78-one-object-that-cannot-be-deleted.md) One object that could not be deleted stopped all deleting
+- [F78](bug-F78-one-object-that-cannot-be-deleted.md) One object that could not be deleted stopped all deleting (narrowed, and open)
 - [F79](bug-F79-a-chunk-that-was-put-back.md) A chunk that was put back stayed damaged, if it had been indexed while it was away
 - [F80](bug-F80-a-recovery-that-was-shut-out.md) `cairn recover` went on without nodes that were running, and lost their writes (narrowed, and open)
 - [F85](bug-F85-applied-and-told-to-try-again.md) A write without an id was told "applied" with a code on which npm's client repeats it
@@ -356,17 +356,17 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F82](bug-F82-a-refusal-stopped-the-other-watches.md) Revoking the right to one key stopped an npm client's other watches for good
 - [F83](bug-F83-a-change-of-rights-and-a-quiet-watch.md) A change of rights ended quiet watches of package `client` and the proxy as compacted (open at a node itself)
 - [F84](bug-F84-a-sign-in-at-a-node-that-is-cut-off.md) One follower that was cut off ended watches of stock Go clients that have a password
-- [F90](bug-F90-a-client-that-never-resumes.md) A node that was cut off silenced python3-etcd3gw's watches for good
+- [F90](bug-F90-a-client-that-never-resumes.md) A node that was cut off silenced python3-etcd3gw's watches for good (its cost is open)
 - [F91](bug-F91-a-client-that-reports-nothing.md) python3-etcd3gw is not told that its watch was refused or has ended (narrowed, and open)
 - [F97](bug-F97-early-answers-are-short.md) While commits are slow, renewals are answered with short TTLs (open)
 - [M11](bug-M11-two-responses-took-the-same-room.md) Two responses could take the same room, and have their client's next request refused
 - [F101](bug-F101-no-reads-while-a-head-waits-for-its-record.md) Without voters, reads stop if puts fail in the middle of writes (open)
 - [F93](bug-F93-a-second-compaction.md) A quiet watch that had just skipped one compaction was ended by the next (narrowed, and open)
-- [F92](bug-F92-an-answer-for-another-watch.md) python3-etcd3 with a timeout gave one watch's events to another
+- [F92](bug-F92-an-answer-for-another-watch.md) python3-etcd3 with a timeout gave one watch's events to another (narrowed, and open)
 - [F94](bug-F94-a-refusal-ends-healthy-watches.md) One refused watch ends an npm client's healthy watches (partly open)
 - [F98](bug-F98-a-client-that-retries-over-damage.md) npm's client retried without end if its only watch needed a damaged object (open through the proxy)
 - [F99](bug-F99-a-client-that-spins.md) python3-etcd3 spun at a node that was left behind
-- [F100](bug-F100-a-stale-token-taken-for-success.md) After a new password, python3-etcd3 watched again and silently got nothing
+- [F100](bug-F100-a-stale-token-taken-for-success.md) After a new password, python3-etcd3 watched again and silently got nothing (narrowed, and open)
 - [F102](bug-F102-renewals-that-go-alone.md) With users, a stall can start an overload in which held leases expire (narrowed, and open)
 - [F103](bug-F103-a-winner-that-went-on-bidding.md) A winner that heard late of its win held up its own record
 - [F104](bug-F104-a-deaf-follower-wins-the-race.md) With two voters, a follower that cannot hear the leader can depose it (open)

@@ -22,3 +22,6 @@ One case of `TestARefusalEndsTheStreamOfAClientThatWouldOtherwiseFallSilent` had
 
 **Attacked** at 5f08a42, by running that case again at a node. In three runs of three the call raised until the right was back, and the next watch got its event.
 A second reader found the changed case as strict: it fails without the fix, at a node and at a proxy. That a stream with a watch outlives such a refusal is checked only by the unit test.
+
+**Still open** on a stream that has had a watch. To end it would stop watches that this client never resumes.
+`TestPythonIsToldThatItsTokenIsStaleThoughItHasAnotherWatch` in internal/proxy is marked.

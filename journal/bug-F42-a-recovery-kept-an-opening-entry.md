@@ -29,3 +29,6 @@ To rank the other higher would bring back, after an ordinary takeover, writes of
 **Its cost.** It takes `--accept-loss` if the voters are lost between an ordinary takeover and its first write, and a log survives with entries that the takeover dropped.
 
 **Not covered.** A second winner that left no record and went on past its opening entry has led like any other, and its log still ranks highest. See [what cannot be noticed](../docs/recovery.md#what-cannot-be-noticed).
+
+**Still open** for a second winner that went on. With real processes, the plan said that a node had answered with revision 21, kept revision 12, and named only the missing disks as lost. Carried out, it dropped confirmed writes of that node. No fix was tried.
+`TestARecoveryDoesNotDropWritesUnsaidForASecondWinnerThatWentOn` in test/recovery is marked.

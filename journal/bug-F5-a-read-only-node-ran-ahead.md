@@ -42,3 +42,6 @@ They go on when the bucket is back. The leader cannot know whether there is a re
 Without voters that cost is the usual case, since under load a head is nearly always waiting for its record. When the bucket refused puts and served reads, a leader without voters that was taking writes stopped its reads after a lease,
 in six runs of seven. At 785a99f it did in none of seven, and an idle one still does not. A slow bucket does the same: on one node reads paused for 1 s at 8 s a put, for 7 s at 11 s, and throughout at 16 s. Up to 6 s nothing changed.
 A second reader found that the simulation's check of reads had only become stricter.
+
+**Still open** as the cost above. Without voters it is [F101](bug-F101-no-reads-while-a-head-waits-for-its-record.md). With them, reads stay stopped after the disks are back, until the bucket is.
+`TestReadsGoOnWithoutTheBucketThoughTheVotersWereLateToSyncTheLastHead` in test/sim is marked.

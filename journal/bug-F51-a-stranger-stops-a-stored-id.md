@@ -11,3 +11,6 @@ A stranger who makes that very request, and has the right to, has made a copy of
 `TestAStrangerDoesNotStopTheFirstWriteUnderAStoredIDThatNamesNobody` in internal/etcdapi failed before.
 
 **Attacked** on real nodes under faults. For 4,884 stored ids, a stranger without the right to the key first sent the same request, or a write of her own, or resolved the id. The owner's write was applied once each time.
+
+**Still open** for a stranger who makes the very same request, as any user can for a grant.
+`TestAStrangerDoesNotStopAGrantUnderAStoredIDThatNamesNobody` in internal/etcdapi is marked.

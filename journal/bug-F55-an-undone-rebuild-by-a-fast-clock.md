@@ -27,3 +27,6 @@ if a mark without a holder counts, or if `SurveyedEpoch` takes in a recovery tha
 
 **Attacked** again at e13a727. Each of those three mistakes was planted, and one of those two tests caught it. With real processes, the head of a rebuild that followed an undone recovery was refused in three runs of three.
 In two of them its `Surveyed` had been moved two minutes ahead, in place of a wrong clock.
+
+**Still open** as the cost above: the record of a node that wakes before the first bid keeps the rest from starting.
+`TestNodesStartAfterARebuildThoughOneOfAnEpochThatLeftNoTraceHasWoken` in internal/archive is marked.

@@ -21,3 +21,6 @@ A node now makes the same check for a damaged head, and the test has that case. 
 
 **Attacked** again at 227ea6e, with real processes, twice. With the head damaged, nodes on old and empty disks and both forms of the command refused the bucket, and left it unchanged. The node did rewrite the manifest of its old disk,
 yet the old build then recovered every key, in the one run that tried. A second reader found the changed test stricter than before: it fails without the second fix.
+
+**Still open** if the records are gone with the head. The test has a bucket of 785a99f.
+`TestABucketOfAnotherFormatIsRefusedThoughItsRecordsAreLostWithItsHead` in test/recovery is marked.

@@ -17,3 +17,6 @@ though the keeper's alert for it says to run `cairn verify`. That breaks promise
 
 **Attacked** at e13a727, with real processes. It named each of 130 single harms, and blamed nothing in 87 runs beside a cluster that was writing and deleting. It failed for all 35 mixes of two or four harms, and named every object in 32.
 In the others an index was lost and a chunk's end damaged. That chunk is called missing, under a name with the right range but epoch 0, which no object has.
+
+**Still open** for such a chunk. The report does say that the name stands for entries that are missing or corrupt.
+`TestVerifyNamesADamagedChunkThoughItsIndexIsLost` in internal/archive is marked.

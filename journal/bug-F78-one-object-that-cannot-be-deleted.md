@@ -21,3 +21,6 @@ Snapshots and other deletes still wait for such a one, for two minutes after eac
 
 **Attacked** again at 227ea6e, with real processes. While one delete hung for 80 s the head stayed under 7 KB, and snapshots and other deletes waited, as told above.
 A run of 150 s with a slow bucket, a grace of one second and random faults lost nothing and gave no wrong answer.
+
+**Still open** for snapshots and other deletes, which wait for a delete that hangs.
+`TestSnapshotsGoOnWhileADeleteHangs` in internal/archive is marked.

@@ -10,7 +10,10 @@
 
 **Test.** `TestANodeThatIsLeftBehindKeepsTheWatchOfAClientThatWouldNotNoticeItsEnd` in internal/etcdapi.
 
-**Cost.** Other programs that watch through `requests` wait for the cut to heal too, as on etcd, unless they require a leader or change their user agent. That is an exception to promise 25.
+**Cost.** Other programs that watch through `requests` wait for the cut to heal too, as on etcd, unless they require a leader or change their user agent. That breaks promise 25.
 
 **Attacked** at f85151f, with real processes. In three cuts of 25 s python3-etcd3gw got every event, directly and through a proxy, also when its node had to restore from the bucket. When its right was revoked during a fourth, it got none from after that.
 python3-etcd3 is told that its stream has ended, but then opens others with no pause until the cut heals: about 10,000, for 16 to 20 s of its CPU. It does not behind a proxy, or on etcd.
+
+**Still open** as the cost above: other programs that use `requests` wait for the cut to heal.
+`TestANodeThatIsLeftBehindSendsAwayAWatcherThatUsesPythonsRequests` in internal/etcdapi is marked.

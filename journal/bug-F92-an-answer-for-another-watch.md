@@ -31,3 +31,6 @@ So there is no limit of size, and no padding to drop. Run again, all three cases
 
 **Tests.** `TestPythonsStreamEndsThoughTheWatchThatItGaveUpHadALongKey` was marked, and now passes. `TestNothingIsReadAheadOfALargeRequest` demanded the very thing that caused this, and is replaced by
 `TestPythonsRequestsAreChargedForAsLongAsTheyWait`, which looks at the account itself. That fails if nothing is retained, or nothing released.
+
+**Still open** where the first answer is on its way, or both requests arrive together. A node sees just what a client sends that has given nothing up.
+`TestPythonGetsNoEventOfAWatchThatItGaveUpWhileTheAnswerWasOnItsWay` in internal/proxy is marked.

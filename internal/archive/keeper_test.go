@@ -6,9 +6,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -438,5 +440,54 @@ func TestTheFloorRisesThoughNoEntryChangesAKey(t *testing.T) {
 	}
 	if before := rest(); rest() == before {
 		t.Errorf("the floor has stayed at %v, with the tip at %v", before, l.head.Tip)
+	}
+}
+
+func TestSnapshotsGoOnWhileADeleteHangs(t *testing.T) {
+	known.Bug(t, "F78", "no snapshot was taken")
+	l := newLeader(t, small, Policy{SnapshotChunks: 10, DeleteGrace: time.Second})
+	l.run(3, 4)
+	junk := IndexName(head.Index{Cluster: l.head.Cluster, Epoch: 1, Last: l.head.Tip})
+	l.replace(junk, []byte("x"))
+	l.takeOver()
+	var hangs atomic.Bool
+	answer, seconds := make(chan struct{}), 0
+	l.bucket.intercept(func(verb, name string) error {
+		if verb == "delete" && name == junk {
+			hangs.Store(true)
+			<-answer
+		}
+		return nil
+	})
+	// The keeper sleeps on the goroutine that owns the leader, which goes on flushing meanwhile.
+	l.archive.opts.Sleep = func(ctx context.Context, d time.Duration) error {
+		if hangs.Load() && seconds < 100 {
+			l.now = l.now.Add(d)
+			l.write()
+			l.flush()
+			if seconds++; seconds == 100 {
+				if len(l.head.Snapshots) == 0 {
+					t.Error("no snapshot was taken in the 100 s that it hung")
+				}
+				close(answer)
+			}
+		}
+		runtime.Gosched()
+		return ctx.Err()
+	}
+	l.run(4, 0)
+	if l.run(60, 1); len(l.head.Snapshots) == 0 {
+		t.Fatal("none was due")
+	}
+}
+
+func TestVerifyNamesADamagedChunkThoughItsIndexIsLost(t *testing.T) {
+	known.Bug(t, "F76", "is not among")
+	l := busy(t)
+	name := ChunkName(must(l.archive.AllChunks(l.ctx, l.head.Manifest))[1])
+	l.flipByte(name, int64(len(l.contents(name))-1))
+	l.replace(IndexName(l.head.Index), nil)
+	if report := must(l.reader().Verify(l.ctx)); !slices.ContainsFunc(report.Damaged, func(d *DamageError) bool { return d.Object == name }) {
+		t.Errorf("%s is not among %v", name, report.Damaged)
 	}
 }

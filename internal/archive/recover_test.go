@@ -317,6 +317,21 @@ func (l *leader) rebuild() head.Head {
 	return must(l.reader().Rebuild(l.ctx, must(l.reader().FindRemains(l.ctx, l.head.Cluster, head.Version{})), l.head.Head))
 }
 
+// The whole bucket was put back while that node was paused.
+func TestNodesStartAfterARebuildThoughOneOfAnEpochThatLeftNoTraceHasWoken(t *testing.T) {
+	known.Bug(t, "F55", "no node can start: .*it is from a recovery, but a later head")
+	l := newLeader(t, small, Policy{})
+	l.head.Holder = head.Member{Name: "a"}
+	l.run(3, 3)
+	l.putRecord()
+	l.rebuild()
+	l.head.Epoch, l.head.Tip.Epoch, l.head.Written = l.head.Epoch+1, l.head.Epoch+1, l.now.Add(-time.Second).UnixMilli()
+	l.putRecord()
+	if _, err := l.reader().CheckedHead(l.ctx); err != nil {
+		t.Error("no node can start:", err)
+	}
+}
+
 func TestARebuildGivesUpAllThatCameBeforeIt(t *testing.T) {
 	l := newLeader(t, small, Policy{})
 	l.head.Holder = head.Member{Name: "a"}

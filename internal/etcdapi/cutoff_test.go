@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // A cutNode is member 2, and can be left behind.
@@ -103,28 +104,45 @@ func TestAStockClientWithAPasswordAndTwoEndpointsLeavesTheOneThatIsLeftBehind(t 
 	t.Error("stream after stream goes to the node that is left behind")
 }
 
+func watchJSONAs(t *testing.T, address, agent string) (nextLine func() string) {
+	request := must(http.NewRequestWithContext(t.Context(), "POST", "http://"+address+"/v3/watch", strings.NewReader(`{"create_request":{"key":"YQ==","start_revision":1}}`)))
+	request.Header.Set("User-Agent", agent)
+	response := must(http.DefaultClient.Do(request))
+	t.Cleanup(func() { response.Body.Close() })
+	lines := bufio.NewScanner(response.Body)
+	lines.Scan() // that it was created
+	return func() string { lines.Scan(); return lines.Text() }
+}
+
 func TestANodeThatIsLeftBehindKeepsTheWatchOfAClientThatWouldNotNoticeItsEnd(t *testing.T) {
 	node, ctx := apitest.NewNode(t), t.Context()
 	var cut atomic.Bool
 	_, address := node.Serve(t, cutNode{node, &cut}, etcdapi.Options{})
-	watch := func(agent string) (nextLine func() string) {
-		request := must(http.NewRequestWithContext(ctx, "POST", "http://"+address+"/v3/watch", strings.NewReader(`{"create_request":{"key":"YQ==","start_revision":1}}`)))
-		request.Header.Set("User-Agent", agent)
-		response := must(http.DefaultClient.Do(request))
-		t.Cleanup(func() { response.Body.Close() })
-		lines := bufio.NewScanner(response.Body)
-		lines.Scan() // that it was created
-		return func() string { lines.Scan(); return lines.Text() }
-	}
-	before, other := watch("python-requests/2.28.1"), watch("curl/8")
+	before, other := watchJSONAs(t, address, "python-requests/2.28.1"), watchJSONAs(t, address, "curl/8")
 	cut.Store(true)
 	if line := other(); !strings.Contains(line, "going on without this node") {
 		t.Error("another client got", line)
 	}
-	during := watch("python-requests/2.28.1")
+	during := watchJSONAs(t, address, "python-requests/2.28.1")
 	cut.Store(false)
 	must(node.Submit(ctx, store.Proposal{Command: store.Put(putOf("a"))}))
 	if a, b := before(), during(); !strings.Contains(a, "events") || !strings.Contains(b, "events") {
 		t.Errorf("a watch from before the cut got %q, and one from during it %q", a, b)
+	}
+}
+
+// Other programs than python3-etcd3gw use that library, and they could resume at another node.
+func TestANodeThatIsLeftBehindSendsAwayAWatcherThatUsesPythonsRequests(t *testing.T) {
+	known.Bug(t, "F90", "it was kept until the cut healed")
+	node := apitest.NewNode(t)
+	var cut atomic.Bool
+	_, address := node.Serve(t, cutNode{node, &cut}, etcdapi.Options{})
+	python, other := watchJSONAs(t, address, "python-requests/2.28.1"), watchJSONAs(t, address, "curl/8")
+	cut.Store(true)
+	other() // which is sent away
+	cut.Store(false)
+	must(node.Submit(t.Context(), store.Proposal{Command: store.Put(putOf("a"))}))
+	if line := python(); strings.Contains(line, "events") {
+		t.Error("it was kept until the cut healed:", line)
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/outcome"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // A changingToken stands for a certificate that is replaced, or for proxies that lend different names.
@@ -171,5 +172,16 @@ func TestUnderAnIDThatNamesNobodyOnlyTheSameRequestIsACopy(t *testing.T) {
 		if err := errors.Join(send("alice", n, "", "true", hers), send("alice", n+10, "", "true", hers)); err != nil {
 			t.Errorf("after bob has used %q: %v", suffix, err)
 		}
+	}
+}
+
+// Any user may grant a key lease, so the TTL is all that he must guess.
+func TestAStrangerDoesNotStopAGrantUnderAStoredIDThatNamesNobody(t *testing.T) {
+	known.Bug(t, "F51", "her grant was refused: .*names another user")
+	f, id := serveFaulty(t, apitest.Faulty{Node: sharing(t)}, etcdapi.Options{}), requestID(1)
+	leases, grant := f.leases(), &pb.LeaseGrantRequest{TTL: 60}
+	must(leases.LeaseGrant(outcome.Attach(f.as("bob"), id, false), grant))
+	if _, err := leases.LeaseGrant(outcome.Attach(f.as("alice"), id, false), grant); err != nil {
+		t.Error("her grant was refused:", err)
 	}
 }

@@ -6,17 +6,24 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/internal/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/recovery"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // oldFormats is a commit from before objects had their cluster's id in their names.
@@ -144,4 +151,42 @@ func TestABucketOfAnotherFormatIsRefusedThoughItsHeadIsLost(t *testing.T) {
 			}
 		}
 	}
+}
+
+// earlierFormat is a commit whose objects are named as today's are, in a bucket of another format.
+const earlierFormat = "785a99f"
+
+func TestABucketOfAnotherFormatIsRefusedThoughItsRecordsAreLostWithItsHead(t *testing.T) {
+	known.Bug(t, "F70", "it was rebuilt")
+	if testing.Short() {
+		t.Skip("it compiles another commit")
+	}
+	older, err := cluster.BuildCommit(earlierFormat)
+	if errors.Is(err, cluster.ErrNoOlderBuild) {
+		t.Skip(err)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := newLossScene(t, cluster.Config{Nodes: 1, Replicas: 1, Binary: older, EmulatorFlags: quickBucket})
+	s.writeSome("old")
+	s.must(s.Nodes()[0].Stop(s.ctx))
+	s.putBack(nil)
+	s.replaceHead(nil)
+	objects := s.download()
+	synctest.Test(t, func(t *testing.T) { // since a recovery waits for a lease
+		b := memory.New(time.Now)
+		for name, data := range objects {
+			if _, err := b.Put(t.Context(), name, data, bucket.Condition{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		plan, err := recovery.Survey(t.Context(), archive.New(b, archive.Options{}), recovery.Options{AcceptLoss: true, Logger: slog.New(slog.DiscardHandler)})
+		if err == nil {
+			_, err = plan.Carry(t.Context())
+		}
+		if err == nil {
+			t.Error("it was rebuilt")
+		}
+	})
 }

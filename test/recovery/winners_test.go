@@ -8,12 +8,14 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // killingWinners returns the bucket's URL for nodes that die as their bid for an epoch after that one lands.
@@ -52,10 +54,10 @@ func (s *lossScene) putBack(objects map[string][]byte) {
 	s.upload(objects)
 }
 
-// The first winner dies before it has an opening entry. The second knows of no voters, and uploads its own.
-func TestARecoveryDoesNotDropWritesForTheOpeningEntryOfAWinnerThatLeftNoRecord(t *testing.T) {
-	t.Parallel()
-	s := newLossScene(t, cluster.Config{Nodes: 1, Replicas: 3, EmulatorFlags: quickBucket, Flags: []string{"--flush-interval", "1h", "--leader-timeout", "2s"}})
+// twoWinners leaves one node running, with confirmed writes that the bucket lacks. The first winner dies before it has an
+// opening entry. The second knows of no voters, and uploads its own. Then the newest head and records are put back.
+func twoWinners(t *testing.T, meanwhile func(s *lossScene, second *cluster.Node)) (s *lossScene, survivor *cluster.Node, won head.Head) {
+	s = newLossScene(t, cluster.Config{Nodes: 1, Replicas: 3, EmulatorFlags: quickBucket, Flags: []string{"--flush-interval", "1h", "--leader-timeout", "2s"}})
 	leader := s.Nodes()[0]
 	s.writeSome("early")
 	older := map[string][]byte{"head": s.readHead()}
@@ -76,9 +78,8 @@ func TestARecoveryDoesNotDropWritesForTheOpeningEntryOfAWinnerThatLeftNoRecord(t
 		}))
 	}
 	leader.Kill()
-	won, err := s.AwaitHead(s.ctx, "a winner", func(h head.Head) bool { return h.Epoch > alone.Epoch })
+	won, err = s.AwaitHead(s.ctx, "a winner", func(h head.Head) bool { return h.Epoch > alone.Epoch })
 	s.must(err)
-	var survivor *cluster.Node
 	for _, n := range s.Others(leader) {
 		if n.Kill(); n.Name != won.Holder.Name {
 			survivor = n
@@ -90,10 +91,17 @@ func TestARecoveryDoesNotDropWritesForTheOpeningEntryOfAWinnerThatLeftNoRecord(t
 	second, err := s.AddNode()
 	s.must(err)
 	s.must(second.AwaitReady(s.ctx))
+	meanwhile(s, second)
 	s.must(second.Stop(s.ctx))
 	s.putBack(newest)
 	survivor.Flags = append(survivor.Flags, "--bucket", s.BucketURL())
 	s.must(survivor.Start())
+	return s, survivor, won
+}
+
+func TestARecoveryDoesNotDropWritesForTheOpeningEntryOfAWinnerThatLeftNoRecord(t *testing.T) {
+	t.Parallel()
+	s, survivor, won := twoWinners(t, func(*lossScene, *cluster.Node) {})
 	s.must(cluster.Await(s.ctx, "the survivor to answer", func(context.Context) error {
 		said, _ := s.cairn("no\n", "recover")
 		if strings.Contains(said, survivor.Name+" answered") {
@@ -110,4 +118,21 @@ func TestARecoveryDoesNotDropWritesForTheOpeningEntryOfAWinnerThatLeftNoRecord(t
 	}
 	s.recover("from the log of " + survivor.Name)
 	s.requireAllKept()
+}
+
+func TestARecoveryDoesNotDropWritesUnsaidForASecondWinnerThatWentOn(t *testing.T) {
+	known.Bug(t, "F42", "recover would drop them unsaid")
+	s, survivor, _ := twoWinners(t, func(s *lossScene, second *cluster.Node) { s.put(second, "second", "") })
+	var said string
+	s.must(cluster.Await(s.ctx, "the survivor to answer", func(context.Context) error {
+		said, _ = s.cairn("no\n", "recover")
+		if strings.Contains(said, survivor.Name+" answered") {
+			return nil
+		}
+		return mustMention(said, "the log of "+survivor.Name)
+	}))
+	// It may refuse, keep that log, or say that its writes are lost.
+	if strings.Contains(said, "Type yes") && !regexp.MustCompile(`the log of `+survivor.Name+`|\b`+survivor.Name+`\b.*LOST`).MatchString(said) {
+		t.Error("a running node has confirmed writes, and recover would drop them unsaid")
+	}
 }

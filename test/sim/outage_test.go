@@ -152,6 +152,23 @@ func TestWithoutVotersReadsGoOnThoughAPutOfTheHeadIsRefused(t *testing.T) {
 	})
 }
 
+// A read-only node may come to show the last head's entries, and the leader cannot commit them once its lease has lapsed.
+func TestReadsGoOnWithoutTheBucketThoughTheVotersWereLateToSyncTheLastHead(t *testing.T) {
+	known.Bug(t, "F5", "not so: every node answers a read")
+	p := usualPlan(3, 3)
+	p.requestGap = 100 * ms
+	tell(t, p, func(w *world) {
+		for _, n := range w.nodes {
+			n.diskHangs = w.now + 2*w.config.Lease
+		}
+		w.until("a head has entries that are not committed", func() bool { return w.head.Tip.Index > w.shown })
+		heal := bucketOutage(w, w.holder())
+		w.runFor(3 * w.config.Lease)
+		w.requireReads()
+		heal()
+	})
+}
+
 // A head that has landed is then nearly always waiting for its record, and a read-only node may come to show it.
 func TestWithoutVotersReadsGoOnThoughPutsAreRefusedInTheMiddleOfWrites(t *testing.T) {
 	known.Bug(t, "F101", "not so: every node answers a read")
