@@ -378,7 +378,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F114](bug-F114-verify-and-a-damaged-prelude.md) One lost chunk made `cairn verify` skip the rest of a prelude
 - [F115](bug-F115-a-sign-in-at-a-node-that-starts.md) A node that had restarted without a leader ended the watches of stock clients with a password
 - [F116](bug-F116-advice-that-destroys-the-last-copy.md) `cairn recover` said to restart the node that had the only copy
-- [F117](bug-F117-a-token-that-others-refuse.md) While commits were slow, a node gave out tokens that the others refused
+- [F117](bug-F117-a-token-that-others-refuse.md) While commits were slow, a node gave out tokens that the others refused (narrowed, and open)
 - [F118](bug-F118-a-sign-in-at-a-node-that-stops.md) A clean stop of a node failed sign-ins through the proxy
 - [F119](bug-F119-young-history-after-an-outage.md) After a long outage of the bucket, revisions of a few seconds were compacted
 - [J27](bug-J27-a-put-that-changed-on-the-way.md) One bit that changed on the way to the bucket lost a confirmed write

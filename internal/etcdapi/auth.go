@@ -24,7 +24,6 @@ import (
 var (
 	errUnvouchedSignIn = status.Error(codes.Unavailable, "cairn: this node has no leader to check a password with")
 	errStoppedSignIn   = status.Error(codes.Unavailable, "cairn: this node is stopping, and checks no more passwords")
-	errUnloggedKey     = status.Error(codes.Unavailable, "cairn: the other nodes would not take this one's tokens yet, since writes are held up")
 )
 
 type authService struct {
@@ -60,10 +59,7 @@ func (s authService) Authenticate(ctx context.Context, r *pb.AuthenticateRequest
 		return nil, err
 	}
 	// If the password has changed meanwhile, the token is worth nothing.
-	token, err := s.issueToken(ctx, policy, user, halted)
-	if err != nil {
-		return nil, err
-	}
+	token := s.issueToken(ctx, policy, user, halted)
 	return &pb.AuthenticateResponse{Header: s.currentHeader(), Token: token}, nil
 }
 

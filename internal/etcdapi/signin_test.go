@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 var aliceSignsIn = &pb.AuthenticateRequest{Name: "alice", Password: "alice"}
@@ -27,25 +28,58 @@ func wantAnotherTry(t *testing.T, err error) {
 	}
 }
 
-func TestANodeGivesOutNoTokenThatTheOthersWouldRefuse(t *testing.T) {
-	node := populated(t)
-	administer(node, enable)
-	other := serveFaulty(t, apitest.Faulty{Node: node}, etcdapi.Options{})
-	signInAfter := func(failures int64, patience time.Duration) (*pb.AuthenticateResponse, error) {
-		var tries atomic.Int64
-		slow := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
-			if tries.Add(1) <= failures {
-				return store.Verdict{}, store.ErrUnknown
-			}
-			return node.Submit(ctx, p)
-		}}, etcdapi.Options{WriteTimeout: patience})
-		return pb.NewAuthClient(dialFrom(t, 1, slow.address)).Authenticate(t.Context(), aliceSignsIn)
+// A heldUpNode fails so many writes.
+type heldUpNode struct {
+	*apitest.Node
+	failures   atomic.Int64
+	commitTook time.Duration
+}
+
+func (n *heldUpNode) Cluster() etcdapi.Cluster {
+	c := n.Node.Cluster()
+	c.CommitTook = n.commitTook
+	return c
+}
+
+func (n *heldUpNode) Submit(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	if n.failures.Add(-1) >= 0 {
+		return store.Verdict{}, store.ErrUnknown
 	}
-	if err := other.use(t, must(signInAfter(5, time.Hour)).Token); err != nil {
-		t.Error("after slow writes, another node says:", err)
+	return n.Node.Submit(ctx, p)
+}
+
+// signInWhileHeldUp returns what a heldUpNode and another say to the token that the first has given.
+func signInWhileHeldUp(t *testing.T, failures int64, commitTook, writeTimeout time.Duration) (there, elsewhere error) {
+	n := &heldUpNode{Node: populated(t), commitTook: commitTook}
+	administer(n.Node, enable)
+	other := serveFaulty(t, apitest.Faulty{Node: n.Node}, etcdapi.Options{})
+	n.failures.Store(failures)
+	_, address := n.Serve(t, n, etcdapi.Options{WriteTimeout: writeTimeout})
+	conn := dialFrom(t, 1, address)
+	token := must(pb.NewAuthClient(conn).Authenticate(t.Context(), aliceSignsIn)).Token
+	elsewhere = other.use(t, token)
+	return get(metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, token), conn, "alice/a"), elsewhere
+}
+
+func TestATokenIsGoodOnEveryNodeThoughCommitsAreSlow(t *testing.T) {
+	if there, elsewhere := signInWhileHeldUp(t, 5, 4*time.Second, time.Hour); there != nil || elsewhere != nil {
+		t.Errorf("its own node says %v, and another %v", there, elsewhere)
 	}
-	_, err := signInAfter(1<<62, time.Millisecond)
-	wantAnotherTry(t, err)
+}
+
+func TestANodeThatCannotWriteStillSignsReadersIn(t *testing.T) {
+	for commitTook, writeTimeout := range map[time.Duration]time.Duration{0: time.Hour, 4 * time.Second: time.Millisecond} {
+		if there, _ := signInWhileHeldUp(t, 1<<62, commitTook, writeTimeout); there != nil {
+			t.Error(there)
+		}
+	}
+}
+
+func TestATokenIsGoodOnEveryNodeThoughItsOwnCannotWrite(t *testing.T) {
+	known.Bug(t, "F117", "invalid auth token")
+	if _, elsewhere := signInWhileHeldUp(t, 1<<62, 0, time.Hour); elsewhere != nil {
+		t.Error(elsewhere)
+	}
 }
 
 func TestASignInAtANodeThatStopsIsToldToTryAgain(t *testing.T) {

@@ -152,29 +152,28 @@ func (s *Server) tokenExpiry(now time.Time) int64 {
 	return now.Add(s.options.TokenTTL + s.options.TokenTTL/10).UnixMilli()
 }
 
-// issueToken returns a token for one of policy's users, once the other nodes will take it.
-// A node that is halted or read-only logs nothing, so its tokens are good only there.
-func (s *Server) issueToken(ctx context.Context, policy *auth.Policy, u *authpb.User, halted bool) (string, error) {
+// issueToken returns a token for one of policy's users. The other nodes take it once this one's key is on
+// record. If that cannot be done the token is given all the same, for reads must go on while writes do not.
+func (s *Server) issueToken(ctx context.Context, policy *auth.Policy, u *authpb.User, halted bool) string {
 	now := s.options.Now()
 	expiry := s.tokenExpiry(now)
-	if s.history.Current().TokenExpiry(s.tokens.keyID) < expiry {
-		if err := s.logTokens(ctx, s.keyRecord(now)); err != nil && !halted && !errors.Is(err, store.ErrReadOnly) && !s.awaitKey(ctx) {
-			return "", errUnloggedKey
+	if !halted && s.history.Current().TokenExpiry(s.tokens.keyID) < expiry {
+		if s.logTokens(ctx, s.keyRecord(now)) != nil && s.backend.Cluster().CommitTook >= recordTimeout/2 { // it may only be late
+			s.awaitKey(ctx)
 		}
 	}
-	return policy.Token(u, expiry, s.tokens.key), nil
+	return policy.Token(u, expiry, s.tokens.key)
 }
 
-// awaitKey reports whether this process's key is on record, or keepTokens has put it there in the time that a write may take.
-func (s *Server) awaitKey(ctx context.Context) bool {
+// awaitKey gives keepTokens the time that a write may take to put this process's key on record.
+func (s *Server) awaitKey(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, s.options.WriteTimeout)
 	defer cancel()
-	for s.history.Current().TokenExpiry(s.tokens.keyID) < s.options.Now().UnixMilli() {
-		if wait.Sleep(ctx, recordInterval) != nil || s.running.Err() != nil {
-			return false
+	for s.history.Current().TokenExpiry(s.tokens.keyID) < s.options.Now().UnixMilli() && s.running.Err() == nil {
+		if wait.Sleep(ctx, recordInterval) != nil {
+			return
 		}
 	}
-	return true
 }
 
 // bearer returns the caller who shows a token, which counts as a use of it. It does
