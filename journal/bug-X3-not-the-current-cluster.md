@@ -48,21 +48,51 @@ A cluster that is stopped and started with a new endpoint never shows that. It i
 **Cost.** Availability. Naming no longer lets a client start from a minority of a cluster that has ever been recovered. If most of its endpoints have different addresses for the store, it starts only once they have a leader.
 A node with a new endpoint is not used by a client that has never had it in reach beside a known one, unless such nodes have most of its endpoints. The view has two more fields.
 
-**What is left, and why.** `TestACopyIsNotUsedThoughNothingTellsItFromTheOriginal` is marked as expected to fail. A node knows only its flags, its disk and its bucket, and a client only what nodes tell it.
+**What was left, and why.** A node knows only its flags, its disk and its bucket, and a client only what nodes tell it.
 Take a copy of a stopped cluster, and start nodes on it. Now take a second world, in which the operator has *moved* the bucket there and the old nodes are gone. The nodes have the same bytes in both, and so say the same.
 While the original is out of reach, the client's input is the same too, so it serves both or neither. Serving neither would mean that a named client could never start from one node, that no client could follow
 a recovery or a new endpoint, and, where the URL is the same, that none could outlive a restart of its cluster.
 
-### The three cases, one by one
+## X10: a copy with the very same URL
 
-**A copy with the very same `--bucket` gets one address.** The argument above does not cover this: the original is in reach, and the two name different leaders. We built the simple rule, which admits a new connection only if it shares a leader
-with an admitted one or with most endpoints, or if no admitted node is ready. With stand-ins for nodes it kept the copy out while the original was well. But it let it in at the original's next failover, for good.
-And when the one admitted node was paused and the new leader was the only other, a call took 11.6 s in place of 11 ms. So it was not kept. To remember the refusal would strand that client.
+**How it showed.** A copy with the same `--bucket` got one address, and was used beside the original. The argument above does not cover that: the original is in reach, and the two name different leaders.
 
-Not built: a proof in place of a guess. If a node of an older epoch completes a linearizable read that began after the newcomer was seen to serve a later one, the two are different clusters, and that could be remembered.
-It takes a new call, and a wait for it before each new connection is used. A copy that comes while the original has no leader would still get in.
+**A first attempt** admitted a new connection only if it shared a leader with an admitted one or with most endpoints, or if no admitted node was ready. It let the copy in at the original's next failover, for good.
+And when the one admitted node was paused and the new leader was the only other, a call took 11.6 s in place of 11 ms. To remember the refusal would have stranded that client, since it was only a guess.
 
-**It gets most addresses while the original is out of reach.** The argument holds. With the same URL this is, byte for byte, a cluster that was stopped and started with empty disks, which promises 36 and 55 make a client follow.
+**Fix** (`internal/failover/branch.go`). A connection leads to one process, and that has one bucket. So a pool takes the leader that most endpoints follow, and calls a connection *kin* once it follows a leader that is the pool's. Whichever leader a kin names later is the pool's too.
 
-**It is all that a client which names its cluster reaches as it starts.** The argument holds, for a new client knows nothing but the id. The only refusal is to demand most endpoints, which is what `client.New` does, so a caller can have it by not naming the cluster.
-Neither helps a client that is given one endpoint, as promise 59 allows.
+- Another connection takes no call while a kin works. That costs a node of the cluster nothing, since the kin names its leader as soon as it has one.
+- The pool asks such a node, and the kin, [who leads now](../docs/formats/client.md#who-leads-now). The answer follows a linearizable read. If the node has one epoch before and after a kin has served under another leader, it runs on a copy.
+  That is a proof, so it is remembered: for the connection, and for that leader at that address. A kin that names the leader overrules it.
+- A kin that does not answer does not work. After 1.5 s without one that does, the pool uses the others, as it did before. It still keeps out what it has proved to be a copy, and any leader whose epoch is no later than the last that it was served in.
+  What it lets in so is no kin, and proves nothing against the original. It is left as soon as a kin works again.
+- A pool with no kin in reach starts again from the leader that most endpoints follow, whatever it has proved.
+
+So a cluster is never refused if it has most endpoints and no node of another is kin. One with fewer is refused only if another has had most endpoints since, or if its epoch has gone back and no kin has seen that.
+That takes a bucket that was put back, and ends when it has most endpoints again or has passed that epoch. The replication protocol is unchanged.
+
+**Tests.** `TestNoWriteStraysToACopyOfTheBucketWithTheVerySameURL` in test/e2e has real nodes with users, proxies and package `client`, a failover and an outage. It fails without the fix, and so do the six tests of copies in `internal/failover/branch_test.go`.
+The others there are against false alarms. Seven parts of the rule were taken out in turn, and each time a test failed. The promise checker passed with twelve faults through proxies with users (seed 4101), and eight through package `client` (seed 4102).
+
+**Cost.** Availability, in three places. A client whose working nodes are all on new connections, under a leader that no kin has named, waits for up to 1.5 s unless all its nodes follow that leader. So does one that starts while its endpoints
+disagree on the leader, or one is late, and no leader has most of them. And a node that has just started takes no call until it has a leader, unless the others have none either. There is one more call, which needs no credentials,
+and is made only about a node that follows another leader than the kin. A node that lacks it gives no proof, so a copy is then kept out only while the original works.
+
+### What is left, case by case
+
+In each, the client has the same input in two worlds, and in one of them the cluster is its own. `TestACopyIsNotUsedThoughNothingTellsItFromTheOriginal` shows the first three.
+
+**The copy comes while the original is out of reach, or has no leader, and has a later epoch.** In the other world the cluster has shrunk to that one node, which was restarted and took over. Promises 35 and 55 make the client follow.
+The same goes for a node that has no leader yet. It is left if it then shows an early epoch, but a write that waited there may have landed by then.
+A line of leaders in the head would catch some of these copies, but not one that was taken in the epoch that the client saw last.
+
+**It gets most addresses while the original is out of reach.** With a later epoch this is, byte for byte, a cluster that was stopped and started with empty disks, which promises 36 and 55 make a client follow.
+With an earlier one, or after a proof, the client does know that there are two clusters, but not which is the original. In the other world it was the copy that had most addresses first, and the operator has now put that right.
+To refuse would leave that client without its healthy cluster for good, which is how X10 first showed. So most endpoints decide. This is a choice between two harms, and the only one of the four that is.
+
+**It is all that a client which names its cluster reaches as it starts.** A new client knows nothing but the id, and in the other world this is its cluster, with the other nodes down. The only refusal is to demand most endpoints, which is what `client.New` does, so a caller can have it by not naming the cluster.
+Neither helps a client that is given one endpoint, as promise 59 allows. If the URLs are the same, the client now leaves the copy once most endpoints follow the original's leader.
+
+**No leader has had most endpoints,** as when one leads to the original, one to the copy and one nowhere. Swap the two, and the input is the same. So any rule that serves the original here serves the copy there, and one that serves neither
+refuses a healthy cluster for as long as the copy runs. The client uses both, as before, until one has most endpoints.

@@ -14,7 +14,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
 	"github.com/cairn-kv/cairn/internal/wait"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // redirect gives a relay's address to another server, and returns the one that had it.
@@ -320,18 +319,6 @@ func TestAPoolKeepsItsNameForTheStoreThoughANewLeaderHasAnotherAddress(t *testin
 	defer r.mu.Unlock()
 	if slices.ContainsFunc(r.states, func(n NodeState) bool { return n.Usable && n.Store != 1 }) {
 		t.Errorf("the pool has %+v", r.states)
-	}
-}
-
-func TestACopyIsNotUsedThoughNothingTellsItFromTheOriginal(t *testing.T) {
-	known.Bug(t, "X10", "a copy is used")
-	r, twin := newCluster(t, etcdapi.Options{}, 7).reach(1, 100, 1), newCluster(t, etcdapi.Options{}, 7).reach(2, 200, 1)
-	r.dial(append(r.addresses()[:2], twin.addresses()[0])...)
-	if r.awaitVerdict(twin.addresses()[0], "copy") {
-		t.Error("a copy is used whose store has the same URL")
-	}
-	if newCluster(t, etcdapi.Options{}, 7).meetCopyFirst(twin.reach(2, 200, 2), "copy") {
-		t.Error("a copy is used that was the only one to answer")
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/etcdapi"
@@ -40,7 +41,7 @@ type method struct {
 	request, response protoreflect.MessageType
 }
 
-// registerServices forwards every method that etcd's own descriptions name, and Resolve.
+// registerServices forwards every method that etcd's own descriptions name, Resolve and Leader. Follow is the proxy's own.
 func (p *Proxy) registerServices() {
 	for _, file := range []protoreflect.FileDescriptor{
 		new(pb.RangeRequest).ProtoReflect().Descriptor().ParentFile(),
@@ -56,6 +57,8 @@ func (p *Proxy) registerServices() {
 		ServiceName: outcome.Service,
 		Methods:     []grpc.MethodDesc{{MethodName: outcome.ResolveMethod, Handler: resolve.handleUnary}},
 	}, nil)
+	leader := method{p, extension.LeaderPath, new(emptypb.Empty).ProtoReflect().Type(), new(wrapperspb.StringValue).ProtoReflect().Type()}
+	p.frontend.ServeViews(p.monitor.view, leader.handleUnary)
 }
 
 func (p *Proxy) describe(service protoreflect.ServiceDescriptor) *grpc.ServiceDesc {

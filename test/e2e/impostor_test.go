@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log"
+	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -68,6 +72,93 @@ func TestNoWriteStraysToACopyOfTheBucketUnderAnotherPrefix(t *testing.T) {
 func TestNoWriteStraysToACopyOfTheBucketUnderTheSameName(t *testing.T) {
 	t.Parallel()
 	requireNoWriteToACopy(t, cluster.Prefix)
+}
+
+// startTwins returns a cluster of three with users, and a node on a copy of its bucket. All have the same --bucket, whose
+// endpoint leads to one store or the other by the caller's access key, as a name does in two networks.
+func startTwins(t *testing.T) (own *cluster.Cluster, copied *cluster.Node) {
+	ctx, dir := clustertest.Context(t), filepath.Join(t.TempDir(), "copy")
+	var stores sync.Map // their addresses, by whether the caller is the copy
+	front := httptest.NewServer(&httputil.ReverseProxy{ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
+		store, _ := stores.Load(strings.Contains(r.In.Header.Get("Authorization"), "Credential=copy/"))
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", strings.TrimPrefix(store.(string), "http://")
+	}})
+	t.Cleanup(front.Close)
+	flags := []string{"--bucket", "s3://cairn/" + cluster.Prefix + "?endpoint=" + front.URL}
+	own = clustertest.Start(t, cluster.Config{Flags: flags})
+	stores.Store(false, own.EmulatorURL())
+	first, err := own.AddNode()
+	must(t, err)
+	must(t, first.AwaitReady(ctx))
+	root := clustertest.Client(t, first.ClientAddress)
+	_, err = root.UserAdd(ctx, "root", "secret")
+	must(t, err)
+	_, err = root.UserGrantRole(ctx, "root", "root")
+	must(t, err)
+	_, err = root.AuthEnable(ctx)
+	must(t, err)
+	must(t, errors.Join(first.Stop(ctx), own.CopyBucket(dir), first.Start()))
+	for range 2 {
+		_, err = own.AddNode()
+		must(t, err)
+	}
+	drill := clustertest.Start(t, cluster.Config{Flags: flags, Env: []string{"AWS_ACCESS_KEY_ID=copy"}, BucketFrom: dir})
+	stores.Store(true, drill.EmulatorURL())
+	copied, err = drill.AddNode()
+	must(t, err)
+	must(t, errors.Join(own.AwaitReady(ctx), copied.AwaitReady(ctx)))
+	return own, copied
+}
+
+// One client meets the nodes themselves, and the other only proxies, of which one leads to the copy and one has it among its endpoints.
+func TestNoWriteStraysToACopyOfTheBucketWithTheVerySameURL(t *testing.T) {
+	t.Parallel()
+	own, copied := startTwins(t)
+	ctx, all := clustertest.Context(t), append(own.Endpoints(), copied.ClientAddress)
+	var proxies []string
+	for _, endpoints := range [][]string{own.Endpoints(), all, {copied.ClientAddress}} {
+		proxy, err := own.AddClientProxy(ctx, endpoints)
+		must(t, err)
+		proxies = append(proxies, proxy.ClientAddress)
+	}
+	var clients []*client.Client
+	for _, endpoints := range [][]string{all, proxies} {
+		c, err := client.New(clientv3.Config{Endpoints: endpoints, Username: "root", Password: "secret", Logger: zap.NewNop()})
+		must(t, err)
+		defer c.Close()
+		clients = append(clients, c)
+	}
+	putFromEach := func() {
+		for _, c := range clients {
+			_, err := c.Put(ctx, "key", "")
+			must(t, err)
+		}
+	}
+	putFromEach()
+	h, err := own.Head(ctx)
+	must(t, err)
+	leader := own.Nodes()[slices.IndexFunc(own.Nodes(), func(n *cluster.Node) bool { return n.Name == h.Holder.Name })]
+	leader.Kill()
+	putFromEach()
+	for _, n := range own.Others(leader) {
+		n.Kill()
+	}
+	for i, c := range clients {
+		if _, err := c.Get(clientv3.WithRequireLeader(ctx), "key"); err == nil {
+			t.Errorf("the copy answered a read of client %d", i)
+		}
+	}
+	for _, n := range own.Nodes() {
+		must(t, n.Start())
+	}
+	putFromEach()
+	stray, err := clientv3.New(clientv3.Config{Endpoints: []string{copied.ClientAddress}, Username: "root", Password: "secret", Logger: zap.NewNop()})
+	must(t, err)
+	defer stray.Close()
+	read, err := stray.Get(ctx, "key")
+	if must(t, err); len(read.Kvs) > 0 {
+		t.Errorf("the copy confirmed %d writes", read.Kvs[0].Version)
+	}
 }
 
 func TestANodeThatReachesTheStoreByAnotherNameIsUsedThoughItIsTheLastInReach(t *testing.T) {
