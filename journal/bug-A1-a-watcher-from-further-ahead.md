@@ -32,3 +32,6 @@ To go down is worse than what is open. It needs no coincidence, a revision that 
 whatever it knows of its source, and a source that jumped at s has at most g(t) - g(s) revisions of room. All of that room together is 2^53. A year at 3,000 writes a second takes 9.5 * 10^10, which fits 95,000 times:
 to give that to any two jumps ten minutes apart would use up the revisions in under two years. And two commands that read the same time from their clocks, one of them wrongly, cannot know of each other.
 So order, 53 bits and room for good cannot all be had. The histories would have to be told apart by more than a revision, and a stock client's watch sends nothing more.
+
+**Read again.** The argument holds. It takes for granted that the source stays as it is, and so it must: a restore only reads it (promise 49), and a jump of its own would end its watches (23). To refuse every watch from the future
+would only narrow the window, since the two histories still share the revisions that the restore has used.

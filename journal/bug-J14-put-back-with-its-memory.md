@@ -14,3 +14,6 @@ And two of three machines have failed here, which is more than promise 1 allows 
 **What to do.** Put back disks, and never memory. If a machine was resumed from an image, restart its node at once.
 
 **Tests.** `TestAWriteSurvivesItsLeaderThoughTheFollowerThatHadItIsPutBackWithItsMemory` in test/sim, marked, and its twin `TestFollowersTakeOverThoughOneStoodStillAsTheLeaderDied`.
+
+**Read again.** The argument holds for all that a node is told today. Some hypervisors do give a machine one more input, a generation id that changes when an image is resumed. A node that started over at that news would
+close the case there, but only if the news came before its next seal, which nothing ensures. It was not built. The leader could also wait for every voter or the bucket, but then one slow follower would hold up each write.
