@@ -60,7 +60,7 @@ a recovery or a new endpoint, and, where the URL is the same, that none could ou
 **A first attempt** admitted a new connection only if it shared a leader with an admitted one or with most endpoints, or if no admitted node was ready. It let the copy in at the original's next failover, for good.
 And when the one admitted node was paused and the new leader was the only other, a call took 11.6 s in place of 11 ms. To remember the refusal would have stranded that client, since it was only a guess.
 
-**Fix** (`internal/failover/branch.go`). A connection leads to one process, and that has one bucket. So a pool takes the leader that most endpoints follow, and calls a connection *kin* once it follows a leader that is the pool's. Whichever leader a kin names later is the pool's too.
+**Fix** (`internal/failover/branch.go`). A connection leads to one process, and that has one bucket. So a pool takes the leader that most endpoints follow, and calls a connection *kin* once it follows a leader that is the pool's. Whichever leader a kin names later is the pool's too, and the last that served one stays so.
 
 - Another connection takes no call while a kin works. That costs a node of the cluster nothing, since the kin names its leader as soon as it has one.
 - The pool asks such a node, and the kin, [who leads now](../docs/formats/client.md#who-leads-now). The answer follows a linearizable read. If the node has one epoch before and after a kin has served under another leader, it runs on a copy.

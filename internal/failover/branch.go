@@ -39,6 +39,7 @@ var (
 type branch struct {
 	leader    uint64    // the last that the kin have named, or 0 if there has been none
 	served    uint64    // the last epoch in which one was ready
+	servedBy  uint64    // its leader, which a kin that is cut off has not heard of
 	doubtedAt time.Time // since when none has worked, or zero
 }
 
@@ -105,11 +106,11 @@ func (p *pool) mayTry(l *link, nodes []*node, now time.Time) bool {
 	return p.branch.isLost(now) && (l.admitted || !p.awaitsMost(nodes, now))
 }
 
-// findKin marks the links that follow the leader that the kin name.
+// findKin marks the links that follow the leader that the kin name, or the last that served one.
 func (p *pool) findKin(nodes []*node) {
 	p.hearKin(nodes)
 	for _, n := range nodes {
-		if holder := n.link.view.Holder; holder != 0 && holder == p.branch.leader {
+		if holder := n.link.view.Holder; holder != 0 && (holder == p.branch.leader || holder == p.branch.servedBy) {
 			n.link.kin = true
 		}
 	}
@@ -127,11 +128,11 @@ func (p *pool) hearKin(nodes []*node) {
 		if leader := cmp.Or(view.Holder, view.Winner); leader != 0 && (view.Epoch > named || view.Epoch == named && view.Holder != 0) {
 			p.branch.leader, named = leader, view.Epoch
 		}
-		if view.Ready && view.Holder != 0 {
-			served = max(served, view.Epoch)
+		if view.Ready && view.Holder != 0 && view.Epoch > served {
+			served = view.Epoch
+			p.branch.served, p.branch.servedBy = served, view.Holder
 		}
 	}
-	p.branch.served = cmp.Or(served, p.branch.served)
 }
 
 // mostFollow returns a view with the leader that more than half of the endpoints follow, or nil, and whether all

@@ -180,6 +180,30 @@ func TestANewLeaderIsUsedThoughTheOnlyKinCannotSaySo(t *testing.T) {
 	}
 }
 
+// The node that is cut off still names the old leader, and is for a moment the only kin.
+func TestALeaderThatHasServedIsUsedAgainThoughTheOnlyKinHasNotHeardOfIt(t *testing.T) {
+	t.Parallel()
+	r := newTwin(t, 1, 100)
+	r.dial(r.addresses()...)
+	r.awaitReady(3)
+	r.servers[0].change(func(c *etcdapi.Cluster) { c.Holder, c.Winner, c.Leader, c.Ready = 0, 100, 0, false })
+	for _, s := range r.servers[1:] {
+		s.change(func(c *etcdapi.Cluster) { c.Epoch, c.Holder, c.Winner, c.Leader = 2, 101, 101, 2 })
+	}
+	r.awaitStates("the takeover", func(states []NodeState) bool {
+		return states[0].Holder == 0 && states[1].Holder == 101 && states[2].Holder == 101
+	})
+	second, third := r.servers[1].relay.redirect(nowhere), r.servers[2].relay.redirect(nowhere)
+	r.awaitStates("the nodes to go", func(states []NodeState) bool { return !states[1].Connected && !states[2].Connected })
+	r.servers[1].relay.redirect(second)
+	r.servers[2].relay.redirect(third)
+	if !r.awaitVerdict(r.addresses()[1], errNotKin.Error()) {
+		t.Fatal("the leader that has just served the pool is refused")
+	}
+	r.awaitReady(2)
+	r.putFromSixCallers()
+}
+
 // Its first view and a kin's read differ, as a copy's would.
 func TestANodeThatIsLateToHearOfATakeoverIsNotTakenForACopy(t *testing.T) {
 	t.Parallel()
