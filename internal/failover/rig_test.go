@@ -211,7 +211,8 @@ func startRelay(t *testing.T, target string) *relay {
 	t.Cleanup(func() { l.Close(); r.reset() })
 	go func() {
 		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
-			far, err := net.Dial("tcp", *r.target.Load())
+			target := r.target.Load()
+			far, err := net.Dial("tcp", *target)
 			if err != nil {
 				near.Close()
 				continue
@@ -219,6 +220,9 @@ func startRelay(t *testing.T, target string) *relay {
 			r.mu.Lock()
 			r.conns = append(r.conns, near, far)
 			r.mu.Unlock()
+			if r.target.Load() != target { // redirect has missed it
+				near.Close()
+			}
 			go r.pump(near, far, true)
 			go r.pump(far, near, false)
 		}
