@@ -381,4 +381,6 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F117](bug-F117-a-token-that-others-refuse.md) While commits were slow, a node gave out tokens that the others refused (narrowed, and open)
 - [F118](bug-F118-a-sign-in-at-a-node-that-stops.md) A clean stop of a node failed sign-ins through the proxy
 - [F119](bug-F119-young-history-after-an-outage.md) After a long outage of the bucket, revisions of a few seconds were compacted
+- [F120](bug-F120-one-bad-read-of-the-head.md) One read of the head that changed on the way halted a node
+- [F121](bug-F121-uploads-of-an-ended-epoch.md) A deposed leader's uploads kept their memory
 - [J27](bug-J27-a-put-that-changed-on-the-way.md) One bit that changed on the way to the bucket lost a confirmed write

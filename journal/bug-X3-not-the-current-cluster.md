@@ -79,6 +79,18 @@ The others there are against false alarms. Seven parts of the rule were taken ou
 disagree on the leader, or one is late, and no leader has most of them. And a node that has just started takes no call until it has a leader, unless the others have none either. There is one more call, which needs no credentials,
 and is made only about a node that follows another leader than the kin. A node that lacks it gives no proof, so a copy is then kept out only while the original works.
 
+**Attacked** at ed45abf, with real processes, and with clients and proxies of that commit and of its parent side by side on one cluster. They put, read back and watched: directly, with two endpoints, through a TCP balancer, through a proxy,
+and with package `client` behind two proxies. Each of these was run twice: a leader killed, paused, cut off or replaced with an empty disk, a rolling restart, all nodes killed, all stopped and wiped, a bucket outage, a head put back, `cairn recover`,
+and restarts of a single node. Calls failed and watches ended only where the parent's did. The one delay that repeated was the stated one: 1.6 s in place of 0.85 s when the leader dies as the other connections are reset.
+
+**The fix had caused a new bug.** A node that was cut off from its peers and the bucket, and was for a moment the only kin, took the pool back to the old leader. The healthy nodes were then refused until the partition healed.
+The pool now keeps to the last leader that served it: `TestALeaderThatHasServedIsUsedAgainThoughTheOnlyKinHasNotHeardOfIt` failed before. In twelve rounds of random faults beside such a node, clients were stranded in three before that repair, and in none after it or with the parent.
+
+X6's crowd failed twice with each build, and did no worse with this one. A copy with the same URL and a later epoch confirmed 1,039 writes of the parent's clients and none of the new ones'. That was through resets, failovers, a rolling restart, its own restart,
+an outage and a second address. But **it got in, three times of three,** when it came while the original had its leader and its peers' links were slowed to 300 bytes a second. It then confirmed writes and gave wrong answers, as with the parent.
+With users on, 3,000 anonymous callers of the new call slowed others about as much as `AuthStatus` does, and failed none of their calls. A flood of 1,500 let no copy in.
+A test of this package hung once, and not in 164 more runs. By reading, the tests' relay could miss a connection as it was redirected, which is mended.
+
 ### What is left, case by case
 
 In each, the client has the same input in two worlds, and in one of them the cluster is its own. `TestACopyIsNotUsedThoughNothingTellsItFromTheOriginal` shows the first three.

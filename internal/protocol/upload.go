@@ -154,6 +154,15 @@ func (l *leader) send(u *upload) {
 	u.cancels = append(u.cancels, cancel)
 }
 
+// cancelUploads frees the memory of chunks that no head will name. They may hang, and this process may soon send the same entries in another epoch.
+func (l *leader) cancelUploads() {
+	for _, u := range l.uploads {
+		for _, cancel := range u.cancels {
+			cancel()
+		}
+	}
+}
+
 // uploadTarget is how long an upload takes when the window is right. A bucket that
 // is slow to answer anything needs a wider window, not a narrower one.
 func (l *leader) uploadTarget() time.Duration { return l.Patience + l.headTook }

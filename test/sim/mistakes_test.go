@@ -369,6 +369,8 @@ var mistakes = []mistake{
 		{"protocol/vacancy.go", "m.outUntil = 0", ""}}},
 	{name: "a dead successor is waited for", story: "TestNobodyWaitsForASuccessorThatIsDead", edits: []edit{
 		{"protocol/vacancy.go", "p != nil && !p.refused && (p.stance.Stands || !m.says(p, true))", "p != nil"}}},
+	{name: "a deposed leader's uploads go on", story: "TestADeposedLeaderLetsGoOfTheChunksThatHang", edits: []edit{
+		{"protocol/giveway.go", "l.cancelUploads()", ""}}},
 }
 
 func TestEachMistakeIsCaught(t *testing.T) {
