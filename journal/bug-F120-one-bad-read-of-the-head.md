@@ -1,0 +1,13 @@
+# F120: One read of the head that changed on the way halted a node
+
+**Found by** a tester of [J27](bug-J27-a-put-that-changed-on-the-way.md)'s fix, with real processes. It is older than that fix.
+
+**How it showed.** A proxy flipped a bit in 8% of the bucket's answers. A running node halted for a second at each bad head, one that was starting could exit and advise `cairn recover`, and a takeover did not end. Nothing was lost.
+
+**Cause.** A head that failed its checksum was taken for damaged at the first read. Other objects are read again.
+
+**Fix.** It is damaged only if a second read gives the very same bytes. Otherwise the read has failed, like any other.
+
+**Test.** `TestAHeadIsNotDamagedBecauseOneReadOfItWas` in internal/archive failed before. The tester's case then passed at that rate, once with three voters and once with none. With three, six heads came damaged, no node exited, and the longest gap was 0.4 s.
+
+**Cost.** A head that is damaged is read twice.
