@@ -31,3 +31,11 @@ So there is no limit of size, and no padding to drop. Run again, all three cases
 
 **Tests.** `TestPythonsStreamEndsThoughTheWatchThatItGaveUpHadALongKey` was marked, and now passes. `TestNothingIsReadAheadOfALargeRequest` demanded the very thing that caused this, and is replaced by
 `TestPythonsRequestsAreChargedForAsLongAsTheyWait`, which looks at the account itself. That fails if nothing is retained, or nothing released.
+
+**Attacked** at b89f418, with real processes. The real client gave up watches with keys of up to 1.4 MB, at a node and through the proxy. All eight cases raised an error, and the next watch got its own events alone.
+Six threads made and cancelled 900 watches with keys of up to 1 MB on one stream, without an error. Floods of padded requests, half-closes and hang-ups left no goroutine behind, and no stream hung.
+One flaw showed. No limit holds back a call while no other holds anything. So one stream with 300 padded cancels, behind a watch that waited, held 390 MB where the limit was 45 MB.
+Its node of `--memory-bytes 256MiB` reached 427 MB, and refused other calls. Before the third fix it held 6 MB. As a second reader, the tester found that the test which was removed had rightly to go, and that the new one bounds nothing.
+
+**A fourth fix,** by that tester, which nobody else has attacked. Nothing is read ahead of a request of over 1 KiB that is not for a new watch. The real client sends none. That stream then holds 6 MB again, and nothing once it is answered.
+`TestNothingIsReadAheadOfAPaddedRequest` failed before. The second half of `TestPythonsRequestsAreChargedForAsLongAsTheyWait` now has a stream of its own, and pads only the watches.

@@ -48,7 +48,10 @@ func TestPythonsRequestsAreChargedForAsLongAsTheyWait(t *testing.T) {
 		return ctx.Err()
 	}}, etcdapi.Options{})
 	held := func() int64 { return f.server.Usage()[quota.Bytes].Held }
-	stream := must(pb.NewWatchClient(dialFrom(t, 1, f.address, grpc.WithUserAgent("grpc-python/1.51.1"))).Watch(t.Context()))
+	client := pb.NewWatchClient(dialFrom(t, 1, f.address, grpc.WithUserAgent("grpc-python/1.51.1")))
+	ctx, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	stream := must(client.Watch(ctx))
 	send := func(r *pb.WatchRequest) {
 		t.Helper()
 		if err := stream.Send(r); err != nil {
@@ -60,19 +63,21 @@ func TestPythonsRequestsAreChargedForAsLongAsTheyWait(t *testing.T) {
 	for _, r := range []*pb.WatchRequest{create, cancel} {
 		r.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 100, protowire.BytesType), make([]byte, size)))
 	}
-	askInVain := func() {
-		send(create)
-		<-waiting
-		send(cancel)
-		send(cancel)
-		eventually(t, "all three are charged", func() bool { return held() >= 3*size })
-	}
-	askInVain()
+	send(create)
+	<-waiting
+	send(cancel)
+	send(cancel)
+	eventually(t, "all three are charged", func() bool { return held() >= 3*size })
 	answer <- struct{}{}
 	must(stream.Recv())
 	eventually(t, "none is charged once they are done", func() bool { return held() < size })
 
-	askInVain()
+	hangUp() // a stream that has padded a cancel is left alone
+	stream = must(client.Watch(t.Context()))
+	cancel.ProtoReflect().SetUnknown(nil)
+	send(create)
+	<-waiting
+	send(cancel)
 	time.Sleep(100 * time.Millisecond) // the client's timeout
 	send(create)
 	eventually(t, "the stream ends, and leaves nothing charged", func() bool { return f.server.Usage()[quota.Streams].Held == 0 && held() == 0 })

@@ -10,13 +10,16 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
 	// patienceMin is less than any sensible timeout. A client that asks again sooner was not waiting for the answer.
 	patienceMin = 50 * time.Millisecond
-	// readAheadMax bounds the requests that are read while a new watch waits.
+	// readAheadMax bounds the requests that are read while a new watch waits. All but two are tiny.
 	readAheadMax = 256
+	// No request but one for a new watch has more than plainBytesMax, unless it is padded.
+	plainBytesMax = 1 << 10
 )
 
 var errWatchGivenUp = status.Error(codes.Unavailable, "cairn: a watch was asked for while the last was still waiting, and their answers could be mixed up")
@@ -111,11 +114,17 @@ func (i *Impatience) readAhead(ctx context.Context, end context.CancelCauseFunc,
 				end(err)
 				return
 			}
+			padded := r.GetCreateRequest() == nil && proto.Size(r) > plainBytesMax
 			select {
 			case ahead <- retained{r, retain()}:
 			case <-ctx.Done():
 				err = ctx.Err()
 				return
+			}
+			if padded { // python3-etcd3 pads nothing, and no limit holds back a call that has the node to itself
+				i.mu.Lock()
+				i.pipelines = true
+				i.mu.Unlock()
 			}
 		}
 	}()

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 func retainNothing() (release func()) { return func() {} }
@@ -37,6 +38,30 @@ func TestAPythonClientThatAsksForManyWatchesAtOnceIsLeftAlone(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// To charge them is not enough: a call may go past the limits while no other holds anything.
+func TestNothingIsReadAheadOfAPaddedRequest(t *testing.T) {
+	padding := protowire.AppendBytes(protowire.AppendTag(nil, 100, protowire.BytesType), make([]byte, 2<<10))
+	outside := &pb.WatchRequest{}
+	outside.ProtoReflect().SetUnknown(padding)
+	inside := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{}}}
+	inside.GetCancelRequest().ProtoReflect().SetUnknown(padding)
+	for _, r := range []*pb.WatchRequest{outside, inside} {
+		synctest.Test(t, func(t *testing.T) {
+			asked := 0
+			recv := ImpatienceOf("grpc-python/1.51.1").readAhead(t.Context(), func(err error) { t.Error(err) }, func() (*pb.WatchRequest, error) {
+				asked++
+				return r, nil
+			}, retainNothing)
+			for want := 1; want <= 2; want++ {
+				_, err := recv()
+				if synctest.Wait(); err != nil || asked != want {
+					t.Fatalf("%d were asked for while number %d was in use: %v", asked, want, err)
+				}
+			}
+		})
+	}
 }
 
 func TestPythonIsToldThatItLacksARightIfItHasNoWatchToLose(t *testing.T) {
