@@ -29,3 +29,11 @@ To rank the other higher would bring back, after an ordinary takeover, writes of
 **Its cost.** It takes `--accept-loss` if the voters are lost between an ordinary takeover and its first write, and a log survives with entries that the takeover dropped.
 
 **Not covered.** A second winner that left no record and went on past its opening entry has led like any other, and its log still ranks highest. See [what cannot be noticed](../docs/recovery.md#what-cannot-be-noticed).
+
+**Attacked** at b89f418, with real processes. In 131 recoveries, all nodes had been killed under load within 0.2 s of a bid. None was refused, and none lost a write that its plan said it would keep.
+The refusal came only when a leader that was cut off had logged 14 MB that nobody else got, and the next had written nothing. There both ways of going on kept every confirmed write.
+But it also came after two ordinary takeovers, for the first leader's log. To follow the guide then lost ten confirmed writes of the epoch between.
+By reading, the guide also moved chunks that the head may name, since a name has its writer's epoch. And `--accept-loss` skips this check, also if it is given for another refusal.
+
+**The third fix,** by that tester, which nobody else has attacked. The command refuses only if the other log would not be outranked without the opening entries. Run again, that case was not refused and lost nothing.
+The row "an epoch between has gone on" of `TestARecoveryRefusesToDropEntriesForAnOpeningEntryAlone` failed before. The guide now moves only the last chunk of that epoch.

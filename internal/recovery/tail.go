@@ -61,8 +61,8 @@ func (p *votersPlan) checkNothingDropped(ctx context.Context, fetch fetcher) err
 			return err
 		}
 		tried = append(tried, p.end(other))
-		for p.onlyOpens(other) {
-			other = other[:len(other)-1]
+		if other = p.withoutOpenings(other); p.end(other).Compare(p.end(p.withoutOpenings(p.tail))) < 0 {
+			continue // it is outranked by writes too, which may have been confirmed
 		}
 		if n := len(other); n > len(p.tail) || n > 0 && other[n-1].Position != p.tail[n-1].Position {
 			return fmt.Errorf("%w: epoch %d begins at revision %d in %s, and has no write, but revision %d is reached in %s.\n"+
@@ -70,6 +70,14 @@ func (p *votersPlan) checkNothingDropped(ctx context.Context, fetch fetcher) err
 				ErrOutranked, p.last().Epoch, p.last().Revision, sourceText(p.tailFrom), p.end(other).Revision, sourceText(from))
 		}
 	}
+}
+
+// withoutOpenings returns tail without the opening entries at its end.
+func (p *votersPlan) withoutOpenings(tail []*entry.Entry) []*entry.Entry {
+	for p.onlyOpens(tail) {
+		tail = tail[:len(tail)-1]
+	}
+	return tail
 }
 
 func sourceText(node string) string {

@@ -88,11 +88,14 @@ func TestARecoveryRefusesToDropEntriesForAnOpeningEntryAlone(t *testing.T) {
 		"its own epoch has gone on":     {logOf(1, 2, 2), logOf(1, 1, 1, 1), nil},
 		"the other opens a later one":   {logOf(1, 1, 2), logOf(1, 1, 3), nil},
 		"it drops one behind a rival's": {logOf(1, 2), logOf(1, 1, 3), ErrOutranked},
+		"an epoch between has gone on":  {logOf(1, 2, 2, 3), logOf(1, 1, 1, 1, 1), nil},
+		"an epoch between only opens":   {logOf(1, 2, 3), logOf(1, 1, 1, 1), ErrOutranked},
+		"it drops an epoch between":     {logOf(1, 1, 1, 1, 3), logOf(1, 2, 2), ErrOutranked},
 	} {
 		for _, here := range places {
 			for _, there := range places {
 				p := &votersPlan{archive: archive.New(memory.New(time.Now), archive.Options{})}
-				p.head.Cluster, p.head.Counter, p.head.Epoch, p.head.Tip = 7, 1, 2, entry.Origin
+				p.head.Cluster, p.head.Counter, p.head.Epoch, p.head.Tip = 7, 1, c.one[len(c.one)-1].Epoch, entry.Origin
 				logs := map[string][]*entry.Entry{"one": c.one, "other": c.other}
 				fetch := func(_ context.Context, name string, _, _ entry.Position) ([]*entry.Entry, error) {
 					return logs[name], nil
