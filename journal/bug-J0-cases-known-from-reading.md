@@ -33,6 +33,10 @@ The journal and the reviews named these, and nobody had run them. "Not reproduce
 | J27 | Puts carry no checksum of their own, so bytes that change on a path without TLS are stored and acknowledged | Reproduced and fixed: [J27](bug-J27-a-put-that-changed-on-the-way.md). |
 | J28 | If voters are gone for good and a chunk is lost too, `cairn recover` cannot load the store, and a survivor that has not halted saves no snapshot | Reproduced with real processes. Nothing was lost, but the command named only the object, and a restart of the survivor would have ended the last copy. It now says not to stop any node, and to move the head away. The survivor then halts, and saves every confirmed write: `TestTheKeysOfASurvivorCanBeSavedThoughAChunkIsLostWithTheOtherVoters`. |
 
+**Attacked** at b89f418: J28's advice was followed to the letter with real processes, through `snapshot save` and `cairn import`. The chunk was deleted or rotten, with a cache too small for the values, with a learner, and with users. Once it was put back.
+Each kept all 160 keys, but for one case. If users had been turned on just before the voters died, the survivor's key for tokens was not on record. Each sign-in then waited two seconds for that write, which is as long as `etcdctl` gives it.
+A halted node now tries no such write for a sign-in, and that case keeps all. `TestASignInAtAHaltedNodeWaitsForNoWrite` failed before. Nobody else has attacked that.
+
 These belong to bugs that have their own pages, which say what was run. They were not run again here.
 
 | case | page |

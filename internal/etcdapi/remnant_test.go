@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -54,6 +55,32 @@ func TestAHaltedNodeSavesTheWritesThatItHasNotShown(t *testing.T) {
 	}
 	if err != io.EOF || !bytes.Contains(file, large) {
 		t.Errorf("the snapshot ended with %v, and has the value: %t", err, bytes.Contains(file, large))
+	}
+}
+
+// askedNode has halted, and counts the writes that calls ask of it.
+type askedNode struct {
+	haltedNode
+	asked *atomic.Int64
+}
+
+func (n askedNode) Submit(ctx context.Context, _ store.Proposal) (store.Verdict, error) {
+	if _, inCall := metadata.FromIncomingContext(ctx); inCall { // and not in the background
+		n.asked.Add(1)
+	}
+	return store.Verdict{}, errors.New("no leader")
+}
+
+// That write would wait for as long as etcdctl gives a sign-in.
+func TestASignInAtAHaltedNodeWaitsForNoWrite(t *testing.T) {
+	n := askedNode{haltedNode{Node: populated(t)}, new(atomic.Int64)}
+	administer(n.Node, enable)
+	n.state = n.History.Current()
+	_, address := n.Serve(t, n, etcdapi.Options{})
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "in", "a call")
+	_, err := pb.NewAuthClient(dialFrom(t, 1, address)).Authenticate(ctx, &pb.AuthenticateRequest{Name: auth.Root, Password: auth.Root})
+	if err != nil || n.asked.Load() > 0 {
+		t.Errorf("it asked for %d writes: %v", n.asked.Load(), err)
 	}
 }
 

@@ -157,8 +157,8 @@ func (s *Server) tokenExpiry(now time.Time) int64 {
 func (s *Server) issueToken(ctx context.Context, policy *auth.Policy, u *authpb.User, halted bool) (string, error) {
 	now := s.options.Now()
 	expiry := s.tokenExpiry(now)
-	if s.history.Current().TokenExpiry(s.tokens.keyID) < expiry {
-		if err := s.logTokens(ctx, s.keyRecord(now)); err != nil && !halted && !errors.Is(err, store.ErrReadOnly) && !s.awaitKey(ctx) {
+	if !halted && s.history.Current().TokenExpiry(s.tokens.keyID) < expiry {
+		if err := s.logTokens(ctx, s.keyRecord(now)); err != nil && !errors.Is(err, store.ErrReadOnly) && !s.awaitKey(ctx) {
 			return "", errUnloggedKey
 		}
 	}
