@@ -42,3 +42,7 @@ The plan was carried out even if the node had been let in, and had put its recor
 
 **Still open, with no fix possible in the command.** Until the bucket takes its record, such a node has told nobody where it is. The bucket and every known address look just as if it were dead, and to refuse then is to refuse
 every recovery. `TestARecoveryDoesNotGoOnWithoutANodeThatTheBucketRefusesAtANewAddress` shows it, with `-known`. A `--peer-advertise` name that moves with the node avoids it.
+
+**Attacked** at b89f418, with real processes. While the question was on the screen, the only survivor was started at its old address, at a new one, and started and paused. Each was refused, and a second run kept its write.
+So it went with a new, empty node, which costs a needless second run. A restart of a node that had answered was not refused, and a start of all three ended in "the cluster is alive".
+The second look refused none of 131 recoveries with `--yes`, after all nodes had been killed under load in a takeover. No test that existed was changed.
