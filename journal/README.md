@@ -327,7 +327,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F33](bug-F33-pauses-on-slow-links.md) On slow links to all followers, confirmations pause for over a second (narrowed, and open)
 - [F40](bug-F40-sent-to-a-second-winner.md) A halted node with a confirmed write sent the operator to one that lacked it
 - [F41](bug-F41-a-later-epoch-of-another-branch.md) A record of a second branch could replace a namesake's that told of the first
-- [F42](bug-F42-a-recovery-kept-an-opening-entry.md) A recovery without voters could keep a second winner's log (narrowed, and open)
+- [F42](bug-F42-a-recovery-kept-an-opening-entry.md) A recovery without voters could keep a second winner's log
 - [F43](bug-F43-one-unreadable-leftover.md) One leftover chunk that could not be read stopped all deleting
 - [F50](bug-F50-a-sync-at-a-learner.md) Package `client` was stranded by a sync that a learner answered
 - [J19](bug-J19-a-path-that-loses-large-answers.md) A node whose path lost only large packets kept getting new callers

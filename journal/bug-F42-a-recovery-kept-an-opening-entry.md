@@ -38,5 +38,7 @@ By reading, the guide also moved chunks that the head may name, since a name has
 **The third fix,** by that tester, which nobody else has attacked. The command refuses only if the other log would not be outranked without the opening entries. Run again, that case was not refused and lost nothing.
 The row "an epoch between has gone on" of `TestARecoveryRefusesToDropEntriesForAnOpeningEntryAlone` failed before. The guide now moves only the last chunk of that epoch.
 
-**Still open** for a second winner that went on. With real processes, the plan said that a node had answered with revision 21, kept revision 12, and named only the missing disks as lost. Carried out, it dropped confirmed writes of that node. No fix was tried.
-`TestARecoveryDoesNotDropWritesUnsaidForASecondWinnerThatWentOn` in test/recovery is marked.
+**A second winner that went on** was then tried. With real processes, the plan said that a node had answered with revision 21, kept revision 12, and named only the missing disks as lost. Carried out, it dropped confirmed writes of that node.
+
+**The fourth fix.** The plan names every log that survives and has entries which it drops. Promise 47 lets a recovery lose writes if it says which. It cannot keep both branches, and after an ordinary takeover the logs look just the same.
+`TestARecoveryDoesNotDropWritesUnsaidForASecondWinnerThatWentOn` in test/recovery was marked, and now passes, and `TestAPlanNamesEachLogThatItDrops` has each source. It costs one more look at the bucket, and a fetch of each such log.

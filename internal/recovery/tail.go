@@ -45,12 +45,14 @@ func (p *votersPlan) chooseTail(ctx context.Context, fetch fetcher) error {
 	}
 }
 
-// checkNothingDropped refuses a tail that ends in an opening entry, if another log has gone on from before that. The
-// head's own winner drops only what was never confirmed. But nothing tells its entry from that of a second winner.
-func (p *votersPlan) checkNothingDropped(ctx context.Context, fetch fetcher) error {
-	if !p.onlyOpens(p.tail) {
-		return nil
-	}
+// A droppedLog survives, and has entries that the tail lacks, other than opening ones.
+type droppedLog struct {
+	from string
+	last entry.Position
+}
+
+// findDropped returns all that there are.
+func (p *votersPlan) findDropped(ctx context.Context, fetch fetcher) (dropped []droppedLog, _ error) {
 	var tried []entry.Position
 	for _, e := range p.tail {
 		tried = append(tried, e.Position)
@@ -58,18 +60,31 @@ func (p *votersPlan) checkNothingDropped(ctx context.Context, fetch fetcher) err
 	for {
 		other, from, err := p.highestTail(ctx, fetch, p.head.Tip, tried)
 		if err != nil || len(other) == 0 {
-			return err
+			return dropped, err
 		}
 		tried = append(tried, p.end(other))
-		if other = p.withoutOpenings(other); p.end(other).Compare(p.end(p.withoutOpenings(p.tail))) < 0 {
-			continue // it is outranked by writes too, which may have been confirmed
-		}
+		other = p.withoutOpenings(other)
 		if n := len(other); n > len(p.tail) || n > 0 && other[n-1].Position != p.tail[n-1].Position {
-			return fmt.Errorf("%w: epoch %d begins at revision %d in %s, and has no write, but revision %d is reached in %s.\n"+
-				"If no older head has been put back, those entries were never confirmed: give --accept-loss. To keep them, see docs/recovery.md",
-				ErrOutranked, p.last().Epoch, p.last().Revision, sourceText(p.tailFrom), p.end(other).Revision, sourceText(from))
+			dropped = append(dropped, droppedLog{from, p.end(other)})
 		}
 	}
+}
+
+// checkNothingDropped refuses a tail that ends in an opening entry, if another log has gone on from before that. The
+// head's own winner drops only what was never confirmed. But nothing tells its entry from that of a second winner.
+// A log that is outranked by writes too, which may have been confirmed, is only named in the plan.
+func (p *votersPlan) checkNothingDropped(ctx context.Context, fetch fetcher) (err error) {
+	if p.dropped, err = p.findDropped(ctx, fetch); err != nil || !p.onlyOpens(p.tail) {
+		return err
+	}
+	for _, d := range p.dropped {
+		if d.last.Compare(p.end(p.withoutOpenings(p.tail))) >= 0 {
+			return fmt.Errorf("%w: epoch %d begins at revision %d in %s, and has no write, but revision %d is reached in %s.\n"+
+				"If no older head has been put back, those entries were never confirmed: give --accept-loss. To keep them, see docs/recovery.md",
+				ErrOutranked, p.last().Epoch, p.last().Revision, sourceText(p.tailFrom), d.last.Revision, sourceText(d.from))
+		}
+	}
+	return nil
 }
 
 // withoutOpenings returns tail without the opening entries at its end.

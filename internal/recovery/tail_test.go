@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,6 +107,26 @@ func TestARecoveryRefusesToDropEntriesForAnOpeningEntryAlone(t *testing.T) {
 				if err := p.checkNothingDropped(t.Context(), fetch); !errors.Is(err, c.want) {
 					t.Errorf("%s, %s and %s: %v", name, here, there, err)
 				}
+			}
+		}
+	}
+}
+
+func TestAPlanNamesEachLogThatItDrops(t *testing.T) {
+	for _, where := range []string{"saved", "running", "uploaded"} {
+		for other, dropped := range map[*[]*entry.Entry]bool{new(logOf(1, 1, 1, 1)): true, new(logOf(1, 2)): false, new(logOf(1)): false} {
+			p := &votersPlan{archive: archive.New(memory.New(time.Now), archive.Options{})}
+			p.head.Cluster, p.head.Counter, p.head.Epoch, p.head.Tip = 7, 1, 2, entry.Origin
+			logs := map[string][]*entry.Entry{"one": logOf(1, 2, 2), "other": *other}
+			fetch := func(_ context.Context, name string, _, _ entry.Position) ([]*entry.Entry, error) {
+				return logs[name], nil
+			}
+			if err := errors.Join(p.leave(t.Context(), "running", "one", logs["one"]), p.leave(t.Context(), where, "other", *other),
+				p.chooseTail(t.Context(), fetch), p.checkNothingDropped(t.Context(), fetch)); err != nil {
+				t.Fatal(err)
+			}
+			if strings.Contains(p.String(), "Another branch") != dropped {
+				t.Errorf("beside a log that is %s, and ends at %v, the plan is:\n%s", where, p.end(*other), p)
 			}
 		}
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // killingWinners returns the bucket's URL for nodes that die as their bid for an epoch after that one lands.
@@ -121,7 +120,6 @@ func TestARecoveryDoesNotDropWritesForTheOpeningEntryOfAWinnerThatLeftNoRecord(t
 }
 
 func TestARecoveryDoesNotDropWritesUnsaidForASecondWinnerThatWentOn(t *testing.T) {
-	known.Bug(t, "F42", "recover would drop them unsaid")
 	s, survivor, _ := twoWinners(t, func(s *lossScene, second *cluster.Node) { s.put(second, "second", "") })
 	var said string
 	s.must(cluster.Await(s.ctx, "the survivor to answer", func(context.Context) error {
