@@ -57,3 +57,25 @@ The case above was run again, side by side with the old build on an overloaded m
 
 **Still open.** Different users share nothing, so a node that lags renews for 64 of them with each commit: `TestRenewalsOfManyUsersShareEntriesThoughTheNodeCannotCatchUp` is marked.
 It would take a command that has many callers and a verdict for each, which is a new format.
+
+**Attacked** at b89f418, with real processes beside c481400, and **the third fix could deadlock.** At a follower that lagged, with puts of 150 ms, etcd's client held 20,000 leases of 15 s on 1,000 streams of one user.
+Eight more streams kept asking for a lease that the user had lost the right to, so the cost above is paid again and again. The streams of a refused entry took all 64 tokens and waited for their turn in the quota of renewals,
+which was full of streams that waited for a token. Nobody's renewals were answered there for 20 s, and all 20,000 leases expired, in two runs of two. c481400 lost them all too, and began to before any refusal.
+With puts of 60 ms and one such stream, none expired in three runs of 3,000 to 21,000 leases. In the one with 20,000, c481400 lost 15,014.
+
+**A repair.** Shared entries have 64 tokens of their own, so up to 128 entries can be in flight. `TestRenewalsThatGoAloneAndThoseThatShareDoNotWaitForEachOther` fails without that. Run again twice, the case lost no lease.
+A trial build that took the turn before the token also passed that test, but in its one real run holders gave up 1,091 leases. Nobody else has attacked the repair.
+
+The first case was run again, with 25,000 streams, 50,000 leases, up to 1,000 puts a second and five stalls of 3 to 5 s. The two builds shared five busy cores. No holder was told that its lease was gone:
+
+| build | users | entries, with puts and grants | short answers | answers after over 4.4 s |
+|---|---|---|---|---|
+| b89f418 / c481400 | 1 | 106,866 / 137,719 | 506 / 4,238 | 16,971 / 15,944 |
+| repaired / c481400 | 5 | 135,150 / 139,282 | 127 / 972 | 7,762 / 3,451 |
+| repaired / c481400 | 1 | 130,383 / 134,683 | 1,547 / 345 | 7,570 / 8,323 |
+
+One more pair had only about two cores, and a fault in its script ended it after the first stall. Neither lost a lease until then, but b89f418 did worse: 5,226 short answers against 273, and three needless takeovers against one.
+In no run did a stranger renew, a user renew after a role had been revoked, or a watched lease end before its last answer said. Ten callers in each kept cancelling within 200 ms. A restoring node was not tried.
+
+A second reader found the test of the stall **as strict** as before, and the unmarked one unchanged. `TestANodeThatCannotCatchUpRenewsForEveryStream` was **less strict**: it passed with a bound on the streams that go alone
+at a restoring node. It now has two cases in which shared entries are refused, and fails with that bound. Four other planted mistakes were noticed as the tests stood.

@@ -240,6 +240,7 @@ func renewManyInAStall(t *testing.T, users int) {
 type behindNode struct {
 	*apitest.Node
 	restoring bool
+	refuses   bool // the leader, whatever shares an entry
 	behind    atomic.Bool
 	entries   atomic.Int64 // of renewals
 
@@ -265,6 +266,10 @@ func (n *behindNode) Submit(ctx context.Context, p store.Proposal) (store.Verdic
 	if p.Command.Kind == store.KindRenew {
 		n.entries.Add(1)
 	}
+	if n.refuses && len(p.Command.Leases) > 1 {
+		p.Caller = auth.Caller{}
+		return n.Node.Submit(ctx, p)
+	}
 	if n.restoring && n.behind.Load() && p.Command.Kind == store.KindRenew {
 		if n.arrived.Add(int64(len(p.Command.Leases))) == n.together {
 			close(n.allArrived)
@@ -282,10 +287,10 @@ func (n *behindNode) Submit(ctx context.Context, p store.Proposal) (store.Verdic
 func TestANodeThatCannotCatchUpRenewsForEveryStream(t *testing.T) {
 	const streams = 300
 	for _, c := range []struct {
-		users     int
-		restoring bool
-	}{{1, false}, {1, true}, {streams, false}, {streams, true}} {
-		n := &behindNode{Node: populated(t), restoring: c.restoring, together: streams, allArrived: make(chan struct{})}
+		users              int
+		restoring, refuses bool
+	}{{1, false, false}, {1, true, false}, {streams, false, false}, {streams, true, false}, {1, false, true}, {1, true, true}} {
+		n := &behindNode{Node: populated(t), restoring: c.restoring, refuses: c.refuses, together: streams, allArrived: make(chan struct{})}
 		administer(n.Node, enable)
 		_, address := n.Serve(t, n, etcdapi.Options{})
 		conn := dialFrom(t, 1, address)
@@ -357,6 +362,51 @@ func TestAStreamIsRefusedOnlyForItsOwnLeaseThoughItSharesAnEntry(t *testing.T) {
 	close(caughtUp)
 	if answer, err := refused.Recv(); !errors.Is(err, rpctypes.ErrGRPCPermissionDenied) {
 		t.Errorf("got %v, %v", answer, err)
+	}
+}
+
+// The streams of a refused entry go alone, while later ones wait to share the next. If the first held all the
+// tokens and the others all their user's turn, each would wait for the other, and every user's renewals with them.
+func TestRenewalsThatGoAloneAndThoseThatShareDoNotWaitForEachOther(t *testing.T) {
+	const tokens, streams, turn = 64, 300, 16 << 10
+	node := populated(t)
+	administer(node, enable)
+	var behind atomic.Bool
+	alone, unblocked := make(chan struct{}, streams), make(chan struct{})
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSync: func(ctx context.Context) error {
+		if behind.Load() {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+		if ids := p.Command.Leases; len(ids) == 1 && ids[0] <= streams {
+			wait.Wake(alone)
+			<-unblocked
+		} else if len(ids) > 0 && ids[0] <= streams {
+			p.Caller = auth.Caller{} // so that it is refused
+		}
+		return node.Submit(ctx, p)
+	}}, etcdapi.Options{WriteTimeout: time.Hour})
+	alice, cancel := context.WithTimeout(f.as("alice"), time.Minute)
+	defer cancel()
+	behind.Store(true)
+	var asked []pb.Lease_LeaseKeepAliveClient
+	for id := range int64(streams) {
+		asked = append(asked, askToRenew(alice, f.leases(), 1+id))
+	}
+	for range tokens {
+		<-alone
+	}
+	large := must(f.leases().LeaseKeepAlive(alice))
+	for id := range int64(turn) {
+		must(0, large.Send(&pb.LeaseKeepAliveRequest{ID: 1 + streams + id}))
+	}
+	time.Sleep(time.Second) // if those have not asked for their turn by then, this run shows nothing
+	close(unblocked)
+	for _, stream := range append(asked, large) {
+		if _, err := stream.Recv(); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 
 // A userRenewal has the leases of one user's streams, at a node that is too far behind to check them.
 // It is made in that user's name, so the leader renews none unless the user may renew all. It can be
-// joined until it is sent, and so is the larger, the longer it waits for a token of renewer.alone.
+// joined until it is sent, and so is the larger, the longer it waits for a token of renewer.asUser.
 type userRenewal struct {
 	renewal
 	waits bool // for the node to catch up, or a token. It is guarded by renewer.mu
@@ -76,8 +76,8 @@ func (s *Server) submitAsUser(caller auth.Caller, u *userRenewal) {
 	u.waits = true
 	r.mu.Unlock()
 	if !s.backend.Cluster().Restoring {
-		if u.caughtUp, u.err = s.catchUpOrGoAlone(s.running); !u.caughtUp && u.err == nil {
-			defer func() { <-r.alone }()
+		if u.caughtUp, u.err = s.catchUpOrGoAlone(s.running, r.asUser); !u.caughtUp && u.err == nil {
+			defer func() { <-r.asUser }()
 		}
 	}
 	r.mu.Lock()
