@@ -76,3 +76,7 @@ Take a `Lock`, an `Unlock`, and then a `Lock` with the same bytes. In one run th
 3. **Ask by ending the call.** A client that does not know to call again takes that for success or for failure. The first is the table above, and the second is to refuse both.
 
 The same holds for a `Campaign` that comes through a balancer over HTTP/2. A fix needs the client's help, which package `client` and the proxy give.
+
+**Attacked** at b89f418 beside c481400, with `requests` at a real node, a proxy and HAProxy, and nothing broke. No `Campaign` changed its key's value, be that empty, proclaimed or of 500 kB. A repeat with the same value, and a new value
+after a resignation or a wait that was given up, succeeded. Four calls with one lease and four values raced 20 times at each: one won every time, and its value stood. Through HAProxy that never held before.
+No call was held up in the network. A second reader found the new test **stricter**: it keeps the repeat, the refusal after a second put and the call over gRPC, and also checks the value. Only the demand for the overwrite is gone.

@@ -119,3 +119,8 @@ No more renewals are made than before, and what makes a TTL true is unchanged. N
 [an early answer](bug-F97-early-answers-are-short.md), which takes a commit of 2.1 s and then a try of 4.2 s. None of its small run's faults lasts that long.
 
 **Run again.** The random mix passed seven runs of seven with the fix, three of them under the race detector, on an overloaded machine. It had passed without the fix too, so the proof is the test above.
+
+**Attacked** at b89f418, with the repair of [F102](bug-F102-renewals-that-go-alone.md), on real nodes with users beside c481400. Six times the bucket and both followers were paused for 1.5 to 3.5 s, and at once again for 3 to 6 s.
+2,000 silent streams with leases of 20 s got no short answer, against 175. None of 1,500 leases of 15 s was given up by etcd's client, with either build. No held lease expired, and none of 200 that were let go ended before its last answer said.
+Takeovers in mid-wait, the proxy and other stock clients were not tried. By the code, the cost also falls on a silent client that renews only at half of its TTL: its answer can come just as that runs out.
+A second reader found the unmarked test unchanged but for its comment, and so as strict.

@@ -33,3 +33,8 @@ an exception, got no event in 20 tries. With etcd's answer it has one at its sec
   An event that did not happen is a wrong answer, and the true ones are compacted, or no longer that user's to see.
 
 Only the client can mend that.
+
+**Attacked** at b89f418 beside c481400, with python3-etcd3gw and plain `requests`, at a real node, a proxy and HAProxy, and nothing broke. At `--max-watches`, 100 watches of 100 raised the exception at each, where all had been silent,
+and there was room again afterwards. A body with 40 creates, of which the first 12 fitted, kept its stream and got their events. If the first is refused, the whole stream ends, with 3 creates or 20,000.
+A program that is still sending its body may then get a broken pipe in place of the reason. A duplicate id, a malformed body and a key with `cairn: ` in it were answered as before.
+Statuses of 500 or more were only read, and read-only nodes and TLS were not tried. No existing test was changed.
