@@ -64,7 +64,10 @@ which was full of streams that waited for a token. Nobody's renewals were answer
 With puts of 60 ms and one such stream, none expired in three runs of 3,000 to 21,000 leases. In the one with 20,000, c481400 lost 15,014.
 
 **A repair.** Shared entries have 64 tokens of their own, so up to 128 entries can be in flight. `TestRenewalsThatGoAloneAndThoseThatShareDoNotWaitForEachOther` fails without that. Run again twice, the case lost no lease.
-A trial build that took the turn before the token also passed that test, but in its one real run holders gave up 1,091 leases. Nobody else has attacked the repair.
+A trial build that took the turn before the token also passed that test, but in its one real run holders gave up 1,091 leases.
+
+**Attacked** at 6b0235e, by reading, and by one more run of that case with real processes, in which all 20,000 leases lived. No new case was tried.
+By reading, whoever has one of the new tokens waits only for its own entry, and never for a turn, so they can be part of no such cycle.
 
 The first case was run again, with 25,000 streams, 50,000 leases, up to 1,000 puts a second and five stalls of 3 to 5 s. The two builds shared five busy cores. No holder was told that its lease was gone:
 

@@ -11,3 +11,7 @@
 **Test.** `TestAHeadIsNotDamagedBecauseOneReadOfItWas` in internal/archive failed before. The tester's case then passed at that rate, once with three voters and once with none. With three, six heads came damaged, no node exited, and the longest gap was 0.4 s.
 
 **Cost.** A head that is damaged is read twice.
+
+**Attacked** at 6b0235e, with real processes. A proxy spoiled one read of the head as a node started, and one as the leader was killed. With a bit of the body flipped, or an empty answer, no node halted or exited, twice each.
+A head that was truly damaged halted all three within 0.3 s, and `cairn recover` worked. **One case is left:** a flipped bit in the format's number is believed at the first read.
+A node that was starting exited and advised a migration, twice of twice, and came up when started again. The takeovers were not harmed.

@@ -11,3 +11,7 @@
 **Test.** `TestADeposedLeaderLetsGoOfTheChunksThatHang` in test/sim failed before, and has a planted mistake. The seed passes.
 
 **Cost.** Such a chunk might have landed, and have served a `cairn recover` after the loss of every disk that had its entries.
+
+**Attacked** at 6b0235e, with real processes, under load and with a slow bucket that failed 1% of requests. Leaders were moved, paused, stopped, and kept waiting by the bucket: 28 takeovers with three voters, and 14 with none.
+Every node had all 20,937 and 965 confirmed writes. So had a new node after a clean stop and the loss of every disk, and `cairn verify` passed. Memory was not measured.
+A first run without voters was not checked: a paused node died as the tester's shell ended, probably of its hang-up signal.

@@ -35,10 +35,19 @@ The refusal came only when a leader that was cut off had logged 14 MB that nobod
 But it also came after two ordinary takeovers, for the first leader's log. To follow the guide then lost ten confirmed writes of the epoch between.
 By reading, the guide also moved chunks that the head may name, since a name has its writer's epoch. And `--accept-loss` skips this check, also if it is given for another refusal.
 
-**The third fix,** by that tester, which nobody else has attacked. The command refuses only if the other log would not be outranked without the opening entries. Run again, that case was not refused and lost nothing.
+**The third fix,** by that tester. The command refuses only if the other log would not be outranked without the opening entries. Run again, that case was not refused and lost nothing.
 The row "an epoch between has gone on" of `TestARecoveryRefusesToDropEntriesForAnOpeningEntryAlone` failed before. The guide now moves only the last chunk of that epoch.
 
 **A second winner that went on** was then tried. With real processes, the plan said that a node had answered with revision 21, kept revision 12, and named only the missing disks as lost. Carried out, it dropped confirmed writes of that node.
 
 **The fourth fix.** The plan names every log that survives and has entries which it drops. Promise 47 lets a recovery lose writes if it says which. It cannot keep both branches, and after an ordinary takeover the logs look just the same.
 `TestARecoveryDoesNotDropWritesUnsaidForASecondWinnerThatWentOn` in test/recovery was marked, and now passes, and `TestAPlanNamesEachLogThatItDrops` has each source. It costs one more look at the bucket, and a fetch of each such log.
+
+**Attacked** at 6b0235e, the third and fourth fixes, with real processes. In 34 recoveries, all nodes had been killed under load within 0.2 s of a bid. None was refused or hung, and none lost a write that its plan said it would keep.
+In five more, an old leader had a branch of unconfirmed writes, and all kept every confirmed one. No older head was put back. Three flaws showed:
+
+- With `--accept-loss`, a failure to read the other logs is ignored. The node with that branch answered and was then paused, and the plan did not name the branch.
+- Without the flag, that case fails and says that the node "has the best log". It works once the node is back.
+- A branch of 20 chunks was named as 20 branches, one for each chunk.
+
+By reading, a branch that left the history before the bucket's tip is not named.

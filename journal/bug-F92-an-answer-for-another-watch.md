@@ -37,8 +37,14 @@ Six threads made and cancelled 900 watches with keys of up to 1 MB on one stream
 One flaw showed. No limit holds back a call while no other holds anything. So one stream with 300 padded cancels, behind a watch that waited, held 390 MB where the limit was 45 MB.
 Its node of `--memory-bytes 256MiB` reached 427 MB, and refused other calls. Before the third fix it held 6 MB. As a second reader, the tester found that the test which was removed had rightly to go, and that the new one bounds nothing.
 
-**A fourth fix,** by that tester, which nobody else has attacked. Nothing is read ahead of a request of over 1 KiB that is not for a new watch. The real client sends none. That stream then holds 6 MB again, and nothing once it is answered.
+**A fourth fix,** by that tester. Nothing is read ahead of a request of over 1 KiB that is not for a new watch. The real client sends none. That stream then holds 6 MB again, and nothing once it is answered.
 `TestNothingIsReadAheadOfAPaddedRequest` failed before. The second half of `TestPythonsRequestsAreChargedForAsLongAsTheyWait` now has a stream of its own, and pads only the watches.
 
 **Still open** where the first answer is on its way, or both requests arrive together. A node sees just what a client sends that has given nothing up.
 `TestPythonGetsNoEventOfAWatchThatItGaveUpWhileTheAnswerWasOnItsWay` in internal/proxy is marked.
+
+**Attacked** at 6b0235e, with real processes. The padded cancels held 6 MB. But **padding that decoding drops gets by:** the fix measures the decoded request, and the charge is for the bytes that came.
+With 300 messages that each had a watch of 1.5 MB and then a cancel, one stream was charged 390 MB of 45 MB. Another client at that address was refused until the first watch was answered. The memory itself was not held: the node peaked at 125 MB. It takes a hostile client.
+
+A second reader found the changed test **as strict** for any request that the real client sends. It no longer demands that a stream ends after a padded cancel, which the fix gives up on purpose.
+It still fails if nothing is retained, if nothing is released, or if a large watch counts as padded.

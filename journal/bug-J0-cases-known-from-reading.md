@@ -35,7 +35,10 @@ The journal and the reviews named these, and nobody had run them. "Not reproduce
 
 **Attacked** at b89f418: J28's advice was followed to the letter with real processes, through `snapshot save` and `cairn import`. The chunk was deleted or rotten, with a cache too small for the values, with a learner, and with users. Once it was put back.
 Each kept all 160 keys, but for one case. If users had been turned on just before the voters died, the survivor's key for tokens was not on record. Each sign-in then waited two seconds for that write, which is as long as `etcdctl` gives it.
-A halted node now tries no such write for a sign-in, and that case keeps all. `TestASignInAtAHaltedNodeWaitsForNoWrite` failed before. Nobody else has attacked that.
+A halted node now tries no such write for a sign-in, and that case keeps all. `TestASignInAtAHaltedNodeWaitsForNoWrite` failed before.
+
+**Attacked** at 6b0235e: that case was run twice more, with real processes, and root saved all 160 keys. In one, a takeover came before the voters died, and `cairn recover` rightly refused.
+Whether the key was on record was not checked. The test fails without the repair. By reading, the second fix of F117 keeps it.
 
 These belong to bugs that have their own pages, which say what was run. They were not run again here.
 
