@@ -15,3 +15,5 @@
 **Attacked** at 6b0235e, with real processes. A proxy spoiled one read of the head as a node started, and one as the leader was killed. With a bit of the body flipped, or an empty answer, no node halted or exited, twice each.
 A head that was truly damaged halted all three within 0.3 s, and `cairn recover` worked. **One case is left:** a flipped bit in the format's number is believed at the first read.
 A node that was starting exited and advised a migration, twice of twice, and came up when started again. The takeovers were not harmed.
+
+**A second fix.** Any head that cannot be decoded is read again. The test now flips each byte in turn, which failed before, and in the tester's case the node started.

@@ -51,3 +51,5 @@ In five more, an old leader had a branch of unconfirmed writes, and all kept eve
 - A branch of 20 chunks was named as 20 branches, one for each chunk.
 
 By reading, a branch that left the history before the bucket's tip is not named.
+
+**A fifth fix,** for those three. The plan says so if a log could not be read, and names each branch once. `TestAPlanNamesABranchOnceOrSaysThatItCouldNotReadIt` failed before, and the tester's first and third cases were run again.

@@ -48,3 +48,5 @@ With 300 messages that each had a watch of 1.5 MB and then a cancel, one stream 
 
 A second reader found the changed test **as strict** for any request that the real client sends. It no longer demands that a stream ends after a padded cancel, which the fix gives up on purpose.
 It still fails if nothing is retained, if nothing is released, or if a large watch counts as padded.
+
+**A fifth fix.** A request also counts as padded by the bytes that it is charged for. `TestNothingIsReadAheadOfARequestThatWasLargeOnlyOnTheWire` failed before. The tester's stream was then charged 6 MB, and the other client was served.

@@ -93,7 +93,7 @@ func (i *Impatience) isNeeded() bool {
 
 // readAhead returns recv for a caller that may be busy with one request when the next arrives. As with recv,
 // each stays charged to its client until the caller asks for the next: retain is rpc.Call's.
-func (i *Impatience) readAhead(ctx context.Context, end context.CancelCauseFunc, recv func() (*pb.WatchRequest, error), retain func() (release func())) func() (*pb.WatchRequest, error) {
+func (i *Impatience) readAhead(ctx context.Context, end context.CancelCauseFunc, recv func() (*pb.WatchRequest, error), retain func() (bytes int64, release func())) func() (*pb.WatchRequest, error) {
 	if i == nil {
 		return recv
 	}
@@ -114,9 +114,10 @@ func (i *Impatience) readAhead(ctx context.Context, end context.CancelCauseFunc,
 				end(err)
 				return
 			}
-			padded := r.GetCreateRequest() == nil && proto.Size(r) > plainBytesMax
+			charge, release := retain() // for the bytes as they came, which may be many more than they decode to
+			padded := r.GetCreateRequest() == nil && max(charge, int64(proto.Size(r))) > plainBytesMax
 			select {
-			case ahead <- retained{r, retain()}:
+			case ahead <- retained{r, release}:
 			case <-ctx.Done():
 				err = ctx.Err()
 				return

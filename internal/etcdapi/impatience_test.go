@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-func retainNothing() (release func()) { return func() {} }
+func retainNothing() (bytes int64, release func()) { return 0, func() {} }
 
 func TestAPythonClientThatAsksForManyWatchesAtOnceIsLeftAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -94,6 +94,21 @@ func TestPythonsStreamEndsThoughTheWatchThatItGaveUpHadALongKey(t *testing.T) {
 		time.Sleep(time.Minute) // there is no leader to vouch for its start
 		if len(ended) == 0 {
 			t.Error("the stream goes on, though a second watch was asked for")
+		}
+	})
+}
+
+// A field may be repeated, and only the last counts.
+func TestNothingIsReadAheadOfARequestThatWasLargeOnlyOnTheWire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		asked := 0
+		recv := ImpatienceOf("grpc-python/1.51.1").readAhead(t.Context(), func(error) {}, func() (*pb.WatchRequest, error) {
+			asked++
+			return new(pb.WatchRequest), nil
+		}, func() (int64, func()) { return 1 << 20, func() {} })
+		_, err := recv()
+		if synctest.Wait(); err != nil || asked != 1 {
+			t.Errorf("%d were asked for while the first was in use: %v", asked, err)
 		}
 	})
 }

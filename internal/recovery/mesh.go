@@ -184,7 +184,7 @@ func (m *mesh) fetch(ctx context.Context, name string, have, last entry.Position
 			return nil, err
 		}
 		if !progressed {
-			return nil, fmt.Errorf("%s has the best log, but stopped sending it at %v: try again", name, have)
+			return nil, fmt.Errorf("%s stopped sending its log at %v: try again", name, have)
 		}
 	}
 	return entries, nil

@@ -51,7 +51,7 @@ type droppedLog struct {
 	last entry.Position
 }
 
-// findDropped returns all that there are.
+// findDropped returns the longest of each branch that passes through the bucket's tip.
 func (p *votersPlan) findDropped(ctx context.Context, fetch fetcher) (dropped []droppedLog, _ error) {
 	var tried []entry.Position
 	for _, e := range p.tail {
@@ -62,7 +62,9 @@ func (p *votersPlan) findDropped(ctx context.Context, fetch fetcher) (dropped []
 		if err != nil || len(other) == 0 {
 			return dropped, err
 		}
-		tried = append(tried, p.end(other))
+		for _, e := range other { // so that each branch is named once
+			tried = append(tried, e.Position)
+		}
 		other = p.withoutOpenings(other)
 		if n := len(other); n > len(p.tail) || n > 0 && other[n-1].Position != p.tail[n-1].Position {
 			dropped = append(dropped, droppedLog{from, p.end(other)})
@@ -73,9 +75,9 @@ func (p *votersPlan) findDropped(ctx context.Context, fetch fetcher) (dropped []
 // checkNothingDropped refuses a tail that ends in an opening entry, if another log has gone on from before that. The
 // head's own winner drops only what was never confirmed. But nothing tells its entry from that of a second winner.
 // A log that is outranked by writes too, which may have been confirmed, is only named in the plan.
-func (p *votersPlan) checkNothingDropped(ctx context.Context, fetch fetcher) (err error) {
-	if p.dropped, err = p.findDropped(ctx, fetch); err != nil || !p.onlyOpens(p.tail) {
-		return err
+func (p *votersPlan) checkNothingDropped(ctx context.Context, fetch fetcher) error {
+	if p.dropped, p.unread = p.findDropped(ctx, fetch); p.unread != nil || !p.onlyOpens(p.tail) {
+		return p.unread
 	}
 	for _, d := range p.dropped {
 		if d.last.Compare(p.end(p.withoutOpenings(p.tail))) >= 0 {

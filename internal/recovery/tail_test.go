@@ -131,3 +131,26 @@ func TestAPlanNamesEachLogThatItDrops(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanNamesABranchOnceOrSaysThatItCouldNotReadIt(t *testing.T) {
+	for want, failure := range map[string]error{"Another branch": nil, "could be read": errors.New("it has paused")} {
+		p := &votersPlan{archive: archive.New(memory.New(time.Now), archive.Options{})}
+		p.head.Cluster, p.head.Counter, p.head.Epoch, p.head.Tip = 7, 1, 2, entry.Origin
+		logs := map[string][]*entry.Entry{"one": logOf(1, 2, 2), "other": logOf(1, 1, 1, 1), "behind it": logOf(1, 1, 1)}
+		fetch := func(_ context.Context, name string, _, _ entry.Position) ([]*entry.Entry, error) {
+			if name != "one" && failure != nil {
+				return nil, failure
+			}
+			return logs[name], nil
+		}
+		for name, log := range logs {
+			_ = p.leave(t.Context(), "running", name, log) // which cannot fail
+		}
+		if err := errors.Join(p.chooseTail(t.Context(), fetch), p.checkNothingDropped(t.Context(), fetch)); !errors.Is(err, failure) {
+			t.Errorf("got %v", err)
+		}
+		if strings.Count(p.String(), want) != 1 {
+			t.Errorf("the plan is:\n%s", p)
+		}
+	}
+}

@@ -133,12 +133,12 @@ func (c *Call) release() {
 
 // Retain keeps the message that was last received charged, though the next is asked for,
 // until release is called, once, or the call ends.
-func (c *Call) Retain() (release func()) {
+func (c *Call) Retain() (bytes int64, release func()) {
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
 	n := c.inUse
 	c.inUse = 0
-	return func() {
+	return n, func() {
 		c.conn.mu.Lock()
 		defer c.conn.mu.Unlock()
 		if !c.finished.Load() { // or run releases everything
