@@ -66,7 +66,7 @@ And when the one admitted node was paused and the new leader was the only other,
 - The pool asks such a node, and the kin, [who leads now](../docs/formats/client.md#who-leads-now). The answer follows a linearizable read. If the node has one epoch before and after a kin has served under another leader, it runs on a copy.
   That is a proof, so it is remembered: for the connection, and for that leader at that address. A kin that names the leader overrules it.
 - A kin that does not answer does not work. After 1.5 s without one that does, the pool uses the others, as it did before. It still keeps out what it has proved to be a copy, and any leader whose epoch is no later than the last that it was served in.
-  What it lets in so is no kin, and proves nothing against the original. It is left as soon as a kin works again.
+  What it lets in so is no kin, and proves nothing against the original. It is left as soon as a kin works again, and has answered.
 - A pool with no kin in reach starts again from the leader that most endpoints follow, whatever it has proved.
 
 So a cluster is never refused if it has most endpoints and no node of another is kin. One with fewer is refused only if another has had most endpoints since, or if its epoch has gone back and no kin has seen that.
@@ -90,6 +90,21 @@ X6's crowd failed twice with each build, and did no worse with this one. A copy 
 an outage and a second address. But **it got in, three times of three,** when it came while the original had its leader and its peers' links were slowed to 300 bytes a second. It then confirmed writes and gave wrong answers, as with the parent.
 With users on, 3,000 anonymous callers of the new call slowed others about as much as `AuthStatus` does, and failed none of their calls. A flood of 1,500 let no copy in.
 A test of this package hung once, and not in 164 more runs. By reading, the tests' relay could miss a connection as it was redirected, which is mended.
+
+**Attacked again** at 6b0235e, with real processes, and with clients and proxies of c481400 beside them on the same cluster. Five nodes went through 18 random rounds: nine with two learners and TLS, and nine with five voters.
+In each, two nodes were cut off, one way or both, apart or together, and the rest had four faults: kills, stops, pauses, resets and restarts of a proxy. The clients had two to five endpoints, or one behind a balancer, and some used `client.NewFor` or a proxy.
+No answer was wrong, no watch ended, and no client was stranded that c481400's was not. Behind the balancer, package `client` of both builds stays on a node that is cut off (58 calls failed, and 54 with c481400).
+By reading, no node of the cluster can be proved a copy, since an epoch is closed before the next has a holder. No model was written.
+
+**The fix had caused a second bug,** which reading found. A kin that is cut off says for a while that it is ready, and on each new connection that ended the doubt before it had answered anything. So the client left the healthy nodes for 1.5 s.
+A paused leader that came back still cut off did that in four rounds of four. With a proxy that had silently lost its nodes it went on until the proxy noticed, since the client left it for being behind, and connected again.
+That took only a takeover while the connection to the other endpoint was down. Calls stopped for 14 to 16 s and timed out, six times of six, where c481400's stopped for under 5 s and did not.
+With that connection left alone, a restart of the leader gave 16 s when it was that endpoint, and 6 s and 0.8 s when it was not. Those were 6 s, 1.1 s and 0.8 s with c481400, and 7.6 s, 2.1 s and 0.8 s after the repair.
+The pool now leaves nodes that it is using only for a kin that has answered: `TestANewLeaderIsNotLeftForAKinThatComesBackAndDoesNotAnswer` failed before. The first delay is gone, and the second is 6.1 to 6.5 s, with no failure, in three runs.
+The cost is that a copy which got in is left one read later, and up to a second more. In three such returns of the original, a copy confirmed ten writes with the repair and ten without.
+
+With the repair, 18 more rounds with learners, nine of them with TLS, stranded no client that c481400's was not, and no proxy logged a node as a copy. Delays differed both ways, once by 4.4 s for the worse, which was not explained. The earlier run beside a copy let no write of the new clients stray.
+**Not repaired:** if the proxy that has lost its nodes is too old to have the new call, it still passes for a kin that works, and calls stop for 15 s and time out. So upgrade proxies before the clients behind them.
 
 ### What is left, case by case
 

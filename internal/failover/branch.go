@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
@@ -60,7 +62,11 @@ func (p *pool) keepToBranch(nodes []*node, now time.Time) (next time.Time) {
 	}
 	// A paused node still seems ready, but does not answer.
 	works := func(n *node) bool { return n.link.kin && n.link.view.Ready && !n.link.asked }
-	if slices.ContainsFunc(nodes, works) {
+	// One that has just been cut off seems so on each new link. So others that are in use are left only for a kin that has answered.
+	usesOthers := b.isLost(now) && slices.ContainsFunc(nodes, func(n *node) bool {
+		return n.link.admitted && !n.link.kin && n.link.view.Holder != 0
+	})
+	if slices.ContainsFunc(nodes, func(n *node) bool { return works(n) && (n.link.answered || !usesOthers) }) {
 		b.doubtedAt = time.Time{}
 	}
 	for _, n := range nodes {
@@ -175,7 +181,8 @@ func (p *pool) awaitsMost(nodes []*node, now time.Time) bool {
 func (p *pool) compare(own, other *link, before *extension.View) {
 	between, err := own.leader(own.ctx)
 	p.update(func() {
-		if own.asked = false; err == nil && between.Holder == before.Holder {
+		own.asked, own.answered = false, err == nil || status.Code(err) == codes.Unimplemented
+		if err == nil && between.Holder == before.Holder {
 			other.kin = true
 		}
 	})

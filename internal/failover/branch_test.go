@@ -204,6 +204,45 @@ func TestALeaderThatHasServedIsUsedAgainThoughTheOnlyKinHasNotHeardOfIt(t *testi
 	r.putFromSixCallers()
 }
 
+// The node that is cut off still says that it is ready, under the last leader that the pool's kin have named.
+func TestANewLeaderIsNotLeftForAKinThatComesBackAndDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	r := newTwin(t, 1, 100)
+	r.dial(r.addresses()...)
+	r.awaitReady(3)
+	first, second := r.servers[0].relay.redirect(nowhere), r.servers[1].relay.redirect(nowhere)
+	r.servers[2].relay.redirect(nowhere)
+	r.awaitReady(0)
+	r.servers[1].change(func(c *etcdapi.Cluster) { c.Epoch, c.Holder, c.Leader = 2, 101, 2 })
+	r.servers[1].relay.redirect(second)
+	r.awaitReady(1)
+
+	before := len(r.reasons())
+	r.servers[0].stale.Store(true)
+	r.servers[0].relay.redirect(first)
+	r.awaitStates("the node that is cut off", func(states []NodeState) bool { return states[0].Usable })
+	if left := r.reasons()[before:]; slices.Contains(left, Disconnected) {
+		t.Errorf("the only node that works was left: %v", left)
+	}
+	r.putFromSixCallers()
+}
+
+func TestACopyThatGotInDuringAnOutageIsLeftWhenOneKinAnswers(t *testing.T) {
+	t.Parallel()
+	r, twin := newTwin(t, 1, 100), newTwin(t, 2, 200)
+	r.dial(r.addresses()...)
+	r.awaitReady(3)
+	second := r.servers[1].relay.redirect(nowhere)
+	r.servers[2].relay.redirect(nowhere)
+	r.lend(0, twin, errCopy)
+	r.servers[1].relay.redirect(second)
+	r.awaitStates("the original alone", func(states []NodeState) bool {
+		return states[1].Ready && !slices.ContainsFunc(states, func(n NodeState) bool { return n.Holder == 200 })
+	})
+	r.putFromSixCallers()
+	twin.requireUnwritten()
+}
+
 // Its first view and a kin's read differ, as a copy's would.
 func TestANodeThatIsLateToHearOfATakeoverIsNotTakenForACopy(t *testing.T) {
 	t.Parallel()
