@@ -104,7 +104,7 @@ The pool now leaves nodes that it is using only for a kin that has answered: `Te
 The cost is that a copy which got in is left one read later, and up to a second more. In three such returns of the original, a copy confirmed ten writes with the repair and ten without.
 
 With the repair, 18 more rounds with learners, nine of them with TLS, stranded no client that c481400's was not, and no proxy logged a node as a copy. Delays differed both ways, once by 4.4 s for the worse, which was not explained. The earlier run beside a copy let no write of the new clients stray.
-**Not repaired:** if the proxy that has lost its nodes is too old to have the new call, it still passes for a kin that works, and calls stop for 15 s and time out. So upgrade proxies before the clients behind them.
+If the proxy that had lost its nodes was too old to have the new call, it still passed for a kin that works, and calls stopped for 15 s and timed out. So the version of the additions is now 2, and the two builds refuse each other.
 
 ### What is left, case by case
 
