@@ -14,3 +14,6 @@ The three tests whose names end in `AsQuickAsBeforeWinnersAnnouncedThemselves` a
 
 **Seen again** by the check of the promises. *failover-storm* pauses each leader half a second after it is named, and a winner serves only after 0.56 to 0.9 s. In two runs that were short of CPU, 16 and 17 calls through proxies
 missed their deadline of 10 s, which breaks promise 55. With 16 cores none did, in 16 rounds.
+
+**Without voters,** the promise check's seed 271107 broke promise 12 on a starved machine. A leader was paused for 20 s. Its successor waited out the lease, bid after 17.1 s and served at 19 s, and its first head landed as the pause ended.
+Two other such pauses stopped writes for 19.4 and 19.8 s, and passed. The announcement is the likely cause of the time after the bid, but that was not shown, and this case has no test of its own.
