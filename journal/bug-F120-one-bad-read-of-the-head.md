@@ -17,3 +17,6 @@ A head that was truly damaged halted all three within 0.3 s, and `cairn recover`
 A node that was starting exited and advised a migration, twice of twice, and came up when started again. The takeovers were not harmed.
 
 **A second fix.** Any head that cannot be decoded is read again. The test now flips each byte in turn, which failed before, and in the tester's case the node started.
+
+**Attacked** at 723c9f7, by reading the second fix and running the same script on real processes. With one read of the head spoiled in its body or its format's number, or empty, a node started and a takeover went through, twice each.
+A head that was truly damaged halted all three nodes in 0.2 s, and `cairn recover` worked. Nothing was found.

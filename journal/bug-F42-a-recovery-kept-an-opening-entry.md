@@ -53,3 +53,6 @@ In five more, an old leader had a branch of unconfirmed writes, and all kept eve
 By reading, a branch that left the history before the bucket's tip is not named.
 
 **A fifth fix,** for those three. The plan says so if a log could not be read, and names each branch once. `TestAPlanNamesABranchOnceOrSaysThatItCouldNotReadIt` failed before, and the tester's first and third cases were run again.
+
+**Attacked** at 723c9f7, by reading the fifth fix and running two of the same cases on real processes, once each. With a node paused and `--accept-loss`, the plan said that a log could not be read. A branch of 20 chunks was named once.
+Both kept every confirmed write, and no unconfirmed one. Nothing was found, and no new case was tried.

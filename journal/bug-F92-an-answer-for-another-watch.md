@@ -50,3 +50,6 @@ A second reader found the changed test **as strict** for any request that the re
 It still fails if nothing is retained, if nothing is released, or if a large watch counts as padded.
 
 **A fifth fix.** A request also counts as padded by the bytes that it is charged for. `TestNothingIsReadAheadOfARequestThatWasLargeOnlyOnTheWire` failed before. The tester's stream was then charged 6 MB, and the other client was served.
+
+**Attacked** at 723c9f7, by reading the fifth fix and running the same script once on real processes. With 300 messages that each had a watch of 1.5 MB and then a cancel, the node held 5.7 MB in flight, served another client, and gave it all back.
+By reading, a plain cancel is charged its size and 64 bytes, far below the 1 KiB at which it would count as padded. Nothing was found.

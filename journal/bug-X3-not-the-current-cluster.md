@@ -106,6 +106,18 @@ The cost is that a copy which got in is left one read later, and up to a second 
 With the repair, 18 more rounds with learners, nine of them with TLS, stranded no client that c481400's was not, and no proxy logged a node as a copy. Delays differed both ways, once by 4.4 s for the worse, which was not explained. The earlier run beside a copy let no write of the new clients stray.
 If the proxy that had lost its nodes was too old to have the new call, it still passed for a kin that works, and calls stopped for 15 s and timed out. So the version of the additions is now 2, and the two builds refuse each other.
 
+**Attacked** at 723c9f7, with a model and then real processes, beside c481400 with its version set to 2. The model, which is not kept, drove a real pool on a false clock, with two to five nodes and proxies of one cluster.
+Its 2,500 runs had random takeovers, cuts, pauses, outages and resets, but no discovery and no head put back. A healthy node that was connected went unused for at most 4 s, and 1.5 s with c481400.
+Healthy connections were left 63 times, and 68 with c481400. Both builds had a few stalls of over 20 s, which were not followed up.
+A real proxy and node of versions 1 and 2 refused each other both ways, and the proxy logged why. The upgrade tests did not see that version when they chose their older build, which is mended.
+
+**The fix has a third cost, which is left.** Until the 1.5 s have passed, a kin that says it is ready ends the doubt by refusing the call, or by connecting again. In the model that kept a healthy node out for up to 15 s.
+Real processes showed it with the proxy that had lost its nodes, and a takeover that the client's other connection missed. If that proxy was at `--max-streams`, or its connections were reset each second, calls stopped for 14.6 to 15.6 s, six times of six each.
+With c481400 they stopped for 3.1 to 4.8 s, and with neither trigger for 6.1 to 6.4 s. It ends when the proxy notices. `TestANewLeaderIsUsedInTimeThoughAKinKeepsRefusingOrReconnecting` shows it.
+
+**Turned down:** letting only an answer end the doubt while a later leader is in reach. That brought both down to between 4.8 and 6.3 s. But a healthy proxy that is full refuses in just the same way.
+Beside one, a copy then confirmed nine writes in the one run, and none in two runs without the change. To give the call room of its own at a full node might do both, and was not tried.
+
 ### What is left, case by case
 
 In each, the client has the same input in two worlds, and in one of them the cluster is its own. `TestACopyIsNotUsedThoughNothingTellsItFromTheOriginal` shows the first three.

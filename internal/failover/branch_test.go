@@ -1,14 +1,20 @@
 package failover
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/entry"
 	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/extension"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
@@ -225,6 +231,38 @@ func TestANewLeaderIsNotLeftForAKinThatComesBackAndDoesNotAnswer(t *testing.T) {
 		t.Errorf("the only node that works was left: %v", left)
 	}
 	r.putFromSixCallers()
+}
+
+// fullProxy refuses every call.
+type fullProxy struct{ grpc.ClientConnInterface }
+
+func (fullProxy) Invoke(context.Context, string, any, any, ...grpc.CallOption) error {
+	return status.Error(codes.ResourceExhausted, "cairn: too many streams")
+}
+
+// The kin is a proxy that has lost its nodes, and still says that it is ready.
+func TestANewLeaderIsUsedInTimeThoughAKinKeepsRefusingOrReconnecting(t *testing.T) {
+	known.Bug(t, "X10", "beside a kin that keeps")
+	linkTo := func(epoch, holder uint64) *link {
+		return &link{conn: fullProxy{}, ctx: t.Context(), view: &extension.View{Epoch: epoch, Holder: holder, Ready: true}}
+	}
+	for name, fail := range map[string]func(*node){
+		"refusing":     func(n *node) { n.link.asked = false },
+		"reconnecting": func(n *node) { n.link = linkTo(1, 100) },
+	} {
+		kin, healthy := &node{link: linkTo(1, 100)}, &node{link: linkTo(2, 101)}
+		// A closed pool ignores what compare finds, so the test says when that ends.
+		p := &pool{closed: true, nodes: []*node{kin, healthy}, branch: branch{leader: 100}}
+		for began, waited := time.Now(), time.Duration(0); waited <= 2*kinTimeout; waited += kinTimeout / 10 {
+			healthy.err = nil
+			p.keepToBranch(p.nodes, began.Add(waited))
+			if healthy.link.admitted = healthy.err == nil; healthy.link.admitted != (waited >= kinTimeout) {
+				t.Errorf("after %v beside a kin that keeps %s, the verdict on the new leader is %v", waited, name, healthy.err)
+				break
+			}
+			fail(kin)
+		}
+	}
 }
 
 func TestACopyThatGotInDuringAnOutageIsLeftWhenOneKinAnswers(t *testing.T) {

@@ -17,7 +17,7 @@ var ErrNoOlderBuild = errors.New("there is no such older build")
 // formatVersions are the arguments with which git finds a change to a format's version:
 // to a constant named version, or format, or ending in Version, or to a heading in docs/formats.
 var formatVersions = []string{
-	"-M", "-G", `^(const |[[:space:]])(version|format|[a-zA-Z]+Version) += [0-9]+|^#.*, version [0-9]+`,
+	"-M", "-G", `^(const |[[:space:]])(version|format|[a-zA-Z]*Version) += [0-9]+|^#.*, version [0-9]+`,
 	"--", "internal/*.go", ":!*_test.go", "docs/formats",
 }
 
