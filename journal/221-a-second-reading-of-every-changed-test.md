@@ -75,3 +75,9 @@ The first three have little to spare: with a hundred seeds their worst were 505 
 | sim `capacity_test.go` | The same story and limit, and a longer one that is marked. |
 | sim `link_test.go`, `relay_test.go` | A tighter limit with a steady delay, and checks throughout. |
 | sim `bucket.go`, `env.go`, `network.go`, `node.go`, `process.go`, `sim_test.go` | New faults and checks. Only new stories, which fork the head on purpose, skip the last check of health. |
+
+## Changed since
+
+The journal's pages of [F102](bug-F102-renewals-that-go-alone.md), [F92](bug-F92-an-answer-for-another-watch.md), [F117](bug-F117-a-token-that-others-refuse.md), [E3](bug-E3-a-json-campaign-held-up.md) and [F32](bug-F32-a-short-ttl-after-one-stall.md) have their own second readings.
+Someone who did not write them read these too. In etcdapi's `cutoff_test.go` a helper moved. Failover's relay closes one more connection, and `test/cluster/older.go` sees one more version.
+X10's marked test moved to `branch_test.go`, where its first case now passes as a test of its own, and three cases must fail.

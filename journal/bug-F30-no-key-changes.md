@@ -31,4 +31,6 @@ One flaw showed: `cairn inspect chunk` did not find the prelude's chunk, and by 
 **A third fix,** for a bug that the first one made and CI found. `TestSizesAndFailuresNeverChangeAnAnswer` failed in 12 of 30 processes: `verify` missed a chunk of the prelude.
 An earlier chunk of the prelude was still inside the head. It left the head with the floor, and so was never put. Now no prelude is made until those chunks are objects, which costs only that the floor rises later.
 `TestAPreludeWaitsUntilItsInlineChunksAreObjects` shows the wait, and `TestAPreludeIsWholeThoughSomeOfItsChunksWereInsideTheHead` the loss. Both fail without it. The random test, which is unchanged, then passed 65 of 65 runs.
-A tester read this fix, and found no flaw.
+
+**Attacked** at 2b1ef41, with real processes, by an inline chunk, an uploaded one, and then a rest of renewals. `verify` found a chunk missing in 13 of 19 preludes before the fix, and in none of 107 with it.
+Of those, 94 came with kills, emptied disks, late puts and lost replies. Each was also restored, and watched at the leader and at two read-only nodes. That tester did find [F114](bug-F114-verify-and-a-damaged-prelude.md).
