@@ -383,4 +383,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F119](bug-F119-young-history-after-an-outage.md) After a long outage of the bucket, revisions of a few seconds were compacted
 - [F120](bug-F120-one-bad-read-of-the-head.md) One read of the head that changed on the way halted a node
 - [F121](bug-F121-uploads-of-an-ended-epoch.md) A deposed leader's uploads kept their memory
+- [F122](bug-F122-a-slow-replay-of-small-chunks.md) A node that replayed many small chunks was not ready in time (open)
 - [J27](bug-J27-a-put-that-changed-on-the-way.md) One bit that changed on the way to the bucket lost a confirmed write

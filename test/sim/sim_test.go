@@ -107,3 +107,11 @@ func TestAFollowerThatCannotHearItsOnlyOtherVoterDoesNotDeposeIt(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// Any change of the dice may hide this too.
+func TestANodeThatReplaysManySmallChunksIsReadyWithinAMinute(t *testing.T) {
+	known.Bug(t, "F122", "d is not ready")
+	if _, err := runSeed(76000528, nil); err != nil {
+		t.Fatal(err)
+	}
+}
