@@ -5,11 +5,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cairn-kv/cairn/internal/bucket"
-	"github.com/cairn-kv/cairn/internal/bucket/buckettest"
-	"github.com/cairn-kv/cairn/internal/bucket/s3"
-	"github.com/cairn-kv/cairn/internal/emulator"
-	"github.com/cairn-kv/cairn/internal/emulator/emulatortest"
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/buckettest"
+	"github.com/cairn-kv/cairn/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/tool/emulator/emulatortest"
 )
 
 func TestSeveralEmulatorsAreOneBucket(t *testing.T) {

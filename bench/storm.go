@@ -19,10 +19,10 @@ import (
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/system"
 	"github.com/cairn-kv/cairn/bench/internal/workload"
-	"github.com/cairn-kv/cairn/internal/bucket"
-	"github.com/cairn-kv/cairn/internal/bucket/s3"
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/test/cluster"
 )
 

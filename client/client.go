@@ -26,9 +26,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/cairn-kv/cairn/internal/auth"
 	"github.com/cairn-kv/cairn/internal/failover"
-	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/kv/auth"
 )
 
 // patience bounds a call whose context doesn't, well within an id's lifetime.
@@ -36,7 +36,7 @@ const patience = 5 * time.Minute
 
 var (
 	// ErrTooOld means that the cluster no longer remembers that far back.
-	ErrTooOld = outcome.ErrTooOld
+	ErrTooOld = requestid.ErrTooOld
 	// ErrNotCairn means that the server would ignore ids, and apply each repeat.
 	ErrNotCairn = failover.ErrNotCairn
 	// ErrOtherCluster means that the endpoints no longer lead to the cluster that they first
@@ -149,7 +149,7 @@ func (c *Client) NewID(ctx context.Context) (ID, error) {
 	if err != nil {
 		return "", err
 	}
-	return ID(outcome.WithSender(id, c.retrier.Sender(ctx))), nil
+	return ID(requestid.WithSender(id, c.retrier.Sender(ctx))), nil
 }
 
 // WithID returns the context for the one write that id names. Making the same
@@ -157,7 +157,7 @@ func (c *Client) NewID(ctx context.Context) (ID, error) {
 func WithID(ctx context.Context, id ID) context.Context {
 	md, _ := metadata.FromOutgoingContext(ctx)
 	md = metadata.Join(md) // which is never nil
-	md.Set(outcome.IDKey, string(id))
+	md.Set(requestid.IDKey, string(id))
 	return metadata.NewOutgoingContext(ctx, md)
 }
 
@@ -166,7 +166,7 @@ func WithID(ctx context.Context, id ID) context.Context {
 // the cluster may have forgotten: after ten minutes, or a million writes.
 func (c *Client) Resolve(ctx context.Context, id ID) (revision int64, err error) {
 	answer := new(wrapperspb.Int64Value)
-	err = c.invoke(ctx, outcome.ResolvePath, wrapperspb.String(string(id)), answer)
+	err = c.invoke(ctx, requestid.ResolvePath, wrapperspb.String(string(id)), answer)
 	return answer.Value, err
 }
 

@@ -18,12 +18,12 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cairn-kv/cairn/client"
-	"github.com/cairn-kv/cairn/internal/etcdapi"
-	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 )
 
-type submit = func(context.Context, store.Proposal) (store.Verdict, error)
+type submit = func(context.Context, store.Proposal) (store.Result, error)
 
 // connect returns a client with one endpoint of node for each way to submit.
 func connect(t *testing.T, node *apitest.Node, submits ...submit) *client.Client {
@@ -48,10 +48,10 @@ func TestWritesApplyOnceThroughLostRepliesAndLateCopies(t *testing.T) {
 	node := apitest.NewNode(t)
 	const writers, writes = 8, 25
 	late := make(chan store.Proposal, 100*writers*writes)
-	faulty := func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	faulty := func(ctx context.Context, p store.Proposal) (store.Result, error) {
 		switch rand.N(6) {
 		case 0:
-			return store.Verdict{}, store.ErrRefused
+			return store.Result{}, store.ErrRefused
 		case 1:
 			late <- p
 		case 2:
@@ -59,7 +59,7 @@ func TestWritesApplyOnceThroughLostRepliesAndLateCopies(t *testing.T) {
 		default:
 			return node.Submit(ctx, p)
 		}
-		return store.Verdict{}, store.ErrUnknown
+		return store.Result{}, store.ErrUnknown
 	}
 	c := connect(t, node, faulty, faulty, faulty)
 
@@ -99,14 +99,14 @@ func TestResolveSettlesAnUnknownOutcome(t *testing.T) {
 		node := apitest.NewNode(t)
 		ctx, giveUp := context.WithCancel(t.Context())
 		sent := make(chan store.Proposal, 1)
-		silent := connect(t, node, func(call context.Context, p store.Proposal) (store.Verdict, error) {
+		silent := connect(t, node, func(call context.Context, p store.Proposal) (store.Result, error) {
 			if applied {
 				_, _ = node.Submit(call, p)
 			}
 			sent <- p
 			giveUp()
 			<-call.Done() // or the answer could reach the client before it has seen its context end
-			return store.Verdict{}, store.ErrUnknown
+			return store.Result{}, store.ErrUnknown
 		})
 		_, err := silent.Put(ctx, "key", "value")
 		unknown, ok := errors.AsType[*client.UnknownError](err)
@@ -152,9 +152,9 @@ func TestAStoredIDGivesTheFirstResponseUntilItIsTooOld(t *testing.T) {
 func TestARefusalIsEtcdsOwnErrorEvenAfterALostReply(t *testing.T) {
 	node := apitest.NewNode(t)
 	var calls atomic.Int32
-	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Result, error) {
 		if calls.Add(1) == 1 {
-			return store.Verdict{}, store.ErrUnknown
+			return store.Result{}, store.ErrUnknown
 		}
 		return node.Submit(ctx, p)
 	})
@@ -168,12 +168,12 @@ func TestARefusalIsEtcdsOwnErrorEvenAfterALostReply(t *testing.T) {
 func TestAWriteThatIsTurnedAwayIsTriedAgainWithNoDoubt(t *testing.T) {
 	node := apitest.NewNode(t)
 	var calls atomic.Int32
-	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Result, error) {
 		if p.Repeat {
 			t.Error("the write was taken to be in doubt")
 		}
 		if calls.Add(1) < 3 {
-			return store.Verdict{Refusal: store.Overloaded}, nil
+			return store.Result{Refusal: store.Overloaded}, nil
 		}
 		return node.Submit(ctx, p)
 	})
@@ -185,7 +185,7 @@ func TestAWriteThatIsTurnedAwayIsTriedAgainWithNoDoubt(t *testing.T) {
 func TestAWriteMovesOnFromANodeThatHangs(t *testing.T) {
 	node := apitest.NewNode(t)
 	var calls atomic.Int32
-	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Result, error) {
 		if calls.Add(1) == 1 {
 			<-t.Context().Done()
 		}
@@ -213,12 +213,12 @@ func TestNothingIsWrittenToAServerThatIgnoresIDs(t *testing.T) {
 func TestARefusalIsNotCalledUnknownBecauseTheClusterIsSlow(t *testing.T) {
 	t.Parallel()
 	node := apitest.NewNode(t)
-	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	c := connect(t, node, func(ctx context.Context, p store.Proposal) (store.Result, error) {
 		switch {
 		case p.Command.Kind == store.KindFence:
 			time.Sleep(2500 * time.Millisecond) // longer than a copy is given at first
 		case !p.Repeat:
-			return store.Verdict{}, store.ErrUnknown
+			return store.Result{}, store.ErrUnknown
 		}
 		return node.Submit(ctx, p)
 	})

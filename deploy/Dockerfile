@@ -10,7 +10,7 @@ COPY client client
 COPY internal internal
 ARG VERSION
 RUN CGO_ENABLED=0 go build -trimpath -o /out/cairn \
-        -ldflags "-X github.com/cairn-kv/cairn/internal/version.release=$VERSION" ./cmd/cairn \
+        -ldflags "-X github.com/cairn-kv/cairn/internal/base/version.release=$VERSION" ./cmd/cairn \
     && mkdir /out/data
 
 FROM scratch

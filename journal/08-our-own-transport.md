@@ -22,7 +22,7 @@ goroutines in the server. The generator did not, so we added `--stock-client`. T
 | **A server of our own on `x/net/http2`'s framer** | Chosen (f38a4ba, 73da3c9). 6bb25fc is the last with `grpc.Server`. |
 
 We would rather use a library, and still do for all that parses: frames, HPACK, protobuf, TLS, and the generated
-services. What is ours is flow control and the life of a call, about 1,400 lines in [internal/rpc](../internal/rpc).
+services. What is ours is flow control and the life of a call, about 1,400 lines in [internal/server/grpcserver](../internal/server/grpcserver).
 Whoever has a message appends it to the connection's buffer and makes one write that cannot block. The hub does so for up
 to eight streams, and a few couriers for the rest. A stream without room falls back on its own goroutine, as before.
 

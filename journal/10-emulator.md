@@ -29,7 +29,7 @@ The cost is that a whole get reads its file twice, ranged gets and listings go w
 listing reads the whole directory. With 8 MiB objects through the SDK, client and server in one process on a busy
 32-core machine, in MB/s over three runs:
 
-    go test -run - -bench Throughput -benchtime 256x -count 3 ./internal/emulator
+    go test -run - -bench Throughput -benchtime 256x -count 3 ./internal/tool/emulator
 
 | | one request at a time | 16 at a time |
 |---|---|---|

@@ -18,7 +18,7 @@ None but the last was built. The chain needs the footers of unnamed chunks. A ke
 itself, so in steady running it reads nothing more than before. After a failover it reads two small ranges for each chunk that
 was waiting to be deleted.
 
-`go test ./internal/archive -run AnotherClusters` copies a second cluster's objects in, before the floor reaches their indexes and
+`go test ./internal/storage/archive -run AnotherClusters` copies a second cluster's objects in, before the floor reaches their indexes and
 after it has passed them, through sixteen takeovers. At the end the bucket must hold exactly the named objects and the foreign ones.
 
 The price is that it errs by leaking. A deposed leader's chunk that follows a failed upload has no link to the history. Nor have the

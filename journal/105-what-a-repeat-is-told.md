@@ -2,7 +2,7 @@
 
 Decided on 2027-01-05: a receipt says whether its request changed anything, and every error that a repeat gets is first checked against its id. Stands.
 
-Review found three wrong answers, and `go test ./internal/etcdapi -run 'Resolve|Repeat'` showed each before the change. The options
+Review found three wrong answers, and `go test ./internal/server/etcdapi -run 'Resolve|Repeat'` showed each before the change. The options
 that lost were weighed on paper.
 
 ## Resolve gave another client's revision

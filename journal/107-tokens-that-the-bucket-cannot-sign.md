@@ -23,8 +23,8 @@ client uses once are never logged. Keys and tokens share one table, since both a
 
 ## What it costs
 
-    go test ./internal/auth -run - -bench Fleet -cpu 1
-    go test ./internal/etcdapi -run - -bench CompareAndSet -cpu 1 -count 3
+    go test ./internal/kv/auth -run - -bench Fleet -cpu 1
+    go test ./internal/server/etcdapi -run - -bench CompareAndSet -cpu 1 -count 3
 
 On a machine with a load of over 100, signing took 16 µs, a node's first sight of a token 36 µs, and parsing and hashing a known one 0.33 µs.
 (Page 85 has 1.4 µs for the old kind, every time.) A compare-and-set over loopback took 47 to 57 µs and 158 allocations without users, and 61 to 77 µs

@@ -27,7 +27,7 @@ With authentication off everyone is one owner. A flood then stops Resolve of unk
 
 ## The reproduction
 
-`go test ./internal/store -run 'Flood|PushOut'` has the floods in small. On three real nodes, a user with no role sent 1,150,000 `Resolve` calls from 256 goroutines.
+`go test ./internal/kv/store -run 'Flood|PushOut'` has the floods in small. On three real nodes, a user with no role sent 1,150,000 `Resolve` calls from 256 goroutines.
 
 | | calls answered | then a grant, another user's Resolve, a compaction and the user's deletion |
 |---|---|---|

@@ -18,5 +18,5 @@ What TLS agreed on is not always what the client speaks. Go's HTTP/1 client offe
 That used to work by luck, and preferring `h2` would have broken it. So after the handshake the node looks at the first four bytes, as it does
 without TLS.
 
-`go test ./internal/etcdapi -run EveryOffer` tries five offers in four ways each. Eight of the twenty failed before, and none does now. By hand,
+`go test ./internal/server/etcdapi -run EveryOffer` tries five offers in four ways each. Eight of the twenty failed before, and none does now. By hand,
 through the same HAProxy with `http-reuse always` and a check of `/health`, a gRPC put and a JSON range both worked, and so did curl over either version.

@@ -25,7 +25,7 @@ Over plain HTTP the SDK reads each body for a SHA-256 and a CRC-32 before sendin
 their own checksums. One 8 MiB put at a time, three runs each, with and without the two lines in `configure` that
 turn this off:
 
-    go test -run - -bench 'Throughput/put/parallel=1$' -benchtime 256x -count 3 ./internal/emulator
+    go test -run - -bench 'Throughput/put/parallel=1$' -benchtime 256x -count 3 ./internal/tool/emulator
 
 | SDK's defaults | unsigned, no checksum |
 |---|---|
@@ -50,7 +50,7 @@ is tried again under a new name.
 The slowest of six round trips is nearly the worst case, and the second race doesn't need the first one's losers,
 only its winner's ETag. Means of 60, with the emulator's defaults:
 
-    go test -run - -bench Probe -benchtime 60x ./internal/bucket
+    go test -run - -bench Probe -benchtime 60x ./bucket
 
 | second race starts | time |
 |---|---|

@@ -43,7 +43,7 @@ of the replica's own line. At first a write of up to 32 operations was cheap, wh
 
 **The cost to the main job** is below what the benchmark can show on a busy machine: 36 to 40 µs before and 39 to 47 µs after without a token, 44 to 51 µs and 41 to 56 µs with one, and no more allocations. In a profile the new code has about 0.6%.
 
-    go test ./internal/etcdapi -run - -bench CompareAndSet -cpu 1 -benchmem
+    go test ./internal/server/etcdapi -run - -bench CompareAndSet -cpu 1 -benchmem
 
 Honest heavy clients did not notice. In two runs each, by turns, the benchmark's steady p99 was 5.3 and 14.6 ms before and 6.5 and 5.9 ms after. Its contended transactions of 32 keys, which now pass a queue, had 7.4 and 14.6 ms
 before and 5.9 and 6.4 ms after. The later build has other changes too. An earlier pair of runs showed loading twice as slow, but I was running attacks beside it, and it did not happen again.

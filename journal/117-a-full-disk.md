@@ -7,7 +7,7 @@ old segments. On a full disk the first step fails for ever. Starting a node writ
 Our tests had missed this because their "full disk" was an injected error that the test itself took away.
 
     go test ./test/faults -v -run DisksThatTheLogFilled    # a 60 MB tmpfs for each node; needs the right to mount
-    go test ./internal/wal -run 'Full|Filled|Fills'        # memfs, which now has a capacity
+    go test ./internal/storage/wal -run 'Full|Filled|Fills'        # memfs, which now has a capacity
 
 Before, a running node had not mended two minutes after the bucket had everything, and all three killed nodes exited at
 start. Now each story takes 11 s from the cluster's start to its last check.

@@ -6,7 +6,7 @@ A deletion is a small entry, but its chunk holds every value that it replaced, u
 at once. The [window of uploads](115-a-slow-link-to-the-bucket.md) now counts replaced values, and sends such an entry alone.
 That left the cost of one. Its block was built by appending, and then compressed into an object that also grew by appending.
 
-    go test ./internal/archive -v -run HugeDeletion
+    go test ./internal/storage/archive -v -run HugeDeletion
 
 MiB allocated for a deletion of 62 MiB:
 

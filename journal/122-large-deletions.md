@@ -7,7 +7,7 @@ heartbeat, so the followers took over.
 
 ## Making it faster was not enough
 
-`go test ./internal/store -run - -bench DeleteAll` is the leader's work alone. The machine was busy with other work.
+`go test ./internal/kv/store -run - -bench DeleteAll` is the leader's work alone. The machine was busy with other work.
 
 | | by range | by lease |
 |---|---|---|

@@ -7,7 +7,7 @@ Decided on 2027-01-05: the watcher hangs up when the signal comes or when its li
 `TestAKilledProcessRefusesClientsThoughItsSocketIsStillOpen` failed with "never: the port refuses". Run by itself, four copies
 at a time, it failed 15 times in 40 on two cores, 4 in 40 on four, and 5 in 40 on 32:
 
-    go test -c ./internal/deathwatch && taskset -c 0-1 ./deathwatch.test -test.run Killed -test.timeout 3s
+    go test -c ./internal/process/fastclose && taskset -c 0-1 ./deathwatch.test -test.run Killed -test.timeout 3s
 
 The test was right. A node's death reaches the watcher in two ways: Linux sends it a signal when the thread that started it
 ends, and the socket between them closes when the last thread does. The watcher hung up at the signal, but took the end of

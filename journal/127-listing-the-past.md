@@ -34,7 +34,7 @@ Prefetching must never make a list worse, which gave it its limits:
 The benchmark lists 40,000 keys of 6.7 KB from a bucket in memory that takes 50 to 300 ms for a request. The mix's times are for one
 list on each node, taken with a print in `Inspect`, while the machine's load average was near 100.
 
-    go test ./internal/history -run '^$' -bench ListOfThePast -benchtime 1x
+    go test ./internal/storage/history -run '^$' -bench ListOfThePast -benchtime 1x
 
 | | benchmark | its requests | a list in the mix | the mix |
 |---|---|---|---|---|

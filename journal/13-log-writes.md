@@ -10,7 +10,7 @@ spare segments. It reports the time from an entry being due to its being synced.
 largest is 137 KB), and s2 shrinks them 3.9 times, in 5 µs each. The variants are in ce54db3 ("wal: measure a smaller
 fill step too"), and the losers went in 892bb2b ("wal: keep buffered writes with s2, and drop direct I/O").
 
-    VARIANTS="buffered buffered+s2 direct+s2" go test ./internal/wal -run '^$' -bench ThreeLogs -benchtime 3x
+    VARIANTS="buffered buffered+s2 direct+s2" go test ./internal/storage/wal -run '^$' -bench ThreeLogs -benchtime 3x
 
 ext4 on a virtual disk, 32 cores, shared with other work (load average 6 to 20). Microseconds: the median of five
 runs, or each run where there were fewer. Single runs' p99 varied up to 40-fold with the neighbours, so only large or

@@ -23,7 +23,7 @@ the absence of a confirmed write. Taking a torn tail for damage turns a power cu
 
 ## Do the tests have teeth?
 
-`go test ./internal/wal` cuts the power at every file operation of random workloads, chains kills and crashes,
+`go test ./internal/storage/wal` cuts the power at every file operation of random workloads, chains kills and crashes,
 injects `ENOSPC` and `EIO`, removes and truncates every file, and flips a bit in every block. They all passed at the
 first run, which proves little, so we put five mistakes in by hand. Each was caught:
 

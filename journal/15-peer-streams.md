@@ -11,7 +11,7 @@ same layer moves up to 256 KB in a system call, where TLS alone would write 16 K
 acknowledgement. All four policies are in 1fe1d65 ("peer: add authenticated streams, with each way of sending that
 is to be measured"); the losers went in 146eee5 ("peer: keep inline sends within a tenth of the caller's time").
 
-    go test ./internal/peer -run '^$' -bench Replication -benchtime 1x
+    go test ./internal/replication/transport -run '^$' -bench Replication -benchtime 1x
 
 Medians of three runs, all nodes in one process on a shared 32-core machine (load average 9). Times are in µs; "in Send" is the
 share of the sender's time, which stands for the time that the lock is held.

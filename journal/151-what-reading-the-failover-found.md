@@ -3,7 +3,7 @@
 **Each copy of a `Lock` or `Campaign` is called off before the next; a stream keeps at most 4 MiB of unanswered requests; a call that
 waits by design starts a new count of failures after a second.** 2027-01-05, stands.
 
-[The stories](150-checking-the-proxy-and-the-client.md) found nothing, so we read `internal/failover` and `internal/proxy` for what the load
+[The stories](150-checking-the-proxy-and-the-client.md) found nothing, so we read `internal/failover` and `internal/server/proxy` for what the load
 never does. Each finding has a test that failed first: `go test ./internal/failover -run 'LateCopy|ReadsNoAnswers|KeepsOnly|WaitsByDesign'`.
 
 ## A late copy of a Campaign

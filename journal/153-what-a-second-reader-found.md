@@ -10,7 +10,7 @@ looking for lost writes, wrong answers and false alarms. Four faults came of it.
 
 The keeper [leaves foreign objects alone](101-whose-object.md), so a prefix may hold two histories. The rebuild took whichever
 ended highest by epoch. With a cluster of epoch 4 beside one of epoch 1, it put the stranger's keys under our id, warned of nothing,
-and deleted our nodes' saved logs (`go test ./internal/archive -run NotAnotherClusters`).
+and deleted our nodes' saved logs (`go test ./internal/storage/archive -run NotAnotherClusters`).
 
 | option | |
 |---|---|

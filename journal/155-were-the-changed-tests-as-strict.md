@@ -21,7 +21,7 @@ which is [intended](101-whose-object.md).
 | `TestUnknownVersionIsRefused…` | The meta has a second section now. It still raises the first one's version under a good checksum, and asserts the same. |
 | The archive fixture's `Clock` | It counted entries, and now counts time as a leader does. No assertion changed. |
 | The simulated keeper's clock | It no longer jumps, and neither do the differences between readings of `time.Now`. Entries' stamps still jump. |
-| The node's test of its clock | It went with the code that it tested. `internal/archive/clocks_test.go` has retention under wrong clocks. |
+| The node's test of its clock | It went with the code that it tested. `internal/storage/archive/clocks_test.go` has retention under wrong clocks. |
 | `TestAMessageMustKeepArriving…` | It allows window updates before the answer, and now requires one. Any other frame before the answer still fails it. |
 | Two tests of what a call is charged | They send the bytes that they used only to announce, since only bytes that arrive are charged. |
 | The status of a cluster that is gone (6c32759) | The assertions are the same, and the outcome that it no longer meets has its own test. |

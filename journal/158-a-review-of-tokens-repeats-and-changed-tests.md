@@ -6,7 +6,7 @@ The work of pages [105](105-what-a-repeat-is-told.md) to [113](113-many-watches-
 
 ## What was wrong
 
-Each has a test that failed first: `go test ./internal/etcdapi ./internal/rpc -run 'Trailers|BadHeader|JSON|CanWatchAgain'`.
+Each has a test that failed first: `go test ./internal/server/etcdapi ./internal/server/grpcserver -run 'Trailers|BadHeader|JSON|CanWatchAgain'`.
 
 - **One JSON request with trailers ended its whole connection.** Behind a load balancer that is every client's calls and watches.
 - **A JSON put with a malformed or oversize header got `200` and an empty body**, and was not applied. The refusal was written as gRPC's.

@@ -3,7 +3,7 @@ A write that shows no values is answered from its own record, a caller that is n
 # The proxy answers as a node would
 
 An outside check found three errors that only the proxy gave. Each has a test that failed first:
-`go test ./internal/proxy ./internal/failover -run 'Rights|NoToken|OneCopy|WithoutLimit'`. The options that lost were weighed on paper.
+`go test ./internal/server/proxy ./internal/failover -run 'Rights|NoToken|OneCopy|WithoutLimit'`. The options that lost were weighed on paper.
 
 ## A put whose user lost permission meanwhile
 

@@ -25,7 +25,7 @@ A review lost confirmed writes through the rebuilding of [page 100](100-a-lost-h
 
 `go test ./test/recovery -run EachOfItsRequests -v` kills a rebuild at each of its 60 to 100 requests, twice over, for a head that is missing,
 damaged or rolled back, and with the logs saved before or afterwards. It then runs it again, and checks every confirmed write and every object.
-The recovery of a survivor's log is interrupted likewise in `internal/archive`, but only from the operator's answer on.
+The recovery of a survivor's log is interrupted likewise in `internal/storage/archive`, but only from the operator's answer on.
 
 ## Wrong guesses
 

@@ -14,7 +14,7 @@ keep it alive for ever, or a dead machine keeps its tasks. Nodes' clocks can't b
    logged, with an expiry on that clock.
 
 **The price of 3 is entries.** Each node gathers its clients' keep-alives and has one renewal in flight. Deciding
-and applying a renewal of 100 of 12,000 leases takes 0.22 ms (`go test ./internal/store -run xx -bench Renew -cpu 4`).
+and applying a renewal of 100 of 12,000 leases takes 0.22 ms (`go test ./internal/kv/store -run xx -bench Renew -cpu 4`).
 So 12,000 leases renewed every 3 seconds hold the node's lock about 1% of the time.
 
 **When to log the clock.** A failover forgets the time since the last entry, so an idle cluster with leases must

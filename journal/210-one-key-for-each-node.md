@@ -6,7 +6,7 @@ at most 1.4 in anything else. Four fifths of the search were `fetchKeys`, which 
 
 **Our wrong guess** was that copying a path for each entry was the cost, and that the cure was to build only the states that someone sees.
 
-**Options.** Each row is `go test ./internal/store -run xx -bench Swap/identified -benchtime 400000x -cpu 4`, three runs in
+**Options.** Each row is `go test ./internal/kv/store -run xx -bench Swap/identified -benchtime 400000x -cpu 4`, three runs in
 turn, on a busy machine. It decides, encodes and applies a compare-and-set among 600,000 keys, collection included.
 
 | | us | bytes | allocations |

@@ -17,7 +17,7 @@ same keys; a repeat is answered the same way. A compare-and-set that wins needs 
 | the keys' tree, ordered by nonce | 1,790 B | 13 |
 | shared append-only segments, each with its own hash table | 48 B | under 1 |
 
-`go test ./internal/store -run xx -bench AlternativeRequests` at bd13f98 ("store: measure a library B-tree for keys,
+`go test ./internal/kv/store -run xx -bench AlternativeRequests` at bd13f98 ("store: measure a library B-tree for keys,
 and a tree for request ids"). The tree would have doubled a write's garbage, and given the collector a million
 more items under pointers. Segments hold none.
 

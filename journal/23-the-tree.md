@@ -6,7 +6,7 @@
 branch from, while its `Copy` writes to the original.
 
 **Options.** Garbage per write of a random key among 600,000
-(`go test ./internal/store -run xx -bench AlternativeKeys` at bd13f98, "store: measure a library B-tree for keys, and a
+(`go test ./internal/kv/store -run xx -bench AlternativeKeys` at bd13f98, "store: measure a library B-tree for keys, and a
 tree for request ids"):
 
 | | bytes | allocations |
@@ -30,7 +30,7 @@ single put, a large deletion, undoing records for a past read, and renewing leas
 
 It matters less than we expected. We kept 16. Both comparisons are of garbage only: they have not been timed.
 
-**Where it stands** (`go test ./internal/store -run xx -bench . -cpu 4`; one run, on a shared 32-core Xeon):
+**Where it stands** (`go test ./internal/kv/store -run xx -bench . -cpu 4`; one run, on a shared 32-core Xeon):
 
 | | |
 |---|---|

@@ -14,7 +14,7 @@ So chunks are folded, 16 at a time, into index objects. Three ways to name those
   hides the rest, so indexes can be rebuilt from a listing and the chunks' footers ([33](33-deleting-and-damage.md)).
 
 Whether to merge at all was measured, on an hour of the fleet's keys (10.8 million revisions), the two runs side by
-side on a busy machine. The flat one has `fanIn` in `internal/archive/fold.go` set to `1 << 20`.
+side on a busy machine. The flat one has `fanIn` in `internal/storage/archive/fold.go` set to `1 << 20`.
 
     go test ./bench/archive -run - -bench Hour -benchtime 1x
 

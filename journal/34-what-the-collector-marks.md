@@ -28,7 +28,7 @@ cache misses, and the dear ones are the values': most are alone or nearly so in 
 span's table entry, its header and its mark bits. With values of 8 bytes a cycle took 258 ms against 499.
 
 - The packed index stays for its memory: 50 bytes a key against 128, and 4.1 a revision against 3.7
-  (`go test ./internal/history -run - -bench IndexOfAnHour -benchtime 1x`).
+  (`go test ./internal/storage/history -run - -bench IndexOfAnHour -benchtime 1x`).
 - Without the pages' states, a read a few seconds back would have to undo tens of thousands of records, or wait for the index.
 - `KeyValue`s in the leaves would add over a kilobyte to every write's garbage, which for small values gives the gain back.
 - The runtime's tables can only be found by reading the process's maps, and moved by a call that holds up all its threads.
@@ -55,4 +55,4 @@ With these and that day's changes to the server, a follower collects about every
 writing a snapshot about every 19 s (`GODEBUG=gctrace=1`).
 
 Not measurably better, and not kept: sparing an edit of the tree its look at the children that it left alone
-(`go test ./internal/store -run - -bench Swap/identified`: 9.5 to 12.5 µs against 10.8 to 11.9).
+(`go test ./internal/kv/store -run - -bench Swap/identified`: 9.5 to 12.5 µs against 10.8 to 11.9).

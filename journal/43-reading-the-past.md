@@ -19,7 +19,7 @@ dropped once twice `--recent-bytes` has been written since, and the list goes on
 For each key, the revisions that changed it, as varint differences with a bit that says "created". That bit is what
 lets an old count, and the set of keys in an old range, be worked out without reading a value.
 
-    go test ./internal/history -run '^$' -bench IndexOfAnHour -benchtime 1x
+    go test ./internal/storage/history -run '^$' -bench IndexOfAnHour -benchtime 1x
 
 An hour of writes spread evenly over 600,000 keys (the worst case for the differences) takes **3.9 bytes a revision**
 and 124 bytes a key: 116 MB. It is filled by polling every 100 ms, so a write wakes nobody for it, and a reader that

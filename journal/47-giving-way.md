@@ -38,7 +38,7 @@ generator's own lag.
 
 Work that always yields loses to work that never does. Beside one busy loop on one core:
 
-    go test ./internal/background -bench .
+    go test ./internal/base/yield -bench .
 
 | a piece of work | alone | beside the loop |
 |---|---|---|

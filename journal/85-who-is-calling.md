@@ -31,8 +31,8 @@ been measured.
 
 ## What it costs
 
-    go test ./internal/auth -run - -bench Fleet -cpu 1
-    go test ./internal/etcdapi -run - -bench CompareAndSet -cpu 1
+    go test ./internal/kv/auth -run - -bench Fleet -cpu 1
+    go test ./internal/server/etcdapi -run - -bench CompareAndSet -cpu 1
 
 With 12,000 users and roles, on a busy machine: a permission 0.13 µs and no allocation, a token 1.4 µs, and a change
 12 µs and 7 KB, since the tables are copied a 128th at a time. A compare-and-set over loopback, client included:

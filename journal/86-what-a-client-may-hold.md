@@ -37,4 +37,4 @@ client that does not read. That is charged too.
 
 In a profile of a compare-and-set over loopback, client included, the counting has about 0.2 s of 21, and allocates nothing:
 
-    go test ./internal/etcdapi -run - -bench CompareAndSet/anon -cpu 1 -benchtime 15s -cpuprofile cpu.prof
+    go test ./internal/server/etcdapi -run - -bench CompareAndSet/anon -cpu 1 -benchtime 15s -cpuprofile cpu.prof

@@ -6,7 +6,7 @@ No two designs were raced here. These are the choices, and what checking them sh
 every 50 ms, so no scrape takes the replica's turn. With its two clock readings the histogram costs 125 ns on one core,
 and 153 ns with eight doing nothing else, on a busy machine:
 
-    go test ./internal/admin -run - -bench Observe -cpu 1,8
+    go test ./internal/server/admin -run - -bench Observe -cpu 1,8
 
 **How `cairn status` learns of the nodes.** The bucket knows who leads and votes, but not who is alive or behind.
 

@@ -11,7 +11,7 @@ to an earlier cluster, or a source that had itself jumped may overtake its resto
 an idle restore for some minutes, and behind it until then. The fixed distance of 10^13 that a restore once had cannot be kept. Two commands that know nothing of each other can be ordered only by a clock, so the room between them is the time
 between them. A finer unit would soon outgrow a JSON number, and etcd's watch request names no cluster.
 
-**Tests.** `TestAWatcherFromAHistoryThatJumpedFurtherIsToldToListAgain` in internal/etcdapi, which failed before. What is open: `TestASourceThatHadJustJumpedAndStaysInUseForDaysUsesNoRevisionOfItsRestore` in internal/archive.
+**Tests.** `TestAWatcherFromAHistoryThatJumpedFurtherIsToldToListAgain` in internal/server/etcdapi, which failed before. What is open: `TestASourceThatHadJustJumpedAndStaysInUseForDaysUsesNoRevisionOfItsRestore` in internal/storage/archive.
 
 **Cost.** A difference from etcd, for a client that means to wait for such a revision. The response had no compaction revision, which was [F81](bug-F81-a-refusal-that-nobody-heard.md).
 

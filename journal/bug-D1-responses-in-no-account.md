@@ -7,7 +7,7 @@ D1, D2, D3. Found by attacking the fix of [V3](bug-V3-values-in-no-account.md), 
 | D1 | 1,000 repeats, under one request id, of a deletion of 20,000 keys with `prev_kv` took a node of 512 MiB past 1.5 GB. | What a write replaced was not weighed, and the finished response then waited for room. | It is weighed as a range is. | 331 MiB |
 | D2 | 8,000 JSON reads of 31 KiB took that node to 717 MiB. 15,000 reads took a proxy with 64 MiB in flight to 873 MiB, and 8,000 as JSON to 1,324. | Only a response that the node built was counted from 4 KiB, and others from 32 KiB. A write's waited for room in no account. | All count from 4 KiB. One that is at hand borrows its room or is dropped. | 438, 194 and 552 MiB |
 
-**Tests.** `TestWhatAWriteReplacedIsWeighed` in internal/store, and `TestUnreadResponsesOfAFewKibibytesCountAsBytesInFlight` in internal/etcdapi.
+**Tests.** `TestWhatAWriteReplacedIsWeighed` in internal/kv/store, and `TestUnreadResponsesOfAFewKibibytesCountAsBytesInFlight` in internal/server/etcdapi.
 
 **Cost.** A deletion whose `prev_kv` is more than its client's share ends with the error that says it was applied. At a proxy, a write whose response finds
 neither room nor an overdraft gets `request timed out` at once, where it waited for up to 20 s.

@@ -20,7 +20,7 @@ closing yet, and every balancer. It would also send each client a response that 
 
 **What to do.** After an unknown outcome, revoke the lease and call with another.
 
-**Test.** `TestAJSONCampaignThatWasHeldUpDoesNotOverwriteWhatItsRepeatHasProclaimed` in `internal/etcdapi`, which was marked until the refusal below.
+**Test.** `TestAJSONCampaignThatWasHeldUpDoesNotOverwriteWhatItsRepeatHasProclaimed` in `internal/server/etcdapi`, which was marked until the refusal below.
 
 **Attacked** with real processes, at a node and at a proxy. A `Campaign` of curl's over HTTP/2, delivered late and without its hang-up, left the proclaimed value alone.
 Of 1,600 `Lock` calls with random deadlines, no two held the lock at once.
@@ -30,7 +30,7 @@ Of 1,600 `Lock` calls with random deadlines, no two held the lock at once.
 The argument assumes that the first run must succeed. A node can refuse both, which is never a wrong answer, and the first run is rare: a winner that has proclaimed seldom campaigns again without resigning.
 So a `Campaign` over HTTP/1 is now refused if its key has been put more than once and has another value. A proxy passes the mark on. A repeat with the same value still finds its place.
 
-**Tests.** The marked test passes unchanged. A test of what is refused, since replaced, and `TestAJSONCampaignDoesNotUndoAProclamationThroughAProxy` in internal/proxy failed before too.
+**Tests.** The marked test passes unchanged. A test of what is refused, since replaced, and `TestAJSONCampaignDoesNotUndoAProclamationThroughAProxy` in internal/server/proxy failed before too.
 A real node overwrote the value before, and now refuses.
 
 **Cost.** One more listed difference from etcd. The store does not say who put a key, so a client that campaigns a third time with a new value, without resigning, is refused too.

@@ -12,7 +12,7 @@ If a node refutes its guess for an id of its own making, the call goes on withou
 **F11.** To learn the name, `client.New` called `GetClientCertificate` with an empty request, whose context is nil. A callback that used it panicked.
 Now the name is taken from what the callback returns in a real handshake.
 
-**Tests,** in internal/etcdapi, which failed before: `TestAWriteUnderAnIDThatNamesAnotherUserIsRefused`, `TestTheUserOfACertificateIsNotToldNeverOfAWriteThatHadAnothersToken`
+**Tests,** in internal/server/etcdapi, which failed before: `TestAWriteUnderAnIDThatNamesAnotherUserIsRefused`, `TestTheUserOfACertificateIsNotToldNeverOfAWriteThatHadAnothersToken`
 and `TestAClientAsksForItsCertificateOnlyInAHandshake`.
 
 **Its cost.** A client that is taken for another user than it can see (a token from a dial option, or a proxy that lends another name than that of the client's certificate)

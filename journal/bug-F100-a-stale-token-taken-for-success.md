@@ -9,7 +9,7 @@
 
 **Fix.** If Python's stream has never had a watch, a node or proxy ends it with `invalid auth token` in place of that refusal, and the call raises.
 
-**Test.** `TestPythonIsToldThatItsTokenIsStaleIfItHasNoWatchToLose` in internal/proxy.
+**Test.** `TestPythonIsToldThatItsTokenIsStaleIfItHasNoWatchToLose` in internal/server/proxy.
 
 **Cost.** The program must make a new client, to sign in. On a stream that has had a watch, the first refusal for an expired token is as silent as on etcd.
 
@@ -24,4 +24,4 @@ One case of `TestARefusalEndsTheStreamOfAClientThatWouldOtherwiseFallSilent` had
 A second reader found the changed case as strict: it fails without the fix, at a node and at a proxy. That a stream with a watch outlives such a refusal is checked only by the unit test.
 
 **Still open** on a stream that has had a watch. To end it would stop watches that this client never resumes.
-`TestPythonIsToldThatItsTokenIsStaleThoughItHasAnotherWatch` in internal/proxy is marked.
+`TestPythonIsToldThatItsTokenIsStaleThoughItHasAnotherWatch` in internal/server/proxy is marked.

@@ -10,7 +10,7 @@ That is meant for a node that is [restoring](bug-J3-renewals-during-a-restore.md
 
 **Fix.** At most 64 renewals go alone at a time. The others wait until the node has caught up, and share an entry, or until one of those has ended.
 
-**Test.** `TestTheRenewalsOfManyStreamsDoNotEachTakeAnEntryInAStall` in internal/etcdapi failed before. The first case was run again with real processes, with 25,000 streams on four cores, in three pairs side by side:
+**Test.** `TestTheRenewalsOfManyStreamsDoNotEachTakeAnEntryInAStall` in internal/server/etcdapi failed before. The first case was run again with real processes, with 25,000 streams on four cores, in three pairs side by side:
 
 | | with the fix | without |
 |---|---|---|

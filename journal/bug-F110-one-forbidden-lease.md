@@ -9,7 +9,7 @@
 **Fix.** The requests before the forbidden one are renewed and answered, and then the stream ends, as with etcd. Those behind it are not answered, since a proxy matches answers to requests by their order.
 etcd's client sends them in another order each time, so it can still lose one by chance, as it does there.
 
-**Test.** `TestRenewalsAreAnsweredUpToTheOneThatIsForbidden` in internal/etcdapi failed before. The tester's case then kept all ten on each of the three routes.
+**Test.** `TestRenewalsAreAnsweredUpToTheOneThatIsForbidden` in internal/server/etcdapi failed before. The tester's case then kept all ten on each of the three routes.
 
 **Cost.** None. A node that has yet to hear of the change of rights cannot tell which lease was forbidden, and ends the stream as before.
 

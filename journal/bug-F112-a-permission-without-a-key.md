@@ -8,7 +8,7 @@
 
 **Fix.** It is kept, so that it can be listed, and it grants nothing.
 
-**Test.** `TestAnImportedPermissionWithoutAKeyGrantsNothing` in internal/auth failed before. The tester's case passes.
+**Test.** `TestAnImportedPermissionWithoutAKeyGrantsNothing` in internal/kv/auth failed before. The tester's case passes.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It bridges gaps in the same way, and `inspect` looks at that snapshot too.
 
-**Test.** `TestVerifyNamesEachDamagedObjectOfAPrelude` in internal/archive and `TestThePreludesSnapshotCanBeInspected` in internal/inspect failed before.
+**Test.** `TestVerifyNamesEachDamagedObjectOfAPrelude` in internal/storage/archive and `TestThePreludesSnapshotCanBeInspected` in internal/tool/inspect failed before.
 The tester's case now reports all three. No index lists a prelude's chunks, so a lost one is given by its range of entries, under epoch 0, and the tester's script does not count that as its name.
 
 **Cost.** One more listing, if a prelude is damaged.

@@ -8,7 +8,7 @@
 
 **Fix.** It gives them there too: an `Unavailable` in Cairn's words to a sign-in, and a refused stream to a watch if the node is left behind.
 
-**Test.** The two in internal/etcdapi/starting_test.go failed before. The tester's cases then kept all their watches. A first rerun was void, since its directories were deleted under it.
+**Test.** The two in internal/server/etcdapi/starting_test.go failed before. The tester's cases then kept all their watches. A first rerun was void, since its directories were deleted under it.
 
 **Cost.** None.
 

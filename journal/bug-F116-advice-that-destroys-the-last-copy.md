@@ -9,7 +9,7 @@ A plan with a gap also said both that writes are lost and that it keeps all that
 
 **Fix.** The error no longer asks for a restart. Any failure at that stage says not to stop the nodes, unless all have left. A restart is mentioned only once the check for the last copy has passed. The other two messages are mended.
 
-**Test.** `TestARebuildThatFailsTellsNobodyToRestartANodeThatMayHaveTheOnlyCopy` and `TestAPlanWithAGapDoesNotSayThatItKeepsAllThatWasConfirmed` in internal/recovery failed before. The tester's case now gets the warning.
+**Test.** `TestARebuildThatFailsTellsNobodyToRestartANodeThatMayHaveTheOnlyCopy` and `TestAPlanWithAGapDoesNotSayThatItKeepsAllThatWasConfirmed` in internal/tool/recovery failed before. The tester's case now gets the warning.
 
 **Cost.** None.
 

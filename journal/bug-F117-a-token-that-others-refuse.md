@@ -8,7 +8,7 @@
 
 **The first fix.** Unless the key is on record, it waits for as long again as a write may take, and then fails with an `Unavailable` upon which clients try again. Halted and read-only nodes, which log nothing, are as before.
 
-**Test.** `TestANodeGivesOutNoTokenThatTheOthersWouldRefuse` in internal/etcdapi failed before. The tester's case then kept all its watches.
+**Test.** `TestANodeGivesOutNoTokenThatTheOthersWouldRefuse` in internal/server/etcdapi failed before. The tester's case then kept all its watches.
 
 **Cost.** Availability. A node that has been unable to write since it started, since `auth enable`, or for two of `--token-ttl`'s spans and at least two hours, signs nobody in. Its tokens used to work at that node alone.
 

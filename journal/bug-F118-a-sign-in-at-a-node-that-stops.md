@@ -8,7 +8,7 @@
 
 **Fix.** It is an `Unavailable` in Cairn's words.
 
-**Test.** `TestASignInAtANodeThatStopsIsToldToTryAgain` in internal/etcdapi failed before. In the tester's case all 216 sign-ins then passed.
+**Test.** `TestASignInAtANodeThatStopsIsToldToTryAgain` in internal/server/etcdapi failed before. In the tester's case all 216 sign-ins then passed.
 
 **Cost.** None.
 

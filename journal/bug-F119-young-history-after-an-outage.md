@@ -9,7 +9,7 @@ The restore period went by the same sum.
 
 **Fix.** No entry counts as old if its clock is later than the newest that the keeper has noted.
 
-**Test.** `TestWritesThatFollowAnOutageDoNotTakeItsAge` in internal/archive failed before. The tester's case then passed 60 of 60 outages.
+**Test.** `TestWritesThatFollowAnOutageDoNotTakeItsAge` in internal/storage/archive failed before. The tester's case then passed 60 of 60 outages.
 
 **Cost.** None.
 

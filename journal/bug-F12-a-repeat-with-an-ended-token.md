@@ -14,7 +14,7 @@ lacks one: it sends a `Status` through etcd's interceptor, which signs in. If th
 
 **Turned down:** showing etcd's client the write's own error. If its sign-in failed, it would return that failure, and the caller would take the write for not applied.
 
-**Tests,** in internal/etcdapi, which failed before: `TestACallThatWaitsKeepsItsTokenAlive`, `TestCallsThatWaitInAQueueSignInAgainAtTheNextNode`,
+**Tests,** in internal/server/etcdapi, which failed before: `TestACallThatWaitsKeepsItsTokenAlive`, `TestCallsThatWaitInAQueueSignInAgainAtTheNextNode`,
 `TestAWriteUnderAStoredIDSignsInAgain` and `TestAWriteThatIsInDoubtSignsInAgain`.
 
 **Its cost.** With users, a goroutine for each call that waits, and ten records in each TTL for its token. A write of the package's with a password that is no longer right may try it twice.

@@ -8,7 +8,7 @@
 
 **Fix.** It is damaged only if a second read gives the very same bytes. Otherwise the read has failed, like any other.
 
-**Test.** `TestAHeadIsNotDamagedBecauseOneReadOfItWas` in internal/archive failed before. The tester's case then passed at that rate, once with three voters and once with none. With three, six heads came damaged, no node exited, and the longest gap was 0.4 s.
+**Test.** `TestAHeadIsNotDamagedBecauseOneReadOfItWas` in internal/storage/archive failed before. The tester's case then passed at that rate, once with three voters and once with none. With three, six heads came damaged, no node exited, and the longest gap was 0.4 s.
 
 **Cost.** A head that is damaged is read twice.
 

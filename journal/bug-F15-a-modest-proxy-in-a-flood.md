@@ -5,7 +5,7 @@
 **The cause.** A node submits a modest address's write again only with 2 s left to be refused in. Each of a proxy's copies has a time limit of about that, of which the leader's line takes 1.5 s. The proxy passed the refusal on.
 
 **The fix.** The proxy tries again by a node's rule: while it has at most 1,000 writes under way, for 15 s, and only if its caller has time for another copy.
-`TestAModestProxysWriteOutlastsAFloodIfItsCallerHasTime` in internal/proxy failed before. `TestAWriteIsTriedThroughAFloodOnlyWhileFewAreUnderWayAndNotForEver` in internal/failover has the bounds.
+`TestAModestProxysWriteOutlastsAFloodIfItsCallerHasTime` in internal/server/proxy failed before. `TestAWriteIsTriedThroughAFloodOnlyWhileFewAreUnderWayAndNotForEver` in internal/failover has the bounds.
 
 **Its cost.** If many modest proxies overload the leader together, their callers hear of it up to 15 s later, and the leader gets their copies meanwhile. That case was not measured.
 

@@ -6,7 +6,7 @@
 **The cause.** That client resumes after the revision in any response's header, also that of `created`. By reading it would do so with etcd too, but a replay from the bucket makes the window far wider.
 
 **The fix.** `created` has the revision before the watch's start, if that is in the past, from a node and from a proxy. A resumable stream still gets the present, which package `failover` needs.
-`TestAWatchIsCreatedAtNoRevisionThatItHasYetToReplay` in internal/proxy failed before. The differential test and `TestJSONGatewayAnswersAsEtcdsDoes` now require exactly this revision, where they required etcd's.
+`TestAWatchIsCreatedAtNoRevisionThatItHasYetToReplay` in internal/server/proxy failed before. The differential test and `TestJSONGatewayAnswersAsEtcdsDoes` now require exactly this revision, where they required etcd's.
 
 **Its cost.** One more difference from etcd. A program that reads that header to learn how far a replay must go gets too low a revision, and must ask for progress instead.
 

@@ -4,7 +4,7 @@
 
 **The cause.** A watch was no use of its token, and etcd's client takes a new one for each stream. So the next node refused the proxy's resumption. The client resumed by itself, from the last revision that it had seen.
 
-**The fix.** A node counts each watch stream of a proxy's or of package `client` as using its token, twice in each TTL. The case `Watch` of `TestACallThatWaitsKeepsItsTokenAlive` in internal/etcdapi failed before.
+**The fix.** A node counts each watch stream of a proxy's or of package `client` as using its token, twice in each TTL. The case `Watch` of `TestACallThatWaitsKeepsItsTokenAlive` in internal/server/etcdapi failed before.
 
 **Its cost.** Two records in each TTL for each such token, and those tokens count towards the 130,000 that one user can keep alive.
 

@@ -13,7 +13,7 @@ or the client had moved between proxies that lend different names. The put retur
 
 Those refusals are not logged, and speak of one copy. The caller is told that the outcome is unknown.
 
-**Tests.** All seven cases of `TestAWriteIsAppliedOnceThoughItsRepeatIsTakenForAnotherUser` in internal/etcdapi failed before.
+**Tests.** All seven cases of `TestAWriteIsAppliedOnceThoughItsRepeatIsTakenForAnotherUser` in internal/server/etcdapi failed before.
 `TestAStrangerWhoUsesAnIDStopsNoFirstCopyAndNoRepeatThatNamesItsSender` has what a stranger still cannot do. The simulation has no users, and so no story of this.
 
 **Its cost.** The peer transport is at version 7, for two flags and a refusal. With users, a write under an id that names nobody takes a second look-up. An id that names nobody is
@@ -43,7 +43,7 @@ Package `client` also no longer asks as the owner of a given id that names nobod
 - To count a denied copy. Anybody who knew the id and could guess the request could stop it. So outside package `client` a refusal speaks only of its own user's copies, as promise 67 has it.
 
 **Tests.** The marked tests of F22 and F51 pass unchanged. `TestUnderAnIDThatNamesNobodyOnlyTheSameRequestIsACopy` and one more case of `TestAWriteIsAppliedOnceThough...` failed before.
-`TestAnotherUsersCopyIsKnownThough...` in internal/store has a grant's margin, a password's salt, and a snapshot.
+`TestAnotherUsersCopyIsKnownThough...` in internal/kv/store has a grant's margin, a password's salt, and a snapshot.
 
 **Its cost.** The bucket and the store's meta have version 7, and the peer transport 8. A receipt takes 56 bytes of memory in place of 48, which is 8 MB for a million. With users, a write under an id that names nobody,
 as a proxy's do, costs its node a SHA-256 of the request, and about 10 bytes of log. With users, package `client` reports most refusals under a given id that names nobody as unknown outcomes, with the refusal as the cause.

@@ -7,7 +7,7 @@
 **The fix.** `created` always has the revision before the watch's start, wherever the node or the cluster has got to. Since F16 that header had been the watch's position for a start in the past. Now it is for any start,
 so no node needs to know whether it is behind, and none waits.
 
-**Tests.** In internal/etcdapi, `TestANodeThatIsBehindDoesNotTakeAResumedWatcherBack`, `TestAReadOnlyNodeThatIsBehindDoesNotTakeAResumedWatcherBack` and `TestAQuietWatchOutlastsAnOutageBesideAWatchOfTheFuture`.
+**Tests.** In internal/server/etcdapi, `TestANodeThatIsBehindDoesNotTakeAResumedWatcherBack`, `TestAReadOnlyNodeThatIsBehindDoesNotTakeAResumedWatcherBack` and `TestAQuietWatchOutlastsAnOutageBesideAWatchOfTheFuture`.
 All three fail with the first fix. The first had required that fix's sync, and now requires the header. The differential test and F16's now require exactly this revision for a start in the future too.
 npm's etcd3 itself, with a watch of a future revision whose connection was broken, got events from before its start with the first fix, and none with this one.
 

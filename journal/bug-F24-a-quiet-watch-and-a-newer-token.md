@@ -5,7 +5,7 @@ and the watch ended with `required revision has been compacted`.
 
 **The cause.** The node kept the watch's token alive, but the next node was shown the client's newest, which had ended. The stream ended, and etcd's client resumed from its last event.
 
-**The fix.** If a watch cannot be restored for its token, the stream signs in and moves again. `TestAQuietWatchSignsInAgainAtTheNextNode` in internal/etcdapi failed before.
+**The fix.** If a watch cannot be restored for its token, the stream signs in and moves again. `TestAQuietWatchSignsInAgainAtTheNextNode` in internal/server/etcdapi failed before.
 
 **Its cost.** None that we know of. If the sign-in fails, the stream ends as it did.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A time before a jump that directly follows the floor is not in the retained history.
 
-**Test.** `TestAForkIsNotRestoredToATimeBeforeItWasMade` in internal/archive, which failed before.
+**Test.** `TestAForkIsNotRestoredToATimeBeforeItWasMade` in internal/storage/archive, which failed before.
 
 **Cost.** The same times are refused if the floor happens to be the last entry before a recovery. `--revision` gives that state.
 

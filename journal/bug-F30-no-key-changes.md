@@ -14,7 +14,7 @@ turn to the prelude for that one revision. All other readers are as they were. A
 **Turned down.** Letting the floor pass that entry would refuse a watch that etcd serves. A revision that changes nothing would be a gap to clients that count them. Keeping the one chunk alone is simpler, since an event
 at the compaction revision has no `prev_kv`. But a stalled watcher whose response was made before the compaction would be told of a later one that never was. Keeping the old index would need a second way to rebuild indexes.
 
-**Tests.** `TestTheFloorRisesThoughNoEntryChangesAKey` in internal/archive failed before. Those in `prelude_test.go` read the revision and its omitted values through takeovers, damage and a rebuild of the head.
+**Tests.** `TestTheFloorRisesThoughNoEntryChangesAKey` in internal/storage/archive failed before. Those in `prelude_test.go` read the revision and its omitted values through takeovers, damage and a rebuild of the head.
 `TestSizesAndFailuresNeverChangeAnAnswer` now has such rests too. `TestChunksOfRenewalsAreDeletedAndTheLastRevisionCanStillBeWatched` in test/e2e does it with real processes.
 
 **Cost.** The bucket has version 8. A cluster at rest goes on keeping one snapshot from before the rest, as it did. A time within a rest can no longer be restored once it is older than both periods, as with any other history.

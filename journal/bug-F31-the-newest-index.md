@@ -10,7 +10,7 @@
 
 **Turned down.** Believing the indexes that a listing finds. They may be of another history.
 
-**Test.** `TestHistoryBeforeTheNewestIndexOutlivesTheLossOfThatAndItsFirstChunk` in internal/archive, which failed before.
+**Test.** `TestHistoryBeforeTheNewestIndexOutlivesTheLossOfThatAndItsFirstChunk` in internal/storage/archive, which failed before.
 
 **Cost.** None. If the lost chunk is a later one that begins an epoch, the lost index's chunks before it are still unreadable, as V8 says.
 

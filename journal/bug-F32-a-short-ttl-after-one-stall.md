@@ -14,7 +14,7 @@ Each TTL was true, and no lease ended early. The checker's `renewed` demands the
 - If the stream has had no answer for so long that etcd's client has given up all the leases that wait, the second try gets 2.1 s.
 - An answer that comes before its commit was always at least a second short. Now it is whole if the lease has that much left, and is longer than 8 s.
 
-**Tests.** `TestRenewalsAreAnsweredWithTheirFullTTLAfterAnOutage` and `TestAnEarlyAnswerIsNoShorterThanItNeedBe`, in internal/etcdapi. Without any one of the three parts, one of them fails.
+**Tests.** `TestRenewalsAreAnsweredWithTheirFullTTLAfterAnOutage` and `TestAnEarlyAnswerIsNoShorterThanItNeedBe`, in internal/server/etcdapi. Without any one of the three parts, one of them fails.
 E4's marked test stopped failing with puts of 3 s, by a narrow margin. E4 is not fixed, so it now goes on to puts of 4 s.
 
 The three runs were repeated once each, unchanged, side by side on six cores:

@@ -9,7 +9,7 @@ The record of the node's replacement was then overwritten, though it was all tha
 
 **Fix.** It now asks what every node asks of a head: `Mark.Check`. A mark does not tell of a recovery, which may give up anything. So before it refuses a record of a later epoch, `ReplaceNode` looks for one in the head.
 
-**Test.** `TestARecordIsReplacedOnlyByOneThatHasGoneOnFromItOrFromARecovery` in internal/archive, which failed before.
+**Test.** `TestARecordIsReplacedOnlyByOneThatHasGoneOnFromItOrFromARecovery` in internal/storage/archive, which failed before.
 
 **Cost.** One read of the head as a node first writes its record after a recovery that gave something up.
 

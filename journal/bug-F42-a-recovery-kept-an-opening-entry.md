@@ -9,7 +9,7 @@ A record or saved log that tells of that winner's head mostly leads to a rebuild
 
 **Fix** (`recovery/tail.go`). An opening entry that nothing follows counts for nothing if the head does not know its epoch, and gives way to a log of the same epoch that has gone on. The recovery's epoch is still above it.
 
-**Test.** `TestARecoveryDoesNotPreferASecondWinnersOpeningEntryToWrites` in internal/recovery, for each pair of the three sources. Four of its seven cases fail under the old ranking, and three guard what must not change.
+**Test.** `TestARecoveryDoesNotPreferASecondWinnersOpeningEntryToWrites` in internal/tool/recovery, for each pair of the three sources. Four of its seven cases fail under the old ranking, and three guard what must not change.
 
 **Cost.** If the best log ends in an opening entry, the command looks again, and may fetch another.
 

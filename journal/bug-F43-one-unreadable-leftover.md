@@ -8,7 +8,7 @@
 
 **Fix.** That chunk stays, the error is reported, and the search goes on. It reads no further leftovers, so that an outage does not cost each its retries.
 
-**Test.** `TestALeftoverChunkThatCannotBeReadStaysAndHoldsUpNoOtherDeletion` in internal/archive, which failed before.
+**Test.** `TestALeftoverChunkThatCannotBeReadStaysAndHoldsUpNoOtherDeletion` in internal/storage/archive, which failed before.
 
 **Cost.** Later leftovers that would need a read stay too, until the floor has passed the one that fails.
 

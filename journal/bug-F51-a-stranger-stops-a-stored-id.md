@@ -8,9 +8,9 @@ The write was applied if the id named its sender, or if the stranger only resolv
 
 **The fix.** Another user's receipt now counts only if it is for the same request: see [F22's second fix](bug-F22-a-repeat-as-another-user.md#the-second-fix-which-is-also-f51s), which also has the cost.
 A stranger who makes that very request, and has the right to, has made a copy of it. Any user may grant a key lease, so there it is enough to know the TTL.
-`TestAStrangerDoesNotStopTheFirstWriteUnderAStoredIDThatNamesNobody` in internal/etcdapi failed before.
+`TestAStrangerDoesNotStopTheFirstWriteUnderAStoredIDThatNamesNobody` in internal/server/etcdapi failed before.
 
 **Attacked** on real nodes under faults. For 4,884 stored ids, a stranger without the right to the key first sent the same request, or a write of her own, or resolved the id. The owner's write was applied once each time.
 
 **Still open** for a stranger who makes the very same request, as any user can for a grant.
-`TestAStrangerDoesNotStopAGrantUnderAStoredIDThatNamesNobody` in internal/etcdapi is marked.
+`TestAStrangerDoesNotStopAGrantUnderAStoredIDThatNamesNobody` in internal/server/etcdapi is marked.

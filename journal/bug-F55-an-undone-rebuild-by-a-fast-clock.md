@@ -8,7 +8,7 @@ So they did with the wrong clock at 060a9d0, just before that fix. It breaks pro
 
 **Cause.** `Mark.Check` knows such a head by a mark that was written after `Surveyed`. The fix put that in place of the epoch, which had caught this case. By reading, a record from a leader whose clock was ahead raises `Surveyed` too.
 
-**Fix.** Either kind of evidence counts, until a node has bid on that head. `TestTheHeadOfARebuildThatWasUndoneIsAnOlderOneThoughTheCommandsClockWasAhead` in internal/archive failed before.
+**Fix.** Either kind of evidence counts, until a node has bid on that head. `TestTheHeadOfARebuildThatWasUndoneIsAnOlderOneThoughTheCommandsClockWasAhead` in internal/storage/archive failed before.
 
 **Cost.** The head has one more field. If a rebuild found no trace of an epoch that had served, as when the whole bucket was put back, a node of that epoch is refused or halts until another has bid. If it was running, its record
 can keep the others from starting, and it takes a second recovery. `TestARebuildGivesUpAllThatCameBeforeIt` had demanded that such a node go on at once, and now demands the refusal: only the clocks tell it from this bug.
@@ -29,4 +29,4 @@ if a mark without a holder counts, or if `SurveyedEpoch` takes in a recovery tha
 In two of them its `Surveyed` had been moved two minutes ahead, in place of a wrong clock.
 
 **Still open** as the cost above: the record of a node that wakes before the first bid keeps the rest from starting.
-`TestNodesStartAfterARebuildThoughOneOfAnEpochThatLeftNoTraceHasWoken` in internal/archive is marked.
+`TestNodesStartAfterARebuildThoughOneOfAnEpochThatLeftNoTraceHasWoken` in internal/storage/archive is marked.

@@ -12,7 +12,7 @@ to a later epoch and revision. The same goes for the chunks that a recovery with
 
 **Turned down.** Having nodes refuse a head that was put back over a jump would take away the better remedy, and cost a listing of all chunks at each start.
 
-**Tests.** `TestARebuildKeepsAJumpOnlyIfSomeNodeHasGoneOnFromIt` in internal/recovery, and `TestTheJumpOfARecoveryThatWasUndoneIsNoPartOfTheTail` in internal/archive. Both failed before.
+**Tests.** `TestARebuildKeepsAJumpOnlyIfSomeNodeHasGoneOnFromIt` in internal/tool/recovery, and `TestTheJumpOfARecoveryThatWasUndoneIsNoPartOfTheTail` in internal/storage/archive. Both failed before.
 `TestARebuildKeepsARecoveryThatGaveUpWhatANodeRemembers` had demanded that an unused jump be kept, which is the bug. It now demands that once a node has seen the jump, and before then the same entries and a later jump.
 
 **Cost.** A second rebuild repeats the first one's warnings and refusals if no node ran between them.

@@ -9,7 +9,7 @@ reason to say no never showed, and 28 of 300 keys were lost.
 
 **Fix.** The plan names each node that was asked in vain, and counts its disk among those whose writes are lost.
 
-**Test.** `TestARecoveryNamesEveryNodeThatDidNotAnswer` in internal/recovery, which failed before.
+**Test.** `TestARecoveryNamesEveryNodeThatDidNotAnswer` in internal/tool/recovery, which failed before.
 
 **Cost.** A learner that died long ago without leaving is named too.
 

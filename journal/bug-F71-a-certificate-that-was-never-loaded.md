@@ -9,7 +9,7 @@ as the old, as from a reproducible image. A list of revoked certificates would g
 
 **Fix.** Each handshake reads them, and parses them if they differ from the last time.
 
-**Test.** `TestAFileIsFollowedThoughItKeepsItsTimeAndSize` in internal/certs failed before.
+**Test.** `TestAFileIsFollowedThoughItKeepsItsTimeAndSize` in internal/base/certs failed before.
 
 **Cost.** Up to four reads of a file for each handshake, in place of as many `stat`s.
 

@@ -9,7 +9,7 @@ though the keeper's alert for it says to run `cairn verify`. That breaks promise
 
 **Fix.** It bridges gaps as the keeper does, reads each part of a damaged snapshot by itself, and compares sizes with a listing.
 
-**Test.** `TestVerifyNamesEachOfManyDamagedObjects` in internal/archive. Its four cases failed before.
+**Test.** `TestVerifyNamesEachOfManyDamagedObjects` in internal/storage/archive. Its four cases failed before.
 
 **Cost.** One listing, and a second reading of a snapshot that is damaged.
 
@@ -19,4 +19,4 @@ though the keeper's alert for it says to run `cairn verify`. That breaks promise
 In the others an index was lost and a chunk's end damaged. That chunk is called missing, under a name with the right range but epoch 0, which no object has.
 
 **Still open** for such a chunk. The report does say that the name stands for entries that are missing or corrupt.
-`TestVerifyNamesADamagedChunkThoughItsIndexIsLost` in internal/archive is marked.
+`TestVerifyNamesADamagedChunkThoughItsIndexIsLost` in internal/storage/archive is marked.

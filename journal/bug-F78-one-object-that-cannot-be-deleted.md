@@ -9,7 +9,7 @@ And if the read of a leftover chunk hung, nothing was folded or snapshotted for 
 
 **Fix.** An object whose deletion fails is passed over until the next listing. A leftover is read once for each listing.
 
-**Tests.** `TestAnObjectThatCannotBeDeletedHoldsUpNoOtherAndGoesOnceItCan` and `TestALeftoverChunkThatCannotBeReadIsTriedOnceInAStep` in internal/archive. Both failed before.
+**Tests.** `TestAnObjectThatCannotBeDeletedHoldsUpNoOtherAndGoesOnceItCan` and `TestALeftoverChunkThatCannotBeReadIsTriedOnceInAStep` in internal/storage/archive. Both failed before.
 
 **Cost.** After an outage, a few objects stay for one more grace. Each object that cannot be deleted costs the keeper a step of some seconds for each listing, and a read that hangs costs it 15 s.
 
@@ -23,4 +23,4 @@ Snapshots and other deletes still wait for such a one, for two minutes after eac
 A run of 150 s with a slow bucket, a grace of one second and random faults lost nothing and gave no wrong answer.
 
 **Still open** for snapshots and other deletes, which wait for a delete that hangs.
-`TestSnapshotsGoOnWhileADeleteHangs` in internal/archive is marked.
+`TestSnapshotsGoOnWhileADeleteHangs` in internal/storage/archive is marked.

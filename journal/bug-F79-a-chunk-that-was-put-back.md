@@ -9,7 +9,7 @@ and `cairn verify` blamed the index. The guide says that nodes notice a repair w
 
 **Fix.** While the indexes have a gap or an unreadable chunk above the floor, the keeper lists the chunks every 20 s. It rebuilds the indexes if one of those can be read.
 
-**Test.** `TestAChunkThatIsPutBackIsReadAgainWithinAMinuteThoughItWasIndexedAsUnreadable` in internal/archive, with and without a lost index. It failed before.
+**Test.** `TestAChunkThatIsPutBackIsReadAgainWithinAMinuteThoughItWasIndexedAsUnreadable` in internal/storage/archive, with and without a lost index. It failed before.
 
 **Cost.** Those listings, for as long as such damage lasts.
 

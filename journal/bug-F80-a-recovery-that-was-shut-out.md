@@ -29,7 +29,7 @@ and to recover a copy of a bucket whose own nodes are in reach. A node that the 
 **Attacked** with real processes. The first fix held for both of its cases, a survivor on a narrow link, and a command without the peers' certificates, and broke as told above. At 918516e the command refused in all seven runs with nodes
 that were restarted, paused or unable to save their logs. It refused none of six recoveries in which the missing nodes were dead. By reading, a node that is restarted at a new address while the bucket refuses it is still taken for gone.
 
-A second reader found the changed test in internal/status stricter than before. It catches two planted mistakes.
+A second reader found the changed test in internal/server/status stricter than before. It catches two planted mistakes.
 
 Another read the three tests that now give `--accept-loss`. They still catch what they are for: four planted mistakes, in the jump, the lapses, and how a node takes a recovery's head. They no longer notice a recovery that is wrongly refused as needless,
 or as the end of the last copy, which they did before. Other tests in test/recovery catch each of those.

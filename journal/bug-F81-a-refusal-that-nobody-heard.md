@@ -10,7 +10,7 @@ A watch was also refused, with `request timed out`, if the node had to ask a lea
 
 **Fix.** Such a watch waits for a leader. Ending its stream would not do: python3-etcd3gw does not notice that either. A revision of another history gets etcd's own form of the compaction error: `created`, and then `canceled` with a `compact_revision`.
 
-**Tests.** In internal/etcdapi: `TestAWatchFromNowStartsAfterWhatTheLeaderHasConfirmedHoweverLongThatTakes`, `TestAWatchIsNotRefusedForWantOfALeaderToAskAboutItsRights` and
+**Tests.** In internal/server/etcdapi: `TestAWatchFromNowStartsAfterWhatTheLeaderHasConfirmedHoweverLongThatTakes`, `TestAWatchIsNotRefusedForWantOfALeaderToAskAboutItsRights` and
 `TestAWatcherFromAHistoryThatJumpedFurtherIsToldToListAgain`. The first and the last used to demand the refusal.
 
 **Cost.** Go's `Watch` blocks until there is a leader, its context ends, or the node finds that it is left behind. Later requests on that stream wait too. A caller that requires a leader is told after 3 s, as before.

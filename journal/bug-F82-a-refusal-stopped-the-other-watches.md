@@ -18,7 +18,7 @@ and for Python only if the reason is not one of etcd's. That includes a watch th
 | cancel it with a `compact_revision` | All three report a compaction that never was. |
 | end every client's stream after a refusal | Go's resumes its quiet watches from their last events, which may be compacted. |
 
-**Tests.** `TestARefusalEndsTheStreamOfAClientThatWouldOtherwiseFallSilent` in internal/proxy, and `TestNodeClientKeepsItsOtherWatchesWhenOneLosesItsPermission` in test/compat/clients, with the real client.
+**Tests.** `TestARefusalEndsTheStreamOfAClientThatWouldOtherwiseFallSilent` in internal/server/proxy, and `TestNodeClientKeepsItsOtherWatchesWhenOneLosesItsPermission` in test/compat/clients, with the real client.
 
 **Cost.** npm's client opens one more stream for each refusal. Python's other watches on that stream end too, with the error. A balancer that replaces the user agent brings the bug back.
 After a new password, npm's watches each get `invalid auth token`, where on etcd they go on.

@@ -8,7 +8,7 @@
 
 **Fix.** Before a stream ends in a way that its caller will resume, each watch that a checkpoint has moved gets a progress notice. To cancel only the watch at fault would not do: [clients overlook that](bug-F82-a-refusal-stopped-the-other-watches.md).
 
-**Test.** `TestAQuietWatchOutlivesAChangeOfRightsThoughItsLastEventIsCompacted` in internal/proxy.
+**Test.** `TestAQuietWatchOutlivesAChangeOfRightsThoughItsLastEventIsCompacted` in internal/server/proxy.
 
 **Cost.** A watch can get a notice that it did not ask for.
 

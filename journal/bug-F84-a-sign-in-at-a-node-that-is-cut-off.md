@@ -10,7 +10,7 @@ Behind it lay a second bug. With exactly two endpoints, each sign-in that worked
 
 **Fix.** A sign-in that finds no leader gets an `Unavailable` in Cairn's words, at once if the node is left behind. Such a node turns a new watch stream that has a token away with HTTP/2's `REFUSED_STREAM`, upon which gRPC tries the next endpoint by itself.
 
-**Tests.** In internal/etcdapi: `TestAStockClientWithAPasswordKeepsItsWatchThoughItsSignInsFindNoLeader` and `TestAStockClientWithAPasswordAndTwoEndpointsLeavesTheOneThatIsLeftBehind`.
+**Tests.** In internal/server/etcdapi: `TestAStockClientWithAPasswordKeepsItsWatchThoughItsSignInsFindNoLeader` and `TestAStockClientWithAPasswordAndTwoEndpointsLeavesTheOneThatIsLeftBehind`.
 
 **Cost.** A stream that is turned away is not told why. A balancer that ends HTTP/2 may hide the code.
 

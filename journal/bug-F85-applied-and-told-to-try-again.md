@@ -9,7 +9,7 @@ So a put was applied three times, and a create-if-absent that had won came back 
 
 **Fix.** To a write without an id that error is always `AlreadyExists`. This is done where errors leave a node or a proxy, and at the JSON gateway, whose 503 balancers repeat.
 
-**Tests.** `TestOnlyAWriteWithAnIDIsInvitedToAskAgainForItsResponse` in internal/etcdapi failed before. `TestAJSONTransactionIsRefusedAsAListIsUnlessItWrote` had demanded the 503, and now demands 409.
+**Tests.** `TestOnlyAWriteWithAnIDIsInvitedToAskAgainForItsResponse` in internal/server/etcdapi failed before. `TestAJSONTransactionIsRefusedAsAListIsUnlessItWrote` had demanded the 503, and now demands 409.
 
 **Cost.** None. An unknown outcome is still `Unavailable`, as with etcd, and npm's client repeats that too.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The request for a node's view begins with a version. A node refuses another, and no proxy or client sends a call before it has a view.
 
-**Test.** `TestAClientOfAnotherVersionGetsNoView` in internal/etcdapi failed before.
+**Test.** `TestAClientOfAnotherVersionGetsNoView` in internal/server/etcdapi failed before.
 
 **Cost.** Proxies and programs with package `client` must be upgraded with the nodes, whenever that version changes.
 

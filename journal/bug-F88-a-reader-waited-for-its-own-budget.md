@@ -8,7 +8,7 @@
 
 **Fix.** It gives its share back first.
 
-**Test.** `TestAReaderOfAMissingIndexDoesNotWaitForItsOwnBudget` in internal/archive was deadlocked before.
+**Test.** `TestAReaderOfAMissingIndexDoesNotWaitForItsOwnBudget` in internal/storage/archive was deadlocked before.
 
 **Cost.** None.
 

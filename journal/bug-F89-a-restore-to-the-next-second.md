@@ -8,7 +8,7 @@
 
 **Fix.** The command waits until that time has come, and reads the head again.
 
-**Test.** `TestARestoreToAMomentThatIsAboutToComeWaitsForIt` in internal/archive failed before.
+**Test.** `TestARestoreToAMomentThatIsAboutToComeWaitsForIt` in internal/storage/archive failed before.
 
 **Cost.** That second.
 

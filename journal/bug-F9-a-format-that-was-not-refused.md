@@ -8,7 +8,7 @@
 
 **Fix.** The bucket's format is 6. A comment at the meta's version says to raise both.
 
-**Test.** `TestAnAlteredHeadIsRefused` in internal/head now refuses format 5, and fails with the format at 5.
+**Test.** `TestAnAlteredHeadIsRefused` in internal/format/head now refuses format 5, and fails with the format at 5.
 
 **Cost.** None more: that data could not be read before either.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The node keeps a JSON watch whose user agent is that of Python's `requests`. Nothing else tells this client from one that resumes.
 
-**Test.** `TestANodeThatIsLeftBehindKeepsTheWatchOfAClientThatWouldNotNoticeItsEnd` in internal/etcdapi.
+**Test.** `TestANodeThatIsLeftBehindKeepsTheWatchOfAClientThatWouldNotNoticeItsEnd` in internal/server/etcdapi.
 
 **Cost.** Other programs that watch through `requests` wait for the cut to heal too, as on etcd, unless they require a leader or change their user agent. That breaks promise 25.
 
@@ -16,4 +16,4 @@
 python3-etcd3 is told that its stream has ended, but then opens others with no pause until the cut heals: about 10,000, for 16 to 20 s of its CPU. It does not behind a proxy, or on etcd.
 
 **Still open** as the cost above: other programs that use `requests` wait for the cut to heal.
-`TestANodeThatIsLeftBehindSendsAwayAWatcherThatUsesPythonsRequests` in internal/etcdapi is marked.
+`TestANodeThatIsLeftBehindSendsAwayAWatcherThatUsesPythonsRequests` in internal/server/etcdapi is marked.

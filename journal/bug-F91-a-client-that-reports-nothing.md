@@ -19,7 +19,7 @@ We had overlooked that the reason need not be hidden, nor other clients touched.
 **Fix.** If the first response to a watch of `requests` is a refusal for a reason of Cairn's own, or has a status of 500 or more, it is sent as a 307 to `watch-refused:` and the reason, and the stream ends.
 That covers every limit, a read-only node and known damage, at a node or a proxy.
 
-**Tests.** `TestAWatchOfPythonsRequestsIsRefusedSoThatItRaises` in internal/etcdapi, and with the real client and processes `TestPythonGatewayClientIsToldOfRefusalsThatEtcdLacks`. Both failed before.
+**Tests.** `TestAWatchOfPythonsRequestsIsRefusedSoThatItRaises` in internal/server/etcdapi, and with the real client and processes `TestPythonGatewayClientIsToldOfRefusalsThatEtcdLacks`. Both failed before.
 
 **Cost.** Other programs that watch through `requests` get that exception too, where they had a response or a status, unless they change their user agent. It is one more listed difference from etcd.
 

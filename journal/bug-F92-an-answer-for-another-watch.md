@@ -10,7 +10,7 @@
 **Fix.** That client asks for a second watch while the first is unanswered only if it has given the first up. A node or proxy then ends the stream with `Unavailable`, and sends neither answer. To see that, a node reads ahead on such a stream.
 A watch that only waits, as in a failover, ends nothing. Other clients have the same user agent, so a stream that once asks twice within 50 ms, with no answer between, is left alone for good.
 
-**Tests.** `TestPythonsStreamEndsOnlyIfItHasGivenUpOnAWatchAndAsksForAnother` in internal/proxy, and `TestAPythonClientThatAsksForManyWatchesAtOnceIsLeftAlone` in internal/etcdapi.
+**Tests.** `TestPythonsStreamEndsOnlyIfItHasGivenUpOnAWatchAndAsksForAnother` in internal/server/proxy, and `TestAPythonClientThatAsksForManyWatchesAtOnceIsLeftAlone` in internal/server/etcdapi.
 
 **Cost.** The second watch raises an error, and the stream's other watches get it too. So does another Python client that asks for two, over 50 ms apart, while there is no leader.
 
@@ -41,7 +41,7 @@ Its node of `--memory-bytes 256MiB` reached 427 MB, and refused other calls. Bef
 `TestNothingIsReadAheadOfAPaddedRequest` failed before. The second half of `TestPythonsRequestsAreChargedForAsLongAsTheyWait` now has a stream of its own, and pads only the watches.
 
 **Still open** where the first answer is on its way, or both requests arrive together. A node sees just what a client sends that has given nothing up.
-`TestPythonGetsNoEventOfAWatchThatItGaveUpWhileTheAnswerWasOnItsWay` in internal/proxy is marked.
+`TestPythonGetsNoEventOfAWatchThatItGaveUpWhileTheAnswerWasOnItsWay` in internal/server/proxy is marked.
 
 **Attacked** at 6b0235e, with real processes. The padded cancels held 6 MB. But **padding that decoding drops gets by:** the fix measures the decoded request, and the charge is for the bytes that came.
 With 300 messages that each had a watch of 1.5 MB and then a cancel, one stream was charged 390 MB of 45 MB. Another client at that address was refused until the first watch was answered. The memory itself was not held: the node peaked at 125 MB. It takes a hostile client.

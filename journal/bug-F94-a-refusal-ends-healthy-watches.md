@@ -10,7 +10,7 @@ The watchers are told, and on etcd they go on. That breaks promises 57 and 17.
 
 **Fix** of (a) at the proxy. It sends [F83's notices](bug-F83-a-change-of-rights-and-a-quiet-watch.md) between the refusal and the end.
 
-**Test.** `TestNpmsQuietWatchOutlivesTheRefusalOfAnother` in internal/proxy.
+**Test.** `TestNpmsQuietWatchOutlivesTheRefusalOfAnother` in internal/server/proxy.
 
 **Cost.** A watch can get a notice that it did not ask for.
 

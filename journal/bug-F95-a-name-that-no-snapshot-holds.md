@@ -8,7 +8,7 @@
 
 **Fix.** A longer name is refused as too large.
 
-**Test.** `TestNoUserOrRoleGetsANameThatASnapshotCannotHold` in internal/etcdapi failed before.
+**Test.** `TestNoUserOrRoleGetsANameThatASnapshotCannotHold` in internal/server/etcdapi failed before.
 
 **Cost.** None.
 

@@ -10,4 +10,4 @@ so `plan full` cannot pass. The rule is left as it is.
 **Why it is open.** A commit then takes 4 to 6 s, and etcd's client waits for no more than 5 s, or than the last TTL. The whole TTL is true only once the renewal has committed. So a node can answer short,
 or answer late and have holders give up, which is T2 and is worse. T2's page has what else was tried.
 
-**Test.** `TestARenewalIsToldItsFullTTLThoughCommitsAreSlow` in internal/etcdapi, marked.
+**Test.** `TestARenewalIsToldItsFullTTLThoughCommitsAreSlow` in internal/server/etcdapi, marked.

@@ -9,7 +9,7 @@
 
 **Fix.** A node cancels that client's watch, and keeps its stream. No cost is known.
 
-**Test.** `TestNpmIsToldThatDamageHasEndedItsOnlyWatch` in internal/proxy.
+**Test.** `TestNpmIsToldThatDamageHasEndedItsOnlyWatch` in internal/server/proxy.
 
 **Still open** through the proxy, which would have to make up a cancellation from the node's error. That was not tried. `TestNpmIsToldThatDamageHasEndedItsOnlyWatchThroughAProxyToo` is marked.
 

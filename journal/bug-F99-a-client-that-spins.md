@@ -9,7 +9,7 @@
 
 **Fix.** The node waits 250 ms before it turns down a stream of that user agent.
 
-**Test.** `TestANodeThatIsLeftBehindDoesNotLetPythonsClientSpin` in internal/etcdapi.
+**Test.** `TestANodeThatIsLeftBehindDoesNotLetPythonsClientSpin` in internal/server/etcdapi.
 
 **Cost.** A new watch learns of the error that much later.
 

@@ -18,7 +18,7 @@ with the least margin, and so was always made twice, while etcd's client allows 
 **Turned down.** Taking the delay off every late answer: after a failover a second try is quick, and gives the full TTL. Repeating only the late batch of a stream:
 those behind it are then late by waiting, one after another.
 
-**Tests.** `internal/etcdapi/lease_test.go` has four, with etcd's client in a synctest bubble. `internal/failover/unary_test.go` has the time limit. Each failed before.
+**Tests.** `internal/server/etcdapi/lease_test.go` has four, with etcd's client in a synctest bubble. `internal/failover/unary_test.go` has the time limit. Each failed before.
 `TestKeepAlivesShareRenewals` still requires
 one renewal in flight, with the overlap off, and by default one more for each 200 ms. The original reproductions pass unchanged.
 

@@ -7,6 +7,6 @@ With [J3](bug-J3-renewals-during-a-restore.md) that could last for a whole resto
 
 **Fix.** Such a node sends them in nobody's name. If the leader refuses that, the node catches up and checks each caller.
 
-**Test.** `TestANodeThatHasNotHeardOfUsersRenewsNoLeaseForAStranger` in internal/etcdapi, which failed before. Two tries with real processes did not get a follower into that state.
+**Test.** `TestANodeThatHasNotHeardOfUsersRenewsNoLeaseForAStranger` in internal/server/etcdapi, which failed before. Two tries with real processes did not get a follower into that state.
 
 **Cost.** Until it has heard of the users, such a node renews for nobody: it cannot tell whose a token is. Its callers get a timeout.

@@ -15,7 +15,7 @@ A part is never packed again with other values, since a put that failed may yet 
 - A node that has the value puts the key again. That changes its revision, which wakes watchers and fails compares that should pass.
 - An ordinary snapshot leaves the value out. The floor could then rise past the damaged object, and putting that back would no longer help.
 
-**Tests.** `TestASnapshotIsTakenThoughEachNodeLacksAnotherDamagedValue` in test/faults failed before, and now has its snapshot from the fifth leader. Those in internal/archive's `salvage_test.go` add values that only one node has,
+**Tests.** `TestASnapshotIsTakenThoughEachNodeLacksAnotherDamagedValue` in test/faults failed before, and now has its snapshot from the fifth leader. Those in internal/storage/archive's `salvage_test.go` add values that only one node has,
 one that none has, and failed puts.
 
 **Cost.** The bucket has version 9. If no node has a value, each process uploads the data about once for each damaged object, and the lease goes round again after each. In return the other values of that object are safe again.

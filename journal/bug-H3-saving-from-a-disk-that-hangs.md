@@ -8,7 +8,7 @@
 The work that hangs keeps the node's one place for a snapshot, so later calls are refused at once, and it ends when the disk answers.
 
 **Tests.** `TestSavingASnapshotFromANodeWhoseDiskHangsEnds` in test/e2e failed before. It needs the right to mount.
-`TestASnapshotIsGivenUpForItsDiskAndNotForItsClient` in internal/etcdapi runs anywhere.
+`TestASnapshotIsGivenUpForItsDiskAndNotForItsClient` in internal/server/etcdapi runs anywhere.
 
 **Cost.** A disk that writes under about 1 MB a second fails a snapshot too. While it hangs, the node holds that snapshot's state and one part in memory.
 

@@ -7,7 +7,7 @@
 **Fix.** It looks at the revision of the deletion. The proxy and package `client` tell the next node the revision of the last response. If the winner has not changed since, no history is read.
 What compaction has taken is still passed over in silence, as in etcd: the call has no way to say so.
 
-**Tests.** `TestAnObserverHearsWinnersThatAreGoneBeforeItLooks` in internal/etcdapi and `TestAnObserverHearsWhatCameAndWentWhileItWasBetweenNodes` in internal/failover. Both failed before.
+**Tests.** `TestAnObserverHearsWinnersThatAreGoneBeforeItLooks` in internal/server/etcdapi and `TestAnObserverHearsWhatCameAndWentWhileItWasBetweenNodes` in internal/failover. Both failed before.
 
 **Cost.** A new metadata key. An observer that moves, of an election that is empty or has changed, replays from its last response, which may be old and need the bucket. It hears of the present winner that much later.
 

@@ -7,7 +7,7 @@
 **Cause.** The node [cancels that watch](49-damage-and-watches.md) with a reason, and the client drops the reason of every cancellation but a compaction.
 
 **Narrowed.** The client does pass on why a watch was refused. So a stream remembers for a minute the last 16 watches that damage has ended, and refuses the first attempt to start each again, with the object's name.
-`TestAStockClientWithOtherWatchesIsToldOfDamageWhenItTriesAgain` in internal/etcdapi failed before. The cost is that this one attempt fails even if the object was put back meanwhile. Watches with over 1 KiB of keys are not remembered.
+`TestAStockClientWithOtherWatchesIsToldOfDamageWhenItTriesAgain` in internal/server/etcdapi failed before. The cost is that this one attempt fails even if the object was put back meanwhile. Watches with over 1 KiB of keys are not remembered.
 
 **Still open.** The first closing is silent: `TestAStockClientWithOtherWatchesIsToldWhyDamageHasEndedOne`. By the client's code (v3.7.4), a server can give a running watch an error in two ways alone, and both were tried before.
 A compaction is false. The end of the stream takes all the program's other watches with it. Ending it as `Unavailable`, and refusing the watch as it resumes, would restart them all for as long as the program tries again.

@@ -11,8 +11,8 @@ That is a difference of two readings of one wall clock, so an offset does not ma
 
 **Turned down.** Letting only followers ask for removals leaves a single node with none, and two wrong clocks with the bug. Removing only to make room still takes others' live records once one user's share is full.
 
-**Tests.** `TestALeaderWhoseClockIsFarAheadSignsNobodyOutOfOtherNodes` and `TestALeaderWhoseClockIsFarAheadSignsNobodyOutThoughManyTokensAreOnRecord` in internal/etcdapi each failed before their fix.
-In internal/store, the test of removal now requires all three clocks, and there is `TestARecordFromAClockThatIsBehindHoldsUpNoOthersRemoval`.
+**Tests.** `TestALeaderWhoseClockIsFarAheadSignsNobodyOutOfOtherNodes` and `TestALeaderWhoseClockIsFarAheadSignsNobodyOutThoughManyTokensAreOnRecord` in internal/server/etcdapi each failed before their fix.
+In internal/kv/store, the test of removal now requires all three clocks, and there is `TestARecordFromAClockThatIsBehindHoldsUpNoOthersRemoval`.
 
 **Cost.** A record has one more number, under a new tag, so the store's meta and the peer transport have version 6. An expired record stays longer by the time that the cluster had no leader.
 

@@ -10,7 +10,7 @@ A chunk's run is bounded already, and still only appends.
 **What remains.** The run also has a step of about 150 bytes for each entry, with its receipt. A restore that outlasts room for those, or for the distinct keys written, still begins again, from the state that it reached.
 At 3,000 writes a second the steps take 27 MB a minute.
 
-**Test.** `TestARunOfFewKeysDoesNotGrowWithTheirChanges` in `internal/store`. Both original reproductions pass.
+**Test.** `TestARunOfFewKeysDoesNotGrowWithTheirChanges` in `internal/kv/store`. Both original reproductions pass.
 
 **Cost.** 64 bytes and two allocations for each key that changes during a restore.
 

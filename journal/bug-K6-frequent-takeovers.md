@@ -18,7 +18,7 @@ that were cut short: `TestASnapshotIsTakenThoughNoEpochLastsForAListing`. The sa
 For another process to go on, it would need the draft's state beside its own, which takes a restore in each short epoch and memory that no budget has. And two processes would put the same part's name,
 with other bytes if their memory and so their parts differ, where either put may land last. That risks a damaged snapshot, or a node's death, to cure a slow restore, and was not built.
 
-**Tests.** `TestGarbageIsDeletedThoughNoEpochLastsForTheGracePeriod` and `TestASnapshotThatTakeoversKeepCuttingShortIsHurried` in `internal/archive`. The original reproduction passes.
+**Tests.** `TestGarbageIsDeletedThoughNoEpochLastsForTheGracePeriod` and `TestASnapshotThatTakeoversKeepCuttingShortIsHurried` in `internal/storage/archive`. The original reproduction passes.
 `TestASnapshotIsTakenThoughNoEpochLastsForItsUpload` failed before there were drafts. Three more beside it have the lease go round while the others delete, a draft replaced, and one let go of.
 `TestASnapshotIsTakenThoughNoProcessLastsForItsUpload` shows what is open, and is expected to fail.
 

@@ -9,7 +9,7 @@ clients sign in again only on `invalid auth token`, so the call failed.
 asking a node, which refuses a bad one before any write is sent. A token that went bad within that time may still get `request timed out` once, which is true:
 its lost copy may have been applied.
 
-**Test.** The original reproduction, `TestAWriteWithATokenThatWasNeverGoodIsToldSoInAFailover`, is now in `internal/proxy`. It failed before.
+**Test.** The original reproduction, `TestAWriteWithATokenThatWasNeverGoodIsToldSoInAFailover`, is now in `internal/server/proxy`. It failed before.
 
 **Cost.** A round trip to a node for a write whose token the proxy has not seen used for a minute or two, and a few megabytes at most.
 

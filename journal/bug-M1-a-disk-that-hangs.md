@@ -7,7 +7,7 @@
 **Fix.** Both caches wait 3 s for the disk at most, and not at all while an earlier call is overdue. A write to the log that has taken 6 s, as long as costs a vote,
 counts as a failed disk in `/readyz` and the metrics. The protocol is unchanged.
 
-**Tests.** `TestADiskThatHangsCostsReadersOneTimeoutAndNoAnswer` in `internal/archive`, `TestFillWaitsOnlyOnceForADiskThatHangs` in `internal/values`, and
+**Tests.** `TestADiskThatHangsCostsReadersOneTimeoutAndNoAnswer` in `internal/storage/archive`, `TestFillWaitsOnlyOnceForADiskThatHangs` in `internal/storage/values`, and
 `TestANodeWhoseLogHangsSaysThatItsDiskHasFailed` in `internal/node`. The three original reproductions, on a frozen ext4, pass.
 
 **Cost.** A goroutine for each use of the cache of chunks. A disk that is only very slow is skipped too, and the bucket read instead.

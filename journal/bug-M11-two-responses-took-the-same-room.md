@@ -8,7 +8,7 @@
 
 **Fix.** A client's responses do both under one lock. What is given back leaves the node's count before the client's, since in the other order it passed for another client's, and had requests refused too.
 
-**Test.** `TestResponsesThatComeAtOnceDoNotShutOutTheirClientsRequests` in internal/quota failed before, with the same error.
+**Test.** `TestResponsesThatComeAtOnceDoNotShutOutTheirClientsRequests` in internal/base/quota failed before, with the same error.
 
 **Cost.** That lock, for each large response.
 

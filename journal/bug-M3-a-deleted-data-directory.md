@@ -8,7 +8,7 @@
 The node then leaves the cluster, and only then exits with an error: until it has left, its memory may hold the last copy of a write.
 Writing the log afresh in place was turned down, since the directory may by then be somebody else's.
 
-**Tests.** `TestALogWhoseFilesAreGoneWritesNothingMore` in `internal/wal`, and `TestANodeWhoseDataDirectoryIsDeletedLeavesTheVotersAndStops` in `test/e2e`. The original reproduction passes.
+**Tests.** `TestALogWhoseFilesAreGoneWritesNothingMore` in `internal/storage/wal`, and `TestANodeWhoseDataDirectoryIsDeletedLeavesTheVotersAndStops` in `test/e2e`. The original reproduction passes.
 The stories on real small disks now kill each node before they unmount its disk at the end.
 
 **Cost.** Ten listings of a small directory a second. For up to about 100 ms after the deletion the node still acknowledges; it counts as a lost disk from the deletion on.

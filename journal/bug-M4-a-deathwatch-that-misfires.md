@@ -7,7 +7,7 @@
 **Fix.** A listener that finds itself shut down listens again on the same socket. So a misfire only breaks the connections that were open. If that fails, the listener
 reports that it is closed, and a node without its client port exits. Failovers are slower until the node restarts, as after any death of the watcher.
 
-**Test.** `TestAWatcherThatMisfiresBreaksOnlyTheConnectionsThatWereOpen` in `internal/deathwatch`. The original reproduction passes.
+**Test.** `TestAWatcherThatMisfiresBreaksOnlyTheConnectionsThatWereOpen` in `internal/process/fastclose`. The original reproduction passes.
 
 **Cost.** None.
 

@@ -7,7 +7,7 @@
 **Fix.** The cache keeps a sixteenth of the limit open at most, which is taken from the clients' share. A read of any other segment opens and closes it, so the cache
 holds as much as before. Running out of descriptors there is a miss, and not damage.
 
-**Test.** `TestSegmentsBeyondTheShareOfOpenFilesAreClosedAndStillRead` in `internal/values`. The original reproduction passes.
+**Test.** `TestSegmentsBeyondTheShareOfOpenFilesAreClosedAndStillRead` in `internal/storage/values`. The original reproduction passes.
 
 **Cost.** Up to a sixteenth fewer connections, where the limit on open files is what bounds them. Values beyond 1 MiB for each descriptor of the limit are slower to read.
 

@@ -10,7 +10,7 @@ refused, since there were two branches, and had the operator move the objects of
 **Fix.** Only where it would refuse, a rebuild tries once more with that entry left out. The entry must be empty, and no head may have named it. What is then kept must pass through
 the entry before it and end in that one's epoch. So it has every write of both branches, and is the log of one leader, who cannot have led a copy of the bucket too. All other traces are accounted for as before.
 
-**Tests.** `TestARebuildPassesOverABranchThatHasOnlyItsOpeningEntry` in internal/archive, and N1's, in which `cairn recover` refused before.
+**Tests.** `TestARebuildPassesOverABranchThatHasOnlyItsOpeningEntry` in internal/storage/archive, and N1's, in which `cairn recover` refused before.
 
 **Cost.** Such a rebuild loads the data twice. It still refuses, and names an object of each branch, if the true branch has had a takeover of its own since the older head, or the other has had two.
 

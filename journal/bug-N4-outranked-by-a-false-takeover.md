@@ -10,7 +10,7 @@ and the third node won an epoch on it, by its own seal. All halted and saved the
 **Fix.** If the head, the records and the saved logs show that an epoch began on an older head than one of their marks, it does not outrank that mark's epoch. The rebuild then keeps the true branch by
 [N2](bug-N2-recover-refused-an-empty-branch.md)'s rule, or refuses.
 
-**Test.** `TestAnEpochThatWasWonOnAHeadThatWasPutBackOutranksNothing` in internal/archive, which failed before.
+**Test.** `TestAnEpochThatWasWonOnAHeadThatWasPutBackOutranksNothing` in internal/storage/archive, which failed before.
 
 **Cost.** A rebuild refuses a little more often after such a bid.
 

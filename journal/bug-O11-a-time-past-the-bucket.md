@@ -8,7 +8,7 @@
 since a leader with a backlog renews too. So a leader whose log ends at the tip notes the time in the head, as `flushed`. Nothing in the protocol reads it. The command waits a lease for such a head.
 A time in the future is refused too, and one past the tip of a head that was rolled back. With no moment given, nothing was asked for that could be refused, and a copy of a bucket must stay usable: that warns.
 
-**Tests.** `TestRestoreRefusesATimeThatTheBucketMayNotReach` in internal/archive, and `TestARestoreToATimeRefusesUnlessTheBucketHasAllThatWasConfirmedByThen` in test/recovery. The original reproduction passes.
+**Tests.** `TestRestoreRefusesATimeThatTheBucketMayNotReach` in internal/storage/archive, and `TestARestoreToATimeRefusesUnlessTheBucketHasAllThatWasConfirmedByThen` in test/recovery. The original reproduction passes.
 
 **Cost.** A restore to the present of an idle cluster waits up to a third of a lease. The head has one more field.
 

@@ -6,7 +6,7 @@
 
 **Fix.** No version has written an envelope without a format, so that is damage. One that names another format is still left alone, whatever else it holds.
 
-**Test.** `TestJSONWithoutTheEnvelopeIsDamageAndNotAnotherVersion` in internal/head. The original reproduction passes.
+**Test.** `TestJSONWithoutTheEnvelopeIsDamageAndNotAnotherVersion` in internal/format/head. The original reproduction passes.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A page must say that it is the last, or give the token of the next. Otherwise the request has failed, and is tried again like any other.
 
-**Test.** `TestOnlyAWholeListingPassesForOne` in internal/bucket/s3. The original reproduction passes.
+**Test.** `TestOnlyAWholeListingPassesForOne` in bucket/s3. The original reproduction passes.
 
 **Cost.** A store that leaves `IsTruncated` out of its listings cannot be used.
 

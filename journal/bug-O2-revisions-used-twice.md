@@ -12,7 +12,7 @@ A file for etcd carries the jump itself, so the guide's command needs no flag. A
 **What remains.** The clock must be right. And a source that stays in use beside its fork reaches the fork's first revision in the end: at 3,000 writes a second, after 333 times as long as lay between their jumps, or centuries
 if it never jumped. Before, it had a fixed 10^13. No fixed distance can be had together with the order of jumps: see [A1](bug-A1-a-watcher-from-further-ahead.md).
 
-**Tests.** `TestEveryJumpPassesTheRevisionsOfAllThatWereMadeBeforeIt` in internal/archive, `TestAFileStartsBeyondTheRevisionsThatItsSourceGoesOnToUse` in internal/etcdsnap, and the round trip in test/compat/migration,
+**Tests.** `TestEveryJumpPassesTheRevisionsOfAllThatWereMadeBeforeIt` in internal/storage/archive, `TestAFileStartsBeyondTheRevisionsThatItsSourceGoesOnToUse` in internal/storage/etcdsnap, and the round trip in test/compat/migration,
 which used to require that the revision stays and now requires that watchers list again. The three original reproductions pass.
 
 **Cost.** Every watcher lists again after a move, in or out. Revisions after one have 14 digits. `etcdutl snapshot status` no longer shows the revision at which a file was saved.

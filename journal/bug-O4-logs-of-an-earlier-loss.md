@@ -7,7 +7,7 @@
 **Fix.** The rule is turned round. A log counts only if nothing in the bucket has overtaken it: no object reaches further, and no trace is of a later epoch. The plan says LOST, and advises starting the nodes, unless
 every recorded node is accounted for and some log or clean stop bears witness to the end. The bucket cannot prove that nothing happened after its newest object, so even then the plan names the one condition on which it is whole.
 
-**Test.** `TestARebuildWarnsOfALossIfTheNodesMayHaveRunSinceTheyLastSaidAnything` in internal/recovery, and its converse. The original reproduction passes.
+**Test.** `TestARebuildWarnsOfALossIfTheNodesMayHaveRunSinceTheyLastSaidAnything` in internal/tool/recovery, and its converse. The original reproduction passes.
 
 **Cost.** A follower that merely lagged behind the bucket when it halted now draws the warning too.
 

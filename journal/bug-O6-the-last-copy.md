@@ -11,7 +11,7 @@ At first a halted follower that lagged saved a file without the last confirmed w
 The saved logs and the records could not tell it: they may be deleted too, or be from an earlier loss. If a node is gone for good, the operator accepts the loss by creating a file that the refusal names.
 A node that had restored, but halted before it had a leader, could at first save nothing.
 
-**Tests.** `TestIfTheBucketIsEmptiedTheDataCanBeSavedFromTheHaltedNodes` in test/recovery, with users on, `TestAHaltedNodeThatMayLackConfirmedWritesSavesNoSnapshotUnlessToldTo` and `TestANodeThatHaltsBeforeItHasHadALeaderStillSavesASnapshot` beside it, `TestAHaltedNodeSavesTheWritesThatItHasNotShown` in internal/etcdapi, and `TestARebuildRefusesToDestroyWhatOnlyRunningNodesHave` in internal/recovery. The original reproduction passes.
+**Tests.** `TestIfTheBucketIsEmptiedTheDataCanBeSavedFromTheHaltedNodes` in test/recovery, with users on, `TestAHaltedNodeThatMayLackConfirmedWritesSavesNoSnapshotUnlessToldTo` and `TestANodeThatHaltsBeforeItHasHadALeaderStillSavesASnapshot` beside it, `TestAHaltedNodeSavesTheWritesThatItHasNotShown` in internal/server/etcdapi, and `TestARebuildRefusesToDestroyWhatOnlyRunningNodesHave` in internal/tool/recovery. The original reproduction passes.
 
 **Cost.** A node's record has one more field, and peers one more message. A node that crashed long ago, and still has a record, makes a halted one ask for that file. A halted node checks passwords against the users at the end of its log ([Q1](bug-Q1-a-halted-node-goes-by-old-users.md)).
 

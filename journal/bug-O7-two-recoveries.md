@@ -6,7 +6,7 @@
 
 **Fix.** The history must pass through this command's own jump, whose checksum covers all that it kept.
 
-**Test.** `TestARecoveryThatLosesToAnotherFails` in internal/archive. The original reproduction passes.
+**Test.** `TestARecoveryThatLosesToAnotherFails` in internal/storage/archive. The original reproduction passes.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ A takeover from those directories needs no recovery. Refusing in these cases too
 **What remains.** Only 16 are kept. On a disk with no room for one, a node refuses to start only if the bucket has been recovered, since a node with a full disk must be able to follow after a takeover.
 Otherwise it saves the entries under `logs/` in the bucket. At first it only warned, and then dropped them.
 
-**Tests.** `TestACopyThatHasRunAheadOfADiskIsNotItsBucket` in internal/archive, and `TestALogThatACopyOfTheBucketDisplacesIsSetAside` in test/recovery, and `TestALogThatCannotBeSetAsideOnTheDiskIsSavedInTheBucket` in internal/node. The original reproduction passes.
+**Tests.** `TestACopyThatHasRunAheadOfADiskIsNotItsBucket` in internal/storage/archive, and `TestALogThatACopyOfTheBucketDisplacesIsSetAside` in test/recovery, and `TestALogThatCannotBeSetAsideOnTheDiskIsSavedInTheBucket` in internal/node. The original reproduction passes.
 
 **Cost.** A start under another leader than the disk last saw reads up to three chunks, and may write the unflushed entries once more. A data directory has a new folder.
 

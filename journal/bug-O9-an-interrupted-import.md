@@ -6,7 +6,7 @@
 
 **Fix.** A rebuild refuses if it would keep nothing of objects that only a founding has written, even with `--accept-loss`. The node advises only running the import again.
 
-**Test.** `TestARebuildMakesNoClusterOfAnInterruptedImport` in internal/archive. The original reproduction passes.
+**Test.** `TestARebuildMakesNoClusterOfAnInterruptedImport` in internal/storage/archive. The original reproduction passes.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ in the part of a halted node's log that it had not shown, a stranger, the old pa
 
 **Fix.** A halted node judges a sign-in and a snapshot by the state that it would save.
 
-**Test.** `TestAHaltedNodeGoesByTheUsersThatItHasNotShown` in internal/etcdapi, whose three cases failed before.
+**Test.** `TestAHaltedNodeGoesByTheUsersThatItHasNotShown` in internal/server/etcdapi, whose three cases failed before.
 
 **Cost.** A change of users whose outcome was unknown counts there, if it is in the log. Root may then have to try both passwords.
 

@@ -10,6 +10,6 @@ By reading, the events of a watch that has ended for its caller, but not at the 
 
 **Fix.** A stream tells its budget when it drops a response that was announced.
 
-**Test.** `TestAQuietObserverThatHasMovedHoldsNoneOfTheProxysMemory` in internal/proxy, which failed before.
+**Test.** `TestAQuietObserverThatHasMovedHoldsNoneOfTheProxysMemory` in internal/server/proxy, which failed before.
 
 **Cost.** None.

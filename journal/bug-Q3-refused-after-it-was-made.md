@@ -7,7 +7,7 @@ By reading, so could one whose last newline found no room, or whose body's end c
 
 **Fix.** Once a request is whole, the call's own error stands.
 
-**Test.** `TestAJSONWriteThatWasMadeIsNotSaidToBeRefusedForWhatFollowedIt` in internal/etcdapi, which failed before.
+**Test.** `TestAJSONWriteThatWasMadeIsNotSaidToBeRefusedForWhatFollowedIt` in internal/server/etcdapi, which failed before.
 
 **Cost.** None.
 

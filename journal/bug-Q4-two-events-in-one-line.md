@@ -2,7 +2,7 @@
 
 **Found by** a review of the changes to the API and the proxy.
 
-**How it showed.** `TestARequestWithTrailersDoesNotEndItsConnection` in internal/etcdapi hung once on a busy machine, until the package timed out.
+**How it showed.** `TestARequestWithTrailersDoesNotEndItsConnection` in internal/server/etcdapi hung once on a busy machine, until the package timed out.
 
 **Cause.** The test's. It wrote twice, and waited for two lines of JSON. A watch that is a moment behind gets both events in one, as with etcd.
 

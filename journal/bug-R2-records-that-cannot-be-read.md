@@ -10,7 +10,7 @@ since a running node now writes its own every minute. A recent one still fails t
 
 We did not have the keeper delete old records: a delete may land late, on the record of a node that has come back.
 
-**Tests.** `TestNoOneRecordStopsTheOthersFromBeingRead` in `internal/archive`, and `TestALeaderThatHasRunForLongMendsItsRecordWithinAMinute` in `test/sim`. The original reproductions pass.
+**Tests.** `TestNoOneRecordStopsTheOthersFromBeingRead` in `internal/storage/archive`, and `TestALeaderThatHasRunForLongMendsItsRecordWithinAMinute` in `test/sim`. The original reproductions pass.
 
 **Cost.** One put a minute for each node, about $0.22 a month. Each read of the records still takes a request for each, so those of names that will not return are best deleted.
 

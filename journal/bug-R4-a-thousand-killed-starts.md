@@ -7,7 +7,7 @@
 **Fix.** Opening the log forgets no process that may have voted. Once the head has been read, `Join` forgets the oldest but the voter. A process that died before that
 is the 1,025th, and the next takes its place, so the list stays bounded. The format is unchanged.
 
-**Test.** `TestTheVoterAndOnlyTheLatestOtherIncarnationsAreKept` in `internal/wal` replaces `TestOnlyTheLatestIncarnationsAreKept`, which required the old rule. It checks the whole list at each start,
+**Test.** `TestTheVoterAndOnlyTheLatestOtherIncarnationsAreKept` in `internal/storage/wal` replaces `TestOnlyTheLatestIncarnationsAreKept`, which required the old rule. It checks the whole list at each start,
 where that checked its length and its last. The original reproduction passes.
 
 **Cost.** One more write of the manifest at a start, on a disk that has had over 1,024.

@@ -15,8 +15,8 @@ outlives its handler, and tells only gRPC's log of what it cannot read.
 Full duplex alone would have been unsafe: net/http takes what is left of an unread body for the next request. So a connection
 is closed after a stream whose body was not all read when its answer began.
 
-**Tests.** In internal/etcdapi, `TestTheGatewayDropsNoRequestOfAStream`, `TestAStreamsRequestThatCannotBeReadEndsItWithTheReason`,
-`TestAStreamKeepsItsConnectionOnlyIfAllOfItWasRead` and `TestSpacesDoNotGetAStrangersLargeJSONDecoded`; in internal/quota,
+**Tests.** In internal/server/etcdapi, `TestTheGatewayDropsNoRequestOfAStream`, `TestAStreamsRequestThatCannotBeReadEndsItWithTheReason`,
+`TestAStreamKeepsItsConnectionOnlyIfAllOfItWasRead` and `TestSpacesDoNotGetAStrangersLargeJSONDecoded`; in internal/base/quota,
 `TestAnAnonymousAccountHasItsLimitEvenInALedgerOfItsOwn`; in test/abuse, `TestBadJSONStreamsLeaveNothingInTheLog`. Three cases of
 `TestACallAtTheGatewayEndsWhenItsClientHangsUp` waited for a broken stream to stay open, and now wait for its answer. The original
 reproductions pass.

@@ -9,7 +9,7 @@ S12
 **Fix.** A write that was turned away was not decided, so its node submits it again, for up to 15 s, if its user has under 1,000 puts under way there. An overloaded
 leader serves the newest first, so each try has a fresh chance. The leader is unchanged. Having it shed by owner would be exact, and is a change to the core for a bug that ends with its flood.
 
-**Test.** `TestAModestUsersWriteIsSubmittedAgainWhenAFloodHasItTurnedAway` in internal/etcdapi. The original reproduction passes.
+**Test.** `TestAModestUsersWriteIsSubmittedAgainWhenAFloodHasItTurnedAway` in internal/server/etcdapi. The original reproduction passes.
 
 **Cost.** When many modest users overload a cluster together, their writes wait for up to 15 s before they are refused.
 

@@ -8,6 +8,6 @@ S13
 
 **Fix.** Those that find no room wait at the proxy, within its own limit on streams, for as long as their callers do. Only 64 try again at a time, so the wait is no flood.
 
-**Test.** `TestSignInsThatANodeHasNoRoomForWaitTheirTurn` in internal/proxy. The original reproduction passes.
+**Test.** `TestSignInsThatANodeHasNoRoomForWaitTheirTurn` in internal/server/proxy. The original reproduction passes.
 
 **Cost.** None. Behind another balancer that puts many clients on one connection, such sign-ins are still refused.

@@ -8,6 +8,6 @@ S15
 
 **Fix.** A bad one is remembered too, in a bounded table of its own, by a digest of the whole token. A token whose key is not yet known is not put there.
 
-**Test.** `TestAForgedTokenIsCheckedOnceAndSpoilsNoOther` in internal/etcdapi. The original reproduction passes.
+**Test.** `TestAForgedTokenIsCheckedOnceAndSpoilsNoOther` in internal/server/etcdapi. The original reproduction passes.
 
 **Cost.** A few megabytes, under such a flood. A token that differs in each call still costs one check.

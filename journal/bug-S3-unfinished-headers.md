@@ -10,8 +10,8 @@ S3
 request that goes on with long headers, such as a watch. Over HTTP/2, headers of several frames are gathered before they are decoded, within 20 s. That also keeps
 the decoder from holding a buffer of their size for the connection's life. The HTTP port takes 8 KiB, and a proxy's now has a node's limit of 256 connections.
 
-**Tests.** `TestOnlyAFewConnectionsMayHoldLongHeaders` in internal/etcdapi, `TestHeadersThatAreNeverFinishedEndTheConnection` in internal/rpc, and
-`TestLongHeadersAreRefused` in internal/admin. The original reproduction passes.
+**Tests.** `TestOnlyAFewConnectionsMayHoldLongHeaders` in internal/server/etcdapi, `TestHeadersThatAreNeverFinishedEndTheConnection` in internal/server/grpcserver, and
+`TestLongHeadersAreRefused` in internal/server/admin. The original reproduction passes.
 
 **Cost.** A connection with long headers can be closed by others with long headers. etcd's clients send none.
 

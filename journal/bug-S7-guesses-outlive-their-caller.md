@@ -9,6 +9,6 @@ a guesser who could leave the line would learn from each slow answer for free.
 
 **Fix.** It stays for 2 s at most, and holds that user's turn at that address meanwhile. So hanging up is no faster way to guess.
 
-**Test.** `TestAGuessLeavesTheLineSoonAfterItsCaller` in internal/etcdapi. The original reproduction passes.
+**Test.** `TestAGuessLeavesTheLineSoonAfterItsCaller` in internal/server/etcdapi. The original reproduction passes.
 
 **Cost.** None.

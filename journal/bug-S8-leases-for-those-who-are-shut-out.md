@@ -7,7 +7,7 @@
 **Fix.** Both are refused to a name that is no user's, and a grant also to a user without roles. Such a user may still resolve ids, within their
 share, so that they can learn what became of a write that was in flight as they lost their rights.
 
-**Test.** `TestSomeoneWhoIsShutOutIsGrantedNoLease` in `internal/store` failed before. The original reproductions pass unchanged.
+**Test.** `TestSomeoneWhoIsShutOutIsGrantedNoLease` in `internal/kv/store` failed before. The original reproductions pass unchanged.
 The differential test now requires `permission denied` of Cairn for a grant by someone whom etcd knows to have no roles.
 
 **Cost.** A difference from etcd. Anyone with a role can still fill the quota with leases, as a writer can with keys.

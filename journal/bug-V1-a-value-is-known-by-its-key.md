@@ -11,8 +11,8 @@ never returned, so it tried the same old state for ever.
 records, the cache and a write's operands all go by the revision and the ordinal of the change, which no two values share.
 The loader's errors for a lost value now end the snapshot, and the next begins from a newer state.
 
-**Tests.** `TestValuesWithOneChecksumAreToldApart` and `TestSnapshotsResumeOnceTheKeyOfALostValueIsDeleted` in `internal/archive`, and
-`TestALiveValueThatTheBucketHasDroppedIsNotRetained` in `internal/history`. Both original reproductions, with real processes, pass.
+**Tests.** `TestValuesWithOneChecksumAreToldApart` and `TestSnapshotsResumeOnceTheKeyOfALostValueIsDeleted` in `internal/storage/archive`, and
+`TestALiveValueThatTheBucketHasDroppedIsNotRetained` in `internal/storage/history`. Both original reproductions, with real processes, pass.
 
 **Cost.** The bucket has version 5 and its sections version 4. A snapshot holds the key of each large value twice, before compression.
 

@@ -12,7 +12,7 @@ changes. `/readyz` counts the values and the log names the first key, since the 
 Clients' choice of a node does not follow the list: a value that is lost everywhere would make every node look unfit, and its key could not be put again.
 They do now avoid a new node for as long as the bucket fails its first refill.
 
-**Test.** `TestANodeLacksItsValuesUntilItHasReadEachLiveOne` in `internal/history`. Both original reproductions pass.
+**Test.** `TestANodeLacksItsValuesUntilItHasReadEachLiveOne` in `internal/storage/history`. Both original reproductions pass.
 
 **Cost.** A node whose cache is too small reads all values before it is ready. One that loses its cache is not ready until it has it back.
 A value that is lost for good keeps the nodes that lack it unready until its key is put or deleted. They serve meanwhile.
@@ -34,7 +34,7 @@ Only a node with a full cache pays. It downloads what it drops, and all that it 
 A node that relies on the bucket for any value now lists it every 10 s, or after four times as long as the last listing took. If a live chunk or an object of a snapshot has gone, or has another size or time than
 at the last listing, the node reads again the values that it may have held: by revision for a chunk, and by key for a part. The listing decides nothing by itself, so a false alarm costs only reads.
 
-`TestANodeWithAFullCacheLacksAValueSoonAfterTheBucketHasLostIt` failed before. `TestAListingCastsDoubtOnceOnTheValuesOfAnObjectThatHasGoneOrChanged` in `internal/archive` covers each kind of object and damage.
+`TestANodeWithAFullCacheLacksAValueSoonAfterTheBucketHasLostIt` failed before. `TestAListingCastsDoubtOnceOnTheValuesOfAnObjectThatHasGoneOrChanged` in `internal/storage/archive` covers each kind of object and damage.
 The cost, to a node with a full cache alone, is a request for each thousand objects: with two hours of history about one a second. In one run with real processes, such a node was unready 2 s after a chunk was deleted, and ready again once the leader had mended that.
 
 **Still open.** Damage that no listing shows is found only by the hourly read, which `TestANodeWithAFullCacheLacksAValueSoonAfterItHasRottedInTheBucket` shows. That is bytes which change inside the store, or an object
@@ -44,7 +44,7 @@ No fix can close that. A node learns of the bucket only by asking it, and the da
 one that does not hold every value would have to be never ready. That was turned down. Disks that are too small would then stop every rolling upgrade, with nothing lost at all. It was tried later: see below.
 
 **Attacked with real processes.** Nothing broke. Full nodes were unready within seconds of dropping a value that the bucket had lost, and replacing each in turn, once all were ready, lost nothing. They stayed ready under overwrites, a rising floor and 5% errors.
-No test in `internal/history` failed if a refusal was not noted in `audit.refused`. The code was right, and `TestANodeReadsTheOneValueThatItsCacheRefusedOnceThatHasLeftItsMemory` now does.
+No test in `internal/storage/history` failed if a refusal was not noted in `audit.refused`. The code was right, and `TestANodeReadsTheOneValueThatItsCacheRefusedOnceThatHasLeftItsMemory` now does.
 
 **The listing attacked.** A real node with a full cache stayed ready under overwrites while the floor rose with no grace. It was unready within 5 s once the objects that held its values were deleted, or overwritten at the same size, and ready 2 s after they were back.
 The listing now lets `TestANodeWithAFullCacheLacksAValueThatWasLostAfterItReadIt` pass without the hourly read or a client's, so that proves less. `TestANodeWithAFullCacheLacksAValueThatRottedAfterItReadIt` demands both in its place.

@@ -10,7 +10,7 @@ observers, streamed lists and reads of 31 KiB did the like (V3, W5, W6, W8, S4).
 **Fix.** `Server.build` is the only source of a loader for a call, and that loader charges before it loads. The room stays with the call
 until its response is written. If there is none, the response is dropped, waits in its client's line for all that it had come to, and is
 built again. So nobody waits while holding values or a turn at the processors. Requests hold bytes too, and could fill the share that their
-own responses wait for, so the first in each line may overdraw: see internal/quota/room.go.
+own responses wait for, so the first in each line may overdraw: see internal/base/quota/room.go.
 
 Three more had causes of their own.
 
@@ -21,8 +21,8 @@ Three more had causes of their own.
 
 **Turned down.** Waiting inside the loader: two responses that each have half of their values wait for each other.
 
-**Tests.** In internal/etcdapi, `TestValuesAreChargedBeforeTheyAreLoadedAndCallsWaitForRoom`, `TestAProclamationThatIsNotReadCountsAsBytesInFlight`,
-`TestATransactionThatWaitsIsChargedForItsDecodedSize` and `TestShortPagesOfThePastTakeTurns`; internal/quota/room_test.go; and in internal/history,
+**Tests.** In internal/server/etcdapi, `TestValuesAreChargedBeforeTheyAreLoadedAndCallsWaitForRoom`, `TestAProclamationThatIsNotReadCountsAsBytesInFlight`,
+`TestATransactionThatWaitsIsChargedForItsDecodedSize` and `TestShortPagesOfThePastTakeTurns`; internal/base/quota/room_test.go; and in internal/storage/history,
 `TestThoseWhoLoadValuesFromTheBucketTakeTurns`. `TestResponsesThatAreNotReadCountAsBytesInFlight` still demands its refusal, which now follows a wait.
 
 **The original reproductions** pass, with no honest call refused. The peaks are 119 to 441 MiB of 512.

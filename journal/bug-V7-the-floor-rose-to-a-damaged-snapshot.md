@@ -7,7 +7,7 @@
 **Fix.** The keeper remembers which snapshots were reported, and not only the last position. It never raises the floor to one, and drops each from the head
 as soon as the newest is sound, so the next leader need not know. Damage that nobody has met is still not known: `cairn verify` finds it.
 
-**Test.** `TestTheFloorDoesNotRiseToASnapshotThatIsKnownToBeDamaged` in `internal/archive`, also for a snapshot that is not the newest, and across a takeover.
+**Test.** `TestTheFloorDoesNotRiseToASnapshotThatIsKnownToBeDamaged` in `internal/storage/archive`, also for a snapshot that is not the newest, and across a takeover.
 The original reproduction passes.
 
 **Cost.** The floor waits for the next sound snapshot, so the bucket keeps more for that long.

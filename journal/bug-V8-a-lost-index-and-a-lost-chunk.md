@@ -8,7 +8,7 @@
 chunks that deposed leaders left. It begins after the last chunk that a sound index names, or that ends in the same epoch as a position known to be ours and before it.
 If there is none it begins at the floor. Chunks within a gap are spared, and the indexes are rebuilt again if the lost one comes back.
 
-**Tests.** `TestHousekeepingOutlivesTheLossOfAnIndexAndOneOfItsChunks` and `TestAGapIsNotFilledByGuessingAndClosesWhenItsChunkIsBack` in `internal/archive`.
+**Tests.** `TestHousekeepingOutlivesTheLossOfAnIndexAndOneOfItsChunks` and `TestAGapIsNotFilledByGuessingAndClosesWhenItsChunkIsBack` in `internal/storage/archive`.
 The original reproduction passes.
 
 **Cost.** Indexes may list a gap, within the same version as [V1](bug-V1-a-value-is-known-by-its-key.md). If the lost chunk began an epoch, sound chunks of the lost index

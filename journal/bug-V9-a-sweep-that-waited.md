@@ -6,6 +6,6 @@
 
 **Fix.** Ages are counted back from the newest marking. A mark that has wrapped can then only look younger than it is, and keep garbage until a later sweep.
 
-**Test.** `TestASweepThatWaitedForManyMarkingsForgetsNothingThatTheyKept` in `internal/values`, which is the original reproduction with more cases. It costs nothing.
+**Test.** `TestASweepThatWaitedForManyMarkingsForgetsNothingThatTheyKept` in `internal/storage/values`, which is the original reproduction with more cases. It costs nothing.
 
 **Attacked.** The change was read, and nothing found. Its test fails without the fix, and passed five times under the race detector on two busy cores.

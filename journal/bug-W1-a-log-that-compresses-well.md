@@ -7,7 +7,7 @@
 **Fix.** `Prepare` stores a newer base after 32 MiB of entries, as they are in memory. If it is behind, `Append` does so at 64 MiB. So a start loads what was unflushed when the base
 was stored, and at most that much more. Ending segments early was turned down: it would take more disk in an outage, and still depend on `Prepare`.
 
-**Test.** `TestAKilledLogGivesBackLittleOfWhatWasTrimmedHoweverWellThatCompressed` in `internal/wal`. The original reproduction passes.
+**Test.** `TestAKilledLogGivesBackLittleOfWhatWasTrimmedHoweverWellThatCompressed` in `internal/storage/wal`. The original reproduction passes.
 
 **Cost.** Two syncs for each 32 MiB, beside the appends. A start still decompresses the trimmed entries of a segment, a batch at a time. The format is unchanged.
 

@@ -9,7 +9,7 @@ A chunk's list was also unpacked by whoever wanted only its layout.
 A footer's list is a section of its own, and is unpacked only by a caller that has counted it.
 Storing such lists uncompressed also worked, but would upload and download all those bytes.
 
-**Test.** `TestKeysThatCompressWellAreBudgetedByTheirLength` in `internal/archive`. The original reproduction, on nodes of 512 MiB, passes.
+**Test.** `TestKeysThatCompressWellAreBudgetedByTheirLength` in `internal/storage/archive`. The original reproduction, on nodes of 512 MiB, passes.
 
 **Cost.** A change of format, in the same versions as [V1](bug-V1-a-value-is-known-by-its-key.md). About 20 bytes for each chunk in the head.
 One fold takes in a bounded share of such keys, so the head is longer for as long as they outrun it.

@@ -21,8 +21,8 @@ that. So a node pings its caller between the read and the put, and a proxy befor
 **Turned down.** Letting a waiter whose key has gone join again. A node cannot tell a waiter whose key a stale call withdrew from a stale waiter
 whose caller has since resigned, so that would bring X2 back.
 
-**Tests.** `internal/failover/place_test.go` has one for each rule and for X17, and `internal/etcdapi/lock_test.go` four for the node.
-`internal/proxy` has one for the ping. Each failed before.
+**Tests.** `internal/failover/place_test.go` has one for each rule and for X17, and `internal/server/etcdapi/lock_test.go` four for the node.
+`internal/server/proxy` has one for the ping. Each failed before.
 The original reproductions of X1, X2, X12 (real processes) and P3 pass unchanged. Two need another set-up by now, and pass with it.
 X2's began with one of its two proxies silent, which a new client now waits out (X3). X1's second case often times out. It kills its two nodes one after the other,
 the last takes over in between, and the lock is rightly waited for. Waiting for the voters to form does not prevent that. Pausing the second node before killing the first does.
@@ -37,7 +37,7 @@ may return up to 2 s after its context has ended, if the cluster does not answer
 - A put that had left before its caller gave up could land after the caller had won and resigned, since a key that has come and gone compares as missing.
   A state now keeps, in memory, when places were last deleted (`store/vacancy.go`), and the put carries the revision that it read. A state that was loaded, or has seen
   65,536 places go, knows nothing of before, so the put fails and a caller that still waits has it made again. This costs up to a megabyte, and a flag in the peer transport's version 5.
-  Tests: `TestACampaignThatGaveUpDoesNotBringBackAWinnerThatHasResigned`, which failed before, and `internal/store/vacancy_test.go`.
+  Tests: `TestACampaignThatGaveUpDoesNotBringBackAWinnerThatHasResigned`, which failed before, and `internal/kv/store/vacancy_test.go`.
 - The JSON gateway answered the ping for a client that had hung up. Its socket is now looked at too (on Linux). `TestANodeTakesNoPlaceForAJSONCallerThatHasHungUp` failed before.
 
 The ping hung nobody. Python's grpcio 1.51 and Node's grpc-js each took 80 contended locks and campaigned: directly, through the proxy, and through HAProxy 2.6 in TCP and in HTTP/2 mode.

@@ -17,14 +17,14 @@ to collide in the table of requests failed a quarter of a bystander's puts (S11)
 **Turned down.** Letting any user's `Resolve` call off everybody's copies: whoever saw an id could then stop its write. So the "never" of a user
 who is neither the sender nor root speaks, for a write that has not landed yet, only of their own requests. But see below.
 
-**Tests.** In `internal/store`: `TestASeedDisownsOlderRequests`, `TestUsersWhoseNamesHashAlikeDoNotShareRequestIDs` and `TestIDsChosenToCollideLeaveNoLongRowOfSlots`.
-In `internal/etcdapi`: `TestWhatRootIsToldWasNeverAppliedNeverIs`, and `TestARequestIDIsItsSendersAlone`, which had required the false "never". Each failed before.
+**Tests.** In `internal/kv/store`: `TestASeedDisownsOlderRequests`, `TestUsersWhoseNamesHashAlikeDoNotShareRequestIDs` and `TestIDsChosenToCollideLeaveNoLongRowOfSlots`.
+In `internal/server/etcdapi`: `TestWhatRootIsToldWasNeverAppliedNeverIs`, and `TestARequestIDIsItsSendersAlone`, which had required the false "never". Each failed before.
 The original reproductions pass. That of S14 had expected "never" for the other user, and was run with the refusal in its place.
 
 **Cost.** The store's meta and the peer transport have version 5, and a verdict a new refusal. A receipt takes 8 bytes more in memory, and 5 more
 when stored with an owner. Someone who knows another's id can tell from the refusal that it was applied, but not where.
 
-**Attacked.** Two things broke, and each has a test in `internal/etcdapi` that failed before.
+**Attacked.** Two things broke, and each has a test in `internal/server/etcdapi` that failed before.
 
 - Root's "never" called off nothing if any other user had asked about the id first (`TestRootsNeverHoldsThoughAStrangerHasAskedFirst`). Now it always does, and a user's own receipt is preferred to root's.
 - A stranger's "never" of a write on its way (`TestAStrangerIsNotToldNeverOfAWriteThatMayYetBeApplied`). An id may now name its sender, and then "never" is said only if a receipt makes it true of that user.

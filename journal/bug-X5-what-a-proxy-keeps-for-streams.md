@@ -8,12 +8,12 @@ too wide for the first bug and too narrow for the second.
 
 **Fix.** The window is 8 MiB, and is kept empty. The proxy reads responses as they come, and queues those that the caller has no room for, at the expense of the caller's address. It stops reading only
 if it can pay for a whole window. A node announces a large response, which is paid for before it is read. A stream that cannot pay lets go of its node, and is resumed
-as after a failover. Requests are paid for too, and repeated filters are dropped. While anyone waits, callers that do not read are cut off. See `internal/proxy/outbox.go`.
+as after a failover. Requests are paid for too, and repeated filters are dropped. While anyone waits, callers that do not read are cut off. See `internal/server/proxy/outbox.go`.
 
 **Turned down.** A gRPC client of our own, with a window for each stream, is over a thousand lines. Credit inside a watch stream can deadlock behind a request that the node is not reading. Keeping
 only a few requests unanswered would throttle a stream that renews thousands of key leases.
 
-**Tests.** `internal/proxy/outbox_test.go`. The original reproductions, with real processes, pass.
+**Tests.** `internal/server/proxy/outbox_test.go`. The original reproductions, with real processes, pass.
 
 **Cost.** A new, optional message between node and proxy. A stream that is shed has its node send some bytes twice, and a `Snapshot` that is shed fails. Speed was not measured.
 

@@ -11,8 +11,8 @@ So was every JSON write whose response found no room in the gateway, at a node o
 A transaction that changed nothing has no receipt, so when the proxy asks again it may write after all, and that response may find no room either. To refuse it then would be a wrong answer.
 So the proxy looks at every response that it drops. A repeat that is itself in doubt still ends as `request timed out`, as any write may.
 
-**Tests.** In internal/proxy, `TestAWriteWhoseResponseNeverFindsRoomIsSaidToBeApplied` and `TestATransactionThatWroteNothingAndNeverFindsRoomIsRefused` failed before. So did
-`TestAJSONTransactionWhoseResponseFindsNoRoomIsToldWhetherItWrote` in internal/etcdapi. `TestATransactionIsNotSaidToBeRefusedOnceItsRepeatHasWritten` fails if only the first response counts.
+**Tests.** In internal/server/proxy, `TestAWriteWhoseResponseNeverFindsRoomIsSaidToBeApplied` and `TestATransactionThatWroteNothingAndNeverFindsRoomIsRefused` failed before. So did
+`TestAJSONTransactionWhoseResponseFindsNoRoomIsToldWhetherItWrote` in internal/server/etcdapi. `TestATransactionIsNotSaidToBeRefusedOnceItsRepeatHasWritten` fails if only the first response counts.
 
 The first of these replaces a test of the same name, which had been loosened to pass with any revision, or with no error at all. It now demands both, of a proxy that is full by construction.
 `TestAWriteWhoseResponseWaitsItsTurnIsAppliedOnce` had been loosened too, but still catches a second write. `TestAWriteThatIsAskedAgainIsAppliedOnceWhateverHappensMeanwhile` checks the exact revision again.

@@ -10,7 +10,7 @@
 
 **Fix.** A pool keeps its own name for the store when it joins another to it. A later epoch clears the holder.
 
-**Tests.** `TestAPoolKeepsItsNameForTheStoreThoughANewLeaderHasAnotherAddress` in internal/failover and `TestAProxyReportsNoHolderWithAnEpochThatIsNotThatHolders` in internal/proxy, which failed before.
+**Tests.** `TestAPoolKeepsItsNameForTheStoreThoughANewLeaderHasAnotherAddress` in internal/failover and `TestAProxyReportsNoHolderWithAnEpochThatIsNotThatHolders` in internal/server/proxy, which failed before.
 
 **Cost.** None.
 

@@ -17,14 +17,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-kv/cairn/bench/internal/workload"
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/bucket"
-	"github.com/cairn-kv/cairn/internal/bucket/s3"
-	"github.com/cairn-kv/cairn/internal/emulator"
-	"github.com/cairn-kv/cairn/internal/emulator/emulatortest"
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/tool/emulator/emulatortest"
 )
 
 func must[T any](v T, err error) T {
@@ -203,7 +203,7 @@ func BenchmarkRefill(b *testing.B) {
 		w.write(k)
 	}
 	w.flush()
-	keeper := archive.NewKeeper(w.archive, w, archive.Policy{})
+	keeper := archive.NewMaintainer(w.archive, w, archive.Policy{})
 	timed(b, "s-writing-snapshot", func() {
 		for len(w.head.Snapshots) == 0 {
 			if err := keeper.Step(w.ctx); err != nil {
@@ -252,7 +252,7 @@ func BenchmarkRestore(b *testing.B) {
 			Key: w.fleet.Name(k), Value: entry.ValueOf(zeros), CreateRevision: int64(k) + 2, ModRevision: int64(k) + 2, Version: 1,
 		})
 	}
-	must(w.archive.Found(w.ctx, w.head.Head, must(seed.State()), entry.Body{}))
+	must(w.archive.Bootstrap(w.ctx, w.head.Head, must(seed.State()), entry.Body{}))
 	w.head = must(w.archive.CurrentHead(w.ctx))
 
 	chunks := make([]head.Chunk, int(*behind*float64(w.fleet.Bytes())/chunkBytes))
@@ -350,7 +350,7 @@ func peakHeapGB(do func()) (peak float64) {
 func BenchmarkHour(b *testing.B) {
 	fleet := workload.New("/fleet/", 1)
 	w := newWriter(b, fleet)
-	keeper := archive.NewKeeper(w.archive, w, archive.Policy{SnapshotBytes: 1 << 60, SnapshotChunks: 1 << 30})
+	keeper := archive.NewMaintainer(w.archive, w, archive.Policy{SnapshotBytes: 1 << 60, SnapshotChunks: 1 << 30})
 	traffic := fleet.Traffic(1)
 	var (
 		keeping, longest time.Duration

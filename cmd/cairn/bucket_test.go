@@ -9,14 +9,14 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/bucket"
-	"github.com/cairn-kv/cairn/internal/bucket/s3"
-	"github.com/cairn-kv/cairn/internal/emulator"
-	"github.com/cairn-kv/cairn/internal/emulator/emulatortest"
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/tool/emulator/emulatortest"
 )
 
 // writeHistory gives /k the values secret-2 to secret-5, at those revisions and

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-kv/cairn/internal/dev"
+	"github.com/cairn-kv/cairn/internal/tool/dev"
 )
 
 func devCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-kv/cairn/internal/inspect"
+	"github.com/cairn-kv/cairn/internal/tool/inspect"
 )
 
 func inspectCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-kv/cairn/internal/recovery"
+	"github.com/cairn-kv/cairn/internal/tool/recovery"
 )
 
 func recoverCommand() *cobra.Command {
@@ -48,7 +48,7 @@ func recoverCommand() *cobra.Command {
 			return fmt.Errorf("--cluster: %w", err)
 		}
 		options.Logger = progressLogger(cmd)
-		plan, err := recovery.Survey(cmd.Context(), a, options)
+		plan, err := recovery.NewPlan(cmd.Context(), a, options)
 		if err != nil {
 			return err
 		}
@@ -56,7 +56,7 @@ func recoverCommand() *cobra.Command {
 		if !*yes && !confirm(cmd) {
 			return errors.New("not confirmed, so nothing was changed")
 		}
-		h, err := plan.Carry(cmd.Context())
+		h, err := plan.Apply(cmd.Context())
 		if err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/client"
-	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 )
 
 func resolveCommand() *cobra.Command {
@@ -54,7 +54,7 @@ func resolveCommand() *cobra.Command {
 }
 
 func resolve(ctx context.Context, config clientv3.Config, id string) (answer string, err error) {
-	if _, err := outcome.ParseID(id); err != nil {
+	if _, err := requestid.ParseID(id); err != nil {
 		return "", err
 	}
 	c, err := client.New(config)

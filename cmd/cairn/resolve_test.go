@@ -6,10 +6,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/etcdapi"
-	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
-	"github.com/cairn-kv/cairn/internal/outcome"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 )
 
 func TestResolvePrintsWhatBecameOfAWrite(t *testing.T) {
@@ -19,9 +19,9 @@ func TestResolvePrintsWhatBecameOfAWrite(t *testing.T) {
 	_, _ = node.Submit(t.Context(), store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("key")}), ID: applied})
 
 	for id, want := range map[string]string{
-		outcome.FormatID(applied): "committed at revision 2\n",
-		outcome.FormatID(lost):    "never\n",
-		"nonsense":                "",
+		requestid.FormatID(applied): "committed at revision 2\n",
+		requestid.FormatID(lost):    "never\n",
+		"nonsense":                  "",
 	} {
 		var out strings.Builder
 		cmd := rootCommand()

@@ -7,13 +7,13 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/certs"
-	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/base/certs"
+	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/node"
-	"github.com/cairn-kv/cairn/internal/peer"
-	"github.com/cairn-kv/cairn/internal/protocol"
-	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/replication/transport"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
@@ -73,7 +73,7 @@ func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	peerTLSFlags(flags, &cfg.PeerTLS)
 }
 
-func peerTLSFlags(flags *pflag.FlagSet, files *peer.Files) {
+func peerTLSFlags(flags *pflag.FlagSet, files *transport.Files) {
 	// With these three a peer needs a certificate of yours, besides write access to the bucket. They are off because that access is
 	// already the power to rewrite the cluster, and certificates must be issued and renewed. Give them where a policy demands your own
 	// CA. Neither gain nor cost was measured. See journal/15-peer-streams.md.

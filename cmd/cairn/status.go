@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-kv/cairn/internal/status"
+	"github.com/cairn-kv/cairn/internal/server/status"
 )
 
 func statusCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	etcd "go.etcd.io/etcd/api/v3/version"
 
-	"github.com/cairn-kv/cairn/internal/version"
+	"github.com/cairn-kv/cairn/internal/base/version"
 )
 
 func versionCommand() *cobra.Command {

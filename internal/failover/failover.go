@@ -47,7 +47,7 @@ type Retrier struct {
 
 	writes                     atomic.Int64 // under way
 	lastWriteTook              atomic.Int64 // a time.Duration
-	seenWithToken, seenWithout atomic.Pointer[sighting]
+	seenWithToken, seenWithout atomic.Pointer[seenRevision]
 	accepted                   tokenSet
 	// cluster is the one that the first call went to. It binds the further connections
 	// that etcd's client makes with the same options, for calls about one node.

@@ -11,10 +11,10 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/balancer"
 
-	"github.com/cairn-kv/cairn/internal/etcdapi"
-	"github.com/cairn-kv/cairn/internal/extension"
-	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 )
 
 // boundedRig is newRig for a test that would wait for ever if it failed.
@@ -223,7 +223,7 @@ func TestClientsOfALeaderThatIsCutOffMoveOnceAndOnlyToItsSuccessor(t *testing.T)
 		p.checkBehind(now)
 		var abandoned []uint64
 		for _, n := range p.nodes {
-			if n.link.abandoned(now) {
+			if n.link.behindTooLong(now) {
 				abandoned = append(abandoned, n.member)
 			}
 		}

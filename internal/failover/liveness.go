@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/format/extension"
 )
 
 const (
@@ -48,28 +48,28 @@ const (
 	calmAfter     = 10 * time.Second
 )
 
-// mistakes counts how often a pool has left a live node since it was last calm.
-type mistakes struct {
+// falseAlarms counts how often a pool has left a live node since it was last calm.
+type falseAlarms struct {
 	count int
 	last  time.Time
 }
 
-func (m *mistakes) recent(now time.Time) int {
+func (m *falseAlarms) recent(now time.Time) int {
 	if now.Sub(m.last) > calmAfter {
 		return 0
 	}
 	return m.count
 }
 
-func (m *mistakes) add(now time.Time) { m.count, m.last = m.recent(now)+1, now }
+func (m *falseAlarms) add(now time.Time) { m.count, m.last = m.recent(now)+1, now }
 
-// stretch returns a timeout as it is after the recent mistakes.
-func (m *mistakes) stretch(timeout time.Duration, now time.Time) time.Duration {
+// scale returns a timeout as it is after the recent mistakes.
+func (m *falseAlarms) scale(timeout time.Duration, now time.Time) time.Duration {
 	return timeout << min(max(m.recent(now)-mistakesFree, 0), doublingsMax)
 }
 
-// countMistakes notes the nodes that are ready again soon after they were left.
-func (p *pool) countMistakes(now time.Time) {
+// countFalseAlarms notes the nodes that are ready again soon after they were left.
+func (p *pool) countFalseAlarms(now time.Time) {
 	for _, n := range p.nodes {
 		if n.ready() && now.Sub(n.leftAt) < mistakeWindow {
 			p.mistakes.add(now)
@@ -107,7 +107,7 @@ func (p *pool) checkProbes(now time.Time) (next time.Time) {
 			l.suspectedAt = time.Time{}
 		}
 		if !l.probing {
-			if due := n.probeDue().Add(p.mistakes.stretch(checkInterval, now) - checkInterval); now.Before(due) {
+			if due := n.probeDue().Add(p.mistakes.scale(checkInterval, now) - checkInterval); now.Before(due) {
 				next = earliest(next, due)
 				continue
 			}
@@ -164,7 +164,7 @@ func (p *pool) divertRenewals(n *node, now time.Time) {
 // one node is lost, the others are busy with its clients, and find fault with each other for that alone.
 func (p *pool) mayFollowReport(n *node, since, now time.Time) bool {
 	return now.Sub(p.lostAt) > crowdedFor || p.anotherAnswers(n, since.Add(-checkInterval), now) ||
-		now.Sub(since) > p.mistakes.stretch(lastResortTimeout, now)
+		now.Sub(since) > p.mistakes.scale(lastResortTimeout, now)
 }
 
 // anotherAnswers reports whether a node that could take n's calls has promptly answered
@@ -177,7 +177,7 @@ func (p *pool) anotherAnswers(n *node, since, now time.Time) bool {
 		if !other.link.promptAt.Before(since) {
 			return true
 		}
-		if now.Sub(other.link.probedAt) >= p.mistakes.stretch(checkInterval, now) {
+		if now.Sub(other.link.probedAt) >= p.mistakes.scale(checkInterval, now) {
 			p.startProbe(other, now)
 		}
 	}
@@ -250,11 +250,11 @@ func (n *node) startWaiting(now time.Time) {
 func (p *pool) probeDeadline(l *link, now time.Time) (time.Time, Reason) {
 	switch {
 	case !l.suspectedAt.IsZero():
-		return l.suspectedAt.Add(p.mistakes.stretch(suspectTimeout, now)), Reported
+		return l.suspectedAt.Add(p.mistakes.scale(suspectTimeout, now)), Reported
 	case l.socket.heardAt().After(l.waitingSince):
-		return l.waitingSince.Add(p.mistakes.stretch(probeTimeout, now)), Unanswered
+		return l.waitingSince.Add(p.mistakes.scale(probeTimeout, now)), Unanswered
 	default:
-		return l.waitingSince.Add(p.mistakes.stretch(probeTimeout, now)), Quiet
+		return l.waitingSince.Add(p.mistakes.scale(probeTimeout, now)), Quiet
 	}
 }
 
@@ -277,10 +277,10 @@ func (p *pool) checkBehind(now time.Time) (next time.Time) {
 			l.abandonAt = time.Time{}
 			continue
 		}
-		if grace := p.graceFor(l.view, newest); l.abandonAt.IsZero() || grace != l.grace && !l.abandoned(now) {
-			l.grace, l.abandonAt = grace, now.Add(p.mistakes.stretch(grace, now))
+		if grace := p.graceFor(l.view, newest); l.abandonAt.IsZero() || grace != l.grace && !l.behindTooLong(now) {
+			l.grace, l.abandonAt = grace, now.Add(p.mistakes.scale(grace, now))
 		}
-		if !l.abandoned(now) {
+		if !l.behindTooLong(now) {
 			next = earliest(next, l.abandonAt)
 		} else if n.calls.Load() > 0 && p.mayFollowReport(n, l.abandonAt, now) {
 			p.leaveAtOwnRisk(n, LeftBehind, now)
@@ -308,8 +308,8 @@ func (p *pool) graceFor(view, newest *extension.View) time.Duration {
 	return behindTimeout
 }
 
-// abandoned reports whether the node has been behind for too long to take calls.
-func (l *link) abandoned(now time.Time) bool {
+// behindTooLong reports whether the node has been behind for too long to take calls.
+func (l *link) behindTooLong(now time.Time) bool {
 	return !l.abandonAt.IsZero() && !now.Before(l.abandonAt)
 }
 

@@ -14,19 +14,19 @@ import (
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/status"
 
-	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/format/extension"
 )
 
 func TestAPoolThatKeepsLeavingLiveNodesWaitsLongerUntilItIsCalm(t *testing.T) {
-	var d mistakes
+	var d falseAlarms
 	var got []time.Duration
 	now := time.Now()
 	for range 8 {
-		got = append(got, d.stretch(1, now))
+		got = append(got, d.scale(1, now))
 		d.add(now)
 		now = now.Add(calmAfter / 2)
 	}
-	got = append(got, d.stretch(1, now.Add(calmAfter)))
+	got = append(got, d.scale(1, now.Add(calmAfter)))
 	if want := []time.Duration{1, 1, 2, 4, 8, 16, 32, 32, 1}; !slices.Equal(got, want) {
 		t.Errorf("the timeouts grow as %d, and not as %d", got, want)
 	}
@@ -45,8 +45,8 @@ func TestOnlyANodeThatIsSoonReadyAgainCountsAsAMistake(t *testing.T) {
 		"back much later": {&node{leftAt: now.Add(-2 * mistakeWindow), link: &link{admitted: true, view: ready}}, 0},
 	} {
 		p := &pool{nodes: []*node{c.node}}
-		p.countMistakes(now)
-		p.countMistakes(now)
+		p.countFalseAlarms(now)
+		p.countFalseAlarms(now)
 		if got := p.mistakes.recent(now); got != c.want {
 			t.Errorf("a node that is %s counts as %d", name, got)
 		}

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 )
 
 // A call that fails is sent to another node, and takes its Affinity along, though the first may be well. The
@@ -77,7 +77,7 @@ func (a *attempt) accept(response any, isRead bool) error {
 func acceptReply(ctx context.Context, request, reply any) error {
 	_, isRead := request.(*pb.RangeRequest)
 	if txn, ok := request.(*pb.TxnRequest); ok {
-		isRead = !outcome.Writes(txn)
+		isRead = !requestid.Writes(txn)
 	}
 	return ctx.Value(attemptKey{}).(*attempt).accept(reply, isRead)
 }

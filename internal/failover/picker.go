@@ -59,7 +59,7 @@ func (p *pool) publish(now time.Time) (next time.Time) {
 	hasChoice := slices.ContainsFunc(p.nodes, func(n *node) bool { return n.ready() && now.After(n.shunnedUntil) })
 	for _, n := range p.nodes {
 		n.works.Store(n.ready())
-		if !n.usable() || n.link.abandoned(now) {
+		if !n.usable() || n.link.behindTooLong(now) {
 			continue
 		}
 		if k.subs[n] = n.sub; newest != nil && n.member == newest.Leader {
@@ -148,7 +148,7 @@ func (k *picker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
 			n.traffic.renewers.Delete(a)
 		}
 		if done.Err == nil && done.BytesReceived && answersAtOnce {
-			raise(&n.traffic.answered)
+			setFlag(&n.traffic.answered)
 		}
 	}}, nil
 }

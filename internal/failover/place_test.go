@@ -18,11 +18,11 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/cairn-kv/cairn/internal/etcdapi"
-	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
-	"github.com/cairn-kv/cairn/internal/extension"
-	"github.com/cairn-kv/cairn/internal/outcome"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 )
 
 // The first copy is held up as on a paused node, and goes on when its caller has long had its answer.
@@ -31,7 +31,7 @@ func TestALateCopyOfACampaignChangesNothing(t *testing.T) {
 	r.commit(store.Command{Kind: store.KindGrant, Lease: 1, TTL: 600})
 	var isHeld atomic.Bool
 	held, release, done := make(chan struct{}), make(chan struct{}), make(chan struct{})
-	_, address := r.store.Serve(t, apitest.Faulty{Node: r.store, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+	_, address := r.store.Serve(t, apitest.Faulty{Node: r.store, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
 		if !isHeld.Swap(true) {
 			close(held)
 			<-release
@@ -89,7 +89,7 @@ func lockThrough(ctx context.Context, t *testing.T, lease int64, faults ...fault
 	retrier := &Retrier{Patience: time.Minute, Unknown: func(_ string, cause error) error { return fmt.Errorf("%w: %w", errInDoubt, cause) }}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	err = retrier.queueing(func(ctx context.Context, method string, request, reply any) error {
+	err = retrier.repeatingLock(func(ctx context.Context, method string, request, reply any) error {
 		ctx.Value(attemptKey{}).(*attempt).picked.Store(new(node))
 		send := func(ctx context.Context) error { return conn.Invoke(ctx, method, request, reply) }
 		if method != lockMethod || len(faults) == 0 {
@@ -115,7 +115,7 @@ func TestALockIsRefusedOnlyIfNoCopyHasLeftItsKey(t *testing.T) {
 
 // Its caller could not call off a copy that a proxy had made up.
 func TestACopyOfALockThatItsCallerNamedIsSentOnce(t *testing.T) {
-	ctx := metadata.AppendToOutgoingContext(t.Context(), extension.PlaceIDKey, outcome.FormatID(store.RequestID{Since: 1}))
+	ctx := metadata.AppendToOutgoingContext(t.Context(), extension.PlaceIDKey, requestid.FormatID(store.RequestID{Since: 1}))
 	if state, err := lockThrough(ctx, t, 1, answer(errBroken)); !errors.Is(err, errBroken) || state.Keys() != 0 {
 		t.Errorf("got %v, with %d keys in the queue", err, state.Keys())
 	}
@@ -127,7 +127,7 @@ func TestACopyOfALockIsCalledOffWhenItsCallerGivesUp(t *testing.T) {
 	var id store.RequestID
 	state, err := lockThrough(ctx, t, 1, func(ctx context.Context, _ func(context.Context) error) error {
 		md, _ := metadata.FromOutgoingContext(ctx)
-		id, _ = outcome.ParseID(md[extension.PlaceIDKey][0])
+		id, _ = requestid.ParseID(md[extension.PlaceIDKey][0])
 		giveUp()
 		return status.FromContextError(ctx.Err()).Err()
 	})
@@ -144,7 +144,7 @@ func TestTheCopiesOfALockWithoutALeaseShareOne(t *testing.T) {
 }
 
 func TestALockWhoseIDIsFromBeforeARecoveryGetsAnother(t *testing.T) {
-	if _, err := lockThrough(t.Context(), t, 1, answer(outcome.ErrTooOld), answer(outcome.ErrSinceAhead)); err != nil {
+	if _, err := lockThrough(t.Context(), t, 1, answer(requestid.ErrTooOld), answer(requestid.ErrSinceAhead)); err != nil {
 		t.Error(err)
 	}
 }

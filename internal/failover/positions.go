@@ -78,7 +78,7 @@ type keepAlivePosition struct {
 }
 
 func (p *keepAlivePosition) send(request proto.Message) {
-	p.unanswered, p.bytes = append(p.unanswered, request), p.bytes+weigh(request)
+	p.unanswered, p.bytes = append(p.unanswered, request), p.bytes+retainedBytes(request)
 }
 
 func (p *keepAlivePosition) unansweredBytes() int { return p.bytes }
@@ -87,7 +87,7 @@ func (p *keepAlivePosition) waiting() bool { return len(p.unanswered) > 0 }
 
 func (p *keepAlivePosition) receive(any) (bool, error) {
 	if len(p.unanswered) > 0 {
-		p.bytes -= weigh(p.unanswered[0])
+		p.bytes -= retainedBytes(p.unanswered[0])
 		p.unanswered[0], p.unanswered = nil, p.unanswered[1:]
 	}
 	return true, nil

@@ -10,8 +10,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
-	"github.com/cairn-kv/cairn/internal/etcdapi"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 )
 
 func TestARangeStreamGoesOnAtTheRevisionThatItBeganAt(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/cairn-kv/cairn/internal/outcome"
-	"github.com/cairn-kv/cairn/internal/quota"
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 )
 
 const (
@@ -86,7 +86,7 @@ func (l *retryLoop) lacksLeader(failure error) bool {
 // it returns the error for the caller.
 func (l *retryLoop) backOff(ctx context.Context, failure error) error {
 	now := time.Now()
-	if l.failingSince.IsZero() || l.waitsForEver(ctx) {
+	if l.failingSince.IsZero() || l.waitsForLeader(ctx) {
 		l.failingSince = now
 	}
 	if status.Code(failure) == codes.Internal {
@@ -108,8 +108,8 @@ func (l *retryLoop) backOff(ctx context.Context, failure error) error {
 	return nil
 }
 
-// waitsForEver reports whether the call is one that a node would keep for as long as it had no leader.
-func (l *retryLoop) waitsForEver(ctx context.Context) bool {
+// waitsForLeader reports whether the call is one that a node would keep for as long as it had no leader.
+func (l *retryLoop) waitsForLeader(ctx context.Context) bool {
 	return (l.method == pb.Watch_Watch_FullMethodName || l.method == observeMethod) && !requiresLeader(ctx)
 }
 
@@ -139,7 +139,7 @@ func (l *retryLoop) again(ctx context.Context, failure error) error {
 func (l *retryLoop) worked(failure error) bool {
 	switch lasted := time.Since(l.lastBegan); l.method {
 	case pb.Watch_Watch_FullMethodName, pb.Lease_LeaseKeepAlive_FullMethodName, lockMethod, campaignMethod, observeMethod:
-		nodeGaveUp := errors.Is(failure, rpctypes.ErrGRPCTimeout) || outcome.IsRefused(failure)
+		nodeGaveUp := errors.Is(failure, rpctypes.ErrGRPCTimeout) || requestid.IsRefused(failure)
 		return lasted > waitedAfter && l.sent() && !nodeGaveUp
 	default:
 		return lasted > healthyAfter

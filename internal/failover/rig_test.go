@@ -17,10 +17,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/cairn-kv/cairn/internal/etcdapi"
-	"github.com/cairn-kv/cairn/internal/etcdapi/apitest"
-	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 )
 
 // A rig is three servers of one store, each behind a relay, and a connection to them.
@@ -128,7 +128,7 @@ func (r *rig) commit(c store.Command) int64 {
 	if err := v.Err(); err != nil {
 		r.Error(err)
 	}
-	return v.Result()
+	return v.RevisionAfter()
 }
 
 func (r *rig) put(key string, value []byte) int64 {

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cairn-kv/cairn/internal/extension"
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/extension"
 )
 
 const (
@@ -28,8 +28,8 @@ const (
 	overheadBytes = 64
 )
 
-// weigh returns what it costs to keep a request.
-func weigh(request proto.Message) int { return proto.Size(request) + overheadBytes }
+// retainedBytes returns what it costs to keep a request.
+func retainedBytes(request proto.Message) int { return proto.Size(request) + overheadBytes }
 
 // A position is how far one kind of stream has come. It is used under its stream's lock.
 type position interface {
@@ -84,7 +84,7 @@ func Shed(resumable grpc.ClientStream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.current.cancel()
-	s.current, s.err = &leg{ClientStream: shedStream{}, cancel: func() {}, attempt: new(attempt)}, s.position.interrupt(errShed)
+	s.current, s.err = &streamAttempt{ClientStream: shedStream{}, cancel: func() {}, attempt: new(attempt)}, s.position.interrupt(errShed)
 }
 
 // EndWatches ends a watch stream whose caller will resume it by itself. RecvMsg gives the progress notices
@@ -167,12 +167,12 @@ type stream struct {
 
 	mu         sync.Mutex // guards what follows, and the same of each leg
 	position   position
-	current    *leg // only the receiver changes it
+	current    *streamAttempt // only the receiver changes it
 	closedSend bool
 }
 
-// A leg is the part of a stream that one node serves.
-type leg struct {
+// A streamAttempt is the part of a stream that one node serves.
+type streamAttempt struct {
 	grpc.ClientStream
 	cancel  context.CancelFunc
 	attempt *attempt
@@ -183,13 +183,13 @@ type leg struct {
 }
 
 // open starts a leg on whichever node will have it.
-func (s *stream) open() (*leg, error) {
+func (s *stream) open() (*streamAttempt, error) {
 	for {
 		ctx, cancel := context.WithCancel(s.loop.begin(s.ctx))
 		s.loop.last.cancel = cancel
 		opened, err := s.dial(ctx)
 		if err == nil {
-			return &leg{ClientStream: opened, cancel: cancel, attempt: s.loop.last}, nil
+			return &streamAttempt{ClientStream: opened, cancel: cancel, attempt: s.loop.last}, nil
 		}
 		cancel()
 		if err := s.loop.again(s.ctx, err); err != nil {
@@ -212,7 +212,7 @@ func (s *stream) SendMsg(m any) error {
 	s.position.send(request)
 	s.current.attempt.asked()
 	s.current.queue = append(s.current.queue, request)
-	s.current.queuedBytes += weigh(request)
+	s.current.queuedBytes += retainedBytes(request)
 	s.startSending()
 	s.mu.Unlock()
 
@@ -261,7 +261,7 @@ func (s *stream) startSending() {
 
 // sendQueue sends a leg's requests until there are none. It ignores errors: any of them
 // ends the leg, the receiver learns why, and the position has all that the next leg needs.
-func (s *stream) sendQueue(l *leg) {
+func (s *stream) sendQueue(l *streamAttempt) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(l.queue) > 0 {
@@ -389,11 +389,11 @@ func (s *stream) move(cause error) error {
 
 func (s *stream) Context() context.Context { return s.ctx }
 
-func (s *stream) Header() (metadata.MD, error) { return s.currentLeg().Header() }
+func (s *stream) Header() (metadata.MD, error) { return s.currentAttempt().Header() }
 
-func (s *stream) Trailer() metadata.MD { return s.currentLeg().Trailer() }
+func (s *stream) Trailer() metadata.MD { return s.currentAttempt().Trailer() }
 
-func (s *stream) currentLeg() *leg {
+func (s *stream) currentAttempt() *streamAttempt {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.current

@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/cairn-kv/cairn/internal/auth"
-	"github.com/cairn-kv/cairn/internal/extension"
-	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/kv/auth"
 )
 
 // A generation of a tokenSet ends at either bound.
@@ -69,9 +69,9 @@ func signedInAgain(ctx context.Context, failure error) bool {
 
 // lacksToken reports whether err is for want of a good token, which may also be why a response was withheld.
 func lacksToken(err error) bool {
-	revision, applied := outcome.AppliedAt(err)
+	revision, applied := requestid.AppliedAt(err)
 	return slices.ContainsFunc([]error{rpctypes.ErrGRPCInvalidAuthToken, rpctypes.ErrGRPCUserEmpty}, func(reason error) bool {
-		return errors.Is(err, reason) || applied && errors.Is(err, outcome.Applied(revision, reason))
+		return errors.Is(err, reason) || applied && errors.Is(err, requestid.Applied(revision, reason))
 	})
 }
 

@@ -17,8 +17,8 @@ type traffic struct {
 	renewers sync.Map
 }
 
-// raise sets a flag. It mostly only reads, since every call of a busy proxy comes here.
-func raise(flag *atomic.Bool) {
+// setFlag sets a flag. It mostly only reads, since every call of a busy proxy comes here.
+func setFlag(flag *atomic.Bool) {
 	if !flag.Load() {
 		flag.Store(true)
 	}
@@ -38,9 +38,9 @@ func (a *attempt) received(isAnswer, stillWaiting bool) {
 	switch n := a.picked.Load(); {
 	case n == nil:
 	case isAnswer:
-		raise(&n.traffic.answered)
+		setFlag(&n.traffic.answered)
 	default:
-		raise(&n.traffic.pushed)
+		setFlag(&n.traffic.pushed)
 	}
 	if !stillWaiting && a.countedIn.Load() != nil {
 		a.countIn(nil)

@@ -20,8 +20,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/cairn-kv/cairn/internal/outcome"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 )
 
 const (
@@ -54,10 +54,10 @@ func (r *Retrier) interceptUnary(ctx context.Context, method string, request, re
 		return acceptReply(ctx, request, reply)
 	}
 	call := r.repeating(once)
-	if outcome.TakesID(method, request) {
+	if requestid.TakesID(method, request) {
 		ctx, call = r.signingIn(ctx, conn), r.exactlyOnce(once)
 	} else if method == lockMethod || method == campaignMethod {
-		ctx, call = r.signingIn(ctx, conn), r.queueing(once)
+		ctx, call = r.signingIn(ctx, conn), r.repeatingLock(once)
 	}
 	// A repeat's header is that of its first response, which is no older than the call unless the id is.
 	began, isOld := time.Now(), hasID(ctx)
@@ -67,9 +67,9 @@ func (r *Retrier) interceptUnary(ctx context.Context, method string, request, re
 		r.seenBy(ctx).Store(nil)
 	case errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken):
 		r.accepted.remove(tokenOf(ctx))
-	case err == nil && ok && response.GetHeader().GetRevision() > 0 && !strings.HasPrefix(method, outcome.AuthPrefix): // anyone may sign in
+	case err == nil && ok && response.GetHeader().GetRevision() > 0 && !strings.HasPrefix(method, requestid.AuthPrefix): // anyone may sign in
 		if !isOld {
-			r.seenBy(ctx).Store(&sighting{response.GetHeader().Revision, began})
+			r.seenBy(ctx).Store(&seenRevision{response.GetHeader().Revision, began})
 		}
 		r.accepted.add(tokenOf(ctx))
 	}
@@ -109,7 +109,7 @@ func (r *Retrier) exactlyOnce(once Invoker) Invoker {
 		if err == nil || !w.inDoubt {
 			return err
 		}
-		return w.settle(ctx, err)
+		return w.resolve(ctx, err)
 	}
 }
 
@@ -126,7 +126,7 @@ func Repeatable(ctx context.Context) context.Context {
 func hasID(ctx context.Context) bool {
 	md, _ := metadata.FromOutgoingContext(ctx)
 	answered, ok := ctx.Value(answeredKey{}).(*string)
-	return len(md[outcome.IDKey]) > 0 || ok && *answered != ""
+	return len(md[requestid.IDKey]) > 0 || ok && *answered != ""
 }
 
 // copyTimeout returns the limit for a write's first copy. While the cluster is slow, a fleet
@@ -135,9 +135,9 @@ func (r *Retrier) copyTimeout() time.Duration {
 	return min(max(2*time.Duration(r.lastWriteTook.Load()), copyTimeoutMin), firstCopyTimeoutMax)
 }
 
-// voidID has a revision that no cluster reaches, so a write under it is never applied, and never in
+// unappliableID has a revision that no cluster reaches, so a write under it is never applied, and never in
 // doubt. It gets a node's own error for a caller that is not let in, and so could not resolve an id.
-var voidID = outcome.FormatID(store.RequestID{Since: math.MaxInt64})
+var unappliableID = requestid.FormatID(store.RequestID{Since: math.MaxInt64})
 
 // A write is the copies of one request.
 type write struct {
@@ -155,11 +155,11 @@ type write struct {
 func (w *write) run(ctx context.Context, send func(context.Context) error) (err error) {
 	r := w.loop.retrier
 	md, _ := metadata.FromOutgoingContext(ctx)
-	if ids := md[outcome.IDKey]; len(ids) > 0 {
-		if _, err := outcome.ParseID(ids[0]); err != nil {
-			return outcome.Refused(codes.InvalidArgument, err)
+	if ids := md[requestid.IDKey]; len(ids) > 0 {
+		if _, err := requestid.ParseID(ids[0]); err != nil {
+			return requestid.Refused(codes.InvalidArgument, err)
 		}
-		w.id, w.given, w.inDoubt = ids[0], true, outcome.IsRepeat(md[outcome.RepeatKey])
+		w.id, w.given, w.inDoubt = ids[0], true, requestid.IsRepeat(md[requestid.RepeatKey])
 	}
 	if answered, ok := ctx.Value(answeredKey{}).(*string); ok && *answered != "" {
 		w.id, w.inDoubt = *answered, true
@@ -167,14 +167,14 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 	for {
 		if !w.inDoubt && !w.given {
 			if w.id, err = r.NewID(ctx, w.ask); errors.Is(err, rpctypes.ErrGRPCUserEmpty) || errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
-				w.id = voidID
+				w.id = unappliableID
 			} else if err != nil {
 				return err
 			}
 			w.sender.guess(ctx, r)
 		}
 		labeled := metadata.Join(md)
-		labeled[outcome.IDKey], labeled[outcome.RepeatKey] = []string{w.label()}, []string{strconv.FormatBool(w.inDoubt)}
+		labeled[requestid.IDKey], labeled[requestid.RepeatKey] = []string{w.label()}, []string{strconv.FormatBool(w.inDoubt)}
 		began := time.Now()
 		limited, cancel := context.WithTimeout(metadata.NewOutgoingContext(w.loop.begin(ctx), labeled), w.timeout)
 		err = send(limited)
@@ -182,7 +182,7 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 		if status.Code(err) == codes.DeadlineExceeded || time.Since(began) >= w.timeout { // the node may be first to say so
 			w.timeout *= 2
 		}
-		if err == nil || !w.mayRepeatAfter(ctx, err) {
+		if err == nil || !w.noteFailure(ctx, err) {
 			return err
 		}
 		if err := w.loop.backOff(ctx, err); err != nil {
@@ -197,13 +197,13 @@ func (w *write) label() string {
 	if w.given {
 		return w.id
 	}
-	return outcome.AsOwn(w.sender.label(w.id))
+	return requestid.AsOwn(w.sender.label(w.id))
 }
 
-// mayRepeatAfter notes what a copy's failure says, and reports whether to send another.
-func (w *write) mayRepeatAfter(ctx context.Context, err error) bool {
+// noteFailure notes what a copy's failure says, and reports whether to send another.
+func (w *write) noteFailure(ctx context.Context, err error) bool {
 	r := w.loop.retrier
-	w.inDoubt = w.inDoubt || w.loop.sent() && !refused(err) && w.id != voidID
+	w.inDoubt = w.inDoubt || w.loop.sent() && !refused(err) && w.id != unappliableID
 	switch {
 	case !w.inDoubt && !w.given && unusableID(err):
 		r.seenBy(ctx).Store(nil) // it was from before a recovery or a restore
@@ -233,9 +233,9 @@ func (w *write) outlastsFlood(ctx context.Context) bool {
 	return r.writes.Load() <= r.ModestWrites && (since.IsZero() || time.Since(since) < r.Patience/2)
 }
 
-// settle returns the error for a write that is in doubt. That one copy was turned
+// resolve returns the error for a write that is in doubt. That one copy was turned
 // down may say nothing of the others, so it asks the cluster.
-func (w *write) settle(ctx context.Context, failure error) error {
+func (w *write) resolve(ctx context.Context, failure error) error {
 	timeout := w.loop.retrier.Patience // a node has just answered, so the cluster is there to be asked
 	if !refused(failure) {
 		timeout = copyTimeoutMin
@@ -244,10 +244,10 @@ func (w *write) settle(ctx context.Context, failure error) error {
 	defer cancel()
 	id := w.label() // under a given one that names nobody, a copy may be on its way as another user
 	if w.loop.retrier.Relays {
-		id = outcome.AsOwn(id)
+		id = requestid.AsOwn(id)
 	}
 	revision := new(wrapperspb.Int64Value)
-	if w.ask(asking, outcome.ResolvePath, wrapperspb.String(id), revision) == nil && revision.Value == 0 {
+	if w.ask(asking, requestid.ResolvePath, wrapperspb.String(id), revision) == nil && revision.Value == 0 {
 		return failure
 	}
 	return w.loop.retrier.Unknown(w.sender.label(w.id), cmp.Or(ctx.Err(), failure))
@@ -260,13 +260,13 @@ func refused(err error) bool {
 		codes.PermissionDenied, codes.Unauthenticated, codes.Unimplemented:
 		return true
 	}
-	return outcome.IsRefused(err) || isNoLeader(err) ||
+	return requestid.IsRefused(err) || isNoLeader(err) ||
 		errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || errors.Is(err, rpctypes.ErrGRPCNoSpace)
 }
 
 // unusableID reports whether err says that the cluster takes no copy under an id, because of its revision.
 func unusableID(err error) bool {
-	return errors.Is(err, outcome.ErrTooOld) || errors.Is(err, outcome.ErrSinceAhead)
+	return errors.Is(err, requestid.ErrTooOld) || errors.Is(err, requestid.ErrSinceAhead)
 }
 
 // A sender is the user that the ids of one call name. It is a guess, since credentials can reach a call unseen. But
@@ -283,26 +283,26 @@ func (s *sender) guess(ctx context.Context, r *Retrier) {
 	}
 }
 
-func (s *sender) label(id string) string { return outcome.WithSender(id, s.name) }
+func (s *sender) label(id string) string { return requestid.WithSender(id, s.name) }
 
 // disproved reports whether err refutes the guess. The call then goes on without a name.
 func (s *sender) disproved(err error) bool {
-	if s.name == "" || !errors.Is(err, outcome.ErrOtherSender) {
+	if s.name == "" || !errors.Is(err, requestid.ErrOtherSender) {
 		return false
 	}
 	s.name = ""
 	return true
 }
 
-// A sighting is a revision that a response showed, and when its call began.
-type sighting struct {
+// A seenRevision is a revision that a response showed, and when its call began.
+type seenRevision struct {
 	revision int64
 	at       time.Time
 }
 
 // seenBy returns the last sighting by calls with a token, or by those without, as ctx
 // is. So a caller without one gets an id only while the cluster lets such callers in.
-func (r *Retrier) seenBy(ctx context.Context) *atomic.Pointer[sighting] {
+func (r *Retrier) seenBy(ctx context.Context) *atomic.Pointer[seenRevision] {
 	if tokenOf(ctx) != "" {
 		return &r.seenWithToken
 	}
@@ -322,5 +322,5 @@ func (r *Retrier) NewID(ctx context.Context, ask Invoker) (string, error) {
 		id.Since = response.GetHeader().GetRevision()
 	}
 	rand.Read(id.Nonce[:])
-	return outcome.FormatID(id), nil
+	return requestid.FormatID(id), nil
 }

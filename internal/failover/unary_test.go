@@ -9,16 +9,16 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"github.com/cairn-kv/cairn/internal/outcome"
-	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 )
 
 // A repeated grant takes a whole commit each time, since it renews its lease.
 func TestACopysTimeLimitGrowsThoughTheNodeIsFirstToSayThatItHasPassed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &Retrier{Patience: time.Minute, Unknown: func(_ string, cause error) error { return cause }}
-		ctx := outcome.Attach(t.Context(), store.RequestID{Since: 1}, false)
+		ctx := requestid.Attach(t.Context(), store.RequestID{Since: 1}, false)
 		err := r.exactlyOnce(func(ctx context.Context, _ string, _, _ any) error {
 			if wait.Sleep(ctx, 3*time.Second) != nil {
 				return rpctypes.ErrGRPCTimeout
@@ -38,7 +38,7 @@ func TestAWriteIsTriedThroughAFloodOnlyWhileFewAreUnderWayAndNotForEver(t *testi
 			r.writes.Store(int64(others))
 			err := r.exactlyOnce(func(ctx context.Context, _ string, _, _ any) error {
 				return rpctypes.ErrGRPCRequestTooManyRequests
-			})(outcome.Attach(t.Context(), store.RequestID{Since: 1}, false), pb.KV_Put_FullMethodName, new(pb.PutRequest), nil)
+			})(requestid.Attach(t.Context(), store.RequestID{Since: 1}, false), pb.KV_Put_FullMethodName, new(pb.PutRequest), nil)
 			if took := time.Since(began); err != rpctypes.ErrGRPCRequestTooManyRequests || took < want || took > want+pauseMax {
 				t.Errorf("beside %d others it got %v after %v", others, err, took)
 			}

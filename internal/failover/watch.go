@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cairn-kv/cairn/internal/extension"
+	"github.com/cairn-kv/cairn/internal/format/extension"
 )
 
 // allWatches is the watch id of the answer to a progress request.
@@ -80,7 +80,7 @@ func (p *watchPosition) send(m proto.Message) {
 
 // charge counts a request as unanswered until the newest creation is answered.
 func (p *watchPosition) charge(request *pb.WatchRequest) {
-	bytes := weigh(request)
+	bytes := retainedBytes(request)
 	p.creating[len(p.creating)-1].bytes += bytes
 	p.bytes += bytes
 }
@@ -184,7 +184,7 @@ func (p *watchPosition) created(r *pb.WatchResponse) {
 		if c.request.WatchId == 0 {
 			p.nextID = max(p.nextID, r.WatchId+1)
 		}
-		request := essence(c.request) // a copy, since the sender may still be reading it
+		request := trimmed(c.request) // a copy, since the sender may still be reading it
 		request.WatchId = r.WatchId
 		w := &watch{request: request, next: cmp.Or(request.StartRevision, r.Header.GetRevision()+1), restored: true}
 		w.running = w.next >= r.Header.GetRevision() || extension.ResumptionOf(c.request) == extension.Running
@@ -198,9 +198,9 @@ func (p *watchPosition) created(r *pb.WatchResponse) {
 	}
 }
 
-// essence copies a request without its padding. A node charges a watch for its keys
+// trimmed copies a request without its padding. A node charges a watch for its keys
 // alone, so nothing else that is kept for as long as the watch may be large.
-func essence(r *pb.WatchCreateRequest) *pb.WatchCreateRequest {
+func trimmed(r *pb.WatchCreateRequest) *pb.WatchCreateRequest {
 	kept := proto.CloneOf(r)
 	kept.ProtoReflect().SetUnknown(nil)
 	return kept

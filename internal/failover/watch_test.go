@@ -11,9 +11,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
-	"github.com/cairn-kv/cairn/internal/etcdapi"
-	"github.com/cairn-kv/cairn/internal/extension"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 )
 
 type watchStream struct {

@@ -10,10 +10,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/protocol"
-	"github.com/cairn-kv/cairn/internal/wal"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/wal"
 )
 
 // The protocol drops whatever a log holds that the bucket's history has passed by. On the
@@ -29,7 +29,7 @@ const (
 
 // guardLog sets aside the log's unflushed entries, unless the bucket's history has them
 // or goes on under the same leader. seen is the newest head that the disk knows of.
-func (p *parts) guardLog(ctx context.Context, log *wal.Log, start protocol.Start, seen head.Mark) error {
+func (p *deps) guardLog(ctx context.Context, log *wal.Log, start protocol.Start, seen head.Mark) error {
 	base, entries := start.Base, start.Entries
 	for i, e := range start.Entries {
 		if e.Position == seen.Tip {

@@ -7,19 +7,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/etcdapi"
-	"github.com/cairn-kv/cairn/internal/replica"
-	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 )
 
 // Submit implements etcdapi.Backend.
-func (m *member) Submit(ctx context.Context, p store.Proposal) (store.Verdict, error) {
+func (m *member) Submit(ctx context.Context, p store.Proposal) (store.Result, error) {
 	began, call := time.Now(), replica.NewWrite(p)
 	err := m.await(ctx, call)
 	m.admin.ObserveWrite(began, err)
 	if err != nil {
-		return store.Verdict{}, err
+		return store.Result{}, err
 	}
 	return call.Verdict, nil
 }

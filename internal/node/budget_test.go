@@ -6,7 +6,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/base/quota"
 )
 
 func TestTheSharesFitTheMemoryAtEverySize(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
 )
 
-func monotonic() protocol.Instant {
+func monotonic() protocol.MonoTime {
 	var t unix.Timespec
 	if err := unix.ClockGettime(leaseClock, &t); err != nil {
 		panic("node: the monotonic clock cannot be read: " + err.Error())
@@ -30,12 +30,12 @@ const (
 type steadyClock struct {
 	offset   time.Duration // of the time that it tells, from the monotonic clock
 	jumped   time.Duration // the wall clock's offset, while that is another
-	jumpedAt protocol.Instant
+	jumpedAt protocol.MonoTime
 }
 
 func (c *steadyClock) now() protocol.Now { return c.at(monotonic(), time.Now()) }
 
-func (c *steadyClock) at(instant protocol.Instant, wall time.Time) protocol.Now {
+func (c *steadyClock) at(instant protocol.MonoTime, wall time.Time) protocol.Now {
 	offset := time.Duration(wall.UnixNano()) - instant
 	switch {
 	case c.offset == 0 || (offset-c.offset).Abs() < wallStepMin:

@@ -11,14 +11,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/certs"
-	"github.com/cairn-kv/cairn/internal/deathwatch"
-	"github.com/cairn-kv/cairn/internal/etcdapi"
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/peer"
-	"github.com/cairn-kv/cairn/internal/protocol"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/base/certs"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/process/fastclose"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/replication/transport"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
 
@@ -38,12 +38,12 @@ type Config struct {
 	PeerListen      string
 	PeerAdvertise   string // by default PeerListen
 	HTTPListen      string
-	PeerTLS         peer.Files
+	PeerTLS         transport.Files
 	PeerCompression bool
 	Profiling       bool
 	// Deathwatch needs a main function that calls deathwatch.RunIfWatcher.
 	Deathwatch bool
-	deathwatch *deathwatch.Watch
+	deathwatch *fastclose.Handle
 
 	// MemoryBytes and QuotaBytes take their defaults if they are 0, and so does each
 	// limit below that is a share of the memory: see splitMemory.
@@ -115,7 +115,7 @@ func (c *Config) listenForClients() (net.Listener, error) {
 		return nil, err
 	}
 	if c.API.TLS != nil || c.InsecureListen || listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		return c.deathwatch.Cover(listener, deathwatch.Clients), nil
+		return c.deathwatch.Wrap(listener, fastclose.Clients), nil
 	}
 	listener.Close()
 	return nil, fmt.Errorf("--client-listen %s is open to other machines, without TLS: give --cert-file and --key-file, or --insecure-listen", c.ClientListen)

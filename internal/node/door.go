@@ -3,29 +3,29 @@ package node
 import (
 	"net"
 
-	"github.com/cairn-kv/cairn/internal/history"
+	"github.com/cairn-kv/cairn/internal/storage/history"
 )
 
-// A door is the clients' listener. Until the node has caught up it hangs up on
+// A readyListener is the clients' listener. Until the node has caught up it hangs up on
 // them, so that they go to a node that has, rather than wait out a rebuild. When
 // a takeover is held up nobody can do better, and it lets them in to hear that.
-type door struct {
+type readyListener struct {
 	net.Listener
 	role    role
 	history *history.History
 }
 
-func (d door) Accept() (net.Conn, error) {
+func (d readyListener) Accept() (net.Conn, error) {
 	for {
 		conn, err := d.Listener.Accept()
-		if err != nil || d.isOpen() {
+		if err != nil || d.acceptsClients() {
 			return conn, err
 		}
 		conn.Close()
 	}
 }
 
-func (d door) isOpen() bool {
+func (d readyListener) acceptsClients() bool {
 	if d.history.Current() != nil && !d.role.Cluster().CatchingUp {
 		return true
 	}

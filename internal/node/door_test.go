@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cairn-kv/cairn/internal/etcdapi"
-	"github.com/cairn-kv/cairn/internal/history"
-	"github.com/cairn-kv/cairn/internal/protocol"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/storage/history"
 )
 
 type leaderlessRole struct {
@@ -40,7 +40,7 @@ func TestClientsAreTurnedAwayUntilThereIsAStateOrATakeoverIsHeldUp(t *testing.T)
 		r, h := new(leaderlessRole), history.New(nil, history.Options{})
 		r.status.Store(protocol.Status{Restoring: true})
 		go func() {
-			if conn, err := (door{listener, r, h}).Accept(); err == nil {
+			if conn, err := (readyListener{listener, r, h}).Accept(); err == nil {
 				_, _ = io.WriteString(conn, "welcome")
 				conn.Close()
 			}

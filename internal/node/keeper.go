@@ -6,19 +6,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/auth"
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/protocol"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // keeperInterval is how often a leader looks for housekeeping that is due.
 const keeperInterval = time.Second
 
-// keeper is the goroutine that keeps house in the bucket, for one epoch.
-type keeper struct {
+// maintainer is the goroutine that keeps house in the bucket, for one epoch.
+type maintainer struct {
 	epoch entry.Epoch // 0 while none runs
 	stop  context.CancelFunc
 	// offered names those to whom this node has given way for a lost value, since offeredSince was the newest snapshot or salvage.
@@ -26,8 +26,8 @@ type keeper struct {
 	offeredSince head.Snapshot
 }
 
-// tendKeeper has a keeper run for as long as this node leads and serves.
-func (m *member) tendKeeper() {
+// updateMaintainer has a keeper run for as long as this node leads and serves.
+func (m *member) updateMaintainer() {
 	var epoch entry.Epoch
 	s := m.Status()
 	m.archive.TidyDraft(&s.Head)
@@ -45,7 +45,7 @@ func (m *member) tendKeeper() {
 	}
 	var ctx context.Context
 	ctx, m.keeper.stop = context.WithCancel(m.permit.guardData(m.running, epoch))
-	k := archive.NewKeeper(m.archive, &holder{m, epoch, m.head.Load()}, m.Policy)
+	k := archive.NewMaintainer(m.archive, &holder{m, epoch, m.head.Load()}, m.Policy)
 	m.tasks.Go(func() {
 		defer k.Close()
 		every(ctx, keeperInterval, func() {
@@ -67,7 +67,7 @@ func (m *member) tendKeeper() {
 // giveWay hands over to another node, whose cache may have a value that this one's and the bucket lack.
 // It goes round by name, so that every node soon has its turn. It offers each the lease only once
 // until there is a new snapshot or salvage, so that this ends if none has the value.
-func (k *keeper) giveWay(s protocol.Status, handOver func(name string) error) {
+func (k *maintainer) giveWay(s protocol.Status, handOver func(name string) error) {
 	if all := s.Head.SnapshotsAndSalvage(); len(all) > 0 && all[len(all)-1] != k.offeredSince {
 		k.offered, k.offeredSince = nil, all[len(all)-1]
 	}

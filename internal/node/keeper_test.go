@@ -3,21 +3,21 @@ package node
 import (
 	"testing"
 
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
 )
 
 func TestALostValueGivesEachFitNodeOneTurnForEachSnapshot(t *testing.T) {
 	s := protocol.Status{Followers: []protocol.FollowerStatus{{Name: "a"}, {Name: "d"}, {Name: "e"}, {Name: "c"}}}
 	s.Head.Holder.Name = "b"
-	var k keeper
+	var k maintainer
 	for snapshot := range entry.Index(2) {
 		turns := ""
 		for range 10 {
 			k.giveWay(s, func(name string) error {
 				if name == "d" {
-					return protocol.ErrUnfit
+					return protocol.ErrBadSuccessor
 				}
 				turns += name
 				return nil

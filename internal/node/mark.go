@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
 // The data directory remembers the newest head that the node has seen, so that the
@@ -41,8 +41,8 @@ func writeMark(dataDir string, mark head.Mark) error {
 	return err
 }
 
-// keepMark writes the mark of each new head, until ctx ends.
-func (m *member) keepMark(ctx context.Context) {
+// writeMarks writes the mark of each new head, until ctx ends.
+func (m *member) writeMarks(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():

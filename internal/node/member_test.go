@@ -21,13 +21,13 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/cairn-kv/cairn/internal/admin"
-	"github.com/cairn-kv/cairn/internal/bucket/memory"
-	"github.com/cairn-kv/cairn/internal/peer"
-	"github.com/cairn-kv/cairn/internal/protocol"
-	"github.com/cairn-kv/cairn/internal/replica"
-	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/bucket/memory"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
+	"github.com/cairn-kv/cairn/internal/replication/transport"
+	"github.com/cairn-kv/cairn/internal/server/admin"
 )
 
 // joinAlone returns a member that is not running yet.
@@ -36,7 +36,7 @@ func joinAlone(t *testing.T) *member {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := &parts{
+	p := &deps{
 		Config: Config{Name: "only", DataDir: t.TempDir(), PeerListen: "127.0.0.1:0", Protocol: protocol.DefaultConfig()},
 		logger: slog.New(slog.DiscardHandler), bucket: memory.New(time.Now),
 		admin: admin.Start(listener, admin.Config{}), clientAddr: listener.Addr(),
@@ -90,7 +90,7 @@ func TestEveryHealthCheckFailsWhileNoStepEnds(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	p := &parts{
+	p := &deps{
 		Config: Config{Name: "only", DataDir: t.TempDir(), PeerListen: "127.0.0.1:0", Protocol: protocol.DefaultConfig()},
 		logger: slog.New(slog.DiscardHandler), bucket: memory.New(time.Now),
 		admin: admin.Start(ports[0], admin.Config{}), clientAddr: ports[1].Addr(),
@@ -156,7 +156,7 @@ func TestEveryHealthCheckFailsWhileNoStepEnds(t *testing.T) {
 func TestANodeWhoseLogHangsSaysThatItsDiskHasFailed(t *testing.T) {
 	m := joinAlone(t)
 	defer m.log.Close()
-	m.Protocol.Patience = 0
+	m.Protocol.BucketTimeout = 0
 	(*env)(m).WriteLog(protocol.LogWrite{}, func(error) {})
 	if m.publishView(); !m.Status().DiskFailed {
 		t.Error("it does not, while a write is overdue")
@@ -172,7 +172,7 @@ func TestARequestLimitBeyondWhatANodeCanForwardIsRefused(t *testing.T) {
 	if err := c.validate(); err != nil {
 		t.Fatal(err)
 	}
-	if c.API.MaxRequestBytes = peer.FrameBytesMax; c.validate() == nil {
+	if c.API.MaxRequestBytes = transport.FrameBytesMax; c.validate() == nil {
 		t.Error("one such request would break the stream to the leader, again at each retry")
 	}
 }

@@ -12,24 +12,24 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/bucket/memory"
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/internal/wal"
+	"github.com/cairn-kv/cairn/bucket/memory"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/wal"
 )
 
 // A branch writes one history into a bucket. A copy of it goes on from the same point.
 type branch struct {
 	t     *testing.T
-	parts *parts
+	parts *deps
 	state *store.State
 	head  head.Head
 }
 
 func newBranch(t *testing.T) branch {
-	b := branch{t: t, state: store.Empty(), parts: &parts{logger: slog.New(slog.DiscardHandler), bucket: memory.New(time.Now)}}
+	b := branch{t: t, state: store.Empty(), parts: &deps{logger: slog.New(slog.DiscardHandler), bucket: memory.New(time.Now)}}
 	b.parts.MemoryBytes = 1 << 30
 	b.parts.splitMemory()
 	b.parts.archive = archive.New(b.parts.bucket, archive.Options{})
@@ -70,10 +70,10 @@ func (b *branch) flush(commands ...store.Command) {
 	b.must(err)
 }
 
-func (b *branch) startMirror() *mirror {
-	r, err := b.parts.mirror(b.t.Context())
+func (b *branch) startMirror() *readOnlyNode {
+	r, err := b.parts.openReadOnly(b.t.Context())
 	b.must(err)
-	return r.(*mirror)
+	return r.(*readOnlyNode)
 }
 
 func TestAReadOnlyNodeDoesNotStartOnAHeadThatWasRolledBack(t *testing.T) {
@@ -83,7 +83,7 @@ func TestAReadOnlyNodeDoesNotStartOnAHeadThatWasRolledBack(t *testing.T) {
 	b.flush(puts("key", 1)...)
 	b.must(b.parts.archive.PutNode(t.Context(), head.Node{Member: head.Member{Name: "a", Incarnation: 1}, Seen: b.head.Mark()}))
 	old.flush()
-	if _, err := b.parts.mirror(t.Context()); !errors.Is(err, head.RolledBack) {
+	if _, err := b.parts.openReadOnly(t.Context()); !errors.Is(err, head.RolledBack) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -96,7 +96,7 @@ func TestAReadOnlyNodeRefusesTheDataDirectoryOfAnotherCluster(t *testing.T) {
 	b.must(log.Close())
 	before, err := wal.OS.List(b.parts.DataDir)
 	b.must(err)
-	if _, err := b.parts.mirror(t.Context()); !errors.Is(err, wal.ErrForeign) {
+	if _, err := b.parts.openReadOnly(t.Context()); !errors.Is(err, wal.ErrForeign) {
 		t.Errorf("got %v", err)
 	}
 	if after, err := wal.OS.List(b.parts.DataDir); !slices.Equal(before, after) {

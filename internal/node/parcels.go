@@ -1,6 +1,6 @@
 package node
 
-import "github.com/cairn-kv/cairn/internal/peer"
+import "github.com/cairn-kv/cairn/internal/replication/transport"
 
 // parcelCostBytes is what a parcel counts for beyond its entries.
 const parcelCostBytes = 1 << 10
@@ -17,14 +17,14 @@ type parcels struct {
 }
 
 type run struct {
-	*peer.Parcel
+	*transport.Parcel
 	first, last   *byte
 	length, bytes int
 }
 
 // add appends the encodings of consecutive entries to a batch. Those that follow
 // the last run among them become a new run.
-func (p *parcels) add(batch *peer.Batch, entries [][]byte) {
+func (p *parcels) add(batch *transport.Batch, entries [][]byte) {
 	for i := 0; i < len(entries); {
 		r := p.byFirst[&entries[i][0]]
 		switch {
@@ -44,8 +44,8 @@ func (p *parcels) add(batch *peer.Batch, entries [][]byte) {
 	}
 }
 
-func (p *parcels) keep(entries [][]byte) *peer.Parcel {
-	r := &run{peer.NewParcel(entries), &entries[0][0], &entries[len(entries)-1][0], len(entries), parcelCostBytes}
+func (p *parcels) keep(entries [][]byte) *transport.Parcel {
+	r := &run{transport.NewParcel(entries), &entries[0][0], &entries[len(entries)-1][0], len(entries), parcelCostBytes}
 	for _, e := range entries {
 		r.bytes += len(e)
 	}

@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/cairn-kv/cairn/internal/peer"
+	"github.com/cairn-kv/cairn/internal/replication/transport"
 )
 
 func TestAFollowerThatLagsGetsTheParcelsThatOthersGot(t *testing.T) {
@@ -14,9 +14,9 @@ func TestAFollowerThatLagsGetsTheParcelsThatOthersGot(t *testing.T) {
 	}
 	p := parcels{bytesMax: 1 << 20}
 	for _, step := range [][][]byte{log[0:3], log[3:4], log[4:7], log[7:10]} {
-		p.add(new(peer.Batch), step)
+		p.add(new(transport.Batch), step)
 	}
-	var got, want peer.Batch
+	var got, want transport.Batch
 	p.add(&got, log[1:9])
 	want.Add(log[1:3]...)
 	want.AddParcel(p.runs[1].Parcel)
@@ -27,7 +27,7 @@ func TestAFollowerThatLagsGetsTheParcelsThatOthersGot(t *testing.T) {
 	}
 
 	// A later epoch has replaced the end of a run.
-	got, want = peer.Batch{}, peer.Batch{}
+	got, want = transport.Batch{}, transport.Batch{}
 	p.add(&got, [][]byte{log[7], log[8], {99}})
 	if want.Add(log[7], log[8], []byte{99}); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, want %v", got, want)

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/bucket"
 )
 
 const (
@@ -101,7 +101,7 @@ func (r *reach) loseIf(since time.Time, othersReachIt bool) bool {
 	return othersReachIt && r.since == since && !r.lost.Swap(true)
 }
 
-func (p *parts) watchReach(ctx context.Context, r role) {
+func (p *deps) watchReach(ctx context.Context, r role) {
 	p.reach.watch(ctx, func(ctx context.Context) { _, _ = p.archive.ReadHead(ctx) }, func() uint64 { return r.Status().Head.Counter }, func() {
 		p.logger.Warn("this node cannot read the bucket, though the leader can write to it; clients that fail over are sent elsewhere")
 	})

@@ -7,10 +7,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/store"
-	"github.com/cairn-kv/cairn/internal/wait"
-	"github.com/cairn-kv/cairn/internal/wire"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/wire"
 )
 
 // A halted node has no leader to say whether it has every confirmed write. It has them if all
@@ -43,7 +43,7 @@ func (m *member) Remnant() (*store.State, []entry.Record) {
 		// A node that has never had a leader has shown nothing, not even who its users are.
 		// It is still catching up, so no other call gets to see this.
 		if state, unshown = m.replica.Remnant(); state != nil && m.history.Current() == nil {
-			m.history.Reset(m.replica.Settled())
+			m.history.Reset(m.replica.Committed())
 		}
 		return nil
 	}

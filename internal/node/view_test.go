@@ -3,9 +3,9 @@ package node
 import (
 	"testing"
 
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
 )
 
 func TestANodeIsNotLeftBehindByAWinnerThatHasYetToSpeak(t *testing.T) {

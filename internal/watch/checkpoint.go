@@ -27,7 +27,7 @@ type checkpoints struct {
 type checkpointState struct {
 	timer *time.Timer
 	sent  int64 // the revision of the last one
-	owed  bool  // one is due, and waits for a watch that lags
+	due   bool  // one is due, and waits for a watch that lags
 }
 
 // placed is called when one of a resumable stream's watchers has been placed.
@@ -35,7 +35,7 @@ func (c *checkpoints) placed(s *Stream) {
 	switch state := c.streams[s]; {
 	case state == nil:
 		c.streams[s] = &checkpointState{timer: time.AfterFunc(jitter(firstCheckpoint), func() { c.hub.post(task{checkpoint: s}) })}
-	case state.owed:
+	case state.due:
 		c.send(s, state)
 	}
 }
@@ -50,7 +50,7 @@ func (c *checkpoints) due(s *Stream) {
 		return
 	}
 	state := c.streams[s]
-	if state.owed || state.sent < c.hub.live.next-1 {
+	if state.due || state.sent < c.hub.live.next-1 {
 		c.send(s, state)
 	}
 	state.timer.Reset(jitter(checkpointInterval))
@@ -70,11 +70,11 @@ func (c *checkpoints) noteCompaction(compacted int64) {
 func (c *checkpoints) send(s *Stream, state *checkpointState) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	state.owed = true
+	state.due = true
 	if s.closed || !s.mayAnswer() || s.lagging > 0 {
 		return
 	}
-	state.owed, state.sent = false, c.hub.live.next-1
+	state.due, state.sent = false, c.hub.live.next-1
 	s.push(Response{Checkpoint: true, Revision: state.sent})
 }
 

@@ -3,12 +3,12 @@ package watch
 import (
 	"runtime"
 
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
-// A Shortcut is a way to a client that never waits. Live events take it whenever it
+// A DirectSender is a way to a client that never waits. Live events take it whenever it
 // has room, which saves waking the stream's goroutine for each.
-type Shortcut interface {
+type DirectSender interface {
 	// TrySend sends all of r, or nothing. It is never concurrent with Send's function.
 	// One call of Stream.AppendEvents encodes all of r's events, without waiting or failing.
 	TrySend(r *Response) bool
@@ -28,11 +28,11 @@ const (
 	routeMax = 1 << 16
 )
 
-// A lane is a kind of route. See journal/03-the-slowest-writes.md.
-type lane int
+// A priority is a kind of route. See journal/03-the-slowest-writes.md.
+type priority int
 
 const (
-	promptLane lane = iota
+	promptLane priority = iota
 	crowdLane
 	lanes
 )
@@ -43,7 +43,7 @@ var couriers = [lanes]int{promptLane: 8, crowdLane: 4}
 // A route is the streams that have live events, and wait for one of some couriers
 // to send them. What a stream gets meanwhile shares that one write.
 type route struct {
-	lane    lane
+	lane    priority
 	streams chan *Stream
 }
 
@@ -72,17 +72,17 @@ func (r route) serve() {
 				}
 			}
 		}
-		if satchel = carry(satchel); len(r.streams) > 0 {
+		if satchel = sendAll(satchel); len(r.streams) > 0 {
 			runtime.Gosched()
 		}
 	}
 }
 
-// carry sends what the streams have, and returns the slice emptied. Streams that
+// sendAll sends what the streams have, and returns the slice emptied. Streams that
 // share a connection share a write.
-func carry(streams []*Stream) []*Stream {
+func sendAll(streams []*Stream) []*Stream {
 	for _, s := range streams {
-		if !s.trySending() {
+		if !s.trySend() {
 			wait.Wake(s.wake)
 		}
 	}
@@ -99,8 +99,8 @@ func (s *Stream) flush() {
 	}
 }
 
-// trySending reports false if it leaves anything for the stream's own goroutine.
-func (s *Stream) trySending() bool {
+// trySend reports false if it leaves anything for the stream's own goroutine.
+func (s *Stream) trySend() bool {
 	if s.Shortcut == nil || !s.sending.TryLock() {
 		return false
 	}

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
 // Delivering a revision costs one match for each pair of a change and a watcher of its
@@ -34,9 +34,9 @@ func (g *group) overlaps(record entry.Record) []overlap {
 
 // deliverOversize delivers a record that has too many matches for a plan. It lists
 // one member's events at a time, and only once that member's stream has room.
-func (g *group) deliverOversize(record entry.Record, compacted int64, offer offer) {
+func (g *group) deliverOversize(record entry.Record, compacted int64, offer offerFunc) {
 	changes, shared := make([]change, len(record.Changes)), g.shared.of(record)
-	loader := atHandLoader{history: g.history, budget: atHandBytesMax}
+	loader := noWaitLoader{history: g.history, budget: atHandBytesMax}
 	for i := range changes {
 		changes[i] = changeOf(record, i, compacted, shared)
 	}
@@ -59,7 +59,7 @@ func (g *group) deliverOversize(record entry.Record, compacted int64, offer offe
 			if record.Revision < m.from || m.ended.Load() {
 				continue
 			}
-			least := need{size: int64(len(o.changes)) * overheadBytes}
+			least := memoryRequest{size: int64(len(o.changes)) * overheadBytes}
 			if !offer(m.watcher, g.next, nil) || !m.stream.mayTake(least) || !offer(m.watcher, g.next, eventsOf(m, o.changes)) {
 				m.stream.park(g.release(m))
 			}
@@ -93,7 +93,7 @@ func (h *Hub) shed(record entry.Record) {
 		}
 	}
 	h.shedCount.Add(int64(len(shed)))
-	h.helpers.Go(func() {
+	h.background.Go(func() {
 		for _, w := range shed {
 			h.post(task{place: w})
 		}

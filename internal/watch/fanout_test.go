@@ -9,10 +9,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/history/historytest"
-	"github.com/cairn-kv/cairn/internal/quota"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 )
 
 // putAll puts the keys at one revision, in that order.
@@ -47,7 +47,7 @@ func TestAPlanIsBoundedHoweverManyWatchersAndChangesThereAre(t *testing.T) {
 		records, _ := n.History.Recent(g.next)
 		delivered := 0
 		for len(records) > 0 {
-			g.plan(&g.own, records, 0)
+			g.match(&g.own, records, 0)
 			if len(g.own.debts) > matchesMax+2*watchers {
 				t.Fatalf("a plan of %d debts", len(g.own.debts))
 			}
@@ -167,7 +167,7 @@ func TestNothingIsListedOfARecordThatIsTooLargeForAPlan(t *testing.T) {
 		}
 		putAll(n, descending("a", 1000)...)
 		records, _ := n.History.Recent(g.next)
-		if g.plan(&g.own, records, 0); !g.own.oversize || cap(g.own.debts) > 0 {
+		if g.match(&g.own, records, 0); !g.own.oversize || cap(g.own.debts) > 0 {
 			t.Errorf("oversize: %v, after room was made for %d debts", g.own.oversize, cap(g.own.debts))
 		}
 	})

@@ -3,8 +3,8 @@ package watch
 import (
 	"sync"
 
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/history"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/storage/history"
 )
 
 // A member keeps room for owedKeptMax events between revisions, and a plan for
@@ -28,12 +28,12 @@ type group struct {
 	history    *history.History
 	shared     *sharedEvents
 
-	planning sync.RWMutex // guards the next two, and the intervals, against plan
+	matching sync.RWMutex // guards the next two, and the intervals, against plan
 	ranges   *interval
 	added    int // counts the members that it has ever had
 
 	// Scratch space.
-	own     plan
+	own     matchList
 	matched []*member
 }
 
@@ -44,7 +44,7 @@ type member struct {
 	from     int64
 	interval *interval
 	slot     int     // in interval.members, or -1 once released
-	owed     []Event // of the revision being delivered
+	pending  []Event // of the revision being delivered
 }
 
 func (h *Hub) newGroup(next int64) *group {
@@ -56,8 +56,8 @@ func (g *group) add(w *watcher) {
 	if w.next < g.next {
 		panic("watch: a watcher joins a group that has passed it")
 	}
-	g.planning.Lock()
-	defer g.planning.Unlock()
+	g.matching.Lock()
+	defer g.matching.Unlock()
 	g.added++
 	in := g.ranges.find(w.Range)
 	if in == nil {
@@ -71,8 +71,8 @@ func (g *group) add(w *watcher) {
 
 // release gives up m, with its cursor at the first revision it is still owed.
 func (g *group) release(m *member) *watcher {
-	g.planning.Lock()
-	defer g.planning.Unlock()
+	g.matching.Lock()
+	defer g.matching.Unlock()
 	in := m.interval
 	last := len(in.members) - 1
 	in.members[m.slot] = in.members[last]
@@ -100,37 +100,37 @@ func (g *group) releaseAll() []*watcher {
 // cursor returns the first revision that m is still owed.
 func (g *group) cursor(m *member) int64 { return max(m.from, g.next) }
 
-// A plan says which members are owed what of some records. Making one is most of
+// A matchList says which members are owed what of some records. Making one is most of
 // the work of delivering, so a pass has many made at once, ahead of itself.
-type plan struct {
+type matchList struct {
 	records []entry.Record
 	// oversize says that there is one record, with too many matches to list as debts.
 	oversize  bool
 	compacted int64
-	loader    atHandLoader
-	matches   int // pairs of a change and a member, whether or not that is owed it
+	loader    noWaitLoader
+	count     int // pairs of a change and a member, whether or not that is owed it
 	added     int // the group's count then: a plan knows nothing of later members
-	debts     []debt
+	debts     []delivery
 	events    []Event // that it holds
 	hits      []*interval
 }
 
-type debt struct {
+type delivery struct {
 	to       *member
 	revision int64
 	event    Event
 }
 
-// plan makes p the plan for as many of records as it has room for, and at least one.
+// match makes p the plan for as many of records as it has room for, and at least one.
 // Any goroutine may call it.
-func (g *group) plan(p *plan, records []entry.Record, compacted int64) {
-	g.planning.RLock()
-	defer g.planning.RUnlock()
-	p.records, p.added, p.compacted, p.matches, p.oversize = records, g.added, compacted, 0, false
-	p.loader = atHandLoader{history: g.history, budget: atHandBytesMax}
+func (g *group) match(p *matchList, records []entry.Record, compacted int64) {
+	g.matching.RLock()
+	defer g.matching.RUnlock()
+	p.records, p.added, p.compacted, p.count, p.oversize = records, g.added, compacted, 0, false
+	p.loader = noWaitLoader{history: g.history, budget: atHandBytesMax}
 	for n, record := range records {
 		debts := len(p.debts)
-		if !g.planRecord(p, record) {
+		if !g.matchRecord(p, record) {
 			clear(p.debts[debts:])
 			p.records, p.debts, p.oversize = records[:max(n, 1)], p.debts[:debts], n == 0
 			return
@@ -138,23 +138,23 @@ func (g *group) plan(p *plan, records []entry.Record, compacted int64) {
 	}
 }
 
-// planRecord adds a record's debts to p, and reports whether all of them fit.
-func (g *group) planRecord(p *plan, record entry.Record) bool {
+// matchRecord adds a record's debts to p, and reports whether all of them fit.
+func (g *group) matchRecord(p *matchList, record entry.Record) bool {
 	if g.overflows(p, record) {
 		return false
 	}
 	shared := g.shared.of(record)
 	for i := range record.Changes {
-		if p.matches > g.matchesMax+len(g.members) {
+		if p.count > g.matchesMax+len(g.members) {
 			return false
 		}
 		c := changeOf(record, i, p.compacted, shared)
 		p.hits = g.ranges.containing(c.kv.Key, p.hits[:0])
 		for _, in := range p.hits {
-			p.matches += len(in.members)
+			p.count += len(in.members)
 			for _, m := range in.members {
 				if record.Revision >= m.from && !m.filters(c.kv) {
-					p.debts = append(p.debts, debt{m, record.Revision, c.event(m.PrevKV, &p.loader)})
+					p.debts = append(p.debts, delivery{m, record.Revision, c.event(m.PrevKV, &p.loader)})
 				}
 			}
 		}
@@ -165,14 +165,14 @@ func (g *group) planRecord(p *plan, record entry.Record) bool {
 
 // overflows counts a large record's matches, and reports whether they would not fit p. Finding
 // that out by listing them makes tens of megabytes of garbage, in each pass over the record.
-func (g *group) overflows(p *plan, record entry.Record) bool {
+func (g *group) overflows(p *matchList, record entry.Record) bool {
 	if len(record.Changes) < countedChangesMin {
 		return false
 	}
-	matches := p.matches
+	matches := p.count
 	for i := range record.Changes {
 		if matches > g.matchesMax+len(g.members) {
-			p.matches = matches
+			p.count = matches
 			return true
 		}
 		p.hits = g.ranges.containing(record.Changes[i].Key, p.hits[:0])
@@ -184,24 +184,24 @@ func (g *group) overflows(p *plan, record entry.Record) bool {
 }
 
 // discard empties p for another use.
-func (p *plan) discard() {
+func (p *matchList) discard() {
 	free(p.events)
 	clear(p.events)
 	clear(p.debts)
 	if p.records, p.events, p.debts = nil, p.events[:0], p.debts[:0]; cap(p.debts) > debtsKeptMax {
-		*p = plan{}
+		*p = matchList{}
 	}
 }
 
-// An offer queues a watcher's events of one revision, or turns them down. Given
+// An offerFunc queues a watcher's events of one revision, or turns them down. Given
 // none, it only says whether it would take some.
-type offer func(w *watcher, revision int64, events []Event) bool
+type offerFunc func(w *watcher, revision int64, events []Event) bool
 
 // carryOut offers each member its events, and discards the plan, whose records
 // must be the group's next ones that concern any. A member whose offer is turned
 // down leaves the group, and is parked on its stream until the client has read
 // what it has. It returns how many records the plan had.
-func (g *group) carryOut(p *plan, offer offer) (delivered int) {
+func (g *group) carryOut(p *matchList, offer offerFunc) (delivered int) {
 	if p.added != g.added {
 		panic("watch: a plan leaves out a member")
 	}
@@ -211,18 +211,18 @@ func (g *group) carryOut(p *plan, offer offer) (delivered int) {
 	for debts := p.debts; len(debts) > 0; {
 		for g.next = debts[0].revision; len(debts) > 0 && debts[0].revision == g.next; debts = debts[1:] {
 			if m := debts[0].to; m.slot >= 0 {
-				if m.owed = append(m.owed, debts[0].event); len(m.owed) == 1 {
+				if m.pending = append(m.pending, debts[0].event); len(m.pending) == 1 {
 					g.matched = append(g.matched, m)
 				}
 			}
 		}
 		for _, m := range g.matched {
-			if !offer(m.watcher, g.next, m.owed) {
+			if !offer(m.watcher, g.next, m.pending) {
 				m.stream.park(g.release(m))
 			}
-			clear(m.owed)
-			if m.owed = m.owed[:0]; cap(m.owed) > owedKeptMax {
-				m.owed = nil
+			clear(m.pending)
+			if m.pending = m.pending[:0]; cap(m.pending) > owedKeptMax {
+				m.pending = nil
 			}
 		}
 		clear(g.matched)
@@ -261,7 +261,7 @@ func (c *change) appendEncoded(events []Event) []Event {
 	return events
 }
 
-func (c *change) event(withPrevious bool, loader *atHandLoader) Event {
+func (c *change) event(withPrevious bool, loader *noWaitLoader) Event {
 	event, previous := &c.bare, (*entry.KeyValue)(nil)
 	if withPrevious && c.previous != nil {
 		event, previous = &c.withPrevious, c.previous

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/quota"
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 // An outbox takes a whole revision however large that is, and there may be a million
@@ -65,8 +65,8 @@ func classOf(size int64) sizeClass {
 	return small
 }
 
-// memory counts what all outboxes hold.
-type memory struct {
+// outboxMemory counts what all outboxes hold.
+type outboxMemory struct {
 	limit int64
 	// events counts each once, however many outboxes have it. lists is the rest. They are
 	// apart so that one huge revision does not keep more streams from sharing it.
@@ -78,75 +78,75 @@ type memory struct {
 }
 
 type reserve struct {
-	lent     int64
+	used     int64
 	byClient map[*quota.Account]int64
 }
 
-func (m *memory) add(events, lists int64) {
+func (m *outboxMemory) add(events, lists int64) {
 	if events != 0 {
 		m.events.Add(events)
 	}
 	m.lists.Add(lists)
 }
 
-// A need is what a stream asks for, to take a revision.
-type need struct {
+// A memoryRequest is what a stream asks for, to take a revision.
+type memoryRequest struct {
 	size int64
 	// anyNew says that some of the events are in no outbox yet.
 	anyNew bool
 }
 
-func (m *memory) short(n need) bool {
+func (m *outboxMemory) short(n memoryRequest) bool {
 	return m.lists.Load() > m.limit || n.anyNew && m.events.Load() > m.limit
 }
 
-func (m *memory) clientShare() int64 { return m.limit / reserveDivisor / reserveClients }
+func (m *outboxMemory) clientShare() int64 { return m.limit / reserveDivisor / reserveClients }
 
-func (m *memory) canLend(client *quota.Account, class sizeClass) bool {
+func (m *outboxMemory) canGrow(client *quota.Account, class sizeClass) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.hasShare(client, class)
 }
 
 // hasShare is canLend for a caller that has the lock.
-func (m *memory) hasShare(client *quota.Account, class sizeClass) bool {
+func (m *outboxMemory) hasShare(client *quota.Account, class sizeClass) bool {
 	r := &m.reserves[class]
-	return r.lent <= m.limit/reserveDivisor && r.byClient[client] <= m.clientShare()
+	return r.used <= m.limit/reserveDivisor && r.byClient[client] <= m.clientShare()
 }
 
-// lend takes n bytes from a reserve, or gives them back if n is negative.
-func (m *memory) lend(client *quota.Account, class sizeClass, n int64) {
+// grow takes n bytes from a reserve, or gives them back if n is negative.
+func (m *outboxMemory) grow(client *quota.Account, class sizeClass, n int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.reserves[class].lend(client, n)
+	m.reserves[class].grow(client, n)
 }
 
-func (r *reserve) lend(client *quota.Account, n int64) {
+func (r *reserve) grow(client *quota.Account, n int64) {
 	if r.byClient == nil {
 		r.byClient = map[*quota.Account]int64{}
 	}
-	r.lent += n
+	r.used += n
 	if r.byClient[client] += n; r.byClient[client] == 0 {
 		delete(r.byClient, client)
 	}
 }
 
 // openBytes returns what is left of the open half of the pieces' reserve. It needs the lock.
-func (m *memory) openBytes() int64 { return m.limit/reserveDivisor/2 - m.reserves[pieces].lent }
+func (m *outboxMemory) openBytes() int64 { return m.limit/reserveDivisor/2 - m.reserves[pieces].used }
 
-// pieceBytesMax returns the size of a piece that follows one of so many bytes, or none.
+// valueBatchBytesMax returns the size of a piece that follows one of so many bytes, or none.
 // It is negative if the open half is overdrawn.
-func (m *memory) pieceBytesMax(before int64) int64 {
+func (m *outboxMemory) valueBatchBytesMax(before int64) int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return min(max(m.openBytes()/firstPieceDivisor, 2*before), m.openBytes()/pieceDivisor)
 }
 
-// awaitPiece takes n bytes from the pieces' reserve, unless ctx ends first.
-func (m *memory) awaitPiece(ctx context.Context, client *quota.Account, n int64) error {
+// awaitValueBytes takes n bytes from the pieces' reserve, unless ctx ends first.
+func (m *outboxMemory) awaitValueBytes(ctx context.Context, client *quota.Account, n int64) error {
 	m.waiting.Add(1)
 	defer m.waiting.Add(-1)
-	for !m.takePiece(client, n) {
+	for !m.takeValueBytes(client, n) {
 		if err := wait.Sleep(ctx, m.retryDelay()); err != nil {
 			return err
 		}
@@ -154,29 +154,29 @@ func (m *memory) awaitPiece(ctx context.Context, client *quota.Account, n int64)
 	return nil
 }
 
-func (m *memory) takePiece(client *quota.Account, n int64) bool {
+func (m *outboxMemory) takeValueBytes(client *quota.Account, n int64) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.openBytes() < 0 && !m.hasShare(client, pieces) {
 		return false
 	}
-	m.reserves[pieces].lend(client, n)
+	m.reserves[pieces].grow(client, n)
 	return true
 }
 
 // retryDelay is for a stream that is counted as waiting.
-func (m *memory) retryDelay() time.Duration {
+func (m *outboxMemory) retryDelay() time.Duration {
 	return retryMin + rand.N(time.Duration(m.waiting.Load())*retryPerStream)
 }
 
 // ShortOfMemory reports whether the streams hold all that they may. The hub cannot end a
 // stream whose client has stopped reading, so its caller should.
 func (h *Hub) ShortOfMemory() bool {
-	return h.memory.short(need{anyNew: true}) || h.memory.pieceBytesMax(0) < 0
+	return h.memory.short(memoryRequest{anyNew: true}) || h.memory.valueBatchBytesMax(0) < 0
 }
 
 // mayTake is findMemory for a caller that does not have the stream's lock.
-func (s *Stream) mayTake(n need) bool {
+func (s *Stream) mayTake(n memoryRequest) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.findMemory(n)
@@ -184,14 +184,14 @@ func (s *Stream) mayTake(n need) bool {
 
 // The methods below need the stream's lock.
 
-func (s *Stream) hasMemory(n need) bool {
+func (s *Stream) hasMemory(n memoryRequest) bool {
 	m := &s.hub.memory
-	return !m.short(n) || (s.sendingSince.IsZero() || time.Since(s.sendingSince) < stuckAfter) && m.canLend(s.Account, classOf(n.size))
+	return !m.short(n) || (s.sendingSince.IsZero() || time.Since(s.sendingSince) < stuckAfter) && m.canGrow(s.Account, classOf(n.size))
 }
 
 // findMemory reports whether there is memory for a revision's events. If not, the caller
 // must park their watcher, and the stream's parked watchers stay so until there is.
-func (s *Stream) findMemory(n need) bool {
+func (s *Stream) findMemory(n memoryRequest) bool {
 	if s.hasMemory(n) {
 		return true
 	}
@@ -203,7 +203,7 @@ func (s *Stream) findMemory(n need) bool {
 	return false
 }
 
-func (s *Stream) retryLater(n need) {
+func (s *Stream) retryLater(n memoryRequest) {
 	m := &s.hub.memory
 	time.AfterFunc(m.retryDelay(), func() {
 		s.mu.Lock()
@@ -218,27 +218,27 @@ func (s *Stream) retryLater(n need) {
 	})
 }
 
-// borrow counts a revision's events against a reserve, if that is where they come from.
+// growReserved counts a revision's events against a reserve, if that is where they come from.
 // A huge one uses up its own client's share, and no more.
-func (s *Stream) borrow(n need) {
+func (s *Stream) growReserved(n memoryRequest) {
 	if m, class := &s.hub.memory, classOf(n.size); m.short(n) {
 		bytes := min(n.size, m.clientShare()+1)
-		s.borrowed[class] += bytes
-		m.lend(s.Account, class, bytes)
+		s.reserved[class] += bytes
+		m.grow(s.Account, class, bytes)
 	}
 }
 
-// repay gives back what the stream has borrowed beyond what it still holds.
-func (s *Stream) repay() {
+// shrinkReserved gives back what the stream has borrowed beyond what it still holds.
+func (s *Stream) shrinkReserved() {
 	for class := range sizeClasses {
-		if excess := s.borrowed[class] - s.queued; excess > 0 {
-			s.borrowed[class] -= excess
-			s.hub.memory.lend(s.Account, class, -excess)
+		if excess := s.reserved[class] - s.queued; excess > 0 {
+			s.reserved[class] -= excess
+			s.hub.memory.grow(s.Account, class, -excess)
 		}
 	}
 }
 
 // mayAnswer reports whether there is room for a response without events.
 func (s *Stream) mayAnswer() bool {
-	return !s.full(liveShare) && (s.queued < shortOutboxBytes || !s.hub.memory.short(need{}))
+	return !s.full(liveShare) && (s.queued < shortOutboxBytes || !s.hub.memory.short(memoryRequest{}))
 }

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/history/historytest"
-	"github.com/cairn-kv/cairn/internal/quota"
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 )
 
 // outboxBytes looks at what the outboxes have, and does not go by the hub's own count.
@@ -98,7 +98,7 @@ func TestStreamsThatNeverReadStayWithinTheLimitAndStopNobody(t *testing.T) {
 					c.verify()
 				}
 				m := &r.hub.memory
-				if stats := r.hub.Stats(); stats.Lagging != 0 || m.held() != 0 || m.waiting.Load() != 0 || !m.canLend(deaf[0].Account, large) {
+				if stats := r.hub.Stats(); stats.Lagging != 0 || m.held() != 0 || m.waiting.Load() != 0 || !m.canGrow(deaf[0].Account, large) {
 					r.t.Errorf("left over: %+v, and %d bytes", stats, m.held())
 				}
 			})
@@ -106,8 +106,8 @@ func TestStreamsThatNeverReadStayWithinTheLimitAndStopNobody(t *testing.T) {
 	}
 }
 
-func (m *memory) held() int64 {
+func (m *outboxMemory) held() int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.events.Load() + m.lists.Load() + m.reserves[pieces].lent
+	return m.events.Load() + m.lists.Load() + m.reserves[pieces].used
 }

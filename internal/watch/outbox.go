@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/background"
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/base/yield"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
 // A Response is etcd's WatchResponse, less what the transport adds. One that has
@@ -42,7 +42,7 @@ type Response struct {
 }
 
 // isDropped reports whether r is withdrawn, or its watch has ended before it. It is for whoever sends.
-func (r *Response) isDropped() bool { return r.withdrawn || r.watcher != nil && r.watcher.cutOff }
+func (r *Response) isDropped() bool { return r.withdrawn || r.watcher != nil && r.watcher.endSent }
 
 // overheadBytes is charged for each response and event, beside its encoding.
 const overheadBytes = 64
@@ -77,10 +77,10 @@ type outbox struct {
 	parked []*watcher
 	// awaitsMemory says that it was refused some, and borrowed is what it has from the reserves.
 	awaitsMemory bool
-	borrowed     [sizeClasses]int64
+	reserved     [sizeClasses]int64
 
-	wake     chan struct{} // wakes Send
-	progress chan struct{} // if not nil, is closed when a response has been sent
+	wake   chan struct{} // wakes Send
+	shrunk chan struct{} // if not nil, is closed when a response has been sent
 }
 
 func newOutbox() outbox { return outbox{first: 1, open: 1, wake: make(chan struct{}, 1)} }
@@ -93,7 +93,7 @@ func (s *Stream) Send(ctx context.Context, send func(*Response) error) error {
 	for {
 		<-s.wake
 		s.sending.Lock()
-		err := s.sendAll(ctx, send)
+		err := s.sendPending(ctx, send)
 		s.over = err != nil
 		s.sending.Unlock()
 		s.flush()
@@ -103,13 +103,13 @@ func (s *Stream) Send(ctx context.Context, send func(*Response) error) error {
 	}
 }
 
-// sendAll sends what the shortcut had no room for, and then what is queued.
-func (s *Stream) sendAll(ctx context.Context, send func(*Response) error) error {
+// sendPending sends what the shortcut had no room for, and then what is queued.
+func (s *Stream) sendPending(ctx context.Context, send func(*Response) error) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	s.resumeParked()
-	defer s.releaseValues()
+	defer s.unpinValues()
 	for taken, bytes := false, int64(0); s.done < len(s.batch) || !taken; {
 		if s.done == len(s.batch) {
 			s.take()
@@ -123,7 +123,7 @@ func (s *Stream) sendAll(ctx context.Context, send func(*Response) error) error 
 		if bytes > bulkBytes && s.Shortcut != nil {
 			bytes = 0
 			s.Shortcut.Flush()
-			background.Yield()
+			yield.Yield()
 		}
 	}
 	return nil
@@ -163,7 +163,7 @@ func (s *Stream) finish() {
 	s.forget(r)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.credit(r.bytes)
+	s.uncharge(r.bytes)
 	*r = Response{}
 	s.busy, s.sendingSince = s.timeSending(), time.Time{}
 	if s.done++; s.done < len(s.batch) {
@@ -201,11 +201,11 @@ func (s *Stream) pushEvents(w *watcher, revision int64, events []Event, share sh
 		size += int64(e.Len()) + overheadBytes
 		needsValues = needsValues || e.previous != nil
 	}
-	needed := need{size, slices.ContainsFunc(events, Event.isNew)}
+	needed := memoryRequest{size, slices.ContainsFunc(events, Event.isNew)}
 	if !s.findMemory(needed) {
 		return false
 	}
-	s.borrow(needed)
+	s.growReserved(needed)
 	lists := listedEventBytes * int64(len(events))
 	if w.last < s.open || s.queue[w.last-s.first].bytes+size > s.hub.options.StreamBytes/4 {
 		w.last = s.first + uint64(len(s.queue))
@@ -221,9 +221,9 @@ func (s *Stream) pushEvents(w *watcher, revision int64, events []Event, share sh
 	return true
 }
 
-// rouseSoon has what is queued sent at the stream's next turn, or at once if it
+// notifySoon has what is queued sent at the stream's next turn, or at once if it
 // fills a response.
-func (s *Stream) rouseSoon() {
+func (s *Stream) notifySoon() {
 	s.mu.Lock()
 	enough := s.queued > s.hub.options.StreamBytes/4
 	s.mu.Unlock()
@@ -279,21 +279,21 @@ func (s *Stream) charge(r *Response, size int64) {
 	s.hub.queued.Add(size)
 }
 
-func (s *Stream) credit(size int64) {
+func (s *Stream) uncharge(size int64) {
 	s.queued -= size
 	s.sent += size
 	s.hub.queued.Add(-size)
-	s.repay()
-	if s.progress != nil {
-		close(s.progress)
-		s.progress = nil
+	s.shrinkReserved()
+	if s.shrunk != nil {
+		close(s.shrunk)
+		s.shrunk = nil
 	}
 }
 
 // nextSent returns a channel that is closed when the outbox next shrinks.
 func (s *Stream) nextSent() chan struct{} {
-	if s.progress == nil {
-		s.progress = make(chan struct{})
+	if s.shrunk == nil {
+		s.shrunk = make(chan struct{})
 	}
-	return s.progress
+	return s.shrunk
 }

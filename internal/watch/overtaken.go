@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cairn-kv/cairn/internal/history"
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/storage/history"
 )
 
 // overtaken holds watchers that a compaction passed while they were between nodes, until history has told
@@ -53,7 +53,7 @@ func (o *overtaken) run(ctx context.Context, h *Hub) {
 		compacted, err := h.history.SkipCompacted(ctx, cursors)
 		for i, w := range watchers {
 			if w.next = cursors[i].Next; err == nil && w.next < compacted {
-				w.stream.dismiss(w, Response{CompactRevision: compacted})
+				w.stream.cancelWith(w, Response{CompactRevision: compacted})
 			} else {
 				// In replay from the compaction, the next one would end it though it had missed nothing.
 				w.next, _ = h.history.TryNextChange(w.Range, w.next, skipKeysFree)

@@ -7,22 +7,22 @@ import (
 	"time"
 )
 
-// A pace is how fast a pass expects its clients to read. A pass waits for a client
+// A rateClass is how fast a pass expects its clients to read. A pass waits for a client
 // that keeps the pace, and leaves behind one that doesn't. That watcher goes on at
 // the next slower pace, among its like, until it is live again.
 //
 // A client can keep a pace and still never catch up, if its events come faster yet. Such
 // clients are kept apart, at the pace that is called trailing: see pass.review.
-type pace int
+type rateClass int
 
 const (
-	brisk pace = iota
+	brisk rateClass = iota
 	steady
 	slow
 	trailing
 )
 
-var paces = [...]struct {
+var rateClasses = [...]struct {
 	bytesPerSecond float64
 	// slack is how far short of that a client may fall.
 	slack time.Duration
@@ -34,20 +34,20 @@ var paces = [...]struct {
 	trailing: {1 << 20, 8 * patience, 1},
 }
 
-func (p pace) slower() pace { return max(p, min(p+1, slow)) }
+func (p rateClass) slower() rateClass { return max(p, min(p+1, slow)) }
 
-func (p pace) share() share { return paces[p].share }
+func (p rateClass) share() share { return rateClasses[p].share }
 
-// accounts say how much longer a pass will wait for each stream that has held it up.
-type accounts map[*Stream]account
+// waitBudget say how much longer a pass will wait for each stream that has held it up.
+type waitBudget map[*Stream]streamWait
 
-type account struct {
-	owed time.Duration // time waited that the stream has not made up for by reading
-	sent int64         // the stream's count when that was reckoned
+type streamWait struct {
+	waited time.Duration // time waited that the stream has not made up for by reading
+	sent   int64         // the stream's count when that was reckoned
 }
 
 // await waits until s has sent a response, and reports false if it isn't worth it.
-func (a accounts) await(ctx context.Context, s *Stream, p pace) bool {
+func (a waitBudget) await(ctx context.Context, s *Stream, p rateClass) bool {
 	s.mu.Lock()
 	if s.closed || s.awaitsMemory || !s.full(p.share()) {
 		defer s.mu.Unlock()
@@ -56,9 +56,9 @@ func (a accounts) await(ctx context.Context, s *Stream, p pace) bool {
 	sent, since, shrunk := s.sent, s.sendingSince, s.nextSent()
 	s.mu.Unlock()
 
-	earned := time.Duration(float64(sent-a[s].sent) / paces[p].bytesPerSecond * float64(time.Second))
-	owed := max(0, a[s].owed-earned)
-	slack, start := paces[p].slack, time.Now()
+	earned := time.Duration(float64(sent-a[s].sent) / rateClasses[p].bytesPerSecond * float64(time.Second))
+	owed := max(0, a[s].waited-earned)
+	slack, start := rateClasses[p].slack, time.Now()
 	wait := slack - owed
 	// Clients that stopped together use up their time together, not one by one.
 	if !since.IsZero() {
@@ -74,7 +74,7 @@ func (a accounts) await(ctx context.Context, s *Stream, p pace) bool {
 	case <-timer.C:
 	case <-ctx.Done():
 	}
-	a[s] = account{owed + time.Since(start), sent}
+	a[s] = streamWait{owed + time.Since(start), sent}
 	return ctx.Err() == nil
 }
 
@@ -201,7 +201,7 @@ func (p *pass) branch(ctx context.Context, heldBack func(*member) bool) {
 	}
 	first := slices.MinFunc(watchers, func(a, b *watcher) int { return cmp.Compare(a.next, b.next) })
 	offshoot := newPass(p.replayer, first, p.fromMemory)
-	offshoot.offshoot, offshoot.boarding = true, watchers
+	offshoot.offshoot, offshoot.joining = true, watchers
 	p.passes = append(p.passes, offshoot)
 	p.running.Go(func() { offshoot.run(ctx) })
 }

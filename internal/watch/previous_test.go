@@ -11,10 +11,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/history/historytest"
-	"github.com/cairn-kv/cairn/internal/quota"
-	"github.com/cairn-kv/cairn/internal/values"
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
+	"github.com/cairn-kv/cairn/internal/storage/values"
 )
 
 // withValuesInTheBucket runs a test on a node that keeps no value once it is flushed.
@@ -97,7 +97,7 @@ func TestAValueThatIsAtHandIsLoadedOnceAndOnlyIfItIsWanted(t *testing.T) {
 		for _, request := range []Request{{Range: prefix("")}, {Range: prefix("a"), PrevKV: true}, {Range: prefix("a"), PrevKV: true}} {
 			g.add(&watcher{Request: request, stream: stream, next: g.next})
 		}
-		g.plan(&g.own, records, 0)
+		g.match(&g.own, records, 0)
 		if loaded := atHandBytesMax - g.own.loader.budget; loaded != 1000 {
 			r.t.Errorf("%d bytes were loaded", loaded)
 		}
@@ -460,7 +460,7 @@ func TestAReplayHoldsTheValuesThatTheCacheHasNoRoomForAStretchAtATime(t *testing
 		defer ahead.Close()
 		var held int64
 		for _, record := range r.Records()[keys:] {
-			if !r.History.LoadAtHand(r.States[start-1].Get(record.Changes[0].Key), nil).NeedsLoading() {
+			if !r.History.LoadNoWait(r.States[start-1].Get(record.Changes[0].Key), nil).NeedsLoading() {
 				held++
 			}
 		}

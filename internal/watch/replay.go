@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 const (
@@ -43,13 +43,13 @@ type replayer struct {
 	arrivedMu sync.Mutex // guards arrived; the hub takes it
 	arrived   []*watcher
 
-	mu      sync.Mutex // guards the fields below, and each pass's timetable
-	passes  []*pass
-	vacancy bool // a pass has ended, or left room for a rival
+	mu          sync.Mutex // guards the fields below, and each pass's timetable
+	passes      []*pass
+	mayHaveRoom bool // a pass has ended, or left room for a rival
 }
 
-// A timetable is what a pass and the replayer know of each other.
-type timetable struct {
+// A passState is what a pass and the replayer know of each other.
+type passState struct {
 	// position is the revision that the pass will go on from: its next, or an
 	// earlier one that it has to turn back for.
 	position int64
@@ -59,7 +59,7 @@ type timetable struct {
 	selective bool
 	// fromMemory says that it has nothing to read from the bucket.
 	fromMemory bool
-	boarding   []*watcher
+	joining    []*watcher
 }
 
 func newReplayer(hub *Hub) *replayer {
@@ -100,8 +100,8 @@ func (r *replayer) run(ctx context.Context) {
 		r.arrivedMu.Unlock()
 
 		r.mu.Lock()
-		if again || r.vacancy {
-			arrived, waiting, r.vacancy = append(waiting, arrived...), nil, false
+		if again || r.mayHaveRoom {
+			arrived, waiting, r.mayHaveRoom = append(waiting, arrived...), nil, false
 		}
 		slices.SortFunc(arrived, func(a, b *watcher) int { return cmp.Compare(a.next, b.next) })
 		for _, w := range arrived {
@@ -117,7 +117,7 @@ func (r *replayer) run(ctx context.Context) {
 				waiting = append(waiting, w)
 				continue
 			}
-			p.position, p.boarding = min(p.position, w.next), append(p.boarding, w)
+			p.position, p.joining = min(p.position, w.next), append(p.joining, w)
 			if isNew {
 				r.passes = append(r.passes, p)
 				r.running.Go(func() { p.run(ctx) })

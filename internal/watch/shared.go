@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
 // sharedChangesMin spares ordinary revisions the cost of being weighed.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/background"
+	"github.com/cairn-kv/cairn/internal/base/yield"
 )
 
 const (
@@ -54,8 +54,8 @@ func (t *turns) serve(ctx context.Context) {
 			select {
 			case s := <-t.streams:
 				s.awaitsTurn.Store(false)
-				if carry([]*Stream{s}); paced {
-					background.Yield()
+				if sendAll([]*Stream{s}); paced {
+					yield.Yield()
 				}
 			case <-ctx.Done():
 				return

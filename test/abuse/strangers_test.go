@@ -24,8 +24,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/cairn-kv/cairn/internal/certs/certstest"
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/base/certs/certstest"
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 // A rawClient writes HTTP/2's frames by hand, and ignores all that it is sent. It also

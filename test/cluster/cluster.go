@@ -19,7 +19,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 // Config describes a cluster. The zero Config is an emulator with no nodes.

@@ -18,7 +18,7 @@ var ErrNoOlderBuild = errors.New("there is no such older build")
 // to a constant named version, or format, or ending in Version, or to a heading in docs/formats.
 var formatVersions = []string{
 	"-M", "-G", `^(const |[[:space:]])(version|format|[a-zA-Z]*Version) += [0-9]+|^#.*, version [0-9]+`,
-	"--", "internal/*.go", ":!*_test.go", "docs/formats",
+	"--", "internal/*.go", "bucket/*.go", ":!*_test.go", "docs/formats",
 }
 
 // BuildOldestCompatible compiles the last commit that changed a format's version, once per
@@ -74,7 +74,7 @@ func lastFormatChange(root string) (commit string, err error) {
 	if uncommitted != "" {
 		return "", fmt.Errorf("%w: a version has changed since the last commit, in %s", ErrNoOlderBuild, uncommitted)
 	}
-	if exec.Command("git", "-C", root, "diff", "--quiet", commit, "--", "cmd", "internal", "go.mod", ":!*_test.go").Run() == nil {
+	if exec.Command("git", "-C", root, "diff", "--quiet", commit, "--", "cmd", "bucket", "internal", "go.mod", ":!*_test.go").Run() == nil {
 		return "", fmt.Errorf("%w: the product has not changed since %s, or the clone is shallow", ErrNoOlderBuild, commit)
 	}
 	return commit, err

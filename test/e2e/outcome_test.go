@@ -10,8 +10,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/cairn-kv/cairn/internal/outcome"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -31,7 +31,7 @@ func restartFromBucket(ctx context.Context, t *testing.T, c *cluster.Cluster) {
 
 func resolveAt(ctx context.Context, c *clientv3.Client, id store.RequestID) (int64, error) {
 	revision := new(wrapperspb.Int64Value)
-	err := c.ActiveConnection().Invoke(ctx, outcome.ResolvePath, wrapperspb.String(outcome.FormatID(id)), revision)
+	err := c.ActiveConnection().Invoke(ctx, requestid.ResolvePath, wrapperspb.String(requestid.FormatID(id)), revision)
 	return revision.Value, rpctypes.Error(err)
 }
 
@@ -41,9 +41,9 @@ func TestOutcomesOutlastACompactionAndEveryDisk(t *testing.T) {
 	first := clustertest.Client(t, c.Endpoints()...)
 	replacing, idle := store.RequestID{Nonce: [16]byte{1}, Since: 1}, store.RequestID{Nonce: [16]byte{2}, Since: 1}
 	must(t, errorOf(first.Put(ctx, "a", "old")))
-	written, err := first.Put(outcome.Attach(ctx, replacing, false), "a", "new", clientv3.WithPrevKV())
+	written, err := first.Put(requestid.Attach(ctx, replacing, false), "a", "new", clientv3.WithPrevKV())
 	must(t, err)
-	must(t, errorOf(first.Delete(outcome.Attach(ctx, idle, true), "missing")))
+	must(t, errorOf(first.Delete(requestid.Attach(ctx, idle, true), "missing")))
 	must(t, errorOf(first.Put(ctx, "a", "newer")))
 	last, err := first.Put(ctx, "a", "newest")
 	must(t, err)
@@ -53,7 +53,7 @@ func TestOutcomesOutlastACompactionAndEveryDisk(t *testing.T) {
 	for _, n := range c.Nodes() {
 		session := clustertest.Client(t, n.ClientAddress)
 		put := &pb.PutRequest{Key: []byte("a"), Value: []byte("new"), PrevKv: true}
-		again, err := clientv3.RetryKVClient(session).Put(outcome.Attach(ctx, replacing, true), put)
+		again, err := clientv3.RetryKVClient(session).Put(requestid.Attach(ctx, replacing, true), put)
 		if err != nil || again.Header.Revision != written.Header.Revision || string(again.PrevKv.GetValue()) != "old" {
 			t.Errorf("the repeat on %v: %v, %v", n, again, err)
 		}

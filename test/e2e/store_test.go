@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cairn-kv/cairn/internal/bucket/s3"
-	"github.com/cairn-kv/cairn/internal/status"
+	"github.com/cairn-kv/cairn/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/server/status"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/faults/check"

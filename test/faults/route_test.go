@@ -12,8 +12,8 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/cairn-kv/cairn/client"
-	"github.com/cairn-kv/cairn/internal/certs/certstest"
-	"github.com/cairn-kv/cairn/internal/etcdapi"
+	"github.com/cairn-kv/cairn/internal/base/certs/certstest"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/faults/load"
 	"github.com/cairn-kv/cairn/test/faults/record"

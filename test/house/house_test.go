@@ -115,7 +115,7 @@ func TestImportsPointDownTheTableThatNamesEveryPackage(t *testing.T) {
 
 func TestPurePackagesTouchNothingOutside(t *testing.T) {
 	_, pure := packages(t)
-	if !slices.Contains(pure, "internal/protocol") {
+	if !slices.Contains(pure, "internal/replication/protocol") {
 		t.Fatalf("%s marks only %v as pure", architecture, pure)
 	}
 	clock := regexp.MustCompile(`^(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTicker|NewTimer)$`)

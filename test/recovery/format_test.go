@@ -16,11 +16,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/bucket"
-	"github.com/cairn-kv/cairn/internal/bucket/memory"
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/recovery"
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/memory"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/tool/recovery"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/known"
@@ -181,9 +181,9 @@ func TestABucketOfAnotherFormatIsRefusedThoughItsRecordsAreLostWithItsHead(t *te
 				t.Fatal(err)
 			}
 		}
-		plan, err := recovery.Survey(t.Context(), archive.New(b, archive.Options{}), recovery.Options{AcceptLoss: true, Logger: slog.New(slog.DiscardHandler)})
+		plan, err := recovery.NewPlan(t.Context(), archive.New(b, archive.Options{}), recovery.Options{AcceptLoss: true, Logger: slog.New(slog.DiscardHandler)})
 		if err == nil {
-			_, err = plan.Carry(t.Context())
+			_, err = plan.Apply(t.Context())
 		}
 		if err == nil {
 			t.Error("it was rebuilt")

@@ -13,11 +13,11 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/cairn-kv/cairn/internal/bucket"
-	"github.com/cairn-kv/cairn/internal/bucket/s3"
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/wal"
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/wal"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )

@@ -12,11 +12,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/bucket"
-	"github.com/cairn-kv/cairn/internal/bucket/memory"
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/recovery"
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/memory"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/tool/recovery"
 )
 
 // A dyingBucket is the bucket as a process sees it that is killed at one of its
@@ -66,11 +66,11 @@ func (b *dyingBucket) Delete(_ context.Context, name string) error {
 
 // runRecover does what the command does.
 func runRecover(ctx context.Context, b bucket.Bucket) (said string, _ error) {
-	plan, err := recovery.Survey(ctx, archive.New(b, archive.Options{}), recovery.Options{Logger: slog.New(slog.DiscardHandler)})
+	plan, err := recovery.NewPlan(ctx, archive.New(b, archive.Options{}), recovery.Options{Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return "", err
 	}
-	_, err = plan.Carry(ctx)
+	_, err = plan.Apply(ctx)
 	return plan.String(), err
 }
 
@@ -148,7 +148,7 @@ func (s *lossScene) interruptRebuild(t *testing.T, at int, first, later map[stri
 	} else {
 		// The new head is in place, so the operator had agreed to whatever it loses.
 		mayLose = strings.Contains(said, "LOST")
-		if _, err := runRecover(ctx, objects); !errors.Is(err, recovery.ErrUnneeded) {
+		if _, err := runRecover(ctx, objects); !errors.Is(err, recovery.ErrNotNeeded) {
 			t.Fatalf("interrupted at request %d, after its head: a second recovery ended with %v", at, err)
 		}
 	}

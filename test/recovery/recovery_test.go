@@ -15,9 +15,9 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/cairn-kv/cairn/client"
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/outcome"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -203,7 +203,7 @@ func TestTheSurvivorsLogIsKept(t *testing.T) {
 	resolver, err := client.New(clientv3.Config{Endpoints: []string{s.survivor.ClientAddress}, Logger: zap.NewNop()})
 	s.must(err)
 	defer resolver.Close()
-	id := client.ID(outcome.FormatID(store.RequestID{Nonce: [16]byte{1}, Since: last}))
+	id := client.ID(requestid.FormatID(store.RequestID{Nonce: [16]byte{1}, Since: last}))
 	if _, err := resolver.Resolve(s.ctx, id); !errors.Is(err, client.ErrTooOld) {
 		t.Errorf("resolving a request from before the recovery: %v", err)
 	}

@@ -9,11 +9,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/bucket/s3"
-	"github.com/cairn-kv/cairn/internal/emulator"
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/recovery"
+	"github.com/cairn-kv/cairn/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/internal/tool/recovery"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/known"
@@ -53,7 +53,7 @@ func TestARecoveryDoesNotGoOnWithoutANodeThatHasShownItselfSinceThePlanWasMade(t
 	objects, err := s3.Open(s.ctx, s.BucketURL())
 	s.must(err)
 	a := archive.New(objects, archive.Options{})
-	plan, err := recovery.Survey(s.ctx, a, recovery.Options{Logger: slog.New(slog.DiscardHandler)})
+	plan, err := recovery.NewPlan(s.ctx, a, recovery.Options{Logger: slog.New(slog.DiscardHandler)})
 	s.must(err)
 	h, err := s.Head(s.ctx)
 	s.must(err)
@@ -62,7 +62,7 @@ func TestARecoveryDoesNotGoOnWithoutANodeThatHasShownItselfSinceThePlanWasMade(t
 		record, _ := a.ReadNode(ctx, h.Cluster, s.survivor.Name)
 		return mustMention(record.PeerAddress, moved.PeerAddress)
 	}))
-	if _, err := plan.Carry(s.ctx); !errors.Is(err, recovery.ErrUnheard) {
+	if _, err := plan.Apply(s.ctx); !errors.Is(err, recovery.ErrUnheard) {
 		t.Fatalf("the plan was carried out, or not refused for that reason: %v", err)
 	}
 	s.recover(s.survivor.Name + " answered")

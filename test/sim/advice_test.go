@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
 )
 
 func (w *world) expectAdvice(n *node, says, omits string) {
@@ -61,7 +61,7 @@ func TestANodeWarnsOfTwoProcessesThatTakeTurnsUnderOneName(t *testing.T) {
 		log, twin := leader.recordLog(), first.self
 		twin.Incarnation++
 		for _, warns := range []bool{false, true} {
-			leader.do(first.node.index, func() { leader.replica.Receive(twin, &protocol.Stance{}) })
+			leader.do(first.node.index, func() { leader.replica.Receive(twin, &protocol.LeaderStatus{}) })
 			w.runFor(second)
 			w.expect(strings.Contains(log.String(), "--name") == warns, "it warns the second time, and not the first")
 		}

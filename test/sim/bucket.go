@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/bucket"
-	"github.com/cairn-kv/cairn/internal/bucket/memory"
-	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/memory"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // requestTimeout is when a process gives up on a request that moves no bytes, as in package s3.

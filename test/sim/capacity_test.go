@@ -6,8 +6,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
@@ -175,7 +175,7 @@ func smallDiskPlan() plan {
 func TestADiskThatTheLogFilledMends(t *testing.T) {
 	tell(t, smallDiskPlan(), func(w *world) {
 		heal := w.fillDisks()
-		w.runFor(2 * w.config.Patience) // in which they try to write their logs afresh
+		w.runFor(2 * w.config.BucketTimeout) // in which they try to write their logs afresh
 		heal()
 	})
 }
@@ -211,7 +211,7 @@ func TestALeaderCutFromTheBucketHandsOverThoughEveryDiskIsFull(t *testing.T) {
 	tell(t, smallDiskPlan(), func(w *world) {
 		leader := w.holder()
 		healAll, healLeader := w.fillDisks(), leader.cutFromBucket()
-		w.runFor(2 * w.config.Patience) // after which a follower that syncs nothing is unfit to vote
+		w.runFor(2 * w.config.BucketTimeout) // after which a follower that syncs nothing is unfit to vote
 		healAll()
 		w.awaitService(ages, w.others(leader)...)
 		healLeader()
@@ -226,7 +226,7 @@ func TestAFullDiskKeepsWhatIsNotFlushed(t *testing.T) {
 		for _, n := range w.nodes {
 			n.resizeDisk(1)
 		}
-		w.runFor(3 * w.config.Patience)
+		w.runFor(3 * w.config.BucketTimeout)
 		for _, n := range w.nodes {
 			w.expect(n.process.replica.Status().DiskFailed, "the disks are full")
 			n.losePower()

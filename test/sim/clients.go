@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/replica"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
 )
 
 // clients make requests at any node, paused ones too, and check every answer.
@@ -21,10 +21,10 @@ type clients struct {
 // A call is a request that one process is working on.
 type call struct {
 	*replica.Call
-	end func(store.Verdict, error)
+	end func(store.Result, error)
 }
 
-func (p *process) submit(request *replica.Call, timeout time.Duration, end func(store.Verdict, error)) {
+func (p *process) submit(request *replica.Call, timeout time.Duration, end func(store.Result, error)) {
 	c := &call{request, end}
 	p.calls = append(p.calls, c)
 	p.do(fromClient, func() { p.replica.Submit(request) })
@@ -35,7 +35,7 @@ func (p *process) submit(request *replica.Call, timeout time.Duration, end func(
 		p.do(fromClient, func() {
 			if err := p.replica.Cancel(request); err != nil {
 				p.calls = slices.DeleteFunc(p.calls, func(other *call) bool { return other == c })
-				p.w.after(0, func() { end(store.Verdict{}, err) })
+				p.w.after(0, func() { end(store.Result{}, err) })
 			}
 		})
 	})
@@ -95,7 +95,7 @@ func (p *process) read(timeout time.Duration, then func()) {
 	if !w.headLost {
 		seen = max(seen, w.mirrored)
 	}
-	p.submit(replica.NewRead(), timeout, func(_ store.Verdict, err error) {
+	p.submit(replica.NewRead(), timeout, func(_ store.Result, err error) {
 		if err != nil {
 			return
 		}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/archive"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // An idle leader notes in the head that all is flushed, and a busy successor must not carry that time on until it is true.
@@ -25,7 +25,7 @@ func TestARestoreToATimeLacksNoWriteThoughAnEarlierLeadersClockWasAhead(t *testi
 		confirmed := w.states[w.shown].Revision()
 		w.until("the next head is written", func() bool { return w.head.Written > then.Add(100*ms).UnixMilli() })
 		noPause := func(context.Context, time.Duration) error { return nil }
-		state, _, err := archive.New(w.objects, archive.Options{Parallelism: 1, Now: w.wall, Sleep: noPause}).RestoreAt(context.Background(), archive.Moment{Time: then})
+		state, _, err := archive.New(w.objects, archive.Options{Parallelism: 1, Now: w.wall, Sleep: noPause}).RestoreAt(context.Background(), archive.RestorePoint{Time: then})
 		if w.expect(err == nil || errors.Is(err, archive.ErrNotRetained), "it restores or refuses"); err == nil && state.Revision() < confirmed {
 			w.fail("it restores revision %d, and %d had been confirmed by then", state.Revision(), confirmed)
 		}
@@ -50,7 +50,7 @@ func TestARestoreToATimeLacksNoWriteThoughTheLeadersClockHasJustBeenSetBack(t *t
 		confirmed, then := w.states[w.shown].Revision(), w.wall().Add(second)
 		w.runFor(second)
 		noPause := func(context.Context, time.Duration) error { return nil }
-		state, _, err := archive.New(w.objects, archive.Options{Parallelism: 1, Now: w.wall, Sleep: noPause}).RestoreAt(context.Background(), archive.Moment{Time: then})
+		state, _, err := archive.New(w.objects, archive.Options{Parallelism: 1, Now: w.wall, Sleep: noPause}).RestoreAt(context.Background(), archive.RestorePoint{Time: then})
 		if w.expect(err == nil || errors.Is(err, archive.ErrNotRetained), "it restores or refuses"); err == nil && state.Revision() < confirmed {
 			w.fail("it restores revision %d, and %d had been confirmed by then", state.Revision(), confirmed)
 		}

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/bucket"
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/replica"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // The part of replica.Env that is about the bucket, and the keeper.
@@ -143,7 +143,7 @@ func (p *process) tendKeeper() {
 	p.w.moment(firstCommit, p.node)
 	ctx, stop := context.WithCancel(p.guardData(route.Epoch))
 	p.keeper = keeper{route.Epoch, stop}
-	k := archive.NewKeeper(p.archive, &holder{p, route.Epoch, p.head}, p.w.policy)
+	k := archive.NewMaintainer(p.archive, &holder{p, route.Epoch, p.head}, p.w.policy)
 	p.spawn(func() {
 		defer k.Close()
 		p.w.running.parallel = 4
@@ -193,7 +193,7 @@ func (h *holder) Compact(_ context.Context, revision int64) error {
 	result := context.Canceled
 	h.p.await(func(wake func()) {
 		compact := replica.NewWrite(store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: revision}})
-		h.p.submit(compact, requestTimeout, func(v store.Verdict, err error) {
+		h.p.submit(compact, requestTimeout, func(v store.Result, err error) {
 			result = errors.Join(err, v.Err())
 			wake()
 		})

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
 // A fault strikes at a node, and returns what ends it.

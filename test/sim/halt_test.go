@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/cairn-kv/cairn/internal/bucket"
-	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
 // replaceHead does what an operator might. The zero Version deletes the head.
@@ -166,7 +166,7 @@ func TestALeaderThatWasCutOffDoesNotGoOnFromTheHeadThatItLastKnew(t *testing.T) 
 // by which to notice a rollback. The simulation keeps no such note at all.
 func TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds(t *testing.T) {
 	p := usualPlan(1, 1)
-	p.policy.FoldChunks, p.requestGap = 1000, 200*ms
+	p.policy.IndexChunks, p.requestGap = 1000, 200*ms
 	tell(t, p, func(w *world) {
 		n := w.holder()
 		w.runFor(second)

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/replica"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
 )
 
 // A keyLease must last for its time to live from when its last renewal was sent,
@@ -47,7 +47,7 @@ func (p *process) grantKeyLease(timeout time.Duration) *keyLease {
 	l := &keyLease{id: int64(len(w.keyLeases) + 1)}
 	w.keyLeases = append(w.keyLeases, l)
 	grant := store.Command{Kind: store.KindGrant, Lease: l.id, TTL: store.LeaseTTLMin}
-	p.submit(replica.NewWrite(store.Proposal{Command: grant}), timeout, func(_ store.Verdict, err error) {
+	p.submit(replica.NewWrite(store.Proposal{Command: grant}), timeout, func(_ store.Result, err error) {
 		if err == nil {
 			w.promise(l, began)
 		}
@@ -58,7 +58,7 @@ func (p *process) grantKeyLease(timeout time.Duration) *keyLease {
 func (p *process) renewKeyLease(l *keyLease, timeout time.Duration) {
 	began, confirmedBefore := p.w.now, l.promised != 0
 	renew := store.Command{Kind: store.KindRenew, Leases: []int64{l.id}}
-	p.submit(replica.NewWrite(store.Proposal{Command: renew}), timeout, func(v store.Verdict, err error) {
+	p.submit(replica.NewWrite(store.Proposal{Command: renew}), timeout, func(v store.Result, err error) {
 		switch {
 		case err != nil || v.Refusal != store.Accepted:
 		case v.TTLs[0] != 0:

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
 // A recovery may have been made and undone meanwhile. Only the count shows that its head is now an older one.

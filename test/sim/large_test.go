@@ -93,7 +93,7 @@ func TestALargeDeletionThatIsAppliedInsideAStepCostsOnlyTime(t *testing.T) {
 				w.runFor(15 * second)
 				w.expect(w.head.Tip.Revision >= x.revision, "it reaches the bucket")
 				w.expect(w.computed-computed < len(w.nodes), "some node has applied it inside a step")
-				w.expect(w.head.Epoch <= epoch+1 || step > w.config.Patience && w.head.Epoch == epoch+2, "only a very long step costs a takeover, and then one")
+				w.expect(w.head.Epoch <= epoch+1 || step > w.config.BucketTimeout && w.head.Epoch == epoch+2, "only a very long step costs a takeover, and then one")
 				w.awaitHealth()
 			})
 		})

@@ -5,8 +5,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/replica"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
 )
 
 // slowPeerRate is a link between nodes on which one of these values takes two seconds.
@@ -131,16 +131,16 @@ func TestARenewalIsAnsweredByTheReplyToItsFirstCopy(t *testing.T) {
 		w.idle = true
 		follower, leader := w.follower(), w.holder()
 		// The delay grows slowly enough that the leader is never taken to be silent.
-		for path := w.path(leader, follower); path.lag < 2*w.config.Patience; path.lag += 5 * ms {
+		for path := w.path(leader, follower); path.lag < 2*w.config.BucketTimeout; path.lag += 5 * ms {
 			w.runFor(10 * ms)
 		}
 		answered := false
 		renew := store.Command{Kind: store.KindRenew, Leases: []int64{1}}
-		follower.process.submit(replica.NewWrite(store.Proposal{Command: renew}), ages, func(store.Verdict, error) { answered = true })
-		for end := w.now + 2*w.config.Patience; w.now < end; w.runFor(10 * ms) {
+		follower.process.submit(replica.NewWrite(store.Proposal{Command: renew}), ages, func(store.Result, error) { answered = true })
+		for end := w.now + 2*w.config.BucketTimeout; w.now < end; w.runFor(10 * ms) {
 			w.expect(!answered && follower.process.replica.Route().Leader == leader.name, "the follower waits, and keeps its leader")
 		}
-		w.runFor(w.config.Patience / 2)
+		w.runFor(w.config.BucketTimeout / 2)
 		w.expect(answered, "the renewal is answered before any later copy could be")
 		w.path(leader, follower).lag = 0
 		w.idle = false

@@ -7,8 +7,8 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/cairn-kv/cairn/internal/replica"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
 )
 
 // memoryInterval is how often memory is measured. Whatever piles up does so while

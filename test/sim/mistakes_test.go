@@ -33,13 +33,13 @@ const searchSeeds = 20_000
 var mistakes = []mistake{
 	// Those that a model of the protocol caught.
 	{name: "put before sealing", seed: 85, edits: []edit{
-		{"protocol/takeover.go", "m.sealed, m.source = m.epoch, nil", ""}}},
+		{"replication/protocol/takeover.go", "m.sealed, m.source = m.epoch, nil", ""}}},
 	{name: "one seal too few", seed: 167, edits: []edit{
-		{"head/head.go", "len(h.Voters) - h.Quorum + 1", "max(1, len(h.Voters)-h.Quorum)"}}},
+		{"format/head/head.go", "len(h.Voters) - h.Quorum + 1", "max(1, len(h.Voters)-h.Quorum)"}}},
 	{name: "no incarnations", seed: 109, edits: []edit{
-		{"protocol/takeover.go", "h.Voters.Contains(r.from)", "m.sealFor(r.from.Name, &attempt{}).Voter != 0"}}},
+		{"replication/protocol/takeover.go", "h.Voters.Contains(r.from)", "m.sealFor(r.from.Name, &attempt{}).Voter != 0"}}},
 	{name: "a takeover changes the voters", seed: 1189, edits: []edit{
-		{"protocol/takeover.go", "next.Epoch, next.Holder,", `
+		{"replication/protocol/takeover.go", "next.Epoch, next.Holder,", `
 			live := head.Voters{m.Self}
 			for _, p := range m.peers {
 				if m.says(p, true) && len(live) < next.Replicas {
@@ -51,326 +51,326 @@ var mistakes = []mistake{
 			}
 			next.Epoch, next.Holder,`}}},
 	{name: "serving before the opening entry is committed", seed: 29, edits: []edit{
-		{"protocol/lead.go", "index < l.opening || ", ""}}},
+		{"replication/protocol/lead.go", "index < l.opening || ", ""}}},
 	{name: "the bucket does not win", seed: 1807, edits: []edit{
-		{"protocol/takeover.go", "if !m.log.contains(m.head.Tip) {", "if m.log.last().Index < m.head.Tip.Index {"},
-		{"protocol/takeover.go", "r.HoldsTip && ", ""}}},
+		{"replication/protocol/takeover.go", "if !m.log.contains(m.head.Tip) {", "if m.log.last().Index < m.head.Tip.Index {"},
+		{"replication/protocol/takeover.go", "r.HoldsTip && ", ""}}},
 	{name: "no phase with both voter sets", seed: 2847, edits: []edit{
-		{"protocol/lead.go", "held = min(held, l.held(l.change.voters))", ""},
-		{"protocol/vouch.go", " && (!l.changeInDoubt() || l.vouchedBy(l.change.voters, w))", ""}}},
+		{"replication/protocol/lead.go", "held = min(held, l.held(l.change.voters))", ""},
+		{"replication/protocol/vouch.go", " && (!l.changeInDoubt() || l.vouchedBy(l.change.voters, w))", ""}}},
 	{name: "new voters need not hold the log", seed: 3160, edits: []edit{
-		{"protocol/flush.go", " && max(tip, l.held(l.change.voters)) >= l.change.through", ""}}},
+		{"replication/protocol/flush.go", " && max(tip, l.held(l.change.voters)) >= l.change.through", ""}}},
 	{name: "rule c with only r answers", seed: 1879, edits: []edit{
-		{"protocol/takeover.go", "answered == len(h.Voters) && ", ""}}},
+		{"replication/protocol/takeover.go", "answered == len(h.Voters) && ", ""}}},
 	{name: "rule c with old answers", story: "TestAnOldAnswerDoesNotCloseAnEpoch", edits: []edit{
-		{"protocol/takeover.go", "a.counter != m.head.Counter || ", ""},
-		{"protocol/takeover.go", "m.restore.needed, v.attempt = true, nil", "m.restore.needed = true"},
-		{"protocol/vacancy.go", "v.agreedAt, v.attempt = 0, nil", "v.agreedAt = 0"}}},
+		{"replication/protocol/takeover.go", "a.counter != m.head.Counter || ", ""},
+		{"replication/protocol/takeover.go", "m.restore.needed, v.attempt = true, nil", "m.restore.needed = true"},
+		{"replication/protocol/vacancy.go", "v.agreedAt, v.attempt = 0, nil", "v.agreedAt = 0"}}},
 	{name: "rule b without having led", story: "TestAHolderThatNeverLedDoesNotCloseItsEpochAlone", edits: []edit{
-		{"protocol/takeover.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
+		{"replication/protocol/takeover.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
 	{name: "a timed read while leaving bucket mode", story: "TestALeaseVouchesForNoReadWhileLeavingBucketMode", edits: []edit{
-		{"protocol/vouch.go", "(!l.changeInDoubt() || l.vouchedBy(", "(!l.changeInDoubt() || len(l.head.Voters) == 0 || l.vouchedBy("}}},
+		{"replication/protocol/vouch.go", "(!l.changeInDoubt() || l.vouchedBy(", "(!l.changeInDoubt() || len(l.head.Voters) == 0 || l.vouchedBy("}}},
 	{name: "a lease timed from a retry", seed: 42, edits: []edit{
-		{"protocol/lease.go", "p.sendAt = m.now + m.Patience", "p.sendAt, p.firstSent = m.now+m.Patience, m.now"}}},
+		{"replication/protocol/lease.go", "p.sendAt = m.now + m.Patience", "p.sendAt, p.firstSent = m.now+m.Patience, m.now"}}},
 	{name: "a winner whose reply came late leads anyway", story: "TestAWinnerThatHasSealedItsEpochDoesNotLead", edits: []edit{
-		{"protocol/takeover.go", " || m.sealed >= next.Epoch", ""}}},
+		{"replication/protocol/takeover.go", " || m.sealed >= next.Epoch", ""}}},
 	{name: "an old leader adopts its successor's flushed tip", seed: 230, edits: []edit{
-		{"protocol/lease.go", `m.leader.stepDown("another node has written the head")`, `
+		{"replication/protocol/lease.go", `m.leader.stepDown("another node has written the head")`, `
 			m.leader.claimed.tip = max(m.head.Tip.Index, min(v.Tip.Index, m.log.last().Index))
 			m.leader.commit()
 			m.leader.stepDown("too late")`}}},
 	{name: "a follower shows what it loaded from the bucket", seed: 323, edits: []edit{
-		{"protocol/restore.go", "m.restore.needed = false", "m.restore.needed = false; m.show(at.Index)"}}},
+		{"replication/protocol/restore.go", "m.restore.needed = false", "m.restore.needed = false; m.show(at.Index)"}}},
 
 	// And some for the checks that those do not call on.
 	{name: "rule d without its margin", story: "TestASlowClockDoesNotOutlastATakeoverWithoutVoters", edits: []edit{
-		{"protocol/takeover.go", "h.Lease+h.Lease/10", "h.Lease"}}},
+		{"replication/protocol/takeover.go", "h.Lease+h.Lease/10", "h.Lease"}}},
 	{name: "committing on a lapsed lease", story: "TestAnAcknowledgementAfterTheLeaseCommitsNothing", edits: []edit{
-		{"protocol/lead.go", "if l.stopped || !l.leased() ||", "if l.stopped ||"}}},
+		{"replication/protocol/lead.go", "if l.stopped || !l.leased() ||", "if l.stopped ||"}}},
 	{name: "a lapse is not counted", story: "TestALeaderTellsOfEachLapse", edits: []edit{
-		{"protocol/flush.go", "l.lapsed || !l.leased()", "l.lapsed"}}},
+		{"replication/protocol/flush.go", "l.lapsed || !l.leased()", "l.lapsed"}}},
 	{name: "a lapse that an earlier put ends is not counted", story: "TestALeaderTellsOfEachLapse", edits: []edit{
-		{"protocol/flush.go", "l.lapsed || !l.leased()", "!l.leased()"}}},
+		{"replication/protocol/flush.go", "l.lapsed || !l.leased()", "!l.leased()"}}},
 	{name: "a lapse is not recorded", story: "TestALeaderTellsOfEachLapse", edits: []edit{
-		{"protocol/lease.go", "landed && v.Lapses != m.head.Lapses", "false"}}},
+		{"replication/protocol/lease.go", "landed && v.Lapses != m.head.Lapses", "false"}}},
 	{name: "a hand-over does not wait for the bucket", story: "TestReadsGoOnThoughTheLeaderIsAskedToHandOver", edits: []edit{
-		{"protocol/giveway.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "true"}}},
+		{"replication/protocol/giveway.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "true"}}},
 	{name: "a winner that heard late goes on bidding", story: "TestAWinnerThatHeardLateOfItsWin", edits: []edit{
-		{"protocol/lead.go", "m.vacancy = nil", ""}}},
+		{"replication/protocol/lead.go", "m.vacancy = nil", ""}}},
 	{name: "a hand-over waits for all but the head", story: "TestALeaderThatCannotPutTheHeadDoesNotHandOver", edits: []edit{
-		{"protocol/giveway.go", " && l.head.Counter > a.counter", ""}}},
+		{"replication/protocol/giveway.go", " && l.head.Counter > a.counter", ""}}},
 	{name: "a hand-over waits only for a put of the head", story: "TestReadsGoOnThoughTheLeaderIsAskedToHandOverWhileOnly", edits: []edit{
-		{"protocol/giveway.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "l.head.Counter > a.counter"}}},
+		{"replication/protocol/giveway.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "l.head.Counter > a.counter"}}},
 	{name: "an expiry leaves its keys", seed: 15, edits: []edit{
-		{"store/decide.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
+		{"kv/store/decide.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
 	{name: "a key stays attached to a lease that it has left", seed: 7, edits: []edit{
-		{"store/lease.go", "old.Lease != 0 {\n\t\tedits", "old.Lease != 0 && current == nil {\n\t\tedits"}}},
+		{"kv/store/lease.go", "old.Lease != 0 {\n\t\tedits", "old.Lease != 0 && current == nil {\n\t\tedits"}}},
 	{name: "a key is attached to a lease that is gone", seed: 16, edits: []edit{
-		{"store/txn.go", "s.Lease(id); !alive {", "s.Lease(id); !alive && false {"}}},
+		{"kv/store/txn.go", "s.Lease(id); !alive {", "s.Lease(id); !alive && false {"}}},
 	{name: "a repeat that deletes nothing is not fenced", seed: 1366, edits: []edit{
-		{"store/decide.go", "fences := identified && ", "fences := identified && !v.Succeeded && "}}},
+		{"kv/store/decide.go", "fences := identified && ", "fences := identified && !v.Succeeded && "}}},
 	{name: "acknowledging before the sync", seed: 2422, edits: []edit{
-		{"protocol/follow.go", "min(s.matched, m.disk.synced)", "s.matched"},
-		{"protocol/lead.go", "index = l.disk.synced", "index = l.log.last().Index"}}},
+		{"replication/protocol/follow.go", "min(s.matched, m.disk.synced)", "s.matched"},
+		{"replication/protocol/lead.go", "index = l.disk.synced", "index = l.log.last().Index"}}},
 	{name: "a woken leader uploads before it reads the head", seed: 315, edits: []edit{
-		{"protocol/lease.go", "m.stalled = m.now", ""}}},
+		{"replication/protocol/lease.go", "m.stalled = m.now", ""}}},
 	{name: "a failed compare does not wait for what it saw", seed: 8, edits: []edit{
-		{"replica/decide.go", "through = r.newest().Position().Index", ""}}},
+		{"replication/replica/decide.go", "through = r.newest().Position().Index", ""}}},
 	{name: "a repeat takes a new id", seed: 26, edits: []edit{
-		{"replica/origin.go", "if id.IsZero() {", "if id.IsZero() || c.unsettled > 0 {"}}},
+		{"replication/replica/origin.go", "if id.IsZero() {", "if id.IsZero() || c.unsettled > 0 {"}}},
 	{name: "an unknown outcome is called a refusal", seed: 25, edits: []edit{
-		{"replica/origin.go", "if c.unsettled == 0 {", `if c.unsettled == 0 || r.Route().Leader == "" {`}}},
+		{"replication/replica/origin.go", "if c.unsettled == 0 {", `if c.unsettled == 0 || r.Route().Leader == "" {`}}},
 	{name: "a resolved request is not fenced", seed: 229, edits: []edit{
-		{"store/decide.go", "fences := identified && ", "fences := false && "}}},
+		{"kv/store/decide.go", "fences := identified && ", "fences := false && "}}},
 	{name: "the key leases' clock runs fast", seed: 17, edits: []edit{
-		{"replica/decide.go", "r.clock += min(elapsed, r.Silence)", "r.clock += min(elapsed, r.Silence) * 9 / 8"}}},
+		{"replication/replica/decide.go", "r.clock += min(elapsed, r.Silence)", "r.clock += min(elapsed, r.Silence) * 9 / 8"}}},
 	{name: "a step decides all that waits", story: "TestOverloadLevelsOff", edits: []edit{
-		{"replica/decide.go", "stint = time.Millisecond", "stint = time.Hour"}}},
+		{"replication/replica/decide.go", "stint = time.Millisecond", "stint = time.Hour"}}},
 	{name: "a crowded line is served in order", story: "TestOverloadLevelsOff", edits: []edit{
-		{"replica/line.go", "if crowded && ", "if false && "},
-		{"replica/line.go", "= crowded && ", "= false && "}}},
+		{"replication/replica/line.go", "if crowded && ", "if false && "},
+		{"replication/replica/line.go", "= crowded && ", "= false && "}}},
 	{name: "a leader decides a large deletion inside a step", story: "TestALargeDeletionHoldsUpNoStep", edits: []edit{
-		{"replica/decide.go", "r.newest().Exceeds(&p.Command, r.StepKeys)", "false"}}},
+		{"replication/replica/decide.go", "r.newest().Exceeds(&p.Command, r.StepKeys)", "false"}}},
 	{name: "a follower applies a large deletion inside a step", story: "TestALargeDeletionHoldsUpNoStep", edits: []edit{
-		{"replica/large.go", "len(e.Changes) <= r.StepKeys", "true"}}},
+		{"replication/replica/large.go", "len(e.Changes) <= r.StepKeys", "true"}}},
 	{name: "a write that a busy leader hands back loses its place", story: "TestAFollowerOffersItsOldest", edits: []edit{
-		{"replica/origin.go", "case r.disordered:", "case false:"}}},
+		{"replication/replica/origin.go", "case r.disordered:", "case false:"}}},
 	{name: "a leader forgets how long a write has waited", story: "TestWritesThatAreHandedBack", edits: []edit{
-		{"replica/decide.go", " - req.Age", ""}}},
+		{"replication/replica/decide.go", " - req.Age", ""}}},
 	{name: "the leader's own writes take all the room in the backlog", story: "TestFollowersGetAShareOfAFullBacklog", edits: []edit{
-		{"protocol/lead.go", "l.now < l.admittedAt+l.Patience", "false"}}},
+		{"replication/protocol/lead.go", "l.now < l.admittedAt+l.Patience", "false"}}},
 	{name: "the writes during a restore are dropped", story: "TestAVoterThatWasAwayCatchesUp", edits: []edit{
-		{"protocol/protocol.go", "m.app.Defer(m.log.base, m.log.items[0].Entry)", ""}}},
+		{"replication/protocol/protocol.go", "m.app.Defer(m.log.base, m.log.items[0].Entry)", ""}}},
 	{name: "the writes during a restore are kept without a bound", story: "TestAFollowerWithNoRoomForTheWrites", edits: []edit{
-		{"replica/replica.go", "a.Quota.MemoryBytes > 0 && ", "false && "}}},
+		{"replication/replica/replica.go", "a.Quota.MemoryBytes > 0 && ", "false && "}}},
 	{name: "a repeat is turned away", story: "TestOverloadTurnsAwayNoWriteThatALeaderMayHaveTaken", edits: []edit{
-		{"replica/decide.go", "if a.Proposal.Repeat {", "if false {"}}},
+		{"replication/replica/decide.go", "if a.Proposal.Repeat {", "if false {"}}},
 	{name: "a voter relays from a log that is not the leader's", story: "TestAVoterRelaysOnlyTheLeadersEntries", edits: []edit{
-		{"protocol/relay.go", "!m.log.contains(r.Through)", "r.Through.Index > m.log.last().Index"}}},
+		{"replication/protocol/relay.go", "!m.log.contains(r.Through)", "r.Through.Index > m.log.last().Index"}}},
 	{name: "a name that another process has used is not taken back", story: "TestARecordOverwrittenLongAfterTheStartIsRepairedToo", edits: []edit{
-		{"protocol/directory.go", "if m.now >= m.reclaimAt {", "if false {"}}},
+		{"replication/protocol/directory.go", "if m.now >= m.reclaimAt {", "if false {"}}},
 	{name: "an idle leader's heartbeats are relayed", story: "TestARelayThatFailsWhileNothingIsWrittenDeposesNobody", edits: []edit{
-		{"protocol/relay.go", " && (a.After.Index < p.sent || p.received < p.sent)", ""}}},
+		{"replication/protocol/relay.go", " && (a.After.Index < p.sent || p.received < p.sent)", ""}}},
 	{name: "a failed relay is kept", story: "TestALearnerOutlastsItsRelay", edits: []edit{
-		{"protocol/relay.go", "p.movedAt+5*l.Heartbeat/2", "p.movedAt+time.Hour"}}},
+		{"replication/protocol/relay.go", "p.movedAt+5*l.Heartbeat/2", "p.movedAt+time.Hour"}}},
 	{name: "the keeper deletes a chunk that is about to be named", seed: 25, edits: []edit{
-		{"archive/sweep.go", "return o.last <= h.Tip.Index", "return true"}}},
+		{"storage/archive/sweep.go", "return o.last <= h.Tip.Index", "return true"}}},
 	{name: "an inline chunk is folded without being uploaded", seed: 3, edits: []edit{
-		{"archive/fold.go", "a.UploadInline(ctx, folded)", "a.UploadInline(ctx, nil)"}}},
+		{"storage/archive/fold.go", "a.UploadInline(ctx, folded)", "a.UploadInline(ctx, nil)"}}},
 
 	// Those that review found in real clusters, and that the simulation could not then see.
 	{name: "a deletion of nothing is resolved as applied", seed: 74, edits: []edit{
-		{"store/verdict.go", "v.Succeeded && !v.NoOp && ", "v.Succeeded && "}}},
+		{"kv/store/verdict.go", "v.Succeeded && !v.NoOp && ", "v.Succeeded && "}}},
 	{name: "the permit lasts the node's own leader timeout", seed: 3229, edits: []edit{
-		{"protocol/lease.go", "min(m.now+permitLength, l.leaseEnd)", "min(m.now+m.LeaderTimeout, l.leaseEnd)"},
-		{"protocol/lease.go", "gap < permitLength || ", "gap < m.LeaderTimeout || "}}},
+		{"replication/protocol/lease.go", "min(m.now+permitLength, l.leaseEnd)", "min(m.now+m.LeaderTimeout, l.leaseEnd)"},
+		{"replication/protocol/lease.go", "gap < permitLength || ", "gap < m.LeaderTimeout || "}}},
 	{name: "the backlog ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/small", edits: []edit{
-		{"protocol/lead.go", "l.backlogBytes() < l.BacklogBytes", "l.log.bytesAfter(l.head.Tip.Index) < l.BacklogBytes"}}},
+		{"replication/protocol/lead.go", "l.backlogBytes() < l.BacklogBytes", "l.log.bytesAfter(l.head.Tip.Index) < l.BacklogBytes"}}},
 	{name: "the recent log ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/small", edits: []edit{
-		{"protocol/log.go", "l.sizeAfter(l.base.Index) > size", "l.bytesAfter(l.base.Index) > size"}}},
+		{"replication/protocol/log.go", "l.sizeAfter(l.base.Index) > size", "l.bytesAfter(l.base.Index) > size"}}},
 	{name: "all chunks are built at once", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/large", edits: []edit{
-		{"protocol/upload.go", "return uploading == 0 || ", "return true || "}}},
+		{"replication/protocol/upload.go", "return uploading == 0 || ", "return true || "}}},
 	{name: "all uploads share the link at once", story: "TestWritesThatOutrunTheLinkToTheBucketAreStillFlushed", edits: []edit{
-		{"protocol/upload.go", "return uploading == 0 || ", "return true || "},
-		{"protocol/upload.go", "min(max(size, l.ChunkBytes/windowMinShare), l.UploadBytes)", "l.UploadBytes"}}},
+		{"replication/protocol/upload.go", "return uploading == 0 || ", "return true || "},
+		{"replication/protocol/upload.go", "min(max(size, l.ChunkBytes/windowMinShare), l.UploadBytes)", "l.UploadBytes"}}},
 	{name: "a full log writes before it frees", story: "TestADiskThatTheLogFilledMends", edits: []edit{
-		{"wal/wal.go", "if isFull(err) && l.position(", "if false && l.position("}}},
+		{"storage/wal/wal.go", "if isFull(err) && l.position(", "if false && l.position("}}},
 	{name: "a log does not open on a full disk", story: "TestNodesRestartOnDisksThatTheLogFilled", edits: []edit{
-		{"wal/open.go", "if isFull(err) {", "if false {"}}},
+		{"storage/wal/open.go", "if isFull(err) {", "if false {"}}},
 	{name: "a full log is emptied before it is flushed", story: "TestAFullDiskKeepsWhatIsNotFlushed", edits: []edit{
-		{"wal/wal.go", " && l.position(len(l.positions)).Compare(base) <= 0", ""}}},
+		{"storage/wal/wal.go", " && l.position(len(l.positions)).Compare(base) <= 0", ""}}},
 	{name: "a message that is still arriving counts as silence", story: "TestAMessageThatIsSlowToArriveIsNotTakenForSilence", edits: []edit{
-		{"protocol/liveness.go", "extend(&m.lostAt)", ""}}},
+		{"replication/protocol/liveness.go", "extend(&m.lostAt)", ""}}},
 	{name: "a takeover's fetch has a limit on its whole length", story: "TestATakeoverFetchesOverASlowLink", edits: []edit{
-		{"protocol/liveness.go", "extend(&v.attempt.deadline)", ""}}},
+		{"replication/protocol/liveness.go", "extend(&v.attempt.deadline)", ""}}},
 	{name: "a follower forwards more than comes back", story: "TestAFollowerForwardsNoMoreThanTheLeadersStreamCarriesBack", edits: []edit{
-		{"replica/origin.go", "r.forwardBytes = r.WindowBytes / forwardMinShare", ""}}},
+		{"replication/replica/origin.go", "r.forwardBytes = r.WindowBytes / forwardMinShare", ""}}},
 	{name: "writes pile up in the stream to the leader", story: "TestWritesDoNotPileUpInASlowStreamToTheLeader", edits: []edit{
-		{"replica/origin.go", " && r.env.Queued(leader) < r.WindowBytes/queueShare", ""}}},
+		{"replication/replica/origin.go", " && r.env.Queued(leader) < r.WindowBytes/queueShare", ""}}},
 
 	{name: "a renewal's reply waits behind the entries", story: "TestAFollowerThatIsFarBehindRenews", edits: []edit{
-		{"replica/decide.go", "r.env.SendAhead(", "r.env.Send("}}},
+		{"replication/replica/decide.go", "r.env.SendAhead(", "r.env.Send("}}},
 	{name: "a follower that restores holds renewals back", story: "TestAFollowerRenewsKeyLeasesWhileItRestores", edits: []edit{
-		{"replica/origin.go", "now >= r.urgentAt && r.sendRenewals()", "false"}}},
+		{"replication/replica/origin.go", "now >= r.urgentAt && r.sendRenewals()", "false"}}},
 	{name: "only a renewal's last copy can be answered", story: "TestARenewalIsAnsweredByTheReplyToItsFirstCopy", edits: []edit{
-		{"replica/origin.go", "c.serial == 0 || !renews(c.proposal)", "true"}}},
+		{"replication/replica/origin.go", "c.serial == 0 || !renews(c.proposal)", "true"}}},
 
 	{name: "a rolled-back head goes unnoticed", story: "TestNodesHaltWhileTheHeadIsLostAndGoOnWhenItIsBack", edits: []edit{
-		{"head/mark.go", "if older || different || k.rivals(h) {", "if false && (older || different) {"}}},
+		{"format/head/mark.go", "if older || different || k.rivals(h) {", "if false && (older || different) {"}}},
 	{name: "a leader that wakes checks the head against its own memory alone", story: "TestAPausedLeaderDoesNotGoOnFromTheHeadThatItLastKnew", edits: []edit{
-		{"protocol/halt.go", "if withRecords {", "if false {"}}},
+		{"replication/protocol/halt.go", "if withRecords {", "if false {"}}},
 	{name: "a leader that is cut off puts the head before it has read it", story: "TestWithoutTheBucketAnIdleLeaderKeepsVotersThatStall", edits: []edit{
-		{"protocol/lease.go", "l != nil && l.now >= l.backedAt+l.Silence", "false"}}},
+		{"replication/protocol/lease.go", "l != nil && l.now >= l.backedAt+l.Silence", "false"}}},
 	{name: "a put that has landed needs no witness", story: "TestALeaderThatWasCutOffAMomentAgoConfirmsNothing", edits: []edit{
-		{"protocol/witness.go", "case n.listed, ", "case true, "}}},
+		{"replication/protocol/witness.go", "case n.listed, ", "case true, "}}},
 	{name: "the head alone vouches for a read", story: "TestALeaderThatWasCutOffAMomentAgoAnswersNoRead", edits: []edit{
-		{"protocol/lease.go", "m.readCheckedHead(withRecords, ", "m.readCheckedHead(!m.mayPutHead(), "}}},
+		{"replication/protocol/lease.go", "m.readCheckedHead(withRecords, ", "m.readCheckedHead(!m.mayPutHead(), "}}},
 	{name: "a bid is repeated without a look at the records", story: "TestACandidateThatWasCutOffConfirmsNothing", edits: []edit{
-		{"protocol/witness.go", "m.put != nil && m.putOverdue()", "false && m.putOverdue()"}}},
+		{"replication/protocol/witness.go", "m.put != nil && m.putOverdue()", "false && m.putOverdue()"}}},
 	{name: "a winner serves before its record has landed", story: "TestALeaderThatWasCutOffAnswersNoStaleReadThough", edits: []edit{
-		{"protocol/announce.go", " || l.told.Counter < counter", ""}}},
+		{"replication/protocol/announce.go", " || l.told.Counter < counter", ""}}},
 	{name: "a winner reads the records only before its own has landed", story: "TestAWinnerWhoseRecordIsSlow", edits: []edit{
-		{"protocol/announce.go", "listed = l.serving() && l.backed()", "listed = true"}}},
+		{"replication/protocol/announce.go", "listed = l.serving() && l.backed()", "listed = true"}}},
 	{name: "a winner does not read the head after its record", story: "TestASuccessorWhoseRecordLandsAfterARollback", edits: []edit{
-		{"protocol/announce.go", "if l.announce(&w.announcement, w.counter) &&", "if w.announced = l.told.Epoch == l.epoch; w.announced &&"}}},
+		{"replication/protocol/announce.go", "if l.announce(&w.announcement, w.counter) &&", "if w.announced = l.told.Epoch == l.epoch; w.announced &&"}}},
 	{name: "a winner appends before it is announced", story: "TestATakeoverDoesNotPreferASecondWinnersLog", edits: []edit{
-		{"protocol/lead.go", "l.opening = m.log.last().Index + 1", "l.opening = m.Propose(entry.Body{}).Index"}}},
+		{"replication/protocol/lead.go", "l.opening = m.log.last().Index + 1", "l.opening = m.Propose(entry.Body{}).Index"}}},
 	{name: "a second winner's word closes the epoch", story: "TestASecondWinnersWord", edits: []edit{
-		{"protocol/takeover.go", " && m.sole == s.Epoch", ""}}},
+		{"replication/protocol/takeover.go", " && m.sole == s.Epoch", ""}}},
 	{name: "a voter reports a log that starts after the taker's tip", story: "TestNobodyTakesOverFromAHeadThatIsPutBackPastAVotersLog", edits: []edit{
-		{"protocol/takeover.go", "s.Tip.Index < m.log.base.Index", "false"}}},
+		{"replication/protocol/takeover.go", "s.Tip.Index < m.log.base.Index", "false"}}},
 	{name: "a winner that cannot put its record leads on", story: "TestAWinnerThatCannotPutItsRecord", edits: []edit{
-		{"protocol/flush.go", "!l.win.announced && ", "false && "}}},
+		{"replication/protocol/flush.go", "!l.win.announced && ", "false && "}}},
 	{name: "the bucket confirms a write of which no record tells", story: "TestNobodyTakesOverFromAHeadThatIsPutBackJustAfter", edits: []edit{
-		{"protocol/announce.go", "case l.stopped, ", "case true, "},
-		{"protocol/flush.go", "l.announcesLater(&next)", "false"}}},
+		{"replication/protocol/announce.go", "case l.stopped, ", "case true, "},
+		{"replication/protocol/flush.go", "l.announcesLater(&next)", "false"}}},
 	{name: "a head commits as soon as it is taken in", story: "TestALeaderWithoutVotersConfirmsNoWriteByAHead", edits: []edit{
-		{"protocol/lead.go", "max(l.claimed.tip, held)", "max(l.head.Tip.Index, held)"}}},
+		{"replication/protocol/lead.go", "max(l.claimed.tip, held)", "max(l.head.Tip.Index, held)"}}},
 	{name: "a lease that is not announced vouches for a read", story: "TestALeaderWithoutVotersAnswersNoReadByAHead", edits: []edit{
-		{"protocol/announce.go", "l.now < l.claimed.leaseEnd", "l.leased()"}}},
+		{"replication/protocol/announce.go", "l.now < l.claimed.leaseEnd", "l.leased()"}}},
 	{name: "a head waits for the last one's record", story: "TestWithoutVotersARecordGoesUpBeside", edits: []edit{
-		{"protocol/announce.go", "len(next.Voters) == 0 && !l.stopped", "false"}}},
+		{"replication/protocol/announce.go", "len(next.Voters) == 0 && !l.stopped", "false"}}},
 	{name: "the lease is renewed only by a head that is announced", story: "TestALeaderThatLosesItsQuorumGoesOnWriting", edits: []edit{
-		{"protocol/witness.go", "l.leaseEnd = m.put.firstSent + v.Lease", ""},
-		{"protocol/announce.go", "l.claimed, l.unannounced = c, nil", "l.claimed, l.unannounced, l.leaseEnd = c, nil, c.leaseEnd"}}},
+		{"replication/protocol/witness.go", "l.leaseEnd = m.put.firstSent + v.Lease", ""},
+		{"replication/protocol/announce.go", "l.claimed, l.unannounced = c, nil", "l.claimed, l.unannounced, l.leaseEnd = c, nil, c.leaseEnd"}}},
 	{name: "a leader in doubt waits for a read from before", story: "TestALeaderThatComesIntoDoubt", edits: []edit{
-		{"protocol/lease.go", " && r.sent >= m.leaderDoubted()", ""}}},
+		{"replication/protocol/lease.go", " && r.sent >= m.leaderDoubted()", ""}}},
 	{name: "voters that are far behind are waited for", story: "TestHeadsDoNotWaitForVoters", edits: []edit{
-		{"protocol/lead.go", "return len(l.head.Voters) > 0 && l.waited(", "return false && l.waited("}}},
+		{"replication/protocol/lead.go", "return len(l.head.Voters) > 0 && l.waited(", "return false && l.waited("}}},
 	{name: "a slow bucket passes for one that is gone", story: "TestALeaderThatConfirmsWritesThroughASlowBucket", edits: []edit{
-		{"protocol/contact.go", "\tl.glance()\n", ""}}},
+		{"replication/protocol/contact.go", "\tl.glance()\n", ""}}},
 	{name: "a winner does not read the records", story: "TestNobodyTakesOverFromAHeadThatIsPutBackBefore", edits: []edit{
-		{"protocol/lead.go", "l.win.counter = m.head.Counter", "l.win.counter, l.win.listed = m.head.Counter, true"},
-		{"protocol/announce.go", "listed = l.serving() && l.backed()", "listed = true"}}},
+		{"replication/protocol/lead.go", "l.win.counter = m.head.Counter", "l.win.counter, l.win.listed = m.head.Counter, true"},
+		{"replication/protocol/announce.go", "listed = l.serving() && l.backed()", "listed = true"}}},
 	{name: "a record of the same counter hides one that tells of a rollback", story: "TestNobodyTakesOverFromAHeadThatIsPutBackByOnePut", edits: []edit{
-		{"head/mark.go", "return old.Epoch == k.Epoch && old.Holder == k.Holder", "return true"},
-		{"protocol/directory.go", ".Beyond(&m.head.Head)", ""}}},
+		{"format/head/mark.go", "return old.Epoch == k.Epoch && old.Holder == k.Holder", "return true"},
+		{"replication/protocol/directory.go", ".Beyond(&m.head.Head)", ""}}},
 	{name: "a record of a higher counter hides one that tells of a rollback", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughASecondBid", edits: []edit{
-		{"head/mark.go", "return old.Epoch == k.Epoch && old.Holder == k.Holder", "return true"},
-		{"protocol/directory.go", ".Beyond(&m.head.Head)", ""}}},
+		{"format/head/mark.go", "return old.Epoch == k.Epoch && old.Holder == k.Holder", "return true"},
+		{"replication/protocol/directory.go", ".Beyond(&m.head.Head)", ""}}},
 	{name: "two bids make up for a change of voters that was lost", story: "TestNobodyTakesOverFromAHeadThatIsPutBackByAChangeOfVoters", edits: []edit{
-		{"head/mark.go", "older || k.Counter != 0 && ", "older || false && "}}},
+		{"format/head/mark.go", "older || k.Counter != 0 && ", "older || false && "}}},
 	{name: "the head is put though a record tells of a later one", story: "TestALeaderThatHasReadOfItsSuccessor", edits: []edit{
-		{"protocol/lease.go", "may = may && m.othersSaw.Check(&m.head.Head) == nil", ""}}},
+		{"replication/protocol/lease.go", "may = may && m.othersSaw.Check(&m.head.Head) == nil", ""}}},
 	{name: "a record of the node's own name tells it nothing", story: "TestALeaderThatWasReplacedUnderItsOwnName", edits: []edit{
-		{"protocol/directory.go", "n.Member != m.Self && n.Seen.Cluster", "n.Name != m.Self.Name && n.Seen.Cluster"}}},
+		{"replication/protocol/directory.go", "n.Member != m.Self && n.Seen.Cluster", "n.Name != m.Self.Name && n.Seen.Cluster"}}},
 	{name: "a replacement's record is overwritten", story: "TestALeaderThatWasReplacedUnderItsOwnName", edits: []edit{
-		{"archive/archive.go", "&& !n.Seen.Covers(other.Seen)", "&& false"}}},
+		{"storage/archive/archive.go", "&& !n.Seen.Covers(other.Seen)", "&& false"}}},
 	{name: "a twin's word of the node's own head keeps its record out", story: "TestALeaderWithoutVotersGoesOnThoughATwins", edits: []edit{
-		{"archive/archive.go", " && other.Seen.Holder != n.Member", ""}}},
+		{"storage/archive/archive.go", " && other.Seen.Holder != n.Member", ""}}},
 	{name: "a record is put without a condition", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughAnOldRecord", edits: []edit{
-		{"archive/archive.go", `bucket.Condition{Absent: over == "", ETag: over.(string)}`, "bucket.Condition{}"}}},
+		{"storage/archive/archive.go", `bucket.Condition{Absent: over == "", ETag: over.(string)}`, "bucket.Condition{}"}}},
 	{name: "a winner makes do with the records that it can read", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead$", edits: []edit{
-		{"protocol/announce.go", "listed = err == nil", "listed = true"},
-		{"protocol/announce.go", "w.listed || err == nil,", "w.listed || err == nil || l.now >= l.since+l.Patience,"}}},
+		{"replication/protocol/announce.go", "listed = err == nil", "listed = true"},
+		{"replication/protocol/announce.go", "w.listed || err == nil,", "w.listed || err == nil || l.now >= l.since+l.Patience,"}}},
 	{name: "waiting makes a record stale", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeReadForHours", edits: []edit{
-		{"archive/archive.go", " && dispensable(o.Modified)", ""}}},
+		{"storage/archive/archive.go", " && dispensable(o.Modified)", ""}}},
 	{name: "a bidder that is cut off leads at once", story: "TestNodesGoOnWhenTheNewestHeadIsBackThoughACutOffBidder", edits: []edit{
-		{"protocol/witness.go", "len(m.head.Voters) == m.head.Quorum && ", ""}}},
+		{"replication/protocol/witness.go", "len(m.head.Voters) == m.head.Quorum && ", ""}}},
 	{name: "only a recovery ends a halt after a second bid", story: "TestNodesGoOnWhenTheNewestHeadIsBackThoughALosersBid", edits: []edit{
-		{"protocol/halt.go", "case afterRecords && ", "case false && "}}},
+		{"replication/protocol/halt.go", "case afterRecords && ", "case false && "}}},
 	{name: "only a leader that a halted node knew is of the first branch", story: "TestEveryNodeGoesOnWhenTheNewestHeadIsBackThoughOneHadNot", edits: []edit{
-		{"protocol/halt.go", "v.Epoch == h.second.Epoch && ", "false && "}}},
+		{"replication/protocol/halt.go", "v.Epoch == h.second.Epoch && ", "false && "}}},
 	{name: "a halt after a second bid ends without a read of the records", story: "TestNodesStayHaltedWhenTheFirstBranchIsBack", edits: []edit{
-		{"protocol/halt.go", "case afterRecords && ", "case "},
-		{"protocol/lease.go", "m.halt != nil && len(m.halt.forked) > 0", "false"}}},
+		{"replication/protocol/halt.go", "case afterRecords && ", "case "},
+		{"replication/protocol/lease.go", "m.halt != nil && len(m.halt.forked) > 0", "false"}}},
 	{name: "a head is known by one ETag for good", story: "TestWritesGoOnWhenTheHeadIsStoredAgain", edits: []edit{
-		{"protocol/lease.go", "m.learnETag(v)", ""}}},
+		{"replication/protocol/lease.go", "m.learnETag(v)", ""}}},
 	{name: "a record takes back what it has told", story: "TestTheBucketShowsTheLossForWhichTheNodesHaveHalted", edits: []edit{
-		{"protocol/directory.go", "record.Seen = m.told", ""}}},
+		{"replication/protocol/directory.go", "record.Seen = m.told", ""}}},
 	{name: "a halted node tells an earlier leader nothing", story: "TestHaltedNodesDeposeALeaderThatWasCutOff", edits: []edit{
-		{"protocol/protocol.go", "ok && a.Epoch < m.epoch", "ok && a.Epoch < 0"}}},
+		{"replication/protocol/protocol.go", "ok && a.Epoch < m.epoch", "ok && a.Epoch < 0"}}},
 	{name: "a takeover without voters drops its own log", story: "TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds", edits: []edit{
-		{"protocol/takeover.go", "own := m.log.last()", "if a.closedBy == byBucketOnly { a.tip, a.have = m.head.Tip, m.head.Tip; return }; own := m.log.last()"}}},
+		{"replication/protocol/takeover.go", "own := m.log.last()", "if a.closedBy == byBucketOnly { a.tip, a.have = m.head.Tip, m.head.Tip; return }; own := m.log.last()"}}},
 	{name: "a read of the head passes for a trial of the bucket", story: "TestALeaderThatCannotBeReplacedIsNotDeposed/stall_for_1s.*puts", edits: []edit{
-		{"protocol/trial.go", "m.landedSent >= m.lateSince && m.now < m.landedAt+m.Silence", "m.headReads.answered >= m.lateSince"}}},
+		{"replication/protocol/trial.go", "m.landedSent >= m.lateSince && m.now < m.landedAt+m.Silence", "m.headReads.answered >= m.lateSince"}}},
 	{name: "only the bucket can clear a stall", story: "TestALeaderThatKeepsStallingGoesOnFlushingToASlowBucket", edits: []edit{
-		{"protocol/lead.go", "l.clearStall()", ""}}},
+		{"replication/protocol/lead.go", "l.clearStall()", ""}}},
 
 	// Those of large values, which no state holds.
 	{name: "a decision goes ahead on a missing value", seed: 3, edits: []edit{
-		{"store/txn.go", "if operands.anyLacks {", "if operands.anyLacks && err != nil {"}}},
+		{"kv/store/txn.go", "if operands.anyLacks {", "if operands.anyLacks && err != nil {"}}},
 	{name: "values of one length are taken to be equal", seed: 3, edits: []edit{
-		{"store/txn.go", "equality && kv.Value.Len() != len(c.GetValue()) {", "equality && kv.Value.Len() == len(c.GetValue()) { return c.Result == pb.Compare_EQUAL, nil } else if equality {"}}},
+		{"kv/store/txn.go", "equality && kv.Value.Len() != len(c.GetValue()) {", "equality && kv.Value.Len() == len(c.GetValue()) { return c.Result == pb.Compare_EQUAL, nil } else if equality {"}}},
 	{name: "a loaded value is taken for its successor", seed: 875, edits: []edit{
-		{"store/values.go", "op := o.known[id]", "op := o.known[id]; for _, l := range o.Loaded { if string(l.Key) == string(kv.Key) { op.value = l.Value.Bytes() } }"}}},
+		{"kv/store/values.go", "op := o.known[id]", "op := o.known[id]; for _, l := range o.Loaded { if string(l.Key) == string(kv.Key) { op.value = l.Value.Bytes() } }"}}},
 	{name: "a missing value is sent as the verdict on a large write", seed: 3, edits: []edit{
-		{"replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},
+		{"replication/replica/large.go", "verdict.Refusal == store.ValuesMissing:", "false:"}}},
 	{name: "a chunk's name ignores what it omits", seed: 120, edits: []edit{
-		{"archive/names.go", "if c.Omitted != 0 {", "if false {"}}},
+		{"storage/archive/names.go", "if c.Omitted != 0 {", "if false {"}}},
 	{name: "only the newest snapshot is searched for a value", seed: 1185, edits: []edit{
-		{"archive/values.go", "older = older[:n-1]", "older = nil"}}},
+		{"storage/archive/values.go", "older = older[:n-1]", "older = nil"}}},
 	{name: "the oldest retained revision is not searched for a value", seed: 14946, edits: []edit{
-		{"archive/values.go", "s.missing(m.Floor.Revision+1, m.Tip.Revision)", "s.missing(m.Floor.Revision+2, m.Tip.Revision)"}}},
+		{"storage/archive/values.go", "s.missing(m.Floor.Revision+1, m.Tip.Revision)", "s.missing(m.Floor.Revision+2, m.Tip.Revision)"}}},
 	{name: "a leader keeps every write that waits for a value", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
-		{"replica/operands.go", "r.unloadedBytes-waiting[last].heldBytes >= r.WindowBytes", "false"}}},
+		{"replication/replica/operands.go", "r.unloadedBytes-waiting[last].heldBytes >= r.WindowBytes", "false"}}},
 	{name: "a leader loads all values at once", story: "TestALeaderHoldsFewOfTheWritesThatWait", edits: []edit{
-		{"replica/operands.go", "r.operandBytes > 0 && ", "false && "}}},
+		{"replication/replica/operands.go", "r.operandBytes > 0 && ", "false && "}}},
 
 	// And the bugs that the simulation has found, put back.
 	{name: "a write waits for one value of a busy key after another", story: "TestAWriteThatNeedsTheValuesOfBusyKeys", edits: []edit{
-		{"replica/decide.go", "r.withSuccessors(p)", "p.versions"}}},
+		{"replication/replica/decide.go", "r.withSuccessors(p)", "p.versions"}}},
 	{name: "the eldest write has no successors of its own", story: "TestAWriteThatNeedsMoreOfBusyKeys", edits: []edit{
-		{"replica/operands.go", "p.successors.watch(versions)", ""}}},
+		{"replication/replica/operands.go", "p.successors.watch(versions)", ""}}},
 	{name: "a repeat starts loading from nothing", story: "TestAWriteThatNeedsOneSlowLoadAfterAnother", edits: []edit{
-		{"replica/operands.go", "earlier.Request, earlier.at = a.Request, a.at", ""}}},
+		{"replication/replica/operands.go", "earlier.Request, earlier.at = a.Request, a.at", ""}}},
 	{name: "a write that waits for a value counts as taking up the link", story: "TestAWriteThatWaitsForAValueHoldsUpNoOther", edits: []edit{
-		{"replica/operands.go", "r.reply(a.from, a.Request, Reply{Parked: true})", ""}}},
+		{"replication/replica/operands.go", "r.reply(a.from, a.Request, Reply{Parked: true})", ""}}},
 	{name: "key leases stand still while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{
-		{"protocol/config.go", "return c.BacklogBytes / 8", "return 0"}}},
+		{"replication/protocol/config.go", "return c.BacklogBytes / 8", "return 0"}}},
 	{name: "a follower holds renewals back while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{
-		{"replica/origin.go", "now >= r.urgentAt:", "now >= r.urgentAt && route.Accepting:"}}},
+		{"replication/replica/origin.go", "now >= r.urgentAt:", "now >= r.urgentAt && route.Accepting:"}}},
 	{name: "a leader keeps a silent voter for its own leader timeout", story: "TestALeaderWithALongTimeoutDropsACutOffVoter", edits: []edit{
-		{"protocol/voters.go", "if l.head.Seals() == 1 {", "if false {"}}},
+		{"replication/protocol/voters.go", "if l.head.Seals() == 1 {", "if false {"}}},
 	{name: "a leader without the bucket hands over only to a disk with room", story: "TestALeaderCutFromTheBucketHandsOverThoughEveryDiskIsFull", edits: []edit{
-		{"protocol/giveway.go", "(l.fit(p) || l.keepsUp(p))", "l.fit(p)"}}},
+		{"replication/protocol/giveway.go", "(l.fit(p) || l.keepsUp(p))", "l.fit(p)"}}},
 	{name: "a released lease vouches for a leader that stalled", story: "TestALeaderThatWakesAfterReleasingItsLease", edits: []edit{
-		{"protocol/lease.go", "l.stallProbe != 0 && !l.stopped && ", "l.stallProbe != 0 && "}}},
+		{"replication/protocol/lease.go", "l.stallProbe != 0 && !l.stopped && ", "l.stallProbe != 0 && "}}},
 	{name: "a voter takes its whole leader timeout to have passed", story: "TestAVoterWithALongTimeoutWhoseStreamBreaks", edits: []edit{
-		{"protocol/vacancy.go", "min(m.LeaderTimeout, m.commonSilence)", "m.LeaderTimeout"}}},
+		{"replication/protocol/vacancy.go", "min(m.LeaderTimeout, m.commonSilence)", "m.LeaderTimeout"}}},
 	{name: "a voter that is too small keeps its vote", story: "TestALeaderThatIsTooSmall", edits: []edit{
-		{"protocol/voters.go", "case l.tooSmall(p.member):", "case false:"}}},
+		{"replication/protocol/voters.go", "case l.tooSmall(p.member):", "case false:"}}},
 	{name: "a node whose disk has not recorded it is made a voter", story: "TestANewClusterSurvivesACrash", edits: []edit{
-		{"protocol/voters.go", "p.remembered() && ", ""}}},
+		{"replication/protocol/voters.go", "p.remembered() && ", ""}}},
 	{name: "a record is written once", story: "TestARecordOverwrittenByALatePutIsRepaired", edits: []edit{
-		{"protocol/directory.go", "refresh := ", "refresh := false && "}}},
+		{"replication/protocol/directory.go", "refresh := ", "refresh := false && "}}},
 	{name: "any acknowledgement withdraws a petition", story: "TestALeaderThatCannotBeHeardGivesWay", edits: []edit{
-		{"protocol/follow.go", "if !m.lost() {", "if true {"},
-		{"protocol/follow.go", " || m.lost()", ""}}},
+		{"replication/protocol/follow.go", "if !m.lost() {", "if true {"},
+		{"replication/protocol/follow.go", " || m.lost()", ""}}},
 	{name: "a follower that has lost the leader speaks unasked", story: "TestAFollowerThatCannotHearDoesNotWinItsVoteBack", edits: []edit{
-		{"protocol/follow.go", " || m.lost()", ""}}},
+		{"replication/protocol/follow.go", " || m.lost()", ""}}},
 	{name: "a hung upload is waited for", story: "TestAHungUploadDoesNotStallFlushing", edits: []edit{
-		{"protocol/upload.go", "u.inFlight == 1 && oldest", "u.inFlight < 0"}}},
+		{"replication/protocol/upload.go", "u.inFlight == 1 && oldest", "u.inFlight < 0"}}},
 	{name: "a minority is made the voters at once", story: "TestALeaderThatIsCutOffWithALearner", edits: []edit{
-		{"protocol/giveway.go", "justOutnumbered := ", "justOutnumbered := false && "}}},
+		{"replication/protocol/giveway.go", "justOutnumbered := ", "justOutnumbered := false && "}}},
 	{name: "a minority keeps the votes when its leader goes", story: "TestAMinorityThatHasAllTheVotes", edits: []edit{
-		{"protocol/giveway.go", " && !l.mayHoldQuorum()", ""}}},
+		{"replication/protocol/giveway.go", " && !l.mayHoldQuorum()", ""}}},
 	{name: "a leader that is petitioned names no successor", story: "TestAMinorityThatHasAllTheVotes", edits: []edit{
-		{"protocol/giveway.go", "successor: successor, release", "successor: successor[:0], release"}}},
+		{"replication/protocol/giveway.go", "successor: successor, release", "successor: successor[:0], release"}}},
 	{name: "an old request for a seal is obeyed", story: "TestARequestForASealFromBeforeTheLastFlush", edits: []edit{
-		{"protocol/takeover.go", "s.Tip.Index >= m.head.Tip.Index", "true"}}},
+		{"replication/protocol/takeover.go", "s.Tip.Index >= m.head.Tip.Index", "true"}}},
 	{name: "a petition outlives its process", story: "TestAPetitionEndsWithTheProcess", edits: []edit{
-		{"protocol/lead.go", "p.record.Against = 0", ""}}},
+		{"replication/protocol/lead.go", "p.record.Against = 0", ""}}},
 	{name: "a new leader's record waits for a put that hangs", story: "TestASuccessorsRecordTellsOfItsEpoch", edits: []edit{
-		{"protocol/directory.go", "m.record.Serial, m.recordAt = m.record.Serial+1, m.now", "m.record.Serial++"}}},
+		{"replication/protocol/directory.go", "m.record.Serial, m.recordAt = m.record.Serial+1, m.now", "m.record.Serial++"}}},
 	{name: "a follower believes in a leader that is adrift", story: "TestALeaderThatIsCutOffFromEverythingAndItsFollower", edits: []edit{
-		{"protocol/lead.go", ", Adrift: l.adrift()", ""}}},
+		{"replication/protocol/lead.go", ", Adrift: l.adrift()", ""}}},
 	{name: "a time of flushing that is still to come is carried on", story: "TestARestoreToATimeLacksNoWriteThoughAnEarlierLeadersClockWasAhead", edits: []edit{
-		{"head/head.go", "h.Flushed > wall {", "false {"}}},
+		{"format/head/head.go", "h.Flushed > wall {", "false {"}}},
 	{name: "a head does not say what is yet to be committed", story: "TestWithoutVotersARecordGoesUpBesideTheNextHead", edits: []edit{
-		{"protocol/flush.go", "next.Pending = ", "_ = "}}},
+		{"replication/protocol/flush.go", "next.Pending = ", "_ = "}}},
 	{name: "a read ignores what a read-only node may show", story: "TestNoReadLacksWhatAReadOnlyNodeShows", edits: []edit{
-		{"protocol/vouch.go", "through, l.exposed(),", "through, 0,"}}},
+		{"replication/protocol/vouch.go", "through, l.exposed(),", "through, 0,"}}},
 	{name: "a time of flushing goes by a clock that has been set back", story: "TestARestoreToATimeLacksNoWriteThoughTheLeadersClock", edits: []edit{
-		{"protocol/protocol.go", " - n.WallDoubt.Milliseconds()", ""}}},
+		{"replication/protocol/protocol.go", " - n.WallDoubt.Milliseconds()", ""}}},
 	{name: "a follower listens to both winners of an epoch", story: "TestAFollowerDoesNotMixUpTwoWinners", edits: []edit{
-		{"protocol/follow.go", "if m.secondWinner(from) {", "if false {"}}},
+		{"replication/protocol/follow.go", "if m.secondWinner(from) {", "if false {"}}},
 	{name: "a named successor stays out", story: "TestALeaderThatGaveWayCanBeHandedTheLeaseAgain", edits: []edit{
-		{"protocol/vacancy.go", "m.outUntil = 0", ""}}},
+		{"replication/protocol/vacancy.go", "m.outUntil = 0", ""}}},
 	{name: "a dead successor is waited for", story: "TestNobodyWaitsForASuccessorThatIsDead", edits: []edit{
-		{"protocol/vacancy.go", "p != nil && !p.refused && (p.stance.Stands || !m.says(p, true))", "p != nil"}}},
+		{"replication/protocol/vacancy.go", "p != nil && !p.refused && (p.stance.Stands || !m.says(p, true))", "p != nil"}}},
 	{name: "a deposed leader's uploads go on", story: "TestADeposedLeaderLetsGoOfTheChunksThatHang", edits: []edit{
-		{"protocol/giveway.go", "l.cancelUploads()", ""}}},
+		{"replication/protocol/giveway.go", "l.cancelUploads()", ""}}},
 }
 
 func TestEachMistakeIsCaught(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/head"
-	"github.com/cairn-kv/cairn/internal/protocol"
-	"github.com/cairn-kv/cairn/internal/replica"
-	"github.com/cairn-kv/cairn/internal/wire"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
+	"github.com/cairn-kv/cairn/internal/replication/wire"
 )
 
 // As in package peer, a process dials every node that it has met, sends on
@@ -86,7 +86,7 @@ func (w *world) isolate(n *node) (heal func()) { return w.partition([]*node{n}, 
 func both(first, second func()) func() { return func() { first(); second() } }
 
 func (p *process) Send(to string, m protocol.Message) {
-	if _, sealed := m.(*protocol.Report); sealed {
+	if _, sealed := m.(*protocol.SealReply); sealed {
 		p.w.moment(sealing, p.node)
 	}
 	i := p.w.node(to).index
@@ -135,14 +135,14 @@ func (p *process) Queued(to string) (bytes int64) {
 	return bytes
 }
 
-func (p *process) Meet(n head.Node) { p.meet(p.w.node(n.Name)) }
+func (p *process) AddPeer(n head.Node) { p.meet(p.w.node(n.Name)) }
 
 func (p *process) meet(n *node) {
 	p.links[n.index].met = true
 	p.dial(n)
 }
 
-func (p *process) Forget(name string) {
+func (p *process) RemovePeer(name string) {
 	n := p.w.node(name)
 	l := &p.links[n.index]
 	l.met, l.trusted = false, nil

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/protocol"
-	"github.com/cairn-kv/cairn/internal/replica"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
@@ -291,7 +291,7 @@ func TestTheLeadersClockCanBeReadInAnOutagePastTheLease(t *testing.T) {
 		w.runFor(w.config.Lease + second)
 		answers := 0
 		for _, p := range w.processes() {
-			p.submit(replica.NewWrite(store.Proposal{Command: store.Command{Kind: store.KindClock}}), 2*second, func(v store.Verdict, err error) {
+			p.submit(replica.NewWrite(store.Proposal{Command: store.Command{Kind: store.KindClock}}), 2*second, func(v store.Result, err error) {
 				if err == nil && v.Clock > 0 {
 					answers++
 				}

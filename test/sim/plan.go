@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 const (
@@ -75,7 +75,7 @@ func drawPlan(d dice) plan {
 
 	c := &p.config
 	c.Lease = pick(d, 2*second, 2*second, 4*second, 15*second)
-	c.Patience = pick(d, second, 3*second)
+	c.BucketTimeout = pick(d, second, 3*second)
 	c.Hedge = pick(d, 1, 1, 3)
 	c.FlushInterval = pick(d, 200*ms, second, second, 10*second)
 	c.ChunkBytes = pick(d, 4<<10, 32<<10, c.ChunkBytes)
@@ -87,7 +87,7 @@ func drawPlan(d dice) plan {
 		RestorePeriod:  pick(d, 0, 0, 3*second),
 		DeleteGrace:    pick(d, 0, 0, 2*second),
 		SnapshotChunks: pick(d, 2, 8, 0),
-		FoldChunks:     pick(d, 2, 4, 0),
+		IndexChunks:    pick(d, 2, 4, 0),
 	}
 
 	p.tick = pick(d, 30*ms, 45*ms)

@@ -52,8 +52,8 @@ func TestAnOldAnswerDoesNotCloseAnEpoch(t *testing.T) {
 		taker.kill()
 		taker.start()
 		w.runFor(second)
-		healBucket := taker.cutFromBucket() // or it would petition the leader away
-		w.runFor(2 * w.config.Patience)     // the voter seals for the taker, which is not enough
+		healBucket := taker.cutFromBucket()  // or it would petition the leader away
+		w.runFor(2 * w.config.BucketTimeout) // the voter seals for the taker, which is not enough
 
 		healTaker := w.isolate(taker)
 		voter.kill()
@@ -88,7 +88,7 @@ func winUnawares(w *world) (old, winner, rival *node) {
 	w.runFor(200 * ms)
 	old.process.pause()
 	winner.weather, rival.weather = weather{slowReplies: ages, sparesRecord: true}, weather{slowWrites: ages, sparesRecord: true}
-	w.runFor(4 * w.config.Patience)
+	w.runFor(4 * w.config.BucketTimeout)
 	heal()
 	w.expect(w.holder() == winner && winner.process.replica.Route().Leader == "", "the winner does not know")
 	return old, winner, rival
@@ -201,7 +201,7 @@ func TestALeaderThatWakesAfterReleasingItsLeaseDoesNotPutTheHeadAgain(t *testing
 		heal := leader.cutFromBucket() // so that it does not learn that its put landed
 		leader.process.pause()
 		next.start()
-		w.runFor(w.config.Patience + second)
+		w.runFor(w.config.BucketTimeout + second)
 		w.expect(w.holder() == next, "the other node has taken over")
 		leader.process.resume()
 		w.runFor(second)

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/protocol"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
 )
 
 func relayingPlan() plan {
@@ -81,7 +81,7 @@ func TestALearnerOutlastsAllItsRelays(t *testing.T) {
 		learners := w.learners()
 		voters := slices.DeleteFunc(w.others(w.holder()), func(n *node) bool { return slices.Contains(learners, n) })
 		heal := w.cut(voters, learners)
-		w.expectCurrent(learners, 12*second, w.config.Silence)
+		w.expectCurrent(learners, 12*second, w.config.ProgressTimeout)
 		heal()
 	})
 }

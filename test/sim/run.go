@@ -103,7 +103,7 @@ func (w *world) lose(n *node, kinds []fault, nodes []*node) []*node {
 
 // loseFollower requires that a leader outlasts whatever befalls one other node.
 func loseFollower(w *world) {
-	w.runFor(w.config.Patience + second) // for what the faults set in motion
+	w.runFor(w.config.BucketTimeout + second) // for what the faults set in motion
 	w.awaitHealth()
 	epoch, rest := w.head.Epoch, w.nodes
 	if followers := w.others(w.holder()); len(followers) > 0 {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/test/known"
 )
 
@@ -166,9 +166,9 @@ func TestAFollowerThatCannotHearDoesNotWinItsVoteBack(t *testing.T) {
 		w.idle = true
 		w.runFor(2 * second)
 		heal := deafness(w, w.follower())
-		w.runFor(3 * w.config.Patience)
+		w.runFor(3 * w.config.BucketTimeout)
 		w.awaitService(second, w.holder())
-		w.runFor(2 * w.config.Patience)
+		w.runFor(2 * w.config.BucketTimeout)
 		w.expect(w.head.Epoch == epoch, "the leader stays")
 		heal()
 	})
@@ -198,7 +198,7 @@ func TestALeaderThatGaveWayCanBeHandedTheLeaseAgain(t *testing.T) {
 		heal := old.cutFromBucket()
 		w.until("it has given way", func() bool { return w.holder() != old })
 		heal()
-		w.runFor(w.config.Patience)
+		w.runFor(w.config.BucketTimeout)
 		w.longestGap = 0
 		handOver(w, old)
 		w.expectGap(2*second, 400*ms)
@@ -282,7 +282,7 @@ func TestAHungUploadDoesNotStallFlushing(t *testing.T) {
 		w.holder().delayed = delayedPut{"chunks/", time.Minute}
 		w.runFor(2 * second)
 		shown := w.shown
-		w.runFor(w.config.Patience + second)
+		w.runFor(w.config.BucketTimeout + second)
 		w.expect(w.head.Tip.Index >= shown, "flushing has gone on")
 	})
 }

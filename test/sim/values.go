@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // This file stands in for package history. A process has a large value in the record

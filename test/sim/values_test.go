@@ -7,8 +7,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/replica"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
 )
 
 // coldPlan has nodes whose caches have no value.
@@ -46,7 +46,7 @@ func TestAWriteThatWaitsForAValueHoldsUpNoOther(t *testing.T) {
 		key := []byte("cold")
 		for _, through := range []*node{w.holder(), w.follower()} {
 			value := w.putCold(key, int(w.config.WindowBytes/8))
-			w.loadsHang = w.now + 4*w.config.Patience
+			w.loadsHang = w.now + 4*w.config.BucketTimeout
 			waiting := w.swapValue(through, key, value)
 			for w.now < w.loadsHang-100*ms {
 				other := w.newWrite(through.process)
@@ -163,7 +163,7 @@ func TestAWriteThatNeedsOneSlowLoadAfterAnotherIsAnswered(t *testing.T) {
 				txn := &pb.TxnRequest{Compare: differs("cold0"), Failure: []*pb.RequestOp{otherwise}}
 				answered := false
 				w.holder().process.submit(replica.NewWrite(store.Proposal{Command: store.Command{Kind: store.KindTxn, Txn: txn}}), time.Hour,
-					func(_ store.Verdict, err error) { answered = err == nil })
+					func(_ store.Result, err error) { answered = err == nil })
 				w.runFor(2 * time.Minute)
 				w.expect(answered, "it is answered in two minutes")
 			})

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cairn-kv/cairn/internal/archive"
-	"github.com/cairn-kv/cairn/internal/head"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // In these stories a second winner leads on a head that was put back, while the first branch has a write that only its voters hold.
@@ -177,7 +177,7 @@ func TestAWinnerThatHeardLateOfItsWinAnnouncesItsLaterHeadsAtOnce(t *testing.T) 
 		old.kill()
 		w.finely("it has bid", func() bool { return w.head.Epoch > epoch })
 		heal := winner.cutFromBucket() // before the answer
-		w.runFor(2 * w.config.Patience)
+		w.runFor(2 * w.config.BucketTimeout)
 		heal()
 		w.until("it serves", func() bool { return winner.process.replica.Status().Leading })
 		w.clearWeather()

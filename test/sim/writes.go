@@ -11,9 +11,9 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/cairn-kv/cairn/internal/entry"
-	"github.com/cairn-kv/cairn/internal/replica"
-	"github.com/cairn-kv/cairn/internal/store"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
 )
 
 // A write is a transaction that deletes, puts or does both, perhaps only if a
@@ -133,7 +133,7 @@ func numberedValue(number, size int) []byte {
 // writeIn returns the write that e records the outcome of, if any.
 func (w *world) writeIn(e *entry.Entry) *write {
 	// The ids that nodes give start with their incarnations, which are never 0.
-	if id, _, ok := store.Receipt(e); ok && binary.LittleEndian.Uint64(id.Nonce[:8]) == 0 {
+	if id, _, ok := store.DedupRecordOf(e); ok && binary.LittleEndian.Uint64(id.Nonce[:8]) == 0 {
 		return w.writes[binary.LittleEndian.Uint64(id.Nonce[8:])-1]
 	}
 	if n := len(e.Changes); n > 0 && !e.Changes[n-1].Deleted() {
@@ -216,7 +216,7 @@ func (p *process) write(x *write, timeout time.Duration) {
 	if x.inDoubt && w.chance(0.5) {
 		proposal.Command = store.Command{Kind: store.KindFence}
 	}
-	p.submit(replica.NewWrite(proposal), timeout, func(v store.Verdict, err error) {
+	p.submit(replica.NewWrite(proposal), timeout, func(v store.Result, err error) {
 		switch {
 		case err == nil:
 			x.answered = true
@@ -235,10 +235,10 @@ func (p *process) write(x *write, timeout time.Duration) {
 	})
 }
 
-func (p *process) checkVerdict(x *write, v store.Verdict) {
+func (p *process) checkVerdict(x *write, v store.Result) {
 	w := p.w
 	switch {
-	case p.shown == nil || p.shown.Revision() < v.Result():
+	case p.shown == nil || p.shown.Revision() < v.RevisionAfter():
 		w.fail("%v answers write %d with %+v before it shows that revision", p.self, x.number, v)
 	case v.Refusal == store.Fenced:
 		w.deny(x, "resolved as never applied")
@@ -263,8 +263,8 @@ func (p *process) checkVerdict(x *write, v store.Verdict) {
 		w.fail("write %d was told that it found nothing to delete at revision %d, where there was something", x.number, v.Revision)
 	case !v.Wrote && x.revokes == 0:
 		w.deny(x, "told that it deleted nothing")
-	case x.revision != v.Result():
-		w.fail("lost write: %d was confirmed at revision %d, and the history has it at %d", x.number, v.Result(), x.revision)
+	case x.revision != v.RevisionAfter():
+		w.fail("lost write: %d was confirmed at revision %d, and the history has it at %d", x.number, v.RevisionAfter(), x.revision)
 	default:
 		w.confirmedAt, w.longestGap = w.now, max(w.longestGap, w.now-w.confirmedAt)
 	}

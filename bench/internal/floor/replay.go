@@ -13,7 +13,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/wire"
-	"github.com/cairn-kv/cairn/internal/bucket"
+	"github.com/cairn-kv/cairn/bucket"
 )
 
 const (

@@ -20,7 +20,7 @@ import (
 	"github.com/cairn-kv/cairn/bench/internal/relay"
 	"github.com/cairn-kv/cairn/bench/internal/wire"
 	"github.com/cairn-kv/cairn/bench/internal/workload"
-	"github.com/cairn-kv/cairn/internal/wait"
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 var fleet = workload.New("/bench/", 0.001)

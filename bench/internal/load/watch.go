@@ -17,7 +17,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bench/internal/wire"
 	"github.com/cairn-kv/cairn/bench/internal/workload"
-	"github.com/cairn-kv/cairn/internal/background"
+	"github.com/cairn-kv/cairn/internal/base/yield"
 )
 
 // A watcher is current while its events come within this of their confirmation.
@@ -36,7 +36,7 @@ func (c checkers) Lock() { c <- struct{}{} }
 
 func (c checkers) Unlock() {
 	<-c
-	background.Yield()
+	yield.Yield()
 }
 
 type watcher struct {

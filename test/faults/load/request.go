@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/test/faults/record"
 )
 
@@ -79,7 +79,7 @@ func outcomeOf(err error) record.Outcome {
 		return record.Future
 	case errors.Is(err, rpctypes.ErrLeaseNotFound):
 		return record.NoLease
-	case errors.Is(err, rpctypes.ErrNoLeader), errors.Is(err, rpctypes.ErrTooManyRequests), errors.Is(err, rpctypes.ErrNoSpace), outcome.IsRefused(err):
+	case errors.Is(err, rpctypes.ErrNoLeader), errors.Is(err, rpctypes.ErrTooManyRequests), errors.Is(err, rpctypes.ErrNoSpace), requestid.IsRefused(err):
 		return record.Refused
 	}
 	return record.Unknown

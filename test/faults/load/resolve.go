@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/client"
-	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/test/faults/record"
 )
 
@@ -33,7 +33,7 @@ func (l *Load) sendImpatiently(e *endpoint, r *request) {
 		if once := l.anyEndpoint().once; rand.N(2) == 0 {
 			err = r.perform(client.WithID(ctx, unknown.ID), once.Client)
 			_, inDoubt = errors.AsType[*client.UnknownError](err)
-			r.CalledOff = fenceSent && outcome.IsRefused(err) && status.Code(err) == codes.Aborted
+			r.CalledOff = fenceSent && requestid.IsRefused(err) && status.Code(err) == codes.Aborted
 		} else {
 			r.Revision, err = once.Resolve(ctx, unknown.ID)
 			r.Resolved, inDoubt = err == nil, err != nil

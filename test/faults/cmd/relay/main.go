@@ -28,7 +28,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/client"
-	"github.com/cairn-kv/cairn/internal/outcome"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 )
 
 func main() {
@@ -131,7 +131,7 @@ func pump(from interface{ RecvMsg(any) error }, to interface{ SendMsg(any) error
 }
 
 func describe(path string) (request, response protoreflect.MessageType, desc grpc.StreamDesc, err error) {
-	if path == outcome.ResolvePath {
+	if path == requestid.ResolvePath {
 		return new(wrapperspb.StringValue).ProtoReflect().Type(), new(wrapperspb.Int64Value).ProtoReflect().Type(), desc, nil
 	}
 	found, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(strings.ReplaceAll(path[1:], "/", ".")))

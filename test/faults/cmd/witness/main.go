@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-kv/cairn/internal/bucket/s3"
+	"github.com/cairn-kv/cairn/bucket/s3"
 	"github.com/cairn-kv/cairn/test/faults/check"
 	"github.com/cairn-kv/cairn/test/faults/load"
 	"github.com/cairn-kv/cairn/test/faults/record"

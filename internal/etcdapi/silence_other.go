@@ -1,7 +1,0 @@
-//go:build !linux
-
-package etcdapi
-
-func dropWhenSilent(tcpConn) {}
-
-func hasHungUp(tcpConn) bool { return false }

@@ -1,0 +1,196 @@
+package entry
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+)
+
+// An entry is encoded as below. Whatever contains it carries the format's
+// version and the entry's length.
+//
+//	checksum  8 bytes, xxhash64 of the rest of the summary
+//	length    4 bytes, of the summary
+//	parent    8 bytes, the checksum of the entry before
+//	uvarints  epoch, index, revision, wall, clock
+//	byte      1 if the revision is a jump
+//	uvarint   number of changes, and for each:
+//	            key       behind its length
+//	            value     its length, and then its bytes or, if it is large, their xxhash64
+//	            uvarints  create revision, version, lease
+//	effects   behind their length
+//	values    the bytes of the large ones, in order
+//
+// All but the last part is the entry's summary. It has all that a state keeps, and
+// carries the chain of checksums, so a restore need not read the values.
+
+const (
+	checksumBytes     = 8
+	prefixBytes       = checksumBytes + 4
+	headerBytesMax    = prefixBytes + checksumBytes + 1 + 7*binary.MaxVarintLen64
+	perChangeBytesMax = 5*binary.MaxVarintLen64 + checksumBytes
+)
+
+// Next makes the entry that follows after. It copies what it needs of body, and
+// sets the changes' ModRevision itself.
+func Next(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
+	revision := after.Revision
+	switch {
+	case body.JumpTo != 0:
+		revision = body.JumpTo
+	case len(body.Changes) > 0:
+		revision++
+	}
+	size := headerBytesMax + len(body.Effects)
+	for i := range body.Changes {
+		size += perChangeBytesMax + len(body.Changes[i].Key) + body.Changes[i].Value.Len()
+	}
+
+	b := make([]byte, prefixBytes, size)
+	b = binary.LittleEndian.AppendUint64(b, uint64(after.Checksum))
+	for _, v := range [...]uint64{uint64(epoch), uint64(after.Index + 1), uint64(revision), uint64(stamp.Wall), uint64(stamp.Clock)} {
+		b = binary.AppendUvarint(b, v)
+	}
+	b = codec.AppendBool(b, body.JumpTo != 0)
+	b = binary.AppendUvarint(b, uint64(len(body.Changes)))
+	for i := range body.Changes {
+		kv := &body.Changes[i]
+		b = codec.AppendBytes(b, kv.Key)
+		b = ValueAt(i, kv.Value.Bytes()).append(b)
+		b = binary.AppendUvarint(b, uint64(kv.CreateRevision))
+		b = binary.AppendUvarint(b, uint64(kv.Version))
+		b = binary.AppendUvarint(b, uint64(kv.Lease))
+	}
+	b = codec.AppendBytes(b, body.Effects)
+	binary.LittleEndian.PutUint32(b[checksumBytes:], uint32(len(b)))
+	binary.LittleEndian.PutUint64(b, xxhash.Sum64(b[checksumBytes:]))
+	for i := range body.Changes {
+		if v := body.Changes[i].Value; v.Large() {
+			b = append(b, v.Bytes()...)
+		}
+	}
+
+	e := new(Entry)
+	if err := errors.Join(e.parseSummary(summaryOf(b)), e.attachValues(b)); err != nil {
+		panic(fmt.Sprintf("entry: cannot read back a new entry: %v", err))
+	}
+	return e
+}
+
+// Decode checks and decodes one entry. The entry keeps b.
+func Decode(b []byte) (*Entry, error) {
+	return new(Entry).Decode(b)
+}
+
+// Decode is the function Decode, into the memory of an entry that nobody uses any more.
+func (e *Entry) Decode(b []byte) (*Entry, error) {
+	if _, err := e.DecodeSummary(summaryOf(b)); err != nil {
+		return nil, err
+	}
+	if err := e.attachValues(b); err != nil {
+		return nil, err
+	}
+	for i := range e.Changes {
+		if kv := &e.Changes[i]; kv.Value.Large() && !kv.ValueID().Matches(kv.Value.bytes) {
+			return nil, fmt.Errorf("%w: %v does not match its checksum", codec.ErrCorrupt, kv.ValueID())
+		}
+	}
+	return e, nil
+}
+
+// Summary returns e's encoding without its large values.
+func (e *Entry) Summary() []byte { return summaryOf(e.encoded) }
+
+// summaryOf returns the summary that b starts with, or nil if b is too short.
+func summaryOf(b []byte) []byte {
+	if len(b) < prefixBytes || uint64(binary.LittleEndian.Uint32(b[checksumBytes:])) > uint64(len(b)) {
+		return nil
+	}
+	return b[:binary.LittleEndian.Uint32(b[checksumBytes:])]
+}
+
+// DecodeSummary is Decode for what Summary returned. The entry's large values are not
+// loaded and it has no Bytes, so it can be applied but not sent or stored.
+func (e *Entry) DecodeSummary(b []byte) (*Entry, error) {
+	if len(b) < prefixBytes || binary.LittleEndian.Uint64(b) != xxhash.Sum64(b[checksumBytes:]) {
+		return nil, fmt.Errorf("%w: entry does not match its checksum", codec.ErrCorrupt)
+	}
+	if err := e.parseSummary(b); err != nil {
+		return nil, err
+	}
+	return e, nil
+}
+
+// attachValues loads the large values from b, which is all of e's encoding.
+func (e *Entry) attachValues(b []byte) error {
+	r := codec.NewReader(b[len(summaryOf(b)):])
+	for i := range e.Changes {
+		if v := &e.Changes[i].Value; v.Large() {
+			v.bytes = r.Take(v.Len())
+		}
+	}
+	e.encoded = b
+	if err := r.Finish(); err != nil {
+		return fmt.Errorf("entry's values: %w", err)
+	}
+	return nil
+}
+
+func (e *Entry) parseSummary(b []byte) error {
+	r := codec.NewReader(b)
+	spare := e.Changes
+	*e = Entry{}
+	e.Checksum = Checksum(r.Uint64())
+	r.Take(prefixBytes - checksumBytes)
+	e.parent = Checksum(r.Uint64())
+	e.Epoch = Epoch(r.Uvarint())
+	e.Index = Index(r.Uvarint())
+	e.Revision = int64(r.Uvarint())
+	e.Wall = int64(r.Uvarint())
+	e.Clock = int64(r.Uvarint())
+	if r.Bool() {
+		e.JumpTo = e.Revision
+	}
+	if n := r.Count(); n > cap(spare) {
+		e.Changes = make([]KeyValue, n)
+	} else if n > 0 {
+		e.Changes = spare[:n]
+	}
+	for i := range e.Changes {
+		e.Changes[i] = KeyValue{
+			Key:            r.Bytes(),
+			Value:          readValue(&r, i),
+			CreateRevision: int64(r.Uvarint()),
+			ModRevision:    e.Revision,
+			Version:        int64(r.Uvarint()),
+			Lease:          int64(r.Uvarint()),
+		}
+	}
+	e.Effects = r.Bytes()
+	if err := r.Finish(); err != nil {
+		return fmt.Errorf("entry: %w", err)
+	}
+	return nil
+}
+
+// AppendPosition appends p's encoding.
+func AppendPosition(b []byte, p Position) []byte {
+	b = binary.AppendUvarint(b, uint64(p.Epoch))
+	b = binary.AppendUvarint(b, uint64(p.Index))
+	b = binary.AppendUvarint(b, uint64(p.Revision))
+	return binary.LittleEndian.AppendUint64(b, uint64(p.Checksum))
+}
+
+// ReadPosition reads what AppendPosition wrote.
+func ReadPosition(r *codec.Reader) Position {
+	return Position{
+		Epoch:    Epoch(r.Uvarint()),
+		Index:    Index(r.Uvarint()),
+		Revision: int64(r.Uvarint()),
+		Checksum: Checksum(r.Uint64()),
+	}
+}

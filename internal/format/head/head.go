@@ -1,0 +1,169 @@
+// Package head defines the bucket's mutable objects: the head, which is leader
+// lease, membership and manifest at once, and each node's record. It does no I/O.
+package head
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+)
+
+// format is the version of the head, and of all else that is stored in its envelope. It stands for the whole bucket's.
+const format = 10
+
+// ReplicasMax is the most voters that a cluster can have.
+const ReplicasMax = 9
+
+// A Member is one process of one node.
+type Member struct {
+	Name        string            `json:"name"`
+	Incarnation entry.Incarnation `json:"incarnation,string"`
+}
+
+func (m Member) String() string { return fmt.Sprintf("%s#%08x", m.Name, uint32(m.Incarnation)) }
+
+// Voters are sorted by name, one to a node. None means bucket mode.
+type Voters []Member
+
+// Contains reports whether that very process votes.
+func (v Voters) Contains(m Member) bool { return slices.Contains(v, m) }
+
+// Names reports whether some process of that node votes.
+func (v Voters) Names(node string) bool {
+	return slices.ContainsFunc(v, func(m Member) bool { return m.Name == node })
+}
+
+// String lists the voters' names.
+func (v Voters) String() string {
+	names := make([]string, len(v))
+	for i, m := range v {
+		names[i] = m.Name
+	}
+	return "[" + strings.Join(names, " ") + "]"
+}
+
+// A Head is replaced only by conditional put. Treat it as immutable.
+type Head struct {
+	Cluster uint64 `json:"cluster,string"`
+	// Counter is one more than that of the head replaced. It orders heads, and
+	// keeps their bytes, and so their ETags, from ever repeating.
+	Counter uint64        `json:"counter"`
+	Epoch   entry.Epoch   `json:"epoch"`
+	Holder  Member        `json:"holder"`
+	Lease   time.Duration `json:"lease_ns"`
+	// Released says that the holder has stopped serving for good.
+	Released bool   `json:"released"`
+	Voters   Voters `json:"voters"`
+	// Replicas is the most voters that there may be, and Quorum is how many of
+	// them confirm a write.
+	Replicas int `json:"replicas"`
+	Quorum   int `json:"quorum"`
+	// Recovered is the epoch of the last recovery, or 0. What was committed before
+	// it may not be in the history that follows.
+	Recovered entry.Epoch `json:"recovered,omitempty"`
+	// Lapses counts the times that a holder went on in its epoch after its lease had lapsed. A recovery
+	// waits for a lapse, so a leader that slept through one shows by this that it came later.
+	Lapses uint64 `json:"lapses,omitempty"`
+	// Surveyed, if that recovery rebuilt the head, is its Unix time in milliseconds, or that of any head that it knew of if later.
+	// SurveyedEpoch is the latest of which any recovery found a trace.
+	Surveyed      int64       `json:"surveyed,omitempty"`
+	SurveyedEpoch entry.Epoch `json:"surveyed_epoch,omitempty"`
+	// Written is the holder's Unix time in milliseconds. No rule depends on it, but for one check against Surveyed.
+	Written int64 `json:"written"`
+	// Flushed is the last such time at which a holder's log ended at Tip, or 0. So the bucket
+	// has every write that was confirmed before it. Only a restore to a time depends on it.
+	Flushed int64 `json:"flushed,omitempty"`
+	// Pending is how many entries at the tip the holder had yet to commit as it wrote this.
+	// They are kept, but for a moment its reads lack them. Only a read-only node goes by it.
+	Pending entry.Index `json:"pending,omitempty"`
+	Manifest
+}
+
+// Confirms reports whether h shows that no read will lack the entries through index.
+func (h *Head) Confirms(index entry.Index) bool { return h.Released || index+h.Pending <= h.Tip.Index }
+
+// SetWritten sets Written. A Flushed after it is from a clock that was ahead, and is dropped: once
+// that time had come, it would vouch for writes that were confirmed after it was noted.
+func (h *Head) SetWritten(wall int64) {
+	if h.Written = wall; h.Flushed > wall {
+		h.Flushed = 0
+	}
+}
+
+// SetReplicas sets Replicas, and Quorum to a majority of them.
+func (h *Head) SetReplicas(n int) { h.Replicas, h.Quorum = n, n/2+1 }
+
+// Seals returns how many voters must seal the epoch to meet every quorum.
+func (h *Head) Seals() int { return len(h.Voters) - h.Quorum + 1 }
+
+// A Version is a head as the bucket stored it. The zero Version, whose Counter
+// is 0, stands for a bucket that has no head yet.
+type Version struct {
+	Head
+	ETag string
+}
+
+// Encode returns the head's stored form.
+func (h *Head) Encode() []byte { return wrap(h) }
+
+// Decode checks and decodes a stored head.
+func Decode(b []byte) (Head, error) {
+	var h Head
+	if err := unwrap(b, &h); err != nil {
+		return Head{}, fmt.Errorf("head: %w", err)
+	}
+	if h.Counter == 0 || h.Quorum < 1 || h.Lease <= 0 || len(h.Voters) > 0 && len(h.Voters) < h.Quorum {
+		return Head{}, fmt.Errorf("head: %w: impossible counter, lease or quorum", codec.ErrCorrupt)
+	}
+	return h, nil
+}
+
+// An envelope keeps an object readable as JSON, yet versioned and checksummed.
+type envelope struct {
+	Format   int             `json:"format"`
+	Checksum uint64          `json:"checksum,string"` // xxhash64 of Body's bytes
+	Body     json.RawMessage `json:"body"`
+}
+
+func wrap(v any) []byte {
+	body := mustMarshal(v)
+	return mustMarshal(envelope{format, xxhash.Sum64(body), body})
+}
+
+func mustMarshal(v any) []byte {
+	b, err := json.Marshal(v)
+	if err != nil {
+		panic(fmt.Sprintf("head: %T cannot be JSON: %v", v, err))
+	}
+	return b
+}
+
+// CheckEnvelope returns an error unless b is a sound head, record or description of this build's format.
+func CheckEnvelope(b []byte) error { return unwrap(b, new(struct{})) }
+
+func unwrap(b []byte, v any) error {
+	var e envelope
+	if err := json.Unmarshal(b, &e); err != nil {
+		return fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
+	}
+	if e.Format == 0 { // which no version has written
+		return fmt.Errorf("%w: it is JSON, but not in Cairn's envelope", codec.ErrCorrupt)
+	}
+	if e.Format != format {
+		return fmt.Errorf("%w %d: this build reads %d. %s", codec.ErrUnknownVersion, e.Format, format, codec.Migration)
+	}
+	if xxhash.Sum64(e.Body) != e.Checksum {
+		return fmt.Errorf("%w: checksum mismatch", codec.ErrCorrupt)
+	}
+	if err := json.Unmarshal(e.Body, v); err != nil {
+		return fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
+	}
+	return nil
+}

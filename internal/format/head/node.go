@@ -1,0 +1,49 @@
+package head
+
+import (
+	"fmt"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+)
+
+// Visitor is the name under which `cairn recover` is a passing peer. No node can have it.
+const Visitor = "_recovery"
+
+// A Node is the record at nodes/<cluster>/<name>, written only by that node. It is
+// how nodes find each other, and how they reach a leader that cannot hear them.
+// Nothing that keeps a promise depends on it, unless the bucket loses its head.
+type Node struct {
+	Member
+	PeerAddress string `json:"peer_address"`
+	ClientURL   string `json:"client_url"`
+	HTTPAddress string `json:"http_address,omitempty"` // for `cairn status`
+	// PeerKey is the fingerprint of the key by which peers know this process.
+	PeerKey string `json:"peer_key"`
+	// MemoryBytes is the process's --memory-bytes.
+	MemoryBytes int64 `json:"memory_bytes"`
+	// DiskBytes is the size of the file system that has its --data-dir.
+	DiskBytes int64 `json:"disk_bytes"`
+	// Serial grows with each record that this incarnation writes.
+	Serial uint64 `json:"serial"`
+	// Against, if not 0, petitions that epoch's holder to give way.
+	Against entry.Epoch `json:"against,omitempty"`
+	// Seen is the newest head that the node knew of when it wrote this. It says
+	// which cluster the record belongs to.
+	Seen Mark `json:"seen"`
+	// Halted says that the process had found the head lost, and was still running.
+	Halted bool `json:"halted,omitempty"`
+	// Left says that the node stopped cleanly.
+	Left bool `json:"left,omitempty"`
+}
+
+// Encode returns the record's stored form.
+func (n *Node) Encode() []byte { return wrap(n) }
+
+// DecodeNode checks and decodes a stored record.
+func DecodeNode(b []byte) (Node, error) {
+	var n Node
+	if err := unwrap(b, &n); err != nil {
+		return Node{}, fmt.Errorf("node record: %w", err)
+	}
+	return n, nil
+}

@@ -1,0 +1,211 @@
+// Package requestid is what Cairn adds to etcd's API so that a client can learn
+// what became of a write: request ids, the Resolve call and their errors. Server
+// and client both take it from here. See docs/unknown-outcomes.md.
+package requestid
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+// The gRPC metadata of a write.
+const (
+	IDKey     = "cairn-request-id" // as FormatID writes it
+	RepeatKey = "cairn-repeat"     // "false" on the first copy; anything else, or nothing, marks a repeat
+)
+
+// Resolve takes an id in a google.protobuf.StringValue. It answers, in an
+// Int64Value, the revision at which the request committed, or 0 for never.
+const (
+	Service       = "cairn.v1.Outcome"
+	ResolveMethod = "Resolve"
+	ResolvePath   = "/" + Service + "/" + ResolveMethod
+)
+
+const (
+	refusedPrefix = "cairn: refused, not applied: "
+	appliedFormat = "cairn: applied at revision %d, but its response is not available: "
+)
+
+// ErrTooOld answers an id that the cluster could have forgotten. This copy of
+// the request was not applied; an earlier one may have been.
+var ErrTooOld = status.Error(codes.OutOfRange, "cairn: "+store.TooOld.Error())
+
+// ErrSinceAhead answers an id whose revision the cluster has not reached. No copy was applied.
+var ErrSinceAhead = status.Error(codes.InvalidArgument, "cairn: "+store.SinceAhead.Error())
+
+// ErrOtherSender answers a write whose id names another user than its caller. That user may have been
+// told "never". It also answers one whose id names nobody, if another user may have sent a copy. This copy was not applied.
+var ErrOtherSender = status.Error(codes.PermissionDenied, "cairn: the request id names another user than the one who sends it")
+
+// ErrPlaceLost answers a Lock or a Campaign whose key went while it waited. The words are etcd's.
+var ErrPlaceLost = status.Error(codes.Unknown, "mutex: session is expired")
+
+// Refused returns the error for a request that was not applied and won't be.
+func Refused(code codes.Code, reason error) error {
+	return status.Error(code, refusedPrefix+strings.TrimPrefix(reason.Error(), store.ErrRefused.Error()+": "))
+}
+
+// IsRefused reports whether err came from Refused.
+func IsRefused(err error) bool {
+	return strings.HasPrefix(status.Convert(err).Message(), refusedPrefix)
+}
+
+// Applied returns the error for a request that was applied, but whose response
+// cannot be given. Its code is Unavailable if the reason's is, so that clients send another copy.
+// Otherwise it is AlreadyExists, on which they do not, though some such reasons pass.
+func Applied(revision int64, reason error) error {
+	code, why := codes.AlreadyExists, status.Convert(reason)
+	if why.Code() == codes.Unavailable {
+		code = codes.Unavailable
+	}
+	// Some clients know etcd's errors by their words, and must not find one in this.
+	text := strings.TrimPrefix(strings.TrimPrefix(why.Message(), "etcdserver: "), "cairn: ")
+	return status.Errorf(code, appliedFormat+"%s", revision, text)
+}
+
+// WithoutID returns err as it is told to the sender of a write that has no id. Some clients repeat
+// any call that is Unavailable, and would make a write that was applied once more.
+func WithoutID(err error) error {
+	if _, applied := AppliedAt(err); applied {
+		return status.Error(codes.AlreadyExists, status.Convert(err).Message())
+	}
+	return err
+}
+
+// AppliedAt returns the revision in an error that came from Applied.
+func AppliedAt(err error) (revision int64, ok bool) {
+	_, mismatch := fmt.Sscanf(status.Convert(err).Message(), appliedFormat, &revision)
+	return revision, mismatch == nil
+}
+
+// AuthPrefix begins the methods for users, roles and signing in.
+const AuthPrefix = "/etcdserverpb.Auth/"
+
+// TakesID reports whether a call is a write, which needs an id to be sent again. Lock
+// and Campaign are sent again in another way: see extension.PlaceIDKey.
+func TakesID(method string, request any) bool {
+	switch method {
+	case pb.KV_Txn_FullMethodName:
+		txn, known := request.(*pb.TxnRequest)
+		return !known || Writes(txn)
+	case pb.KV_Put_FullMethodName, pb.KV_DeleteRange_FullMethodName, pb.KV_Compact_FullMethodName,
+		pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName,
+		"/v3lockpb.Lock/Unlock", "/v3electionpb.Election/Proclaim", "/v3electionpb.Election/Resign":
+		return true
+	case pb.Auth_Authenticate_FullMethodName, pb.Auth_AuthStatus_FullMethodName, pb.Auth_UserGet_FullMethodName,
+		pb.Auth_UserList_FullMethodName, pb.Auth_RoleGet_FullMethodName, pb.Auth_RoleList_FullMethodName:
+		return false
+	}
+	return strings.HasPrefix(method, AuthPrefix)
+}
+
+// Writes reports whether any branch of a transaction has a put or a deletion.
+// One that has none is a read, and needs no id.
+func Writes(txn *pb.TxnRequest) bool {
+	for _, ops := range [...][]*pb.RequestOp{txn.GetSuccess(), txn.GetFailure()} {
+		for _, op := range ops {
+			if op.GetRequestPut() != nil || op.GetRequestDeleteRange() != nil || Writes(op.GetRequestTxn()) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// FormatID writes an id as its nonce in hexadecimal, a dash, and its revision.
+func FormatID(id store.RequestID) string {
+	return hex.EncodeToString(id.Nonce[:]) + "-" + strconv.FormatInt(id.Since, 10)
+}
+
+// WithSender returns an id that also names the user who sends it, if there is one. It is
+// the same id. A node takes a write under it from no other user, so Resolve's "never" need speak only for that one.
+func WithSender(id, user string) string {
+	if user == "" || strings.Contains(id, "@") {
+		return id
+	}
+	return id + "@" + url.PathEscape(user)
+}
+
+// AsOwn is WithSender for whoever sent a request and asks about it at once, with the same credentials, and
+// need not know their name. What it returns would mislead anybody else, so it must not be stored or shown.
+//
+// On a write it says that the id is private: it has been shown to nobody else. So a request under it is a copy, whichever user it is taken for.
+func AsOwn(id string) string {
+	if strings.Contains(id, "@") {
+		return id
+	}
+	return id + "@"
+}
+
+// Sender returns the user that an id names, or "" for the caller.
+func Sender(id string) (user string, named bool) {
+	_, escaped, named := strings.Cut(id, "@")
+	if user, err := url.PathUnescape(escaped); err == nil {
+		return user, named
+	}
+	return escaped, named
+}
+
+// ParseID reads what FormatID or WithSender wrote.
+func ParseID(text string) (id store.RequestID, err error) {
+	bare, _, _ := strings.Cut(text, "@")
+	digits, revision, _ := strings.Cut(bare, "-")
+	nonce, nonceErr := hex.DecodeString(digits)
+	id.Since, err = strconv.ParseInt(revision, 10, 64)
+	if nonceErr != nil || len(nonce) != len(id.Nonce) || err != nil || id.Since < 1 {
+		return store.RequestID{}, fmt.Errorf("request id %.64q is not 32 hexadecimal digits, a dash and a revision", text)
+	}
+	copy(id.Nonce[:], nonce)
+	return id, nil
+}
+
+// Attach returns the context in which to send one copy of a request.
+func Attach(ctx context.Context, id store.RequestID, repeat bool) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, IDKey, FormatID(id), RepeatKey, strconv.FormatBool(repeat))
+}
+
+// Attached returns what the sender of an incoming request attached, if anything.
+func Attached(ctx context.Context) (id store.RequestID, repeat bool, err error) {
+	ids := metadata.ValueFromIncomingContext(ctx, IDKey)
+	if len(ids) == 0 {
+		return id, false, nil
+	}
+	id, err = ParseID(ids[0])
+	return id, IsRepeat(metadata.ValueFromIncomingContext(ctx, RepeatKey)), err
+}
+
+// MaySend reports whether the id of an incoming request, if it has one, names that user or nobody.
+func MaySend(ctx context.Context, user string) bool {
+	ids := metadata.ValueFromIncomingContext(ctx, IDKey)
+	if len(ids) == 0 {
+		return true
+	}
+	sender, _ := Sender(ids[0])
+	return sender == "" || sender == user
+}
+
+// Nameless reports whether an incoming request has an id that names nobody, and whether that is private: see AsOwn.
+func Nameless(ctx context.Context) (nameless, private bool) {
+	ids := metadata.ValueFromIncomingContext(ctx, IDKey)
+	if len(ids) == 0 {
+		return false, false
+	}
+	sender, marked := Sender(ids[0])
+	return sender == "", sender == "" && marked
+}
+
+// IsRepeat reads the values of RepeatKey. Taking a first copy for a repeat is
+// harmless, and the reverse is not.
+func IsRepeat(values []string) bool { return len(values) != 1 || values[0] != "false" }

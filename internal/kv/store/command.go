@@ -1,0 +1,278 @@
+package store
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/kv/auth"
+)
+
+// A Kind says what a Command asks for, and which of its fields count.
+type Kind uint8
+
+// The kinds of command.
+const (
+	KindTxn     Kind = iota + 1 // Txn, Revision
+	KindCompact                 // Revision
+	KindGrant                   // Lease, TTL, Margin
+	KindRevoke                  // Lease
+	KindRenew                   // Leases, Margin
+	KindClock                   // tell the leader's clock
+	KindFence                   // give the verdict on the proposal's id, or see that there never is another
+	KindAuth                    // Auth
+	KindTokens                  // Tokens, Wall
+	kindEnd
+)
+
+// kindHasRevision is added to KindTxn on the wire if a Revision follows.
+const kindHasRevision = 0x80
+
+// A Command is a request that only the leader can decide.
+//
+// A transaction has a Revision only if it puts a place in a lock or an election, compares that key first, and has no
+// other branch. Its compares then also fail if the key may have been deleted since that revision.
+type Command struct {
+	Kind     Kind
+	Txn      *pb.TxnRequest
+	Revision int64
+	Lease    int64
+	TTL      int64 // seconds
+	Leases   []int64
+	Margin   int64 // milliseconds for which the leases outlast their TTLs
+	Auth     *auth.Change
+	Tokens   []auth.TokenRecord
+	Wall     int64 // the sender's time, in Unix milliseconds
+}
+
+// Put returns the transaction that makes only this put.
+func Put(r *pb.PutRequest) Command {
+	return only(&pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: r}})
+}
+
+// DeleteRange returns the transaction that makes only this deletion.
+func DeleteRange(r *pb.DeleteRangeRequest) Command {
+	return only(&pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: r}})
+}
+
+func only(op *pb.RequestOp) Command {
+	return Command{Kind: KindTxn, Txn: &pb.TxnRequest{Success: []*pb.RequestOp{op}}}
+}
+
+// Idempotent reports whether c may be carried out twice, and so needs no id.
+func (c Command) Idempotent() bool {
+	return c.Kind == KindRenew || c.Kind == KindClock || c.Kind == KindTokens
+}
+
+// Size returns a close upper bound on the length of c's encoding.
+func (c Command) Size() int {
+	if c.Kind == KindAuth {
+		return len(c.Append(nil))
+	}
+	return 1 + (5+len(c.Leases))*binary.MaxVarintLen64 + len(c.Tokens)*auth.TokenRecordBytesMax + proto.Size(c.Txn)
+}
+
+// Append appends c's encoding, which runs to the end of whatever contains it.
+func (c Command) Append(b []byte) []byte {
+	if b = append(b, byte(c.Kind)); c.Kind == KindTxn && c.Revision != 0 {
+		b[len(b)-1] |= kindHasRevision
+		b = appendInt(b, c.Revision)
+	}
+	if c.Kind == KindTxn {
+		b, err := proto.MarshalOptions{}.MarshalAppend(b, c.Txn)
+		if err != nil {
+			panic(fmt.Sprintf("store: cannot encode a transaction: %v", err))
+		}
+		return b
+	}
+	if c.Kind == KindAuth {
+		return c.Auth.Append(b)
+	}
+	if c.Kind == KindTokens {
+		return auth.AppendTokenRecords(appendInt(b, c.Wall), c.Tokens)
+	}
+	for _, v := range [...]int64{c.Revision, c.Lease, c.TTL, c.Margin, int64(len(c.Leases))} {
+		b = appendInt(b, v)
+	}
+	for _, id := range c.Leases {
+		b = appendInt(b, id)
+	}
+	return b
+}
+
+// DecodeCommand decodes what Append wrote. The result may alias b.
+func DecodeCommand(b []byte) (Command, error) {
+	r := codec.NewReader(b)
+	c := Command{Kind: Kind(r.Byte())}
+	if c.Kind == KindTxn|kindHasRevision {
+		c.Kind, c.Revision = KindTxn, readInt(&r)
+	}
+	switch {
+	case c.Kind == KindTxn:
+		c.Txn = new(pb.TxnRequest)
+		if decodeTxn(r.Take(r.Len()), c.Txn) != nil {
+			r.Fail("bad transaction")
+		}
+	case c.Kind == KindAuth:
+		c.Auth = auth.ReadChange(&r)
+	case c.Kind == KindTokens:
+		c.Wall = readInt(&r)
+		c.Tokens = auth.ReadTokenRecords(&r)
+	case KindTxn < c.Kind && c.Kind < kindEnd:
+		c.Revision, c.Lease, c.TTL, c.Margin = readInt(&r), readInt(&r), readInt(&r), readInt(&r)
+		for range r.Count() {
+			c.Leases = append(c.Leases, readInt(&r))
+		}
+	default:
+		r.Fail("unknown kind")
+	}
+	if err := r.Finish(); err != nil {
+		return Command{}, fmt.Errorf("command: %w", err)
+	}
+	return c, nil
+}
+
+// decodeTxn is proto.Unmarshal, except that the usual puts keep their keys and
+// values in b. The entry will copy them, and another copy would be a fifth of a
+// leader's garbage.
+func decodeTxn(b []byte, txn *pb.TxnRequest) error {
+	const txnSuccess, opPut, putKey, putValue = 2, 2, 1, 2
+	for len(b) > 0 {
+		_, _, n := protowire.ConsumeField(b)
+		if n < 0 {
+			return protowire.ParseError(n)
+		}
+		field, into := b[:n], proto.Message(txn)
+		op, _ := cutField(field, txnSuccess)
+		put, afterPut := cutField(op, opPut)
+		key, afterKey := cutField(put, putKey)
+		if value, rest := cutField(afterKey, putValue); len(value) > 0 && len(afterPut) == 0 {
+			r := &pb.PutRequest{Key: key, Value: value}
+			txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: r}})
+			field, into = rest, r
+		}
+		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(field, into); err != nil {
+			return err
+		}
+		b = b[n:]
+	}
+	return nil
+}
+
+// cutField returns the bytes of message's first field, and what follows it, or
+// nothing if that field has another number.
+func cutField(message []byte, number protowire.Number) (contents, rest []byte) {
+	if len(message) == 0 || uint64(message[0]) != protowire.EncodeTag(number, protowire.BytesType) {
+		return nil, nil
+	}
+	contents, n := protowire.ConsumeBytes(message[1:])
+	if n < 0 {
+		return nil, nil
+	}
+	return slices.Clip(contents), message[1+n:]
+}
+
+// A RequestID makes a request safe to repeat. The zero RequestID is none.
+type RequestID struct {
+	Nonce [16]byte
+	// Since is a revision that the sender saw before it first sent the request.
+	// While the store remembers all that it decided since then, it can tell a
+	// request that was never applied from one that it has forgotten.
+	Since int64
+	// Owner is the Tag of the user who sent it. One user's ids mean nothing to
+	// another. Those from when there were no users, which have 0, are everyone's.
+	Owner uint64
+}
+
+// IsZero reports whether id is none.
+func (id RequestID) IsZero() bool { return id == RequestID{Owner: id.Owner} }
+
+func (id RequestID) append(b []byte) []byte {
+	return binary.AppendUvarint(appendInt(append(b, id.Nonce[:]...), id.Since), id.Owner)
+}
+
+func readRequestID(r *codec.Reader) (id RequestID) {
+	copy(id.Nonce[:], r.Take(len(id.Nonce)))
+	id.Since, id.Owner = readInt(r), r.Uvarint()
+	return id
+}
+
+// A Proposal is a command on its way to the leader.
+type Proposal struct {
+	Command Command
+	ID      RequestID
+	// Repeat says that an earlier copy may still be on its way.
+	Repeat bool
+	// Digest is zero unless the id names no sender, so that other copies may be taken for other users.
+	Digest Digest
+	Caller auth.Caller
+}
+
+// A Digest tells the copies of a request from another user's request under the same id. It is a hash
+// of what the request asks for, but for its lowest bit. That says that the id is private: it had been shown to nobody who could misuse it.
+type Digest uint64
+
+const digestPrivate Digest = 1
+
+// Digest returns the same for every copy of a request, whichever node made c of it.
+func (c Command) Digest(private bool) Digest {
+	c.Margin = 0
+	if c.Auth != nil {
+		unsalted := *c.Auth
+		unsalted.Secret, c.Auth = nil, &unsalted
+	}
+	sum := sha256.Sum256(c.Append(nil))
+	d := max(Digest(binary.LittleEndian.Uint64(sum[:]))&^digestPrivate, 2)
+	if private {
+		d |= digestPrivate
+	}
+	return d
+}
+
+// The flags with which a proposal starts.
+const (
+	proposalRepeat = 1 << iota
+	proposalHasCaller
+	proposalHasDigest
+)
+
+// Append appends p's encoding, which runs to the end of whatever contains it.
+func (p Proposal) Append(b []byte) []byte {
+	hasCaller := p.Caller != auth.Caller{}
+	flags := flag(p.Repeat, proposalRepeat) | flag(hasCaller, proposalHasCaller) | flag(p.Digest != 0, proposalHasDigest)
+	b = p.ID.append(append(b, flags))
+	if p.Digest != 0 {
+		b = binary.AppendUvarint(b, uint64(p.Digest))
+	}
+	if hasCaller {
+		b = p.Caller.Append(b)
+	}
+	return p.Command.Append(b)
+}
+
+// DecodeProposal decodes what Append wrote. The result may alias b.
+func DecodeProposal(b []byte) (p Proposal, err error) {
+	r := codec.NewReader(b)
+	flags := r.Byte()
+	if flags&^(proposalRepeat|proposalHasCaller|proposalHasDigest) != 0 {
+		r.Fail("unknown flags")
+	}
+	p.Repeat, p.ID = flags&proposalRepeat != 0, readRequestID(&r)
+	if flags&proposalHasDigest != 0 {
+		p.Digest = Digest(r.Uvarint())
+	}
+	if flags&proposalHasCaller != 0 {
+		p.Caller = auth.ReadCaller(&r)
+	}
+	if r.Err() != nil {
+		return Proposal{}, fmt.Errorf("proposal: %w", r.Err())
+	}
+	p.Command, err = DecodeCommand(r.Take(r.Len()))
+	return p, err
+}

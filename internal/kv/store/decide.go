@@ -1,0 +1,243 @@
+package store
+
+import (
+	"encoding/binary"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/auth"
+)
+
+// A command that would exceed either bound is refused as TooLarge.
+const (
+	// ChangeBytesMax bounds the encoded changes of one entry.
+	ChangeBytesMax = 47 << 20
+	// PreviousBytesMax bounds the keys and values that one entry replaces, which
+	// a client that asks for prev_kv gets in one response.
+	PreviousBytesMax = 256 << 20
+)
+
+// entrySize adds up an entry against its bounds.
+type entrySize struct{ changes, previous int64 }
+
+// add counts one change, and reports whether the entry still fits.
+func (s *entrySize) add(change, previous *entry.KeyValue) bool {
+	const deletionOverhead, putOverhead = 8, 5 * binary.MaxVarintLen64
+	if change.Deleted() {
+		s.changes += keyValueBytes(change) + deletionOverhead
+	} else {
+		s.changes += keyValueBytes(change) + putOverhead
+	}
+	s.previous += keyValueBytes(previous)
+	return s.fits()
+}
+
+func (s entrySize) fits() bool { return s.changes <= ChangeBytesMax && s.previous <= PreviousBytesMax }
+
+func (s entrySize) plus(t entrySize) entrySize {
+	return entrySize{s.changes + t.changes, s.previous + t.previous}
+}
+
+func (s entrySize) minus(t entrySize) entrySize {
+	return entrySize{s.changes - t.changes, s.previous - t.previous}
+}
+
+// deletionSize returns what deleting kv adds to an entry.
+func deletionSize(kv *entry.KeyValue) (size entrySize) {
+	size.add(&entry.KeyValue{Key: kv.Key}, kv)
+	return size
+}
+
+// Decide is DecideWithin for a store without a quota, and a command without operands.
+func (s *State) Decide(p Proposal, now entry.Stamp) (Result, *entry.Body) {
+	return s.DecideWithin(Quota{}, new(Operands), p, now)
+}
+
+// DecideWithin evaluates p. It returns the body of the entry that carries p out, or
+// nil if there is nothing to log. The verdict holds once that entry, or without
+// one s itself, is committed. ValuesMissing is no verdict: it asks the caller to load
+// the operands that are Needed, and to try again.
+//
+// A request with an id is carried out at most once, and a remembered one gets
+// its first verdict again, even if its caller has since lost the right to make
+// it. The first copy of a request that changes nothing leaves no trace. A repeat
+// must, or a first copy that arrived after it could contradict its answer.
+func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now entry.Stamp) (Result, *entry.Body) {
+	var fx effects
+	if !p.Command.Idempotent() {
+		fx.id, fx.digest = p.ID, p.Digest
+	}
+	identified := !fx.id.IsZero()
+	if identified {
+		if v, settled := s.resultByID(fx.id); settled {
+			return v, nil
+		}
+		if s.decidedForAnother(&p) {
+			return Result{Revision: s.Revision(), Refusal: OtherSender}, nil
+		}
+	}
+
+	v, changes := s.evaluate(p.Caller, &p.Command, operands, now, &fx)
+	if v.Refusal == ValuesMissing {
+		return v, nil
+	}
+	if v.Refusal == Accepted && !quota.admits(s, p.Command.Kind, changes) {
+		v, changes, fx.leases = Result{Revision: v.Revision, Refusal: NoSpace}, nil, nil
+	}
+	fences := identified && (p.Repeat || p.Command.Kind == KindFence)
+	unchanged := !v.Wrote && !fx.compacts && len(fx.leases) == 0 && fx.policy == nil && len(fx.tokens) == 0
+	v.NoOp = identified && unchanged && v.Succeeded
+	if unchanged && !fences {
+		return v, nil
+	}
+	// Only root can compact or change users, and may be doing so to end a flood.
+	administers := !unchanged && (p.Command.Kind == KindCompact || p.Command.Kind == KindAuth)
+	if identified && !v.Wrote && !administers && !s.requests.budgets.hasRoom(fx.id.Owner, v) {
+		if fences {
+			return Result{Revision: v.Revision, Refusal: TooOld}, nil
+		}
+		return Result{Revision: v.Revision, Refusal: Overloaded}, nil
+	}
+	fx.verdict = v
+	return v, &entry.Body{Changes: changes, Effects: fx.append(make([]byte, 0, receiptBytes))}
+}
+
+// Remembered returns the verdict that was logged for a request, if s still has it.
+func (s *State) Remembered(id RequestID) (v Result, found bool) {
+	first := s.requests.find(id)
+	if first == nil {
+		return v, false
+	}
+	v = first.result()
+	if v.Refusal == FencedForAll {
+		v.Refusal = Fenced
+	}
+	if v.Refusal.Denial().Stage() == auth.DeniedIdentity {
+		v.Refusal = Fenced // or its sender would sign in and repeat it for ever
+	}
+	return v, true
+}
+
+// Remembers reports whether s holds the verdict on a request.
+func (s *State) Remembers(id RequestID) bool { return s.requests.find(id) != nil }
+
+// CheckUnapplied is for an id under which some user had nothing applied. It returns why s cannot say the same
+// of all other users, or that it will stay so for the id's Owner, if that is known: ErrOtherUsers or TooOld.
+func (s *State) CheckUnapplied(id RequestID) error {
+	switch {
+	case s.requests.findAmongAll(id, func(r *dedupRecord) bool { return !r.unapplied() }) != nil:
+		return ErrOtherUsers
+	case id.Since < s.requests.floor && s.policy.Enabled():
+		return TooOld
+	case id.Owner != 0 && !s.Remembers(id):
+		return ErrOtherUsers
+	}
+	return nil
+}
+
+// fence returns the verdict on an id that has none. Users cannot call off each other's requests. But root
+// also asks about ids that are not its own, and its "never" must hold for a copy that is still on its way.
+func (s *State) fence(caller auth.Caller) Refusal {
+	if s.policy.HasRole(caller.Name, auth.Root) {
+		return FencedForAll
+	}
+	return Fenced
+}
+
+// resultByID returns the verdict that a request gets for its id alone, if any.
+func (s *State) resultByID(id RequestID) (v Result, settled bool) {
+	if first, found := s.Remembered(id); found {
+		return first, true
+	}
+	v.Revision = s.Revision()
+	switch {
+	case id.Since < s.requests.floor:
+		v.Refusal = TooOld
+	case id.Since > s.Revision():
+		v.Refusal = SinceAhead
+	default:
+		return v, false
+	}
+	return v, true
+}
+
+// decidedForAnother reports whether a copy of p, which has no receipt of its owner's, may have one as another user's.
+// A stranger who knows the id can leave such a receipt too. So unless the id is private, one counts only if it
+// is for the very same request, and its owner had the right to make that.
+func (s *State) decidedForAnother(p *Proposal) bool {
+	return p.ID.Owner != 0 && p.Digest != 0 && s.requests.findAmongAll(p.ID, func(r *dedupRecord) bool {
+		// A private id is shown when its call fails, and may then be used for a repeat.
+		same := r.digest == p.Digest || p.Repeat && r.digest == p.Digest|digestPrivate
+		return p.Digest&digestPrivate != 0 || same && r.refusal.Denial() == auth.Allowed
+	}) != nil
+}
+
+// evaluate returns c's verdict and changes, and adds its other effects to fx.
+func (s *State) evaluate(caller auth.Caller, c *Command, operands *Operands, now entry.Stamp, fx *effects) (v Result, changes []entry.KeyValue) {
+	v.Revision = s.Revision()
+	if v.Refusal = denial(s.Authorize(caller, c)); v.Refusal != Accepted {
+		return v, nil
+	}
+	switch c.Kind {
+	case KindTxn:
+		if !s.overtakes(c) {
+			changes, v.Succeeded, v.Refusal = s.transact(c.Txn, operands)
+		}
+	case KindCompact:
+		v.Refusal = s.compact(c.Revision, fx)
+	case KindGrant:
+		if s.shutOut(caller) {
+			v.Refusal = denial(auth.PermissionDenied)
+		} else {
+			v.Refusal = s.grant(c.Lease, c.TTL, c.Margin, now, fx)
+		}
+	case KindRevoke:
+		changes, v.Refusal = s.revoke(c.Lease, fx)
+	case KindRenew:
+		v.TTLs = s.renew(c.Leases, c.Margin, now, fx)
+	case KindClock:
+		v.Clock = now.Clock
+	case KindFence:
+		v.Refusal = s.fence(caller)
+	case KindAuth:
+		v.Refusal = s.administer(c.Auth, fx)
+	case KindTokens:
+		s.recordTokens(c, now, fx)
+	default:
+		panic("store: a command without a kind")
+	}
+	if c.Kind != KindTxn {
+		v.Succeeded = v.Refusal == Accepted
+	}
+	v.Wrote = len(changes) > 0
+	return v, changes
+}
+
+func (s *State) compact(revision int64, fx *effects) Refusal {
+	switch {
+	case revision <= s.compacted:
+		return Compacted
+	case revision > s.Revision():
+		return FutureRevision
+	}
+	fx.compacts, fx.compactTo = true, revision
+	return Accepted
+}
+
+// Housekeep returns the body of an entry that the passing of time calls for, or
+// nil: one key lease's expiry, a higher floor for request ids, or just the clock.
+func (s *State) Housekeep(now entry.Stamp) *entry.Body {
+	next, leased := s.leases.byExpiry.first()
+	if leased && now.Clock > next.Expiry {
+		var fx effects
+		deletions := s.endLease(next.ID, &fx)
+		return &entry.Body{Changes: deletions, Effects: fx.append(nil)}
+	}
+	if floor := s.requests.dueFloor(now.Clock); floor != 0 {
+		fx := effects{floor: floor}
+		return &entry.Body{Effects: fx.append(nil)}
+	}
+	if leased && s.clockIsDue(next, now) {
+		return &entry.Body{}
+	}
+	return nil
+}

@@ -1,0 +1,126 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/auth"
+)
+
+// effects is what an entry does besides changing keys. It is stored as a list
+// of tagged items, the receipt first: see docs/formats/effects.md.
+type effects struct {
+	id        RequestID // zero if there is no receipt
+	verdict   Result
+	digest    Digest
+	compacts  bool
+	compactTo int64
+	floor     int64 // 0 if it stays
+	leases    []edit[Lease]
+	policy    *auth.Edit
+	tokens    []auth.TokenRecord
+}
+
+const (
+	tagReceipt = iota + 1
+	tagCompaction
+	tagFloor
+	tagLease
+	tagLeaseEnd
+	tagPolicy
+	_ // token records without KeptUntil
+	tagTokens
+	tagDigest
+)
+
+// receiptBytes is room enough for a receipt, unless revisions are vast.
+const receiptBytes = 32
+
+func (fx *effects) append(b []byte) []byte {
+	if !fx.id.IsZero() {
+		b = fx.verdict.Append(fx.id.append(append(b, tagReceipt)))
+		if fx.digest != 0 {
+			b = appendInt(append(b, tagDigest), int64(fx.digest))
+		}
+	}
+	if fx.compacts {
+		b = appendInt(append(b, tagCompaction), fx.compactTo)
+	}
+	if fx.floor != 0 {
+		b = appendInt(append(b, tagFloor), fx.floor)
+	}
+	for _, e := range fx.leases {
+		if e.remove {
+			b = appendInt(append(b, tagLeaseEnd), e.item.ID)
+		} else {
+			b = appendInt(appendInt(appendInt(append(b, tagLease), e.item.ID), e.item.TTL), e.item.Expiry)
+		}
+	}
+	if fx.policy != nil {
+		b = fx.policy.Append(append(b, tagPolicy))
+	}
+	if len(fx.tokens) > 0 {
+		b = auth.AppendTokenRecords(append(b, tagTokens), fx.tokens)
+	}
+	return b
+}
+
+func decodeEffects(b []byte) (fx effects, err error) {
+	r := codec.NewReader(b)
+	for r.Len() > 0 {
+		switch tag := r.Byte(); tag {
+		case tagReceipt:
+			fx.id, fx.verdict = readRequestID(&r), ReadResult(&r)
+		case tagDigest:
+			fx.digest = Digest(r.Uvarint())
+		case tagCompaction:
+			fx.compacts, fx.compactTo = true, readInt(&r)
+		case tagFloor:
+			fx.floor = readInt(&r)
+		case tagLease:
+			fx.leases = append(fx.leases, edit[Lease]{item: Lease{readInt(&r), readInt(&r), readInt(&r)}})
+		case tagLeaseEnd:
+			fx.leases = append(fx.leases, edit[Lease]{item: Lease{ID: readInt(&r)}, remove: true})
+		case tagPolicy:
+			fx.policy = auth.ReadEdit(&r)
+		case tagTokens:
+			fx.tokens = auth.ReadTokenRecords(&r)
+		default:
+			return effects{}, fmt.Errorf("%w: effect %d", codec.ErrUnknownVersion, tag)
+		}
+	}
+	return fx, r.Err()
+}
+
+// applyEffects modifies s, which nobody else has seen yet.
+func (s *State) applyEffects(fx *effects) {
+	if !fx.id.IsZero() {
+		r := newDedupRecord(fx.id, fx.verdict, s.stamp.Clock)
+		r.digest = fx.digest
+		s.requests.add(r)
+	}
+	if fx.compacts {
+		s.compacted = fx.compactTo
+	}
+	if fx.floor != 0 {
+		s.requests.raiseFloor(fx.floor)
+	}
+	if fx.policy != nil {
+		s.policy = s.policy.Apply(fx.policy)
+	}
+	if len(fx.tokens) > 0 {
+		s.tokens.apply(fx.tokens)
+	}
+	s.leases.apply(fx.leases)
+}
+
+// DedupRecordOf returns the request that e recorded, if any, and the verdict on it.
+func DedupRecordOf(e *entry.Entry) (RequestID, Result, bool) {
+	if len(e.Effects) == 0 || e.Effects[0] != tagReceipt {
+		return RequestID{}, Result{}, false
+	}
+	r := codec.NewReader(e.Effects[1:])
+	id, v := readRequestID(&r), ReadResult(&r)
+	return id, v, r.Err() == nil
+}

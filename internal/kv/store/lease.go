@@ -1,0 +1,235 @@
+package store
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+)
+
+// The bounds of a key lease's time to live, in seconds, are etcd's.
+const (
+	LeaseTTLMin = 2
+	LeaseTTLMax = 9_000_000_000
+)
+
+// The bounds of the time between entries that only tell the clock.
+const (
+	clockTickMillisMin = 250
+	clockTickMillisMax = 60_000
+)
+
+// A Lease is a key lease. Its keys are deleted once the clock passes Expiry.
+type Lease struct {
+	ID     int64
+	TTL    int64 // seconds, as granted
+	Expiry int64 // on entry.Stamp's Clock
+}
+
+// SecondsLeft returns how long l has to live at clock, rounded down. As with
+// etcd's finer clock, some time has always passed since it was renewed, whatever the margin.
+func (l Lease) SecondsLeft(clock int64) int64 { return max(0, min(l.TTL-1, (l.Expiry-clock-1)/1000)) }
+
+func leaseFrom(now entry.Stamp, id, ttl int64) Lease {
+	return Lease{ID: id, TTL: ttl, Expiry: now.Clock + ttl*1000}
+}
+
+// An attachment owns its key's bytes: the key's versions come and go under it.
+type attachment struct {
+	lease int64
+	key   string
+}
+
+// A leaseSize is the size of the entry that would delete a lease's keys. A lease's keys
+// go at one revision and its expiry cannot be refused, so the put that would make
+// that entry too large is refused instead.
+type leaseSize struct {
+	lease int64
+	entrySize
+}
+
+type leaseTable struct {
+	byID     tree[Lease]
+	byExpiry tree[Lease]
+	attached tree[attachment]
+	sizes    tree[leaseSize] // of the leases that have keys
+}
+
+func byID(a, b Lease) int { return cmp.Compare(a.ID, b.ID) }
+
+func byExpiry(a, b Lease) int { return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), byID(a, b)) }
+
+func byLeaseAndKey(a, b attachment) int {
+	if a.lease != b.lease {
+		return cmp.Compare(a.lease, b.lease)
+	}
+	return strings.Compare(a.key, b.key)
+}
+
+func (t *leaseTable) get(id int64) (Lease, bool) {
+	return t.byID.get(func(l Lease) int { return cmp.Compare(l.ID, id) })
+}
+
+// countKeys returns how many keys are attached to a lease, without visiting them.
+func (t *leaseTable) countKeys(id int64) int {
+	before := t.attached.rank(func(a attachment) int { return cmp.Or(cmp.Compare(a.lease, id), +1) })
+	through := t.attached.rank(func(a attachment) int { return cmp.Or(cmp.Compare(a.lease, id), -1) })
+	return through - before
+}
+
+func (t *leaseTable) size(id int64) entrySize {
+	found, _ := t.sizes.get(func(s leaseSize) int { return cmp.Compare(s.lease, id) })
+	return found.entrySize
+}
+
+// A leaseGrowth is how much some changes add to the size of each lease.
+type leaseGrowth map[int64]entrySize
+
+// add follows a key from one version to the next. Either may be nil.
+func (g leaseGrowth) add(old, current *entry.KeyValue) {
+	if old != nil && old.Lease != 0 {
+		g[old.Lease] = g[old.Lease].minus(deletionSize(old))
+	}
+	if current != nil && current.Lease != 0 {
+		g[current.Lease] = g[current.Lease].plus(deletionSize(current))
+	}
+}
+
+func (t *leaseTable) grow(growth leaseGrowth) {
+	var edits []edit[leaseSize]
+	for id, more := range growth {
+		if more != (entrySize{}) {
+			size := t.size(id).plus(more)
+			edits = append(edits, edit[leaseSize]{leaseSize{id, size}, size == entrySize{}})
+		}
+	}
+	t.sizes = t.sizes.with(edits, func(a, b leaseSize) int { return cmp.Compare(a.lease, b.lease) }, nil)
+}
+
+// overfillsLease reports whether changes would leave some lease too large for one entry.
+func (s *State) overfillsLease(changes []entry.KeyValue) bool {
+	if !slices.ContainsFunc(changes, func(kv entry.KeyValue) bool { return kv.Lease != 0 }) {
+		return false
+	}
+	growth := leaseGrowth{}
+	for old, current := range s.netChanges(changes) {
+		growth.add(old, current)
+	}
+	for id, more := range growth {
+		if !s.leases.size(id).plus(more).fits() {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *leaseTable) apply(edits []edit[Lease]) {
+	var queue []edit[Lease]
+	t.byID = t.byID.with(edits, byID, func(old, current Lease) {
+		if old.ID != 0 {
+			queue = append(queue, edit[Lease]{item: old, remove: true})
+		}
+		if current.ID != 0 {
+			queue = append(queue, edit[Lease]{item: current})
+		}
+	})
+	t.byExpiry = t.byExpiry.with(queue, byExpiry, nil)
+}
+
+// appendReattachment appends what it takes to follow a key from one version to
+// the next. Either may be nil.
+func appendReattachment(edits []edit[attachment], old, current *entry.KeyValue) []edit[attachment] {
+	if old != nil && current != nil && old.Lease == current.Lease {
+		return edits
+	}
+	if old != nil && old.Lease != 0 {
+		edits = append(edits, edit[attachment]{attachment{old.Lease, string(old.Key)}, true})
+	}
+	if current != nil && current.Lease != 0 {
+		edits = append(edits, edit[attachment]{attachment{current.Lease, string(current.Key)}, false})
+	}
+	return edits
+}
+
+// Lease returns the key lease with this id, if it is alive.
+func (s *State) Lease(id int64) (Lease, bool) { return s.leases.get(id) }
+
+// Leases yields the key leases, the first to expire first.
+func (s *State) Leases() iter.Seq[Lease] {
+	return func(yield func(Lease) bool) { s.leases.byExpiry.ascend(nil, yield) }
+}
+
+// LeaseKeys yields the keys that are attached to a lease, in order.
+func (s *State) LeaseKeys(id int64) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		from := func(a attachment) int { return byLeaseAndKey(a, attachment{lease: id}) }
+		s.leases.attached.ascend(from, func(a attachment) bool { return a.lease == id && yield([]byte(a.key)) })
+	}
+}
+
+// leaseKeyFrom returns the first of a lease's keys that is not before start.
+func (s *State) leaseKeyFrom(id int64, start []byte) (key []byte, found bool) {
+	first := attachment{id, string(start)}
+	s.leases.attached.ascend(func(a attachment) int { return byLeaseAndKey(a, first) }, func(a attachment) bool {
+		key, found = []byte(a.key), a.lease == id
+		return false
+	})
+	return key, found
+}
+
+func (s *State) grant(id, ttl, margin int64, now entry.Stamp, fx *effects) Refusal {
+	switch _, exists := s.leases.get(id); {
+	case id == 0:
+		return LeaseNotFound
+	case ttl > LeaseTTLMax:
+		return LeaseTTLTooLarge
+	case exists:
+		return LeaseExists
+	}
+	l := leaseFrom(now, id, max(ttl, LeaseTTLMin))
+	l.Expiry += margin
+	fx.leases = []edit[Lease]{{item: l}}
+	return Accepted
+}
+
+// renew never shortens a lease, since an earlier renewal may have had a wider margin.
+func (s *State) renew(ids []int64, margin int64, now entry.Stamp, fx *effects) (ttls []int64) {
+	ttls = make([]int64, len(ids))
+	for i, id := range ids {
+		if l, ok := s.Lease(id); ok {
+			ttls[i], l.Expiry = l.TTL, max(l.Expiry, leaseFrom(now, id, l.TTL).Expiry+margin)
+			fx.leases = append(fx.leases, edit[Lease]{item: l})
+		}
+	}
+	return ttls
+}
+
+func (s *State) revoke(id int64, fx *effects) ([]entry.KeyValue, Refusal) {
+	if _, ok := s.Lease(id); !ok {
+		return nil, LeaseNotFound
+	}
+	return s.endLease(id, fx), Accepted
+}
+
+// endLease adds the end of a lease to fx, and returns the deletions of its keys.
+func (s *State) endLease(id int64, fx *effects) (deletions []entry.KeyValue) {
+	fx.leases = []edit[Lease]{{item: Lease{ID: id}, remove: true}}
+	deletions = slices.Grow(deletions, s.leases.countKeys(id))
+	for key := range s.LeaseKeys(id) {
+		deletions = append(deletions, entry.KeyValue{Key: key})
+	}
+	return deletions
+}
+
+// clockIsDue reports whether to log the clock for the sake of next, the first
+// lease to expire. A new leader resumes the clock from the last entry, so the
+// time since then is what a failover would add to every lease. Keeping it under
+// half the leader's tenure lets leases age however often leaders change, and
+// under half of what next has left costs nothing while next is being renewed.
+func (s *State) clockIsDue(next Lease, now entry.Stamp) bool {
+	last := s.stamp.Clock
+	interval := min(last-s.epochBegan, next.Expiry-last) / 2
+	return now.Clock-last >= min(max(interval, clockTickMillisMin), clockTickMillisMax)
+}

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/auth"
+)
+
+// metaVersion numbers the format in docs/formats/store-meta.md. When it or an effect changes, raise
+// the format of package head too: only that is checked before a node goes on from a bucket.
+const metaVersion = 7
+
+// AppendMeta appends all of s but its keys. Equal states give equal bytes.
+func (s *State) AppendMeta(b []byte) []byte {
+	b = slices.Grow(b, (1+s.requests.count)*receiptBytes)
+	b = entry.AppendPosition(append(b, metaVersion), s.position)
+	for _, v := range [...]int64{s.stamp.Wall, s.stamp.Clock, s.epochBegan, int64(s.requests.count)} {
+		b = appendInt(b, v)
+	}
+	var last dedupRecord
+	for r := range s.requests.all() {
+		v := r.result()
+		v.Revision -= last.revision
+		b = appendInt(appendInt(v.Append(append(b, r.nonce[:]...)), r.clock-last.clock), int64(r.owner))
+		if r.owner != 0 {
+			b = appendInt(b, int64(r.digest))
+		}
+		last = *r
+	}
+
+	// The rest is written as the effects that would bring it about.
+	fx := effects{compacts: s.compacted != neverCompacted, compactTo: s.compacted, floor: s.requests.floor, tokens: s.tokens.all()}
+	for l := range s.Leases() {
+		fx.leases = append(fx.leases, edit[Lease]{item: l})
+	}
+	if s.policy != auth.Initial() {
+		fx.policy = s.policy.Whole()
+	}
+	return fx.append(b)
+}
+
+// Load returns the state that has this meta and these keys, which it keeps. The
+// parts must be sorted, disjoint and in order.
+func Load(meta []byte, parts [][]*entry.KeyValue) (*State, error) {
+	s, err := decodeMeta(meta)
+	if err == nil {
+		err = s.loadKeys(slices.Concat(parts...))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("load the store: %w", err)
+	}
+	return s, nil
+}
+
+func decodeMeta(meta []byte) (*State, error) {
+	r := codec.NewReader(meta)
+	if version := r.Byte(); r.Err() == nil && version != metaVersion {
+		return nil, fmt.Errorf("%w %d: this build reads %d", codec.ErrUnknownVersion, version, metaVersion)
+	}
+	s := Empty()
+	s.position = entry.ReadPosition(&r)
+	s.stamp = entry.Stamp{Wall: readInt(&r), Clock: readInt(&r)}
+	s.epochBegan, s.vacancies.since = readInt(&r), s.Revision()
+	var last dedupRecord
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		var id RequestID
+		copy(id.Nonce[:], r.Take(len(id.Nonce)))
+		v := ReadResult(&r)
+		v.Revision += last.revision
+		last = newDedupRecord(id, v, last.clock+readInt(&r))
+		if last.owner = r.Uvarint(); last.owner != 0 {
+			last.digest = Digest(r.Uvarint())
+		}
+		s.requests.add(last)
+	}
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	fx, err := decodeEffects(r.Take(r.Len()))
+	if err != nil {
+		return nil, err
+	}
+	s.applyEffects(&fx)
+	return s, nil
+}
+
+func (s *State) loadKeys(keys []*entry.KeyValue) error {
+	leased, growth := map[int64][]attachment{}, leaseGrowth{}
+	for i, kv := range keys {
+		if kv.Deleted() || i > 0 && bytes.Compare(keys[i-1].Key, kv.Key) >= 0 {
+			return fmt.Errorf("%w: key %d is deleted or out of order", codec.ErrCorrupt, i)
+		}
+		s.bytes += keyValueBytes(kv)
+		s.resident += residentBytes(kv)
+		growth.add(nil, kv)
+		if kv.Lease != 0 {
+			leased[kv.Lease] = append(leased[kv.Lease], attachment{kv.Lease, string(kv.Key)})
+		}
+	}
+	var attached []attachment
+	for _, id := range slices.Sorted(maps.Keys(leased)) {
+		attached = append(attached, leased[id]...)
+	}
+	s.keys, s.leases.attached = newKeyTree(keys), newTree(attached)
+	s.leases.grow(growth)
+	return nil
+}

@@ -1,0 +1,230 @@
+// Package store is the replicated state: keys and their revisions, key leases,
+// the compaction point, the requests that are remembered by id, and the users.
+//
+// A write has three steps. The leader turns a Command into a Verdict and the
+// body of an entry (Decide). Every node applies the entry (Apply). The node that
+// the client asked builds etcd's response from the Verdict and its own copy of
+// the keys that the command saw (Answer), away from the write path.
+//
+// A state holds the keys and their small values. It only names the large ones: see values.go.
+//
+// The package is deterministic: it has no clock, randomness, I/O or goroutine.
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/auth"
+)
+
+// A View is the keys at one revision. Only a view of the past can fail.
+type View interface {
+	Revision() int64
+	// Count returns the number of keys in r.
+	Count(r entry.KeyRange) (int, error)
+	// Ascend yields the keys in r, in order. They must not be modified.
+	Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) error
+}
+
+// A State is the store after some entry. It is immutable, and all its methods
+// are safe for concurrent use.
+type State struct {
+	position   entry.Position
+	stamp      entry.Stamp
+	epochBegan int64 // the clock at the first entry of position's epoch
+	compacted  int64
+	keys       keyTree
+	bytes      int64 // of the keys and values
+	resident   int64 // the same, without the large values
+	leases     leaseTable
+	requests   requestTable
+	vacancies  vacancyTable
+	policy     *auth.Policy
+	tokens     tokenTable
+}
+
+// neverCompacted is below 0 because etcd accepts one compaction at revision 0.
+const neverCompacted = -1
+
+// Empty returns the state before the first entry.
+func Empty() *State {
+	return &State{position: entry.Origin, compacted: neverCompacted, policy: auth.Initial()}
+}
+
+// Position returns the position of the last entry applied.
+func (s *State) Position() entry.Position { return s.position }
+
+// Stamp returns the stamp of the last entry applied.
+func (s *State) Stamp() entry.Stamp { return s.stamp }
+
+// Revision returns the revision of the last change to a key.
+func (s *State) Revision() int64 { return s.position.Revision }
+
+// Compacted returns the oldest revision that may be read, or 0 if all may.
+func (s *State) Compacted() int64 { return max(s.compacted, 0) }
+
+// Bytes returns the size of the live keys and their values.
+func (s *State) Bytes() int64 { return s.bytes }
+
+// MemoryBytes estimates the memory that s takes for its keys and key leases.
+func (s *State) MemoryBytes() int64 { return s.usage().memoryBytes() }
+
+// Keys returns the number of live keys.
+func (s *State) Keys() int { return s.keys.len() }
+
+// Get returns the key's live version, or nil.
+func (s *State) Get(key []byte) *entry.KeyValue { return s.keys.find(key) }
+
+// Count implements View, without visiting the keys. It never fails.
+func (s *State) Count(r entry.KeyRange) (int, error) {
+	end := s.keys.len()
+	if r.End != nil {
+		end = s.keys.rank(seekKey(r.End))
+	}
+	return max(0, end-s.keys.rank(seekKey(r.Start))), nil
+}
+
+// Ascend implements View. It never fails.
+func (s *State) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) error {
+	ascendKeys(s.keys.tree, r, yield)
+	return nil
+}
+
+func ascendKeys(keys tree[*entry.KeyValue], r entry.KeyRange, yield func(*entry.KeyValue) bool) {
+	keys.ascend(seekKey(r.Start), func(kv *entry.KeyValue) bool {
+		return (r.End == nil || bytes.Compare(kv.Key, r.End) < 0) && yield(kv)
+	})
+}
+
+func seekKey(key []byte) func(*entry.KeyValue) int {
+	return func(kv *entry.KeyValue) int { return bytes.Compare(kv.Key, key) }
+}
+
+func byKey(a, b *entry.KeyValue) int { return bytes.Compare(a.Key, b.Key) }
+
+// Apply returns the state after e, which must follow s, and e's record. The state
+// keeps none of e's memory, and has no large value loaded.
+//
+// An entry can change one key twice (etcd's check for that has gaps). As in
+// etcd's watches, each change's Previous is then the version before the entry,
+// or nil if the change creates the key.
+func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
+	mustFollow(e, s.position)
+	next, record := *s, entry.Record{Entry: e}
+	next.advance(runEntry{e.Position, e.Stamp, e.JumpTo, e.Effects})
+	if len(e.Changes) > 0 {
+		record.Previous = make([]*entry.KeyValue, len(e.Changes))
+	}
+	// The tree reports what it replaces in key order. A single change and a range's deletions
+	// are in that order already, so their previous versions need not be looked up.
+	inOrder := strictlyAscending(e.Changes)
+	edits := slices.Grow(make([]keyEdit, 0, 1), len(e.Changes))
+	for i := range e.Changes {
+		kv := &e.Changes[i]
+		if kv.Version != 1 && !inOrder {
+			record.Previous[i] = s.Get(kv.Key)
+		}
+		if !kv.Deleted() {
+			kv = kv.Unloaded()
+		}
+		edits = append(edits, keyEdit{kv, kv.Deleted()})
+	}
+	if inOrder {
+		next.editKeys(edits, record.Previous)
+	} else {
+		next.editKeys(edits, nil)
+	}
+	return &next, record
+}
+
+func strictlyAscending(changes []entry.KeyValue) bool {
+	for i := 1; i < len(changes); i++ {
+		if byKey(&changes[i-1], &changes[i]) >= 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// advance, like editKeys, modifies s, which nobody else has seen yet.
+func (s *State) advance(e runEntry) {
+	fx, err := decodeEffects(e.effects)
+	if err != nil {
+		panic(fmt.Sprintf("store: entry %v: %v", e.Position, err))
+	}
+	if e.Epoch != s.position.Epoch {
+		s.epochBegan = e.Clock
+	}
+	s.position, s.stamp = e.Position, e.Stamp
+	if e.jumpTo != 0 {
+		fx.compacts, fx.compactTo, fx.floor = true, e.jumpTo, e.jumpTo
+	}
+	s.applyEffects(&fx)
+}
+
+// editKeys fills replaced, unless that is nil, with the old version of each key that
+// is edited, in key order.
+func (s *State) editKeys(edits []keyEdit, replaced []*entry.KeyValue) {
+	var attachments []edit[attachment]
+	var vacated []edit[vacancy]
+	growth := leaseGrowth{}
+	s.keys = s.keys.with(edits, func(old, current *entry.KeyValue) {
+		if len(replaced) > 0 {
+			replaced[0], replaced = old, replaced[1:]
+		}
+		s.bytes += keyValueBytes(current) - keyValueBytes(old)
+		s.resident += residentBytes(current) - residentBytes(old)
+		if attachments == nil && old != nil && old.Lease != 0 && current == nil {
+			attachments = make([]edit[attachment], 0, len(edits)) // it may be a whole lease's keys
+		}
+		attachments = appendReattachment(attachments, old, current)
+		growth.add(old, current)
+		if old != nil && current == nil && isPlace(old) {
+			vacated = append(vacated, edit[vacancy]{item: vacancy{xxhash.Sum64(old.Key), s.Revision()}})
+		}
+	})
+	s.vacancies.add(vacated, s.Revision())
+	s.leases.grow(growth)
+	s.leases.attached = s.leases.attached.with(attachments, byLeaseAndKey, nil)
+}
+
+// keyValueBytes returns the size of a key and its value.
+func keyValueBytes(kv *entry.KeyValue) int64 {
+	if kv == nil {
+		return 0
+	}
+	return int64(len(kv.Key) + kv.Value.Len())
+}
+
+// residentBytes returns the part of kv's weight that a state keeps in memory.
+func residentBytes(kv *entry.KeyValue) int64 {
+	if kv != nil && kv.Value.Large() {
+		return int64(len(kv.Key))
+	}
+	return keyValueBytes(kv)
+}
+
+// Undo returns the keys as they were before records, which are the newest that
+// were applied to s, oldest first. The result is good only as a View, and to
+// undo further.
+func (s *State) Undo(records []entry.Record) *State {
+	past := &State{position: entry.Position{Revision: s.Revision()}}
+	var edits []keyEdit
+	for _, record := range slices.Backward(records) {
+		for i, previous := range slices.Backward(record.Previous) {
+			if previous != nil {
+				edits = append(edits, keyEdit{item: previous})
+			} else {
+				edits = append(edits, keyEdit{item: &record.Changes[i], remove: true})
+			}
+			past.position.Revision = record.Revision - 1
+		}
+	}
+	past.keys = s.keys.with(edits, nil)
+	return past
+}

@@ -1,0 +1,54 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+)
+
+// vacanciesMax is a megabyte of them.
+const vacanciesMax = 64 << 10
+
+// A vacancyTable has when the places in locks and elections were last deleted. No compare can tell a key that
+// is still missing from one that has come and gone, which a put that has been long on its way must know.
+//
+// It is not stored. Only the leader asks it, and if it does not know, the put is made again.
+type vacancyTable struct {
+	since int64 // it has all deletions after this revision
+	byKey tree[vacancy]
+}
+
+type vacancy struct {
+	key      uint64 // a hash
+	revision int64
+}
+
+// isPlace reports whether kv is named for its lease, as etcd's locks and elections name their keys.
+func isPlace(kv *entry.KeyValue) bool {
+	var buffer [24]byte
+	return kv.Lease != 0 && bytes.HasSuffix(kv.Key, strconv.AppendInt(append(buffer[:0], '/'), kv.Lease, 16))
+}
+
+func (t *vacancyTable) add(deleted []edit[vacancy], revision int64) {
+	if t.byKey.len()+len(deleted) > vacanciesMax {
+		*t = vacancyTable{since: revision}
+		return
+	}
+	t.byKey = t.byKey.with(deleted, func(a, b vacancy) int { return cmp.Compare(a.key, b.key) }, nil)
+}
+
+// mayHaveGone reports whether a place may have been deleted after a revision.
+func (t *vacancyTable) mayHaveGone(key []byte, after int64) bool {
+	hash := xxhash.Sum64(key)
+	last, _ := t.byKey.get(func(v vacancy) int { return cmp.Compare(v.key, hash) })
+	return max(t.since, last.revision) > after
+}
+
+// overtakes reports whether a transaction's compares fail because of its command's Revision.
+func (s *State) overtakes(c *Command) bool {
+	return c.Revision != 0 && len(c.Txn.GetCompare()) > 0 && s.vacancies.mayHaveGone(c.Txn.Compare[0].GetKey(), c.Revision)
+}

@@ -1,0 +1,125 @@
+package store
+
+import (
+	"github.com/cairn-kv/cairn/internal/format/entry"
+)
+
+// A state has the size and the checksum of a large value, but not its bytes. A
+// response gets them from a Loader, which may wait. A decision must not wait, so it
+// gets them from its Operands, and is made again once those that it missed are loaded.
+
+// A Loader replaces each of kvs that needs loading with a copy that has its value.
+// The others, and any that are nil, stay as they are.
+type Loader func(kvs []*entry.KeyValue) error
+
+// One returns kv, which may be nil, with its value.
+func (load Loader) One(kv *entry.KeyValue) (*entry.KeyValue, error) {
+	if !kv.NeedsLoading() {
+		return kv, nil
+	}
+	kvs := []*entry.KeyValue{kv}
+	err := load(kvs)
+	return kvs[0], err
+}
+
+// OperandBytesMax bounds the large values that one transaction compares or puts
+// again. The leader holds them all in memory while it decides.
+const OperandBytesMax = 64 << 20
+
+// Operands are the large values that one command compares, or puts again for
+// ignore_value. Most commands have none. The zero value knows no value.
+type Operands struct {
+	// Find, if not nil, returns a value that is in memory. It must not wait.
+	Find func(entry.ValueID) ([]byte, bool)
+	// Loaded is what an earlier decision needed.
+	Loaded []*entry.KeyValue
+	// Needed is set by a decision, to the versions that it used. Those that it had are
+	// loaded, since Find may no longer have them once the rest are.
+	Needed []*entry.KeyValue
+
+	known    map[entry.ValueID]operand
+	bytes    int64 // of those that the decision has used
+	anyLacks bool
+}
+
+type operand struct {
+	value []byte // nil if it is missing
+	used  bool
+}
+
+// begin readies o for a decision.
+func (o *Operands) begin() {
+	*o = Operands{Find: o.Find, Loaded: o.Loaded}
+	for _, kv := range o.Loaded {
+		o.note(kv.ValueID(), operand{value: kv.Value.Bytes()})
+	}
+}
+
+func (o *Operands) note(id entry.ValueID, op operand) {
+	if o.known == nil {
+		o.known = map[entry.ValueID]operand{}
+	}
+	o.known[id] = op
+}
+
+// load returns kv with its value, or as it is if that is missing. The decision then
+// goes on as if each such compare held, to find all that it needs in few attempts.
+func (o *Operands) load(kv *entry.KeyValue) (*entry.KeyValue, error) {
+	if !kv.NeedsLoading() {
+		return kv, nil
+	}
+	id := kv.ValueID()
+	op := o.known[id]
+	first := !op.used
+	if first {
+		if o.bytes += int64(id.Size); o.bytes > OperandBytesMax {
+			return nil, TooLarge
+		}
+		if value, found := o.find(id); found {
+			op.value = value
+		}
+		op.used = true
+		o.note(id, op)
+	}
+	if op.value == nil {
+		o.anyLacks = true
+	} else {
+		kv = kv.WithValue(op.value)
+	}
+	if first {
+		o.Needed = append(o.Needed, kv)
+	}
+	return kv, nil
+}
+
+func (o *Operands) find(id entry.ValueID) ([]byte, bool) {
+	if o.Find == nil {
+		return nil, false
+	}
+	return o.Find(id)
+}
+
+// UnloadedBytes returns the size of the values that a Loader would add to kvs.
+func UnloadedBytes(kvs []*entry.KeyValue) (bytes int64) {
+	for _, kv := range kvs {
+		if kv.NeedsLoading() {
+			bytes += int64(kv.Value.Len())
+		}
+	}
+	return bytes
+}
+
+// DecideLoading is Decide for a caller that can wait for values.
+func (s *State) DecideLoading(p Proposal, now entry.Stamp, load Loader) (Result, *entry.Body, error) {
+	var operands Operands
+	for {
+		v, body := s.DecideWithin(Quota{}, &operands, p, now)
+		if v.Refusal != ValuesMissing {
+			return v, body, nil
+		}
+		operands.Loaded = operands.Needed
+		if err := load(operands.Loaded); err != nil {
+			return Result{}, nil, err
+		}
+	}
+}

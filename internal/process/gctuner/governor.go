@@ -1,0 +1,127 @@
+// Package gctuner fits Go's runtime to a node: a heap that must stay within
+// its memory, and a load that usually needs a core or two but sometimes all of them.
+// GOGC, GOMEMLIMIT or GOMAXPROCS in the environment turns the matching part off.
+package gctuner
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"syscall"
+	"time"
+)
+
+const (
+	interval = 100 * time.Millisecond
+	// programBytes is the executable's own pages, which the runtime does not count.
+	programBytes = 32 << 20
+)
+
+// Run governs the whole process until ctx ends, and has the collector keep it
+// within memoryBytes. mappedBytes tells the size of buffers outside the heap.
+func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	percent := 0 // unknown: an earlier Run may have set it
+	procs := processors{limit: runtime.GOMAXPROCS(0)}
+	procs.current = procs.limit
+	_, fixedGC := os.LookupEnv("GOGC")
+	_, fixedLimit := os.LookupEnv("GOMEMLIMIT")
+	var limit int64
+	if _, fixed := os.LookupEnv("GOMAXPROCS"); fixed {
+		procs.limit = 0
+	} else {
+		defer runtime.SetDefaultGOMAXPROCS()
+	}
+
+	ticks := time.NewTicker(interval)
+	defer ticks.Stop()
+	for at, used := time.Now(), cpuTime(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks.C:
+		}
+		metrics.Read(live)
+		liveBytes := int64(live[0].Value.Uint64())
+		// Each setting stops the world, so small changes are not worth making.
+		if next := runtimeLimit(memoryBytes, mappedBytes()); !fixedLimit && max(next-limit, limit-next) > memoryBytes/50 {
+			debug.SetMemoryLimit(next)
+			limit = next
+		}
+		if next := garbagePercent(memoryBytes, liveBytes); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
+			debug.SetGCPercent(next)
+			percent = next
+		}
+		before, usedBefore := at, used
+		at, used = time.Now(), cpuTime()
+		if procs.limit > processorsMin && procs.adjust(float64(used-usedBefore)/float64(at.Sub(before))) {
+			runtime.GOMAXPROCS(procs.current)
+		}
+	}
+}
+
+// runtimeLimit returns how much memory Go's runtime may take. The limit is soft, so
+// it leaves a tenth for what is allocated during a collection, and for the kernel.
+func runtimeLimit(memoryBytes, mappedBytes int64) int64 {
+	return max(memoryBytes-memoryBytes/10-programBytes-mappedBytes, memoryBytes/2)
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+const (
+	garbageBytesMin   = 1280 << 20
+	garbagePercentMin = 10
+	garbagePercentMax = 400
+)
+
+// garbagePercent gives garbage as much room as the live heap, as Go would, but more to
+// a small heap, which is then collected less often. It takes at most a quarter of the memory.
+func garbagePercent(memoryBytes, liveBytes int64) int {
+	garbage := min(max(liveBytes, garbageBytesMin), memoryBytes/4)
+	return int(min(max(100*garbage/(liveBytes+1), garbagePercentMin), garbagePercentMax))
+}
+
+const (
+	processorsMin = 8
+	// headroom is how many processors should be idle, so that a write never waits
+	// behind replay for one: see journal/45-the-storm.md.
+	headroom = 4.5
+	// busyIntervals is longer than a collection, which fills every processor.
+	busyIntervals = 4
+	idleIntervals = 20
+)
+
+// processors keeps GOMAXPROCS at a few times what the load needs. The collector
+// marks on every processor that is idle, and the more there are, the longer
+// requests wait while it does: see journal/03-the-slowest-writes.md.
+type processors struct {
+	limit, current int
+	busy           int     // intervals in a row
+	intervals      int     // since the last look at the mean
+	cores          float64 // their sum
+}
+
+// adjust takes the cores used in the last interval, and reports whether now has changed.
+func (p *processors) adjust(cores float64) bool {
+	before := p.current
+	p.busy, p.intervals, p.cores = p.busy+1, p.intervals+1, p.cores+cores
+	if cores < min(0.7*float64(p.current), float64(p.current)-headroom) {
+		p.busy = 0
+	}
+	switch {
+	case p.busy >= busyIntervals:
+		*p = processors{limit: p.limit, current: min(2*p.current, p.limit)}
+	case p.intervals < idleIntervals:
+	case p.cores/idleIntervals < 0.17*float64(p.current):
+		*p = processors{limit: p.limit, current: max(p.current/2, processorsMin)}
+	default:
+		p.intervals, p.cores = 0, 0
+	}
+	return p.current != before
+}

@@ -1,0 +1,44 @@
+package gctuner
+
+import "testing"
+
+func TestProcessorsFollowTheLoadButNotACollection(t *testing.T) {
+	p := processors{limit: 48, current: 48}
+	for _, phase := range []struct {
+		what      string
+		cores     float64
+		intervals int
+		want      int
+	}{
+		{"a light load", 2, 5 * idleIntervals, processorsMin},
+		{"a collection", processorsMin, busyIntervals - 1, processorsMin},
+		{"a light load", 2, 1, processorsMin},
+		{"another collection", processorsMin, busyIntervals - 1, processorsMin},
+		{"a load of 5 cores", 5, 5 * idleIntervals, 16},
+		{"a storm", 48, 3 * busyIntervals, 48},
+	} {
+		for range phase.intervals {
+			p.adjust(min(phase.cores, float64(p.current)))
+		}
+		if p.current != phase.want {
+			t.Fatalf("after %s there are %d processors, want %d", phase.what, p.current, phase.want)
+		}
+	}
+}
+
+func TestGarbageIsBoundedAtEverySize(t *testing.T) {
+	for live, want := range map[int64]int{0: garbagePercentMax, garbageBytesMin/2 - 1: 200, 1 << 40: garbagePercentMin} {
+		if got := garbagePercent(128<<30, live); got != want {
+			t.Errorf("with %d bytes live: %d%%, want %d%%", live, got, want)
+		}
+	}
+}
+
+func TestManyKeysAreNotMarkedMoreOftenThanMemoryRequires(t *testing.T) {
+	const live = 2 << 30
+	for memory, want := range map[int64]int{12 << 30: 100, 4 << 30: 50} {
+		if got := garbagePercent(memory, live+1<<20); got < want-1 || got > want {
+			t.Errorf("with %d bytes of memory: %d%%, want %d%%", memory, got, want)
+		}
+	}
+}

@@ -1,6 +1,0 @@
-package proxy
-
-import "github.com/cairn-kv/cairn/internal/quota"
-
-// Refusals returns how often something has found no room in flight.
-func (p *Proxy) Refusals() int64 { return p.frontend.Usage()[quota.Bytes].Refusals }

@@ -1,0 +1,150 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// If a head is put back, a node that was cut off can learn of the later ones only from the
+// records. So nothing is confirmed on a head's word until its holder has announced it: has put
+// a record that tells of it, and has afterwards found it in place and unopposed. A rival does the
+// reverse, for it puts the head and then reads the records. One of the two sees the other.
+
+// An announcement is the state of that for one head.
+type announcement struct {
+	announced bool
+	checkAt   MonoTime // not before
+}
+
+// announce reports whether the head with that counter is announced, and sees to the reads.
+// A head that is in place may have been away while the record was put, and a rival may have
+// served meanwhile. So the records are read beside it, unless this leader has served and is still backed.
+func (l *leader) announce(a *announcement, counter uint64) bool {
+	if a.announced || l.told.Counter < counter || l.now < a.checkAt {
+		return a.announced
+	}
+	a.checkAt = l.now + l.BucketTimeout
+	var (
+		inPlace *head.Head
+		listed  bool
+		answers int
+	)
+	answered := func() {
+		if answers++; answers == 2 {
+			a.checkAt = l.now + l.Heartbeat
+			a.announced = a.announced || listed && inPlace != nil && l.othersSaw.Check(inPlace) == nil
+		}
+	}
+	if listed = l.serving() && l.backed(); listed {
+		answered()
+	} else {
+		l.learnNodes(func(err error) {
+			listed = err == nil
+			answered()
+		})
+	}
+	l.readCheckedHead(false, func(v head.Version, usable bool) {
+		if usable {
+			l.learnHead(v) // which deposes this leader, unless the head is its own
+			inPlace = &v.Head
+		}
+		answered()
+	})
+	return false
+}
+
+// A win is the head that began a leader's epoch. It first reads the others' records, since its own bid may have been over a head that was put back.
+// It appends nothing until the win is announced. So though an epoch may have two winners, its entries have one author,
+// and a log that ends in an epoch holds all that was confirmed before it. Every ranking of logs relies on both.
+type win struct {
+	announcement
+	counter uint64
+	listed  bool
+	listAt  MonoTime // not before
+	warnAt  MonoTime
+}
+
+func (l *leader) announceWin() {
+	w := &l.win
+	if w.listed {
+		if l.announce(&w.announcement, w.counter) && !l.opened() {
+			l.Propose(entry.Body{})
+		}
+	} else if l.now >= w.listAt {
+		w.listAt = l.now + l.BucketTimeout
+		l.learnNodes(func(err error) {
+			w.listed, w.listAt = w.listed || err == nil, l.now+max(l.Heartbeat, min((l.now-l.since)/16, l.BucketTimeout))
+			if !w.listed && l.now >= max(w.warnAt, l.since+l.BucketTimeout) {
+				w.warnAt = l.now + l.Lease
+				l.logger.Error("cannot serve before the nodes' records are read. If the bucket will never return one, "+
+					"and no older head has been put back, delete that record", "error", err)
+			}
+		})
+	}
+}
+
+// unopposed reports whether the records have nothing against the head that was won. Until then
+// no more is put, since a second branch that grew long enough would pass for the later one.
+func (l *leader) unopposed() bool {
+	return l.win.announced || l.win.listed && l.othersSaw.Check(&l.head.Head) == nil
+}
+
+// A claim is what a head of its own lets a leader tell clients: that the entries through
+// tip are committed and, without voters, that nobody else serves before leaseEnd.
+type claim struct {
+	counter  uint64
+	tip      entry.Index
+	leaseEnd MonoTime
+	probe    uint64 // it vouches for the reads up to this one
+	announcement
+}
+
+// unrivalled reports whether, without voters, no other node can serve yet. The leader lease
+// alone does not show that: a rival may be waiting out an earlier head that was put back.
+func (l *leader) unrivalled() bool { return l.now < l.claimed.leaseEnd }
+
+// heard reports whether the head with that counter is announced. No read is needed
+// while an earlier one keeps every rival from bidding.
+func (l *leader) heard(a *announcement, counter uint64) bool {
+	return l.told.Counter >= counter && len(l.head.Voters) == 0 && l.unrivalled() || l.announce(a, counter)
+}
+
+func (l *leader) goBy(c claim) {
+	l.claimed, l.unannounced = c, nil
+	l.confirmByHead(c.probe)
+}
+
+func (l *leader) announceClaim() {
+	if c := l.unannounced; c != nil && l.heard(&c.announcement, c.counter) {
+		l.goBy(*c)
+	}
+}
+
+// announcesLater reports whether next is taken in before it is announced, so that its record goes
+// up beside the put of the head after it. That is so where each write waits for both.
+func (l *leader) announcesLater(next *head.Head) bool {
+	return len(l.head.Voters) == 0 && len(next.Voters) == 0 && !l.stopped
+}
+
+// mayAdopt reports whether this leader may take in a head of its own that has a witness.
+// One that names the same voters, and no entry that they lack, need not be announced.
+func (l *leader) mayAdopt(n *landing) bool {
+	voters := l.head.Voters
+	same := len(voters) > 0 && slices.Equal(voters, n.Voters)
+	switch {
+	case l.stopped, same && (n.Tip == l.head.Tip || l.quorumIndex(voters) >= n.Tip.Index):
+		return true
+	case same && l.quorumActiveIn(voters) && !l.votersLag() && l.now < n.at+l.commonSilence/4:
+		return false // their disks may be a little behind the bucket
+	case l.unannounced != nil:
+		return false // two records on their way could land in either order
+	case l.announcesLater(&n.Head):
+		return true
+	case !n.telling:
+		n.telling = true
+		l.recordNow()
+	}
+	return l.heard(&n.announcement, n.Counter)
+}

@@ -1,0 +1,103 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// Config holds one process's limits and timing. Only Lease bears on safety.
+type Config struct {
+	Self head.Member
+	// Replicas replaces the head's own figure only in taking over a released
+	// head with no voters. A running cluster keeps the figure it has.
+	Replicas int
+
+	// Lease is the length of the leader lease.
+	Lease time.Duration
+	// Heartbeat is how often a leader speaks when it has nothing to say.
+	Heartbeat time.Duration
+	// LeaderTimeout is how long a node may give no sign of life before it counts
+	// as dead. See liveness.go.
+	LeaderTimeout time.Duration
+	// ProgressTimeout is how long a node that is alive may leave the protocol unanswered
+	// before it counts as lost all the same. New raises it to LeaderTimeout.
+	ProgressTimeout time.Duration
+	// BucketTimeout is longer than a request to the bucket takes on a bad day.
+	BucketTimeout time.Duration
+	// CandidateDelay is the head start that a candidate gives each better one.
+	CandidateDelay time.Duration
+	// Hedge is how many copies of a takeover's put, and of its reads of the head,
+	// are in flight at once. Clients wait only for the fastest.
+	Hedge int
+	// FlushInterval is how long an entry that a quorum holds waits to be uploaded.
+	FlushInterval time.Duration
+
+	// ChunkBytes is the size at which a chunk is uploaded without waiting.
+	ChunkBytes int64
+	// UploadBytes bounds the chunks that are being built or sent, with the values
+	// that their entries replaced. An entry that is larger goes alone.
+	UploadBytes int64
+	// BacklogBytes bounds the entries that the bucket lacks, with the values that
+	// they replaced. At the bound the leader takes no writes.
+	BacklogBytes int64
+	// RecentBytes bounds the log in memory, counted in the same way, unless the
+	// backlog is larger. A follower that is further behind catches up from the bucket.
+	RecentBytes int64
+	// WindowBytes bounds the entries on their way to one follower, but for the first and the last.
+	WindowBytes int64
+	// DirectBytes bounds the entries that a leader sends its learners in a second,
+	// all together. Beyond it the voters relay them, which takes a hop longer.
+	DirectBytes int64
+	// StepKeys is the most keys that one write may touch and still be decided and
+	// applied inside a step. The default takes a millisecond or two.
+	StepKeys int
+}
+
+// DefaultConfig returns everything but Self.
+func DefaultConfig() Config {
+	return Config{
+		Replicas:        3,
+		Lease:           15 * time.Second,
+		Heartbeat:       50 * time.Millisecond,
+		LeaderTimeout:   250 * time.Millisecond,
+		ProgressTimeout: 500 * time.Millisecond,
+		BucketTimeout:   3 * time.Second,
+		CandidateDelay:  300 * time.Millisecond,
+		Hedge:           3,
+		FlushInterval:   time.Second,
+		ChunkBytes:      16 << 20,
+		UploadBytes:     256 << 20,
+		BacklogBytes:    1536 << 20,
+		RecentBytes:     512 << 20,
+		WindowBytes:     16 << 20,
+		DirectBytes:     256 << 20,
+		StepKeys:        2048,
+	}
+}
+
+// LeaderTimeoutMin is the least that a node may wait for a silent leader. It may
+// have last heard the leader a heartbeat before a pause, and clocks' rates differ by a tenth.
+// The rest is the leader's permit, which must have run out before it is replaced.
+func (c *Config) LeaderTimeoutMin() time.Duration { return (c.Heartbeat + permitLength) * 10 / 9 }
+
+// batchBytes bounds the entries in one message, unless a single one is larger.
+func (c *Config) batchBytes() int64 { return c.WindowBytes / 16 }
+
+// keyLeaseReserveBytes is how far renewals and expiries of key leases may take the
+// backlog past its limit. A renewal is small, so this lasts for many flushes.
+func (c *Config) keyLeaseReserveBytes() int64 { return c.BacklogBytes / 8 }
+
+// backoff returns how long to wait after so many failures in a row.
+func (c *Config) backoff(failures int) time.Duration {
+	return min(c.Heartbeat/4<<min(failures, 8), c.ProgressTimeout)
+}
+
+// Bootstrap returns the first head of a new cluster. It has no holder, and is
+// released, so that the first leader comes by an ordinary takeover.
+func (c *Config) Bootstrap(cluster uint64, wall int64) head.Head {
+	h := head.Head{Cluster: cluster, Counter: 1, Lease: c.Lease, Released: true, Written: wall, Manifest: head.Manifest{Tip: entry.Origin}}
+	h.SetReplicas(c.Replicas)
+	return h
+}

@@ -1,0 +1,54 @@
+package protocol
+
+import "github.com/cairn-kv/cairn/internal/format/head"
+
+// A leader that reaches neither its voters nor the bucket may have been replaced, and
+// can answer no read. It says so to its clients, and to the followers that are cut off
+// with it, so that they stop waiting for it. It leads on, and no rule depends on this.
+
+// keepContact reads the head while nothing else shows that this node still leads.
+func (l *leader) keepContact() {
+	if l.hearsVoters() {
+		l.contactAt = l.now
+	}
+	if l.contactAt = max(l.contactAt, l.headSince); l.now >= l.contactAt+2*l.commonSilence {
+		l.readHead(2 * l.commonSilence)
+	}
+	l.glance()
+}
+
+// glance reads the head alone, each second for as long as there is no sight of it. The leader's other
+// reads may begin with the records and wait for each other, so a slow bucket would pass for one that is gone.
+func (l *leader) glance() {
+	l.headSeenAt = max(l.headSeenAt, l.headSince)
+	doubted := !l.hearsVoters() || !l.vouchable() && (l.ailing() || l.put != nil && l.putOverdue())
+	if !doubted || l.now < max(l.headSeenAt, l.glanceAt)+2*l.commonSilence {
+		return
+	}
+	l.glanceAt = l.now
+	l.readCheckedHead(false, func(v head.Version, usable bool) {
+		if usable {
+			l.contactAt, l.headSeenAt = l.now, l.now
+			l.learnHead(v)
+		}
+	})
+}
+
+// hearsVoters reports whether a quorum answers, whatever the state of this node's disk. Without voters the lease does as well.
+func (l *leader) hearsVoters() bool {
+	if len(l.head.Voters) == 0 {
+		return l.leased()
+	}
+	heard := 0
+	for _, v := range l.head.Voters {
+		if p := l.peerFor(v); v == l.Self || p != nil && l.live(p) {
+			heard++
+		}
+	}
+	return heard >= l.head.Quorum
+}
+
+// adrift reports whether this leader has lost touch with both its voters and the bucket.
+func (l *leader) adrift() bool {
+	return l.now >= l.contactAt+2*l.commonSilence+l.BucketTimeout || l.ailing() && !l.vouchable() && l.now >= l.headSeenAt+2*l.commonSilence+l.BucketTimeout
+}

@@ -1,0 +1,250 @@
+package protocol
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// The directory is the other nodes, and this one's record in the bucket. A node
+// writes its record and then lists the others', so of two that start together
+// at least one finds the other. A healthy cluster never lists again.
+type directory struct {
+	peers []*peer // sorted by name
+	links uint64  // counts the times that messages to or from the leader may have been lost
+
+	record       head.Node // as it should be
+	recorded     uint64    // the Serial that the bucket is known to have
+	told         head.Mark // the newest head that a record which landed told of
+	recordAt     MonoTime  // not before
+	recordSent   MonoTime  // the last put of it
+	landedSent   MonoTime  // the last that landed,
+	landedAt     MonoTime  // and when that was known
+	landedInARow uint64
+	changedAt    MonoTime // when the bucket first had that Serial
+	refreshAt    MonoTime
+	reclaimAt    MonoTime // not before
+
+	othersSaw head.Marks // of the heads in other processes' records that this node's own does not account for
+
+	listed   bool // since the record was first written
+	listing  bool
+	listedAt MonoTime
+}
+
+const refreshMax = time.Minute
+
+// A peer is another node.
+type peer struct {
+	name    string
+	process head.Member // that last spoke
+	earlier head.Member // that spoke before it
+	returns int         // how often the two have taken turns
+	heard   MonoTime
+	refused bool // nobody listens at its address
+	record  head.Node
+
+	aliveUntil MonoTime // 0 until it has given a sign of life
+
+	stance      LeaderStatus
+	stanceUntil MonoTime
+	resigned    entry.Epoch
+
+	progress // while this node leads
+}
+
+func (d *directory) search(name string) (int, bool) {
+	return slices.BinarySearchFunc(d.peers, name, func(p *peer, name string) int { return cmp.Compare(p.name, name) })
+}
+
+func (d *directory) find(name string) *peer {
+	if i, ok := d.search(name); ok {
+		return d.peers[i]
+	}
+	return nil
+}
+
+// peer returns the named peer, adding it if it is new.
+func (d *directory) peer(name string) *peer {
+	i, ok := d.search(name)
+	if !ok {
+		d.peers = slices.Insert(d.peers, i, &peer{name: name})
+	}
+	return d.peers[i]
+}
+
+func (m *Machine) forget(name string) {
+	if i, ok := m.search(name); ok {
+		m.peers = slices.Delete(m.peers, i, i+1)
+		m.env.RemovePeer(name)
+	}
+}
+
+func (m *Machine) broadcast(msg Message) {
+	for _, p := range m.peers {
+		m.env.Send(p.name, msg)
+	}
+}
+
+// PeerUp is the input for a stream to a node having been opened.
+func (m *Machine) PeerUp(name string) {
+	p := m.peer(name)
+	p.refused, p.told, p.headSent = false, Append{}, 0
+	if s := m.source; s != nil && s.leader.Name == name {
+		m.links++
+		s.ackDue = true
+	}
+	if m.vacancy != nil {
+		m.vacancy.gossipAt = 0
+	}
+}
+
+// PeerDown is the input for a broken stream, or a refusal to open one.
+func (m *Machine) PeerDown(name string, refused bool) {
+	p := m.find(name)
+	if p == nil {
+		return
+	}
+	p.refused = p.refused || refused
+	p.liveUntil, p.stanceUntil = 0, 0
+	if s := m.source; s != nil && s.leader.Name == name {
+		m.links++
+		m.lostAt = min(m.lostAt, m.now)
+	}
+}
+
+// putRecord keeps this node's record in the bucket. Another process of its name may
+// replace it, and peers would then not know this one's key. It may also be damaged or
+// deleted. So it is written again, at intervals that grow to refreshMax.
+func (m *Machine) putRecord() {
+	refresh := m.now >= m.refreshAt && (m.leader == nil || m.mayPutHead())
+	if m.now >= m.recordAt && !m.bidding() && (m.recorded != m.record.Serial || refresh || m.wantsTrial()) {
+		// One put at a time, unless it seems to hang.
+		m.recordSent, m.recordAt = m.now, m.now+m.BucketTimeout
+		sent, record := m.now, m.record
+		// What a record has told is never taken back: nodes may have halted for it, and a recovery must see why.
+		if record.Seen = m.head.Mark(); m.told.Counter > record.Seen.Counter {
+			record.Seen = m.told
+		}
+		if p := m.put; p != nil && p.landing != nil && p.landing.telling {
+			record.Seen = p.landing.Mark()
+		}
+		m.env.PutNode(record, func(err error) {
+			switch {
+			case errors.Is(err, bucket.ErrConditionFailed): // another put came first
+				if sent == m.recordSent {
+					m.recordAt = m.now
+				}
+				return
+			case err != nil:
+				if m.landedInARow = 0; sent == m.recordSent {
+					m.recordAt = m.now + m.ProgressTimeout/4
+				}
+				return
+			}
+			m.recordAt = m.now // a put that was sent beside this one will fail, and is not waited for
+			m.landedSent, m.landedAt = sent, m.now
+			m.landedInARow++
+			if record.Seen.Counter > m.told.Counter {
+				m.told = record.Seen
+			}
+			if m.recorded != record.Serial {
+				m.recorded, m.changedAt = record.Serial, m.now
+			}
+			m.refreshAt = m.now + max(m.BucketTimeout, min(m.now-m.changedAt, 4*m.Lease, refreshMax))
+		})
+	}
+	if m.recorded != 0 && !m.listed {
+		m.readNodes(m.ProgressTimeout / 4)
+	}
+}
+
+// bidding reports whether this node has just bid, or may be about to. A put of its record
+// that was still on its way when the bid landed would hold up the one that tells of the win.
+func (m *Machine) bidding() bool {
+	v := m.vacancy
+	return v != nil && m.recorded != 0 &&
+		(m.put != nil && m.now < m.put.firstSent+m.BucketTimeout || m.now < max(v.since, m.landedAt)+m.Heartbeat/10)
+}
+
+// recordNow has the record put again, without waiting for a put of it that may hang.
+func (m *Machine) recordNow() { m.record.Serial, m.recordAt = m.record.Serial+1, m.now }
+
+// readNodes reads the nodes' records, unless that was begun within spacing.
+func (m *Machine) readNodes(spacing time.Duration) {
+	if m.listing || m.now < m.listedAt+spacing {
+		return
+	}
+	m.listing, m.listedAt = true, m.now
+	m.learnNodes(func(error) { m.listing = false })
+}
+
+// learnNodes reads the nodes' records and takes them in, and then calls done.
+func (m *Machine) learnNodes(done func(error)) {
+	known := []string{m.Self.Name}
+	for _, p := range m.peers {
+		known = append(known, p.name)
+	}
+	announced, told := m.recorded != 0, m.told
+	m.env.ReadNodes(known, func(nodes []head.Node, err error) {
+		m.listed = m.listed || announced && err == nil
+		for _, n := range nodes {
+			if n.Member != m.Self && n.Seen.Cluster == m.head.Cluster { // this node's replacement has its name
+				m.othersSaw = m.othersSaw.With(n.Seen).Beyond(&m.head.Head)
+			}
+			if n.Name != m.Self.Name {
+				m.learnNode(n)
+			} else if announced && n.Member != m.Self {
+				m.reclaimName(n)
+			}
+		}
+		// Any other winner of that epoch will find this one's record before it serves.
+		if err == nil && told.Holder == m.Self && told.Epoch == m.head.Epoch && m.othersSaw.Check(&m.head.Head) == nil {
+			m.sole = told.Epoch
+		}
+		done(err)
+	})
+}
+
+// noteProcess warns of two processes that keep displacing each other under one name. Each
+// writes its record before it reads the others', so they seldom find out by themselves.
+func (m *Machine) noteProcess(p *peer, from head.Member) {
+	if from == p.process {
+		return
+	}
+	if from != p.earlier {
+		p.returns = 0
+	} else if p.returns++; p.returns%64 == 3 { // a late message of a process that has ended makes two
+		m.logger.Warn("two processes take turns under one name; no two may share a --name", "one", from, "other", p.process)
+	}
+	p.earlier = p.process
+}
+
+// reclaimName writes this node's record over another process's without waiting
+// for the next refresh, which in an old process may be weeks away.
+func (m *Machine) reclaimName(other head.Node) {
+	if m.now >= m.reclaimAt {
+		m.refreshAt, m.reclaimAt = m.now, m.now+m.Lease
+		m.logger.Warn("another process has published itself under this node's name; no two may share a --name", "process", other.Member, "address", other.PeerAddress)
+	}
+}
+
+func (m *Machine) learnNode(n head.Node) {
+	// A record may be older than what the node itself has said since.
+	p := m.find(n.Name)
+	speaking := p != nil && p.heard != 0 && m.now < p.heard+m.BucketTimeout
+	switch {
+	case !n.Left:
+		m.peer(n.Name).record = n
+		if !speaking {
+			m.env.AddPeer(n)
+		}
+	case p != nil && p.process == n.Member && !speaking:
+		m.forget(n.Name)
+	}
+}

@@ -1,0 +1,198 @@
+package protocol
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// ErrDeposed says that this node no longer leads the epoch that a request was for.
+var ErrDeposed = errors.New("this node no longer leads that epoch")
+
+// A flusher moves the log into the bucket: chunks go up in parallel, and each
+// put of the head names a gapless run of them and renews the lease.
+type flusher struct {
+	uploader
+	amendments []amendment
+	lastPut    MonoTime
+	stalledFor time.Duration // since then
+
+	inlineUploaded bool     // the inline chunks have their objects, and no more will be cut
+	shedAt         MonoTime // not before
+}
+
+type amendment struct {
+	head.Amendment
+	done func(error)
+}
+
+// Amend has the leader of epoch make a change to the manifest, and calls done
+// once a head that includes it has landed.
+func (m *Machine) Amend(epoch entry.Epoch, a head.Amendment, done func(error)) {
+	if m.leader == nil || m.epoch != epoch {
+		done(ErrDeposed)
+		return
+	}
+	m.leader.amendments = append(m.leader.amendments, amendment{a, done})
+}
+
+func (l *leader) backlogBytes() int64 { return l.log.sizeAfter(l.head.Tip.Index) }
+
+// mayUpload is false with a lapsed lease, and after a stall long enough to have
+// cost the lease, until it is known not to have.
+func (l *leader) mayUpload() bool { return l.leased() && !l.stopped && l.mayPutHead() }
+
+// urgent reports whether someone is waiting for the bucket.
+func (l *leader) urgent() bool {
+	if l.draining || l.change != nil && len(l.change.voters) == 0 || l.backlogBytes() > l.BacklogBytes/2 {
+		return true
+	}
+	committed := max(l.committed, l.opening-1)
+	if committed == l.log.last().Index {
+		return false
+	}
+	// A new leader's followers get a moment to answer.
+	return len(l.head.Voters) == 0 || l.waited(committed) >= l.ProgressTimeout/2 || !l.quorumActive() && l.now >= l.since+l.Heartbeat
+}
+
+// ailing reports whether this leader has for long been unable to renew its lease or to
+// flush. One failure does not show that: on a slow link the next attempt takes long too.
+// One that keeps stalling sends no put at all, and must give way before its lease ends.
+func (l *leader) ailing() bool {
+	limit := l.head.Lease / 3
+	late := l.now >= l.leaseEnd-limit || l.put != nil && l.now > l.put.firstSent+limit
+	if l.put != nil && l.put.landing != nil {
+		late = l.now > l.put.landing.at+limit // the record has a put's time of its own
+	}
+	return late || !l.win.announced && l.now >= l.since+2*limit ||
+		len(l.uploads) > 0 && l.uploads[0].failures > 1 && l.uploads[0].chunk == nil && l.now > l.uploads[0].started+limit
+}
+
+func (l *leader) flush() {
+	urgent := l.urgent()
+	// The opening entry goes with what was inherited, or the first commit by the bucket would take two heads.
+	if l.mayUpload() && l.opened() {
+		allSent := l.resend()
+		if urgent && l.fitsInHead() {
+			l.cutInline()
+		} else if allSent {
+			l.cutChunks(urgent)
+		}
+	}
+	switch {
+	case !l.mayPutHead():
+		l.readHead(l.Heartbeat)
+	case l.put == nil && l.exit == nil && l.unopposed():
+		l.updateHead(urgent)
+	}
+}
+
+// fitsInHead reports whether, in bucket mode, what is not yet cut can ride in the
+// head itself, and so be confirmed by one put rather than two. A node that is
+// stopping cuts no such chunks: see shedInline.
+func (l *leader) fitsInHead() bool {
+	if len(l.head.Voters) > 0 || l.departure.requested || l.cut == l.log.last() {
+		return false
+	}
+	room := min(head.InlineBytesMax, l.ChunkBytes) - l.head.InlineBytes() - l.log.bytesAfter(l.cut.Index)
+	for i := l.cut.Index + 1; i <= l.log.last().Index && room >= 0; i++ {
+		room -= l.log.item(i).ReplacedBytes()
+	}
+	return room >= 0
+}
+
+// cutInline waits until the head is about to be put with all earlier chunks, so
+// that it takes along every entry that it can.
+func (l *leader) cutInline() {
+	if l.put != nil || l.exit != nil || slices.ContainsFunc(l.uploads, func(u *upload) bool { return u.chunk == nil }) {
+		return
+	}
+	c := l.env.InlineChunk(l.epoch, l.cut, l.log.records(l.cut.Index, l.log.last().Index))
+	l.uploads = append(l.uploads, &upload{chunk: &c})
+	l.cut = c.Last
+}
+
+// uploadInline sets out to upload the inline chunks of a cluster that is stopping,
+// with all flushed, and reports whether that is done. A bucket at rest then
+// has every entry in an object, and loses none if it loses its head.
+func (l *leader) uploadInline() bool {
+	if l.inlineUploaded || l.head.InlineBytes() == 0 {
+		return true
+	}
+	if l.now >= l.shedAt && l.mayUpload() {
+		l.shedAt = l.now + l.BucketTimeout
+		l.env.UploadInline(l.epoch, l.head.Chunks, func(err error) { l.inlineUploaded = l.inlineUploaded || err == nil })
+	}
+	return false
+}
+
+// updateHead puts the head if it has something to say, or the lease needs it.
+func (l *leader) updateHead(urgent bool) {
+	uploaded, tip := 0, l.head.Tip.Index
+	for ; uploaded < len(l.uploads) && l.uploads[uploaded].chunk != nil; uploaded++ {
+		tip = l.uploads[uploaded].chunk.Last.Index
+	}
+	amended := 0
+	for amended < len(l.amendments) && l.amendments[amended].Needs <= tip {
+		amended++
+	}
+	changed := l.change != nil && max(tip, l.quorumIndex(l.change.voters)) >= l.change.through
+	rested := urgent || l.now >= l.lastPut+l.FlushInterval || uploaded >= uploadsMax/4
+	asked := l.asked != nil && l.asked.counter == l.head.Counter
+	if !changed && !asked && !(uploaded+amended > 0 && rested) && l.now < l.lastPut+l.head.Lease/3 {
+		return
+	}
+
+	next := l.head.Head
+	run := make([]head.Chunk, uploaded)
+	for i := range run {
+		run[i] = *l.uploads[i].chunk
+	}
+	next.Manifest = next.Extend(run)
+	for _, a := range l.amendments[:amended] {
+		next.Manifest = next.Amend(a.Amendment)
+	}
+	if changed {
+		next.Voters, l.change.inDoubt = l.change.voters, true
+	}
+	l.renew(next, func() {
+		l.uploads = slices.Delete(l.uploads, 0, uploaded)
+		for _, a := range l.amendments[:amended] {
+			a.done(nil)
+		}
+		l.amendments = slices.Delete(l.amendments, 0, amended)
+		if changed {
+			l.change = nil
+			l.logger.Info("the voters have changed", "voters", next.Voters)
+		}
+	})
+}
+
+// renew puts the head as its holder.
+func (l *leader) renew(next head.Head, landed func()) {
+	l.lastPut, l.stalledFor = l.now, 0
+	if next.Tip == l.log.last() {
+		next.Flushed = l.wall
+	}
+	next.Pending = next.Tip.Index - min(l.committed, next.Tip.Index)
+	if l.lapsed || !l.leased() {
+		next.Lapses, l.lapsed = next.Lapses+1, false
+	}
+	probe, later := l.newProbe(), l.announcesLater(&next)
+	l.putHead(next, 1, func(p *headPut, ok bool) {
+		if ok && l == l.leader {
+			c := claim{counter: p.head.Counter, tip: next.Tip.Index, leaseEnd: p.firstSent + next.Lease, probe: probe}
+			if l.backedAt = l.now; later {
+				l.unannounced = &c
+				l.recordNow()
+			} else {
+				l.goBy(c)
+			}
+			l.noteRenewal(l.now - p.firstSent)
+			landed()
+		}
+	})
+}

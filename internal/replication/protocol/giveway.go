@@ -1,0 +1,293 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// stepDownState is what a leader weighs in deciding to stop leading. None of it bears
+// on safety: stepping down is always safe.
+type stepDownState struct {
+	exit        *stepDownDecision
+	asked       *handOver
+	draining    bool     // it is the last node and is stopping
+	sealMet     MonoTime // when it first met a seal, or 0
+	silentSince MonoTime // since when most nodes have been silent, or 0
+}
+
+// An stepDownDecision is a decision to step down. It waits, until its deadline, for the head
+// to come to rest, so that the successor's first put is not wasted.
+type stepDownDecision struct {
+	reason    string
+	successor string
+	release   bool // nobody may be able to ask this node for its log
+	deadline  MonoTime
+}
+
+// A handOver that was asked for waits until the leader has done all that a successor must: put the head and its record,
+// and read them. During an outage of the bucket nobody could take over, and reads would stop.
+type handOver struct {
+	successor string
+	counter   uint64 // of the newest head when it was asked for
+	at        MonoTime
+	read      bool
+	readAt    MonoTime // not before
+}
+
+// mayHandOver reports whether all that has been done, and sees to the reads.
+func (l *leader) mayHandOver(a *handOver) bool {
+	if !a.read && l.now >= a.readAt {
+		a.readAt = l.now + l.BucketTimeout
+		l.readCheckedHead(true, func(_ head.Version, usable bool) { a.read, a.readAt = a.read || usable, l.now+l.ProgressTimeout })
+	}
+	return a.read && l.head.Counter > a.counter && l.landedSent >= a.at
+}
+
+// ErrBadSuccessor says that a node cannot be handed the lease.
+var ErrBadSuccessor = errors.New("not a live, caught-up node")
+
+// HandOver has the leader step down in favour of the named node, if the bucket answers within a lease.
+func (m *Machine) HandOver(name string) error {
+	l := m.leader
+	if l == nil {
+		return ErrDeposed
+	}
+	if name == m.Self.Name {
+		return nil
+	}
+	if p := m.find(name); p == nil || !l.healthy(p) || !l.live(p) {
+		return fmt.Errorf("%s: %w", name, ErrBadSuccessor)
+	}
+	if l.asked == nil || l.asked.successor != name {
+		l.asked = &handOver{successor: name, counter: l.head.Counter, at: m.now}
+		l.recordNow()
+	}
+	return nil
+}
+
+func (l *leader) noteSeal(p *peer) {
+	p.liveUntil = 0
+	if l.sealMet == 0 {
+		l.sealMet = l.now
+	}
+}
+
+func (l *leader) giveWay() {
+	if l.exit == nil {
+		if l.exit = l.reasonToGo(); l.exit == nil {
+			return
+		}
+	}
+	if e := l.exit; l.now < e.deadline {
+		if l.put != nil {
+			return
+		}
+		if e.release && len(l.head.Voters) == 0 && !l.head.Released {
+			if !l.mayPutHead() { // it would be sent much later, perhaps, and not tell of a lapse meanwhile
+				return
+			}
+			l.stopped = true
+			next := l.head.Head
+			next.Released = true
+			if l.inlineUploaded {
+				next.Manifest = next.WithoutInline()
+			}
+			l.renew(next, func() {})
+			return
+		}
+	}
+	l.successor = l.exit.successor
+	l.stepDown(l.exit.reason)
+}
+
+func (l *leader) reasonToGo() *stepDownDecision {
+	if a := l.asked; a != nil && (l.mayHandOver(a) || l.now >= a.at+l.Lease) {
+		l.asked = nil
+		if p := l.find(a.successor); l.now < a.at+l.Lease && p != nil && l.live(p) {
+			return &stepDownDecision{reason: "asked to hand over", successor: a.successor, deadline: l.now + l.BucketTimeout}
+		}
+		l.logger.Warn("not handing over, since the bucket or the successor has not answered", "successor", a.successor)
+	}
+	if l.departure.requested && l.peersHadTime() {
+		p := l.bestSuccessor(false)
+		l.draining = p == nil
+		if p != nil {
+			return &stepDownDecision{reason: "stopping", successor: p.name, deadline: l.now + l.BucketTimeout}
+		}
+		if last := l.log.last(); len(l.head.Voters) == 0 && l.change == nil && l.head.Tip == last && l.committed == last.Index && l.uploadInline() {
+			return &stepDownDecision{reason: "stopping, as the last node", release: true, deadline: l.now + l.Lease}
+		}
+	}
+	// A node that has sealed this epoch can follow only the next. With a quorum
+	// left there is time to see first whether its takeover succeeds.
+	if l.sealMet != 0 && (l.now >= l.sealMet+l.BucketTimeout || len(l.head.Voters) > 0 && !l.quorumActive()) {
+		return &stepDownDecision{reason: "a follower has sealed this epoch", deadline: l.now + l.ProgressTimeout}
+	}
+	if l.ailing() {
+		if p := l.bestSuccessor(true); p != nil {
+			l.outUntil = l.now + l.Lease
+			if l.stalledFor > (l.now-l.lastPut)/2 {
+				return &stepDownDecision{reason: "this process keeps stalling; is it short of CPU or memory?", successor: p.name}
+			}
+			return &stepDownDecision{reason: "the bucket is out of this node's reach", successor: p.name}
+		}
+	}
+	if p := l.largerSuccessor(); p != nil {
+		return &stepDownDecision{reason: "the live data does not fit this node", successor: p.name, deadline: l.now + l.BucketTimeout}
+	}
+	l.readPetitions()
+	if l.petitioned() && !l.mayHoldQuorum() {
+		l.outUntil = l.now + l.Lease
+		// A successor from the majority keeps the nodes on this side from going first.
+		successor := l.peers[slices.IndexFunc(l.peers, l.petitions)].name
+		return &stepDownDecision{reason: "a majority cannot reach this node", successor: successor, release: true, deadline: l.now + l.Lease}
+	}
+	return nil
+}
+
+func (l *leader) bestSuccessor(mustReachBucket bool) (best *peer) {
+	for _, p := range l.peers {
+		able := l.healthy(p)
+		if mustReachBucket {
+			// Its disk may be full only because this leader cannot flush.
+			able = p.ack.ReachesBucket && (l.healthy(p) || l.keepsUp(p))
+		}
+		if l.live(p) && able && (best == nil || p.synced > best.synced) {
+			best = p
+		}
+	}
+	return best
+}
+
+// largerSuccessor returns whom to hand over to, if this node is too small. It waits for a put of
+// the head to have just landed, since nobody could take over during an outage of the bucket.
+func (l *leader) largerSuccessor() *peer {
+	landedAt := l.leaseEnd - l.head.Lease + l.headTook
+	if l.now >= landedAt+l.Heartbeat || !l.tooSmall(l.Self) {
+		return nil
+	}
+	for _, p := range l.peers {
+		if l.live(p) && l.healthy(p) && !l.tooSmall(p.member) {
+			return p
+		}
+	}
+	return nil
+}
+
+// keepsUp reports whether p has the log in memory, and so could lead and flush it
+// even without a disk.
+func (l *leader) keepsUp(p *peer) bool {
+	return !p.ack.Leaving && !p.ack.Restoring && l.waited(p.ack.Matched) < l.ProgressTimeout
+}
+
+// readPetitions reads the nodes' records while most nodes are silent.
+func (l *leader) readPetitions() {
+	if heard, _ := l.countNodes(); 2*heard > len(l.peers) || l.now < l.since+l.ProgressTimeout {
+		l.silentSince = 0
+		return
+	}
+	if l.silentSince == 0 {
+		l.silentSince = l.now
+	}
+	// Listings cost money, and a node that is dead stays silent for ever.
+	l.readNodes(min((l.now-l.silentSince)/8, l.Lease))
+}
+
+// petitioned reports whether more nodes ask, through the bucket, for this leader
+// to go than can hear it. Without a quorum it puts the head back to back, and so
+// would beat every put of theirs.
+func (l *leader) petitioned() bool {
+	heard, against := l.countNodes()
+	return l.silentSince != 0 && against > heard && against >= l.head.Quorum
+}
+
+// countNodes returns how many nodes this leader hears, itself included, and how many others petition.
+func (l *leader) countNodes() (heard, against int) {
+	heard = 1
+	for _, p := range l.peers {
+		if l.live(p) {
+			heard++
+		} else if l.petitions(p) {
+			against++
+		}
+	}
+	return heard, against
+}
+
+func (l *leader) petitions(p *peer) bool {
+	r := &p.record
+	return !l.live(p) && r.Against == l.epoch && (r.Member != p.member || r.Serial > p.ack.RecordSerial)
+}
+
+// yieldsToMajority reports whether the nodes that this leader hears must not be made
+// the voters. With a learner they may be a quorum, and without their seals a majority
+// that is alive beyond them could never take over.
+//
+// So when most nodes fall silent the voters stand for as long as a petition may take.
+// If the petitions come later, the leader empties the voters before it goes.
+func (l *leader) yieldsToMajority() bool {
+	justOutnumbered := l.silentSince != 0 && l.now < l.silentSince+l.BucketTimeout
+	return l.petitioned() || justOutnumbered && len(l.head.Voters) > 2 && !l.quorumActiveIn(l.head.Voters)
+}
+
+// mayHoldQuorum reports whether this side has a quorum of the voters that the head
+// may name. No node beyond it could then take over.
+func (l *leader) mayHoldQuorum() bool {
+	return l.quorumActiveIn(l.head.Voters) || l.changeInDoubt() && l.quorumActiveIn(l.change.voters)
+}
+
+// stepDown seals the leader's own epoch. It is then a node like any other that
+// has lost the leader, except that its word alone closes the epoch.
+func (l *leader) stepDown(reason string) {
+	l.logger.Info("stepping down", "epoch", l.epoch, "reason", reason)
+	l.sealed, l.leader, l.put = l.epoch, nil, nil
+	l.cancelUploads()
+	for _, a := range l.amendments {
+		a.done(ErrDeposed)
+	}
+}
+
+// A leaveState is a clean stop.
+type leaveState struct {
+	requested bool
+	done      bool
+}
+
+// Leave begins a clean stop: the node hands over if it leads, and leaves the
+// voters. The last node flushes everything and releases the lease.
+func (m *Machine) Leave() {
+	m.departure.requested = true
+	if m.source != nil {
+		m.source.ackDue = true
+	}
+}
+
+// Left reports whether nothing depends on this process any more.
+func (m *Machine) Left() bool { return m.departure.done }
+
+// needed reports whether a takeover may have to hear from this node.
+func (m *Machine) needed() bool {
+	return m.head.Holder == m.Self && !m.head.Released ||
+		m.head.Voters.Names(m.Self.Name)
+}
+
+func (m *Machine) maybeLeave() {
+	if !m.departure.requested || m.departure.done {
+		return
+	}
+	if !m.record.Left {
+		dismissed := m.source != nil && m.source.standing == Dismissed
+		if m.put != nil || m.needed() || !dismissed && m.vacancy == nil {
+			return
+		}
+		m.record.Left = true
+		m.record.Serial++
+	}
+	if m.recorded == m.record.Serial {
+		m.departure.done = true
+		m.broadcast(&Leave{})
+	}
+}

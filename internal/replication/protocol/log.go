@@ -1,0 +1,165 @@
+package protocol
+
+import (
+	"fmt"
+	"sort"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+)
+
+// A log is the newest entries, in memory. It always reaches back to the flushed
+// tip, or else ends before it.
+//
+// It keeps two running sums. Offsets count the entries' own bytes, which is what
+// a peer or the disk is sent. Sizes count entry.Record's Size, which is what they
+// hold in memory and put in the bucket. For a deletion that is vastly more.
+type log struct {
+	base       entry.Position // what the first item follows
+	baseOffset int64
+	baseSize   int64
+	items      []logItem
+}
+
+type logItem struct {
+	entry.Record
+	at     MonoTime // when it was appended
+	offset int64    // the bytes of all entries up to and including it
+	size   int64    // the size of all records up to and including it
+}
+
+func (l *log) last() entry.Position { return l.position(l.base.Index + entry.Index(len(l.items))) }
+
+func (l *log) item(index entry.Index) *logItem { return &l.items[index-l.base.Index-1] }
+
+func (l *log) position(index entry.Index) entry.Position {
+	if index == l.base.Index {
+		return l.base
+	}
+	return l.item(index).Position
+}
+
+// contains reports whether the log passes through p, or starts just after it.
+func (l *log) contains(p entry.Position) bool {
+	return l.base.Index <= p.Index && p.Index <= l.last().Index && l.position(p.Index) == p
+}
+
+func (l *log) offset(index entry.Index) int64 {
+	if index <= l.base.Index {
+		return l.baseOffset
+	}
+	return l.item(index).offset
+}
+
+func (l *log) size(index entry.Index) int64 {
+	if index <= l.base.Index {
+		return l.baseSize
+	}
+	return l.item(index).size
+}
+
+// sizeAfter returns the size of the records in memory after index.
+func (l *log) sizeAfter(index entry.Index) int64 { return l.size(l.last().Index) - l.size(index) }
+
+// bytesAfter returns the bytes of the entries in memory after index.
+func (l *log) bytesAfter(index entry.Index) int64 { return l.offset(l.last().Index) - l.offset(index) }
+
+// after returns the items after index: at least one, if there is one, and then
+// as many as fit in bytesMax.
+func (l *log) after(index entry.Index, bytesMax int64) []logItem {
+	items, start := l.items[index-l.base.Index:], l.offset(index)
+	return items[:sort.Search(len(items), func(i int) bool { return i > 0 && items[i].offset-start > bytesMax })]
+}
+
+func (l *log) entriesAfter(index entry.Index, bytesMax int64) []*entry.Entry {
+	return l.entries(index, index+entry.Index(len(l.after(index, bytesMax))))
+}
+
+func (l *log) entries(after, through entry.Index) []*entry.Entry {
+	entries := make([]*entry.Entry, 0, through-after)
+	for index := after + 1; index <= through; index++ {
+		entries = append(entries, l.item(index).Entry)
+	}
+	return entries
+}
+
+func (l *log) records(after, through entry.Index) []entry.Record {
+	records := make([]entry.Record, 0, through-after)
+	for index := after + 1; index <= through; index++ {
+		records = append(records, l.item(index).Record)
+	}
+	return records
+}
+
+// bytesSince returns the weight of the entries in memory that came after a time.
+func (l *log) bytesSince(at MonoTime) int64 {
+	older := sort.Search(len(l.items), func(i int) bool { return l.items[i].at > at })
+	return l.bytesAfter(l.base.Index + entry.Index(older))
+}
+
+func (l *log) append(r entry.Record, now MonoTime) {
+	last := l.last()
+	if !r.Follows(last) {
+		panic(fmt.Sprintf("protocol: entry %v does not follow %v", r.Position, last))
+	}
+	offset := l.offset(last.Index) + int64(len(r.Bytes())) + entry.OverheadBytes
+	l.items = append(l.items, logItem{r, now, offset, l.size(last.Index) + r.Size()})
+}
+
+// restage gives each entry the record that stage makes of it.
+func (l *log) restage(stage func(*entry.Entry) entry.Record) {
+	size := l.baseSize
+	for i := range l.items {
+		item := &l.items[i]
+		item.Record = stage(item.Entry)
+		size += item.Size()
+		item.size = size
+	}
+}
+
+func (l *log) dropAfter(index entry.Index) {
+	n := index - l.base.Index
+	clear(l.items[n:])
+	l.items = l.items[:n]
+}
+
+// trimTo drops the oldest entries, none past limit, until the rest are within size.
+func (l *log) trimTo(size int64, limit entry.Index) {
+	for l.base.Index < limit && l.sizeAfter(l.base.Index) > size {
+		l.base, l.baseOffset, l.baseSize = l.items[0].Position, l.items[0].offset, l.items[0].size
+		l.items[0] = logItem{}
+		l.items = l.items[1:]
+	}
+}
+
+// accept makes the log pass through entries, the first of which must follow a
+// position that it contains. It drops only what differs from them.
+func (m *Machine) accept(entries []*entry.Entry) {
+	for _, e := range entries {
+		if !m.log.contains(e.Position) {
+			m.dropAfter(e.Index - 1)
+			m.log.append(m.stage(e), m.now)
+		}
+	}
+}
+
+// stage applies e, unless there is no state yet to apply it to.
+func (m *Machine) stage(e *entry.Entry) entry.Record {
+	if m.restore.needed {
+		return entry.Record{Entry: e}
+	}
+	return m.app.Stage(e)
+}
+
+func (m *Machine) dropAfter(index entry.Index) {
+	if index == m.log.last().Index {
+		return
+	}
+	if index < m.settled {
+		panic(fmt.Sprintf("protocol: dropping the log after %d, but it is committed through %d", index, m.settled))
+	}
+	m.log.dropAfter(index)
+	if !m.restore.needed {
+		m.app.DropAfter(index)
+	}
+	m.disk.synced = min(m.disk.synced, index)
+}

@@ -1,0 +1,139 @@
+package protocol
+
+import (
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// A Message is a pointer to one of the types below, or to one of the App's own.
+// Neither sender nor receiver modifies it.
+type Message any
+
+// An Append is all that a leader ever says. With no entries it is a heartbeat,
+// a probe or a notice of commitment.
+type Append struct {
+	Epoch entry.Epoch
+	// Round grows whenever the leader rewinds its stream to this follower, so
+	// that complaints about an earlier gap can be told from new ones.
+	Round   uint64
+	After   entry.Position
+	Entries []*entry.Entry
+	// Oldest says that the leader holds nothing before After: a follower that
+	// lacks it must go to the bucket.
+	Oldest    bool
+	Committed entry.Index
+	Probe     uint64
+	Head      *head.Version // the leader's newest, if the follower may lack it
+
+	HearsYou  bool // a leader that cannot hear is as good as lost
+	Accepting bool // writes are being taken
+	Ailing    bool // the leader cannot write to the bucket
+	Adrift    bool // the leader reaches neither its voters nor the bucket
+	Standing  MemberState
+}
+
+// A Relay asks a voter to pass an Append on, with its entries through a position.
+type Relay struct {
+	To string
+	Append
+	Through entry.Position
+}
+
+// Relayed is an Append from a leader, passed on by another node.
+type Relayed struct {
+	Leader head.Member
+	Append
+}
+
+// A MemberState is a node's place among the voters, as the leader sees it.
+type MemberState uint8
+
+const (
+	// Joining is a node that is catching up, or is about to be made a voter.
+	Joining MemberState = iota
+	// Voting is a node that the head names.
+	Voting
+	// Learner is a node that is caught up and is not needed as a voter.
+	Learner
+	// Dismissed is a node that asked to leave, and that nothing depends on.
+	Dismissed
+)
+
+func (s MemberState) String() string {
+	return [...]string{"joining", "voting", "spare", "dismissed"}[s]
+}
+
+// An Ack answers Appends. Only a node that has not sealed Epoch sends one.
+type Ack struct {
+	Epoch entry.Epoch
+	Round uint64
+	Probe uint64
+	// The follower's log equals the leader's through Matched, and through Synced
+	// it is also on disk.
+	Matched, Synced entry.Index
+	// Gap says that the last Append did not fit. The stream can resume from Last,
+	// the end of the follower's log, or else from what it knows to be committed.
+	Gap     bool
+	Last    entry.Position
+	Settled entry.Index
+
+	HeadCounter   uint64
+	RecordSerial  uint64 // petitions up to this one are withdrawn
+	Restoring     bool
+	Leaving       bool
+	ReachesBucket bool // it can, though the leader is ailing
+}
+
+// A AppendReject answers an Append of an epoch that its sender has sealed or passed.
+type AppendReject struct {
+	Epoch  entry.Epoch // the highest that the sender has seen
+	Sealed bool        // it has sealed that one too
+}
+
+// A LeaderStatus is what a node that has lost the leader keeps telling the others. One
+// that has not lost it answers with its own.
+type LeaderStatus struct {
+	Epoch entry.Epoch
+	Lost  bool
+	// Resigned says that the sender holds the epoch and will not lead it.
+	// Successor is whom it would have go first.
+	Resigned  bool
+	Successor string
+	// Stands says that the sender is willing to take over, with the log that ends
+	// at Last. One that is Leaving goes after all others.
+	Stands  bool
+	Leaving bool
+	Last    entry.Position
+}
+
+// A Seal asks a node to refuse Epoch from now on, and to report its log.
+type Seal struct {
+	Epoch   entry.Epoch
+	Attempt uint64
+	Tip     entry.Position    // the head's
+	Voter   entry.Incarnation // the one that the head names for this node
+}
+
+// A SealReply answers a Seal.
+type SealReply struct {
+	Attempt   uint64
+	Led       bool // this process led the epoch, and no other has served in it
+	Remembers bool // the disk remembers the Seal's Voter
+	HoldsTip  bool
+	Last      entry.Position
+}
+
+// A Fetch asks a node that has reported for its entries after a position.
+type Fetch struct {
+	Attempt uint64
+	After   entry.Position
+}
+
+// Fetched answers a Fetch with as many entries as fit a message.
+type Fetched struct {
+	Attempt uint64
+	Entries []*entry.Entry
+}
+
+// A Leave is the last message of a node that stops cleanly.
+type Leave struct{}

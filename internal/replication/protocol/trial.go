@@ -1,0 +1,53 @@
+package protocol
+
+// A seal cannot be undone, and only a put of the head begins the next epoch. If the
+// voters sealed out a leader that had merely stalled while the bucket takes no puts,
+// nobody could serve until it was back. So a candidate first tries the bucket, by
+// putting its own record. A read would not do: a bucket may refuse only puts.
+//
+// This only delays a takeover, and so does not bear on safety.
+
+// leaderLate reports whether the leader is lost, or this node votes and a third of
+// its wait for a silent leader is over. A trial sent then overlaps the rest of it.
+func (m *Machine) leaderLate() bool {
+	if m.lostLeader() {
+		return true
+	}
+	if m.source == nil || m.source.standing != Voting {
+		return false
+	}
+	p := m.find(m.source.leader.Name)
+	return p != nil && m.now >= p.aliveUntil-m.LeaderTimeout*2/3
+}
+
+func (m *Machine) noteLateness() {
+	switch {
+	case !m.leaderLate():
+		m.lateSince = 0
+	case m.lateSince == 0:
+		m.lateSince = m.now
+	}
+}
+
+// maySeal reports whether seals would stop no leader that could still serve, or else a
+// put that was sent since the leader became late has just landed.
+func (m *Machine) maySeal() bool {
+	return len(m.head.Voters) == 0 || m.sealed >= m.epoch || m.holderGone() ||
+		m.landedSent >= m.lateSince && m.now < m.landedAt+m.ProgressTimeout
+}
+
+// wantsTrial reports whether a takeover waits for a trial, or soon may.
+func (m *Machine) wantsTrial() bool {
+	if m.lateSince == 0 || m.leader != nil || m.halt != nil || m.put != nil || !m.eligible() || m.maySeal() {
+		return false
+	}
+	if v := m.vacancy; v != nil && v.agreedAt != 0 {
+		return v.attempt == nil
+	}
+	// The trial overlaps the end of that long wait too.
+	if v := m.vacancy; v != nil && v.droppedAt-m.commonSilence/2 <= m.now && m.now < v.droppedAt {
+		return true
+	}
+	// A leader that is often late must not cost a put each time.
+	return m.head.Voters.Names(m.Self.Name) && m.landedSent < m.lateSince && m.now >= m.recordSent+m.ProgressTimeout
+}

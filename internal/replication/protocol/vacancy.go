@@ -1,0 +1,243 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// A leaderless lasts while this node has lost the leader. It decides when a
+// takeover is worth trying and who goes first. None of that bears on safety,
+// which is all in takeover.go.
+type leaderless struct {
+	since             MonoTime
+	gossipAt          MonoTime
+	agreedAt          MonoTime // since when enough nodes have lost the leader too, or 0
+	droppedAt         MonoTime // where one seal is enough, when a live leader would have dropped this node, or 0
+	stepDownRequested bool
+	warnAt            MonoTime
+	attempt           *attempt
+}
+
+func (m *Machine) lostLeader() bool {
+	return m.leader == nil && (m.sealed >= m.epoch || m.now >= m.lostAt || m.leaderSilent() || m.holderGone())
+}
+
+// holderGone reports whether the current epoch's holder is plainly not leading.
+func (m *Machine) holderGone() bool {
+	if m.head.Epoch != m.epoch {
+		return false
+	}
+	holder := m.head.Holder
+	if m.head.Released || holder.Name == m.Self.Name {
+		return true
+	}
+	p := m.find(holder.Name)
+	return p != nil && (p.refused || p.resigned == m.epoch || p.heard > m.epochSince && p.process != holder)
+}
+
+func (m *Machine) seekLeader() {
+	if !m.lostLeader() {
+		m.vacancy = nil
+		return
+	}
+	if m.vacancy == nil {
+		m.vacancy = &leaderless{since: m.now, warnAt: m.now + m.BucketTimeout}
+		if m.source != nil && !m.departure.requested {
+			m.logger.Info("lost the leader", "leader", m.source.leader, "epoch", m.epoch)
+		}
+	}
+	v := m.vacancy
+	if m.now >= v.gossipAt {
+		v.gossipAt = m.now + m.Heartbeat
+		m.broadcast(m.leaderStatus())
+	}
+	// The first read runs beside the first put, in case that is made from a stale head.
+	waited := m.now - v.since
+	m.readHead(min(waited/16, 2*m.ProgressTimeout))
+	if waited >= m.ProgressTimeout {
+		m.readNodes(min(waited/2, m.Lease))
+	}
+	if m.head.Epoch != m.epoch {
+		return
+	}
+	m.requestStepDown(v)
+	if m.now >= v.warnAt {
+		v.warnAt = m.now + m.Lease
+		m.logger.Warn("writes are refused until there is a leader", "waiting_for", m.waitingFor())
+	}
+	switch {
+	case m.put != nil:
+	case !m.eligible() || !m.agreed(v):
+		v.agreedAt, v.attempt = 0, nil
+	case v.agreedAt == 0:
+		v.agreedAt = m.now
+		fallthrough
+	default:
+		if v.attempt != nil || m.now >= v.agreedAt+m.candidateWait() && m.maySeal() {
+			m.takeOver(v)
+		}
+	}
+}
+
+func (m *Machine) eligible() bool {
+	return !m.restore.needed && !m.tooSmall(m.Self) && m.now >= m.outUntil && (!m.departure.requested || m.needed())
+}
+
+func (m *Machine) leaderStatus() *LeaderStatus {
+	return &LeaderStatus{
+		Epoch: m.epoch, Lost: m.lostLeader(),
+		Resigned: m.head.Epoch == m.epoch && m.head.Holder == m.Self, Successor: m.successor,
+		Stands: m.eligible(), Leaving: m.departure.requested, Last: m.log.last(),
+	}
+}
+
+func (m *Machine) receiveLeaderStatus(p *peer, s *LeaderStatus) {
+	m.observeEpoch(s.Epoch)
+	p.stance, p.stanceUntil = *s, m.now+m.ProgressTimeout
+	if s.Resigned {
+		p.resigned = max(p.resigned, s.Epoch)
+	}
+	if s.Successor == m.Self.Name && s.Epoch == m.epoch {
+		m.outUntil = 0 // the others will wait for this node
+	}
+	if s.Lost && m.source != nil && !m.lostLeader() {
+		m.env.Send(p.name, m.leaderStatus())
+	}
+}
+
+// hasStatus reports whether p has lately said that it has, or has not, lost the leader.
+func (m *Machine) hasStatus(p *peer, lost bool) bool {
+	return p != nil && m.now < p.stanceUntil && p.stance.Epoch == m.epoch && p.stance.Lost == lost
+}
+
+func (m *Machine) anyHearsLeader(lost bool) bool {
+	return slices.ContainsFunc(m.peers, func(p *peer) bool { return m.hasStatus(p, lost) })
+}
+
+// agreed reports whether enough voters have lost the leader for sealing to work.
+func (m *Machine) agreed(v *leaderless) bool {
+	holder := m.find(m.head.Holder.Name)
+	if len(m.head.Voters) == 0 || m.led == m.epoch || m.hasStatus(holder, true) && holder.resigned == m.epoch {
+		return true
+	}
+	agree := m.votersLost()
+	if m.head.Seals() > 1 || agree == 0 {
+		return agree >= m.head.Seals()
+	}
+	// One seal is enough, so this node may only be cut off. If it is, a live
+	// leader drops it from the voters in the time that it waits here.
+	// The silence began before the vacancy, but a broken stream cuts a long timeout short.
+	v.droppedAt = v.since - min(m.LeaderTimeout, m.commonSilence) + m.timeToDropVoter()
+	return !m.anyHearsLeader(false) && (m.holderGone() || m.anyHearsLeader(true) || m.now >= v.droppedAt)
+}
+
+// votersLost counts the voters' nodes that have lost the leader, as this one has.
+func (m *Machine) votersLost() (count int) {
+	for _, voter := range m.head.Voters {
+		if voter.Name == m.Self.Name || m.hasStatus(m.find(voter.Name), true) {
+			count++
+		}
+	}
+	return count
+}
+
+// timeToDropVoter returns how long a leader may take to leave a silent voter out
+// of the head, where one seal is enough: see voterTimeout and wantedVoters.
+func (m *Machine) timeToDropVoter() MonoTime {
+	puts := m.BucketTimeout * 5 / 6 // of a chunk and then the head; with the defaults, 2.5 s
+	if len(m.head.Voters) == 2 {
+		return 2*m.commonSilence + puts
+	}
+	return 2*m.commonSilence + m.BucketTimeout + puts
+}
+
+// candidateWait returns how long this node leaves the field to better candidates.
+func (m *Machine) candidateWait() MonoTime {
+	successor := m.successor
+	if p := m.find(m.head.Holder.Name); m.hasStatus(p, true) && p.stance.Resigned {
+		successor = p.stance.Successor
+	}
+	if successor == m.Self.Name {
+		return 0
+	}
+	var wait MonoTime
+	if p := m.find(successor); p != nil && !p.refused && (p.stance.Stands || !m.hasStatus(p, true)) {
+		wait = m.BucketTimeout
+	}
+	for _, p := range m.peers {
+		if m.hasStatus(p, true) && p.stance.Stands && cmp.Or(
+			cmp.Compare(m.candidateRank(p.name, p.stance.Leaving), m.candidateRank(m.Self.Name, m.departure.requested)),
+			m.log.last().Compare(p.stance.Last),
+			cmp.Compare(p.name, m.Self.Name),
+		) < 0 {
+			wait += m.CandidateDelay
+		}
+	}
+	return wait
+}
+
+// candidateRank puts voters before learners, which are there to be busy with
+// watchers, and both before a node that is stopping.
+func (m *Machine) candidateRank(name string, leaving bool) int {
+	switch {
+	case leaving:
+		return 2
+	case !m.head.Voters.Names(name):
+		return 1
+	}
+	return 0
+}
+
+// requestStepDown asks a holder that may be alive, but cannot hear, to give way.
+func (m *Machine) requestStepDown(v *leaderless) {
+	if !v.stepDownRequested && m.anyHearsLeader(true) && (!m.holderGone() || m.now >= v.since+m.ProgressTimeout) && m.head.Holder != m.Self && !m.head.Released {
+		v.stepDownRequested = true
+		m.record.Against = m.epoch
+		m.record.Serial++
+	}
+}
+
+// holderRenews reports whether the head has gone on changing since this node lost the leader.
+func (m *Machine) holderRenews() bool {
+	return m.head.Holder != m.Self && !m.head.Released && m.headSince >= m.vacancy.since+m.BucketTimeout && m.now < m.headSince+m.head.Lease/2
+}
+
+// waitingFor says what a takeover lacks, and what an operator can do about it.
+func (m *Machine) waitingFor() string {
+	switch {
+	case m.restore.needed:
+		return "this node's restore from the bucket"
+	case m.tooSmall(m.Self):
+		return "a node with enough memory for the live data"
+	case m.put != nil || m.now > m.headReads.answered+2*m.BucketTimeout:
+		return "the bucket to answer"
+	case m.vacancy.agreedAt != 0 && m.vacancy.attempt == nil && !m.maySeal():
+		return "the bucket to take a put"
+	case m.holderRenews() && m.head.Holder.Name == m.Self.Name:
+		return "the process that holds the lease under this node's name to stop: no two may share a --name"
+	case m.holderRenews():
+		return "the network: " + m.head.Holder.Name + " renews its lease, but it and this node do not hear each other. " +
+			"Check this node's --peer-advertise, and that no other process has its --name"
+	case m.anyHearsLeader(false):
+		return "the network: other nodes still hear " + m.head.Holder.Name
+	case len(m.head.Voters) == 0:
+		return "the lease of " + m.head.Holder.String() + " to run out"
+	}
+	a := m.vacancy.attempt
+	silent := slices.DeleteFunc(slices.Clone(m.head.Voters), func(v head.Member) bool {
+		// A node that is heard need not hear this one.
+		answers := a == nil || slices.ContainsFunc(a.reports, func(r reply) bool { return r.from.Name == v.Name })
+		return v.Name == m.Self.Name || m.hasStatus(m.find(v.Name), true) && answers
+	})
+	switch {
+	case len(silent) > 0:
+		return "voters " + silent.String() + ": start or reconnect them, with their disks, and check each node's --peer-advertise. " +
+			"If a machine is gone for good, start an empty node under the same name (--name), which loses nothing. " +
+			"If that is not enough, this message will say what is; see docs/recovery.md"
+	case a == nil || a.closedBy != stillOpen:
+		return "a takeover"
+	}
+	return "voters that still have their logs: too many disks were lost. `cairn recover` can go on without them, and may lose the last writes"
+}

@@ -1,0 +1,78 @@
+package protocol
+
+import "github.com/cairn-kv/cairn/internal/format/head"
+
+// A put of the head that lands shows that nobody has gone on from the head before it,
+// unless somebody did and that head has been put back. No check before the put can rule
+// that out, since a put may land at any time. So the put stays in doubt until it has a
+// witness from afterwards: the voters, a lease without voters that has not lapsed, or
+// else the other nodes' records.
+//
+// Until then nothing is confirmed by it, and it enters no mark. So if the process has
+// to halt, it can go on from the newest head once that is back.
+
+// A landing is a put of this process's that is known to have landed.
+type landing struct {
+	head.Version
+	at     MonoTime
+	probe  uint64   // a leader's first since
+	listAt MonoTime // not before
+	listed bool     // the records have been read since
+
+	telling bool // it has its witness, and the record is to tell of it
+	announcement
+}
+
+func (m *Machine) noteLanding(v head.Version) {
+	if m.put.landing != nil {
+		return
+	}
+	m.put.landing = &landing{Version: v, at: m.now}
+	if l := m.leader; l != nil {
+		m.put.landing.probe, l.probeWanted = l.probe+1, true
+		l.lapsed = !l.leased() && v.Lapses == m.head.Lapses // unless this very head says so
+		// Witness and announcement may take longer than a lease, so it is renewed here. It alone confirms nothing.
+		l.leaseEnd = m.put.firstSent + v.Lease
+	}
+}
+
+// witness takes in the head that this process has put, once that has a witness.
+func (m *Machine) witness() {
+	if m.put == nil || m.put.landing == nil {
+		return
+	}
+	n, l := m.put.landing, m.leader
+	switch {
+	case m.othersSaw.Check(&n.Head) != nil:
+		m.readHead(m.Heartbeat) // which tells an ordinary successor from a rollback
+	case n.listed, n.telling, l != nil && l.votersVouch(&pendingRead{probe: n.probe}), l == nil && m.plainWin():
+		if l == nil || l.mayAdopt(n) {
+			m.adoptHead(n.Version)
+		}
+	case m.now >= n.listAt && (!m.backed() || m.now >= n.at+m.commonSilence/4 || l != nil && l.votersLag()):
+		n.listAt = m.now + m.BucketTimeout
+		m.learnNodes(func(err error) { n.listed, n.listAt = n.listed || err == nil, m.now+m.Heartbeat })
+	}
+}
+
+// plainWin reports whether a bid needs no witness. With voters a win confirms nothing by
+// itself, so an ordinary failover does not wait. A bidder that no longer hears the voters does:
+// if it led on a head that was put back, its record would halt the others for good.
+func (m *Machine) plainWin() bool {
+	// Where every voter is needed for a quorum, none is left without the old leader.
+	unbackable := len(m.head.Voters) == m.head.Quorum && m.put.landing.at < m.put.firstSent+m.BucketTimeout
+	return len(m.head.Voters) > 0 && (m.backed() || unbackable)
+}
+
+// backed reports whether something other than the bucket has lately suggested that no
+// epoch has begun after the head's.
+func (m *Machine) backed() bool {
+	if l := m.leader; l != nil {
+		return len(l.head.Voters) == 0 && l.unrivalled() || l.quorumActiveIn(l.head.Voters)
+	}
+	return m.epoch == m.head.Epoch && m.votersLost() >= m.head.Quorum
+}
+
+// doubtsPut reports whether the put in doubt may by now be over a head that was put back. It is
+// then repeated only just after a read of the records, so that it seldom begins a second branch.
+func (m *Machine) doubtsPut() bool { return m.put != nil && m.putOverdue() && !m.backed() }

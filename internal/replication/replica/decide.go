@@ -1,0 +1,249 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+)
+
+const (
+	// housekeepingBurst bounds the entries that time alone adds in one go, so that
+	// thousands of key leases expiring together do not hold up clients' writes.
+	housekeepingBurst = 32
+	// stepBudget bounds the time that a step spends on writes that wait, and so how
+	// long they can hold up an acknowledgement, a heartbeat or a read.
+	stepBudget = time.Millisecond
+	// waitingMax bounds those writes. More are turned away.
+	waitingMax = 1 << 17
+)
+
+// A Request asks the leader of Epoch to decide a proposal or, without one, to
+// say what a linearizable read must wait for.
+type Request struct {
+	Epoch  entry.Epoch
+	Serial uint64
+	// Age is how long the sender has had the request.
+	Age      time.Duration
+	Proposal *store.Proposal
+}
+
+// A Reply answers a Request. There is none if the leader logs the request's id:
+// the sender finds the verdict in the entry, whichever leader commits it.
+type Reply struct {
+	Serial uint64
+	// Busy says that the request was not looked at.
+	Busy bool
+	// Parked says that the write has arrived, and waits for a value. Another reply may follow.
+	Parked bool
+	// Committed is an index that covers all that the request saw and did.
+	Committed entry.Index
+	Verdict   store.Result
+}
+
+// proposer is the leader's half of a request.
+type proposer struct {
+	clock       time.Duration // entry.Stamp's
+	clockEpoch  entry.Epoch
+	housekeepAt time.Duration
+	waiting     line[arrival]
+	rotateAt    protocol.MonoTime
+}
+
+type arrival struct {
+	*Request
+	from  head.Member
+	at    protocol.MonoTime
+	since protocol.MonoTime // when its sender took it in
+}
+
+func (r *Replica) stamp() entry.Stamp { return (*app)(r).Stamp() }
+
+// advanceLeaseClock runs the key leases' clock, but only while they could be renewed.
+func (r *Replica) advanceLeaseClock(elapsed time.Duration) {
+	if !r.Route().MaintainsKeyLeases {
+		return
+	}
+	r.clock += min(elapsed, r.ProgressTimeout)
+	r.housekeep()
+}
+
+// housekeep appends the entries that the passing of time calls for.
+func (r *Replica) housekeep() {
+	if r.now.Instant < r.housekeepAt || r.computing {
+		return
+	}
+	r.housekeepAt = r.now.Instant + r.Heartbeat/5
+	for i := 0; i < housekeepingBurst && r.Route().MaintainsKeyLeases; i++ {
+		if r.newest().HousekeepingExceeds(r.stamp(), r.StepKeys) {
+			r.proposeLarge((*store.State).Housekeep, func(bool) {})
+			return
+		}
+		body := r.newest().Housekeep(r.stamp())
+		if body == nil {
+			return
+		}
+		r.Propose(*body)
+	}
+}
+
+// urgent reports whether p goes before the writes that wait. A read is cheap, and
+// key leases must not expire for want of room to renew them.
+func urgent(p *store.Proposal) bool { return p == nil || p.Command.Idempotent() }
+
+// renews reports whether p renews key leases. It and its reply overtake the entries
+// and writes between two nodes, which on a full link may be half a minute's worth.
+func renews(p *store.Proposal) bool { return p != nil && p.Command.Kind == store.KindRenew }
+
+// onlyReads reports whether p is nil, for a read, or asks only for the leader's clock.
+// That needs no room in the log, and depends on no entry that is still uncommitted.
+func onlyReads(p *store.Proposal) bool { return p == nil || p.Command.Kind == store.KindClock }
+
+// hasRoomFor reports whether a leader on route may decide p, which is nil for a read.
+func hasRoomFor(route protocol.Route, p *store.Proposal) bool {
+	return onlyReads(p) || route.Accepting || urgent(p) && route.MaintainsKeyLeases
+}
+
+func (r *Replica) admit(from head.Member, req *Request) {
+	switch a := (arrival{req, from, r.now.Instant, r.now.Instant - req.Age}); {
+	case req.Proposal == nil, urgent(req.Proposal) && !r.computing:
+		r.decide(a, nil)
+	case urgent(req.Proposal) && len(r.deferred) < waitingMax:
+		r.deferred = append(r.deferred, a)
+	case r.waiting.len() >= waitingMax:
+		r.reject(a)
+	default:
+		r.waiting.push(a)
+	}
+}
+
+// decideWaiting works through the line for one stint. It turns a write away well
+// before its sender would give up on it and send another.
+func (r *Replica) decideWaiting() {
+	r.reorderWaiting()
+	for r.longestWait() >= r.BucketTimeout/2 {
+		r.reject(r.waiting.pop(false))
+	}
+	if !r.mayDecide() {
+		return
+	}
+	for end := r.env.Elapsed() + stepBudget; ; {
+		if len(r.loaded) > 0 {
+			p := pop(&r.loaded)
+			r.unpark(p)
+			r.decide(p.arrival, r.withSuccessors(p))
+		} else {
+			r.decide(r.waiting.pop(r.longestWait() >= r.Heartbeat/10), nil)
+		}
+		if !r.mayDecide() || r.env.Elapsed() >= end {
+			return
+		}
+	}
+}
+
+// reorderWaiting tends the line while the backlog is full. That delays writes and refuses
+// none, so those that have waited long go back to their senders. When they come
+// again their Age gives them their old places, or luck would decide who is served.
+func (r *Replica) reorderWaiting() {
+	now := r.now.Instant
+	if now < r.rotateAt || r.waiting.len() == 0 || !r.Route().Queueing {
+		return
+	}
+	r.rotateAt = now + r.Heartbeat
+	r.waiting.items = slices.DeleteFunc(r.waiting.items, func(a arrival) bool {
+		late := now-a.at >= r.BucketTimeout/4
+		if late {
+			r.reply(a.from, a.Request, Reply{Busy: true})
+		}
+		return late
+	})
+	slices.SortStableFunc(r.waiting.items, func(a, b arrival) int { return cmp.Compare(a.since, b.since) })
+}
+
+// mayDecide reports whether a write waits, and for nothing but its turn.
+func (r *Replica) mayDecide() bool {
+	return r.waiting.len()+len(r.loaded) > 0 && !r.computing && !r.Route().Queueing
+}
+
+// longestWait returns how long the first write in line has been there.
+func (r *Replica) longestWait() time.Duration {
+	if r.waiting.len() == 0 {
+		return 0
+	}
+	return r.now.Instant - r.waiting.items[0].at
+}
+
+// reject refuses a first copy. To refuse a repeat would tell its client
+// nothing, so that one's sender goes on holding it.
+func (r *Replica) reject(a arrival) {
+	if a.Proposal.Repeat {
+		r.reply(a.from, a.Request, Reply{Busy: true})
+	} else {
+		r.reply(a.from, a.Request, Reply{Verdict: store.Result{Refusal: store.Overloaded}})
+	}
+}
+
+func (r *Replica) reply(to head.Member, req *Request, reply Reply) {
+	reply.Serial = req.Serial
+	switch {
+	case to == r.Self:
+		r.receiveReply(&reply)
+	case renews(req.Proposal):
+		r.env.SendAhead(to.Name, &reply)
+	default:
+		r.env.Send(to.Name, &reply)
+	}
+}
+
+// decide decides a request, given the values that were loaded for it, if any.
+func (r *Replica) decide(a arrival, loaded []*entry.KeyValue) {
+	from, req, route := a.from, a.Request, r.Route()
+	if route.Leader != r.Self.Name || route.Epoch != req.Epoch || !hasRoomFor(route, req.Proposal) {
+		r.reply(from, req, Reply{Busy: true})
+		return
+	}
+	switch p := req.Proposal; {
+	case p == nil:
+		r.answer(from, req, store.Result{}, false)
+	case r.newest().Exceeds(&p.Command, r.StepKeys):
+		r.decideLarge(a, loaded)
+	default:
+		r.operands.Loaded = loaded
+		verdict, body := r.newest().DecideWithin(r.Quota, &r.operands, *p, r.stamp())
+		needed := r.operands.Needed
+		r.operands = store.Operands{Find: r.operands.Find}
+		if verdict.Refusal == store.ValuesMissing {
+			r.park(a, needed)
+			return
+		}
+		if body != nil {
+			r.Propose(*body)
+		}
+		r.answer(from, req, verdict, body != nil)
+	}
+}
+
+// answer replies once the verdict holds, unless the entry that was logged will tell it.
+func (r *Replica) answer(from head.Member, req *Request, verdict store.Result, logged bool) {
+	var through entry.Index
+	if p := req.Proposal; !onlyReads(p) {
+		if logged && !p.ID.IsZero() {
+			return
+		}
+		// Even a compare that fails has read entries that may never commit.
+		through = r.newest().Position().Index
+	}
+	if !renews(req.Proposal) {
+		req = &Request{Serial: req.Serial} // so that the wait does not keep a large proposal in memory
+	}
+	waiting := r.ReadIndex(from, through, func(committed entry.Index) {
+		r.reply(from, req, Reply{Committed: committed, Verdict: verdict})
+	})
+	if !waiting && !logged {
+		r.reply(from, req, Reply{Busy: true})
+	}
+}

@@ -1,0 +1,392 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+)
+
+const (
+	// heldMax bounds the writes that wait for a leader. More are refused.
+	heldMax = 1 << 16
+	// barriersMax bounds the reads' requests in flight. More reads share the next.
+	barriersMax = 4
+	// Writes may fill the stream to the leader with one part in queueShare of
+	// WindowBytes. Acknowledgements wait behind them.
+	queueShare = 8
+	// However slow the link, one part in forwardMinShare of WindowBytes may be unanswered.
+	forwardMinShare = 16
+)
+
+// A Call is a client's request, at the node that received it. It is sent to one
+// leader after another until its outcome is known or it is cancelled.
+type Call struct {
+	// Done is closed once clients can see everything that Verdict speaks of. A renewal's
+	// verdict is its whole answer, so that does not wait for this node to catch up.
+	Done    chan struct{}
+	Verdict store.Result
+
+	proposal        *store.Proposal // nil for a read
+	batchedReads    []*Call         // the clients' reads that this one is sent for
+	bytes           int64
+	sequence        uint64 // numbers the writes as they were submitted
+	serial          uint64 // of the last attempt, or 0
+	awaited         bool   // that attempt is among the sent
+	parked          bool   // and it waits at the leader for a value, so it takes up no link
+	sentAt          protocol.MonoTime
+	arrivedAt       protocol.MonoTime
+	attemptsInDoubt int         // attempts that a leader may have decided, or may yet
+	waitsFor        entry.Index // once answered
+	ended           bool
+}
+
+// forwarder is the client's half of a request. A call is held until there is a
+// leader to take it, then sent, then answered, and done once this node has
+// caught up with the answer.
+type forwarder struct {
+	serial uint64
+	route  protocol.Route
+
+	submitted      uint64
+	held           line[*Call]
+	heldOutOfOrder bool // a busy leader has handed back some of held
+	heldUrgent     []*Call
+	heldReads      []*Call // a new read joins one of these
+	sent           map[uint64]*Call
+	sentBytes      int64
+	forwardBytes   int64 // the limit on sentBytes at a follower
+	readsInFlight  int
+	answered       []*Call
+	byID           map[store.RequestID]*Call
+
+	readsAt, urgentAt, writesAt protocol.MonoTime // when to try a busy leader again
+	sweepAt                     protocol.MonoTime
+}
+
+func newForwarder(self head.Member) forwarder {
+	// A reply meant for an earlier process on this node must match no call.
+	return forwarder{serial: uint64(self.Incarnation) >> 1, sent: map[uint64]*Call{}, byID: map[store.RequestID]*Call{}}
+}
+
+// NewWrite returns a call that has the leader decide p exactly once, however
+// many leaders it takes.
+func NewWrite(p store.Proposal) *Call {
+	return &Call{Done: make(chan struct{}), proposal: &p, bytes: int64(p.Command.Size())}
+}
+
+// NewRead returns a call that is done once what clients see here is at least as
+// new as anything that they had seen anywhere before it was submitted.
+func NewRead() *Call { return &Call{Done: make(chan struct{})} }
+
+// Submit is the input for a new call.
+func (r *Replica) Submit(c *Call) {
+	switch {
+	case c.proposal == nil:
+		if len(r.heldReads) == 0 {
+			r.hold(NewRead())
+		}
+		r.heldReads[0].batchedReads = append(r.heldReads[0].batchedReads, c)
+	case r.held.len() >= heldMax && !urgent(c.proposal) || len(r.heldUrgent) >= heldMax:
+		c.Verdict.Refusal = store.Overloaded
+		r.finish(c)
+	default:
+		r.submitted++
+		c.sequence, c.arrivedAt = r.submitted, r.now.Instant
+		r.hold(c)
+	}
+}
+
+// Cancel gives up on a submitted call. It returns nil if the call is done after
+// all, and otherwise store.ErrRefused or store.ErrUnknown.
+func (r *Replica) Cancel(c *Call) error {
+	if c.ended {
+		return nil
+	}
+	if c.awaited && !urgent(c.proposal) && r.route.Leader != r.Self.Name {
+		c.ended = true // it still takes up the link, so it stays among the sent until it would have ended
+	} else {
+		r.drop(c)
+	}
+	if c.attemptsInDoubt == 0 {
+		return store.ErrRefused
+	}
+	return store.ErrUnknown
+}
+
+func (o *forwarder) drop(c *Call) {
+	o.abandonAttempt(c)
+	if c.proposal != nil && o.byID[c.proposal.ID] == c {
+		delete(o.byID, c.proposal.ID)
+	}
+	c.ended, c.proposal = true, nil
+}
+
+func (o *forwarder) finish(c *Call) {
+	o.drop(c)
+	close(c.Done)
+	for _, rider := range c.batchedReads {
+		if !rider.ended {
+			o.finish(rider)
+		}
+	}
+}
+
+// abandonAttempt stops waiting for c's attempt. A reply to it is then ignored, as it must
+// be: a repeat may succeed where the first attempt's compare had failed.
+func (o *forwarder) abandonAttempt(c *Call) {
+	if !c.awaited {
+		return
+	}
+	delete(o.sent, c.serial)
+	if !c.parked {
+		o.sentBytes -= c.bytes
+	}
+	c.awaited, c.parked = false, false
+	if c.proposal == nil {
+		o.readsInFlight--
+	}
+}
+
+// dispatch sends what can be sent, and reports whether that was anything.
+func (r *Replica) dispatch() (sent bool) {
+	route, now := r.Route(), r.now.Instant
+	renewalsOnly := route.Leader == ""
+	if renewalsOnly {
+		route = r.RenewalRoute()
+	}
+	if route.Leader != "" && (route.Epoch != r.route.Epoch || route.Link != r.route.Link) {
+		r.route, r.readsAt, r.urgentAt, r.writesAt = route, 0, 0, 0
+		r.forwardBytes = r.WindowBytes
+		r.requeueSent(now)
+	} else if now >= r.sweepAt {
+		if r.linkIsSlow(now - r.BucketTimeout) {
+			r.forwardBytes = r.WindowBytes / forwardMinShare
+		}
+		r.requeueSent(now - r.BucketTimeout)
+	}
+	if route.Leader == "" {
+		return false
+	}
+	if renewalsOnly {
+		return now >= r.urgentAt && r.sendRenewals()
+	}
+	for len(r.heldReads) > 0 && r.readsInFlight < barriersMax && now >= r.readsAt {
+		r.send(pop(&r.heldReads))
+		sent = true
+	}
+	local := route.Leader == r.Self.Name
+	for {
+		var c *Call
+		switch {
+		case len(r.heldUrgent) > 0 && now >= r.urgentAt:
+			c = pop(&r.heldUrgent) // a leader may take these while it takes no writes
+		case now < r.writesAt || !r.Route().Accepting:
+			return sent
+		case r.heldOutOfOrder:
+			// While the backlog stays full the leader takes a few writes at a time. One that
+			// went to the back of the line each time might never be among them.
+			slices.SortFunc(r.held.items, func(a, b *Call) int { return cmp.Compare(a.sequence, b.sequence) })
+			r.heldOutOfOrder = false
+			continue
+		case r.held.len() > 0 && (local || r.mayForward(route.Leader)):
+			c = r.held.pop(!local && r.sentBytes > r.WindowBytes/2)
+		default:
+			return sent
+		}
+		if !c.ended {
+			r.send(c)
+			sent = true
+		}
+	}
+}
+
+// sendRenewals sends the held renewals to another node, and reports whether there were any.
+func (r *Replica) sendRenewals() (sent bool) {
+	r.heldUrgent = slices.DeleteFunc(r.heldUrgent, func(c *Call) bool {
+		if !renews(c.proposal) { // as one that is over does not
+			return false
+		}
+		r.send(c)
+		sent = true
+		return true
+	})
+	return sent
+}
+
+// mayForward reports whether there is room for another write on its way to the
+// leader. One that is sent again, or given up, keeps its
+// place in the stream. On a slow link those would pile up, until every write
+// arrived too late to be of use.
+func (r *Replica) mayForward(leader string) bool {
+	return r.sentBytes < r.forwardBytes && r.env.Queued(leader) < r.WindowBytes/queueShare
+}
+
+// linkIsSlow reports whether some writes were sent by then, and none of them has
+// even come back as an entry. One that has is waiting for a disk or the bucket.
+func (r *Replica) linkIsSlow(sentBy protocol.MonoTime) (slow bool) {
+	for _, c := range r.sent {
+		if c.sentAt > sentBy || c.parked || urgent(c.proposal) {
+			continue
+		}
+		if r.newest().Remembers(c.proposal.ID) {
+			return false
+		}
+		slow = true
+	}
+	return slow
+}
+
+// growForwardLimit lets a follower forward more after a write that came back in good time.
+func (r *Replica) growForwardLimit(c *Call) {
+	if c.awaited && r.now.Instant < c.sentAt+r.BucketTimeout/2 {
+		r.forwardBytes = min(r.forwardBytes+c.bytes, r.WindowBytes)
+	}
+}
+
+// requeueSent takes back the calls that were sent no later than a given time.
+func (r *Replica) requeueSent(sentBy protocol.MonoTime) {
+	r.sweepAt = r.now.Instant + r.ProgressTimeout
+	var late []*Call
+	for _, c := range r.sent {
+		if c.sentAt <= sentBy {
+			late = append(late, c)
+		}
+	}
+	slices.SortFunc(late, func(a, b *Call) int { return cmp.Compare(a.serial, b.serial) })
+	cancelled := func(c *Call) bool { return c.ended }
+	for _, c := range r.heldReads {
+		c.batchedReads = slices.DeleteFunc(c.batchedReads, cancelled)
+	}
+	r.heldUrgent = slices.DeleteFunc(r.heldUrgent, cancelled)
+	newer := slices.DeleteFunc(r.held.items, cancelled)
+	r.held.items = nil
+	for _, c := range late {
+		r.hold(c)
+	}
+	r.held.items = append(r.held.items, newer...)
+}
+
+func (o *forwarder) hold(c *Call) {
+	o.abandonAttempt(c)
+	switch {
+	case c.ended:
+		o.drop(c)
+	case c.proposal == nil:
+		o.heldReads = append(o.heldReads, c)
+	case urgent(c.proposal):
+		o.heldUrgent = append(o.heldUrgent, c)
+	default:
+		o.held.push(c)
+	}
+}
+
+func (r *Replica) send(c *Call) {
+	// The copies of a renewal share a serial, so that the reply to any of them will do.
+	if c.serial == 0 || !renews(c.proposal) {
+		r.serial++
+		c.serial = r.serial
+	}
+	c.awaited, c.sentAt = true, r.now.Instant
+	r.sent[c.serial] = c
+	r.sentBytes += c.bytes
+	req := &Request{Epoch: r.route.Epoch, Serial: c.serial}
+	if c.proposal == nil {
+		r.readsInFlight++
+	} else {
+		r.identify(c)
+		p := *c.proposal
+		p.Repeat = p.Repeat || c.attemptsInDoubt > 0
+		req.Proposal, req.Age = &p, r.now.Instant-c.arrivedAt
+	}
+	c.attemptsInDoubt++
+	switch {
+	case r.route.Leader == r.Self.Name:
+		r.admit(r.Self, req)
+	case renews(c.proposal):
+		r.env.SendAhead(r.route.Leader, req)
+	default:
+		r.env.Send(r.route.Leader, req)
+	}
+}
+
+// identify gives c's proposal an id, unless it has one or needs none.
+func (r *Replica) identify(c *Call) {
+	id := &c.proposal.ID
+	if id.IsZero() {
+		if c.proposal.Command.Idempotent() {
+			return
+		}
+		binary.LittleEndian.PutUint64(id.Nonce[:8], uint64(r.Self.Incarnation))
+		binary.LittleEndian.PutUint64(id.Nonce[8:], c.serial)
+		id.Since = r.committed.Revision()
+	}
+	// Of two calls with one id, the earlier is answered when it is next repeated.
+	r.byID[*id] = c
+}
+
+func (r *Replica) receiveReply(reply *Reply) {
+	c := r.sent[reply.Serial]
+	switch {
+	case c == nil:
+	case c.ended:
+		r.drop(c)
+	case reply.Parked:
+		if !c.parked {
+			c.parked, r.sentBytes = true, r.sentBytes-c.bytes
+		}
+	case reply.Busy:
+		c.attemptsInDoubt--
+		r.hold(c)
+		switch retryAt := r.now.Instant + r.Heartbeat; {
+		case c.proposal == nil:
+			r.readsAt = retryAt
+		case urgent(c.proposal):
+			r.urgentAt = retryAt
+		default:
+			r.writesAt, r.heldOutOfOrder = retryAt, true
+		}
+	default:
+		r.abandonAttempt(c)
+		c.Verdict, c.waitsFor = reply.Verdict, reply.Committed
+		if renews(c.proposal) || r.hasPublished(c.waitsFor) {
+			r.finish(c)
+		} else {
+			r.answered = append(r.answered, c)
+		}
+	}
+}
+
+func (r *Replica) hasPublished(index entry.Index) bool {
+	return r.published && r.committed.Position().Index >= index
+}
+
+// finishDecidedBy finishes the call, if it is this node's, that a committed entry decides.
+func (r *Replica) finishDecidedBy(e *entry.Entry) {
+	if len(r.byID) == 0 {
+		return
+	}
+	if id, verdict, ok := store.DedupRecordOf(e); ok && r.byID[id] != nil {
+		c := r.byID[id]
+		r.growForwardLimit(c)
+		if c.ended {
+			r.drop(c)
+			return
+		}
+		c.Verdict = verdict
+		r.finish(c)
+	}
+}
+
+func (r *Replica) finishPublished() {
+	r.answered = slices.DeleteFunc(r.answered, func(c *Call) bool {
+		if !c.ended && r.hasPublished(c.waitsFor) {
+			r.finish(c)
+		}
+		return c.ended
+	})
+}

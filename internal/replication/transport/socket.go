@@ -1,0 +1,92 @@
+package transport
+
+import (
+	"bufio"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// socketBytes is about the most that one system call moves.
+const socketBytes = 256 << 10
+
+// A socket lies between TLS and TCP. TLS would make a blocking system call for
+// each record of 16 KB; a socket moves many records at once, and can write
+// without blocking. It passes everything through until its stream is trusted.
+type socket struct {
+	net.Conn
+
+	reader   *bufio.Reader
+	received int64 // bytes, through reader
+	timeout  time.Duration
+	beforeIO func() // runs when a Read has used up what had arrived
+
+	raw     syscall.RawConn // set once writes are held back
+	mu      sync.Mutex      // guards pending: TLS may write while it reads
+	pending []byte
+}
+
+// watchReads buffers reads, and makes them fail after timeout without a byte.
+func (s *socket) watchReads(bufferBytes int, timeout time.Duration, beforeIO func()) {
+	s.reader, s.timeout, s.beforeIO = bufio.NewReaderSize(s.Conn, bufferBytes), timeout, beforeIO
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.reader == nil {
+		return s.Conn.Read(p)
+	}
+	if s.reader.Buffered() == 0 {
+		s.beforeIO()
+		if err := s.SetReadDeadline(time.Now().Add(s.timeout)); err != nil {
+			return 0, err
+		}
+	}
+	n, err := s.reader.Read(p)
+	s.received += int64(n)
+	return n, err
+}
+
+// holdWrites makes writes wait for a flush, until socketBytes have gathered.
+func (s *socket) holdWrites() (err error) {
+	s.raw, err = s.Conn.(syscall.Conn).SyscallConn()
+	return err
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	if s.raw == nil {
+		return s.Conn.Write(p)
+	}
+	s.mu.Lock()
+	s.pending = append(s.pending, p...)
+	full := len(s.pending) >= socketBytes
+	s.mu.Unlock()
+	if full {
+		return len(p), s.flush()
+	}
+	return len(p), nil
+}
+
+func (s *socket) flush() (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.pending) > 0 {
+		_, err = s.Conn.Write(s.pending)
+		s.pending = s.pending[:0]
+	}
+	return err
+}
+
+// tryFlush writes what the kernel will take at once, and reports whether that
+// was everything. It leaves errors for flush to find.
+func (s *socket) tryFlush() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.raw.Write(func(fd uintptr) bool {
+		if n, _ := syscall.Write(int(fd), s.pending); n > 0 {
+			s.pending = append(s.pending[:0], s.pending[n:]...)
+		}
+		return true
+	})
+	return len(s.pending) == 0
+}

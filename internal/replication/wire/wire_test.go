@@ -1,0 +1,91 @@
+package wire
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
+)
+
+// fill sets field i of a message, or all for i < 0, to something that is not zero.
+func fill(m protocol.Message, i int) protocol.Message {
+	first := entry.Next(entry.Origin, 1, entry.Stamp{}, entry.Body{Effects: []byte("x")})
+	h := head.Head{Counter: 1, Lease: time.Second, Manifest: head.Manifest{Tip: entry.Origin}}
+	h.SetReplicas(3)
+	samples := []any{
+		true, "name", time.Second, protocol.Learner, first.Position,
+		[]*entry.Entry{first, entry.Next(first.Position, 1, entry.Stamp{}, entry.Body{})},
+		&head.Version{Head: h, ETag: "tag"},
+		&store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: 5}, ID: store.RequestID{Nonce: [16]byte{1}, Since: 2}, Repeat: true},
+		store.Result{Revision: 7, Wrote: true},
+		head.Member{Name: "leader", Incarnation: 3},
+		protocol.Append{Epoch: 2, Entries: []*entry.Entry{first}},
+	}
+	v := reflect.ValueOf(m).Elem()
+	for f := range v.NumField() {
+		if field := v.Field(f); i < 0 || i == f {
+			if s := slices.IndexFunc(samples, func(s any) bool { return reflect.TypeOf(s) == field.Type() }); s >= 0 {
+				field.Set(reflect.ValueOf(samples[s]))
+			} else {
+				field.SetUint(1<<60 + uint64(f))
+			}
+		}
+	}
+	return m
+}
+
+func TestEveryFieldOfEveryMessageArrives(t *testing.T) {
+	var sent []protocol.Message
+	var frames [][]byte
+	for _, empty := range messages {
+		for i := -1; i < reflect.TypeOf(empty()).Elem().NumField(); i++ {
+			m := fill(empty(), i)
+			sent, frames = append(sent, m), append(frames, Encode(m)...)
+		}
+	}
+	got, err := Decode(frames)
+	if err != nil || len(got) != len(sent) {
+		t.Fatalf("decoded %d of %d messages: %v", len(got), len(sent), err)
+	}
+	for i := range sent {
+		if !reflect.DeepEqual(got[i], sent[i]) {
+			t.Errorf("sent %T%+v, got %+v", sent[i], sent[i], got[i])
+		}
+	}
+}
+
+func TestAMessageWithoutAllItsEntriesIsRefused(t *testing.T) {
+	frames := Encode(fill(new(protocol.Append), -1))
+	if _, err := Decode(frames[:len(frames)-1]); err == nil {
+		t.Error("it was accepted")
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	separator := []byte("\x00frame\x00")
+	for _, empty := range messages {
+		f.Add(bytes.Join(Encode(fill(empty(), -1)), separator))
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		decoded, _ := Decode(bytes.Split(b, separator))
+		for _, m := range decoded {
+			if _, err := Decode(Encode(m)); err != nil {
+				t.Fatalf("%+v does not survive a second trip: %v", m, err)
+			}
+		}
+	})
+}
+
+func TestAReplyCarriesARenewalsTTLs(t *testing.T) {
+	sent := &replica.Reply{Serial: 1, Verdict: store.Result{Succeeded: true, TTLs: []int64{store.LeaseTTLMax, 0, 2}}}
+	if got, err := Decode(Encode(sent)); err != nil || !reflect.DeepEqual(got[0], sent) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

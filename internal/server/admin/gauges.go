@@ -1,0 +1,122 @@
+package admin
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/base/version"
+	"github.com/cairn-kv/cairn/internal/server/status"
+)
+
+// gauges are the metrics that cost nothing between scrapes: they are read off a view.
+type gauges struct{ server *Server }
+
+// Describe describes nothing, since which gauges there are depends on the role.
+func (gauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g gauges) Collect(metrics chan<- prometheus.Metric) {
+	v, out := g.server.currentState(), emitter(metrics)
+	out.labelled("build_info", "Always 1.", 1, "version", version.String())
+	for _, role := range status.Roles {
+		out.labelled("role", "1 for this node's role.", oneIf(role == v.role()), "role", string(role))
+	}
+	out.gauge("ready", "1 while /readyz succeeds.", oneIf(v.notReady() == ""))
+	if !v.started {
+		return // zeroes would look like a cluster that had lost everything
+	}
+	out.store(v)
+	out.values(v)
+	out.bucket(v)
+	out.limits(v)
+	if !v.ReadOnly {
+		out.replication(v)
+	}
+}
+
+func (out emitter) replication(v *nodeState) {
+	out.gauge("has_leader", "1 while this node has a leader to send writes to.", oneIf(v.Leader != ""))
+	out.gauge("accepting_writes", "1 while that leader takes writes.", oneIf(v.Leader != "" && v.Accepting))
+	out.gauge("epoch", "The epoch of the newest head that this node has seen.", float64(v.Head.Epoch))
+	out.emit(prometheus.CounterValue, "takeovers_total", "Takeovers in the cluster's life, clean handovers included.", float64(v.Head.Epoch), nil)
+	out.gauge("voters", "Voters that the head names. With none, writes confirm through the bucket.", float64(len(v.Head.Voters)))
+	out.gauge("replicas", "Voters that the cluster should have.", float64(v.Head.Replicas))
+	out.gauge("restoring", "1 while this node loads its state from the bucket.", oneIf(v.Restoring))
+	out.gauge("disk_failed", "1 while the local log cannot be written.", oneIf(v.DiskFailed))
+	out.gauge("backlog_bytes", "Bytes of the log that the bucket lacks, with the values that it replaced.", float64(v.BacklogBytes))
+	out.gauge("backlog_limit_bytes", "The backlog at which writes are delayed.", float64(v.BacklogBytesMax))
+	for _, f := range v.Followers {
+		out.labelled("follower_live", "At the leader, 1 while the follower answers.", oneIf(f.Live), "follower", f.Name)
+		if f.Live {
+			out.labelled("follower_lag_entries", "At the leader, entries that a live follower's disk lacks.", float64(v.lag(f)), "follower", f.Name)
+		}
+	}
+}
+
+func (out emitter) values(v *nodeState) {
+	out.gauge("value_cache_disk_bytes", "Bytes that the cache of large values takes on the local disk.", float64(v.values.DiskBytes))
+	out.gauge("value_cache_memory_bytes", "Bytes of values that are in memory because the disk could not take them.", float64(v.values.MemoryBytes))
+	out.emit(prometheus.CounterValue, "value_cache_lost_total", "Values that the cache found damaged or gone, or gave up for want of room.", float64(v.values.Lost), nil)
+	out.emit(prometheus.CounterValue, "values_from_bucket_total", "Values that a request had to wait for the bucket for.", float64(v.values.FromBucket), nil)
+}
+
+func (out emitter) bucket(v *nodeState) {
+	h := &v.Head
+	out.gauge("flushed_revision", "The newest revision in the bucket.", float64(h.Tip.Revision))
+	out.gauge("head_timestamp_seconds", "When the newest head that this node has seen was written.", float64(h.Written)/1e3)
+	out.gauge("head_lost", "1 while the bucket's head is missing, damaged or rolled back.", oneIf(v.HeadLost != nil))
+	var snapshot int64
+	if n := len(h.Snapshots); n > 0 {
+		snapshot = h.Snapshots[n-1].At.Revision
+	}
+	out.gauge("snapshot_revision", "The revision of the newest snapshot, or 0.", float64(snapshot))
+}
+
+func (out emitter) limits(v *nodeState) {
+	for r, u := range v.usage {
+		flag := quota.Resource(r).Flag()
+		out.labelled("limit", "The limits on clients, by flag. One address may have three quarters.", float64(u.Limit), "flag", flag)
+		out.labelled("limit_used", "What clients hold of each limit.", float64(u.Held), "flag", flag)
+		out.emit(prometheus.CounterValue, "limit_refusals_total", "Refusals for want of room under each limit.", float64(u.Refusals), prometheus.Labels{"flag": flag})
+	}
+}
+
+func (out emitter) store(v *nodeState) {
+	if !v.Restoring {
+		out.gauge("committed_revision", "The newest revision that this node's clients can see.", float64(v.state.Revision()))
+		out.gauge("compacted_revision", "The revision below which reads and watches are refused.", float64(v.state.Compacted()))
+		out.gauge("keys", "Live keys.", float64(v.state.Keys()))
+		out.gauge("live_bytes", "Bytes of live keys and values.", float64(v.state.Bytes()))
+		out.gauge("quota_used_ratio", "The share of the quota in force that the live data takes. From 1 on, writes that add to it are refused.", v.Quota.Used(v.state))
+	}
+	out.gauge("quota_backend_bytes", "The quota in force on live keys and values.", float64(v.Quota.Bytes))
+	out.gauge("memory_limit_bytes", "The memory that this node keeps within.", float64(v.MemoryBytes))
+	out.gauge("watch_streams", "Open watch streams.", float64(v.watches.Streams))
+	out.gauge("watchers", "Watchers on those streams.", float64(v.watches.Watchers))
+	out.gauge("watchers_lagging", "Watchers that are catching up, or whose client is not reading.", float64(v.watches.Lagging))
+	out.emit(prometheus.CounterValue, "watchers_shed_total", "Watchers moved to replay because their client had so many that it held up the others.", float64(v.watches.Shed), nil)
+	out.gauge("watch_queued_bytes", "Events that wait for their clients.", float64(v.watches.QueuedBytes))
+}
+
+type emitter chan<- prometheus.Metric
+
+func (out emitter) gauge(name, help string, value float64) {
+	out.emit(prometheus.GaugeValue, name, help, value, nil)
+}
+
+func (out emitter) labelled(name, help string, value float64, label, labelValue string) {
+	out.emit(prometheus.GaugeValue, name, help, value, prometheus.Labels{label: labelValue})
+}
+
+func (out emitter) emit(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
+	// A label that is not UTF-8, which a peer's name could be, costs only its own series.
+	if m, err := prometheus.NewConstMetric(prometheus.NewDesc(prefix+name, help, nil, labels), kind, value); err == nil {
+		out <- m
+	}
+}
+
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

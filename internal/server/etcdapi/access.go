@@ -1,0 +1,142 @@
+package etcdapi
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+// A rule says whether a state allows a caller something. It is asked only while
+// authentication is on.
+type rule func(*store.State, auth.Caller) auth.Refusal
+
+func anyone(*store.State, auth.Caller) auth.Refusal { return auth.Allowed }
+
+func anyUser(s *store.State, c auth.Caller) auth.Refusal { return s.Policy().MayEnter(c) }
+
+func rootOnly(s *store.State, c auth.Caller) auth.Refusal { return s.Policy().MayAdminister(c) }
+
+func mayRead(key, rangeEnd []byte) rule {
+	return func(s *store.State, c auth.Caller) auth.Refusal {
+		return s.Policy().May(c, auth.Read, entry.RangeOf(key, rangeEnd))
+	}
+}
+
+// ruleForMethod returns the rule that a call must pass before its handler runs, or nil if
+// the handler applies its own. A method that is not named here takes root.
+func ruleForMethod(method string) rule {
+	switch method {
+	case pb.KV_Range_FullMethodName, pb.KV_RangeStream_FullMethodName, pb.KV_Put_FullMethodName,
+		pb.KV_DeleteRange_FullMethodName, pb.KV_Txn_FullMethodName, pb.Watch_Watch_FullMethodName,
+		pb.Lease_LeaseKeepAlive_FullMethodName, pb.Auth_Authenticate_FullMethodName, pb.Auth_AuthStatus_FullMethodName,
+		pb.Auth_UserGet_FullMethodName, pb.Auth_RoleGet_FullMethodName,
+		v3lockpb.Lock_Lock_FullMethodName, v3lockpb.Lock_Unlock_FullMethodName, v3electionpb.Election_Campaign_FullMethodName,
+		v3electionpb.Election_Proclaim_FullMethodName, v3electionpb.Election_Resign_FullMethodName,
+		v3electionpb.Election_Leader_FullMethodName, v3electionpb.Election_Observe_FullMethodName,
+		healthpb.Health_Check_FullMethodName, healthpb.Health_Watch_FullMethodName, healthpb.Health_List_FullMethodName,
+		extension.FollowPath, extension.LeaderPath:
+		return nil
+	case pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName, pb.Lease_LeaseTimeToLive_FullMethodName,
+		pb.Lease_LeaseLeases_FullMethodName, pb.Cluster_MemberList_FullMethodName, pb.Maintenance_Status_FullMethodName,
+		pb.Maintenance_Alarm_FullMethodName, requestid.ResolvePath:
+		return anyUser
+	}
+	return rootOnly
+}
+
+// authorize returns a current state that allows the call, and who made it. A node
+// that lags may not have heard of a user or a grant, so it catches up before it refuses.
+func (s *Server) authorize(ctx context.Context, may rule) (*store.State, auth.Caller, error) {
+	state := s.history.Current()
+	caller, refusal := s.checkAccess(ctx, state, may)
+	if refusal != auth.Allowed {
+		if err := s.catchUp(ctx); err != nil {
+			return nil, auth.Caller{}, err
+		}
+		state = s.history.Current()
+		caller, refusal = s.checkAccess(ctx, state, may)
+	}
+	if refusal != auth.Allowed {
+		s.options.ObserveDenial(refusal.Stage())
+	}
+	return state, caller, refusal.Err()
+}
+
+func (s *Server) checkAccess(ctx context.Context, state *store.State, may rule) (auth.Caller, auth.Refusal) {
+	if !state.Policy().Enabled() {
+		return auth.Caller{}, auth.Allowed
+	}
+	caller, refusal := s.identify(ctx, state)
+	if refusal != auth.Allowed {
+		return caller, refusal
+	}
+	return caller, may(state, caller)
+}
+
+// identify goes by a call's token, or else by its connection's certificate. As
+// with etcd, a certificate counts for nothing at the gateway.
+func (s *Server) identify(ctx context.Context, state *store.State) (caller auth.Caller, refusal auth.Refusal) {
+	stream, isStream := ctx.Value(streamCallerKey{}).(*streamCaller)
+	if isStream && stream.Load() != nil {
+		return *stream.Load(), auth.Allowed
+	}
+	tokens := metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)
+	if len(tokens) == 0 {
+		tokens = metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameSwagger)
+	}
+	switch c := connectionOf(ctx); {
+	case len(tokens) == 0 && c != nil:
+		caller.Name = c.user
+	case len(tokens) > 0 && tokens[0] != extension.AnonymousToken:
+		caller, refusal = s.verifyToken(state, strings.TrimPrefix(tokens[0], "Bearer "))
+	}
+	if isStream && refusal == auth.Allowed {
+		known := caller
+		stream.Store(&known)
+	}
+	return caller, refusal
+}
+
+// A streamCaller remembers who opened a stream. What they began on it while their
+// token was good, such as a watch or a wait for a lock, outlives the token.
+type streamCaller = atomic.Pointer[auth.Caller]
+
+type streamCallerKey struct{}
+
+// forgetCaller returns the context for a new request on a long-lived stream, which
+// needs a token that is still good.
+func forgetCaller(ctx context.Context) context.Context {
+	return context.WithValue(ctx, streamCallerKey{}, nil)
+}
+
+// keepUsingToken counts a call as using its token until ctx ends. A standby may wait for a lock for longer than
+// the TTL, and if this node dies, its call is made again with that token. One that has ended stays so.
+func (s *Server) keepUsingToken(ctx context.Context) {
+	for ctx := forgetCaller(ctx); ; {
+		s.checkAccess(ctx, s.history.Current(), anyone)
+		if wait.Sleep(ctx, s.options.TokenTTL/10) != nil {
+			return
+		}
+	}
+}
+
+// rememberCaller returns the context for a long-lived stream.
+func (s *Server) rememberCaller(ctx context.Context) context.Context {
+	ctx = context.WithValue(ctx, streamCallerKey{}, new(streamCaller))
+	s.checkAccess(ctx, s.history.Current(), anyone)
+	return ctx
+}

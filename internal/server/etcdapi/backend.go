@@ -1,0 +1,113 @@
+package etcdapi
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+// A Backend is the node behind the API.
+type Backend interface {
+	// Submit has the leader decide p, once, through any failovers. It gives p an
+	// id if it needs one. When it returns a verdict, the history has published
+	// all that the verdict speaks of. Its errors wrap store.ErrRefused if this
+	// call certainly applied nothing, and otherwise store.ErrUnknown.
+	Submit(ctx context.Context, p store.Proposal) (store.Result, error)
+	// Sync returns once the history's current state is linearizable. A node that can never know returns store.ErrReadOnly.
+	Sync(ctx context.Context) error
+	// Cluster is called for every response, and must take no lock.
+	Cluster() Cluster
+	// Leaderless returns a channel that is closed while the node has had no
+	// leader for a few seconds. Once it has one again there is a fresh channel.
+	Leaderless() <-chan struct{}
+	// MoveLeader, on the leader, hands over to another voter.
+	MoveLeader(ctx context.Context, member uint64) error
+}
+
+// A Mirror is a Backend that only follows the bucket, and so cannot Sync.
+type Mirror interface {
+	// Refresh returns once the history has what the bucket held when it was called, or the head is found lost.
+	Refresh(ctx context.Context) error
+}
+
+// A Halter is a Backend that halts if its bucket loses the head. If the objects are
+// lost too, it may then have the only copy of the data, and no leader will come.
+type Halter interface {
+	// Remnant returns the state at the end of the node's log, and the records that the
+	// history has not published. The state is nil unless the node has halted.
+	Remnant() (*store.State, []entry.Record)
+	// CheckRemnant returns why the remnant at that position may lack confirmed writes,
+	// unless an operator has accepted that. One call runs at a time.
+	CheckRemnant(ctx context.Context, at entry.Position) error
+}
+
+func (s *Server) remnant() (*store.State, []entry.Record) {
+	if h, ok := s.backend.(Halter); ok {
+		return h.Remnant()
+	}
+	return nil, nil
+}
+
+// A Cluster is the cluster as one node sees it.
+type Cluster struct {
+	ID      uint64
+	Self    uint64
+	Leader  uint64 // 0 if none is known
+	Epoch   entry.Epoch
+	Members []Member
+	// Recovered is the epoch of the last recovery, or 0.
+	Recovered entry.Epoch
+	// Home, Store, Holder and Winner tell the bucket from a copy: see extension.View.
+	Home, Store    uint64
+	Holder, Winner entry.Incarnation
+	// ReadOnly says that this node only follows the bucket.
+	ReadOnly bool
+	// Quota bounds the live data. Status and Alarm report it, and the leader enforces it.
+	Quota store.Quota
+	// LeftBehind says that this node has no leader, though the bucket shows that others have.
+	LeftBehind bool
+	// Restoring says that this node is loading its state from the bucket, and cannot catch up until it has.
+	Restoring bool
+	// CatchingUp says that this node may still lack what was confirmed before it started. It answers nothing meanwhile.
+	CatchingUp bool
+	// Ready says that this node has a leader, has caught up, and is not stopping.
+	Ready bool
+	// CommitTook is how long the last entry that this node saw committed had waited for that.
+	CommitTook time.Duration
+	// Changed is closed once there is a Cluster that Differs. It is nil if there never will be.
+	Changed chan struct{}
+}
+
+// A Member is one node of a Cluster.
+type Member struct {
+	ID        uint64
+	Name      string
+	PeerURL   string
+	ClientURL string
+	Learner   bool
+	Silent    bool // this node has stopped hearing from it
+}
+
+// Differs reports whether the clients that follow c must be told of next.
+func (c Cluster) Differs(next Cluster) bool {
+	same := func(a, b Member) bool { return a.ID == b.ID && a.ClientURL == b.ClientURL && a.Silent == b.Silent }
+	return c.ID != next.ID || c.Recovered != next.Recovered || c.Leader != next.Leader || c.Holder != next.Holder || c.Winner != next.Winner ||
+		c.Epoch != next.Epoch || c.Ready != next.Ready || !slices.EqualFunc(c.Members, next.Members, same)
+}
+
+// MemberID returns the id, never 0, that clients know the named node by.
+func MemberID(name string) uint64 { return max(xxhash.Sum64String(name), 1) }
+
+func (c Cluster) member(id uint64) (Member, bool) {
+	for _, m := range c.Members {
+		if m.ID == id {
+			return m, true
+		}
+	}
+	return Member{}, false
+}

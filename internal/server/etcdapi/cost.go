@@ -1,0 +1,189 @@
+package etcdapi
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+// Costly requests wait in their client's queue (see quota.Work), so that a flood of them
+// delays mostly itself. The unit of cost is one small put, or about 3 µs of a core.
+const (
+	// A put costs one more for each bytesPerUnit, and a range one for each keysPerUnit that it passes over.
+	bytesPerUnit = 1 << 10
+	keysPerUnit  = 128
+	// Looking a key up costs far less than writing it.
+	readsPerUnit = 8
+	// Up to cheapMax, a request passes no queue. A compare-and-set of 28 KB is cheap.
+	cheapMax = 32
+	// A cheap write also has at most cheapOpsMax operations, since those take the leader's one step.
+	cheapOpsMax = 8
+
+	// Cheap writes wait in the replica's own line, which deals better with overload than a
+	// queue can. One client may have this much of them under way, counting writeUnits more
+	// for each: 44,000 puts, which is two thirds of that line and over a second of the leader.
+	cheapWritesMax = 400_000
+	writeUnits     = 8
+	// A user with up to this much of them under way, which is 1,000 puts, is not the cause of an overload.
+	modestWritesMax = 1000 * (writeUnits + 1)
+	// resubmitPause is the least time between two submissions of such a user's write.
+	resubmitPause = 50 * time.Millisecond
+	// Without users each machine of a fleet is modest, however they overload the leader together. So a node
+	// submits only unnamedResubmitsMax of their writes again at a time, and only with resubmitMargin left to be refused in.
+	unnamedResubmitsMax = 4096
+	resubmitMargin      = 2 * time.Second
+)
+
+// A cost estimates a transaction's work, as if all its branches ran.
+type cost struct {
+	state    *store.State
+	valueMax int // the largest value that a client can put
+
+	ops, bytes int  // that the leader handles
+	kept       int  // bytes that it may have to copy for ignore_value
+	compared   int  // keys that compares pass over
+	read       int  // keys that reads do
+	readsPast  bool // a read names its revision
+	// rangesPast says that such a read has a range. All that has changed in that since is
+	// worked out, however few keys it asks for, or has now.
+	rangesPast bool
+}
+
+func (s *Server) costOf(state *store.State, r *pb.TxnRequest) cost {
+	c := cost{state: state, valueMax: s.options.MaxRequestBytes}
+	c.addTxn(r)
+	return c
+}
+
+func (c *cost) addTxn(r *pb.TxnRequest) {
+	for _, compare := range r.Compare {
+		c.ops++
+		c.compared += c.keysIn(compare.Key, compare.RangeEnd) * store.CompareWeight(compare)
+	}
+	for _, ops := range branches(r) {
+		for _, op := range ops {
+			c.ops++
+			switch op := op.Request.(type) {
+			case *pb.RequestOp_RequestRange:
+				c.addRange(op.RequestRange)
+			case *pb.RequestOp_RequestPut:
+				c.bytes += len(op.RequestPut.Key) + len(op.RequestPut.Value)
+				if op.RequestPut.IgnoreValue { // the value may have grown by the time that the leader looks
+					c.kept += c.valueMax
+				}
+			case *pb.RequestOp_RequestDeleteRange:
+				c.ops += c.keysIn(op.RequestDeleteRange.Key, op.RequestDeleteRange.RangeEnd)
+			case *pb.RequestOp_RequestTxn:
+				c.addTxn(op.RequestTxn)
+			}
+		}
+	}
+}
+
+func (c *cost) addRange(r *pb.RangeRequest) {
+	c.readsPast = c.readsPast || r.Revision > 0
+	c.rangesPast = c.rangesPast || r.Revision > 0 && len(r.RangeEnd) > 0
+	switch {
+	case r.CountOnly:
+	case store.StopsAtLimit(r) && !store.Filtered(r):
+		c.read += int(min(r.Limit, int64(c.keysIn(r.Key, r.RangeEnd))))
+	default:
+		c.read += c.keysIn(r.Key, r.RangeEnd)
+	}
+}
+
+// keysIn counts a range's keys. A single key counts as none, since its operation covers that.
+func (c *cost) keysIn(key, rangeEnd []byte) int {
+	if len(rangeEnd) == 0 {
+		return 0
+	}
+	keys, _ := c.state.Count(entry.RangeOf(key, rangeEnd)) // a State never fails
+	return keys
+}
+
+// submitInTurn is the Backend's Submit, after any wait that p's cost calls for.
+func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Result, err error) {
+	switch p.Command.Kind {
+	case store.KindTxn:
+	case store.KindGrant, store.KindRevoke, store.KindFence:
+		return s.submitCheap(ctx, p, 1)
+	default: // renewals have had their turn, and only root or the node itself asks for the rest
+		return s.backend.Submit(ctx, p)
+	}
+	c := s.costOf(s.history.Current(), p.Command.Txn)
+	units := c.ops + (c.bytes+min(c.kept, store.KeptBytesMax))/bytesPerUnit + c.compared/keysPerUnit
+	if units <= cheapMax && c.ops <= cheapOpsMax {
+		return s.submitCheap(ctx, p, c.ops)
+	}
+	clientOf(ctx).AddCostlyWrites(int64(units))
+	defer clientOf(ctx).AddCostlyWrites(-int64(units))
+	late := clientOf(ctx).Do(ctx, quota.Writing, int64(units), func() error {
+		v, err = s.submitThroughFlood(ctx, p)
+		return nil
+	})
+	if late != nil {
+		return v, fmt.Errorf("%w: it was still waiting behind other large writes: %w", store.ErrRefused, late)
+	}
+	return v, err
+}
+
+func (s *Server) submitCheap(ctx context.Context, p store.Proposal, ops int) (store.Result, error) {
+	account, units := clientOf(ctx), int64(writeUnits+ops)
+	defer account.AddWrites(-units)
+	if account.AddWrites(units) > cheapWritesMax {
+		return store.Result{Refusal: store.Overloaded}, nil
+	}
+	return s.submitThroughFlood(ctx, p)
+}
+
+// submitThroughFlood submits a modest client's write again if the line turns it away, which
+// that does to whoever has waited long. It stops in time for the last copy to be answered.
+func (s *Server) submitThroughFlood(ctx context.Context, p store.Proposal) (store.Result, error) {
+	account, counted := clientOf(ctx), false
+	for began := time.Now(); ; {
+		v, err := s.backend.Submit(ctx, p)
+		turnedAway := err == nil && v.Refusal == store.Overloaded && v.Revision == 0 // so no copy was decided
+		if !turnedAway || account.AddWrites(0) > modestWritesMax || time.Since(began) > s.options.WriteTimeout/4*3 {
+			return v, err
+		}
+		if p.Caller.Name == "" {
+			deadline, _ := ctx.Deadline() // submit has set one
+			if account.AddCostlyWrites(0) > modestWritesMax || time.Until(deadline) < resubmitMargin {
+				return v, nil
+			}
+			if !counted {
+				defer s.resubmitting.Add(-1)
+				if counted = true; s.resubmitting.Add(1) > unnamedResubmitsMax {
+					return v, nil
+				}
+			}
+		}
+		if wait.Sleep(ctx, resubmitPause) != nil {
+			return v, nil
+		}
+	}
+}
+
+// inMemory reports whether a view can be read without working out the past.
+func inMemory(view store.View) bool {
+	_, is := view.(*store.State)
+	return is
+}
+
+// readInTurn runs read, after any wait that c calls for.
+func readInTurn(ctx context.Context, c cost, read func() error) error {
+	switch {
+	case c.ops/readsPerUnit+(c.compared+c.read)/keysPerUnit <= cheapMax && !c.rangesPast:
+		return read()
+	case c.readsPast || c.rangesPast:
+		return clientOf(ctx).Do(ctx, quota.ReadingPast, 1, read)
+	}
+	return clientOf(ctx).Do(ctx, quota.Reading, 1, read)
+}

@@ -1,0 +1,173 @@
+package etcdapi
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+)
+
+// One read may only just succeed before the next fails, so a client's data can be twice
+// staleAfter old when it is told. That must stay under five seconds.
+const (
+	freshnessInterval = 500 * time.Millisecond
+	staleAfter        = 2 * time.Second
+)
+
+// ServeViews adds the calls with which clients follow the cluster, of which leader answers extension.LeaderPath.
+// The channel that view returns is closed once that view is out of date. It must precede Serve.
+func (s *Frontend) ServeViews(view func() (*extension.View, <-chan struct{}), leader grpc.MethodHandler) {
+	// The service is written by hand: its calls need no messages of their own.
+	s.RegisterService(&grpc.ServiceDesc{
+		ServiceName: extension.Service,
+		Methods:     []grpc.MethodDesc{{MethodName: extension.LeaderMethod, Handler: leader}},
+		Streams: []grpc.StreamDesc{{
+			StreamName:    extension.FollowMethod,
+			ServerStreams: true,
+			Handler:       func(_ any, stream grpc.ServerStream) error { return s.follow(stream, view) },
+		}},
+	}, nil)
+}
+
+// follow sends no message while nothing changes, so a whole fleet can keep it open.
+func (s *Frontend) follow(stream grpc.ServerStream, view func() (*extension.View, <-chan struct{})) error {
+	// The request is mostly padding, and the answer must show that it arrived.
+	request := new(wrapperspb.BytesValue)
+	if err := stream.RecvMsg(request); err != nil {
+		return err
+	}
+	if v := request.Value; len(v) > 0 && v[0] != extension.Version {
+		return status.Errorf(codes.FailedPrecondition, "cairn: the proxy or client has version %d of Cairn's additions to the API, "+
+			"and this build has %d: use the same build for both", v[0], extension.Version)
+	}
+	call, wake := grpcserver.CallOf(stream.Context()), make(chan struct{}, 1)
+	s.followers.Store(call, wake)
+	defer s.followers.Delete(call)
+	for slowMessages, receiving := call.SlowMessages(), false; ; {
+		current, changed := view()
+		current.Receiving, receiving = receiving, false
+		if err := stream.SendMsg(current.Encode()); err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-wake:
+		case <-slowMessages:
+			receiving = true
+		case <-s.running.Done():
+			return rpctypes.ErrGRPCStopped
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		}
+	}
+}
+
+func (s *Server) handleLeader(_ any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
+	request := new(emptypb.Empty)
+	if err := decode(request); err != nil {
+		return nil, err
+	}
+	return intercept(ctx, request, &grpc.UnaryServerInfo{FullMethod: extension.LeaderPath}, func(ctx context.Context, _ any) (any, error) {
+		// The step that answers a read publishes its Cluster only afterwards. It has done so when a second is answered.
+		for range 2 {
+			if err := s.sync(ctx); err != nil {
+				return nil, err
+			}
+		}
+		c := s.backend.Cluster()
+		return (&extension.View{Epoch: uint64(c.Epoch), Holder: uint64(c.Holder)}).Encode(), nil
+	})
+}
+
+// announcing returns an interceptor that has large responses announced to the callers that ask for that.
+func announcing(next grpc.StreamServerInterceptor) grpc.StreamServerInterceptor {
+	return func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		if ctx := stream.Context(); len(metadata.ValueFromIncomingContext(ctx, extension.AnnounceKey)) > 0 {
+			grpcserver.CallOf(ctx).Announce = extension.Announcement
+		}
+		return next(service, stream, info, handler)
+	}
+}
+
+// sendHeartbeats spares the clients that follow this node from probing it, which
+// would cost the node several times as much.
+func (s *Frontend) sendHeartbeats() {
+	const tick = extension.BusyHeartbeat / 2
+	for wait.Sleep(s.running, tick) == nil {
+		for call := range s.followers.Range {
+			call.(*grpcserver.Call).Heartbeat(int(extension.BusyHeartbeat/tick), int(extension.IdleHeartbeat/tick))
+		}
+	}
+}
+
+// checkFreshness makes one linearizable read after another on behalf of all the clients that
+// follow this node, and tells them when those start or cease to take too long. A node that
+// lacks the bucket counts the same, since its replays and reads of the past would hang.
+func (s *Server) checkFreshness() {
+	for tick := time.Tick(freshnessInterval); ; {
+		select {
+		case <-tick:
+		case <-s.running.Done():
+			return
+		}
+		if s.stale.Load() || s.hasSubscribers() {
+			lacksBucket := s.options.LacksBucket != nil && s.options.LacksBucket()
+			s.setStale(lacksBucket || s.syncWithin(s.running, staleAfter) != nil)
+		}
+	}
+}
+
+func (s *Server) stuck() bool { return s.options.Stuck != nil && s.options.Stuck() }
+
+// checkBackend tells gRPC's health checks, the streams that require a leader, and the clients that
+// follow this node, while it is stuck. The read of checkFreshness would not return in time to do so.
+func (s *Server) checkBackend() {
+	for before := false; s.options.Stuck != nil && wait.Sleep(s.running, freshnessInterval) == nil; {
+		status, stuck := healthpb.HealthCheckResponse_SERVING, s.stuck()
+		if stuck && before { // a process that has just been resumed seems stuck once
+			status = healthpb.HealthCheckResponse_NOT_SERVING
+			s.setStale(true)
+			close(*s.stalled.Swap(new(make(chan struct{}))))
+		}
+		s.health.SetServingStatus("", status)
+		before = stuck
+	}
+}
+
+func (s *Server) setStale(stale bool) {
+	if s.stale.Swap(stale) == stale {
+		return
+	}
+	for _, wake := range s.followers.Range {
+		wait.Wake(wake.(chan struct{}))
+	}
+}
+
+func (s *Frontend) hasSubscribers() bool {
+	for range s.followers.Range {
+		return true
+	}
+	return false
+}
+
+func (s *Server) view() (*extension.View, <-chan struct{}) {
+	c := s.backend.Cluster()
+	v := &extension.View{Cluster: c.ID, Self: c.Self, Leader: c.Leader, Epoch: uint64(c.Epoch), Ready: c.Ready && !s.stale.Load()}
+	v.Recovered, v.Home, v.ReadOnly = uint64(c.Recovered), c.Home, c.ReadOnly
+	v.Store, v.Holder, v.Winner = c.Store, uint64(c.Holder), uint64(c.Winner)
+	for _, m := range c.Members {
+		v.Members = append(v.Members, extension.Member{ID: m.ID, ClientURL: m.ClientURL, Silent: m.Silent})
+	}
+	return v, c.Changed
+}

@@ -1,0 +1,156 @@
+package etcdapi
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+type leaseService struct {
+	pb.UnsafeLeaseServer
+	*Server
+}
+
+// LeaseGrant answers with a TTL that is true, as a batch does. A grant that took longer than its
+// margin is renewed first, and so is a repeat, whose first copy may have been decided long ago.
+func (s leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
+	began, margin := time.Now(), s.renewer.margin()
+	p, err := proposal(ctx, store.Command{Kind: store.KindGrant, Lease: r.ID, TTL: r.TTL, Margin: (margin + clientDelay).Milliseconds()})
+	if err != nil {
+		return nil, err
+	}
+	var early *batch
+	if r.ID == 0 {
+		if p.Command.Lease = chooseLeaseID(p.ID); p.Repeat {
+			// The lease can only be this request's, so there is no need to wait for two slow commits in a row.
+			early = s.beginBatch(ctx, []int64{p.Command.Lease}, margin)
+		}
+	}
+	v, err := s.submitFor(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.LeaseGrantResponse{Header: s.header(v.RevisionAfter()), ID: p.Command.Lease, TTL: max(r.TTL, store.LeaseTTLMin)}
+	if !p.Repeat {
+		if s.renewer.observe(began, nil); secondsLate(began, margin) == 0 {
+			return response, nil
+		}
+		// A renewal would be as late, and can have no wider margin.
+		if late := secondsLate(began, margin); margin == marginMax && s.commitsSlowly() && 2*late <= response.TTL {
+			response.TTL -= late
+			return response, nil
+		}
+	}
+	switch left, err := s.renewGranted(ctx, response.ID, early); {
+	case err == nil:
+		response.TTL = min(response.TTL, left)
+	case ctx.Err() != nil:
+		return nil, errUnknown // the next copy may get the response
+	case p.Repeat:
+		return nil, withoutResponse(v, err)
+	default:
+		response.TTL = max(response.TTL-secondsLate(began, margin), 0)
+	}
+	return response, nil
+}
+
+// renewGranted renews a lease, and returns the TTL that may now be promised. An early batch may have come before the grant.
+func (s *Server) renewGranted(ctx context.Context, id int64, early *batch) (ttl int64, err error) {
+	b := early
+	if b != nil {
+		<-b.done
+	}
+	if b == nil || b.err == nil && b.ttl(id) == 0 {
+		b = s.beginBatch(ctx, []int64{id}, 0)
+	}
+	for ; ; b = s.repeatBatches(ctx, b) {
+		if <-b.done; b.err != nil {
+			return 0, b.err
+		}
+		if lost, usable := b.lateness(); usable || b.ttl(id) == 0 {
+			return max(b.ttl(id)-lost, 0), nil
+		}
+	}
+}
+
+// chooseLeaseID returns a positive id, the same for every copy of one request.
+func chooseLeaseID(request store.RequestID) int64 {
+	bits := rand.Uint64()
+	if !request.IsZero() {
+		bits = xxhash.Sum64(request.Nonce[:])
+	}
+	return max(int64(bits>>1), 1)
+}
+
+func (s leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
+	v, err := s.write(ctx, store.Command{Kind: store.KindRevoke, Lease: r.ID})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.LeaseRevokeResponse{Header: s.header(v.RevisionAfter())}, nil
+}
+
+func (s leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+	began := time.Now()
+	v, err := s.submitOwn(ctx, store.Command{Kind: store.KindClock})
+	if err != nil {
+		return nil, err
+	}
+	state, _, err := s.authorize(ctx, func(state *store.State, c auth.Caller) auth.Refusal {
+		if r.Keys {
+			return state.AuthorizeLease(c, auth.Read, r.ID)
+		}
+		return anyUser(state, c)
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.LeaseTimeToLiveResponse{Header: s.header(state.Revision()), ID: r.ID, TTL: -1}
+	if lease, alive := state.Lease(r.ID); alive {
+		response.GrantedTTL = lease.TTL
+		// The leader's clock has gone on while this node caught up with its answer.
+		response.TTL = lease.SecondsLeft(max(v.Clock+time.Since(began).Milliseconds(), state.Stamp().Clock))
+		if r.Keys {
+			err = clientOf(ctx).Do(ctx, quota.Reading, 1, func() error {
+				response.Keys = slices.Collect(state.LeaseKeys(r.ID))
+				return nil
+			})
+		}
+	}
+	return response, err
+}
+
+func (s leaseService) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
+	if err := s.sync(ctx); err != nil {
+		return nil, err
+	}
+	done, err := clientOf(ctx).Begin(ctx, quota.Reading, 1)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	state, _, err := s.authorize(ctx, func(state *store.State, c auth.Caller) auth.Refusal {
+		for lease := range state.Leases() {
+			if refusal := state.AuthorizeLease(c, auth.Read, lease.ID); refusal != auth.Allowed {
+				return refusal
+			}
+		}
+		return anyUser(state, c)
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.LeaseLeasesResponse{Header: s.header(state.Revision())}
+	for lease := range state.Leases() {
+		response.Leases = append(response.Leases, &pb.LeaseStatus{ID: lease.ID})
+	}
+	return response, nil
+}

@@ -1,0 +1,277 @@
+package etcdapi
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/watch"
+)
+
+// withdrawTimeout bounds the attempt to leave a queue for a caller that gave up.
+const withdrawTimeout = 3 * time.Second
+
+var errPlaceContested = requestid.Refused(codes.Unavailable, errors.New("another call with this lease changed its key meanwhile"))
+
+var errProclaimed = requestid.Refused(codes.FailedPrecondition,
+	errors.New("this lease's key has another value, and over HTTP/1 this call may be an old one: use Proclaim, resign first, or use HTTP/2"))
+
+// A lockQueue is a lock or an election: the keys under its name, in the order of their
+// creation, of which the first holds it. etcd's clients lay out theirs in the same
+// way, so the two kinds exclude each other. All but a withdrawal is done with the caller's rights.
+type lockQueue struct {
+	*Server
+	keys entry.KeyRange
+}
+
+func (s *Server) lockQueue(name []byte) lockQueue {
+	return lockQueue{s, entry.KeyRange{Start: fmt.Appendf(nil, "%s/", name), End: fmt.Appendf(nil, "%s0", name)}}
+}
+
+// A waiter is one caller's key in a queue.
+type waiter struct {
+	key     []byte
+	lease   int64
+	created int64
+}
+
+// acquire joins the queue, or finds the place that the lease already has, and returns
+// once that is the first.
+func (q lockQueue) acquire(ctx context.Context, lease int64, value []byte) (waiter, *pb.ResponseHeader, error) {
+	ctx = q.rememberCaller(ctx)
+	if _, _, err := q.authorize(ctx, mayRead(q.keys.Start, q.keys.End)); err != nil {
+		return waiter{}, nil, err
+	}
+	if lease == 0 {
+		granted, err := leaseService{Server: q.Server}.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: extension.QueueLeaseSeconds})
+		if err != nil {
+			return waiter{}, nil, err
+		}
+		lease = granted.ID
+	}
+	p := waiter{key: fmt.Appendf(nil, "%s%x", q.keys.Start, lease), lease: lease}
+	put, err := q.put(ctx, &pb.PutRequest{Key: p.key, Value: value, Lease: lease, PrevKv: true})
+	if revision, applied := requestid.AppliedAt(err); applied {
+		if _, denied := q.current(ctx); denied != nil { // as the wait would have found
+			if own := q.history.Current().Get(p.key); own != nil {
+				p.created = own.CreateRevision
+			}
+			err = q.withdraw(ctx, p, revision, denied)
+		}
+	}
+	if err != nil {
+		return waiter{}, nil, err
+	}
+	if p.created = put.Header.Revision; put.PrevKv != nil {
+		p.created = put.PrevKv.CreateRevision
+	}
+
+	header, err := q.awaitFirst(ctx, p)
+	if err != nil && !errors.Is(err, requestid.ErrPlaceLost) {
+		err = q.withdraw(ctx, p, put.Header.Revision, err)
+	}
+	return p, header, err
+}
+
+// withdraw undoes the put of a call that has failed, and returns the error for its caller.
+func (q lockQueue) withdraw(ctx context.Context, p waiter, put int64, failure error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
+	defer cancel()
+	if _, err := q.submitOwn(ctx, store.Command{Kind: store.KindTxn, Txn: q.withdrawal(p, put)}); err != nil {
+		return errUnknown // the key may stay for as long as its lease, so the call was not simply refused
+	}
+	return failure
+}
+
+// put writes a place's key. The write outlasts the caller, so that there is no place that
+// we don't know of, and may land long after the caller has given up and asked again.
+// So it holds only if the key is still as it was while the caller waited, and has not come and gone.
+func (q lockQueue) put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {
+	kv, regardless := kvService{Server: q.Server}, withPlaceID(context.WithoutCancel(ctx))
+	for {
+		state, err := q.current(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err := q.ConfirmCaller(ctx); err != nil { // after the read, which therefore precedes any repeat
+			return nil, status.FromContextError(err).Err()
+		}
+		seen := new(pb.Compare_ModRevision)
+		if own := state.Get(r.Key); own != nil {
+			seen.ModRevision = own.ModRevision
+			if err := q.spareProclaimed(ctx, own, r.Value); err != nil {
+				return nil, err
+			}
+		}
+		unchanged := &pb.Compare{Key: r.Key, Target: pb.Compare_MOD, TargetUnion: seen}
+		done, err := kv.txnSince(regardless, withCompare(unchanged, store.Put(r)), state.Revision())
+		switch {
+		case err != nil:
+			return nil, err
+		case done.Succeeded:
+			return &pb.PutResponse{Header: done.Header, PrevKv: done.Responses[0].GetResponsePut().PrevKv}, nil
+		case done.Header.Revision <= state.Revision():
+			// A failed try seldom uses up the place's id, but this is the remembered verdict on the last.
+			return nil, errPlaceContested
+		}
+	}
+}
+
+// spareProclaimed refuses a Campaign that the network may have held up, if it would undo a proclamation or a later call.
+// It must follow a linearizable read of own. If the key changes after that, the put fails, and it is asked again.
+func (q lockQueue) spareProclaimed(ctx context.Context, own *entry.KeyValue, value []byte) error {
+	if len(metadata.ValueFromIncomingContext(ctx, extension.UnpingedKey)) == 0 {
+		return nil
+	}
+	present, err := q.readRange(ctx, &pb.RangeRequest{Key: own.Key, Serializable: true})
+	if err == nil && len(present.Kvs) > 0 && !bytes.Equal(present.Kvs[0].Value, value) {
+		return errProclaimed
+	}
+	return err
+}
+
+// withPlaceID makes the id that a caller gave for its place, if any, that of a write.
+func withPlaceID(ctx context.Context) context.Context {
+	md, _ := metadata.FromIncomingContext(ctx)
+	md = metadata.Join(md) // which is never nil
+	md[requestid.IDKey], md[requestid.RepeatKey] = md[extension.PlaceIDKey], []string{"false"}
+	return metadata.NewIncomingContext(ctx, md)
+}
+
+// withdrawal returns the transaction for a call that put p's key at some revision,
+// and has given up. Other calls with that lease, on any node, may have been told that
+// they hold the lock. So the key stays if one of them has put it since or, unless this
+// call made it, if it is the first.
+func (q lockQueue) withdrawal(p waiter, put int64) *pb.TxnRequest {
+	leave := store.DeleteRange(&pb.DeleteRangeRequest{Key: p.key})
+	if p.created != put {
+		noneAhead := &pb.Compare{
+			Key: q.keys.Start, RangeEnd: q.keys.End,
+			Target: pb.Compare_CREATE, Result: pb.Compare_GREATER, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: p.created - 1},
+		}
+		unlessFirst := &pb.TxnRequest{Compare: []*pb.Compare{noneAhead}, Failure: leave.Txn.Success}
+		leave.Txn.Success = []*pb.RequestOp{{Request: &pb.RequestOp_RequestTxn{RequestTxn: unlessFirst}}}
+	}
+	return withCompare(&pb.Compare{Key: p.key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: put}}, leave)
+}
+
+// withCompare returns c's transaction with a condition.
+func withCompare(condition *pb.Compare, c store.Command) *pb.TxnRequest {
+	c.Txn.Compare = []*pb.Compare{condition}
+	return c.Txn
+}
+
+// awaitFirst returns once nobody is ahead of p.
+func (q lockQueue) awaitFirst(ctx context.Context, p waiter) (*pb.ResponseHeader, error) {
+	for {
+		state, err := q.current(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if own := state.Get(p.key); own == nil || own.CreateRevision != p.created {
+			return nil, requestid.ErrPlaceLost
+		}
+		ahead, err := q.best(ctx, state, func(kv, best *entry.KeyValue) bool {
+			return kv.CreateRevision < p.created && (best == nil || kv.CreateRevision > best.CreateRevision)
+		})
+		if err != nil {
+			return nil, err
+		}
+		if ahead == nil {
+			return q.header(state.Revision()), nil
+		}
+		gone := watch.Request{Range: entry.RangeOf(ahead.Key, nil), Start: state.Revision() + 1, NoPut: true}
+		if err := q.watchEvents(ctx, gone, func(*mvccpb.Event) error { return errLookAgain }); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (q lockQueue) current(ctx context.Context) (*store.State, error) {
+	state, _, err := q.read(ctx, 0, false, mayRead(q.keys.Start, q.keys.End))
+	return state, err
+}
+
+// first returns nil if the queue is empty.
+func (q lockQueue) first(ctx context.Context, state *store.State) (*entry.KeyValue, error) {
+	return q.best(ctx, state, func(kv, best *entry.KeyValue) bool { return best == nil || kv.CreateRevision < best.CreateRevision })
+}
+
+func (q lockQueue) best(ctx context.Context, state *store.State, beats func(kv, best *entry.KeyValue) bool) (best *entry.KeyValue, err error) {
+	keys, _ := state.Count(q.keys) // a State never fails
+	err = readInTurn(ctx, cost{read: keys}, func() error {
+		return state.Ascend(q.keys, func(kv *entry.KeyValue) bool {
+			if beats(kv, best) {
+				best = kv
+			}
+			return true
+		})
+	})
+	return best, err
+}
+
+var errLookAgain = errors.New("the queue must be read again")
+
+// watchEvents hands each event of a watch to f. It returns nil once f says errLookAgain,
+// or compaction overtakes the watch.
+func (q lockQueue) watchEvents(ctx context.Context, r watch.Request, f func(*mvccpb.Event) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(q.running, func() { cancel(rpctypes.ErrGRPCStopped) })()
+	if q.history.Current().Policy().Enabled() {
+		go q.keepUsingToken(ctx) // ends just after this call
+	}
+	stream := q.hub.NewStream()
+	defer stream.Close()
+	stream.Account = clientOf(ctx)
+	if err := stream.Watch(ctx, r); err != nil {
+		return err
+	}
+	call := grpcserver.CallOf(ctx)
+	call.Keep(nil) // the wait may be long, and needs no room
+	err := stream.Send(ctx, func(r *watch.Response) error {
+		defer call.Keep(nil)
+		switch {
+		case r.Reason != "":
+			return status.Error(codes.ResourceExhausted, r.Reason)
+		case r.Canceled:
+			return errLookAgain
+		}
+		if err := q.checkWatch(ctx, q.keys); err != nil {
+			return err
+		}
+		encoded, _, _ := stream.AppendEvents(ctx, nil, r.Events) // all of them, as they have no previous values
+		for _, event := range encoded {
+			if err := q.build(ctx, cost{}, func(_ store.Loader, scale store.ResponseBudget) error { return scale.Weigh(int64(len(event))) }); err != nil {
+				return readError(err)
+			}
+			var decoded pb.WatchResponse
+			if err := proto.Unmarshal(event, &decoded); err != nil {
+				return err
+			}
+			if err := f(decoded.Events[0]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, errLookAgain) {
+		return nil
+	}
+	return err
+}

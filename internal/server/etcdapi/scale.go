@@ -1,0 +1,76 @@
+package etcdapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+)
+
+// build runs f, which makes a response or loads values, after any wait that work calls for.
+// It is the only source of a Loader for a call, and that charges the client before it loads.
+//
+// If there is no room, f gets an error, which it must return. It is run again once there is
+// room for all that it had come to. So nobody waits with values, or with a turn at the
+// processors. The room stays with the call, until that builds again or ends.
+func (s *Server) build(ctx context.Context, work cost, f func(store.Loader, store.ResponseBudget) error) error {
+	call := grpcserver.CallOf(ctx)
+	call.Keep(nil)
+	sc := &scale{room: call.Account().Room()}
+	load := func(kvs []*entry.KeyValue) error {
+		if err := sc.Weigh(store.UnloadedBytes(kvs)); err != nil {
+			return err
+		}
+		return s.history.Load(ctx, kvs)
+	}
+	// Whatever the limit, there is room for a key or two.
+	sc.weightMax = max(call.Account().Share(quota.Bytes), 2*int64(s.options.MaxRequestBytes+messageOverheadBytes))
+	for {
+		sc.weight = 0
+		err := readInTurn(ctx, work, func() error { return f(load, sc) })
+		switch {
+		case err == nil && sc.room.Bytes() > 0:
+			sc.room.Resize(sc.weight)
+			call.Keep(&sc.room)
+			return nil
+		case !errors.Is(err, errNoRoom):
+			sc.room.Release()
+			return err
+		case sc.weight > sc.weightMax:
+			sc.room.Release()
+			return oversizeError{call.Account().Refuse(quota.Bytes)}
+		}
+		// Doubling bounds the runs of a response that shows its size bit by bit.
+		if err := s.await(ctx, &sc.room, min(max(sc.weight, 2*sc.room.Bytes()), sc.weightMax)); err != nil {
+			return cmp.Or(ctx.Err(), error(oversizeError{err}))
+		}
+	}
+}
+
+var errNoRoom = errors.New("there is no room for the response yet")
+
+// A scale charges a response to its client while it is being built.
+type scale struct {
+	room              quota.Room
+	weight, weightMax int64
+}
+
+// Weigh implements store.Scale.
+func (sc *scale) Weigh(bytes int64) error {
+	sc.weight += bytes
+	if sc.weight <= sc.weightMax && (sc.weight < sc.room.Bytes()+responseBytesFree || sc.room.TryGrow(sc.weight)) {
+		return nil
+	}
+	return errNoRoom
+}
+
+// An oversizeError is why there is no room for a response.
+type oversizeError struct{ error }
+
+func (o oversizeError) Error() string {
+	return o.error.Error() + "; read a large range with a limit, or by RangeStream"
+}

@@ -1,0 +1,277 @@
+// Package etcdapi serves etcd's v3 API: its gRPC services, and on the same port
+// its JSON gateway. It validates and translates. What a request means is package
+// store's business, and how it is replicated is the Backend's.
+package etcdapi
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/storage/history"
+	"github.com/cairn-kv/cairn/internal/watch"
+)
+
+// The defaults of Options. The limits are etcd's.
+const (
+	DefaultMaxTxnOps       = 128
+	DefaultMaxRequestBytes = 1536 << 10
+	// DefaultWriteTimeout outlasts the slowest takeover, which waits for a
+	// leader lease to lapse.
+	DefaultWriteTimeout = 20 * time.Second
+	// DefaultReadTimeout is shorter: etcd's clients try a read elsewhere.
+	DefaultReadTimeout = 7 * time.Second
+	// DefaultRenewalOverlap fits twice into what is left of 5 s after a commit behind two puts of 2 s.
+	// etcd's client waits no longer for a key lease's first renewal.
+	DefaultRenewalOverlap = 200 * time.Millisecond
+)
+
+const (
+	// A message up to this much over the limit gets etcd's error, not gRPC's.
+	messageOverheadBytes = 512 << 10
+)
+
+// Options configures a Server. A zero field means its default.
+type Options struct {
+	MaxTxnOps       int           // compares or operations in one branch of a transaction
+	MaxRequestBytes int           // of one write
+	WriteTimeout    time.Duration // after which a write is refused, or its outcome unknown
+	ReadTimeout     time.Duration // that a linearizable read waits for the leader
+	RenewalOverlap  time.Duration // after which a renewal of key leases no longer holds up the next
+	ScratchDir      string        // where a snapshot for etcd is built
+	TokenTTL        time.Duration // that a token lasts after its last use
+	Limits          quota.Limits
+	TLS             *tls.Config // nil for plain text
+	// ClientCertAuth takes the common name in a client's certificate as its user.
+	ClientCertAuth bool
+	Logger         *slog.Logger
+	// ConnContext, if not nil, adds values to the context of all the calls on one gRPC connection.
+	ConnContext func(context.Context, net.Conn) context.Context
+	// Repeatable, if not nil, returns a context in which a read or a write may be handled again and is applied
+	// only once. A response that finds no room is then dropped, and asked for again when there is some.
+	Repeatable func(context.Context) context.Context
+	// Now is the clock by which tokens expire.
+	Now func() time.Time
+	// Stuck, if not nil, says that the Backend has done nothing for seconds, not even ended a call at its deadline.
+	Stuck func() bool
+	// LacksBucket, if not nil, reports whether this node cannot read the bucket while others can.
+	LacksBucket func() bool
+	// ObserveRead, if not nil, is called as each Range ends.
+	ObserveRead func(began time.Time)
+	// ObserveDenial, if not nil, is called for each caller that is turned away.
+	ObserveDenial func(auth.Denial)
+}
+
+// A Server serves one node's clients.
+type Server struct {
+	*Frontend
+	backend Backend
+	history *history.History
+	hub     *watch.Hub
+
+	health  *health.Server
+	renewer renewer
+	tokens  *tokens
+	stale   atomic.Bool // see checkFreshness
+	// stalled is closed, and replaced, each time that checkBackend finds the node stuck.
+	stalled atomic.Pointer[chan struct{}]
+
+	guards    sync.Map // the set of each watch stream's *guard
+	passwords sync.Map // by user, a digest of the password that last let them in
+	signIns   signInLocks
+
+	resubmitting atomic.Int64 // see unnamedResubmitsMax
+	snapshotting sync.Mutex   // bounds ScratchDir to one copy of the store
+
+	tasks sync.WaitGroup // goroutines that outlive the call that started them
+}
+
+// New returns a Server that is not yet serving.
+func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server {
+	o.MaxTxnOps = cmp.Or(o.MaxTxnOps, DefaultMaxTxnOps)
+	o.WriteTimeout = cmp.Or(o.WriteTimeout, DefaultWriteTimeout)
+	o.ReadTimeout = cmp.Or(o.ReadTimeout, DefaultReadTimeout)
+	o.RenewalOverlap = cmp.Or(o.RenewalOverlap, DefaultRenewalOverlap)
+	o.TokenTTL = cmp.Or(o.TokenTTL, DefaultTokenTTL)
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	s := &Server{backend: backend, history: h, hub: hub, health: health.NewServer(), tokens: newTokens(), signIns: signInLocks{locks: map[signIn]*signInLock{}}}
+	s.Frontend = NewFrontend(o, s.interceptUnary, s.interceptStream)
+	s.callers = s
+	s.stalled.Store(new(make(chan struct{})))
+	s.renewer.inFlight, s.renewer.alone = make(chan struct{}, overlapsMax), make(chan struct{}, aloneMax)
+	s.renewer.asUser, s.renewer.byUser = make(chan struct{}, aloneMax), map[auth.Caller]*userRenewal{}
+	s.Handle("GET /health", http.HandlerFunc(s.serveHealth))
+	pb.RegisterKVServer(s.grpc, kvService{Server: s})
+	pb.RegisterWatchServer(s.grpc, watchService{Server: s})
+	pb.RegisterLeaseServer(s.grpc, leaseService{Server: s})
+	pb.RegisterClusterServer(s.grpc, clusterService{Server: s})
+	pb.RegisterMaintenanceServer(s.grpc, maintenanceService{Server: s})
+	pb.RegisterAuthServer(s.grpc, authService{Server: s})
+	v3lockpb.RegisterLockServer(s.grpc, lockService{Server: s})
+	v3electionpb.RegisterElectionServer(s.grpc, electionService{Server: s})
+	healthpb.RegisterHealthServer(s.grpc, s.health)
+	s.grpc.RegisterService(&resolveService, s)
+	s.ServeViews(s.view, s.handleLeader)
+	return s
+}
+
+// Serve serves gRPC and HTTP on l, a TCP listener that it closes, until Stop.
+// Call it once.
+func (s *Server) Serve(l net.Listener) error {
+	go s.recheckWatches()
+	go s.endUnreadWatches()
+	go s.replicateTokens()
+	go s.useWatchersTokens()
+	go s.checkFreshness()
+	go s.checkBackend()
+	return s.Frontend.Serve(l)
+}
+
+// Stop ends all streams at once, and gives other calls until ctx ends to finish.
+func (s *Server) Stop(ctx context.Context) {
+	s.health.Shutdown()
+	s.Frontend.Stop(ctx)
+	s.tasks.Wait()
+}
+
+func (s *Server) header(revision int64) *pb.ResponseHeader {
+	return s.fillHeader(new(pb.ResponseHeader), revision)
+}
+
+func (s *Server) fillHeader(h *pb.ResponseHeader, revision int64) *pb.ResponseHeader {
+	c := s.backend.Cluster()
+	h.ClusterId, h.MemberId, h.Revision, h.RaftTerm = c.ID, c.Self, revision, uint64(c.Epoch)
+	return h
+}
+
+func (s *Server) currentHeader() *pb.ResponseHeader {
+	return s.header(s.history.Current().Revision())
+}
+
+func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if err := s.admit(ctx, info.FullMethod, s.leaderlessFor(ctx)); err != nil {
+		return nil, s.errorForAllCopies(ctx, info.FullMethod, request, err)
+	}
+	response, err := handler(ctx, request)
+	if err != nil {
+		return nil, s.errorForAllCopies(ctx, info.FullMethod, request, err)
+	}
+	return response, nil
+}
+
+// interceptStream ends a stream's context, and supplies its error, when the
+// server stops or a leader that the client requires is lost.
+func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	leaderless := s.leaderlessFor(stream.Context())
+	if err := s.admit(stream.Context(), info.FullMethod, leaderless); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	defer context.AfterFunc(s.running, func() { cancel(rpctypes.ErrGRPCStopped) })()
+	if leaderless != nil {
+		s.tasks.Go(func() {
+			select {
+			case <-leaderless:
+				cancel(rpctypes.ErrGRPCNoLeader)
+			case <-*s.stalled.Load(): // only a step would close leaderless
+				cancel(rpctypes.ErrGRPCNoLeader)
+			case <-ctx.Done():
+			}
+		})
+	}
+	err := handler(service, streamWithContext{stream, ctx})
+	if ctx.Err() != nil && stream.Context().Err() == nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// streamWithContext is a stream in another context.
+type streamWithContext struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s streamWithContext) Context() context.Context { return s.ctx }
+
+// leaderlessFor returns the Backend's Leaderless if the caller requires a
+// leader, or else nil.
+func (s *Server) leaderlessFor(ctx context.Context) <-chan struct{} {
+	if slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader) {
+		return s.backend.Leaderless()
+	}
+	return nil
+}
+
+// hasCaughtUp reports whether the node has a state that it may answer from.
+func (s *Server) hasCaughtUp() bool {
+	return s.history.Current() != nil && !s.backend.Cluster().CatchingUp
+}
+
+// salvages reports whether a call is needed to get the data out of this node, which has halted.
+func (s *Server) salvages(method string) bool {
+	if method != pb.Maintenance_Snapshot_FullMethodName && method != pb.Auth_Authenticate_FullMethodName {
+		return false
+	}
+	remnant, _ := s.remnant()
+	return remnant != nil
+}
+
+// admit lets a call in. After it, the history has a current state.
+func (s *Server) admit(ctx context.Context, method string, leaderless <-chan struct{}) error {
+	select {
+	case <-leaderless:
+		return rpctypes.ErrGRPCNoLeader
+	default:
+	}
+	if s.salvages(method) {
+		return nil // its handler goes by the users at the end of the log
+	}
+	if !s.hasCaughtUp() {
+		if strings.HasPrefix(method, "/"+healthpb.Health_ServiceDesc.ServiceName) || method == extension.FollowPath {
+			return nil
+		}
+		// etcd's Go client resumes a watch with these two, and must be treated as it is once the node has caught up.
+		signsIn := method == pb.Auth_Authenticate_FullMethodName
+		if s.backend.Cluster().LeftBehind {
+			if signsIn {
+				return errUnvouchedSignIn
+			} else if method == pb.Watch_Watch_FullMethodName && !asksToStay(ctx) {
+				return turnWatchAway(ctx)
+			}
+		}
+		if err := s.sync(ctx); err != nil && signsIn {
+			return errUnvouchedSignIn
+		} else if err != nil {
+			return err
+		}
+	}
+	if s.history.Current().Policy().Enabled() && ruleForMethod(method) != nil {
+		_, _, err := s.authorize(ctx, ruleForMethod(method))
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,256 @@
+package etcdapi
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+// Each process signs tokens with a key of its own, which never leaves its memory, and
+// logs a digest of the public half. So a token is good on every node, also once its
+// signer has died, and nothing in the bucket is enough to make one.
+//
+// A token lasts for the TTL after its last use. It is given a tenth more than that, and
+// a use that finds less than the TTL left logs a later expiry, in the background. So a
+// busy token costs ten records in each TTL for each node that it is used on, and no call
+// waits for one.
+
+const (
+	// DefaultTokenTTL is longer than etcd's five minutes. That means fewer records, and
+	// is kinder to clients that sign in only once.
+	DefaultTokenTTL = 24 * time.Hour
+
+	// keySpanMin keeps a short TTL from making an idle cluster log its keys all the time.
+	keySpanMin = time.Hour
+	// recordInterval is how often a node looks for records to log, unless it is woken.
+	recordInterval = 100 * time.Millisecond
+	// recordTimeout bounds one attempt to log records.
+	recordTimeout = 2 * time.Second
+	// knownTokensMax bounds each generation of a tokenCache, and the records that wait to
+	// be logged, to a few megabytes.
+	knownTokensMax = 1 << 16
+)
+
+// A tokenCache is what a node knows of tokens beyond what has been logged.
+type tokenCache struct {
+	mu sync.Mutex // guards all
+	// recent and older have the tokens whose signatures have been checked, with their
+	// expiry. When recent is full it replaces older, so only idle tokens are forgotten.
+	recent, older map[auth.TokenID]int64
+	unlogged      map[auth.TokenID]int64
+}
+
+// expiry returns 0 for a token that is not known.
+func (c *tokenCache) expiry(id auth.TokenID) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if expiry, ok := c.recent[id]; ok {
+		return expiry
+	}
+	expiry := c.older[id]
+	if expiry != 0 {
+		c.put(id, expiry)
+	}
+	return expiry
+}
+
+// put needs the lock.
+func (c *tokenCache) put(id auth.TokenID, expiry int64) {
+	if c.recent == nil || len(c.recent) >= knownTokensMax {
+		c.recent, c.older = map[auth.TokenID]int64{}, c.recent
+	}
+	c.recent[id] = max(c.recent[id], expiry)
+}
+
+func (c *tokenCache) remember(id auth.TokenID, expiry int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.put(id, expiry)
+}
+
+// extend is remember, for an expiry that the other nodes must hear of.
+func (c *tokenCache) extend(id auth.TokenID, expiry int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.put(id, expiry)
+	if len(c.unlogged) < knownTokensMax {
+		c.unlogged[id] = expiry
+	}
+}
+
+// due returns up to n of the records that wait to be logged.
+func (c *tokenCache) due(n int) (records []auth.TokenRecord) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, expiry := range c.unlogged {
+		if len(records) == n {
+			break
+		}
+		records = append(records, auth.TokenRecord{TokenID: id, Expiry: expiry})
+	}
+	return records
+}
+
+func (c *tokenCache) logged(records []auth.TokenRecord) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range records {
+		if c.unlogged[r.TokenID] == r.Expiry {
+			delete(c.unlogged, r.TokenID)
+		}
+	}
+}
+
+// tokens is a Server's part in issuing tokens and keeping them alive.
+type tokens struct {
+	key   ed25519.PrivateKey
+	keyID auth.TokenID
+	cache tokenCache
+	// forged has the tokens whose signatures have failed, since each call is judged several times.
+	forged tokenCache
+	checks atomic.Int64  // of signatures
+	wake   chan struct{} // says that the cache has records to log
+}
+
+func newTokens() *tokens {
+	public, private, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		panic(err) // the system's source of randomness does not fail
+	}
+	t := &tokens{key: private, keyID: auth.KeyID(public), wake: make(chan struct{}, 1)}
+	t.cache.unlogged = map[auth.TokenID]int64{}
+	return t
+}
+
+func (t *tokens) notify() { wait.Wake(t.wake) }
+
+// signed is token.Signed, but checks a forged one only once. An id covers the signature.
+func (t *tokens) signed(token *auth.Token, id auth.TokenID) bool {
+	if t.forged.expiry(id) != 0 {
+		return false
+	}
+	t.checks.Add(1)
+	signed := token.Signed()
+	if !signed {
+		t.forged.remember(id, math.MaxInt64)
+	}
+	return signed
+}
+
+// tokenExpiry returns the expiry to give a token that is issued or used now.
+func (s *Server) tokenExpiry(now time.Time) int64 {
+	return now.Add(s.options.TokenTTL + s.options.TokenTTL/10).UnixMilli()
+}
+
+// issueToken returns a token for one of policy's users. The other nodes take it once this one's key is on
+// record. If that cannot be done the token is given all the same, for reads must go on while writes do not.
+func (s *Server) issueToken(ctx context.Context, policy *auth.Policy, u *authpb.User, halted bool) string {
+	now := s.options.Now()
+	expiry := s.tokenExpiry(now)
+	if !halted && s.history.Current().TokenExpiry(s.tokens.keyID) < expiry {
+		if s.logTokens(ctx, s.keyRecord(now)) != nil && s.backend.Cluster().CommitTook >= recordTimeout/2 { // it may only be late
+			s.awaitKey(ctx)
+		}
+	}
+	return policy.Token(u, expiry, s.tokens.key)
+}
+
+// awaitKey gives keepTokens the time that a write may take to put this process's key on record.
+func (s *Server) awaitKey(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, s.options.WriteTimeout)
+	defer cancel()
+	for s.history.Current().TokenExpiry(s.tokens.keyID) < s.options.Now().UnixMilli() && s.running.Err() == nil {
+		if wait.Sleep(ctx, recordInterval) != nil {
+			return
+		}
+	}
+}
+
+// verifyToken returns the caller who shows a token, which counts as a use of it. It does
+// not block. If it refuses a token that was good once, it still says whose that was.
+func (s *Server) verifyToken(state *store.State, text string) (auth.Caller, auth.Refusal) {
+	now := s.options.Now()
+	t, ok := auth.ParseToken(text)
+	if !ok {
+		return auth.Caller{}, auth.InvalidToken
+	}
+	id := t.ID()
+	own := s.tokens.cache.expiry(id)
+	expiry := max(own, state.TokenExpiry(id))
+	if expiry == 0 {
+		keyID := auth.KeyID(t.Key)
+		if trusted := keyID == s.tokens.keyID || state.TokenExpiry(keyID) >= now.UnixMilli(); !trusted || !s.tokens.signed(&t, id) {
+			return auth.Caller{}, auth.InvalidToken
+		}
+		own, expiry = t.Expiry, t.Expiry
+		s.tokens.cache.remember(id, expiry)
+	}
+	if now.UnixMilli() > expiry || state.Policy().MayEnter(t.Caller) != auth.Allowed {
+		return t.Caller, auth.InvalidToken
+	}
+	// Another node's record does not count here: if its clock is ahead, that is kept for less time than it says.
+	if own < now.Add(s.options.TokenTTL).UnixMilli() {
+		s.tokens.cache.extend(id, s.tokenExpiry(now))
+		s.tokens.notify()
+	}
+	return t.Caller, auth.Allowed
+}
+
+// A key's record must outlast each token that it signs. It is logged for three spans, and
+// again once less than two are left.
+func (s *Server) keySpan() time.Duration { return max(s.options.TokenTTL, keySpanMin) }
+
+func (s *Server) keyRecord(now time.Time) auth.TokenRecord {
+	return auth.TokenRecord{TokenID: s.tokens.keyID, Expiry: now.Add(3 * s.keySpan()).UnixMilli()}
+}
+
+// replicateTokens logs this process's key, and the tokens that it has extended, until Stop.
+// A read-only node cannot, so what it issues or extends is good only there.
+func (s *Server) replicateTokens() {
+	ticks := time.NewTicker(recordInterval)
+	defer ticks.Stop()
+	for {
+		select {
+		case <-s.running.Done():
+			return
+		case <-s.tokens.wake:
+		case <-ticks.C:
+		}
+		state, now := s.history.Current(), s.options.Now()
+		if state == nil || !state.Policy().Enabled() {
+			continue
+		}
+		records := s.tokens.cache.due(store.TokenBatchMax - 1)
+		if state.TokenExpiry(s.tokens.keyID) < now.Add(2*s.keySpan()).UnixMilli() {
+			records = append(records, s.keyRecord(now))
+		}
+		if len(records) == 0 {
+			continue
+		}
+		switch err := s.logTokens(s.running, records...); {
+		case errors.Is(err, store.ErrReadOnly):
+			return
+		case err == nil:
+			s.tokens.cache.logged(records)
+			s.tokens.notify() // there may be more
+		}
+	}
+}
+
+func (s *Server) logTokens(ctx context.Context, records ...auth.TokenRecord) error {
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	c := store.Command{Kind: store.KindTokens, Tokens: records, Wall: s.options.Now().UnixMilli()}
+	v, err := s.backend.Submit(ctx, store.Proposal{Command: c, Caller: auth.Node})
+	return errors.Join(err, v.Err())
+}

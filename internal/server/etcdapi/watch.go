@@ -1,0 +1,324 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+	"github.com/cairn-kv/cairn/internal/watch"
+)
+
+// anonymousRequestsMax bounds the refusals that a stream without a user can pile up unread.
+const anonymousRequestsMax = 64
+
+// pythonPause comes before a stream of python3-etcd3 is turned down, since that client opens the next at once.
+const pythonPause = 250 * time.Millisecond
+
+// errAnonymousStream has etcd's Go client open another stream, with a new token if it can get one.
+var errAnonymousStream = status.Error(codes.Unavailable, "cairn: too many requests on a stream without a valid user")
+
+// errNoStartRevision has a client open another stream, and ask for the watch again.
+var errNoStartRevision = status.Error(codes.Unavailable, "cairn: no leader has said where a new watch begins")
+
+type watchService struct {
+	*Server
+	pb.UnsafeWatchServer
+}
+
+// Watch goes on sending after the client has closed its side, as etcd does: the
+// JSON gateway depends on that.
+func (s watchService) Watch(conn pb.Watch_WatchServer) error {
+	stays := asksToStay(conn.Context())
+	if s.backend.Cluster().LeftBehind && !stays {
+		return turnWatchAway(conn.Context())
+	}
+	ctx, cancel := context.WithCancelCause(s.rememberCaller(conn.Context()))
+	defer cancel(nil)
+	stream := s.hub.NewStream()
+	defer stream.Close()
+	out := &watchSender{Server: s.Server, ctx: ctx, stream: stream, Call: grpcserver.CallOf(ctx)}
+	out.impatience = ImpatienceOf(out.UserAgent())
+	stream.Shortcut = out
+	stream.Resumable = extension.IsResumable(ctx)
+	stream.NumberFrom(extension.NextWatchID(ctx))
+	g := &watchGuard{ctx, cancel, stream, stays}
+	s.guards.Store(g, nil)
+	defer s.guards.Delete(g)
+	go func() { // ends with the stream, just after this call
+		if err := s.receive(ctx, out.impatience.readAhead(ctx, cancel, conn.Recv, out.Retain), stream); !errors.Is(err, io.EOF) {
+			cancel(err)
+		}
+	}()
+
+	err := stream.Send(ctx, out.send)
+	if errors.Is(err, context.Canceled) {
+		return rpctypes.ErrGRPCWatchCanceled
+	}
+	return err
+}
+
+func asksToStay(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, staysKey)) > 0
+}
+
+// turnWatchAway ends a new stream at a node that is left behind.
+func turnWatchAway(ctx context.Context) error {
+	// etcd's Go client takes its endpoints in turn, and signs in before each stream. With two, every
+	// stream would come here. gRPC itself takes one that is turned away to the next, with no sign-in between.
+	if len(metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)) > 0 && !extension.IsResumable(ctx) {
+		grpcserver.CallOf(ctx).TurnAway()
+	}
+	if ImpatienceOf(grpcserver.CallOf(ctx).UserAgent()) != nil {
+		_ = wait.Sleep(ctx, pythonPause)
+	}
+	return errLeftBehind
+}
+
+func (s watchService) receive(ctx context.Context, recv func() (*pb.WatchRequest, error), stream *watch.Stream) error {
+	var seen int64 // the latest revision that a resumed watch may have seen on another node
+	tokenRefused := false
+	for requests := 1; ; requests++ {
+		request, err := recv()
+		switch {
+		case err != nil:
+		case requests%anonymousRequestsMax == 0 && s.vet(ctx) != nil:
+			err = errAnonymousStream
+		case request.GetCreateRequest() != nil:
+			seen = max(seen, request.GetCreateRequest().StartRevision-1)
+			err = s.create(ctx, stream, request.GetCreateRequest(), &tokenRefused)
+		case request.GetCancelRequest() != nil:
+			err = stream.Cancel(ctx, request.GetCancelRequest().WatchId)
+		case request.GetProgressRequest() != nil:
+			if stream.Resumable && seen > s.history.Current().Revision() {
+				_ = s.sync(ctx) // a node that is still behind does not answer, and the client asks again
+			}
+			err = stream.RequestProgress(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// create starts a watch. One without a start revision begins after every write
+// that was confirmed before it was asked for, on whichever node, so it needs a leader.
+//
+// A stream whose token has expired since its first watch has one refused, as with etcd.
+// The next ends the stream: etcd's Go client signs in again for nothing less.
+func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.WatchCreateRequest, tokenRefused *bool) error {
+	if r.StartRevision < 0 {
+		return stream.Refuse(ctx, rpctypes.ErrCompacted)
+	}
+	foreign := func() bool { return entry.JumpedAhead(r.StartRevision, s.history.Current().Revision()) }
+	if r.StartRevision == 0 && s.backend.Cluster().ReadOnly {
+		return stream.Refuse(ctx, errMayBeBehind)
+	}
+	if m, ok := s.backend.(Mirror); ok && foreign() { // it may have yet to see a recovery
+		if err := m.Refresh(ctx); err != nil {
+			return err
+		}
+	}
+	for (r.StartRevision == 0 || foreign()) && s.catchUp(ctx) != nil {
+		if err := awaitLeader(ctx, stream); err != nil {
+			return err
+		}
+	}
+	if len(r.Key) == 0 {
+		r.Key = []byte{0}
+	}
+	_, _, err := s.authorize(forgetCaller(ctx), mayRead(r.Key, r.RangeEnd))
+	for errors.Is(err, rpctypes.ErrGRPCTimeout) {
+		if err := awaitLeader(ctx, stream); err != nil {
+			return err
+		}
+		_, _, err = s.authorize(forgetCaller(ctx), mayRead(r.Key, r.RangeEnd))
+	}
+	if err != nil {
+		expired := stream.Account != nil && errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken)
+		if expired && *tokenRefused {
+			return errAnonymousStream
+		}
+		*tokenRefused = *tokenRefused || expired
+		return stream.Refuse(ctx, err)
+	}
+	if stream.Account == nil { // the call's own is the anonymous one if this node had yet to hear of the user
+		stream.Account, _ = s.clientFor(ctx)
+	}
+	resumption := extension.ResumptionOf(r)
+	return stream.Watch(ctx, watch.Request{
+		ID:       r.WatchId,
+		KeepID:   resumption != extension.NotResumed,
+		Running:  resumption == extension.Running,
+		Foreign:  foreign(),
+		Range:    entry.RangeOf(r.Key, r.RangeEnd),
+		Start:    r.StartRevision,
+		PrevKV:   r.PrevKv,
+		NoPut:    slices.Contains(r.Filters, pb.WatchCreateRequest_NOPUT),
+		NoDelete: slices.Contains(r.Filters, pb.WatchCreateRequest_NODELETE),
+		Fragment: r.Fragment,
+		Progress: r.ProgressNotify,
+	})
+}
+
+// awaitLeader comes between two tries to reach a leader for a new watch. That is never refused for want of one:
+// etcd refuses a watch only for its caller's mistake, and several clients do not notice. The stream's other watches
+// go on meanwhile. A stream that can be resumed is ended instead, since another node may have a leader.
+func awaitLeader(ctx context.Context, stream *watch.Stream) error {
+	if stream.Resumable {
+		return errNoStartRevision
+	}
+	return wait.Sleep(ctx, patrolInterval)
+}
+
+// A watchSender puts a stream's responses on its call. A protobuf message is its
+// fields end to end, so the events follow the rest as they are.
+type watchSender struct {
+	*Server
+	*grpcserver.Call
+	ctx        context.Context
+	stream     *watch.Stream
+	impatience *Impatience
+
+	// These are kept only so that a response makes no garbage.
+	head    pb.WatchResponse // all but the events
+	header  pb.ResponseHeader
+	encoded []byte
+	pieces  [][]byte
+}
+
+// piecesKeptMax bounds the memory that an idle stream keeps from a large response.
+const piecesKeptMax = 128
+
+// TrySend implements watch.Shortcut. It leaves all that is unusual to send.
+func (w *watchSender) TrySend(r *watch.Response) bool {
+	if r.Canceled || r.Created && w.impatience != nil || w.fillHead(r) != nil || w.eventsThatFit(r, r.Events) < len(r.Events) {
+		return false
+	}
+	defer w.clearPieces()
+	w.encodeHead()
+	w.pieces, _, _ = w.stream.AppendEvents(w.ctx, w.pieces, r.Events)
+	return w.TryWrite(w.pieces...)
+}
+
+func (w *watchSender) send(r *watch.Response) error {
+	err := w.fillHead(r)
+	if err == nil {
+		err = w.impatience.Answer(&w.head)
+	}
+	for events, more := r.Events, true; more && err == nil; {
+		n := w.eventsThatFit(r, events)
+		more = n < len(events)
+		w.head.Fragment = more
+		err, events = w.write(events[:n]), events[n:]
+	}
+	if err != nil {
+		return err
+	}
+	return AfterRefusal(w.Call, &w.head)
+}
+
+// AfterRefusal returns the error with which a watch stream must end once r has been sent on it, if any.
+//
+// npm's etcd3 reports a refusal, and then asks for no other watch until its stream breaks. python3-etcd3 overlooks a refusal
+// or a cancellation, but reports the end of a stream: it is left as with etcd, unless the reason is one that etcd lacks.
+// To end everyone's stream would have Go's client resume each quiet watch from its last event, which may be compacted.
+func AfterRefusal(call *grpcserver.Call, r *pb.WatchResponse) error {
+	if !r.GetCanceled() {
+		return nil
+	}
+	if agent := call.UserAgent(); strings.Contains(agent, "grpc-node") && r.Created || strings.Contains(agent, "grpc-python") && strings.Contains(r.CancelReason, "cairn: ") {
+		return status.Error(codes.Unavailable, "cairn: a watch on this stream cannot be served: "+r.CancelReason)
+	}
+	return nil
+}
+
+// write sends one message.
+func (w *watchSender) write(events []watch.Event) error {
+	defer w.clearPieces()
+	w.encodeHead()
+	size := len(w.encoded)
+	for _, event := range events {
+		size += event.Len()
+	}
+	for {
+		var err error
+		if w.pieces, events, err = w.stream.AppendEvents(w.ctx, w.pieces, events); err != nil {
+			w.Abort() // the client has part of a revision, and will ask for it again
+			return err
+		}
+		if err := w.WritePart(size, w.pieces...); err != nil || len(events) == 0 {
+			return err
+		}
+		w.clearPieces()
+	}
+}
+
+// fillHead fills in the head, or returns the error that ends the stream.
+func (w *watchSender) fillHead(r *watch.Response) error {
+	if r.Damage != nil {
+		r.Reason = watch.DamageReason(r.Damage)
+		// etcd's Go client hides why a single watch was canceled, but tells why a stream ended.
+		// npm's does the opposite, and would ask again without end.
+		if len(w.stream.Ranges()) == 0 && !strings.Contains(w.UserAgent(), "grpc-node") {
+			return status.Error(codes.DataLoss, r.Reason)
+		}
+	}
+	if r.Range != nil && w.history.Current().Policy().Enabled() {
+		if err := w.checkWatch(w.ctx, *r.Range); err != nil {
+			return err
+		}
+	}
+	h := &w.head
+	h.Header, h.WatchId, h.Fragment = w.fillHeader(&w.header, r.Revision), r.ID, false
+	if r.Start > 0 && !w.stream.Resumable {
+		h.Header.Revision = extension.CreatedAt(r.Start)
+	}
+	if r.Checkpoint {
+		h.WatchId = extension.CheckpointID
+	}
+	h.Created, h.Canceled, h.CompactRevision, h.CancelReason = r.Created, r.Canceled, r.CompactRevision, r.Reason
+	return nil
+}
+
+// encodeHead makes the head the first piece of a message.
+func (w *watchSender) encodeHead() {
+	w.encoded, _ = proto.MarshalOptions{}.MarshalAppend(w.encoded[:0], &w.head) // its one string is ours
+	w.pieces = append(w.pieces, w.encoded)
+}
+
+func (w *watchSender) clearPieces() {
+	clear(w.pieces)
+	if w.pieces = w.pieces[:0]; cap(w.pieces) > piecesKeptMax {
+		w.pieces = nil
+	}
+}
+
+// eventsThatFit returns how many of r's remaining events go in its next message.
+func (w *watchSender) eventsThatFit(r *watch.Response, events []watch.Event) int {
+	if !r.MayFragment || len(events) < 2 {
+		return len(events)
+	}
+	const fragmentFlagBytes = 2
+	w.head.Fragment = false
+	room := w.options.MaxRequestBytes + messageOverheadBytes - proto.Size(&w.head) - fragmentFlagBytes
+	for i, event := range events {
+		if room -= event.Len(); room <= 0 {
+			return max(1, i)
+		}
+	}
+	return len(events)
+}

@@ -1,0 +1,167 @@
+package grpcserver
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/base/quota"
+)
+
+// prefixBytes go before each message: whether it is compressed, and its length.
+const prefixBytes = 5
+
+// A Call is one gRPC call, and its grpc.ServerStream. As with any, one goroutine at
+// a time may send, and one may receive.
+type Call struct {
+	conn      *conn
+	id        uint32
+	userAgent string
+	method    *method
+	ctx       context.Context
+	cancel    context.CancelFunc
+	account   *quota.Account
+	exchange  *httpExchange // nil for gRPC
+	// Announce, if not nil, returns a message to send before one of that size, or nil. It is set before any is sent.
+	Announce func(size int) []byte
+
+	room     atomic.Pointer[quota.Room] // see Keep
+	finished atomic.Bool                // its handler has returned, and its response is written
+
+	// The connection's lock guards the rest.
+	ended bool // no more frames may be written for it
+
+	// These are for receiving.
+	prefix     [prefixBytes]byte
+	prefixed   int // bytes of prefix that have come
+	partial    *buffer
+	missing    int // bytes of partial
+	inbox      []*buffer
+	halfClosed bool
+	refusal    error         // follows the inbox; whatever else arrives is dropped
+	credit     int           // what the client may still send
+	owed       int           // credit that has not been given back yet
+	unvetted   int           // bytes that have been announced, and that Options.Vet has yet to hear of
+	held       int64         // the cost of its metadata and messages
+	charged    int64         // how much of that the account was charged for
+	inUse      int64         // how much of it is for the message that was last received
+	readable   chan struct{} // is made when first needed, as is writable: few calls wait
+
+	// These are for sending.
+	begun    bool // the response's headers are written
+	torn     bool // part of a message is
+	toCome   int  // bytes of the message that WritePart has yet to be given; belongs to whoever sends
+	window   int
+	place    *list.Element // in the connection's line
+	writable chan struct{}
+	// These are for Stalled.
+	blocked, wasBlocked bool // a write waits for room, and one did at the last look
+	sent                int  // bytes since then
+}
+
+type callKey struct{}
+
+// CallOf returns the call that a handler's context belongs to.
+func CallOf(ctx context.Context) *Call { return ctx.Value(callKey{}).(*Call) }
+
+// Context ends when the client gives up, or the handler has returned and its
+// response has been written.
+func (c *Call) Context() context.Context { return c.ctx }
+
+// Method returns the path of a gRPC call's method.
+func (c *Call) Method() string { return c.method.path }
+
+// Account returns what Options.Account did.
+func (c *Call) Account() *quota.Account { return c.account }
+
+// Keep takes over the room of the call's next response, which may be nil, and releases that
+// of the last. It releases this one when the call has finished. Any goroutine may call it.
+func (c *Call) Keep(room *quota.Room) {
+	c.room.Swap(room).Release()
+	if c.finished.Load() {
+		c.room.Swap(nil).Release()
+	}
+}
+
+// Fit resizes the room that the call keeps, and reports whether there is one.
+func (c *Call) Fit(bytes int64) bool {
+	room := c.room.Swap(nil)
+	if room != nil {
+		room.Resize(bytes)
+		c.Keep(room)
+	}
+	return room != nil
+}
+
+var errNoMetadata = errors.New("rpc: responses carry no metadata")
+
+// SetHeader fails.
+func (c *Call) SetHeader(metadata.MD) error { return errNoMetadata }
+
+// SendHeader fails.
+func (c *Call) SendHeader(metadata.MD) error { return errNoMetadata }
+
+// SetTrailer panics, having no other way to fail.
+func (c *Call) SetTrailer(metadata.MD) { panic(errNoMetadata) }
+
+func (c *Call) run() {
+	defer c.conn.handlers.Done()
+	c.conn.server.started.Add(1)
+	response, err := c.method.serve(c)
+	if err == nil && response != nil {
+		err = c.queue(response)
+	}
+	c.finished.Store(true)
+	c.Keep(nil)
+
+	c.conn.mu.Lock()
+	defer c.conn.mu.Unlock()
+	c.account.Release(quota.Bytes, c.charged)
+	c.account.Release(quota.Streams, 1)
+	switch {
+	case c.ended:
+		return
+	case c.torn:
+		c.conn.reset(c.id, http2.ErrCodeCancel)
+	default:
+		c.writeStatus(err)
+		c.end()
+	}
+	c.conn.flush()
+}
+
+// end takes a call off its connection, whose lock it needs.
+func (c *Call) end() {
+	c.ended = true
+	c.cancel()
+	delete(c.conn.calls, c.id)
+	c.conn.closeIfDone()
+}
+
+// await lets go of the connection's lock until it is roused or the call's context
+// ends. It reports whether timeout, which may be nil, came first.
+func (c *Call) await(wake <-chan struct{}, timeout <-chan time.Time) (late bool) {
+	c.conn.mu.Unlock()
+	defer c.conn.mu.Lock()
+	select {
+	case <-wake:
+	case <-c.ctx.Done():
+	case <-timeout:
+		return true
+	}
+	return false
+}
+
+// over returns an error once the call's context has ended.
+func (c *Call) over() error {
+	if err := c.ctx.Err(); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	return nil
+}

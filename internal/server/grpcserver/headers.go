@@ -1,0 +1,238 @@
+package grpcserver
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/base/quota"
+)
+
+const (
+	contentType = "application/grpc"
+	// statusMessageBytesMax keeps trailers, escaped, within one frame.
+	statusMessageBytesMax = 4096
+	// metadataBytesFree are not worth charging for, beside a call's goroutine.
+	metadataBytesFree = 4096
+	// userAgentBytesMax is the longest user agent that is kept, since it is not charged for.
+	userAgentBytesMax = 512
+)
+
+var errMetadataTooLarge = status.Error(codes.ResourceExhausted, "the call's metadata is too large")
+
+// A request is what a call's headers say.
+type request struct {
+	path      string
+	userAgent string
+	isGRPC    bool
+	timeout   time.Duration // negative if there is none
+	metadata  metadata.MD
+	cost      int64 // of the metadata
+}
+
+// parseRequest sets isGRPC even if it fails, since that decides how to say so.
+func parseRequest(f *http2.MetaHeadersFrame) (r request, malformed error) {
+	r.path, r.timeout = f.PseudoValue("path"), -1
+	for _, h := range f.RegularFields() {
+		var err error
+		switch h.Name {
+		case "te", "grpc-accept-encoding":
+		case "user-agent":
+			if len(h.Value) <= userAgentBytesMax {
+				r.userAgent = h.Value
+			}
+		case "grpc-encoding": // is refused with the first message that uses it
+		case "content-type":
+			rest, ok := strings.CutPrefix(h.Value, contentType)
+			r.isGRPC = ok && (rest == "" || rest[0] == '+' || rest[0] == ';') && f.PseudoValue("method") == "POST"
+		case "grpc-timeout":
+			r.timeout, err = parseTimeout(h.Value)
+		default:
+			if r.metadata == nil {
+				r.metadata = metadata.MD{}
+			}
+			if strings.HasSuffix(h.Name, "-bin") {
+				var value []byte
+				value, err = base64.RawStdEncoding.DecodeString(strings.TrimRight(h.Value, "="))
+				h.Value = string(value)
+			}
+			r.metadata[h.Name] = append(r.metadata[h.Name], h.Value)
+			r.cost += cost(len(h.Name) + len(h.Value))
+		}
+		if err != nil && malformed == nil {
+			malformed = status.Errorf(codes.Internal, "malformed header %s: %v", h.Name, err)
+		}
+	}
+	if f.Truncated {
+		return r, errMetadataTooLarge
+	}
+	return r, malformed
+}
+
+// UserAgent returns what the client calls itself, or nothing if that is very long.
+func (c *Call) UserAgent() string { return c.userAgent }
+
+var timeoutUnits = [256]time.Duration{
+	'H': time.Hour, 'M': time.Minute, 'S': time.Second, 'm': time.Millisecond, 'u': time.Microsecond, 'n': time.Nanosecond,
+}
+
+func parseTimeout(text string) (time.Duration, error) {
+	if text == "" || timeoutUnits[text[len(text)-1]] == 0 {
+		return 0, fmt.Errorf("%q has no unit", text)
+	}
+	unit := timeoutUnits[text[len(text)-1]]
+	n, err := strconv.ParseUint(text[:len(text)-1], 10, 32)
+	return min(time.Duration(n), math.MaxInt64/unit) * unit, err
+}
+
+// open starts a call, or refuses it.
+func (c *conn) open(f *http2.MetaHeadersFrame) error {
+	c.pacing.rest += time.Duration(repeatedBytes(f)) * restPerHeaderByte
+	if f.StreamID <= c.lastID {
+		return c.endWithTrailers(f)
+	}
+	if heeded, err := c.acceptStream(f.StreamID); !heeded {
+		return err
+	}
+	c.pacing.calls++
+	call := &Call{conn: c, id: f.StreamID, window: c.callWindow, credit: c.server.callWindowBytes(), halfClosed: f.StreamEnded()}
+	r, err := parseRequest(f)
+	call.userAgent = r.userAgent
+	switch {
+	case r.isGRPC:
+		call.method = c.server.methods[r.path]
+	case c.server.options.HTTP != nil:
+		var badPath error
+		call.exchange, badPath = newExchange(call, f)
+		call.method, r.cost, err = httpMethod, headerCost(f), cmp.Or(err, badPath)
+	default:
+		c.writeHeaders(call.id, http2.FlagHeadersEndStream, ":status", "415")
+		call.stopClient()
+		return nil
+	}
+	if err == nil {
+		err = call.admit(r)
+	}
+	if err != nil {
+		call.writeStatus(err)
+		return nil
+	}
+	if c.calls[call.id] = call; len(c.calls) == crowdedCalls {
+		c.crowded.Store(true)
+	}
+	c.handlers.Add(1)
+	c.server.start(call)
+	return nil
+}
+
+// endWithTrailers ends a request, and ignores what its trailers say. gRPC's clients send
+// none, but a load balancer may pass on one client's down a connection that many share.
+func (c *conn) endWithTrailers(f *http2.MetaHeadersFrame) error {
+	if !f.StreamEnded() || len(f.PseudoFields()) > 0 {
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	if call := c.calls[f.StreamID]; call != nil {
+		return call.receive(nil, 0, true)
+	}
+	return nil
+}
+
+// admit gives a call its context and its account.
+func (c *Call) admit(r request) (err error) {
+	s := c.conn.server
+	if c.method == nil {
+		return status.Errorf(codes.Unimplemented, "unknown method %s", r.path)
+	}
+	ctx := context.WithValue(c.conn.ctx, callKey{}, c)
+	if r.metadata != nil {
+		ctx = metadata.NewIncomingContext(ctx, r.metadata)
+	}
+	if c.account, err = s.options.Account(ctx); err != nil {
+		return err
+	}
+	c.conn.pacing.known = c.conn.pacing.known || !c.account.Anonymous()
+	if err := c.account.Take(quota.Streams, 1); err != nil {
+		return s.options.OverLimit(err)
+	}
+	if r.cost > metadataBytesFree {
+		if err := c.charge(r.cost); err != nil {
+			c.account.Release(quota.Streams, 1)
+			return err
+		}
+	}
+	if r.timeout < 0 {
+		c.ctx, c.cancel = context.WithCancel(ctx)
+	} else {
+		c.ctx, c.cancel = context.WithTimeout(ctx, r.timeout)
+	}
+	return nil
+}
+
+// A headerBlock collects what the encoder writes.
+type headerBlock []byte
+
+func (b *headerBlock) Write(p []byte) (int, error) {
+	*b = append(*b, p...)
+	return len(p), nil
+}
+
+// writeHeaders takes names and values by turns.
+func (c *conn) writeHeaders(id uint32, flags http2.Flags, fields ...string) {
+	c.block = c.block[:0]
+	for i := 0; i < len(fields); i += 2 {
+		_ = c.encoder.WriteField(hpack.HeaderField{Name: fields[i], Value: fields[i+1]}) // the block takes everything
+	}
+	c.writeFrame(http2.FrameHeaders, flags|http2.FlagHeadersEndHeaders, id, c.block)
+}
+
+// writeStatus writes the end of the response.
+func (c *Call) writeStatus(err error) {
+	if c.exchange != nil {
+		c.exchange.end(err)
+		return
+	}
+	fields := make([]string, 0, 8)
+	if !c.begun {
+		fields = append(fields, ":status", "200", "content-type", contentType)
+	}
+	s, ok := status.FromError(err)
+	if !ok {
+		s = status.FromContextError(err)
+	}
+	fields = append(fields, "grpc-status", strconv.Itoa(int(s.Code())))
+	if message := s.Message(); message != "" {
+		fields = append(fields, "grpc-message", escape(message[:min(len(message), statusMessageBytesMax)]))
+	}
+	c.conn.writeHeaders(c.id, http2.FlagHeadersEndStream, fields...)
+	c.stopClient()
+}
+
+// stopClient follows the end of a response: whatever else the client has to send is not wanted.
+func (c *Call) stopClient() {
+	if !c.halfClosed {
+		c.conn.writeUint32s(http2.FrameRSTStream, c.id, uint32(http2.ErrCodeNo))
+	}
+}
+
+func escape(message string) string {
+	var escaped strings.Builder
+	for i, b := range []byte(message) {
+		if b < ' ' || b > '~' || b == '%' || b == ' ' && (i == 0 || i == len(message)-1) {
+			fmt.Fprintf(&escaped, "%%%02X", b)
+		} else {
+			escaped.WriteByte(b)
+		}
+	}
+	return escaped.String()
+}

@@ -1,0 +1,127 @@
+package grpcserver
+
+import (
+	"runtime"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/metadata"
+)
+
+const (
+	// A few bytes can make us visit each call, or stand for kilobytes of headers. The
+	// reader then rests for about twenty times as long as that took, once this adds up to restMin.
+	restPerCall       = 5 * time.Microsecond
+	restPerHeaderByte = 50 * time.Nanosecond
+	restMin           = 10 * time.Millisecond
+	// forwardableBytesMax leaves room for base64 and for gRPC's own headers within what repeatedBytes allows.
+	forwardableBytesMax = 5 << 10
+
+	// A stranger may send freeFrames in each second, which is plenty to sign in with.
+	// Those that send more share framesPerCore in each second, which at the 100 µs of a
+	// forged token is a tenth of the cores. One that would wait over waitMax is sent away.
+	freeFrames    = 64
+	framesPerCore = 1000
+	waitMax       = 2 * time.Second
+
+	// A connection that opens busyCalls within a second, and within freeFrames, is busy.
+	busyCalls = 16
+	// yieldersMax busy readers may wait in Go's run queue at once. See Server.giveWay.
+	yieldersMax = 4
+	// They go on when no more than unstartedMax handlers have yet to start, and look each startInterval.
+	unstartedMax  = 32
+	startInterval = 500 * time.Microsecond
+)
+
+// pacing slows the reader of a connection whose frames cost the node more than they
+// cost its client. TCP then slows the client.
+type pacing struct {
+	rest time.Duration // that the reader owes
+
+	// A client is a stranger until it has made a call whose account is not anonymous.
+	known  bool
+	frames int
+	calls  int       // opened among those frames
+	since  time.Time // when frames was last 0
+}
+
+// newStrangersLimiter returns the limiter that all strangers share. It counts freeFrames as one.
+func newStrangersLimiter() *rate.Limiter {
+	perSecond := framesPerCore * runtime.GOMAXPROCS(0) / freeFrames
+	return rate.NewLimiter(rate.Limit(perSecond), 1+perSecond/10)
+}
+
+// giveWay returns once the goroutines that were waiting to run have had their turn, which
+// on a node with time to spare is at once. A goroutine that the network wakes, such as a
+// leader's, waits behind all those. So they must stay few: whoever is about to start or
+// wake many calls this now and then, and all but a few such callers wait outside the queue.
+func (s *Server) giveWay() {
+	s.yielders <- struct{}{}
+	// Yielding is not enough: Go takes a goroutine back after 61 others, however many wait.
+	earlier := s.opened.Load()
+	for runtime.Gosched(); s.started.Load() < earlier-unstartedMax; {
+		time.Sleep(startInterval)
+	}
+	<-s.yielders
+}
+
+// afterFrame waits for as long as is due, or returns the error that ends the connection.
+func (p *pacing) afterFrame(s *Server) error {
+	if p.rest >= restMin {
+		time.Sleep(p.rest)
+		p.rest = 0
+	}
+	p.frames = (p.frames + 1) % freeFrames
+	// Go lets a reader that always has frames run for 10 ms at a time, and start calls far
+	// faster than they run. A leader's heartbeat would wait behind hundreds of such turns.
+	if p.frames > 0 {
+		if !p.known {
+			runtime.Gosched()
+		}
+		return nil
+	}
+	defer func() { p.since, p.calls = time.Now(), 0 }()
+	fast := time.Since(p.since) <= time.Second
+	if fast && p.calls >= busyCalls {
+		s.giveWay()
+	} else {
+		runtime.Gosched()
+	}
+	if p.known || !fast {
+		return nil
+	}
+	turn := s.strangers.Reserve()
+	if turn.Delay() > waitMax {
+		turn.Cancel()
+		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+	}
+	time.Sleep(turn.Delay())
+	return nil
+}
+
+// repeatedBytes returns how much larger f's headers are than an honest client's could
+// be: those use each entry of the table once, and Huffman's code at most halves the rest.
+func repeatedBytes(f *http2.MetaHeadersFrame) int {
+	size := 0
+	for _, h := range f.Fields {
+		size += int(h.Size())
+	}
+	return max(0, size-2*headerTableBytes-2*int(f.Length))
+}
+
+// CheckForwardable refuses metadata that could have repeatedBytes once it is encoded again. Whoever
+// forwards many clients' calls down one connection must ask, or one of them could have all slowed.
+func CheckForwardable(md metadata.MD) error {
+	size := 0
+	for key, values := range md {
+		for _, value := range values {
+			size += int(hpack.HeaderField{Name: key, Value: value}.Size())
+		}
+	}
+	if size > forwardableBytesMax {
+		return errMetadataTooLarge
+	}
+	return nil
+}

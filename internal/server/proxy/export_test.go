@@ -1,0 +1,6 @@
+package proxy
+
+import "github.com/cairn-kv/cairn/internal/base/quota"
+
+// Refusals returns how often something has found no room in flight.
+func (p *Proxy) Refusals() int64 { return p.frontend.Usage()[quota.Bytes].Refusals }

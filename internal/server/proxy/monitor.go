@@ -1,0 +1,187 @@
+package proxy
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/failover"
+	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+)
+
+// A monitor turns what the proxy does into health checks, metrics and log lines.
+// It is the pool's failover.Observer.
+type monitor struct {
+	logger   *slog.Logger
+	health   *health.Server
+	registry *prometheus.Registry
+	lacksCA  func(address string) bool
+	nodes    atomic.Pointer[[]failover.NodeState]
+	summary  atomic.Pointer[summary]
+	stopping atomic.Bool
+
+	calls               *prometheus.HistogramVec
+	retries, departures *prometheus.CounterVec
+	streams, nodeReady  *prometheus.GaugeVec
+}
+
+// A summary is what the proxy reports of the cluster to clients that follow it.
+type summary struct {
+	cluster, recovered, home, store, epoch, holder, winner uint64
+	ready                                                  bool
+	changed                                                chan struct{} // is closed when the summary is replaced
+}
+
+func newMonitor(logger *slog.Logger, usage func() []quota.Usage, lacksCA func(address string) bool) *monitor {
+	m := &monitor{logger: logger, health: health.NewServer(), registry: prometheus.NewRegistry(), lacksCA: lacksCA}
+	m.summary.Store(&summary{changed: make(chan struct{})})
+	m.nodes.Store(new([]failover.NodeState))
+	m.health.SetServingStatus("", healthpb.HealthCheckResponse_NOT_SERVING)
+	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	auto := promauto.With(m.registry)
+	m.calls = auto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "cairn_proxy_call_seconds", Help: "How long unary calls took, with all their repeats.",
+		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 16),
+	}, []string{"method", "code"})
+	m.retries = auto.NewCounterVec(prometheus.CounterOpts{
+		Name: "cairn_proxy_retries_total", Help: "Calls that were sent again, and streams that were resumed.",
+	}, []string{"method"})
+	m.departures = auto.NewCounterVec(prometheus.CounterOpts{
+		Name: "cairn_proxy_nodes_left_total", Help: "How often the proxy has given up on a connection to a node.",
+	}, []string{"reason"})
+	m.streams = auto.NewGaugeVec(prometheus.GaugeOpts{Name: "cairn_proxy_streams", Help: "Streams that callers have open."}, []string{"method"})
+	m.nodeReady = auto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "cairn_proxy_node_ready", Help: "For each node that the proxy knows of, 1 if it is connected and has a leader and fresh data.",
+	}, []string{"address"})
+	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "cairn_proxy_connections", Help: "Connections that callers have open."},
+		func() float64 { return float64(usage()[quota.Connections].Held) })
+	return m
+}
+
+func (m *monitor) observeCall(method string, began time.Time, err error) {
+	m.calls.WithLabelValues(method, status.Code(err).String()).Observe(time.Since(began).Seconds())
+}
+
+func (m *monitor) observeRetry(method string) { m.retries.WithLabelValues(method).Inc() }
+
+// Left implements failover.Observer.
+func (m *monitor) Left(address string, why failover.Reason) {
+	m.departures.WithLabelValues(string(why)).Inc()
+	m.logger.Warn("leaving a node", "address", address, "reason", why)
+}
+
+// Nodes implements failover.Observer.
+func (m *monitor) Nodes(nodes []failover.NodeState) {
+	before := *m.nodes.Swap(&nodes)
+	for _, n := range before {
+		if _, known := find(nodes, n.Address); !known {
+			m.nodeReady.DeleteLabelValues(n.Address)
+		}
+	}
+	serving := healthpb.HealthCheckResponse_NOT_SERVING
+	for _, n := range nodes {
+		ready := 0.0
+		if n.Ready {
+			ready = 1
+		}
+		m.nodeReady.WithLabelValues(n.Address).Set(ready)
+		if n.Usable {
+			serving = healthpb.HealthCheckResponse_SERVING
+		}
+		switch old, _ := find(before, n.Address); {
+		case n.Usable && !old.Usable:
+			m.logger.Info("connected to a node", "address", n.Address, "cluster", fmt.Sprintf("%x", n.Cluster))
+		case n.Error != "" && (old.Error == "" || n.Connected && n.Error != old.Error):
+			m.logger.Warn("cannot use a node", "address", n.Address, "error", n.Error)
+			go m.diagnose(n.Address)
+		}
+	}
+	m.health.SetServingStatus("", serving)
+	m.summarize(nodes)
+}
+
+func (m *monitor) diagnose(address string) {
+	if m.lacksCA(address) {
+		m.logger.Error("the node wants TLS: use --cacert", "address", address)
+	}
+}
+
+func (m *monitor) summarize(nodes []failover.NodeState) {
+	old := m.summary.Load()
+	next := summary{cluster: old.cluster, recovered: old.recovered, home: old.home, store: old.store, epoch: old.epoch, winner: old.winner, changed: old.changed}
+	for _, n := range nodes {
+		if n.Usable {
+			next.cluster, next.recovered, next.home, next.store = n.Cluster, n.Recovered, n.Home, n.Store
+			if n.Epoch > next.epoch {
+				next.epoch, next.winner, next.holder = n.Epoch, n.Winner, 0
+			}
+			if n.Epoch == next.epoch && n.Holder != 0 {
+				next.holder = n.Holder
+			}
+			next.ready = next.ready || n.Ready
+		}
+	}
+	if next != *old {
+		next.changed = make(chan struct{})
+		m.summary.Store(&next)
+		close(old.changed)
+	}
+}
+
+// view shows the proxy as a node that is no member.
+func (m *monitor) view() (*extension.View, <-chan struct{}) {
+	s := m.summary.Load()
+	return &extension.View{Cluster: s.cluster, Recovered: s.recovered, Home: s.home, Store: s.store, Holder: s.holder, Winner: s.winner, Epoch: s.epoch, Ready: s.ready}, s.changed
+}
+
+func find(nodes []failover.NodeState, address string) (failover.NodeState, bool) {
+	i := slices.IndexFunc(nodes, func(n failover.NodeState) bool { return n.Address == address })
+	if i < 0 {
+		return failover.NodeState{}, false
+	}
+	return nodes[i], true
+}
+
+func (m *monitor) shutDown() {
+	m.stopping.Store(true)
+	m.health.Shutdown()
+}
+
+// unready returns why the proxy cannot serve writes now, or "".
+func (m *monitor) unready() string {
+	switch nodes := *m.nodes.Load(); {
+	case m.stopping.Load():
+		return "stopping"
+	case !slices.ContainsFunc(nodes, func(n failover.NodeState) bool { return n.Usable }):
+		return "no node can be reached"
+	case !slices.ContainsFunc(nodes, func(n failover.NodeState) bool { return n.Ready }):
+		return "no node that can be reached has a leader and fresh data"
+	}
+	return ""
+}
+
+func (m *monitor) handle(mux interface{ Handle(string, http.Handler) }) {
+	mux.Handle("GET /metrics", promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /livez", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") }))
+	mux.Handle("GET /readyz", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if why := m.unready(); why != "" {
+			http.Error(w, why, http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	}))
+	mux.Handle("GET /health", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { etcdapi.WriteHealth(w, m.unready() == "") }))
+}

@@ -1,0 +1,235 @@
+package proxy
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/failover"
+	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+)
+
+// gRPC gives every stream the same window, and takes in a whole message once it has seen its
+// start. A window that is wide enough for one watcher of everything is far too wide for
+// thousands that do not read. So the proxy leaves nothing in gRPC's hands unpaid:
+//
+//  1. It reads a node's responses as they come. Those that the caller has no room for wait,
+//     encoded, in the stream's outbox, at the expense of the caller's address.
+//  2. A node announces a large response, and it is paid for before it is read.
+//  3. To stop reading, and so make the node hold back, costs a whole window.
+//  4. A stream that cannot pay lets go of its node, and is resumed once it can.
+//  5. While any cannot, the callers that have stopped reading are cut off.
+
+const (
+	// streamWindowBytes carries 60 MB/s over a round trip of 100 ms.
+	streamWindowBytes = 8 << 20
+	// From pauseBytes in its outbox, a stream would rather pay for a window than read on.
+	pauseBytes = 1 << 20
+	// sureBytes, of responses and of requests, are never refused. The limit on streams bounds them.
+	sureBytes = 16 << 10
+	// A response is held as it came, decoded, and encoded again. A small request is far larger decoded.
+	responseCopies, requestCopies = 3, 4
+	// entryBytes is what it costs to queue an empty response.
+	entryBytes = 32
+	// A caller that has read next to nothing for unreadTimeout has stopped.
+	unreadTimeout = 5 * time.Second
+	// roomPauseMax is the longest that a stream waits before it asks for memory again.
+	roomPauseMax = 250 * time.Millisecond
+)
+
+// A streamMemory is what all streams together may keep. It has a ledger of its
+// own, or streams that are not read would have their neighbours' calls refused.
+type streamMemory struct {
+	ledger   *quota.Ledger
+	limit    int64
+	short    atomic.Bool // a stream has been refused since the last look
+	outboxes sync.Map    // the set of them
+}
+
+func newStreamMemory(limit int64) *streamMemory {
+	limit = cmp.Or(limit, quota.Defaults[quota.Bytes])
+	return &streamMemory{ledger: quota.NewLedger(quota.Limits{quota.Bytes: limit}), limit: limit}
+}
+
+// endUnreadStreams frees memory that others need. Such a caller resumes its watches if it ever reads again.
+func (p *Proxy) endUnreadStreams() {
+	for wait.Sleep(p.running, unreadTimeout) == nil {
+		short, ended := p.memory.short.Swap(false), 0
+		for o := range p.memory.outboxes.Range {
+			if call := o.(*outbox).call; call.Stalled() && short {
+				call.Abort()
+				ended++
+			}
+		}
+		if ended > 0 {
+			p.monitor.logger.Warn("ended streams whose callers do not read, to free memory for the others", "streams", ended)
+		}
+	}
+}
+
+// An outbox takes one stream's responses to its caller, and pays for all that the stream keeps.
+type outbox struct {
+	memory  *streamMemory
+	account *quota.Account
+	call    *grpcserver.Call
+	sender  sync.WaitGroup // of the goroutine that empties the queue, while there is one
+
+	// These two belong to whoever reads from the node.
+	announced, paid int64 // the cost of the responses that are on their way, and what is held for them
+
+	mu       sync.Mutex // guards what follows
+	queue    [][]byte   // the first is being written
+	queued   int64      // its cost
+	requests int64      // what is held for those
+	closed   bool
+}
+
+// open returns an outbox for a call, which the caller must close. The JSON gateway's callers share an account.
+func (m *streamMemory) open(ctx context.Context) *outbox {
+	address := "gateway"
+	if remote, ok := ctx.Value(remoteAddressKey{}).(*net.TCPAddr); ok {
+		address = quota.AddressOf(remote.IP)
+	}
+	o := &outbox{memory: m, account: m.ledger.Open(address), call: grpcserver.CallOf(ctx)}
+	m.outboxes.Store(o, nil)
+	return o
+}
+
+// close waits until the caller has had every response, or has gone.
+func (o *outbox) close() {
+	o.forget()
+	o.sender.Wait()
+	o.memory.outboxes.Delete(o)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.account.Release(quota.Bytes, o.requests)
+	o.account.Close()
+	o.closed = true
+}
+
+func (o *outbox) take(bytes int64) bool {
+	if o.account.Take(quota.Bytes, bytes) != nil {
+		o.memory.short.Store(true)
+		return false
+	}
+	return true
+}
+
+// Keep implements failover.Budget.
+func (o *outbox) Keep(requestBytes int) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch more := max(requestCopies*int64(requestBytes)-sureBytes, 0) - o.requests; {
+	case o.closed || more == 0:
+	case more < 0:
+		o.account.Release(quota.Bytes, -more)
+		o.requests += more
+	case o.take(more):
+		o.requests += more
+	default:
+		return false
+	}
+	return true
+}
+
+// expect pays for a response that node has announced.
+func (o *outbox) expect(ctx context.Context, node grpc.ClientStream, bytes int64) {
+	o.announced += responseCopies * bytes
+	if o.announced <= o.paid || o.take(o.announced-o.paid) {
+		o.paid = max(o.paid, o.announced)
+		return
+	}
+	// The fragments of a response are held until the last. If it asked only for those so far, it might start over for each.
+	needed := o.announced + o.paid
+	failover.Shed(node)
+	o.forget()
+	o.sender.Wait()
+	for pause := time.Millisecond; !o.take(needed); pause = min(2*pause, roomPauseMax) {
+		if wait.Sleep(ctx, pause/2+rand.N(pause/2)) != nil {
+			return
+		}
+	}
+	o.paid = needed
+}
+
+// Dropped implements failover.Budget.
+func (o *outbox) Dropped() { o.forget() }
+
+// forget gives back what was paid for announced responses.
+func (o *outbox) forget() {
+	if o.paid > 0 {
+		o.account.Release(quota.Bytes, o.paid)
+	}
+	o.announced, o.paid = 0, 0
+}
+
+// pass sends or queues a response of node's, and empties it. It returns when the next may be read.
+func (o *outbox) pass(node grpc.ClientStream, response proto.Message) error {
+	queued, err := o.put(response)
+	if fragment, ok := response.(interface{ GetFragment() bool }); ok && fragment.GetFragment() {
+		return err // the rest are at hand, and paid for
+	}
+	proto.Reset(response)
+	o.forget()
+	switch {
+	case err != nil || queued <= sureBytes:
+	case queued >= pauseBytes && o.account.HasRoom(quota.Bytes, o.memory.limit/2):
+		o.account.Force(quota.Bytes, streamWindowBytes)
+		o.sender.Wait()
+		o.account.Release(quota.Bytes, streamWindowBytes)
+	case !o.take(0) || queued >= streamWindowBytes:
+		failover.Shed(node)
+		o.sender.Wait()
+	}
+	return err
+}
+
+// put returns the cost of the queue.
+func (o *outbox) put(response proto.Message) (queued int64, _ error) {
+	o.mu.Lock()
+	isEmpty := len(o.queue) == 0
+	o.mu.Unlock()
+	if isEmpty && o.call.TrySendMsg(response, extension.AnnouncedBytesMin) {
+		return 0, nil
+	}
+	encoded, err := proto.Marshal(response)
+	if err != nil {
+		return 0, err
+	}
+	o.account.Force(quota.Bytes, costOf(encoded))
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.queue, o.queued = append(o.queue, encoded), o.queued+costOf(encoded); len(o.queue) == 1 {
+		o.sender.Go(func() { o.sendQueue(encoded) })
+	}
+	return o.queued, nil
+}
+
+func costOf(encoded []byte) int64 { return int64(len(encoded) + entryBytes) }
+
+// sendQueue begins with the queue's first response, and ends when it has none.
+func (o *outbox) sendQueue(next []byte) {
+	for more := true; more; {
+		if o.call.Write(next) != nil {
+			o.call.Abort() // so that nothing follows a response that is missing
+		}
+		o.account.Release(quota.Bytes, costOf(next))
+		o.mu.Lock()
+		o.queue[0], o.queue, o.queued = nil, o.queue[1:], o.queued-costOf(next)
+		if more = len(o.queue) > 0; more {
+			next = o.queue[0]
+		}
+		o.mu.Unlock()
+	}
+	o.call.Flush()
+}

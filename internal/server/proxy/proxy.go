@@ -1,0 +1,160 @@
+// Package proxy is `cairn proxy`: a client port whose calls are all forwarded
+// through package failover, so that an unchanged client sees a node's death only
+// as a delay. It keeps nothing that outlasts a call. See docs/clients.md.
+package proxy
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/cairn-kv/cairn/internal/base/certs"
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/failover"
+	"github.com/cairn-kv/cairn/internal/server/admin"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+)
+
+const (
+	// patience outlasts the slowest takeover. After it the caller is told, and may
+	// try another proxy.
+	patience = 30 * time.Second
+	// modestWrites is how many a proxy may have under way and not be the cause of an overload, as a node reckons.
+	modestWrites = 1000
+	// drainTimeout is how long a stopping proxy lets its callers' calls finish.
+	drainTimeout = 5 * time.Second
+	// connWindowBytes is given back as data arrives. See outbox.go for each stream's window.
+	connWindowBytes = 16 << 20
+)
+
+// A Proxy serves one client port.
+type Proxy struct {
+	config   Config
+	clients  net.Listener
+	operator net.Listener // nil unless there is an HTTPListen
+	frontend *etcdapi.Frontend
+	cluster  *grpc.ClientConn
+	monitor  *monitor
+	memory   *streamMemory
+
+	signInRetriers chan struct{} // has an element for each
+
+	running context.Context // ends when the proxy begins to stop
+	stop    context.CancelFunc
+}
+
+// Listen opens the proxy's ports, and starts to connect to the cluster. The caller must Serve.
+func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	if config.API.TLS, err = certs.ServerConfig(config.ClientTLS, logger); err != nil {
+		return nil, err
+	}
+	nodeCredentials, err := config.nodeCredentials()
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := strconv.ParseUint(cmp.Or(config.ClusterID, "0"), 16, 64)
+	if err != nil {
+		return nil, fmt.Errorf("--cluster-id %s is not in hexadecimal, as `cairn status` prints it", config.ClusterID)
+	}
+	p := &Proxy{config: config, memory: newStreamMemory(config.API.Limits[quota.Bytes]), signInRetriers: make(chan struct{}, signInRetriersMax)}
+	p.running, p.stop = context.WithCancel(context.Background())
+	defer func() {
+		if err != nil {
+			p.close()
+		}
+	}()
+	if err := p.listen(); err != nil {
+		return nil, err
+	}
+
+	config.API.Logger, config.API.ConnContext, config.API.Repeatable = logger, noteConnection, failover.Repeatable
+	p.frontend = etcdapi.NewFrontend(config.API, p.interceptUnary, p.interceptStream)
+	p.monitor = newMonitor(logger, p.frontend.Usage, config.lacksCA)
+	p.registerServices()
+	healthpb.RegisterHealthServer(p.frontend, p.monitor.health)
+	p.monitor.handle(p.frontend)
+
+	retrier := &failover.Retrier{Patience: patience, Unknown: func(_ string, cause error) error { return inDoubt{cause} }, OnRetry: p.monitor.observeRetry}
+	retrier.ConfirmCaller, retrier.ModestWrites, retrier.Relays = p.frontend.ConfirmCaller, modestWrites, true
+	p.cluster, err = retrier.Dial(config.Endpoints, cluster, p.monitor,
+		grpc.WithTransportCredentials(nodeCredentials),
+		grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithStaticConnWindowSize(connWindowBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+	if err != nil {
+		return nil, fmt.Errorf("--endpoints: %w", err)
+	}
+	logger.Info("listening", "clients", p.clients.Addr(), "endpoints", config.Endpoints)
+	return p, nil
+}
+
+func (p *Proxy) listen() (err error) {
+	if p.clients, err = net.Listen("tcp", p.config.ClientListen); err != nil {
+		return fmt.Errorf("--client-listen: %w", err)
+	}
+	if err := p.config.checkExposure(p.clients.Addr().(*net.TCPAddr)); err != nil {
+		return err
+	}
+	if p.config.HTTPListen != "" {
+		if p.operator, err = net.Listen("tcp", p.config.HTTPListen); err != nil {
+			return fmt.Errorf("--http-listen: %w", err)
+		}
+	}
+	return nil
+}
+
+// Addr returns the address of the client port.
+func (p *Proxy) Addr() net.Addr { return p.clients.Addr() }
+
+// Serve serves until ctx ends. It then ends all streams, and lets other calls finish.
+func (p *Proxy) Serve(ctx context.Context) (err error) {
+	var servers sync.WaitGroup
+	defer servers.Wait()
+	defer p.close()
+	if p.operator != nil {
+		mux := http.NewServeMux()
+		p.monitor.handle(mux)
+		if p.config.Profiling {
+			admin.HandleProfiles(mux)
+		}
+		server := admin.NewHTTPServer(mux)
+		defer server.Close()
+		servers.Go(func() { _ = server.Serve(p.operator) }) // which fails only with its listener
+	}
+	servers.Go(p.endUnreadStreams)
+	served := make(chan error, 1)
+	servers.Go(func() { served <- p.frontend.Serve(p.clients) })
+	select {
+	case err = <-served:
+	case <-ctx.Done():
+	}
+	p.monitor.shutDown()
+	p.stop()
+	draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	p.frontend.Stop(draining)
+	return err
+}
+
+func (p *Proxy) close() {
+	p.stop()
+	for _, l := range slices.DeleteFunc([]net.Listener{p.clients, p.operator}, func(l net.Listener) bool { return l == nil }) {
+		l.Close()
+	}
+	if p.cluster != nil {
+		p.cluster.Close()
+	}
+}

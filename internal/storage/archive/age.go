@@ -1,0 +1,114 @@
+package archive
+
+import (
+	"context"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// History ages by the entries' Clock, which counts the time that the cluster has
+// spent with a leader and never runs ahead of real time. No wall clock has a say,
+// so a leader whose clock is wrong cannot end history early. The price is that
+// history does not age while the cluster is down.
+
+// stampsMax bounds the chunks' stamps that a keeper remembers.
+const stampsMax = 1024
+
+// ageState is how a keeper tells the age of history.
+type ageState struct {
+	// The newest entry's Clock, and when the keeper first saw it. An idle cluster
+	// makes no entries, so the time since then is added.
+	clock  int64
+	seenAt time.Time
+	stamps *lru[entry.Index, entry.Stamp] // of the entries that end chunks; zero for a damaged one
+}
+
+// noteClock must be called at each step.
+func (k *Maintainer) noteClock() {
+	if clock := k.holder.State().Stamp().Clock; clock != k.clock || k.seenAt.IsZero() {
+		k.clock, k.seenAt = clock, k.archive.opts.Now()
+	}
+}
+
+// cutoff returns the latest Clock of an entry that is at least that old. The Clock may have
+// stood still since seenAt, so the time that has passed says nothing of entries that came later.
+func (k *Maintainer) cutoff(age time.Duration) int64 {
+	return k.clock + min(k.archive.opts.Now().Sub(k.seenAt)-age, 0).Milliseconds()
+}
+
+// isOlder reports whether the chunk that holds an entry is at least that old.
+func (k *Maintainer) isOlder(ctx context.Context, m head.Manifest, index entry.Index, age time.Duration) (bool, error) {
+	if age == 0 {
+		return true, nil
+	}
+	chunks, err := k.archive.chunks(ctx, m, entriesAfter(index-1))
+	if err != nil {
+		return false, err
+	}
+	i, stamp, err := k.firstStamp(ctx, chunks)
+	return i < len(chunks) && stamp.Clock <= k.cutoff(age), err
+}
+
+// countOlder returns how many of the chunks, from the first, are at least that old.
+func (k *Maintainer) countOlder(ctx context.Context, chunks []head.Chunk, age time.Duration) (int, error) {
+	then := k.cutoff(age)
+	// A binary search, in which a damaged chunk takes the age of the next sound one.
+	older, young := 0, len(chunks)
+	for then >= 0 && older < young {
+		middle := (older + young) / 2
+		i, stamp, err := k.firstStamp(ctx, chunks[middle:young])
+		switch {
+		case err != nil:
+			return 0, err
+		case middle+i < young && stamp.Clock <= then:
+			older = middle + i + 1
+		default:
+			young = middle
+		}
+	}
+	return older, nil
+}
+
+// firstStamp returns the place and the last stamp of the first chunk that is not
+// damaged, or len(chunks).
+func (k *Maintainer) firstStamp(ctx context.Context, chunks []head.Chunk) (int, entry.Stamp, error) {
+	for i, c := range chunks {
+		stamp, known := k.stamps.get(c.Last.Index)
+		if !known {
+			var err error
+			if stamp, err = k.archive.lastStamp(ctx, c); err != nil && !isDamage(err) {
+				return 0, stamp, err
+			}
+			k.stamps.add(c.Last.Index, stamp, 1)
+		}
+		if stamp != (entry.Stamp{}) {
+			return i, stamp, nil
+		}
+	}
+	return len(chunks), entry.Stamp{}, nil
+}
+
+// lastStamp returns that of c's last entry. It reads the footer and one block.
+func (a *Archive) lastStamp(ctx context.Context, c head.Chunk) (entry.Stamp, error) {
+	t, err := a.table(ctx, source{chunk: c})
+	if err != nil {
+		return entry.Stamp{}, err
+	}
+	footer := &t.chunks[0]
+	if err := footer.check(); err != nil {
+		return entry.Stamp{}, err
+	}
+	block := footer.block(len(footer.blocks) - 1)
+	block.Chunk = c // which may be inline
+	packed, err := a.FetchBlock(ctx, block)
+	if err != nil {
+		return entry.Stamp{}, err
+	}
+	records, err := packed.Records(nil)
+	if err != nil {
+		return entry.Stamp{}, err
+	}
+	return records[len(records)-1].Stamp, nil
+}

@@ -1,0 +1,390 @@
+// Package archive owns what is in the bucket: it writes and reads chunks,
+// indexes and snapshots, rebuilds a state from them, and deletes them when their
+// time has passed. docs/formats/bucket.md describes the objects.
+//
+// Every byte that it hands out has passed a checksum which binds it to its
+// object and offset, so damage costs an error that names the object, never a
+// wrong answer or a gap. It decides nothing about who may write: the head is put
+// by its caller, and a [Keeper] acts only through the [Holder] of the lease.
+//
+// All calls block. With a Parallelism of 1 none starts a goroutine or waits for
+// another call, and time passes only through Options, so a simulation can run it.
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+var (
+	// ErrGone says that an object was deleted after a newer head dropped it.
+	// Read the head again.
+	ErrGone = errors.New("object is gone")
+	// ErrNoCluster says that there is neither a head nor any other trace of a cluster.
+	ErrNoCluster = errors.New("the bucket holds no cluster: check the URL's prefix")
+	// ErrNotRetained says that what was asked for lies outside the manifest's history.
+	ErrNotRetained = errors.New("not in the retained history")
+	// ErrValueLost says that a keeper gave up a snapshot, since neither its node nor the bucket has a value.
+	ErrValueLost = errors.New("no snapshot can be taken on this node")
+)
+
+// Options tune an Archive. None changes an answer, and the zero value of each
+// stands for its default.
+type Options struct {
+	// Parallelism bounds the requests that one call has in flight.
+	Parallelism int
+	// TransferBytes bounds the memory of the downloads that one call has under way.
+	// All else that the archive holds is bounded by a share of it: see budget.go.
+	TransferBytes int64
+	// CacheDir holds up to CacheBytes of history that was read from the bucket.
+	// Without both there is no cache.
+	CacheDir   string
+	CacheBytes int64
+	// DiskFreeBytes, if not nil, measures the free space on the cache's disk. The
+	// cache then leaves some of it to others: see TrimCache.
+	DiskFreeBytes func() (int64, error)
+	// DiskTimeout is how long a reader waits for that disk before it does without. By default it waits.
+	DiskTimeout time.Duration
+	// BlockBytes and PartBytes are the sizes, before compression, at which a
+	// chunk's block and a snapshot's part end. BlockBytes is at most 4 MiB.
+	BlockBytes, PartBytes int
+
+	// Now is time.Now. A keeper uses only the differences between its readings, which
+	// must not jump, and in time.Now's do not.
+	Now    func() time.Time
+	Sleep  func(context.Context, time.Duration) error
+	Logger *slog.Logger
+	// Damaged, if not nil, is called each time that this archive finds a damaged object.
+	Damaged func(object string)
+}
+
+const (
+	// A restore makes thousands of small requests, each of which may take 300 ms.
+	defaultParallelism = 256
+	defaultBlockBytes  = 256 << 10
+
+	// chunkPackers is how many chunks can be on their way up without making garbage.
+	chunkPackers = 4
+)
+
+// An Archive is one cluster's bucket. It is safe for concurrent use.
+type Archive struct {
+	bucket bucket.Bucket
+	opts   Options
+	cache  *diskCache
+	tables *lru[string, *table] // by object name
+
+	packers   freeList[packer] // of chunks
+	fetching  budget           // for the downloads of history, by all callers together
+	decoding  budget           // for large blocks
+	downloads downloads
+	damage    damageReports
+
+	badRecords sync.Map // the names that have been logged
+	recordTags sync.Map // the ETag that each record is believed to have, or "" for none
+	unnamed    unnamed
+	reading    reading
+	losses     losses
+	shelf      shelf
+}
+
+// New returns the archive in b. It empties the cache, and makes no request.
+func New(b bucket.Bucket, o Options) *Archive {
+	o.Parallelism = cmp.Or(o.Parallelism, defaultParallelism)
+	o.TransferBytes = cmp.Or(o.TransferBytes, DefaultTransferBytes)
+	o.BlockBytes = min(cmp.Or(o.BlockBytes, defaultBlockBytes), wholeBytesMax)
+	o.PartBytes = cmp.Or(o.PartBytes, o.partBytes())
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+	if o.Sleep == nil {
+		o.Sleep = wait.Sleep
+	}
+	return &Archive{
+		bucket: b,
+		opts:   o,
+		cache:  newDiskCache(o.CacheDir, o.CacheBytes, o.DiskFreeBytes, o.DiskTimeout),
+		tables: newLRU[string, *table](o.tablesBytes()),
+
+		packers:  make(freeList[packer], chunkPackers),
+		fetching: newBudget(o, o.TransferBytes),
+		decoding: newBudget(o, o.TransferBytes/2),
+	}
+}
+
+// ReadHead makes one attempt to read the head. It returns the zero Version if
+// there is none, and the ETag alone beside head.Damaged.
+func (a *Archive) ReadHead(ctx context.Context) (head.Version, error) {
+	data, etag, err := a.bucket.Get(ctx, headName)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return head.Version{}, nil
+	}
+	if err != nil {
+		return head.Version{}, fmt.Errorf("read the head: %w", err)
+	}
+	h, err := head.Decode(data)
+	if err != nil {
+		// A head that is damaged or of another format stops a node, so the fault must be the object's, and not the path's.
+		if again, _, err := a.bucket.Get(ctx, headName); err != nil || !bytes.Equal(again, data) {
+			return head.Version{}, errors.New("read the head: it came damaged, and not the same again")
+		}
+	}
+	if errors.Is(err, codec.ErrCorrupt) {
+		return head.Version{ETag: etag}, fmt.Errorf("%w: %w", head.Damaged, err)
+	}
+	if err != nil {
+		return head.Version{}, err
+	}
+	return head.Version{Head: h, ETag: etag}, nil
+}
+
+// CurrentHead is ReadHead with retries.
+func (a *Archive) CurrentHead(ctx context.Context) (v head.Version, err error) {
+	err = a.retry(ctx, func() error {
+		v, err = a.ReadHead(ctx)
+		return err
+	})
+	return v, err
+}
+
+// ExistingHead is CurrentHead for those to whom an empty bucket is a mistake.
+func (a *Archive) ExistingHead(ctx context.Context) (head.Version, error) {
+	v, err := a.CurrentHead(ctx)
+	if err == nil && v.Counter == 0 {
+		v, err = a.CheckedHead(ctx)
+	}
+	switch {
+	case head.IsLoss(err):
+		return v, fmt.Errorf("%w. %s", err, head.Remedy)
+	case err == nil && v.Counter == 0:
+		return v, ErrNoCluster
+	}
+	return v, err
+}
+
+// PutHead makes one attempt to replace the head whose ETag is over or, if that
+// is empty, to create the first.
+func (a *Archive) PutHead(ctx context.Context, h head.Head, over string) (etag string, err error) {
+	etag, err = a.bucket.Put(ctx, headName, h.Encode(), bucket.Condition{Absent: over == "", ETag: over})
+	if err != nil {
+		return "", fmt.Errorf("put the head: %w", err)
+	}
+	return etag, nil
+}
+
+// ReplaceNode returns one attempt to write a node's record, over the version that is known as
+// this is called. So however late the put lands, it never replaces a record that was made after
+// it, and which may be all that tells of a later head. Nor does it replace such a record of
+// another process of that name, as when this one was given up for dead.
+//
+// After bucket.ErrConditionFailed a later version is known, and a new attempt can be made at once.
+func (a *Archive) ReplaceNode(n head.Node) (attempt func(context.Context) error) {
+	name := NodeName(n.Seen.Cluster, n.Name)
+	over, _ := a.recordTags.LoadOrStore(name, "")
+	return func(ctx context.Context) error {
+		etag, err := a.bucket.Put(ctx, name, n.Encode(), bucket.Condition{Absent: over == "", ETag: over.(string)})
+		if err != nil {
+			err = fmt.Errorf("put %s: %w", name, err)
+			if known, _ := a.recordTags.Load(name); known != over || !errors.Is(err, bucket.ErrConditionFailed) {
+				return err
+			}
+			var data []byte
+			var readErr error
+			if data, etag, readErr = a.bucket.Get(ctx, name); readErr != nil && !errors.Is(readErr, bucket.ErrNotFound) {
+				if _, stale := a.badRecords.Load(name); stale {
+					a.opts.Logger.Error("this node cannot replace its own record before it is read or deleted", "object", name, "error", readErr)
+				}
+				return fmt.Errorf("read %s, so as to replace it: %w", name, readErr)
+			}
+			// A leader announces its own heads, and may have to tell of one before it takes in the next.
+			other, undecoded := head.DecodeNode(data)
+			if undecoded == nil && other.Member != n.Member && other.Seen.Holder != n.Member && !n.Seen.Covers(other.Seen) &&
+				!a.recoveredBetween(ctx, other.Seen, n.Seen) {
+				return fmt.Errorf("%s is process %v's, and tells of a head that this one has not seen", name, other.Member)
+			}
+		}
+		a.recordTags.CompareAndSwap(name, over, etag) // unless another attempt has learned more
+		return err
+	}
+}
+
+// recoveredBetween reports whether the head shows a recovery after one mark, and no later than the other.
+func (a *Archive) recoveredBetween(ctx context.Context, earlier, later head.Mark) bool {
+	if later.Epoch <= earlier.Epoch {
+		return false
+	}
+	v, err := a.ReadHead(ctx)
+	return err == nil && earlier.Epoch < v.Recovered && v.Recovered <= later.Epoch && earlier.Check(&v.Head) == nil
+}
+
+// PutNode makes one attempt to write a record over whatever is there. A node uses ReplaceNode.
+func (a *Archive) PutNode(ctx context.Context, n head.Node) error {
+	return a.put(ctx, NodeName(n.Seen.Cluster, n.Name), n.Encode())
+}
+
+// PublishNode is PutNode with retries.
+func (a *Archive) PublishNode(ctx context.Context, n head.Node) error {
+	return a.retry(ctx, func() error { return a.PutNode(ctx, n) })
+}
+
+// CurrentNodes is ReadNodes with retries.
+func (a *Archive) CurrentNodes(ctx context.Context, cluster uint64) (nodes []head.Node, err error) {
+	err = a.retry(ctx, func() error {
+		nodes, err = a.ReadNodes(ctx, cluster, nil)
+		return err
+	})
+	return nodes, err
+}
+
+const (
+	// recordAttempts is how often one call tries a record. Among a thousand some always fail.
+	recordAttempts = 4
+	// A running node writes its record every minute. One that is older than another by
+	// staleRecordAge has nothing new to tell, and may be done without if it cannot be read.
+	staleRecordAge = time.Hour
+)
+
+// ReadNodes returns the nodes' records, sorted by name, but for those that are damaged. If known
+// names all of them it takes one round trip. With an error, it returns those that it did read.
+func (a *Archive) ReadNodes(ctx context.Context, cluster uint64, known []string) ([]head.Node, error) {
+	return a.readNodes(ctx, cluster, known, func(time.Time) bool { return true })
+}
+
+// ReadNodesBeyond is ReadNodes for a node that may go on from h, and so does without no record that
+// could tell of a later head. Waiting makes no record stale: only a leader that serves does.
+func (a *Archive) ReadNodesBeyond(ctx context.Context, h *head.Head, known []string) ([]head.Node, error) {
+	served := max(h.Flushed, h.Index.Wall)
+	for _, c := range h.Chunks {
+		served = max(served, c.Wall)
+	}
+	return a.readNodes(ctx, h.Cluster, known, func(written time.Time) bool { return time.UnixMilli(served).Sub(written) > staleRecordAge })
+}
+
+func (a *Archive) readNodes(ctx context.Context, cluster uint64, known []string, dispensable func(written time.Time) bool) ([]head.Node, error) {
+	type answer struct {
+		name   string
+		node   head.Node
+		listed []bucket.Object
+		err    error
+	}
+	var (
+		nodes  []head.Node
+		listed []bucket.Object
+		failed = map[string]error{}
+		prefix = folder(nodesPrefix, cluster)
+	)
+	// The listing runs as the request for the empty name.
+	read := func(names []string) {
+		_ = pipeline(ctx, a, names, nil, func(ctx context.Context, name string) (r answer, _ error) {
+			if r.name = name; name == "" {
+				r.listed, r.err = a.bucket.List(ctx, prefix)
+			} else {
+				r.node, r.err = a.ReadNode(ctx, cluster, name)
+			}
+			return r, nil
+		}, func(r answer) error {
+			delete(failed, r.name)
+			switch {
+			case r.err == nil && r.name == "":
+				listed = r.listed
+			case r.err == nil:
+				nodes = append(nodes, r.node)
+			case errors.Is(r.err, bucket.ErrNotFound):
+			// A record has the format of its cluster's head, so any other is damage.
+			case r.name != "" && (errors.Is(r.err, codec.ErrCorrupt) || errors.Is(r.err, codec.ErrUnknownVersion)):
+				a.passOverRecord(prefix+r.name, codec.ErrCorrupt)
+			default:
+				failed[r.name] = fmt.Errorf("read %s: %w", prefix+r.name, r.err)
+			}
+			return nil
+		})
+	}
+	first := slices.Compact(slices.Sorted(slices.Values(append([]string{""}, known...))))
+	read(first)
+	var (
+		unknown []string
+		newest  time.Time
+	)
+	for _, o := range listed {
+		if name := o.Name[len(prefix):]; !slices.Contains(first, name) {
+			unknown = append(unknown, name)
+		}
+		if o.Modified.After(newest) {
+			newest = o.Modified
+		}
+	}
+	read(unknown)
+	// If the listing failed too, the bucket is likely to be down.
+	for n := 1; n < recordAttempts && failed[""] == nil; n++ {
+		read(slices.Sorted(maps.Keys(failed)))
+	}
+	for _, o := range listed {
+		if name := o.Name[len(prefix):]; failed[name] != nil && ctx.Err() == nil && newest.Sub(o.Modified) > staleRecordAge && dispensable(o.Modified) {
+			a.passOverRecord(o.Name, failed[name])
+			delete(failed, name)
+		}
+	}
+	slices.SortFunc(nodes, func(x, y head.Node) int { return cmp.Compare(x.Name, y.Name) })
+	if len(failed) > 0 {
+		return nodes, failed[slices.Min(slices.Collect(maps.Keys(failed)))]
+	}
+	return nodes, nil
+}
+
+func (a *Archive) passOverRecord(object string, cause error) {
+	if _, said := a.badRecords.LoadOrStore(object, true); !said {
+		a.opts.Logger.Error("doing without a node's record that cannot be read; a running node writes its own again, and any other may be deleted", "object", object, "error", cause)
+	}
+}
+
+// ReadNode makes one attempt to read a node's record.
+func (a *Archive) ReadNode(ctx context.Context, cluster uint64, name string) (head.Node, error) {
+	data, etag, err := a.bucket.Get(ctx, NodeName(cluster, name))
+	if err != nil {
+		return head.Node{}, err
+	}
+	a.recordTags.LoadOrStore(NodeName(cluster, name), etag) // for a node's first put; later, a slow answer would mislead
+	n, err := head.DecodeNode(data)
+	if err == nil && (n.Name != name || n.Seen.Cluster != cluster) {
+		return head.Node{}, fmt.Errorf("%w: %s is the record of %q in cluster %x", codec.ErrCorrupt, NodeName(cluster, name), n.Name, n.Seen.Cluster)
+	}
+	return n, err
+}
+
+// PutChunk makes one attempt to upload the records that follow after, of which
+// there must be some. Of their large previous values it stores those that are loaded, if
+// the record StoresPrevious. Repeating it never writes other bytes to the same name.
+func (a *Archive) PutChunk(ctx context.Context, cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record) (head.Chunk, error) {
+	p := a.packers.get()
+	footer := p.packChunk(cluster, epoch, after, records, a.opts.BlockBytes)
+	c := footer.chunks[0].Chunk
+	if err := a.put(ctx, p.name, p.object); err != nil {
+		return head.Chunk{}, err
+	}
+	p.retire(a.packers, a.opts.packerBytes())
+	// The keeper will soon fold this footer into an index.
+	a.tables.add(ChunkName(c), footer, footer.size())
+	return c, nil
+}
+
+func (a *Archive) put(ctx context.Context, name string, data []byte) error {
+	if _, err := a.bucket.Put(ctx, name, data, bucket.Condition{}); err != nil {
+		return fmt.Errorf("put %s: %w", name, err)
+	}
+	return nil
+}

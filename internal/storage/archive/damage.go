@@ -1,0 +1,198 @@
+package archive
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// A DamageError says that an object which the head still names is missing or
+// corrupt. Trying again will not help.
+type DamageError struct {
+	Object string
+	Err    error
+}
+
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("bucket object %s is damaged: %v", e.Object, e.Err)
+}
+
+func (e *DamageError) Unwrap() error { return e.Err }
+
+func isDamage(err error) bool { return errors.As(err, new(*DamageError)) }
+
+// damageSet sums up damage.
+type damageSet struct {
+	chunk, index entry.Index  // the last entry that a damaged one covers, or 0
+	snapshots    []parsedName // the latest to be reported. It is replaced and never changed
+}
+
+// has reports whether s is known to be damaged.
+func (h damageSet) has(s head.Snapshot) bool {
+	l, _ := parseName(metaName(s))
+	return slices.Contains(h.snapshots, l)
+}
+
+// damageReports carry what readers found to the keeper.
+type damageReports struct {
+	mu   sync.Mutex // guards harm
+	harm damageSet
+}
+
+// ReportDamage tells this archive's keeper of a damaged object. If a restore
+// would need the object the keeper takes a fresh snapshot, and if it is an index
+// the keeper rebuilds them. The archive's own readers report by themselves.
+func (a *Archive) ReportDamage(object string) {
+	l, _ := parseName(object)
+	a.damage.mu.Lock()
+	defer a.damage.mu.Unlock()
+	switch h := &a.damage.harm; {
+	case strings.HasPrefix(object, chunksPrefix):
+		h.chunk = max(h.chunk, l.last)
+	case strings.HasPrefix(object, indexesPrefix):
+		h.index = max(h.index, l.last)
+	case strings.HasPrefix(object, snapshotsPrefix) && !slices.Contains(h.snapshots, l):
+		h.snapshots = slices.Concat(h.snapshots[max(0, len(h.snapshots)-2*snapshotsMax):], []parsedName{l})
+	}
+}
+
+// withDamage lets the keeper read the reports, and strike out those it has acted on.
+func (a *Archive) withDamage(use func(*damageSet)) {
+	a.damage.mu.Lock()
+	defer a.damage.mu.Unlock()
+	use(&a.damage.harm)
+}
+
+func (a *Archive) knownHarm() (found damageSet) {
+	a.withDamage(func(h *damageSet) { found = *h })
+	return found
+}
+
+func (a *Archive) damaged(object string, cause error) error {
+	a.ReportDamage(object)
+	if a.opts.Damaged != nil {
+		a.opts.Damaged(object)
+	}
+	a.opts.Logger.Error("an object in the bucket is damaged", "object", object, "error", cause)
+	return &DamageError{object, cause}
+}
+
+// explainMissing tells deletion from loss. An object is deleted only after the
+// head has dropped it, so one that the head names now should be there.
+func (a *Archive) explainMissing(ctx context.Context, o object) error {
+	v, err := a.CurrentHead(ctx)
+	if err != nil {
+		return err
+	}
+	if v.Counter != 0 && o.namedBy(ctx, v.Manifest) {
+		return a.damaged(o.name, errors.New("it is missing"))
+	}
+	return fmt.Errorf("%s: %w", o.name, ErrGone)
+}
+
+// chunksAfter returns the chunks that hold the entries after since, even if an
+// index is damaged.
+func (a *Archive) chunksAfter(ctx context.Context, m head.Manifest, since entry.Index) ([]head.Chunk, error) {
+	chunks, damage := a.chunks(ctx, m, entriesAfter(since))
+	if !isDamage(damage) {
+		return chunks, damage
+	}
+	a.opts.Logger.Error("doing without a damaged index", "error", damage)
+	m, err := a.withoutIndexes(ctx, m, since)
+	if err != nil {
+		return nil, err
+	}
+	return a.chunks(ctx, m, entriesAfter(since))
+}
+
+// withoutIndexes returns m with its indexes replaced by the chunks that they
+// list, found from a listing and the chunks' own footers. It reaches back to
+// the entry after since.
+//
+// The bucket also holds chunks that no head ever named. Following the checksum
+// chain back from a position that m vouches for passes over those of other
+// histories.
+func (a *Archive) withoutIndexes(ctx context.Context, m head.Manifest, since entry.Index) (head.Manifest, error) {
+	found, err := a.findChunks(ctx, m, since)
+	if err != nil {
+		return m, err
+	}
+	chunks, start := chainTo(byEnd(found), m.Index.Last, since), m.Index.Last
+	if len(chunks) > 0 {
+		start = chunks[0].After
+	}
+	if start.Index > since {
+		return m, &DamageError{fmt.Sprintf("%s*-%016d.*", folder(chunksPrefix, m.Index.Cluster), start.Index), errors.New("it is missing or corrupt, and so is an index")}
+	}
+	m.Index, m.Chunks = head.Index{}, append(chunks, m.Chunks...)
+	return m, nil
+}
+
+// findChunks identifies every chunk in the bucket that ends after since, and within m's indexes.
+func (a *Archive) findChunks(ctx context.Context, m head.Manifest, since entry.Index) ([]head.Chunk, error) {
+	listed, err := a.list(ctx, folder(chunksPrefix, m.Index.Cluster))
+	if err != nil {
+		return nil, err
+	}
+	listed = slices.DeleteFunc(listed, func(o bucket.Object) bool {
+		l, _ := parseName(o.Name)
+		return l.last <= since || l.last > m.Index.Last.Index
+	})
+	return collect(ctx, a, listed, a.identifyChunk)
+}
+
+// identifyChunk returns what a chunk's footer says of it, or the zero Chunk if
+// it is damaged or gone.
+func (a *Archive) identifyChunk(ctx context.Context, o bucket.Object) (head.Chunk, error) {
+	c, _, err := a.readFooter(ctx, object{name: o.Name}, o.Bytes)
+	if errors.Is(err, codec.ErrCorrupt) || errors.Is(err, bucket.ErrNotFound) {
+		return head.Chunk{}, nil
+	}
+	return c, err
+}
+
+// readFooter finds a chunk's footer by its trailer, without help from the head.
+func (a *Archive) readFooter(ctx context.Context, o object, objectBytes int64) (c head.Chunk, keys section, err error) {
+	end := max(objectBytes-trailerBytes, 0)
+	err = a.retry(ctx, func() error {
+		trailer, err := a.read(ctx, o, end, trailerBytes)
+		if err != nil {
+			return err
+		}
+		if len(trailer) != trailerBytes || binary.LittleEndian.Uint64(trailer) >= uint64(end) {
+			return codec.ErrCorrupt
+		}
+		offset := int64(binary.LittleEndian.Uint64(trailer))
+		data, err := a.read(ctx, o, offset, end-offset)
+		if err != nil {
+			return err
+		}
+		sections, err := splitSections(o.name, offset, data)
+		if err != nil {
+			return err
+		}
+		footer, err := decodeFooter(sections, objectBytes)
+		if err == nil {
+			c, keys = footer.chunks[0].Chunk, footer.keys
+		}
+		return err
+	})
+	return c, keys, err
+}
+
+func (a *Archive) list(ctx context.Context, prefix string) (listed []bucket.Object, err error) {
+	err = a.retry(ctx, func() error {
+		listed, err = a.bucket.List(ctx, prefix)
+		return err
+	})
+	return listed, err
+}

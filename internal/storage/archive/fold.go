@@ -1,0 +1,222 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// Folding keeps the head small. The chunks that it names move into a new index,
+// which also lists every earlier index, so the head names only the newest.
+//
+// Indexes merge like the digits of a counter: the new one swallows the
+// fanIn-1 before it if they are of its level, and goes up a level. An hour of
+// history is then a few dozen objects at most, and a key that changes often is
+// spelt out in few of them.
+
+const (
+	fanIn = 8
+	// foldChunksMax bounds one fold when the head has run ahead.
+	foldChunksMax = 256
+	// rebuildPause separates attempts to rebuild the indexes, each of which reads
+	// every footer.
+	rebuildPause = time.Minute
+	// repairInterval separates the looks for a chunk that has been put back.
+	repairInterval = 20 * time.Second
+	// inlineIdleMax is how long inline chunks stay in a head that gets no more. Only that
+	// one object holds them, and a quiet cluster might otherwise never fold them. A
+	// shorter time would add two puts to each write of a cluster that writes now and then.
+	inlineIdleMax = 3 * time.Second
+)
+
+func (k *Maintainer) buildIndex(ctx context.Context) error {
+	h, now := k.holder.Head(), k.archive.opts.Now()
+	if h.Tip != k.tip {
+		k.tip, k.tipSince = h.Tip, now
+	}
+	// Folding early leaves room for more inline chunks, or gives the last ones their objects.
+	inline, idle := h.InlineBytes(), now.Sub(k.tipSince) >= inlineIdleMax
+	early := inline > head.InlineBytesMax/4 || inline > 0 && (len(h.Voters) > 0 || idle)
+	if !early && len(h.Chunks) < k.policy.IndexChunks {
+		return nil
+	}
+	x, err := k.archive.writeIndex(ctx, h.Manifest, h.Epoch, k.nextSerial())
+	if err != nil {
+		return err
+	}
+	return k.amend(ctx, head.Amendment{Index: x})
+}
+
+// rebuildIndexes replaces them all, from the chunks' footers, if one is damaged.
+func (k *Maintainer) rebuildIndexes(ctx context.Context) error {
+	a, h := k.archive, k.holder.Head()
+	if a.knownHarm().index <= h.Floor.Index || a.opts.Now().Before(k.rebuildAt) {
+		return nil
+	}
+	a.opts.Logger.Warn("rebuilding the indexes, since one is damaged")
+	k.rebuildAt = a.opts.Now().Add(rebuildPause)
+	m, err := a.withGaps(ctx, h)
+	if err != nil {
+		return err
+	}
+	for len(m.Chunks) > 0 {
+		x, err := a.writeIndex(ctx, m, h.Epoch, k.nextSerial())
+		if err != nil {
+			return err
+		}
+		m = m.Amend(head.Amendment{Index: x})
+	}
+	a.withDamage(func(h *damageSet) { h.index = 0 })
+	k.gcState = gcState{} // what was garbage may now stand in for a chunk that is lost
+	return k.amend(ctx, head.Amendment{Index: m.Index})
+}
+
+// repairs is what the keeper knows of the chunks that the indexes list as unreadable, gaps among them.
+type repairs struct {
+	unreadable []entry.Position // their ends
+	listedBy   head.Index
+	lookAt     time.Time // not before
+}
+
+// lookForRepairs has the indexes rebuilt once such a chunk has been put back. No reader would look at it again.
+func (k *Maintainer) lookForRepairs(ctx context.Context) error {
+	a, h, r := k.archive, k.holder.Head(), &k.repairs
+	if a.opts.Now().Before(r.lookAt) || a.knownHarm().index > h.Floor.Index {
+		return nil
+	}
+	r.lookAt = a.opts.Now().Add(repairInterval)
+	if r.listedBy != h.Index {
+		indexes, err := a.indexes(ctx, h.Manifest)
+		if err != nil {
+			return err
+		}
+		var unreadable []entry.Position
+		for _, x := range indexes {
+			t, err := a.table(ctx, source{index: x})
+			if err != nil {
+				return err
+			}
+			for i := range t.chunks {
+				if t.chunks[i].check() != nil {
+					unreadable = append(unreadable, t.chunks[i].Last)
+				}
+			}
+		}
+		r.unreadable, r.listedBy = unreadable, h.Index
+	}
+	if r.unreadable = slices.DeleteFunc(r.unreadable, func(p entry.Position) bool { return p.Index <= h.Floor.Index }); len(r.unreadable) == 0 {
+		return nil
+	}
+	listed, err := a.list(withoutRetries(ctx), folder(chunksPrefix, h.Cluster))
+	for _, o := range listed {
+		l, _ := parseName(o.Name)
+		if !slices.ContainsFunc(r.unreadable, func(p entry.Position) bool { return p.Index == l.last && p.Checksum == l.checksum }) {
+			continue
+		}
+		if c, err := a.identifyChunk(withoutRetries(ctx), o); err != nil {
+			return err
+		} else if c.Last.Index == l.last {
+			a.withDamage(func(h *damageSet) { h.index = max(h.index, l.last) })
+			k.rebuildAt = time.Time{} // repairInterval is pause enough
+		}
+	}
+	return err
+}
+
+// writeIndex uploads the index that follows m's, and takes in m's chunks.
+func (a *Archive) writeIndex(ctx context.Context, m head.Manifest, epoch entry.Epoch, serial uint64) (head.Index, error) {
+	indexes, err := a.indexes(ctx, m)
+	if err != nil {
+		return head.Index{}, err
+	}
+	kept, level := planMerge(indexes, a.opts.mergeBytes())
+	var sources []source
+	for _, x := range indexes[kept:] {
+		sources = append(sources, source{index: x})
+	}
+	folded := chunksToIndex(m.Chunks, a.opts.mergeBytes())
+	if err := a.UploadInline(ctx, folded); err != nil {
+		return head.Index{}, err
+	}
+	for _, c := range folded {
+		sources = append(sources, source{chunk: c})
+	}
+	chunks, keys, err := a.merge(ctx, sources)
+	if err != nil {
+		return head.Index{}, err
+	}
+
+	t, last := &table{earlier: indexes[:kept], chunks: chunks}, chunks[len(chunks)-1]
+	x := head.Index{Cluster: last.Cluster, Epoch: epoch, Serial: serial, Level: level, After: chunks[0].After, Last: last.Last, Wall: last.Wall}
+	name := IndexName(x)
+	data := appendSection(nil, name, appendIndexTable(nil, t))
+	x.Keys = int64(len(data))
+	data = appendSection(data, name, keys)
+	x.Bytes, x.KeysWeight = int64(len(data)), int64(len(keys))
+	if err := a.putWithRetries(ctx, name, data); err != nil {
+		return head.Index{}, err
+	}
+	a.tables.add(name, t, t.size())
+	return x, nil
+}
+
+// chunksToIndex returns the chunks that one index takes in: at least one, and no more
+// than have bytesMax of footers.
+func chunksToIndex(chunks []head.Chunk, bytesMax int64) []head.Chunk {
+	var bytes int64
+	for i, c := range chunks {
+		bytes += source{chunk: c}.keysCost()
+		if i == foldChunksMax || i > 0 && bytes > bytesMax {
+			return chunks[:i]
+		}
+	}
+	return chunks
+}
+
+// planMerge returns how many of the indexes a new one leaves alone, and its level.
+func planMerge(indexes []head.Index, mergeBytesMax int64) (kept, level int) {
+	var bytes int64
+	for kept = len(indexes); kept >= fanIn-1; kept, level = kept-(fanIn-1), level+1 {
+		peers := indexes[kept-(fanIn-1) : kept]
+		for _, x := range peers {
+			bytes += source{index: x}.keysCost()
+		}
+		if bytes > mergeBytesMax || slices.ContainsFunc(peers, func(x head.Index) bool { return x.Level != level }) {
+			break
+		}
+	}
+	return kept, level
+}
+
+// merge returns the chunks and keys of consecutive sources.
+func (a *Archive) merge(ctx context.Context, sources []source) (chunks []layout, keys keyList, err error) {
+	var lists []keyList
+	type contents struct {
+		chunks []layout
+		keys   keyList
+	}
+	err = pipeline(ctx, a, sources, nil, func(ctx context.Context, s source) (contents, error) {
+		t, err := a.table(ctx, s)
+		if !s.isIndex() && isDamage(err) {
+			// Waiting for this chunk would let the head grow without bound.
+			a.opts.Logger.Error("indexing a chunk as unreadable", "error", err)
+			return contents{chunks: []layout{{Chunk: s.chunk.Uploaded()}}}, nil
+		}
+		if err != nil {
+			return contents{}, err
+		}
+		keys, err := a.keys(ctx, s)
+		return contents{chunks: t.chunks, keys: keys}, err
+	}, func(t contents) error {
+		chunks, lists = append(chunks, t.chunks...), append(lists, t.keys)
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	keys, err = mergeKeys(lists)
+	return chunks, keys, err
+}

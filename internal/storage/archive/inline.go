@@ -1,0 +1,48 @@
+package archive
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// A small chunk can be inline: the head carries its object, byte for byte. It is
+// a chunk like any other to every reader, since all of them get their bytes from
+// read. The keeper uploads the object before it folds the chunk into an index,
+// which is when the head stops carrying it. So does the last node as it stops.
+
+// InlineChunk returns the records that follow after as a chunk that needs no
+// upload. It does no I/O.
+func (a *Archive) InlineChunk(cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record) head.Chunk {
+	var p packer
+	c := p.packChunk(cluster, epoch, after, records, a.opts.BlockBytes).chunks[0].Chunk
+	c.Inline = head.Inline(p.object)
+	return c
+}
+
+// read makes one attempt to read a range of o, or all of it if bytes is 0.
+func (a *Archive) read(ctx context.Context, o object, offset, bytes int64) (data []byte, err error) {
+	switch size := int64(len(o.inline)); {
+	case size > 0 && bytes == 0:
+		return []byte(o.inline), nil
+	case size > 0:
+		return []byte(o.inline[min(offset, size):min(offset+bytes, size)]), nil
+	case bytes == 0:
+		data, _, err = a.bucket.Get(ctx, o.name)
+		return data, err
+	}
+	return a.bucket.GetRange(ctx, o.name, offset, bytes)
+}
+
+// UploadInline gives each inline one of chunks its object. The name bears the
+// epoch that made the chunk, which may be an earlier one. No sweep can have
+// condemned that name, for every head since then has named it.
+func (a *Archive) UploadInline(ctx context.Context, chunks []head.Chunk) error {
+	inline := slices.DeleteFunc(slices.Clone(chunks), func(c head.Chunk) bool { return c.Inline == "" })
+	_, err := collect(ctx, a, inline, func(ctx context.Context, c head.Chunk) (struct{}, error) {
+		return struct{}{}, a.putWithRetries(ctx, ChunkName(c), []byte(c.Inline))
+	})
+	return err
+}

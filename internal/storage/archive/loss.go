@@ -1,0 +1,389 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// This file tells a bucket that has lost its newest head from one that is sound or
+// was never used. The evidence is always gathered before the head is read, so a
+// cluster that moves on meanwhile raises no alarm.
+
+// ErrWrongBucket says that a data directory has a history which was not made in this bucket.
+var ErrWrongBucket = errors.New("the data directory does not belong to this bucket")
+
+// CheckedHead returns the head, or the zero Version if no cluster has left anything
+// in the bucket. It returns a head.Loss, beside what it found, if the head is older
+// than the rest of the bucket shows that it has been, or than one of the marks, which
+// are a data directory's. Marks of another cluster than the head's are passed over.
+func (a *Archive) CheckedHead(ctx context.Context, marks ...head.Mark) (head.Version, error) {
+	v, err := a.CurrentHead(ctx)
+	if err == nil && v.Counter == 0 {
+		v, err = a.explainNoHead(ctx, marks)
+	} else if errors.Is(err, head.Damaged) {
+		clusters, listErr := a.Clusters(ctx)
+		if len(clusters) == 1 {
+			listErr = a.CheckFormat(ctx, clusters[0])
+		}
+		err = cmp.Or(listErr, err)
+	}
+	if err != nil || v.Counter == 0 {
+		return v, err
+	}
+	e, err := a.gatherEvidence(ctx, v.Cluster)
+	if err != nil {
+		return head.Version{}, err
+	}
+	if v, err = a.CurrentHead(ctx); err != nil {
+		return v, err
+	}
+	for _, k := range e.marks() {
+		if err := k.Check(&v.Head); err != nil {
+			return v, fmt.Errorf("%w, according to %s", err, k.object)
+		}
+	}
+	if err := a.checkIndexesEnd(ctx, e.indexes, v.Tip); err != nil {
+		return v, err
+	}
+	for _, k := range marks {
+		if err := checkDisk(k, &v.Head); err != nil {
+			return v, err
+		}
+	}
+	return v, nil
+}
+
+// checkDisk checks a head, against which the bucket itself holds no evidence. A copy of
+// the bucket has the same cluster id, but no holder has led both. And a holder writes
+// its record as it begins to lead. So a disk that is ahead of the head shows a rollback
+// only if it is known to have followed the head's own holder. Otherwise it may have run
+// on a copy, and a log that it saved here would stop every node from starting.
+func checkDisk(k head.Mark, h *head.Head) error {
+	err := k.Check(h)
+	switch {
+	case err == nil || k.Cluster != h.Cluster:
+		return nil
+	case k.SameLeader(h):
+		return err
+	}
+	return fmt.Errorf("%w: it holds a history of epoch %d of which the bucket has no trace, and nothing has been changed. "+
+		"If it last ran on a copy of the bucket, start this node with an empty one. If the whole bucket was put back, see docs/recovery.md",
+		ErrWrongBucket, k.Epoch)
+}
+
+// CheckLineage returns ErrWrongBucket if h's history is shown not to pass through one of a data
+// directory's marks. A copy of the bucket that has got further than the disk passes CheckedHead.
+func (a *Archive) CheckLineage(ctx context.Context, h *head.Head, marks ...head.Mark) error {
+	if slices.ContainsFunc(marks, func(k head.Mark) bool { return k.SameLeader(h) }) {
+		return nil
+	}
+	for _, k := range marks {
+		if k.Cluster != h.Cluster || h.Recovered > k.Epoch {
+			continue
+		}
+		switch kinship, err := a.Kinship(ctx, h.Manifest, k.Tip); {
+		case err != nil:
+			return err
+		case kinship == OffHistory:
+			return fmt.Errorf("%w: their histories differ by revision %d, and nothing has been changed. "+
+				"Check --bucket: either it names a copy, or this node last ran on one. See docs/recovery.md", ErrWrongBucket, k.Tip.Revision)
+		}
+	}
+	return nil
+}
+
+// evidence is what takes few requests to read, however long the history is.
+type evidence struct {
+	records []head.Node
+	logs    []head.SavedLog
+	indexes []bucket.Object
+}
+
+func (a *Archive) gatherEvidence(ctx context.Context, cluster uint64) (e evidence, err error) {
+	_, err = collect(ctx, a, []func() error{
+		func() (err error) { e.records, err = a.CurrentNodes(ctx, cluster); return err },
+		func() (err error) { e.logs, err = a.SavedLogs(ctx, cluster); return err },
+		func() (err error) { e.indexes, err = a.list(ctx, folder(indexesPrefix, cluster)); return err },
+	}, func(_ context.Context, read func() error) (any, error) { return nil, read() })
+	return e, err
+}
+
+// A storedMark is a mark, and the object that holds it.
+type storedMark struct {
+	head.Mark
+	object string
+}
+
+func (e *evidence) marks() (marks []storedMark) {
+	for _, n := range e.records {
+		marks = append(marks, storedMark{n.Seen, NodeName(n.Seen.Cluster, n.Name)})
+	}
+	for _, l := range e.logs {
+		marks = append(marks, storedMark{l.Seen, savedLogName(l)})
+	}
+	return marks
+}
+
+// nodesHoldData reports whether some node may have writes that no object has. A
+// small cluster without voters keeps them all inside its head until it stops.
+func (e *evidence) nodesHoldData() bool {
+	return len(e.logs) > 0 || slices.ContainsFunc(e.records, func(n head.Node) bool { return !n.Left })
+}
+
+// Clusters returns the ids of those that have any object in the bucket, in order.
+func (a *Archive) Clusters(ctx context.Context) (clusters []uint64, err error) {
+	lists, err := collect(ctx, a, []string{nodesPrefix, logsPrefix, chunksPrefix, indexesPrefix, snapshotsPrefix}, a.list)
+	if err != nil {
+		return nil, err
+	}
+	var unknown string
+	for _, o := range slices.Concat(lists...) {
+		if cluster, ok := clusterOf(o.Name); ok {
+			clusters = append(clusters, cluster)
+		} else if !strings.HasSuffix(o.Name, "/") { // which some tools make to stand for a folder
+			unknown = o.Name
+		}
+	}
+	if len(clusters) == 0 && unknown != "" {
+		return nil, fmt.Errorf("%w: there is no head, and this build makes no such name as %s. %s", codec.ErrUnknownVersion, unknown, codec.Migration)
+	}
+	slices.Sort(clusters)
+	return slices.Compact(clusters), nil
+}
+
+// CheckFormat stands in for a lost head, which would have said that the cluster is of another format. It goes by the
+// records and saved logs. One of this format is enough to pass, since a flipped bit can make another seem to have any.
+func (a *Archive) CheckFormat(ctx context.Context, cluster uint64) (other error) {
+	lists, err := collect(ctx, a, []string{folder(nodesPrefix, cluster), folder(logsPrefix, cluster)}, a.list)
+	if err != nil {
+		return err
+	}
+	for _, o := range slices.Concat(lists...) {
+		if !strings.HasPrefix(o.Name, nodesPrefix) && !strings.HasSuffix(o.Name, "/"+savedDescription) {
+			continue
+		}
+		data, err := a.getWithRetries(ctx, o.Name)
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return err
+		}
+		if err := head.CheckEnvelope(data); err == nil {
+			return nil
+		} else if other == nil && errors.Is(err, codec.ErrUnknownVersion) {
+			other = fmt.Errorf("there is no sound head, which only the build that wrote %s can recover: %w", o.Name, err)
+		}
+	}
+	return other
+}
+
+// explainNoHead follows a read that found no head. It returns one that has appeared since.
+func (a *Archive) explainNoHead(ctx context.Context, marks []head.Mark) (head.Version, error) {
+	clusters, err := a.Clusters(ctx)
+	if err != nil {
+		return head.Version{}, err
+	}
+	if len(clusters) == 1 { // or else the operator has yet to say which is meant
+		if err := a.CheckFormat(ctx, clusters[0]); err != nil {
+			return head.Version{}, err
+		}
+	}
+	var loss error
+	for _, cluster := range clusters {
+		e, err := a.gatherEvidence(ctx, cluster)
+		if err != nil {
+			return head.Version{}, err
+		}
+		objects, err := a.listData(ctx, cluster)
+		switch {
+		case err != nil:
+			return head.Version{}, err
+		case len(objects) == 0 && !e.nodesHoldData():
+		case e.neverRan(objects):
+			loss = cmp.Or(loss, ErrUnfinished)
+		default:
+			loss = fmt.Errorf("%w, yet cluster %x has lived here: there are %d data objects and %d nodes' records", head.Missing, cluster, len(objects), len(e.records))
+		}
+	}
+	// The objects may be those of a cluster that was founded a moment ago.
+	if v, err := a.CurrentHead(ctx); err != nil || v.Counter != 0 {
+		return v, err
+	}
+	for _, k := range marks {
+		if k.Cluster != 0 && (loss == nil || !slices.Contains(clusters, k.Cluster)) {
+			return head.Version{}, fmt.Errorf("%w: the head is missing, and so are all data objects of its cluster, %x; check the URL", ErrWrongBucket, k.Cluster)
+		}
+	}
+	return head.Version{}, loss
+}
+
+// ErrUnfinished is the head.Loss of a prefix in which no node has left any trace.
+var ErrUnfinished = fmt.Errorf("%w, and the objects are those of a `cairn import` or `cairn restore`: if that was interrupted, run it again", head.Missing)
+
+// neverRan reports whether a cluster has left nothing but what Found writes.
+func (e *evidence) neverRan(objects []dataObject) bool {
+	return len(e.records) == 0 && len(e.logs) == 0 && onlyBootstrapObjects(objects)
+}
+
+// onlyBootstrapObjects reports whether the objects are all such as Found writes: a snapshot
+// with serial 0, which no keeper uses, and a chunk of the one entry after it.
+func onlyBootstrapObjects(objects []dataObject) bool {
+	return !slices.ContainsFunc(objects, func(o dataObject) bool {
+		switch o.kind {
+		case snapshotsPrefix:
+			return o.serial != 0
+		case chunksPrefix:
+			return o.first != o.last || o.first > 1 && !slices.ContainsFunc(objects, func(s dataObject) bool {
+				return s.kind == snapshotsPrefix && s.writer == o.writer && s.last+1 == o.first
+			})
+		}
+		return true
+	})
+}
+
+// checkIndexesEnd returns a head.Loss if an index goes on from tip. A leader's index
+// lists only chunks that a head has named, so this needs no node to remember anything.
+func (a *Archive) checkIndexesEnd(ctx context.Context, indexes []bucket.Object, tip entry.Position) error {
+	for _, o := range indexes {
+		l, ours := parseName(o.Name)
+		if !ours || l.first > tip.Index+1 || l.last <= tip.Index {
+			continue
+		}
+		t, err := a.readIndexTable(ctx, o.Name)
+		switch {
+		case errors.Is(err, codec.ErrCorrupt), errors.Is(err, bucket.ErrNotFound):
+		case err != nil:
+			return err
+		case l.writer != t.chunks[len(t.chunks)-1].Last.Epoch: // an interrupted recovery may have left it
+		case slices.ContainsFunc(t.chunks, func(c layout) bool { return c.After == tip }):
+			return fmt.Errorf("%w: it reaches revision %d, but %s shows that a later head reached revision %d",
+				head.RolledBack, tip.Revision, o.Name, t.chunks[len(t.chunks)-1].Last.Revision)
+		}
+	}
+	return nil
+}
+
+func (a *Archive) readIndexTable(ctx context.Context, name string) (*table, error) {
+	sections, err := a.readUnnamed(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	raw, err := sections[0].unpack(nil)
+	if err != nil {
+		return nil, err
+	}
+	return decodeIndexTable(raw)
+}
+
+// readUnnamed reads a whole object that no head vouches for, so that its being
+// missing or corrupt is not reported as damage.
+func (a *Archive) readUnnamed(ctx context.Context, name string) ([]section, error) {
+	data, err := a.getWithRetries(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return splitSections(name, 0, data)
+}
+
+func (a *Archive) getWithRetries(ctx context.Context, name string) (data []byte, err error) {
+	err = a.retry(ctx, func() (err error) {
+		data, _, err = a.bucket.Get(ctx, name)
+		return err
+	})
+	return data, err
+}
+
+// A saved log is two objects. The one that describes it is small, and is written last.
+const (
+	savedDescription = "description"
+	savedEntries     = "entries"
+)
+
+func savedLogName(l head.SavedLog) string {
+	return fmt.Sprintf("%s%s.%s/", folder(logsPrefix, l.Seen.Cluster), l.Node, rangeName(l.Base.Index+1, l.Last, l.Seen.Epoch))
+}
+
+// SaveLog puts a node's log in the bucket, for Rebuild. A log that is there
+// already stays as it is: the process that first saved it knew the most.
+func (a *Archive) SaveLog(ctx context.Context, l head.SavedLog, entries []*entry.Entry) error {
+	name := savedLogName(l)
+	if _, err := a.getWithRetries(ctx, name+savedDescription); !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	var p packer
+	p.begin(name+savedEntries, 0)
+	for _, e := range entries {
+		if p.block = codec.AppendBytes(p.block, e.Bytes()); len(p.block) >= a.opts.BlockBytes {
+			p.endBlock()
+		}
+	}
+	p.endBlock()
+	if err := a.putWithRetries(ctx, p.name, p.object); err != nil {
+		return err
+	}
+	return a.putWithRetries(ctx, name+savedDescription, l.Encode())
+}
+
+// SavedLogs returns the descriptions of the saved logs, but for damaged ones.
+func (a *Archive) SavedLogs(ctx context.Context, cluster uint64) (logs []head.SavedLog, err error) {
+	listed, err := a.list(ctx, folder(logsPrefix, cluster))
+	if err != nil {
+		return nil, err
+	}
+	for _, o := range listed {
+		if !strings.HasSuffix(o.Name, "/"+savedDescription) {
+			continue
+		}
+		data, err := a.getWithRetries(ctx, o.Name)
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return nil, err
+		}
+		if l, err := head.DecodeSavedLog(data); err == nil {
+			logs = append(logs, l)
+		}
+	}
+	return logs, nil
+}
+
+// readSavedLog returns l's entries.
+func (a *Archive) readSavedLog(ctx context.Context, l head.SavedLog) (entries []*entry.Entry, err error) {
+	sections, err := a.readUnnamed(ctx, savedLogName(l)+savedEntries)
+	if err == nil {
+		entries, err = decodeSavedLog(l, sections)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the log that %s saved: %w; move %s out of the prefix", l.Node, err, savedLogName(l))
+	}
+	return entries, nil
+}
+
+func decodeSavedLog(l head.SavedLog, sections []section) (entries []*entry.Entry, err error) {
+	at := l.Base
+	for _, s := range sections {
+		raw, err := s.unpack(nil)
+		if err != nil {
+			return nil, err
+		}
+		for r := codec.NewReader(raw); r.Len() > 0; {
+			e, err := entry.Decode(r.Bytes())
+			if err != nil {
+				return nil, err
+			}
+			if !e.Follows(at) {
+				return nil, fmt.Errorf("%w: entry %v does not follow %v", codec.ErrCorrupt, e.Position, at)
+			}
+			entries, at = append(entries, e), e.Position
+		}
+	}
+	if at != l.Last {
+		return nil, fmt.Errorf("%w: truncated", codec.ErrCorrupt)
+	}
+	return entries, nil
+}

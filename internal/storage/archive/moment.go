@@ -1,0 +1,175 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// An entry is stamped by its leader's wall clock, which may have been wrong. To
+// stop at the first stamp past a time would stop at the first wrong one. So a stamp
+// is believed only if it fits among the others:
+//
+//   - Of the stamps that end chunks, and are not in the future, the longest series
+//     that never goes back is believed.
+//   - Between two of those, an entry's Clock says how long it came after the one and
+//     before the other, at least. That bounds its time, exactly so under one leader.
+//     A stamp outside the bounds is replaced by one of them.
+
+const (
+	// stampSlack is how far two good clocks may disagree.
+	stampSlack = time.Second
+	// futureSlack is how far behind this machine's own clock may be.
+	futureSlack = time.Minute
+)
+
+// awaitTime returns once the bucket has every write that was confirmed by that time. A leader
+// shows that within a lease, by a later entry or by its head. If none does, it is ErrNotRetained.
+func (a *Archive) awaitTime(ctx context.Context, at time.Time) error {
+	ctx = withRestoreRetries(ctx)
+	for waited := time.Duration(0); ; waited += restorePause {
+		asked := a.opts.Now()
+		v, loss := a.CheckedHead(ctx)
+		if loss != nil && !errors.Is(loss, head.RolledBack) {
+			return loss
+		}
+		if v.Counter == 0 || at.UnixMilli() < v.Flushed && v.Flushed <= v.Written {
+			return nil
+		}
+		switch last, err := a.lastEntryBy(ctx, v.Manifest, at); {
+		case errors.Is(err, ErrGone) && waited <= v.Lease: // the head has moved on
+		case err != nil || last < v.Tip.Index:
+			return err
+		case loss != nil:
+			return fmt.Errorf("%s is %w: %w", at.Format(time.RFC3339), ErrNotRetained, loss)
+		case at.After(a.opts.Now().Add(stampSlack)):
+			return fmt.Errorf("%s is %w: it is in the future", at.Format(time.RFC3339), ErrNotRetained)
+		case at.After(asked) && waited <= stampSlack: // writes may yet be confirmed by then
+		case len(v.Voters) == 0:
+			return nil
+		case waited > v.Lease:
+			return fmt.Errorf("%s is %w, which ends at revision %d: only the disks of %v may have later writes. "+
+				"Start those nodes, or run `cairn recover` if they are gone. To do without those writes, give --revision %[3]d",
+				at.Format(time.RFC3339), ErrNotRetained, v.Tip.Revision, v.Voters)
+		}
+		if err := a.opts.Sleep(ctx, restorePause); err != nil {
+			return err
+		}
+	}
+}
+
+// lastEntryBy returns the last entry that was made by that time. If history starts
+// later, that is before the floor, or 0.
+func (a *Archive) lastEntryBy(ctx context.Context, m head.Manifest, at time.Time) (entry.Index, error) {
+	chunks, err := a.chunksAfter(ctx, m, m.Floor.Index)
+	if err != nil {
+		return 0, err
+	}
+	then := at.UnixMilli()
+	bounds := stampBounds{future: max(then, a.opts.Now().UnixMilli()) + futureSlack.Milliseconds()}
+	believed := trustedChunks(chunks, bounds.future)
+
+	// The answer lies after the last believed chunk that ends by then, within the next one.
+	next := sort.Search(len(believed), func(i int) bool { return chunks[believed[i]].Wall > then })
+	last, from, to := m.Floor.Index, 0, len(chunks)
+	if next > 0 {
+		from = believed[next-1] + 1
+		c := chunks[from-1]
+		last, bounds.epoch = c.Last.Index, c.Last.Epoch
+		if bounds.before, err = a.lastStamp(ctx, c); err != nil && !isDamage(err) {
+			return 0, err
+		}
+	} else if last > 0 && then < m.Snapshots[0].Wall && m.Snapshots[0].Wall <= bounds.future {
+		return 0, nil
+	}
+	if next < len(believed) {
+		to = believed[next] + 1
+		if bounds.after, err = a.lastStamp(ctx, chunks[to-1]); err != nil && !isDamage(err) {
+			return 0, err
+		}
+	}
+
+	passed, corrected := false, false
+	for i := from; i < to && !passed; i++ {
+		err := a.visitChunk(ctx, chunks[i], func(r entry.Record) {
+			if passed || r.Index <= last {
+				return
+			}
+			wall := bounds.correct(r.Entry)
+			passed, corrected = wall > then, corrected || wall != r.Wall
+			if !passed {
+				last = r.Index
+			} else if r.JumpTo != 0 && last == m.Floor.Index {
+				last = 0 // the floor is from another history, which went on until this one began
+			}
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	if corrected {
+		a.opts.Logger.Warn("a leader's clock was wrong around that time, so the entries' times were worked out from those before and after")
+	}
+	return last, nil
+}
+
+// trustedChunks returns the places of the longest series of chunks whose stamps
+// never go back, and are no later than future.
+func trustedChunks(chunks []head.Chunk, future int64) []int {
+	var (
+		ends     []int // ends[n] is the chunk with the earliest stamp that ends a series of n+1
+		previous = make([]int, len(chunks))
+	)
+	for i, c := range chunks {
+		if c.Wall > future {
+			continue
+		}
+		n := sort.Search(len(ends), func(n int) bool { return chunks[ends[n]].Wall > c.Wall })
+		if n > 0 {
+			previous[i] = ends[n-1]
+		}
+		if n == len(ends) {
+			ends = append(ends, i)
+		}
+		ends[n] = i
+	}
+	series := slices.Clone(ends)
+	for n := len(series) - 1; n > 0; n-- {
+		series[n-1] = previous[series[n]]
+	}
+	return series
+}
+
+// stampBounds are the believed stamps on either side of some entries. Either may be zero.
+type stampBounds struct {
+	before, after entry.Stamp
+	epoch         entry.Epoch // of before
+	future        int64
+}
+
+// correct returns when e was made.
+func (b *stampBounds) correct(e *entry.Entry) int64 {
+	hasBefore, hasAfter := b.before != entry.Stamp{}, b.after != entry.Stamp{}
+	earliest, latest := int64(0), b.future
+	if hasBefore {
+		earliest = b.before.Wall + e.Clock - b.before.Clock
+	}
+	if hasAfter {
+		latest = b.after.Wall + e.Clock - b.after.Clock
+	}
+	switch slack := stampSlack.Milliseconds(); {
+	case earliest-slack <= e.Wall && e.Wall <= latest+slack:
+		return e.Wall
+	case hasBefore && (e.Epoch == b.epoch || !hasAfter):
+		return earliest
+	}
+	// Time may have passed uncounted before e's epoch. To take e for later than it
+	// was leaves it out of a restore, which is the lesser mistake.
+	return latest
+}

@@ -1,0 +1,425 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+// Rebuilding a head. Every chunk's footer says which position it follows, and a
+// position stands for the whole log up to it, so the chunks link up by themselves.
+// They may branch, where a deposed leader uploaded entries that were never
+// committed. As in a takeover, the branch that ends highest by epoch and then index
+// holds every confirmed write that survives. The nodes' saved logs count as part of
+// the branches that they go on from. A copy of the bucket makes branches too, for which
+// that does not hold, so proof.go checks the choice.
+
+const (
+	// rebuildEpochJump is added to the highest epoch of which there is a trace. A
+	// disk that was not available may know of later ones, each of which took a
+	// takeover that left no object behind, so there cannot have been many.
+	rebuildEpochJump = 1000
+	// countersPerEpoch makes a counter from the new epoch. The last one may be
+	// unknown, but no cluster writes this many heads for each epoch.
+	countersPerEpoch = 1 << 32
+)
+
+// Survivors are the best history that a bucket holds without its newest head.
+type Survivors struct {
+	Cluster uint64
+	// Manifest names the objects that are kept.
+	Manifest head.Manifest
+	// Logs are those that nodes have saved. Tail is the part of TailFrom's that is kept.
+	Logs     []head.SavedLog
+	Tail     []*entry.Entry
+	TailFrom string
+	// Last is the last entry that is kept, and LastWall is when it was made.
+	Last     entry.Position
+	LastWall int64
+	// Lost is the furthest trace of what comes after Last, cut off from it by a gap.
+	Lost Trace
+	// Superseded is the furthest trace of a branch that a later epoch on this one replaced.
+	Superseded Trace
+
+	over    head.Version // what the new head replaces
+	epoch   entry.Epoch  // the highest of which there is a trace
+	traced  entry.Epoch  // the same, but for recoveries that no node went on from
+	written int64        // the latest time of a head of which there is a mark
+	lapses  uint64       // in the last such head
+	highest int64        // revision of which there is a trace
+	state   *store.State // at the manifest's tip
+	sources []string     // the names of the objects and logs that there were
+}
+
+// FindSurvivors works out what Rebuild would keep of a cluster, and loads it to be sure
+// that it is sound. It writes nothing. over is the head that is there, if any.
+func (a *Archive) FindSurvivors(ctx context.Context, cluster uint64, over head.Version) (*Survivors, error) {
+	e, err := a.gatherEvidence(ctx, cluster)
+	if err != nil {
+		return nil, err
+	}
+	objects, err := a.listData(ctx, cluster)
+	if err != nil {
+		return nil, err
+	}
+	b := rebuilder{Archive: a, Survivors: Survivors{Cluster: cluster, Logs: e.logs, over: over, sources: sourceNames(objects, e.logs)}}
+	if err := b.readLogs(ctx); err != nil {
+		return nil, err
+	}
+	if err := b.readChunks(ctx, objects); err != nil {
+		return nil, err
+	}
+	if err := b.readSnapshots(ctx, objects); err != nil {
+		return nil, err
+	}
+	b.dropUnusedJumps(e)
+	other := b
+	err = b.keepBest(ctx, e, objects)
+	if errors.Is(err, ErrBranched) && other.keepInsteadOf(ctx, &b, e, objects) {
+		return &other.Survivors, nil
+	}
+	return &b.Survivors, err
+}
+
+// dropUnusedJumps spares the jump with which a cluster was founded, before any node ran.
+func (b *rebuilder) dropUnusedJumps(e evidence) {
+	marks := e.marks()
+	if len(marks) == 0 {
+		return
+	}
+	if b.over.Holder == (head.Member{}) && b.over.Recovered != 0 { // it is a recovery's own, and so shows no more than the jump
+		b.highest, b.epoch, b.over = b.over.Tip.Revision, b.over.Epoch, head.Version{ETag: b.over.ETag}
+	}
+	seen := []entry.Position{b.over.Tip}
+	for _, k := range marks {
+		seen = append(seen, k.Tip)
+	}
+	for _, s := range b.snapshots {
+		seen = append(seen, s.At)
+	}
+	b.highest = max(b.highest, dropUnusedJumps(b.endingAt, seen...))
+}
+
+// keepBest keeps the branch that ends highest, and proves the choice.
+func (b *rebuilder) keepBest(ctx context.Context, e evidence, objects []dataObject) error {
+	for _, end := range b.branchEnds() {
+		switch kept, err := b.keep(ctx, end); {
+		case err != nil:
+			return err
+		case kept && b.Last == entry.Origin && e.neverRan(objects):
+			return errors.New("none of the data can be rebuilt from them")
+		case kept:
+			return b.checkBranches(ctx, e, objects)
+		}
+	}
+	return errors.New("no history can be rebuilt: the chunks lead back neither to a sound snapshot nor to the first entry")
+}
+
+// keepInsteadOf is for a branch that began with a bid on a head that was put back, and halted at its opening
+// entry. It reports whether the leader before went on from the same entry, and has left the only other branch.
+// Then there is nothing to choose: that has all the writes of both, and no leader has led a copy of the bucket too.
+func (b *rebuilder) keepInsteadOf(ctx context.Context, first *rebuilder, e evidence, objects []dataObject) bool {
+	b.snapshots, first.state = first.snapshots, nil // two states might not fit in memory
+	var empty bool
+	note := func(e *entry.Entry) {
+		b.parent, b.opening, empty = b.opening, e.Position, len(e.Changes)+len(e.Effects) == 0 && e.JumpTo == 0
+	}
+	if chunks := first.Manifest.Chunks; len(first.Tail) > 0 {
+		b.opening = first.Manifest.Tip
+		for _, e := range first.Tail {
+			note(e)
+		}
+	} else if n := len(chunks); n > 0 {
+		b.opening = chunks[n-1].After
+		if b.visitChunk(ctx, chunks[n-1], func(r entry.Record) { note(r.Entry) }) != nil {
+			return false
+		}
+	}
+	b.entries = slices.Clone(b.entries)
+	for i, entries := range b.entries {
+		if len(entries) > 0 && b.Logs[i].Last == b.opening {
+			b.entries[i] = entries[:len(entries)-1]
+		}
+	}
+	if !empty || b.keepBest(ctx, e, objects) != nil || b.Last.Epoch != b.parent.Epoch {
+		return false
+	}
+	on, err := b.holds(ctx, b.parent)
+	return on && err == nil
+}
+
+// Rebuild puts a head that names the remains, followed by a jump past every
+// revision that can have been given out. Like Recover's it is released and has no
+// voters, so the first leader sets its own lease and replicas. Until then they are
+// those of defaults. It deletes nothing, and keeps a copy of the head that it replaces.
+func (a *Archive) Rebuild(ctx context.Context, r *Survivors, defaults head.Head) (head.Head, error) {
+	h := head.Head{
+		Cluster: r.Cluster, Epoch: r.epoch + rebuildEpochJump, Manifest: r.Manifest,
+		Surveyed: max(r.written, a.opts.Now().UnixMilli()), SurveyedEpoch: r.traced, Lapses: r.lapses,
+		Lease: defaults.Lease, Replicas: defaults.Replicas, Quorum: defaults.Quorum,
+	}
+	h.Counter = uint64(h.Epoch) * countersPerEpoch
+	if err := a.checkSources(ctx, r); err != nil {
+		return head.Head{}, err
+	}
+	if err := a.saveHead(ctx, r.over.ETag, fmt.Sprintf("%shead.e%d", folder(logsPrefix, h.Cluster), h.Epoch)); err != nil {
+		return head.Head{}, err
+	}
+	for serial := uint64(1); len(h.Chunks) > 0; serial++ {
+		x, err := a.writeIndex(ctx, h.Manifest, h.Epoch, serial)
+		if err != nil {
+			return head.Head{}, err
+		}
+		h.Manifest = h.Amend(head.Amendment{Index: x})
+	}
+	return a.putRecovered(ctx, h, r.over.ETag, r.state, r.Tail, r.highest)
+}
+
+func sourceNames(objects []dataObject, logs []head.SavedLog) (names []string) {
+	for _, o := range objects {
+		names = append(names, o.Name)
+	}
+	for _, l := range logs {
+		names = append(names, savedLogName(l))
+	}
+	return names
+}
+
+// checkSources fails if the bucket no longer has just what r was worked out from. The
+// head cannot show that: a node saves its log without one, and a missing head has no ETag.
+func (a *Archive) checkSources(ctx context.Context, r *Survivors) error {
+	logs, err := a.SavedLogs(ctx, r.Cluster)
+	if err != nil {
+		return err
+	}
+	objects, err := a.listData(ctx, r.Cluster)
+	if err == nil && !slices.Equal(sourceNames(objects, logs), r.sources) {
+		return errors.New("the bucket's objects or saved logs have changed since this plan was made, so nothing was done: run the command again")
+	}
+	return err
+}
+
+// saveHead copies the head, if there is one, to name. It must still have that ETag.
+func (a *Archive) saveHead(ctx context.Context, etag, name string) error {
+	return a.retry(ctx, func() error {
+		data, found, err := a.bucket.Get(ctx, headName)
+		switch {
+		case err != nil && !errors.Is(err, bucket.ErrNotFound):
+			return err
+		case found != etag:
+			return ErrHeadMoved
+		case etag == "":
+			return nil
+		}
+		return a.put(ctx, name, data)
+	})
+}
+
+type rebuilder struct {
+	*Archive
+	Survivors
+	entries   [][]*entry.Entry // of each of Logs
+	endingAt  map[entry.Position]head.Chunk
+	snapshots []head.Snapshot // oldest first; Weight is a guess until one is loaded
+	// Unless opening is zero, the logs and chunks that end there count as ending at its parent.
+	opening, parent entry.Position
+}
+
+func (b *rebuilder) readLogs(ctx context.Context) error {
+	for _, l := range b.Logs {
+		entries, err := b.readSavedLog(ctx, l)
+		if err != nil {
+			return fmt.Errorf("%w, and run this again", err)
+		}
+		b.entries = append(b.entries, entries)
+	}
+	return nil
+}
+
+// readChunks finds the chunks that are objects, and those that are inside heads.
+func (b *rebuilder) readChunks(ctx context.Context, objects []dataObject) error {
+	var listed []bucket.Object
+	for _, o := range objects {
+		if o.kind == chunksPrefix {
+			listed = append(listed, o.Object)
+		}
+	}
+	b.opts.Logger.Info("reading the chunks' footers", "objects", len(listed))
+	chunks, err := collect(ctx, b.Archive, listed, b.identifyChunk)
+	if err != nil {
+		return err
+	}
+	named := slices.Clone(b.over.Chunks)
+	for _, l := range b.Logs {
+		named = append(named, l.Chunks...)
+	}
+	chunks = append(chunks, slices.DeleteFunc(named, func(c head.Chunk) bool { return c.Inline == "" })...)
+	b.endingAt = byEnd(chunks)
+	return nil
+}
+
+// readSnapshots finds those that are complete. A snapshot's meta is written after
+// its parts, and counts them.
+func (b *rebuilder) readSnapshots(ctx context.Context, objects []dataObject) error {
+	for _, o := range objects {
+		if o.kind != snapshotsPrefix || !strings.HasSuffix(o.Name, metaSuffix) {
+			continue
+		}
+		s := head.Snapshot{Cluster: b.Cluster, Epoch: o.writer, Serial: o.serial}
+		for _, part := range objects {
+			if part.parsedName == o.parsedName && part.Name != o.Name {
+				s.Parts, s.Weight = s.Parts+1, s.Weight+2*part.Bytes
+			}
+		}
+		switch err := b.describeSnapshot(ctx, o.Name, &s); {
+		case errors.Is(err, codec.ErrCorrupt), errors.Is(err, bucket.ErrNotFound):
+			b.opts.Logger.Error("passing over a damaged snapshot", "object", o.Name, "error", err)
+		case err != nil:
+			return err
+		default:
+			b.snapshots = append(b.snapshots, s)
+		}
+	}
+	return nil
+}
+
+// describeSnapshot fills in what s's meta says of it.
+func (b *rebuilder) describeSnapshot(ctx context.Context, name string, s *head.Snapshot) error {
+	sections, err := b.readUnnamed(ctx, name)
+	if err != nil {
+		return err
+	}
+	if _, err := decodePartLayouts(sections, s.Parts); err != nil {
+		return err
+	}
+	meta, err := sections[0].unpack(nil)
+	if err != nil {
+		return err
+	}
+	keyless, err := store.Load(meta, nil)
+	if err != nil {
+		return err
+	}
+	s.At, s.Wall = keyless.Position(), keyless.Stamp().Wall
+	return nil
+}
+
+// A branchEnd is where a history could end: at an object, and then at a log.
+type branchEnd struct {
+	at      entry.Position
+	isChunk bool
+	log     int            // that goes furthest on from there, or -1
+	rank    entry.Position // of the last entry
+}
+
+// branchEnds returns all that there are, the best first.
+func (b *rebuilder) branchEnds() []branchEnd {
+	ends := []branchEnd{{at: entry.Origin}}
+	for _, s := range b.snapshots {
+		ends = append(ends, branchEnd{at: s.At, rank: s.At})
+	}
+	for at := range b.endingAt {
+		if at != b.opening {
+			ends = append(ends, branchEnd{at: at, isChunk: true, rank: at})
+		}
+	}
+	for i := range ends {
+		end := &ends[i]
+		end.log = -1
+		for j, entries := range b.entries {
+			if tail := following(entries, end.at); len(tail) > 0 && tail[len(tail)-1].Compare(end.rank) > 0 {
+				end.log, end.rank = j, tail[len(tail)-1].Position
+			}
+		}
+	}
+	// Of ends that lead equally far, the one with the most chunks keeps the most history.
+	slices.SortFunc(ends, func(x, y branchEnd) int {
+		if c := y.rank.Compare(x.rank); c != 0 || x.isChunk == y.isChunk {
+			return cmp.Or(c, y.at.Compare(x.at))
+		}
+		if x.isChunk {
+			return -1
+		}
+		return 1
+	})
+	return ends
+}
+
+// keep makes the branch that ends there the remains, unless it has no beginning.
+func (b *rebuilder) keep(ctx context.Context, end branchEnd) (kept bool, err error) {
+	m := head.Manifest{Tip: end.at, Chunks: chainTo(b.endingAt, end.at, 0)}
+	start := end.at
+	if len(m.Chunks) > 0 {
+		start = m.Chunks[0].After
+	}
+	var onBranch []head.Snapshot
+	for _, s := range b.snapshots {
+		on, err := b.passesThrough(ctx, m.Chunks, s.At.Index, s.At.Checksum)
+		if err != nil {
+			return false, err
+		}
+		if on || s.At == start {
+			onBranch = append(onBranch, s)
+		}
+	}
+
+	// The oldest snapshot is the floor, and the newest is what nodes restore from.
+	// Those between are let go, since each would have to be loaded to be described.
+	state := store.Empty()
+	for start != entry.Origin && len(m.Snapshots) == 0 {
+		if len(onBranch) == 0 {
+			return false, nil
+		}
+		if err := b.addSnapshot(ctx, &m, onBranch[0], &state); err != nil {
+			return false, err
+		}
+		onBranch = onBranch[1:]
+	}
+	if len(m.Snapshots) > 0 {
+		m = m.Amend(head.Amendment{Floor: m.Snapshots[0].At})
+	}
+	for had := len(m.Snapshots); len(m.Snapshots) == had && len(onBranch) > 0; onBranch = onBranch[:len(onBranch)-1] {
+		state = nil // two at once might not fit in memory
+		if err := b.addSnapshot(ctx, &m, onBranch[len(onBranch)-1], &state); err != nil {
+			return false, err
+		}
+	}
+	r := restorer{Archive: b.Archive, state: state}
+	if err := r.reach(ctx, m); err != nil {
+		return false, err
+	}
+
+	b.Manifest, b.state, b.Last, b.LastWall = m, r.state, m.Tip, r.state.Stamp().Wall
+	if end.log >= 0 {
+		b.Tail, b.TailFrom = following(b.entries[end.log], end.at), b.Logs[end.log].Node
+		last := b.Tail[len(b.Tail)-1]
+		b.Last, b.LastWall = last.Position, last.Wall
+	}
+	return true, nil
+}
+
+// addSnapshot loads s into state and names it in m or, if it is damaged, forgets it.
+func (b *rebuilder) addSnapshot(ctx context.Context, m *head.Manifest, s head.Snapshot, state **store.State) error {
+	b.opts.Logger.Info("loading a snapshot", "revision", s.At.Revision, "parts", s.Parts)
+	loaded, err := b.loadParts(ctx, s)
+	if isDamage(err) || errors.Is(err, ErrGone) {
+		b.opts.Logger.Error("passing over a damaged snapshot", "error", err)
+		b.snapshots = slices.DeleteFunc(b.snapshots, func(other head.Snapshot) bool { return other == s })
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	s.Weight = loaded.Bytes()
+	m.Snapshots, *state = append(m.Snapshots, s), loaded
+	return nil
+}

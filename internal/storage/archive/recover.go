@@ -1,0 +1,160 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+// ErrHeadMoved says that somebody else has written the head.
+var ErrHeadMoved = errors.New("the cluster is alive, so nothing was changed")
+
+// UploadedTail returns the entries of the best run of chunks that goes on from h's tip.
+// A leader may have died before it named them, or the head that did may be lost.
+// Runs that end at one of but are passed over.
+func (a *Archive) UploadedTail(ctx context.Context, h *head.Head, but ...entry.Position) (tail []*entry.Entry, err error) {
+	tip := h.Tip
+	listed, err := a.list(ctx, folder(chunksPrefix, h.Cluster))
+	if err != nil {
+		return nil, err
+	}
+	found, err := collect(ctx, a, slices.DeleteFunc(listed, func(o bucket.Object) bool {
+		l, _ := parseName(o.Name)
+		return l.first <= tip.Index
+	}), a.identifyChunk)
+	if err != nil {
+		return nil, err
+	}
+	endingAt := byEnd(found)
+	dropUnusedJumps(endingAt, tip)
+	best := head.Manifest{Floor: tip, Tip: tip}
+	for end := range endingAt {
+		if run := chainTo(endingAt, end, tip.Index); len(run) > 0 && run[0].After == tip && end.Compare(best.Tip) > 0 && !slices.Contains(but, end) {
+			best.Tip, best.Chunks = end, run
+		}
+	}
+	err = a.Records(ctx, best, func(r entry.Record) error {
+		tail = append(tail, r.Entry)
+		return nil
+	})
+	if isDamage(err) {
+		return tail, nil // as far as it is sound
+	}
+	return tail, err
+}
+
+// SavedTail returns the entries after tip of the best log that a node has saved, and that
+// node's name. It returns none unless that log passes through tip, and ends higher than last and at none of but.
+func (a *Archive) SavedTail(ctx context.Context, cluster uint64, tip, last entry.Position, but ...entry.Position) (tail []*entry.Entry, node string, err error) {
+	logs, err := a.SavedLogs(ctx, cluster)
+	if err != nil {
+		return nil, "", err
+	}
+	slices.SortFunc(logs, func(x, y head.SavedLog) int { return y.Last.Compare(x.Last) })
+	for _, l := range logs {
+		if l.Last.Compare(last) <= 0 || l.Last.Index <= tip.Index || slices.Contains(but, l.Last) {
+			continue
+		}
+		entries, err := a.readSavedLog(ctx, l)
+		if err != nil {
+			return nil, "", err
+		}
+		if tail = following(entries, tip); len(tail) > 0 {
+			return tail, l.Node, nil
+		}
+	}
+	return nil, "", nil
+}
+
+// following returns those of a log's entries that come after at, if it passes through there.
+func following(entries []*entry.Entry, at entry.Position) []*entry.Entry {
+	if len(entries) == 0 || at.Index+1 < entries[0].Index || at.Index >= entries[len(entries)-1].Index {
+		return nil
+	}
+	if entries = entries[at.Index+1-entries[0].Index:]; !entries[0].Follows(at) {
+		return nil
+	}
+	return entries
+}
+
+// Recover replaces the head over, whose lease must have lapsed, without closing
+// its epoch. The new head's history is the old one's, then tail, then a jump past
+// every revision that the old leader can have given out. It is released and has
+// no voters, so any node may take it at once.
+func (a *Archive) Recover(ctx context.Context, over head.Version, tail []*entry.Entry) (head.Head, error) {
+	// Chunks hold what each entry replaced, which only the state can tell.
+	state, v, err := a.Restore(ctx, nil)
+	if err != nil {
+		return head.Head{}, err
+	}
+	if v.ETag != over.ETag {
+		return head.Head{}, ErrHeadMoved
+	}
+	h := over.Head
+	h.Surveyed, h.SurveyedEpoch = 0, v.Epoch // over's may have been raised
+	for _, e := range tail {
+		h.SurveyedEpoch = max(h.SurveyedEpoch, e.Epoch) // which is higher only if the head was rolled back
+	}
+	h.Counter, h.Epoch = h.Counter+1, max(h.Epoch, h.SurveyedEpoch)+1
+	return a.putRecovered(ctx, h, over.ETag, state, tail, 0)
+}
+
+// putRecovered ends a recovery. It adds tail to h, whose tip is state, and then a
+// jump far past both that and the highest revision known. It puts the result over
+// the head with that ETag, or where there is no head if that is empty.
+//
+// The head itself carries the jump. So a recovery that is interrupted leaves only
+// copies of entries that were in some log, and nothing that could outrank a log.
+func (a *Archive) putRecovered(ctx context.Context, h head.Head, over string, state *store.State, tail []*entry.Entry, highest int64) (head.Head, error) {
+	records := make([]entry.Record, len(tail))
+	for i, e := range tail {
+		state, records[i] = state.Apply(e)
+	}
+	h.Recovered = h.Epoch
+	h.SetWritten(a.opts.Now().UnixMilli())
+	h.Holder, h.Voters, h.Released = head.Member{}, nil, true
+	if err := a.extend(ctx, &h, records); err != nil {
+		return head.Head{}, err
+	}
+	body, err := a.jumpPast(ctx, max(state.Revision(), highest))
+	if err != nil {
+		return head.Head{}, err
+	}
+	jump := finalRecord(&h, state, body)
+	h.Manifest = h.Extend([]head.Chunk{a.InlineChunk(h.Cluster, h.Epoch, h.Tip, []entry.Record{jump})})
+
+	err = a.putHeadWithRetries(ctx, h, over)
+	if errors.Is(err, bucket.ErrConditionFailed) {
+		// What stood in the way may be an earlier attempt whose reply was lost.
+		err = a.checkLanded(ctx, &h)
+	}
+	if err != nil {
+		return head.Head{}, err
+	}
+	if err := a.UploadInline(ctx, h.Chunks); err != nil {
+		a.opts.Logger.Warn("only the new head holds the jump, until a leader uploads it", "error", err)
+	}
+	return h, nil
+}
+
+// checkLanded returns ErrHeadMoved unless the bucket's history has h's own jump. The
+// epoch cannot show that, since another recovery of the same head has the same one.
+func (a *Archive) checkLanded(ctx context.Context, h *head.Head) error {
+	found, err := a.CurrentHead(ctx)
+	if err != nil {
+		return err
+	}
+	switch kinship, err := a.Kinship(ctx, found.Manifest, h.Tip); {
+	case err != nil || kinship == OnHistory:
+		return err
+	case found.Recovered >= h.Recovered:
+		return fmt.Errorf("another recovery came first, and may have kept less than this one would: %w", ErrHeadMoved)
+	}
+	return ErrHeadMoved
+}

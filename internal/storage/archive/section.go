@@ -1,0 +1,140 @@
+package archive
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/s2"
+
+	"github.com/cairn-kv/cairn/internal/base/yield"
+	"github.com/cairn-kv/cairn/internal/format/codec"
+)
+
+// Every immutable object is made of sections, each of which can be read, checked
+// and decompressed alone:
+//
+//	byte      format version
+//	4 bytes   length of the payload
+//	payload   one s2 block
+//	8 bytes   xxhash64 of the object's name, the section's offset (8 bytes),
+//	          and all of the above
+//
+// Hashing the name and offset makes sound bytes in the wrong place count as damage.
+
+const (
+	formatVersion        = 4
+	sectionHeaderBytes   = 5
+	sectionChecksumBytes = 8
+	sectionFrameBytes    = sectionHeaderBytes + sectionChecksumBytes // all but the payload
+	// wholeBytesMax has room for the largest value beside the one that it replaced.
+	wholeBytesMax = 4 << 20
+	// pieceBytes is how much of a longer section is compressed at a time.
+	pieceBytes = defaultBlockBytes
+)
+
+// A section is the payload of one whose checksum has passed.
+type section []byte
+
+// appendSection appends raw as a section to the object that is being built.
+// Nothing can interrupt the encoder, and a collection that starts meanwhile stops
+// the world until it is done. So a long section is compressed in pieces.
+func appendSection(object []byte, name string, raw []byte) []byte {
+	start, atOnce := len(object), wholeBytesMax
+	if len(raw) > wholeBytesMax {
+		atOnce = pieceBytes
+	}
+	object = binary.AppendUvarint(append(object, formatVersion, 0, 0, 0, 0), uint64(len(raw)))
+	for piece := range slices.Chunk(raw, atOnce) {
+		// Pieces join up once their own lengths are cut off.
+		object = slices.Grow(object, s2.MaxEncodedLen(len(piece)))
+		packed := s2.Encode(object[len(object):cap(object)], piece)
+		_, n := binary.Uvarint(packed)
+		object = append(object, packed[n:]...)
+		maybeYield(len(piece))
+	}
+	binary.LittleEndian.PutUint32(object[start+1:], uint32(len(object)-start-sectionHeaderBytes))
+	return binary.LittleEndian.AppendUint64(object, sectionChecksum(name, int64(start), object[start:]))
+}
+
+// maybeYield follows the packing or unpacking of so many bytes. Fewer than a block's
+// are soon done, and may be on a write's own path.
+func maybeYield(bytes int) {
+	if bytes >= defaultBlockBytes {
+		yield.Yield()
+	}
+}
+
+// A packer builds an object from blocks, in memory that the next can use again.
+type packer struct {
+	name   string
+	object []byte
+	block  []byte // the next section, before compression
+}
+
+// begin starts an object whose blocks will come to about so many bytes.
+func (p *packer) begin(name string, bytes int64) {
+	p.name, p.object, p.block = name, slices.Grow(p.object[:0], int(bytes/2)), p.block[:0]
+}
+
+func (p *packer) endBlock() {
+	p.object, p.block = appendSection(p.object, p.name, p.block), p.block[:0]
+}
+
+// retire leaves p for another object. No put of this one may have failed: that
+// could still be reading it, and could yet land.
+func (p *packer) retire(to freeList[packer], bytesMax int64) {
+	if int64(cap(p.object)+cap(p.block)) <= bytesMax {
+		to.keep(*p)
+	}
+}
+
+func sectionChecksum(name string, offset int64, data []byte) uint64 {
+	h := xxhash.New()
+	_, _ = h.Write(binary.LittleEndian.AppendUint64([]byte(name), uint64(offset)))
+	_, _ = h.Write(data)
+	return h.Sum64()
+}
+
+// splitSections checks data, read from an object at offset, which must be one
+// or more whole sections.
+func splitSections(name string, offset int64, data []byte) ([]section, error) {
+	var sections []section
+	for r := codec.NewReader(data); len(sections) == 0 || r.Len() > 0; {
+		start := len(data) - r.Len()
+		if header := r.Take(sectionHeaderBytes); header != nil {
+			r.Take(int(binary.LittleEndian.Uint32(header[1:])))
+		}
+		body, at := data[start:len(data)-r.Len()], offset+int64(start)
+		if r.Uint64() != sectionChecksum(name, at, body) {
+			r.Fail("checksum mismatch")
+		}
+		if r.Err() != nil {
+			return nil, fmt.Errorf("section at offset %d: %w", at, r.Err())
+		}
+		if body[0] != formatVersion {
+			return nil, fmt.Errorf("%s: %w %d: this build reads %d", name, codec.ErrUnknownVersion, body[0], formatVersion)
+		}
+		sections = append(sections, body[sectionHeaderBytes:])
+	}
+	return sections, nil
+}
+
+// rawBytes returns the size of s unpacked, or 0 if unpack will fail.
+func (s section) rawBytes() int {
+	n, _ := s2.DecodedLen(s)
+	return n
+}
+
+// unpack decompresses s, into buf's memory if it fits.
+func (s section) unpack(buf []byte) ([]byte, error) {
+	if n := s.rawBytes(); buf != nil && n > cap(buf) && n <= wholeBytesMax {
+		buf = make([]byte, n+n/8) // it is being used again, and the next may be larger still
+	}
+	raw, err := s2.Decode(buf[:cap(buf)], s)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
+	}
+	return raw, nil
+}

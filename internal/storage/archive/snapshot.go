@@ -1,0 +1,348 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+// A snapshot is numbered parts that hold its keys in order, and an object for the rest.
+// A part has three runs of sections, so that a restore reads only the last, and one
+// value takes one request:
+//
+//	blocks    of its large values, in the order of their keys. For each: its key, its revision, and its bytes
+//	table     one section. For each block: its first key behind its length, and its bytes
+//	keys      each behind its length, and then as entry.AppendVersion writes it
+//
+// The other object has a section for the state's meta, and one that says for each part:
+//
+//	key       its first, behind its length
+//	uvarints  the offset of its table, that of its keys, its bytes
+
+const (
+	// partsInFlight is how many parts are uploaded together.
+	partsInFlight = 4
+	// decodersMax bounds the cores that reading a snapshot's keys, or many values, takes.
+	decodersMax = 8
+)
+
+// A partLayout says where a part's sections are.
+type partLayout struct {
+	firstKey               []byte
+	tableAt, keysAt, bytes int64
+}
+
+// A valueBlock is a section of a part's large values.
+type valueBlock struct {
+	firstKey      []byte
+	offset, bytes int64
+}
+
+// A Loader replaces each of kvs that needs loading with a copy that has its value. It may
+// use the memory of buffer for that. If a value is nowhere to be had, it fails with
+// a *DamageError, ErrNotRetained or store.Compacted. With the first, it has loaded all the others.
+type Loader = func(ctx context.Context, kvs []*entry.KeyValue, buffer []byte) error
+
+// A snapshotWriter uploads a state a few parts at a time, so that its caller
+// can pace it and do other work between. Only those parts' values are in memory.
+type snapshotWriter struct {
+	archive *Archive
+	load    Loader
+	packing sync.Mutex // guards buffer and lost
+	buffer  []byte     // for the values of one part
+	// lost is why some values were left out, which maySalvage, if not nil, can allow: see salvage.go.
+	lost       []*DamageError
+	maySalvage func(object string) bool
+	packers    freeList[packer]
+	// Parts counts those written so far.
+	head.Snapshot
+	written     int64 // of Weight
+	keysWritten int
+	// What is left to write. The state itself would be a second tree for the collector to mark.
+	keys    []*entry.KeyValue
+	meta    []byte // its object's first section, before compression
+	layouts []byte // its second
+}
+
+func (a *Archive) newSnapshotWriter(state *store.State, load Loader, cluster uint64, epoch entry.Epoch, serial uint64) *snapshotWriter {
+	s := head.Snapshot{Cluster: cluster, Epoch: epoch, Serial: serial, At: state.Position(), Wall: state.Stamp().Wall, Weight: state.Bytes()}
+	return &snapshotWriter{
+		archive: a, load: load, packers: make(freeList[packer], partsInFlight), Snapshot: s,
+		keys: allKeys(state), meta: state.AppendMeta(nil),
+	}
+}
+
+// pack builds a part's object. Parts upload together but are packed in turn, which keeps
+// a snapshot to one core, and to one part's values in memory.
+func (w *snapshotWriter) pack(ctx context.Context, p *part, into *packer) error {
+	w.packing.Lock()
+	defer w.packing.Unlock()
+	loaded := slices.Clone(p.keys)
+	w.buffer = slices.Grow(w.buffer, int(store.UnloadedBytes(loaded)))
+	if err := w.load(ctx, loaded, w.buffer); err != nil && !w.doWithout(err) {
+		return fmt.Errorf("load the values of %s: %w", p.name, err)
+	}
+	if len(w.lost) == 0 && slices.ContainsFunc(loaded, (*entry.KeyValue).NeedsLoading) {
+		panic("archive: a snapshot lacks a value that was said to be loaded")
+	}
+	into.begin(p.name, int64(p.weight))
+	p.partLayout = into.packPart(loaded, w.archive.opts.BlockBytes)
+	return nil
+}
+
+func allKeys(state *store.State) []*entry.KeyValue {
+	keys := make([]*entry.KeyValue, 0, state.Keys())
+	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool { // a State never fails
+		keys = append(keys, kv)
+		return true
+	})
+	return keys
+}
+
+// write uploads at least bytes more of the state, or else all that is left, and
+// reports whether the snapshot is complete. After an error it can be called again, unless that is damage.
+func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err error) {
+	a := w.archive
+	for goal := w.written + bytes; ; {
+		err := pipeline(ctx, a, w.cut(), nil, func(ctx context.Context, p part) (part, error) {
+			packer, attempts := w.packers.get(), 0
+			if err := w.pack(ctx, &p, &packer); err != nil {
+				return p, err
+			}
+			err := a.retry(ctx, func() error { attempts++; return a.put(ctx, p.name, packer.object) })
+			if err == nil && attempts == 1 {
+				packer.retire(w.packers, a.opts.packerBytes())
+			}
+			return p, err
+		}, func(p part) error {
+			w.layouts = appendNumbers(codec.AppendBytes(w.layouts, p.firstKey), p.tableAt, p.keysAt, p.bytes)
+			clear(p.keys)
+			w.keysWritten += len(p.keys)
+			w.Parts, w.written, w.keys = w.Parts+1, w.written+int64(p.weight), w.keys[len(p.keys):]
+			return nil
+		})
+		if err != nil {
+			// A failed put may yet land, so no part may be packed again with other values.
+			if w.maySalvage = nil; len(w.lost) > 0 {
+				err = errors.Join(err, w.lost[0])
+			}
+			return false, err
+		}
+		if len(w.keys) == 0 {
+			w.Partial = len(w.lost) > 0
+			name := metaName(w.Snapshot)
+			err := a.putWithRetries(ctx, name, appendSection(appendSection(nil, name, w.meta), name, w.layouts))
+			return err == nil, err
+		}
+		if w.written >= goal {
+			return false, nil
+		}
+	}
+}
+
+// decodePartLayouts decodes the second of a meta's sections, which must list so many parts.
+func decodePartLayouts(meta []section, parts int) (layouts []partLayout, err error) {
+	if len(meta) != 2 {
+		return nil, fmt.Errorf("%w: truncated", codec.ErrCorrupt)
+	}
+	raw, err := meta[1].unpack(nil)
+	if err != nil {
+		return nil, err
+	}
+	r := codec.NewReader(raw)
+	for r.Len() > 0 {
+		layouts = append(layouts, partLayout{r.Bytes(), int64(r.Uvarint()), int64(r.Uvarint()), int64(r.Uvarint())})
+	}
+	if len(layouts) != parts {
+		r.Fail(fmt.Sprintf("%d of its %d parts are there", parts, len(layouts)))
+	}
+	return layouts, r.Err()
+}
+
+type part struct {
+	name   string
+	keys   []*entry.KeyValue
+	weight int
+	partLayout
+}
+
+// cut returns the next few parts.
+func (w *snapshotWriter) cut() (parts []part) {
+	for rest := w.keys; len(rest) > 0 && len(parts) < partsInFlight; {
+		p, n := part{name: partName(w.Snapshot, w.Parts+len(parts))}, 0
+		for ; n < len(rest) && p.weight < w.archive.opts.PartBytes; n++ {
+			p.weight += len(rest[n].Key) + rest[n].Value.Len()
+		}
+		p.keys, rest = rest[:n], rest[n:]
+		parts = append(parts, p)
+	}
+	return parts
+}
+
+func (p *packer) packPart(keys []*entry.KeyValue, blockBytes int) partLayout {
+	var table []byte
+	for i, kv := range keys {
+		if kv.Value.Large() && !kv.NeedsLoading() {
+			if len(p.block) == 0 {
+				table = codec.AppendBytes(table, kv.Key)
+			}
+			p.block = appendNumbers(codec.AppendBytes(p.block, kv.Key), kv.ModRevision)
+			p.block = codec.AppendBytes(p.block, kv.Value.Bytes())
+		}
+		if start := len(p.object); len(p.block) >= blockBytes || len(p.block) > 0 && i == len(keys)-1 {
+			p.endBlock()
+			table = appendNumbers(table, int64(len(p.object)-start))
+		}
+	}
+	l := partLayout{firstKey: keys[0].Key, tableAt: int64(len(p.object))}
+	p.object = appendSection(p.object, p.name, table)
+	l.keysAt = int64(len(p.object))
+	for i, kv := range keys {
+		if p.block = entry.AppendVersion(codec.AppendBytes(p.block, kv.Key), kv); len(p.block) >= blockBytes || i == len(keys)-1 {
+			p.endBlock()
+		}
+	}
+	l.bytes = int64(len(p.object))
+	return l
+}
+
+func decodeValueBlocks(s section) (blocks []valueBlock, err error) {
+	raw, err := s.unpack(nil)
+	if err != nil {
+		return nil, err
+	}
+	r := codec.NewReader(raw)
+	for offset := int64(0); r.Len() > 0; offset += blocks[len(blocks)-1].bytes {
+		blocks = append(blocks, valueBlock{r.Bytes(), offset, int64(r.Uvarint())})
+	}
+	return blocks, r.Err()
+}
+
+// decodeKeys gives each key memory of its own, to be freed when it changes.
+func decodeKeys(sections []section) (keys []*entry.KeyValue, err error) {
+	var (
+		raw []byte
+		kv  entry.KeyValue
+	)
+	for _, s := range sections {
+		if raw, err = s.unpack(raw); err != nil {
+			return nil, err
+		}
+		r := codec.NewReader(raw)
+		for r.Len() > 0 {
+			if entry.ReadVersion(&r, r.Bytes(), &kv) == nil {
+				r.Fail("a key has no version")
+			}
+			keys = append(keys, kv.Clone())
+		}
+		if r.Err() != nil {
+			return nil, r.Err()
+		}
+		maybeYield(len(raw))
+	}
+	return keys, nil
+}
+
+func snapshotObject(s head.Snapshot, name string) object {
+	return object{name: name, namedBy: func(_ context.Context, m head.Manifest) bool {
+		return slices.Contains(m.SnapshotsAndSalvage(), s) || s == m.Prelude.Snapshot
+	}}
+}
+
+// readMeta returns the state's meta, still packed, and the table of s's parts.
+func (a *Archive) readMeta(ctx context.Context, s head.Snapshot) (section, *table, error) {
+	name := metaName(s)
+	sections, err := a.fetch(ctx, snapshotObject(s, name), 0, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	t := new(table)
+	if t.parts, err = decodePartLayouts(sections, s.Parts); err != nil {
+		return nil, nil, a.damaged(name, err)
+	}
+	a.tables.add(name, t, t.size())
+	return sections[0], t, nil
+}
+
+// contents returns the table of s's parts.
+func (a *Archive) contents(ctx context.Context, s head.Snapshot) (t *table, err error) {
+	t, known := a.tables.get(metaName(s))
+	if !known {
+		_, t, err = a.readMeta(ctx, s)
+	}
+	return t, err
+}
+
+func partsOf(s head.Snapshot, t *table) []part {
+	parts := make([]part, len(t.parts))
+	for i, l := range t.parts {
+		parts[i] = part{name: partName(s, i), partLayout: l}
+	}
+	return parts
+}
+
+// readSnapshot passes the keys of s's parts to use, in order, and returns its meta.
+// It reads no large value.
+func (a *Archive) readSnapshot(ctx context.Context, s head.Snapshot, use func([]*entry.KeyValue) error) (meta []byte, err error) {
+	packed, t, err := a.readMeta(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	if meta, err = packed.unpack(nil); err != nil {
+		return nil, a.damaged(metaName(s), err)
+	}
+	// Only a part's download is weighed: its keys are there to stay.
+	weigh := func(p part) int64 { return p.bytes - p.keysAt }
+	buffers := a.newBuffers()
+	decoding := make(chan struct{}, decodersMax)
+	return meta, pipeline(ctx, a, partsOf(s, t), weigh, func(ctx context.Context, p part) ([]*entry.KeyValue, error) {
+		buffer := buffers.get(weigh(p))
+		defer buffers.put(buffer)
+		_, sections, err := a.download(ctx, snapshotObject(s, p.name), p.keysAt, weigh(p), buffer)
+		if err != nil {
+			return nil, err
+		}
+		decoding <- struct{}{}
+		defer func() { <-decoding }()
+		keys, err := decodeKeys(sections)
+		if err != nil {
+			return nil, a.damaged(p.name, err)
+		}
+		return keys, nil
+	}, use)
+}
+
+// LoadSnapshot returns the state that s holds, without its large values.
+func (a *Archive) LoadSnapshot(ctx context.Context, s head.Snapshot) (*store.State, error) {
+	state, err := a.loadParts(ctx, s)
+	if err == nil && (state.Position() != s.At || state.Bytes() != s.Weight) {
+		return nil, a.damaged(metaName(s), fmt.Errorf("%w: it is not the state that the head describes", codec.ErrCorrupt))
+	}
+	return state, err
+}
+
+// loadParts is LoadSnapshot for one whose Weight is only a guess.
+func (a *Archive) loadParts(ctx context.Context, s head.Snapshot) (*store.State, error) {
+	var parts [][]*entry.KeyValue
+	progress := a.newProgress("loading a snapshot", s.Parts)
+	meta, err := a.readSnapshot(ctx, s, func(keys []*entry.KeyValue) error {
+		parts = append(parts, keys)
+		progress.advance()
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	state, err := store.Load(meta, parts)
+	if err != nil {
+		return nil, a.damaged(metaName(s), err)
+	}
+	return state, nil
+}

@@ -1,0 +1,98 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// A spool is a temporary file with the large values of a state, for a fork. A snapshot is
+// written in the order of the keys, and chunks are in that of the revisions. So loading each
+// part's values from the bucket would read every chunk since the last snapshot many times.
+type spool struct {
+	file    *os.File // has no name, and so cannot be left behind
+	keys    []*entry.KeyValue
+	offsets []int64 // of each key's value
+}
+
+// spoolValues copies the values of keys, which are in order. The caller closes the file.
+func (a *Archive) spoolValues(ctx context.Context, m head.Manifest, keys []*entry.KeyValue) (*spool, error) {
+	file, err := os.CreateTemp("", "cairn-values-")
+	if err != nil {
+		return nil, err
+	}
+	s := &spool{file: file, keys: keys, offsets: make([]int64, len(keys))}
+	var size int64
+	for i, kv := range keys {
+		if s.offsets[i] = size; kv.Value.Large() {
+			size += int64(kv.Value.Len())
+		}
+	}
+	a.opts.Logger.Info("copying the large values to a temporary file", "directory", os.TempDir(), "bytes", size)
+	if err = os.Remove(file.Name()); err == nil {
+		err = s.fill(withRestoreRetries(ctx), a, m)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("copy the large values: %w", err), file.Close())
+	}
+	return s, nil
+}
+
+func (s *spool) fill(ctx context.Context, a *Archive, m head.Manifest) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	for left := slices.Clone(s.keys); ; {
+		copied := make([]bool, len(left))
+		err := a.ReadValues(ctx, m, left, func(i int, value []byte) {
+			if _, err := s.file.WriteAt(value, s.offsets[i]); err != nil {
+				fail(err)
+			}
+			copied[i] = true
+		})
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if !errors.Is(err, ErrGone) {
+			return err
+		}
+		for i := range left {
+			if copied[i] {
+				left[i] = nil
+			}
+		}
+		v, err := a.ExistingHead(ctx)
+		if err != nil {
+			return err
+		}
+		m = v.Manifest
+	}
+}
+
+// load is a Loader for consecutive ones of s's keys.
+func (s *spool) load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
+	if len(kvs) == 0 {
+		return nil
+	}
+	first, _ := slices.BinarySearchFunc(s.keys, kvs[0].Key, func(kv *entry.KeyValue, key []byte) int { return bytes.Compare(kv.Key, key) })
+	for i, kv := range kvs {
+		if !kv.NeedsLoading() {
+			continue
+		}
+		value := make([]byte, kv.Value.Len())
+		if _, err := s.file.ReadAt(value, s.offsets[first+i]); err != nil {
+			return err
+		}
+		if !kv.ValueID().Matches(value) {
+			return fmt.Errorf("%w: %v has changed in the temporary file", codec.ErrCorrupt, kv.ValueID())
+		}
+		kvs[i] = kv.WithValue(value)
+	}
+	return nil
+}

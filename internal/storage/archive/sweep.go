@@ -1,0 +1,251 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// Deleting. A delete may land at any later time, under any later leader, so the
+// keeper deletes only what no head can ever name again. That is an object which
+// the last head it wrote does not name, and which is
+//
+//   - of an earlier epoch: a leader adds to the head only what it made itself, or the head has as its draft;
+//   - its own epoch's chunk, ending at or before the tip: chunks are added only at the tip;
+//   - its own index or snapshot, other than the one it is working on: it never
+//     uses a name twice.
+//
+// Two attempts at one chunk may have omitted different previous values. Rebuilding the
+// indexes could name either, so both stay for as long as one is named. So does any chunk within a gap or the prelude,
+// and any that could take the place of a sound one: see mayDisplace.
+// Objects of a later epoch, and names that Cairn did not make, are left alone. So is
+// all from before a recovery, for as long as the history before it can be restored:
+// an operator may want what the recovery passed over.
+// The grace period runs from when the keeper found the object unnamed, by its own
+// clock, or from when an earlier keeper in this process did. Modification times are never consulted.
+
+// deletesPerStep bounds one step's share of the deleting.
+const deletesPerStep = 128
+
+// unnamed is the garbage of the last listing. Unlike a keeper, it outlives an epoch.
+type unnamed struct {
+	mu    sync.Mutex // guards since
+	since map[string]time.Time
+}
+
+type gcState struct {
+	listed  bool      // the head has dropped nothing since the last listing
+	garbage []string  // found by that listing, and not yet deleted
+	overdue []string  // more of it, whose grace had passed already
+	dueAt   time.Time // for deleting it, and then for listing again
+}
+
+func (k *Maintainer) collectGarbage(ctx context.Context) error {
+	a := k.archive
+	switch {
+	case len(k.overdue) > 0:
+		return k.deleteGarbage(ctx, &k.overdue)
+	case a.opts.Now().Before(k.dueAt):
+		return nil
+	case len(k.garbage) > 0:
+		return k.deleteGarbage(ctx, &k.garbage)
+	case k.listed:
+		return nil
+	}
+	err := k.findGarbage(ctx)
+	k.dueAt, k.listed = a.opts.Now().Add(k.policy.DeleteGrace), err == nil
+	if err != nil {
+		return err
+	}
+	return k.deleteGarbage(ctx, &k.overdue) // the epoch may not last for another step
+}
+
+func (k *Maintainer) deleteGarbage(ctx context.Context, names *[]string) error {
+	if len(*names) == 0 {
+		return nil
+	}
+	a, passedOver := k.archive, false
+	err := k.whileFolding(ctx, func(ctx context.Context) error {
+		return pipeline(ctx, a, (*names)[:min(len(*names), deletesPerStep)], nil, func(ctx context.Context, name string) (failed, _ error) {
+			return a.retry(ctx, func() error { return a.bucket.Delete(ctx, name) }), nil
+		}, func(failed error) error {
+			if failed != nil && (ctx.Err() != nil || bucket.CheckGuard(ctx) != nil) {
+				return failed // which says nothing of the object
+			}
+			// One that cannot be deleted must not hold up the rest. The next listing finds it again.
+			*names, passedOver = (*names)[1:], failed != nil
+			return failed
+		})
+	})
+	k.listed = k.listed && !passedOver
+	return err
+}
+
+func (k *Maintainer) findGarbage(ctx context.Context) error {
+	m := k.holder.Head().Manifest
+	before, err := k.archive.liveObjects(ctx, m)
+	if err != nil {
+		return err
+	}
+	for _, c := range m.Chunks {
+		if c.Inline != "" { // it need not be there yet, but must be spared if it is
+			delete(before, ChunkName(c))
+		}
+	}
+	var listed []dataObject
+	cluster := k.holder.Head().Cluster
+	err = k.whileFolding(ctx, func(ctx context.Context) (err error) {
+		listed, err = k.archive.listData(ctx, cluster)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	h := k.holder.Head()
+	named, err := k.archive.liveObjects(ctx, h.Manifest)
+	if err != nil {
+		return err
+	}
+	chunks, err := k.archive.AllChunks(ctx, h.Manifest)
+	if err != nil {
+		return err
+	}
+	kept := map[parsedName]bool{}
+	for _, o := range listed {
+		if _, live := named[o.Name]; live && o.kind == chunksPrefix {
+			kept[o.withoutSerial()] = true
+		}
+	}
+	var garbage []dataObject
+	gaps := gapsAmong(named)
+	// A chunk that cannot be read is spared, and holds up nothing else. After one, no more are tried.
+	var unread error
+	reading, stopReading := context.WithCancel(ctx)
+	defer stopReading()
+	for _, o := range listed {
+		bytes, live := named[o.Name]
+		if !live && !inGap(o, gaps) && k.mayDelete(o, h) && !kept[o.withoutSerial()] {
+			if spared, err := k.archive.mayDisplace(reading, o, h, chunks); err != nil {
+				unread = cmp.Or(unread, err)
+				stopReading()
+			} else if !spared {
+				garbage = append(garbage, o)
+			}
+		}
+		if !live || bytes == 0 || bytes == o.Bytes {
+			delete(before, o.Name)
+		}
+	}
+	k.schedule(garbage)
+	k.hurry = abandonedSnapshots(garbage, h) >= abandonedMax
+	// The listing doubles as a check on what was named all through it.
+	for _, name := range slices.Sorted(maps.Keys(before)) {
+		if _, live := named[name]; live {
+			_ = k.archive.damaged(name, errors.New("it is missing or has the wrong size"))
+		}
+	}
+	return unread
+}
+
+// schedule has the garbage deleted once its grace has passed. What is garbage stays so,
+// and if each epoch began the grace again, frequent takeovers would leave it for ever.
+func (k *Maintainer) schedule(garbage []dataObject) {
+	a := k.archive
+	a.unnamed.mu.Lock()
+	defer a.unnamed.mu.Unlock()
+	now, before := a.opts.Now(), a.unnamed.since
+	a.unnamed.since = make(map[string]time.Time, len(garbage))
+	for _, o := range garbage {
+		since, known := before[o.Name]
+		if !known {
+			since = now
+		}
+		if a.unnamed.since[o.Name] = since; known && now.Sub(since) >= k.policy.DeleteGrace {
+			k.overdue = append(k.overdue, o.Name)
+		} else {
+			k.garbage = append(k.garbage, o.Name)
+		}
+	}
+}
+
+// abandonedSnapshots counts those that earlier epochs have begun since the newest was taken.
+func abandonedSnapshots(garbage []dataObject, h head.Head) int {
+	begun := map[parsedName]bool{}
+	for _, o := range garbage {
+		if n := len(h.Snapshots); o.kind == snapshotsPrefix && o.writer < h.Epoch && (n == 0 || o.last > h.Snapshots[n-1].At.Index) {
+			begun[o.parsedName] = true
+		}
+	}
+	return len(begun)
+}
+
+// mayDelete applies the rule above to an object that h does not name.
+func (k *Maintainer) mayDelete(o dataObject, h head.Head) bool {
+	switch {
+	case o.writer < h.Recovered && h.Floor.Epoch < h.Recovered:
+		return false
+	case inDraft(h.Manifest, o.Name):
+		return false
+	case o.kind == chunksPrefix && h.Prelude.Spans(o.last): // even if one is lost, and the chain to the rest with it
+		return false
+	case o.writer != h.Epoch:
+		return o.writer < h.Epoch
+	case o.kind == chunksPrefix:
+		return o.last <= h.Tip.Index
+	}
+	return k.snapshot == nil || !strings.HasPrefix(o.Name, SnapshotName(k.snapshot.Snapshot))
+}
+
+// liveObjects returns the objects that m keeps alive, with their sizes or 0 if unknown.
+func (a *Archive) liveObjects(ctx context.Context, m head.Manifest) (map[string]int64, error) {
+	indexes, err := a.indexes(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	snapshots, chunks, err := a.Live(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	named := make(map[string]int64, len(chunks))
+	for _, x := range indexes {
+		named[IndexName(x)] = x.Bytes
+	}
+	for _, c := range chunks {
+		named[ChunkName(c)] = c.Bytes
+	}
+	for _, s := range snapshots {
+		for _, name := range snapshotObjects(s) {
+			named[name] = 0
+		}
+	}
+	return named, nil
+}
+
+// whileFolding runs a job during which the head must not grow: hours of small chunks take many seconds to list, and a delete may hang.
+func (k *Maintainer) whileFolding(ctx context.Context, job func(context.Context) error) error {
+	var (
+		a      = k.archive
+		jobErr error
+		worker sync.WaitGroup
+	)
+	working, done := context.WithCancel(ctx)
+	a.start(&worker, func() {
+		defer done()
+		jobErr = job(working)
+	})
+	var foldErr error
+	for foldErr == nil && working.Err() == nil && a.opts.Sleep(working, time.Second) == nil {
+		foldErr = k.buildIndex(ctx)
+	}
+	done()
+	worker.Wait()
+	return cmp.Or(foldErr, jobErr)
+}

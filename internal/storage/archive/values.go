@@ -1,0 +1,387 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// A large value is in the chunk that wrote it until the floor passes that, and in every
+// snapshot that was taken while it was live. A snapshot's tables lead from a key to a
+// block, and a chunk's from a revision. Neither lists single values, so a block is
+// fetched before it is known whether a snapshot has that version of the key.
+
+// gapBytesMax is how much of no use one request takes in, to save another.
+const gapBytesMax = 256 << 10
+
+// ReadValues passes yield the large value of each of kvs that it can find, once and
+// checked against its ValueID. It passes over nil and small ones. yield may be called
+// from several goroutines, and must copy what it keeps.
+//
+// It returns ErrGone if the head must be read again, and the call repeated for the rest.
+// If some are in no sound object it returns a *DamageError if it met damage, and else
+// ErrNotRetained.
+//
+// A call reads each block at most once, and holds about TransferBytes and a few
+// dozen bytes for each of kvs. So pass all that are wanted in one call, best in key order:
+// the newer values of any range of keys are spread over all the chunks since the last snapshot.
+func (a *Archive) ReadValues(ctx context.Context, m head.Manifest, kvs []*entry.KeyValue, yield func(i int, value []byte)) error {
+	s := a.newSearch(kvs, yield)
+	// The newest snapshot has the older live values side by side. The chunks are sure to have all
+	// others above the floor, and the oldest snapshot all that were still live at the floor.
+	older := m.Snapshots
+	if n := len(older); n > 0 {
+		if err := s.inSnapshot(ctx, older[n-1], s.missing(0, older[n-1].At.Revision)); err != nil {
+			return err
+		}
+		older = older[:n-1]
+	}
+	if err := s.inChunks(ctx, m, s.missing(m.Floor.Revision+1, m.Tip.Revision)); err != nil {
+		return err
+	}
+	for _, snapshot := range older {
+		if err := s.inSnapshot(ctx, snapshot, s.missing(0, snapshot.At.Revision)); err != nil {
+			return err
+		}
+	}
+	if err := s.inSnapshot(ctx, m.Salvage, s.missing(0, m.Salvage.At.Revision)); err != nil {
+		return err
+	}
+	if err := s.inPrelude(ctx, m.Prelude); err != nil {
+		return err
+	}
+	if i := slices.Index(s.done, false); i >= 0 {
+		return cmp.Or(s.damage, fmt.Errorf("%v is %w", kvs[i].ValueID(), ErrNotRetained))
+	}
+	return nil
+}
+
+// LoadValues replaces each of kvs that needs loading with a copy that has its value.
+// After an error, which is one of ReadValues's, some may still need it.
+func (a *Archive) LoadValues(ctx context.Context, m head.Manifest, kvs []*entry.KeyValue) error {
+	unloaded := make([]*entry.KeyValue, len(kvs))
+	for i, kv := range kvs {
+		if kv.NeedsLoading() {
+			unloaded[i] = kv
+		}
+	}
+	return a.ReadValues(ctx, m, unloaded, func(i int, value []byte) { kvs[i] = kvs[i].WithValue(bytes.Clone(value)) })
+}
+
+// A search looks for values in one place after another.
+type search struct {
+	*Archive
+	kvs   []*entry.KeyValue
+	yield func(int, []byte)
+	// done[i] is set once kvs[i] has been yielded, or if it need not be. Each is
+	// wanted from one block at a time, so one goroutine at a time uses it.
+	done []bool
+
+	mu     sync.Mutex // guards damage
+	damage error      // the first that was met
+}
+
+// A want is one of a search's kvs. It has the revision at hand, since millions are sorted by it.
+type want struct {
+	i        int
+	revision int64
+}
+
+// A wantedBlock is a block, or a run of them, and the values that it should have.
+type wantedBlock struct {
+	offset, bytes int64
+	wants         []want
+}
+
+// A span is some blocks of one object, in order, that one request gets.
+type span struct {
+	object object
+	blocks []wantedBlock
+}
+
+func (s span) bytes() int64 {
+	last := s.blocks[len(s.blocks)-1]
+	return last.offset + last.bytes - s.blocks[0].offset
+}
+
+func (a *Archive) newSearch(kvs []*entry.KeyValue, yield func(int, []byte)) *search {
+	s := &search{Archive: a, kvs: kvs, yield: yield, done: make([]bool, len(kvs))}
+	for i, kv := range kvs {
+		s.done[i] = kv == nil || !kv.Value.Large()
+	}
+	return s
+}
+
+// missing returns those that are yet to be found, and were written from revision from through to.
+func (s *search) missing(from, to int64) (wants []want) {
+	for i, kv := range s.kvs {
+		if !s.done[i] && from <= kv.ModRevision && kv.ModRevision <= to {
+			wants = append(wants, want{i, kv.ModRevision})
+		}
+	}
+	return wants
+}
+
+func (s *search) deliver(w want, value []byte) {
+	if !s.done[w.i] {
+		s.done[w.i] = true
+		s.yield(w.i, value)
+	}
+}
+
+// tolerate returns err unless it is damage, which another copy may make up for.
+func (s *search) tolerate(err error) error {
+	if !isDamage(err) {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.damage = cmp.Or(s.damage, err)
+	return nil
+}
+
+// divide gives each of n places, in order, the wants that come before the next place.
+// It calls use for the places that get any.
+func divide(wants []want, n int, before func(w want, place int) bool, use func(place int, wants []want)) {
+	for len(wants) > 0 {
+		next := sort.Search(n, func(place int) bool { return before(wants[0], place) })
+		count := len(wants)
+		if next < n {
+			count = sort.Search(count, func(i int) bool { return !before(wants[i], next) })
+		}
+		if next > 0 {
+			use(next-1, wants[:count])
+		}
+		wants = wants[count:]
+	}
+}
+
+// addBlock adds a block of o, which lies after any of o that spans has.
+func (s *search) addBlock(spans []span, o object, b wantedBlock) []span {
+	if len(spans) > 0 {
+		last := &spans[len(spans)-1]
+		start := last.blocks[0].offset
+		if last.object.name == o.name && b.offset-(start+last.bytes()) <= gapBytesMax && b.offset+b.bytes-start <= s.opts.spanBytes() {
+			last.blocks = append(last.blocks, b)
+			return spans
+		}
+	}
+	return append(spans, span{o, []wantedBlock{b}})
+}
+
+func (s *search) inSnapshot(ctx context.Context, snapshot head.Snapshot, wants []want) (err error) {
+	if len(wants) == 0 {
+		return nil
+	}
+	contents, err := s.contents(ctx, snapshot)
+	if err != nil {
+		return s.tolerate(err)
+	}
+	slices.SortFunc(wants, func(x, y want) int { return bytes.Compare(s.kvs[x.i].Key, s.kvs[y.i].Key) })
+	before := func(w want, key []byte) bool { return bytes.Compare(s.kvs[w.i].Key, key) < 0 }
+
+	type wantedPart struct {
+		number int
+		wants  []want
+	}
+	var parts []wantedPart
+	divide(wants, len(contents.parts), func(w want, i int) bool { return before(w, contents.parts[i].firstKey) }, func(i int, wants []want) {
+		parts = append(parts, wantedPart{i, wants})
+	})
+	spans, err := collect(ctx, s.Archive, parts, func(ctx context.Context, p wantedPart) (spans []span, _ error) {
+		o := snapshotObject(snapshot, partName(snapshot, p.number))
+		blocks, err := s.valueBlocks(ctx, o, contents.parts[p.number])
+		divide(p.wants, len(blocks), func(w want, i int) bool { return before(w, blocks[i].firstKey) }, func(i int, wants []want) {
+			spans = s.addBlock(spans, o, wantedBlock{blocks[i].offset, blocks[i].bytes, wants})
+		})
+		return spans, s.tolerate(err)
+	})
+	if err != nil {
+		return err
+	}
+	return s.readSpans(ctx, slices.Concat(spans...), s.pickFromPart)
+}
+
+// valueBlocks returns the table of a part.
+func (a *Archive) valueBlocks(ctx context.Context, o object, l partLayout) ([]valueBlock, error) {
+	if t, ok := a.tables.get(o.name); ok {
+		return t.valueBlocks, nil
+	}
+	sections, err := a.fetch(ctx, o, l.tableAt, l.keysAt-l.tableAt)
+	if err != nil {
+		return nil, err
+	}
+	t := new(table)
+	if t.valueBlocks, err = decodeValueBlocks(sections[0]); err != nil {
+		return nil, a.damaged(o.name, err)
+	}
+	a.tables.add(o.name, t, t.size())
+	return t.valueBlocks, nil
+}
+
+// pickFromPart knows a value by its key and revision. The checksum only detects damage,
+// since a client can give its own value that of any other. The wants are in key order.
+func (s *search) pickFromPart(block *Scratch, wants []want) error {
+	r := codec.NewReader(block.raw)
+	for r.Len() > 0 && len(wants) > 0 {
+		key, revision, value := r.Bytes(), int64(r.Uvarint()), r.Bytes()
+		for ; len(wants) > 0 && bytes.Compare(s.kvs[wants[0].i].Key, key) <= 0; wants = wants[1:] {
+			if kv := s.kvs[wants[0].i]; bytes.Equal(kv.Key, key) && kv.ModRevision == revision && kv.ValueID().Matches(value) {
+				s.deliver(wants[0], value)
+			}
+		}
+	}
+	return r.Err()
+}
+
+func (s *search) inChunks(ctx context.Context, m head.Manifest, wants []want) error {
+	if len(wants) == 0 {
+		return nil
+	}
+	slices.SortFunc(wants, func(x, y want) int { return cmp.Compare(x.revision, y.revision) })
+	holdsAny := func(after, last entry.Position) bool {
+		i := sort.Search(len(wants), func(i int) bool { return wants[i].revision > after.Revision })
+		return i < len(wants) && wants[i].revision <= last.Revision
+	}
+	layouts, err := s.layouts(ctx, m, holdsAny)
+	if isDamage(err) {
+		s.opts.Logger.Error("doing without a damaged index", "error", err)
+		if m, err = s.withoutIndexes(ctx, m, m.Floor.Index); err == nil {
+			layouts, err = s.layouts(ctx, m, holdsAny)
+		}
+	}
+	if err != nil {
+		return s.tolerate(err)
+	}
+	var spans []span
+	divide(wants, len(layouts), func(w want, i int) bool { return w.revision <= layouts[i].After.Revision }, func(i int, wants []want) {
+		l, o := &layouts[i], chunkObject(layouts[i].Chunk)
+		divide(wants, len(l.blocks), func(w want, i int) bool { return w.revision <= l.block(i).After }, func(i int, wants []want) {
+			b := l.block(i)
+			spans = s.addBlock(spans, o, wantedBlock{b.Offset, b.Bytes, wants})
+		})
+	})
+	return s.readSpans(ctx, spans, s.pickFromChunk)
+}
+
+// layouts returns those of the chunks that pick picks, oldest first. One whose footer is damaged
+// may have sound blocks, and is taken for a single block. So only an index's damage is an error.
+func (a *Archive) layouts(ctx context.Context, m head.Manifest, pick filter) (layouts []layout, err error) {
+	sources, err := a.sources(ctx, m, pick)
+	if err != nil {
+		return nil, err
+	}
+	err = pipeline(ctx, a, sources, nil, func(ctx context.Context, s source) ([]layout, error) {
+		t, err := a.table(ctx, s)
+		switch {
+		case !s.isIndex() && isDamage(err):
+			return []layout{{Chunk: s.chunk}}, nil
+		case err != nil:
+			return nil, err
+		case !s.isIndex():
+			return []layout{{s.chunk, t.chunks[0].blocks}}, nil // which may be inline
+		}
+		return t.chunks, nil
+	}, func(listed []layout) error {
+		for _, l := range listed {
+			if !pick(l.After, l.Last) {
+				continue
+			}
+			if len(l.blocks) == 0 {
+				l.blocks = []blockEnd{{l.Last.Revision, l.Summary}}
+			}
+			layouts = append(layouts, l)
+		}
+		return nil
+	})
+	return layouts, err
+}
+
+// pickFromChunk relies on an entry's values being checked as it is decoded.
+func (s *search) pickFromChunk(block *Scratch, wants []want) error {
+	records, err := block.decodeRecords(false)
+	if err != nil {
+		return err
+	}
+	for _, w := range wants {
+		// Of the entries at a revision, the first is the one that took it.
+		i := sort.Search(len(records), func(i int) bool { return records[i].Revision >= w.revision })
+		if i == len(records) {
+			break
+		}
+		if value, ok := records[i].Value(s.kvs[w.i].ValueID()); ok {
+			s.deliver(w, value)
+		}
+	}
+	return nil
+}
+
+// readSpans gets the spans, and passes pick each block that is wanted, decompressed.
+func (s *search) readSpans(ctx context.Context, spans []span, pick func(*Scratch, []want) error) error {
+	buffers := s.newBuffers()
+	// Whoever holds one of these may decode.
+	scratches := make(chan *Scratch, decodersMax)
+	for range min(decodersMax, len(spans), s.opts.Parallelism) {
+		scratches <- new(Scratch)
+	}
+	decode := func(p span, sections []section) (err error) {
+		scratch := <-scratches
+		defer func() { scratches <- scratch }()
+		offset, blocks := p.blocks[0].offset, p.blocks
+		for _, packed := range sections {
+			if offset >= blocks[0].offset+blocks[0].bytes {
+				blocks = blocks[1:]
+			}
+			if offset >= blocks[0].offset {
+				if scratch.raw, err = packed.unpack(scratch.raw); err == nil {
+					err = pick(scratch, blocks[0].wants)
+				}
+				if err != nil {
+					return s.damaged(p.object.name, err)
+				}
+				maybeYield(len(scratch.raw))
+			}
+			offset += int64(len(packed) + sectionFrameBytes)
+		}
+		return nil
+	}
+	read := func(ctx context.Context, p span) (struct{}, error) {
+		if len(p.blocks) > 1 {
+			buffer := buffers.get(p.bytes())
+			defer buffers.put(buffer)
+			release, err := s.fetching.acquire(ctx, p.bytes())
+			if err != nil {
+				return struct{}{}, err
+			}
+			_, sections, err := s.download(ctx, p.object, p.blocks[0].offset, p.bytes(), buffer)
+			if release(); err == nil {
+				err = decode(p, sections)
+			}
+			if !errors.Is(err, codec.ErrCorrupt) {
+				return struct{}{}, s.tolerate(err)
+			}
+		}
+		// One damaged block must not cost its neighbours. Callers that want the same block share the request.
+		for i, b := range p.blocks {
+			sections, err := s.fetch(ctx, p.object, b.offset, b.bytes)
+			if err == nil {
+				err = decode(span{p.object, p.blocks[i : i+1]}, sections)
+			}
+			if err := s.tolerate(err); err != nil {
+				return struct{}{}, err
+			}
+		}
+		return struct{}{}, nil
+	}
+	// Each counts twice, which leaves half of the budget for downloads to other callers.
+	return pipeline(ctx, s.Archive, spans, func(p span) int64 { return 2 * p.bytes() }, read, func(struct{}) error { return nil })
+}

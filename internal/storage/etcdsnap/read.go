@@ -1,0 +1,170 @@
+package etcdsnap
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+const (
+	// A database is a whole number of sectors, which is how a hash after it shows.
+	sectorBytes = 512
+	// hashStepBytes are read between looks at the context.
+	hashStepBytes = 32 << 20
+	// lockTimeout is how long to wait for a database that etcd still has open.
+	lockTimeout = time.Second
+
+	progressInterval = 2 * time.Second
+)
+
+// ErrNoHash says that a file lacks the hash that `etcdctl snapshot save` appends.
+var ErrNoHash = errors.New("it does not end in a hash: it is cut short, is no snapshot, or was copied from a data directory")
+
+// ReadOptions configure Read.
+type ReadOptions struct {
+	// AllowNoHash accepts a database that was copied from etcd's data directory.
+	AllowNoHash bool
+	// Logger gets progress.
+	Logger *slog.Logger
+}
+
+type reader struct {
+	ReadOptions
+	progress rate.Sometimes
+	fileHash []byte
+	seed     store.Seed
+}
+
+// Read returns the state that the snapshot at path holds.
+func Read(ctx context.Context, path string, o ReadOptions) (*store.State, error) {
+	r := &reader{ReadOptions: o, progress: rate.Sometimes{Interval: progressInterval}}
+	hash, err := r.checkHash(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	// Objects are named after the chain's checksum, so no two files share names.
+	r.seed = store.Seed{Checksum: entry.Checksum(binary.BigEndian.Uint64(hash)), Wall: time.Now().UnixMilli(), Revision: entry.Origin.Revision}
+	r.fileHash = hash
+	if err := r.readDatabase(ctx, path); err != nil {
+		return nil, err
+	}
+	return r.seed.State()
+}
+
+// checkHash returns the hash of the database in the file.
+func (r *reader) checkHash(ctx context.Context, path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	size, hashed := info.Size(), info.Size()%sectorBytes == sha256.Size
+	if hashed {
+		size -= sha256.Size
+	} else if !r.AllowNoHash {
+		return nil, ErrNoHash
+	}
+	hash := sha256.New()
+	for done := int64(0); done < size; done += hashStepBytes {
+		r.progress.Do(func() { r.Logger.Info("checking the file", "bytes", done, "of", size) })
+		if _, err := io.CopyN(hash, f, min(hashStepBytes, size-done)); err != nil || ctx.Err() != nil {
+			return nil, errors.Join(err, ctx.Err())
+		}
+	}
+	stored, err := io.ReadAll(f)
+	if err == nil && hashed && !bytes.Equal(stored, hash.Sum(nil)) {
+		err = fmt.Errorf("%w: the file does not match its hash", codec.ErrCorrupt)
+	}
+	return hash.Sum(nil), err
+}
+
+func (r *reader) readDatabase(ctx context.Context, path string) (err error) {
+	// bbolt trusts its file, and meets damage with a panic or a bad address.
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: %v", codec.ErrCorrupt, cause)
+		}
+	}()
+	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: lockTimeout})
+	if err != nil {
+		return fmt.Errorf("it is in use, or is not etcd's database: %w", err)
+	}
+	defer db.Close()
+	return db.View(func(tx *bbolt.Tx) error {
+		keys, leases, meta := tx.Bucket(keyBucket), tx.Bucket(leaseBucket), tx.Bucket(metaBucket)
+		if keys == nil || leases == nil || meta == nil {
+			return errors.New("it is not etcd's database")
+		}
+		return errors.Join(r.readCompaction(meta), r.readLeases(leases), r.readPolicy(tx), r.readKeys(ctx, keys))
+	})
+}
+
+// readCompaction finds the revision of a store whose last changes were compacted away.
+func (r *reader) readCompaction(meta *bbolt.Bucket) error {
+	for _, mark := range compactionMarks {
+		if value := meta.Get(mark); value != nil {
+			revision, _, err := parseRevisionKey(value)
+			if err != nil {
+				return err
+			}
+			r.seed.Revision = max(r.seed.Revision, revision)
+		}
+	}
+	return nil
+}
+
+func (r *reader) readLeases(leases *bbolt.Bucket) error {
+	return leases.ForEach(func(_, value []byte) error {
+		l, err := decodeLease(value)
+		r.seed.Leases = append(r.seed.Leases, l)
+		return err
+	})
+}
+
+// readKeys goes from the newest version back, so the first of each key decides.
+func (r *reader) readKeys(ctx context.Context, keys *bbolt.Bucket) error {
+	seen := map[string]bool{}
+	cursor := keys.Cursor()
+	for at, value := cursor.Last(); at != nil && ctx.Err() == nil; at, value = cursor.Prev() {
+		revision, deletion, err := parseRevisionKey(at)
+		if err != nil {
+			return err
+		}
+		r.progress.Do(func() { r.Logger.Info("reading keys", "live", len(r.seed.Keys), "back_to_revision", revision) })
+		r.seed.Revision = max(r.seed.Revision, revision)
+		var kv mvccpb.KeyValue
+		if err := proto.Unmarshal(value, &kv); err != nil {
+			return fmt.Errorf("%w: revision %d: %w", codec.ErrCorrupt, revision, err)
+		}
+		// A version with no key is how `etcdutl snapshot restore` bumps the revision.
+		if !deletion && len(kv.Key) > 0 && !seen[string(kv.Key)] {
+			r.seed.Keys = append(r.seed.Keys, &entry.KeyValue{
+				Key: kv.Key, Value: entry.ValueOf(kv.Value), CreateRevision: kv.CreateRevision, ModRevision: revision, Version: kv.Version, Lease: kv.Lease,
+			})
+		}
+		seen[string(kv.Key)] = true
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,146 @@
+package history
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/base/yield"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+)
+
+// A compaction deletes nothing at once: memory keeps its newest records, and the bucket all of them for the
+// restore period. Nobody is shown those, but their keys tell whether a watch has missed anything.
+
+const (
+	// skippedRevisionsMax is over twenty minutes of a fleet's writes.
+	skippedRevisionsMax = 4 << 20
+	// siftedBytesMax bounds the changes that are held at once. Each takes about siftedChangeBytes beside its key.
+	siftedBytesMax    = 2 << 20
+	siftedChangeBytes = 64
+)
+
+// A Cursor is a watch's keys, and the first revision that it is owed.
+type Cursor struct {
+	Range entry.KeyRange
+	Next  int64
+}
+
+// SkipCompacted moves each cursor that is before the compaction's revision up to that, if it is certain that none of
+// its keys changed in between. It leaves the others. It reads history once for all of them, and moves none if the bucket fails.
+func (h *History) SkipCompacted(ctx context.Context, cursors []Cursor) (compacted int64, err error) {
+	compacted = h.Current().Compacted()
+	m, inMemory := h.bounds()
+	oldest := max(compacted-skippedRevisionsMax, min(m.FirstRevision(), inMemory))
+	s := sieve{from: compacted, compacted: compacted}
+	for i := range cursors {
+		if c := &cursors[i]; oldest <= c.Next && c.Next < compacted {
+			s.quiet, s.from = append(s.quiet, c), min(s.from, c.Next)
+		}
+	}
+	if len(s.quiet) == 0 {
+		return compacted, nil
+	}
+	s.seen = make([]bool, compacted+1-s.from)
+	if err := h.eachChange(ctx, s.from, compacted, s.add); isLoss(err) {
+		return compacted, nil
+	} else if err != nil {
+		return 0, err
+	}
+	s.sift()
+	// Each revision has a change. One that showed none is part of a jump, which no watch may cross.
+	whole := compacted + 1
+	for whole > s.from && s.seen[whole-1-s.from] {
+		whole--
+	}
+	for _, c := range s.quiet {
+		if c.Next >= whole {
+			c.Next = compacted
+		}
+	}
+	return compacted, nil
+}
+
+// eachChange tells yield of every change from one revision through another, in any order. The key is only lent.
+func (h *History) eachChange(ctx context.Context, from, through int64, yield func(key []byte, revision int64)) error {
+	for from <= through {
+		records, inMemory := h.Recent(from)
+		for _, record := range records[:min(int64(len(records)), through+1-from)] {
+			for i := range record.Changes {
+				yield(record.Changes[i].Key, record.Revision)
+			}
+		}
+		if from += int64(len(records)); inMemory && len(records) == 0 {
+			break
+		} else if inMemory {
+			continue
+		}
+		_, next := h.bounds()
+		last := min(through, next-1)
+		if err := h.eachFlushedChange(ctx, from, last, yield); err != nil {
+			return err
+		}
+		from = last + 1
+	}
+	return nil
+}
+
+func (h *History) eachFlushedChange(ctx context.Context, from, through int64, yield func(key []byte, revision int64)) error {
+	if err := h.searching.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer h.searching.Release(1)
+	return h.withManifest(ctx, from, through, func(m head.Manifest) error {
+		return h.archive.Keys(ctx, m, from, through, func(key []byte, changes []archive.Change) {
+			for _, c := range changes {
+				yield(key, c.Revision)
+			}
+		})
+	})
+}
+
+// A sieve is given the changes from one revision through a compaction's, and drops the cursors that were owed any before that.
+type sieve struct {
+	from, compacted int64
+	quiet           []*Cursor
+	seen            []bool // for each of those revisions
+
+	changes []keyChange // that have yet to be sifted
+	bytes   int
+}
+
+type keyChange struct {
+	key      []byte
+	revision int64
+}
+
+func (s *sieve) add(key []byte, revision int64) {
+	if s.seen[revision-s.from] = true; revision == s.compacted {
+		return
+	}
+	s.changes = append(s.changes, keyChange{bytes.Clone(key), revision})
+	if s.bytes += len(key) + siftedChangeBytes; s.bytes > siftedBytesMax {
+		s.sift()
+	}
+}
+
+func (s *sieve) sift() {
+	slices.SortFunc(s.changes, func(a, b keyChange) int { return bytes.Compare(a.key, b.key) })
+	looks := 0
+	s.quiet = slices.DeleteFunc(s.quiet, func(c *Cursor) bool {
+		i, _ := slices.BinarySearchFunc(s.changes, c.Range.Start, func(k keyChange, key []byte) int { return bytes.Compare(k.key, key) })
+		for ; i < len(s.changes) && c.Range.Contains(s.changes[i].key); i++ {
+			if s.changes[i].revision >= c.Next {
+				return true
+			}
+			if looks++; looks%keysBetweenYields == 0 {
+				yield.Yield()
+			}
+		}
+		return false
+	})
+	s.changes, s.bytes = s.changes[:0], 0
+	yield.Yield()
+}

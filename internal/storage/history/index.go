@@ -1,0 +1,284 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+)
+
+const (
+	// Measuring the index visits every block, so it is done only this many times
+	// while as much as the budget is added.
+	measuresPerBudget = 8
+)
+
+// A keyIndex knows which revisions changed each key. Adding a change twice is
+// harmless, so a load that fails can be repeated.
+//
+// It reaches back to the start of history if its budget allows. Otherwise watchers
+// from further back scan, and reads from there ask the bucket's indexes.
+type keyIndex struct {
+	mu   sync.RWMutex // guards all below; the write path never takes it
+	keys keyGroups
+	// It has every change from revision from through through, and perhaps others.
+	from, through int64
+	// damage, if not nil, is why from is later than history's start.
+	damage error
+	// added is about how many bytes keys has grown by since it was last measured.
+	added int64
+
+	// A sweep drops the changes before sweepBelow, and goes on at sweepKey.
+	sweepBelow int64
+	sweepKey   []byte // nil between sweeps
+}
+
+func (x *keyIndex) addRecords(records []entry.Record) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, record := range records {
+		for i := range record.Changes {
+			x.keys.add(record.Changes[i].Key, indexedChange{record.Revision, record.Previous[i] == nil})
+			x.added += int64(len(record.Changes[i].Key) + marksHeaderBytes)
+		}
+		x.through = record.Revision
+	}
+}
+
+func (x *keyIndex) addChanges(key []byte, changes []archive.Change) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for len(changes) > 0 && changes[0].Revision < x.from {
+		changes = changes[1:]
+	}
+	if len(changes) == 0 {
+		return
+	}
+	x.keys.add(key, appendKeyChanges(make([]indexedChange, 0, 16), changes)...)
+	x.added += int64(len(key) + len(changes)*marksHeaderBytes)
+}
+
+// insertChanges is addChanges for changes that may be older than those it has.
+func (x *keyIndex) insertChanges(key []byte, changes []archive.Change) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.keys.merge(key, appendKeyChanges(nil, changes)...)
+}
+
+func appendKeyChanges(marks []indexedChange, changes []archive.Change) []indexedChange {
+	for _, c := range changes {
+		marks = append(marks, indexedChange{c.Revision, c.Kind == archive.Created})
+	}
+	return marks
+}
+
+// cover records that the index is complete through one revision, and need not be
+// before another. It returns the next revision to add.
+func (x *keyIndex) cover(from, through int64, damage error) int64 {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if from > x.from {
+		x.from, x.damage = from, damage
+	}
+	x.through = max(x.through, through, x.from-1)
+	return x.through + 1
+}
+
+// trim does a bounded part of forgetting the changes before oldest, and reports
+// whether there was nothing left to do.
+func (x *keyIndex) trim(oldest int64) (done bool) {
+	x.cover(oldest, 0, nil)
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.sweepKey == nil && x.sweepBelow == x.from {
+		return true
+	}
+	if x.sweepKey == nil {
+		x.sweepBelow = x.from
+	}
+	x.sweepKey = x.keys.trim(x.sweepBelow, x.sweepKey)
+	return false
+}
+
+// shrink forgets the oldest quarter of the revisions before keep, again and again,
+// until the index is within budget or has none of them left.
+func (x *keyIndex) shrink(budget, keep int64) {
+	x.mu.Lock()
+	due := x.added > budget/measuresPerBudget
+	if due {
+		x.added = 0
+	}
+	x.mu.Unlock()
+	for due {
+		x.mu.RLock()
+		size, from := x.keys.size(), x.from
+		x.mu.RUnlock()
+		if size <= budget || from >= keep {
+			return
+		}
+		for done := false; !done; {
+			done = x.trim(from + (keep-from+3)/4)
+		}
+	}
+}
+
+// changed yields the keys in r that changed at revision from or later. They are
+// good only while the caller holds the read lock.
+func (x *keyIndex) changed(r entry.KeyRange, from int64) iter.Seq[keyEntry] {
+	return func(yield func(keyEntry) bool) {
+		for k := range x.keys.from(r.Start) {
+			if !r.Contains(k.key) || k.last >= from && !yield(k) {
+				return
+			}
+		}
+	}
+}
+
+// A Selection is the few revisions, up to Through, that changed certain keys.
+type Selection struct {
+	Revisions []int64 // ascending
+	Through   int64
+}
+
+// Select finds the revisions, from from on, that changed a key in ranges. It
+// reports false if there are more than limit, or the index cannot tell before
+// ctx ends.
+func (h *History) Select(ctx context.Context, ranges []entry.KeyRange, from int64, limit int) (Selection, bool) {
+	if h.extendIndex(ctx) != nil {
+		return Selection{}, false
+	}
+	x := &h.index
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if from < x.from {
+		return Selection{}, false
+	}
+	s := Selection{Through: x.through}
+	for _, r := range ranges {
+		for k := range x.changed(r, from) {
+			for m := range k.all() {
+				if m.revision >= from && m.revision <= s.Through {
+					s.Revisions = append(s.Revisions, m.revision)
+				}
+			}
+			if len(s.Revisions) > limit {
+				return Selection{}, false
+			}
+		}
+	}
+	slices.Sort(s.Revisions)
+	s.Revisions = slices.Compact(s.Revisions)
+	return s, true
+}
+
+// NextChange returns a revision, from or later, before which none since from changed
+// a key in r. It is the first that did, if the index knows and r has at most keysMax
+// keys in it. It never waits for the bucket.
+func (h *History) NextChange(r entry.KeyRange, from int64, keysMax int) int64 {
+	next, _ := h.TryNextChange(r, from, keysMax)
+	return next
+}
+
+// TryNextChange is NextChange that also reports whether r had more than keysMax keys.
+func (h *History) TryNextChange(r entry.KeyRange, from int64, keysMax int) (next int64, wider bool) {
+	x := &h.index
+	if h.indexing.TryAcquire(1) {
+		x.mu.RLock()
+		through := x.through
+		x.mu.RUnlock()
+		if records, _ := h.Recent(through + 1); len(records) > 0 {
+			x.addRecords(records)
+		}
+		h.indexing.Release(1)
+	}
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if from < x.from || from > x.through {
+		return from, false
+	}
+	next = x.through + 1
+	for k := range x.keys.from(r.Start) {
+		if !r.Contains(k.key) {
+			break
+		}
+		if keysMax--; keysMax < 0 {
+			return from, true
+		}
+		if k.last >= from {
+			next = min(next, k.after(from-1).revision)
+		}
+	}
+	return next, false
+}
+
+// extendIndex indexes all that has been published.
+func (h *History) extendIndex(ctx context.Context) error {
+	if err := h.indexing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer h.indexing.Release(1)
+	for target := h.Current().Revision(); ; {
+		next := h.index.cover(h.Oldest(), 0, nil)
+		if next > target {
+			return nil
+		}
+		if records, ok := h.Recent(next); ok {
+			h.index.addRecords(records)
+			_, inMemory := h.bounds() // the bucket has all before it
+			h.index.shrink(h.options.IndexBytes, min(inMemory, next))
+		} else if err := h.loadIndex(ctx, next); err != nil && !errors.Is(err, store.Compacted) {
+			return err
+		}
+	}
+}
+
+// loadIndex adds what the bucket has from revision from on, and memory has not.
+func (h *History) loadIndex(ctx context.Context, from int64) error {
+	_, inMemory := h.bounds()
+	err := h.withManifest(ctx, from, inMemory-1, func(m head.Manifest) error {
+		newest := from
+		return h.archive.Keys(ctx, m, from, inMemory-1, func(key []byte, changes []archive.Change) {
+			newest = max(newest, changes[len(changes)-1].Revision)
+			h.index.addChanges(key, changes)
+			h.index.shrink(h.options.IndexBytes, newest)
+		})
+	})
+	if damage := new(archive.DamageError); errors.As(err, &damage) {
+		h.options.Logger.Error("older revisions can be watched, but not read", "before", inMemory, "error", err)
+		h.index.cover(inMemory, 0, err)
+		return nil
+	}
+	if err == nil {
+		h.index.cover(0, inMemory-1, nil)
+	}
+	return err
+}
+
+// repairIndex tries again to load the revisions that damage kept out of the index,
+// since the leader rebuilds the bucket's indexes. It must not run beside trim.
+func (h *History) repairIndex(ctx context.Context) {
+	x, oldest := &h.index, h.Oldest()
+	x.mu.RLock()
+	from, damage := x.from, x.damage
+	x.mu.RUnlock()
+	if damage == nil || oldest >= from {
+		return
+	}
+	if h.withManifest(ctx, oldest, from-1, func(m head.Manifest) error {
+		return h.archive.Keys(ctx, m, oldest, from-1, x.insertChanges)
+	}) != nil {
+		return
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.from == from { // else there is newer damage, or compaction has passed this
+		x.from, x.damage, x.sweepKey = oldest, nil, nil
+		h.options.Logger.Info("older revisions can be read again", "from", oldest)
+	}
+}

@@ -1,0 +1,468 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"sync/atomic"
+	"time"
+	"weak"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+)
+
+const (
+	// A view that took work to make is kept for the list that is paging through it:
+	// at most keptViewsMax of them, each until it has been idle for keptViewIdle,
+	// or keeps alive about twice Options.RecentBytes of versions replaced since.
+	keptViewsMax = 16
+	keptViewIdle = 30 * time.Second
+	// baseSharedFor is longer than most reads of the past take, so few bases are alive at once.
+	baseSharedFor = 10 * time.Second
+
+	// A view of the past doesn't know how many keys its reader wants, so it fetches
+	// their values in batches that grow.
+	firstBatchKeys = 32
+	batchKeysMax   = 2048
+
+	// Fetching a batch takes blockReadBytes for each block, compressed and decoded,
+	// up to all that one reader may hold.
+	blockReadBytes = 512 << 10
+	readerBytesMax = ownReadAheadBytes + decodeAheadBytesMax
+)
+
+// At returns the keys at revision. It costs nothing for the newest revisions, a
+// little for those still in memory, and for older ones at most a request to the
+// bucket for each key that is read and has changed since; ctx bounds those too.
+//
+// It fails with store.FutureRevision, or store.Compacted once the data has gone.
+// That may be later than the compaction, which callers check for themselves.
+func (h *History) At(ctx context.Context, revision int64) (store.View, error) {
+	h.mu.Lock()
+	if state := h.newest.at(revision); state != nil {
+		h.mu.Unlock()
+		return state, nil
+	}
+	now, published := h.Current(), h.published
+	p := h.kept.use(revision)
+	undo, after := h.recent.since(revision + 1)
+	h.mu.Unlock()
+
+	if p == nil {
+		switch {
+		case revision > now.Revision():
+			return nil, store.FutureRevision
+		case revision < entry.Origin.Revision:
+			return nil, store.Compacted
+		case after != nil:
+			now = after.Undo(undo)
+		default:
+			if err := h.extendIndex(ctx); err != nil {
+				return nil, err
+			}
+			now, published = h.shareBase(now, published, revision)
+		}
+		h.mu.Lock()
+		if p = h.kept.use(revision); p == nil { // or another reader was first
+			p = &past{revision: revision, base: now, published: published, used: time.Now()}
+			h.kept.add(p)
+		}
+		h.mu.Unlock()
+	}
+	if p.base.Revision() == revision {
+		return p.base, nil
+	}
+	return pastView{p, h, ctx}, nil
+}
+
+// A sharedBase is the state that the latest reads of old revisions work back from.
+// A base keeps alive every value that is replaced while it is in use, so under heavy
+// writes a base for each reader would be a copy of the data for each.
+type sharedBase struct {
+	state     weak.Pointer[store.State]
+	published int64
+	since     time.Time
+}
+
+// shareBase returns the shared base if it will do for revision, or else makes now that.
+func (h *History) shareBase(now *store.State, published, revision int64) (*store.State, int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if base := h.base.state.Value(); base != nil && base.Revision() >= revision && time.Since(h.base.since) < baseSharedFor {
+		return base, h.base.published
+	}
+	h.base = sharedBase{weak.Make(now), published, time.Now()}
+	return now, published
+}
+
+// A past is the keys at an old revision: those of a later state, less what
+// changed in between.
+type past struct {
+	revision int64
+	base     *store.State
+	// changed is the last difference worked out. The pages of a list each read a
+	// part of the range before, so the first one's serves them all.
+	changed atomic.Pointer[difference]
+	// readKeys and readBytes count the old versions read since the last prefetch.
+	readKeys, readBytes atomic.Int64
+
+	published int64     // History's, when base was taken
+	used      time.Time // guarded by History's lock
+}
+
+type keptViews []*past
+
+func (k keptViews) use(revision int64) *past {
+	for _, p := range k {
+		if p.revision == revision {
+			p.used = time.Now()
+			return p
+		}
+	}
+	return nil
+}
+
+func (k *keptViews) add(p *past) {
+	if len(*k) == keptViewsMax {
+		idlest := slices.MinFunc(*k, func(a, b *past) int { return a.used.Compare(b.used) })
+		*k = slices.DeleteFunc(*k, func(p *past) bool { return p == idlest })
+	}
+	*k = append(*k, p)
+}
+
+func (h *History) expireViews(now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	costly := func(published int64) bool { return h.published-published > 2*h.options.RecentBytes }
+	h.kept = slices.DeleteFunc(h.kept, func(p *past) bool { return now.Sub(p.used) > keptViewIdle || costly(p.published) })
+	for hold := range h.holds {
+		// Each past has its difference, so holds may not keep alive those that others have displaced.
+		v, isPast := hold.view.(pastView)
+		if costly(hold.published) || isPast && len(h.kept) == keptViewsMax && !slices.Contains(h.kept, v.past) {
+			hold.letGo()
+		}
+	}
+}
+
+// hasViewBefore reports whether a view is in use that is older than a reading of h.published.
+func (h *History) hasViewBefore(published int64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for hold := range h.holds {
+		if hold.published < published {
+			return true
+		}
+	}
+	return slices.ContainsFunc(h.kept, func(p *past) bool { return p.published < published })
+}
+
+// A difference is the keys of a range that changed between a past's revision and
+// its base, in order.
+type difference struct {
+	entry.KeyRange
+	keys []changedKey
+}
+
+type changedKey struct {
+	key []byte
+	// at is the revision of its first change. What that replaced is the key's old
+	// version, if it existed.
+	at      int64
+	existed bool
+	// before and through count how many more keys the past has than its base,
+	// without and with this one, so that counting needs no scan.
+	before, through int32
+}
+
+func (c changedKey) version() missingVersion { return missingVersion{string(c.key), c.at} }
+
+// A pastView is a past as one request reads it.
+type pastView struct {
+	*past
+	history *History
+	ctx     context.Context
+}
+
+func (v pastView) Revision() int64 { return v.revision }
+
+func (v pastView) Count(r entry.KeyRange) (int, error) {
+	changed, err := v.changedIn(r)
+	if err != nil {
+		return 0, err
+	}
+	count, err := v.base.Count(r)
+	if len(changed) > 0 {
+		count += int(changed[len(changed)-1].through - changed[0].before)
+	}
+	return count, err
+}
+
+func (v pastView) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) error {
+	changed, err := v.changedIn(r)
+	if err != nil {
+		return err
+	}
+	b := batch{view: v, yield: yield, size: firstBatchKeys, changed: changed}
+	err = v.base.Ascend(r, func(kv *entry.KeyValue) bool {
+		b.addChanged(kv.Key)
+		if !b.done && kv.ModRevision <= v.revision {
+			b.add(heldKey{kv: kv})
+		}
+		return !b.done
+	})
+	b.addChanged(nil)
+	b.flush()
+	return cmp.Or(err, b.err)
+}
+
+// changedIn returns the keys in r that changed after the view's revision.
+func (v pastView) changedIn(r entry.KeyRange) ([]changedKey, error) {
+	d := v.changed.Load()
+	if d == nil || !covers(d.KeyRange, r) {
+		wider, err := v.subtract(r)
+		if err != nil {
+			return nil, err
+		}
+		if d == nil || len(wider.keys) >= len(d.keys) {
+			v.changed.Store(wider)
+		}
+		d = wider
+	}
+	rank := func(key []byte) int {
+		i, _ := slices.BinarySearchFunc(d.keys, key, func(c changedKey, key []byte) int { return bytes.Compare(c.key, key) })
+		return i
+	}
+	start, end := rank(r.Start), len(d.keys)
+	if r.End != nil {
+		end = max(start, rank(r.End))
+	}
+	return d.keys[start:end], nil
+}
+
+func covers(outer, inner entry.KeyRange) bool {
+	return bytes.Compare(outer.Start, inner.Start) <= 0 &&
+		(outer.End == nil || inner.End != nil && bytes.Compare(inner.End, outer.End) <= 0)
+}
+
+// subtract works out the difference in r.
+func (v pastView) subtract(r entry.KeyRange) (*difference, error) {
+	keys, indexedFrom, err := v.changedInIndex(r)
+	if err == nil && v.revision+1 < indexedFrom {
+		keys, err = v.addChangedInBucket(keys, r, indexedFrom-1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var surplus int32
+	for i := range keys {
+		c := &keys[i]
+		c.before = surplus
+		if c.existed {
+			surplus++
+		}
+		if v.base.Get(c.key) != nil {
+			surplus--
+		}
+		c.through = surplus
+	}
+	return &difference{entry.KeyRange{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}, keys}, nil
+}
+
+// changedInIndex returns the keys in r that the index knows to have changed, and
+// the first revision that it knows of.
+func (v pastView) changedInIndex(r entry.KeyRange) (keys []changedKey, from int64, err error) {
+	x := &v.history.index
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if v.revision+1 < x.from && x.damage != nil {
+		return nil, 0, x.damage
+	}
+	from = max(v.revision+1, x.from)
+	for k := range x.changed(r, from) {
+		if first := k.after(from - 1); first.revision <= v.base.Revision() {
+			keys = append(keys, changedKey{key: bytes.Clone(k.key), at: first.revision, existed: !first.created})
+		}
+	}
+	return keys, from, nil
+}
+
+// addChangedInBucket adds the keys in r that changed up to a revision to those that
+// changed later. It serves the revisions that the index has no room for.
+func (v pastView) addChangedInBucket(later []changedKey, r entry.KeyRange, through int64) ([]changedKey, error) {
+	h := v.history
+	if v.revision+1 < h.Oldest() {
+		return nil, store.Compacted
+	}
+	if through = min(through, v.base.Revision()); through <= v.revision {
+		return later, nil
+	}
+	if err := h.searching.Acquire(v.ctx, 1); err != nil {
+		return nil, err
+	}
+	defer h.searching.Release(1)
+	var first map[string]archive.Change
+	note := func(key []byte, changes []archive.Change) {
+		if !r.Contains(key) {
+			return
+		}
+		for _, change := range changes {
+			if known, ok := first[string(key)]; !ok {
+				first[string(key)] = change
+			} else if known.Kind == archive.Created && change.Kind == archive.Deleted {
+				delete(first, string(key)) // or every key that ever came and went would be kept
+			}
+		}
+	}
+	err := h.withManifest(v.ctx, v.revision+1, through, func(m head.Manifest) error {
+		first = map[string]archive.Change{}
+		return h.archive.Keys(v.ctx, m, v.revision+1, through, note)
+	})
+	if err != nil {
+		return nil, err
+	}
+	keys := slices.DeleteFunc(later, func(c changedKey) bool { return first[string(c.key)].Revision != 0 })
+	for key, change := range first {
+		keys = append(keys, changedKey{key: []byte(key), at: change.Revision, existed: change.Kind != archive.Created})
+	}
+	slices.SortFunc(keys, func(a, b changedKey) int { return bytes.Compare(a.key, b.key) })
+	return keys, nil
+}
+
+// A batch holds back keys on their way to a reader, so that the old versions
+// among them can be fetched together.
+type batch struct {
+	view  pastView
+	yield func(*entry.KeyValue) bool
+	size  int
+	done  bool // the reader has had enough, or err is set
+	err   error
+
+	changed []changedKey // those that have yet to be added
+	held    []heldKey
+	missing map[missingVersion]int // to places in held
+}
+
+type heldKey struct {
+	kv *entry.KeyValue // nil while the version is missing
+	// replacedAt is 0 unless this is an old version.
+	replacedAt int64
+}
+
+type missingVersion struct {
+	key        string
+	replacedAt int64
+}
+
+// addChanged adds the changed keys up to and including key; nil means all.
+func (b *batch) addChanged(key []byte) {
+	for !b.done && len(b.changed) > 0 && (key == nil || bytes.Compare(b.changed[0].key, key) <= 0) {
+		c := b.changed[0]
+		b.changed = b.changed[1:]
+		if c.existed {
+			b.addOld(c.version())
+		}
+	}
+}
+
+func (b *batch) addOld(version missingVersion) {
+	kv := b.view.history.prefetched.take(version)
+	if kv == nil {
+		if b.missing == nil {
+			b.missing = make(map[missingVersion]int)
+		}
+		b.missing[version] = len(b.held)
+	}
+	b.add(heldKey{kv, version.replacedAt})
+}
+
+func (b *batch) add(k heldKey) {
+	b.held = append(b.held, k)
+	if len(b.missing) == 0 {
+		b.flush()
+	} else if len(b.held) == b.size {
+		b.flush()
+		b.size = min(4*b.size, batchKeysMax)
+	}
+}
+
+func (b *batch) flush() {
+	if !b.done && len(b.missing) > 0 {
+		b.err = b.fetch()
+		b.done = b.err != nil
+	}
+	for _, k := range b.held {
+		b.done = b.done || !b.yield(k.kv)
+		switch {
+		case k.replacedAt == 0 || k.kv == nil:
+		case b.done:
+			// The next page starts with the key at which this one stopped.
+			b.view.history.prefetched.put(missingVersion{string(k.kv.Key), k.replacedAt}, k.kv)
+		default:
+			b.view.readBytes.Add(versionBytes(k.kv))
+			b.view.readKeys.Add(1)
+		}
+	}
+	clear(b.held) // or a reader that waits its turn would keep the values
+	b.held = b.held[:0]
+}
+
+// revisions returns those that replaced the missing versions, in order.
+func (b *batch) revisions() []int64 {
+	revisions := make([]int64, 0, len(b.missing))
+	for version := range b.missing {
+		revisions = append(revisions, version.replacedAt)
+	}
+	slices.Sort(revisions)
+	return slices.Compact(revisions)
+}
+
+func (b *batch) fetch() error {
+	// Each reader of the bucket has buffers of its own, so readers take turns.
+	h, revisions := b.view.history, b.revisions()
+	_, inMemory := h.bounds()
+	if blocks, _ := slices.BinarySearch(revisions, inMemory); blocks > 0 {
+		bytes := min(int64(blocks)*blockReadBytes, readerBytesMax)
+		if err := h.pastReaders.Acquire(b.view.ctx, bytes); err != nil {
+			return err
+		}
+		defer h.pastReaders.Release(bytes)
+	}
+	b.prefetch()
+	err := h.Fetch(b.view.ctx, b.revisions(), inOrderVisitor(func(records []entry.Record) {
+		for version, kv := range replaced(records) {
+			b.fill(version, kv)
+		}
+	}))
+	if err == nil && len(b.missing) > 0 {
+		return fmt.Errorf("%w: the chunks lack versions at revision %d that their index lists", codec.ErrCorrupt, b.view.revision)
+	}
+	return err
+}
+
+// fill takes a copy of kv if that version is missing.
+func (b *batch) fill(version missingVersion, kv *entry.KeyValue) {
+	if i, ok := b.missing[version]; ok {
+		b.held[i].kv = kv.Clone()
+		delete(b.missing, version)
+	}
+}
+
+// replaced yields the versions that the records replaced.
+func replaced(records []entry.Record) iter.Seq2[missingVersion, *entry.KeyValue] {
+	return func(yield func(missingVersion, *entry.KeyValue) bool) {
+		for _, record := range records {
+			for _, previous := range record.Previous {
+				if previous != nil && !yield(missingVersion{string(previous.Key), record.Revision}, previous) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,231 @@
+package history
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+)
+
+// A list goes through the keys in order, but the bucket has their old versions in
+// the order in which they were replaced. So every page of a list of the past needs
+// blocks from all over the same chunks. To read those only a few times, a list that
+// has to go to the bucket also fetches the versions of the keys that come next, and
+// leaves them in memory for its later pages.
+//
+// That only saves time. A version that is not prefetched, for any reason, is fetched
+// when it is needed.
+
+const (
+	// A list prefetches up to prefetchGrowth versions for each that it has read since
+	// it last did, so a reader that stops early wastes a bounded multiple of its own
+	// work. One that has read fewer than prefetchAfterKeys prefetches nothing.
+	prefetchGrowth    = 8
+	prefetchAfterKeys = 128
+	// The page that prefetches waits for it, so that is held to about a second's work
+	// for S3: two rounds of requests, and what a reader downloads in that time.
+	prefetchRequestsMax = 2 * fetchesMax
+	prefetchBytesMax    = 512 << 20
+	// On a slower link it is given up after prefetchTimeout, or after half of the time
+	// that the request has left. The versions that have arrived are kept.
+	prefetchTimeout = 3 * time.Second
+	// A chunk is downloaded whole if one part in wholeChunkShare of it is wanted. A
+	// request takes S3 as long as several megabytes do, and a block is far smaller.
+	wholeChunkShare = 4
+	// versionOverheadBytes is charged for a version's structure and its place in a map.
+	versionOverheadBytes = 192
+)
+
+func versionBytes(kv *entry.KeyValue) int64 {
+	return int64(versionOverheadBytes + 2*len(kv.Key) + kv.Value.Len())
+}
+
+// prefetched holds old versions, for all lists, until they are read.
+type prefetched struct {
+	budget   *semaphore.Weighted // History's readAhead
+	bytesMax int64               // of that budget
+
+	mu       sync.Mutex // guards the fields below
+	versions map[missingVersion]*entry.KeyValue
+	bytes    int64
+	since    time.Time // when versions was made
+}
+
+// put keeps kv if there is room for it.
+func (p *prefetched) put(version missingVersion, kv *entry.KeyValue) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	bytes := versionBytes(kv)
+	if p.versions[version] != nil || p.bytes+bytes > p.bytesMax {
+		return
+	}
+	if !p.budget.TryAcquire(bytes) {
+		return
+	}
+	if len(p.versions) == 0 {
+		p.versions, p.since = make(map[missingVersion]*entry.KeyValue), time.Now()
+	}
+	p.versions[version] = kv
+	p.bytes += bytes
+}
+
+// take removes a version and returns it, or returns nil.
+func (p *prefetched) take(version missingVersion) *entry.KeyValue {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	kv := p.versions[version]
+	if kv != nil {
+		delete(p.versions, version)
+		p.bytes -= versionBytes(kv)
+		p.budget.Release(versionBytes(kv))
+	}
+	return kv
+}
+
+func (p *prefetched) has(version missingVersion) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.versions[version] != nil
+}
+
+func (p *prefetched) room() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.bytesMax - p.bytes
+}
+
+// expire frees what abandoned lists have left. It drops everything, which costs a
+// list that is still going one more prefetch.
+func (p *prefetched) expire(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if now.Sub(p.since) > keptViewIdle {
+		p.budget.Release(p.bytes)
+		p.versions, p.bytes = nil, 0
+	}
+}
+
+// prefetch fetches the batch's missing versions from the bucket together with those
+// of some keys after it. It reports no failure: the batch fetches what it still lacks
+// by itself, and must not fail for the sake of a key that it was not asked for.
+func (b *batch) prefetch() {
+	h := b.view.history
+	_, inMemory := h.bounds()
+	own := slices.DeleteFunc(b.revisions(), func(revision int64) bool { return revision >= inMemory })
+	if len(own) == 0 {
+		return
+	}
+	ahead := b.versionsAhead(inMemory)
+	timeout := prefetchTimeout
+	if deadline, ok := b.view.ctx.Deadline(); ok {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(b.view.ctx, timeout)
+	defer cancel()
+
+	for ; len(ahead) > 0; ahead = ahead[:len(ahead)/2] {
+		revisions := slices.Clone(own)
+		for _, version := range ahead {
+			revisions = append(revisions, version.replacedAt)
+		}
+		slices.Sort(revisions)
+		blocks, err := h.blocks(ctx, revisions)
+		if err != nil {
+			return
+		}
+		fetches := h.coalesce(blocks)
+		if len(fetches) > prefetchRequestsMax || totalBytes(fetches) > prefetchBytesMax {
+			continue
+		}
+		wanted := make(map[missingVersion]bool, len(ahead))
+		for _, version := range ahead {
+			wanted[version] = true
+		}
+		_ = h.read(ctx, fetches, revisions[0], revisions[len(revisions)-1], inOrderVisitor(func(records []entry.Record) {
+			for version, kv := range replaced(records) {
+				if wanted[version] {
+					h.prefetched.put(version, kv.Clone())
+				} else {
+					b.fill(version, kv)
+				}
+			}
+		}))
+		return
+	}
+}
+
+// versionsAhead returns the versions after the batch that its list has earned the
+// right to prefetch, and that are only in the bucket, in the order of their keys.
+func (b *batch) versionsAhead(inMemory int64) (ahead []missingVersion) {
+	if len(b.changed) == 0 || b.view.readKeys.Load() < prefetchAfterKeys {
+		return nil
+	}
+	keys, bytes := b.view.readKeys.Swap(0), b.view.readBytes.Swap(0)
+	if keys == 0 || bytes < keys {
+		return nil // another reader of the same revision has just taken them
+	}
+	// Sizes are guessed from the versions read so far, so a quarter of the room is left over.
+	kept := &b.view.history.prefetched
+	fitting := kept.room() * 3 / 4 / (bytes / keys)
+	for _, c := range b.changed[:min(int64(len(b.changed)), keys*prefetchGrowth)] {
+		if int64(len(ahead)) == fitting {
+			break
+		}
+		if c.existed && c.at < inMemory && !kept.has(c.version()) {
+			ahead = append(ahead, c.version())
+		}
+	}
+	return ahead
+}
+
+// coalesce returns fetches that bring the blocks, by one request for all those of a
+// chunk where that is worth its other bytes.
+func (h *History) coalesce(blocks []archive.Block) (fetches []fetch) {
+	var chunks [][]archive.Block
+	var chunkBytes int64
+	for i, b := range blocks {
+		if i == 0 || b.Chunk.Last != blocks[i-1].Chunk.Last {
+			chunks = append(chunks, nil)
+			chunkBytes += b.Chunk.Bytes
+		}
+		chunks[len(chunks)-1] = append(chunks[len(chunks)-1], b)
+	}
+	for _, wanted := range chunks {
+		var wantedBytes int64
+		for _, b := range wanted {
+			wantedBytes += b.Bytes
+		}
+		if c := wanted[0].Chunk; len(wanted) > 1 && wantedBytes*wholeChunkShare >= c.Bytes {
+			fetches = append(fetches, h.fetchOfChunk(c, c.Last.Revision, h.tooLongToCache(chunkBytes)).only(wanted))
+			continue
+		}
+		for _, b := range wanted {
+			fetches = append(fetches, h.fetchOfBlock(b, b.Last))
+		}
+	}
+	return fetches
+}
+
+// only returns a fetch that drops all but the wanted blocks of a chunk before they are decoded.
+func (f fetch) only(wanted []archive.Block) fetch {
+	all := f.do
+	f.do = func(ctx context.Context, buffer []byte) ([]archive.Packed, error) {
+		packed, err := all(ctx, buffer)
+		return slices.DeleteFunc(packed, func(p archive.Packed) bool {
+			return !slices.ContainsFunc(wanted, func(b archive.Block) bool { return b.Offset == p.Offset })
+		}), err
+	}
+	return f
+}
+
+func totalBytes(fetches []fetch) (bytes int64) {
+	for _, f := range fetches {
+		bytes += f.bytes
+	}
+	return bytes
+}

@@ -1,0 +1,121 @@
+package history
+
+import (
+	"sort"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+const (
+	// pageRecordsMax bounds what must be undone to rebuild a recent state.
+	pageRecordsMax = 256
+	// pagesMin is into how many pages a full budget is cut, at least.
+	pagesMin = 32
+	// pageShareBytes is charged to a record for its share of the tree nodes that
+	// its page's state keeps alive.
+	pageShareBytes = 768
+)
+
+// recent holds the records of the newest revisions, without a gap. They come in
+// pages that only grow and are dropped whole, so a reader may keep a slice of
+// one without copying it or holding a lock.
+type recent struct {
+	pages []*page
+	// from is the first revision held, or the next to come if none is.
+	from  int64
+	bytes int64
+}
+
+type page struct {
+	records []entry.Record
+	bytes   int64
+	after   *store.State // the state that the last record led to
+}
+
+// add appends a record that has changes, and the state that it led to.
+func (r *recent) add(record entry.Record, after *store.State, weight, budget int64) {
+	if n := len(r.pages); n == 0 || len(r.pages[n-1].records) == pageRecordsMax || r.pages[n-1].bytes > budget/pagesMin {
+		r.pages = append(r.pages, &page{records: make([]entry.Record, 0, pageRecordsMax)})
+	}
+	p := r.pages[len(r.pages)-1]
+	p.records, p.after = append(p.records, record), after
+	p.bytes += weight
+	r.bytes += weight
+}
+
+// trim drops the oldest pages while over budget, but none past flushed.
+func (r *recent) trim(budget, flushed int64) {
+	for r.bytes > budget && r.pages[0].after.Revision() <= flushed {
+		r.from = r.pages[0].after.Revision() + 1
+		r.bytes -= r.pages[0].bytes
+		r.pages[0] = nil
+		r.pages = r.pages[1:]
+	}
+}
+
+// since returns the records from revision to the end of its page, and the state
+// after them. It returns none if revision is not held.
+func (r *recent) since(revision int64) ([]entry.Record, *store.State) {
+	i := sort.Search(len(r.pages), func(i int) bool { return r.pages[i].after.Revision() >= revision })
+	if i == len(r.pages) || revision < r.from {
+		return nil, nil
+	}
+	p := r.pages[i]
+	return p.records[revision-p.records[0].Revision : len(p.records) : len(p.records)], p.after
+}
+
+// recordBytes estimates the memory that a record keeps alive. It errs on the high side: of
+// the large values that the record replaced it keeps only the names.
+func recordBytes(record entry.Record) int64 { return record.Size() + pageShareBytes }
+
+// displacedBytes estimates what a state from before a record keeps alive because of it: the
+// versions that it replaced, which are without their large values, and nodes of the tree.
+func displacedBytes(record entry.Record) int64 {
+	const versionBytes = 128
+	bytes := int64(pageShareBytes)
+	for _, previous := range record.Previous {
+		if previous == nil {
+			continue
+		}
+		if bytes += versionBytes + int64(len(previous.Key)); !previous.Value.Large() {
+			bytes += int64(previous.Value.Len())
+		}
+	}
+	return bytes
+}
+
+// statesMax is how many of the newest revisions have their states at hand: about
+// a second's worth, which is ample for answering the writes that made them.
+const statesMax = 4096
+
+// newestStates holds the states of the newest revisions, without a gap.
+type newestStates struct {
+	states []sizedState
+	bytes  int64
+}
+
+// A sizedState state comes with the weight of the record that led to it.
+type sizedState struct {
+	*store.State
+	bytes int64
+}
+
+// add appends the next revision's state. The one before it always stays.
+func (n *newestStates) add(state *store.State, weight, budget int64) {
+	n.states = append(n.states, sizedState{state, weight})
+	n.bytes += weight
+	for len(n.states) > statesMax || n.bytes > budget && len(n.states) > 2 {
+		n.bytes -= n.states[0].bytes
+		n.states[0] = sizedState{}
+		n.states = n.states[1:]
+	}
+}
+
+// at returns the state at revision, or nil.
+func (n *newestStates) at(revision int64) *store.State {
+	if i := revision - n.states[0].Revision(); i >= 0 && i < int64(len(n.states)) {
+		return n.states[i].State
+	}
+	return nil
+}

@@ -1,0 +1,419 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/base/yield"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+)
+
+const (
+	// A reader may always fetch ownReadAheadBytes ahead of itself. While the bucket
+	// keeps it waiting that grows, out of Options.ReadAheadBytes for all readers.
+	ownReadAheadBytes = 16 << 20
+	// cachedScanBytesMax is the longest scan whose chunks go into the disk cache.
+	cachedScanBytesMax = 1 << 30
+	// fetchesMax bounds one reader's requests in flight.
+	fetchesMax = 256
+	// decodersMax bounds the cores that decompress for all readers: with more, a
+	// burst of blocks leaves none for the writes.
+	decodersMax = 4
+	// A reader holds so many blocks decompressed at most, and so many bytes and a block.
+	decodeAheadMax      = 32
+	decodeAheadBytesMax = 12 << 20
+)
+
+// ownBytes scales down a buffer that every reader has, for a node with little memory.
+// A few stalled watchers are enough to have a dozen readers at once.
+func (o *Options) ownBytes(most int64) int64 {
+	const readers, least = 8, 2 << 20 // which holds a few blocks
+	return min(most, max(o.ReadAheadBytes/readers, least))
+}
+
+// A Visitor is given runs of records that have changes, several at once and in
+// any order, to do what can be done in parallel. The functions that it returns are
+// called in order, until one returns false. The records' memory is used again
+// after that call.
+type Visitor func([]entry.Record) (inOrder func() bool)
+
+// inOrderVisitor returns a Visitor that does nothing in parallel, and never stops early.
+func inOrderVisitor(visit func([]entry.Record)) Visitor {
+	return func(records []entry.Record) func() bool {
+		return func() bool {
+			visit(records)
+			return true
+		}
+	}
+}
+
+// A Gap is damage that a Scan or a Fetch has met. It visited all before the damage,
+// and history may be sound again after Through.
+type Gap struct {
+	Through int64
+	error
+}
+
+func (g *Gap) Unwrap() error { return g.error }
+
+// gapThrough returns err, as a *Gap if it is damage.
+func gapThrough(revision int64, err error) error {
+	if errors.As(err, new(*archive.DamageError)) {
+		return &Gap{revision, err}
+	}
+	return err
+}
+
+// errStopped ends a read whose Visitor has had enough.
+var errStopped = errors.New("stopped")
+
+// Scan visits the records from revision from on that had left memory when it was
+// called, and returns the last such revision. Like Fetch, it fails with
+// store.Compacted if the bucket no longer has them, and with an
+// *archive.DamageError if it has lost them.
+func (h *History) Scan(ctx context.Context, from int64, visit Visitor) (through int64, err error) {
+	_, inMemory := h.bounds()
+	if through = inMemory - 1; from > through {
+		return through, nil
+	}
+	var chunks []head.Chunk
+	err = h.withManifest(ctx, from, through, func(m head.Manifest) (err error) {
+		chunks, err = h.archive.Chunks(ctx, m, from, through)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	var bytes int64
+	for _, c := range chunks {
+		bytes += c.Bytes
+	}
+	fetches := make([]fetch, len(chunks))
+	for i, c := range chunks {
+		fetches[i] = h.fetchOfChunk(c, through, h.tooLongToCache(bytes))
+	}
+	return through, ignoreStop(h.read(ctx, fetches, from, through, visit))
+}
+
+// tooLongToCache reports whether a read of so many bytes would only flush the disk
+// cache, and load the log's disk.
+func (h *History) tooLongToCache(bytes int64) bool {
+	return bytes > min(cachedScanBytesMax, h.archive.CacheBytes())
+}
+
+func (h *History) fetchOfChunk(c head.Chunk, through int64, streamed bool) fetch {
+	// A reader keeps its slabs to the end, so one unusual chunk must not set their size.
+	buffered := streamed && c.Bytes <= 2*slabBytesMin
+	return fetch{min(c.Last.Revision, through), c.Bytes, buffered, func(ctx context.Context, buffer []byte) ([]archive.Packed, error) {
+		if streamed {
+			return h.archive.DownloadChunk(ctx, c, buffer)
+		}
+		return h.archive.FetchChunk(ctx, c)
+	}}
+}
+
+func (h *History) fetchOfBlock(b archive.Block, through int64) fetch {
+	return fetch{min(b.Last, through), b.Bytes, false, func(ctx context.Context, _ []byte) ([]archive.Packed, error) {
+		packed, err := h.archive.FetchBlock(ctx, b)
+		return []archive.Packed{packed}, err
+	}}
+}
+
+// Fetch visits the records of some ascending revisions, reading from the bucket
+// only the blocks that hold them.
+func (h *History) Fetch(ctx context.Context, revisions []int64, visit Visitor) error {
+	for len(revisions) > 0 {
+		if records, ok := h.Recent(revisions[0]); ok {
+			if !visit(records[:1])() {
+				return nil
+			}
+			revisions = revisions[1:]
+			continue
+		}
+		_, inMemory := h.bounds()
+		n, _ := slices.BinarySearch(revisions, inMemory)
+		if err := h.fetchBlocks(ctx, revisions[:n], visit); err != nil {
+			return ignoreStop(err)
+		}
+		revisions = revisions[n:]
+	}
+	return nil
+}
+
+// blocks returns the bucket's blocks that hold some ascending revisions.
+func (h *History) blocks(ctx context.Context, revisions []int64) (blocks []archive.Block, err error) {
+	err = h.withManifest(ctx, revisions[0], revisions[len(revisions)-1], func(m head.Manifest) (err error) {
+		blocks, err = h.archive.Blocks(ctx, m, revisions)
+		return err
+	})
+	return blocks, err
+}
+
+func (h *History) fetchBlocks(ctx context.Context, revisions []int64, visit Visitor) error {
+	from, through := revisions[0], revisions[len(revisions)-1]
+	blocks, err := h.blocks(ctx, revisions)
+	if err != nil {
+		return err
+	}
+	fetches := make([]fetch, len(blocks))
+	for i, b := range blocks {
+		fetches[i] = h.fetchOfBlock(b, through)
+	}
+	return h.read(ctx, fetches, from, through, func(records []entry.Record) func() bool {
+		return visit(slices.DeleteFunc(records, func(r entry.Record) bool {
+			_, wanted := slices.BinarySearch(revisions, r.Revision)
+			return !wanted
+		}))
+	})
+}
+
+func ignoreStop(err error) error {
+	if err == errStopped {
+		return nil
+	}
+	return err
+}
+
+// withManifest calls use with a manifest that has the revisions from from through
+// through. If the last one seen turns out to be stale, it reads the head.
+func (h *History) withManifest(ctx context.Context, from, through int64, use func(head.Manifest) error) error {
+	for fresh := false; ; fresh = true {
+		m, _ := h.bounds()
+		if from < m.FirstRevision() {
+			return store.Compacted
+		}
+		err := fmt.Errorf("revision %d has not reached the bucket", through)
+		if through <= m.Tip.Revision {
+			if err = use(m); !errors.Is(err, archive.ErrGone) {
+				return err
+			}
+		}
+		if fresh {
+			return err
+		}
+		if err := h.readHead(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (h *History) readHead(ctx context.Context) error {
+	v, err := h.archive.CurrentHead(ctx)
+	if err != nil {
+		return err
+	}
+	h.mu.Lock()
+	known := h.head
+	h.mu.Unlock()
+	// After a recovery the bucket may hold another history than the one shown here.
+	if v.Cluster != known.Cluster || v.Recovered != known.Recovered {
+		return errors.New("the bucket's history is no longer this node's")
+	}
+	h.SetHead(v.Head)
+	return nil
+}
+
+// A fetch is one request to the bucket.
+type fetch struct {
+	last     int64 // the last revision that is wanted of it
+	bytes    int64
+	buffered bool // do can use a buffer of that size
+	do       func(ctx context.Context, buffer []byte) ([]archive.Packed, error)
+}
+
+// A block is one that has been downloaded. Its reader has done with the slab
+// that comes with it, if any.
+type block struct {
+	archive.Packed
+	slab []byte
+}
+
+func (f fetch) run(ctx context.Context, buffer, slab []byte) ([]block, error) {
+	packed, err := f.do(ctx, buffer)
+	blocks := make([]block, len(packed))
+	for i, p := range packed {
+		if blocks[i].Packed = p; i == 0 {
+			blocks[i].slab = slab
+		}
+	}
+	return blocks, gapThrough(f.last, err)
+}
+
+type decoded struct {
+	visit   func() bool
+	scratch *archive.Scratch
+	bytes   int
+	slab    []byte
+}
+
+// read visits the revisions from from through through that the fetches bring.
+// Downloads run far ahead, since they are slow and compressed; decoding runs only
+// a little ahead. Both use their buffers again, since each collection that their
+// garbage caused would slow the writes.
+func (h *History) read(ctx context.Context, fetches []fetch, from, through int64, visit Visitor) error {
+	var (
+		decoding  inOrder[decoded]
+		held      int // bytes, of those
+		heldMax   = int(h.options.ownBytes(decodeAheadBytesMax))
+		scratches []*archive.Scratch
+		buffers   = h.newArena(fetches)
+	)
+	defer buffers.close()
+	defer decoding.abandon()
+	drainTo := func(n int) error {
+		for decoding.len() > n || held > heldMax {
+			d, _, err := decoding.next()
+			if err != nil {
+				return err
+			}
+			if d.visit != nil && !d.visit() {
+				return errStopped
+			}
+			yield.Yield()
+			if held -= d.bytes; d.bytes <= heldMax/4 { // or in time all would be that large
+				scratches = append(scratches, d.scratch)
+			}
+			if d.slab != nil {
+				buffers.spare = append(buffers.spare, d.slab)
+			}
+		}
+		return nil
+	}
+
+	for b, err := range h.download(ctx, fetches, buffers) {
+		if err != nil {
+			// The reader gets all that came before, so that it knows where it stopped.
+			if earlier := drainTo(0); earlier != nil {
+				return earlier
+			}
+			return h.explain(ctx, err)
+		}
+		if b.Last < from || b.After >= through {
+			continue
+		}
+		release, err := h.archive.Admit(ctx, b.Packed)
+		if err != nil {
+			return err
+		}
+		d := decoded{scratch: new(archive.Scratch), bytes: b.DecodedBytes(), slab: b.slab}
+		held += d.bytes
+		if n := len(scratches); n > 0 {
+			d.scratch, scratches = scratches[n-1], scratches[:n-1]
+		}
+		decoding.start(func() (decoded, error) {
+			if err := h.decoders.Acquire(ctx, 1); err != nil {
+				return d, err
+			}
+			defer h.decoders.Release(1)
+			yield.Yield()
+			records, err := b.Records(d.scratch)
+			records = slices.DeleteFunc(records, func(r entry.Record) bool {
+				return len(r.Changes) == 0 || r.Revision < from || r.Revision > through
+			})
+			if len(records) > 0 {
+				d.visit = visit(records)
+			}
+			return d, gapThrough(min(b.Last, through), err)
+		})
+		// A block that had to be admitted is far more than a reader may hold, so this visits it.
+		err = drainTo(max(1, decodeAheadMax*heldMax/decodeAheadBytesMax))
+		release()
+		if err != nil {
+			return err
+		}
+	}
+	return drainTo(0)
+}
+
+// explain turns the deletion of a chunk into the compaction that allowed it.
+func (h *History) explain(ctx context.Context, err error) error {
+	if errors.Is(err, archive.ErrGone) && h.readHead(ctx) == nil {
+		return store.Compacted
+	}
+	return err
+}
+
+// download yields the blocks that the fetches bring, in order.
+func (h *History) download(ctx context.Context, fetches []fetch, buffers *arena) iter.Seq2[block, error] {
+	return func(yield func(block, error) bool) {
+		var (
+			running         inOrder[[]block]
+			ahead, borrowed int64
+		)
+		own := h.options.ownBytes(ownReadAheadBytes)
+		ctx, cancel := context.WithCancel(ctx)
+		defer func() {
+			cancel()
+			running.abandon()
+			h.readAhead.Release(borrowed)
+		}()
+		for done, f := range fetches {
+			for _, next := range fetches[done+running.len():] {
+				if running.len() == fetchesMax || ahead >= own+borrowed {
+					break
+				}
+				ahead += next.bytes
+				var buffer, slab []byte
+				if next.buffered {
+					buffer, slab = buffers.cut(next.bytes)
+				}
+				running.start(func() ([]block, error) { return next.run(ctx, buffer, slab) })
+			}
+			blocks, waited, err := running.next()
+			if err != nil {
+				yield(block{}, err)
+				return
+			}
+			more := min(3*(own+borrowed), h.options.ReadAheadBytes*3/4-borrowed)
+			if waited && ahead >= own+borrowed && h.readAhead.TryAcquire(more) {
+				borrowed += more
+			}
+			ahead -= f.bytes
+			for _, b := range blocks {
+				if !yield(b, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// inOrder runs work in parallel, and gives the results in the order it was begun.
+type inOrder[R any] struct{ pending []chan outcome[R] }
+
+type outcome[R any] struct {
+	result R
+	err    error
+}
+
+func (q *inOrder[R]) len() int { return len(q.pending) }
+
+func (q *inOrder[R]) start(work func() (R, error)) {
+	done := make(chan outcome[R], 1)
+	q.pending = append(q.pending, done)
+	go func() {
+		result, err := work()
+		done <- outcome[R]{result, err}
+	}()
+}
+
+// next returns the oldest result, and whether it had to be waited for.
+func (q *inOrder[R]) next() (result R, waited bool, err error) {
+	done := q.pending[0]
+	q.pending, waited = q.pending[1:], len(done) == 0
+	o := <-done
+	return o.result, waited, o.err
+}
+
+// abandon waits for the work that is still running.
+func (q *inOrder[R]) abandon() {
+	for _, done := range q.pending {
+		<-done
+	}
+}

@@ -1,0 +1,231 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/base/yield"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+)
+
+// A large value is looked for in three places: the recent record that wrote it, the
+// local cache, and the bucket. The first and the last have every value between them,
+// since a record stays in memory until the bucket holds it. The cache only saves time.
+
+const (
+	// diskReadsMax bounds the threads that wait for the disk, for all callers together.
+	diskReadsMax = 64
+	// oneLoadsDiskReadsMax is one caller's share of them.
+	oneLoadsDiskReadsMax = 16
+	// bytesBetweenYields takes about a quarter of a millisecond to load.
+	bytesBetweenYields = 256 << 10
+	// diskTimeout is how long the disk may answer nothing before the bucket is asked instead.
+	diskTimeout = time.Second
+
+	// valueReadBytes is about what it takes to get one value from the bucket: its block,
+	// compressed and decoded, and its part of a span.
+	valueReadBytes = 1 << 20
+	// loadersMin callers can load from the bucket at once, however much each wants.
+	loadersMin = 4
+)
+
+// loadBytesMax is about the most that one search of the bucket holds, beside what it has found.
+func (o Options) loadBytesMax() int64 { return max(o.ReadAheadBytes, readerBytesMax) / 2 }
+
+// Find returns a value if the record that wrote it is still in memory.
+func (h *History) Find(id entry.ValueID) ([]byte, bool) {
+	if records, _ := h.Recent(id.Revision); len(records) > 0 {
+		return records[0].Value(id)
+	}
+	return nil, false
+}
+
+// LoadNoWait returns kv with its value, if that takes no waiting, and otherwise kv, which may be nil.
+// The value may be in the memory of buffer, if that has room.
+func (h *History) LoadNoWait(kv *entry.KeyValue, buffer []byte) *entry.KeyValue {
+	if !kv.NeedsLoading() {
+		return kv
+	}
+	value, found := h.findInMemory(kv.ValueID())
+	if !found {
+		value, found = h.options.Values.GetNoWait(kv.ValueID(), buffer)
+	}
+	if !found {
+		return kv
+	}
+	return kv.WithValue(value)
+}
+
+// Loader returns Load for one request.
+func (h *History) Loader(ctx context.Context) store.Loader {
+	return func(kvs []*entry.KeyValue) error { return h.Load(ctx, kvs) }
+}
+
+// Load is a store.Loader for the versions that this node has shown. It fails with
+// store.Compacted if one has been replaced, and the bucket no longer has it.
+func (h *History) Load(ctx context.Context, kvs []*entry.KeyValue) error {
+	return h.LoadInto(ctx, kvs, nil)
+}
+
+// LoadInto is Load for bulk work, which would make much garbage. It uses the memory of buffer as far as that goes.
+func (h *History) LoadInto(ctx context.Context, kvs []*entry.KeyValue, buffer []byte) error {
+	missing := h.loadLocal(ctx, kvs, buffer)
+	if len(missing) == 0 {
+		return nil
+	}
+	wanted := make([]*entry.KeyValue, len(missing))
+	for j, i := range missing {
+		wanted[j] = kvs[i]
+	}
+	h.valuesFromBucket.Add(int64(len(wanted)))
+	// Each reader of the bucket has buffers of its own, so readers take turns.
+	bytes := min(int64(len(wanted))*valueReadBytes, h.options.loadBytesMax())
+	if err := h.loaders.Acquire(ctx, bytes); err != nil {
+		return err
+	}
+	defer h.loaders.Release(bytes)
+	return h.readValues(ctx, wanted, func(j int, value []byte) {
+		kvs[missing[j]] = wanted[j].WithValue(slices.Clone(value))
+	})
+}
+
+// WithPrevious returns a copy of records, with those of their previous values that a chunk
+// stores, as far as this node has them. It waits for the disk for so long at most. It uses the
+// memory of *buffer, which it grows to fit.
+func (h *History) WithPrevious(records []entry.Record, timeout time.Duration, buffer *[]byte) []entry.Record {
+	records = slices.Clone(records)
+	var previous []*entry.KeyValue
+	for _, r := range records {
+		if r.StoresPrevious() {
+			previous = append(previous, r.Previous...)
+		}
+	}
+	// A busy key is written twice in one chunk, and the first write may not be published yet.
+	for i, kv := range previous {
+		if !kv.NeedsLoading() {
+			continue
+		}
+		writer := sort.Search(len(records), func(i int) bool { return records[i].Revision >= kv.ModRevision })
+		if value, found := records[writer].Value(kv.ValueID()); found {
+			previous[i] = kv.WithValue(value)
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	*buffer = slices.Grow((*buffer)[:0], int(store.UnloadedBytes(previous)))
+	h.loadLocal(ctx, previous, *buffer)
+	for i, r := range records {
+		if r.StoresPrevious() {
+			records[i].Previous, previous = previous[:len(r.Previous)], previous[len(r.Previous):]
+		}
+	}
+	return records
+}
+
+// loadLocal returns the places in kvs that still need loading.
+func (h *History) loadLocal(ctx context.Context, kvs []*entry.KeyValue, buffer []byte) (missing []int) {
+	buffer = buffer[:cap(buffer)]
+	var sinceYield int
+	for i, kv := range kvs {
+		if !kv.NeedsLoading() {
+			continue
+		}
+		if sinceYield >= bytesBetweenYields {
+			yield.Yield()
+			sinceYield = 0
+		}
+		n := min(kv.Value.Len(), len(buffer))
+		if kvs[i] = h.LoadNoWait(kv, buffer[:n:n]); kvs[i].NeedsLoading() {
+			missing = append(missing, i)
+		}
+		buffer, sinceYield = buffer[n:], sinceYield+kv.Value.Len()
+	}
+	if len(missing) > 0 && ctx.Err() == nil {
+		h.loadFromDisk(ctx, kvs, missing)
+	}
+	return slices.DeleteFunc(missing, func(i int) bool { return !kvs[i].NeedsLoading() })
+}
+
+// loadFromDisk reads several values at a time. A read of a file cannot be canceled, so
+// each has a goroutine that may outlive the call.
+func (h *History) loadFromDisk(ctx context.Context, kvs []*entry.KeyValue, places []int) {
+	type result struct {
+		place int
+		kv    *entry.KeyValue
+	}
+	results := make(chan result, oneLoadsDiskReadsMax)
+	silence := time.NewTimer(diskTimeout)
+	defer silence.Stop()
+	for reading := 0; reading > 0 || len(places) > 0; {
+		turns := h.diskReads
+		if len(places) == 0 || reading == oneLoadsDiskReadsMax {
+			turns = nil
+		}
+		select {
+		case turns <- struct{}{}:
+			r := result{places[0], kvs[places[0]]}
+			places, reading = places[1:], reading+1
+			go func() {
+				<-h.options.Values.Opened()
+				if value, found := h.options.Values.Get(r.kv.ValueID()); found {
+					r.kv = r.kv.WithValue(value)
+				}
+				<-h.diskReads
+				results <- r
+			}()
+		case r := <-results:
+			kvs[r.place], reading = r.kv, reading-1
+			silence.Reset(diskTimeout)
+		case <-silence.C:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// readValues is the archive's ReadValues, by the newest head.
+func (h *History) readValues(ctx context.Context, kvs []*entry.KeyValue, yield func(i int, value []byte)) error {
+	var newest int64
+	for _, kv := range kvs {
+		newest = max(newest, kv.ModRevision)
+	}
+	found := make([]atomic.Bool, len(kvs))
+	err := h.withManifest(ctx, math.MaxInt64, newest, func(m head.Manifest) error {
+		return h.archive.ReadValues(ctx, m, kvs, func(i int, value []byte) {
+			if !found[i].Swap(true) {
+				yield(i, value)
+			}
+		})
+	})
+	if !isLoss(err) {
+		return err
+	}
+	var lost *entry.KeyValue // the first that is live
+	for i, kv := range kvs {
+		if found[i].Load() {
+			continue
+		}
+		if live := h.Current().Get(kv.Key); live.Equal(kv) {
+			h.noteLoss(live)
+			lost = cmp.Or(lost, kv)
+		}
+	}
+	switch {
+	case !errors.Is(err, archive.ErrNotRetained):
+		return err
+	case lost != nil:
+		return fmt.Errorf("this node is so far behind that the bucket no longer has %v, which is %w", lost.ValueID(), archive.ErrNotRetained)
+	}
+	return store.Compacted
+}

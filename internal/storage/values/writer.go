@@ -1,0 +1,207 @@
+package values
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	// Every record starts within segmentBytes. A segment's last may end beyond.
+	segmentBytes = 16 << 20
+	// pieceBytes is how much is written at a time, and two pieces are the most that one
+	// writer has in the disk's queue, ahead of a sync of the local log.
+	pieceBytes = 256 << 10
+	// drainInterval is how long less than a piece waits in memory.
+	drainInterval = 100 * time.Millisecond
+	// A listing is a key, an offset and a length in a segment's list file.
+	listingBytes = 16
+
+	// A segment is begun only with so much of the disk free. Put stops well before trim would undo
+	// its work. Sweep frees more than it takes, so it may begin with whatever trim leaves.
+	sweepFreeBytesMin = headroomBytes - segmentBytes
+	putFreeBytesMin   = headroomBytes + 4*segmentBytes
+)
+
+var errFull = errors.New("the disk is nearly full")
+
+// A queue names the records that wait in memory for the disk, so Options.MemoryBytes bounds it.
+type queue struct {
+	filled chan struct{} // is signalled when there is a piece to write
+
+	mu    sync.Mutex // guards what follows
+	keys  []key
+	bytes int
+}
+
+func (q *queue) add(k key, recordBytes int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.keys = append(q.keys, k)
+	if q.bytes += recordBytes; q.bytes >= pieceBytes {
+		select {
+		case q.filled <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (q *queue) hasFullWrite() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.bytes >= pieceBytes
+}
+
+func (q *queue) take() (keys []key) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	keys, q.keys, q.bytes = q.keys, nil, 0
+	return keys
+}
+
+func (c *Cache) keepDraining(ctx context.Context) {
+	ticker := time.NewTicker(drainInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-c.queue.filled:
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+		c.drain()
+	}
+}
+
+// drain moves the queued records to the disk. If that fails they stay in memory, and check queues them again.
+func (c *Cache) drain() {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	keys := c.queue.take()
+	if c.diskUnusable.Load() {
+		return
+	}
+	for _, k := range keys {
+		if p, record := c.index.find(k); record != nil && !c.writer.add(k, p, record) {
+			return
+		}
+	}
+	if c.writer.flush() && c.refused.Swap(false) {
+		c.due.Store(true)
+	}
+}
+
+// A writer moves records to one segment after another. It has one caller at a time.
+// Its methods report false if the disk failed, and the unwritten records are then where they were.
+type writer struct {
+	cache        *Cache
+	freeBytesMin int64
+
+	segment    *segment // or nil
+	file, list *os.File
+
+	// These have been added and not yet written.
+	sources []keyLocation
+	records []byte
+}
+
+type keyLocation struct {
+	key   key
+	place location
+}
+
+func appendListing(b []byte, k key, p location) []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(append(b, k[:]...), p.offset), p.length)
+}
+
+func readListing(b []byte, segment uint32) (key, location) {
+	return key(b), location{segment, binary.LittleEndian.Uint32(b[8:]), binary.LittleEndian.Uint32(b[12:])}
+}
+
+func (w *writer) add(k key, from location, record []byte) bool {
+	w.sources, w.records = append(w.sources, keyLocation{k, from}), append(w.records, record...)
+	return len(w.records) < pieceBytes || w.flush()
+}
+
+// flush writes the records that were added, and then points the index at them.
+func (w *writer) flush() bool {
+	if len(w.sources) == 0 {
+		return true
+	}
+	err := w.write()
+	w.sources, w.records = w.sources[:0], w.records[:0]
+	if err != nil {
+		w.cache.diskFailed(err)
+	}
+	if err != nil || w.segment.written.Load() > segmentBytes-pieceBytes {
+		w.seal()
+	}
+	return err == nil
+}
+
+func (w *writer) write() (err error) {
+	if w.segment != nil && w.cache.segment(w.segment.number) == nil {
+		w.seal() // the segment was dropped
+	}
+	if w.segment == nil {
+		if w.cache.freeBytes() < w.freeBytesMin+int64(len(w.records)) {
+			return errFull
+		}
+		if w.segment, w.file, w.list, err = w.cache.createSegment(); err != nil {
+			return err
+		}
+	}
+	s := w.segment
+	start := s.written.Load()
+	listings := make([]byte, 0, len(w.sources)*listingBytes)
+	offset := uint32(start)
+	for _, source := range w.sources {
+		listings = appendListing(listings, source.key, location{s.number, offset, source.place.length})
+		offset += source.place.length
+	}
+	s.diskBytes.Add(int64(len(w.records) + len(listings)))
+	if err := writeThrough(w.file, w.records, start); err != nil {
+		return err
+	}
+	if _, err := w.list.Write(listings); err != nil {
+		return err
+	}
+	s.written.Add(int64(len(w.records)))
+	for i, source := range w.sources {
+		k, to := readListing(listings[i*listingBytes:], s.number)
+		w.cache.index.set(k, source.place, to)
+	}
+	return nil
+}
+
+// writeThrough hands each piece to the disk as it is completed. Left to itself, the kernel would
+// gather hundreds of megabytes and write them at once, and the local log's syncs would wait.
+func writeThrough(f *os.File, b []byte, at int64) error {
+	for len(b) > 0 {
+		n, err := f.WriteAt(b[:min(int64(len(b)), pieceBytes-at%pieceBytes)], at)
+		if err != nil {
+			return err
+		}
+		at, b = at+int64(n), b[n:]
+		if at%pieceBytes == 0 {
+			writeBack(f, at-pieceBytes, pieceBytes)
+		}
+	}
+	return nil
+}
+
+// seal ends the present segment, if there is one.
+func (w *writer) seal() {
+	s := w.segment
+	if s == nil {
+		return
+	}
+	writeBack(w.file, s.written.Load()/pieceBytes*pieceBytes, 0)
+	writeBack(w.list, 0, 0)
+	_ = w.list.Close()
+	s.release(w.file)
+	w.segment, w.file, w.list = nil, nil, nil
+	s.sealed.Store(true)
+}

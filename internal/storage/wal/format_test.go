@@ -1,0 +1,89 @@
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+)
+
+func withChecksum(b []byte) []byte { return binary.LittleEndian.AppendUint64(b, xxhash.Sum64(b)) }
+
+func TestANewerFormatIsRefusedAndLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, manifestName), withChecksum(append([]byte(magic), version+1)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if _, _, err := Open(OS, dir, Options{Incarnation: 1}); !errors.Is(err, codec.ErrUnknownVersion) {
+			t.Fatalf("Open = %v", err)
+		}
+	}
+}
+
+func TestABatchOfAnySizeReadsBack(t *testing.T) {
+	var c encoder
+	random := rand.NewChaCha8([32]byte{})
+	for size := 1; size < 2*batchBytesMax; size = size*3/2 + 1 {
+		for _, noisy := range []int{size / 3, size} {
+			value := make([]byte, size)
+			_, _ = random.Read(value[:noisy])
+			e := entry.Next(entry.Origin, 1, entry.Stamp{}, entry.Body{Effects: value})
+			b, _ := c.encode([]*entry.Entry{e})
+			if got, err := b.entries(); err != nil || !b.intact() || len(got) != 1 || got[0].Position != e.Position {
+				t.Fatalf("%d bytes, %d of them noise: %v", size, noisy, err)
+			}
+		}
+	}
+}
+
+// The fuzzers put checksums right, so as to reach the code behind them.
+
+func FuzzManifest(f *testing.F) {
+	m := manifest{node: "a", incarnations: []entry.Incarnation{1}, segments: []*segment{{file: 1, size: blockBytes}}}
+	file := m.encode()
+	f.Add(file[:len(file)-8])
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if m, err := decodeManifest(withChecksum(b[:len(b):len(b)])); err == nil {
+			if _, err := decodeManifest(m.encode()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
+// oneFile is a file system in which every file reads the same.
+type oneFile struct {
+	FS
+	data []byte
+}
+
+func (fs oneFile) ReadFile(string) ([]byte, error) { return fs.data, nil }
+
+func FuzzSegment(f *testing.F) {
+	for _, size := range []int{10, 2 * blockBytes} {
+		e := entry.Next(entry.Origin, 1, entry.Stamp{}, entry.Body{Effects: make([]byte, size)})
+		b, _ := new(encoder).encode([]*entry.Entry{e})
+		f.Add([]byte(b[:headerBytes+b.length()]))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		b := append(batch{}, data...)
+		if len(b) >= headerBytes {
+			if b.length() <= len(b)-headerBytes {
+				binary.LittleEndian.PutUint64(b[16:], xxhash.Sum64(b.payload()))
+			}
+			b.finishHeader(b.serial(), 0)
+		}
+		l := Log{fs: oneFile{data: b}}
+		if _, err := l.readSegment(&segment{size: len(b)}, nil); err != nil && !errors.Is(err, codec.ErrCorrupt) {
+			t.Fatal(err)
+		}
+	})
+}
