@@ -37,7 +37,7 @@ keys.
 ## How it stays small
 
 A separate "tail" field would have been a second kind of history for restore, watches, the keeper, verify and inspect to
-know of. Instead an [inline chunk](../docs/formats/bucket.md#inline-chunks) is an ordinary chunk whose object the head
+know of. Instead an [inline chunk](../docs/reference/formats/bucket.md#inline-chunks) is an ordinary chunk whose object the head
 carries. Readers meet it in one function, `Archive.read`. The keeper uploads the object when it folds the chunk into an
 index, which it did anyway, so there is no new kind of change to the head, and a new leader inherits inline chunks with
 nothing to do. The price is one object for each head, as before; merging them would save puts, and move chunk boundaries

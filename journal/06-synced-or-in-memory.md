@@ -22,7 +22,7 @@ its share.
 It keeps the letter of the first promise: while a majority of *processes* live, nothing is lost. The difference is when
 a majority restart together, through a power cut, a crash on the same input, or a careless deploy.
 
-- **Synced:** they come back with their disks, close the epoch by [rule (c)](../docs/protocol.md), and lose nothing.
+- **Synced:** they come back with their disks, close the epoch by [rule (c)](../docs/design/protocol.md), and lose nothing.
   Nobody is paged.
 - **In memory:** confirmed writes that the bucket lacks may be gone. That is a second or two of them, thousands at
   peak, and up to a whole lease (15 s) if the bucket was failing too. Watchers may have acted on them.

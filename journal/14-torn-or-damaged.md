@@ -3,7 +3,7 @@
 After every node has restarted, a takeover trusts a disk that remembers its voter's incarnation to hold all
 that the voter acknowledged. So both mistakes are costly. Taking damage for a torn tail lets a node vouch for
 the absence of a confirmed write. Taking a torn tail for damage turns a power cut into a manual recovery.
-[The format](../docs/formats/wal.md) has the rules; these are the reasons. The alternatives were reasoned about, not built.
+[The format](../docs/reference/formats/wal.md) has the rules; these are the reasons. The alternatives were reasoned about, not built.
 
 - **"Stop at the first bad record" is not enough, and neither is "anything valid after it is damage".** The blocks
   of the last write can persist in any order, so a later entry of that write may survive an earlier one. The unit

@@ -41,4 +41,4 @@ second on a node, unless it was the node that gave up. Reads do not, since a rea
 - We suspected that an empty token would fall back to the proxy's certificate. Neither this build nor the last one does that.
 - Fifty clients with a watch and a lease each left no goroutine of the package after `Close`.
 - A node makes the sign-ins of one connection for one user take turns, with 250 ms after a wrong password. A proxy is one connection, so its caller
-  can hold up another's sign-in. We did not try this or mend it. [The guide](../docs/clients.md) says so.
+  can hold up another's sign-in. We did not try this or mend it. [The guide](../docs/guide/clients.md) says so.

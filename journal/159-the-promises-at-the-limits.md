@@ -10,7 +10,7 @@ written none of it put the fault runs' clients and checks under those conditions
 
 | promise | check |
 |---|---|
-| All eight of [the guarantees](../docs/guarantees.md) hold as ever. | The eleven checks, which run on every story. |
+| All eight of [the guarantees](../docs/guide/guarantees.md) hold as ever. | The eleven checks, which run on every story. |
 | `NOSPACE` means not applied. | The recorder used to call it an unknown outcome. It is now a refusal, and `refusalsAreTrue` covers it. |
 | A full store does not grow. | `theQuotaIsKept` adds up the live bytes at each revision of the bucket's history. |
 | It clears by itself, and deletions go on. | The same check finds a full revision within the span of each refused request. |

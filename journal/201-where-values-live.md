@@ -4,7 +4,7 @@ Every value was in the Go heap, where 4 GB took 8, and 40 GB fitted nowhere. A s
 `internal/storage/values` keeps its bytes on the local disk. That is a cache: it needs no order, no durability and no transactions.
 It must take 30,000 values a second, read as many, never make a writer wait, and leave the disk to the local log's syncs.
 
-**We chose [segment files](../docs/formats/values.md).** They take less than half of Pebble's CPU and resident memory, and can
+**We chose [segment files](../docs/reference/formats/values.md).** They take less than half of Pebble's CPU and resident memory, and can
 read on condition that they need not wait. They are no better for the log's syncs.
 
 ## The candidates

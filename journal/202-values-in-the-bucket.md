@@ -6,7 +6,7 @@ With large values out of the heap, a node needs only the keys to vote. But snaps
 ## The layout
 
 A snapshot's part is now blocks of values, a table of the blocks, and the keys. A chunk whose entries are mostly large values also has their
-summaries. [The formats](../docs/formats/snapshot.md) have the rest. These choices were reasoned, not compared:
+summaries. [The formats](../docs/reference/formats/snapshot.md) have the rest. These choices were reasoned, not compared:
 
 - **The tables list blocks, not values.** A row for each of 6,000,000 values would be a second copy of the keys. A row for each block is a
   fortieth of that. The price is one wasted request when a snapshot has another version of the key, which only reads of the past meet.

@@ -2,7 +2,7 @@
 
 The safety rules came from a model. The rules for when to take over and when to give way had only been reasoned about, and
 every bug was among those or in flushing. None lost a write or served a stale read. Each now has a story, named in
-[docs/guarantees.md](../docs/guarantees.md).
+[docs/guide/guarantees.md](../docs/guide/guarantees.md).
 
 1. **A late put shut a node out for good** (2 of the first 500 seeds). Peers check a process's key against its `nodes/`
    record, and the node's previous process's put landed on top. Noticing it on reading the records would not help a

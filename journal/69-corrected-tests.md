@@ -11,7 +11,7 @@ have been tightened.
 | "Resolved as never applied" counted as a node's failure, though the client's own `Resolve` had brought it about. | Excuse the impatient writers' refusals (a409b49). | **Weaker, twice.** It excused a live node's own refusals too, and the writers gave up after up to 1.6 s, not 0.2 s. 56ed04f excuses only the client's own deadline and own `Resolve`, and restores the times. A third reader found that as strict as the original. |
 | A revocation applied as its node died. The stock client repeated it unseen, and "lease not found" was recorded as "not applied". | Send each revocation once (dc73531). | As strict. A lost reply is now unknown, which is the truth. |
 | `TestALostChunkEndsOnlyTheWatchesThatNeedIt`, once damage was no longer reported as compaction. | Expect the new error. | As strict. Nothing tested what the stock client sees, so 87f703d does. |
-| Watchers never noticed that a machine had lost power behind a partition. The servers' kernels no longer had their connections. | The clients use TCP keepalive (7974add). | As strict: no server can reach such a client. Real clients have the same need, so [the guide](../docs/operations.md) now says so. |
+| Watchers never noticed that a machine had lost power behind a partition. The servers' kernels no longer had their connections. | The clients use TCP keepalive (7974add). | As strict: no server can reach such a client. Real clients have the same need, so [the guide](../docs/operate/deploy.md) now says so. |
 | The witness checked before the last flush. | It waits for that, within a bound (088a013). | As strict. |
 | Nine stories, with 32 running at once under `-race`. | Eight at once (da4dbbc). | Stricter, as measured below. |
 

@@ -2,7 +2,7 @@
 
 A page for each key decision: the problem and how we knew, the options with their numbers and the commands that measure
 them, the choice, and our wrong guesses. A page tells of its own day, and is not rewritten when the code moves on: for how
-things are now, see [the architecture](../docs/architecture.md). To read only a few, take
+things are now, see [the architecture](../docs/design/architecture.md). To read only a few, take
 [the leader lease](01-leader-lease.md), [a leader's death](04-a-leaders-death.md), [replay](41-replay.md) and
 [the tests that were corrected](69-corrected-tests.md).
 
@@ -170,6 +170,8 @@ things are now, see [the architecture](../docs/architecture.md). To read only a 
 - [157](157-the-run-queue.md) Floods, and Go's run queue
 - [158](158-a-review-of-tokens-repeats-and-changed-tests.md) A review of tokens, repeats, JSON over HTTP/2, and the tests that changed with them
 - [172](172-hang-ups-and-shared-connections.md) Hang-ups that nobody read, and one caller's headers on a shared connection
+
+## Removing faults by design
 
 ## Bugs
 

@@ -2,7 +2,7 @@
 
 **Found by** the check of the promises.
 
-**How it showed.** A node was killed, and started with the `--bucket` of another cluster. It refused, as it should. But promise 43 and [the format](../docs/formats/wal.md#the-manifest) say that the
+**How it showed.** A node was killed, and started with the `--bucket` of another cluster. It refused, as it should. But promise 43 and [the format](../docs/reference/formats/wal.md#the-manifest) say that the
 directory is left as it is, and its `manifest` had changed. No segment had, and after a clean stop nothing did. No harm is known.
 
 **Cause.** `join` opened the log before it had read the head, since what it asks of the bucket depends on the log. Opening writes the manifest. `Abandon` takes the new incarnation out again,

@@ -17,7 +17,7 @@ Those refusals are not logged, and speak of one copy. The caller is told that th
 `TestAStrangerWhoUsesAnIDStopsNoFirstCopyAndNoRepeatThatNamesItsSender` has what a stranger still cannot do. The simulation has no users, and so no story of this.
 
 **Its cost.** The peer transport is at version 7, for two flags and a refusal. With users, a write under an id that names nobody takes a second look-up. An id that names nobody is
-[less protected](../docs/security.md) from one who knows it. If the client guesses its user wrongly, and the answer that says so is lost, the write ends as unknown, where it used to be sent again.
+[less protected](../docs/operate/security.md) from one who knows it. If the client guesses its user wrongly, and the answer that says so is lost, the write ends as unknown, where it used to be sent again.
 
 **What that left.** The caller's own id names nobody, and its first copy lands after another user's repeat. We argued that the leader cannot tell that from a stranger who has read a stored id and
 used it first, and who must not be able to stop the write. Nor can the id be taken for private, since its caller may have shown it. Naming the sender in the id avoids the case.

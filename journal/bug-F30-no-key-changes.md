@@ -7,7 +7,7 @@ With the default flags that is a chunk a second, until a retention after the nex
 
 **Cause.** A watch may start at the compaction's revision, so the floor must be before that revision's entry. While no key changes, that is the last revision, and history has no gaps from the floor on.
 
-**Fix.** The floor may rise to a snapshot at the compaction revision, once two snapshots are at it. The head then keeps a [prelude](../docs/formats/bucket.md#while-no-key-changes): the chunk with that revision,
+**Fix.** The floor may rise to a snapshot at the compaction revision, once two snapshots are at it. The head then keeps a [prelude](../docs/reference/formats/bucket.md#while-no-key-changes): the chunk with that revision,
 and the snapshot and chunks before it, which have any previous values that it omits. So only chunks without a revision go that would have stayed. The three calls that read history by revision, and the search for a value,
 turn to the prelude for that one revision. All other readers are as they were. A cluster that never had a key needs no prelude.
 

@@ -14,7 +14,7 @@ With their disks thrown away, two confirmed writes were lost.
 **Cost.** None.
 
 **Attacked** at a30f388, with real processes. All nodes exit with status 1, also if they are stopped before they have noticed, or saved a log while the head was missing. With the right head back, nothing was lost.
-A node whose prefix was emptied saved its log and still exited with status 0, though its memory had [the only copy](../docs/recovery.md#if-the-objects-are-lost-too).
+A node whose prefix was emptied saved its log and still exited with status 0, though its memory had [the only copy](../docs/operate/recovery.md#if-the-objects-are-lost-too).
 
 **Second fix.** Every halted node exits with status 1, once it has saved what it may. `TestAHaltedNodeWhosePrefixWasEmptiedDoesNotSayThatItHasLeft` failed before.
 

@@ -6,7 +6,7 @@ The lease goes round six times, and no snapshot follows, so the bucket stays wit
 **Cause.** A snapshot is made from one node's cache and the bucket. [V6](bug-V6-only-the-followers-had-the-value.md) looks for a node that has every value.
 
 **Fix.** The values travel by way of the bucket. A process that cannot take a snapshot for the second time finishes it without the values that it lacks, and the head names that as its
-[salvage](../docs/formats/bucket.md#damage). That is one more place to look for a value, and nothing else. The next leader reads from it what it lacks, and takes a whole snapshot or a fuller salvage.
+[salvage](../docs/reference/formats/bucket.md#damage). That is one more place to look for a value, and nothing else. The next leader reads from it what it lacks, and takes a whole snapshot or a fuller salvage.
 A part is never packed again with other values, since a put that failed may yet land.
 
 **Turned down.**

@@ -12,7 +12,7 @@ The journal and the reviews named these, and nobody had run them. "Not reproduce
 | J6 | etcd's data directory gives an empty cluster | Reproduced and fixed: [J6](bug-J6-two-mistakes-that-passed-in-silence.md). |
 | J7 | A mistyped `CAIRN_` variable is ignored | Reproduced and fixed, on the same page. |
 | J8 | An interrupted rebuild's index looks like a rollback | Not a bug any more: 6f1ced9 passes over such an index. `TestTheIndexOfAnInterruptedRebuildShowsNoRollback` is new, and fails without that line. |
-| J9 | A compare-and-set that is repeated after a compaction fails as compacted | The answer is true, and nothing was written. It is now among the errors in docs/clients.md. |
+| J9 | A compare-and-set that is repeated after a compaction fails as compacted | The answer is true, and nothing was written. It is now among the errors in docs/guide/clients.md. |
 | J10 | If every node stalls for over 130 ms at a time, the lease lapses | Measured in the simulation, and not a bug. With all three running for 5 ms in each 165, leaders change every lease or two, and writes go on, with gaps of up to 4.5 s: `TestWritesGoOnWhileEveryNodeKeepsStalling`. |
 | J11 | The README's tests do not compile on a Mac | Reproduced with `GOOS=darwin go vet`: test/cluster uses Linux alone. CONTRIBUTING.md asks for Linux. Not ported. |
 | J12 | There is no tag `v0.1.0` | True, and not a bug: no build is released, and no guide says to fetch it. |

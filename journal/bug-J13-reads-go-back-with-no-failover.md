@@ -3,7 +3,7 @@
 **Found by** reading, and then reproduced.
 
 **How it showed.** A connection through the proxy or package `client` wrote a key. One call then failed as `Unavailable`, at a node that went on working. The next serializable read lacked the key.
-docs/clients.md promised that it would show, "except across a failover", and had since been weakened to count any such call as one.
+docs/guide/clients.md promised that it would show, "except across a failover", and had since been weakened to count any such call as one.
 
 **Cause.** The repeat of a call goes to another node, and takes the connection along. That node may be a moment behind.
 

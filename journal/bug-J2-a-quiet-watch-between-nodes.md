@@ -17,7 +17,7 @@ The keys are sorted once for each compaction, and only if a watch asks: 50,000 w
 
 **Tests.** In internal/failover, `TestAQuietWatchSurvivesABreakAndThenACompaction`, which failed before. Those named `TestAWatchBetweenNodes...` demand the error wherever an event was taken, or may have been.
 
-**Cost.** A new field in [the request](../docs/formats/client.md#streams-that-can-be-resumed). For a minute after such a move, up to 32 MiB, or an eighth of what the node keeps of recent records.
+**Cost.** A new field in [the request](../docs/reference/formats/client.md#streams-that-can-be-resumed). For a minute after such a move, up to 32 MiB, or an eighth of what the node keeps of recent records.
 
 **Attacked** by a tester of the fix, who found no way to miss an event. Two tests with models of their own are kept: `TestACompactionIsSkippedOnlyIfItTookNoChangeAndNoJump` in internal/storage/history, and
 `TestAWatchBetweenNodesGetsEveryEventOrIsToldOfTheCompaction` in internal/failover. On three real nodes, 600 watches went through 236 compactions, 10 kills and 5 pauses in 100 s, by way of a proxy, package `client`

@@ -9,7 +9,7 @@ A keeper whose listing shows two abandoned snapshots writes the next almost with
 A first attempt deleted only in the step after the listing, and failed the reproduction: the hurried snapshot took the rest of the epoch.
 
 **Over several epochs.** No snapshot was taken while no leader lasted for even a hurried one. Going on with an earlier epoch's parts would let a head name objects whose deletion may already be on its way.
-So the head now names the hurried snapshot as its [draft](../docs/formats/bucket.md#what-is-kept), from the epoch in which it is begun. Every keeper spares a draft, and one that has left the head never returns, so no part of it can have been condemned.
+So the head now names the hurried snapshot as its [draft](../docs/reference/formats/bucket.md#what-is-kept), from the epoch in which it is begun. Every keeper spares a draft, and one that has left the head never returns, so no part of it can have been condemned.
 Its process keeps the state between its epochs, and goes on whenever it leads again. There is one draft at most, and one that is left for 18 epochs is replaced, so the parts of a leader that keeps crashing are still deleted.
 At first only a listing could call for a draft. With real processes and a handover every 3 s, no epoch lasted for the listing and a step after it. So a process also counts its own snapshots
 that were cut short: `TestASnapshotIsTakenThoughNoEpochLastsForAListing`. The same run, which had no snapshot in 45 epochs, then had one from epoch 7 to 31, which `cairn verify` found sound.

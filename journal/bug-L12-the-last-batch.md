@@ -6,7 +6,7 @@ When an empty node was started under the lost name, the cluster went on without 
 **Cause.** Only a later header proves that a batch was synced, and the last had none.
 
 **Fix.** After each sync the log writes a witness of the batch, and syncs that too before the append returns. Witnesses take turns in the two blocks of
-[a file of their own](../docs/formats/wal.md#witnesses), which are sound from the start. A crash can spoil only the block that was being written, and the last whole batch
+[a file of their own](../docs/reference/formats/wal.md#witnesses), which are sound from the start. A crash can spoil only the block that was being written, and the last whole batch
 says which that was. So a log passes for whole only if the *other* block can be read, and shows that the next batch was never acknowledged. The log has version 4.
 
 **Attempts that failed.**
@@ -44,7 +44,7 @@ that had lost its manifest, and its incarnation was not remembered (seeds 270 an
 that has lost nothing, since that is what the loss of a batch and its witness leaves.
 
 **The limit.** A disk that returns an older, sound witness and has lost the batch too is in a state that it really was in, so no reader can object. That is a disk
-that was [rolled back](../docs/formats/wal.md#what-cannot-be-told), which the protocol allows for in a minority.
+that was [rolled back](../docs/reference/formats/wal.md#what-cannot-be-told), which the protocol allows for in a minority.
 
 **Attacked with real processes.** Nothing broke. Eight kinds of damage to the last copy of a write were each refused. Starts were killed, or given `ENOSPC` or `EIO`, at some 500 of their calls, and run with 0 to 5 blocks free.
 Disks filled and nodes were killed at random under load, and `test/power-cuts three` passed on ext4 and XFS (seeds 770131 and 770133). A directory of version 3 is refused, and left as it is.

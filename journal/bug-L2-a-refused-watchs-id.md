@@ -6,7 +6,7 @@
 
 **The first fix** gave a refused watch's id back. That came too late if the next request was on its way already.
 
-**Fix.** The node chooses, as it does before a move, and is [told where to go on from](../docs/formats/client.md#streams-that-can-be-resumed). The client's own numbering is gone.
+**Fix.** The node chooses, as it does before a move, and is [told where to go on from](../docs/reference/formats/client.md#streams-that-can-be-resumed). The client's own numbering is gone.
 A request that resumes a watch is marked, so that it can name the id 0.
 
 **Tests.** Those of `internal/failover/ids_test.go`. Two of them looked inside the client's numbering, and now ask real servers for the same ids.

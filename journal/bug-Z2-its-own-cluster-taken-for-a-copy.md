@@ -16,6 +16,6 @@ fail without the fix. The second also demands that another leader of the same ep
 **Also tried.** A follower was restarted, at its old addresses, on a copy of the live bucket in another store. Had it followed the original's leader, clients would have joined the two stores.
 The peers turned it away, since its key was not in their bucket. With one replica and with three, the client wrote nothing to it once the others were killed.
 
-**Cost.** One more field in [the view](../docs/formats/client.md).
+**Cost.** One more field in [the view](../docs/reference/formats/client.md).
 
 **Read again** by a tester of the fix, who found no way for a copy to pass for the winner. The tests of copies and of new endpoints in test/e2e pass.

@@ -16,7 +16,7 @@ func emulatorCommand() *cobra.Command {
 		Use:   "emulator",
 		Short: "Run an S3 server with S3's latency, errors and throttling",
 		Long: "Run an S3 server for development and tests, with a bucket named " + emulator.Bucket + ".\n\n" +
-			"It accepts any credentials. docs/emulator.md shows how to inject faults while it runs.",
+			"It accepts any credentials. docs/reference/emulator.md shows how to inject faults while it runs.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			listener, err := net.Listen("tcp", address)

@@ -86,7 +86,7 @@ func clientTLSFlags(flags *pflag.FlagSet, tls *certs.Options) {
 	// The first two turn on TLS, which keeps values and passwords from the network. The third admits only clients with a certificate,
 	// and the fourth shuts out revoked ones. They are off because only the operator has the files. Give the first two whenever clients
 	// come from other machines, and the others if clients have certificates. Neither gain nor cost was measured. No journal entry
-	// decides this: see docs/security.md.
+	// decides this: see docs/operate/security.md.
 	flags.StringVar(&tls.CertFile, "cert-file", "", "certificate to show to clients; like the next three files, reloaded when it changes")
 	flags.StringVar(&tls.KeyFile, "key-file", "", "key of --cert-file")
 	flags.StringVar(&tls.TrustedCAFile, "trusted-ca-file", "", "CA that every client must show a certificate from")
@@ -103,7 +103,7 @@ func clientSecurityFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.IntVar(&cfg.TokenSeconds, "auth-token-ttl", int(etcdapi.DefaultTokenTTL.Seconds()), "`seconds` that a token stays good after its last use")
 	// This gains a cluster that other machines can use without certificates. It is off because whoever is on the network can then read
 	// and change all traffic. Turn it on only where the network is trusted, or something else encrypts it. What it saves was not
-	// measured. No journal entry decides this: see docs/security.md.
+	// measured. No journal entry decides this: see docs/operate/security.md.
 	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "allow a --client-listen beyond loopback without TLS")
 }
 

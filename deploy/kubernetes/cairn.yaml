@@ -102,7 +102,7 @@ spec:
           readinessProbe:
             httpGet: {path: /readyz, port: http}
             periodSeconds: 2
-          # For 4 GB of live data: see docs/operations.md. A CPU limit would add stalls.
+          # For 4 GB of live data: see docs/operate/deploy.md. A CPU limit would add stalls.
           resources:
             requests: {cpu: "4", memory: 12Gi}
             limits: {memory: 12Gi}

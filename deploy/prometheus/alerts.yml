@@ -1,5 +1,5 @@
 # Alerts for Cairn. Scrape each cluster's --http-listen addresses as a job of its
-# own whose name starts with "cairn". docs/operations.md says what to do at each.
+# own whose name starts with "cairn". docs/operate/deploy.md says what to do at each.
 groups:
   - name: cairn
     rules:

@@ -62,7 +62,7 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 // dependOnSources lists the product's directories. The go command notes what a
 // test looks at, and would otherwise reuse its result after the product changed.
 func dependOnSources(root string) {
-	for _, dir := range []string{"cmd", "internal"} {
+	for _, dir := range []string{"cmd", "bucket", "internal"} {
 		_ = filepath.WalkDir(filepath.Join(root, dir), func(string, fs.DirEntry, error) error { return nil })
 	}
 }

@@ -15,10 +15,10 @@ import (
 var ErrNoOlderBuild = errors.New("there is no such older build")
 
 // formatVersions are the arguments with which git finds a change to a format's version:
-// to a constant named version, or format, or ending in Version, or to a heading in docs/formats.
+// to a constant named version, or format, or ending in Version, or to a heading in docs/reference/formats.
 var formatVersions = []string{
 	"-M", "-G", `^(const |[[:space:]])(version|format|[a-zA-Z]*Version) += [0-9]+|^#.*, version [0-9]+`,
-	"--", "internal/*.go", "bucket/*.go", ":!*_test.go", "docs/formats",
+	"--", "internal/*.go", "bucket/*.go", ":!*_test.go", "docs/reference/formats",
 }
 
 // BuildOldestCompatible compiles the last commit that changed a format's version, once per

@@ -20,7 +20,7 @@ import (
 )
 
 // In these stories no client has a node of its own. Each takes one of three routes
-// to the cluster, on which docs/clients.md promises that a failure is only a delay.
+// to the cluster, on which docs/guide/clients.md promises that a failure is only a delay.
 const (
 	viaProxy       = "the proxy"
 	viaPackage     = "client.New"

@@ -1,5 +1,5 @@
 // Package house holds the house rules as tests, so that reviews can be about
-// design. The table of packages in docs/architecture.md is their source.
+// design. The table of packages in docs/design/architecture.md is their source.
 package house
 
 import (
@@ -18,7 +18,7 @@ import (
 
 const (
 	module       = "github.com/cairn-kv/cairn/"
-	architecture = "docs/architecture.md"
+	architecture = "docs/design/architecture.md"
 	linesMax     = 800
 )
 
@@ -203,24 +203,23 @@ var (
 )
 
 func TestTheKnownIssuesAreTheTestsThatAreMarkedAsExpectedToFail(t *testing.T) {
-	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
+	const page = "docs/known-issues.md"
 	named := map[string]bool{}
-	for _, match := range namedTest.FindAllStringSubmatch(issues, -1) {
+	for _, match := range namedTest.FindAllStringSubmatch(read(t, page), -1) {
 		named[match[1]] = true
 	}
-	for _, pattern := range []string{"*/*_test.go", "*/*/*_test.go", "*/*/*/*_test.go"} {
+	for _, pattern := range []string{"*/*_test.go", "*/*/*_test.go", "*/*/*/*_test.go", "*/*/*/*/*_test.go"} {
 		names, _ := fs.Glob(repository, pattern)
 		for _, name := range names {
 			for _, match := range markedTest.FindAllStringSubmatch(read(t, name), -1) {
 				if !named[match[1]] {
-					t.Errorf("the README's known issues do not name %s, of %s", match[1], name)
+					t.Errorf("%s does not name %s, of %s", page, match[1], name)
 				}
 				delete(named, match[1])
 			}
 		}
 	}
 	for name := range named {
-		t.Errorf("the README's known issues name %s, which is not marked", name)
+		t.Errorf("%s names %s, which is not marked", page, name)
 	}
 }

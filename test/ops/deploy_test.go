@@ -20,7 +20,7 @@ const (
 	alerts    = "../../deploy/prometheus/alerts.yml"
 	dashboard = "../../deploy/grafana/dashboard.json"
 	unit      = "../../deploy/systemd/cairn.service"
-	guide     = "../../docs/operations.md"
+	guide     = "../../docs/operate/deploy.md"
 )
 
 func run(t *testing.T, input []byte, command ...string) string {

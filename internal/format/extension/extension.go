@@ -1,7 +1,7 @@
 // Package extension is what Cairn adds to etcd's API for clients that fail over
 // by themselves: each node's view of the cluster, streams that can be resumed, and
 // a way for a proxy to disown its certificate. Server and client both take it from
-// here. See docs/formats/client.md.
+// here. See docs/reference/formats/client.md.
 package extension
 
 import (
@@ -20,7 +20,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
-// Version is that of docs/formats/client.md and of request ids. Raise it if a client of the last would misread a node.
+// Version is that of docs/reference/formats/client.md and of request ids. Raise it if a client of the last would misread a node.
 const Version = 2
 
 // Follow takes a google.protobuf.BytesValue of Version and then padding, and streams the node's View:

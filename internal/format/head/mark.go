@@ -10,7 +10,7 @@ import (
 )
 
 // A Loss says how a bucket came to lack its cluster's newest head. Cairn never
-// causes one, and no node goes on after one. See docs/recovery.md.
+// causes one, and no node goes on after one. See docs/operate/recovery.md.
 type Loss string
 
 const (

@@ -1,6 +1,6 @@
 // Package requestid is what Cairn adds to etcd's API so that a client can learn
 // what became of a write: request ids, the Resolve call and their errors. Server
-// and client both take it from here. See docs/unknown-outcomes.md.
+// and client both take it from here. See docs/guide/unknown-outcomes.md.
 package requestid
 
 import (

@@ -11,7 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 )
 
-// tokenVersion numbers the format in docs/formats/token.md.
+// tokenVersion numbers the format in docs/reference/formats/token.md.
 const tokenVersion = 1
 
 // A Token says that a caller gave their password to the process that signed it. That

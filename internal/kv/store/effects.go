@@ -9,7 +9,7 @@ import (
 )
 
 // effects is what an entry does besides changing keys. It is stored as a list
-// of tagged items, the receipt first: see docs/formats/effects.md.
+// of tagged items, the receipt first: see docs/reference/formats/effects.md.
 type effects struct {
 	id        RequestID // zero if there is no receipt
 	verdict   Result

@@ -11,7 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 )
 
-// metaVersion numbers the format in docs/formats/store-meta.md. When it or an effect changes, raise
+// metaVersion numbers the format in docs/reference/formats/store-meta.md. When it or an effect changes, raise
 // the format of package head too: only that is checked before a node goes on from a bucket.
 const metaVersion = 7
 

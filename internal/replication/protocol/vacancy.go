@@ -235,7 +235,7 @@ func (m *Machine) waitingFor() string {
 	case len(silent) > 0:
 		return "voters " + silent.String() + ": start or reconnect them, with their disks, and check each node's --peer-advertise. " +
 			"If a machine is gone for good, start an empty node under the same name (--name), which loses nothing. " +
-			"If that is not enough, this message will say what is; see docs/recovery.md"
+			"If that is not enough, this message will say what is; see docs/operate/recovery.md"
 	case a == nil || a.closedBy != stillOpen:
 		return "a takeover"
 	}

@@ -9,7 +9,7 @@
 //
 // Trust comes from the bucket: a process publishes its key's fingerprint in its
 // node record, and nothing is delivered from a stream, or sent on one, until the
-// other end has proved that it holds the published key. See docs/formats/peer.md.
+// other end has proved that it holds the published key. See docs/reference/formats/peer.md.
 package transport
 
 import (

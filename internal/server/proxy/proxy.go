@@ -1,6 +1,6 @@
 // Package proxy is `cairn proxy`: a client port whose calls are all forwarded
 // through package failover, so that an unchanged client sees a node's death only
-// as a delay. It keeps nothing that outlasts a call. See docs/clients.md.
+// as a delay. It keeps nothing that outlasts a call. See docs/guide/clients.md.
 package proxy
 
 import (

@@ -1,6 +1,6 @@
 // Package archive owns what is in the bucket: it writes and reads chunks,
 // indexes and snapshots, rebuilds a state from them, and deletes them when their
-// time has passed. docs/formats/bucket.md describes the objects.
+// time has passed. docs/reference/formats/bucket.md describes the objects.
 //
 // Every byte that it hands out has passed a checksum which binds it to its
 // object and offset, so damage costs an error that names the object, never a

@@ -76,7 +76,7 @@ func checkDisk(k head.Mark, h *head.Head) error {
 		return err
 	}
 	return fmt.Errorf("%w: it holds a history of epoch %d of which the bucket has no trace, and nothing has been changed. "+
-		"If it last ran on a copy of the bucket, start this node with an empty one. If the whole bucket was put back, see docs/recovery.md",
+		"If it last ran on a copy of the bucket, start this node with an empty one. If the whole bucket was put back, see docs/operate/recovery.md",
 		ErrWrongBucket, k.Epoch)
 }
 
@@ -95,7 +95,7 @@ func (a *Archive) CheckLineage(ctx context.Context, h *head.Head, marks ...head.
 			return err
 		case kinship == OffHistory:
 			return fmt.Errorf("%w: their histories differ by revision %d, and nothing has been changed. "+
-				"Check --bucket: either it names a copy, or this node last ran on one. See docs/recovery.md", ErrWrongBucket, k.Tip.Revision)
+				"Check --bucket: either it names a copy, or this node last ran on one. See docs/operate/recovery.md", ErrWrongBucket, k.Tip.Revision)
 		}
 	}
 	return nil

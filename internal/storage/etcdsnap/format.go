@@ -1,7 +1,7 @@
 // Package etcdsnap reads and writes etcd's snapshot files, which are the way
 // into Cairn and out again. Both carry the live keys with their revisions, the
 // key leases, and the users and roles. Neither carries history. See
-// docs/migration.md.
+// docs/operate/migration.md.
 //
 // A file is a bbolt database followed by its SHA-256. These buckets matter:
 //

@@ -18,7 +18,7 @@ const (
 )
 
 // The manifest says whose log this is and which files hold it. It is replaced
-// by rename. docs/formats/wal.md draws its bytes.
+// by rename. docs/reference/formats/wal.md draws its bytes.
 type manifest struct {
 	cluster      uint64
 	node         string

@@ -1,7 +1,7 @@
 // Package emulator is an S3 server for development and tests: as slow and as
 // unreliable as it is told to be, and otherwise exact. Conditional puts are
 // atomic, reads and lists are strongly consistent, and no reader ever sees part
-// of a put. docs/emulator.md is its manual.
+// of a put. docs/reference/emulator.md is its manual.
 //
 // It trusts every client, so keep it on loopback.
 package emulator

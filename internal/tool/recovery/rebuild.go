@@ -40,7 +40,7 @@ func newRebuildPlan(ctx context.Context, a *archive.Archive, cluster uint64, ove
 	}
 	if holders, ok := p.lastCopy(); ok && !o.AcceptLoss {
 		return nil, fmt.Errorf("%w: %v.\nThe bucket can be rebuilt only through revision %d, and a recovery would make %s start over from there.\n"+
-			"Do not stop them. Run `etcdctl snapshot save` against one of them, and `cairn import` the file into an empty prefix: see docs/recovery.md.\n"+
+			"Do not stop them. Run `etcdctl snapshot save` against one of them, and `cairn import` the file into an empty prefix: see docs/operate/recovery.md.\n"+
 			"If none is running any more, give --accept-loss", ErrLastCopy, loss, p.remains.Last.Revision, holders)
 	}
 	if err := checkGone(ctx, p.unsaved(p.remains.Logs), "A node saves its log once it can read the head and put objects, and again if it is restarted"); err != nil && !o.AcceptLoss {
@@ -55,7 +55,7 @@ func (p *rebuildPlan) adviceAfter(err error) (advice string) {
 		advice = "\nPut a sound copy of that object back, or else move it out of the prefix, and run this again."
 	}
 	if len(p.records) == 0 || slices.ContainsFunc(p.records, func(n head.Node) bool { return !n.Left }) {
-		advice += "\nNodes that are running may have the only copy of the data. Do not stop them before `etcdctl snapshot save` has worked: see docs/recovery.md"
+		advice += "\nNodes that are running may have the only copy of the data. Do not stop them before `etcdctl snapshot save` has worked: see docs/operate/recovery.md"
 	}
 	return advice
 }

@@ -5,7 +5,7 @@
 //
 // Neither step can harm a cluster that is alive. Survey changes nothing that a
 // takeover would not, and Carry replaces only the very head that Survey saw
-// standing still for longer than its lease. See docs/recovery.md.
+// standing still for longer than its lease. See docs/operate/recovery.md.
 package recovery
 
 import (
@@ -315,4 +315,4 @@ func (p *votersPlan) Apply(ctx context.Context) (head.Head, error) {
 }
 
 const damageAdvice = "Do not stop any node. Put that object back, and try again. If that cannot be done, move the head out of the prefix, " +
-	"so that the nodes halt, and run `etcdctl snapshot save` against one of them: see docs/recovery.md"
+	"so that the nodes halt, and run `etcdctl snapshot save` against one of them: see docs/operate/recovery.md"

@@ -39,7 +39,7 @@ func checkGone(ctx context.Context, nodes []head.Node, advice string) error {
 	if running = slices.DeleteFunc(running, func(name string) bool { return name == "" }); len(running) == 0 {
 		return ctx.Err()
 	}
-	return fmt.Errorf("%w: %v. %s: see docs/recovery.md. To go on without what they have, give --accept-loss", ErrUnheard, running, advice)
+	return fmt.Errorf("%w: %v. %s: see docs/operate/recovery.md. To go on without what they have, give --accept-loss", ErrUnheard, running, advice)
 }
 
 func holdsConnection(ctx context.Context, address string) bool {

@@ -82,7 +82,7 @@ func (p *votersPlan) checkNothingDropped(ctx context.Context, fetch fetcher) err
 	for _, d := range p.dropped {
 		if d.last.Compare(p.end(p.withoutOpenings(p.tail))) >= 0 {
 			return fmt.Errorf("%w: epoch %d begins at revision %d in %s, and has no write, but revision %d is reached in %s.\n"+
-				"If no older head has been put back, those entries were never confirmed: give --accept-loss. To keep them, see docs/recovery.md",
+				"If no older head has been put back, those entries were never confirmed: give --accept-loss. To keep them, see docs/operate/recovery.md",
 				ErrOutranked, p.last().Epoch, p.last().Revision, sourceText(p.tailFrom), d.last.Revision, sourceText(d.from))
 		}
 	}

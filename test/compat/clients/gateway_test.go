@@ -67,7 +67,7 @@ func TestJSONGatewayAnswersAsEtcdsDoes(t *testing.T) {
 	_, want := post(t, etcd+"/v3/watch", watch)
 	_, got := post(t, cairn+"/v3/watch", watch)
 	created := want()
-	if os.Getenv("COMPAT_TARGET") != "etcd" { // Cairn gives the revision before the start: see docs/compatibility.md
+	if os.Getenv("COMPAT_TARGET") != "etcd" { // Cairn gives the revision before the start: see docs/guide/compatibility.md
 		created = regexp.MustCompile(`"revision": ?"\d+"`).ReplaceAllString(created, `"revision":"1"`)
 	}
 	require.JSONEq(t, created, got(), "the watch's creation")

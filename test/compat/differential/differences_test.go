@@ -23,7 +23,7 @@ import (
 )
 
 // What the random requests can't reach, or must avoid. Where the two servers
-// differ here, docs/compatibility.md says so.
+// differ here, docs/guide/compatibility.md says so.
 func TestEdgesAreAsDocumented(t *testing.T) {
 	t.Parallel()
 	ctx := clustertest.Context(t)
@@ -150,7 +150,7 @@ func deleteMuch(ctx context.Context, t *testing.T, c *clientv3.Client) string {
 }
 
 func TestEveryRPCHasARowInTheDocumentation(t *testing.T) {
-	document, err := os.ReadFile("../../../docs/compatibility.md")
+	document, err := os.ReadFile("../../../docs/guide/compatibility.md")
 	require.NoError(t, err)
 	var names []string
 	for _, service := range []grpc.ServiceDesc{

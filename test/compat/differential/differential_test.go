@@ -1,6 +1,6 @@
 // Package differential sends the same random requests to Cairn and to etcd, and
 // demands the same responses, errors and watch events. What it lets differ is
-// all in tolerated_test.go, and in docs/compatibility.md.
+// all in tolerated_test.go, and in docs/guide/compatibility.md.
 package differential
 
 import (

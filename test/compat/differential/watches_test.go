@@ -75,7 +75,7 @@ func (w *watches) create(request *pb.WatchCreateRequest) {
 	if created.Canceled {
 		return
 	}
-	if request.StartRevision > 0 { // as docs/compatibility.md says; this is the response that Cairn's is compared with
+	if request.StartRevision > 0 { // as docs/guide/compatibility.md says; this is the response that Cairn's is compared with
 		created.Header.Revision = max(request.StartRevision-1, 1)
 	}
 	w.open[created.WatchId] = request

@@ -1,5 +1,5 @@
 // Package check judges what clients saw against Cairn's promises, which
-// docs/guarantees.md lists. Each promise is one function here.
+// docs/guide/guarantees.md lists. Each promise is one function here.
 //
 // Searching for an order that explains a run is intractable at this size, and
 // needless: the bucket holds the order that Cairn chose. So the checks ask

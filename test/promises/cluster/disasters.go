@@ -76,7 +76,7 @@ func (t *turn) killAllRotLog() {
 }
 
 // rebuildHead crashes all nodes, and copies the bucket and a majority of the disks, of which one has the last writes.
-// When the run is over it loses the copy's head, and does what docs/recovery.md says.
+// When the run is over it loses the copy's head, and does what docs/operate/recovery.md says.
 func (t *turn) rebuildHead(rollBack bool) {
 	name := fmt.Sprint("estate", len(t.afterwards), "-rebuilt")
 	if rollBack {
