@@ -42,7 +42,7 @@ var mistakes = []mistake{
 		{"replication/protocol/takeover.go", "next.Epoch, next.Holder,", `
 			live := head.Voters{m.Self}
 			for _, p := range m.peers {
-				if m.says(p, true) && len(live) < next.Replicas {
+				if m.hasStatus(p, true) && len(live) < next.Replicas {
 					live = append(live, p.process)
 				}
 			}
@@ -56,10 +56,10 @@ var mistakes = []mistake{
 		{"replication/protocol/takeover.go", "if !m.log.contains(m.head.Tip) {", "if m.log.last().Index < m.head.Tip.Index {"},
 		{"replication/protocol/takeover.go", "r.HoldsTip && ", ""}}},
 	{name: "no phase with both voter sets", seed: 2847, edits: []edit{
-		{"replication/protocol/lead.go", "held = min(held, l.held(l.change.voters))", ""},
+		{"replication/protocol/lead.go", "held = min(held, l.quorumIndex(l.change.voters))", ""},
 		{"replication/protocol/vouch.go", " && (!l.changeInDoubt() || l.vouchedBy(l.change.voters, w))", ""}}},
 	{name: "new voters need not hold the log", seed: 3160, edits: []edit{
-		{"replication/protocol/flush.go", " && max(tip, l.held(l.change.voters)) >= l.change.through", ""}}},
+		{"replication/protocol/flush.go", " && max(tip, l.quorumIndex(l.change.voters)) >= l.change.through", ""}}},
 	{name: "rule c with only r answers", seed: 1879, edits: []edit{
 		{"replication/protocol/takeover.go", "answered == len(h.Voters) && ", ""}}},
 	{name: "rule c with old answers", story: "TestAnOldAnswerDoesNotCloseAnEpoch", edits: []edit{
@@ -71,7 +71,7 @@ var mistakes = []mistake{
 	{name: "a timed read while leaving bucket mode", story: "TestALeaseVouchesForNoReadWhileLeavingBucketMode", edits: []edit{
 		{"replication/protocol/vouch.go", "(!l.changeInDoubt() || l.vouchedBy(", "(!l.changeInDoubt() || len(l.head.Voters) == 0 || l.vouchedBy("}}},
 	{name: "a lease timed from a retry", seed: 42, edits: []edit{
-		{"replication/protocol/lease.go", "p.sendAt = m.now + m.Patience", "p.sendAt, p.firstSent = m.now+m.Patience, m.now"}}},
+		{"replication/protocol/lease.go", "p.sendAt = m.now + m.BucketTimeout", "p.sendAt, p.firstSent = m.now+m.BucketTimeout, m.now"}}},
 	{name: "a winner whose reply came late leads anyway", story: "TestAWinnerThatHasSealedItsEpochDoesNotLead", edits: []edit{
 		{"replication/protocol/takeover.go", " || m.sealed >= next.Epoch", ""}}},
 	{name: "an old leader adopts its successor's flushed tip", seed: 230, edits: []edit{
@@ -80,7 +80,7 @@ var mistakes = []mistake{
 			m.leader.commit()
 			m.leader.stepDown("too late")`}}},
 	{name: "a follower shows what it loaded from the bucket", seed: 323, edits: []edit{
-		{"replication/protocol/restore.go", "m.restore.needed = false", "m.restore.needed = false; m.show(at.Index)"}}},
+		{"replication/protocol/restore.go", "m.restore.needed = false", "m.restore.needed = false; m.publish(at.Index)"}}},
 
 	// And some for the checks that those do not call on.
 	{name: "rule d without its margin", story: "TestASlowClockDoesNotOutlastATakeoverWithoutVoters", edits: []edit{
@@ -117,15 +117,15 @@ var mistakes = []mistake{
 	{name: "a failed compare does not wait for what it saw", seed: 8, edits: []edit{
 		{"replication/replica/decide.go", "through = r.newest().Position().Index", ""}}},
 	{name: "a repeat takes a new id", seed: 26, edits: []edit{
-		{"replication/replica/origin.go", "if id.IsZero() {", "if id.IsZero() || c.unsettled > 0 {"}}},
+		{"replication/replica/origin.go", "if id.IsZero() {", "if id.IsZero() || c.attemptsInDoubt > 0 {"}}},
 	{name: "an unknown outcome is called a refusal", seed: 25, edits: []edit{
-		{"replication/replica/origin.go", "if c.unsettled == 0 {", `if c.unsettled == 0 || r.Route().Leader == "" {`}}},
+		{"replication/replica/origin.go", "if c.attemptsInDoubt == 0 {", `if c.attemptsInDoubt == 0 || r.Route().Leader == "" {`}}},
 	{name: "a resolved request is not fenced", seed: 229, edits: []edit{
 		{"kv/store/decide.go", "fences := identified && ", "fences := false && "}}},
 	{name: "the key leases' clock runs fast", seed: 17, edits: []edit{
-		{"replication/replica/decide.go", "r.clock += min(elapsed, r.Silence)", "r.clock += min(elapsed, r.Silence) * 9 / 8"}}},
+		{"replication/replica/decide.go", "r.clock += min(elapsed, r.ProgressTimeout)", "r.clock += min(elapsed, r.ProgressTimeout) * 9 / 8"}}},
 	{name: "a step decides all that waits", story: "TestOverloadLevelsOff", edits: []edit{
-		{"replication/replica/decide.go", "stint = time.Millisecond", "stint = time.Hour"}}},
+		{"replication/replica/decide.go", "stepBudget = time.Millisecond", "stepBudget = time.Hour"}}},
 	{name: "a crowded line is served in order", story: "TestOverloadLevelsOff", edits: []edit{
 		{"replication/replica/line.go", "if crowded && ", "if false && "},
 		{"replication/replica/line.go", "= crowded && ", "= false && "}}},
@@ -134,11 +134,11 @@ var mistakes = []mistake{
 	{name: "a follower applies a large deletion inside a step", story: "TestALargeDeletionHoldsUpNoStep", edits: []edit{
 		{"replication/replica/large.go", "len(e.Changes) <= r.StepKeys", "true"}}},
 	{name: "a write that a busy leader hands back loses its place", story: "TestAFollowerOffersItsOldest", edits: []edit{
-		{"replication/replica/origin.go", "case r.disordered:", "case false:"}}},
+		{"replication/replica/origin.go", "case r.heldOutOfOrder:", "case false:"}}},
 	{name: "a leader forgets how long a write has waited", story: "TestWritesThatAreHandedBack", edits: []edit{
 		{"replication/replica/decide.go", " - req.Age", ""}}},
 	{name: "the leader's own writes take all the room in the backlog", story: "TestFollowersGetAShareOfAFullBacklog", edits: []edit{
-		{"replication/protocol/lead.go", "l.now < l.admittedAt+l.Patience", "false"}}},
+		{"replication/protocol/lead.go", "l.now < l.admittedAt+l.BucketTimeout", "false"}}},
 	{name: "the writes during a restore are dropped", story: "TestAVoterThatWasAwayCatchesUp", edits: []edit{
 		{"replication/protocol/protocol.go", "m.app.Defer(m.log.base, m.log.items[0].Entry)", ""}}},
 	{name: "the writes during a restore are kept without a bound", story: "TestAFollowerWithNoRoomForTheWrites", edits: []edit{
@@ -196,11 +196,11 @@ var mistakes = []mistake{
 		{"replication/replica/origin.go", "c.serial == 0 || !renews(c.proposal)", "true"}}},
 
 	{name: "a rolled-back head goes unnoticed", story: "TestNodesHaltWhileTheHeadIsLostAndGoOnWhenItIsBack", edits: []edit{
-		{"format/head/mark.go", "if older || different || k.rivals(h) {", "if false && (older || different) {"}}},
+		{"format/head/mark.go", "if older || different || k.hasOtherHolder(h) {", "if false && (older || different) {"}}},
 	{name: "a leader that wakes checks the head against its own memory alone", story: "TestAPausedLeaderDoesNotGoOnFromTheHeadThatItLastKnew", edits: []edit{
 		{"replication/protocol/halt.go", "if withRecords {", "if false {"}}},
 	{name: "a leader that is cut off puts the head before it has read it", story: "TestWithoutTheBucketAnIdleLeaderKeepsVotersThatStall", edits: []edit{
-		{"replication/protocol/lease.go", "l != nil && l.now >= l.backedAt+l.Silence", "false"}}},
+		{"replication/protocol/lease.go", "l != nil && l.now >= l.backedAt+l.ProgressTimeout", "false"}}},
 	{name: "a put that has landed needs no witness", story: "TestALeaderThatWasCutOffAMomentAgoConfirmsNothing", edits: []edit{
 		{"replication/protocol/witness.go", "case n.listed, ", "case true, "}}},
 	{name: "the head alone vouches for a read", story: "TestALeaderThatWasCutOffAMomentAgoAnswersNoRead", edits: []edit{
@@ -262,7 +262,7 @@ var mistakes = []mistake{
 		{"storage/archive/archive.go", `bucket.Condition{Absent: over == "", ETag: over.(string)}`, "bucket.Condition{}"}}},
 	{name: "a winner makes do with the records that it can read", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead$", edits: []edit{
 		{"replication/protocol/announce.go", "listed = err == nil", "listed = true"},
-		{"replication/protocol/announce.go", "w.listed || err == nil,", "w.listed || err == nil || l.now >= l.since+l.Patience,"}}},
+		{"replication/protocol/announce.go", "w.listed || err == nil,", "w.listed || err == nil || l.now >= l.since+l.BucketTimeout,"}}},
 	{name: "waiting makes a record stale", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeReadForHours", edits: []edit{
 		{"storage/archive/archive.go", " && dispensable(o.Modified)", ""}}},
 	{name: "a bidder that is cut off leads at once", story: "TestNodesGoOnWhenTheNewestHeadIsBackThoughACutOffBidder", edits: []edit{
@@ -281,9 +281,9 @@ var mistakes = []mistake{
 	{name: "a halted node tells an earlier leader nothing", story: "TestHaltedNodesDeposeALeaderThatWasCutOff", edits: []edit{
 		{"replication/protocol/protocol.go", "ok && a.Epoch < m.epoch", "ok && a.Epoch < 0"}}},
 	{name: "a takeover without voters drops its own log", story: "TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds", edits: []edit{
-		{"replication/protocol/takeover.go", "own := m.log.last()", "if a.closedBy == byBucketOnly { a.tip, a.have = m.head.Tip, m.head.Tip; return }; own := m.log.last()"}}},
+		{"replication/protocol/takeover.go", "own := m.log.last()", "if a.closedBy == byBucketOnly { a.target, a.have = m.head.Tip, m.head.Tip; return }; own := m.log.last()"}}},
 	{name: "a read of the head passes for a trial of the bucket", story: "TestALeaderThatCannotBeReplacedIsNotDeposed/stall_for_1s.*puts", edits: []edit{
-		{"replication/protocol/trial.go", "m.landedSent >= m.lateSince && m.now < m.landedAt+m.Silence", "m.headReads.answered >= m.lateSince"}}},
+		{"replication/protocol/trial.go", "m.landedSent >= m.lateSince && m.now < m.landedAt+m.ProgressTimeout", "m.headReads.answered >= m.lateSince"}}},
 	{name: "only the bucket can clear a stall", story: "TestALeaderThatKeepsStallingGoesOnFlushingToASlowBucket", edits: []edit{
 		{"replication/protocol/lead.go", "l.clearStall()", ""}}},
 
@@ -323,7 +323,7 @@ var mistakes = []mistake{
 	{name: "a leader keeps a silent voter for its own leader timeout", story: "TestALeaderWithALongTimeoutDropsACutOffVoter", edits: []edit{
 		{"replication/protocol/voters.go", "if l.head.Seals() == 1 {", "if false {"}}},
 	{name: "a leader without the bucket hands over only to a disk with room", story: "TestALeaderCutFromTheBucketHandsOverThoughEveryDiskIsFull", edits: []edit{
-		{"replication/protocol/giveway.go", "(l.fit(p) || l.keepsUp(p))", "l.fit(p)"}}},
+		{"replication/protocol/giveway.go", "(l.healthy(p) || l.keepsUp(p))", "l.healthy(p)"}}},
 	{name: "a released lease vouches for a leader that stalled", story: "TestALeaderThatWakesAfterReleasingItsLease", edits: []edit{
 		{"replication/protocol/lease.go", "l.stallProbe != 0 && !l.stopped && ", "l.stallProbe != 0 && "}}},
 	{name: "a voter takes its whole leader timeout to have passed", story: "TestAVoterWithALongTimeoutWhoseStreamBreaks", edits: []edit{
@@ -335,10 +335,10 @@ var mistakes = []mistake{
 	{name: "a record is written once", story: "TestARecordOverwrittenByALatePutIsRepaired", edits: []edit{
 		{"replication/protocol/directory.go", "refresh := ", "refresh := false && "}}},
 	{name: "any acknowledgement withdraws a petition", story: "TestALeaderThatCannotBeHeardGivesWay", edits: []edit{
-		{"replication/protocol/follow.go", "if !m.lost() {", "if true {"},
-		{"replication/protocol/follow.go", " || m.lost()", ""}}},
+		{"replication/protocol/follow.go", "if !m.lostLeader() {", "if true {"},
+		{"replication/protocol/follow.go", " || m.lostLeader()", ""}}},
 	{name: "a follower that has lost the leader speaks unasked", story: "TestAFollowerThatCannotHearDoesNotWinItsVoteBack", edits: []edit{
-		{"replication/protocol/follow.go", " || m.lost()", ""}}},
+		{"replication/protocol/follow.go", " || m.lostLeader()", ""}}},
 	{name: "a hung upload is waited for", story: "TestAHungUploadDoesNotStallFlushing", edits: []edit{
 		{"replication/protocol/upload.go", "u.inFlight == 1 && oldest", "u.inFlight < 0"}}},
 	{name: "a minority is made the voters at once", story: "TestALeaderThatIsCutOffWithALearner", edits: []edit{
@@ -368,9 +368,16 @@ var mistakes = []mistake{
 	{name: "a named successor stays out", story: "TestALeaderThatGaveWayCanBeHandedTheLeaseAgain", edits: []edit{
 		{"replication/protocol/vacancy.go", "m.outUntil = 0", ""}}},
 	{name: "a dead successor is waited for", story: "TestNobodyWaitsForASuccessorThatIsDead", edits: []edit{
-		{"replication/protocol/vacancy.go", "p != nil && !p.refused && (p.stance.Stands || !m.says(p, true))", "p != nil"}}},
+		{"replication/protocol/vacancy.go", "p != nil && !p.refused && (p.stance.Stands || !m.hasStatus(p, true))", "p != nil"}}},
 	{name: "a deposed leader's uploads go on", story: "TestADeposedLeaderLetsGoOfTheChunksThatHang", edits: []edit{
 		{"replication/protocol/giveway.go", "l.cancelUploads()", ""}}},
+}
+
+// This needs no build, so that a short run notices a mistake that has gone stale.
+func TestEachMistakeStillApplies(t *testing.T) {
+	for _, m := range mistakes {
+		t.Run(m.name, func(t *testing.T) { writeOverlay(t, m.edits) })
+	}
 }
 
 func TestEachMistakeIsCaught(t *testing.T) {
