@@ -15,9 +15,9 @@ import (
 var ErrNoOlderBuild = errors.New("there is no such older build")
 
 // formatVersions are the arguments with which git finds a change to a format's version:
-// to a constant named version, or format, or ending in Version, or to a heading in docs/reference/formats.
+// to a constant named version, or ending in Format or Version, or to a heading in docs/reference/formats.
 var formatVersions = []string{
-	"-M", "-G", `^(const |[[:space:]])(version|format|[a-zA-Z]*Version) += [0-9]+|^#.*, version [0-9]+`,
+	"-M", "-G", `^(const |[[:space:]])(version|[a-zA-Z]*(Format|Version)) += [0-9]+|^#.*, version [0-9]+`,
 	"--", "internal/*.go", "bucket/*.go", ":!*_test.go", "docs/reference/formats",
 }
 

@@ -3,20 +3,14 @@
 package head
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
-
-// format is the version of the head, and of all else that is stored in its envelope. It stands for the whole bucket's.
-const format = 10
 
 // ReplicasMax is the most voters that a cluster can have.
 const ReplicasMax = 9
@@ -111,7 +105,7 @@ type Version struct {
 }
 
 // Encode returns the head's stored form.
-func (h *Head) Encode() []byte { return wrap(h) }
+func (h *Head) Encode() []byte { return wrapAs(headFormat, h) }
 
 // Decode checks and decodes a stored head.
 func Decode(b []byte) (Head, error) {
@@ -123,47 +117,4 @@ func Decode(b []byte) (Head, error) {
 		return Head{}, fmt.Errorf("head: %w: impossible counter, lease or quorum", codec.ErrCorrupt)
 	}
 	return h, nil
-}
-
-// An envelope keeps an object readable as JSON, yet versioned and checksummed.
-type envelope struct {
-	Format   int             `json:"format"`
-	Checksum uint64          `json:"checksum,string"` // xxhash64 of Body's bytes
-	Body     json.RawMessage `json:"body"`
-}
-
-func wrap(v any) []byte {
-	body := mustMarshal(v)
-	return mustMarshal(envelope{format, xxhash.Sum64(body), body})
-}
-
-func mustMarshal(v any) []byte {
-	b, err := json.Marshal(v)
-	if err != nil {
-		panic(fmt.Sprintf("head: %T cannot be JSON: %v", v, err))
-	}
-	return b
-}
-
-// CheckEnvelope returns an error unless b is a sound head, record or description of this build's format.
-func CheckEnvelope(b []byte) error { return unwrap(b, new(struct{})) }
-
-func unwrap(b []byte, v any) error {
-	var e envelope
-	if err := json.Unmarshal(b, &e); err != nil {
-		return fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
-	}
-	if e.Format == 0 { // which no version has written
-		return fmt.Errorf("%w: it is JSON, but not in Cairn's envelope", codec.ErrCorrupt)
-	}
-	if e.Format != format {
-		return fmt.Errorf("%w %d: this build reads %d. %s", codec.ErrUnknownVersion, e.Format, format, codec.Migration)
-	}
-	if xxhash.Sum64(e.Body) != e.Checksum {
-		return fmt.Errorf("%w: checksum mismatch", codec.ErrCorrupt)
-	}
-	if err := json.Unmarshal(e.Body, v); err != nil {
-		return fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
-	}
-	return nil
 }

@@ -41,13 +41,30 @@ func TestAnAlteredHeadIsRefused(t *testing.T) {
 		want     error
 	}{
 		{`"epoch":2`, `"epoch":3`, codec.ErrCorrupt},
-		{`"format":10`, `"format":9`, codec.ErrUnknownVersion},
-		{`"format":10`, `"format":11`, codec.ErrUnknownVersion},
+		{`"format":11`, `"format":9`, codec.ErrUnknownVersion},
+		{`"format":11`, `"format":12`, codec.ErrUnknownVersion},
 		{`}}`, ``, codec.ErrCorrupt},
 	} {
 		if _, err := Decode(bytes.Replace(h.Encode(), []byte(c.from), []byte(c.to), 1)); !errors.Is(err, c.want) {
 			t.Errorf("with %s for %s: got %v, want %v", c.to, c.from, err, c.want)
 		}
+	}
+}
+
+func TestAHeadOfTheLastFormatIsRead(t *testing.T) {
+	h := sampleHead()
+	if got, err := Decode(wrapAs(10, h)); err != nil || !reflect.DeepEqual(got, h) {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+}
+
+func TestAHeadWithAFieldFromALaterBuildIsRefused(t *testing.T) {
+	later := struct {
+		Head
+		Novelty int
+	}{sampleHead(), 1}
+	if _, err := Decode(wrapAs(headFormat, later)); !errors.Is(err, codec.ErrUnknownVersion) {
+		t.Fatal(err)
 	}
 }
 

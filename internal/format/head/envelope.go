@@ -1,0 +1,82 @@
+package head
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+)
+
+const (
+	// headFormat is the version of the head. It stands for the whole bucket's. A head of
+	// recordFormat is read too, and the next takeover replaces it with one of this.
+	headFormat = 11
+	// recordFormat is the version of all else that is stored in an envelope. A node of v0.2.0 passes over a record
+	// of any other version, so it would not learn of its successors, and could serve from a head that was put back.
+	recordFormat = 10
+)
+
+// An envelope keeps an object readable as JSON, yet versioned and checksummed.
+type envelope struct {
+	Format   int             `json:"format"`
+	Checksum uint64          `json:"checksum,string"` // xxhash64 of Body's bytes
+	Body     json.RawMessage `json:"body"`
+}
+
+func wrap(v any) []byte { return wrapAs(recordFormat, v) }
+
+func wrapAs(format int, v any) []byte {
+	body := mustMarshal(v)
+	return mustMarshal(envelope{format, xxhash.Sum64(body), body})
+}
+
+func mustMarshal(v any) []byte {
+	b, err := json.Marshal(v)
+	if err != nil {
+		panic(fmt.Sprintf("head: %T cannot be JSON: %v", v, err))
+	}
+	return b
+}
+
+// CheckEnvelope returns an error unless b is a sound head, record or description of a format that this build reads.
+func CheckEnvelope(b []byte) error {
+	_, err := open(b)
+	return err
+}
+
+func open(b []byte) (e envelope, err error) {
+	if err := json.Unmarshal(b, &e); err != nil {
+		return e, fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
+	}
+	if e.Format == 0 { // which no version has written
+		return e, fmt.Errorf("%w: it is JSON, but not in Cairn's envelope", codec.ErrCorrupt)
+	}
+	if e.Format != recordFormat && e.Format != headFormat {
+		return e, fmt.Errorf("%w %d: this build reads %d and %d. %s", codec.ErrUnknownVersion, e.Format, recordFormat, headFormat, codec.Migration)
+	}
+	if xxhash.Sum64(e.Body) != e.Checksum {
+		return e, fmt.Errorf("%w: checksum mismatch", codec.ErrCorrupt)
+	}
+	return e, nil
+}
+
+func unwrap(b []byte, v any) error {
+	e, err := open(b)
+	if err != nil {
+		return err
+	}
+	body := json.NewDecoder(bytes.NewReader(e.Body))
+	kind := codec.ErrCorrupt
+	if e.Format == headFormat {
+		// Each head is made from the last, so a field that a later build added would be ignored and then dropped.
+		body.DisallowUnknownFields()
+		kind = fmt.Errorf("%w: a later version of Cairn wrote it, so run that", codec.ErrUnknownVersion)
+	}
+	if err := body.Decode(v); err != nil {
+		return fmt.Errorf("%w: %w", kind, err)
+	}
+	return nil
+}
