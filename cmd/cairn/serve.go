@@ -23,7 +23,8 @@ func serveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",
-		Long: "Run one node. Nodes that are given the same bucket find each other through it, and form a cluster.\n\n" +
+		Long: "Run one node. Nodes that are given the same bucket find each other through it, and form a cluster.\n" +
+			"If the bucket holds none yet, they wait for `cairn init`.\n\n" +
 			"SIGTERM stops a node cleanly: it hands over if it leads, and leaves the voters.",
 		Example: "  cairn serve --name a --bucket s3://my-bucket/prod --data-dir /var/lib/cairn",
 		Args:    cobra.NoArgs,

@@ -1,6 +1,7 @@
 # Three nodes. Set the image and the bucket, give the service account access to
 # the bucket, and provide the secret cairn-tls (tls.crt, tls.key, ca.crt), whose
 # certificate must be good for cairn.NAMESPACE.svc and *.cairn.NAMESPACE.svc.
+# The pods are not ready until you have run `cairn init` once: see ../README.md.
 apiVersion: v1
 kind: ServiceAccount
 metadata:

@@ -37,6 +37,8 @@ type Config struct {
 	Dir string
 	// BucketFrom names a directory made by CopyBucket, which becomes the bucket.
 	BucketFrom string
+	// NoInit leaves out the `cairn init` that is otherwise run as the first member starts.
+	NoInit bool
 	// EmulatorFlags are more flags for `cairn emulator`.
 	EmulatorFlags []string
 	// EmulatorAddress is where the emulator listens, if not on a free port of loopback.
@@ -50,6 +52,7 @@ type Cluster struct {
 	temporary bool
 	ports     ports
 	network   network
+	prepare   func() error // prepareBucket, once
 
 	emulator        *process
 	emulatorAddress string
@@ -64,6 +67,7 @@ type Cluster struct {
 // The context bounds only the start.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
 	c := &Cluster{config: config}
+	c.prepare = sync.OnceValue(c.prepareBucket)
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -116,8 +120,7 @@ func (c *Cluster) NewNode(flags ...string) (*Node, error) {
 		"--peer-listen", n.PeerAddress, "--peer-advertise", advertised,
 		"--replicas", strconv.Itoa(c.Replicas()),
 	}, c.config.Flags, flags)
-	// The emulator tells its callers apart by their access keys.
-	n.Env = append([]string{"AWS_ACCESS_KEY_ID=" + n.Name, "AWS_SECRET_ACCESS_KEY=none", "AWS_SESSION_TOKEN="}, c.config.Env...)
+	n.Env = c.environment(n.Name)
 	c.nodes = append(c.nodes, n)
 	return n, nil
 }

@@ -21,6 +21,9 @@ func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && (os.Args[1] == "serve" || os.Args[1] == "emulator") {
 		standIn()
 	}
+	if len(os.Args) > 1 && os.Args[1] == "init" {
+		return
+	}
 	os.Exit(m.Run())
 }
 

@@ -55,6 +55,11 @@ func (n *Node) Start() error {
 	if n.Running() {
 		return fmt.Errorf("%s is already running", n)
 	}
+	if !slices.Contains(n.Flags, "--read-only") {
+		if err := n.cluster.prepare(); err != nil {
+			return err
+		}
+	}
 	closeProxy := func() {}
 	if n.cluster.config.Proxies {
 		listener, err := n.cluster.proxy(n)

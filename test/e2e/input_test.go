@@ -115,7 +115,7 @@ func TestBadRequestsAreRefusedAndChangeNothing(t *testing.T) {
 
 func TestBadFlagsAreRefusedBeforeAnythingIsWritten(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, cluster.Config{})
+	c := clustertest.Start(t, cluster.Config{NoInit: true})
 	for _, bad := range []struct{ flag, value, reason string }{
 		{"--no-such-flag", "1", "no-such-flag"},
 		{"--replicas", "0", "replicas"},
@@ -151,7 +151,7 @@ func TestDataDirectoryInUseIsRefused(t *testing.T) {
 
 func TestDataDirectoryOfAnotherClusterOrNodeIsRefused(t *testing.T) {
 	t.Parallel()
-	home, other, empty := startWithKey(t), startWithKey(t), clustertest.Start(t, cluster.Config{})
+	home, other, empty := startWithKey(t), startWithKey(t), clustertest.Start(t, cluster.Config{NoInit: true})
 	owner := home.Nodes()[0]
 	must(t, owner.Stop(clustertest.Context(t)))
 	must(t, other.Nodes()[0].Stop(clustertest.Context(t)))
@@ -185,7 +185,7 @@ func TestDataDirectoryOfAnotherClusterIsLeftAsItIs(t *testing.T) {
 
 func TestMissingBucketIsRefused(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, cluster.Config{})
+	c := clustertest.Start(t, cluster.Config{NoInit: true})
 	missing := "s3://absent/prefix?endpoint=" + c.EmulatorURL()
 	requireRefusal(t, c, "no such bucket", "--bucket", missing)
 	requireRefusal(t, c, "no such bucket", "--bucket", missing, "--read-only")
@@ -194,14 +194,20 @@ func TestMissingBucketIsRefused(t *testing.T) {
 func TestBucketThatMishandlesConditionalPutsIsRefused(t *testing.T) {
 	t.Parallel()
 	for _, conditions := range []emulator.Conditions{emulator.ConditionsIgnored, emulator.ConditionsRacy} {
-		c := clustertest.Start(t, cluster.Config{})
+		c := clustertest.Start(t, cluster.Config{NoInit: true})
 		settings := emulator.Defaults()
 		settings.Conditions = conditions
 		must(t, c.Emulator().Set(clustertest.Context(t), settings))
-		requireRefusal(t, c, "conditional")
+		if err := c.Init(clustertest.Context(t), c.BucketURL()); err == nil || !strings.Contains(err.Error(), "conditional") {
+			t.Errorf("where conditions are %s, init ended with %v", conditions, err)
+		}
 		if _, err := os.Stat(c.ObjectPath("head")); err == nil {
 			t.Errorf("a cluster was founded where conditions are %s", conditions)
 		}
+		must(t, c.Emulator().Set(clustertest.Context(t), emulator.Defaults()))
+		must(t, c.Init(clustertest.Context(t), c.BucketURL()))
+		must(t, c.Emulator().Set(clustertest.Context(t), settings))
+		requireRefusal(t, c, "conditional")
 	}
 }
 

@@ -149,7 +149,7 @@ func (a *Archive) Clusters(ctx context.Context) (clusters []uint64, err error) {
 	for _, o := range slices.Concat(lists...) {
 		if cluster, ok := clusterOf(o.Name); ok {
 			clusters = append(clusters, cluster)
-		} else if !strings.HasSuffix(o.Name, "/") { // which some tools make to stand for a folder
+		} else if rangePattern.MatchString(o.Name) { // any other name is a stranger's, and is left alone
 			unknown = o.Name
 		}
 	}

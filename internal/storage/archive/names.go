@@ -108,6 +108,9 @@ func parseName(name string) (parsedName, bool) {
 	}, true
 }
 
+// rangePattern finds a rangeName, which every version of Cairn has put in the names of its data.
+var rangePattern = regexp.MustCompile(`\d{16}-\d{16}\.[0-9a-f]{16}\.e\d`)
+
 var folderPattern = regexp.MustCompile(`^[a-z]+/([0-9a-f]{16})/.`)
 
 // clusterOf reports false for a name that is in no cluster's folder.

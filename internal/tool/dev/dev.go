@@ -50,6 +50,7 @@ const (
 type cluster struct {
 	Config
 	bucket    *child
+	bucketURL string
 	nodes     []*child
 	addresses []string // all that the children listen on
 	endpoints []string
@@ -91,6 +92,7 @@ func plan(config Config) *cluster {
 		return c.addresses[len(c.addresses)-1]
 	}
 	store := address(c.Port - 1)
+	c.bucketURL = fmt.Sprintf("s3://%s/dev?endpoint=http://%s", emulator.Bucket, store)
 	c.bucket = &child{
 		name:     "emulator",
 		args:     []string{"emulator", "--listen", store, "--dir", filepath.Join(c.Dir, "emulator")},
@@ -103,7 +105,7 @@ func plan(config Config) *cluster {
 		c.nodes = append(c.nodes, &child{
 			name: name,
 			args: []string{"serve", "--name", name, "--data-dir", filepath.Join(c.Dir, name),
-				"--bucket", fmt.Sprintf("s3://%s/dev?endpoint=http://%s", emulator.Bucket, store),
+				"--bucket", c.bucketURL,
 				"--client-listen", client, "--peer-listen", peer, "--peer-advertise", peer, "--http-listen", http},
 			readyURL: "http://" + http + "/readyz",
 		})
@@ -117,6 +119,9 @@ func (c *cluster) run(ctx context.Context) error {
 		return err
 	}
 	if err := c.bucket.awaitReady(ctx); err != nil {
+		return err
+	}
+	if err := c.runOnBucket(ctx, "init"); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -136,6 +141,24 @@ func (c *cluster) run(ctx context.Context) error {
 		return c.eachNode(ctx, c.keepRunning)
 	})
 	return group.Wait()
+}
+
+// runOnBucket runs a subcommand to its end.
+func (c *cluster) runOnBucket(ctx context.Context, command string) error {
+	tool := &child{name: command, args: []string{command, "--bucket", c.bucketURL}}
+	if err := tool.start(c.Config); err != nil {
+		return err
+	}
+	defer tool.stop()
+	select {
+	case <-tool.exited:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if !tool.cmd.ProcessState.Success() {
+		return tool.failure()
+	}
+	return nil
 }
 
 // eachNode calls f for all nodes at once, and cancels the rest if one fails.

@@ -29,7 +29,7 @@ import (
 // TestMain lets the test binary stand in for the cairn command, with nodes that
 // do nothing but write to the bucket as they stop.
 func TestMain(m *testing.M) {
-	commands := map[string]func(context.Context) error{"dev": runDev, "emulator": runEmulator, "serve": runNode}
+	commands := map[string]func(context.Context) error{"dev": runDev, "emulator": runEmulator, "serve": runNode, "init": succeed}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		os.Exit(m.Run())
 	}
@@ -39,6 +39,8 @@ func TestMain(m *testing.M) {
 		os.Exit(1)
 	}
 }
+
+func succeed(context.Context) error { return nil }
 
 func argument(flag string) string { return os.Args[slices.Index(os.Args, flag)+1] }
 

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
+)
+
+func initCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Make a new, empty cluster in a bucket",
+		Long: "Make a new, empty cluster in a bucket. Run it once, before or after you start the nodes.\n\n" +
+			"It changes nothing if there is a cluster already, and refuses a prefix that has the remains of one.\n" +
+			"Keep it out of the script that starts a node: there a mistyped prefix would make a second cluster.",
+		Example: "  cairn init --bucket s3://my-bucket/prod",
+		Args:    cobra.NoArgs,
+	}
+	location := newBucketFlag(cmd, "bucket", "where the new cluster will live")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		a, err := location.open(cmd)
+		if err != nil {
+			return err
+		}
+		defaults := protocol.DefaultConfig()
+		first := defaults.Bootstrap(max(rand.Uint64(), 1), time.Now().UnixMilli())
+		cluster, err := a.Init(cmd.Context(), first)
+		if err != nil {
+			return err
+		}
+		if cluster != first.Cluster {
+			fmt.Fprintf(cmd.OutOrStdout(), "Cluster %x is already there. Nothing was changed.\n", cluster)
+			return nil
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Made cluster %x. Give its nodes the same --bucket; those that are waiting start by themselves.\n", cluster)
+		return nil
+	}
+	return cmd
+}

@@ -1,0 +1,30 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// Init makes an empty cluster whose head is first, unless the bucket has a cluster, and returns
+// the id of the one that is there afterwards. It refuses a prefix that has the remains of one.
+func (a *Archive) Init(ctx context.Context, first head.Head) (cluster uint64, err error) {
+	v, err := a.CheckedHead(ctx)
+	if head.IsLoss(err) && !errors.Is(err, ErrUnfinished) {
+		return 0, fmt.Errorf("%w. %s. For a new cluster, use an empty prefix", err, head.Remedy)
+	}
+	if err != nil || v.Counter != 0 {
+		return v.Cluster, err
+	}
+	if err := bucket.Probe(ctx, a.bucket); err != nil {
+		return 0, err
+	}
+	if err := a.putFirstHead(ctx, first); !errors.Is(err, ErrClusterExists) {
+		return first.Cluster, err
+	}
+	v, err = a.ExistingHead(ctx) // another call has won the race
+	return v.Cluster, err
+}
