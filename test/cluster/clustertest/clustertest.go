@@ -21,9 +21,24 @@ const Patience = 2 * time.Minute
 
 const logLinesShown = 40
 
-// Start starts a cluster that ends with the test. A node's panic, data race or
-// unexpected exit fails the test. A failed test shows the logs, and keeps them.
+// SkipIfShort keeps a test that starts processes out of `go test -short`.
+func SkipIfShort(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("it starts processes")
+	}
+}
+
+// Start starts a cluster that ends with the test, which it skips under -short. A node's panic,
+// data race or unexpected exit fails the test. A failed test shows the logs, and keeps them.
 func Start(t testing.TB, config cluster.Config) *cluster.Cluster {
+	t.Helper()
+	SkipIfShort(t)
+	return StartEvenIfShort(t, config)
+}
+
+// StartEvenIfShort is Start for the few tests that give a short run a real cluster.
+func StartEvenIfShort(t testing.TB, config cluster.Config) *cluster.Cluster {
 	t.Helper()
 	if config.Dir == "" {
 		config.Dir = t.TempDir()

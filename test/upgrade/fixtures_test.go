@@ -1,0 +1,189 @@
+package upgrade
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+)
+
+// -record makes the fixtures that are missing. It is off because it writes to testdata. Give it after adding a fixture, as for a
+// release that changes a format. See journal/450-opening-what-was-stored.md.
+var record = flag.Bool("record", false, "make the fixtures that testdata lacks")
+
+// v020 is the commit of that release, which has bucket format 10 and log 4.
+const v020 = "f87f8f7"
+
+var quickBucket = []string{"--latency", "1ms..5ms"}
+
+// A fixture is a cluster's directory, as an earlier build left it.
+type fixture struct {
+	name, commit string
+	nodes        int
+	crashed      bool // all nodes were killed, with confirmed writes that no chunk had
+	imported     bool // it began with an import, so its revision has jumped
+	saved        bool // all that is kept is the file from `etcdctl snapshot save`
+}
+
+var fixtures = []fixture{
+	{name: "formats-1-and-2", commit: "e9d9fb2", nodes: 3, saved: true},
+	{name: "format-4", commit: "de2a8f9", nodes: 3, saved: true},
+	{name: "format-10", commit: v020, nodes: 3, saved: true},
+	{name: "format-10-stopped", commit: v020, nodes: 3},
+	{name: "format-10-crashed", commit: v020, nodes: 3, crashed: true},
+	{name: "format-10-crashed-alone", commit: v020, nodes: 1, crashed: true},
+	{name: "format-10-imported", commit: v020, nodes: 3, crashed: true, imported: true},
+}
+
+const (
+	contentsFile = "contents.json"
+	snapshotFile = "snapshot.db"
+)
+
+func (f fixture) path() string { return filepath.Join("testdata", f.name+".tar.gz") }
+
+func run(t *testing.T, command string, args ...string) {
+	t.Helper()
+	cmd := exec.CommandContext(clustertest.Context(t), command, args...)
+	cmd.Env = append(os.Environ(), "AWS_ACCESS_KEY_ID=tool", "AWS_SECRET_ACCESS_KEY=none", "AWS_SESSION_TOKEN=")
+	if said, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%s %s: %v\n%s", command, args, err, said)
+	}
+}
+
+func (f fixture) unpack(t *testing.T) (dir string, want contents) {
+	dir = t.TempDir()
+	run(t, "tar", "-xzf", f.path(), "-C", dir)
+	stored, err := os.ReadFile(filepath.Join(dir, contentsFile))
+	must(t, err)
+	must(t, json.Unmarshal(stored, &want))
+	return dir, want
+}
+
+func TestRecordMissingFixtures(t *testing.T) {
+	for _, f := range fixtures {
+		switch _, err := os.Stat(f.path()); {
+		case err == nil:
+		case *record:
+			t.Run(f.name, f.record)
+		default:
+			t.Errorf("%v: -record makes it", err)
+		}
+	}
+}
+
+func (f fixture) record(t *testing.T) {
+	binary, err := cluster.BuildCommit(f.commit)
+	must(t, err)
+	dir := t.TempDir()
+	c := clustertest.Start(t, cluster.Config{Binary: binary, Dir: dir, Replicas: f.nodes, EmulatorFlags: quickBucket})
+	if f.imported {
+		source, _ := fixture{name: "format-10"}.unpack(t)
+		run(t, binary, "import", filepath.Join(source, snapshotFile), "--bucket", c.BucketURL())
+	}
+	for i := range f.nodes {
+		// The records keep this address, and later nodes dial it. So it is one that no other test uses.
+		peer := fmt.Sprintf("127.0.77.%d:2380", i+1)
+		_, err := c.AddNode("--peer-listen", peer, "--peer-advertise", peer, "--snapshot-bytes", "65536", "--chunk-bytes", "8192")
+		must(t, err)
+	}
+	must(t, c.AwaitReady(clustertest.Context(t)))
+	if !f.imported {
+		addUsers(t, clustertest.Client(t, c.Endpoints()...))
+	}
+
+	ctx, root := clustertest.Context(t), signIn(t, c, "root")
+	var held contents
+	held.Compacted = write(t, root, 0, 100)
+	_, err = root.Compact(ctx, held.Compacted)
+	must(t, err)
+	held.Revision = write(t, root, 100, 600)
+	if !f.saved {
+		_, err = c.AwaitHead(ctx, "a snapshot, and every vote", func(h head.Head) bool {
+			return len(h.Snapshots) > 0 && (f.nodes == 1 || len(h.Voters) == f.nodes)
+		})
+		must(t, err)
+	}
+	if f.crashed && f.nodes > 1 {
+		must(t, c.Emulator().Set(ctx, emulator.Settings{Outage: "errors"}))
+	}
+	held.Revision = write(t, root, 600, 630)
+	held.Present = readPresent(t, c)
+
+	kept := []string{contentsFile}
+	if f.saved {
+		saveSnapshot(t, root, filepath.Join(dir, snapshotFile))
+		kept = append(kept, snapshotFile)
+	} else {
+		held.History = readHistory(t, c, held.Compacted, held.Revision)
+		kept = append(kept, filepath.Base(c.BucketDir()))
+		for _, n := range c.Nodes() {
+			if f.crashed {
+				n.Pause() // so that none sees another die
+			} else {
+				must(t, n.Stop(ctx))
+			}
+			kept = append(kept, n.Name)
+		}
+	}
+	must(t, c.Close())
+	stored, err := json.MarshalIndent(held, "", " ")
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(dir, contentsFile), stored, 0o600))
+	run(t, "tar", append([]string{"--owner=0", "--group=0", "-czf", f.path(), "-C", dir}, kept...)...)
+}
+
+func addUsers(t *testing.T, client *clientv3.Client) {
+	ctx := clustertest.Context(t)
+	done := func(_ any, err error) { t.Helper(); must(t, err) }
+	for _, name := range []string{"root", "reader"} {
+		done(client.UserAdd(ctx, name, name))
+		done(client.RoleAdd(ctx, name))
+		done(client.UserGrantRole(ctx, name, name))
+	}
+	done(client.RoleGrantPermission(ctx, "reader", prefix, clientv3.GetPrefixRangeEnd(prefix), clientv3.PermissionType(clientv3.PermRead)))
+	done(client.Grant(ctx, 100*365*24*3600))
+	done(client.AuthEnable(ctx))
+}
+
+// write makes puts of small and large values, transactions and deletions, and returns the last revision.
+func write(t *testing.T, client *clientv3.Client, from, to int) (revision int64) {
+	ctx := clustertest.Context(t)
+	leases, err := client.Leases(ctx)
+	must(t, err)
+	for i := from; i < to; i++ {
+		key, value := fmt.Sprint(prefix, i%61), strings.Repeat(fmt.Sprintf("%d\x00\xff", i), i%7*40)
+		ops := []clientv3.Op{clientv3.OpPut(key, value)}
+		switch i % 5 {
+		case 0:
+			ops = append(ops, clientv3.OpDelete(fmt.Sprint(prefix, (i+9)%61)))
+		case 1:
+			ops = append(ops, clientv3.OpPut(key+"/leased", value, clientv3.WithLease(leases.Leases[0].ID)))
+		}
+		response, err := client.Txn(ctx).Then(ops...).Commit()
+		must(t, err)
+		revision = response.Header.Revision
+	}
+	return revision
+}
+
+func saveSnapshot(t *testing.T, client *clientv3.Client, path string) {
+	stream, err := client.Snapshot(clustertest.Context(t))
+	must(t, err)
+	defer stream.Close()
+	data, err := io.ReadAll(stream)
+	must(t, err)
+	must(t, os.WriteFile(path, data, 0o600))
+}

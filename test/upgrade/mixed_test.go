@@ -1,0 +1,115 @@
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+)
+
+// These tests are about an operator who does not stop all nodes first, so they need the release itself.
+var buildRelease = sync.OnceValues(func() (string, error) { return cluster.BuildCommit(v020) })
+
+func startRelease(t *testing.T, nodes int) (c *cluster.Cluster, thisBuild string) {
+	clustertest.SkipIfShort(t)
+	t.Parallel()
+	release, err := buildRelease()
+	if errors.Is(err, cluster.ErrNoOlderBuild) {
+		t.Skip(err)
+	}
+	must(t, err)
+	thisBuild, err = cluster.Build()
+	must(t, err)
+	return clustertest.Start(t, cluster.Config{Binary: release, Nodes: nodes, Replicas: nodes, Flags: []string{"--lease", "5s"}, EmulatorFlags: quickBucket}), thisBuild
+}
+
+// keepWriting puts new keys through each node, until the function that it returns is called. That checks that every
+// confirmed one is there, at the revision that it was given, and that no two were given the same.
+func keepWriting(t *testing.T, c *cluster.Cluster) (requireKept func(at *cluster.Node)) {
+	ctx, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	t.Cleanup(writers.Wait)
+	var confirmed sync.Map // from revision to key
+	for _, n := range c.Nodes() {
+		client := clustertest.Client(t, n.ClientAddress)
+		put := func(key string) error {
+			soon, cancel := context.WithTimeout(ctx, 5*time.Second)
+			defer cancel()
+			response, err := client.Put(soon, key, "")
+			if err != nil {
+				return err
+			}
+			if other, taken := confirmed.LoadOrStore(response.Header.Revision, key); taken {
+				t.Errorf("%s and %s were both confirmed at revision %d", other, key, response.Header.Revision)
+			}
+			return nil
+		}
+		writers.Go(func() {
+			for i := 0; wait.Sleep(ctx, 5*time.Millisecond) == nil; i++ {
+				_ = put(fmt.Sprint(prefix, n.Name, "/", i)) // its node may be down
+			}
+		})
+		if n.Running() {
+			must(t, cluster.Await(clustertest.Context(t), "a first write", func(context.Context) error { return put(prefix + n.Name) }))
+		}
+	}
+	return func(at *cluster.Node) {
+		stop()
+		writers.Wait()
+		keys, err := clustertest.Client(t, at.ClientAddress).Get(clustertest.Context(t), prefix, clientv3.WithPrefix())
+		must(t, err)
+		for _, kv := range keys.Kvs {
+			confirmed.CompareAndDelete(kv.ModRevision, string(kv.Key))
+		}
+		for revision, key := range confirmed.Range {
+			t.Errorf("%s was confirmed at revision %d, and is lost", key, revision)
+		}
+	}
+}
+
+func TestUpgradingOneNodeAtATimeUnderLoadLosesNothing(t *testing.T) {
+	c, thisBuild := startRelease(t, 3)
+	requireKept := keepWriting(t, c)
+	for _, n := range c.Nodes() {
+		if err := n.Stop(clustertest.Context(t)); err != nil {
+			t.Logf("%s could not leave, and keeps its disk: %v", n, err)
+		}
+		n.Binary = thisBuild
+		must(t, n.Start())
+		time.Sleep(3 * time.Second) // for the builds to run side by side
+	}
+	must(t, c.AwaitReady(clustertest.Context(t)))
+	requireKept(c.Nodes()[0])
+}
+
+func TestALeaderOfTheReleaseThatWakesAfterTheUpgradeAnswersNobody(t *testing.T) {
+	c, thisBuild := startRelease(t, 1)
+	old := c.Nodes()[0]
+	successor, err := c.NewNode()
+	must(t, err)
+	requireKept := keepWriting(t, c)
+	old.Pause()
+	successor.Binary = thisBuild
+	must(t, successor.Start())
+	must(t, successor.AwaitReady(clustertest.Context(t)))
+
+	old.MayExit()
+	old.Resume()
+	client := clustertest.Client(t, old.ClientAddress)
+	for _, op := range []clientv3.Op{clientv3.OpGet("key"), clientv3.OpPut("key", "")} {
+		soon, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		if response, err := client.Do(soon, op); err == nil {
+			t.Errorf("the old leader answered: %v, %v", response.Get(), response.Put())
+		}
+		cancel()
+	}
+	requireKept(successor)
+}

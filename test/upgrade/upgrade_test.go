@@ -1,0 +1,93 @@
+package upgrade
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+)
+
+// cairn runs one of this build's tools on the cluster's bucket.
+func cairn(t *testing.T, c *cluster.Cluster, args ...string) {
+	t.Helper()
+	binary, err := cluster.Build()
+	must(t, err)
+	run(t, binary, append(args, "--bucket", c.BucketURL())...)
+}
+
+func addNodes(t *testing.T, c *cluster.Cluster) {
+	t.Helper()
+	for range c.Replicas() {
+		_, err := c.AddNode()
+		must(t, err)
+	}
+	must(t, c.AwaitReady(clustertest.Context(t)))
+}
+
+func TestWhatAReleaseStoredOpensInPlaceWithItsHistoryAndRevisions(t *testing.T) {
+	t.Parallel()
+	for _, f := range fixtures {
+		if f.saved {
+			continue
+		}
+		t.Run(f.name, func(t *testing.T) {
+			clustertest.SkipIfShort(t)
+			t.Parallel()
+			dir, want := f.unpack(t)
+			c := clustertest.Start(t, cluster.Config{Dir: dir, Replicas: f.nodes, EmulatorFlags: quickBucket})
+			old, err := c.Head(clustertest.Context(t))
+			must(t, err)
+			if f.crashed && f.nodes > 1 && int64(old.Tip.Revision) >= want.Revision {
+				t.Fatal("the bucket has every write, so this fixture does not test the logs")
+			}
+			requireWhole := func() {
+				t.Helper()
+				requireSame(t, "the present", readPresent(t, c), want.Present)
+				requireSame(t, "the history", readHistory(t, c, want.Compacted, want.Revision), want.History)
+			}
+			cairn(t, c, "verify")
+			addNodes(t, c)
+			requireWhole()
+			put, err := signIn(t, c, "root").Put(clustertest.Context(t), "new", "")
+			must(t, err)
+			if put.Header.Revision != want.Revision+1 || put.Header.ClusterId != old.Cluster {
+				t.Errorf("after revision %d of cluster %x, a put got %v", want.Revision, old.Cluster, put.Header)
+			}
+
+			// The bucket alone now has it all.
+			for _, n := range c.Nodes() {
+				must(t, n.Stop(clustertest.Context(t)))
+				must(t, n.WipeDisk())
+			}
+			cairn(t, c, "verify")
+			for _, n := range c.Nodes() {
+				must(t, n.Start())
+			}
+			must(t, c.AwaitReady(clustertest.Context(t)))
+			requireWhole()
+		})
+	}
+}
+
+func TestASnapshotThatAnEarlierBuildSavedIsImportedWhole(t *testing.T) {
+	t.Parallel()
+	for _, f := range fixtures {
+		if !f.saved {
+			continue
+		}
+		t.Run(f.name, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, cluster.Config{EmulatorFlags: quickBucket})
+			dir, want := f.unpack(t)
+			cairn(t, c, "import", filepath.Join(dir, snapshotFile))
+			addNodes(t, c)
+			requireSame(t, "the present", readPresent(t, c), want.Present)
+			put, err := signIn(t, c, "root").Put(clustertest.Context(t), "new", "")
+			must(t, err)
+			if put.Header.Revision <= want.Revision {
+				t.Errorf("revision %d was used again: the source had reached %d", put.Header.Revision, want.Revision)
+			}
+		})
+	}
+}
