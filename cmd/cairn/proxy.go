@@ -66,9 +66,9 @@ func proxyCommand() *cobra.Command {
 	flags.BoolVar(&cfg.LendIdentity, "lend-identity", false, "let every caller without a token act as the user that --cert names")
 	clientTLSFlags(flags, &cfg.ClientTLS)
 	// This gains a proxy that other machines can use without certificates. It is off because they could then reach, through it, nodes
-	// that would refuse them. Turn it on only where the network is trusted. What it saves was not measured. No journal entry decides
-	// this: see docs/guide/clients.md.
-	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "allow a --client-listen beyond loopback without TLS, or with --cert but no --trusted-ca-file")
+	// that would refuse them. Turn it on only where the network is trusted. What it saves was not measured.
+	// See journal/420-strangers.md.
+	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "trust the network: serve other machines without TLS, and let their callers in as the proxy itself is let in")
 	sizeFlag(flags, &cfg.API.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "largest request; give the nodes' own figure")
 	for _, r := range []quota.Resource{quota.Connections, quota.Streams} {
 		flags.Int64Var(&cfg.API.Limits[r], r.Flag(), quota.Defaults[r], fmt.Sprintf("most %v; one user or address may have three quarters", r))

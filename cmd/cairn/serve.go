@@ -104,8 +104,8 @@ func clientSecurityFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.IntVar(&cfg.TokenSeconds, "auth-token-ttl", int(etcdapi.DefaultTokenTTL.Seconds()), "`seconds` that a token stays good after its last use")
 	// This gains a cluster that other machines can use without certificates. It is off because whoever is on the network can then read
 	// and change all traffic. Turn it on only where the network is trusted, or something else encrypts it. What it saves was not
-	// measured. No journal entry decides this: see docs/operate/security.md.
-	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "allow a --client-listen beyond loopback without TLS")
+	// measured. See journal/420-strangers.md.
+	flags.BoolVar(&cfg.InsecureListen, "insecure-listen", false, "trust the network: serve other machines without TLS, and without credentials while authentication is off")
 }
 
 // fromMemory ends the help of a flag whose default is a share of the node's memory.

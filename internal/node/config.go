@@ -33,7 +33,7 @@ type Config struct {
 	ClientListen    string
 	ClientAdvertise string // a URL; by default made from ClientListen
 	ClientTLS       certs.Options
-	InsecureListen  bool // lets clients come from other machines without TLS
+	InsecureListen  bool // lets clients come from other machines without TLS or credentials
 	TokenSeconds    int
 	PeerListen      string
 	PeerAdvertise   string // by default PeerListen

@@ -28,9 +28,11 @@ const (
 	InvalidManagement
 	NoPassword
 	Refusals // their number
+	// Stranger is the client port's own, and is never stored or sent to a peer.
+	Stranger
 )
 
-var refusalErrors = [Refusals]error{
+var refusalErrors = [...]error{
 	UserEmpty:            rpctypes.ErrGRPCUserEmpty,
 	InvalidToken:         rpctypes.ErrGRPCInvalidAuthToken,
 	PermissionDenied:     rpctypes.ErrGRPCPermissionDenied,
@@ -46,6 +48,9 @@ var refusalErrors = [Refusals]error{
 	RootRoleMissing:      rpctypes.ErrGRPCRootRoleNotExist,
 	InvalidManagement:    rpctypes.ErrGRPCInvalidAuthMgmt,
 	NoPassword:           status.Error(codes.Unknown, "auth: authentication failed, password was given for no password user"),
+	Stranger: status.Error(codes.Unauthenticated, "cairn: authentication is off, so a caller from another machine is refused: "+
+		"on a node's machine, over 127.0.0.1, run `etcdctl user add root`, `etcdctl user grant-role root root` and `etcdctl auth enable`, and then sign in; "+
+		"or give this node or proxy --trusted-ca-file to admit clients by certificate, or --insecure-listen to admit anyone"),
 }
 
 // Err returns the error that etcd gives its client, or nil if r is Allowed.
@@ -67,7 +72,7 @@ var Denials = []Denial{DeniedHandshake, DeniedPassword, DeniedIdentity, DeniedPe
 
 // Stage returns the Denial that a caller's refusal counts as.
 func (r Refusal) Stage() Denial {
-	if r == UserEmpty || r == InvalidToken {
+	if r == UserEmpty || r == InvalidToken || r == Stranger {
 		return DeniedIdentity
 	}
 	return DeniedPermission

@@ -78,6 +78,9 @@ func (s *Server) authorize(ctx context.Context, may rule) (*store.State, auth.Ca
 
 func (s *Server) checkAccess(ctx context.Context, state *store.State, may rule) (auth.Caller, auth.Refusal) {
 	if !state.Policy().Enabled() {
+		if IsStranger(ctx) {
+			return auth.Caller{}, auth.Stranger
+		}
 		return auth.Caller{}, auth.Allowed
 	}
 	caller, refusal := s.identify(ctx, state)
@@ -99,7 +102,7 @@ func (s *Server) identify(ctx context.Context, state *store.State) (caller auth.
 		tokens = metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameSwagger)
 	}
 	switch c := connectionOf(ctx); {
-	case len(tokens) == 0 && c != nil:
+	case len(tokens) == 0 && c != nil && !IsStranger(ctx): // a proxy lends a stranger nothing
 		caller.Name = c.user
 	case len(tokens) > 0 && tokens[0] != extension.AnonymousToken:
 		caller, refusal = s.verifyToken(state, strings.TrimPrefix(tokens[0], "Bearer "))

@@ -45,7 +45,7 @@ func (s *Frontend) Serve(l net.Listener) error {
 	if err != nil {
 		return err
 	}
-	s.http.Handler = gateway
+	s.http.Handler = markingStrangers(gateway)
 	toHTTP := newHandoff(l.Addr())
 	go s.http.Serve(toHTTP) // fails only with its listener, which ends only by Stop
 	go s.servePipe(pipe, closeGateway)
@@ -102,6 +102,7 @@ func (s *Frontend) route(socket tcpConn, toHTTP *handoff) {
 
 // negotiate makes the TLS handshake, if one is due, and learns what the client speaks.
 func (s *Frontend) negotiate(c *connection, socket tcpConn) (stream net.Conn, http2 bool, err error) {
+	c.trusted = s.options.AdmitStrangers || overLoopback(socket)
 	if s.options.TLS == nil {
 		http2, err = speaksHTTP2(socket)
 		return c, http2, err
@@ -113,12 +114,14 @@ func (s *Frontend) negotiate(c *connection, socket tcpConn) (stream net.Conn, ht
 		s.options.ObserveDenial(auth.DeniedHandshake)
 		s.logRefusal(c, err)
 	}
-	state := secure.ConnectionState()
-	if s.options.ClientCertAuth && len(state.VerifiedChains) > 0 {
-		c.user = state.VerifiedChains[0][0].Subject.CommonName
-	}
 	if err != nil {
 		return nil, false, err
+	}
+	if chains := secure.ConnectionState().VerifiedChains; len(chains) > 0 {
+		c.trusted = true
+		if s.options.ClientCertAuth {
+			c.user = chains[0][0].Subject.CommonName
+		}
 	}
 	return peek(secure)
 }

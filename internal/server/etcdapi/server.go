@@ -64,6 +64,8 @@ type Options struct {
 	TLS             *tls.Config // nil for plain text
 	// ClientCertAuth takes the common name in a client's certificate as its user.
 	ClientCertAuth bool
+	// AdmitStrangers treats callers from other machines as those from this one.
+	AdmitStrangers bool
 	Logger         *slog.Logger
 	// ConnContext, if not nil, adds values to the context of all the calls on one gRPC connection.
 	ConnContext func(context.Context, net.Conn) context.Context
@@ -273,5 +275,5 @@ func (s *Server) admit(ctx context.Context, method string, leaderless <-chan str
 		_, _, err := s.authorize(ctx, ruleForMethod(method))
 		return err
 	}
-	return nil
+	return s.refuseStranger(ctx, method)
 }

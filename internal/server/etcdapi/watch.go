@@ -53,6 +53,7 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	out := &watchSender{Server: s.Server, ctx: ctx, stream: stream, Call: grpcserver.CallOf(ctx)}
 	out.impatience = ImpatienceOf(out.UserAgent())
 	stream.Shortcut = out
+	out.stranger = IsStranger(ctx)
 	stream.Resumable = extension.IsResumable(ctx)
 	stream.NumberFrom(extension.NextWatchID(ctx))
 	g := &watchGuard{ctx, cancel, stream, stays}
@@ -198,6 +199,8 @@ type watchSender struct {
 	header  pb.ResponseHeader
 	encoded []byte
 	pieces  [][]byte
+
+	stranger bool // its events are checked even while authentication is off
 }
 
 // piecesKeptMax bounds the memory that an idle stream keeps from a large response.
@@ -277,7 +280,7 @@ func (w *watchSender) fillHead(r *watch.Response) error {
 			return status.Error(codes.DataLoss, r.Reason)
 		}
 	}
-	if r.Range != nil && w.history.Current().Policy().Enabled() {
+	if r.Range != nil && (w.stranger || w.history.Current().Policy().Enabled()) {
 		if err := w.checkWatch(w.ctx, *r.Range); err != nil {
 			return err
 		}

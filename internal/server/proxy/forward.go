@@ -220,6 +220,9 @@ func (p *Proxy) outgoing(ctx context.Context) (context.Context, error) {
 	for _, key := range forwardedKeys {
 		md.Set(key, metadata.ValueFromIncomingContext(ctx, key)...)
 	}
+	if etcdapi.IsStranger(ctx) {
+		md.Set(etcdapi.StrangerKey, "true")
+	}
 	hasToken := len(md[rpctypes.TokenFieldNameGRPC])+len(md[rpctypes.TokenFieldNameSwagger]) > 0
 	if !hasToken && p.config.NodeTLS.CertFile != "" && !p.config.LendIdentity {
 		md.Set(rpctypes.TokenFieldNameGRPC, extension.AnonymousToken)

@@ -82,6 +82,7 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 	}
 
 	config.API.Logger, config.API.ConnContext, config.API.Repeatable = logger, noteConnection, failover.Repeatable
+	config.API.AdmitStrangers = config.InsecureListen
 	p.frontend = etcdapi.NewFrontend(config.API, p.interceptUnary, p.interceptStream)
 	p.monitor = newMonitor(logger, p.frontend.Usage, config.lacksCA)
 	p.registerServices()

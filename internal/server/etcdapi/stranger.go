@@ -1,0 +1,64 @@
+package etcdapi
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"strings"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/cairn-kv/cairn/internal/format/extension"
+)
+
+// A stranger is a caller from another machine who has shown no trusted certificate. Only a
+// token lets one in, so while authentication is off nothing does. That can change while a node
+// runs, so it is judged for each call, not at the start. See journal/420-strangers.md.
+
+// StrangerKey is the metadata by which the JSON gateway and a proxy pass on that their caller
+// is a stranger. It only takes rights away, so it is believed whoever sends it.
+const StrangerKey = "cairn-stranger"
+
+// IsStranger reports whether a call is a stranger's.
+func IsStranger(ctx context.Context) bool {
+	if c := connectionOf(ctx); c != nil && !c.trusted {
+		return true
+	}
+	return len(metadata.ValueFromIncomingContext(ctx, StrangerKey)) > 0
+}
+
+// overLoopback looks at both ends, because a service mesh relays other machines' connections
+// from a loopback address to the pod's own.
+func overLoopback(conn net.Conn) bool {
+	return conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() && conn.LocalAddr().(*net.TCPAddr).IP.IsLoopback()
+}
+
+// markingStrangers has the gateway send StrangerKey with the calls that it makes for a stranger.
+func markingStrangers(gateway http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !connectionOf(r.Context()).trusted {
+			r.Header.Set(runtime.MetadataHeaderPrefix+StrangerKey, "true")
+		}
+		gateway.ServeHTTP(w, r)
+	})
+}
+
+// refuseStranger stops a stranger's call before its handler, while authentication is off. It spares
+// probes, and the calls that a client or a proxy makes before it has a token.
+func (s *Server) refuseStranger(ctx context.Context, method string) error {
+	switch {
+	case s.history.Current().Policy().Enabled() || !IsStranger(ctx):
+		return nil
+	case method == pb.Auth_Authenticate_FullMethodName, method == extension.FollowPath, method == extension.LeaderPath,
+		strings.HasPrefix(method, "/"+healthpb.Health_ServiceDesc.ServiceName+"/"):
+		return nil
+	}
+	_, _, err := s.authorize(ctx, anyUser)
+	if err != nil {
+		s.warnings.Do(func() { s.options.Logger.Warn("refusing a caller without credentials", "error", err) })
+	}
+	return err
+}
