@@ -36,7 +36,7 @@ func mountDisk(t *testing.T, n *cluster.Node, bytes int) {
 // startOnDisks starts a cluster whose nodes have disks of so many bytes each. With 0 they share the machine's.
 func startOnDisks(t *testing.T, config cluster.Config, diskBytes int) *cluster.Cluster {
 	if diskBytes == 0 {
-		return clustertest.Start(t, config)
+		return clustertest.StartEvenIfShort(t, config)
 	}
 	nodes := config.Nodes
 	config.Nodes = 0

@@ -17,6 +17,15 @@ import (
 
 const headObject = cluster.Prefix + "/head"
 
+func TestAKilledLeaderLosesNoWriteAndNoWatcherMissesAChange(t *testing.T) {
+	tr := begin(t, setup{evenIfShort: true})
+	leader := tr.leader()
+	leader.Kill()
+	tr.awaitSuccessor(leader)
+	tr.carryOn()
+	tr.requireNoFailures(tr.end(), func(op *record.Op) bool { return op.Endpoint == leader.ClientAddress })
+}
+
 func TestLeaderPausedPastItsLeaseCommitsAndUploadsNothing(t *testing.T) {
 	const pause = 20 * time.Second
 	tr := begin(t, setup{})

@@ -68,6 +68,7 @@ type setup struct {
 	keepHistory     bool   // no client compacts
 	cold            bool   // values are seldom at hand, and some writes compare them
 	binary          string // if not this build
+	evenIfShort     bool   // it is part of `go test -short`
 	// routes, if not nil, gives the clients their ways to the cluster, in place of one node each.
 	routes     func(*trial) []load.Route
 	keys       int // of the load, if not as many as its size has
@@ -101,6 +102,9 @@ func begin(t *testing.T, s setup) *trial {
 	}
 	if s.quotaBytes != 0 {
 		flags = append(flags, "--quota-backend-bytes", strconv.Itoa(s.quotaBytes))
+	}
+	if !s.evenIfShort {
+		clustertest.SkipIfShort(t)
 	}
 	c := startOnDisks(t, cluster.Config{Nodes: max(s.nodes, 3), Replicas: s.replicas, Flags: flags, Proxies: true, Binary: s.binary}, s.diskBytes)
 	tr := &trial{T: t, cluster: c, quotaBytes: s.quotaBytes, reader: truth.NewReader(emulatorDisk{cluster: c})}
