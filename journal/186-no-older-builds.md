@@ -1,5 +1,7 @@
 Decision: until there is a release, a build neither joins an earlier build's nodes nor reads what they stored. 2027-01-05. Stands.
 
+Replaced by [450](450-opening-what-was-stored.md).
+
 # No compatibility with builds that were never released
 
 We had treated the first whole system as a release, and kept every later build able to run beside it. Nobody ran it. Several designs

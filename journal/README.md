@@ -173,6 +173,8 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 
 ## Removing faults by design
 
+- [450](450-opening-what-was-stored.md) Opening what v0.2.0 stored: format 11 for the head alone, and stored fixtures
+
 ## Bugs
 
 A page for each bug that outside checks of de2a8f9 found, or that we found while mending those: how it showed, its cause, the fix, the test and the cost.
