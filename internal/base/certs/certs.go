@@ -1,15 +1,15 @@
-// Package certs is the TLS of the client port. It follows the operator's files:
-// each handshake uses what they hold then, or else the last that made sense.
+// Package certs follows the operator's certificates, keys, CAs and revocation lists, for every
+// port of a node or a proxy. Each handshake uses what the files hold then.
 package certs
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
+	"slices"
 	"sync"
 )
 
@@ -25,7 +25,10 @@ type Options struct {
 
 var versions = map[string]uint16{"": tls.VersionTLS12, "TLS1.2": tls.VersionTLS12, "TLS1.3": tls.VersionTLS13}
 
-// ServerConfig loads the files. It returns nil if o names none.
+// ServerConfig returns the TLS of a client port, or nil if o names no files.
+//
+// Its GetConfigForClient takes nil too, and returns the same pointer until a file changes. That
+// one's VerifyConnection says whether a connection that was made earlier is still trusted.
 func ServerConfig(o Options, logger *slog.Logger) (*tls.Config, error) {
 	switch {
 	case versions[o.MinVersion] == 0:
@@ -37,140 +40,100 @@ func ServerConfig(o Options, logger *slog.Logger) (*tls.Config, error) {
 	case o.ClientCRLFile != "" && o.TrustedCAFile == "":
 		return nil, errors.New("--client-crl-file needs --trusted-ca-file")
 	}
-	f := &reloader{Options: o, logger: logger}
+	s := &server{minVersion: versions[o.MinVersion], logger: logger}
 	var err error
-	if f.seen, err = o.read(); err != nil {
+	if s.pair, err = FollowPair("--cert-file and --key-file", o.CertFile, o.KeyFile, logger); err != nil {
 		return nil, err
 	}
-	if f.config, err = o.parse(f.seen); err != nil {
+	if o.TrustedCAFile != "" {
+		if s.cas, err = FollowCAs("--trusted-ca-file", o.TrustedCAFile, logger); err != nil {
+			return nil, err
+		}
+	}
+	if o.ClientCRLFile != "" {
+		if s.revoked, err = follow("--client-crl-file", logger, s.parseRevocations, o.ClientCRLFile); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := s.current(nil); err != nil {
 		return nil, err
 	}
-	return &tls.Config{GetConfigForClient: f.current}, nil
+	return &tls.Config{GetConfigForClient: s.current}, nil
 }
 
-type reloader struct {
-	Options
-	logger *slog.Logger
+// A server follows each kind of file apart, so that a half-replaced key holds up no revocation.
+type server struct {
+	minVersion uint16
+	logger     *slog.Logger
+	pair       *Followed[tls.Certificate]
+	cas        *Followed[CAs]         // may be nil
+	revoked    *Followed[revocations] // may be nil
 
-	mu     sync.Mutex // guards seen and config
-	seen   contents   // at the last attempt to load
+	mu     sync.Mutex // guards made and config
+	made   contents
 	config *tls.Config
 }
 
-func (f *reloader) current(*tls.ClientHelloInfo) (*tls.Config, error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	now, err := f.read()
-	if now == f.seen {
-		return f.config, nil
-	}
-	f.seen = now
-	var config *tls.Config
-	if err == nil {
-		config, err = f.parse(now)
-	}
-	if err != nil { // a certificate and its key are not replaced at one instant
-		f.logger.Warn("keeping the client port's last certificates", "error", err)
-	} else {
-		f.config = config
-		f.logger.Info("reloaded the client port's certificates", "expires", config.Certificates[0].Leaf.NotAfter)
-	}
-	return f.config, nil
+type contents struct {
+	pair    *tls.Certificate
+	cas     *CAs
+	revoked *revocations
 }
 
-// contents are what the files held. A file's time and size need not change with that.
-type contents struct{ cert, key, ca, crl string }
-
-func (o Options) read() (c contents, err error) {
-	read := func(flag, path string) string {
-		if path == "" || err != nil {
-			return ""
+func (s *server) parseRevocations(files [][]byte) (*revocations, error) {
+	all, err := parseRevocations(files[0])
+	for _, l := range all {
+		if !slices.ContainsFunc(s.cas.Latest().all, l.names) {
+			s.logger.Warn("a list in --client-crl-file is from no CA in --trusted-ca-file, so it counts only if its issuer is an intermediate CA", "issuer", l.issuer)
 		}
-		text, failed := os.ReadFile(path)
-		if failed != nil {
-			err = fmt.Errorf("%s: %w", flag, failed)
-		}
-		return string(text)
 	}
-	c = contents{read("--cert-file", o.CertFile), read("--key-file", o.KeyFile), read("--trusted-ca-file", o.TrustedCAFile), read("--client-crl-file", o.ClientCRLFile)}
-	return c, err
+	return &all, err
 }
 
-func (o Options) parse(c contents) (*tls.Config, error) {
-	cert, err := tls.X509KeyPair([]byte(c.cert), []byte(c.key))
-	if err != nil {
-		return nil, fmt.Errorf("--cert-file and --key-file: %w", err)
+func (s *server) current(*tls.ClientHelloInfo) (*tls.Config, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	revoked, err := s.revoked.load()
+	if err != nil { // the last good list will not do: this one may have been meant to shut someone out
+		return nil, err
 	}
-	config := &tls.Config{
-		Certificates: []tls.Certificate{cert},
-		MinVersion:   versions[o.MinVersion],
+	now := contents{s.pair.Latest(), s.cas.Latest(), revoked}
+	if now == s.made {
+		return s.config, nil
+	}
+	if revoked != nil {
+		if err := revoked.checkSignatures(now.cas); err != nil {
+			return nil, err
+		}
+	}
+	s.made, s.config = now, &tls.Config{
+		Certificates: []tls.Certificate{*now.pair},
+		MinVersion:   s.minVersion,
 		// Whoever offers both may have come for gRPC, and the JSON gateway works over either.
 		NextProtos: []string{"h2", "http/1.1"},
 		// A resumed session would outlive the trust that it was made under.
 		SessionTicketsDisabled: true,
 	}
-	if o.TrustedCAFile != "" {
-		config.ClientAuth = tls.RequireAndVerifyClientCert
-		if config.ClientCAs, err = parsePool([]byte(c.ca), o.TrustedCAFile); err != nil {
-			return nil, fmt.Errorf("--trusted-ca-file: %w", err)
-		}
+	if now.cas != nil {
+		s.config.ClientAuth, s.config.ClientCAs, s.config.VerifyConnection = tls.RequireAndVerifyClientCert, now.cas.Pool, now.verify
 	}
-	if o.ClientCRLFile != "" {
-		revoked, err := parseRevoked([]byte(c.crl))
-		if err != nil {
-			return nil, fmt.Errorf("--client-crl-file: %w", err)
-		}
-		config.VerifyConnection = revoked.check
-	}
-	return config, nil
+	return s.config, nil
 }
 
-// ReadPool returns the certificates in a PEM file, which must hold some.
-func ReadPool(path string) (*x509.CertPool, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	return parsePool(text, path)
-}
-
-func parsePool(text []byte, path string) (*x509.CertPool, error) {
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("no certificate in %s", path)
-	}
-	return pool, nil
-}
-
-// serials is a set of certificates' serial numbers.
-type serials map[string]bool
-
-func parseRevoked(der []byte) (serials, error) {
-	var lists [][]byte
-	for block, rest := pem.Decode(der); block != nil; block, rest = pem.Decode(rest) {
-		lists = append(lists, block.Bytes)
-	}
-	if lists == nil {
-		lists = [][]byte{der}
-	}
-	revoked := serials{}
-	for _, der := range lists {
-		list, err := x509.ParseRevocationList(der)
-		if err != nil {
-			return nil, err
+// verify refuses a client if any of its chains has a revoked certificate, or none ends at a trusted CA.
+func (c contents) verify(state tls.ConnectionState) error {
+	trusted := false
+	for _, chain := range state.VerifiedChains {
+		if c.revoked != nil {
+			if err := c.revoked.checkChain(chain, c.cas); err != nil {
+				return err
+			}
 		}
-		for _, entry := range list.RevokedCertificateEntries {
-			revoked[entry.SerialNumber.String()] = true
-		}
+		key := chain[len(chain)-1].RawSubjectPublicKeyInfo // which outlasts a renewal of the CA's certificate
+		trusted = trusted || slices.ContainsFunc(c.cas.all, func(ca *x509.Certificate) bool { return bytes.Equal(ca.RawSubjectPublicKeyInfo, key) })
 	}
-	return revoked, nil
-}
-
-func (revoked serials) check(state tls.ConnectionState) error {
-	for _, cert := range state.PeerCertificates {
-		if revoked[cert.SerialNumber.String()] {
-			return fmt.Errorf("certificate %x has been revoked", cert.SerialNumber)
-		}
+	if !trusted {
+		return errors.New("its CA is no longer in --trusted-ca-file")
 	}
 	return nil
 }

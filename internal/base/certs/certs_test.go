@@ -68,6 +68,8 @@ func TestFilesAreFollowedAndAHalfMadeChangeIsNot(t *testing.T) {
 	expect("once revoked", "refused", alice)
 	expect("when another is revoked", "second", bob)
 	replace(t, o.TrustedCAFile, other.CertFile)
+	expect("while the list is not from the trusted CA of its name", "refused", stranger)
+	replace(t, o.ClientCRLFile, other.Revoke())
 	expect("from the new CA", "second", stranger)
 	expect("from the old CA", "refused", bob)
 }

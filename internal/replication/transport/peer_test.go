@@ -62,7 +62,7 @@ func (d *directory) start(t testing.TB, name string, changes ...func(*Config)) *
 		Self:        Identity{head.Member{Name: name, Incarnation: entry.Incarnation(rand.Uint64())}, listener.Addr().String(), "http://" + name},
 		Listener:    listener,
 		Cluster:     7,
-		Credentials: must(NewCredentials(Files{})),
+		Credentials: must(NewCredentials(Files{}, quiet)),
 		Lookup:      d.lookup,
 		Hello:       func(peer Identity) { n.note("hello", peer) },
 		Receive:     func(_ head.Member, frames [][]byte) { n.received <- frames },

@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -35,10 +36,10 @@ type Credentials struct {
 	fingerprint string
 }
 
-// NewCredentials makes a key that never leaves the process. With files it uses
-// the operator's key instead, and peers must show a certificate from the
-// operator's CA as well as the key that they published.
-func NewCredentials(files Files) (*Credentials, error) {
+// NewCredentials makes a key that never leaves the process. With files, each peer must also
+// show that key signed with a certificate from the operator's CA. So the published key stays
+// the same when the files are renewed.
+func NewCredentials(files Files, logger *slog.Logger) (*Credentials, error) {
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		// Peers are known by key, not by host name: see keyring.verify.
@@ -47,17 +48,19 @@ func NewCredentials(files Files) (*Credentials, error) {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}
-	var cert tls.Certificate
-	var err error
-	if files == (Files{}) {
-		cert, err = selfSigned()
-	} else {
-		cert, config.VerifyConnection, err = files.load()
-	}
+	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
-		return nil, fmt.Errorf("peer credentials: %w", err)
+		return nil, err
 	}
-	config.Certificates = []tls.Certificate{cert}
+	cert, err := certify(key, &tls.Certificate{PrivateKey: key})
+	if err != nil {
+		return nil, err
+	}
+	if files == (Files{}) {
+		config.Certificates = []tls.Certificate{*cert}
+	} else if err := files.require(config, key, logger); err != nil {
+		return nil, err
+	}
 	return &Credentials{config, fingerprint(cert.Leaf)}, nil
 }
 
@@ -68,37 +71,50 @@ func fingerprint(cert *x509.Certificate) string {
 	return fmt.Sprintf("sha256:%x", sha256.Sum256(cert.RawSubjectPublicKeyInfo))
 }
 
-func selfSigned() (tls.Certificate, error) {
-	public, private, err := ed25519.GenerateKey(nil)
+// certify returns a certificate that only carries key, signed by signer and followed by its chain.
+func certify(key ed25519.PrivateKey, signer *tls.Certificate) (*tls.Certificate, error) {
+	blank := new(x509.Certificate)
+	der, err := x509.CreateCertificate(rand.Reader, blank, blank, key.Public(), signer.PrivateKey)
 	if err != nil {
-		return tls.Certificate{}, err
-	}
-	blank := new(x509.Certificate) // it only carries the key
-	der, err := x509.CreateCertificate(rand.Reader, blank, blank, public, private)
-	if err != nil {
-		return tls.Certificate{}, err
+		return nil, err
 	}
 	leaf, err := x509.ParseCertificate(der)
-	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private, Leaf: leaf}, err
+	return &tls.Certificate{Certificate: append([][]byte{der}, signer.Certificate...), PrivateKey: key, Leaf: leaf}, err
 }
 
-func (f Files) load() (cert tls.Certificate, verify func(tls.ConnectionState) error, err error) {
+// require has each handshake show, and ask for, what the files hold then.
+func (f Files) require(config *tls.Config, key ed25519.PrivateKey, logger *slog.Logger) error {
 	if f.CA == "" || f.Cert == "" || f.Key == "" {
-		return cert, nil, errors.New("give a CA, a certificate and a key, or none of them")
+		return errors.New("give --peer-trusted-ca-file, --peer-cert-file and --peer-key-file, or none of them")
 	}
-	roots, err := certs.ReadPool(f.CA)
+	cas, err := certs.FollowCAs("--peer-trusted-ca-file", f.CA, logger)
 	if err != nil {
-		return cert, nil, err
-	}
-	cert, err = tls.LoadX509KeyPair(f.Cert, f.Key)
-	return cert, func(state tls.ConnectionState) error {
-		options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
-		for _, intermediate := range state.PeerCertificates[1:] {
-			options.Intermediates.AddCert(intermediate)
-		}
-		_, err := state.PeerCertificates[0].Verify(options)
 		return err
-	}, err
+	}
+	pair, err := certs.FollowPair("--peer-cert-file and --peer-key-file", f.Cert, f.Key, logger)
+	if err != nil {
+		return err
+	}
+	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certify(key, pair.Latest()) }
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certify(key, pair.Latest()) }
+	config.VerifyConnection = func(state tls.ConnectionState) error { return verifyChain(state.PeerCertificates, cas.Latest().Pool) }
+	return nil
+}
+
+// verifyChain checks that certify made a chain, with a certificate from one of roots.
+func verifyChain(chain []*x509.Certificate, roots *x509.CertPool) error {
+	if len(chain) < 2 {
+		return errors.New("the peer has no --peer-cert-file")
+	}
+	own, signer := chain[0], chain[1]
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	for _, intermediate := range chain[2:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	if _, err := signer.Verify(options); err != nil {
+		return err
+	}
+	return signer.CheckSignature(own.SignatureAlgorithm, own.RawTBSCertificate, own.Signature)
 }
 
 // A keyring remembers the records that it has read, so that known peers

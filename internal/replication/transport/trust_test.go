@@ -55,7 +55,7 @@ func intrude(t *testing.T, n *node, credentials *Credentials, data []byte) {
 func TestNothingIsDeliveredFromWhoeverDoesNotBelong(t *testing.T) {
 	var d directory
 	a, b := d.start(t, "a"), d.start(t, "b")
-	own, stranger := b.config.Credentials, must(NewCredentials(Files{}))
+	own, stranger := b.config.Credentials, must(NewCredentials(Files{}, quiet))
 	posing := func(m head.Member) []byte { return hello{7, Identity{Member: m}, "a"}.encode() }
 	future := posing(b.Member)
 	future[len(magic)]++
@@ -100,7 +100,7 @@ func TestNothingIsSentToAnImpostor(t *testing.T) {
 
 func TestStrangersNeitherRunUpLookupsNorCrowdOutAPeer(t *testing.T) {
 	var d directory
-	a, b, stranger := d.start(t, "a"), d.start(t, "b"), must(NewCredentials(Files{}))
+	a, b, stranger := d.start(t, "a"), d.start(t, "b"), must(NewCredentials(Files{}, quiet))
 	intrude(t, a, stranger, hello{7, Identity{Member: head.Member{Name: "../head", Incarnation: 1}}, "a"}.encode())
 	if d.lookups.Load() > 0 {
 		t.Fatal("a path was looked up")
@@ -129,7 +129,7 @@ func authority(t *testing.T) func(*Config) {
 	return func(c *Config) {
 		public, key, _ := ed25519.GenerateKey(nil)
 		cert := must(x509.CreateCertificate(rand.Reader, &x509.Certificate{NotAfter: expiry}, root, public, rootKey))
-		c.Credentials = must(NewCredentials(Files{ca, write("CERTIFICATE", cert), write("PRIVATE KEY", must(x509.MarshalPKCS8PrivateKey(key)))}))
+		c.Credentials = must(NewCredentials(Files{ca, write("CERTIFICATE", cert), write("PRIVATE KEY", must(x509.MarshalPKCS8PrivateKey(key)))}, quiet))
 	}
 }
 
@@ -149,7 +149,7 @@ func TestAnOperatorsCAIsRequiredAsWellAsTheBucket(t *testing.T) {
 
 func FuzzPort(f *testing.F) {
 	var d directory
-	a, b, stranger := d.start(f, "a"), d.start(f, "b"), must(NewCredentials(Files{}))
+	a, b, stranger := d.start(f, "a"), d.start(f, "b"), must(NewCredentials(Files{}, quiet))
 	f.Add(true, append(hello{7, b.Identity, "a"}.encode(), encodeBatch([]byte("evil"))...))
 	f.Add(false, []byte("\x16\x03\x01\x00\x04\x01\x00\x00\x00"))
 	f.Fuzz(func(t *testing.T, secure bool, data []byte) {
@@ -178,7 +178,7 @@ func FuzzStream(f *testing.F) {
 
 func TestSilentSocketsDoNotKeepAPeerOut(t *testing.T) {
 	var d directory
-	a, stranger := d.start(t, "a"), must(NewCredentials(Files{}))
+	a, stranger := d.start(t, "a"), must(NewCredentials(Files{}, quiet))
 	for range 2 * handshakesMax {
 		silent, unfinished := must(net.Dial("tcp", a.Address)), tls.Client(must(net.Dial("tcp", a.Address)), stranger.tls)
 		defer silent.Close()

@@ -69,6 +69,7 @@ type connections struct {
 	signIns   *quota.Ledger // is as large again, for those of them that sign in
 	pending   quota.Pending // have not been kept
 	refused   atomic.Int32
+	certified sync.Map // a *certified for each *connection that has shown a certificate
 }
 
 // add returns nil if it has closed the socket, and an error if that is over a limit.
@@ -86,7 +87,7 @@ func (all *connections) add(socket tcpConn) (*connection, error) {
 		// Whoever serves the socket then fails to read it, and closes c.
 		c.keep = sync.OnceFunc(all.pending.Add(address, socket))
 	}
-	c.release = sync.OnceFunc(func() {
+	release := sync.OnceFunc(func() {
 		if c.refusal == nil {
 			c.account.Release(quota.Connections, 1)
 		} else {
@@ -97,6 +98,10 @@ func (all *connections) add(socket tcpConn) (*connection, error) {
 		c.anonymous.Close()
 		c.signIn.Close()
 	})
+	c.release = func() {
+		all.certified.Delete(c) // each time: a refused connection may be closed first as its handshake ends
+		release()
+	}
 	if err != nil {
 		if all.refused.Add(1) > refusedMax {
 			c.Close()

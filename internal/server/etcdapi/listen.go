@@ -50,6 +50,7 @@ func (s *Frontend) Serve(l net.Listener) error {
 	go s.http.Serve(toHTTP) // fails only with its listener, which ends only by Stop
 	go s.servePipe(pipe, closeGateway)
 	go s.sendHeartbeats()
+	go s.closeRevoked()
 
 	for {
 		conn, err := l.Accept()
@@ -119,6 +120,7 @@ func (s *Frontend) negotiate(c *connection, socket tcpConn) (stream net.Conn, ht
 	}
 	if chains := secure.ConnectionState().VerifiedChains; len(chains) > 0 {
 		c.trusted = true
+		s.connections.certified.Store(c, &certified{chains: chains})
 		if s.options.ClientCertAuth {
 			c.user = chains[0][0].Subject.CommonName
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
 	"strings"
@@ -104,44 +105,38 @@ func (c *Config) lacksCA(address string) bool {
 	return unverified
 }
 
-func (c *Config) nodeCredentials() (credentials.TransportCredentials, error) {
+func (c *Config) nodeCredentials(logger *slog.Logger) (_ credentials.TransportCredentials, err error) {
 	if !c.usesTLS() {
 		return insecure.NewCredentials(), nil
 	}
-	first, err := c.NodeTLS.load()
-	return reloading{first, c.NodeTLS}, err
-}
-
-func (files NodeTLS) load() (_ credentials.TransportCredentials, err error) {
-	config := &tls.Config{MinVersion: tls.VersionTLS12}
-	if files.CAFile != "" {
-		if config.RootCAs, err = certs.ReadPool(files.CAFile); err != nil {
-			return nil, fmt.Errorf("--cacert: %w", err)
+	r := reloading{TransportCredentials: credentials.NewTLS(nil)}
+	if c.NodeTLS.CAFile != "" {
+		if r.cas, err = certs.FollowCAs("--cacert", c.NodeTLS.CAFile, logger); err != nil {
+			return nil, err
 		}
 	}
-	if files.CertFile != "" {
-		cert, err := tls.LoadX509KeyPair(files.CertFile, files.KeyFile)
-		if err != nil {
-			return nil, fmt.Errorf("--cert and --key: %w", err)
-		}
-		config.Certificates = []tls.Certificate{cert}
+	if c.NodeTLS.CertFile != "" {
+		r.pair, err = certs.FollowPair("--cert and --key", c.NodeTLS.CertFile, c.NodeTLS.KeyFile, logger)
 	}
-	return credentials.NewTLS(config), nil
+	return r, err
 }
 
-// reloading makes each handshake with what the files hold then. If they are half
-// replaced it fails, and gRPC tries again.
+// reloading makes each handshake with what the files hold then.
 type reloading struct {
 	credentials.TransportCredentials
-	files NodeTLS
+	cas  *certs.Followed[certs.CAs]       // nil for the system's
+	pair *certs.Followed[tls.Certificate] // may be nil
 }
 
 func (r reloading) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	current, err := r.files.load()
-	if err != nil {
-		return nil, nil, err
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if cas := r.cas.Latest(); cas != nil {
+		config.RootCAs = cas.Pool
 	}
-	return current.ClientHandshake(ctx, authority, raw)
+	if pair := r.pair.Latest(); pair != nil {
+		config.Certificates = []tls.Certificate{*pair}
+	}
+	return credentials.NewTLS(config).ClientHandshake(ctx, authority, raw)
 }
 
 func (r reloading) Clone() credentials.TransportCredentials { return r }

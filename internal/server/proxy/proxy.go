@@ -62,7 +62,7 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 	if config.API.TLS, err = certs.ServerConfig(config.ClientTLS, logger); err != nil {
 		return nil, err
 	}
-	nodeCredentials, err := config.nodeCredentials()
+	nodeCredentials, err := config.nodeCredentials(logger)
 	if err != nil {
 		return nil, err
 	}

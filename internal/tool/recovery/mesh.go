@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -43,7 +44,7 @@ type received struct {
 }
 
 func dialPeers(ctx context.Context, a *archive.Archive, cluster uint64, o Options) (*peerClient, error) {
-	credentials, err := transport.NewCredentials(o.TLS)
+	credentials, err := transport.NewCredentials(o.TLS, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return nil, err
 	}

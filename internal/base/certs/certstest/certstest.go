@@ -30,13 +30,14 @@ type CA struct {
 }
 
 // NewCA returns a CA whose files last as long as the test.
-func NewCA(t testing.TB) *CA {
-	ca := &CA{t: t}
-	ca.Cert = ca.sign(&x509.Certificate{
-		Subject: pkix.Name{CommonName: "test CA"}, IsCA: true, BasicConstraintsValid: true,
+func NewCA(t testing.TB) *CA { return (&CA{t: t}).Intermediate("test CA") }
+
+// Intermediate returns a CA that ca has signed for. What it issues does not include its own certificate.
+func (ca *CA) Intermediate(name string) *CA {
+	return &CA{t: ca.t, Cert: ca.sign(&x509.Certificate{
+		Subject: pkix.Name{CommonName: name}, IsCA: true, BasicConstraintsValid: true,
 		KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
-	})
-	return ca
+	})}
 }
 
 // Issue returns a certificate with this common name, good for localhost.
@@ -73,7 +74,7 @@ func (ca *CA) sign(template *x509.Certificate) (c Cert) {
 	ca.must(err)
 	template.NotAfter = time.Now().Add(24 * time.Hour)
 	parent, signer := ca.Leaf, ca.PrivateKey
-	if template.IsCA {
+	if parent == nil {
 		parent, signer = template, key
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, parent, key.Public(), signer)

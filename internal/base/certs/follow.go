@@ -1,0 +1,114 @@
+package certs
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+)
+
+// Followed is what some files hold now. Each use reads them, since a file's time and size
+// need not change with its contents, and parses them if they have changed.
+type Followed[T any] struct {
+	flags  string // that name the files
+	paths  []string
+	parse  func(contents [][]byte) (*T, error)
+	logger *slog.Logger
+
+	mu   sync.Mutex // guards what follows
+	seen [][]byte
+	err  error // why seen makes no sense
+	last *T    // that did
+}
+
+func follow[T any](flags string, logger *slog.Logger, parse func([][]byte) (*T, error), paths ...string) (*Followed[T], error) {
+	f := &Followed[T]{flags: flags, paths: paths, parse: parse, logger: slog.New(slog.DiscardHandler)}
+	_, err := f.load()
+	f.logger = logger
+	return f, err
+}
+
+// Latest returns the last contents that made sense: a certificate and its key are not replaced
+// at one instant. It returns nil if f is nil.
+func (f *Followed[T]) Latest() *T {
+	last, _ := f.load()
+	return last
+}
+
+// load returns the last contents that made sense, and an error if those of now do not.
+func (f *Followed[T]) load() (*T, error) {
+	if f == nil {
+		return nil, nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var contents [][]byte
+	var err error
+	for _, path := range f.paths {
+		text, failed := os.ReadFile(path)
+		contents, err = append(contents, text), errors.Join(err, failed)
+	}
+	if slices.EqualFunc(contents, f.seen, bytes.Equal) {
+		return f.last, f.err
+	}
+	f.seen = contents
+	var parsed *T
+	if err == nil {
+		parsed, err = f.parse(contents)
+	}
+	if err != nil {
+		f.err = fmt.Errorf("%s: %w", f.flags, err)
+		f.logger.Warn("cannot reload "+f.flags, "error", err)
+	} else {
+		f.last, f.err = parsed, nil
+		f.logger.Info("reloaded " + f.flags)
+	}
+	return f.last, f.err
+}
+
+// FollowPair follows a certificate and its key, in PEM. Errors and log lines name the flags.
+func FollowPair(flags, certFile, keyFile string, logger *slog.Logger) (*Followed[tls.Certificate], error) {
+	return follow(flags, logger, func(contents [][]byte) (*tls.Certificate, error) {
+		pair, err := tls.X509KeyPair(withoutBOM(contents[0]), withoutBOM(contents[1]))
+		return &pair, err
+	}, certFile, keyFile)
+}
+
+// CAs are the certificate authorities in one file.
+type CAs struct {
+	Pool *x509.CertPool
+	all  []*x509.Certificate
+}
+
+// FollowCAs follows a PEM file, which must hold some certificates.
+func FollowCAs(flag, path string, logger *slog.Logger) (*Followed[CAs], error) {
+	return follow(flag, logger, func(contents [][]byte) (*CAs, error) {
+		cas := &CAs{Pool: x509.NewCertPool()}
+		for _, der := range pemBlocks(contents[0]) {
+			if ca, err := x509.ParseCertificate(der); err == nil {
+				cas.Pool.AddCert(ca)
+				cas.all = append(cas.all, ca)
+			}
+		}
+		if cas.all == nil {
+			return nil, fmt.Errorf("no certificate in %s, which must be PEM", path)
+		}
+		return cas, nil
+	}, path)
+}
+
+func pemBlocks(text []byte) (blocks [][]byte) {
+	for block, rest := pem.Decode(withoutBOM(text)); block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, block.Bytes)
+	}
+	return blocks
+}
+
+// withoutBOM drops the marks that Windows puts before text. Package pem skips a block that follows one.
+func withoutBOM(text []byte) []byte { return bytes.ReplaceAll(text, []byte("\ufeff"), nil) }
