@@ -42,7 +42,8 @@ type store struct {
 
 // Open returns the bucket that a URL of the form s3://BUCKET/PREFIX names. It
 // sends no request: [bucket.Probe] finds out whether the bucket is usable.
-// Credentials come from the usual AWS chain. The URL's parameters are:
+// Credentials come from the usual AWS chain, and are renewed in the background until ctx ends.
+// The URL's parameters are:
 //
 //	endpoint        the address of a store other than AWS's, such as http://127.0.0.1:9000
 //	path-style      false if that store wants the bucket in the host name
@@ -56,12 +57,16 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 	}
 	// The SDK fetches credentials with this client too, and does not pass through our transport.
 	pool := newPool().WithTimeout(stallTimeout)
-	shared, err := config.LoadDefaultConfig(ctx, config.WithRegion(l.region),
-		config.WithDefaultRegion(defaultRegion), config.WithHTTPClient(pool))
+	load := func(ctx context.Context) (aws.Config, error) {
+		return config.LoadDefaultConfig(ctx, config.WithRegion(l.region), config.WithDefaultRegion(defaultRegion), config.WithHTTPClient(pool),
+			config.WithCredentialsCacheOptions(func(o *aws.CredentialsCacheOptions) { o.ExpiryWindow = 0 })) // a renewer needs the true expiry
+	}
+	shared, err := load(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("load AWS configuration: %w", err)
 	}
-	return &store{l, s3.NewFromConfig(shared, l.configure)}, nil
+	renew := func(o *s3.Options) { o.Credentials = renewing(ctx, o.Credentials, load) }
+	return &store{l, s3.NewFromConfig(shared, l.configure, renew)}, nil
 }
 
 // EndpointFingerprint hashes the address at which a bucket from Open reaches its store, however that was given.
