@@ -1,3 +1,5 @@
+How an operator's certificate is used has changed: see [422](422-renewal.md).
+
 # Streams between nodes
 
 ## Who writes to the socket?

@@ -173,6 +173,9 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 
 ## Removing faults by design
 
+- [420](420-strangers.md) A caller from another machine needs credentials, judged for each call; etcd's variables are refused
+- [421](421-revocation.md) Revocation goes by issuer and never fails open
+- [422](422-renewal.md) Peers' certificates and the bucket's credentials are renewed without a restart
 - [450](450-opening-what-was-stored.md) Opening what v0.2.0 stored: format 11 for the head alone, and stored fixtures
 
 ## Bugs
