@@ -159,7 +159,9 @@ func (p *watchPosition) restored(r *pb.WatchResponse) error {
 	if r.Canceled && r.CancelReason == rpctypes.ErrGRPCInvalidAuthToken.Error() {
 		return errWatchLacksToken
 	}
-	if r.Canceled {
+	if w := p.restoring[0]; r.Canceled && w.ended { // it had lost its permission, and the caller knows
+		delete(p.watches, w.request.WatchId)
+	} else if r.Canceled {
 		return cannotGoOn(r.CancelReason)
 	}
 	p.restoring[0].restored = true

@@ -33,7 +33,7 @@ type Response struct {
 	// Damage says that history which the watch needs cannot be read.
 	Damage error
 
-	watcher       *watcher // nil if it answers a request, or is for the whole stream
+	watcher       *watcher // nil if it refuses a watch, answers a cancellation, or is for the whole stream
 	firstRevision int64    // of the events
 	needsValues   bool     // some event's previous value needs loading
 	cached        bool     // those values have been brought to the local disk, if it had room
@@ -164,6 +164,11 @@ func (s *Stream) finish() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.uncharge(r.bytes)
+	if w := r.watcher; w != nil && r.Created {
+		w.told = r.Start - 1
+	} else if w != nil {
+		w.told = r.Revision
+	}
 	*r = Response{}
 	s.busy, s.sendingSince = s.timeSending(), time.Time{}
 	if s.done++; s.done < len(s.batch) {

@@ -43,6 +43,9 @@ func Initial() *Policy { return initial }
 // Enabled reports whether authentication is on. While it is off, all is allowed.
 func (p *Policy) Enabled() bool { return len(p.settings.Salt) > 0 }
 
+// Salt returns the Settings' Salt.
+func (p *Policy) Salt() []byte { return p.settings.Salt }
+
 // Revision returns the revision of the users and roles, which is not that of keys.
 func (p *Policy) Revision() uint64 { return p.settings.Revision }
 

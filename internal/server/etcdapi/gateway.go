@@ -91,11 +91,10 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 		if conn, ok := r.Context().Value(http1Key{}).(*http1Conn); ok {
 			conn.begin(r)
 		}
-		if strings.HasSuffix(r.URL.Path, "/watch") && strings.HasPrefix(r.UserAgent(), "python-requests/") {
-			r.Header.Set(runtime.MetadataHeaderPrefix+staysKey, "true")
-			loud := &loudWriter{ResponseWriter: w}
-			defer loud.begin(nil)
-			w = loud
+		if strings.HasSuffix(r.URL.Path, "/watch") {
+			var finish func()
+			w, finish = WorkaroundsFor(r.UserAgent()).adaptJSONWatch(w, r)
+			defer finish()
 		}
 		if c.refusal != nil {
 			runtime.HTTPError(r.Context(), api, &runtime.JSONPb{}, w, r, c.refusal)
@@ -119,10 +118,6 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 		mux.ServeHTTP(w, r)
 	}), conn.Close, nil
 }
-
-// staysKey is the metadata by which the gateway marks a watch stream that may be python3-etcd3gw's. That client neither
-// resumes a stream nor reports its end, so a node that is left behind keeps it until the cut heals, as etcd does.
-const staysKey = "cairn-stays"
 
 // socketKey is the metadata by which the gateway names, in Frontend.sockets, the confirmClient of a Lock or a Campaign.
 const socketKey = "cairn-socket"

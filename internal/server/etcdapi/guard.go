@@ -1,7 +1,10 @@
 package etcdapi
 
 import (
+	"bytes"
 	"context"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -22,28 +25,74 @@ const patrolInterval = 100 * time.Millisecond
 // errLeftBehind has clients resume their watches, on the next of their endpoints.
 var errLeftBehind = status.Error(codes.Unavailable, "cairn: the cluster is going on without this node: watch on another")
 
-// A watchGuard ends a watch stream once any of its watches is no longer permitted.
-// Events are checked as they are sent, so none from after a revocation gets out,
-// and the patrol looks at the watches that have none.
+// A watchGuard ends those of a stream's watches that are no longer permitted. Events are checked as they
+// are sent, so none from after a revocation gets out, and recheckWatches looks at the watches that have none.
 //
-// The whole stream ends, as Unavailable. Clients then resume it, as after a
-// failover and with a new token, and the watch at fault is refused with its
-// reason. etcd's Go client would hide why a single watch was canceled.
+// A watch goes by the rights of the user who opened its stream. As in etcd, it outlives their token and their password.
 type watchGuard struct {
-	ctx    context.Context
-	end    context.CancelCauseFunc
-	stream *watch.Stream
-	stays  bool // see staysKey
+	server   *Server
+	ctx      context.Context
+	end      context.CancelCauseFunc
+	stream   *watch.Stream
+	stays    bool // see staysKey
+	stranger bool // its watches are checked even while authentication is off
+
+	owner  atomic.Pointer[streamOwner]
+	spared atomic.Pointer[auth.Policy] // one that was found to permit some watch of the stream
 }
 
-// checkWatch returns the error that ends a stream that may not watch these keys.
-func (s *Server) checkWatch(ctx context.Context, keys entry.KeyRange) error {
-	_, refusal := s.checkAccess(ctx, s.history.Current(), func(state *store.State, c auth.Caller) auth.Refusal {
-		return state.Policy().May(c, auth.Read, keys)
-	})
+// A streamOwner is the user who opened a stream, and the salt of that time. Another salt means
+// that authentication has been turned off and on again, after which everybody must sign in anew.
+type streamOwner struct {
+	name string
+	salt []byte
+}
+
+// user returns whose rights the stream has.
+func (g *watchGuard) user(state *store.State) (auth.Caller, auth.Refusal) {
+	if owner := g.owner.Load(); owner != nil && bytes.Equal(owner.salt, state.Policy().Salt()) {
+		return auth.Caller{Name: owner.name}, auth.Allowed
+	}
+	caller, refusal := g.server.checkAccess(g.ctx, state, anyUser)
 	if refusal == auth.Allowed {
+		g.admit(state, caller)
+	}
+	return caller, refusal
+}
+
+// admit notes that a state has let the stream's caller in.
+func (g *watchGuard) admit(state *store.State, caller auth.Caller) {
+	g.owner.Store(&streamOwner{caller.Name, state.Policy().Salt()})
+}
+
+// check returns watch.Forbidden if a watch of these keys must end while others go on.
+//
+// If none can go on, it returns an error that ends the stream as Unavailable. Clients then sign in and resume it, which
+// takes them through `auth enable`. A watch that is still not permitted is refused, and every client passes that reason on.
+func (g *watchGuard) check(keys entry.KeyRange) error {
+	state := g.server.history.Current()
+	policy := state.Policy()
+	if !policy.Enabled() && !g.stranger {
 		return nil
 	}
+	user, refusal := g.user(state)
+	if refusal != auth.Allowed {
+		return errNotPermitted(refusal)
+	}
+	permitted := func(keys entry.KeyRange) bool { return policy.May(user, auth.Read, keys) == auth.Allowed }
+	if permitted(keys) {
+		return nil
+	}
+	if g.spared.Load() != policy && !slices.ContainsFunc(g.stream.Ranges(), permitted) {
+		return errNotPermitted(auth.PermissionDenied)
+	}
+	g.spared.Store(policy)
+	return errWatchForbidden
+}
+
+const errWatchForbidden = watch.Forbidden("cairn: this watch is no longer permitted: etcdserver: permission denied")
+
+func errNotPermitted(refusal auth.Refusal) error {
 	return status.Error(codes.Unavailable, "cairn: a watch on this stream is no longer permitted: "+status.Convert(refusal.Err()).Message())
 }
 
@@ -94,11 +143,8 @@ func (s *Server) endUnreadWatches() {
 func (s *Server) checkAllWatches() {
 	for g := range s.guards.Range {
 		g := g.(*watchGuard)
-		for _, keys := range g.stream.Ranges() {
-			if err := s.checkWatch(g.ctx, keys); err != nil {
-				g.end(err)
-				break
-			}
+		if err := g.stream.Recheck(g.check); err != nil {
+			g.end(err)
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/watch"
@@ -252,8 +253,8 @@ func (q lockQueue) watchEvents(ctx context.Context, r watch.Request, f func(*mvc
 		case r.Canceled:
 			return errLookAgain
 		}
-		if err := q.checkWatch(ctx, q.keys); err != nil {
-			return err
+		if _, refusal := q.checkAccess(ctx, q.history.Current(), mayRead(q.keys.Start, q.keys.End)); refusal != auth.Allowed {
+			return errNotPermitted(refusal)
 		}
 		encoded, _, _ := stream.AppendEvents(ctx, nil, r.Events) // all of them, as they have no previous values
 		for _, event := range encoded {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"strings"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -24,9 +22,6 @@ import (
 
 // anonymousRequestsMax bounds the refusals that a stream without a user can pile up unread.
 const anonymousRequestsMax = 64
-
-// pythonPause comes before a stream of python3-etcd3 is turned down, since that client opens the next at once.
-const pythonPause = 250 * time.Millisecond
 
 // errAnonymousStream has etcd's Go client open another stream, with a new token if it can get one.
 var errAnonymousStream = status.Error(codes.Unavailable, "cairn: too many requests on a stream without a valid user")
@@ -50,17 +45,16 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	defer cancel(nil)
 	stream := s.hub.NewStream()
 	defer stream.Close()
-	out := &watchSender{Server: s.Server, ctx: ctx, stream: stream, Call: grpcserver.CallOf(ctx)}
-	out.impatience = ImpatienceOf(out.UserAgent())
+	g := &watchGuard{server: s.Server, ctx: ctx, end: cancel, stream: stream, stays: stays, stranger: IsStranger(ctx)}
+	out := &watchSender{Server: s.Server, ctx: ctx, stream: stream, guard: g, Call: grpcserver.CallOf(ctx)}
+	out.workarounds = WorkaroundsFor(out.UserAgent())
 	stream.Shortcut = out
-	out.stranger = IsStranger(ctx)
 	stream.Resumable = extension.IsResumable(ctx)
 	stream.NumberFrom(extension.NextWatchID(ctx))
-	g := &watchGuard{ctx, cancel, stream, stays}
 	s.guards.Store(g, nil)
 	defer s.guards.Delete(g)
 	go func() { // ends with the stream, just after this call
-		if err := s.receive(ctx, out.impatience.readAhead(ctx, cancel, conn.Recv, out.Retain), stream); !errors.Is(err, io.EOF) {
+		if err := s.receive(ctx, out.workarounds.readAhead(ctx, cancel, conn.Recv, out.Retain), g); !errors.Is(err, io.EOF) {
 			cancel(err)
 		}
 	}()
@@ -68,6 +62,13 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	err := stream.Send(ctx, out.send)
 	if errors.Is(err, context.Canceled) {
 		return rpctypes.ErrGRPCWatchCanceled
+	}
+	if status.Code(err) == codes.Unavailable && conn.Context().Err() == nil && !stream.Resumable { // which has checkpoints
+		for _, notice := range stream.FinalNotices() {
+			if out.send(&notice) != nil {
+				break
+			}
+		}
 	}
 	return err
 }
@@ -83,13 +84,12 @@ func turnWatchAway(ctx context.Context) error {
 	if len(metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)) > 0 && !extension.IsResumable(ctx) {
 		grpcserver.CallOf(ctx).TurnAway()
 	}
-	if ImpatienceOf(grpcserver.CallOf(ctx).UserAgent()) != nil {
-		_ = wait.Sleep(ctx, pythonPause)
-	}
+	WorkaroundsFor(grpcserver.CallOf(ctx).UserAgent()).beforeTurningAway(ctx)
 	return errLeftBehind
 }
 
-func (s watchService) receive(ctx context.Context, recv func() (*pb.WatchRequest, error), stream *watch.Stream) error {
+func (s watchService) receive(ctx context.Context, recv func() (*pb.WatchRequest, error), g *watchGuard) error {
+	stream := g.stream
 	var seen int64 // the latest revision that a resumed watch may have seen on another node
 	tokenRefused := false
 	for requests := 1; ; requests++ {
@@ -100,7 +100,7 @@ func (s watchService) receive(ctx context.Context, recv func() (*pb.WatchRequest
 			err = errAnonymousStream
 		case request.GetCreateRequest() != nil:
 			seen = max(seen, request.GetCreateRequest().StartRevision-1)
-			err = s.create(ctx, stream, request.GetCreateRequest(), &tokenRefused)
+			err = s.create(ctx, g, request.GetCreateRequest(), &tokenRefused)
 		case request.GetCancelRequest() != nil:
 			err = stream.Cancel(ctx, request.GetCancelRequest().WatchId)
 		case request.GetProgressRequest() != nil:
@@ -120,7 +120,8 @@ func (s watchService) receive(ctx context.Context, recv func() (*pb.WatchRequest
 //
 // A stream whose token has expired since its first watch has one refused, as with etcd.
 // The next ends the stream: etcd's Go client signs in again for nothing less.
-func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.WatchCreateRequest, tokenRefused *bool) error {
+func (s watchService) create(ctx context.Context, g *watchGuard, r *pb.WatchCreateRequest, tokenRefused *bool) error {
+	stream := g.stream
 	if r.StartRevision < 0 {
 		return stream.Refuse(ctx, rpctypes.ErrCompacted)
 	}
@@ -141,12 +142,12 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 	if len(r.Key) == 0 {
 		r.Key = []byte{0}
 	}
-	_, _, err := s.authorize(forgetCaller(ctx), mayRead(r.Key, r.RangeEnd))
+	state, caller, err := s.authorize(forgetCaller(ctx), mayRead(r.Key, r.RangeEnd))
 	for errors.Is(err, rpctypes.ErrGRPCTimeout) {
 		if err := awaitLeader(ctx, stream); err != nil {
 			return err
 		}
-		_, _, err = s.authorize(forgetCaller(ctx), mayRead(r.Key, r.RangeEnd))
+		state, caller, err = s.authorize(forgetCaller(ctx), mayRead(r.Key, r.RangeEnd))
 	}
 	if err != nil {
 		expired := stream.Account != nil && errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken)
@@ -156,6 +157,7 @@ func (s watchService) create(ctx context.Context, stream *watch.Stream, r *pb.Wa
 		*tokenRefused = *tokenRefused || expired
 		return stream.Refuse(ctx, err)
 	}
+	g.admit(state, caller)
 	if stream.Account == nil { // the call's own is the anonymous one if this node had yet to hear of the user
 		stream.Account, _ = s.clientFor(ctx)
 	}
@@ -190,17 +192,16 @@ func awaitLeader(ctx context.Context, stream *watch.Stream) error {
 type watchSender struct {
 	*Server
 	*grpcserver.Call
-	ctx        context.Context
-	stream     *watch.Stream
-	impatience *Impatience
+	ctx         context.Context
+	stream      *watch.Stream
+	guard       *watchGuard
+	workarounds Workarounds
 
 	// These are kept only so that a response makes no garbage.
 	head    pb.WatchResponse // all but the events
 	header  pb.ResponseHeader
 	encoded []byte
 	pieces  [][]byte
-
-	stranger bool // its events are checked even while authentication is off
 }
 
 // piecesKeptMax bounds the memory that an idle stream keeps from a large response.
@@ -208,7 +209,7 @@ const piecesKeptMax = 128
 
 // TrySend implements watch.Shortcut. It leaves all that is unusual to send.
 func (w *watchSender) TrySend(r *watch.Response) bool {
-	if r.Canceled || r.Created && w.impatience != nil || w.fillHead(r) != nil || w.eventsThatFit(r, r.Events) < len(r.Events) {
+	if r.Canceled || r.Created && w.workarounds.countsAnswers() || w.fillHead(r) != nil || w.eventsThatFit(r, r.Events) < len(r.Events) {
 		return false
 	}
 	defer w.clearPieces()
@@ -220,7 +221,7 @@ func (w *watchSender) TrySend(r *watch.Response) bool {
 func (w *watchSender) send(r *watch.Response) error {
 	err := w.fillHead(r)
 	if err == nil {
-		err = w.impatience.Answer(&w.head)
+		err = w.workarounds.Answer(&w.head)
 	}
 	for events, more := r.Events, true; more && err == nil; {
 		n := w.eventsThatFit(r, events)
@@ -231,22 +232,7 @@ func (w *watchSender) send(r *watch.Response) error {
 	if err != nil {
 		return err
 	}
-	return AfterRefusal(w.Call, &w.head)
-}
-
-// AfterRefusal returns the error with which a watch stream must end once r has been sent on it, if any.
-//
-// npm's etcd3 reports a refusal, and then asks for no other watch until its stream breaks. python3-etcd3 overlooks a refusal
-// or a cancellation, but reports the end of a stream: it is left as with etcd, unless the reason is one that etcd lacks.
-// To end everyone's stream would have Go's client resume each quiet watch from its last event, which may be compacted.
-func AfterRefusal(call *grpcserver.Call, r *pb.WatchResponse) error {
-	if !r.GetCanceled() {
-		return nil
-	}
-	if agent := call.UserAgent(); strings.Contains(agent, "grpc-node") && r.Created || strings.Contains(agent, "grpc-python") && strings.Contains(r.CancelReason, "cairn: ") {
-		return status.Error(codes.Unavailable, "cairn: a watch on this stream cannot be served: "+r.CancelReason)
-	}
-	return nil
+	return w.workarounds.AfterRefusal(&w.head)
 }
 
 // write sends one message.
@@ -275,13 +261,12 @@ func (w *watchSender) fillHead(r *watch.Response) error {
 	if r.Damage != nil {
 		r.Reason = watch.DamageReason(r.Damage)
 		// etcd's Go client hides why a single watch was canceled, but tells why a stream ended.
-		// npm's does the opposite, and would ask again without end.
-		if len(w.stream.Ranges()) == 0 && !strings.Contains(w.UserAgent(), "grpc-node") {
+		if len(w.stream.Ranges()) == 0 && !w.workarounds.resumesAfterAnyError() {
 			return status.Error(codes.DataLoss, r.Reason)
 		}
 	}
-	if r.Range != nil && (w.stranger || w.history.Current().Policy().Enabled()) {
-		if err := w.checkWatch(w.ctx, *r.Range); err != nil {
+	if r.Range != nil {
+		if err := w.guard.check(*r.Range); err != nil {
 			return err
 		}
 	}

@@ -168,9 +168,9 @@ func (m method) copyStream(ctx context.Context, cancel context.CancelCauseFunc, 
 	if err != nil {
 		return err
 	}
-	impatience := etcdapi.ImpatienceOf(out.call.UserAgent())
+	workarounds := etcdapi.WorkaroundsFor(out.call.UserAgent())
 	go func() { // ends with the caller's stream, just after this call
-		if err := m.copyRequests(desc, caller, node, impatience); err != nil {
+		if err := m.copyRequests(desc, caller, node, workarounds); err != nil {
 			cancel(err)
 		}
 	}()
@@ -181,10 +181,10 @@ func (m method) copyStream(ctx context.Context, cancel context.CancelCauseFunc, 
 			return err
 		}
 		watched, _ := response.(*pb.WatchResponse)
-		if err := impatience.Answer(watched); err != nil {
+		if err := workarounds.Answer(watched); err != nil {
 			return err
 		}
-		last := etcdapi.AfterRefusal(out.call, watched) // passing it on empties it
+		last := workarounds.AfterRefusal(watched) // passing it on empties it
 		if bytes, ok := extension.Announced(response); ok {
 			out.expect(ctx, node, bytes)
 		} else if err := out.pass(node, response); err != nil {
@@ -195,7 +195,7 @@ func (m method) copyStream(ctx context.Context, cancel context.CancelCauseFunc, 
 	}
 }
 
-func (m method) copyRequests(desc *grpc.StreamDesc, caller grpc.ServerStream, node grpc.ClientStream, impatience *etcdapi.Impatience) error {
+func (m method) copyRequests(desc *grpc.StreamDesc, caller grpc.ServerStream, node grpc.ClientStream, workarounds etcdapi.Workarounds) error {
 	for more := true; more; more = desc.ClientStreams {
 		request := m.request.New().Interface()
 		if err := caller.RecvMsg(request); errors.Is(err, io.EOF) {
@@ -204,7 +204,7 @@ func (m method) copyRequests(desc *grpc.StreamDesc, caller grpc.ServerStream, no
 			return err
 		}
 		watching, _ := request.(*pb.WatchRequest)
-		if err := impatience.Ask(watching); err != nil {
+		if err := workarounds.Ask(watching); err != nil {
 			return err
 		}
 		if node.SendMsg(request) != nil {

@@ -129,7 +129,7 @@ func TestNpmsQuietWatchOutlivesTheRefusalOfAnother(t *testing.T) {
 }
 
 func TestNpmsQuietWatchOutlivesTheRefusalOfAnotherAtANodeToo(t *testing.T) {
-	known.Bug(t, "F94", "which is compacted")
+	t.Parallel()
 	refuseBesideAQuietWatch(t, false)
 }
 

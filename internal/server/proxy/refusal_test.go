@@ -18,7 +18,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestARefusalEndsTheStreamOfAClientThatWouldOtherwiseFallSilent(t *testing.T) {
@@ -67,7 +66,7 @@ func TestAQuietWatchOutlivesAChangeOfRightsThoughItsLastEventIsCompacted(t *test
 }
 
 func TestAStockClientsQuietWatchOutlivesAChangeOfRightsAtANodeToo(t *testing.T) {
-	known.Bug(t, "F83", "required revision has been compacted")
+	t.Parallel()
 	changeRightsUnderAQuietWatch(t, false)
 }
 
@@ -106,7 +105,7 @@ func changeRightsUnderAQuietWatch(t *testing.T, proxied bool) {
 				<-busy
 			}
 			administer(t, node, change)
-			put("sibling") // which ends the stream, if the patrol has not
+			put("sibling") // which ends what must end, if the patrol has not
 			revision := put("key")
 			r := <-quiet
 			for r.IsProgressNotify() && r.Header.Revision < revision {

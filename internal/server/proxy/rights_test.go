@@ -1,0 +1,149 @@
+package proxy_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/authpb"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/server/proxy"
+)
+
+var (
+	siblingRight  = &authpb.Permission{Key: []byte("sibling")}
+	revokeSibling = auth.Change{Op: auth.RevokePermission, Role: "alice", Permission: siblingRight}
+)
+
+// twoWatches is a stream on which alice watches "key", as watch 0, and "sibling", as watch 1. Its client resumes nothing.
+type twoWatches struct {
+	pb.Watch_WatchClient
+	t    *testing.T
+	node *apitest.Node
+}
+
+func watchTwo(t *testing.T, node *apitest.Node, address string) twoWatches {
+	administer(t, node, auth.Change{Op: auth.GrantPermission, Role: "alice", Permission: siblingRight})
+	conn := connect(t, address)
+	ctx, cancel := context.WithTimeout(signIn(t, conn, "alice"), time.Minute)
+	t.Cleanup(cancel)
+	stream, err := pb.NewWatchClient(conn).Watch(ctx)
+	must(t, err)
+	w := twoWatches{stream, t, node}
+	for _, key := range []string{"key", "sibling"} {
+		must(t, stream.Send(createRequest(&pb.WatchCreateRequest{Key: []byte(key)})))
+		w.next()
+	}
+	return w
+}
+
+func atANodeAndAProxy(t *testing.T, test func(*testing.T, twoWatches)) {
+	for _, route := range []string{"node", "proxy"} {
+		t.Run(route, func(t *testing.T) {
+			t.Parallel()
+			node := populated(t)
+			_, address := node.Serve(t, node, etcdapi.Options{})
+			if route == "proxy" {
+				address = start(t, proxy.Config{Endpoints: []string{address}})
+			}
+			test(t, watchTwo(t, node, address))
+		})
+	}
+}
+
+func (w twoWatches) next() *pb.WatchResponse {
+	w.t.Helper()
+	r, err := w.Recv()
+	must(w.t, err)
+	return r
+}
+
+func (w twoWatches) put(key string) int64 {
+	v, err := w.node.Submit(w.t.Context(), store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte(key)}), Caller: auth.Node})
+	must(w.t, err)
+	return v.RevisionAfter()
+}
+
+// requireRunning puts a key, and requires that event to come next.
+func (w twoWatches) requireRunning(key string) {
+	w.t.Helper()
+	if revision, r := w.put(key), w.next(); len(r.Events) != 1 || r.Events[0].Kv.ModRevision != revision {
+		w.t.Fatalf("after a put of %q at %d: %v", key, revision, r)
+	}
+}
+
+func (w twoWatches) requireSiblingCanceled() {
+	w.t.Helper()
+	if r := w.next(); r.WatchId != 1 || !r.Canceled || len(r.Events) > 0 || !strings.Contains(r.CancelReason, "permission denied") {
+		w.t.Fatalf("after the revocation: %v", r)
+	}
+}
+
+func TestARevocationEndsOnlyTheWatchThatLostItsRight(t *testing.T) {
+	t.Parallel()
+	for _, busy := range []bool{true, false} {
+		atANodeAndAProxy(t, func(t *testing.T, w twoWatches) {
+			administer(t, w.node, revokeSibling)
+			if busy {
+				w.put("sibling")
+			}
+			w.requireSiblingCanceled()
+			w.put("sibling")
+			w.requireRunning("key")
+		})
+	}
+}
+
+func TestANewPasswordEndsNoWatchButTheOldTokenStartsNone(t *testing.T) {
+	t.Parallel()
+	atANodeAndAProxy(t, func(t *testing.T, w twoWatches) {
+		administer(t, w.node, newPassword)
+		w.requireRunning("key")
+		if r, err := askFor(w); r.GetCancelReason() != rpctypes.ErrGRPCInvalidAuthToken.Error() {
+			t.Fatalf("a new watch: %v, %v", r, err)
+		}
+		w.requireRunning("sibling")
+
+		administer(t, w.node, revokeSibling)
+		w.put("sibling")
+		w.requireSiblingCanceled()
+		administer(t, w.node, auth.Change{Op: auth.DeleteUser, User: "alice"})
+		w.put("key")
+		if r, err := w.Recv(); status.Code(err) != codes.Unavailable {
+			t.Errorf("after the user was deleted: %v, %v", r, err)
+		}
+	})
+}
+
+func TestAStreamMovesToAnotherNodeThoughOneOfItsWatchesHasLostItsRight(t *testing.T) {
+	t.Parallel()
+	node := populated(t)
+	var servers []*etcdapi.Server
+	var endpoints []string
+	for range 2 {
+		server, address := node.Serve(t, node, etcdapi.Options{})
+		servers, endpoints = append(servers, server), append(endpoints, address)
+	}
+	w := watchTwo(t, node, start(t, proxy.Config{Endpoints: endpoints}))
+	administer(t, node, revokeSibling)
+	w.requireSiblingCanceled()
+	inUse := slices.IndexFunc(servers, func(s *etcdapi.Server) bool { return s.Usage()[quota.Watches].Held > 0 })
+	servers[inUse].Stop(t.Context())
+	w.put("sibling")
+	w.requireRunning("key")
+	w.requireRunning("key")
+	if r, err := askFor(w); !r.GetCreated() || r.Canceled { // which is answered after all the watches that moved
+		t.Errorf("a new watch: %v, %v", r, err)
+	}
+}
