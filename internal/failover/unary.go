@@ -38,8 +38,8 @@ const (
 
 // The methods of locks and elections. Their own packages would bring etcd's server into every client.
 const (
-	lockMethod     = "/v3lockpb.Lock/Lock"
-	campaignMethod = "/v3electionpb.Election/Campaign"
+	lockMethod     = requestid.LockPath
+	campaignMethod = requestid.CampaignPath
 	observeMethod  = "/v3electionpb.Election/Observe"
 )
 
@@ -56,7 +56,7 @@ func (r *Retrier) interceptUnary(ctx context.Context, method string, request, re
 	call := r.repeating(once)
 	if requestid.TakesID(method, request) {
 		ctx, call = r.signingIn(ctx, conn), r.exactlyOnce(once)
-	} else if method == lockMethod || method == campaignMethod {
+	} else if requestid.Queues(method) {
 		ctx, call = r.signingIn(ctx, conn), r.repeatingLock(once)
 	}
 	// A repeat's header is that of its first response, which is no older than the call unless the id is.

@@ -93,8 +93,7 @@ func AppliedAt(err error) (revision int64, ok bool) {
 // AuthPrefix begins the methods for users, roles and signing in.
 const AuthPrefix = "/etcdserverpb.Auth/"
 
-// TakesID reports whether a call is a write, which needs an id to be sent again. Lock
-// and Campaign are sent again in another way: see extension.PlaceIDKey.
+// TakesID reports whether a call is a write, which needs an id to be sent again. But see Queues.
 func TakesID(method string, request any) bool {
 	switch method {
 	case pb.KV_Txn_FullMethodName:
@@ -110,6 +109,16 @@ func TakesID(method string, request any) bool {
 	}
 	return strings.HasPrefix(method, AuthPrefix)
 }
+
+// The methods that wait in a queue. Their own packages would bring etcd's server into every client.
+const (
+	LockPath     = "/v3lockpb.Lock/Lock"
+	CampaignPath = "/v3electionpb.Election/Campaign"
+)
+
+// Queues reports whether a call is a Lock or a Campaign. Under an id, its copies take one place between them, which
+// stays if the call is given up. etcd would withdraw it, so nobody adds an id for a caller: see extension.PlaceIDKey.
+func Queues(method string) bool { return method == LockPath || method == CampaignPath }
 
 // Writes reports whether any branch of a transaction has a put or a deletion.
 // One that has none is a read, and needs no id.

@@ -68,11 +68,11 @@ func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now en
 	}
 	identified := !fx.id.IsZero()
 	if identified {
-		if v, settled := s.resultByID(fx.id); settled {
+		if v, settled := s.resultByID(fx.id); settled && !s.widensFence(&p, v) {
 			return v, nil
 		}
-		if s.decidedForAnother(&p) {
-			return Result{Revision: s.Revision(), Refusal: OtherSender}, nil
+		if refusal := s.refusalByOthers(&p); refusal != Accepted {
+			return Result{Revision: s.Revision(), Refusal: refusal}, nil
 		}
 	}
 
@@ -120,29 +120,6 @@ func (s *State) Remembered(id RequestID) (v Result, found bool) {
 // Remembers reports whether s holds the verdict on a request.
 func (s *State) Remembers(id RequestID) bool { return s.requests.find(id) != nil }
 
-// CheckUnapplied is for an id under which some user had nothing applied. It returns why s cannot say the same
-// of all other users, or that it will stay so for the id's Owner, if that is known: ErrOtherUsers or TooOld.
-func (s *State) CheckUnapplied(id RequestID) error {
-	switch {
-	case s.requests.findAmongAll(id, func(r *dedupRecord) bool { return !r.unapplied() }) != nil:
-		return ErrOtherUsers
-	case id.Since < s.requests.floor && s.policy.Enabled():
-		return TooOld
-	case id.Owner != 0 && !s.Remembers(id):
-		return ErrOtherUsers
-	}
-	return nil
-}
-
-// fence returns the verdict on an id that has none. Users cannot call off each other's requests. But root
-// also asks about ids that are not its own, and its "never" must hold for a copy that is still on its way.
-func (s *State) fence(caller auth.Caller) Refusal {
-	if s.policy.HasRole(caller.Name, auth.Root) {
-		return FencedForAll
-	}
-	return Fenced
-}
-
 // resultByID returns the verdict that a request gets for its id alone, if any.
 func (s *State) resultByID(id RequestID) (v Result, settled bool) {
 	if first, found := s.Remembered(id); found {
@@ -158,17 +135,6 @@ func (s *State) resultByID(id RequestID) (v Result, settled bool) {
 		return v, false
 	}
 	return v, true
-}
-
-// decidedForAnother reports whether a copy of p, which has no receipt of its owner's, may have one as another user's.
-// A stranger who knows the id can leave such a receipt too. So unless the id is private, one counts only if it
-// is for the very same request, and its owner had the right to make that.
-func (s *State) decidedForAnother(p *Proposal) bool {
-	return p.ID.Owner != 0 && p.Digest != 0 && s.requests.findAmongAll(p.ID, func(r *dedupRecord) bool {
-		// A private id is shown when its call fails, and may then be used for a repeat.
-		same := r.digest == p.Digest || p.Repeat && r.digest == p.Digest|digestPrivate
-		return p.Digest&digestPrivate != 0 || same && r.refusal.Denial() == auth.Allowed
-	}) != nil
 }
 
 // evaluate returns c's verdict and changes, and adds its other effects to fx.

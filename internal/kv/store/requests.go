@@ -109,11 +109,11 @@ func (r span) find(id RequestID, hash uint64, wanted func(*dedupRecord) bool) *d
 	}
 }
 
-// find returns the receipt that speaks for id's owner: their own, or else root's for everyone.
+// find returns the receipt that speaks for id's owner: their first, or else a fence that holds for others too.
 func (t *requestTable) find(id RequestID) *dedupRecord {
 	var forAll *dedupRecord
 	own := t.findAmongAll(id, func(r *dedupRecord) bool {
-		if r.refusal == FencedForAll {
+		if r.refusal == FencedForAll || r.fencesUnnamed() && r.isFor(id) {
 			forAll = r
 			return false
 		}

@@ -69,7 +69,7 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 	for _, register := range []func(context.Context, *runtime.ServeMux, *grpc.ClientConn) error{
 		gw.RegisterKVHandler, gw.RegisterWatchHandler, gw.RegisterLeaseHandler,
 		gw.RegisterClusterHandler, gw.RegisterMaintenanceHandler, gw.RegisterAuthHandler,
-		lockgw.RegisterLockHandler, electiongw.RegisterElectionHandler,
+		lockgw.RegisterLockHandler, electiongw.RegisterElectionHandler, registerResolveHandler,
 	} {
 		if err := register(s.running, api, conn); err != nil {
 			return nil, nil, fmt.Errorf("JSON gateway: %w", errors.Join(err, conn.Close()))
@@ -90,6 +90,11 @@ func (s *Frontend) newGateway(pipe *bufconn.Listener) (_ http.Handler, closeGate
 		c := connectionOf(r.Context())
 		if conn, ok := r.Context().Value(http1Key{}).(*http1Conn); ok {
 			conn.begin(r)
+		}
+		for _, key := range [...]string{requestid.IDKey, requestid.RepeatKey} { // which need no prefix
+			if value := r.Header.Get(key); value != "" {
+				r.Header.Set(runtime.MetadataHeaderPrefix+key, value)
+			}
 		}
 		if strings.HasSuffix(r.URL.Path, "/watch") {
 			var finish func()

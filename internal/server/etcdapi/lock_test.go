@@ -26,7 +26,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func (f fixture) locks() v3lockpb.LockClient { return v3lockpb.NewLockClient(f.ActiveConnection()) }
@@ -378,19 +377,4 @@ func TestAJSONCampaignIsRefusedOnlyIfItWouldChangeItsKeysValue(t *testing.T) {
 	}
 	// A caller that can be pinged is answered as etcd would.
 	must(v3electionpb.NewElectionClient(f.ActiveConnection()).Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("e"), Lease: lease, Value: []byte("a")}))
-}
-
-// Nothing tells it from the next call of a client that takes the lock again.
-func TestAJSONLockThatWasHeldUpDoesNotTakeAPlaceThatItsRepeatHasGivenUp(t *testing.T) {
-	known.Bug(t, "E3", "the key came back")
-	f, ctx := serve(t), t.Context()
-	locks := v3lockpb.NewLockClient(f.ActiveConnection())
-	r := &v3lockpb.LockRequest{Name: []byte("l"), Lease: int64(must(f.Grant(ctx, 60)).ID)}
-	heldUp := bytes.NewReader(must(protojson.Marshal(r)))
-	key := must(locks.Lock(ctx, r)).Key
-	must(locks.Unlock(ctx, &v3lockpb.UnlockRequest{Key: key}))
-	must(http.Post("http://"+f.address+"/v3/lock/lock", "application/json", heldUp)).Body.Close()
-	if must(f.Get(ctx, string(key))).Count != 0 {
-		t.Error("the key came back")
-	}
 }

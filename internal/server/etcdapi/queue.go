@@ -2,7 +2,9 @@ package etcdapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -59,14 +61,18 @@ func (q lockQueue) acquire(ctx context.Context, lease int64, value []byte) (wait
 		return waiter{}, nil, err
 	}
 	if lease == 0 {
-		granted, err := leaseService{Server: q.Server}.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: extension.QueueLeaseSeconds})
+		granted, err := leaseService{Server: q.Server}.LeaseGrant(withGrantID(ctx), &pb.LeaseGrantRequest{TTL: extension.QueueLeaseSeconds})
 		if err != nil {
 			return waiter{}, nil, err
 		}
 		lease = granted.ID
 	}
 	p := waiter{key: fmt.Appendf(nil, "%s%x", q.keys.Start, lease), lease: lease}
-	put, err := q.put(ctx, &pb.PutRequest{Key: p.key, Value: value, Lease: lease, PrevKv: true})
+	join := &pb.PutRequest{Key: p.key, Value: value, Lease: lease, PrevKv: true}
+	if len(metadata.ValueFromIncomingContext(ctx, requestid.IDKey)) > 0 {
+		return q.acquireOnce(ctx, p, join)
+	}
+	put, err := q.put(ctx, join)
 	if revision, applied := requestid.AppliedAt(err); applied {
 		if _, denied := q.current(ctx); denied != nil { // as the wait would have found
 			if own := q.history.Current().Get(p.key); own != nil {
@@ -78,15 +84,47 @@ func (q lockQueue) acquire(ctx context.Context, lease int64, value []byte) (wait
 	if err != nil {
 		return waiter{}, nil, err
 	}
-	if p.created = put.Header.Revision; put.PrevKv != nil {
-		p.created = put.PrevKv.CreateRevision
-	}
-
+	p.created = createdAt(put)
 	header, err := q.awaitFirst(ctx, p)
 	if err != nil && !errors.Is(err, requestid.ErrPlaceLost) {
 		err = q.withdraw(ctx, p, put.Header.Revision, err)
 	}
 	return p, header, err
+}
+
+// acquireOnce is acquire for a call with a request id. Joining is then an ordinary write, which is applied once
+// however late a copy comes. The place is never withdrawn, since another copy may have been told that it holds the lock.
+func (q lockQueue) acquireOnce(ctx context.Context, p waiter, join *pb.PutRequest) (waiter, *pb.ResponseHeader, error) {
+	put, err := kvService{Server: q.Server}.Put(ctx, join)
+	if err != nil {
+		return waiter{}, nil, err
+	}
+	p.created = createdAt(put)
+	header, err := q.awaitFirst(ctx, p)
+	if err != nil && !errors.Is(err, requestid.ErrPlaceLost) {
+		err = requestid.Applied(put.Header.Revision, err)
+	}
+	return p, header, err
+}
+
+// createdAt returns the revision that created the key of a put with PrevKv.
+func createdAt(put *pb.PutResponse) int64 {
+	return cmp.Or(put.PrevKv.GetCreateRevision(), put.Header.Revision)
+}
+
+// withGrantID returns the context in which to grant a lease for a call that names none. The call's own
+// request id is for its place, so the grant gets another, which is the same for every copy.
+func withGrantID(ctx context.Context) context.Context {
+	id, _, _ := requestid.Attached(ctx) // the grant refuses a malformed one
+	if id.IsZero() {
+		return ctx
+	}
+	hash := sha256.Sum256(id.Nonce[:])
+	copy(id.Nonce[:], hash[:])
+	md, _ := metadata.FromIncomingContext(ctx)
+	sender, _ := requestid.Sender(md[requestid.IDKey][0])
+	md.Set(requestid.IDKey, requestid.WithSender(requestid.FormatID(id), sender))
+	return metadata.NewIncomingContext(ctx, md)
 }
 
 // withdraw undoes the put of a call that has failed, and returns the error for its caller.

@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net/http"
+	"strconv"
 
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/structpb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/format/requestid"
@@ -35,39 +39,71 @@ var resolveService = grpc.ServiceDesc{
 	}},
 }
 
+// resolveJSONPath is where the gateway serves Resolve. It takes {"id": "..."}, and answers {"revision": "..."}.
+const resolveJSONPath = "/v3/cairn/resolve"
+
+// registerResolveHandler is for Resolve what etcd's generated functions are for its own calls.
+func registerResolveHandler(_ context.Context, api *runtime.ServeMux, conn *grpc.ClientConn) error {
+	return api.HandlePath(http.MethodPost, resolveJSONPath, func(w http.ResponseWriter, r *http.Request, _ map[string]string) {
+		in, out := runtime.MarshalerForRequest(api, r)
+		fail := func(err error) { runtime.HTTPError(r.Context(), api, out, w, r, err) }
+		ctx, err := runtime.AnnotateContext(r.Context(), api, r, requestid.ResolvePath)
+		if err != nil {
+			fail(err)
+			return
+		}
+		body, revision := new(structpb.Struct), new(wrapperspb.Int64Value)
+		if err := in.NewDecoder(r.Body).Decode(body); err != nil {
+			fail(status.Errorf(codes.InvalidArgument, `cairn: the body is not {"id": "..."}: %v`, err))
+			return
+		}
+		if err := conn.Invoke(ctx, requestid.ResolvePath, wrapperspb.String(body.Fields["id"].GetStringValue()), revision); err != nil {
+			fail(err)
+			return
+		}
+		writeJSON(w, http.StatusOK, map[string]string{"revision": strconv.FormatInt(revision.Value, 10)})
+	})
+}
+
 func (s *Server) resolve(ctx context.Context, text string) (*wrapperspb.Int64Value, error) {
 	id, err := requestid.ParseID(text)
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "cairn: %v", err)
 	}
-	v, err := s.fence(ctx, id)
+	sender, named := requestid.Sender(text)
+	v, err := s.fence(ctx, id, !named)
+	// The verdict speaks only of the caller's own requests, but "never" will be taken to speak of the sender's.
+	othersMaySend := func() bool {
+		state := s.history.Current()
+		return !named && !v.ShowsSender() && state.Policy().Enabled() && !state.UnnamedIsFenced(id)
+	}
+	if err == nil && othersMaySend() { // the verdict was that of another call of the caller's, just ahead of this one
+		v, err = s.fence(ctx, id, true)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if v.AppliedAt() == 0 { // which speaks only of the caller's own requests, but will be taken for "never"
-		state := s.history.Current()
-		sender, named := requestid.Sender(text)
+	if v.AppliedAt() == 0 {
 		id.Owner = auth.Caller{Name: sender}.Tag()
-		sent := v.Refusal != store.Fenced && v.Refusal.Denial() == auth.Allowed // a fence gets no other verdict by itself
-		unknownSender := !named && !sent && state.Policy().Enabled()
-		if unknownSender {
-			id.Owner = nobody
-		}
-		switch err := state.CheckUnapplied(id); {
+		unsettled := othersMaySend() // first, so that nothing is applied after the check below
+		switch err := s.history.Current().CheckUnapplied(id); {
 		case errors.Is(err, store.TooOld):
 			return nil, requestid.ErrTooOld
-		case err != nil && unknownSender:
-			return nil, status.Errorf(codes.PermissionDenied, "cairn: %v. If you sent it, add @ and your user name to its id", err)
-		case err != nil:
-			return nil, status.Errorf(codes.PermissionDenied, "cairn: %v", err)
+		case err != nil || unsettled:
+			return nil, status.Errorf(codes.PermissionDenied, "cairn: %v", store.ErrOtherUsers)
 		}
 	}
 	return wrapperspb.Int64(v.AppliedAt()), nil
 }
 
 // fence returns the verdict on the caller's request, and sees to it that no copy ever gets another.
-func (s *Server) fence(ctx context.Context, id store.RequestID) (store.Result, error) {
-	v, err := s.submitFor(ctx, store.Proposal{Command: store.Command{Kind: store.KindFence}, ID: id, Repeat: true})
+// With unnamed, it also calls off other users' copies whose ids name nobody.
+func (s *Server) fence(ctx context.Context, id store.RequestID, unnamed bool) (store.Result, error) {
+	p := store.Proposal{Command: store.Command{Kind: store.KindFence}, ID: id, Repeat: true}
+	if unnamed {
+		p.Digest = p.Command.Digest(false)
+	}
+	v, err := s.submitFor(ctx, p)
 	if v.Refusal == store.Accepted || v.Refusal == store.TooOld || v.Refusal == store.SinceAhead {
 		return v, err
 	}
@@ -80,7 +116,7 @@ func (s *Server) fence(ctx context.Context, id store.RequestID) (store.Result, e
 // true of them all.
 func (s *Server) errorForAllCopies(ctx context.Context, method string, request any, err error) error {
 	id, repeat, malformed := requestid.Attached(ctx)
-	if !repeat || malformed != nil || !requestid.TakesID(method, request) {
+	if !repeat || malformed != nil || !requestid.TakesID(method, request) && !requestid.Queues(method) || errors.Is(err, requestid.ErrPlaceLost) {
 		return err
 	}
 	if _, applied := requestid.AppliedAt(err); applied || errors.Is(err, requestid.ErrOtherSender) { // which speaks only of this copy
@@ -100,7 +136,7 @@ func (s *Server) errorForAllCopies(ctx context.Context, method string, request a
 	case refusal != auth.Allowed: // clients sign in again on exactly this error, which speaks only of this copy
 		return refusal.Err()
 	}
-	v, unsettled := s.fence(ctx, id)
+	v, unsettled := s.fence(ctx, id, false)
 	switch {
 	case unsettled == nil && v.AppliedAt() == 0:
 		return err
@@ -112,7 +148,7 @@ func (s *Server) errorForAllCopies(ctx context.Context, method string, request a
 	return errUnknown
 }
 
-// invitingNoSecondWrite returns an interceptor that applies outcome.WithoutID to another's errors.
+// invitingNoSecondWrite returns an interceptor that applies requestid.WithoutID to another's errors.
 func invitingNoSecondWrite(next grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		response, err := next(ctx, request, info, handler)

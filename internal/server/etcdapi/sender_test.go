@@ -59,9 +59,10 @@ func serveAlice(t *testing.T, backend apitest.Faulty) func(edit func(*clientv3.C
 }
 
 func TestTheUserOfACertificateIsNotToldNeverOfAWriteThatHadAnothersToken(t *testing.T) {
-	node, giveUp := populated(t), make(chan context.CancelFunc, 1)
+	node, giveUp, onItsWay := populated(t), make(chan context.CancelFunc, 1), make(chan store.Proposal, 1)
 	connect := serveAlice(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
-		if p.Command.Kind == store.KindTxn && len(giveUp) > 0 { // it stays on its way
+		if p.Command.Kind == store.KindTxn && len(giveUp) > 0 {
+			onItsWay <- p
 			(<-giveUp)()
 			<-ctx.Done()
 			return store.Result{}, store.ErrUnknown
@@ -86,8 +87,13 @@ func TestTheUserOfACertificateIsNotToldNeverOfAWriteThatHadAnothersToken(t *test
 		ctx, cancel := context.WithCancel(ctx)
 		giveUp <- cancel
 		unknown, _ := errors.AsType[*client.UnknownError](failure(c.Put(ctx, "bob/a", "")))
-		if unknown == nil || failure(alice.Resolve(t.Context(), unknown.ID)) == nil {
-			t.Errorf("alice was told never of a write of bob's that is on its way: %v", unknown)
+		if unknown == nil {
+			t.Fatal("the outcome of a write that is on its way is not unknown")
+		}
+		never := failure(alice.Resolve(t.Context(), unknown.ID)) == nil
+		// She calls it off only if package client could not see whose it is.
+		if applied := must(node.Submit(t.Context(), <-onItsWay)).Wrote; never == applied || never != (c == unseen) {
+			t.Errorf("alice was told never of bob's %s: %v, and then it was applied: %v", unknown.ID, never, applied)
 		}
 	}
 	must(alice.Put(client.WithID(inMetadata, must(alice.NewID(inMetadata))), "bob/a", ""))

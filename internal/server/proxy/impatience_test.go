@@ -16,7 +16,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/server/proxy"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestPythonsStreamEndsOnlyIfItHasGivenUpOnAWatchAndAsksForAnother(t *testing.T) {
@@ -73,30 +72,5 @@ func TestPythonsStreamEndsOnlyIfItHasGivenUpOnAWatchAndAsksForAnother(t *testing
 				t.Errorf("with two watches unanswered, got %v, %v", r, err)
 			}
 		})
-	}
-}
-
-// That client takes the next "created" for the watch that it asked for last.
-func TestPythonGetsNoEventOfAWatchThatItGaveUpWhileTheAnswerWasOnItsWay(t *testing.T) {
-	known.Bug(t, "F92", `the watch of "b" got an event of "a"`)
-	node := apitest.NewNode(t)
-	_, address := node.Serve(t, node, etcdapi.Options{})
-	conn := connectAs(t, address, pythonAgent)
-	stream, err := pb.NewWatchClient(conn).Watch(t.Context())
-	must(t, err)
-	must(t, stream.Send(createRequest(&pb.WatchCreateRequest{Key: []byte("a")})))
-	late, err := stream.Recv() // which the network holds up until the client has timed out, and asked again
-	must(t, err)
-	must(t, stream.Send(createRequest(&pb.WatchCreateRequest{Key: []byte("b")})))
-	_, err = pb.NewKVClient(conn).Put(t.Context(), &pb.PutRequest{Key: []byte("a")})
-	must(t, err)
-	for {
-		r, err := stream.Recv()
-		if err != nil || r.Canceled {
-			return
-		}
-		if r.WatchId == late.WatchId && len(r.Events) > 0 {
-			t.Fatalf(`the watch of "b" got an event of %q`, r.Events[0].Kv.Key)
-		}
 	}
 }

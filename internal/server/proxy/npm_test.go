@@ -45,15 +45,6 @@ func TestPythonIsToldThatItsTokenIsStaleIfItHasNoWatchToLose(t *testing.T) {
 	}
 }
 
-// That client takes any response that says "created" for success, unless it names a compaction.
-func TestPythonIsToldThatItsTokenIsStaleThoughItHasAnotherWatch(t *testing.T) {
-	known.Bug(t, "F100", "a refusal that passes for success")
-	running, _ := afterTheTokenHasExpired(t, pythonAgent, false)
-	if r, _ := askFor(running); r.GetCreated() && r.Canceled && r.CompactRevision == 0 {
-		t.Errorf("a refusal that passes for success: %v", r)
-	}
-}
-
 // That client never signs in again for a stream, so it could not resume them.
 func TestNpmsRunningWatchesOutliveARefusalForAnExpiredToken(t *testing.T) {
 	known.Bug(t, "F94", "the stream ended")

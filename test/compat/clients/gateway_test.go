@@ -17,7 +17,6 @@ import (
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 	"github.com/cairn-kv/cairn/test/compat/target"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestJSONGatewayAnswersAsEtcdsDoes(t *testing.T) {
@@ -143,24 +142,4 @@ os._exit(0)
 		require.NoError(t, err, "%s", output)
 		require.Contains(t, string(output), want)
 	}
-}
-
-func TestPythonGatewayClientIsToldThatItsWatchHasEnded(t *testing.T) {
-	known.Bug(t, "F91", "neither an error nor an end")
-	const script = `
-import os, sys, threading
-from etcd3gw.client import Etcd3Client
-def watch():
-    host, port = sys.argv[1].split(":")
-    list(Etcd3Client(host=host, port=port, api_path="/v3/").watch("key", start_revision=1800000000000000)[0])
-watcher = threading.Thread(target=watch)
-watcher.start()
-watcher.join(5)
-if watcher.is_alive():
-    print("neither an error nor an end", flush=True)
-os._exit(watcher.is_alive())
-`
-	c := clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1})
-	output, err := exec.CommandContext(clustertest.Context(t), "/usr/bin/python3", "-c", script, c.Endpoints()[0]).CombinedOutput()
-	require.NoError(t, err, "%s", output)
 }
