@@ -176,6 +176,10 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [420](420-strangers.md) A caller from another machine needs credentials, judged for each call; etcd's variables are refused
 - [421](421-revocation.md) Revocation goes by issuer and never fails open
 - [422](422-renewal.md) Peers' certificates and the bucket's credentials are renewed without a restart
+- [425](425-a-watch-goes-by-its-rights.md) A watch goes by its user's rights, and ends alone
+- [426](426-never-for-a-plain-id.md) "Never" for an id that names nobody
+- [427](427-a-lock-under-a-request-id.md) A lock under a request id
+- [428](428-faults-that-are-not-ours.md) Faults of the clients, and a fault of two machines
 - [450](450-opening-what-was-stored.md) Opening what v0.2.0 stored: format 11 for the head alone, and stored fixtures
 
 ## Bugs

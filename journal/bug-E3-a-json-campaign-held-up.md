@@ -1,3 +1,5 @@
+Replaced by [427](427-a-lock-under-a-request-id.md).
+
 # E3: a JSON Lock or Campaign that the network held up (open)
 
 **How it shows.** A client of the JSON gateway gives up on a `Campaign`, calls again with the same lease, wins and proclaims. Then the first request arrives, without the hang-up behind it.

@@ -1,3 +1,5 @@
+Replaced by [428](428-faults-that-are-not-ours.md).
+
 # F100: After a new password, python3-etcd3 watched again and silently got nothing
 
 **Found by** a tester of the clients, with real processes.

@@ -1,3 +1,5 @@
+Replaced by [425](425-a-watch-goes-by-its-rights.md).
+
 # F83: A change of rights ended quiet watches of package `client` and the proxy as compacted
 
 **Found by** a tester of the clients, with real processes.

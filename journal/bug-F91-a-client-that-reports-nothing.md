@@ -1,3 +1,5 @@
+Replaced by [428](428-faults-that-are-not-ours.md).
+
 # F91: python3-etcd3gw is not told that its watch was refused or has ended
 
 **Found by** a tester of the clients, with real processes.

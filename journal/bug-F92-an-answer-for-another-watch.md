@@ -1,3 +1,5 @@
+Replaced by [428](428-faults-that-are-not-ours.md).
+
 # F92: python3-etcd3 with a timeout gave one watch's events to another
 
 **Found by** a tester of the clients, with real processes.

@@ -1,3 +1,5 @@
+Replaced by [428](428-faults-that-are-not-ours.md).
+
 # J14: A machine that is put back with its memory can lose a write (open)
 
 **Found by** reading, and reproduced in the simulation.

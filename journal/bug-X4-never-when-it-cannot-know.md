@@ -1,3 +1,5 @@
+Replaced in part by [426](426-never-for-a-plain-id.md).
+
 # X4, O10, X16, S14, S11: "never" when it cannot know, and whose an id is
 
 **How it showed.** `Resolve` said "never" of a write from before an import, and a repeat was applied again (X4, O10). It said the same to root of another

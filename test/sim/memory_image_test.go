@@ -1,25 +1,25 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
-// outliveTheLeader has one follower cut off, and the other stand still, for a moment. Then the leader's machine dies, and the two go on.
+// writeInIsolation cuts the leader off from the other nodes and from the bucket, has one follower stand still, and gives the leader a write.
 //
-// If putBack is set, that follower did not stand still: its machine was put back, with its memory, to where the
-// moment began. Of the run that was undone nothing is left but what it told the leader. So the two survivors
-// are in the same state either way, and get the same inputs.
-func outliveTheLeader(w *world, putBack bool) {
+// If putBack is set, that follower did not stand still: it acknowledged the write, and then its machine was put back, with its memory,
+// to where the moment began. Of the run that was undone nothing is left but what it told the leader. So the followers are in the
+// same state either way.
+func writeInIsolation(w *world, putBack bool) (old *node, others []*node, heal func()) {
 	w.idle = true
 	w.runFor(3 * second)
-	old, others := w.holder(), w.others(w.holder())
+	old, others = w.holder(), w.others(w.holder())
 	leader, image := old.process, others[0].process
-	heal := exile(w, old)
+	heal = exile(w, old)
 	image.pause()
 	x := w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: keyName(0)}}, false)
 	leader.write(x, second)
@@ -30,20 +30,69 @@ func outliveTheLeader(w *world, putBack bool) {
 	}
 	w.runFor(50 * ms)
 	w.expect(putBack == (x.revision != 0), "the write is confirmed if the follower acknowledged it")
+	return old, others, heal
+}
+
+// outliveTheLeader has the leader's machine die after writeInIsolation, and the two followers go on.
+func outliveTheLeader(w *world, putBack bool) {
+	old, others, heal := writeInIsolation(w, putBack)
 	old.losePower()
-	image.resume()
+	others[0].process.resume()
 	w.awaitService(5*second, others...)
 	heal()
 	old.start()
 	w.idle = false
 }
 
-func TestAWriteSurvivesItsLeaderThoughTheFollowerThatHadItIsPutBackWithItsMemory(t *testing.T) {
-	known.Bug(t, "J14", "two histories")
-	tell(t, usualPlan(3, 3), func(w *world) { outliveTheLeader(w, true) })
+// This is the assumption in docs/guide/guarantees.md: two machines of three have failed. It also shows
+// that the simulation would notice a loss in the stories below, each of which has only one of the failures.
+func TestAWriteIsLostIfItsLeaderDiesAndItsOnlyFollowerIsPutBackWithItsMemory(t *testing.T) {
+	t.Parallel()
+	err := newWorld(usualPlan(3, 3), newDice(1), nil).play(func(w *world) {
+		w.startClients()
+		for _, n := range w.nodes {
+			n.start()
+		}
+		w.awaitHealth()
+		outliveTheLeader(w, true)
+	})
+	if err == nil || !strings.Contains(err.Error(), "two histories") {
+		t.Errorf("the simulation found %v", err)
+	}
 }
 
-// Whatever makes the two wait in the story above makes them wait here, where only one node has failed.
+func TestAWriteSurvivesThoughTheFollowerThatHadItIsPutBackWithItsMemory(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		old, others, heal := writeInIsolation(w, true)
+		others[0].process.resume()
+		heal()
+		w.awaitService(5*second, w.nodes...)
+		old.losePower() // so the write must have reached the others
+		w.awaitService(5*second, others...)
+		old.start()
+		w.idle = false
+	})
+}
+
+func TestAWriteSurvivesItsLeaderThoughOnlyOneFollowerHadIt(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.idle = true
+		w.runFor(3 * second)
+		old, others := w.holder(), w.others(w.holder())
+		heal := both(w.partition([]*node{old}, others[1:]), old.cutFromBucket())
+		x := w.begin(&write{expects: -1, puts: &pb.PutRequest{Key: keyName(0)}}, false)
+		old.process.write(x, second)
+		w.runFor(100 * ms)
+		w.expect(x.revision != 0, "the write is confirmed")
+		old.losePower()
+		w.awaitService(5*second, others...)
+		heal()
+		old.start()
+		w.idle = false
+	})
+}
+
+// Whatever made the two wait for a follower that was put back would make them wait here, where only one node has failed.
 func TestFollowersTakeOverThoughOneStoodStillAsTheLeaderDied(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) { outliveTheLeader(w, false) })
 }
