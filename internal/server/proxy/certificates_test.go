@@ -31,8 +31,8 @@ func serveWithCA(t *testing.T, ca *certstest.CA) (certs.Options, string) {
 
 func TestARevocationClosesOnlyThatClientsOpenConnections(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(30*time.Second, cancel).Stop() // at a deadline, the server would end the stream too
 	ca := certstest.NewCA(t)
 	files, node := serveWithCA(t, ca)
 	relay := start(t, proxy.Config{Endpoints: []string{node}, ClientTLS: files, NodeTLS: proxy.NodeTLS{CAFile: ca.CertFile, CertFile: files.CertFile, KeyFile: files.KeyFile}})
@@ -62,6 +62,20 @@ func TestARevocationClosesOnlyThatClientsOpenConnections(t *testing.T) {
 		must(t, bystander.Send(create))
 		_, err = bystander.Recv()
 		must(t, err)
+	}
+}
+
+func TestRemovingACAClosesItsClientsConnections(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(30*time.Second, cancel).Stop() // at a deadline, the server would end the stream too
+	ca := certstest.NewCA(t)
+	files, address := serveWithCA(t, ca)
+	stream, err := pb.NewWatchClient(dial(t, clientv3.Config{TLS: ca.Client(ca.Issue("alice"))}, address).ActiveConnection()).Watch(ctx)
+	must(t, err)
+	must(t, os.Rename(certstest.NewCA(t).Intermediate("next").CertFile, files.TrustedCAFile))
+	if _, err := stream.Recv(); err == nil || ctx.Err() != nil {
+		t.Errorf("the stream went on: %v", err)
 	}
 }
 
