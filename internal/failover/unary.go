@@ -21,7 +21,6 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/format/requestid"
-	"github.com/cairn-kv/cairn/internal/kv/store"
 )
 
 const (
@@ -137,7 +136,7 @@ func (r *Retrier) copyTimeout() time.Duration {
 
 // unappliableID has a revision that no cluster reaches, so a write under it is never applied, and never in
 // doubt. It gets a node's own error for a caller that is not let in, and so could not resolve an id.
-var unappliableID = requestid.FormatID(store.RequestID{Since: math.MaxInt64})
+var unappliableID = requestid.FormatID(requestid.ID{Since: math.MaxInt64})
 
 // A write is the copies of one request.
 type write struct {
@@ -311,7 +310,7 @@ func (r *Retrier) seenBy(ctx context.Context) *atomic.Pointer[seenRevision] {
 
 // NewID returns a fresh request id. If it must ask the cluster for a revision, it uses ask.
 func (r *Retrier) NewID(ctx context.Context, ask Invoker) (string, error) {
-	var id store.RequestID
+	var id requestid.ID
 	if seen := r.seenBy(ctx).Load(); seen != nil && time.Since(seen.at) < sightingAgeMax && r.accepted.has(tokenOf(ctx)) {
 		id.Since = seen.revision
 	} else {

@@ -216,7 +216,7 @@ func decodeField(m proto.Message, field protowire.Number) (value uint64, ok bool
 
 // PlaceIDKey, in the metadata of a Lock or a Campaign, is a request id for the put with
 // which that one copy of the call takes its place. Resolving the id calls the put off.
-// It is not outcome.IDKey, which a node that does not know this would use for the call's other writes too.
+// Unlike requestid.IDKey it differs for each copy, and the place is withdrawn if the call is given up.
 const PlaceIDKey = "cairn-place-id"
 
 // UnpingedKey, in the metadata of a Campaign, says that nobody could ask its caller whether it still waits.

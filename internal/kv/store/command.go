@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 )
 
@@ -178,22 +179,10 @@ func cutField(message []byte, number protowire.Number) (contents, rest []byte) {
 	return slices.Clip(contents), message[1+n:]
 }
 
-// A RequestID makes a request safe to repeat. The zero RequestID is none.
-type RequestID struct {
-	Nonce [16]byte
-	// Since is a revision that the sender saw before it first sent the request.
-	// While the store remembers all that it decided since then, it can tell a
-	// request that was never applied from one that it has forgotten.
-	Since int64
-	// Owner is the Tag of the user who sent it. One user's ids mean nothing to
-	// another. Those from when there were no users, which have 0, are everyone's.
-	Owner uint64
-}
+// A RequestID makes a request safe to repeat.
+type RequestID = requestid.ID
 
-// IsZero reports whether id is none.
-func (id RequestID) IsZero() bool { return id == RequestID{Owner: id.Owner} }
-
-func (id RequestID) append(b []byte) []byte {
+func appendRequestID(b []byte, id RequestID) []byte {
 	return binary.AppendUvarint(appendInt(append(b, id.Nonce[:]...), id.Since), id.Owner)
 }
 
@@ -246,7 +235,7 @@ const (
 func (p Proposal) Append(b []byte) []byte {
 	hasCaller := p.Caller != auth.Caller{}
 	flags := flag(p.Repeat, proposalRepeat) | flag(hasCaller, proposalHasCaller) | flag(p.Digest != 0, proposalHasDigest)
-	b = p.ID.append(append(b, flags))
+	b = appendRequestID(append(b, flags), p.ID)
 	if p.Digest != 0 {
 		b = binary.AppendUvarint(b, uint64(p.Digest))
 	}

@@ -39,7 +39,7 @@ const receiptBytes = 32
 
 func (fx *effects) append(b []byte) []byte {
 	if !fx.id.IsZero() {
-		b = fx.verdict.Append(fx.id.append(append(b, tagReceipt)))
+		b = fx.verdict.Append(appendRequestID(append(b, tagReceipt), fx.id))
 		if fx.digest != 0 {
 			b = appendInt(append(b, tagDigest), int64(fx.digest))
 		}

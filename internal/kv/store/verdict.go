@@ -5,13 +5,14 @@ import (
 	"errors"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 )
 
 // The ways in which a proposal ends without a Verdict.
 var (
 	// ErrRefused means that the request was not applied, and never will be.
-	ErrRefused = errors.New("refused, not applied")
+	ErrRefused = errors.New(requestid.RefusedText)
 	// ErrUnknown means that the request may have been applied, or may yet be.
 	ErrUnknown = errors.New("outcome unknown")
 	// ErrReadOnly is why a node that only reads the bucket refuses every write.
@@ -75,8 +76,8 @@ var refusalTexts = [...]string{
 	Overloaded:       "too many requests",
 	Fenced:           "the request was resolved as never applied",
 	FencedForAll:     "root resolved the request as never applied",
-	TooOld:           "the request is too old to know whether it was applied",
-	SinceAhead:       "the request's id names a revision that the cluster has not reached",
+	TooOld:           requestid.TooOldText,
+	SinceAhead:       requestid.SinceAheadText,
 	NoSpace:          "the live data has reached its quota",
 	LeaseFull:        "the key lease would hold more than one revision can delete: spread its keys over several leases",
 	ValuesMissing:    "the values that the request needs have not been loaded",

@@ -2,13 +2,11 @@ package requestid
 
 import (
 	"testing"
-
-	"github.com/cairn-kv/cairn/internal/kv/store"
 )
 
 func FuzzParseID(f *testing.F) {
-	f.Add(FormatID(store.RequestID{Nonce: [16]byte{1, 2}, Since: 42}))
-	f.Add(FormatID(store.RequestID{}))
+	f.Add(FormatID(ID{Nonce: [16]byte{1, 2}, Since: 42}))
+	f.Add(FormatID(ID{}))
 	f.Add("00-1")
 	f.Fuzz(func(t *testing.T, text string) {
 		if id, err := ParseID(text); err == nil {

@@ -15,9 +15,22 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-
-	"github.com/cairn-kv/cairn/internal/kv/store"
 )
+
+// An ID makes a request safe to repeat. The zero ID is none.
+type ID struct {
+	Nonce [16]byte
+	// Since is a revision that the sender saw before it first sent the request.
+	// While the store remembers all that it decided since then, it can tell a
+	// request that was never applied from one that it has forgotten.
+	Since int64
+	// Owner is the Tag of the user who sent it, which a node fills in. One user's ids mean nothing
+	// to another. Those from when there were no users, which have 0, are everyone's.
+	Owner uint64
+}
+
+// IsZero reports whether id is none.
+func (id ID) IsZero() bool { return id == ID{Owner: id.Owner} }
 
 // The gRPC metadata of a write.
 const (
@@ -33,17 +46,24 @@ const (
 	ResolvePath   = "/" + Service + "/" + ResolveMethod
 )
 
+// Clients know these outcomes by their words, which the store's own errors share.
 const (
-	refusedPrefix = "cairn: refused, not applied: "
+	RefusedText    = "refused, not applied"
+	TooOldText     = "the request is too old to know whether it was applied"
+	SinceAheadText = "the request's id names a revision that the cluster has not reached"
+)
+
+const (
+	refusedPrefix = "cairn: " + RefusedText + ": "
 	appliedFormat = "cairn: applied at revision %d, but its response is not available: "
 )
 
 // ErrTooOld answers an id that the cluster could have forgotten. This copy of
 // the request was not applied; an earlier one may have been.
-var ErrTooOld = status.Error(codes.OutOfRange, "cairn: "+store.TooOld.Error())
+var ErrTooOld = status.Error(codes.OutOfRange, "cairn: "+TooOldText)
 
 // ErrSinceAhead answers an id whose revision the cluster has not reached. No copy was applied.
-var ErrSinceAhead = status.Error(codes.InvalidArgument, "cairn: "+store.SinceAhead.Error())
+var ErrSinceAhead = status.Error(codes.InvalidArgument, "cairn: "+SinceAheadText)
 
 // ErrOtherSender answers a write whose id names another user than its caller. That user may have been
 // told "never". It also answers one whose id names nobody, if another user may have sent a copy. This copy was not applied.
@@ -54,7 +74,7 @@ var ErrPlaceLost = status.Error(codes.Unknown, "mutex: session is expired")
 
 // Refused returns the error for a request that was not applied and won't be.
 func Refused(code codes.Code, reason error) error {
-	return status.Error(code, refusedPrefix+strings.TrimPrefix(reason.Error(), store.ErrRefused.Error()+": "))
+	return status.Error(code, refusedPrefix+strings.TrimPrefix(reason.Error(), RefusedText+": "))
 }
 
 // IsRefused reports whether err came from Refused.
@@ -134,7 +154,7 @@ func Writes(txn *pb.TxnRequest) bool {
 }
 
 // FormatID writes an id as its nonce in hexadecimal, a dash, and its revision.
-func FormatID(id store.RequestID) string {
+func FormatID(id ID) string {
 	return hex.EncodeToString(id.Nonce[:]) + "-" + strconv.FormatInt(id.Since, 10)
 }
 
@@ -168,25 +188,25 @@ func Sender(id string) (user string, named bool) {
 }
 
 // ParseID reads what FormatID or WithSender wrote.
-func ParseID(text string) (id store.RequestID, err error) {
+func ParseID(text string) (id ID, err error) {
 	bare, _, _ := strings.Cut(text, "@")
 	digits, revision, _ := strings.Cut(bare, "-")
 	nonce, nonceErr := hex.DecodeString(digits)
 	id.Since, err = strconv.ParseInt(revision, 10, 64)
 	if nonceErr != nil || len(nonce) != len(id.Nonce) || err != nil || id.Since < 1 {
-		return store.RequestID{}, fmt.Errorf("request id %.64q is not 32 hexadecimal digits, a dash and a revision", text)
+		return ID{}, fmt.Errorf("request id %.64q is not 32 hexadecimal digits, a dash and a revision", text)
 	}
 	copy(id.Nonce[:], nonce)
 	return id, nil
 }
 
 // Attach returns the context in which to send one copy of a request.
-func Attach(ctx context.Context, id store.RequestID, repeat bool) context.Context {
+func Attach(ctx context.Context, id ID, repeat bool) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, IDKey, FormatID(id), RepeatKey, strconv.FormatBool(repeat))
 }
 
 // Attached returns what the sender of an incoming request attached, if anything.
-func Attached(ctx context.Context) (id store.RequestID, repeat bool, err error) {
+func Attached(ctx context.Context) (id ID, repeat bool, err error) {
 	ids := metadata.ValueFromIncomingContext(ctx, IDKey)
 	if len(ids) == 0 {
 		return id, false, nil
