@@ -30,4 +30,5 @@ J14 takes two failed machines of three. To confirm only at every voter, or at th
 | `TestAWriteSurvivesItsLeaderThoughOnlyOneFollowerHadIt` | the leader | is kept |
 | `TestAWriteIsLostIfItsLeaderDiesAndItsOnlyFollowerIsPutBackWithItsMemory` | both | is lost, and the simulation notices |
 
-The stories undo one acknowledgement of a follower. They do not put back a leader, or an image that is minutes old.
+The stories undo one acknowledgement of a follower. They do not put back an image that is minutes old, or a leader.
+Our first wording of the assumption said that any one machine could be put back. By reading, a leader could then give one index to two entries of its epoch, so the guarantees exclude that.
