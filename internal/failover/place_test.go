@@ -148,3 +148,12 @@ func TestALockWhoseIDIsFromBeforeARecoveryGetsAnother(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestALockUnderItsCallersIDIsSentAgainAndPutsItsKeyOnce(t *testing.T) {
+	for _, lease := range []int64{0, 1} {
+		ctx := requestid.Attach(t.Context(), requestid.ID{Nonce: [16]byte{1}, Since: 1}, false)
+		if state, err := lockThrough(ctx, t, lease, answer(errBroken), loseReply, loseReply); err != nil || state.Keys() != 1 || state.Revision() != 2 {
+			t.Errorf("got %v, with %d keys in the queue at revision %d", err, state.Keys(), state.Revision())
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/authpb"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -145,5 +146,29 @@ func TestAStreamMovesToAnotherNodeThoughOneOfItsWatchesHasLostItsRight(t *testin
 	w.requireRunning("key")
 	if r, err := askFor(w); !r.GetCreated() || r.Canceled { // which is answered after all the watches that moved
 		t.Errorf("a new watch: %v, %v", r, err)
+	}
+}
+
+// It hides why a watch was canceled, but not why one was refused.
+func TestTheStockClientLearnsOfALostRightWhenItWatchesAgain(t *testing.T) {
+	t.Parallel()
+	node, ctx := populated(t), t.Context()
+	administer(t, node, auth.Change{Op: auth.GrantPermission, Role: "alice", Permission: siblingRight})
+	_, address := node.Serve(t, node, etcdapi.Options{})
+	alice := dial(t, clientv3.Config{Username: "alice", Password: "alice"}, address)
+	kept, lost := alice.Watch(ctx, "key"), alice.Watch(ctx, "sibling")
+	administer(t, node, revokeSibling)
+	for r := range lost {
+		if r.Err() == nil {
+			t.Errorf("after the revocation: %+v", r)
+		}
+	}
+	if r := <-alice.Watch(ctx, "sibling"); r.Err() == nil || !strings.Contains(r.Err().Error(), "permission denied") {
+		t.Errorf("the next attempt: %v", r.Err())
+	}
+	_, err := alice.Put(ctx, "key", "")
+	must(t, err)
+	if r := <-kept; len(r.Events) != 1 {
+		t.Errorf("the other watch: %+v, %v", r, r.Err())
 	}
 }

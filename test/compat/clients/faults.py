@@ -138,6 +138,14 @@ def grpc_stale_token():
     return after_a_put(root, "a", watch_by_grpc(alice, "a"))
 
 
+def grpc_lost_right():
+    root = enable_auth()
+    call(root, "/auth/role/grant", name="alice", perm={"key": "Yg=="})
+    seen = watch_by_grpc(alice_with_a_watch(), "b")
+    call(root, "/auth/role/revoke", role="alice", key="Yg==")
+    return after_a_put(root, "b", seen)
+
+
 def gateway_compacted():
     client = gateway()
     for _ in range(4):

@@ -52,6 +52,15 @@ func TestPythonClientsAreToldTheSameByEtcdAndCairn(t *testing.T) {
 	}
 }
 
+// On etcd a watch outlives its permission.
+func TestPythonClientIsToldThatOneOfItsWatchesHasLostItsPermission(t *testing.T) {
+	t.Parallel()
+	address := clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1}).Endpoints()[0]
+	output, err := exec.CommandContext(clustertest.Context(t), "/usr/bin/python3", "faults.py", "grpc_lost_right", address).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Equal(t, "an error\n", string(output))
+}
+
 // A copy that the network held up has the same bytes as a new call with that lease.
 func TestALateLockWithoutAnIDTakesAPlaceOnEtcdAndCairn(t *testing.T) {
 	onBoth(t, func(t *testing.T, address string) {
