@@ -3,14 +3,12 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
@@ -21,9 +19,6 @@ const keeperInterval = time.Second
 type maintainer struct {
 	epoch entry.Epoch // 0 while none runs
 	stop  context.CancelFunc
-	// offered names those to whom this node has given way for a lost value, since offeredSince was the newest snapshot or salvage.
-	offered      []string
-	offeredSince head.Snapshot
 }
 
 // updateMaintainer has a keeper run for as long as this node leads and serves.
@@ -53,36 +48,8 @@ func (m *member) updateMaintainer() {
 			if err != nil && ctx.Err() == nil {
 				m.logger.Warn("housekeeping in the bucket failed, and will be tried again", "error", err)
 			}
-			if errors.Is(err, archive.ErrValueLost) {
-				m.do(func() {
-					if s := m.replica.Status(); s.Leading && s.Epoch == epoch {
-						m.keeper.giveWay(s, m.replica.HandOver)
-					}
-				})
-			}
 		})
 	})
-}
-
-// giveWay hands over to another node, whose cache may have a value that this one's and the bucket lack.
-// It goes round by name, so that every node soon has its turn. It offers each the lease only once
-// until there is a new snapshot or salvage, so that this ends if none has the value.
-func (k *maintainer) giveWay(s protocol.Status, handOver func(name string) error) {
-	if all := s.Head.SnapshotsAndSalvage(); len(all) > 0 && all[len(all)-1] != k.offeredSince {
-		k.offered, k.offeredSince = nil, all[len(all)-1]
-	}
-	var names []string
-	for _, f := range s.Followers {
-		names = append(names, f.Name)
-	}
-	slices.Sort(names)
-	next, _ := slices.BinarySearch(names, s.Head.Holder.Name)
-	for _, name := range slices.Concat(names[next:], names[:next]) {
-		if !slices.Contains(k.offered, name) && handOver(name) == nil {
-			k.offered = append(k.offered, name)
-			return
-		}
-	}
 }
 
 // holder implements archive.Holder.

@@ -86,6 +86,8 @@ type Config struct {
 	// Sending says, every sendingInterval, that the stream from a peer is busy, so that
 	// what the peer has sent since may be waiting behind it.
 	Sending func(name string)
+	// Answer answers a peer's Call. It may block, and holds up no stream.
+	Answer func(ctx context.Context, question []byte) []byte
 }
 
 // streamTimeout is how long a stream may be silent. It leaves room for heartbeats
@@ -104,6 +106,7 @@ type Transport struct {
 	goroutines sync.WaitGroup
 
 	silent, greeting quota.Pending // see handshakesMax
+	answering        chan struct{} // has an element for each call that is being answered
 
 	mu      sync.Mutex // guards the maps, and the links' mutable fields
 	links   map[string]*link
@@ -114,11 +117,12 @@ type Transport struct {
 func Start(c Config) *Transport {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	t := &Transport{
-		config:   c,
-		keys:     newKeyring(c.Lookup),
-		warnings: rate.Sometimes{First: 3, Interval: 10 * time.Second},
-		links:    map[string]*link{},
-		inbound:  map[string]*inbound{},
+		config:    c,
+		keys:      newKeyring(c.Lookup),
+		warnings:  rate.Sometimes{First: 3, Interval: 10 * time.Second},
+		answering: make(chan struct{}, callsMax),
+		links:     map[string]*link{},
+		inbound:   map[string]*inbound{},
 	}
 	t.ctx, t.stop = context.WithCancel(context.Background())
 	t.goroutines.Go(t.listen)

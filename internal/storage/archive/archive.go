@@ -21,6 +21,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
@@ -38,8 +39,8 @@ var (
 	ErrNoCluster = errors.New("the bucket holds no cluster: check the URL's prefix")
 	// ErrNotRetained says that what was asked for lies outside the manifest's history.
 	ErrNotRetained = errors.New("not in the retained history")
-	// ErrValueLost says that a keeper gave up a snapshot, since neither its node nor the bucket has a value.
-	ErrValueLost = errors.New("no snapshot can be taken on this node")
+	// ErrValueLost says that a keeper gave up a snapshot, since neither the bucket nor any node that it reaches has a value.
+	ErrValueLost = errors.New("no snapshot can be taken")
 )
 
 // Options tune an Archive. None changes an answer, and the zero value of each
@@ -100,6 +101,7 @@ type Archive struct {
 	reading    reading
 	losses     losses
 	shelf      shelf
+	partPutAt  atomic.Pointer[time.Time] // when the last part of a snapshot was uploaded
 }
 
 // New returns the archive in b. It empties the cache, and makes no request.
@@ -121,6 +123,7 @@ func New(b bucket.Bucket, o Options) *Archive {
 		cache:  newDiskCache(o.CacheDir, o.CacheBytes, o.DiskFreeBytes, o.DiskTimeout),
 		tables: newLRU[string, *table](o.tablesBytes()),
 
+		damage:   damageReports{lostChunks: map[string]bool{}},
 		packers:  make(freeList[packer], chunkPackers),
 		fetching: newBudget(o, o.TransferBytes),
 		decoding: newBudget(o, o.TransferBytes/2),

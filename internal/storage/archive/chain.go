@@ -21,9 +21,13 @@ type dataObject struct {
 	parsedName
 }
 
+func dataFolders(cluster uint64) []string {
+	return []string{folder(chunksPrefix, cluster), folder(indexesPrefix, cluster), folder(snapshotsPrefix, cluster)}
+}
+
 // listData lists a cluster's immutable objects, and passes over names that Cairn did not make.
 func (a *Archive) listData(ctx context.Context, cluster uint64) (objects []dataObject, err error) {
-	lists, err := collect(ctx, a, []string{folder(chunksPrefix, cluster), folder(indexesPrefix, cluster), folder(snapshotsPrefix, cluster)}, a.list)
+	lists, err := collect(ctx, a, dataFolders(cluster), a.list)
 	for _, o := range slices.Concat(lists...) {
 		if l, ours := parseName(o.Name); ours {
 			objects = append(objects, dataObject{o, l})

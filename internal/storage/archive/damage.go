@@ -33,6 +33,7 @@ func isDamage(err error) bool { return errors.As(err, new(*DamageError)) }
 // damageSet sums up damage.
 type damageSet struct {
 	chunk, index entry.Index  // the last entry that a damaged one covers, or 0
+	chunkName    string       // of the damaged chunk that ends there
 	snapshots    []parsedName // the latest to be reported. It is replaced and never changed
 }
 
@@ -44,8 +45,9 @@ func (h damageSet) has(s head.Snapshot) bool {
 
 // damageReports carry what readers found to the keeper.
 type damageReports struct {
-	mu   sync.Mutex // guards harm
-	harm damageSet
+	mu         sync.Mutex // guards the rest
+	harm       damageSet
+	lostChunks map[string]bool // true until RewriteChunks has tried that name
 }
 
 // ReportDamage tells this archive's keeper of a damaged object. If a restore
@@ -57,12 +59,29 @@ func (a *Archive) ReportDamage(object string) {
 	defer a.damage.mu.Unlock()
 	switch h := &a.damage.harm; {
 	case strings.HasPrefix(object, chunksPrefix):
-		h.chunk = max(h.chunk, l.last)
+		if l.last > h.chunk {
+			h.chunk, h.chunkName = l.last, object
+		}
+		if _, known := a.damage.lostChunks[object]; !known && len(a.damage.lostChunks) < lostChunksMax {
+			a.damage.lostChunks[object] = true
+		}
 	case strings.HasPrefix(object, indexesPrefix):
 		h.index = max(h.index, l.last)
 	case strings.HasPrefix(object, snapshotsPrefix) && !slices.Contains(h.snapshots, l):
 		h.snapshots = slices.Concat(h.snapshots[max(0, len(h.snapshots)-2*snapshotsMax):], []parsedName{l})
 	}
+}
+
+// Lacks returns a *DamageError if the newest snapshot of m, or a chunk after it, is known to be
+// damaged. The nodes may then have the only copy of the present state, until the next snapshot.
+func (a *Archive) Lacks(m head.Manifest) error {
+	switch newest, found := newestSnapshot(m), a.knownHarm(); {
+	case found.has(newest):
+		return &DamageError{metaName(newest), errors.New("it, or a part of its snapshot, is missing or corrupt, and no new snapshot has replaced it yet")}
+	case found.chunk > newest.At.Index:
+		return &DamageError{found.chunkName, errors.New("no snapshot has been taken past it yet")}
+	}
+	return nil
 }
 
 // withDamage lets the keeper read the reports, and strike out those it has acted on.

@@ -222,9 +222,11 @@ func (k *Maintainer) takeSnapshot(ctx context.Context) error {
 
 func (k *Maintainer) writeShare(ctx context.Context) (done bool, err error) {
 	now := k.archive.opts.Now
+	// While the nodes have the only copy, speed matters more than gentleness.
+	hurry := k.hurry || k.archive.Lacks(k.holder.Head().Manifest) != nil
 	for until := now().Add(hurriedStep); ; {
 		done, err = k.snapshot.write(ctx, k.snapshot.Weight/snapshotSteps)
-		if done || err != nil || !k.hurry || k.flush.behind || !now().Before(until) {
+		if done || err != nil || !hurry || k.flush.behind || !now().Before(until) {
 			return done, err
 		}
 	}

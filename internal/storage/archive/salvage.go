@@ -8,16 +8,16 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
-// A snapshot is made from one node's values and the bucket's. If the bucket has lost several, and each node
-// lacks another of them, handing the lease round finds nobody who can take one. So a process that fails for the
-// second time finishes its snapshot without the values that it lacks, and the head names that as its salvage.
+// If the bucket has lost a value and no node has it, no snapshot can be taken. The nodes may still have the last
+// copies of other values. So a process that fails for the second time finishes its snapshot without the values
+// that it cannot get, and the head names that as its salvage.
 //
 // A salvage is only one more place to look for a value. Nothing restores from it, the floor never rises to it,
 // and its last object has another name than a snapshot's, so that a rebuild does not take it for one. Each has all that
 // could be read of the one before, so the next leader has what both had, and in the end one lacks nothing.
 
 // salvagesMax bounds the salvages that a process writes between two snapshots. Its first has all that it can give,
-// so more are of use only after new damage. Each costs an upload of all the data, and a round of takeovers.
+// so more are of use only after new damage. Each costs an upload of all the data.
 const salvagesMax = 2
 
 // losses are what has kept this process from taking a snapshot. Unlike a keeper, they outlive an epoch.
@@ -51,7 +51,7 @@ func (l *losses) note(m head.Manifest, without []*DamageError) {
 }
 
 // worthSalvaging reports whether a snapshot should go on as a salvage, once it lacks a value of that object.
-// The first time it should not, since the next leader most likely has every value.
+// The first time it should not, since a node that has the value may only be restarting.
 func (l *losses) worthSalvaging(m head.Manifest, object string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -123,6 +124,7 @@ func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err
 			return p, err
 		}, func(p part) error {
 			w.layouts = appendNumbers(codec.AppendBytes(w.layouts, p.firstKey), p.tableAt, p.keysAt, p.bytes)
+			a.partPutAt.Store(new(a.opts.Now()))
 			clear(p.keys)
 			w.keysWritten += len(p.keys)
 			w.Parts, w.written, w.keys = w.Parts+1, w.written+int64(p.weight), w.keys[len(p.keys):]
@@ -145,6 +147,12 @@ func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err
 			return false, nil
 		}
 	}
+}
+
+// SnapshotAdvanced reports whether this process has uploaded a part of a snapshot within that time.
+func (a *Archive) SnapshotAdvanced(within time.Duration) bool {
+	at := a.partPutAt.Load()
+	return at != nil && a.opts.Now().Sub(*at) < within
 }
 
 // decodePartLayouts decodes the second of a meta's sections, which must list so many parts.

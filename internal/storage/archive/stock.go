@@ -10,8 +10,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
-// A Stock is what a listing showed of the objects that hold values, by name. One that is missing has
-// the zero Object. It serves a node that relies on the bucket for values which it has read, and has not kept.
+// A Stock is what a listing showed of some objects, by name. One that is missing has the zero Object.
 type Stock map[string]bucket.Object
 
 // A Doubt covers the versions that an object may have held.
@@ -35,22 +34,18 @@ func (a *Archive) TakeStock(ctx context.Context, cluster uint64, m head.Manifest
 	if err != nil {
 		return nil, nil, err
 	}
-	lists, err := collect(ctx, a, []string{folder(chunksPrefix, cluster), folder(snapshotsPrefix, cluster)}, a.list)
+	listed, err := a.listStock(ctx, folder(chunksPrefix, cluster), folder(snapshotsPrefix, cluster))
 	if err != nil {
 		return nil, nil, err
-	}
-	listed := Stock{}
-	for _, o := range slices.Concat(lists...) {
-		listed[o.Name] = o
 	}
 	now = Stock{}
 	changed := func(name string, bytes int64) bool {
 		o := listed[name]
 		now[name] = o
 		if was, known := before[name]; known {
-			return o.Name != was.Name || o.Bytes != was.Bytes || !o.Modified.Equal(was.Modified)
+			return !sameObject(o, was)
 		}
-		return o.Name == "" || bytes != 0 && o.Bytes != bytes
+		return !fits(o, bytes)
 	}
 	for _, c := range chunks {
 		if c.Inline == "" && changed(ChunkName(c), c.Bytes) {
@@ -66,6 +61,15 @@ func (a *Archive) TakeStock(ctx context.Context, cluster uint64, m head.Manifest
 		}
 	}
 	return now, doubts, nil
+}
+
+func (a *Archive) listStock(ctx context.Context, prefixes ...string) (Stock, error) {
+	lists, err := collect(ctx, a, prefixes, a.list)
+	listed := Stock{}
+	for _, o := range slices.Concat(lists...) {
+		listed[o.Name] = o
+	}
+	return listed, err
 }
 
 // keysOfPart returns the range that a part of s holds. If there is no such part, or no telling, it returns all keys.

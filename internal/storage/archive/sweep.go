@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -149,7 +148,7 @@ func (k *Maintainer) findGarbage(ctx context.Context) error {
 	// The listing doubles as a check on what was named all through it.
 	for _, name := range slices.Sorted(maps.Keys(before)) {
 		if _, live := named[name]; live {
-			_ = k.archive.damaged(name, errors.New("it is missing or has the wrong size"))
+			_ = k.archive.damaged(name, errNotAsListed)
 		}
 	}
 	return unread

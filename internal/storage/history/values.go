@@ -20,7 +20,8 @@ import (
 
 // A large value is looked for in three places: the recent record that wrote it, the
 // local cache, and the bucket. The first and the last have every value between them,
-// since a record stays in memory until the bucket holds it. The cache only saves time.
+// since a record stays in memory until the bucket holds it. The cache only saves time,
+// unless the bucket loses a value. The other nodes are then asked too: see peers.go.
 
 const (
 	// diskReadsMax bounds the threads that wait for the disk, for all callers together.
@@ -194,31 +195,44 @@ func (h *History) loadFromDisk(ctx context.Context, kvs []*entry.KeyValue, place
 	}
 }
 
-// readValues is the archive's ReadValues, by the newest head.
+// readValues is the archive's ReadValues, by the newest head. What the bucket has lost it gets from the peers.
 func (h *History) readValues(ctx context.Context, kvs []*entry.KeyValue, yield func(i int, value []byte)) error {
+	return h.readValuesFrom(ctx, h.peers, kvs, yield)
+}
+
+// readValuesFrom is readValues with other peers, or with nil for the bucket alone.
+func (h *History) readValuesFrom(ctx context.Context, peers Peers, kvs []*entry.KeyValue, yield func(i int, value []byte)) error {
 	var newest int64
 	for _, kv := range kvs {
 		newest = max(newest, kv.ModRevision)
 	}
 	found := make([]atomic.Bool, len(kvs))
-	err := h.withManifest(ctx, math.MaxInt64, newest, func(m head.Manifest) error {
-		return h.archive.ReadValues(ctx, m, kvs, func(i int, value []byte) {
-			if !found[i].Swap(true) {
-				yield(i, value)
-			}
-		})
-	})
+	deliver := func(i int, value []byte) {
+		if !found[i].Swap(true) {
+			yield(i, value)
+		}
+	}
+	err := h.withManifest(ctx, math.MaxInt64, newest, func(m head.Manifest) error { return h.archive.ReadValues(ctx, m, kvs, deliver) })
 	if !isLoss(err) {
 		return err
 	}
-	var lost *entry.KeyValue // the first that is live
+	var missing []int
 	for i, kv := range kvs {
 		if found[i].Load() {
 			continue
 		}
+		missing = append(missing, i)
 		if live := h.Current().Get(kv.Key); live.Equal(kv) {
 			h.noteLoss(live)
-			lost = cmp.Or(lost, kv)
+		}
+	}
+	if h.askPeers(ctx, peers, kvs, missing, deliver) {
+		return nil
+	}
+	var lost *entry.KeyValue // the first that is live
+	for _, i := range missing {
+		if !found[i].Load() && h.Current().Get(kvs[i].Key).Equal(kvs[i]) {
+			lost = cmp.Or(lost, kvs[i])
 		}
 	}
 	switch {

@@ -19,7 +19,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 	"github.com/cairn-kv/cairn/internal/storage/values"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // fillLarge writes a value that does not compress to each of some keys, and flushes
@@ -412,11 +411,6 @@ func TestANodeWithAFullCacheLacksAValueThatRottedAfterItReadIt(t *testing.T) {
 		_ = n.History.Load(t.Context(), []*entry.KeyValue{n.History.Current().Get([]byte("key/0000")).Clone()})
 		wantLacking(t, n, "once a client has asked for it", true)
 	})
-}
-
-func TestANodeWithAFullCacheLacksAValueSoonAfterItHasRottedInTheBucket(t *testing.T) {
-	known.Bug(t, "V2", "a minute after the damage")
-	synctest.Test(t, func(t *testing.T) { wantLacking(t, readAndRotten(t), "a minute after the damage", true) })
 }
 
 func TestANodeReadsTheValuesThatItHasNoRoomForOnlyOnce(t *testing.T) {

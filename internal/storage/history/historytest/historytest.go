@@ -37,6 +37,7 @@ type Options struct {
 	// Values configures the cache of large values. By default it holds none.
 	Values values.Options
 	Audit  bool
+	Peers  history.Peers
 	// WholeChunks have the previous values that the cache lacks too.
 	WholeChunks bool
 	// Forgetful nodes keep nothing for States, Records and Expire, as a benchmark needs.
@@ -86,6 +87,7 @@ func (n *Node) Restart() {
 		RecentBytes: n.options.RecentBytes, IndexBytes: n.options.IndexBytes, ReadAheadBytes: n.options.ReadAheadBytes,
 		Values: values.Open(n.options.Values), Audit: n.options.Audit,
 	})
+	n.History.SetPeers(n.options.Peers)
 	n.Flush()
 	n.History.Reset(n.state)
 	ctx, cancel := context.WithCancel(n.t.Context())

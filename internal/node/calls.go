@@ -1,0 +1,162 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/replication/transport"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+)
+
+// These are the questions that nodes ask each other about their copies of the data. They pass by the
+// replica, on connections of their own. docs/reference/formats/peer.md has their encoding.
+const (
+	askValues byte = 1 + iota
+	askChunk
+	askStays
+)
+
+// catchUpTimeout is how long a node that is asked whether it has some entry waits for that to commit.
+const catchUpTimeout = 500 * time.Millisecond
+
+// calls is the member as it asks and answers those questions. It implements history.Peers.
+type calls member
+
+// Names returns the other nodes that this one hears, voters first.
+func (c *calls) Names() []string {
+	var voters, learners []string
+	for _, other := range (*member)(c).Cluster().Members {
+		switch {
+		case other.Name == c.Name || other.Silent:
+		case other.Learner:
+			learners = append(learners, other.Name)
+		default:
+			voters = append(voters, other.Name)
+		}
+	}
+	return append(voters, learners...)
+}
+
+func (c *calls) Values(ctx context.Context, name string, kvs []*entry.KeyValue) (values [][]byte, _ error) {
+	question := []byte{askValues}
+	for _, kv := range kvs {
+		question = entry.AppendVersion(question, kv)
+	}
+	answer, err := c.transport.Call(ctx, name, question)
+	if err != nil {
+		return nil, err
+	}
+	r := codec.NewReader(answer)
+	for range kvs {
+		values = append(values, r.Bytes())
+	}
+	return values, r.Finish()
+}
+
+// findChunk returns a chunk's object from this node or any other, or else nil.
+func (c *calls) findChunk(ctx context.Context, chunk head.Chunk) []byte {
+	if data := c.localChunk(chunk); data != nil || chunk.Bytes > transport.FrameBytesMax {
+		return data
+	}
+	described, _ := json.Marshal(chunk) // as in the head, where it cannot fail either
+	for _, name := range c.Names() {
+		if data, err := c.transport.Call(ctx, name, append([]byte{askChunk}, described...)); err == nil && archive.IsChunk(chunk, data) {
+			return data
+		}
+	}
+	return nil
+}
+
+func (c *calls) localChunk(chunk head.Chunk) []byte {
+	if data := c.archive.CachedChunk(chunk); data != nil {
+		return data
+	}
+	var records []entry.Record
+	take := func() error { records = c.replica.Records(chunk.After, chunk.Last); return nil }
+	if (*member)(c).doAndWait(take) != nil || records == nil {
+		return nil
+	}
+	if chunk.Omitted == 0 {
+		records = c.history.WithPrevious(records, cacheTimeout, new([]byte))
+	}
+	return c.archive.RepackChunk(chunk, records)
+}
+
+// A holding is how much of the present state a node has, and goes on having.
+type holding byte
+
+const (
+	holdsNothing holding = iota // it is stopping too, is behind, or does not answer
+	holdsKeys                   // it relies on the bucket for some values
+	holdsAll
+)
+
+// bestHolding returns the most that any other node holds of the state at a position.
+func (c *calls) bestHolding(ctx context.Context, at entry.Position) (best holding) {
+	for _, name := range c.Names() {
+		if answer, err := c.transport.Call(ctx, name, entry.AppendPosition([]byte{askStays}, at)); err == nil && len(answer) == 1 {
+			best = max(best, holding(answer[0]))
+		}
+		if best == holdsAll {
+			break
+		}
+	}
+	return best
+}
+
+// ownHolding looks at stopping last. A node sets that before it asks, so of several that stop
+// together, at least one is told by all the others that they hold nothing.
+func (c *calls) ownHolding(ctx context.Context, at entry.Position) holding {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	for c.history.Current() == nil || c.history.Current().Position().Compare(at) < 0 {
+		if c.stopping.Load() || wait.Sleep(ctx, tickInterval) != nil {
+			return holdsNothing
+		}
+	}
+	hasValues := !c.stopping.Load() && c.history.HasEveryValue()
+	switch {
+	case c.stopping.Load() || (*member)(c).Status().Restoring:
+		return holdsNothing
+	case hasValues:
+		return holdsAll
+	}
+	return holdsKeys
+}
+
+// answer returns nothing for a question that it cannot read.
+func (c *calls) answer(ctx context.Context, question []byte) (answer []byte) {
+	if len(question) == 0 {
+		return nil
+	}
+	r := codec.NewReader(question[1:])
+	switch question[0] {
+	case askValues:
+		var kvs []*entry.KeyValue
+		for r.Len() > 0 {
+			kv := entry.ReadVersion(&r, nil, new(entry.KeyValue))
+			if kv == nil || r.Err() != nil {
+				return nil
+			}
+			kvs = append(kvs, kv)
+		}
+		for _, value := range c.history.LocalValues(ctx, kvs) {
+			answer = codec.AppendBytes(answer, value)
+		}
+	case askChunk:
+		var chunk head.Chunk
+		if json.Unmarshal(question[1:], &chunk) == nil {
+			answer = c.localChunk(chunk)
+		}
+	case askStays:
+		if at := entry.ReadPosition(&r); r.Finish() == nil {
+			answer = []byte{byte(c.ownHolding(ctx, at))}
+		}
+	}
+	return answer
+}

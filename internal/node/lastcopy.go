@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/storage/etcdsnap"
+	"github.com/cairn-kv/cairn/internal/storage/wal"
+)
+
+// The keys are in the bucket and in the nodes' memory, and on no disk. So before a node stops it makes
+// sure that it does not have the last copy. As a rule another node says that it stays and has everything,
+// which takes milliseconds. If none does, it checks the bucket, and goes on working while that is repaired.
+
+const (
+	// askTimeout is how long the other nodes have to say that they stay. Each walks its keys first.
+	askTimeout = 3 * time.Second
+	// repairTimeout is how long a stopping node checks the bucket and waits for a repair. With drainTimeout
+	// and leaveTimeout it fits in the 40 s that the recipes in deploy/ allow.
+	repairTimeout = 10 * time.Second
+	// lastReadTimeout is how long the last nodes read the bucket, to find damage that no listing shows.
+	lastReadTimeout = 3 * time.Second
+	recheckInterval = 200 * time.Millisecond
+)
+
+// leave implements role.
+func (m *member) leave(ctx context.Context) error {
+	m.stopping.Store(true)
+	doubt := m.awaitOtherCopy(ctx)
+	if errors.As(doubt, new(*archive.DamageError)) {
+		doubt = m.saveLastCopy(ctx, doubt)
+	}
+	// It leaves in any case: that flushes its log, and lets the others go on.
+	leaving, cancel := context.WithTimeout(ctx, leaveTimeout)
+	defer cancel()
+	err := m.leaveVoters(leaving)
+	if err == nil && doubt != nil && m.findOtherCopy(leaving) == nil {
+		doubt = nil // the bucket has come back, or has been repaired
+	}
+	if doubt != nil {
+		doubt = fmt.Errorf("this node may have had the last copy of some data, so keep its disk: %w", doubt)
+	}
+	return errors.Join(err, doubt)
+}
+
+// awaitOtherCopy returns nil once the bucket, or a node that stays, has all of the present state.
+func (m *member) awaitOtherCopy(running context.Context) (doubt error) {
+	// A halted node never leaves cleanly, and says why.
+	if m.Status().HeadLost != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(running, repairTimeout)
+	defer cancel()
+	for {
+		err := m.findOtherCopy(ctx)
+		if ctx.Err() != nil && err != nil && doubt != nil {
+			return doubt // which says more than that time ran out
+		}
+		if err != nil && doubt == nil {
+			m.logger.Warn("not stopping yet, since this node may have the last copy of some data", "error", err)
+		}
+		doubt = err
+		// Even if another node stays, this one may have what a repair needs.
+		repairing := m.bucketLacks() != nil || m.Status().Leading && m.archive.RewritesDue()
+		if doubt == nil && !repairing || m.Status().HeadLost != nil || wait.Sleep(ctx, recheckInterval) != nil {
+			return doubt
+		}
+	}
+}
+
+// findOtherCopy is one attempt of awaitOtherCopy.
+func (m *member) findOtherCopy(ctx context.Context) error {
+	// A node that has yet to restore has no keys, but its disk may have values.
+	if m.history.Current() == nil {
+		return m.bucketLacks()
+	}
+	asking, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	switch (*calls)(m).bestHolding(asking, m.history.Current().Position()) {
+	case holdsAll:
+		return nil
+	case holdsKeys:
+		// The cluster goes on, so this machine may be about to be replaced. Only a read of every value shows that it can be.
+		return m.archive.CheckNow(ctx, repairTimeout-askTimeout)
+	}
+	err := m.archive.CheckNow(ctx, lastReadTimeout)
+	if errors.Is(err, archive.ErrPartlyRead) {
+		m.logger.Info("the bucket has every object, and those that there was time to read are sound; run `cairn verify` before you discard the disks")
+		return nil
+	}
+	return err
+}
+
+// saveLastCopy writes the state to the data directory, and adds to doubt where it is. A leader then
+// stays for as long as its snapshot gets further, since a large one takes longer than repairTimeout.
+func (m *member) saveLastCopy(ctx context.Context, doubt error) error {
+	if m.history.Current() == nil {
+		return doubt
+	}
+	path, err := m.writeLastCopy(ctx)
+	if err != nil {
+		doubt = fmt.Errorf("%w. It could not save its keys to the disk: %w", doubt, err)
+	} else {
+		m.logger.Error("the bucket has not been repaired, so this node has saved its keys and values", "file", path)
+		doubt = fmt.Errorf("%w. It has saved its keys and values in %s. If the cluster does not start again, give that to `cairn import`", doubt, path)
+	}
+	for m.bucketLacks() != nil && m.archive.SnapshotAdvanced(repairTimeout) && wait.Sleep(ctx, recheckInterval) == nil {
+	}
+	return doubt
+}
+
+// writeLastCopy saves the present state as one of etcd's snapshot files.
+func (m *member) writeLastCopy(ctx context.Context) (path string, err error) {
+	state := m.history.Current()
+	defer m.history.Pin(state)(state.Keys())
+	path = filepath.Join(m.DataDir, fmt.Sprintf("last-copy-%d.db", state.Revision()))
+	file, err := os.OpenFile(filepath.Join(m.DataDir, "last-copy.part"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return "", err
+	}
+	defer os.Remove(file.Name())
+	err = etcdsnap.Write(ctx, state, m.history.Loader(ctx), m.DataDir, func(piece []byte, _ int64) error {
+		_, err := file.Write(piece)
+		return err
+	})
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return "", err
+	}
+	return path, errors.Join(os.Rename(file.Name(), path), wal.OS.SyncDir(m.DataDir))
+}

@@ -1,0 +1,293 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// A reader finds damage only in what it reads, and a quiet cluster reads nothing. So the leader
+// also looks for damage, while the nodes can still replace what is lost. A listing shows objects that
+// were deleted or overwritten. Bytes that change inside the store show only to a read.
+//
+// The *essential* objects are those that hold the present state: the newest snapshot, and the chunks
+// after it. They are listed in every round, and slowly read. The rest hold only history, and are only listed.
+
+const (
+	// checkInterval separates the rounds. At S3's prices their three listings cost $1.30 a month.
+	checkInterval = 30 * time.Second
+	// A listing of everything takes a request for each thousand objects. It
+	// skips a round for each objectsPerRound, so that a long history costs little more.
+	objectsPerRound = 4000
+	// The essential objects are read once in scrubPeriod, or faster if scrubBytesMin a round does that.
+	// Reading faster would cost dearly where downloads are billed. scrubObjectsMax bounds a round's requests.
+	scrubPeriod     = 24 * time.Hour
+	scrubBytesMin   = 256 << 10
+	scrubObjectsMax = 8
+)
+
+// An expected object is one that a head says is in the bucket.
+type expected struct {
+	object
+	bytes     int64 // or 0 if unknown
+	essential bool
+	keys      extent // what a restore reads of it
+}
+
+// whole returns all of e's sections.
+func (e expected) whole() extent {
+	if strings.HasPrefix(e.name, chunksPrefix) {
+		return extent{e.name, 0, e.bytes - trailerBytes}
+	}
+	return extent{e.name, 0, e.bytes}
+}
+
+func essentials(all []expected) []expected {
+	return slices.DeleteFunc(slices.Clone(all), func(e expected) bool { return !e.essential })
+}
+
+// expectedObjects returns the objects of m's snapshots, indexes and chunks.
+func (a *Archive) expectedObjects(ctx context.Context, h head.Head) (all []expected, err error) {
+	m, newest := h.Manifest, newestSnapshot(h.Manifest)
+	snapshots, chunks, err := a.Live(ctx, m)
+	if isDamage(err) { // of an index, and the chunks must be checked all the same
+		if m, err = a.withGaps(ctx, h); err == nil {
+			snapshots, chunks, err = a.Live(ctx, m)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range snapshots {
+		layouts := make([]partLayout, 1+s.Parts) // the first stands for the meta
+		if s == newest && !a.knownHarm().has(s) {
+			if t, err := a.contents(ctx, s); err == nil {
+				copy(layouts[1:], t.parts)
+			} else if !isDamage(err) {
+				return nil, err
+			}
+		}
+		for i, name := range snapshotObjects(s) {
+			l := layouts[i]
+			all = append(all, expected{snapshotObject(s, name), l.bytes, s == newest, extent{name, l.keysAt, l.bytes - l.keysAt}})
+		}
+	}
+	for _, c := range chunks {
+		if c.Inline != "" {
+			continue
+		}
+		keys := extent{ChunkName(c), 0, c.Bytes - trailerBytes}
+		if hasSummaries(c) {
+			keys.offset, keys.bytes = c.Summary, c.Footer-c.Summary
+		}
+		all = append(all, expected{chunkObject(c), c.Bytes, c.Last.Index > newest.At.Index, keys})
+	}
+	indexes, err := a.indexes(ctx, m)
+	for _, x := range indexes {
+		all = append(all, expected{object: a.indexObject(x), bytes: x.Bytes})
+	}
+	return all, err
+}
+
+// essentialPrefixes returns up to three prefixes that cover h's essential objects, and not many more.
+func essentialPrefixes(h head.Head, essential []expected) (prefixes []string) {
+	if len(h.Snapshots) > 0 {
+		prefixes = append(prefixes, SnapshotName(newestSnapshot(h.Manifest)))
+	}
+	i := slices.IndexFunc(essential, func(e expected) bool { return strings.HasPrefix(e.name, chunksPrefix) })
+	if i < 0 {
+		return prefixes
+	}
+	// Names begin with the first entry's index. Less as many digits as their difference has, two numbers are equal or neighbours.
+	oldest, _ := parseName(essential[i].name)
+	newest, _ := parseName(essential[len(essential)-1].name)
+	digits := len(strconv.Itoa(int(newest.first - oldest.first)))
+	for _, l := range []parsedName{oldest, newest} {
+		name := fmt.Sprintf("%s%016d", folder(chunksPrefix, h.Cluster), l.first)
+		prefixes = append(prefixes, name[:len(name)-digits])
+	}
+	return slices.Compact(prefixes)
+}
+
+// compareListing lists all of h's objects, or only the essential ones. It reports those that are missing
+// or of the wrong size, and reads those that have been written to. seen is what the last listing showed,
+// which is not reported again. It returns the next such map.
+func (a *Archive) compareListing(ctx context.Context, h head.Head, all []expected, onlyEssential bool, seen Stock) (Stock, error) {
+	prefixes := dataFolders(h.Cluster)
+	if onlyEssential {
+		prefixes = essentialPrefixes(h, essentials(all))
+	}
+	listed, err := a.listStock(ctx, prefixes...)
+	if err != nil {
+		return seen, err
+	}
+	now := make(Stock, len(all))
+	var wrong, rewritten []expected
+	for _, e := range all {
+		o := listed[e.name]
+		was, known := seen[e.name]
+		if onlyEssential && !e.essential {
+			if known {
+				now[e.name] = was
+			}
+			continue
+		}
+		now[e.name] = o
+		switch {
+		case known && sameObject(o, was):
+		case !fits(o, e.bytes):
+			wrong = append(wrong, e)
+		case known:
+			rewritten = append(rewritten, e)
+		}
+	}
+	if err := errors.Join(a.reportIfNamed(ctx, wrong), a.readObjects(ctx, rewritten, expected.whole)); err != nil {
+		return seen, err
+	}
+	return now, nil
+}
+
+func sameObject(x, y bucket.Object) bool {
+	return x.Name == y.Name && x.Bytes == y.Bytes && x.Modified.Equal(y.Modified)
+}
+
+// fits reports whether a listing has o, with that size unless it is 0.
+func fits(o bucket.Object, bytes int64) bool { return o.Name != "" && (bytes == 0 || o.Bytes == bytes) }
+
+// reportIfNamed is explainMissing for many objects, by one read of the head.
+func (a *Archive) reportIfNamed(ctx context.Context, wrong []expected) error {
+	if len(wrong) == 0 {
+		return nil
+	}
+	v, err := a.CurrentHead(ctx)
+	if err != nil {
+		return err
+	}
+	if v.Counter == 0 {
+		return ErrNoCluster
+	}
+	for _, e := range wrong {
+		if e.namedBy(ctx, v.Manifest) {
+			_ = a.damaged(e.name, errNotAsListed)
+		} else if e.essential {
+			err = fmt.Errorf("%s: %w", e.name, ErrGone)
+		}
+	}
+	return err
+}
+
+var errNotAsListed = errors.New("it is missing or has the wrong size")
+
+// readObjects checks a range of each object against its checksums. Damage is reported, and is no error.
+func (a *Archive) readObjects(ctx context.Context, objects []expected, part func(expected) extent) error {
+	// Each counts four times, which leaves most of the budget for downloads to clients.
+	weigh := func(e expected) int64 { return 4 * part(e).bytes }
+	return pipeline(ctx, a, objects, weigh, func(ctx context.Context, e expected) (struct{}, error) {
+		if _, err := a.fetch(ctx, e.object, part(e).offset, part(e).bytes); !isDamage(err) {
+			return struct{}{}, err
+		}
+		return struct{}{}, nil
+	}, func(struct{}) error { return nil })
+}
+
+// A Checker looks for damage. It lasts for a process, so that takeovers do not set it back. It has one caller at a time.
+type Checker struct {
+	archive *Archive
+	dueAt   time.Time
+	skips   int // rounds until everything is listed again
+	seen    Stock
+	// scrubbed is the name of the last object that was read, and credit how many bytes more may be.
+	scrubbed string
+	credit   int64
+}
+
+// NewChecker returns a Checker that reports to a's Options.Damaged, and to its Maintainer.
+func NewChecker(a *Archive) *Checker {
+	return &Checker{archive: a, dueAt: a.opts.Now().Add(checkInterval)}
+}
+
+// Step checks the bucket against h, if a round is due. It only reads. Damage is no error.
+func (c *Checker) Step(ctx context.Context, h head.Head) error {
+	a := c.archive
+	if a.opts.Now().Before(c.dueAt) {
+		return nil
+	}
+	c.dueAt = a.opts.Now().Add(checkInterval)
+	a.damage.forgetTried()
+	all, err := a.expectedObjects(ctx, h)
+	if err != nil {
+		return err
+	}
+	if c.seen, err = a.compareListing(ctx, h, all, c.skips > 0, c.seen); err != nil {
+		return err
+	}
+	if c.skips--; c.skips < 0 {
+		c.skips = len(all) / objectsPerRound
+	}
+	return a.readObjects(ctx, c.nextToScrub(essentials(all)), expected.whole)
+}
+
+// nextToScrub returns this round's share of the objects, going round them by name.
+func (c *Checker) nextToScrub(objects []expected) (share []expected) {
+	objects = slices.DeleteFunc(objects, func(e expected) bool { return !fits(c.seen[e.name], e.bytes) })
+	slices.SortFunc(objects, func(x, y expected) int { return strings.Compare(x.name, y.name) })
+	var total int64
+	for _, e := range objects {
+		total += e.bytes
+	}
+	c.credit = min(c.credit, 0) + max(scrubBytesMin, total/int64(scrubPeriod/checkInterval))
+	next := max(0, slices.IndexFunc(objects, func(e expected) bool { return e.name > c.scrubbed }))
+	for _, e := range slices.Concat(objects[next:], objects[:next]) {
+		if c.credit <= 0 || len(share) == scrubObjectsMax {
+			break
+		}
+		share, c.scrubbed = append(share, e), e.name
+		c.credit -= c.seen[e.name].Bytes
+	}
+	return share
+}
+
+// ErrPartlyRead says that CheckNow listed every essential object, and ran out of time to read them.
+var ErrPartlyRead = errors.New("there was no time to read all of the newest snapshot and the chunks after it")
+
+// CheckNow returns nil if the bucket alone holds the state at its tip, and else why not. It lists the
+// objects, and then reads the essential ones for up to readFor. The keys come first, since no disk has them.
+func (a *Archive) CheckNow(ctx context.Context, readFor time.Duration) error {
+	v, err := a.ExistingHead(ctx)
+	if err != nil {
+		return err
+	}
+	if err := a.Lacks(v.Manifest); err != nil {
+		return err
+	}
+	all, err := a.expectedObjects(ctx, v.Head)
+	if err != nil {
+		return err
+	}
+	if _, err := a.compareListing(ctx, v.Head, all, len(all) > objectsPerRound, nil); err != nil {
+		return err
+	}
+	if err := a.Lacks(v.Manifest); err != nil {
+		return err
+	}
+	reading, cancel := context.WithTimeoutCause(ctx, readFor, ErrPartlyRead)
+	defer cancel()
+	if err = a.readObjects(reading, essentials(all), func(e expected) extent { return e.keys }); err == nil {
+		rest := slices.DeleteFunc(essentials(all), func(e expected) bool { return e.keys == e.whole() })
+		err = a.readObjects(reading, rest, expected.whole)
+	}
+	if damage := a.Lacks(v.Manifest); damage != nil {
+		return damage
+	}
+	if err != nil && reading.Err() != nil {
+		return context.Cause(reading)
+	}
+	return err
+}
