@@ -18,6 +18,9 @@ var (
 	ErrConditionFailed = errors.New("condition failed")
 )
 
+// ErrAbandoned is for a guard's error to wrap, so that it is not taken for a fault of the store's.
+var ErrAbandoned = errors.New("abandoned")
+
 // A Bucket holds objects under slash-separated names. Each call is one attempt:
 // retrying is the caller's decision. A call that stops making progress fails by
 // itself, so it needs no deadline. A Bucket is safe for concurrent use.

@@ -2,14 +2,17 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"math/big"
+	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/pflag"
 )
 
-// A size is a flag's number of bytes, given plain or as in 768MiB.
+// A size is a flag's number of bytes, with units as Kubernetes writes them: 8Gi and 8GiB count in 1,024s, 8G and 8GB in 1,000s.
 type size[T int | int64] struct{ bytes *T }
 
 func sizeFlag[T int | int64](flags *pflag.FlagSet, bytes *T, name string, value T, usage string) {
@@ -17,36 +20,51 @@ func sizeFlag[T int | int64](flags *pflag.FlagSet, bytes *T, name string, value 
 	flags.Var(size[T]{bytes}, name, usage)
 }
 
-// units go from the largest to the smallest.
-var units = []struct {
-	suffix string
-	bytes  int64
-}{{"TiB", 1 << 40}, {"GiB", 1 << 30}, {"MiB", 1 << 20}, {"KiB", 1 << 10}}
+const sizePrefixes = "KMGT"
+
+var sizePattern = regexp.MustCompile(`^([-+]?\d+(?:\.\d+)?(?:[eE]\+?\d\d?)?) *([A-Za-z]*)$`)
 
 func (size[T]) Type() string { return "size" }
 
 func (s size[T]) String() string {
 	bytes := int64(*s.bytes)
-	for _, u := range units {
-		if bytes > 0 && bytes%u.bytes == 0 {
-			return strconv.FormatInt(bytes/u.bytes, 10) + u.suffix
+	for power := len(sizePrefixes); power > 0; power-- {
+		if unit := int64(1) << (10 * power); bytes > 0 && bytes%unit == 0 {
+			return fmt.Sprintf("%d%ciB", bytes/unit, sizePrefixes[power-1])
 		}
 	}
 	return strconv.FormatInt(bytes, 10)
 }
 
 func (s size[T]) Set(text string) error {
-	unit := int64(1)
-	for _, u := range units {
-		if number, ok := strings.CutSuffix(text, u.suffix); ok {
-			text, unit = number, u.bytes
-			break
-		}
+	parts := sizePattern.FindStringSubmatch(strings.TrimSpace(text))
+	if parts == nil || unitBytes(parts[2]) == 0 {
+		return errors.New("write a size as in 512MiB, 8Gi or 8G, or as a number of bytes")
 	}
-	n, err := strconv.ParseInt(text, 10, 64)
-	if err != nil || n > math.MaxInt/unit || n < math.MinInt/unit {
-		return errors.New("give a whole number of bytes, KiB, MiB, GiB or TiB")
+	number, _ := new(big.Rat).SetString(parts[1]) // it takes all that the pattern does
+	number.Mul(number, big.NewRat(unitBytes(parts[2]), 1))
+	bytes := new(big.Int).Quo(number.Num(), number.Denom())
+	switch {
+	case bytes.CmpAbs(big.NewInt(math.MaxInt)) > 0:
+		return errors.New("the size is too large")
+	case !number.IsInt() && (unitBytes(parts[2]) == 1 || bytes.Sign() == 0):
+		return errors.New("a fraction needs a larger unit, as in 1.5GiB")
 	}
-	*s.bytes = T(n * unit)
+	*s.bytes = T(bytes.Int64())
 	return nil
+}
+
+// unitBytes returns 0 for an unknown unit. "m" and "g" are among those, since Docker and Kubernetes disagree on them.
+func unitBytes(unit string) int64 {
+	unit = strings.Replace(strings.TrimSuffix(unit, "B"), "k", "K", 1)
+	if unit == "" {
+		return 1
+	}
+	switch power := strings.IndexByte(sizePrefixes, unit[0]) + 1; {
+	case power > 0 && unit[1:] == "":
+		return int64(math.Pow10(3 * power))
+	case power > 0 && unit[1:] == "i":
+		return 1 << (10 * power)
+	}
+	return 0
 }

@@ -215,6 +215,9 @@ func (w *write) noteFailure(ctx context.Context, err error) bool {
 		return true
 	case !w.inDoubt && w.loop.lacksLeader(err):
 		return false
+	case requestid.IsStopped(err): // which the caller must hear before its deadline
+		deadline, ok := ctx.Deadline()
+		return !ok || time.Until(deadline) > 2*pauseMax
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
 		w.loop.stay()
 		return w.inDoubt || r.RetryOverload || w.outlastsFlood(ctx)

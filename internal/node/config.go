@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/certs"
@@ -108,9 +110,9 @@ func (c *Config) validate() error {
 	return nil
 }
 
-// listenForClients opens the client port, unless that would expose it by oversight.
-func (c *Config) listenForClients() (net.Listener, error) {
-	listener, err := listen("--client-listen", c.ClientListen)
+// listenForClients opens one address for clients, unless that would expose it by oversight.
+func (c *Config) listenForClients(address string) (net.Listener, error) {
+	listener, err := listen("--client-listen", address)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +120,7 @@ func (c *Config) listenForClients() (net.Listener, error) {
 		return c.deathwatch.Wrap(listener, fastclose.Clients), nil
 	}
 	listener.Close()
-	return nil, fmt.Errorf("--client-listen %s is open to other machines, without TLS: give --cert-file and --key-file, or --insecure-listen", c.ClientListen)
+	return nil, fmt.Errorf("--client-listen %s is open to other machines, without TLS: give --cert-file and --key-file, or --insecure-listen", address)
 }
 
 // peerAddress returns where other nodes reach a node that listens at bound.
@@ -139,13 +141,14 @@ func (c *Config) peerAddress(bound net.Addr) (string, error) {
 
 // clientURL returns where clients reach a node that listens for them at bound.
 func (c *Config) clientURL(bound net.Addr, peerAddress string) string {
-	if c.ClientAdvertise != "" {
-		return c.ClientAdvertise
+	address := cmp.Or(c.ClientAdvertise, reachable(bound, peerAddress))
+	switch {
+	case strings.Contains(address, "://"):
+		return address
+	case c.API.TLS != nil:
+		return "https://" + address
 	}
-	if c.API.TLS != nil {
-		return "https://" + reachable(bound, peerAddress)
-	}
-	return "http://" + reachable(bound, peerAddress)
+	return "http://" + address
 }
 
 // reachable returns where others reach a listener. If it listens on every

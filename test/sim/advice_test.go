@@ -55,6 +55,18 @@ func TestANodeThatHearsNobodyBesideAWorkingClusterDoesNotBlameTheVoters(t *testi
 	})
 }
 
+func TestANodeThatHearsNobodyNeverAdvisesReplacingVotersThatWork(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		n := w.follower()
+		heal := w.isolate(n)
+		for range 40 {
+			w.runFor(second)
+			w.expectAdvice(n, "", "empty node")
+		}
+		heal()
+	})
+}
+
 func TestANodeWarnsOfTwoProcessesThatTakeTurnsUnderOneName(t *testing.T) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		leader, first := w.holder().process, w.follower().process

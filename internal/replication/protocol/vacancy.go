@@ -231,7 +231,11 @@ func (m *Machine) waitingFor() string {
 		answers := a == nil || slices.ContainsFunc(a.reports, func(r reply) bool { return r.from.Name == v.Name })
 		return v.Name == m.Self.Name || m.hasStatus(m.find(v.Name), true) && answers
 	})
+	hearsAnother := slices.ContainsFunc(m.head.Voters, func(v head.Member) bool { return v.Name != m.Self.Name && !silent.Names(v.Name) })
 	switch {
+	case len(silent) > 0 && !hearsAnother && !m.head.Released && m.now < m.headSince+m.head.Lease:
+		// The holder may yet renew, which would show that the others are well.
+		return "voters " + silent.String() + ", which this node does not hear: they may be down, or its --peer-advertise may be wrong"
 	case len(silent) > 0:
 		return "voters " + silent.String() + ": start or reconnect them, with their disks, and check each node's --peer-advertise. " +
 			"If a machine is gone for good, start an empty node under the same name (--name), which loses nothing. " +

@@ -5,11 +5,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"embed"
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -58,6 +60,8 @@ type Config struct {
 	MemoryBytes int64
 	// Profiling serves Go's profiles, which cost CPU time to anyone who asks.
 	Profiling bool
+	// Logger, unless it is nil, is told of trouble.
+	Logger *slog.Logger
 }
 
 // Limits are those in force in the cluster, which may be lower than this node's own.
@@ -85,6 +89,8 @@ type Sources struct {
 	Stuck func() bool
 	// Stranded says that the node has been without a leader for longer than a takeover explains.
 	Stranded func() bool
+	// BucketLacks, unless it is nil, names an object that the bucket has lost and the present state needs.
+	BucketLacks func() error
 }
 
 // A Server is the port, and the Metrics that the node feeds.
@@ -94,6 +100,12 @@ type Server struct {
 	http    *http.Server
 	addr    net.Addr
 	sources atomic.Pointer[Sources]
+
+	awaited atomic.Value // a string
+	told    atomic.Pointer[told]
+	trouble atomic.Pointer[Problems]
+	stop    context.CancelFunc
+	tasks   sync.WaitGroup
 
 	recordsMu sync.Mutex // guards the next two
 	records   []head.Node
@@ -119,6 +131,9 @@ func Start(l net.Listener, config Config) *Server {
 	}
 	s.http = NewHTTPServer(mux)
 	go s.http.Serve(l) // which fails only with its listener
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	s.tasks.Go(func() { s.watchTrouble(ctx, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))) })
 	return s
 }
 
@@ -164,7 +179,11 @@ func (s *Server) Addr() net.Addr { return s.addr }
 func (s *Server) Show(sources *Sources) { s.sources.Store(sources) }
 
 // Close closes the port and its connections.
-func (s *Server) Close() { s.http.Close() }
+func (s *Server) Close() {
+	s.http.Close()
+	s.stop()
+	s.tasks.Wait()
+}
 
 const stuck = "stuck: it has taken no step for seconds"
 

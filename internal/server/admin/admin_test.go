@@ -88,6 +88,7 @@ func TestANodeIsNotReadyWhileItLacksAValue(t *testing.T) {
 		{Warm: true, Lacking: true, Unreadable: 1}: false,
 	} {
 		v := nodeState{started: true, values: values}
+		v.Leader = "a"
 		if v.Ready = true; (v.notReady() == "") != ready {
 			t.Errorf("with %+v it says %q", values, v.notReady())
 		}

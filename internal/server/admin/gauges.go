@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
@@ -21,6 +23,11 @@ func (g gauges) Collect(metrics chan<- prometheus.Metric) {
 		out.labelled("role", "1 for this node's role.", oneIf(role == v.role()), "role", string(role))
 	}
 	out.gauge("ready", "1 while /readyz succeeds.", oneIf(v.notReady() == ""))
+	trouble := g.server.Trouble()
+	for _, k := range kinds {
+		out.labelled("trouble", "1 while this node has trouble of that kind. Its log and its status name the cause.",
+			oneIf(slices.ContainsFunc(trouble, func(p Problem) bool { return p.kind == k })), "kind", k.name)
+	}
 	if !v.started {
 		return // zeroes would look like a cluster that had lost everything
 	}
@@ -34,7 +41,7 @@ func (g gauges) Collect(metrics chan<- prometheus.Metric) {
 }
 
 func (out emitter) replication(v *nodeState) {
-	out.gauge("has_leader", "1 while this node has a leader to send writes to.", oneIf(v.Leader != ""))
+	out.gauge("has_leader", "1 while this node has a leader to send writes to.", oneIf(v.hasLeader()))
 	out.gauge("accepting_writes", "1 while that leader takes writes.", oneIf(v.Leader != "" && v.Accepting))
 	out.gauge("epoch", "The epoch of the newest head that this node has seen.", float64(v.Head.Epoch))
 	out.emit(prometheus.CounterValue, "takeovers_total", "Takeovers in the cluster's life, clean handovers included.", float64(v.Head.Epoch), nil)

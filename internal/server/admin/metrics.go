@@ -26,12 +26,14 @@ type Metrics struct {
 	writes, reads, logSyncs prometheus.Histogram
 	refused, unknown        prometheus.Counter
 	bucketDamage, logDamage prometheus.Counter
-	get, put, list, delete  operation
+	get, put, list, delete  *operation
 	denials                 map[auth.Denial]prometheus.Counter
 }
 
 // An operation is one kind of request to the bucket.
 type operation struct {
+	name          string
+	outcomes      outcomes
 	durations     prometheus.Histogram
 	errors, bytes prometheus.Counter
 }
@@ -48,9 +50,9 @@ func newMetrics(registry *prometheus.Registry) *Metrics {
 	damage := counters("damage", "Times that stored data was found missing or corrupt.", "where")
 	bucketErrors := counters("bucket_errors", "Requests to the bucket that failed or timed out.", "operation")
 	bucketBytes := counters("bucket_bytes", "Bytes of objects downloaded and uploaded.", "operation")
-	newOperation := func(name string) operation {
+	newOperation := func(name string) *operation {
 		requests := durations("bucket_request", "Requests to the bucket, each attempt by itself.", prometheus.Labels{"operation": name})
-		return operation{requests, bucketErrors(name), bucketBytes(name)}
+		return &operation{name: name, durations: requests, errors: bucketErrors(name), bytes: bucketBytes(name)}
 	}
 	denials, denied := map[auth.Denial]prometheus.Counter{}, counters("auth_denials", "Callers turned away, by what was wrong.", "reason")
 	for _, d := range auth.Denials {
@@ -101,38 +103,50 @@ type meteredBucket struct {
 }
 
 func (b meteredBucket) Get(ctx context.Context, name string) ([]byte, string, error) {
-	began := time.Now()
+	end := b.metrics.get.begin(ctx)
 	data, etag, err := b.inner.Get(ctx, name)
-	b.metrics.get.observe(began, len(data), err)
+	end(len(data), err)
 	return data, etag, err
 }
 
 func (b meteredBucket) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	began := time.Now()
+	end := b.metrics.get.begin(ctx)
 	data, err := b.inner.GetRange(ctx, name, offset, length)
-	b.metrics.get.observe(began, len(data), err)
+	end(len(data), err)
 	return data, err
 }
 
 func (b meteredBucket) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
-	began := time.Now()
+	end := b.metrics.put.begin(ctx)
 	etag, err := b.inner.Put(ctx, name, data, cond)
-	b.metrics.put.observe(began, len(data), err)
+	end(len(data), err)
 	return etag, err
 }
 
 func (b meteredBucket) List(ctx context.Context, prefix string) ([]bucket.Object, error) {
-	began := time.Now()
+	end := b.metrics.list.begin(ctx)
 	objects, err := b.inner.List(ctx, prefix)
-	b.metrics.list.observe(began, 0, err)
+	end(0, err)
 	return objects, err
 }
 
 func (b meteredBucket) Delete(ctx context.Context, name string) error {
-	began := time.Now()
+	end := b.metrics.delete.begin(ctx)
 	err := b.inner.Delete(ctx, name)
-	b.metrics.delete.observe(began, 0, err)
+	end(0, err)
 	return err
+}
+
+// begin notes a request, and returns what to call when it ends.
+func (o *operation) begin(ctx context.Context) (end func(bytes int, err error)) {
+	began, answers := time.Now(), o.outcomes.begin()
+	return func(bytes int, err error) {
+		o.observe(began, bytes, err)
+		if !isAnswer(err) && ctx.Err() != nil {
+			err = context.Canceled // a caller's own deadline is no fault of the store's
+		}
+		o.outcomes.end(answers, err)
+	}
 }
 
 func (o *operation) observe(began time.Time, bytes int, err error) {
@@ -140,7 +154,7 @@ func (o *operation) observe(began time.Time, bytes int, err error) {
 	switch {
 	case err == nil:
 		o.bytes.Add(float64(bytes))
-	case errors.Is(err, bucket.ErrNotFound), errors.Is(err, bucket.ErrConditionFailed), errors.Is(err, context.Canceled):
+	case isAnswer(err), errors.Is(err, context.Canceled):
 		// The bucket answered, or the caller lost interest.
 	default:
 		o.errors.Inc()

@@ -2,12 +2,10 @@ package admin
 
 import (
 	"cmp"
-	"fmt"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/base/version"
 	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/server/status"
@@ -26,14 +24,23 @@ type nodeState struct {
 	values  history.ValueStats
 	watches watch.Stats
 	usage   []quota.Usage
+
+	awaited     string
+	bucket      Problem
+	bucketLacks error
+	told        *told
 }
 
 func (s *Server) currentState() *nodeState {
-	v := &nodeState{Config: s.config}
+	v := &nodeState{Config: s.config, bucket: s.bucketProblem(), told: s.told.Load()}
+	v.awaited, _ = s.awaited.Load().(string)
 	if sources := s.sources.Load(); sources != nil {
 		v.started, v.Status, v.state = true, sources.Status(), sources.State()
 		v.values, v.stuck = sources.Values(), holds(sources.Stuck)
 		v.Limits, v.watches, v.usage = sources.Limits(), sources.Watches(), sources.Usage()
+		if sources.BucketLacks != nil {
+			v.bucketLacks = sources.BucketLacks()
+		}
 	}
 	v.state = cmp.Or(v.state, store.Empty())
 	return v
@@ -43,7 +50,7 @@ func (v *nodeState) role() status.Role {
 	switch {
 	case v.ReadOnly:
 		return status.ReadOnly
-	case v.Leader == "":
+	case !v.hasLeader():
 		return status.Joining
 	case v.Leading:
 		return status.Leader
@@ -55,34 +62,8 @@ func (v *nodeState) role() status.Role {
 	return status.Joining
 }
 
-// notReady says why it is not safe to restart the next node, or else nothing.
-func (v *nodeState) notReady() string {
-	switch {
-	case !v.started:
-		return "waiting for the bucket"
-	case v.stuck:
-		return stuck
-	case v.HeadLost != nil:
-		return v.HeadLost.Error() + ". " + head.Remedy
-	case v.DiskFailed:
-		return "the local log cannot be written"
-	case v.Ready && v.values.Lacking && v.values.Unreadable > 0:
-		return fmt.Sprintf("loading values from the bucket, of which %d cannot be read: the log says why", v.values.Unreadable)
-	case v.Ready && (!v.values.Warm || v.values.Lacking):
-		return "loading values from the bucket"
-	case v.Ready:
-		return ""
-	case v.TooSmall:
-		return "cannot vote: the live data does not fit in its --memory-bytes or its disk"
-	case v.Restoring:
-		return "restoring from the bucket"
-	case v.WaitingFor != "":
-		return "waiting for " + v.WaitingFor
-	case v.Leader == "":
-		return "waiting for a leader"
-	}
-	return "not a voter yet, or no longer"
-}
+// hasLeader does not count a winner that has yet to open its epoch.
+func (v *nodeState) hasLeader() bool { return v.Leader != "" && !v.Opening }
 
 func (v *nodeState) lag(f protocol.FollowerStatus) entry.Index {
 	return v.Last.Index - min(f.Synced, v.Last.Index)
@@ -90,7 +71,7 @@ func (v *nodeState) lag(f protocol.FollowerStatus) entry.Index {
 
 func (s *Server) report(v *nodeState) *status.Report {
 	r := &status.Report{
-		Name: v.Name, Version: version.String(), Role: v.role(), NotReady: v.notReady(), Epoch: v.Head.Epoch,
+		Name: v.Name, Version: version.String(), Role: v.role(), NotReady: v.notReady(), Trouble: s.Trouble().Texts(), Epoch: v.Head.Epoch,
 		Committed: v.state.Revision(), Flushed: v.Head.Tip.Revision, BacklogBytes: v.BacklogBytes, BucketFailing: v.BucketFailing,
 		Keys: v.state.Keys(), Bytes: v.state.Bytes(), Watchers: v.watches.Watchers, Lagging: v.watches.Lagging,
 		Quota: status.Quota{Bytes: v.Quota.Bytes, KeysBytes: v.Quota.MemoryBytes, Used: v.Quota.Used(v.state), Smallest: v.Smallest},
@@ -104,7 +85,7 @@ func (s *Server) report(v *nodeState) *status.Report {
 			r.Lags[f.Name] = v.lag(f)
 		}
 	}
-	for _, o := range []*operation{&s.get, &s.put, &s.list, &s.delete} {
+	for _, o := range []*operation{s.get, s.put, s.list, s.delete} {
 		r.BucketRequests += readMetric(o.durations).GetHistogram().GetSampleCount()
 		r.BucketErrors += uint64(readMetric(o.errors).GetCounter().GetValue())
 	}

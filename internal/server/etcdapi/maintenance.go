@@ -59,6 +59,8 @@ func (s maintenanceService) Status(context.Context, *pb.StatusRequest) (*pb.Stat
 		// This is etcd's text. Protobuf's own varies from build to build on purpose.
 		response.Errors = append(response.Errors, fmt.Sprintf("memberID:%d alarm:%v", alarm.MemberID, alarm.Alarm))
 	}
+	trouble, _ := s.options.Trouble()
+	response.Errors = append(response.Errors, trouble...)
 	return response, nil
 }
 

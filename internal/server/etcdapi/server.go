@@ -78,6 +78,8 @@ type Options struct {
 	Stuck func() bool
 	// LacksBucket, if not nil, reports whether this node cannot read the bucket while others can.
 	LacksBucket func() bool
+	// Trouble, if not nil, says what is wrong with the node or its cluster. It is called for every write.
+	Trouble func() (texts []string, stopsWrites bool)
 	// ObserveRead, if not nil, is called as each Range ends.
 	ObserveRead func(began time.Time)
 	// ObserveDenial, if not nil, is called for each caller that is turned away.
@@ -115,6 +117,9 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	o.ReadTimeout = cmp.Or(o.ReadTimeout, DefaultReadTimeout)
 	o.RenewalOverlap = cmp.Or(o.RenewalOverlap, DefaultRenewalOverlap)
 	o.TokenTTL = cmp.Or(o.TokenTTL, DefaultTokenTTL)
+	if o.Trouble == nil {
+		o.Trouble = func() ([]string, bool) { return nil, false }
+	}
 	if o.Now == nil {
 		o.Now = time.Now
 	}
@@ -173,7 +178,7 @@ func (s *Server) currentHeader() *pb.ResponseHeader {
 }
 
 func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if err := s.admit(ctx, info.FullMethod, s.leaderlessFor(ctx)); err != nil {
+	if err := s.admit(ctx, info.FullMethod, request, s.leaderlessFor(ctx)); err != nil {
 		return nil, s.errorForAllCopies(ctx, info.FullMethod, request, err)
 	}
 	response, err := handler(ctx, request)
@@ -187,7 +192,7 @@ func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 // server stops or a leader that the client requires is lost.
 func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	leaderless := s.leaderlessFor(stream.Context())
-	if err := s.admit(stream.Context(), info.FullMethod, leaderless); err != nil {
+	if err := s.admit(stream.Context(), info.FullMethod, nil, leaderless); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(stream.Context())
@@ -243,7 +248,7 @@ func (s *Server) salvages(method string) bool {
 }
 
 // admit lets a call in. After it, the history has a current state.
-func (s *Server) admit(ctx context.Context, method string, leaderless <-chan struct{}) error {
+func (s *Server) admit(ctx context.Context, method string, request any, leaderless <-chan struct{}) error {
 	select {
 	case <-leaderless:
 		return rpctypes.ErrGRPCNoLeader
@@ -265,7 +270,7 @@ func (s *Server) admit(ctx context.Context, method string, leaderless <-chan str
 				return turnWatchAway(ctx)
 			}
 		}
-		if err := s.sync(ctx); err != nil && signsIn {
+		if err := s.awaitCatchUp(ctx, method, request); err != nil && signsIn {
 			return errUnvouchedSignIn
 		} else if err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
@@ -19,6 +20,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 )
 
@@ -32,6 +34,7 @@ type monitor struct {
 	nodes    atomic.Pointer[[]failover.NodeState]
 	summary  atomic.Pointer[summary]
 	stopping atomic.Bool
+	refusals rate.Sometimes // paces the log
 
 	calls               *prometheus.HistogramVec
 	retries, departures *prometheus.CounterVec
@@ -47,6 +50,7 @@ type summary struct {
 
 func newMonitor(logger *slog.Logger, usage func() []quota.Usage, lacksCA func(address string) bool) *monitor {
 	m := &monitor{logger: logger, health: health.NewServer(), registry: prometheus.NewRegistry(), lacksCA: lacksCA}
+	m.refusals.Interval = 30 * time.Second
 	m.summary.Store(&summary{changed: make(chan struct{})})
 	m.nodes.Store(new([]failover.NodeState))
 	m.health.SetServingStatus("", healthpb.HealthCheckResponse_NOT_SERVING)
@@ -73,6 +77,9 @@ func newMonitor(logger *slog.Logger, usage func() []quota.Usage, lacksCA func(ad
 
 func (m *monitor) observeCall(method string, began time.Time, err error) {
 	m.calls.WithLabelValues(method, status.Code(err).String()).Observe(time.Since(began).Seconds())
+	if requestid.IsStopped(err) {
+		m.refusals.Do(func() { m.logger.Warn("the cluster refuses writes", "error", status.Convert(err).Message()) })
+	}
 }
 
 func (m *monitor) observeRetry(method string) { m.retries.WithLabelValues(method).Inc() }

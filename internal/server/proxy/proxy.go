@@ -103,10 +103,7 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 }
 
 func (p *Proxy) listen() (err error) {
-	if p.clients, err = net.Listen("tcp", p.config.ClientListen); err != nil {
-		return fmt.Errorf("--client-listen: %w", err)
-	}
-	if err := p.config.checkExposure(p.clients.Addr().(*net.TCPAddr)); err != nil {
+	if p.clients, err = etcdapi.Listen(p.config.ClientListen, p.listenForClients, nil, nil); err != nil {
 		return err
 	}
 	if p.config.HTTPListen != "" {
@@ -115,6 +112,18 @@ func (p *Proxy) listen() (err error) {
 		}
 	}
 	return nil
+}
+
+func (p *Proxy) listenForClients(address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("--client-listen: %w", err)
+	}
+	if err := p.config.checkExposure(listener.Addr().(*net.TCPAddr)); err != nil {
+		listener.Close()
+		return nil, err
+	}
+	return listener, nil
 }
 
 // Addr returns the address of the client port.

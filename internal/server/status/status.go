@@ -48,6 +48,8 @@ type Report struct {
 	// NotReady says why /readyz fails, if it does.
 	NotReady string      `json:"not_ready,omitempty"`
 	Epoch    entry.Epoch `json:"epoch"`
+	// Trouble is what has been wrong for longer than a start or a takeover explains.
+	Trouble []string `json:"trouble,omitempty"`
 	// Committed and Flushed are revisions: the newest that clients can see, and
 	// the newest that the node knows the bucket to hold.
 	Committed    int64 `json:"committed"`

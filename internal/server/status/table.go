@@ -31,7 +31,7 @@ func (c *Cluster) WriteTable(w io.Writer) error {
 		}
 		switch r := n.Report; {
 		case r != nil:
-			fmt.Fprintf(t, "%s\t%s\t%d\t%s\t%d\t%s\t%s\t%s\n", n.Name, r.Role, r.Committed, lag, r.Watchers, n.ClientURL, r.Version, cmp.Or(r.NotReady, "yes"))
+			fmt.Fprintf(t, "%s\t%s\t%d\t%s\t%d\t%s\t%s\t%s\n", n.Name, r.Role, r.Committed, lag, r.Watchers, n.ClientURL, r.Version, r.readiness())
 		case n.Stopped:
 			fmt.Fprintf(t, "%s\tstopped\t-\t%s\t-\t%s\t-\t-\n", n.Name, lag, n.ClientURL)
 		default:
@@ -42,6 +42,13 @@ func (c *Cluster) WriteTable(w io.Writer) error {
 		fmt.Fprintln(t, "\nSome nodes may be well, but can be asked only from their own machines: their --http-listen is on loopback.")
 	}
 	return t.Flush()
+}
+
+func (r *Report) readiness() string {
+	if r.NotReady == "" && len(r.Trouble) > 0 {
+		return "yes, but " + strings.Join(r.Trouble, "; ")
+	}
+	return cmp.Or(r.NotReady, "yes")
 }
 
 func (q *Quota) String() string {

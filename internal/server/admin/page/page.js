@@ -72,6 +72,7 @@ function health(c) {
   if (!c.leader) return ["bad", "no leader answers"];
   if (new Date(c.at) - new Date(c.renewed) > c.lease_seconds * 1000) return ["bad", "the leader cannot reach the bucket"];
   if (c.bucket_failing) return ["warn", "the leader's puts to the bucket fail or hang"];
+  if (reportsOf(c).some(r => r.trouble)) return ["warn", "trouble: see the nodes' states"];
   if (c.voters.length === 0) return [c.replicas > 1 ? "warn" : "good", "writes confirm through the bucket"];
   if (c.voters.length < c.replicas) return ["warn", `${c.voters.length} of ${c.replicas} voters`];
   return ["good", "healthy"];
@@ -93,6 +94,7 @@ const roleTones = { leader: "good", voter: "plain", joining: "warn", "no answer"
 
 function row({ name, client_url, stopped, lag, report }) {
   const role = report?.role ?? (stopped ? "stopped" : "no answer");
+  const wrong = report?.not_ready ?? report?.trouble?.join("; ");
   const number = n => element("td", "number", typeof n === "number" ? whole(n) : "–");
   return element("tr", "",
     element("td", "", name),
@@ -100,7 +102,7 @@ function row({ name, client_url, stopped, lag, report }) {
     element("td", "quiet", client_url),
     number(report?.committed), number(lag), number(report?.watchers),
     element("td", "quiet", report?.version ?? "–"),
-    element("td", report?.not_ready ? "warn" : "", report ? report.not_ready ?? "ready" : "–"));
+    element("td", wrong ? "warn" : "", report ? wrong ?? "ready" : "–"));
 }
 
 function figure(plot, samples) {
@@ -121,7 +123,7 @@ async function refresh() {
     showHealth("bad", "this node does not answer");
   }
   if (cluster?.id === "0") {
-    showHealth("warn", "this node is waiting for the bucket");
+    showHealth("warn", `this node has not started: ${reportsOf(cluster)[0].not_ready}`);
     cluster = undefined;
   }
   const time = Date.now() / 1000;

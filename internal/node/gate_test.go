@@ -32,15 +32,16 @@ func (r *leaderlessRole) Leaderless() <-chan struct{} {
 
 func TestClientsAreTurnedAwayUntilThereIsAStateOrATakeoverIsHeldUp(t *testing.T) {
 	for _, hasState := range []bool{true, false} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		r, h := new(leaderlessRole), history.New(nil, history.Options{})
+		r.status.Store(protocol.Status{Restoring: true})
+		open := func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+		listener, err := etcdapi.Listen("127.0.0.1:0", open, nil, func() (bool, string) { return acceptsClients(r, h), "" })
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer listener.Close()
-		r, h := new(leaderlessRole), history.New(nil, history.Options{})
-		r.status.Store(protocol.Status{Restoring: true})
 		go func() {
-			if conn, err := (readyListener{listener, r, h}).Accept(); err == nil {
+			if conn, err := listener.Accept(); err == nil {
 				_, _ = io.WriteString(conn, "welcome")
 				conn.Close()
 			}

@@ -1,0 +1,182 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// This file alone decides what is wrong with a node. The log, /readyz, the metrics, the status,
+// etcd's Status and the refusals that clients get all show its answer.
+
+// A Level says how bad a Problem is.
+type Level uint8
+
+const (
+	Warning Level = iota + 1 // all still works
+	Unsafe                   // no other node may be restarted
+	Stopped                  // nor are writes taken
+)
+
+// A Problem is one thing that is wrong now. Anyone may be shown its text.
+type Problem struct {
+	Level Level
+	Text  string
+
+	kind kind
+	err  error // the whole cause, if there is more to say in the log
+}
+
+// A kind is what a Problem is about. A node has at most one of each.
+type kind struct {
+	name string
+	// after is how long the problem must last to be trouble. Until then it only fails /readyz.
+	after time.Duration
+	// shared says that a leader's problem is its followers' too.
+	shared bool
+}
+
+var (
+	// routine is part of every start and stop, and is never trouble.
+	routine      = kind{}
+	ofStart      = kind{name: "start"}
+	ofSteps      = kind{name: "stuck", after: time.Second} // a process that was paused seems stuck for a moment
+	ofHead       = kind{name: "head"}
+	ofDisk       = kind{name: "disk"}
+	ofData       = kind{name: "data"}
+	ofCopy       = kind{name: "last_copy", shared: true}
+	ofLeadership = kind{name: "no_leader", after: 3 * time.Second} // longer than an ordinary takeover
+	ofLease      = kind{name: "lease", after: time.Second / 2, shared: true}
+	ofBacklog    = kind{name: "backlog", after: time.Second / 2, shared: true}
+	ofBucket     = kind{name: "bucket", after: time.Second / 2, shared: true}
+	ofLeader     = kind{name: "at_leader"}
+
+	kinds = []kind{ofStart, ofSteps, ofHead, ofDisk, ofData, ofCopy, ofLeadership, ofLease, ofBacklog, ofBucket, ofLeader}
+)
+
+func (k kind) problem(level Level, text string) Problem {
+	return Problem{Level: level, Text: text, kind: k}
+}
+
+// Problems are all that is wrong at one moment, with effects before their causes.
+type Problems []Problem
+
+// Level returns the worst level, or 0 if nothing is wrong.
+func (ps Problems) Level() (worst Level) {
+	for _, p := range ps {
+		worst = max(worst, p.Level)
+	}
+	return worst
+}
+
+// Texts returns the text of each.
+func (ps Problems) Texts() (texts []string) {
+	for _, p := range ps {
+		texts = append(texts, strings.ToValidUTF8(p.Text, "?")) // gRPC sends nothing else, and a store may say anything
+	}
+	return texts
+}
+
+func (ps Problems) String() string { return strings.Join(ps.Texts(), "; ") }
+
+func (v *nodeState) problems() Problems {
+	v.bucket.kind = ofBucket
+	all := Problems{v.startProblem(), v.bucket}
+	switch {
+	case v.stuck: // so the rest is stale
+		all = Problems{ofSteps.problem(Stopped, stuck)}
+	case v.started:
+		all = Problems{v.leadershipProblem(), v.leaseProblem(), v.backlogProblem(), v.leaderProblem(), v.diskProblem(), v.dataProblem(), v.copyProblem(), v.bucket}
+	}
+	if all.Level() < Unsafe && !v.Ready {
+		all = append(all, routine.problem(Unsafe, "not a voter yet, or no longer"))
+	}
+	return slices.DeleteFunc(all, func(p Problem) bool { return p.Level == 0 })
+}
+
+// notReady says why it is not safe to restart the next node, or else nothing.
+func (v *nodeState) notReady() string {
+	if all := v.problems(); all.Level() >= Unsafe {
+		return all.String()
+	}
+	return ""
+}
+
+func (v *nodeState) startProblem() Problem {
+	if v.awaited != "" {
+		return ofStart.problem(Stopped, v.awaited)
+	}
+	return routine.problem(Stopped, "waiting for the bucket")
+}
+
+func (v *nodeState) leadershipProblem() Problem {
+	switch {
+	case v.HeadLost != nil:
+		return ofHead.problem(Stopped, v.HeadLost.Error()+". "+head.Remedy)
+	case v.ReadOnly || v.hasLeader():
+		return Problem{}
+	case v.Restoring:
+		return routine.problem(Unsafe, "restoring from the bucket")
+	case v.WaitingFor != "":
+		return ofLeadership.problem(Stopped, "waiting for "+v.WaitingFor)
+	}
+	return ofLeadership.problem(Stopped, "waiting for a leader")
+}
+
+func (v *nodeState) leaseProblem() Problem {
+	switch {
+	case !v.Leading:
+	case v.LeaseLeft <= 0:
+		return ofLease.problem(Stopped, "the leader lease has run out, and writes wait until it is renewed in the bucket")
+	case v.RenewalLate && v.bucket.Level > 0, v.LeaseLeft < v.Head.Lease/5:
+		return ofLease.problem(Unsafe, fmt.Sprintf("writes stop in %v unless the leader lease is renewed in the bucket", v.LeaseLeft.Round(time.Second)))
+	}
+	return Problem{}
+}
+
+func (v *nodeState) backlogProblem() Problem {
+	switch {
+	case v.BacklogStuck:
+		return ofBacklog.problem(Stopped, "writes wait until the bucket has taken some of the backlog, which has reached --backlog-bytes")
+	case v.BucketFailing && !v.RenewalLate && v.bucket.Level > 0:
+		return ofBacklog.problem(Unsafe, "confirmed writes are not reaching the bucket")
+	}
+	return Problem{}
+}
+
+// leaderProblem is how a follower knows, since it seldom writes to the bucket itself.
+func (v *nodeState) leaderProblem() Problem {
+	if r := v.told; r != nil && r.from == v.Head.Holder && time.Since(r.at) < toldFor {
+		return ofLeader.problem(r.level, "at "+r.from.Name+", which holds the lease: "+r.text)
+	}
+	return Problem{}
+}
+
+func (v *nodeState) diskProblem() Problem {
+	if v.DiskFailed {
+		return ofDisk.problem(Unsafe, "the local log cannot be written")
+	}
+	return Problem{}
+}
+
+func (v *nodeState) dataProblem() Problem {
+	switch {
+	case v.Ready && v.values.Lacking && v.values.Unreadable > 0:
+		return ofData.problem(Unsafe, fmt.Sprintf("loading values from the bucket, of which %d cannot be read: the log says why", v.values.Unreadable))
+	case v.Ready && (!v.values.Warm || v.values.Lacking):
+		return routine.problem(Unsafe, "loading values from the bucket")
+	case !v.Ready && v.TooSmall:
+		return ofData.problem(Unsafe, "cannot vote: the live data does not fit in its --memory-bytes or its disk")
+	}
+	return Problem{}
+}
+
+func (v *nodeState) copyProblem() Problem {
+	if v.bucketLacks != nil {
+		return ofCopy.problem(Unsafe, v.bucketLacks.Error())
+	}
+	return Problem{}
+}

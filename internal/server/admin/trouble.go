@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+const (
+	// troubleInterval is how stale Trouble may be.
+	troubleInterval = 250 * time.Millisecond
+	// remindInterval is how often the log repeats trouble that has not changed.
+	remindInterval = 30 * time.Second
+	// TellInterval is how often a leader in trouble tells the others. They believe it for toldFor.
+	TellInterval = 250 * time.Millisecond
+	toldFor      = 2 * time.Second
+)
+
+// Trouble returns the problems that have lasted longer than ordinary life explains. It is cheap.
+func (s *Server) Trouble() Problems {
+	if trouble := s.trouble.Load(); trouble != nil {
+		return *trouble
+	}
+	return nil
+}
+
+// SharedTrouble returns the part of Trouble that a leader must tell the others.
+func (s *Server) SharedTrouble() Problems {
+	return slices.DeleteFunc(slices.Clone(s.Trouble()), func(p Problem) bool { return !p.kind.shared })
+}
+
+// told is another node's SharedTrouble.
+type told struct {
+	from  head.Member
+	level Level
+	text  string
+	at    time.Time
+}
+
+// Tell takes in another node's SharedTrouble. A level of 0 says that it is over.
+func (s *Server) Tell(from head.Member, level Level, text string) {
+	s.told.Store(&told{from, level, text, time.Now()})
+}
+
+// Await says what an operator must do before the node can start or, given "", that nothing is needed.
+func (s *Server) Await(what string) { s.awaited.Store(what) }
+
+// watchTrouble keeps Trouble and the log up to date until ctx ends.
+func (s *Server) watchTrouble(ctx context.Context, logger *slog.Logger) {
+	log := troubleLog{logger: logger, episodes: map[kind]*episode{}}
+	for wait.Sleep(ctx, troubleInterval) == nil {
+		s.trouble.Store(new(log.update(s.currentState().problems())))
+	}
+}
+
+// A troubleLog logs trouble as it begins, gets worse, lasts and ends.
+type troubleLog struct {
+	logger   *slog.Logger
+	episodes map[kind]*episode
+}
+
+// An episode is an unbroken time with one kind of problem.
+type episode struct {
+	began, loggedAt time.Time
+	logged          Problem // has no level until the episode is trouble
+}
+
+// update takes in what is wrong now, and returns the part that is trouble.
+func (l *troubleLog) update(now Problems) (trouble Problems) {
+	for _, p := range now {
+		e := l.episodes[p.kind]
+		if e == nil {
+			e = &episode{began: time.Now()}
+			l.episodes[p.kind] = e
+		}
+		if p.kind == routine || time.Since(e.began) < p.kind.after {
+			continue
+		}
+		trouble = append(trouble, p)
+		if p.Level > e.logged.Level || time.Since(e.loggedAt) >= remindInterval {
+			e.logged, e.loggedAt = p, time.Now()
+			l.log(e)
+		}
+	}
+	for k, e := range l.episodes {
+		if slices.ContainsFunc(now, func(p Problem) bool { return p.kind == k }) {
+			continue
+		}
+		delete(l.episodes, k)
+		if e.logged.Level != 0 {
+			l.logger.Info("trouble is over", "kind", k.name, "lasted", e.age(), "was", e.logged.Text)
+		}
+	}
+	return trouble
+}
+
+func (l *troubleLog) log(e *episode) {
+	p, level := e.logged, slog.LevelWarn
+	if p.Level == Stopped {
+		level = slog.LevelError
+	}
+	attributes := []any{"kind", p.kind.name, "for", e.age(), "what", p.Text}
+	if p.err != nil {
+		attributes = append(attributes, "error", p.err)
+	}
+	l.logger.Log(context.Background(), level, "trouble", attributes...)
+}
+
+func (e *episode) age() time.Duration { return time.Since(e.began).Round(time.Second) }
