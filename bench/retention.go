@@ -55,14 +55,14 @@ func retentionCommand() *cobra.Command {
 	var r retention
 	cmd := r.command("retention", "Write for many times the retention, and see what levels off and what it costs", r.run)
 	r.addSystemFlags(cmd)
-	cmd.Flags().DurationVar(&r.retention, "retention", 5*time.Minute, "Cairn's --retention")
+	cmd.Flags().DurationVar(&r.retention, "retention", 5*time.Minute, "Cairn's --retention and --restore-period")
 	cmd.Flags().DurationVar(&r.duration, "duration", 30*time.Minute, "how long to write")
 	return cmd
 }
 
 func (r *retention) run(ctx context.Context) error {
 	r.report.Retention = &r.result
-	r.system.Cairn.Flags = slices.Insert(r.system.Cairn.Flags, 0, fmt.Sprint("--retention=", r.retention))
+	r.system.Cairn.Flags = slices.Insert(r.system.Cairn.Flags, 0, fmt.Sprint("--retention=", r.retention), fmt.Sprint("--restore-period=", r.retention))
 	return r.withSystem(ctx, system.Cairn, r.rate*r.duration.Seconds(), func(servers *system.System) error {
 		return r.withGenerator(ctx, servers.Endpoints, func(g *load.Generator, _ time.Duration) error {
 			r.servers, r.generator = servers, g

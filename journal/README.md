@@ -182,6 +182,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [428](428-faults-that-are-not-ours.md) Faults of the clients, and a fault of two machines
 - [450](450-opening-what-was-stored.md) Opening what v0.2.0 stored: format 11 for the head alone, and stored fixtures
 
+- [405](405-settings-belong-to-the-cluster.md) Settings belong to the cluster
 ## Bugs
 
 A page for each bug that outside checks of de2a8f9 found, or that we found while mending those: how it showed, its cause, the fix, the test and the cost.

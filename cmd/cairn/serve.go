@@ -29,9 +29,6 @@ func serveCommand() *cobra.Command {
 		Example: "  cairn serve --name a --bucket s3://my-bucket/prod --data-dir /var/lib/cairn",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if !cmd.Flags().Changed("restore-period") && cfg.Policy.Retention > 0 {
-				cfg.Policy.RestorePeriod = min(cfg.Policy.RestorePeriod, cfg.Policy.Retention)
-			}
 			logger, err := logs.logger()
 			if err != nil {
 				return err
@@ -116,8 +113,11 @@ func memoryFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	sizeFlag(flags, &cfg.QuotaBytes, "quota-backend-bytes", 0, "live keys and values at which writes that add more are refused with NOSPACE (default: half of the disk of --data-dir)")
 }
 
+// ofCluster ends the help of a flag that is one of the cluster's settings.
+const ofCluster = " (the cluster's: it changes once all nodes agree)"
+
 func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
-	flags.IntVar(&p.Replicas, "replicas", p.Replicas, "most nodes that vote; the rest follow as learners")
+	flags.IntVar(&p.Replicas, "replicas", p.Replicas, "most nodes that vote; the rest follow as learners"+ofCluster)
 	flags.DurationVar(&p.Lease, "lease", p.Lease, "length of the leader lease")
 	flags.DurationVar(&p.LeaderTimeout, "leader-timeout", p.LeaderTimeout, "how long a node may give no sign of life before it counts as dead; a leader is then replaced")
 	flags.DurationVar(&p.FlushInterval, "flush-interval", p.FlushInterval, "how long a write that a quorum holds waits to be uploaded")
@@ -128,11 +128,11 @@ func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
 }
 
 func historyFlags(flags *pflag.FlagSet, cfg *node.Config) {
-	p := &cfg.Policy
-	flags.DurationVar(&p.Retention, "retention", archive.DefaultRetention, "how long history is kept, not counting time without a leader, unless a client compacts it; 0 is for ever")
-	flags.DurationVar(&p.RestorePeriod, "restore-period", archive.DefaultRestorePeriod, "how far back a restore can go, even past a compaction; unless given, at most --retention")
-	flags.DurationVar(&p.DeleteGrace, "delete-grace", archive.DefaultDeleteGrace, "how long an object outlives the last head that named it")
-	sizeFlag(flags, &p.SnapshotBytes, "snapshot-bytes", archive.DefaultSnapshotBytes, "least writes between two snapshots")
+	p := &cfg.Protocol.Periods
+	flags.DurationVar(&p.Retention, "retention", archive.DefaultRetention, "how long history is kept, not counting time without a leader, unless a client compacts it; 0 is for ever"+ofCluster)
+	flags.DurationVar(&p.RestorePeriod, "restore-period", archive.DefaultRestorePeriod, "how far back a restore can go, even past a compaction"+ofCluster)
+	flags.DurationVar(&p.DeleteGrace, "delete-grace", archive.DefaultDeleteGrace, "how long an object outlives the last head that named it"+ofCluster)
+	sizeFlag(flags, &cfg.Policy.SnapshotBytes, "snapshot-bytes", archive.DefaultSnapshotBytes, "least writes between two snapshots")
 	sizeFlag(flags, &cfg.CacheBytes, "cache-bytes", 8<<30, "local disk for history read from the bucket")
 }
 

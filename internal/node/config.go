@@ -104,7 +104,7 @@ func (c *Config) validate() error {
 		return errors.New("--max-connections, --max-streams, --max-watches and --max-inflight-bytes must not be negative")
 	case c.API.MaxRequestBytes > store.ChangeBytesMax:
 		return fmt.Errorf("--max-request-bytes %d: one revision can write at most %d", c.API.MaxRequestBytes, store.ChangeBytesMax)
-	case c.Policy.Retention < 0 || c.Policy.RestorePeriod < 0 || c.Policy.DeleteGrace < 0:
+	case p.Periods.Retention < 0 || p.Periods.RestorePeriod < 0 || p.Periods.DeleteGrace < 0:
 		return errors.New("--retention, --restore-period and --delete-grace must not be negative")
 	}
 	return nil

@@ -44,6 +44,7 @@ func (m *member) updateMaintainer() {
 	m.tasks.Go(func() {
 		defer k.Close()
 		every(ctx, keeperInterval, func() {
+			k.Obey(m.head.Load().Keep)
 			err := k.Step(ctx)
 			if err != nil && ctx.Err() == nil {
 				m.logger.Warn("housekeeping in the bucket failed, and will be tried again", "error", err)

@@ -28,7 +28,7 @@ func TestUnderRetentionTheBucketLevelsOff(t *testing.T) {
 	const keys, valueBytes, rounds, perRound = 600, 2000, 800, 20
 	c := clustertest.Start(t, cluster.Config{
 		Nodes: 3, EmulatorFlags: []string{"--latency=0"},
-		Flags: []string{"--retention=1s", "--delete-grace=1s", "--snapshot-bytes=1"},
+		Flags: []string{"--retention=1s", "--restore-period=1s", "--delete-grace=1s", "--snapshot-bytes=1"},
 	})
 	client := clustertest.Client(t, c.Endpoints()...)
 	events, next := client.Watch(t.Context(), "", clientv3.WithPrefix(), clientv3.WithRev(2)), int64(2)

@@ -80,26 +80,29 @@ func TestCleanlyStoppedClusterReturnsFromTheBucketAlone(t *testing.T) {
 	}
 }
 
-func TestReplicasChangeAfterACleanStopAndNotBefore(t *testing.T) {
+func TestReplicasChangeOnceEveryNodeHasBeenRestartedAndNotBefore(t *testing.T) {
 	tr := begin(t, setup{nodes: 5})
-	for _, replicas := range []int{5, 3} {
+	for round, replicas := range []int{5, 3, 5} {
 		for _, n := range tr.cluster.Nodes() {
 			n.Flags = append(n.Flags, "--replicas", strconv.Itoa(replicas))
 		}
 		before := tr.head()
-		for _, n := range tr.cluster.Nodes() {
-			tr.must(n.Stop(tr.patience()))
+		if round == 2 { // all at once
+			together(tr.cluster.Nodes(), func(n *cluster.Node) {
+				if err := n.Stop(tr.patience()); err != nil {
+					t.Error(err)
+				}
+			})
 			tr.mend()
-		}
-		if h := tr.head(); h.Replicas != before.Replicas {
-			t.Fatalf("a rolling restart changed %d replicas to %d", before.Replicas, h.Replicas)
-		}
-		together(tr.cluster.Nodes(), func(n *cluster.Node) {
-			if err := n.Stop(tr.patience()); err != nil {
-				t.Error(err)
+		} else {
+			for _, n := range tr.cluster.Nodes() {
+				tr.must(n.Stop(tr.patience()))
+				if h := tr.head(); h.Replicas != before.Replicas {
+					t.Fatalf("%d replicas became %d before every node asked for that", before.Replicas, h.Replicas)
+				}
+				tr.mend()
 			}
-		})
-		tr.mend()
+		}
 		tr.awaitHead("the new number of voters", func(h head.Head) bool { return len(h.Voters) == replicas && h.Quorum == replicas/2+1 })
 		tr.awaitWrites(tr.cluster.Nodes()...)
 	}

@@ -148,6 +148,7 @@ func (p *process) tendKeeper() {
 		defer k.Close()
 		p.w.running.parallel = 4
 		for p.sleep(ctx, p.w.about(second)) == nil {
+			k.Obey(p.head.Keep)
 			var damage *archive.DamageError
 			if err := k.Step(ctx); errors.As(err, &damage) {
 				p.w.fail("%v's keeper finds damage that nobody did: %v", p.self, err)

@@ -62,6 +62,7 @@ func (w *world) wreak(d time.Duration) {
 	w.diskLoss = pick(w.dice, 0, 0.3, 0.9)
 	w.pileUp = pick(w.dice, 0, 0.3, 0.6)
 	w.reckless = w.chance(0.1)
+	w.beginRollouts()
 
 	gap := pick(w.dice, 300*ms, second, 3*second)
 	for end := w.now + d; w.now < end; w.runFor(w.between(gap/8, 2*gap)) {
@@ -76,6 +77,7 @@ func (w *world) wreak(d time.Duration) {
 	for _, end := range w.active {
 		(*end)()
 	}
+	w.endRollouts()
 	w.runFor(second) // for nodes to come back
 	if w.reckless {
 		w.diskLoss = 0 // the script is about to count the disks that are left

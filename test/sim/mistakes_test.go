@@ -55,6 +55,14 @@ var mistakes = []mistake{
 	{name: "the bucket does not win", seed: 1807, edits: []edit{
 		{"replication/protocol/takeover.go", "if !m.log.contains(m.head.Tip) {", "if m.log.last().Index < m.head.Tip.Index {"},
 		{"replication/protocol/takeover.go", "r.HoldsTip && ", ""}}},
+	{name: "the quorum changes under its voters", story: "TestALargerQuorumLosesNoWriteWhileItsPutIsInDoubt", edits: []edit{
+		{"replication/protocol/voters.go", "wanted = nil // the quorum", "// the quorum"}}},
+	{name: "the leader speaks for its followers", story: "TestOneNodeChangesNoSetting", edits: []edit{
+		{"replication/protocol/settings.go", "range asked[1:]", "range asked[:1]"}}},
+	{name: "the nodes that are present speak for all", story: "TestOneNodeChangesNoSetting", edits: []edit{
+		{"replication/protocol/settings.go", "len(asked) == known", "len(asked) <= known"}}},
+	{name: "the first node after a stop sets the replicas", story: "TestOneNodeChangesNoSetting", edits: []edit{
+		{"replication/protocol/takeover.go", " && next.Holder == (head.Member{}) && next.Keep == (head.Keep{})", ""}}},
 	{name: "no phase with both voter sets", seed: 2847, edits: []edit{
 		{"replication/protocol/lead.go", "held = min(held, l.quorumIndex(l.change.voters))", ""},
 		{"replication/protocol/vouch.go", " && (!l.changeInDoubt() || l.vouchedBy(l.change.voters, w))", ""}}},

@@ -32,6 +32,7 @@ type node struct {
 	wallDoubt time.Duration // as in protocol.Now
 
 	leaderTimeout time.Duration
+	flags         *head.Settings // or nil for the plan's
 
 	disk         *memfs.FS
 	backup       *memfs.FS

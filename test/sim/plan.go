@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
@@ -19,6 +20,7 @@ type plan struct {
 	nodeCount int
 	config    protocol.Config
 	policy    archive.Policy
+	rollout   head.Settings // if not zero, the nodes are restarted with these and back
 
 	tick          time.Duration // between steps without input
 	stepDelay     time.Duration // for which inputs pile up before a step

@@ -53,6 +53,8 @@ func (w *world) ailment() string {
 	switch {
 	case voting != w.fullVoters() || voting != len(w.head.Voters):
 		return fmt.Sprintf("%d running processes vote, not %d", voting, w.fullVoters())
+	case w.rollout.Replicas != 0 && w.head.Settings() != w.settings():
+		return "the settings are not those that all nodes ask for"
 	case w.now < w.strayAt:
 		return "a put is still on its way"
 	}

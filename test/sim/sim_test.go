@@ -50,12 +50,19 @@ func TestMain(m *testing.M) {
 }
 
 func runSeed(seed uint64, trace io.Writer) (*world, error) {
+	w := drawWorld(seed, trace)
+	w.drawRollout(newDice(seed + 1<<62))
+	return w, w.play(swarm)
+}
+
+// drawWorld returns a seed's world, in which every node keeps its settings.
+func drawWorld(seed uint64, trace io.Writer) *world {
 	d := newDice(seed)
 	p := drawPlan(d)
 	p.drawValues(newDice(^seed))
 	w := newWorld(p, d, trace)
 	w.messages = *messages
-	return w, w.play(swarm)
+	return w
 }
 
 func TestSeeds(t *testing.T) {
@@ -111,7 +118,7 @@ func TestAFollowerThatCannotHearItsOnlyOtherVoterDoesNotDeposeIt(t *testing.T) {
 // Any change of the dice may hide this too.
 func TestANodeThatReplaysManySmallChunksIsReadyWithinAMinute(t *testing.T) {
 	known.Bug(t, "F122", "d is not ready")
-	if _, err := runSeed(76000528, nil); err != nil {
+	if err := drawWorld(76000528, nil).play(swarm); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -59,6 +59,8 @@ type Head struct {
 	// them confirm a write.
 	Replicas int `json:"replicas"`
 	Quorum   int `json:"quorum"`
+	// Keep is the rest of the cluster's settings.
+	Keep Keep `json:"keep,omitzero"`
 	// Recovered is the epoch of the last recovery, or 0. What was committed before
 	// it may not be in the history that follows.
 	Recovered entry.Epoch `json:"recovered,omitempty"`

@@ -23,6 +23,8 @@ type Node struct {
 	MemoryBytes int64 `json:"memory_bytes"`
 	// DiskBytes is the size of the file system that has its --data-dir.
 	DiskBytes int64 `json:"disk_bytes"`
+	// Settings are those that the process asks for, or zero in a record of format 10.
+	Settings Settings `json:"settings,omitzero"`
 	// Serial grows with each record that this incarnation writes.
 	Serial uint64 `json:"serial"`
 	// Against, if not 0, petitions that epoch's holder to give way.

@@ -10,9 +10,9 @@ import (
 // Config holds one process's limits and timing. Only Lease bears on safety.
 type Config struct {
 	Self head.Member
-	// Replicas replaces the head's own figure only in taking over a released
-	// head with no voters. A running cluster keeps the figure it has.
+	// Replicas and Periods are what this process asks for. Those in force are the head's: see settings.go.
 	Replicas int
+	Periods  head.Periods
 
 	// Lease is the length of the leader lease.
 	Lease time.Duration

@@ -32,6 +32,8 @@ type directory struct {
 
 	othersSaw head.Marks // of the heads in other processes' records that this node's own does not account for
 
+	recordedNames int // the most nodes that one reading of the records has shown, stopped or not
+
 	listed   bool // since the record was first written
 	listing  bool
 	listedAt MonoTime
@@ -192,6 +194,7 @@ func (m *Machine) learnNodes(done func(error)) {
 	}
 	announced, told := m.recorded != 0, m.told
 	m.env.ReadNodes(known, func(nodes []head.Node, err error) {
+		m.noteNames(nodes)
 		m.listed = m.listed || announced && err == nil
 		for _, n := range nodes {
 			if n.Member != m.Self && n.Seen.Cluster == m.head.Cluster { // this node's replacement has its name

@@ -146,7 +146,8 @@ func (l *leader) updateHead(urgent bool) {
 		return
 	}
 
-	next := l.head.Head
+	next, before := l.head.Head, l.head.Settings()
+	next.Keep = l.agreement.keep
 	run := make([]head.Chunk, uploaded)
 	for i := range run {
 		run[i] = *l.uploads[i].chunk
@@ -157,6 +158,7 @@ func (l *leader) updateHead(urgent bool) {
 	}
 	if changed {
 		next.Voters, l.change.inDoubt = l.change.voters, true
+		next.SetReplicas(l.change.replicas)
 	}
 	l.renew(next, func() {
 		l.uploads = slices.Delete(l.uploads, 0, uploaded)
@@ -167,6 +169,9 @@ func (l *leader) updateHead(urgent bool) {
 		if changed {
 			l.change = nil
 			l.logger.Info("the voters have changed", "voters", next.Voters)
+		}
+		if s := next.Settings(); s != before {
+			l.logger.Info("the cluster has new settings", "replicas", s.Replicas, "retention", s.Retention, "restore_period", s.RestorePeriod, "delete_grace", s.DeleteGrace)
 		}
 	})
 }

@@ -82,6 +82,8 @@ type Ack struct {
 	Restoring     bool
 	Leaving       bool
 	ReachesBucket bool // it can, though the leader is ailing
+
+	Settings head.Settings // that it asks for; zero in most
 }
 
 // A AppendReject answers an Append of an epoch that its sender has sealed or passed.

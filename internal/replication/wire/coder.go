@@ -111,6 +111,16 @@ func (c *coder) head(v **head.Version) {
 }
 
 // proposal must be a message's last field.
+func (c *coder) settings(s *head.Settings) {
+	if !c.present(*s != head.Settings{}) {
+		return
+	}
+	replicas := int64(s.Replicas)
+	numbers(c, &replicas)
+	numbers(c, &s.Retention, &s.RestorePeriod, &s.DeleteGrace)
+	s.Replicas = int(replicas)
+}
+
 func (c *coder) proposal(p **store.Proposal) {
 	if !c.present(*p != nil) {
 		return

@@ -24,6 +24,7 @@ func fill(m protocol.Message, i int) protocol.Message {
 		[]*entry.Entry{first, entry.Next(first.Position, 1, entry.Stamp{}, entry.Body{})},
 		&head.Version{Head: h, ETag: "tag"},
 		&store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: 5}, ID: store.RequestID{Nonce: [16]byte{1}, Since: 2}, Repeat: true},
+		head.Settings{Replicas: 5, Periods: head.Periods{Retention: 1, RestorePeriod: 2, DeleteGrace: 3}},
 		store.Result{Revision: 7, Wrote: true},
 		head.Member{Name: "leader", Incarnation: 3},
 		protocol.Append{Epoch: 2, Entries: []*entry.Entry{first}},

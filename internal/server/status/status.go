@@ -117,6 +117,7 @@ type Cluster struct {
 	Voters       []string    `json:"voters"`
 	Replicas     int         `json:"replicas"`
 	Quorum       int         `json:"quorum"`
+	Settings     Settings    `json:"settings"`
 
 	// Committed is the newest revision that any node knows of, and Flushed the
 	// newest in the bucket. If no node answered, the two are equal.
@@ -150,6 +151,7 @@ func Survey(ctx context.Context, h head.Head, records []head.Node, given ...*Rep
 	c := fromHead(&h)
 	// `cairn recover` leaves a record, and never served clients.
 	records = slices.DeleteFunc(slices.Clone(records), func(r head.Node) bool { return r.Name == head.Visitor })
+	c.Settings = settingsOf(&h, records)
 	for _, r := range given {
 		c.node(r.Name).Report = r
 	}

@@ -20,6 +20,7 @@ func (c *Cluster) WriteTable(w io.Writer) error {
 	fmt.Fprintf(t, "voters\t%s\n", c.voters())
 	fmt.Fprintf(t, "bucket\t%s\n", c.bucket())
 	fmt.Fprintf(t, "history\t%s\n", c.history())
+	c.Settings.writeRows(t)
 	if c.Quota != nil {
 		fmt.Fprintf(t, "quota\t%s\n", c.Quota)
 	}

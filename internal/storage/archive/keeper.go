@@ -40,7 +40,7 @@ const (
 )
 
 // A Policy says what the bucket keeps. A zero duration means none; a zero size
-// stands for its default.
+// stands for its default. In a node the durations come from the head: see Obey.
 type Policy struct {
 	// Retention is the age at which history is compacted without being asked.
 	Retention time.Duration

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"cmp"
+
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// drawRollout gives one run in five other settings, to roll out and back while the faults last.
+func (p *plan) drawRollout(d dice) {
+	if d.chance(0.2) {
+		other := drawPlan(d)
+		p.rollout = other.settings()
+	}
+}
+
+// settings returns those that the nodes ask for, unless they have flags of their own.
+func (p *plan) settings() head.Settings {
+	return head.Settings{
+		Replicas: p.config.Replicas,
+		Periods:  head.Periods{Retention: p.policy.Retention, RestorePeriod: p.policy.RestorePeriod, DeleteGrace: p.policy.DeleteGrace},
+	}
+}
+
+// settings returns those that n's next process asks for.
+func (n *node) settings() head.Settings { return *cmp.Or(n.flags, new(n.w.settings())) }
+
+// beginRollouts switches all nodes between the two sets of settings, by restarts that wait for nothing.
+func (w *world) beginRollouts() {
+	if w.rollout.Replicas == 0 {
+		return
+	}
+	// How many disks may be lost is judged by the usual settings, so none is if the others might allow fewer.
+	w.reckless = false
+	if w.rollout.Replicas/2+1 < w.quorum() || w.fullVoters() == 0 {
+		w.diskLoss = 0
+	}
+	var roll func(flags, next *head.Settings)
+	roll = func(flags, next *head.Settings) {
+		if len(w.kinds) == 0 {
+			return
+		}
+		w.say("", "A ROLLOUT of %+v", flags)
+		spread := pick(w.dice, 200*ms, 2*second)
+		for _, n := range w.nodes {
+			w.after(w.about(spread), func() {
+				if len(w.kinds) > 0 {
+					n.restartWith(flags, w.chance(0.5))
+				}
+			})
+		}
+		w.after(w.between(3*second, 10*second), func() { roll(next, flags) })
+	}
+	roll(&w.rollout, nil)
+}
+
+// endRollouts puts every node back on the usual settings.
+func (w *world) endRollouts() {
+	for _, n := range w.nodes {
+		n.flags = nil
+		if n.process != nil && n.process.settings != w.settings() {
+			n.restartWith(nil, false)
+		}
+	}
+}
+
+// restartWith changes n's flags, and restarts it if it is running.
+func (n *node) restartWith(flags *head.Settings, cleanly bool) {
+	n.flags = flags
+	switch {
+	case n.process == nil:
+	case cleanly:
+		n.stop(n.start)
+	default:
+		n.kill()
+		n.start()
+	}
+}
