@@ -3,12 +3,16 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-kv/cairn/internal/server/status"
 )
+
+// slowBucket is how long a person waits before wondering whether the command hangs.
+const slowBucket = 5 * time.Second
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -28,11 +32,15 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		warnOfRollback(cmd, a)
+		slow := time.AfterFunc(slowBucket, func() {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The bucket has not returned the head in %v. Still trying; each running node has a status page on its --http-listen.\n", slowBucket)
+		})
 		v, err := a.ExistingHead(cmd.Context())
+		slow.Stop()
 		if err != nil {
 			return err
 		}
+		warnOfRollback(cmd, a)
 		records, err := a.CurrentNodes(cmd.Context(), v.Cluster)
 		if err != nil {
 			return err
