@@ -51,7 +51,7 @@ func proxyCommand() *cobra.Command {
 	// because the id exists only once the cluster does, and a restore changes it. Give it if there are fewer than three endpoints, or
 	// their addresses may be reused. The gain was not measured. See journal/175-one-cluster-for-life.md.
 	flags.StringVar(&cfg.ClusterID, "cluster-id", "", "serve only this cluster, named as by cairn status (default: the one that most endpoints lead to at the start)")
-	flags.StringVar(&cfg.ClientListen, "client-listen", "127.0.0.1:23790", "address for etcd clients")
+	flags.StringVar(&cfg.ClientListen, "client-listen", "127.0.0.1:23790", "address for etcd clients, or several with commas")
 	flags.StringSliceVar(&cfg.ClientAdvertise, "client-advertise", nil, "URLs that the member list gives for every node (default: the address that the caller reached)")
 	// This gains metrics and health checks for callers that have no certificate. It is off because the client port serves them too.
 	// Give it if that port demands certificates, or for --enable-pprof. The gain was not measured. No journal entry decides this: see

@@ -62,7 +62,7 @@ func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	// lags, does not vote, and refuses writes and linearizable reads. Turn it on for readers that can use the past, or to save a
 	// snapshot of a cluster that is down. The gain was not measured. See journal/bug-X9-a-read-only-node-is-asked-for-the-present.md.
 	flags.BoolVar(&cfg.ReadOnly, "read-only", false, "serve what the bucket alone holds, and write nothing to it")
-	flags.StringVar(&cfg.ClientListen, "client-listen", "127.0.0.1:2379", "address for etcd clients")
+	flags.StringVar(&cfg.ClientListen, "client-listen", "127.0.0.1:2379", "address for etcd clients, or several with commas")
 	flags.StringVar(&cfg.ClientAdvertise, "client-advertise", "", "URL that clients are told (default: from --client-listen)")
 	flags.StringVar(&cfg.PeerListen, "peer-listen", "127.0.0.1:2380", "address for other nodes")
 	flags.StringVar(&cfg.PeerAdvertise, "peer-advertise", "", "address that other nodes dial (default: --peer-listen)")

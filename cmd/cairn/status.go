@@ -33,10 +33,10 @@ func statusCommand() *cobra.Command {
 			return err
 		}
 		slow := time.AfterFunc(slowBucket, func() {
-			fmt.Fprintf(cmd.ErrOrStderr(), "The bucket has not returned the head in %v. Still trying; each running node has a status page on its --http-listen.\n", slowBucket)
+			fmt.Fprintf(cmd.ErrOrStderr(), "The bucket could not be read in %v. Still trying; each running node has a status page on its --http-listen.\n", slowBucket)
 		})
+		defer slow.Stop()
 		v, err := a.ExistingHead(cmd.Context())
-		slow.Stop()
 		if err != nil {
 			return err
 		}
@@ -45,6 +45,7 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		slow.Stop()
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
 		c := status.Survey(ctx, v.Head, records)

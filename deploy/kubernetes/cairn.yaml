@@ -14,8 +14,8 @@ metadata:
 spec:
   # Headless, so that a client can hold a connection to each node.
   clusterIP: None
-  # Ready means "safe to restart the next node". During a failover no node is, yet
-  # all of them hold their clients' requests until there is a leader.
+  # Ready means "safe to restart the next node". During a failover or an outage of the
+  # bucket no node is, yet clients should stay. Any other Service needs this too.
   publishNotReadyAddresses: true
   selector: {app.kubernetes.io/name: cairn}
   ports:
@@ -27,6 +27,8 @@ metadata:
   name: cairn
 spec:
   maxUnavailable: 1
+  # Not AlwaysAllow: during an outage of the bucket no pod is ready, yet they serve reads and could not start again.
+  unhealthyPodEvictionPolicy: IfHealthyBudget
   selector:
     matchLabels: {app.kubernetes.io/name: cairn}
 ---
@@ -103,7 +105,9 @@ spec:
           readinessProbe:
             httpGet: {path: /readyz, port: http}
             periodSeconds: 2
-          # For 4 GB of live data: see docs/operate/deploy.md. A CPU limit would add stalls.
+            # Only rollouts and the disruption budget go by this, and they must stop at once.
+            failureThreshold: 1
+          # For 4 GB of live data: see docs/operate/sizing.md. A CPU limit would add stalls.
           resources:
             requests: {cpu: "4", memory: 12Gi}
             limits: {memory: 12Gi}

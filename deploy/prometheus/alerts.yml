@@ -1,5 +1,5 @@
 # Alerts for Cairn. Scrape each cluster's --http-listen addresses as a job of its
-# own whose name starts with "cairn". docs/operate/deploy.md says what to do at each.
+# own whose name starts with "cairn". docs/operate/alerts.md says what to do at each.
 groups:
   - name: cairn
     rules:
@@ -9,6 +9,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.job }} takes no writes"
+
+      - alert: CairnTrouble
+        # Followers repeat their leader's trouble.
+        expr: cairn_trouble{kind!="at_leader"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has trouble ({{ $labels.kind }}); its log names the cause"
 
       - alert: CairnBacklogHigh
         expr: max by (job) (cairn_backlog_bytes / cairn_backlog_limit_bytes) > 0.25

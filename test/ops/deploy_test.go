@@ -20,7 +20,8 @@ const (
 	alerts    = "../../deploy/prometheus/alerts.yml"
 	dashboard = "../../deploy/grafana/dashboard.json"
 	unit      = "../../deploy/systemd/cairn.service"
-	guide     = "../../docs/operate/deploy.md"
+	guide     = "../../docs/operate/alerts.md"
+	manifest  = "../../deploy/kubernetes/cairn.yaml"
 )
 
 func run(t *testing.T, input []byte, command ...string) string {
@@ -63,7 +64,7 @@ func TestMetricsAreCleanAndAllThatAreNamedExist(t *testing.T) {
 	metrics, err := leader.Get(clustertest.Context(t), "/metrics")
 	must(t, err)
 	run(t, metrics, "promtool", "check", "metrics")
-	for _, name := range find(t, `\b((?:cairn|process)_[a-z_]+)`, alerts, dashboard, guide) {
+	for _, name := range find(t, `\b((?:cairn|process)_[a-z_]+)`, alerts, dashboard, guide, "../../docs/operate/monitoring.md", "../../docs/reference/metrics.md") {
 		if !regexp.MustCompile(`(?m)^(# TYPE )?` + name + `[ {]`).Match(metrics) {
 			t.Errorf("there is no metric %s", name)
 		}
@@ -74,7 +75,7 @@ func TestAlertsFireAndEachHasItsInstructions(t *testing.T) {
 	run(t, nil, "promtool", "check", "rules", "--lint-fatal", alerts)
 	run(t, nil, "promtool", "test", "rules", strings.Replace(alerts, ".yml", "_test.yml", 1))
 	for _, alert := range find(t, `alert: (\w+)`, alerts) {
-		if !strings.Contains(read(t, guide), "### "+alert+"\n") {
+		if !strings.Contains(read(t, guide), "\n## "+alert+"\n") {
 			t.Errorf("%s does not say what to do at %s", guide, alert)
 		}
 	}
@@ -93,6 +94,23 @@ func TestDashboardQueriesParse(t *testing.T) {
 	run(t, nil, "promtool", "check", "rules", "--lint=none", path)
 }
 
+// /readyz fails on every node during a takeover or an outage of the bucket, so it must neither route clients nor restart a node.
+func TestEachProbeAsksTheCheckThatIsMeantForIt(t *testing.T) {
+	for pattern, want := range map[string]string{
+		`(?s)livenessProbe:.*?path: (/\w+)`:  "/livez",
+		`(?s)readinessProbe:.*?path: (/\w+)`: "/readyz",
+		`publishNotReadyAddresses: (\w+)`:    "true",
+		`unhealthyPodEvictionPolicy: (\w+)`:  "IfHealthyBudget",
+	} {
+		if got := find(t, pattern, manifest); len(got) != 1 || got[0] != want {
+			t.Errorf("%s is %v, want %s", pattern, got, want)
+		}
+	}
+	if got := find(t, `httpchk GET (/\w+)`, "../../deploy/haproxy/haproxy.cfg")[0]; got != "/serving" {
+		t.Errorf("HAProxy asks %s", got)
+	}
+}
+
 func TestUnitIsValid(t *testing.T) {
 	binary, err := cluster.Build()
 	must(t, err)
@@ -108,7 +126,7 @@ func TestDeploymentsUseOnlyFlagsThatExist(t *testing.T) {
 	binary, err := cluster.Build()
 	must(t, err)
 	help := run(t, nil, binary, "serve", "--help")
-	flags := find(t, ` --([a-z-]+)`, unit, "../../deploy/kubernetes/cairn.yaml")
+	flags := find(t, ` --([a-z-]+)`, unit, manifest)
 	for _, variable := range find(t, `CAIRN_(\w+)=`, "../../deploy/systemd/cairn.env", "../../deploy/Dockerfile") {
 		flags = append(flags, strings.ReplaceAll(strings.ToLower(variable), "_", "-"))
 	}

@@ -141,7 +141,7 @@ func (v *nodeState) backlogProblem() Problem {
 	switch {
 	case v.BacklogStuck:
 		return ofBacklog.problem(Stopped, "writes wait until the bucket has taken some of the backlog, which has reached --backlog-bytes")
-	case v.BucketFailing && !v.RenewalLate && v.bucket.Level > 0:
+	case v.Leading && v.BucketFailing && !v.RenewalLate && v.bucket.Level > 0:
 		return ofBacklog.problem(Unsafe, "confirmed writes are not reaching the bucket")
 	}
 	return Problem{}
