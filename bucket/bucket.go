@@ -53,8 +53,9 @@ func (c Condition) Holds(current string) bool {
 
 // An Object is one row of a listing.
 type Object struct {
-	Name     string
-	Bytes    int64
+	Name  string
+	Bytes int64
+	// Modified is the time that the store itself gave the last put. Every listing shows the same, by any endpoint.
 	Modified time.Time
 }
 

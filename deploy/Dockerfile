@@ -6,6 +6,7 @@ WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY cmd cmd
+COPY bucket bucket
 COPY client client
 COPY internal internal
 ARG VERSION

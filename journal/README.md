@@ -182,6 +182,8 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [428](428-faults-that-are-not-ours.md) Faults of the clients, and a fault of two machines
 - [430](430-what-is-wrong-now.md) One answer to "what is wrong now", for the log, the checks and the clients
 - [431](431-flags-as-people-type-them.md) Flags as etcd's and Kubernetes' users type them
+- [400](400-only-init-makes-a-cluster.md) Only `cairn init` makes a cluster
+- [401](401-an-identity-that-a-copy-lacks.md) An identity that a copy of the bucket lacks
 - [450](450-opening-what-was-stored.md) Opening what v0.2.0 stored: format 11 for the head alone, and stored fixtures
 
 - [405](405-settings-belong-to-the-cluster.md) Settings belong to the cluster

@@ -1,3 +1,5 @@
+How a copy is told from its original is now decided in [401](401-an-identity-that-a-copy-lacks.md).
+
 # Something answers that is not the current cluster
 
 **How it showed.** Through the proxy and package `client`:
@@ -63,7 +65,7 @@ And when the one admitted node was paused and the new leader was the only other,
 **Fix** (`internal/failover/branch.go`). A connection leads to one process, and that has one bucket. So a pool takes the leader that most endpoints follow, and calls a connection *kin* once it follows a leader that is the pool's. Whichever leader a kin names later is the pool's too, and the last that served one stays so.
 
 - Another connection takes no call while a kin works. That costs a node of the cluster nothing, since the kin names its leader as soon as it has one.
-- The pool asks such a node, and the kin, [who leads now](../docs/reference/formats/client.md#who-leads-now). The answer follows a linearizable read. If the node has one epoch before and after a kin has served under another leader, it runs on a copy.
+- The pool asks such a node, and the kin, who leads now. The answer follows a linearizable read. If the node has one epoch before and after a kin has served under another leader, it runs on a copy.
   That is a proof, so it is remembered: for the connection, and for that leader at that address. A kin that names the leader overrules it.
 - A kin that does not answer does not work. After 1.5 s without one that does, the pool uses the others, as it did before. It still keeps out what it has proved to be a copy, and any leader whose epoch is no later than the last that it was served in.
   What it lets in so is no kin, and proves nothing against the original. It is left as soon as a kin works again, and has answered.

@@ -1,3 +1,5 @@
+How a copy is told from its original is now decided in [401](401-an-identity-that-a-copy-lacks.md).
+
 # Z2: a client took its own cluster for a copy
 
 **How it showed.** Found by a tester of the fix for [X10](bug-X3-not-the-current-cluster.md), and shown on real nodes. A client's only endpoint was the leader. That was cut off from its peers, was deposed, and was

@@ -1,3 +1,5 @@
+How a copy is told from its original is now decided in [401](401-an-identity-that-a-copy-lacks.md).
+
 # Z3: what a proxy says of its store and its leader
 
 **How it showed.** Found by a tester of the fix for [X10](bug-X3-not-the-current-cluster.md), in tests within one process. Neither part was shown on real nodes.

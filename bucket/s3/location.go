@@ -2,8 +2,6 @@ package s3
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/url"
@@ -54,18 +52,6 @@ func parseLocation(text string) (location, error) {
 		return location{}, fmt.Errorf("unknown parameter %q: want endpoint, region, path-style, sse or sse-kms-key-id", name)
 	}
 	return l, l.validate()
-}
-
-// Fingerprint hashes the bucket and the prefix that a URL names. It leaves out the
-// endpoint, since the nodes of one cluster may reach one bucket by different ways.
-func Fingerprint(text string) uint64 {
-	l, _ := parseLocation(text) // Open refuses such a URL
-	return fingerprint(l.bucket + "/" + l.prefix)
-}
-
-func fingerprint(text string) uint64 {
-	sum := sha256.Sum256([]byte(text))
-	return binary.BigEndian.Uint64(sum[:])
 }
 
 func (l location) validate() error {

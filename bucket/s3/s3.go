@@ -69,11 +69,6 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 	return &store{l, s3.NewFromConfig(shared, l.configure, renew)}, nil
 }
 
-// EndpointFingerprint hashes the address at which a bucket from Open reaches its store, however that was given.
-func EndpointFingerprint(b bucket.Bucket) uint64 {
-	return fingerprint(strings.TrimSuffix(aws.ToString(b.(*store).client.Options().BaseEndpoint), "/"))
-}
-
 func (l location) configure(o *s3.Options) {
 	o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0
 	if pool, ok := o.HTTPClient.(*awshttp.BuildableClient); ok {

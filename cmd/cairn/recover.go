@@ -47,6 +47,9 @@ func recoverCommand() *cobra.Command {
 		if options.Cluster, err = strconv.ParseUint(cmp.Or(*cluster, "0"), 16, 64); err != nil {
 			return fmt.Errorf("--cluster: %w", err)
 		}
+		if err := refuseCopy(cmd.Context(), a); err != nil {
+			return err
+		}
 		options.Logger = progressLogger(cmd)
 		plan, err := recovery.NewPlan(cmd.Context(), a, options)
 		if err != nil {

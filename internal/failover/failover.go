@@ -84,8 +84,8 @@ type NodeState struct {
 	// Connected says that something answers at the address, Usable that it is a node
 	// that takes calls, and Ready that it also has a leader and fresh data.
 	Connected, Usable, Ready bool
-	// Cluster, Recovered, Home, Store, Holder, Winner and Epoch are those of a usable node's view.
-	Cluster, Recovered, Home, Store, Holder, Winner, Epoch uint64
+	// Cluster, Recovered, Identity and Epoch are those of a usable node's view.
+	Cluster, Recovered, Identity, Epoch uint64
 	// Error says why the node is not usable, if that is known.
 	Error string
 }

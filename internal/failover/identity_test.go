@@ -12,7 +12,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 )
 
@@ -154,64 +153,6 @@ func newRecovered(t *testing.T) *rig {
 	return r
 }
 
-func TestARecoveryIsFollowedOnlyOnceItHasMostEndpointsAndNoOldNodeWorks(t *testing.T) {
-	t.Parallel()
-	r, recovered := newCluster(t, etcdapi.Options{}, 7), newRecovered(t)
-	r.dial(r.addresses()...)
-	r.awaitReady(3)
-	lend := func(i int) (used bool) {
-		left := len(r.reasons())
-		r.servers[i].relay.redirect(recovered.addresses()[i])
-		r.awaitStates("the old node to go", func(states []NodeState) bool {
-			return len(r.reasons()) > left && (!states[i].Usable || states[i].Epoch == 3)
-		})
-		return r.awaitVerdict(r.addresses()[i], "recovery")
-	}
-	for i := range 2 {
-		if lend(i) {
-			t.Fatalf("a copy with %d of the addresses is used beside the original", i+1)
-		}
-	}
-	r.putFromSixCallers()
-	recovered.requireUnwritten()
-
-	for range 6 { // a recovery moves the revision on
-		recovered.put("key", nil)
-	}
-	r.servers[2].relay.redirect(nowhere)
-	r.putFromSixCallers()
-	if revision := recovered.store.History.Current().Revision(); revision != 13 {
-		t.Errorf("the recovered cluster is at revision %d", revision)
-	}
-}
-
-func TestARecoveredCopyWithOneEndpointIsNotFollowedInAnOutage(t *testing.T) {
-	t.Parallel()
-	r, recovered := newCluster(t, etcdapi.Options{}, 7), newRecovered(t)
-	r.dial(r.addresses()...)
-	r.awaitReady(3)
-	for _, s := range r.servers {
-		s.relay.redirect(nowhere)
-	}
-	r.awaitReady(0)
-	r.servers[0].relay.redirect(recovered.addresses()[0])
-	if r.awaitVerdict(r.addresses()[0], "recovery") {
-		t.Error("the copy is used")
-	}
-}
-
-func TestAClusterOnACopyOfTheBucketUnderAnotherNameTakesNoCall(t *testing.T) {
-	t.Parallel()
-	r, copied := newCluster(t, etcdapi.Options{}, 7), newCluster(t, etcdapi.Options{}, 7)
-	copied.servers[0].change(func(c *etcdapi.Cluster) { c.Home, c.Epoch = 1, 3 })
-	r.dial(append(r.addresses()[:2], copied.addresses()[0])...)
-	if r.awaitVerdict(copied.addresses()[0], "another bucket") {
-		t.Fatal("the copy is used")
-	}
-	r.putFromSixCallers()
-	copied.requireUnwritten()
-}
-
 // meetCopyFirst dials a named cluster while only a node on a recovered copy of its bucket answers.
 func (r *rig) meetCopyFirst(copied *rig, refusal string) (used bool) {
 	own := r.servers[0].relay.redirect(nowhere)
@@ -246,80 +187,6 @@ func TestANamedClusterThatWasRecoveredIsServedFromMostOfItsEndpoints(t *testing.
 	r.dial(append(other.addresses(), nowhere, r.addresses()[0], r.addresses()[1])...)
 	r.putFromSixCallers()
 	other.requireUnwritten()
-}
-
-// reach has the servers reach their store at those addresses, under one leader.
-func (r *rig) reach(epoch entry.Epoch, holder entry.Incarnation, addresses ...uint64) *rig {
-	for i, s := range r.servers {
-		s.change(func(c *etcdapi.Cluster) { c.Epoch, c.Holder, c.Store = epoch, holder, addresses[i%len(addresses)] })
-	}
-	return r
-}
-
-func TestNodesThatReachOneStoreAtDifferentAddressesAreAllUsedAndACopyIsNot(t *testing.T) {
-	t.Parallel()
-	r, copied := newCluster(t, etcdapi.Options{}, 7).reach(1, 100, 1, 2, 3), newCluster(t, etcdapi.Options{}, 7).reach(2, 200, 4)
-	r.dial(append(r.addresses(), copied.addresses()[0])...)
-	r.awaitReady(3)
-	if r.awaitVerdict(copied.addresses()[0], "another endpoint") {
-		t.Fatal("the copy is used")
-	}
-	r.reach(2, 101, 1, 2, 5) // one of them has been given a new address
-	r.awaitStates("the new leader", func(states []NodeState) bool {
-		return !slices.ContainsFunc(states[:3], func(n NodeState) bool { return !n.Ready || n.Holder != 101 })
-	})
-	r.putFromSixCallers()
-	copied.requireUnwritten()
-}
-
-func TestAClusterIsFollowedToAnotherAddressOfItsStoreOnlyByALaterEpoch(t *testing.T) {
-	t.Parallel()
-	r := newCluster(t, etcdapi.Options{}, 7).reach(2, 100, 1)
-	r.dial(r.addresses()[0])
-	r.awaitReady(3)
-	r.reach(2, 200, 2)
-	r.awaitReady(0)
-	if r.awaitVerdict(r.addresses()[0], "another endpoint") {
-		t.Fatal("another leader of the same epoch is used")
-	}
-	r.reach(3, 101, 3)
-	r.putFromSixCallers()
-}
-
-// The one endpoint is a leader that was cut off, read of its successor in the head, and is restarted with a new address for its store.
-func TestAClusterIsFollowedToAnotherAddressOfItsStoreThoughTheOldOneSawTheTakeoverBegin(t *testing.T) {
-	t.Parallel()
-	r := newCluster(t, etcdapi.Options{}, 7).reach(2, 100, 1)
-	r.dial(r.addresses()[0])
-	r.awaitReady(3)
-	for _, s := range r.servers {
-		s.change(func(c *etcdapi.Cluster) { c.Epoch, c.Holder, c.Winner = 3, 0, 101 })
-	}
-	r.awaitStates("the new epoch", func(states []NodeState) bool {
-		return !slices.ContainsFunc(states, func(n NodeState) bool { return n.Epoch != 3 })
-	})
-	r.reach(3, 200, 2).awaitReady(0) // a copy's head may name the same winner
-	if r.awaitVerdict(r.addresses()[0], "another endpoint") {
-		t.Fatal("another leader of the same epoch is used")
-	}
-	r.reach(3, 101, 3).awaitReady(3)
-	r.putFromSixCallers()
-}
-
-// A proxy reports this address to its own clients, which may have no way to join it to another.
-func TestAPoolKeepsItsNameForTheStoreThoughANewLeaderHasAnotherAddress(t *testing.T) {
-	t.Parallel()
-	r := newCluster(t, etcdapi.Options{}, 7).reach(2, 100, 1)
-	r.dial(r.addresses()...)
-	r.awaitReady(3)
-	r.servers[0].change(func(c *etcdapi.Cluster) { c.Epoch, c.Holder, c.Store = 3, 101, 2 })
-	r.awaitReady(2)
-	r.reach(3, 101, 2, 1, 1).awaitReady(3)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if slices.ContainsFunc(r.states, func(n NodeState) bool { return n.Usable && n.Store != 1 }) {
-		t.Errorf("the pool has %+v", r.states)
-	}
 }
 
 func TestAReadOnlyNodeTakesNoCall(t *testing.T) {

@@ -45,7 +45,7 @@ type attemptKey struct{}
 // A picker is the pool's nodes at one moment.
 type picker struct {
 	pool          *pool
-	cluster       uint64
+	cluster       uint64 // its identity, which a Retrier remembers for longer than a pool may last
 	usable, ready []*node
 	subs          map[*node]balancer.SubConn // of the usable, and of those that are only shunned
 	leader        *node
@@ -55,7 +55,7 @@ type picker struct {
 // publish gives gRPC a new picker if the last one is out of date. It returns when
 // it must be called again.
 func (p *pool) publish(now time.Time) (next time.Time) {
-	k, newest := &picker{pool: p, cluster: p.cluster, subs: map[*node]balancer.SubConn{}}, p.newestView()
+	k, newest := &picker{pool: p, cluster: cmp.Or(p.served.identity, p.served.cluster), subs: map[*node]balancer.SubConn{}}, p.newestView()
 	hasChoice := slices.ContainsFunc(p.nodes, func(n *node) bool { return n.ready() && now.After(n.shunnedUntil) })
 	for _, n := range p.nodes {
 		n.works.Store(n.ready())

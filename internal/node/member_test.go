@@ -28,6 +28,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/replication/replica"
 	"github.com/cairn-kv/cairn/internal/replication/transport"
 	"github.com/cairn-kv/cairn/internal/server/admin"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
 // joinAlone returns a member that is not running yet.
@@ -42,6 +43,7 @@ func joinAlone(t *testing.T) *member {
 		admin: admin.Start(listener, admin.Config{}), clientAddr: listener.Addr(),
 	}
 	t.Cleanup(p.admin.Close)
+	initCluster(t, p)
 	m, err := p.join(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -98,6 +100,7 @@ func TestEveryHealthCheckFailsWhileNoStepEnds(t *testing.T) {
 	defer p.admin.Close()
 	p.splitMemory()
 	p.API.Logger = p.logger
+	initCluster(t, p)
 	r, err := p.join(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -213,5 +216,11 @@ func TestTheAPIIsToldWhetherItsMemberIsRestoring(t *testing.T) {
 	}
 	if m.Cluster().Restoring {
 		t.Error("it is not told that the restore has ended")
+	}
+}
+
+func initCluster(t *testing.T, p *deps) {
+	if _, err := archive.New(p.bucket, archive.Options{}).Init(t.Context(), p.Protocol.Bootstrap(1, 0)); err != nil {
+		t.Fatal(err)
 	}
 }

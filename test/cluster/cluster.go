@@ -37,7 +37,7 @@ type Config struct {
 	Dir string
 	// BucketFrom names a directory made by CopyBucket, which becomes the bucket.
 	BucketFrom string
-	// NoInit leaves out the `cairn init` that is otherwise run as the first member starts.
+	// NoInit leaves out the `cairn init`, or `cairn adopt`, that is otherwise run as the first member starts.
 	NoInit bool
 	// EmulatorFlags are more flags for `cairn emulator`.
 	EmulatorFlags []string

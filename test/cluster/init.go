@@ -19,6 +19,11 @@ func (c *Cluster) Init(ctx context.Context, bucketURL string) error {
 	return c.runIfKnown(ctx, "init", bucketURL)
 }
 
+// Adopt runs `cairn adopt` on a bucket. A build that lacks the command serves a copy without it.
+func (c *Cluster) Adopt(ctx context.Context, bucketURL string) error {
+	return c.runIfKnown(ctx, "adopt", bucketURL)
+}
+
 func (c *Cluster) runIfKnown(ctx context.Context, command, bucketURL string) error {
 	cmd := exec.CommandContext(ctx, c.config.Binary, command, "--bucket", bucketURL)
 	cmd.Env = append(os.Environ(), c.environment(command)...)
@@ -28,8 +33,8 @@ func (c *Cluster) runIfKnown(ctx context.Context, command, bucketURL string) err
 	return nil
 }
 
-// prepareBucket does what an operator does before the first member starts. It leaves
-// alone a prefix that the caller has filled, as by an import.
+// prepareBucket does what an operator does before the first member starts: it makes
+// a cluster in an empty prefix, and adopts one that the caller has filled.
 func (c *Cluster) prepareBucket() error {
 	if c.config.NoInit {
 		return nil
@@ -41,6 +46,7 @@ func (c *Cluster) prepareBucket() error {
 		bucketURL = c.config.Flags[i+1]
 	}
 	if objects, _ := filepath.Glob(c.ObjectPath("") + "*"); len(objects) > 0 {
+		_ = c.Adopt(ctx, bucketURL) // it refuses a bucket that a test has damaged, and the node then says why
 		return nil
 	}
 	return c.Init(ctx, bucketURL)

@@ -24,7 +24,7 @@ import (
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
-// requireNoWriteToACopy gives a client three endpoints: a node, its proxy, and a node on a copy of its bucket
+// requireNoWriteToACopy gives a client three endpoints: a node, its proxy, and a node on an adopted copy of its bucket
 // in another store, under that prefix. Then the first two go away.
 func requireNoWriteToACopy(t *testing.T, prefix string) {
 	ctx, own := clustertest.Context(t), clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1})
@@ -37,10 +37,12 @@ func requireNoWriteToACopy(t *testing.T, prefix string) {
 	for _, object := range objects {
 		must(t, os.Rename(object, filepath.Join(filepath.Dir(object), prefix+strings.TrimPrefix(filepath.Base(object), cluster.Prefix))))
 	}
-	drill := clustertest.Start(t, cluster.Config{Replicas: 1, BucketFrom: dir})
-	copied, err := drill.AddNode("--bucket", strings.Replace(drill.BucketURL(), "/"+cluster.Prefix+"?", "/"+prefix+"?", 1))
+	drill := clustertest.Start(t, cluster.Config{Replicas: 1, BucketFrom: dir, NoInit: true})
+	copyURL := strings.Replace(drill.BucketURL(), "/"+cluster.Prefix+"?", "/"+prefix+"?", 1)
+	copied, err := drill.AddNode("--bucket", copyURL)
 	must(t, err)
-	must(t, copied.AwaitReady(ctx))
+	requireWaitsForAdoption(t, copied)
+	must(t, errors.Join(drill.Adopt(ctx, copyURL), copied.AwaitReady(ctx)))
 
 	proxy, err := own.AddClientProxy(ctx, own.Endpoints())
 	must(t, err)

@@ -32,13 +32,13 @@ func runOnBucket(t *testing.T, bucketURL string, args ...string) (string, error)
 	return string(said), err
 }
 
-func awaitAdviceToInit(t *testing.T, n *cluster.Node) {
+func awaitAdvice(t *testing.T, n *cluster.Node, command string) {
 	t.Helper()
-	must(t, cluster.Await(clustertest.Context(t), "the advice to run init", func(ctx context.Context) error {
+	must(t, cluster.Await(clustertest.Context(t), "the advice to run "+command, func(ctx context.Context) error {
 		if _, err := n.Get(ctx, "/readyz"); err == nil {
-			t.Fatalf("%s is ready without a cluster", n)
+			t.Fatalf("%s is ready without cairn %s", n, command)
 		}
-		if !strings.Contains(n.Log(), "cairn init --bucket") {
+		if !strings.Contains(n.Log(), "cairn "+command+" --bucket") {
 			return errors.New("it is not in the log")
 		}
 		return nil
@@ -50,7 +50,7 @@ func TestAReplacementWithAMistypedPrefixFoundsNothingAndAnswersNobody(t *testing
 	c, ctx := clustertest.Start(t, cluster.Config{Nodes: 1, Replicas: 1}), clustertest.Context(t)
 	stray, err := c.AddNode("--bucket", strings.Replace(c.BucketURL(), cluster.Prefix, "typo", 1))
 	must(t, err)
-	awaitAdviceToInit(t, stray)
+	awaitAdvice(t, stray, "init")
 	both := clustertest.Client(t, c.Endpoints()...)
 	_, err = both.Put(ctx, "key", "value")
 	must(t, err)
@@ -80,7 +80,7 @@ func TestRacingInitsMakeOneClusterWhichWaitingNodesJoinWithTheirOwnReplicas(t *t
 			for range replicas {
 				n, err := c.AddNode()
 				must(t, err)
-				awaitAdviceToInit(t, n)
+				awaitAdvice(t, n, "init")
 			}
 			var said [6]string
 			var failures [6]error

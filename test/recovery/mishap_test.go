@@ -81,6 +81,10 @@ func TestALogThatACopyOfTheBucketDisplacesIsSetAside(t *testing.T) {
 	objects := s.download()
 	maps.DeleteFunc(objects, func(name string, _ []byte) bool { return strings.HasPrefix(name, "nodes/") })
 	onCopy.upload(objects)
+	if said, err := onCopy.cairn("", "recover", "--yes"); err == nil || !strings.Contains(said, "cairn adopt") {
+		t.Fatalf("a recovery of a copy, where waiting nodes would seem gone, ended with %v", err)
+	}
+	s.must(onCopy.Adopt(s.ctx, onCopy.BucketURL()))
 	onCopy.recover("from the bucket alone")
 	for _, n := range s.Nodes() {
 		s.must(os.RemoveAll(filepath.Join(n.DataDir, "set-aside"))) // of earlier starts

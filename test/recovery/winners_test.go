@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -50,6 +51,8 @@ func (s *lossScene) putBack(objects map[string][]byte) {
 			s.must(cluster.Await(s.ctx, "a deletion", func(ctx context.Context) error { return s.objects.Delete(ctx, name) }))
 		}
 	}
+	// Rewriting these would make the bucket a copy.
+	maps.DeleteFunc(objects, func(name string, _ []byte) bool { return strings.HasPrefix(name, "identity/") })
 	s.upload(objects)
 }
 

@@ -21,7 +21,7 @@ import (
 )
 
 // Version is that of docs/reference/formats/client.md and of request ids. Raise it if a client of the last would misread a node.
-const Version = 2
+const Version = 3
 
 // Follow takes a google.protobuf.BytesValue of Version and then padding, and streams the node's View:
 // once at the start, and again whenever it changes. It needs no credentials.
@@ -29,13 +29,6 @@ const (
 	Service      = "cairn.v1.Cluster"
 	FollowMethod = "Follow"
 	FollowPath   = "/" + Service + "/" + FollowMethod
-)
-
-// Leader takes a google.protobuf.Empty, makes a linearizable read, and returns a View that has only
-// the Epoch and Holder from after that. It needs no credentials.
-const (
-	LeaderMethod = "Leader"
-	LeaderPath   = "/" + Service + "/" + LeaderMethod
 )
 
 // A connection that has Follow open is sent some bytes at least every BusyHeartbeat
@@ -53,14 +46,8 @@ type View struct {
 	Epoch   uint64 `json:"epoch,string"`
 	// Recovered is the epoch of the cluster's last recovery, or 0.
 	Recovered uint64 `json:"recovered,string,omitempty"`
-	// Home is a hash of the name and prefix of the node's bucket. All that is in a bucket is in its copy too.
-	Home uint64 `json:"home,string,omitempty"`
-	// Store is a hash of the address at which the node reaches the bucket's store. One store may have several.
-	Store uint64 `json:"store,string,omitempty"`
-	// Holder is the random id of the leader's process, or 0. Nodes that have the same one share a bucket.
-	Holder uint64 `json:"holder,string,omitempty"`
-	// Winner is the process that the node's head names for Epoch, whether or not it leads the node. A copy's head names it too.
-	Winner uint64 `json:"winner,string,omitempty"`
+	// Identity is random. A copy of the cluster's bucket has the same Cluster, but is given another Identity before a node serves there.
+	Identity uint64 `json:"home,string,omitempty"`
 	// ReadOnly says that the node only follows the bucket, so that none of its reads is linearizable.
 	ReadOnly bool `json:"readOnly,omitempty"`
 	// Ready says that the node has a leader and fresh data, and is not stopping.

@@ -19,6 +19,8 @@ type Node struct {
 	HTTPAddress string `json:"http_address,omitempty"` // for `cairn status`
 	// PeerKey is the fingerprint of the key by which peers know this process.
 	PeerKey string `json:"peer_key"`
+	// Identity is the ID of the cluster's Identity, which shows that it has had one.
+	Identity uint64 `json:"identity,string,omitempty"`
 	// MemoryBytes is the process's --memory-bytes.
 	MemoryBytes int64 `json:"memory_bytes"`
 	// DiskBytes is the size of the file system that has its --data-dir.

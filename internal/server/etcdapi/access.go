@@ -48,7 +48,7 @@ func ruleForMethod(method string) rule {
 		v3electionpb.Election_Proclaim_FullMethodName, v3electionpb.Election_Resign_FullMethodName,
 		v3electionpb.Election_Leader_FullMethodName, v3electionpb.Election_Observe_FullMethodName,
 		healthpb.Health_Check_FullMethodName, healthpb.Health_Watch_FullMethodName, healthpb.Health_List_FullMethodName,
-		extension.FollowPath, extension.LeaderPath:
+		extension.FollowPath:
 		return nil
 	case pb.Lease_LeaseGrant_FullMethodName, pb.Lease_LeaseRevoke_FullMethodName, pb.Lease_LeaseTimeToLive_FullMethodName,
 		pb.Lease_LeaseLeases_FullMethodName, pb.Cluster_MemberList_FullMethodName, pb.Maintenance_Status_FullMethodName,

@@ -62,9 +62,8 @@ type Cluster struct {
 	Members []Member
 	// Recovered is the epoch of the last recovery, or 0.
 	Recovered entry.Epoch
-	// Home, Store, Holder and Winner tell the bucket from a copy: see extension.View.
-	Home, Store    uint64
-	Holder, Winner entry.Incarnation
+	// Identity tells the cluster from an adopted copy: see extension.View.
+	Identity uint64
 	// ReadOnly says that this node only follows the bucket.
 	ReadOnly bool
 	// Quota bounds the live data. Status and Alarm report it, and the leader enforces it.
@@ -96,7 +95,7 @@ type Member struct {
 // Differs reports whether the clients that follow c must be told of next.
 func (c Cluster) Differs(next Cluster) bool {
 	same := func(a, b Member) bool { return a.ID == b.ID && a.ClientURL == b.ClientURL && a.Silent == b.Silent }
-	return c.ID != next.ID || c.Recovered != next.Recovered || c.Leader != next.Leader || c.Holder != next.Holder || c.Winner != next.Winner ||
+	return c.ID != next.ID || c.Recovered != next.Recovered || c.Leader != next.Leader || c.Identity != next.Identity ||
 		c.Epoch != next.Epoch || c.Ready != next.Ready || !slices.EqualFunc(c.Members, next.Members, same)
 }
 

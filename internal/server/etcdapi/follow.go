@@ -1,7 +1,6 @@
 package etcdapi
 
 import (
-	"context"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -10,7 +9,6 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
@@ -25,13 +23,12 @@ const (
 	staleAfter        = 2 * time.Second
 )
 
-// ServeViews adds the calls with which clients follow the cluster, of which leader answers extension.LeaderPath.
+// ServeViews adds the call with which clients follow the cluster.
 // The channel that view returns is closed once that view is out of date. It must precede Serve.
-func (s *Frontend) ServeViews(view func() (*extension.View, <-chan struct{}), leader grpc.MethodHandler) {
-	// The service is written by hand: its calls need no messages of their own.
+func (s *Frontend) ServeViews(view func() (*extension.View, <-chan struct{})) {
+	// The service is written by hand: its call needs no messages of its own.
 	s.RegisterService(&grpc.ServiceDesc{
 		ServiceName: extension.Service,
-		Methods:     []grpc.MethodDesc{{MethodName: extension.LeaderMethod, Handler: leader}},
 		Streams: []grpc.StreamDesc{{
 			StreamName:    extension.FollowMethod,
 			ServerStreams: true,
@@ -71,23 +68,6 @@ func (s *Frontend) follow(stream grpc.ServerStream, view func() (*extension.View
 			return stream.Context().Err()
 		}
 	}
-}
-
-func (s *Server) handleLeader(_ any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
-	request := new(emptypb.Empty)
-	if err := decode(request); err != nil {
-		return nil, err
-	}
-	return intercept(ctx, request, &grpc.UnaryServerInfo{FullMethod: extension.LeaderPath}, func(ctx context.Context, _ any) (any, error) {
-		// The step that answers a read publishes its Cluster only afterwards. It has done so when a second is answered.
-		for range 2 {
-			if err := s.sync(ctx); err != nil {
-				return nil, err
-			}
-		}
-		c := s.backend.Cluster()
-		return (&extension.View{Epoch: uint64(c.Epoch), Holder: uint64(c.Holder)}).Encode(), nil
-	})
 }
 
 // announcing returns an interceptor that has large responses announced to the callers that ask for that.
@@ -164,8 +144,7 @@ func (s *Frontend) hasSubscribers() bool {
 func (s *Server) view() (*extension.View, <-chan struct{}) {
 	c := s.backend.Cluster()
 	v := &extension.View{Cluster: c.ID, Self: c.Self, Leader: c.Leader, Epoch: uint64(c.Epoch), Ready: c.Ready && !s.stale.Load()}
-	v.Recovered, v.Home, v.ReadOnly = uint64(c.Recovered), c.Home, c.ReadOnly
-	v.Store, v.Holder, v.Winner = c.Store, uint64(c.Holder), uint64(c.Winner)
+	v.Recovered, v.Identity, v.ReadOnly = uint64(c.Recovered), c.Identity, c.ReadOnly
 	for _, m := range c.Members {
 		v.Members = append(v.Members, extension.Member{ID: m.ID, ClientURL: m.ClientURL, Silent: m.Silent})
 	}

@@ -140,7 +140,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	v3electionpb.RegisterElectionServer(s.grpc, electionService{Server: s})
 	healthpb.RegisterHealthServer(s.grpc, s.health)
 	s.grpc.RegisterService(&resolveService, s)
-	s.ServeViews(s.view, s.handleLeader)
+	s.ServeViews(s.view)
 	return s
 }
 

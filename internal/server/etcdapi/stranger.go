@@ -52,7 +52,7 @@ func (s *Server) refuseStranger(ctx context.Context, method string) error {
 	switch {
 	case s.history.Current().Policy().Enabled() || !IsStranger(ctx):
 		return nil
-	case method == pb.Auth_Authenticate_FullMethodName, method == extension.FollowPath, method == extension.LeaderPath,
+	case method == pb.Auth_Authenticate_FullMethodName, method == extension.FollowPath,
 		strings.HasPrefix(method, "/"+healthpb.Health_ServiceDesc.ServiceName+"/"):
 		return nil
 	}

@@ -17,7 +17,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
-	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/cairn-kv/cairn/internal/failover"
@@ -57,8 +56,7 @@ func (p *Proxy) registerServices() {
 		ServiceName: requestid.Service,
 		Methods:     []grpc.MethodDesc{{MethodName: requestid.ResolveMethod, Handler: resolve.handleUnary}},
 	}, nil)
-	leader := method{p, extension.LeaderPath, new(emptypb.Empty).ProtoReflect().Type(), new(wrapperspb.StringValue).ProtoReflect().Type()}
-	p.frontend.ServeViews(p.monitor.view, leader.handleUnary)
+	p.frontend.ServeViews(p.monitor.view)
 }
 
 func (p *Proxy) describe(service protoreflect.ServiceDescriptor) *grpc.ServiceDesc {

@@ -43,9 +43,9 @@ type monitor struct {
 
 // A summary is what the proxy reports of the cluster to clients that follow it.
 type summary struct {
-	cluster, recovered, home, store, epoch, holder, winner uint64
-	ready                                                  bool
-	changed                                                chan struct{} // is closed when the summary is replaced
+	cluster, recovered, identity, epoch uint64
+	ready                               bool
+	changed                             chan struct{} // is closed when the summary is replaced
 }
 
 func newMonitor(logger *slog.Logger, usage func() []quota.Usage, lacksCA func(address string) bool) *monitor {
@@ -128,16 +128,11 @@ func (m *monitor) diagnose(address string) {
 
 func (m *monitor) summarize(nodes []failover.NodeState) {
 	old := m.summary.Load()
-	next := summary{cluster: old.cluster, recovered: old.recovered, home: old.home, store: old.store, epoch: old.epoch, winner: old.winner, changed: old.changed}
+	next := summary{cluster: old.cluster, recovered: old.recovered, identity: old.identity, epoch: old.epoch, changed: old.changed}
 	for _, n := range nodes {
 		if n.Usable {
-			next.cluster, next.recovered, next.home, next.store = n.Cluster, n.Recovered, n.Home, n.Store
-			if n.Epoch > next.epoch {
-				next.epoch, next.winner, next.holder = n.Epoch, n.Winner, 0
-			}
-			if n.Epoch == next.epoch && n.Holder != 0 {
-				next.holder = n.Holder
-			}
+			next.cluster, next.recovered, next.identity = n.Cluster, n.Recovered, n.Identity
+			next.epoch = max(next.epoch, n.Epoch)
 			next.ready = next.ready || n.Ready
 		}
 	}
@@ -151,7 +146,7 @@ func (m *monitor) summarize(nodes []failover.NodeState) {
 // view shows the proxy as a node that is no member.
 func (m *monitor) view() (*extension.View, <-chan struct{}) {
 	s := m.summary.Load()
-	return &extension.View{Cluster: s.cluster, Recovered: s.recovered, Home: s.home, Store: s.store, Holder: s.holder, Winner: s.winner, Epoch: s.epoch, Ready: s.ready}, s.changed
+	return &extension.View{Cluster: s.cluster, Recovered: s.recovered, Identity: s.identity, Epoch: s.epoch, Ready: s.ready}, s.changed
 }
 
 func find(nodes []failover.NodeState, address string) (failover.NodeState, bool) {

@@ -46,6 +46,8 @@ var (
 // Options tune an Archive. None changes an answer, and the zero value of each
 // stands for its default.
 type Options struct {
+	// URL names the bucket. Only the cluster's identity depends on it, and without it a new cluster gets that from its first node.
+	URL string
 	// Parallelism bounds the requests that one call has in flight.
 	Parallelism int
 	// TransferBytes bounds the memory of the downloads that one call has under way.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -157,17 +156,4 @@ func (a *Archive) putHeadWithRetries(ctx context.Context, h head.Head, over stri
 		_, err := a.PutHead(ctx, h, over)
 		return err
 	})
-}
-
-func (a *Archive) putFirstHead(ctx context.Context, h head.Head) error {
-	err := a.putHeadWithRetries(ctx, h, "")
-	if !errors.Is(err, bucket.ErrConditionFailed) {
-		return err
-	}
-	// What stood in the way may be an earlier attempt whose reply was lost.
-	found, err := a.CurrentHead(ctx)
-	if err == nil && found.Cluster != h.Cluster {
-		return ErrClusterExists
-	}
-	return err
 }

@@ -28,3 +28,19 @@ func (a *Archive) Init(ctx context.Context, first head.Head) (cluster uint64, er
 	v, err = a.ExistingHead(ctx) // another call has won the race
 	return v.Cluster, err
 }
+
+// putFirstHead makes the cluster exist, and then gives it its identity. If it is interrupted between the two, the first node does that.
+func (a *Archive) putFirstHead(ctx context.Context, h head.Head) error {
+	err := a.putHeadWithRetries(ctx, h, "")
+	if errors.Is(err, bucket.ErrConditionFailed) {
+		// What stood in the way may be an earlier attempt whose reply was lost.
+		var found head.Version
+		if found, err = a.CurrentHead(ctx); err == nil && found.Cluster != h.Cluster {
+			return ErrClusterExists
+		}
+	}
+	if err == nil && a.opts.URL != "" {
+		_, err = a.EnsureIdentity(ctx, h.Cluster)
+	}
+	return err
+}

@@ -11,6 +11,7 @@ import (
 
 const (
 	headName        = "head"
+	identityPrefix  = "identity/"
 	nodesPrefix     = "nodes/"
 	logsPrefix      = "logs/"
 	chunksPrefix    = "chunks/"

@@ -121,8 +121,11 @@ func (c *cluster) run(ctx context.Context) error {
 	if err := c.bucket.awaitReady(ctx); err != nil {
 		return err
 	}
-	if err := c.runOnBucket(ctx, "init"); err != nil {
-		return err
+	// Dir may have been copied, with the nodes' disks in it. Each command does nothing unless it is needed.
+	for _, command := range []string{"init", "adopt"} {
+		if err := c.runOnBucket(ctx, command); err != nil {
+			return err
+		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {

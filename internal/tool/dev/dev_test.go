@@ -29,7 +29,7 @@ import (
 // TestMain lets the test binary stand in for the cairn command, with nodes that
 // do nothing but write to the bucket as they stop.
 func TestMain(m *testing.M) {
-	commands := map[string]func(context.Context) error{"dev": runDev, "emulator": runEmulator, "serve": runNode, "init": succeed}
+	commands := map[string]func(context.Context) error{"dev": runDev, "emulator": runEmulator, "serve": runNode, "init": succeed, "adopt": succeed}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		os.Exit(m.Run())
 	}

@@ -57,9 +57,22 @@ func (r *runner) inherit(tool Tool, name, snapshot string, visit func(context.Co
 	command := func(template []string) []string {
 		return r.fill(r.command(template, r.Profile.Nodes, data), "{prefix}", tool.Prefix, "{snapshot}", snapshot)
 	}
-	argv := command(tool.Command)
-	if out, err := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %s", err, out)
+	run := func(template []string) error {
+		if argv := command(template); len(argv) > 0 {
+			if out, err := exec.CommandContext(ctx, argv[0], argv[1:]...).CombinedOutput(); err != nil {
+				return fmt.Errorf("%w: %s", err, out)
+			}
+		}
+		return nil
+	}
+	// A copy with a sound head is adopted before its recovery, and one with a lost head can be only afterwards.
+	adopted := run(r.Profile.Adopt) == nil
+	err := run(tool.Command)
+	if err == nil && !adopted {
+		err = run(r.Profile.Adopt)
+	}
+	if err != nil {
+		return err
 	}
 	if err := os.Mkdir(data, 0o700); err != nil {
 		return err

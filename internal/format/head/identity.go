@@ -1,0 +1,27 @@
+package head
+
+import "fmt"
+
+// An Identity ties a cluster to one place, by two things that a copy of its objects does not carry
+// along: where they are, and the time that the store gave one of them.
+type Identity struct {
+	// ID is random, and never 0. Clients tell a cluster from an adopted copy by it.
+	ID uint64 `json:"id,string"`
+	// Location is the bucket's URL without its parameters, and so without the endpoint.
+	Location string `json:"location"`
+	// Anchor names an object that is written once, and Modified is the Unix time in milliseconds that a listing shows for it.
+	Anchor   string `json:"anchor"`
+	Modified int64  `json:"modified"`
+}
+
+// Encode returns the identity's stored form.
+func (i *Identity) Encode() []byte { return wrap(i) }
+
+// DecodeIdentity checks and decodes a stored identity.
+func DecodeIdentity(b []byte) (Identity, error) {
+	var i Identity
+	if err := unwrap(b, &i); err != nil {
+		return Identity{}, fmt.Errorf("identity: %w", err)
+	}
+	return i, nil
+}

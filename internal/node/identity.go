@@ -1,0 +1,82 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+)
+
+const (
+	// operatorPollInterval is how soon a waiting node notices `cairn init` or `cairn adopt`.
+	operatorPollInterval = time.Second
+	// identityCheckLeases is how many lease lengths lie between a leader's looks at the identity. Each is a get and a list.
+	identityCheckLeases = 3
+)
+
+// awaitInit returns once the bucket no longer says that it has no head.
+func (p *deps) awaitInit(ctx context.Context) error {
+	advice := fmt.Errorf("%w. If the cluster is new, run `cairn init --bucket '%s'` once, and this node starts by itself", archive.ErrNoCluster, p.Bucket)
+	return p.awaitOperator(ctx, advice, func() bool {
+		v, err := p.archive.CurrentHead(ctx)
+		return err != nil || v.Counter != 0
+	})
+}
+
+// awaitAdoption returns once the bucket no longer says that it is a copy with the head v.
+func (p *deps) awaitAdoption(ctx context.Context, v head.Version, cause error) error {
+	advice := fmt.Errorf("%w. Check --bucket. If the cluster has moved here, or was put back from a backup, and runs nowhere else, "+
+		"run `cairn adopt --bucket '%s'` once, and this node starts by itself. For a second cluster with the same data, use `cairn restore`", cause, p.Bucket)
+	return p.awaitOperator(ctx, advice, func() bool {
+		// If the head is found lost meanwhile, this node must save its log like the others.
+		if now, err := p.archive.CheckedHead(ctx); err != nil || now.Cluster != v.Cluster {
+			return true
+		}
+		_, err := p.archive.Identity(ctx, v.Cluster)
+		return !errors.Is(err, archive.ErrCopy)
+	})
+}
+
+func (p *deps) awaitOperator(ctx context.Context, advice error, changed func() bool) error {
+	p.admin.Await(advice.Error())
+	defer p.admin.Await("")
+	for {
+		if err := wait.Sleep(ctx, operatorPollInterval); err != nil || changed() {
+			return err
+		}
+	}
+}
+
+// keepIdentity has the leader write the cluster's identity again if its objects were deleted or rewritten
+// in place, as when a bucket is encrypted anew. Otherwise no node could start until the cluster had stopped.
+//
+// A leader whose endpoint has just begun to lead to a copy sees the same. So it first waits
+// until its lease has been renewed since, which takes the cluster's newest head.
+func (p *deps) keepIdentity(ctx context.Context, r role) {
+	var brokenAt uint64 // the head's counter when the last look failed, or 0
+	every(ctx, identityCheckLeases*p.Protocol.Lease, func() {
+		before := r.Status()
+		if p.ReadOnly || !before.Leading {
+			brokenAt = 0
+			return
+		}
+		switch id, err := p.archive.Identity(ctx, before.Head.Cluster); {
+		case err == nil && id != 0 && id != p.identity:
+			p.logger.Error("the bucket was adopted while this node ran; restart every node that ran then, and the clients")
+		case err == nil && id != 0, err != nil && !errors.Is(err, archive.ErrCopy):
+			brokenAt = 0
+		case brokenAt == 0:
+			brokenAt = r.Status().Head.Counter
+		case before.Head.Counter > brokenAt+1: // the very next put may have been under way already
+			p.logger.Warn("the objects under identity/ were changed while the cluster ran; writing them again")
+			if err := p.archive.MendIdentity(ctx, before.Head.Cluster, p.identity); err != nil {
+				p.logger.Warn("could not write the cluster's identity", "error", err)
+			}
+			brokenAt = 0
+		}
+	})
+}

@@ -1,0 +1,222 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// This file tells a cluster's own bucket from a copy of it: see head.Identity. A prefix that was put back
+// from a backup is a copy too. Nothing here touches the head or a node's record, so no evidence of a
+// rollback is lost by adopting one.
+
+// ErrCopy says that the cluster's objects are not those that it wrote, or not where it wrote them.
+var ErrCopy = errors.New("this is a copy of the cluster's bucket, or was put back from one")
+
+// ErrRunning says that a bucket cannot be adopted, because its head moves.
+var ErrRunning = errors.New("the head is still being written, so nothing was changed. If objects are still being copied here, stop the original and finish the copy. " +
+	"If the cluster runs here, give every node the same bucket name and prefix; its leader mends its identity within about a minute")
+
+func identityName(cluster uint64) string { return folder(identityPrefix, cluster) + "record" }
+
+// location leaves out the URL's parameters, since nodes may reach one bucket by different endpoints.
+func (a *Archive) location() string {
+	u, err := url.Parse(a.opts.URL)
+	if err != nil {
+		return "" // no backend opens such a URL
+	}
+	return u.Scheme + "://" + u.Host + "/" + strings.Trim(u.Path, "/")
+}
+
+// Identity returns the cluster's identity, which is 0 if it has never had one, or ErrCopy.
+func (a *Archive) Identity(ctx context.Context, cluster uint64) (uint64, error) {
+	s, err := a.readIdentity(ctx, cluster)
+	return s.ID, err
+}
+
+// EnsureIdentity is Identity, but gives one to a cluster that has never had any.
+func (a *Archive) EnsureIdentity(ctx context.Context, cluster uint64) (uint64, error) {
+	for {
+		s, err := a.readIdentity(ctx, cluster)
+		if err != nil {
+			return 0, err
+		}
+		if s.ID != 0 {
+			return s.ID, nil
+		}
+		if err := a.putIdentity(ctx, cluster, newIdentity(), s); err != nil {
+			return 0, err
+		}
+	}
+}
+
+// Adopt makes a copy the cluster's home, under a new identity. It reports false, and changes nothing, if the bucket is no copy.
+func (a *Archive) Adopt(ctx context.Context) (cluster uint64, adopted bool, err error) {
+	v, err := a.CheckedHead(ctx)
+	switch {
+	case head.IsLoss(err):
+		return 0, false, fmt.Errorf("%w. %s. Then run this again", err, head.Remedy)
+	case err != nil:
+		return 0, false, err
+	case v.Counter == 0:
+		return 0, false, ErrNoCluster
+	}
+	s, err := a.readIdentity(ctx, v.Cluster)
+	if !errors.Is(err, ErrCopy) {
+		return v.Cluster, false, err
+	}
+	if err := a.checkAtRest(ctx, v); err != nil {
+		return 0, false, err
+	}
+	if err := a.putIdentity(ctx, v.Cluster, newIdentity(), s); err != nil {
+		return 0, false, err
+	}
+	_, err = a.Identity(ctx, v.Cluster)
+	return v.Cluster, true, err
+}
+
+// checkAtRest returns ErrRunning if a leader renews v's lease, as it does three times in each.
+// A new identity would cut a running cluster's clients off from every node that restarts.
+func (a *Archive) checkAtRest(ctx context.Context, v head.Version) error {
+	if v.Released {
+		return nil
+	}
+	if err := a.opts.Sleep(ctx, v.Lease/2); err != nil {
+		return err
+	}
+	later, err := a.CurrentHead(ctx)
+	if err == nil && later.Counter != v.Counter {
+		return ErrRunning
+	}
+	return err
+}
+
+// MendIdentity ties id to the bucket again, if that looks like a copy. The caller must know that it is none.
+func (a *Archive) MendIdentity(ctx context.Context, cluster, id uint64) error {
+	s, err := a.readIdentity(ctx, cluster)
+	if errors.Is(err, ErrCopy) || err == nil && s.ID == 0 {
+		return a.putIdentity(ctx, cluster, id, s)
+	}
+	return err
+}
+
+func newIdentity() uint64 { return max(rand.Uint64(), 1) }
+
+// A storedIdentity has no etag if the object is missing, and no ID if that is missing or damaged.
+type storedIdentity struct {
+	head.Identity
+	etag string
+}
+
+// readIdentity returns what is stored, beside ErrCopy if that does not hold here.
+func (a *Archive) readIdentity(ctx context.Context, cluster uint64) (storedIdentity, error) {
+	s, err := a.getIdentity(ctx, cluster)
+	if err == nil && s.ID == 0 {
+		s, err = a.explainNoIdentity(ctx, cluster)
+	}
+	if err != nil || s.ID == 0 {
+		return s, err
+	}
+	if s.Location != a.location() {
+		return s, fmt.Errorf("%w: the cluster's home is %s", ErrCopy, s.Location)
+	}
+	switch modified, err := a.modified(ctx, s.Anchor); {
+	case errors.Is(err, bucket.ErrNotFound):
+		return s, fmt.Errorf("%w: %s is missing", ErrCopy, s.Anchor)
+	case err == nil && modified.UnixMilli() != s.Modified:
+		return s, fmt.Errorf("%w: %s was written at %s, but this store dates it %s", ErrCopy, s.Anchor,
+			time.UnixMilli(s.Modified).UTC().Format(time.RFC3339Nano), modified.UTC().Format(time.RFC3339Nano))
+	default:
+		return s, err
+	}
+}
+
+func (a *Archive) getIdentity(ctx context.Context, cluster uint64) (s storedIdentity, err error) {
+	var data []byte
+	err = a.retry(ctx, func() (err error) {
+		data, s.etag, err = a.bucket.Get(ctx, identityName(cluster))
+		return err
+	})
+	if errors.Is(err, bucket.ErrNotFound) {
+		return storedIdentity{}, nil
+	}
+	if err != nil {
+		return s, fmt.Errorf("read %s: %w", identityName(cluster), err)
+	}
+	if s.Identity, err = head.DecodeIdentity(data); err != nil || s.ID == 0 {
+		return s, fmt.Errorf("%w: %s is damaged", ErrCopy, identityName(cluster))
+	}
+	return s, nil
+}
+
+// explainNoIdentity follows a read that found none. The nodes' records tell a cluster that never had one from a copy that left it out.
+func (a *Archive) explainNoIdentity(ctx context.Context, cluster uint64) (storedIdentity, error) {
+	records, err := a.CurrentNodes(ctx, cluster)
+	if err != nil || !slices.ContainsFunc(records, func(n head.Node) bool { return n.Identity != 0 }) {
+		return storedIdentity{}, err
+	}
+	s, err := a.getIdentity(ctx, cluster) // that node may have made it a moment ago
+	if err == nil && s.ID == 0 {
+		err = fmt.Errorf("%w: %s is missing", ErrCopy, identityName(cluster))
+	}
+	return s, err
+}
+
+// putIdentity writes a new anchor, and then a record that names it, unless the record is no longer old.
+// Of racing callers one succeeds and none fails, so they must read the result.
+func (a *Archive) putIdentity(ctx context.Context, cluster, id uint64, old storedIdentity) error {
+	// A failed condition may be the answer to a repeat of a put that had landed.
+	put := func(name string, data []byte, over string) error {
+		err := a.retry(ctx, func() error {
+			_, err := a.bucket.Put(ctx, name, data, bucket.Condition{Absent: over == "", ETag: over})
+			return err
+		})
+		if err != nil && !errors.Is(err, bucket.ErrConditionFailed) {
+			return fmt.Errorf("put %s: %w", name, err)
+		}
+		return nil
+	}
+	anchor := fmt.Sprintf("%sanchor.%016x", folder(identityPrefix, cluster), rand.Uint64())
+	// Without the condition, a repeat that lands late would give it another time.
+	if err := put(anchor, []byte("Cairn tells this bucket from a copy by this object's time. Do not rewrite it.\n"), ""); err != nil {
+		return err
+	}
+	modified, err := a.modified(ctx, anchor)
+	if err != nil {
+		return err
+	}
+	next := head.Identity{ID: id, Location: a.location(), Anchor: anchor, Modified: modified.UnixMilli()}
+	if err := put(identityName(cluster), next.Encode(), old.etag); err != nil {
+		return err
+	}
+	current, err := a.getIdentity(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	for _, unused := range []string{old.Anchor, anchor} {
+		if unused != "" && unused != current.Anchor {
+			_ = a.bucket.Delete(ctx, unused) // one that stays does no harm
+		}
+	}
+	return nil
+}
+
+// modified returns the time that the store gave an object.
+func (a *Archive) modified(ctx context.Context, name string) (time.Time, error) {
+	listed, err := a.list(ctx, name)
+	if err == nil && (len(listed) == 0 || listed[0].Name != name) {
+		err = bucket.ErrNotFound
+	}
+	if err != nil {
+		return time.Time{}, fmt.Errorf("list %s: %w", name, err)
+	}
+	return listed[0].Modified, nil
+}

@@ -1,0 +1,161 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/memory"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+const (
+	homeURL     = "s3://bucket/prod?endpoint=http://127.0.0.1:9000"
+	homeCluster = 7
+)
+
+// A home is a bucket with a cluster in it, and one node's record.
+type home struct {
+	*testing.T
+	store    *memory.Bucket
+	clock    atomic.Int64
+	identity uint64
+}
+
+func newHome(t *testing.T) *home {
+	h := &home{T: t}
+	h.store = h.newStore()
+	a := openAt(h.store, homeURL)
+	_, err := a.Init(t.Context(), head.Head{Cluster: homeCluster, Counter: 1, Lease: time.Second, Replicas: 1, Quorum: 1})
+	h.check(err)
+	h.identity, err = a.Identity(t.Context(), homeCluster)
+	if h.check(err); h.identity == 0 {
+		t.Fatal("a new cluster has no identity")
+	}
+	h.check(a.PutNode(t.Context(), head.Node{Member: head.Member{Name: "a"}, Identity: h.identity, Seen: head.Mark{Cluster: homeCluster}}))
+	return h
+}
+
+func (h *home) check(err error) {
+	h.Helper()
+	if err != nil {
+		h.Fatal(err)
+	}
+}
+
+func (h *home) newStore() *memory.Bucket {
+	return memory.New(func() time.Time { return time.UnixMilli(h.clock.Add(1)) })
+}
+
+func openAt(b bucket.Bucket, url string) *Archive {
+	return New(b, Options{URL: url, Sleep: func(context.Context, time.Duration) error { return nil }})
+}
+
+// copyTo copies the objects one by one, but for those with leftOut in their names.
+func (h *home) copyTo(to *memory.Bucket, leftOut string) *memory.Bucket {
+	objects, err := h.store.List(h.Context(), "")
+	h.check(err)
+	for _, o := range objects {
+		if leftOut == "" || !strings.Contains(o.Name, leftOut) {
+			data, _, err := h.store.Get(h.Context(), o.Name)
+			h.check(err)
+			_, err = to.Put(h.Context(), o.Name, data, bucket.Condition{})
+			h.check(err)
+		}
+	}
+	return to
+}
+
+func TestABucketIsItselfByAnyEndpointAndAdoptingItChangesNothing(t *testing.T) {
+	h := newHome(t)
+	for _, url := range []string{homeURL, "s3://bucket/prod/", "s3://bucket/prod?endpoint=http://localhost:1&region=r"} {
+		a := openAt(h.store, url)
+		_, adopted, err := a.Adopt(t.Context())
+		h.check(err)
+		if id, err := a.Identity(t.Context(), homeCluster); adopted || err != nil || id != h.identity {
+			t.Errorf("%s: adopted %v, identity %x, %v", url, adopted, id, err)
+		}
+	}
+}
+
+func TestACopyIsRefusedUntilItIsAdoptedAndThenHasAnotherIdentity(t *testing.T) {
+	h := newHome(t)
+	damaged := h.store.Clone()
+	_, err := damaged.Put(t.Context(), identityName(homeCluster), []byte("rot"), bucket.Condition{})
+	h.check(err)
+	for name, a := range map[string]*Archive{
+		"another prefix, with the times kept": openAt(h.store.Clone(), "s3://bucket/drill"),
+		"another bucket, with the times kept": openAt(h.store.Clone(), "s3://replica/prod"),
+		"another kind of store":               openAt(h.store.Clone(), "gs://bucket/prod"),
+		"the same URL at another store":       openAt(h.copyTo(h.newStore(), ""), homeURL),
+		"put back in place":                   openAt(h.copyTo(h.store.Clone(), ""), homeURL),
+		"without its identity":                openAt(h.copyTo(h.newStore(), identityPrefix), homeURL),
+		"without its anchor":                  openAt(h.copyTo(h.newStore(), "anchor"), homeURL),
+		"with a damaged identity":             openAt(damaged, homeURL),
+	} {
+		if _, err := a.EnsureIdentity(t.Context(), homeCluster); !errors.Is(err, ErrCopy) {
+			t.Errorf("%s: got %v", name, err)
+		}
+		_, adopted, err := a.Adopt(t.Context())
+		h.check(err)
+		if id, err := a.Identity(t.Context(), homeCluster); !adopted || err != nil || id == h.identity || id == 0 {
+			t.Errorf("%s: adopted %v, identity %x, %v", name, adopted, id, err)
+		}
+	}
+}
+
+// repeatedPuts sends each put twice, as a network does that loses the first answer.
+type repeatedPuts struct{ bucket.Bucket }
+
+func (b repeatedPuts) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
+	_, _ = b.Bucket.Put(ctx, name, data, cond)
+	return b.Bucket.Put(ctx, name, data, cond)
+}
+
+func TestNodesThatRaceToGiveAClusterItsIdentityAgreeThoughPutsAreRepeated(t *testing.T) {
+	h := newHome(t)
+	for range 50 {
+		store := h.newStore()
+		var ids [4]uint64
+		var failures [4]error
+		var nodes sync.WaitGroup
+		for i := range ids {
+			nodes.Go(func() {
+				ids[i], failures[i] = openAt(repeatedPuts{store}, homeURL).EnsureIdentity(t.Context(), homeCluster)
+			})
+		}
+		nodes.Wait()
+		h.check(errors.Join(failures[:]...))
+		if objects, _ := store.List(t.Context(), ""); ids[0] == 0 || ids != [4]uint64{ids[0], ids[0], ids[0], ids[0]} || len(objects) != 2 {
+			t.Fatalf("they have %x, and left %v", ids, objects)
+		}
+	}
+}
+
+func TestABucketIsNotAdoptedWhileItsHeadMovesOrIsRolledBack(t *testing.T) {
+	h := newHome(t)
+	a := openAt(h.copyTo(h.store, ""), homeURL)
+	v, err := a.CurrentHead(t.Context())
+	h.check(err)
+	a.opts.Sleep = func(ctx context.Context, _ time.Duration) error {
+		v.Counter++
+		_, err := a.PutHead(ctx, v.Head, v.ETag)
+		return err
+	}
+	if _, _, err := a.Adopt(t.Context()); !errors.Is(err, ErrRunning) {
+		t.Errorf("while it moves: %v", err)
+	}
+	v.Counter++
+	h.check(a.PutNode(t.Context(), head.Node{Member: head.Member{Name: "a"}, Seen: v.Mark()}))
+	if _, _, err := a.Adopt(t.Context()); !errors.Is(err, head.RolledBack) {
+		t.Errorf("rolled back: %v", err)
+	}
+	if _, err := a.Identity(t.Context(), homeCluster); !errors.Is(err, ErrCopy) {
+		t.Errorf("afterwards: %v", err)
+	}
+}
