@@ -47,6 +47,7 @@ Three nodes and a proxy, the emulator's defaults, one run each, with etcdctl 3.7
 |---|---|---|---|---|
 | 503 | 2.7 s | 2.9 s | 4.7 s | 14.0 s |
 | connection refused | 1.9 s | 2.1 s | 4.6 s | 13.9 s |
+| no answer | 6.5 s | 6.7 s | 7.8 s | 14.0 s |
 
 ## Left open
 

@@ -20,7 +20,7 @@ const (
 
 // awaitInit returns once the bucket no longer says that it has no head.
 func (p *deps) awaitInit(ctx context.Context) error {
-	advice := fmt.Errorf("%w. If the cluster is new, run `cairn init --bucket '%s'` once, and this node starts by itself", archive.ErrNoCluster, p.Bucket)
+	advice := fmt.Errorf("%w. If the cluster is new, run `cairn init --bucket URL` once with this node's URL, and this node starts by itself", archive.ErrNoCluster)
 	return p.awaitOperator(ctx, advice, func() bool {
 		v, err := p.archive.CurrentHead(ctx)
 		return err != nil || v.Counter != 0
@@ -30,7 +30,7 @@ func (p *deps) awaitInit(ctx context.Context) error {
 // awaitAdoption returns once the bucket no longer says that it is a copy with the head v.
 func (p *deps) awaitAdoption(ctx context.Context, v head.Version, cause error) error {
 	advice := fmt.Errorf("%w. Check --bucket. If the cluster has moved here, or was put back from a backup, and runs nowhere else, "+
-		"run `cairn adopt --bucket '%s'` once, and this node starts by itself. For a second cluster with the same data, use `cairn restore`", cause, p.Bucket)
+		"run `cairn adopt --bucket URL` once, and this node starts by itself. For a second cluster with the same data, use `cairn restore`", cause)
 	return p.awaitOperator(ctx, advice, func() bool {
 		// If the head is found lost meanwhile, this node must save its log like the others.
 		if now, err := p.archive.CheckedHead(ctx); err != nil || now.Cluster != v.Cluster {
@@ -42,6 +42,7 @@ func (p *deps) awaitAdoption(ctx context.Context, v head.Version, cause error) e
 }
 
 func (p *deps) awaitOperator(ctx context.Context, advice error, changed func() bool) error {
+	p.logger.Info("waiting for an operator", "bucket", p.Bucket) // anyone is shown the advice, so it leaves the URL out
 	p.admin.Await(advice.Error())
 	defer p.admin.Await("")
 	for {

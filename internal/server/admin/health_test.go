@@ -57,6 +57,14 @@ func TestOnlyFailuresThatAreFrequentAndTheStoresOwnAreAProblem(t *testing.T) {
 	}
 }
 
+func TestACauseIsTheStoresCodeOrElseTheRootOfTheError(t *testing.T) {
+	for want, err := range map[string]error{"AccessDenied": errDenied, "no such bucket": bucket.ErrNoBucket} {
+		if got := cause(fmt.Errorf("a secret: %w", err)); !strings.HasPrefix(got, want) || strings.Contains(got, "secret") {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
 func TestRequestsHangOnlyIfNoLaterOneIsAnswered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMetrics(prometheus.NewRegistry())
