@@ -35,7 +35,11 @@ func (r *reader) readPolicy(tx *bbolt.Tx) error {
 	if revision := settings.Get(authRevisionKey); len(revision) == 8 {
 		e.Revision = binary.BigEndian.Uint64(revision)
 	}
-	if bytes.Equal(settings.Get(authEnabledKey), []byte{1}) {
+	enabled := settings.Get(authEnabledKey)
+	if len(enabled) > 1 || len(enabled) == 1 && enabled[0] > 1 {
+		return fmt.Errorf("%w: authentication is neither on nor off", codec.ErrCorrupt)
+	}
+	if bytes.Equal(enabled, []byte{1}) {
 		// An import that is run again must come to the same state. Another file gives
 		// another salt.
 		salt := sha256.Sum256(append([]byte("token salt"), r.fileHash...))
@@ -53,6 +57,9 @@ func readNamed[T any](b *bbolt.Bucket, items map[string]*T) error {
 		items[string(name)] = new(T)
 		if err := proto.Unmarshal(value, any(items[string(name)]).(proto.Message)); err != nil {
 			return fmt.Errorf("%w: user or role %q: %w", codec.ErrCorrupt, name, err)
+		}
+		if !bytes.Equal(any(items[string(name)]).(interface{ GetName() []byte }).GetName(), name) {
+			return fmt.Errorf("%w: user or role %q is stored under another name", codec.ErrCorrupt, name)
 		}
 		return nil
 	})

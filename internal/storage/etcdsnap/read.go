@@ -35,7 +35,7 @@ const (
 )
 
 // ErrNoHash says that a file lacks the hash that `etcdctl snapshot save` appends.
-var ErrNoHash = errors.New("it does not end in a hash: it is cut short, is no snapshot, or was copied from a data directory")
+var ErrNoHash = errors.New("it does not end in a hash: it is cut short, or was copied from a data directory, which takes --allow-no-hash")
 
 // ReadOptions configure Read.
 type ReadOptions struct {
@@ -52,29 +52,35 @@ type reader struct {
 	seed     store.Seed
 }
 
-// Read returns the state that the snapshot at path holds.
+// Read returns the state that the snapshot at path holds. It may be compressed, or in an archive.
 func Read(ctx context.Context, path string, o ReadOptions) (*store.State, error) {
 	r := &reader{ReadOptions: o, progress: rate.Sometimes{Interval: progressInterval}}
-	hash, err := r.checkHash(ctx, path)
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	u := unpacker{ctx: ctx}
+	defer u.close()
+	database, err := u.find(f)
+	if err != nil {
+		return nil, err
+	}
+	hash, err := r.checkHash(ctx, database)
 	if err != nil {
 		return nil, err
 	}
 	// Objects are named after the chain's checksum, so no two files share names.
 	r.seed = store.Seed{Checksum: entry.Checksum(binary.BigEndian.Uint64(hash)), Wall: time.Now().UnixMilli(), Revision: entry.Origin.Revision}
 	r.fileHash = hash
-	if err := r.readDatabase(ctx, path); err != nil {
+	if err := r.readDatabase(ctx, database); err != nil {
 		return nil, err
 	}
 	return r.seed.State()
 }
 
 // checkHash returns the hash of the database in the file.
-func (r *reader) checkHash(ctx context.Context, path string) ([]byte, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
+func (r *reader) checkHash(ctx context.Context, f *os.File) ([]byte, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return nil, err
@@ -82,8 +88,15 @@ func (r *reader) checkHash(ctx context.Context, path string) ([]byte, error) {
 	size, hashed := info.Size(), info.Size()%sectorBytes == sha256.Size
 	if hashed {
 		size -= sha256.Size
-	} else if !r.AllowNoHash {
+	}
+	if err := checkLength(f, size); err != nil {
+		return nil, err
+	}
+	if !hashed && !r.AllowNoHash {
 		return nil, ErrNoHash
+	}
+	if _, err := f.Seek(0, io.SeekStart); err != nil {
+		return nil, err
 	}
 	hash := sha256.New()
 	for done := int64(0); done < size; done += hashStepBytes {
@@ -99,7 +112,7 @@ func (r *reader) checkHash(ctx context.Context, path string) ([]byte, error) {
 	return hash.Sum(nil), err
 }
 
-func (r *reader) readDatabase(ctx context.Context, path string) (err error) {
+func (r *reader) readDatabase(ctx context.Context, f *os.File) (err error) {
 	// bbolt trusts its file, and meets damage with a panic or a bad address.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -107,7 +120,8 @@ func (r *reader) readDatabase(ctx context.Context, path string) (err error) {
 			err = fmt.Errorf("%w: %v", codec.ErrCorrupt, cause)
 		}
 	}()
-	db, err := bbolt.Open(path, 0, &bbolt.Options{ReadOnly: true, Timeout: lockTimeout})
+	open := func(string, int, os.FileMode) (*os.File, error) { return f, nil }
+	db, err := bbolt.Open(f.Name(), 0, &bbolt.Options{ReadOnly: true, Timeout: lockTimeout, OpenFile: open})
 	if err != nil {
 		return fmt.Errorf("it is in use, or is not etcd's database: %w", err)
 	}
@@ -136,8 +150,11 @@ func (r *reader) readCompaction(meta *bbolt.Bucket) error {
 }
 
 func (r *reader) readLeases(leases *bbolt.Bucket) error {
-	return leases.ForEach(func(_, value []byte) error {
+	return leases.ForEach(func(id, value []byte) error {
 		l, err := decodeLease(value)
+		if own, _ := encodeLease(l); err == nil && !bytes.Equal(id, own) {
+			err = fmt.Errorf("%w: lease %x is stored under another id", codec.ErrCorrupt, l.ID)
+		}
 		r.seed.Leases = append(r.seed.Leases, l)
 		return err
 	})
@@ -147,18 +164,25 @@ func (r *reader) readLeases(leases *bbolt.Bucket) error {
 func (r *reader) readKeys(ctx context.Context, keys *bbolt.Bucket) error {
 	seen := map[string]bool{}
 	cursor := keys.Cursor()
+	var later []byte
 	for at, value := cursor.Last(); at != nil && ctx.Err() == nil; at, value = cursor.Prev() {
 		revision, deletion, err := parseRevisionKey(at)
 		if err != nil {
 			return err
 		}
+		if later != nil && bytes.Compare(at, later) >= 0 {
+			return fmt.Errorf("%w: revision %d is out of order", codec.ErrCorrupt, revision)
+		}
+		later = at
 		r.progress.Do(func() { r.Logger.Info("reading keys", "live", len(r.seed.Keys), "back_to_revision", revision) })
 		r.seed.Revision = max(r.seed.Revision, revision)
 		var kv mvccpb.KeyValue
 		if err := proto.Unmarshal(value, &kv); err != nil {
 			return fmt.Errorf("%w: revision %d: %w", codec.ErrCorrupt, revision, err)
 		}
-		// A version with no key is how `etcdutl snapshot restore` bumps the revision.
+		if err := checkVersion(&kv, revision, deletion); err != nil {
+			return err
+		}
 		if !deletion && len(kv.Key) > 0 && !seen[string(kv.Key)] {
 			r.seed.Keys = append(r.seed.Keys, &entry.KeyValue{
 				Key: kv.Key, Value: entry.ValueOf(kv.Value), CreateRevision: kv.CreateRevision, ModRevision: revision, Version: kv.Version, Lease: kv.Lease,

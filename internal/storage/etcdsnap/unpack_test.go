@@ -1,0 +1,155 @@
+package etcdsnap
+
+import (
+	"archive/tar"
+	"archive/zip"
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"testing/fstest"
+
+	"github.com/klauspost/compress/zstd"
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/proto"
+)
+
+func gzipped(data []byte) []byte {
+	var b bytes.Buffer
+	w := gzip.NewWriter(&b)
+	must(w.Write(data))
+	must(0, w.Close())
+	return b.Bytes()
+}
+
+func zstded(data []byte) []byte { return must(zstd.NewWriter(nil)).EncodeAll(data, nil) }
+
+type archiver interface {
+	AddFS(fs.FS) error
+	io.Closer
+}
+
+func archived[W archiver](newWriter func(io.Writer) W, members ...[]byte) []byte {
+	var b bytes.Buffer
+	w, files := newWriter(&b), fstest.MapFS{}
+	for i, data := range members {
+		files[fmt.Sprint("backup/", i)] = &fstest.MapFile{Data: data}
+	}
+	must(0, errors.Join(w.AddFS(files), w.Close()))
+	return b.Bytes()
+}
+
+func TestAPackedSnapshotIsReadUnlessItIsCutShortOrDamaged(t *testing.T) {
+	state := sample(100, 100)
+	file, other := save(t, state), []byte(`{"desiredState": {}}`)
+	// Without its hash, only the packing can tell of a wrong byte.
+	for _, file := range [][]byte{file, file[:len(file)-sha256.Size]} {
+		for name, packed := range map[string][]byte{
+			"gz":                 gzipped(file),
+			"zst":                zstded(file),
+			"zip":                archived(zip.NewWriter, file),
+			"zip with others":    archived(zip.NewWriter, other, file, nil),
+			"tar.gz with others": gzipped(archived(tar.NewWriter, file, other)),
+			"tar.zst of a zip":   zstded(archived(tar.NewWriter, archived(zip.NewWriter, file))),
+		} {
+			if got, err := load(t, packed, true); err != nil || !reflect.DeepEqual(contents(got), contents(state)) {
+				t.Errorf("%s came back different: %v", name, err)
+			}
+			damaged := slices.Clone(packed)
+			damaged[len(packed)/2]++
+			for i, bad := range [][]byte{damaged, packed[:len(packed)/2], packed[:len(packed)-1]} {
+				if _, err := load(t, bad, true); !strings.Contains(fmt.Sprint(err), "cannot be unpacked") {
+					t.Errorf("%s, with harm %d: %v", name, i, err)
+				}
+			}
+		}
+	}
+}
+
+func TestAWrongFileIsNamedForWhatItIs(t *testing.T) {
+	file := save(t, sample(1, 1))
+	for want, wrong := range map[string][]byte{
+		"it is empty":                 nil,
+		"text/plain":                  []byte("key\nvalue\n"),
+		"text/xml":                    []byte(`<?xml version="1.0"?><Error><Code>AccessDenied</Code></Error>`),
+		"xz":                          []byte("\xfd7zXZ\x00\x00"),
+		"its content is an SQLite":    gzipped([]byte("SQLite format 3\x00\x10")),
+		`"backup/0" is of the type`:   archived(zip.NewWriter, []byte("notes")),
+		`and "backup/1" are database`: archived(tar.NewWriter, file, file),
+		"too many times":              gzipped(gzipped(gzipped(gzipped(gzipped(file))))),
+	} {
+		for _, allowNoHash := range []bool{false, true} {
+			if _, err := load(t, wrong, allowNoHash); !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("got %v, and not %q", err, want)
+			}
+		}
+	}
+}
+
+// edited returns the database in a snapshot, without a hash, after each of the changes.
+func edited(t *testing.T, file []byte, changes ...func(*bbolt.Tx) error) []byte {
+	path := filepath.Join(t.TempDir(), "db")
+	must(0, os.WriteFile(path, file[:len(file)-sha256.Size], 0o600))
+	db := must(bbolt.Open(path, 0, &bbolt.Options{NoSync: true, NoFreelistSync: true})) // as etcd has it
+	defer db.Close()
+	for _, change := range changes {
+		must(0, db.Update(change))
+	}
+	tx := must(db.Begin(false))
+	defer tx.Rollback()
+	return must(os.ReadFile(path))[:tx.Size()]
+}
+
+func TestADatabaseThatIsCutShortIsRefusedThoughItNeedsNoHash(t *testing.T) {
+	// Later transactions use early pages again, and leave the large value at the file's end.
+	touch := func(tx *bbolt.Tx) error { return tx.Bucket(metaBucket).Put([]byte("term"), nil) }
+	database := edited(t, save(t, sample(1, 30_000)), touch, touch, touch)
+	must(load(t, database, true))
+	for size := len(database) - 1; size > sniffBytes; size -= 509 {
+		for _, size := range []int{size, size &^ (sectorBytes - 1)} {
+			if _, err := load(t, database[:size], true); !strings.Contains(fmt.Sprint(err), "cut short") {
+				t.Fatalf("its first %d bytes of %d: %v", size, len(database), err)
+			}
+		}
+	}
+}
+
+func TestADatabaseThatDisagreesWithItselfIsRefusedThoughItNeedsNoHash(t *testing.T) {
+	file := save(t, sample(100, 100))
+	with := func(bucket, key, value []byte) []byte {
+		return edited(t, file, func(tx *bbolt.Tx) error { return tx.Bucket(bucket).Put(key, value) })
+	}
+	version := func(kv *mvccpb.KeyValue) []byte { return with(keyBucket, revisionKey(950, 0), must(proto.Marshal(kv))) }
+	sound := version(&mvccpb.KeyValue{Key: []byte("k"), CreateRevision: 950, ModRevision: 950, Version: 1})
+	must(load(t, sound, true))
+	flipped := func(at int) []byte {
+		damaged := slices.Clone(sound)
+		damaged[at]++
+		return damaged
+	}
+	_, lease := encodeLease(slices.Collect(sample(0, 0).Leases())[0])
+	for name, damaged := range map[string][]byte{
+		"the first header":         flipped(64),
+		"the second header":        flipped(os.Getpagesize() + 64),
+		"a key's revision":         version(&mvccpb.KeyValue{Key: []byte("k"), CreateRevision: 950, ModRevision: 951, Version: 1}),
+		"a value without a key":    version(&mvccpb.KeyValue{Value: []byte("v")}),
+		"the order of revisions":   bytes.ReplaceAll(sound, revisionKey(900, 1), revisionKey(900, 99)),
+		"a lease's id":             with(leaseBucket, []byte("12345678"), lease),
+		"the switch for passwords": with(authBucket, authEnabledKey, []byte{3}),
+		"a user's name":            with(usersBucket, []byte("root"), nil),
+	} {
+		if _, err := load(t, damaged, true); err == nil {
+			t.Errorf("damage to %s was accepted", name)
+		}
+	}
+}
