@@ -1,3 +1,5 @@
+Replaced in part by [415](415-named-nodes.md).
+
 # How `cairn recover` gets the surviving logs, and what running nodes do about it
 
 **The problem.** With the leader and another of three voters gone, the survivor's log holds about a second of confirmed

@@ -184,6 +184,9 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [431](431-flags-as-people-type-them.md) Flags as etcd's and Kubernetes' users type them
 - [400](400-only-init-makes-a-cluster.md) Only `cairn init` makes a cluster
 - [401](401-an-identity-that-a-copy-lacks.md) An identity that a copy of the bucket lacks
+- [415](415-named-nodes.md) A recovery works from saved logs, and gives up only the nodes that are named
+- [416](416-formats-gaps-and-sleepers.md) Three more guesses of the tools
+- [417](417-files-as-backups-leave-them.md) An import takes files as backups leave them
 - [450](450-opening-what-was-stored.md) Opening what v0.2.0 stored: format 11 for the head alone, and stored fixtures
 
 - [405](405-settings-belong-to-the-cluster.md) Settings belong to the cluster

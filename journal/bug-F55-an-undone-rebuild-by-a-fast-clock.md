@@ -1,3 +1,5 @@
+Closed by [416](416-formats-gaps-and-sleepers.md).
+
 # F55: An undone rebuild's head passes if the command's clock was ahead
 
 **Found by** a tester of [F6](bug-F6-a-recovery-that-was-undone.md)'s third fix, with real processes. Cairn's code was unchanged, but Go's `time.Now` was built to add an offset, since there was one machine.

@@ -1,3 +1,5 @@
+Closed by [416](416-formats-gaps-and-sleepers.md).
+
 # F70: A bucket of another format was rebuilt if its head was lost
 
 **Found by** a tester of the operator's tools, who attacked [F9](bug-F9-a-format-that-was-not-refused.md)'s fix with real processes of two builds.

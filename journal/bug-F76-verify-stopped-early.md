@@ -1,3 +1,5 @@
+Closed by [416](416-formats-gaps-and-sleepers.md).
+
 # F76: `cairn verify` did not name every damaged object
 
 **Found by** a tester of the operator's tools, with real processes.

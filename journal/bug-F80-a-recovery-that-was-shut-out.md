@@ -1,3 +1,5 @@
+Replaced in part by [415](415-named-nodes.md).
+
 # F80: `cairn recover` went on without nodes that were running, and lost their writes (narrowed, and open)
 
 **Found by** a tester of the operator's tools, with real processes.

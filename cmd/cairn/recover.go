@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/cairn-kv/cairn/internal/tool/recovery"
 )
@@ -19,10 +20,10 @@ func recoverCommand() *cobra.Command {
 		Short: "Go on without voters that are gone for good, or rebuild a lost head",
 		Long: "Go on without voters that are gone for good, or rebuild a head that is missing, damaged\n" +
 			"or rolled back. This may lose the last confirmed writes.\n\n" +
-			"First start every node that you still have, and leave it running. (One that finds the\n" +
-			"head lost saves its log in the bucket, and exits.) The command takes the\n" +
-			"best log among them, or else the bucket alone, says what may be lost, and asks. It refuses\n" +
-			"if the cluster has a leader. Afterwards the running nodes take over by themselves.",
+			"First start every node that you still have. Each saves its log in the bucket, which is all\n" +
+			"that this command reads. Name the other nodes with --give-up. The command takes the best\n" +
+			"log, says what may be lost, and asks. It refuses if the cluster has a leader, or if a node\n" +
+			"has neither saved its log nor been named. Afterwards the running nodes take over by themselves.",
 		Args: cobra.NoArgs,
 	}
 	location := newBucketFlag(cmd, "bucket", "the cluster's home")
@@ -36,9 +37,12 @@ func recoverCommand() *cobra.Command {
 	// or node may still have. Give it only when the nodes that the refusal names are gone for good. The gain was not measured. See
 	// journal/bug-K2-recover-refuses.md and journal/bug-O6-the-last-copy.md.
 	flags.BoolVar(&options.AcceptLoss, "accept-loss", false, "go on even though the command has named a way that loses less")
-	flags.StringVar(&options.Listen, "reply-listen", "", "address for the nodes' replies (default: any port, on the route to them)")
-	flags.StringVar(&options.Advertise, "reply-advertise", "", "address that the nodes dial to reply (default: --reply-listen)")
-	peerTLSFlags(flags, &options.TLS)
+	giveUp := flags.StringSlice("give-up", nil, "`names` of the nodes that are gone for good, with commas between; writes that only they hold are lost")
+	// The command once dialled the nodes. Scripts that still say how keep working.
+	for _, name := range []string{"reply-listen", "reply-advertise", "peer-cert-file", "peer-key-file", "peer-trusted-ca-file"} {
+		flags.String(name, "", "")
+		_ = flags.MarkDeprecated(name, "and does nothing: the command needs only the bucket") // fails only for an unknown flag
+	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		a, err := location.open(cmd)
 		if err != nil {
@@ -51,7 +55,12 @@ func recoverCommand() *cobra.Command {
 			return err
 		}
 		options.Logger = progressLogger(cmd)
+		options.GiveUp = strings.Fields(strings.Join(*giveUp, " "))
 		plan, err := recovery.NewPlan(cmd.Context(), a, options)
+		if unheard, ok := errors.AsType[*recovery.UnheardError](err); ok {
+			return fmt.Errorf("%w.\nIf they are gone for good, make sure that they stay stopped, and give up what only they hold:\n\n  %s",
+				err, commandGivingUp(cmd, append(options.GiveUp, unheard.Nodes...)))
+		}
 		if err != nil {
 			return err
 		}
@@ -67,6 +76,21 @@ func recoverCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+// commandGivingUp returns the command as it was given, but for the nodes that it gives up, in a form that a shell takes.
+func commandGivingUp(cmd *cobra.Command, nodes []string) string {
+	words := []string{cmd.CommandPath()}
+	cmd.Flags().Visit(func(f *pflag.Flag) {
+		switch value := f.Value.String(); {
+		case f.Name == "give-up" || f.Deprecated != "" || value == f.DefValue:
+		case value == f.NoOptDefVal:
+			words = append(words, "--"+f.Name)
+		default:
+			words = append(words, "--"+f.Name, "'"+strings.ReplaceAll(value, "'", `'\''`)+"'")
+		}
+	})
+	return strings.Join(append(words, "--give-up", strings.Join(nodes, ",")), " ")
 }
 
 func confirm(cmd *cobra.Command) bool {

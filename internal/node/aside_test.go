@@ -26,8 +26,13 @@ func TestALogThatCannotBeSetAsideOnTheDiskIsSavedInTheBucket(t *testing.T) {
 	if err := m.guardLog(t.Context(), m.log, protocol.Start{Head: v, Base: entry.Origin, Entries: []*entry.Entry{unflushed}}, head.Mark{}); err != nil {
 		t.Fatal(err)
 	}
-	tail, _, err := m.archive.SavedTail(t.Context(), v.Cluster, entry.Origin, entry.Origin)
-	if err != nil || len(tail) != 1 || tail[0].Position != unflushed.Position {
-		t.Errorf("a recovery would find %v, %v", tail, err)
+	logs, err := m.archive.SavedLogs(t.Context(), v.Cluster)
+	if err != nil {
+		t.Fatal(err)
+	}
+	v.Tip = entry.Origin
+	tails, err := m.archive.Tails(t.Context(), &v.Head, logs)
+	if err != nil || len(tails) != 1 || tails[0].Last() != unflushed.Position {
+		t.Errorf("a recovery would find %v, %v", tails, err)
 	}
 }

@@ -23,7 +23,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/tool/recovery"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // oldFormats is a commit from before objects had their cluster's id in their names.
@@ -157,7 +156,7 @@ func TestABucketOfAnotherFormatIsRefusedThoughItsHeadIsLost(t *testing.T) {
 const earlierFormat = "785a99f"
 
 func TestABucketOfAnotherFormatIsRefusedThoughItsRecordsAreLostWithItsHead(t *testing.T) {
-	known.Bug(t, "F70", "it was rebuilt")
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it compiles another commit")
 	}
@@ -174,6 +173,12 @@ func TestABucketOfAnotherFormatIsRefusedThoughItsRecordsAreLostWithItsHead(t *te
 	s.putBack(nil)
 	s.replaceHead(nil)
 	objects := s.download()
+	if said, err := s.cairn("", append([]string{"serve"}, s.Nodes()[0].Flags...)...); err == nil || !strings.Contains(said, "only the build that wrote") {
+		t.Errorf("a node on the old disk ended with %v", err)
+	}
+	if !maps.EqualFunc(objects, s.download(), slices.Equal) {
+		t.Error("the bucket has changed")
+	}
 	synctest.Test(t, func(t *testing.T) { // since a recovery waits for a lease
 		b := memory.New(time.Now)
 		for name, data := range objects {

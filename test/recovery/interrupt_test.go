@@ -65,8 +65,8 @@ func (b *dyingBucket) Delete(_ context.Context, name string) error {
 }
 
 // runRecover does what the command does.
-func runRecover(ctx context.Context, b bucket.Bucket) (said string, _ error) {
-	plan, err := recovery.NewPlan(ctx, archive.New(b, archive.Options{}), recovery.Options{Logger: slog.New(slog.DiscardHandler)})
+func (s *lossScene) runRecover(ctx context.Context, b bucket.Bucket) (said string, _ error) {
+	plan, err := recovery.NewPlan(ctx, archive.New(b, archive.Options{}), recovery.Options{GiveUp: names(s.Nodes()), Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return "", err
 	}
@@ -135,7 +135,7 @@ func (s *lossScene) interruptRebuild(t *testing.T, at int, first, later map[stri
 		doomed, kill := context.WithCancel(ctx)
 		dying := &dyingBucket{Bucket: objects, kill: kill}
 		dying.left.Store(int64(at))
-		said, _ = runRecover(doomed, dying)
+		said, _ = s.runRecover(doomed, dying)
 		finished = try == 0 && doomed.Err() == nil
 		kill()
 	}
@@ -143,12 +143,12 @@ func (s *lossScene) interruptRebuild(t *testing.T, at int, first, later map[stri
 	a, mayLose := archive.New(objects, archive.Options{}), false
 	if unchanged("head") {
 		upload(later)
-		_, err := runRecover(ctx, objects)
+		_, err := s.runRecover(ctx, objects)
 		check(err)
 	} else {
 		// The new head is in place, so the operator had agreed to whatever it loses.
 		mayLose = strings.Contains(said, "LOST")
-		if _, err := runRecover(ctx, objects); !errors.Is(err, recovery.ErrNotNeeded) {
+		if _, err := s.runRecover(ctx, objects); !errors.Is(err, recovery.ErrNotNeeded) {
 			t.Fatalf("interrupted at request %d, after its head: a second recovery ended with %v", at, err)
 		}
 	}

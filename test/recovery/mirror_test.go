@@ -12,6 +12,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
@@ -40,7 +41,7 @@ func TestAReadOnlyNodeThatHasYetToSeeARecoveryDoesNotCallItsRevisionsCompacted(t
 	s.leader.Kill()
 	s.other.Kill()
 	s.survivor.Kill()
-	s.recover("from the bucket alone")
+	s.recoverWithout([]*cluster.Node{s.leader, s.other, s.survivor}, "from the bucket alone")
 	s.must(s.survivor.Start())
 	revision := s.put(s.survivor, "new", "")
 

@@ -66,7 +66,7 @@ func TestSavedLogsAreKeptThoughTheHeadHasBeenPutBack(t *testing.T) {
 		s.must(n.WipeDisk())
 	}
 	s.replaceHead(newest)
-	s.recover()
+	s.recoverWithout(s.Nodes())
 	s.startAll()
 	s.requireAllKept()
 }
@@ -77,7 +77,6 @@ func TestALogThatACopyOfTheBucketDisplacesIsSetAside(t *testing.T) {
 	s.writeSome("early")
 	s.strandWrites()
 	onCopy := newLossScene(t, cluster.Config{Replicas: 1, EmulatorFlags: quickBucket})
-	// Without the records, the recovery has no nodes to look for.
 	objects := s.download()
 	maps.DeleteFunc(objects, func(name string, _ []byte) bool { return strings.HasPrefix(name, "nodes/") })
 	onCopy.upload(objects)
@@ -85,7 +84,7 @@ func TestALogThatACopyOfTheBucketDisplacesIsSetAside(t *testing.T) {
 		t.Fatalf("a recovery of a copy, where waiting nodes would seem gone, ended with %v", err)
 	}
 	s.must(onCopy.Adopt(s.ctx, onCopy.BucketURL()))
-	onCopy.recover("from the bucket alone")
+	onCopy.recoverWithout(s.Nodes(), "from the bucket alone")
 	for _, n := range s.Nodes() {
 		s.must(os.RemoveAll(filepath.Join(n.DataDir, "set-aside"))) // of earlier starts
 		flags := n.Flags
@@ -202,10 +201,10 @@ func TestRecoverRefusesWhileAnEmptyNodeUnderTheMissingNameWouldDo(t *testing.T) 
 	for _, n := range s.Others(gone) {
 		s.must(n.Start())
 	}
-	// A node that is slow to start does not answer, so the command is run until both have, and never confirmed.
-	s.must(cluster.Await(s.ctx, "both nodes to answer", func(context.Context) error {
-		said, _ := s.cairn("no\n", "recover")
-		if strings.Count(said, " answered, ") == 2 {
+	// A node that is slow to start has saved no log, so the command is run until both have, and never confirmed.
+	s.must(cluster.Await(s.ctx, "both nodes to save their logs", func(context.Context) error {
+		said, _ := s.cairn("no\n", "recover", giveUp(gone))
+		if strings.Contains(said, "Type yes") {
 			t.Fatal("recover did not refuse")
 		}
 		return mustMention(said, "--name of each of ["+gone.Name+"]")
@@ -651,10 +650,10 @@ func TestNoRecoveryGoesOnWithoutANodeThatHasOnlyItsPortOpen(t *testing.T) {
 	for _, n := range s.Nodes() {
 		n.Pause()
 	}
-	s.requireRefusal("nodes that are running", "", "--yes")
+	s.requireRefusal(unheard, "", "--yes")
 	newest := s.readHead()
 	s.replaceHead(nil)
-	if said, err := s.cairn("", "recover", "--yes"); err == nil || !strings.Contains(said, "nodes that are running") {
+	if said, err := s.cairn("", "recover", "--yes"); err == nil || !strings.Contains(said, unheard) {
 		t.Fatalf("the head was rebuilt, or not for that reason: %v", err)
 	}
 	s.replaceHead(newest)

@@ -18,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
@@ -91,11 +92,25 @@ func (s *scene) recover(mentions ...string) {
 	s.recoverWith(nil, mentions...)
 }
 
-// recoverPastPaused gives up what the nodes that are paused have.
-func (s *scene) recoverPastPaused(mentions ...string) {
+// recoverWithout gives up what only those nodes have.
+func (s *scene) recoverWithout(gone []*cluster.Node, mentions ...string) {
 	s.t.Helper()
-	s.recoverWith([]string{"--accept-loss"}, mentions...)
+	s.recoverWith([]string{giveUp(gone...)}, mentions...)
 }
+
+func giveUp(gone ...*cluster.Node) (flag string) {
+	return "--give-up=" + strings.Join(names(gone), ",")
+}
+
+func names(nodes []*cluster.Node) (names []string) {
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+// unheard is how a recovery refuses to take silence for death.
+const unheard = "have saved no current log"
 
 func (s *scene) recoverWith(flags []string, mentions ...string) {
 	s.t.Helper()
@@ -178,7 +193,7 @@ func (s *scene) verify() {
 func TestTheSurvivorsLogIsKept(t *testing.T) {
 	s := start(t)
 	events := s.watch(s.survivor)
-	// More than one message can fetch.
+	// Many blocks of a saved log.
 	want := []string{"flushed"}
 	var last int64
 	for i := range 12 {
@@ -189,9 +204,9 @@ func TestTheSurvivorsLogIsKept(t *testing.T) {
 	s.leader.Kill()
 	s.other.Kill()
 
-	s.requireRefusal("not confirmed", "no\n")
-	s.recover("the bucket reaches revision 2,", fmt.Sprintf("through revision %d,", last),
-		s.leader.Name+" did not answer", s.other.Name+" did not answer", s.survivor.Name+" answered")
+	s.requireRefusal("not confirmed", "no\n", giveUp(s.leader, s.other))
+	s.recoverWithout(s.Others(s.survivor), "the bucket reaches revision 2,", fmt.Sprintf("through revision %d,", last),
+		s.leader.Name+" is given up", s.other.Name+" is given up", s.survivor.Name+" saved its log")
 	s.requireKeys(s.survivor, want...)
 	if revision := s.put(s.survivor, "new", ""); revision < last+1e9 {
 		t.Errorf("the revision went only from %d to %d", last, revision)
@@ -209,15 +224,28 @@ func TestTheSurvivorsLogIsKept(t *testing.T) {
 	}
 }
 
-// Another command may have taken this one's record, or the node may be unable to dial back.
 func TestARecoveryDoesNotGoOnWithoutANodeThatIsRunning(t *testing.T) {
 	s := start(t)
 	s.put(s.survivor, "tail", "")
+	s.must(s.Emulator().SetClient(s.ctx, s.survivor.Name, emulator.Settings{Outage: emulator.OutageErrors}))
 	s.other.Pause() // lest it take over
 	s.leader.Kill()
 	s.other.Kill()
-	s.requireRefusal("nodes that are running", "", "--yes", "--reply-advertise", "127.0.0.1:1")
-	s.recover(s.survivor.Name + " answered")
+	s.requireRefusal("["+s.survivor.Name+"] "+unheard, "", "--yes", "--accept-loss", giveUp(s.leader, s.other))
+	s.must(s.Emulator().ResetClient(s.ctx, s.survivor.Name))
+
+	// The refusal ends with the command to run.
+	said, err := s.cairn("", "recover", "--yes", "--reply-advertise", "127.0.0.1:1")
+	_, advice, _ := strings.Cut(said, "\n  cairn ")
+	if err == nil || !strings.HasSuffix(advice, "--give-up "+strings.Join(names(s.Others(s.survivor)), ",")+"\n") {
+		t.Fatalf("recover ended with %v, and advised %q", err, advice)
+	}
+	cairn := s.command(s.ctx)
+	shell := exec.CommandContext(s.ctx, "sh", "-c", cairn.Path+" "+advice)
+	shell.Env = cairn.Env
+	if said, err := shell.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
 	s.requireKeys(s.survivor, "flushed", "tail")
 }
 
@@ -239,7 +267,7 @@ func TestWhatWasGivenUpNeverComesBack(t *testing.T) {
 		t.Fatalf("the bucket has reached %v, so there is nothing to lose", h.Tip)
 	}
 
-	s.recoverPastPaused("from the bucket alone")
+	s.recoverWithout([]*cluster.Node{s.leader, s.other, s.survivor}, "from the bucket alone")
 	s.must(s.survivor.Start())
 	s.put(s.survivor, "new", "")
 	// One at a time: together they are a quorum of the old history, which answers
@@ -264,7 +292,7 @@ func TestOldDisksAreHarmless(t *testing.T) {
 	for _, n := range []*cluster.Node{s.leader, s.other, s.survivor} {
 		n.Kill()
 	}
-	s.recover("from the bucket alone")
+	s.recoverWithout(s.Nodes(), "from the bucket alone")
 	if said, err := s.cairn("", "recover", "--yes"); err == nil || !strings.Contains(said, "nothing to recover") {
 		t.Errorf("a second recovery was not refused: %v", err)
 	}

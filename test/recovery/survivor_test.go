@@ -16,7 +16,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/tool/recovery"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // moveSurvivor leaves one node with the key "tail", running at a new address that the bucket does not let it publish.
@@ -37,13 +36,12 @@ func (s *scene) moveSurvivor() (moved *cluster.Node) {
 }
 
 func TestARecoveryDoesNotGoOnWithoutANodeThatTheBucketRefusesAtANewAddress(t *testing.T) {
-	known.SlowBug(t, "F80", `has the keys \["flushed"\], not`)
 	s := start(t)
 	moved := s.moveSurvivor()
-	if _, err := s.cairn("", "recover", "--yes"); err == nil {
-		s.must(s.Emulator().ResetClient(s.ctx, moved.Name))
-		s.requireKeys(moved, "flushed", "tail")
-	}
+	s.requireRefusal(unheard, "", "--yes")
+	s.must(s.Emulator().ResetClient(s.ctx, moved.Name))
+	s.recoverWithout([]*cluster.Node{s.leader, s.other})
+	s.requireKeys(moved, "flushed", "tail")
 }
 
 // The bucket lets it in while the question is on the screen.
@@ -53,7 +51,7 @@ func TestARecoveryDoesNotGoOnWithoutANodeThatHasShownItselfSinceThePlanWasMade(t
 	objects, err := s3.Open(s.ctx, s.BucketURL())
 	s.must(err)
 	a := archive.New(objects, archive.Options{})
-	plan, err := recovery.NewPlan(s.ctx, a, recovery.Options{Logger: slog.New(slog.DiscardHandler)})
+	plan, err := recovery.NewPlan(s.ctx, a, recovery.Options{GiveUp: []string{s.leader.Name, s.other.Name, s.survivor.Name}, Logger: slog.New(slog.DiscardHandler)})
 	s.must(err)
 	h, err := s.Head(s.ctx)
 	s.must(err)
@@ -62,10 +60,10 @@ func TestARecoveryDoesNotGoOnWithoutANodeThatHasShownItselfSinceThePlanWasMade(t
 		record, _ := a.ReadNode(ctx, h.Cluster, s.survivor.Name)
 		return mustMention(record.PeerAddress, moved.PeerAddress)
 	}))
-	if _, err := plan.Apply(s.ctx); !errors.Is(err, recovery.ErrUnheard) {
+	if _, err := plan.Apply(s.ctx); !errors.Is(err, recovery.ErrStale) {
 		t.Fatalf("the plan was carried out, or not refused for that reason: %v", err)
 	}
-	s.recover(s.survivor.Name + " answered")
+	s.recoverWithout([]*cluster.Node{s.leader, s.other}, s.survivor.Name+" saved its log")
 	s.requireKeys(moved, "flushed", "tail")
 }
 
@@ -100,13 +98,14 @@ func TestTheKeysOfASurvivorCanBeSavedThoughAChunkIsLostWithTheOtherVoters(t *tes
 			s.must(cluster.Await(s.ctx, "a deletion", func(ctx context.Context) error { return s.objects.Delete(ctx, name) }))
 		}
 	}
-	if said, err := s.cairn("", "recover", "--yes"); err == nil || !strings.Contains(said, "Do not stop") {
+	if said, err := s.cairn("", "recover", "--yes", giveUp(leader, other)); err == nil || !strings.Contains(said, "Do not stop") {
 		t.Errorf("recover did not refuse, or did not say how to save the keys: %v", err)
 	}
 
+	logged := len(survivor.Log())
 	s.replaceHead(nil)
 	s.must(cluster.Await(s.ctx, "a halt", func(context.Context) error { return mustMention(survivor.Log(), string(head.Missing)) }))
-	s.must(cluster.Await(s.ctx, "a saved log", func(context.Context) error { return mustMention(survivor.Log(), "saved the log") }))
+	s.must(cluster.Await(s.ctx, "a saved log", func(context.Context) error { return mustMention(survivor.Log()[logged:], "saved the log") }))
 	if said, err := s.cairn("", "recover", "--yes"); err == nil || !strings.Contains(said, "snapshot save") {
 		t.Fatalf("recover did not refuse: %v", err)
 	}

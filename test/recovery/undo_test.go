@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -15,7 +16,7 @@ func TestTheHeadOfARecoveryOfVotersIsRefusedOnceALeaderHasSleptThroughItsUndoing
 	s := startQuick(t, 3)
 	s.awaitThreeVoters()
 	s.undoBehindTheLeadersBack(func() []byte {
-		s.recoverPastPaused("did not answer")
+		s.recoverWithout(s.Nodes(), "is given up")
 		return s.readHead()
 	})
 }
@@ -24,7 +25,7 @@ func TestARebuiltHeadIsRefusedOnceALeaderHasSleptThroughItsUndoingWhateverTheClo
 	s := startQuick(t, 1)
 	s.undoBehindTheLeadersBack(func() []byte {
 		s.replaceHead(nil)
-		s.recoverPastPaused(string(head.Missing))
+		s.recoverWithout(s.Nodes(), string(head.Missing))
 		h, err := head.Decode(s.readHead())
 		s.must(err)
 		h.Surveyed += time.Hour.Milliseconds() // as by a clock that is ahead
@@ -58,5 +59,35 @@ func (s *lossScene) undoBehindTheLeadersBack(recover func() (recovered []byte)) 
 	s.replaceHead(recovered)
 	s.awaitHalt(head.RolledBack)
 	s.recover(string(head.RolledBack))
+	s.requireAllKept()
+}
+
+func TestANodeThatSleptWhileTheWholeBucketWasPutBackAndRebuiltStopsNoOther(t *testing.T) {
+	s := startQuick(t, 1)
+	sleeper := s.Nodes()[0]
+	s.writeSome("early")
+	s.must(sleeper.Stop(s.ctx))
+	backup, kept := s.download(), maps.Clone(s.confirmed)
+	s.must(sleeper.Start())
+	s.writeSome("given up")
+	sleeper.Pause()
+	s.requireRefusal("", "no\n") // which waits for any put that is on its way
+	for name := range s.download() {
+		s.must(cluster.Await(s.ctx, "a deletion", func(ctx context.Context) error { return s.objects.Delete(ctx, name) }))
+	}
+	s.upload(backup)
+	s.must(s.Adopt(s.ctx, s.BucketURL()))
+	s.replaceHead(nil)
+	s.recover(string(head.Missing))
+
+	sleeper.Resume()
+	s.awaitHalt(head.RolledBack)
+	s.must(cluster.Await(s.ctx, "an attempt to save its log", func(context.Context) error { return mustMention(sleeper.Log(), "the log in the bucket") }))
+	other, err := s.NewNode()
+	s.must(err)
+	s.must(other.Start())
+	s.must(other.AwaitReady(s.ctx))
+	s.must(sleeper.AwaitReady(s.ctx))
+	s.confirmed = kept
 	s.requireAllKept()
 }

@@ -104,9 +104,10 @@ func twoWinners(t *testing.T, meanwhile func(s *lossScene, second *cluster.Node)
 func TestARecoveryDoesNotDropWritesForTheOpeningEntryOfAWinnerThatLeftNoRecord(t *testing.T) {
 	t.Parallel()
 	s, survivor, won := twoWinners(t, func(*lossScene, *cluster.Node) {})
-	s.must(cluster.Await(s.ctx, "the survivor to answer", func(context.Context) error {
-		said, _ := s.cairn("no\n", "recover")
-		if strings.Contains(said, survivor.Name+" answered") {
+	gone := s.Others(survivor)[:2]
+	s.must(cluster.Await(s.ctx, "the survivor to save its log", func(context.Context) error {
+		said, _ := s.cairn("no\n", "recover", giveUp(gone...))
+		if strings.Contains(said, survivor.Name+" saved its log") {
 			t.Fatal("recover would drop confirmed writes that a running node has")
 		}
 		return mustMention(said, "is reached in the log of "+survivor.Name)
@@ -118,16 +119,17 @@ func TestARecoveryDoesNotDropWritesForTheOpeningEntryOfAWinnerThatLeftNoRecord(t
 			s.must(cluster.Await(s.ctx, "a deletion", func(ctx context.Context) error { return s.objects.Delete(ctx, name) }))
 		}
 	}
-	s.recover("from the log of " + survivor.Name)
+	s.recoverWithout(gone, "from the log of "+survivor.Name)
 	s.requireAllKept()
 }
 
 func TestARecoveryDoesNotDropWritesUnsaidForASecondWinnerThatWentOn(t *testing.T) {
 	s, survivor, _ := twoWinners(t, func(s *lossScene, second *cluster.Node) { s.put(second, "second", "") })
+	gone := s.Others(survivor)[:2]
 	var said string
-	s.must(cluster.Await(s.ctx, "the survivor to answer", func(context.Context) error {
-		said, _ = s.cairn("no\n", "recover")
-		if strings.Contains(said, survivor.Name+" answered") {
+	s.must(cluster.Await(s.ctx, "the survivor to save its log", func(context.Context) error {
+		said, _ = s.cairn("no\n", "recover", giveUp(gone...))
+		if strings.Contains(said, survivor.Name+" saved its log") {
 			return nil
 		}
 		return mustMention(said, "the log of "+survivor.Name)

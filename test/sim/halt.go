@@ -25,8 +25,18 @@ func (p *process) checkedHead(start *protocol.Start, cluster uint64) (head.Versi
 // SaveLog implements protocol.Env. Every process that halts calls it, so this is
 // where a false alarm is caught.
 func (p *process) SaveLog(log head.SavedLog, entries []*entry.Entry, done func(error)) {
-	if !p.w.headLost {
+	if !log.Sealed && !p.w.headLost {
 		p.w.fail("%v halts, though nobody touched the head: %v", p.self, p.replica.Halted())
 	}
+	if log.Sealed {
+		p.final = log.Seen.Epoch
+	}
 	ask(p, func(_ any, err error) { done(err) }, func() (any, error) { return nil, p.archive.SaveLog(p.ctx, log, entries) })
+}
+
+// checkFinal is given each message that p sends. A recovery takes a sealed log for all that its node can have confirmed.
+func (p *process) checkFinal(m protocol.Message) {
+	if ack, ok := m.(*protocol.Ack); ok && ack.Epoch <= p.final {
+		p.w.fail("%v acknowledges entries of epoch %d, after it saved its log as final", p.self, ack.Epoch)
+	}
 }

@@ -74,6 +74,8 @@ var mistakes = []mistake{
 		{"replication/protocol/takeover.go", "a.counter != m.head.Counter || ", ""},
 		{"replication/protocol/takeover.go", "m.restore.needed, v.attempt = true, nil", "m.restore.needed = true"},
 		{"replication/protocol/vacancy.go", "v.agreedAt, v.attempt = 0, nil", "v.agreedAt = 0"}}},
+	{name: "a log is saved as final without a seal", story: "TestAVoterThatIsLeftAloneSavesAFinalLogAndTheClusterGoesOnIfTheOthersReturn", edits: []edit{
+		{"replication/protocol/savelog.go", "m.seal()", ""}}},
 	{name: "rule b without having led", story: "TestAHolderThatNeverLedDoesNotCloseItsEpochAlone", edits: []edit{
 		{"replication/protocol/takeover.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
 	{name: "a timed read while leaving bucket mode", story: "TestALeaseVouchesForNoReadWhileLeavingBucketMode", edits: []edit{

@@ -86,6 +86,7 @@ func (w *world) isolate(n *node) (heal func()) { return w.partition([]*node{n}, 
 func both(first, second func()) func() { return func() { first(); second() } }
 
 func (p *process) Send(to string, m protocol.Message) {
+	p.checkFinal(m)
 	if _, sealed := m.(*protocol.SealReply); sealed {
 		p.w.moment(sealing, p.node)
 	}

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// headFormat is the version of the head. It stands for the whole bucket's. A head of
+	// Format is the version of the head. It stands for the whole bucket's. A head of
 	// recordFormat is read too, and the next takeover replaces it with one of this.
-	headFormat = 11
+	Format = 11
 	// recordFormat is the version of all else that is stored in an envelope. A node of v0.2.0 passes over a record
 	// of any other version, so it would not learn of its successors, and could serve from a head that was put back.
 	recordFormat = 10
@@ -54,8 +54,8 @@ func open(b []byte) (e envelope, err error) {
 	if e.Format == 0 { // which no version has written
 		return e, fmt.Errorf("%w: it is JSON, but not in Cairn's envelope", codec.ErrCorrupt)
 	}
-	if e.Format != recordFormat && e.Format != headFormat {
-		return e, fmt.Errorf("%w %d: this build reads %d and %d. %s", codec.ErrUnknownVersion, e.Format, recordFormat, headFormat, codec.Migration)
+	if e.Format != recordFormat && e.Format != Format {
+		return e, fmt.Errorf("%w %d: this build reads %d and %d. %s", codec.ErrUnknownVersion, e.Format, recordFormat, Format, codec.Migration)
 	}
 	if xxhash.Sum64(e.Body) != e.Checksum {
 		return e, fmt.Errorf("%w: checksum mismatch", codec.ErrCorrupt)
@@ -70,7 +70,7 @@ func unwrap(b []byte, v any) error {
 	}
 	body := json.NewDecoder(bytes.NewReader(e.Body))
 	kind := codec.ErrCorrupt
-	if e.Format == headFormat {
+	if e.Format == Format {
 		// Each head is made from the last, so a field that a later build added would be ignored and then dropped.
 		body.DisallowUnknownFields()
 		kind = fmt.Errorf("%w: a later version of Cairn wrote it, so run that", codec.ErrUnknownVersion)

@@ -107,7 +107,7 @@ type Version struct {
 }
 
 // Encode returns the head's stored form.
-func (h *Head) Encode() []byte { return wrapAs(headFormat, h) }
+func (h *Head) Encode() []byte { return wrapAs(Format, h) }
 
 // Decode checks and decodes a stored head.
 func Decode(b []byte) (Head, error) {

@@ -63,7 +63,7 @@ func TestAHeadWithAFieldFromALaterBuildIsRefused(t *testing.T) {
 		Head
 		Novelty int
 	}{sampleHead(), 1}
-	if _, err := Decode(wrapAs(headFormat, later)); !errors.Is(err, codec.ErrUnknownVersion) {
+	if _, err := Decode(wrapAs(Format, later)); !errors.Is(err, codec.ErrUnknownVersion) {
 		t.Fatal(err)
 	}
 }

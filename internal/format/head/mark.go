@@ -146,27 +146,3 @@ func DecodeMark(b []byte) (Mark, error) {
 	}
 	return k, nil
 }
-
-// A SavedLog describes what a node put in the bucket, for `cairn recover`, when
-// it met a Loss: its log's entries after Base, through Last.
-type SavedLog struct {
-	Node string         `json:"node"`
-	Seen Mark           `json:"seen"`
-	Base entry.Position `json:"base"`
-	Last entry.Position `json:"last"`
-	// Chunks are those of the last head that the node saw. The inline ones may
-	// exist nowhere else.
-	Chunks []Chunk `json:"chunks,omitempty"`
-}
-
-// Encode returns the description's stored form.
-func (s *SavedLog) Encode() []byte { return wrap(s) }
-
-// DecodeSavedLog checks and decodes a stored description.
-func DecodeSavedLog(b []byte) (SavedLog, error) {
-	var s SavedLog
-	if err := unwrap(b, &s); err != nil {
-		return SavedLog{}, fmt.Errorf("saved log: %w", err)
-	}
-	return s, nil
-}

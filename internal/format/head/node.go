@@ -6,7 +6,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
-// Visitor is the name under which `cairn recover` is a passing peer. No node can have it.
+// Visitor is the name of a record that `cairn recover` left in buckets of format 10. No node can have it.
 const Visitor = "_recovery"
 
 // A Node is the record at nodes/<cluster>/<name>, written only by that node. It is
@@ -36,6 +36,8 @@ type Node struct {
 	Seen Mark `json:"seen"`
 	// Halted says that the process had found the head lost, and was still running.
 	Halted bool `json:"halted,omitempty"`
+	// Saved is where the log ends that it has saved since it last halted.
+	Saved entry.Position `json:"saved,omitzero"`
 	// Left says that the node stopped cleanly.
 	Left bool `json:"left,omitempty"`
 }

@@ -18,6 +18,7 @@ type leaderless struct {
 	stepDownRequested bool
 	warnAt            MonoTime
 	attempt           *attempt
+	save              *logSave
 }
 
 func (m *Machine) lostLeader() bool {
@@ -63,6 +64,7 @@ func (m *Machine) seekLeader() {
 		return
 	}
 	m.requestStepDown(v)
+	m.saveLogIfStuck(v)
 	if m.now >= v.warnAt {
 		v.warnAt = m.now + m.Lease
 		m.logger.Warn("writes are refused until there is a leader", "waiting_for", m.waitingFor())

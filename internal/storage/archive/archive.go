@@ -97,8 +97,9 @@ type Archive struct {
 	downloads downloads
 	damage    damageReports
 
-	badRecords sync.Map // the names that have been logged
-	recordTags sync.Map // the ETag that each record is believed to have, or "" for none
+	badRecords sync.Map    // the names that have been logged
+	recordTags sync.Map    // the ETag that each record is believed to have, or "" for none
+	sawSealed  atomic.Bool // this process has saved or found a sealed log
 	unnamed    unnamed
 	reading    reading
 	losses     losses
@@ -221,6 +222,11 @@ func (a *Archive) ReplaceNode(n head.Node) (attempt func(context.Context) error)
 			if undecoded == nil && other.Member != n.Member && other.Seen.Holder != n.Member && !n.Seen.Covers(other.Seen) &&
 				!a.recoveredBetween(ctx, other.Seen, n.Seen) {
 				return fmt.Errorf("%s is process %v's, and tells of a head that this one has not seen", name, other.Member)
+			}
+			if n.Seen.Tip.Epoch > other.Seen.Epoch { // the bucket may have been put back, with this record
+				if err := a.checkTraced(ctx, n.Seen); err != nil {
+					return err
+				}
 			}
 		}
 		a.recordTags.CompareAndSwap(name, over, etag) // unless another attempt has learned more

@@ -482,7 +482,6 @@ func TestSnapshotsGoOnWhileADeleteHangs(t *testing.T) {
 }
 
 func TestVerifyNamesADamagedChunkThoughItsIndexIsLost(t *testing.T) {
-	known.Bug(t, "F76", "is not among")
 	l := busy(t)
 	name := ChunkName(must(l.archive.AllChunks(l.ctx, l.head.Manifest))[1])
 	l.flipByte(name, int64(len(l.contents(name))-1))

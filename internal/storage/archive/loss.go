@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/codec"
@@ -32,7 +31,7 @@ func (a *Archive) CheckedHead(ctx context.Context, marks ...head.Mark) (head.Ver
 	} else if errors.Is(err, head.Damaged) {
 		clusters, listErr := a.Clusters(ctx)
 		if len(clusters) == 1 {
-			listErr = a.CheckFormat(ctx, clusters[0])
+			listErr = a.CheckFormat(ctx, clusters[0], marks...)
 		}
 		err = cmp.Or(listErr, err)
 	}
@@ -78,6 +77,23 @@ func checkDisk(k head.Mark, h *head.Head) error {
 	return fmt.Errorf("%w: it holds a history of epoch %d of which the bucket has no trace, and nothing has been changed. "+
 		"If it last ran on a copy of the bucket, start this node with an empty one. If the whole bucket was put back, see docs/operate/recovery.md",
 		ErrWrongBucket, k.Epoch)
+}
+
+// checkTraced is checkDisk for a process that was running all along, and is about to put its mark in the bucket.
+// If the whole bucket was put back and its head rebuilt meanwhile, that mark would stop every node from starting.
+// A rebuild that was undone is another matter: the cluster went on here, and its records speak against that head.
+func (a *Archive) checkTraced(ctx context.Context, k head.Mark) error {
+	v, err := a.ReadHead(ctx)
+	if err == nil && v.Surveyed != 0 && v.Recovered > k.Epoch && k.Epoch > v.SurveyedEpoch && k.Written <= v.Surveyed && k.Check(&v.Head) != nil {
+		if _, err = a.CheckedHead(ctx); err == nil {
+			return fmt.Errorf("%w: the head was rebuilt without a trace of this node's epoch, %d. It follows once another node has taken over. "+
+				"To keep its writes instead, move the head out of the prefix, and run `cairn recover` again", ErrWrongBucket, k.Epoch)
+		}
+	}
+	if head.IsLoss(err) {
+		return nil
+	}
+	return err
 }
 
 // CheckLineage returns ErrWrongBucket if h's history is shown not to pass through one of a data
@@ -160,30 +176,6 @@ func (a *Archive) Clusters(ctx context.Context) (clusters []uint64, err error) {
 	return slices.Compact(clusters), nil
 }
 
-// CheckFormat stands in for a lost head, which would have said that the cluster is of another format. It goes by the
-// records and saved logs. One of this format is enough to pass, since a flipped bit can make another seem to have any.
-func (a *Archive) CheckFormat(ctx context.Context, cluster uint64) (other error) {
-	lists, err := collect(ctx, a, []string{folder(nodesPrefix, cluster), folder(logsPrefix, cluster)}, a.list)
-	if err != nil {
-		return err
-	}
-	for _, o := range slices.Concat(lists...) {
-		if !strings.HasPrefix(o.Name, nodesPrefix) && !strings.HasSuffix(o.Name, "/"+savedDescription) {
-			continue
-		}
-		data, err := a.getWithRetries(ctx, o.Name)
-		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-			return err
-		}
-		if err := head.CheckEnvelope(data); err == nil {
-			return nil
-		} else if other == nil && errors.Is(err, codec.ErrUnknownVersion) {
-			other = fmt.Errorf("there is no sound head, which only the build that wrote %s can recover: %w", o.Name, err)
-		}
-	}
-	return other
-}
-
 // explainNoHead follows a read that found no head. It returns one that has appeared since.
 func (a *Archive) explainNoHead(ctx context.Context, marks []head.Mark) (head.Version, error) {
 	clusters, err := a.Clusters(ctx)
@@ -191,7 +183,7 @@ func (a *Archive) explainNoHead(ctx context.Context, marks []head.Mark) (head.Ve
 		return head.Version{}, err
 	}
 	if len(clusters) == 1 { // or else the operator has yet to say which is meant
-		if err := a.CheckFormat(ctx, clusters[0]); err != nil {
+		if err := a.CheckFormat(ctx, clusters[0], marks...); err != nil {
 			return head.Version{}, err
 		}
 	}
@@ -298,92 +290,4 @@ func (a *Archive) getWithRetries(ctx context.Context, name string) (data []byte,
 		return err
 	})
 	return data, err
-}
-
-// A saved log is two objects. The one that describes it is small, and is written last.
-const (
-	savedDescription = "description"
-	savedEntries     = "entries"
-)
-
-func savedLogName(l head.SavedLog) string {
-	return fmt.Sprintf("%s%s.%s/", folder(logsPrefix, l.Seen.Cluster), l.Node, rangeName(l.Base.Index+1, l.Last, l.Seen.Epoch))
-}
-
-// SaveLog puts a node's log in the bucket, for Rebuild. A log that is there
-// already stays as it is: the process that first saved it knew the most.
-func (a *Archive) SaveLog(ctx context.Context, l head.SavedLog, entries []*entry.Entry) error {
-	name := savedLogName(l)
-	if _, err := a.getWithRetries(ctx, name+savedDescription); !errors.Is(err, bucket.ErrNotFound) {
-		return err
-	}
-	var p packer
-	p.begin(name+savedEntries, 0)
-	for _, e := range entries {
-		if p.block = codec.AppendBytes(p.block, e.Bytes()); len(p.block) >= a.opts.BlockBytes {
-			p.endBlock()
-		}
-	}
-	p.endBlock()
-	if err := a.putWithRetries(ctx, p.name, p.object); err != nil {
-		return err
-	}
-	return a.putWithRetries(ctx, name+savedDescription, l.Encode())
-}
-
-// SavedLogs returns the descriptions of the saved logs, but for damaged ones.
-func (a *Archive) SavedLogs(ctx context.Context, cluster uint64) (logs []head.SavedLog, err error) {
-	listed, err := a.list(ctx, folder(logsPrefix, cluster))
-	if err != nil {
-		return nil, err
-	}
-	for _, o := range listed {
-		if !strings.HasSuffix(o.Name, "/"+savedDescription) {
-			continue
-		}
-		data, err := a.getWithRetries(ctx, o.Name)
-		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-			return nil, err
-		}
-		if l, err := head.DecodeSavedLog(data); err == nil {
-			logs = append(logs, l)
-		}
-	}
-	return logs, nil
-}
-
-// readSavedLog returns l's entries.
-func (a *Archive) readSavedLog(ctx context.Context, l head.SavedLog) (entries []*entry.Entry, err error) {
-	sections, err := a.readUnnamed(ctx, savedLogName(l)+savedEntries)
-	if err == nil {
-		entries, err = decodeSavedLog(l, sections)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("the log that %s saved: %w; move %s out of the prefix", l.Node, err, savedLogName(l))
-	}
-	return entries, nil
-}
-
-func decodeSavedLog(l head.SavedLog, sections []section) (entries []*entry.Entry, err error) {
-	at := l.Base
-	for _, s := range sections {
-		raw, err := s.unpack(nil)
-		if err != nil {
-			return nil, err
-		}
-		for r := codec.NewReader(raw); r.Len() > 0; {
-			e, err := entry.Decode(r.Bytes())
-			if err != nil {
-				return nil, err
-			}
-			if !e.Follows(at) {
-				return nil, fmt.Errorf("%w: entry %v does not follow %v", codec.ErrCorrupt, e.Position, at)
-			}
-			entries, at = append(entries, e), e.Position
-		}
-	}
-	if at != l.Last {
-		return nil, fmt.Errorf("%w: truncated", codec.ErrCorrupt)
-	}
-	return entries, nil
 }

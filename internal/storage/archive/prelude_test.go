@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -163,7 +164,8 @@ func TestVerifyNamesEachDamagedObjectOfAPrelude(t *testing.T) {
 	}
 	for _, c := range gaps { // whose names nothing else has
 		l.replace(ChunkName(c), nil)
-		want = append(want, ChunkName(gap(c.Cluster, c.After, c.Last, 0)))
+		first, _, _ := strings.Cut(ChunkName(c), "-")
+		want = append(want, first+"-*")
 	}
 	var got []string
 	for _, damage := range must(l.reader().Verify(l.ctx)).Damaged {

@@ -49,27 +49,54 @@ func (a *Archive) UploadedTail(ctx context.Context, h *head.Head, but ...entry.P
 	return tail, err
 }
 
-// SavedTail returns the entries after tip of the best log that a node has saved, and that
-// node's name. It returns none unless that log passes through tip, and ends higher than last and at none of but.
-func (a *Archive) SavedTail(ctx context.Context, cluster uint64, tip, last entry.Position, but ...entry.Position) (tail []*entry.Entry, node string, err error) {
-	logs, err := a.SavedLogs(ctx, cluster)
-	if err != nil {
-		return nil, "", err
+// A Tail is a run of entries that no head names.
+type Tail struct {
+	After   entry.Position
+	Entries []*entry.Entry
+	From    string // the node whose saved log they are in, or empty for chunks
+}
+
+// Last returns where the history would end with t.
+func (t Tail) Last() entry.Position {
+	if n := len(t.Entries); n > 0 {
+		return t.Entries[n-1].Position
 	}
-	slices.SortFunc(logs, func(x, y head.SavedLog) int { return y.Last.Compare(x.Last) })
-	for _, l := range logs {
-		if l.Last.Compare(last) <= 0 || l.Last.Index <= tip.Index || slices.Contains(but, l.Last) {
+	return t.After
+}
+
+// Holds reports whether t passes through p.
+func (t Tail) Holds(p entry.Position) bool { return p == t.Last() || len(following(t.Entries, p)) > 0 }
+
+// Tails returns every branch that goes on from h's tip, in chunks or in one of the saved logs.
+func (a *Archive) Tails(ctx context.Context, h *head.Head, logs []head.SavedLog) (tails []Tail, _ error) {
+	for seen := []entry.Position{h.Tip}; ; {
+		entries, err := a.UploadedTail(ctx, h, seen...)
+		if err != nil {
+			return nil, err
+		}
+		t := Tail{After: h.Tip, Entries: entries}
+		if slices.Contains(seen, t.Last()) { // there are no more, or the next is damaged
+			break
+		}
+		for _, e := range entries {
+			seen = append(seen, e.Position)
+		}
+		tails = append(tails, t)
+	}
+	// The longest goes first, so that a log which adds nothing is not read.
+	for _, l := range slices.SortedStableFunc(slices.Values(logs), func(x, y head.SavedLog) int { return y.Last.Compare(x.Last) }) {
+		if l.Last.Index <= h.Tip.Index || l.Last.Epoch < h.Tip.Epoch || slices.ContainsFunc(tails, func(t Tail) bool { return t.Holds(l.Last) }) {
 			continue
 		}
 		entries, err := a.readSavedLog(ctx, l)
 		if err != nil {
-			return nil, "", err
+			return nil, err
 		}
-		if tail = following(entries, tip); len(tail) > 0 {
-			return tail, l.Node, nil
+		if entries = following(entries, h.Tip); len(entries) > 0 {
+			tails = append(tails, Tail{h.Tip, entries, l.Node})
 		}
 	}
-	return nil, "", nil
+	return tails, nil
 }
 
 // following returns those of a log's entries that come after at, if it passes through there.

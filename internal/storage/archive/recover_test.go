@@ -319,16 +319,28 @@ func (l *leader) rebuild() head.Head {
 
 // The whole bucket was put back while that node was paused.
 func TestNodesStartAfterARebuildThoughOneOfAnEpochThatLeftNoTraceHasWoken(t *testing.T) {
-	known.Bug(t, "F55", "no node can start: .*it is from a recovery, but a later head")
 	l := newLeader(t, small, Policy{})
 	l.head.Holder = head.Member{Name: "a"}
 	l.run(3, 3)
 	l.putRecord()
 	l.rebuild()
 	l.head.Epoch, l.head.Tip.Epoch, l.head.Written = l.head.Epoch+1, l.head.Epoch+1, l.now.Add(-time.Second).UnixMilli()
-	l.putRecord()
+	woken := l.reader()
+	halt := func() (err error) {
+		for range 3 { // the first finds that the record is not the one that it left
+			err = woken.ReplaceNode(head.Node{Member: l.head.Holder, Seen: l.head.Mark()})(l.ctx)
+		}
+		return errors.Join(err, woken.SaveLog(l.ctx, head.SavedLog{Node: "a", Seen: l.head.Mark(), Base: l.head.Tip, Last: l.head.Tip}, nil))
+	}
+	if err := halt(); !errors.Is(err, ErrWrongBucket) {
+		t.Errorf("the node is told %v", err)
+	}
 	if _, err := l.reader().CheckedHead(l.ctx); err != nil {
 		t.Error("no node can start:", err)
+	}
+	l.replace(headName, nil)
+	if err := halt(); err != nil {
+		t.Error("with the head moved away, it still cannot save its log:", err)
 	}
 }
 

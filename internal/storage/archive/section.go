@@ -10,6 +10,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/yield"
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
 // Every immutable object is made of sections, each of which can be read, checked
@@ -24,7 +25,11 @@ import (
 // Hashing the name and offset makes sound bytes in the wrong place count as damage.
 
 const (
-	formatVersion        = 4
+	// formatVersion is the whole bucket's format, so that every object tells it though the head is lost.
+	formatVersion = head.Format
+	// earlierVersion is what all formats through 10 wrote there. The sections are the same.
+	earlierVersion = 4
+
 	sectionHeaderBytes   = 5
 	sectionChecksumBytes = 8
 	sectionFrameBytes    = sectionHeaderBytes + sectionChecksumBytes // all but the payload
@@ -113,7 +118,7 @@ func splitSections(name string, offset int64, data []byte) ([]section, error) {
 		if r.Err() != nil {
 			return nil, fmt.Errorf("section at offset %d: %w", at, r.Err())
 		}
-		if body[0] != formatVersion {
+		if body[0] != formatVersion && body[0] != earlierVersion {
 			return nil, fmt.Errorf("%s: %w %d: this build reads %d", name, codec.ErrUnknownVersion, body[0], formatVersion)
 		}
 		sections = append(sections, body[sectionHeaderBytes:])

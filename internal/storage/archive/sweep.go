@@ -99,10 +99,12 @@ func (k *Maintainer) findGarbage(ctx context.Context) error {
 			delete(before, ChunkName(c))
 		}
 	}
-	var listed []dataObject
-	cluster := k.holder.Head().Cluster
+	var listed, garbage []dataObject
+	current := k.holder.Head()
 	err = k.whileFolding(ctx, func(ctx context.Context) (err error) {
-		listed, err = k.archive.listData(ctx, cluster)
+		if listed, err = k.archive.listData(ctx, current.Cluster); err == nil {
+			garbage, err = k.archive.spentLogs(ctx, current)
+		}
 		return err
 	})
 	if err != nil {
@@ -123,7 +125,6 @@ func (k *Maintainer) findGarbage(ctx context.Context) error {
 			kept[o.withoutSerial()] = true
 		}
 	}
-	var garbage []dataObject
 	gaps := gapsAmong(named)
 	// A chunk that cannot be read is spared, and holds up nothing else. After one, no more are tried.
 	var unread error

@@ -175,13 +175,17 @@ func (v *verifier) checkHistory(ctx context.Context, chunks []head.Chunk) error 
 	err := pipeline(ctx, v.Archive, chunks, chunkBytes, func(ctx context.Context, c head.Chunk) (downloadedChunk, error) {
 		o := downloadedChunk{Chunk: c}
 		if c.Epoch == 0 {
-			o.err = &DamageError{ChunkName(c), errors.New("it stands for the chunks of those entries, which are missing or corrupt, and whose names no index has")}
+			o.gap, o.err = v.explainGap(ctx, c)
 			return o, nil
 		}
 		o.blocks, o.keys, o.err = v.downloadAndCheckChunk(ctx, c)
 		return o, nil
 	}, func(o downloadedChunk) error {
 		var records []entry.Record
+		for _, damage := range o.gap {
+			v.blame(damage)
+			o.err = damage
+		}
 		if o.err == nil {
 			records, o.err = v.decodeChunk(o.Chunk, o.blocks)
 		}
@@ -220,7 +224,41 @@ type downloadedChunk struct {
 	head.Chunk
 	blocks []Packed
 	keys   section // as its footer has them
+	gap    []*DamageError
 	err    error
+}
+
+// explainGap names the objects that a gap stands for. No index knows them, but a listing still shows those that are damaged.
+// What is missing altogether is named by a pattern, which finds it in a backup or among a bucket's versions.
+func (v *verifier) explainGap(ctx context.Context, gap head.Chunk) (found []*DamageError, _ error) {
+	prefix := folder(chunksPrefix, gap.Cluster)
+	listed, err := v.list(ctx, prefix)
+	if err != nil {
+		return nil, err
+	}
+	next := gap.After.Index + 1
+	missingBefore := func(end entry.Index) {
+		if next < end {
+			found = append(found, &DamageError{fmt.Sprintf("%s%016d-*", prefix, next), fmt.Errorf("the chunks of entries %d to %d are missing, and no index has their names", next, end-1)})
+		}
+	}
+	for _, o := range listed {
+		name, ours := parseName(o.Name)
+		if !ours || name.last <= gap.After.Index || name.last > gap.Last.Index {
+			continue
+		}
+		c, err := v.identifyChunk(ctx, o)
+		if err != nil {
+			return nil, err
+		}
+		if c.Last.Index == 0 {
+			missingBefore(name.first)
+			found = append(found, &DamageError{o.Name, fmt.Errorf("%w: its footer cannot be read", codec.ErrCorrupt)})
+			next = max(next, name.last+1)
+		}
+	}
+	missingBefore(gap.Last.Index + 1)
+	return found, nil
 }
 
 func (v *verifier) downloadAndCheckChunk(ctx context.Context, c head.Chunk) ([]Packed, section, error) {

@@ -110,7 +110,13 @@ func (t *turn) rebuildHead(rollBack bool) {
 		}
 		before, _ := filepath.Glob(objects + "*")
 		if err == nil {
-			err = t.inherit(t.Profile.Tools["recover"], name, "", func(ctx context.Context) error {
+			tool := t.Profile.Tools["recover"]
+			for _, i := range t.all() {
+				if !slices.Contains(kept, i) {
+					tool.Command = append(slices.Clip(tool.Command), "--give-up", t.name(i))
+				}
+			}
+			err = t.inherit(tool, name, "", func(ctx context.Context) error {
 				after, _ := filepath.Glob(objects + "*")
 				heir.Deleted = slices.DeleteFunc(before, func(path string) bool { return slices.Contains(after, path) })
 				return t.rec.VisitHeir(ctx, t.addr(t.Profile.Nodes, portClient), heir, []*h.Heir{t.rec.Original()}, "")

@@ -6,6 +6,7 @@ import (
 	"log"
 	"os"
 	"os/exec"
+	"slices"
 	"time"
 
 	h "promises/history"
@@ -32,7 +33,14 @@ func (t *turn) bequeath(tools ...string) {
 				return err
 			}
 			heir := &h.Heir{T: when, Name: name}
-			err = t.inherit(t.Profile.Tools[tool], name, snapshot, func(ctx context.Context) error {
+			command := t.Profile.Tools[tool]
+			if tool == "recover" {
+				// No node runs on this copy.
+				for node := range t.Profile.Nodes {
+					command.Command = slices.Concat(command.Command, []string{"--give-up", t.name(node)})
+				}
+			}
+			err = t.inherit(command, name, snapshot, func(ctx context.Context) error {
 				return t.rec.VisitHeir(ctx, t.addr(t.Profile.Nodes, portClient), heir, formers, save)
 			})
 			if kill(bucket); t.ctx.Err() != nil {

@@ -78,13 +78,22 @@ func (r *ruin) haltBoth() {
 	}
 }
 
-func (r *ruin) survey(o Options) (Plan, error) {
+func (r *ruin) survey(o Options) (*Plan, error) {
 	o.Logger = slog.New(slog.DiscardHandler)
 	return NewPlan(r.Context(), r.archive, o)
 }
 
-func (r *ruin) plan() string {
-	p, err := r.survey(Options{})
+// givingUp returns the plan for an operator who names the nodes that the command asks about.
+func (r *ruin) givingUp(o Options) (*Plan, error) {
+	p, err := r.survey(o)
+	if unheard, ok := errors.AsType[*UnheardError](err); ok {
+		o.GiveUp = unheard.Nodes
+		return r.survey(o)
+	}
+	return p, err
+}
+
+func (r *ruin) text(p *Plan, err error) string {
 	r.must(err)
 	return p.String()
 }
@@ -109,7 +118,7 @@ func TestARebuildWarnsOfALossIfTheNodesMayHaveRunSinceTheyLastSaidAnything(t *te
 			r.write(true)
 		},
 	}, func(r *ruin) {
-		if plan := r.plan(); !strings.Contains(plan, "LOST") || !strings.Contains(plan, "do that first") {
+		if plan := r.text(r.givingUp(Options{})); !strings.Contains(plan, "LOST") || !strings.Contains(plan, "do that first") {
 			r.Errorf("the plan has no warning:\n%s", plan)
 		}
 	})
@@ -134,7 +143,7 @@ func TestARebuildForeseesNoLossIfEveryNodeIsAccountedFor(t *testing.T) {
 			r.record("a", head.Node{Left: true})
 		},
 	}, func(r *ruin) {
-		if plan := r.plan(); strings.Contains(plan, "LOST") || !strings.Contains(plan, "unless nodes have served since") {
+		if plan := r.text(r.survey(Options{})); strings.Contains(plan, "LOST") || !strings.Contains(plan, "unless nodes have served since") {
 			r.Errorf("the plan is:\n%s", plan)
 		}
 	})
@@ -152,7 +161,7 @@ func TestARebuildRefusesToDestroyWhatOnlyRunningNodesHave(t *testing.T) {
 		if _, err := r.survey(Options{}); !errors.Is(err, ErrLastCopy) {
 			r.Errorf("got %v", err)
 		}
-		if p, err := r.survey(Options{AcceptLoss: true}); err != nil || !strings.Contains(p.String(), "LOST") {
+		if p, err := r.givingUp(Options{AcceptLoss: true}); err != nil || !strings.Contains(p.String(), "LOST") {
 			r.Errorf("with the loss accepted: %v, %v", p, err)
 		}
 	})
@@ -246,16 +255,4 @@ func TestARebuildKeepsAJumpOnlyIfSomeNodeHasGoneOnFromIt(t *testing.T) {
 			r.Errorf("it keeps %v, not %v", remains.Last, want)
 		}
 	})
-}
-
-func TestARecoveryNamesEveryNodeThatDidNotAnswer(t *testing.T) {
-	a, b := head.Member{Name: "a"}, head.Member{Name: "b"}
-	p := votersPlan{
-		head:    head.Version{Head: head.Head{Voters: head.Voters{a, b}}},
-		asked:   []head.Node{{Member: a}, {Member: head.Member{Name: "heard"}}, {Member: head.Member{Name: "learner"}}},
-		answers: []answer{{name: "heard"}},
-	}
-	if said := p.String(); strings.Count(said, "did not answer") != 3 || !strings.Contains(said, "learner did not answer") || !strings.Contains(said, "disks of [a b learner]") {
-		t.Error(said)
-	}
 }
