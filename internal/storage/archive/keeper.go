@@ -134,10 +134,22 @@ func (k *Maintainer) Step(ctx context.Context) error {
 			return err
 		}
 	}
-	// One chore's trouble must not starve the rest, some of which are its cure.
+	return k.each(ctx, k.rebuildIndexes, k.upkeep, k.collectGarbage, k.lookForRepairs)
+}
+
+// A chore does a bounded share of one kind of housekeeping, if that is due.
+type chore func(context.Context) error
+
+// upkeep is the chores that go on even while a delete hangs.
+func (k *Maintainer) upkeep(ctx context.Context) error {
+	return k.each(ctx, k.buildIndex, k.takeSnapshot, k.dropDamagedSnapshots, k.compact, k.raiseFloor)
+}
+
+// each does the chores in turn. One's trouble must not starve the rest, some of which are its cure.
+func (k *Maintainer) each(ctx context.Context, chores ...chore) error {
 	var errs []error
-	for _, chore := range []func(context.Context) error{k.rebuildIndexes, k.buildIndex, k.takeSnapshot, k.dropDamagedSnapshots, k.compact, k.raiseFloor, k.collectGarbage, k.lookForRepairs} {
-		if errs = append(errs, chore(ctx)); k.inDoubt != nil || ctx.Err() != nil {
+	for _, do := range chores {
+		if errs = append(errs, do(ctx)); k.inDoubt != nil || ctx.Err() != nil {
 			break
 		}
 	}

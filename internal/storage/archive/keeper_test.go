@@ -444,7 +444,6 @@ func TestTheFloorRisesThoughNoEntryChangesAKey(t *testing.T) {
 }
 
 func TestSnapshotsGoOnWhileADeleteHangs(t *testing.T) {
-	known.Bug(t, "F78", "no snapshot was taken")
 	l := newLeader(t, small, Policy{SnapshotChunks: 10, DeleteGrace: time.Second})
 	l.run(3, 4)
 	junk := IndexName(head.Index{Cluster: l.head.Cluster, Epoch: 1, Last: l.head.Tip})

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -31,8 +32,12 @@ import (
 // The grace period runs from when the keeper found the object unnamed, by its own
 // clock, or from when an earlier keeper in this process did. Modification times are never consulted.
 
-// deletesPerStep bounds one step's share of the deleting.
-const deletesPerStep = 128
+const (
+	// deletesPerStep bounds one step's share of the deleting.
+	deletesPerStep = 128
+	// deleteRetryTime has room for all the attempts of a delete that fails quickly.
+	deleteRetryTime = 5 * time.Second
+)
 
 // unnamed is the garbage of the last listing. Unlike a keeper, it outlives an epoch.
 type unnamed struct {
@@ -72,9 +77,10 @@ func (k *Maintainer) deleteGarbage(ctx context.Context, names *[]string) error {
 		return nil
 	}
 	a, passedOver := k.archive, false
-	err := k.whileFolding(ctx, func(ctx context.Context) error {
+	// The indexes are not rebuilt meanwhile, since that may find a use for what was garbage.
+	err := k.beside(ctx, k.upkeep, func(ctx context.Context) error {
 		return pipeline(ctx, a, (*names)[:min(len(*names), deletesPerStep)], nil, func(ctx context.Context, name string) (failed, _ error) {
-			return a.retry(ctx, func() error { return a.bucket.Delete(ctx, name) }), nil
+			return a.delete(ctx, name), nil
 		}, func(failed error) error {
 			if failed != nil && (ctx.Err() != nil || bucket.CheckGuard(ctx) != nil) {
 				return failed // which says nothing of the object
@@ -85,6 +91,18 @@ func (k *Maintainer) deleteGarbage(ctx context.Context, names *[]string) error {
 		})
 	})
 	k.listed = k.listed && !passedOver
+	return err
+}
+
+// delete tries again after a quick failure, but not after one that hung: the other garbage is waiting.
+func (a *Archive) delete(ctx context.Context, name string) (err error) {
+	began := a.opts.Now()
+	_ = a.retry(ctx, func() error {
+		if err = a.bucket.Delete(ctx, name); err != nil && a.opts.Now().Sub(began) < deleteRetryTime {
+			return err
+		}
+		return nil
+	})
 	return err
 }
 
@@ -101,7 +119,7 @@ func (k *Maintainer) findGarbage(ctx context.Context) error {
 	}
 	var listed, garbage []dataObject
 	current := k.holder.Head()
-	err = k.whileFolding(ctx, func(ctx context.Context) (err error) {
+	err = k.beside(ctx, k.buildIndex, func(ctx context.Context) (err error) {
 		if listed, err = k.archive.listData(ctx, current.Cluster); err == nil {
 			garbage, err = k.archive.spentLogs(ctx, current)
 		}
@@ -229,8 +247,8 @@ func (a *Archive) liveObjects(ctx context.Context, m head.Manifest) (map[string]
 	return named, nil
 }
 
-// whileFolding runs a job during which the head must not grow: hours of small chunks take many seconds to list, and a delete may hang.
-func (k *Maintainer) whileFolding(ctx context.Context, job func(context.Context) error) error {
+// beside runs a slow job, and a chore each second meanwhile: hours of small chunks take many seconds to list, and a delete may hang.
+func (k *Maintainer) beside(ctx context.Context, meanwhile, job chore) error {
 	var (
 		a      = k.archive
 		jobErr error
@@ -241,11 +259,11 @@ func (k *Maintainer) whileFolding(ctx context.Context, job func(context.Context)
 		defer done()
 		jobErr = job(working)
 	})
-	var foldErr error
-	for foldErr == nil && working.Err() == nil && a.opts.Sleep(working, time.Second) == nil {
-		foldErr = k.buildIndex(ctx)
+	var choreErr error
+	for k.inDoubt == nil && working.Err() == nil && a.opts.Sleep(working, time.Second) == nil {
+		choreErr = cmp.Or(choreErr, meanwhile(ctx))
 	}
 	done()
 	worker.Wait()
-	return cmp.Or(foldErr, jobErr)
+	return errors.Join(choreErr, jobErr)
 }
