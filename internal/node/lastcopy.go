@@ -33,7 +33,11 @@ const (
 func (m *member) leave(ctx context.Context) error {
 	m.stopping.Store(true)
 	doubt := m.awaitOtherCopy(ctx)
-	if errors.As(doubt, new(*archive.DamageError)) {
+	lost := errors.As(doubt, new(*archive.DamageError))
+	if !lost && (doubt != nil || m.Status().HeadLost != nil) && m.bucketWasEmptied(ctx) {
+		lost, doubt = true, errors.New("objects that this node's last head names are gone from the bucket")
+	}
+	if lost {
 		doubt = m.saveLastCopy(ctx, doubt)
 	}
 	// It leaves in any case: that flushes its log, and lets the others go on.
@@ -95,6 +99,13 @@ func (m *member) findOtherCopy(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// bucketWasEmptied is for when the head cannot be read, and the data may have gone with it.
+func (m *member) bucketWasEmptied(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, lastReadTimeout)
+	defer cancel()
+	return m.archive.Misses(ctx, m.Status().Head)
 }
 
 // saveLastCopy writes the state to the data directory, and adds to doubt where it is. A leader then

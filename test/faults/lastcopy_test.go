@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -202,8 +203,27 @@ func TestNodesThatCannotRepairTheBucketSaySoAndSaveTheirKeys(t *testing.T) {
 	q.put(8000, "a", "b", "c")
 	q.setBucket(func(s *emulator.Settings) { s.LatePutRate, s.LatePutDelay = 1, emulator.Exactly(time.Hour) })
 	q.expire()
+	q.requireSavedAtStop()
+}
+
+func TestNodesSaveTheirKeysIfTheHeadHasGoneWithTheData(t *testing.T) {
+	q := beginQuiet(t, forgetful...)
+	q.put(8000, "a", "b", "c")
+	q.expire()
+	q.must(cluster.Await(q.patience(), "a node to halt", func(context.Context) error {
+		_ = os.Remove(q.cluster.ObjectPath("head")) // again, in case a put was landing
+		if !slices.ContainsFunc(q.cluster.Nodes(), func(n *cluster.Node) bool { return strings.Contains(n.Log(), head.Missing.Error()) }) {
+			return errors.New("none has")
+		}
+		return nil
+	}))
+	q.requireSavedAtStop()
+}
+
+// requireSavedAtStop stops the nodes, and makes a new cluster of what one has saved.
+func (q quiet) requireSavedAtStop() {
 	if unclean := q.stopAll(); unclean != 3 {
-		t.Errorf("only %d nodes failed", unclean)
+		q.Errorf("only %d nodes failed", unclean)
 	}
 	var saved string
 	for _, n := range q.cluster.Nodes() {
@@ -212,7 +232,7 @@ func TestNodesThatCannotRepairTheBucketSaySoAndSaveTheirKeys(t *testing.T) {
 		}
 	}
 	if saved == "" {
-		t.Fatal("no node has saved its keys, and said where")
+		q.Fatal("no node has saved its keys, and said where")
 	}
 	q.setBucket(func(*emulator.Settings) {})
 	anew := strings.Replace(q.cluster.BucketURL(), "/"+cluster.Prefix, "/anew", 1)

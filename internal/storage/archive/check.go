@@ -291,3 +291,17 @@ func (a *Archive) CheckNow(ctx context.Context, readFor time.Duration) error {
 	}
 	return err
 }
+
+// Misses reports whether a listing shows that some of h's essential objects are gone. Unlike CheckNow it
+// does not need the bucket's head, and so cannot tell a loss from a deletion by a later leader.
+func (a *Archive) Misses(ctx context.Context, h head.Head) bool {
+	all, err := a.expectedObjects(ctx, h)
+	var listed Stock
+	if all = essentials(all); err == nil {
+		listed, err = a.listStock(ctx, essentialPrefixes(h, all)...)
+	}
+	if err != nil {
+		return !transient(err)
+	}
+	return slices.ContainsFunc(all, func(e expected) bool { return !fits(listed[e.name], e.bytes) })
+}
