@@ -173,6 +173,8 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 
 ## Removing faults by design
 
+- [410](410-looking-for-damage.md) The leader looks for damage, and nodes fetch what is lost from each other
+- [411](411-leaving-with-the-last-copy.md) No node leaves cleanly with the last copy
 - [420](420-strangers.md) A caller from another machine needs credentials, judged for each call; etcd's variables are refused
 - [421](421-revocation.md) Revocation goes by issuer and never fails open
 - [422](422-renewal.md) Peers' certificates and the bucket's credentials are renewed without a restart

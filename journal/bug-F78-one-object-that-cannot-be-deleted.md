@@ -1,3 +1,5 @@
+Superseded in part by [410](410-looking-for-damage.md).
+
 # F78: One object that could not be deleted stopped all deleting
 
 **Found by** a tester of [F43](bug-F43-one-unreadable-leftover.md)'s fix, with real processes.

@@ -1,3 +1,5 @@
+Superseded in part by [410](410-looking-for-damage.md).
+
 # H2: No snapshot is taken while each node lacks another value
 
 **How it shows.** Three objects are missing from the bucket, and each node's cache has lost a value of a different one. Two nodes still serve each key.

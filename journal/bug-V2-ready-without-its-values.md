@@ -1,3 +1,5 @@
+Superseded in part by [411](411-leaving-with-the-last-copy.md).
+
 # V2: Ready without its values
 
 **How it showed.** With one damaged chunk, each machine was replaced after the one before had said that it was ready. The last copy of a value went with the third.

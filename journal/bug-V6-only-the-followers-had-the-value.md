@@ -1,3 +1,5 @@
+Superseded in part by [410](410-looking-for-damage.md).
+
 # V6: Only the followers had the value
 
 **How it showed.** An object was damaged, and the leader's cache lacked one of its values. The leader began a snapshot each minute and gave it up, though both followers had the value.

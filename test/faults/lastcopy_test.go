@@ -242,3 +242,24 @@ func (q quiet) requireSavedAtStop() {
 	}
 	q.requireAllInBucket()
 }
+
+func TestNoNodeIsReadyWhileTheBucketLacksWhatNoSnapshotCanReplace(t *testing.T) {
+	q := beginQuiet(t, forgetful...)
+	q.put(8000, "a", "b", "c")
+	q.rot("a")
+	for _, n := range q.cluster.Nodes() {
+		q.must(os.RemoveAll(valuesDir(n)))
+	}
+	for _, n := range q.cluster.Nodes() {
+		q.must(cluster.Await(q.patience(), "it to say what the bucket lacks", func(ctx context.Context) error {
+			if _, err := n.Get(ctx, "/readyz"); !strings.Contains(fmt.Sprint(err), "no snapshot has been taken past it") {
+				return fmt.Errorf("/readyz gives %v", err)
+			}
+			return nil
+		}))
+	}
+	q.put(8000, "a", "b", "c") // they shared the block that rotted
+	q.must(q.cluster.AwaitReady(q.patience()))
+	q.stopAll()
+	q.requireAllInBucket()
+}
