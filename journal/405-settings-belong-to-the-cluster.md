@@ -48,4 +48,4 @@ At first a change of `keep` had a put of its own. It now waits for the next, a s
 `TestAKilledLeaderIsReplacedInOnePut` (402 ms against 400), `TestASlowBucketDelaysNoWrite` (7.25 s against 7) and `TestALeaderThatWasCutOffAMomentAgoConfirmsNothingOnAHeadThatIsPutBack` ("two histories").
 They fail in the same ways without any of this work, on seeds 17, 11 and 23. So dropping the put hides them again and mends nothing.
 
-`TestReplicasChangeAfterACleanStopAndNotBefore` required that a rolling restart changes nothing. It is now `TestReplicasChangeOnceEveryNodeHasBeenRestartedAndNotBefore`, which keeps the clean stop as its last round.
+`TestReplicasChangeAfterACleanStopAndNotBefore` required that a rolling restart changes nothing. It is now `TestReplicasChangeOnceEveryNodeHasBeenRestartedAndNotBefore`, which keeps the clean stop as its last two rounds.

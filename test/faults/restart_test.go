@@ -82,12 +82,12 @@ func TestCleanlyStoppedClusterReturnsFromTheBucketAlone(t *testing.T) {
 
 func TestReplicasChangeOnceEveryNodeHasBeenRestartedAndNotBefore(t *testing.T) {
 	tr := begin(t, setup{nodes: 5})
-	for round, replicas := range []int{5, 3, 5} {
+	for round, replicas := range []int{5, 3, 5, 3} {
 		for _, n := range tr.cluster.Nodes() {
 			n.Flags = append(n.Flags, "--replicas", strconv.Itoa(replicas))
 		}
 		before := tr.head()
-		if round == 2 { // all at once
+		if round >= 2 { // all at once
 			together(tr.cluster.Nodes(), func(n *cluster.Node) {
 				if err := n.Stop(tr.patience()); err != nil {
 					t.Error(err)
