@@ -192,6 +192,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [450](450-opening-what-was-stored.md) Opening what v0.2.0 stored: format 11 for the head alone, and stored fixtures
 
 - [405](405-settings-belong-to-the-cluster.md) Settings belong to the cluster
+- [406](406-blocks-of-revisions.md) Blocks of revisions
 ## Bugs
 
 A page for each bug that outside checks of de2a8f9 found, or that we found while mending those: how it showed, its cause, the fix, the test and the cost.

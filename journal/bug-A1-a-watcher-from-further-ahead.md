@@ -1,3 +1,5 @@
+Replaced by [blocks of revisions](406-blocks-of-revisions.md).
+
 # A1: A watcher that came from a higher revision missed every change
 
 **How it showed.** By reading the fix of [O2](bug-O2-revisions-used-twice.md). A new cluster need not be ahead of the one that its watchers last used: the clock that made it may have been behind, an operator may return

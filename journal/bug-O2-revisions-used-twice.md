@@ -1,3 +1,5 @@
+Replaced by [blocks of revisions](406-blocks-of-revisions.md).
+
 # O2, G2: A restore, a recovery or a move used revisions again
 
 **How it showed.** A second restore of one source, or the recovery of a backup, started at the same revision as the first. An import went on from the snapshot's revision, though etcd had since

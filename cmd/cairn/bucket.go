@@ -28,7 +28,7 @@ func (f *bucketFlag) open(cmd *cobra.Command) (*archive.Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	return archive.New(b, archive.Options{URL: f.url, Logger: progressLogger(cmd)}), nil
+	return archive.New(b, archive.Options{URL: f.url, Open: s3.Open, Logger: progressLogger(cmd)}), nil
 }
 
 // warnOfRollback is for commands that read the head as it is, and so give a true

@@ -41,6 +41,7 @@ func (m *member) updateMaintainer() {
 	var ctx context.Context
 	ctx, m.keeper.stop = context.WithCancel(m.permit.guardData(m.running, epoch))
 	k := archive.NewMaintainer(m.archive, &holder{m, epoch, m.head.Load()}, m.Policy)
+	m.tasks.Go(func() { m.keepToBlocks(ctx) })
 	m.tasks.Go(func() {
 		defer k.Close()
 		every(ctx, keeperInterval, func() {

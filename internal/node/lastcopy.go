@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/etcdsnap"
 	"github.com/cairn-kv/cairn/internal/storage/wal"
@@ -136,7 +137,8 @@ func (m *member) writeLastCopy(ctx context.Context) (path string, err error) {
 		return "", err
 	}
 	defer os.Remove(file.Name())
-	err = etcdsnap.Write(ctx, state, m.history.Loader(ctx), m.DataDir, func(piece []byte, _ int64) error {
+	// The file is for `cairn import`, which jumps by itself, so a bucket in trouble is not asked for revisions.
+	err = etcdsnap.Write(ctx, state, state.Revision()+entry.JumpMin, m.history.Loader(ctx), m.DataDir, func(piece []byte, _ int64) error {
 		_, err := file.Write(piece)
 		return err
 	})

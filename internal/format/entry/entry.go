@@ -52,8 +52,8 @@ type Body struct {
 	// Effects is everything that is not a key: key leases, compaction, request
 	// ids. Package store encodes it.
 	Effects []byte
-	// JumpTo, if not 0, is the revision to skip ahead to. It comes from JumpPast,
-	// and is never set together with Changes.
+	// JumpTo, if not 0, is the revision to skip ahead to. It is
+	// never set together with Changes.
 	JumpTo int64
 }
 

@@ -29,6 +29,7 @@ const (
 	KindFence                   // give the verdict on the proposal's id, or see that there never is another
 	KindAuth                    // Auth
 	KindTokens                  // Tokens, Wall
+	KindJump                    // Revision: skip ahead to it, unless the store is there already
 	kindEnd
 )
 
@@ -68,7 +69,7 @@ func only(op *pb.RequestOp) Command {
 
 // Idempotent reports whether c may be carried out twice, and so needs no id.
 func (c Command) Idempotent() bool {
-	return c.Kind == KindRenew || c.Kind == KindClock || c.Kind == KindTokens
+	return c.Kind == KindRenew || c.Kind == KindClock || c.Kind == KindTokens || c.Kind == KindJump
 }
 
 // Size returns a close upper bound on the length of c's encoding.

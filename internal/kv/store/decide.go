@@ -80,6 +80,9 @@ func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now en
 	if v.Refusal == ValuesMissing {
 		return v, nil
 	}
+	if c := &p.Command; c.Kind == KindJump && v.Refusal == Accepted && c.Revision > s.Revision() {
+		return v, &entry.Body{JumpTo: c.Revision}
+	}
 	if v.Refusal == Accepted && !quota.admits(s, p.Command.Kind, changes) {
 		v, changes, fx.leases = Result{Revision: v.Revision, Refusal: NoSpace}, nil, nil
 	}
@@ -148,6 +151,7 @@ func (s *State) evaluate(caller auth.Caller, c *Command, operands *Operands, now
 		if !s.overtakes(c) {
 			changes, v.Succeeded, v.Refusal = s.transact(c.Txn, operands)
 		}
+	case KindJump: // which has no effects, but a body of its own
 	case KindCompact:
 		v.Refusal = s.compact(c.Revision, fx)
 	case KindGrant:

@@ -213,6 +213,18 @@ func TestAJumpCompactsAndDisownsOlderRequests(t *testing.T) {
 	}
 }
 
+func TestALeadersOwnJumpHappensOnceAndForgetsNoRequest(t *testing.T) {
+	l := newLeader()
+	asked := Proposal{Command: fence, ID: l.newID(1)}
+	first := l.propose(asked)
+	for _, revision := range []int64{1000, 1000, 500} {
+		l.propose(Proposal{Command: Command{Kind: KindJump, Revision: revision}})
+	}
+	if v := l.propose(asked); v.Refusal != first.Refusal || v.Revision != first.Revision || l.Compacted() != 1000 || l.Revision() != 1000 || len(l.records) != 2 {
+		t.Fatalf("got %+v at revision %d, compacted to %d, after %d entries", v, l.Revision(), l.Compacted(), len(l.records))
+	}
+}
+
 func TestASeedDisownsOlderRequests(t *testing.T) {
 	s, err := (&Seed{Revision: 9}).State()
 	if err != nil {

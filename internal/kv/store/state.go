@@ -159,10 +159,12 @@ func (s *State) advance(e runEntry) {
 	}
 	if e.Epoch != s.position.Epoch {
 		s.epochBegan = e.Clock
+		// A jump that opens an epoch begins another history, which cannot know what became of earlier requests.
+		fx.floor = max(fx.floor, e.jumpTo)
 	}
 	s.position, s.stamp = e.Position, e.Stamp
 	if e.jumpTo != 0 {
-		fx.compacts, fx.compactTo, fx.floor = true, e.jumpTo, e.jumpTo
+		fx.compacts, fx.compactTo = true, e.jumpTo
 	}
 	s.applyEffects(&fx)
 }

@@ -235,7 +235,14 @@ func (s *Server) sendSnapshot(stream pb.Maintenance_SnapshotServer, inCall inCal
 	revision := state.Revision() // a slow client must not keep the whole state alive
 	loader := loaderWith(unshown, s.history.Loader(ctx))
 	load := func(kvs []*entry.KeyValue) error { return inCall(func() error { return loader(kvs) }) }
-	err = etcdsnap.Write(ctx, state, load, s.options.ScratchDir, func(piece []byte, remaining int64) error {
+	fileRevision := revision + entry.JumpMin
+	if s.options.FileRevision != nil {
+		_ = inCall(func() error { // or the wait for the bucket would pass for a disk that hangs
+			fileRevision = s.options.FileRevision(ctx, revision, s.backend.Cluster().ReadOnly)
+			return nil
+		})
+	}
+	err = etcdsnap.Write(ctx, state, fileRevision, load, s.options.ScratchDir, func(piece []byte, remaining int64) error {
 		return inCall(func() error {
 			return cmp.Or(ctx.Err(), stream.Send(&pb.SnapshotResponse{Header: s.header(revision), RemainingBytes: uint64(remaining), Blob: piece}))
 		})

@@ -72,6 +72,8 @@ type Options struct {
 	// Repeatable, if not nil, returns a context in which a read or a write may be handled again and is applied
 	// only once. A response that finds no room is then dropped, and asked for again when there is some.
 	Repeatable func(context.Context) context.Context
+	// FileRevision gives the revision of a snapshot for etcd. Without it, that is entry.JumpMin past the store's.
+	FileRevision func(ctx context.Context, highest int64, readOnly bool) int64
 	// Now is the clock by which tokens expire.
 	Now func() time.Time
 	// Stuck, if not nil, says that the Backend has done nothing for seconds, not even ended a call at its deadline.

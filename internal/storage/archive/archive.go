@@ -66,6 +66,9 @@ type Options struct {
 	// chunk's block and a snapshot's part end. BlockBytes is at most 4 MiB.
 	BlockBytes, PartBytes int
 
+	// Open opens another bucket, in which a restored cluster finds its family's ledger of revisions.
+	Open func(ctx context.Context, url string) (bucket.Bucket, error)
+
 	// Now is time.Now. A keeper uses only the differences between its readings, which
 	// must not jump, and in time.Now's do not.
 	Now    func() time.Time

@@ -50,17 +50,20 @@ func byEnd(chunks []head.Chunk) map[entry.Position]head.Chunk {
 	return endingAt
 }
 
+// beginsHistory reports whether c is the jump of a recovery, a restore or an import. That is an epoch's only
+// entry, and takes more than one revision. A leader that outgrows its block jumps within its epoch.
+func beginsHistory(c head.Chunk) bool {
+	return c.Last.Index == c.After.Index+1 && c.Last.Epoch > c.After.Epoch && c.Last.Revision > c.After.Revision+1
+}
+
 // dropUnusedJumps removes the chunks that hold only the jump of a recovery which no node has gone on from,
 // and returns the highest of their revisions. seen are positions that nodes are known to have reached.
 //
 // Such a jump has confirmed nothing, yet it outranks all else. And the head before it may have been put
 // back, which nothing notices, so that the cluster has gone on from there.
 func dropUnusedJumps(endingAt map[entry.Position]head.Chunk, seen ...entry.Position) (highest int64) {
-	isJump := func(c head.Chunk) bool {
-		return c.Last.Index == c.After.Index+1 && c.Last.Revision > c.After.Revision+1
-	}
 	for end, c := range endingAt {
-		if !isJump(c) {
+		if !beginsHistory(c) {
 			seen = append(seen, end)
 		}
 	}
@@ -69,7 +72,7 @@ func dropUnusedJumps(endingAt map[entry.Position]head.Chunk, seen ...entry.Posit
 		return slices.ContainsFunc(seen, func(p entry.Position) bool { return p.Epoch >= end.Epoch && p.Revision >= end.Revision })
 	}
 	for end, c := range endingAt {
-		if isJump(c) && !reaches(end) {
+		if beginsHistory(c) && !reaches(end) {
 			highest = max(highest, end.Revision)
 			delete(endingAt, end)
 		}

@@ -33,7 +33,7 @@ func (a *Archive) CheckNoCluster(ctx context.Context) error {
 //
 // The new cluster's revision is beyond any that the old one or an earlier fork has used, and
 // all before it is compacted, so a client that strays across is told to start
-// afresh. Fork only reads a. It writes the head last, so if it is interrupted no
+// afresh. Of a, it changes only the ledger. It writes the head last, so if it is interrupted no
 // cluster exists yet, and it can be run again.
 func (a *Archive) Fork(ctx context.Context, to *Archive, at RestorePoint, cluster uint64) (*store.State, head.Head, error) {
 	if _, err := a.ExistingHead(ctx); err != nil {
@@ -52,7 +52,7 @@ func (a *Archive) Fork(ctx context.Context, to *Archive, at RestorePoint, cluste
 	}
 	defer values.file.Close()
 	h := head.Head{Cluster: cluster, Lease: source.Lease, Replicas: source.Replicas, Quorum: source.Quorum}
-	jump, err := to.jumpPast(ctx, source.Tip.Revision)
+	jump, err := a.jumpForFork(ctx, to, source.Tip.Revision)
 	if err != nil {
 		return nil, head.Head{}, err
 	}
@@ -68,19 +68,6 @@ func (a *Archive) Import(ctx context.Context, h head.Head, state *store.State) (
 		return head.Head{}, err
 	}
 	return a.Bootstrap(ctx, h, state, jump)
-}
-
-// jumpPast returns a jump past highest and every earlier jump, once no later one can fall short of it.
-func (a *Archive) jumpPast(ctx context.Context, highest int64) (entry.Body, error) {
-	to, wait, byClock := entry.JumpPast(highest, a.opts.Now())
-	if !byClock {
-		a.opts.Logger.Warn("the revision is ahead of this machine's clock, so the jump may fall short of another restore's or recovery's; " +
-			"check the clock, and restart every watcher that has used such a cluster")
-	}
-	if wait == 0 {
-		return entry.Body{JumpTo: to}, nil
-	}
-	return entry.Body{JumpTo: to}, a.opts.Sleep(ctx, wait)
 }
 
 // Bootstrap makes a cluster in an empty archive: its history is state, followed by

@@ -82,7 +82,7 @@ func (b *rebuilder) checkBranches(ctx context.Context, e evidence, objects []dat
 	}
 	var recovered entry.Epoch
 	for _, c := range b.Manifest.Chunks {
-		if c.Last.Revision-c.After.Revision > int64(c.Last.Index-c.After.Index) { // only a jump takes more than one
+		if beginsHistory(c) {
 			recovered = c.Last.Epoch
 		}
 	}

@@ -12,8 +12,6 @@ import (
 	"github.com/cairn-kv/cairn/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // stranded returns a leader, and the entries that it has yet to flush.
@@ -29,11 +27,8 @@ func stranded(t *testing.T) (l *leader, tail []*entry.Entry) {
 	return l, tail
 }
 
-// jumpTarget returns where a jump from l's last revision goes at present.
-func (l *leader) jumpTarget() int64 {
-	to, _, _ := entry.JumpPast(l.State().Revision(), l.now)
-	return to
-}
+// isJump reports whether revision is as far beyond l's last as a jump goes.
+func (l *leader) isJump(revision int64) bool { return revision >= l.State().Revision()+largeBlock }
 
 // wantJumpFrom checks that a recovery kept all through last, which the jump's revision does not show.
 func (l *leader) wantJumpFrom(h head.Head, last entry.Position) {
@@ -63,7 +58,7 @@ func TestRecoveryKeepsTheTailEvenIfItsReplyIsLost(t *testing.T) {
 	if err != nil || v.Tip != h.Tip || v.Recovered != l.head.Epoch+1 || !v.Released {
 		t.Fatalf("the head is %+v, with error %v", v, err)
 	}
-	if want := l.jumpTarget(); state.Revision() != want || state.Compacted() != want || state.Bytes() != old.Bytes() {
+	if want := state.Revision(); !l.isJump(want) || state.Compacted() != want || state.Bytes() != old.Bytes() {
 		t.Errorf("recovered to revision %d, compacted at %d", state.Revision(), state.Compacted())
 	}
 	l.wantJumpFrom(v.Head, tail[len(tail)-1].Position)
@@ -127,7 +122,7 @@ func TestARecoveryOfATailCanBeInterruptedAtEachRequest(t *testing.T) {
 			must(a.Recover(l.ctx, v, tail))
 		}
 		state, recovered, err := a.Restore(l.ctx, nil)
-		if want := l.State(); err != nil || state.Revision() != l.jumpTarget() || state.Bytes() != want.Bytes() {
+		if want := l.State(); err != nil || !l.isJump(state.Revision()) || state.Bytes() != want.Bytes() {
 			t.Fatalf("after %d requests, not all was kept: %v", allowed, err)
 		}
 		l.wantJumpFrom(recovered.Head, tail[len(tail)-1].Position)
@@ -139,6 +134,7 @@ func TestARecoveryOfATailCanBeInterruptedAtEachRequest(t *testing.T) {
 
 func TestEveryJumpPassesTheRevisionsOfAllThatWereMadeBeforeIt(t *testing.T) {
 	l, _ := stranded(t)
+	l.opts.URL, l.opts.Open = "source", func(context.Context, string) (bucket.Bucket, error) { return l.bucket, nil }
 	backup, first, second := l.head, New(memory.New(time.Now), l.opts), New(memory.New(time.Now), l.opts)
 	fork := func(from, to *Archive) head.Head {
 		_, h, err := from.Fork(l.ctx, to, RestorePoint{}, 99)
@@ -155,9 +151,6 @@ func TestEveryJumpPassesTheRevisionsOfAllThatWereMadeBeforeIt(t *testing.T) {
 		func() head.Head { return fork(l.reader(), New(memory.New(time.Now), l.opts)) },
 		recoverBackup,
 		recoverBackup,
-		func() head.Head {
-			return must(New(memory.New(time.Now), l.opts).Import(l.ctx, backup.Head, must((&store.Seed{Revision: 5}).State())))
-		},
 	} {
 		h := jump()
 		if h.Tip.Revision <= used {
@@ -167,9 +160,7 @@ func TestEveryJumpPassesTheRevisionsOfAllThatWereMadeBeforeIt(t *testing.T) {
 	}
 }
 
-// A watcher that goes from one to the other while their revisions are close is not told to list again.
 func TestASourceThatHadJustJumpedAndStaysInUseForDaysUsesNoRevisionOfItsRestore(t *testing.T) {
-	known.Bug(t, "A1", "the source has reached")
 	const writesPerDay = 3000 * 24 * 60 * 60
 	l, _ := stranded(t)
 	source, restored := New(memory.New(time.Now), l.opts), New(memory.New(time.Now), l.opts)

@@ -181,6 +181,12 @@ func TestForkIsANewClusterHoweverOftenItIsInterrupted(t *testing.T) {
 		forked *store.State
 		h      head.Head
 	)
+	l.bucket.intercept(func(verb, name string) error {
+		if verb == "put" && name != ledgerName {
+			t.Errorf("the source's %s is put", name)
+		}
+		return nil
+	})
 	requests := l.bucket.count(func() {
 		for allowed, err := int64(0), errFlaky; err != nil; allowed++ {
 			if !errors.Is(err, errFlaky) || slices.ContainsFunc(must(target.Bucket.List(l.ctx, "")), func(o bucket.Object) bool { return o.Name == headName }) {
@@ -197,10 +203,10 @@ func TestForkIsANewClusterHoweverOftenItIsInterrupted(t *testing.T) {
 		}
 	})
 	target.intercept(nil)
-	if requests["put"]+requests["delete"] > 0 {
+	if requests["delete"] > 0 {
 		t.Errorf("the source got %v", requests)
 	}
-	if forked.Revision() != at.Revision || h.Cluster != 99 || !h.Released || len(h.Voters) > 0 || h.Tip.Revision < l.head.Tip.Revision+1e13 {
+	if forked.Revision() != at.Revision || h.Cluster != 99 || !h.Released || len(h.Voters) > 0 || h.Tip.Revision < l.head.Tip.Revision+largeBlock {
 		t.Errorf("forked at %v: %+v", forked.Position(), h)
 	}
 	state, _, err := to.Restore(l.ctx, nil)

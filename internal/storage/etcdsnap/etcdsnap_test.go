@@ -12,7 +12,6 @@ import (
 	"reflect"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -54,7 +53,7 @@ func save(t *testing.T, state *store.State) (file []byte) {
 		}
 		return nil
 	}
-	if err := Write(t.Context(), must(store.Load(state.AppendMeta(nil), [][]*entry.KeyValue{keys})), load, dir, func(piece []byte, _ int64) error {
+	if err := Write(t.Context(), must(store.Load(state.AppendMeta(nil), [][]*entry.KeyValue{keys})), state.Revision()+entry.JumpMin, load, dir, func(piece []byte, _ int64) error {
 		if named := must(os.ReadDir(dir)); len(named) > 0 {
 			t.Errorf("a crash would leave %v behind", named)
 		}
@@ -93,9 +92,7 @@ func TestWhatIsWrittenIsReadBack(t *testing.T) {
 
 func TestAFileStartsBeyondTheRevisionsThatItsSourceGoesOnToUse(t *testing.T) {
 	state := sample(10, 10)
-	least, _, _ := entry.JumpPast(state.Revision(), time.Now().Add(-time.Minute))
-	got := must(load(t, save(t, state), false))
-	if most, _, _ := entry.JumpPast(state.Revision(), time.Now().Add(time.Minute)); got.Revision() < least || got.Revision() > most {
+	if got := must(load(t, save(t, state), false)); got.Revision() != state.Revision()+entry.JumpMin {
 		t.Errorf("a state at revision %d came back at %d", state.Revision(), got.Revision())
 	}
 }
@@ -123,7 +120,7 @@ func TestADamagedFileIsRefused(t *testing.T) {
 func TestWritingStopsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if err := Write(ctx, sample(10, 10), func([]*entry.KeyValue) error { return nil }, t.TempDir(), nil); !errors.Is(err, context.Canceled) {
+	if err := Write(ctx, sample(10, 10), entry.JumpMin, func([]*entry.KeyValue) error { return nil }, t.TempDir(), nil); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"time"
 
 	"go.etcd.io/bbolt"
 	"google.golang.org/protobuf/proto"
@@ -30,7 +29,10 @@ const (
 //
 // The database is first built in dir, in a file that has no name and so cannot
 // be left behind. It names no storage version, which etcd reads as 3.5.
-func Write(ctx context.Context, state *store.State, load store.Loader, dir string, send func(piece []byte, remaining int64) error) error {
+//
+// The cluster goes on after the snapshot, if only to end key leases, and etcd must not use
+// those revisions again. So the file is at the given revision, with all before it compacted.
+func Write(ctx context.Context, state *store.State, revision int64, load store.Loader, dir string, send func(piece []byte, remaining int64) error) error {
 	f, err := os.CreateTemp(dir, "snapshot-")
 	if err != nil {
 		return err
@@ -41,7 +43,7 @@ func Write(ctx context.Context, state *store.State, load store.Loader, dir strin
 	if err != nil {
 		return err
 	}
-	remaining, err := build(ctx, db, state, load)
+	remaining, err := build(ctx, db, state, revision, load)
 	if err := errors.Join(err, unlinkErr, db.Close()); err != nil {
 		return err
 	}
@@ -66,7 +68,7 @@ func Write(ctx context.Context, state *store.State, load store.Loader, dir strin
 }
 
 // build fills an empty database, and returns its size.
-func build(ctx context.Context, db *bbolt.DB, state *store.State, load store.Loader) (size int64, err error) {
+func build(ctx context.Context, db *bbolt.DB, state *store.State, revision int64, load store.Loader) (size int64, err error) {
 	keys := make([]*entry.KeyValue, 0, state.Keys()+1)
 	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool { // a State never fails
 		keys = append(keys, kv)
@@ -76,9 +78,6 @@ func build(ctx context.Context, db *bbolt.DB, state *store.State, load store.Loa
 		return cmp.Or(cmp.Compare(a.ModRevision, b.ModRevision), bytes.Compare(a.Key, b.Key))
 	})
 
-	// The cluster goes on after the snapshot, if only to end key leases, and its watchers see those
-	// revisions. etcd must not use them again, so it starts beyond them with all before compacted.
-	revision, _, _ := entry.JumpPast(state.Revision(), time.Now())
 	err = db.Update(func(tx *bbolt.Tx) error { return putAllButKeys(tx, state, revision) })
 	// etcdutl takes the newest version's revision for the store's, and would bump too
 	// little. So it is given a version with no key, such as it makes itself.

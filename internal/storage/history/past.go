@@ -46,7 +46,7 @@ const (
 // That may be later than the compaction, which callers check for themselves.
 func (h *History) At(ctx context.Context, revision int64) (store.View, error) {
 	h.mu.Lock()
-	if state := h.newest.at(revision); state != nil {
+	if state := cmp.Or(h.newest.at(revision), h.beforeJump.stateAt(revision)); state != nil {
 		h.mu.Unlock()
 		return state, nil
 	}

@@ -48,7 +48,7 @@ func (h *History) Find(id entry.ValueID) ([]byte, bool) {
 	if records, _ := h.Recent(id.Revision); len(records) > 0 {
 		return records[0].Value(id)
 	}
-	return nil, false
+	return h.findBeforeJump(id)
 }
 
 // LoadNoWait returns kv with its value, if that takes no waiting, and otherwise kv, which may be nil.

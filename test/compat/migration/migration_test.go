@@ -51,21 +51,17 @@ func revisionIn(t *testing.T, file string) int64 {
 	return status.Revision
 }
 
-// requireJump checks that a jump made since began was neither shorter nor longer than it should be.
-func requireJump(t *testing.T, from, to int64, began time.Time) {
+// requireJump checks that a jump was neither shorter nor longer than it should be.
+func requireJump(t *testing.T, from, to int64) {
 	t.Helper()
-	least, _, _ := entry.JumpPast(from, began)
-	most, _, _ := entry.JumpPast(from, time.Now())
-	require.Greater(t, to, from)
-	require.GreaterOrEqual(t, to, least)
-	require.LessOrEqual(t, to, most)
+	require.Greater(t, to, from+entry.JumpMin/2)
+	require.Less(t, to, from+10*entry.JumpMin)
 }
 
 // export is save for Cairn, which must be at that revision.
 func export(t *testing.T, c *clientv3.Client, revision int64) (file string) {
-	began := time.Now()
 	file = save(t, c)
-	requireJump(t, revision, revisionIn(t, file), began)
+	requireJump(t, revision, revisionIn(t, file))
 	return file
 }
 
@@ -79,7 +75,7 @@ func importInto(t *testing.T, c *cluster.Cluster, file string) (revision int64) 
 	_, reported, _ := strings.Cut(said, "goes on from revision")
 	_, err = fmt.Sscan(reported, &revision)
 	require.NoError(t, err, said)
-	requireJump(t, from, revision, began)
+	requireJump(t, from, revision)
 	return revision
 }
 

@@ -1,0 +1,193 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// A restore, a recovery and a move in or out each start a history that another's watchers may come to,
+// and a watch names nothing but a revision. So no two of those histories may share one.
+//
+//  1. A family's blocks of revisions come from one counter, which only grows, by conditional puts (ledger.go).
+//  2. A history uses only its own blocks. Near the end of one, its leader extends it if
+//     nothing was given out above it, and otherwise jumps to a new one.
+//  3. A history that has no block is the only one of its family, and gets one before any other does.
+//
+// Histories that cannot write one ledger cannot agree. They keep far from what they
+// know of, and leave the rest to chance. See journal/406-blocks-of-revisions.md.
+
+const (
+	// smallBlock is what a restore gets, since most are drills. It also exceeds the writes that a
+	// recovery can have lost, which the leader's backlog bounds: this many would weigh 5 TB.
+	smallBlock = 10_000_000_000
+	// largeBlock is what the first of a family gets.
+	largeBlock = entry.JumpMin
+	// blockMax lasts 19 months at 200,000 writes a second.
+	blockMax = 5 * largeBlock
+	// blockReserve is how near its block's end a history moves on: 83 minutes at that rate.
+	blockReserve = smallBlock / 10
+	// fileStep lies between two snapshot files. It is small, so that one can be saved every few minutes for decades.
+	fileStep = 10_000_000
+	// fileClaimTimeout bounds the wait for the ledger, since a snapshot must not need the bucket.
+	fileClaimTimeout = 8 * time.Second
+
+	byChance = "only chance keeps these revisions apart from those of other restores, so restart any watcher that has used one"
+)
+
+// give returns a new block. The random gap before it sets apart those from copies of one ledger.
+func give(l *head.Ledger, size int64) head.Block {
+	start := l.Next + rand.Int64N(size/4)
+	l.Next = start + size
+	return head.Block{Start: start, End: l.Next}
+}
+
+// ownBlock returns the block of the history that has reached revision, and makes one if it has none.
+func ownBlock(l *head.Ledger, revision int64) *head.Block {
+	if l.BlockOf(revision) == nil {
+		l.Own = append(l.Own, head.Block{Start: revision, End: revision})
+		withdraw(l)
+	}
+	return l.BlockOf(revision)
+}
+
+// withdraw is for a history that has nobody to ask. It takes a large block's worth
+// more where it is, and gives out blocks from a random place beyond that.
+func withdraw(l *head.Ledger) {
+	last := &l.Own[len(l.Own)-1]
+	last.End += largeBlock
+	l.Family, l.Home, l.Next = newFamily(), "", max(l.Next, last.End)+rand.Int64N(largeBlock)
+}
+
+// sizeFor returns a size of block that will last a history for long, going by how much of its own it has used.
+func sizeFor(own *head.Block, revision int64) int64 {
+	const factor = 10_000
+	return max(smallBlock, min(revision-own.Start, largeBlock/factor)*factor)
+}
+
+// leaveRoom extends the block of a history that goes on, while it still can, before one is given out above it.
+func leaveRoom(l *head.Ledger, revision int64) *head.Block {
+	own := ownBlock(l, revision)
+	if own.End == l.Next {
+		own.End = max(own.End, revision+sizeFor(own, revision))
+		l.Next = own.End
+	}
+	return own
+}
+
+// jumpPast gives this cluster a new block, beyond all that its history can have reached
+// after highest, and returns the jump to it.
+func (a *Archive) jumpPast(ctx context.Context, highest int64) (jump entry.Body, err error) {
+	err = a.claim(ctx, func(l *head.Ledger) {
+		old := leaveRoom(l, highest)
+		block := give(l, min(old.End-old.Start, largeBlock))
+		l.Own, jump.JumpTo = append(l.Own, block), block.Start
+	})
+	return jump, err
+}
+
+// jumpForFork gives a block to a restore, in to, of this cluster, which has reached highest.
+func (a *Archive) jumpForFork(ctx context.Context, to *Archive, highest int64) (entry.Body, error) {
+	var fork head.Ledger
+	if err := a.claim(ctx, func(l *head.Ledger) {
+		leaveRoom(l, highest)
+		block := give(l, smallBlock)
+		fork = head.Ledger{Family: l.Family, Home: cmp.Or(l.Home, a.opts.URL), Next: block.End, Own: []head.Block{block}}
+	}); ctx.Err() != nil {
+		return entry.Body{}, ctx.Err()
+	} else if err != nil {
+		a.opts.Logger.Warn("the source can only be read; "+byChance, "error", err)
+		start := unclaimed(max(fork.Next, highest))
+		fork = head.Ledger{}
+		ownBlock(&fork, start)
+	}
+	return entry.Body{JumpTo: fork.Own[0].Start}, to.updateLedger(ctx, to.bucket, func(l *head.Ledger) error {
+		*l = fork
+		return nil
+	})
+}
+
+// unclaimed returns a revision far beyond highest, for a history that no ledger will know of.
+func unclaimed(highest int64) int64 { return highest + largeBlock + rand.Int64N(blockMax) }
+
+// FileRevision returns the revision at which etcd is to go on from a snapshot of this cluster, which
+// has reached highest. It changes nothing in the bucket if readOnly.
+func (a *Archive) FileRevision(ctx context.Context, highest int64, readOnly bool) (revision int64) {
+	ctx, cancel := context.WithTimeout(ctx, fileClaimTimeout)
+	defer cancel()
+	if readOnly {
+		l, _, _ := a.readLedger(ctx, a.bucket) // without it, highest is all that is known
+		return unclaimed(max(l.Next, highest))
+	}
+	if err := a.claim(ctx, func(l *head.Ledger) {
+		own := leaveRoom(l, highest)
+		if size := max(smallBlock, sizeFor(own, highest)/10); l.Files.Start < own.End || l.Files.End-l.Files.Start < size/2 {
+			l.Files = give(l, size)
+		}
+		revision = l.Files.Start
+		l.Files.Start += fileStep
+	}); err != nil {
+		a.opts.Logger.Warn("a snapshot's revision could not be recorded; "+byChance, "error", err)
+		return unclaimed(max(revision, highest))
+	}
+	return revision
+}
+
+// A BlockKeeper keeps one leader's history within its blocks. It has one caller at a time.
+type BlockKeeper struct {
+	Archive *Archive
+	// Jump commits an entry that skips ahead to a revision, and compacts all before it.
+	Jump func(ctx context.Context, revision int64) error
+
+	safeUntil int64 // the revision before which there is nothing to do
+	target    int64 // of a jump that has yet to be committed, if it is above the present revision
+}
+
+// Step must be called every few seconds with the committed revision. It seldom makes a request.
+func (k *BlockKeeper) Step(ctx context.Context, revision int64) error {
+	a := k.Archive
+	if revision < k.target {
+		return k.Jump(ctx, k.target)
+	}
+	if revision < max(k.safeUntil, largeBlock-blockReserve) {
+		return nil
+	}
+	l, _, err := a.readLedger(ctx, a.bucket)
+	switch own := l.BlockOf(revision); {
+	case err != nil:
+		return err
+	case own == nil: // a block that is made from now on will be a large one
+		k.safeUntil = revision + largeBlock/2
+		return nil
+	case revision < own.End-blockReserve:
+		k.safeUntil = own.End - blockReserve
+		return nil
+	}
+	var target int64
+	if err := a.claim(ctx, func(l *head.Ledger) { target = outgrow(l, revision) }); err != nil || target == 0 {
+		return err
+	}
+	a.opts.Logger.Warn("the cluster has used up its block of revisions, and jumps past those of its restores; watchers must list again", "from", revision, "to", target)
+	k.target = target
+	return k.Jump(ctx, target)
+}
+
+// outgrow finds more revisions for a history that is near its block's end. It returns where to jump, or 0.
+func outgrow(l *head.Ledger, revision int64) (target int64) {
+	own := ownBlock(l, revision)
+	size := min(max(2*(own.End-own.Start), largeBlock), blockMax)
+	switch {
+	case revision < own.End-blockReserve:
+	case own.End == l.Next:
+		own.End += size
+		l.Next = own.End
+	default:
+		block := give(l, size)
+		l.Own, target = append(l.Own, block), block.Start
+	}
+	return target
+}

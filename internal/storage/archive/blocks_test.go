@@ -1,0 +1,200 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/memory"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// A family is clusters without data, and the revisions that each has used.
+type family struct {
+	*testing.T
+	mu      sync.Mutex
+	buckets map[string]*spy
+	used    []*head.Block
+}
+
+type relative struct {
+	*Archive
+	family *family
+	keeper BlockKeeper
+	used   *head.Block // since its last jump
+}
+
+func newTestFamily(t *testing.T) *family { return &family{T: t, buckets: map[string]*spy{}} }
+
+func (f *family) use(revision int64) *head.Block {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.used = append(f.used, &head.Block{Start: revision, End: revision})
+	return f.used[len(f.used)-1]
+}
+
+func (f *family) prefix() *relative {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	url := fmt.Sprint(len(f.buckets))
+	f.buckets[url] = &spy{Bucket: memory.New(time.Now), requests: map[string]int{}}
+	r := &relative{family: f, Archive: New(f.buckets[url], Options{
+		URL: url, Sleep: func(context.Context, time.Duration) error { return nil },
+		Now: func() time.Time { panic("no clock may have a say") },
+		Open: func(_ context.Context, url string) (bucket.Bucket, error) {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			return f.buckets[url], nil
+		},
+	})}
+	r.keeper = BlockKeeper{Archive: r.Archive, Jump: func(_ context.Context, revision int64) error {
+		r.jump(r.used.End, revision)
+		return nil
+	}}
+	return r
+}
+
+func (f *family) found(revision int64) *relative { return f.prefix().jump(0, revision) }
+
+func (r *relative) jump(from, to int64) *relative {
+	if from != 0 && !entry.JumpedAhead(to, from) {
+		r.family.Errorf("a jump from %d to %d", from, to)
+	}
+	r.used = r.family.use(to)
+	return r
+}
+
+func (r *relative) restore() *relative {
+	to := r.family.prefix()
+	return to.jump(r.used.End, must(r.jumpForFork(r.family.Context(), to.Archive, r.used.End)).JumpTo)
+}
+
+func (r *relative) recover() {
+	r.jump(r.used.End, must(r.jumpPast(r.family.Context(), max(r.used.Start, r.used.End-1e6))).JumpTo)
+}
+
+func (r *relative) save() {
+	r.family.use(r.FileRevision(r.family.Context(), r.used.End, false)).End += 1e6
+}
+
+func (r *relative) write(revisions int64) {
+	for ; revisions > 0; revisions -= blockReserve / 2 {
+		r.used.End += min(revisions, blockReserve/2)
+		must(0, r.keeper.Step(r.family.Context(), r.used.End))
+	}
+}
+
+// wantApart checks that no history came within a million revisions of another, and returns the highest.
+func (f *family) wantApart() (highest int64) {
+	f.Helper()
+	slices.SortFunc(f.used, func(a, b *head.Block) int { return int(a.Start - b.Start) })
+	for i, b := range f.used[1:] {
+		if before := f.used[i]; b.Start <= before.End+1e6 {
+			f.Fatalf("one history used %v, and another %v", *before, *b)
+		}
+	}
+	return f.used[len(f.used)-1].End
+}
+
+func TestNoTwoHistoriesOfAFamilyShareARevision(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		f, dice := newTestFamily(t), rand.New(rand.NewPCG(seed, 0))
+		all := []*relative{f.found([]int64{1, 31_852_171_204_816}[seed%2])} // the second has jumped by a clock
+		for range 100 {
+			switch r := all[dice.IntN(len(all))]; dice.IntN(6) {
+			case 0:
+				all = append(all, r.restore())
+			case 1:
+				r.recover()
+			case 2:
+				r.save()
+			case 3:
+				r.keeper.safeUntil, r.keeper.target = 0, 0 // a new leader
+			default:
+				r.write(dice.Int64N(1 << dice.IntN(45)))
+			}
+		}
+		f.wantApart()
+	}
+}
+
+func TestYearsOfDailySnapshotsAndWeeklyDrillsKeepTo14Digits(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ writesPerSecond, years int64 }{{10, 20}, {3000, 20}, {30_000, 20}, {200_000, 8}} {
+		f := newTestFamily(t)
+		r, jumps := f.found(1), 0
+		for day := range c.years * 365 {
+			before := r.used
+			if r.write(c.writesPerSecond * 24 * 60 * 60); r.used != before {
+				jumps++
+			}
+			r.save()
+			switch {
+			case day%(5*365) == 1000:
+				r = r.restore() // for good
+			case day%7 == 0:
+				r.restore().write(1e6)
+			}
+		}
+		highest := f.wantApart()
+		t.Logf("%+v: %.1e, with %d jumps of a running cluster", c, float64(highest), jumps)
+		if highest >= 1e14 {
+			t.Error("that has 15 digits")
+		}
+	}
+}
+
+func TestRestoresThatRaceGetBlocksOfTheirOwn(t *testing.T) {
+	f := newTestFamily(t)
+	source := f.found(1)
+	child := source.restore()
+	var restores sync.WaitGroup
+	for range 20 {
+		restores.Go(func() { source.restore().write(smallBlock / 2) })
+		restores.Go(func() { child.restore().write(smallBlock / 2) })
+	}
+	restores.Wait()
+	f.wantApart()
+}
+
+func TestASourceThatCanOnlyBeReadIsRestoredFarBeyondAllThatItsLedgerKnows(t *testing.T) {
+	f := newTestFamily(t)
+	source := f.found(1)
+	earlier := source.restore()
+	f.buckets[source.opts.URL].intercept(func(verb, _ string) error {
+		if verb == "put" {
+			return errors.New("access denied")
+		}
+		return nil
+	})
+	if later := source.restore(); later.used.Start < earlier.used.End+largeBlock {
+		t.Errorf("it starts at %d, and an earlier restore at %d", later.used.Start, earlier.used.Start)
+	}
+	// The earlier one has lost its home, and keeps its own descendants apart.
+	for range 3 {
+		earlier.restore().write(largeBlock)
+		earlier.write(largeBlock)
+	}
+	f.used = slices.Delete(f.used, 2, 3)
+	f.wantApart()
+}
+
+// A recovery's jump that no node has gone on from is passed over. A leader's own may have confirmed writes behind it.
+func TestALeadersOwnJumpIsPartOfTheTail(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(2, 3)
+	before := l.head.Head
+	l.append(entry.Body{JumpTo: entry.JumpMin})
+	l.flush()
+	if tail := must(l.reader().UploadedTail(l.ctx, &before)); len(tail) == 0 || tail[len(tail)-1].JumpTo == 0 {
+		t.Errorf("the tail is %v", tail)
+	}
+}

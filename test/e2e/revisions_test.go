@@ -1,0 +1,99 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/s3"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+)
+
+func TestARestoredClusterThatOutgrowsItsBlockJumpsPastALaterRestore(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "operator")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "none")
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	ctx := clustertest.Context(t)
+	source, c := clustertest.Start(t, cluster.Config{Nodes: 1}), clustertest.Start(t, cluster.Config{})
+	restore := func(to string) (start int64) {
+		_, said, _ := strings.Cut(cairn(t, "restore", "--bucket", source.BucketURL(), "--to", to), "starts at revision")
+		must(t, errorOf(fmt.Sscan(said, &start)))
+		return start
+	}
+	start, sibling := restore(c.BucketURL()), restore(strings.Replace(source.BucketURL(), cluster.Prefix, "drill", 1))
+
+	// Leave the block room for 3,000 writes, before the billion that a leader keeps in reserve.
+	b, err := s3.Open(ctx, c.BucketURL())
+	must(t, err)
+	data, _, err := b.Get(ctx, "revisions")
+	must(t, err)
+	ledger, err := head.DecodeLedger(data)
+	must(t, err)
+	ledger.Own[0].End = start + 1e9 + 3000
+	must(t, errorOf(b.Put(ctx, "revisions", ledger.Encode(), bucket.Condition{})))
+	for range 3 {
+		must(t, errorOf(c.AddNode()))
+	}
+	must(t, c.AwaitReady(ctx))
+
+	client := clustertest.Client(t, c.Endpoints()...)
+	events := client.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(start+1))
+	var confirmed sync.Map
+	check := func(key string) error {
+		r, err := client.Get(ctx, key)
+		if err == nil && (len(r.Kvs) != 1 || string(r.Kvs[0].Value) != strings.Repeat(key, 200)) {
+			err = fmt.Errorf("%s is %v", key, r.Kvs)
+		}
+		return err
+	}
+	must(t, inParallel(ctx, 8, 8, func(ctx context.Context, writer int) error {
+		for i, since := 0, 0; since < 20; i++ {
+			key := fmt.Sprint(writer, "/", i)
+			r, err := client.Put(ctx, key, strings.Repeat(key, 200))
+			if err != nil {
+				return fmt.Errorf("put: %w", err)
+			}
+			confirmed.Store(key, r.Header.Revision)
+			if err := check(key); err != nil {
+				return fmt.Errorf("get: %w", err)
+			}
+			if r.Header.Revision > sibling {
+				since++
+			}
+			time.Sleep(time.Millisecond)
+		}
+		return nil
+	}))
+	for key := range confirmed.Range {
+		must(t, check(key.(string)))
+	}
+
+	next := start + 1
+	for r := range events {
+		for _, e := range r.Events {
+			if e.Kv.ModRevision != next {
+				t.Fatalf("the watcher got revision %d, and was owed %d", e.Kv.ModRevision, next)
+			}
+			next++
+		}
+		err = r.Err()
+	}
+	if !errors.Is(err, rpctypes.ErrCompacted) {
+		t.Errorf("a watch across the jump ended with %v", err)
+	}
+	for _, to := range []*clientv3.Client{client, clustertest.Client(t, source.Endpoints()...)} {
+		if r := <-to.Watch(ctx, "k", clientv3.WithRev(sibling+1)); !errors.Is(r.Err(), rpctypes.ErrCompacted) {
+			t.Errorf("a watcher from the other restore got %+v", r)
+		}
+	}
+}
