@@ -43,4 +43,4 @@ What remains is in [the guide](../docs/operate/copies.md#what-cannot-be-told).
 
 `internal/failover/branch_test.go` went with the guesswork, as did the tests of stores' names, of when a recovery is followed, of the proxy's `holder`, and of `s3.Fingerprint`.
 `internal/failover/copy_test.go` checks their claims for a copy at any epoch with any number of addresses. `internal/storage/archive/identity_test.go` has each kind of copy.
-`test/e2e/impostor_test.go` and `adopt_test.go` use real processes, with other endpoints, a move and the mending.
+`test/e2e/impostor_test.go` and `adopt_test.go` use real processes, with other endpoints, a move and the mending. `test/recovery/backup_test.go` puts a whole prefix back.

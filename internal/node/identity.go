@@ -44,10 +44,13 @@ func (p *deps) awaitAdoption(ctx context.Context, v head.Version, cause error) e
 func (p *deps) awaitOperator(ctx context.Context, advice error, changed func() bool) error {
 	p.logger.Info("waiting for an operator", "bucket", p.Bucket) // anyone is shown the advice, so it leaves the URL out
 	p.admin.Await(advice.Error())
-	defer p.admin.Await("")
 	for {
-		if err := wait.Sleep(ctx, operatorPollInterval); err != nil || changed() {
+		if err := wait.Sleep(ctx, operatorPollInterval); err != nil {
 			return err
+		}
+		if changed() {
+			p.admin.Await("")
+			return nil
 		}
 	}
 }
