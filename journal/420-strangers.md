@@ -27,6 +27,11 @@ It adds two look-ups in the context to each check while authentication is off. T
 - **One flag.** A separate `--allow-anonymous` would have broken every deployment with `--insecure-listen`, or been implied by it.
 - **What stays open:** health, the version, signing in, Follow and Leader, and the HTTP port. A proxy has no credentials of its own, and must find the nodes.
 
+**The first of these decisions was then reversed.** A local caller can indeed make itself root, but that misses how the leak comes about. With HAProxy or a
+container's port forwarder on the node's machine, every caller is local, everything works with no credentials, and nobody finds out. Now a process that listens beyond
+loopback lets a local caller use the Auth service and nothing else. Such a deployment fails at its first put, with the remedy, and the guide's way to make the first user still works.
+`TestAPortThatIsOpenToOtherMachinesLetsALocalCallerOnlySetUpUsers` shows it.
+
 ## etcd's variables
 
 `ETCD_TRUSTED_CA_FILE` and its kin were ignored in silence. Obeying them would be half a translation, since `ETCD_LISTEN_CLIENT_URLS` and others have no

@@ -116,7 +116,9 @@ func (c *Config) listenForClients(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.API.TLS != nil || c.InsecureListen || listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+	exposed := !listener.Addr().(*net.TCPAddr).IP.IsLoopback()
+	c.API.Exposed = c.API.Exposed || exposed
+	if c.API.TLS != nil || c.InsecureListen || !exposed {
 		return c.deathwatch.Wrap(listener, fastclose.Clients), nil
 	}
 	listener.Close()

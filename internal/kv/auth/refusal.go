@@ -48,7 +48,7 @@ var refusalErrors = [...]error{
 	RootRoleMissing:      rpctypes.ErrGRPCRootRoleNotExist,
 	InvalidManagement:    rpctypes.ErrGRPCInvalidAuthMgmt,
 	NoPassword:           status.Error(codes.Unknown, "auth: authentication failed, password was given for no password user"),
-	Stranger: status.Error(codes.Unauthenticated, "cairn: authentication is off, so a caller from another machine is refused: "+
+	Stranger: status.Error(codes.Unauthenticated, "cairn: authentication is off and this port is open to other machines, so callers without credentials are refused: "+
 		"on a node's machine, over 127.0.0.1, run `etcdctl user add root`, `etcdctl user grant-role root root` and `etcdctl auth enable`, and then sign in; "+
 		"or give this node or proxy --trusted-ca-file to admit clients by certificate, or --insecure-listen to admit anyone"),
 }

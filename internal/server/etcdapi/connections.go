@@ -27,6 +27,7 @@ type connection struct {
 	refusal error          // answers every call, if there was no room for the connection
 	user    string         // that its certificate names, if that counts
 	trusted bool           // its caller is no stranger
+	local   bool           // both its ends are loopback addresses
 
 	// anonymous is its address's account for anonymous calls, and spare its own for
 	// when that is full.

@@ -103,7 +103,8 @@ func (s *Frontend) route(socket tcpConn, toHTTP *handoff) {
 
 // negotiate makes the TLS handshake, if one is due, and learns what the client speaks.
 func (s *Frontend) negotiate(c *connection, socket tcpConn) (stream net.Conn, http2 bool, err error) {
-	c.trusted = s.options.AdmitStrangers || overLoopback(socket)
+	c.local = overLoopback(socket)
+	c.trusted = s.options.AdmitStrangers || c.local && !s.options.Exposed
 	if s.options.TLS == nil {
 		http2, err = speaksHTTP2(socket)
 		return c, http2, err

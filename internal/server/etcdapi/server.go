@@ -64,7 +64,9 @@ type Options struct {
 	TLS             *tls.Config // nil for plain text
 	// ClientCertAuth takes the common name in a client's certificate as its user.
 	ClientCertAuth bool
-	// AdmitStrangers treats callers from other machines as those from this one.
+	// Exposed says that the process listens beyond loopback, so that its callers need credentials.
+	Exposed bool
+	// AdmitStrangers lets them in without, while authentication is off.
 	AdmitStrangers bool
 	Logger         *slog.Logger
 	// ConnContext, if not nil, adds values to the context of all the calls on one gRPC connection.

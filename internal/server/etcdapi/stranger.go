@@ -12,11 +12,14 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
 
-// A stranger is a caller from another machine who has shown no trusted certificate. Only a
-// token lets one in, so while authentication is off nothing does. That can change while a node
-// runs, so it is judged for each call, not at the start. See journal/420-strangers.md.
+// A stranger is a caller who has shown no trusted certificate to a process that listens beyond
+// loopback. Only a token lets one in, so while authentication is off nothing does. That can change
+// while a node runs, so it is judged for each call, not at the start. A caller over loopback may be
+// a balancer or a tunnel, so it is spared only to set up users. See journal/420-strangers.md.
 
 // StrangerKey is the metadata by which the JSON gateway and a proxy pass on that their caller
 // is a stranger. It only takes rights away, so it is believed whoever sends it.
@@ -24,10 +27,14 @@ const StrangerKey = "cairn-stranger"
 
 // IsStranger reports whether a call is a stranger's.
 func IsStranger(ctx context.Context) bool {
-	if c := connectionOf(ctx); c != nil && !c.trusted {
+	if c := connectionOf(ctx); c != nil && !c.trusted && !(c.local && managesUsers(ctx)) {
 		return true
 	}
 	return len(metadata.ValueFromIncomingContext(ctx, StrangerKey)) > 0
+}
+
+func managesUsers(ctx context.Context) bool {
+	return strings.HasPrefix(grpcserver.CallOf(ctx).Method(), requestid.AuthPrefix)
 }
 
 // overLoopback looks at both ends, because a service mesh relays other machines' connections
@@ -39,7 +46,7 @@ func overLoopback(conn net.Conn) bool {
 // markingStrangers has the gateway send StrangerKey with the calls that it makes for a stranger.
 func markingStrangers(gateway http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !connectionOf(r.Context()).trusted {
+		if c := connectionOf(r.Context()); !c.trusted && !(c.local && strings.HasPrefix(r.URL.Path, "/v3/auth/")) {
 			r.Header.Set(runtime.MetadataHeaderPrefix+StrangerKey, "true")
 		}
 		gateway.ServeHTTP(w, r)

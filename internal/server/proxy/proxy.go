@@ -119,7 +119,9 @@ func (p *Proxy) listenForClients(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--client-listen: %w", err)
 	}
-	if err := p.config.checkExposure(listener.Addr().(*net.TCPAddr)); err != nil {
+	bound := listener.Addr().(*net.TCPAddr)
+	p.config.API.Exposed = p.config.API.Exposed || !bound.IP.IsLoopback()
+	if err := p.config.checkExposure(bound); err != nil {
 		listener.Close()
 		return nil, err
 	}
