@@ -1,7 +1,7 @@
 # Faults on separate machines
 
 On one machine `kill -9` keeps the page cache, and a proxy holds bytes up where a network would lose them. So the
-witness ([guarantees.md](../docs/guide/guarantees.md#on-other-machines)) was also run against virtual machines that could
+witness ([guarantees.md](466-what-the-fault-tests-found.md#on-other-machines)) was also run against virtual machines that could
 really be cut off, lose power and be destroyed: 2 cores for each node, with the emulator (at its defaults) and the
 witness on machines of their own. The load was the full one, but with `--value-bytes 2000 --watchers 16` so that the
 bucket's disk could hold every revision. All schedules were fixed before their runs.

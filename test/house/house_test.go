@@ -24,6 +24,9 @@ const (
 
 var repository = os.DirFS("../..")
 
+// notSource names the directories to which no rule applies.
+var notSource = []string{".git", ".cairn", "bin", "node_modules"}
+
 func read(t *testing.T, name string) string {
 	t.Helper()
 	text, err := fs.ReadFile(repository, name)
@@ -39,7 +42,7 @@ func files(t *testing.T, extensions ...string) (names []string) {
 		switch {
 		case err != nil:
 			return err
-		case entry.IsDir() && slices.Contains([]string{".git", ".cairn", "bin", "node_modules"}, entry.Name()):
+		case entry.IsDir() && slices.Contains(notSource, entry.Name()):
 			return fs.SkipDir
 		case slices.Contains(extensions, path.Ext(name)) && !strings.HasSuffix(name, "_test.go"):
 			names = append(names, name)
