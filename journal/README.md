@@ -171,6 +171,25 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [158](158-a-review-of-tokens-repeats-and-changed-tests.md) A review of tokens, repeats, JSON over HTTP/2, and the tests that changed with them
 - [172](172-hang-ups-and-shared-connections.md) Hang-ups that nobody read, and one caller's headers on a shared connection
 
+## Records of runs
+
+Each is true of the commits that it names.
+
+- [466](466-what-the-fault-tests-found.md) What the fault tests found, on one machine and on several
+- [2027-01-04](run-2027-01-04-lean-client.md) One machine, with the benchmark's own watch client
+- [2027-01-05](run-2027-01-05-dead-machines.md) Dead machines, and the comparison with the stock client: 2027-01-05
+- [2027-01-05](run-2027-01-05-earlier-checks.md) Earlier checks
+- [2027-01-05](run-2027-01-05-last-round-checks.md) The checks of the last round
+- [2027-01-05](run-2027-01-05-promise-check.md) The promise check, repeated after the fixes: 2027-01-05
+- [2027-01-05](run-2027-01-05-values-check.md) The promise check, after large values left the heap: 2027-01-05
+- [2027-01-05](run-2027-01-05-values.md) Large values on the disk, 5 January 2027
+- [2027-01-05](run-2027-01-05-what-the-fixes-cost.md) What the fixes cost, 5 January 2027
+- [2027-01-06](run-2027-01-06-checks.md) The checks of 2027-01-06
+- [2027-01-06](run-2027-01-06-full-size.md) The three failures at full size, 6 January 2027
+- [2027-01-06](run-2027-01-06-last-checks.md) The last checks of 2027-01-06
+- [2027-01-06](run-2027-01-06-later-checks.md) The later checks of 2027-01-06
+- [2027-01-06](run-2027-01-06-what-the-fixes-cost.md) What the fixes cost, 6 January 2027
+
 ## Removing faults by design
 
 - [410](410-looking-for-damage.md) The leader looks for damage, and nodes fetch what is lost from each other

@@ -2,7 +2,7 @@
 
 **Found by** the check of the promises.
 
-**How it shows.** Promise 84 is that the cluster writes again in about half a second. It takes [0.8 to 0.9 s](../docs/results/2027-01-05-what-the-fixes-cost.md), where it took 0.4 s, and [about a second](../docs/results/2027-01-06-what-the-fixes-cost.md) since R1's third fix.
+**How it shows.** Promise 84 is that the cluster writes again in about half a second. It takes [0.8 to 0.9 s](run-2027-01-05-what-the-fixes-cost.md), where it took 0.4 s, and [about a second](run-2027-01-06-what-the-fixes-cost.md) since R1's third fix.
 The guides had been changed to say so, but a weaker promise is no fix, and no test showed it.
 
 **Cause.** Since [R1](bug-R1-a-head-that-is-put-back.md) was mended, a winner puts its record and reads the head before it serves.

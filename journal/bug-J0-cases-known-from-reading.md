@@ -23,7 +23,7 @@ The journal and the reviews named these, and nobody had run them. "Not reproduce
 | J17 | A node of 256 MiB does not fit under load, nor a large one that refills during a replay. Stalled watchers keep a copy of each huge deletion | Not reproduced: no time. |
 | J18 | A new leader, or a node that has restored, applies large entries inside a step | Reproduced in the simulation, and not a bug: `TestALargeDeletionThatIsAppliedInsideAStepCostsOnlyTime`. Writes wait for that work wherever it is done. A step of 1 s, twice what [600,000 keys take](122-large-deletions.md), costs no takeover. One of 10 s costs one, and loses nothing. Not run with real processes. |
 | J19 | A node is not left if only its watchers lag, or if its path loses only large packets | The second is reproduced and [fixed](bug-J19-a-path-that-loses-large-answers.md). The first is not reproduced. |
-| J20 | Write p99 went from 4.5 to 158 ms in the hour's storm | Not reproduced in [three such storms](../docs/results/2027-01-06-what-the-fixes-cost.md#the-storm), each with a failover. The p99 was under 9 ms. |
+| J20 | Write p99 went from 4.5 to 158 ms in the hour's storm | Not reproduced in [three such storms](run-2027-01-06-what-the-fixes-cost.md#the-storm), each with a failover. The p99 was under 9 ms. |
 | J21 | No paged list of 40 GB finished under writes | Not reproduced: no disk of that size. |
 | J22 | A slow reader keeps others' large events waiting. A guesser holds up sign-ins through a proxy. Whole TLS greetings delay a peer | Not reproduced: no time. [S7](bug-S7-guesses-outlive-their-caller.md) mends a part of the second. |
 | J23 | None of `test/abuse` runs in CI, and three of its cases failed on a busy machine | A short form now runs in CI. |

@@ -12,7 +12,7 @@ The emulator checks the header now. A store that ignores it is no worse off than
 
 **Test.** `TestAWriteSurvivesThoughABitOfItChangesOnTheWayToTheBucket` in test/e2e, for a head and for a chunk. Both failed before. The tests against SeaweedFS still pass.
 
-**Cost.** One pass of MD5 over all that is put, before the put begins. At full size that [does not show](../docs/results/2027-01-06-what-the-fixes-cost.md#a-checksum-on-every-put). No format changes.
+**Cost.** One pass of MD5 over all that is put, before the put begins. At full size that [does not show](run-2027-01-06-what-the-fixes-cost.md#a-checksum-on-every-put). No format changes.
 
 **Attacked** at b89f418 on three nodes with 16 writers for 70 s, six kills and two emptied disks. A proxy flipped one bit in 12% of the puts' bodies (heads, chunks, indexes, snapshots, records and probes), or in 10% of the ETags, with three voters and with none; or in 30% of the listings, with three.
 Each confirmed write was read and watched, `cairn verify` passed, and all were there after a start from the bucket alone. At 2b1ef41 the same puts damaged the head, and the cluster stopped.

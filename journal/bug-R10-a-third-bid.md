@@ -27,7 +27,7 @@ A winner that steps down before it is announced no longer closes its epoch alone
 
 **Not covered.** All this rests on the records. If they are put back or deleted with the head, both winners can be announced.
 
-**Seeds.** The usual 10,000 passed. Of 10,000 fresh ones from 71,000,000, seed 71003267 failed the check that a leader tells of its lapses, which is another fix's. [Another 150,000](../docs/results/2027-01-06-later-checks.md#the-simulation) were run later. One of them shows [F104](bug-F104-a-deaf-follower-wins-the-race.md), which this fix may have made likelier.
+**Seeds.** The usual 10,000 passed. Of 10,000 fresh ones from 71,000,000, seed 71003267 failed the check that a leader tells of its lapses, which is another fix's. [Another 150,000](run-2027-01-06-later-checks.md#the-simulation) were run later. One of them shows [F104](bug-F104-a-deaf-follower-wins-the-race.md), which this fix may have made likelier.
 
 **Attacked** at 918516e and dad9ca1, with real processes. The table's last two rows each lost a confirmed write at 785a99f, in three runs of three. Now nobody takes over in either, in as many runs.
 Eight runs under load, on one to five nodes, had 3,055 faults and 882 takeovers, but no head put back. None lost a write, answered a stale read or stayed without a leader.

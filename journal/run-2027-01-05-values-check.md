@@ -44,7 +44,7 @@ next. So it gets one outbox for each few rounds of requests to the bucket. This 
 | A spare that is too small does not vote. | no | `test/e2e` |
 
 The recorded load never sends `ignore_value`, and compares values only when the caches are being destroyed. It has no story in which the values
-outgrow the local disk. [The older gaps](2027-01-05-promise-check.md#promises-that-no-record-checks) remain.
+outgrow the local disk. [The older gaps](run-2027-01-05-promise-check.md#promises-that-no-record-checks) remain.
 
 ## The tests that had been changed
 
@@ -81,7 +81,7 @@ They ran one after another on 16 of 32 cores. Other work shared the machine: the
 | `TestRoutesRideOutACutThatOnlyTheySee`, `-full` | 73,904 | 35 s | passed |
 
 No other story ran at `-full`. An earlier run of the last one had stalled on an overloaded machine, and one pass does not explain that.
-`-cold` now tests less than it did, since a node [leaves a disk that keeps losing values alone](../../journal/206-replaying-chunks-that-omit-values.md#what-is-left) and keeps them in memory.
+`-cold` now tests less than it did, since a node [leaves a disk that keeps losing values alone](206-replaying-chunks-that-omit-values.md#what-is-left) and keeps them in memory.
 
 ### The second failure
 

@@ -1,8 +1,8 @@
 # What the fixes cost, 6 January 2027
 
-**A failover stops writes for 0.5 to 0.7 s longer than at de2a8f9, and a write takes about 0.7 ms longer.** The commands are those of [a day earlier](2027-01-05-what-the-fixes-cost.md), when it was a little less.
+**A failover stops writes for 0.5 to 0.7 s longer than at de2a8f9, and a write takes about 0.7 ms longer.** The commands are those of [a day earlier](run-2027-01-05-what-the-fixes-cost.md), when it was a little less.
 
-*Before* is de2a8f9. The builds alternated, three times each, on a virtual machine with 32 AMD EPYC cores. Every run passed [the benchmark's checks](../../bench/README.md#what-is-checked), and all are here, in their order.
+*Before* is de2a8f9. The builds alternated, three times each, on a virtual machine with 32 AMD EPYC cores. Every run passed [the benchmark's checks](../bench/README.md#what-is-checked), and all are here, in their order.
 Each section names its commits, and only one fix was measured alone.
 
 ## Steady load, and a killed leader
@@ -20,7 +20,7 @@ At full size. *After* is d587957. The host kept the cores waiting for 24, 14 and
 | CPU of the nodes, cores | 5.80, 5.76, 5.61 | **5.76** | 5.63, 5.73, 5.87 | **5.73** |
 | a node's peak memory, GB | 2.78, 2.71, 2.76 | **2.76** | 2.71, 2.74, 2.77 | **2.74** |
 
-The likeliest cause of the longer gap is [R1's third fix](../../journal/bug-R1-a-head-that-is-put-back.md#the-third-fix), by which a winner reads the records again as it announces itself.
+The likeliest cause of the longer gap is [R1's third fix](bug-R1-a-head-that-is-put-back.md#the-third-fix), by which a winner reads the records again as it announces itself.
 
 ### The later fixes
 
@@ -34,7 +34,7 @@ The same command, at 785a99f and 1d9c59d. The host kept the cores waiting for 2,
 | the longest gap between confirmed writes then, ms | 760, 562, 567 | **567** | 549, 619, 626 | **619** |
 | a node's peak memory, GB | 2.62, 2.74, 2.74 | **2.74** | 2.70, 2.73, 2.70 | **2.70** |
 
-Without a quorum they cost more: at 2 s a put, [a failover takes 4 s longer](../../journal/bug-R10-a-third-bid.md).
+Without a quorum they cost more: at 2 s a put, [a failover takes 4 s longer](bug-R10-a-third-bid.md).
 
 ### The last commit
 
@@ -51,7 +51,7 @@ The same command, at de2a8f9 and 723c9f7, after which the product did not change
 
 ### A checksum on every put
 
-The same command, at 2b1ef41 and 6d52952, which differ by [J27's fix](../../journal/bug-J27-a-put-that-changed-on-the-way.md) alone. The host kept the cores waiting for 17, 30 and 12 s before, and for 12, 40 and 1 s after. Each median after is within the range before.
+The same command, at 2b1ef41 and 6d52952, which differ by [J27's fix](bug-J27-a-put-that-changed-on-the-way.md) alone. The host kept the cores waiting for 17, 30 and 12 s before, and for 12, 40 and 1 s after. Each median after is within the range before.
 
 | | before | median | after | median |
 |---|---|---|---|---|

@@ -1,9 +1,9 @@
 # The later checks of 2027-01-06
 
-These follow [the checks of the same day](2027-01-06-checks.md), and are recorded in the same way. Somebody who wrote none of the fixes ran them. Every run is here, and none was repeated to make it pass.
+These follow [the checks of the same day](run-2027-01-06-checks.md), and are recorded in the same way. Somebody who wrote none of the fixes ran them. Every run is here, and none was repeated to make it pass.
 Fixes landed meanwhile, so each row names its commit, and **only the runs [after the last fix](#after-the-last-fix) are of a commit later than 1ddef1d**. Up to ten runs shared 16 or 20 of the machine's 32 cores, and other work used those too. "Load" is the whole machine's.
 
-**Still later checks, with the verdicts that now count, are on [a page of their own](2027-01-06-last-checks.md).**
+**Still later checks, with the verdicts that now count, are on [a page of their own](run-2027-01-06-last-checks.md).**
 
 No run lost a confirmed write or gave a wrong answer. Up to 1ddef1d, six broke `renewed`, `no-error` or `lost-head`, and the scripts found two bugs.
 All 28 runs after that passed, but the bugs behind those six are still open. [The verdicts](#verdicts) count every open bug.
@@ -43,7 +43,7 @@ A row that gives only flags is `promises run` with those.
 | 785a99f | 270813 | `plan disasters`: direct | 301 to 453 | 43,089 | Passed. |
 | 785a99f | 270813 | `plan disasters`: learners | 141 to 318 | 99,731 | Passed. |
 | 785a99f | 270820 | `plan fast` | 148 to 193 | 403,664 | Passed, at 1,811 writes a second. `porcupine` gave up on all four registers, and judged nothing. |
-| 785a99f | 270612 | [the run that failed](2027-01-06-checks.md#the-promise-checker) before F32 was narrowed, with the same flags | 358 to 499 | 193,748 | Passed, `renewed` too. |
+| 785a99f | 270612 | [the run that failed](run-2027-01-06-checks.md#the-promise-checker) before F32 was narrowed, with the same flags | 358 to 499 | 193,748 | Passed, `renewed` too. |
 | 785a99f | 270814 | `WRITES=800 test/power-cuts` | 171 to 341 | 162,397 | Passed all four stages, with 43 cuts on three and five nodes. The build that does not sync was caught. |
 | 785a99f | 270815 | `--quiet 3s --proxy 2 --relay bin/relay --faults impatient-writes,stream-lists,dead-leader,reset-proxy-links,bucket-cut-follower,wake-leader,quick-deaths` | 171 to 341 | 106,954 | Passed. |
 | 785a99f | 270816 | `--quiet 3s --churn --mounts --faults hang-disk` | 171 to 260 | 14,040 | Passed. |
@@ -69,17 +69,17 @@ A row that gives only flags is `promises run` with those.
 ## What broke
 
 **`renewed` broke in *shrink-slow-leases*, in all three runs that had that fault and proxies** (270803, 270806 and 270817). No earlier run had both. Leases of 10 s were answered with 3 to 9 s while each put took 2 s.
-Every TTL was true, and no lease ended early. These are [T2's early answers](../../journal/bug-T2-two-puts-outlast-a-renewal.md), which guarantees.md allows while commits keep taking over 2 s, but the rule demands the full TTL
+Every TTL was true, and no lease ended early. These are [T2's early answers](bug-T2-two-puts-outlast-a-renewal.md), which guarantees.md allows while commits keep taking over 2 s, but the rule demands the full TTL
 in every fault. The rule was left as it is, and that fault was not run through proxies at a later commit.
 
-**`renewed` also broke after single stalls, which is [F32](../../journal/bug-F32-a-short-ttl-after-one-stall.md).** On five nodes, 50 answers had 6 to 9 s as a leader gave up its lost quorum, in *shrink-strand-leader*,
+**`renewed` also broke after single stalls, which is [F32](bug-F32-a-short-ttl-after-one-stall.md).** On five nodes, 50 answers had 6 to 9 s as a leader gave up its lost quorum, in *shrink-strand-leader*,
 *shrink-kill-leader* and *shrink-pause-leader*. The one run of those faults after F32 was narrowed again, 270825, had none. Another 71 answers had 5 s, in the *failover-storm* of 270806.
 
 **`no-error` broke in *failover-storm*, on nodes that were short of CPU.** Calls through proxies passed their deadline of 10 s, and others took up to 19 s. The fault pauses each leader about half a second after it has won.
-In the logs of 270806 a winner served only after 0.56 to 0.9 s, the wait behind [C3](../../journal/bug-C3-a-failover-takes-longer-than-promised.md). So most never served, and the rest too briefly for the calls that had queued.
+In the logs of 270806 a winner served only after 0.56 to 0.9 s, the wait behind [C3](bug-C3-a-failover-takes-longer-than-promised.md). So most never served, and the rest too briefly for the calls that had queued.
 Seeds 270818, 270819 and 270821 were run to find the cause: it showed in one of six rounds on three cores, and in none of 16 on more. It was not run through proxies at a later commit.
 
-**`lost-head` broke at 1ddef1d, as in [R1](../../journal/bug-R1-a-head-that-is-put-back.md).** The leader that was cut off put the head once, on top of the older one. No other rule broke.
+**`lost-head` broke at 1ddef1d, as in [R1](bug-R1-a-head-that-is-put-back.md).** The leader that was cut off put the head once, on top of the older one. No other rule broke.
 
 ## Promises that the checker leaves out
 
@@ -87,20 +87,20 @@ These were tried at 785a99f by scripts that are not in the repository, on real p
 
 | promise | what was done | outcome |
 |---|---|---|
-| 43 | Nodes were started on stores that ignore conditions or race them, on another cluster's disk, on an empty prefix with a used disk, and on a head of no known format. Every file was compared. | **Broken:** a `--read-only` node took another cluster's disk, three times of three ([F72](../../journal/bug-F72-a-read-only-node-took-anothers-disk.md)). That case passed at ae5aead. The rest held. |
+| 43 | Nodes were started on stores that ignore conditions or race them, on another cluster's disk, on an empty prefix with a used disk, and on a head of no known format. Every file was compared. | **Broken:** a `--read-only` node took another cluster's disk, three times of three ([F72](bug-F72-a-read-only-node-took-anothers-disk.md)). That case passed at ae5aead. The rest held. |
 | 68 | A stranger's certificate at the peer port, and a node and a proxy that were told to listen on all addresses without TLS. | Held. The stranger did not speak the peers' protocol, so the check of its key was not reached. |
 | 70 | 30 bad JSON requests to a node and a proxy, and 600 connections of garbage to all ports. | Held. Shares of limits and sign-ins were not tried. |
 | 71 | Nodes of 512 MiB were filled to their quota with 216,000 keys. Then came updates, lists, 300 watchers that did not read, a wiped leader, and a follower that was paused for 35 s. | Held: at most 417 MiB of anonymous memory. |
 | 73 | 4,800 writers, at the nodes and a proxy, most of whose writes compared 20,000 keys. After 45 s the leader was killed, paused or stopped six times. It was run again with `GOMAXPROCS=1` for the nodes. | Held: no takeover in the 45 s, none of 19,840 refused writes applied, and each of 246,042 confirmed ones once. Before any fault, 108 calls got no answer in 40 s. |
 | 83 | `/serving` was polled through 12 failovers, an outage of the bucket, and the leader's death in it. | Held. Alerts, and a node that is left behind, were not tried. |
 | 86 | A key lease was filled to its bound through a failover. Five kinds of transaction tried to pass a bound, and the lease was revoked under a watcher. | Held. The bound of 47 MiB was not tried. |
-| 89 | Certificates, keys, CAs and revocation lists were replaced at a node and a proxy. Twelve tokens of 10 s were used for 100 s, through ten restarts of leaders. | **Broken:** new files were never loaded after a failed try, or if their size and time were the same ([F71](../../journal/bug-F71-a-certificate-that-was-never-loaded.md)), in every run. That passed at ae5aead. The tokens held. |
+| 89 | Certificates, keys, CAs and revocation lists were replaced at a node and a proxy. Twelve tokens of 10 s were used for 100 s, through ten restarts of leaders. | **Broken:** new files were never loaded after a failed try, or if their size and time were the same ([F71](bug-F71-a-certificate-that-was-never-loaded.md)), in every run. That passed at ae5aead. The tokens held. |
 | 90 | `go run ./cmd/cairn dev`, with another port, in a fresh clone. | Held. The second command was not run. |
 
 ## After the last fix
 
-Somebody who wrote none of the fixes ran these, on fresh seeds. Those of 5f08a42 began together, on 20 cores. One more fix landed while they ran: 18b40f2, to [F102](../../journal/bug-F102-renewals-that-go-alone.md).
-**Only the rows of 18b40f2 came after that one, and no row came after a still later, small fix to [F30](../../journal/bug-F30-no-key-changes.md),** which "the last fix" on this page leaves out. Those from seed 270951 on were run by a second such person, side by side on 16 cores.
+Somebody who wrote none of the fixes ran these, on fresh seeds. Those of 5f08a42 began together, on 20 cores. One more fix landed while they ran: 18b40f2, to [F102](bug-F102-renewals-that-go-alone.md).
+**Only the rows of 18b40f2 came after that one, and no row came after a still later, small fix to [F30](bug-F30-no-key-changes.md),** which "the last fix" on this page leaves out. Those from seed 270951 on were run by a second such person, side by side on 16 cores.
 
 | commit | seed | run | load | confirmed writes | outcome |
 |---|---|---|---|---|---|
@@ -142,13 +142,13 @@ Fresh seeds, run by authors of the fixes. None was run after the late fix to F30
 
 | commit | seeds | outcome |
 |---|---|---|
-| just before 904d182 | 10,000 from 71,000,000 | **Seed 71003267 failed:** a released head did not tell of a lapse ([F60](../../journal/bug-F60-an-undone-recovery-of-voters.md)). That was fixed. |
-| 990e1a0 | 100,000 from 72,000,000 | **Two failed,** and neither lost a write or answered wrongly. 72070658 is [F103](../../journal/bug-F103-a-winner-that-went-on-bidding.md), which was fixed. 72072876 is [F104](../../journal/bug-F104-a-deaf-follower-wins-the-race.md), which is open. |
+| just before 904d182 | 10,000 from 71,000,000 | **Seed 71003267 failed:** a released head did not tell of a lapse ([F60](bug-F60-an-undone-recovery-of-voters.md)). That was fixed. |
+| 990e1a0 | 100,000 from 72,000,000 | **Two failed,** and neither lost a write or answered wrongly. 72070658 is [F103](bug-F103-a-winner-that-went-on-bidding.md), which was fixed. 72072876 is [F104](bug-F104-a-deaf-follower-wins-the-race.md), which is open. |
 | 5f08a42 | 50,000 from 73,000,000 | Passed. |
 
 ## Verdicts
 
-These take the place of [the earlier verdicts](2027-01-06-checks.md#verdicts). A promise that an open bug of the [README](../../README.md#known-issues) breaks at 18b40f2 is **broken** here, even if every run kept it.
+These take the place of [the earlier verdicts](run-2027-01-06-checks.md#verdicts). A promise that an open bug of the [README](../README.md#known-issues) breaks at 18b40f2 is **broken** here, even if every run kept it.
 Only the first three rows were seen to break on this page, and the other bugs were assigned by reading. F14 and F104 fit no numbered promise. "Held" speaks only of the runs after the last fix, unless its row says otherwise.
 
 | promises | verdict |
@@ -164,7 +164,7 @@ Only the first three rows were seen to break on this page, and the other bugs we
 | 41, 44, 46, 84 | **Broken**: 41 by K6, 44 by R1, V2 and K4, 46 by R1, and 84 by C3 and X6. |
 | 54, 61 | **Broken** by X10. So is 54 by whatever breaks a promise of the brief. |
 | 2, 3, 4, 7, 8, 9, 10, 18, 19, 20, 21, 22, 23, 26, 27, 28, 31, 32, 36, 37, 38, 40, 48, 56, 63, 64, 65, 66 | Held. |
-| 12, 13, 14 | Held at about 1,000 writes a second, with 2,000 watchers and little history. That is far below the brief's size. They [held at full size](2027-01-06-full-size.md) later. |
+| 12, 13, 14 | Held at about 1,000 writes a second, with 2,000 watchers and little history. That is far below the brief's size. They [held at full size](run-2027-01-06-full-size.md) later. |
 | 29, 53, 60, 67, 88 | Held as far as the runs go: calls through proxies, a rolling restart but no upgrade, lists at the nodes, observers, other users' ids, and the proxy's member list. |
 | 47, 49, 50, 51, 52, 69, 72, 77, 78, 79, 81 | Held as far as the runs go, with the limits that the earlier verdicts name. No disk hung. |
 | 59, 62 | Held at 785a99f. No proxy was killed after the last fix, and package `client` was not run by itself. |

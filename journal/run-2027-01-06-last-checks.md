@@ -1,6 +1,6 @@
 # The last checks of 2027-01-06
 
-These follow [the later checks of the same day](2027-01-06-later-checks.md), and are recorded in the same way. Somebody who wrote none of the fixes ran them, but for [four runs](#runs-that-the-earlier-page-omits). Every run is here, and none was repeated to make it pass.
+These follow [the later checks of the same day](run-2027-01-06-later-checks.md), and are recorded in the same way. Somebody who wrote none of the fixes ran them, but for [four runs](#runs-that-the-earlier-page-omits). Every run is here, and none was repeated to make it pass.
 Fixes landed meanwhile, so each row names its commit. **`plan full` ran only at 2b1ef41, and only [the last runs](#on-the-final-code) and two others are of the product as it stands since 723c9f7.** Before those, up to nine runs shared 12 of the machine's 32 cores, and other work used those too. "Load" is the whole machine's.
 
 No run lost a confirmed write or gave a wrong answer. Twelve broke `renewed`, `no-error` or `lost-head`, each as an open bug does. One of those [also broke `recovery`](#after-the-last-fixes), by a slow takeover that C3 now lists. [The verdicts](#verdicts) count every open bug.
@@ -80,17 +80,17 @@ These runs had neither *failover-storm* nor *shrink-slow-leases* through proxies
 The report prints only a few breaches of a rule, so every renewal was looked up in the records of the runs that broke `renewed`. Each of those breaches was a TTL that was short, and above zero. `lease-early` held in every run.
 
 **`renewed` broke in *shrink-slow-leases*, in both runs that had that fault and proxies** (271008 and 271012). Leases of 10 s were answered with 3 to 9 s, mostly within a second, while each put took 2 s.
-That is [F97](../../journal/bug-F97-early-answers-are-short.md). In 271012, 44 of the answers came earlier, as the leader gave up its quorum, and are like the next ones.
+That is [F97](bug-F97-early-answers-are-short.md). In 271012, 44 of the answers came earlier, as the leader gave up its quorum, and are like the next ones.
 
-**`renewed` also broke after single stalls, which is [F32](../../journal/bug-F32-a-short-ttl-after-one-stall.md).** On five nodes, 246 answers had 6 to 9 s after waits of 3 to 4.8 s, in *shrink-strand-leader* (271010), and in *shrink-to-one-wipe*,
+**`renewed` also broke after single stalls, which is [F32](bug-F32-a-short-ttl-after-one-stall.md).** On five nodes, 246 answers had 6 to 9 s after waits of 3 to 4.8 s, in *shrink-strand-leader* (271010), and in *shrink-to-one-wipe*,
 *shrink-kill-leader* and *chaos* (271011). In 271011 another 30 had 1 to 9 s after waits of 8 to 12 s, in *bucket-outage-stall-leader*.
 In the *chaos* of 271005, 25 had 6 s. They came from a leader that had just begun to serve without voters, after two failovers and with puts of 2 s, which fits both F32 and F97.
 At b89f418, 45 had 6 to 9 s in the *chaos* of 271029, while the puts of a leader without voters were held for 5 s. That fits both too. The four other faults in which F32 had shown had none there.
 
-**`no-error` broke in *failover-storm*, which is [C3](../../journal/bug-C3-a-failover-takes-longer-than-promised.md).** In 271006, 16 calls through proxies passed their deadline of 10 s, and the slowest answer took 21 s.
+**`no-error` broke in *failover-storm*, which is [C3](bug-C3-a-failover-takes-longer-than-promised.md).** In 271006, 16 calls through proxies passed their deadline of 10 s, and the slowest answer took 21 s.
 Its logs show 18 winners in 20 s. Only seven served, each 0.46 to 0.64 s after it had won, and until the last the next had won within 1.4 s more. The same fault passed on five nodes.
 
-**`lost-head` broke in *head-put-back-at-once*, which is [R1](../../journal/bug-R1-a-head-that-is-put-back.md).** In 271014 and 271026 the leader that was cut off put the head once, on top of the older one, and then halted. No other rule broke in those runs.
+**`lost-head` broke in *head-put-back-at-once*, which is [R1](bug-R1-a-head-that-is-put-back.md).** In 271014 and 271026 the leader that was cut off put the head once, on top of the older one, and then halted. No other rule broke in those runs.
 
 ## After the last fixes
 
@@ -150,7 +150,7 @@ None was void. `plan full`, `--relay`, *hang-disk* and `wholeapi` were not run.
 | cadd41e | 271204 | `plan disasters`: learners | 10 to 65 | 101,132 | Passed. |
 | cadd41e | 271205 | `WRITES=800 test/power-cuts` | 28 to 69 | 166,212 | Passed all four stages, with 46 cuts on three and five nodes. The build that does not sync was caught. |
 
-**`lost-head` broke as before, which is [R1](../../journal/bug-R1-a-head-that-is-put-back.md)** (271202). The leader that was cut off began a put of the head 36 ms after the older one was put back. It landed, and the leader halted 0.26 s later.
+**`lost-head` broke as before, which is [R1](bug-R1-a-head-that-is-put-back.md)** (271202). The leader that was cut off began a put of the head 36 ms after the older one was put back. It landed, and the leader halted 0.26 s later.
 No other rule broke. So this case needs no starved machine.
 
 **`plan fast` reached 3,000 writes a second in only two of its nine faults,** *wipe-and-narrow* and *restore*. Its means were 2,029 in *bucket-slow-failover*, where writes stopped for 6.8 s, 2,310 in *pause-leader* and 2,940 in *herd*.
@@ -174,13 +174,13 @@ The fixes' author ran these. They are given as that person reported them, withou
 
 ## The simulation
 
-Fresh seeds, run by an author of the fixes. [Earlier ones](2027-01-06-later-checks.md#the-simulation) are on the page before.
+Fresh seeds, run by an author of the fixes. [Earlier ones](run-2027-01-06-later-checks.md#the-simulation) are on the page before.
 
 | commit | seeds | outcome |
 |---|---|---|
-| 2b1ef41 | 200,000 from 74,000,001 | **Seed 74160279 failed:** [F121](../../journal/bug-F121-uploads-of-an-ended-epoch.md), which was fixed. |
+| 2b1ef41 | 200,000 from 74,000,001 | **Seed 74160279 failed:** [F121](bug-F121-uploads-of-an-ended-epoch.md), which was fixed. |
 | 6b0235e | 100,000 from 75,000,001 | Passed. |
-| cadd41e | 100,000 from 76,000,001 | **Seed 76000528 failed:** [F122](../../journal/bug-F122-a-slow-replay-of-small-chunks.md), which is open. A first run of these was stopped for time, and had found the same. |
+| cadd41e | 100,000 from 76,000,001 | **Seed 76000528 failed:** [F122](bug-F122-a-slow-replay-of-small-chunks.md), which is open. A first run of these was stopped for time, and had found the same. |
 
 Neither failure lost a write or answered wrongly.
 
@@ -191,9 +191,9 @@ On a fresh clone and four cores, `go run ./cmd/cairn dev` served a put and a get
 
 ## Verdicts
 
-These take the place of [the earlier verdicts](2027-01-06-later-checks.md#verdicts), for all 90 promises of [the list](../guide/promises.md). A promise that an open bug of the [README](../../README.md#known-issues) breaks at cadd41e is **broken** here, even if every run kept it.
+These take the place of [the earlier verdicts](run-2027-01-06-later-checks.md#verdicts), for all 90 promises of [the list](../docs/guide/promises.md). A promise that an open bug of the [README](../README.md#known-issues) breaks at cadd41e is **broken** here, even if every run kept it.
 Only the first four rows were seen to break on this page. The other bugs were assigned by reading, many of them on the earlier page. F14 and F104 fit no numbered promise.
-"Held" speaks only of the runs on this page, which for the last fixes are [these](#after-the-last-fixes) and [those on the final code](#on-the-final-code). Reproductions that were aimed at single cases broke several such promises at 2b1ef41: [the journal](../../journal/README.md#bugs) has those bugs, from F110 on.
+"Held" speaks only of the runs on this page, which for the last fixes are [these](#after-the-last-fixes) and [those on the final code](#on-the-final-code). Reproductions that were aimed at single cases broke several such promises at 2b1ef41: [the journal](README.md#bugs) has those bugs, from F110 on.
 
 | promises | verdict |
 |---|---|
@@ -210,10 +210,10 @@ Only the first four rows were seen to break on this page. The other bugs were as
 | 43, 47, 48, 50 | **Broken**: 43 and 48 by F70, 47 and 48 by what remains of F80, 48 by F55, and 50 by F76. |
 | 64, 67 | **Broken**: 64 by F117, and 67 by F51. |
 | 54, 61 | **Broken** by X10. So is 54 by whatever breaks a promise of the brief. |
-| 23, 27, 51, 59 | Held in the runs, but **not kept in full**: each has [an exception](../guide/guarantees.md#exceptions-to-the-promises). |
+| 23, 27, 51, 59 | Held in the runs, but **not kept in full**: each has [an exception](../docs/guide/guarantees.md#exceptions-to-the-promises). |
 | 2, 3, 4, 7, 8, 9, 10, 18, 19, 20, 21, 22, 26, 28, 31, 32, 36, 37, 38, 40, 56, 63, 66 | Held. |
 | 62 | Held at 2b1ef41 and 6b0235e, in the two runs of *impatient-writes*. |
-| 13, 14 | Held on the final code, at means of 2,029 and 2,940 writes a second in their faults, with 2,000 watchers and little history. That is below the brief's size, for which [other runs](2027-01-06-full-size.md) were made. |
+| 13, 14 | Held on the final code, at means of 2,029 and 2,940 writes a second in their faults, with 2,000 watchers and little history. That is below the brief's size, for which [other runs](run-2027-01-06-full-size.md) were made. |
 | 29, 53, 60, 65, 88 | Held as far as the runs go: calls through proxies, a rolling restart but no upgrade, lists and observers, changes of password, and the proxy's member list. |
 | 49, 52, 69, 72, 77, 78, 79, 81 | Held as far as the runs go: restores of uncompacted moments by right clocks, the tools with all nodes down, no secret in a log or a metric, a full store but not its alarm, recoveries that deleted nothing, full disks and a follower's that hangs (only at 2b1ef41), and two learners. |
 | 11, 24, 68, 70, 71, 73, 82, 83, 86, 87, 89, 90 | **Not tested** by any run here. The earlier page has runs of older commits for all but 11, 24, 82 and 87. |

@@ -3,9 +3,9 @@
 **No run lost a confirmed write, gave a wrong answer or had a watcher miss a change, and replay never stopped the writes.** They were slow, on a machine that was short of CPU.
 Every run is here, and none was repeated to make it pass.
 
-Each had 600,000 keys, 4 GB, 3,000 writes a second and 50,000 watchers, on three nodes, with [the benchmark's checks](../../bench/README.md#what-is-checked) of every answer and event.
+Each had 600,000 keys, 4 GB, 3,000 writes a second and 50,000 watchers, on three nodes, with [the benchmark's checks](../bench/README.md#what-is-checked) of every answer and event.
 The emulator had its defaults: 50 to 300 ms a request, and 1% failed. The nodes, the emulator and all the clients were held to **10 of the machine's 32 cores**, which other work used too.
-"Load" is the whole machine's load average. So the times say little about Cairn, and cannot be compared with [those of a quiet machine](2027-01-06-what-the-fixes-cost.md#the-storm).
+"Load" is the whole machine's load average. So the times say little about Cairn, and cannot be compared with [those of a quiet machine](run-2027-01-06-what-the-fixes-cost.md#the-storm).
 
 ## A paused leader, and 2 s a put
 
@@ -46,7 +46,7 @@ The bucket's first 23 GB of chunks were moved to memory, for want of disk. The n
 | further takeovers | 0 | 0 | 0 |
 | a node's peak memory, GB | 3.22 | 3.47 | 3.21 |
 
-After the failover, no five seconds had under 2,890 writes a second. But **the p99 was 2.6, 12 and 17 times the calm one, where [the aim](../guide/watches.md#the-storm) is three.**
+After the failover, no five seconds had under 2,890 writes a second. But **the p99 was 2.6, 12 and 17 times the calm one, where [the aim](../docs/guide/watches.md#the-storm) is three.**
 These runs cannot tell replay's share of that from the other work's. So they do not show whether the slowest write on a quiet machine is still 44 ms, as at 24aec65.
 
 ## All three at once
@@ -58,7 +58,7 @@ Every watcher got every change: 233 GB in 290 s. Each of the two takeovers stopp
 The woken leader put and deleted nothing in those 25 s.
 
 **Watchers that the pause had left 20 s behind took about 40 s more to be current,** with the second failover in between. The bucket's log suggests that they waited for a pass that was some minutes behind.
-[That is allowed](../../internal/watch/replay.go) for one up to 16 times as far behind. It was seen once, and not looked into further.
+[That is allowed](../internal/watch/replay.go) for one up to 16 times as far behind. It was seen once, and not looked into further.
 
 ## Not run
 

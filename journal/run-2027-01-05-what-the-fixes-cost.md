@@ -1,11 +1,11 @@
 # What the fixes cost, 5 January 2027
 
 **A failover stops writes for about 0.4 to 0.5 s longer than it did, and a write takes about 0.6 ms longer.** After a leader's silent death, the
-[goal of 1 s](../performance.md#when-a-machine-dies) was missed in 6 of 12 deaths, where before it was missed in none.
+[goal of 1 s](../docs/performance.md#when-a-machine-dies) was missed in 6 of 12 deaths, where before it was missed in none.
 
-*Before* is de2a8f9, and *after* is 5189ab6. Later commits, some of which change the protocol, were [measured a day later](2027-01-06-what-the-fixes-cost.md). The two builds alternated, three times each, on a
+*Before* is de2a8f9, and *after* is 5189ab6. Later commits, some of which change the protocol, were [measured a day later](run-2027-01-06-what-the-fixes-cost.md). The two builds alternated, three times each, on a
 virtual machine with 32 AMD EPYC cores that ran only three nodes, the generator and the emulator with its defaults (50-300 ms a request).
-All 18 runs passed [the benchmark's checks](../../bench/README.md#what-is-checked), and all are here, in their order. etcd was not run again.
+All 18 runs passed [the benchmark's checks](../bench/README.md#what-is-checked), and all are here, in their order. etcd was not run again.
 
 ## Steady load, and a killed leader
 
@@ -74,10 +74,10 @@ Catching up takes as long as it did. The p99 in the storm may be worse, but the 
 
 No fix was measured alone, so these are inferences.
 
-- [R1](../../journal/bug-R1-a-head-that-is-put-back.md): a new leader announces its head before it confirms anything, which takes a put and a read more. At the emulator's delays
+- [R1](bug-R1-a-head-that-is-put-back.md): a new leader announces its head before it confirms anything, which takes a put and a read more. At the emulator's delays
   those take 350 ms on average, which is most of what the gaps grew by. The cost follows the bucket's latency.
-- [K1](../../journal/bug-K1-a-hiccup-in-an-outage.md): before a silent leader is deposed, a put must show that the bucket works. That partly overlaps the leader timeout, and a killed leader needs no such put.
-- [L12](../../journal/bug-L12-the-last-batch.md): the log syncs twice for each batch. One synced append took about 0.35 ms here. A slower disk will pay more.
+- [K1](bug-K1-a-hiccup-in-an-outage.md): before a silent leader is deposed, a put must show that the bucket works. That partly overlaps the leader timeout, and a killed leader needs no such put.
+- [L12](bug-L12-the-last-batch.md): the log syncs twice for each batch. One synced append took about 0.35 ms here. A slower disk will pay more.
 
 ## Not measured
 

@@ -1,10 +1,10 @@
 # The checks of 2027-01-06
 
-These follow [the earlier checks of the last round](2027-01-05-last-round-checks.md), and are recorded in the same way. Somebody who wrote none of the fixes ran them. Every run is here, and none was repeated to make it pass.
+These follow [the earlier checks of the last round](run-2027-01-05-last-round-checks.md), and are recorded in the same way. Somebody who wrote none of the fixes ran them. Every run is here, and none was repeated to make it pass.
 Fixes landed meanwhile, so each row names its commit, and **only the runs [after the last fix](#after-the-last-fix) are of a110f88, which has them all**.
 Before that, up to six runs shared 9 of the machine's 32 cores; `plan fast` had no other of these runs beside it. "Load" is the whole machine's.
 
-**Later checks, with all of `plan full`, are on [a page of their own](2027-01-06-later-checks.md).**
+**Later checks, with all of `plan full`, are on [a page of their own](run-2027-01-06-later-checks.md).**
 
 **Runs of `plan full` were begun at 5f183ba on 2027-01-05,** with seeds 270501 to 270504, on an overloaded machine. Their records were lost, so they count for nothing.
 
@@ -50,11 +50,11 @@ the other plans lack. Every fault but *none* was run at least once, but those of
 | d587957 | 270627 | `--nodes 5 --proxy 3 --faults wipe-minority,shrink-kill-leader,strand-leader,stop-all-wipe,pause-follower,cut-leader-out,head-rolled-back,rolling-restart` | 106 to 349 | 134,700 | Passed. |
 | d587957 | 270633 | `--settle 30s --faults head-put-back-at-once` | 106 to 110 | 4,119 | Passed. |
 
-**`lost-head`** is the README's "A leader that was cut off can put the head once more" ([R1](../../journal/bug-R1-a-head-that-is-put-back.md)). With seed 270601 the old leader tried a put again 0.09 s before the winner's record had landed.
+**`lost-head`** is the README's "A leader that was cut off can put the head once more" ([R1](bug-R1-a-head-that-is-put-back.md)). With seed 270601 the old leader tried a put again 0.09 s before the winner's record had landed.
 With 270608 it sent one 0.08 s after. Both puts landed on the older head, and the node halted within 0.4 s. No other rule broke, and all nodes served again once the newest head was back.
 
-**`renewed` was new: one stall can shorten the TTL in a renewal's answer** ([F32](../../journal/bug-F32-a-short-ttl-after-one-stall.md)). Every TTL was true, and no lease ended early. But guarantees.md allowed a short one only while commits
-keep being slow. Only runs through proxies have this rule. The causes are from reading [the code](../../internal/server/etcdapi/keepalive.go).
+**`renewed` was new: one stall can shorten the TTL in a renewal's answer** ([F32](bug-F32-a-short-ttl-after-one-stall.md)). Every TTL was true, and no lease ended early. But guarantees.md allowed a short one only while commits
+keep being slow. Only runs through proxies have this rule. The causes are from reading [the code](../internal/server/etcdapi/keepalive.go).
 
 - Leases of 10 s were answered with 6 to 9 s when a leader gave up its lost quorum, and when the head came back. A late renewal is made again, and if that has not committed 4.2 s after the first began, the first is answered, less its lateness.
   At 3e6a32d a script with 200 holders showed this in one of two runs that killed the leader while the bucket paused for 4.3 s. It did not in two that killed both followers, or in two without a fault.
@@ -62,7 +62,7 @@ keep being slow. Only runs through proxies have this rule. The causes are from r
 
 ## Other runs
 
-[wholeapi](../../test/faults/cmd/wholeapi) was written for what no rule of the checker tests. It checks nested transactions, sorts, filters and compares over ranges and leases against a model, by gRPC and as JSON. It also checks elections, changes of
+[wholeapi](../test/faults/cmd/wholeapi) was written for what no rule of the checker tests. It checks nested transactions, sorts, filters and compares over ranges and leases against a model, by gRPC and as JSON. It also checks elections, changes of
 password, two users with one request id, snapshots, restores of a past moment, and that no secret is logged. Meanwhile nodes are killed, wiped, paused, cut off and stopped, and leadership is moved.
 
 | commit | seed | run | load | outcome |
@@ -106,14 +106,14 @@ Fresh seeds, run by an author of the fixes. CI runs the first 10,000, and every 
 | commit | seeds | outcome |
 |---|---|---|
 | 3e6a32d | 50,000 from 68,000,000 | Passed. |
-| a1ab46d | 100,000 from 69,000,000 | **Seed 69060448 failed:** [M10](../../journal/bug-M10-a-full-disk-and-an-emptied-one.md). More had been begun, and were stopped. |
+| a1ab46d | 100,000 from 69,000,000 | **Seed 69060448 failed:** [M10](bug-M10-a-full-disk-and-an-emptied-one.md). More had been begun, and were stopped. |
 | a110f88 | 200,000 from 70,000,000 | Passed. |
 
 ## Verdicts
 
-A promise that an open bug of the [README](../../README.md#known-issues) breaks at a110f88 is **broken** here, even if every run kept it. Only the first two rows were seen to break, and the next seven were assigned by reading.
+A promise that an open bug of the [README](../README.md#known-issues) breaks at a110f88 is **broken** here, even if every run kept it. Only the first two rows were seen to break, and the next seven were assigned by reading.
 F14, which strands etcd's own client, fits no numbered promise.
-"Held" speaks only of these runs. Other testers broke several such promises at 710dbe3 with reproductions of their own: [the journal](../../journal/README.md#bugs) has those bugs.
+"Held" speaks only of these runs. Other testers broke several such promises at 710dbe3 with reproductions of their own: [the journal](README.md#bugs) has those bugs.
 
 | promises | verdict |
 |---|---|
@@ -127,7 +127,7 @@ F14, which strands etcd's own client, fits no numbered promise.
 | 54, 55 | **Broken** by X10 and X6. Held in every run. |
 | 24, 41, 61, 82, 84, 87 | **Broken**: 24 and 87 by W4, 41 by K6 and F30, 61 by X10, 82 by H2, and 84 by C3 and X6. No run judged them. |
 | 2, 3, 4, 6, 7, 8, 9, 10, 16, 18, 19, 20, 21, 22, 23, 25, 26, 28, 30, 31, 32, 35, 37, 38, 40, 48, 56, 59, 60, 62, 63, 64, 65, 66 | Held. |
-| 12, 13, 14 | Held at about 2,000 writes a second, with 2,000 watchers and under a minute of history. Of the three, only the storm was [run at the brief's full size](2027-01-06-what-the-fixes-cost.md#the-storm), at 24aec65, and held three times. |
+| 12, 13, 14 | Held at about 2,000 writes a second, with 2,000 watchers and under a minute of history. Of the three, only the storm was [run at the brief's full size](run-2027-01-06-what-the-fixes-cost.md#the-storm), at 24aec65, and held three times. |
 | 17, 29, 53, 85, 88 | Held as far as the runs go: the calls that the two checkers make, calls through proxies, an upgrade from a build that was a few commits older, transactions as JSON, and the proxy's member list. |
 | 47, 49, 50, 51, 52, 76, 77, 78 | Held as far as the runs go: recoveries that used no revision twice and deleted nothing, snapshots under load, restores of uncompacted moments by right clocks, and imports and restores that were killed and run again. No recovery was interrupted. |
 | 69, 72, 79, 81 | Held as far as the runs go: no secret in a log or a metric, a full store but not its alarm, full disks and a follower's that hangs, and two learners. |

@@ -1,7 +1,7 @@
 # One machine, with the benchmark's own watch client
 
 These runs were made before 2027-01-05, when the leader timeout was 500 ms. To repeat them, add `--stock-client=false` to their
-commands. [performance.md](../performance.md) has the present figures.
+commands. [performance.md](../docs/performance.md) has the present figures.
 
 ## Against etcd
 
@@ -18,7 +18,7 @@ Medians of three runs at commit `5ce740a`. Cairn is ahead in every row, and reac
 | loading the 4 GB | 13.8 s | 41.3 s | 0.33 | a quarter or less | **no** |
 
 - **The floor** is a relay with no log and no replicas, on the stock gRPC server. Its p99, 9.0 ms, is *worse* than Cairn's,
-  which [serves a broadcast gently](../../journal/03-the-slowest-writes.md#later-stage-by-stage). The best that we have ever seen of it,
+  which [serves a broadcast gently](03-the-slowest-writes.md#later-stage-by-stage). The best that we have ever seen of it,
   2.9 ms, would allow 7 ms: two runs of three are within that. Cairn's median is three times the relay's.
 - **Across a kill** the p99 is the gap less about 80 ms, and the gap is one put to the bucket, or two if the dead leader had
   one in flight. These three gaps were long ones. Five other full-size kills on quiet machines, two of this code and three
@@ -30,17 +30,17 @@ Medians of three runs at commit `5ce740a`. Cairn is ahead in every row, and reac
 - **The burst** barely disturbs Cairn, whose calm confirm p99 is 5.1 ms. A tenth of etcd's would be 3 ms, which is below that.
   In our earlier comparison etcd took 124 ms.
 - **Loading.** The goal is 10.3 s. The disk is no excuse: it syncs about 1.6 GB/s, so three logs need 7.6 s.
-  See [journal/35](../../journal/35-loading.md).
+  See [journal/35](35-loading.md).
 - **Memory is a loss:** 6.6 GB a node against etcd's 3.6 GB and the page cache, since Cairn holds every live value in its heap.
 - **With gRPC's own client** for the watchers, as etcd's Go client has it (`--stock-client`, one run of 20 s each), the p99 was
   12.0 ms against 60.2, on 5.0 cores against 10.6.
 - **etcd's figure across a kill depends on the client.** etcd drops proposals that were on their way to the dead
   leader, so they wait for `--attempt-timeout`, here 2 s. Another generator measured 12-17 s
-  ([journal/52](../../journal/52-what-the-benchmark-assumes.md)).
+  ([journal/52](52-what-the-benchmark-assumes.md)).
 
-![p99 over time, through the leader's death](../charts/failover.svg)
+![p99 over time, through the leader's death](../docs/charts/failover.svg)
 
-![p99 against the writes offered](../charts/load.svg)
+![p99 against the writes offered](../docs/charts/load.svg)
 
 ## Through each fault
 
@@ -59,11 +59,11 @@ watchers. The last column is for the three seconds or so that the fault lasts.
 
 - **The gap is the cluster's, not each client's.** Watchers on a node that is paused or cut off were held up for about as
   long as the fault lasted, 3 s: hence the last column. A request sent there waits out its 2 s timeout.
-- A killed *process* is noticed in a few milliseconds, by [its deathwatch](../../journal/09-the-deathwatch.md). A dead
+- A killed *process* is noticed in a few milliseconds, by [its deathwatch](09-the-deathwatch.md). A dead
   *machine* is like a leader that is wholly cut off.
 - The gap can be shorter than a 2 s put. The emulator applies a put half way through its delay, and reads stay quick.
 - There was no needless takeover in the 70 rounds, nor, with earlier code, in
-  [30 minutes on a busy machine](../../journal/04-a-leaders-death.md#no-needless-takeovers).
+  [30 minutes on a busy machine](04-a-leaders-death.md#no-needless-takeovers).
 
 ## Every run
 
@@ -132,8 +132,8 @@ go run ./bench failover $flags --faults cut-off,cut-from-followers,kill-slow-put
 
 The steady figures are for 30 s. "Most writes" is the best step of 4 s whose p99 stayed under 500 ms, which says nothing
 of an hour at that rate. The figures, rounded and with only the kills' timelines, are in
-[compare.json](../charts/compare.json) and [faults.json](../charts/faults.json).
+[compare.json](../docs/charts/compare.json) and [faults.json](../docs/charts/faults.json).
 
-Trade-offs that were built and measured: [small tails in the head](../../journal/05-tails-in-the-head.md),
-[a synced log or a quorum in memory](../../journal/06-synced-or-in-memory.md),
-[the bytes between nodes](../../journal/07-bytes-between-nodes.md), and [gRPC's server or our own](../../journal/08-our-own-transport.md).
+Trade-offs that were built and measured: [small tails in the head](05-tails-in-the-head.md),
+[a synced log or a quorum in memory](06-synced-or-in-memory.md),
+[the bytes between nodes](07-bytes-between-nodes.md), and [gRPC's server or our own](08-our-own-transport.md).

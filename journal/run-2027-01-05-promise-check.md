@@ -83,21 +83,21 @@ The story's five other parts passed. This part also fell behind before its fault
 The story was behind before its first fault, which came after four minutes and was the only one of ten that it reached. Writes never paused for more than 256 ms.
 The node had 113 of its 136 watchers lagging, and had sent 62 to 76 GB on each of three client connections, or about 200 MB a second. Data was waiting
 unread in the sockets of both the proxy and the test's own process. So the likely cause is that the readers were short of processor time, as
-[had been seen before](../../journal/150-checking-the-proxy-and-the-client.md#the-runs). That is not proved, and a limit on what one connection through the proxy can carry
+[had been seen before](150-checking-the-proxy-and-the-client.md#the-runs). That is not proved, and a limit on what one connection through the proxy can carry
 is not ruled out. It is not mended.
 Its record has no verdict. The story stopped before its last flush, so the history lacks the last 4,901 revisions. Each objection that `witness check` printed
 was about those, but it prints only the first few of each kind.
 
 **`TestNodesKilledWithReallyFullDisksKeepEveryPromise`: `writesApplyWholeAndOnce` found no cause for revision 61,968.** At full size the story puts 400 MB under one key
 lease. Its deletion was rightly refused, since one revision may delete only 256 MiB. The lease then expired over two revisions: 5,365 keys of 268,405,585 bytes
-at 61,968, and the other 2,665 at 61,977. [The list of differences](../guide/compatibility.md#differences) already said so at 1753ed3, but promise 6 and the checker
+at 61,968, and the other 2,665 at 61,977. [The list of differences](../docs/guide/compatibility.md#differences) already said so at 1753ed3, but promise 6 and the checker
 said that a lease's keys always go at one revision. No other check objected. Promise 6 now states the exception. The story and the checker are unchanged, so
 **it will fail again with `-full`** whenever that batch is filled. Either a lease must be kept from growing so large, or the checker must
 allow a part only when one more key would pass the bound.
 
 ## Promises that no record checks
 
-The five promises of the README, and promises 6 to 9 of [the guarantees](../guide/guarantees.md), each have a check and stories. These have less:
+The five promises of the README, and promises 6 to 9 of [the guarantees](../docs/guide/guarantees.md), each have a check and stories. These have less:
 
 - Eight stories keep no record, though the guarantees said that all do: the two on slow links, the key lease under a full backlog, the disks that the log filled,
   the leader with a long timeout, the two on tokens, and the damage that only a follower's read meets.

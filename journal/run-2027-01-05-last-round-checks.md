@@ -1,10 +1,10 @@
 # The checks of the last round
 
-Every run of [the promise checker](../../test/promises) and of [the power cuts](../../test/power-cuts), the failed ones too, with a verdict for each of
-[the promises](../guide/promises.md). No run was repeated to make it pass. Each check has a section, and the newest is last. To add one, copy a section: a row for each
+Every run of [the promise checker](../test/promises) and of [the power cuts](../test/power-cuts), the failed ones too, with a verdict for each of
+[the promises](../docs/guide/promises.md). No run was repeated to make it pass. Each check has a section, and the newest is last. To add one, copy a section: a row for each
 run, and every promise in exactly one row of the verdicts. A promise that no run put to the test is **not tested**, whatever CI's tests say of it.
 
-**Later checks are in [the results of 2027-01-06](2027-01-06-checks.md), and in [those that followed them](2027-01-06-later-checks.md).**
+**Later checks are in [the results of 2027-01-06](run-2027-01-06-checks.md), and in [those that followed them](run-2027-01-06-later-checks.md).**
 
     go build -o bin/ ./cmd/cairn ./test/faults/cmd/relay && go -C test/promises build -o ../../bin/ .
     bin/promises plan short --bin bin/cairn --dir bin/short --seed N --port-base 21000 &
@@ -12,7 +12,7 @@ run, and every promise in exactly one row of the verdicts. A promise that no run
     bin/promises plan fast  --bin bin/cairn --dir bin/fast  --seed N --port-base 21200 &
     sudo SEED=N test/power-cuts
 
-A row that gives only flags is `promises run --quiet 3s` with those. Names such as K1 are bugs: see [the journal](../../journal/README.md) and the [README](../../README.md).
+A row that gives only flags is `promises run --quiet 3s` with those. Names such as K1 are bugs: see [the journal](README.md) and the [README](../README.md).
 
 ## Before the round, at de2a8f9
 
@@ -130,7 +130,7 @@ Those who made and attacked the fixes ran these, on their own working trees. The
 | the same | 9112, 9118 | `--faults head-put-back-at-once` | **Failed.** `place-kept` alone (P3, not yet fixed). |
 | not known: K1's fix | 9112 | K1's case | **Failed.** `place-kept` alone (P3). `reads-go-on` held. |
 | not known: P3's fix | 9107, 9108, 9109 | runs with locks | `place-kept` and `one-holder` held. |
-| 1c92df8 | 9108 | `--secure --proxy 2 --faults dead-leader,pause-leader,reset-proxy-links --rounds 2` | **Failed.** `no-error`: 13 calls got `no leader`, at a load of over 70 ([E1](../../journal/bug-E1-no-leader-while-connections-are-reset.md)). |
+| 1c92df8 | 9108 | `--secure --proxy 2 --faults dead-leader,pause-leader,reset-proxy-links --rounds 2` | **Failed.** `no-error`: 13 calls got `no leader`, at a load of over 70 ([E1](bug-E1-no-leader-while-connections-are-reset.md)). |
 | not known: around E1's fix | not in the logs | those faults three times, and eight rounds of *reset-proxy-links* | Three passed. One of those with the three faults went from its fourth fault straight to its closing reads, and was cancelled five minutes later. It has no verdict, and its log gives no cause. |
 | not known | 5151, 77301 | `--faults restore-twice,recover-twice,import` | Passed. A first start of 77301 found a port in use. |
 | not known: L12's first and present witness | 880011, 880012 | `WRITES=800 test/power-cuts three`, and `teeth` for the second | Passed, the first with 24 cuts. |
@@ -169,7 +169,7 @@ The runs of the plans were made side by side, each with its own seed, on 32 core
 - **Seed 31007.** Two nodes bid. One won, the older head was put back 0.11 s later, and the other's bid then landed on it. All three stayed halted when the newest head was back.
   That is the README's "Nodes can stay halted". The bid had not hung: it took 0.22 s, which is an ordinary put of these runs. The same seed had passed with R1's first fix, but a seed does not fix the timing of real processes.
 
-A promise that an open bug of the [README](../../README.md#known-issues) breaks is **broken** here, even if every run kept it. Only the first row was seen to break in these runs. The others were assigned by reading the README's entries.
+A promise that an open bug of the [README](../README.md#known-issues) breaks is **broken** here, even if every run kept it. Only the first row was seen to break in these runs. The others were assigned by reading the README's entries.
 
 | promises | verdict |
 |---|---|
@@ -205,4 +205,4 @@ Its author ran these, at a load of 100 to 180 on 32 cores. They put only promise
 | aa5d188 | 31007 | 4,312 | Passed. |
 | aa5d188 | 270404 | 4,147 | Passed. |
 
-A seed does not fix the timing of real processes, so these passes do not show that a second bid landed. **Both promises stay broken** by [what is left of R1](../../journal/bug-R1-a-head-that-is-put-back.md#the-third-fix), and the fault can fail again.
+A seed does not fix the timing of real processes, so these passes do not show that a second bid landed. **Both promises stay broken** by [what is left of R1](bug-R1-a-head-that-is-put-back.md#the-third-fix), and the fault can fail again.

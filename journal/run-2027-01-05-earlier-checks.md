@@ -1,6 +1,6 @@
 # Earlier checks
 
-These are of commits up to de2a8f9, and say what was known then. [Later checks](2027-01-05-last-round-checks.md) have their own page.
+These are of commits up to de2a8f9, and say what was known then. [Later checks](run-2027-01-05-last-round-checks.md) have their own page.
 
 ## The simulation
 
@@ -20,16 +20,16 @@ go test ./test/sim -run '^TestSeeds$' -timeout 0 -first 1 -seeds 1000000
 
 Someone who had written none of the product listed the promises of these documents, and ran the stories with `-full`.
 
-**[The latest check](2027-01-05-values-check.md), after large values left the heap, was not complete, and not clean.** Two stories failed at `-full`, because watchers that wanted
+**[The latest check](run-2027-01-05-values-check.md), after large values left the heap, was not complete, and not clean.** Two stories failed at `-full`, because watchers that wanted
 previous values got only 25 to 47 revisions a second: in one the caches of values were being destroyed, and in the other a node had restarted without its own. Each led to a fix.
 After the last fix five stories ran once each at `-full`, and passed, with 906,464 confirmed writes: those two, the mixes on three and five nodes, and the mix through the proxy and package `client`.
 The small stories passed with `-cold` before that fix, and the upgrades were not run. No record shows a wrong answer or a lost write. Two things are **not mended**:
 
 - The mix on three nodes took 130 s to end after its last fault, twice as long as the other mixes or more, and we do not know why.
-- The story of the full disks [failed twice in CI](2027-01-05-values-check.md#a-failure-in-ci) under the race detector, once after the last fix. The followers lost their leader
+- The story of the full disks [failed twice in CI](run-2027-01-05-values-check.md#a-failure-in-ci) under the race detector, once after the last fix. The followers lost their leader
   while the bucket was down, and nobody can take over until it returns.
 
-**[The check before it](2027-01-05-promise-check.md) was not complete, and not clean.** It had time for only some of the stories at `-full`, on a
+**[The check before it](run-2027-01-05-promise-check.md) was not complete, and not clean.** It had time for only some of the stories at `-full`, on a
 crowded machine, and three of them failed. One found a bug, now fixed, by which the proxy could pass on a deposed node's refusal of a watch.
 In another a key lease of 400 MB expired over two revisions. No lease can now grow so large, and that story has since passed at `-full`.
 The third is not mended: a watcher behind the proxy fell two minutes behind. It found no lost write, stale read or missed event.
@@ -40,7 +40,7 @@ The earlier checks were made before there was a proxy, a quota or a memory budge
 |---|---|---|
 | ed69fd6 | All 29 stories, with the five mixes on seed 8201 and the upgrades from 8aa8927: 44 records, 4,717,155 confirmed writes, 109 million events | Every story passed, at its first run. |
 | d9ba809, with the same protocol | 19 stories or parts of them, with the mixes on seeds 8100 and 8101: 28 records, 3,319,998 confirmed writes, 77 million events | No wrong answer. The slow bucket's story failed its comparison of latencies, on a shared machine. |
-| 83d91cd | The overload story and the relayed mix, both new | No wrong answer. The mix [ran out of time](../../journal/69-corrected-tests.md#a-new-mix-that-ran-out-of-time) in its closing inspection. |
+| 83d91cd | The overload story and the relayed mix, both new | No wrong answer. The mix [ran out of time](69-corrected-tests.md#a-new-mix-that-ran-out-of-time) in its closing inspection. |
 | a5e4ac6, before `internal/server/grpcserver` and relaying | All 22 stories of that time, with four mixes on seeds 7201 to 7204: 3,653,109 confirmed writes, 89 million events | Every check passed. |
 
 Five stories at a time shared 32 cores, at a load of 60 to 110, so not all will have kept up 3,000 writes a second. The slow bucket's
@@ -50,11 +50,11 @@ story needs the machine to itself. At d9ba809 it was wrongly denied that, and it
 To see that the additions have teeth, a watch's skip was made one out, and a write that was turned away was decided anyway. The checks caught both.
 
 The mix without a cache passed that check only with its nodes inspected at once. They are inspected in turn again, which
-it passes at `-full` now that [a node lists the past faster](../../journal/127-listing-the-past.md).
+it passes at `-full` now that [a node lists the past faster](127-listing-the-past.md).
 
 These are still not checked under faults and this load together:
 
 - The Lock and Election services, which only `test/compat` takes through failovers.
 - TLS and users beyond one story with a paused leader, limits, `cairn recover` and `cairn import`.
 - The fleet's 600,000 keys and 50,000 watchers. A story has 50,000 keys, and about 40 watchers a node. Only
-  [the benchmark's checks](../../bench/README.md#what-is-checked) run at that size.
+  [the benchmark's checks](../bench/README.md#what-is-checked) run at that size.
