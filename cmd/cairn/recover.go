@@ -34,7 +34,7 @@ func recoverCommand() *cobra.Command {
 	yes := flags.Bool("yes", false, "do not ask")
 	cluster := flags.String("cluster", "", "id of the cluster to recover, if the prefix holds objects of several")
 	// This gains a cluster that runs again when the better way is closed. It is off because it drops confirmed writes that some disk
-	// or node may still have. Give it only when the nodes that the refusal names are gone for good. The gain was not measured. See
+	// or node may still have. Give it only when the way that the refusal names cannot be taken. The gain was not measured. See
 	// journal/bug-K2-recover-refuses.md and journal/bug-O6-the-last-copy.md.
 	flags.BoolVar(&options.AcceptLoss, "accept-loss", false, "go on even though the command has named a way that loses less")
 	giveUp := flags.StringSlice("give-up", nil, "`names` of the nodes that are gone for good, with commas between; writes that only they hold are lost")

@@ -24,16 +24,16 @@ type header struct {
 	Checksum                                     uint64 // FNV-1a of the above
 }
 
-// checkLength fails unless both headers are sound, and size bytes hold every page that they count.
-func checkLength(f io.ReaderAt, size int64) error {
+// readHeader returns the newer header. It fails unless both are sound, and size bytes hold every page that they count.
+func readHeader(f io.ReaderAt, size int64) (newer header, _ error) {
 	var offset int64
 	for range 2 {
 		var h header
 		raw := make([]byte, binary.Size(h))
 		if _, err := f.ReadAt(raw, offset+pageHeaderBytes); err == io.EOF {
-			return fmt.Errorf("%w: it is cut short, at %d bytes", codec.ErrCorrupt, size)
+			return h, fmt.Errorf("%w: it is cut short, at %d bytes", codec.ErrCorrupt, size)
 		} else if err != nil {
-			return err
+			return h, err
 		}
 		_, _ = binary.Decode(raw, binary.LittleEndian, &h) // raw has the right size
 		sum := fnv.New64a()
@@ -41,14 +41,16 @@ func checkLength(f io.ReaderAt, size int64) error {
 		offset = int64(h.PageBytes)
 		switch {
 		case sum.Sum64() != h.Checksum || offset == 0:
-			return fmt.Errorf("%w: one of the database's two headers is damaged", codec.ErrCorrupt)
+			return h, fmt.Errorf("%w: one of the database's two headers is damaged", codec.ErrCorrupt)
 		case uint64(size/offset) < h.Pages:
-			return fmt.Errorf("%w: it is cut short, at %d bytes of %d", codec.ErrCorrupt, size, h.Pages*uint64(offset))
+			return h, fmt.Errorf("%w: it is cut short, at %d bytes of %d", codec.ErrCorrupt, size, h.Pages*uint64(offset))
 		case size%offset != 0:
-			return fmt.Errorf("%w: it is cut short or has been added to, since it ends inside a page", codec.ErrCorrupt)
+			return h, fmt.Errorf("%w: it is cut short or has been added to, since it ends inside a page", codec.ErrCorrupt)
+		case h.Transaction >= newer.Transaction:
+			newer = h
 		}
 	}
-	return nil
+	return newer, nil
 }
 
 // checkVersion fails unless etcd can have stored kv at that revision.

@@ -89,11 +89,17 @@ func (r *reader) checkHash(ctx context.Context, f *os.File) ([]byte, error) {
 	if hashed {
 		size -= sha256.Size
 	}
-	if err := checkLength(f, size); err != nil {
+	header, err := readHeader(f, size)
+	if err != nil {
 		return nil, err
 	}
 	if !hashed && !r.AllowNoHash {
 		return nil, ErrNoHash
+	}
+	if !hashed {
+		if err := checkPages(ctx, f, header); err != nil {
+			return nil, err
+		}
 	}
 	if _, err := f.Seek(0, io.SeekStart); err != nil {
 		return nil, err

@@ -153,3 +153,21 @@ func TestADatabaseThatDisagreesWithItselfIsRefusedThoughItNeedsNoHash(t *testing
 		}
 	}
 }
+
+func TestNoWrongBitInTheStructureOfAPageChangesWhatIsRead(t *testing.T) {
+	t.Parallel()
+	state := sample(150, 40)
+	file := save(t, state)
+	database := file[:len(file)-sha256.Size]
+	for page := 0; page < len(database); page += os.Getpagesize() {
+		for at := page; at < page+pageHeaderBytes+2*elementBytes; at++ {
+			for _, bit := range []byte{1, 4} {
+				database[at] ^= bit
+				if got, err := load(t, database, true); err == nil && !reflect.DeepEqual(contents(got), contents(state)) {
+					t.Errorf("with a wrong bit at %d, it came back different, with %d keys", at, got.Keys())
+				}
+				database[at] ^= bit
+			}
+		}
+	}
+}
