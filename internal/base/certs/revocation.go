@@ -9,6 +9,7 @@ import (
 	"encoding/asn1"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync"
 )
@@ -31,12 +32,19 @@ type list struct {
 // revocations are all the lists in one file.
 type revocations []*list
 
+// pemAndComments matches a block, with what `openssl crl -text` puts before it, or a comment. Package pem skips all else in silence.
+var pemAndComments = regexp.MustCompile(`(?ms)(^Certificate Revocation List[^\x00-\x08]*?)?^-----BEGIN .*?^-----END [^-]*-----|^#[^\n]*`)
+
 // parseRevocations reads lists in PEM or DER. It fails unless it can read them all.
 func parseRevocations(der []byte) (all revocations, err error) {
 	if marked := max(bytes.Count(der, []byte("-BEGIN")), bytes.Count(der, []byte("-----END"))); marked > 0 {
 		blocks := pemBlocks(der)
 		if len(blocks) != marked {
 			return nil, errors.New("a PEM block is indented, damaged or cut short")
+		}
+		if rest := bytes.TrimSpace(pemAndComments.ReplaceAll(withoutBOM(der), nil)); len(rest) > 0 {
+			return nil, fmt.Errorf("beside its PEM it has %d other bytes, which may be a list in another form: "+
+				"convert that with `openssl crl`, and begin any comment with #", len(rest))
 		}
 		der = slices.Concat(blocks...)
 	}

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509/pkix"
 	"encoding/asn1"
+	"encoding/base64"
 	"encoding/pem"
 	"os"
 	"path/filepath"
@@ -91,6 +92,7 @@ func TestAListIsReadInEachOfItsForms(t *testing.T) {
 		"two in DER":   slices.Concat(der(empty), der(full)),
 		"version 1":    version1(ca, alice),
 		"BOM and CRLF": append([]byte("\ufeff"), bytes.ReplaceAll(cat(full, empty), []byte("\n"), []byte("\r\n"))...),
+		"commented":    slices.Concat([]byte("# ours\n"), cat(full), []byte("\n# the end")),
 		"after text":   append([]byte("Certificate Revocation List (CRL):\n"), cat(full)...),
 	} {
 		p.list(cat(empty))
@@ -111,6 +113,10 @@ func TestAListThatCannotBeUsedLetsNobodyIn(t *testing.T) {
 		"text":                 []byte("404 not found"),
 		"a certificate":        cat(ca.CertFile),
 		"the second cut short": both[:len(both)-40],
+		"DER after PEM":        slices.Concat(cat(ca.Revoke()), der(ca.Revoke(alice))),
+		"UTF-16 after PEM":     slices.Concat(cat(ca.Revoke()), bytes.Join(bytes.Split(cat(ca.Revoke(alice)), nil), []byte{0})),
+		"base64 before PEM":    slices.Concat(base64.StdEncoding.AppendEncode(nil, der(ca.Revoke(alice))), []byte("\n"), cat(ca.Revoke())),
+		"a failed download":    slices.Concat([]byte("<html>404 not found</html>\n"), cat(ca.Revoke())),
 		"a bad signature":      withBadSignature(der(ca.Revoke())),
 		"from a namesake":      cat(certstest.NewCA(t).Revoke()),
 	} {
