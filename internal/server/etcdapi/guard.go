@@ -44,13 +44,18 @@ type watchGuard struct {
 // A streamOwner is the user who opened a stream, and the salt of that time. Another salt means
 // that authentication has been turned off and on again, after which everybody must sign in anew.
 type streamOwner struct {
-	name string
-	salt []byte
+	name  string
+	since uint64 // tells them from a later user of that name
+	salt  []byte
+}
+
+func (o *streamOwner) isIn(p *auth.Policy) bool {
+	return bytes.Equal(o.salt, p.Salt()) && o.since == p.UserSince(o.name)
 }
 
 // user returns whose rights the stream has.
 func (g *watchGuard) user(state *store.State) (auth.Caller, auth.Refusal) {
-	if owner := g.owner.Load(); owner != nil && bytes.Equal(owner.salt, state.Policy().Salt()) {
+	if owner := g.owner.Load(); owner != nil && owner.isIn(state.Policy()) {
 		return auth.Caller{Name: owner.name}, auth.Allowed
 	}
 	caller, refusal := g.server.checkAccess(g.ctx, state, anyUser)
@@ -62,7 +67,7 @@ func (g *watchGuard) user(state *store.State) (auth.Caller, auth.Refusal) {
 
 // admit notes that a state has let the stream's caller in.
 func (g *watchGuard) admit(state *store.State, caller auth.Caller) {
-	g.owner.Store(&streamOwner{caller.Name, state.Policy().Salt()})
+	g.owner.Store(&streamOwner{caller.Name, state.Policy().UserSince(caller.Name), state.Policy().Salt()})
 }
 
 // check returns watch.Forbidden if a watch of these keys must end while others go on.

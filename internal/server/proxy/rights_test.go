@@ -172,3 +172,17 @@ func TestTheStockClientLearnsOfALostRightWhenItWatchesAgain(t *testing.T) {
 		t.Errorf("the other watch: %+v, %v", r, r.Err())
 	}
 }
+
+// That is how the guide says to cut off someone who has stolen a password. A script, or a node that lags, takes no time over it.
+func TestAWatchDoesNotPassToANewUserOfTheSameName(t *testing.T) {
+	t.Parallel()
+	atANodeAndAProxy(t, func(t *testing.T, w twoWatches) {
+		administer(t, w.node, auth.Change{Op: auth.DeleteUser, User: "alice"})
+		administer(t, w.node, auth.Change{Op: auth.AddUser, User: "alice", Secret: newPassword.Secret})
+		administer(t, w.node, auth.Change{Op: auth.GrantRole, User: "alice", Role: "alice"})
+		w.put("key")
+		if r, err := w.Recv(); status.Code(err) != codes.Unavailable {
+			t.Errorf("the deleted user's watch got %v, %v", r, err)
+		}
+	})
+}
