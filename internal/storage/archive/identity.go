@@ -131,13 +131,16 @@ func (a *Archive) readIdentity(ctx context.Context, cluster uint64) (storedIdent
 	switch modified, err := a.modified(ctx, s.Anchor); {
 	case errors.Is(err, bucket.ErrNotFound):
 		return s, fmt.Errorf("%w: %s is missing", ErrCopy, s.Anchor)
-	case err == nil && modified.UnixMilli() != s.Modified:
+	case err == nil && !sameTime(modified.UnixMilli(), s.Modified):
 		return s, fmt.Errorf("%w: %s was written at %s, but this store dates it %s", ErrCopy, s.Anchor,
 			time.UnixMilli(s.Modified).UTC().Format(time.RFC3339Nano), modified.UTC().Format(time.RFC3339Nano))
 	default:
 		return s, err
 	}
 }
+
+// sameTime compares milliseconds. Of two endpoints of one store, or two of its versions, one may list whole seconds.
+func sameTime(x, y int64) bool { return x == y || min(x, y) == max(x, y)/1000*1000 }
 
 func (a *Archive) getIdentity(ctx context.Context, cluster uint64) (s storedIdentity, err error) {
 	var data []byte

@@ -159,3 +159,31 @@ func TestABucketIsNotAdoptedWhileItsHeadMovesOrIsRolledBack(t *testing.T) {
 		t.Errorf("afterwards: %v", err)
 	}
 }
+
+// wholeSeconds is an endpoint that lists times without their fractions.
+type wholeSeconds struct{ bucket.Bucket }
+
+func (b wholeSeconds) List(ctx context.Context, prefix string) ([]bucket.Object, error) {
+	objects, err := b.Bucket.List(ctx, prefix)
+	for i := range objects {
+		objects[i].Modified = objects[i].Modified.Truncate(time.Second)
+	}
+	return objects, err
+}
+
+func TestABucketIsItselfThoughOneEndpointListsWholeSeconds(t *testing.T) {
+	for first := range 2 {
+		h := &home{T: t}
+		h.store = h.newStore()
+		endpoints := []bucket.Bucket{h.store, wholeSeconds{h.store}}
+		made, err := openAt(endpoints[first], homeURL).EnsureIdentity(t.Context(), homeCluster)
+		h.check(err)
+		if id, err := openAt(endpoints[1-first], homeURL).Identity(t.Context(), homeCluster); err != nil || id != made {
+			t.Errorf("made at endpoint %d, and read at the other: %v", first, err)
+		}
+		h.clock.Add(1000)
+		if _, err := openAt(wholeSeconds{h.copyTo(h.newStore(), "")}, homeURL).Identity(t.Context(), homeCluster); !errors.Is(err, ErrCopy) {
+			t.Errorf("a copy from the next second: %v", err)
+		}
+	}
+}
