@@ -147,6 +147,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 
 ## Running it
 
+- [465](465-a-short-manual.md) A short manual, apart from the records
 - [80](80-recovery.md) How `cairn recover` gets the surviving logs, and what running nodes do about it
 - [81](81-etcd-snapshots.md) etcd's snapshot files: live keys only, built by bbolt on disk
 - [85](85-who-is-calling.md) Knowing who is calling
@@ -171,12 +172,60 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [158](158-a-review-of-tokens-repeats-and-changed-tests.md) A review of tokens, repeats, JSON over HTTP/2, and the tests that changed with them
 - [172](172-hang-ups-and-shared-connections.md) Hang-ups that nobody read, and one caller's headers on a shared connection
 
+## Work on a branch that never landed
+
+These pages tell of a line of work that began before v0.2.0 and was never merged. Its code and its records of runs were squashed into 58e2cc4, so the commits that they cite are gone. "Stands" on a page speaks of that branch.
+Each begins with what became of it, and [L0](bug-L0-the-later-work.md) says which of the branch's bug fixes were brought over.
+
+- [225](225-one-memory-monitor.md) One memory monitor
+- [230](230-a-list-that-lasts-minutes.md) A list that lasts minutes
+- [231](231-the-guards-for-a-heap-of-values.md) The guards that a heap of values needed
+- [232](232-a-few-omitted-values.md) A few omitted values
+- [233](233-the-replay-is-not-bounded.md) The replay is not bounded
+- [235](235-one-admission-queue.md) One admission queue
+- [240](240-the-proxys-own-client.md) The proxy's own client
+- [241](241-credit-from-one-budget.md) Credit that follows a stream's rate, from one budget
+- [242](242-twenty-thousand-writes-through-proxies.md) 20,000 writes a second through proxies: not reached
+- [245](245-two-connections.md) A fleet of clients, and a leader's death
+- [246](246-clients-spread-by-rank.md) Clients spread by themselves
+- [250](250-compressing-a-value-once.md) Compressing a value once
+- [251](251-differences.md) Differences
+- [255](255-what-slows-writes-in-a-storm.md) What slows writes in a storm
+- [256](256-replay-follows-the-writes.md) Should replay follow the writes?
+- [257](257-yields-and-slabs-apart.md) `sched_yield` and the slabs, apart
+- [260](260-a-stall-in-an-outage.md) A leader that stalls while the bucket is down
+- [261](261-a-leader-that-stays-cut-off.md) A leader that stays cut off, and whose head is put back
+- [262](262-a-small-spare-that-starts-first.md) A small spare that starts while nobody leads
+- [265](265-what-a-write-costs-in-wake-ups.md) What a write costs in wake-ups, and four tries at it
+- [270](270-attacking-packed-values-and-the-check.md) Attacking packed values, the check of the bucket and the accounts
+- [275](275-ten-times-through-proxies.md) Ten times the fleet, through proxies
+- [280](280-attacking-the-admission-queue.md) Attacking the admission queue
+- [285](285-callers-that-do-not-read.md) Callers that do not read, after a failover
+- [295](295-searches-share-their-blocks.md) Hundreds of searches, each with its own block
+- [300](300-a-node-inside-another-program.md) A node inside another program
+- [301](301-the-house.md) Moving, renaming and rewriting without a change of behaviour
+- [305](305-a-second-grpc-server.md) A second gRPC server, behind a flag
+- [310](310-settings-in-the-head.md) Settings in the head, and a peer CA by rolling restarts
+- [315](315-zones.md) Zones
+- [320](320-the-outage-lease.md) The outage lease
+- [321](321-a-restart-in-an-outage.md) A restart in an outage
+- [325](325-the-backlog-on-the-disk.md) The backlog on the disk
+- [330](330-trusting-disks.md) Trusting disks
+- [331](331-advice-that-loses-nothing.md) Advice that loses nothing
+- [335](335-a-node-that-is-its-own-quorum.md) A node that is its own quorum
+- [340](340-the-last-two-nodes.md) A silent leader, when one seal is enough
+- [341](341-a-standby-in-bucket-mode.md) A standby in bucket mode
+- [342](342-noticing-an-outage.md) Noticing a cut, and an outage of the bucket
+
 ## Records of runs
 
 Each is true of the commits that it names.
 
 - [466](466-what-the-fault-tests-found.md) What the fault tests found, on one machine and on several
 - [2027-01-04](run-2027-01-04-lean-client.md) One machine, with the benchmark's own watch client
+- [2027-01-05](run-2027-01-05-against-etcd.md) Against etcd, on one machine
+- [2027-01-05](run-2027-01-05-separate-machines.md) On separate machines, and at ten times the load
+- [2027-01-05](run-2027-01-05-history.md) History and replay
 - [2027-01-05](run-2027-01-05-dead-machines.md) Dead machines, and the comparison with the stock client: 2027-01-05
 - [2027-01-05](run-2027-01-05-earlier-checks.md) Earlier checks
 - [2027-01-05](run-2027-01-05-last-round-checks.md) The checks of the last round

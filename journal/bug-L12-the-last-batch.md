@@ -27,7 +27,7 @@ and the test of an append's operations now requires two writes and two syncs, an
 The story of a restart on full disks stopped catching its planted mistake, since a start there no longer ran out of space. A second story leaves no block free, and catches it. The 10,000 usual seeds passed.
 
 **Cost.** A second sync for each batch, so a write waits about twice as long for the disk. In two runs each of `BenchmarkThreeLogs` at 3,000 entries a second, on a very busy machine,
-the median went from 0.5 ms to 0.8 and 1.2 ms. The figures in [performance.md](../docs/performance.md) and [scaling.md](../docs/scaling.md) are from before.
+the median went from 0.5 ms to 0.8 and 1.2 ms. The figures in [performance.md](run-2027-01-05-against-etcd.md) and [scaling.md](run-2027-01-05-separate-machines.md) are from before.
 
 **Attacked.** `test/power-cuts three`, at 800 writes a second, took no sound disk for a damaged one: 24 cuts with the witness that was not synced (seed 880011), and a shorter run with the one that was (seed 880012),
 whose stage `teeth` passed too. The hole that the first witness left is why it is now synced.

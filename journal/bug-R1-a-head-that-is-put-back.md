@@ -36,7 +36,7 @@ The 50,000 fresh seeds from 12,000,001 passed with it, and so did the three orig
 
 **Its cost.** A failover takes one put and one read more. In the simulation, at 100 ms a request, the median gap after a kill went from about 100 to 330 ms, after a silent death from 370 to 540 ms,
 and with 2 s puts from 3.6 to 6.2 s. A change of voters costs the same. **Without voters a write takes two puts in place of one,** as does a renewal of the lease, which then lapses now and then if puts take over 2.5 s.
-The failover times in the README and in docs/performance.md were measured before this.
+The failover times in the README and in journal/run-2027-01-05-against-etcd.md were measured before this.
 
 Stories whose limits assumed the old count of requests were replaced. Five keep their limit for all but the announcement, which has one of its own (`expectFailover`). The one with a slow bucket allows a third put,
 and that of two voters two announcements. `TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds` now puts the record back too, or the rollback would be noticed.

@@ -1,7 +1,7 @@
 # One machine, with the benchmark's own watch client
 
 These runs were made before 2027-01-05, when the leader timeout was 500 ms. To repeat them, add `--stock-client=false` to their
-commands. [performance.md](../docs/performance.md) has the present figures.
+commands. [performance.md](run-2027-01-05-against-etcd.md) has the present figures.
 
 ## Against etcd
 
@@ -38,9 +38,9 @@ Medians of three runs at commit `5ce740a`. Cairn is ahead in every row, and reac
   leader, so they wait for `--attempt-timeout`, here 2 s. Another generator measured 12-17 s
   ([journal/52](52-what-the-benchmark-assumes.md)).
 
-![p99 over time, through the leader's death](../docs/charts/failover.svg)
+![p99 over time, through the leader's death](charts/failover.svg)
 
-![p99 against the writes offered](../docs/charts/load.svg)
+![p99 against the writes offered](charts/load.svg)
 
 ## Through each fault
 
@@ -119,7 +119,7 @@ else ran on it, but its host had other tenants: its cores waited for the host's 
 go run ./bench compare --systems cairn --rows steady,burst,most,kill --step 4s --json cairn.json
 go run ./bench compare --systems etcd --rows steady,burst,most,kill --step 4s --json etcd.json
 go run ./bench compare --systems relay --rows steady
-go run ./bench plot docs/charts/compare.json --out docs/charts
+go run ./bench plot journal/charts/compare.json --out journal/charts
 ```
 
 The faults ran as two clusters side by side, with seeds 1 to 3, for 3, 3 and 4 rounds. The second has proxies between its nodes.
@@ -132,7 +132,7 @@ go run ./bench failover $flags --faults cut-off,cut-from-followers,kill-slow-put
 
 The steady figures are for 30 s. "Most writes" is the best step of 4 s whose p99 stayed under 500 ms, which says nothing
 of an hour at that rate. The figures, rounded and with only the kills' timelines, are in
-[compare.json](../docs/charts/compare.json) and [faults.json](../docs/charts/faults.json).
+[compare.json](charts/compare.json) and [faults.json](charts/faults.json).
 
 Trade-offs that were built and measured: [small tails in the head](05-tails-in-the-head.md),
 [a synced log or a quorum in memory](06-synced-or-in-memory.md),

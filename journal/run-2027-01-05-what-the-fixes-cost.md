@@ -1,7 +1,7 @@
 # What the fixes cost, 5 January 2027
 
 **A failover stops writes for about 0.4 to 0.5 s longer than it did, and a write takes about 0.6 ms longer.** After a leader's silent death, the
-[goal of 1 s](../docs/performance.md#when-a-machine-dies) was missed in 6 of 12 deaths, where before it was missed in none.
+[goal of 1 s](run-2027-01-05-against-etcd.md#when-a-machine-dies) was missed in 6 of 12 deaths, where before it was missed in none.
 
 *Before* is de2a8f9, and *after* is 5189ab6. Later commits, some of which change the protocol, were [measured a day later](run-2027-01-06-what-the-fixes-cost.md). The two builds alternated, three times each, on a
 virtual machine with 32 AMD EPYC cores that ran only three nodes, the generator and the emulator with its defaults (50-300 ms a request).

@@ -46,7 +46,7 @@ The bucket's first 23 GB of chunks were moved to memory, for want of disk. The n
 | further takeovers | 0 | 0 | 0 |
 | a node's peak memory, GB | 3.22 | 3.47 | 3.21 |
 
-After the failover, no five seconds had under 2,890 writes a second. But **the p99 was 2.6, 12 and 17 times the calm one, where [the aim](../docs/guide/watches.md#the-storm) is three.**
+After the failover, no five seconds had under 2,890 writes a second. But **the p99 was 2.6, 12 and 17 times the calm one, where [the aim](run-2027-01-05-history.md#the-storm) is three.**
 These runs cannot tell replay's share of that from the other work's. So they do not show whether the slowest write on a quiet machine is still 44 ms, as at 24aec65.
 
 ## All three at once

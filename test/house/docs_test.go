@@ -1,7 +1,9 @@
 package house
 
 import (
+	"cmp"
 	"io/fs"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -45,6 +47,28 @@ func TestEveryTestThatTheManualNamesExists(t *testing.T) {
 			cited, isPrefix := match[1], match[2] != ""
 			if !slices.ContainsFunc(declared, func(name string) bool { return name == cited || isPrefix && strings.HasPrefix(name, cited) }) {
 				t.Errorf("%s names %s, which is no test", page, cited)
+			}
+		}
+	}
+}
+
+var (
+	declaredFunc = regexp.MustCompile(`(?m)^(?:func (?:\((?:\w+ )?\*?(\w+)[^)]*\) )?|type )(\w+)`)
+	citedFunc    = regexp.MustCompile("`(\\w+\\.\\w+)`")
+)
+
+// The walks name a method as Type.Method, and a function or a type as package.Name.
+func TestEveryFunctionThatAWalkThroughTheCodeNamesExists(t *testing.T) {
+	declared := map[string]bool{}
+	for _, name := range files(t, ".go") {
+		for _, match := range declaredFunc.FindAllStringSubmatch(read(t, name), -1) {
+			declared[cmp.Or(match[1], path.Base(path.Dir(name)))+"."+match[2]] = true
+		}
+	}
+	for _, page := range []string{"docs/design/life-of-a-write.md", "docs/design/life-of-a-lagging-watch.md"} {
+		for _, match := range citedFunc.FindAllStringSubmatch(read(t, page), -1) {
+			if !declared[match[1]] {
+				t.Errorf("%s names %s, which the code lacks", page, match[1])
 			}
 		}
 	}

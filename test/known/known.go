@@ -17,7 +17,7 @@ import (
 const showing = "CAIRNTEST_SHOW_BUG"
 
 // -known shows the remaining open bugs too. It is off because their tests would slow CI, or fail it by chance. Give it when you
-// work on one, or to see that README.md's list is still true. The gain was not measured. No journal entry decides this; each bug's
+// work on one, or to see that the list is still true. The gain was not measured. No journal entry decides this; each bug's
 // own says if its test needs it.
 var slow = flag.Bool("known", false, "also run the tests of open bugs that are slow, or that depend on chance")
 

@@ -1,7 +1,7 @@
 # On separate machines, and at ten times the load
 
 The figures on this page predate the fixes that made a failover about half a second longer, and a write a little slower: see
-[what the fixes cost](../journal/run-2027-01-06-what-the-fixes-cost.md).
+[what the fixes cost](run-2027-01-06-what-the-fixes-cost.md).
 
 | asked | found |
 |---|---|
@@ -9,7 +9,7 @@ The figures on this page predate the fixes that made a failover about half a sec
 | Across a leader's kill, a tenth of etcd's | In two sets of three: 0.5, 1.0 and 2.0 s against 6.9, 18.6 and 4.6 s. |
 | A machine that loses its network or its power costs its clients under a second | In the median, with package `client` or the proxy: [0.2 to 0.8 s](#a-machine-that-dies). The worst was 2 s. |
 | 15 nodes | They work. A confirmation's median goes from 4.0 to 5.9 ms. |
-| 6,000,000 keys, 30,000 writes a second, 500,000 watchers, a death at peak | **Missed.** The keys and watchers fit nodes of 12 GiB. 12,000 a second hold, with a p99 of 0.57 s across the leader's death ([journal/215](../journal/215-six-million-keys.md)). |
+| 6,000,000 keys, 30,000 writes a second, 500,000 watchers, a death at peak | **Missed.** The keys and watchers fit nodes of 12 GiB. 12,000 a second hold, with a p99 of 0.57 s across the leader's death ([journal/215](215-six-million-keys.md)). |
 
 Every run that came to its end passed all of [the benchmark's checks](../bench/README.md#what-is-checked), the
 overloaded ones too. Apart from those with a machine that dies, they used the benchmark's own watch client (`--stock-client=false`).
@@ -30,7 +30,7 @@ links stalled for seconds. Against the benchmark's floor, which has no log and n
 | one TCP connection, with no other load | 166 MB/s | 57-341 MB/s |
 | time that a machine's cores waited for its host | not noted | up to 48% |
 
-So trust comparisons made on the same machines, and take steady tails from [runs on one machine](performance.md).
+So trust comparisons made on the same machines, and take steady tails from [runs on one machine](run-2027-01-05-against-etcd.md).
 
 ## The fleet's load, against etcd 3.7.4
 
@@ -91,7 +91,7 @@ watcher there waited for an unanswered ping. That is still so for an ordinary cl
 
 ## A machine that dies
 
-A third sitting had nodes of 6 cores, the fleet's full load, and [package `client` or the proxy](guide/clients.md). The figures are in seconds: the
+A third sitting had nodes of 6 cores, the fleet's full load, and [package `client` or the proxy](../docs/guide/clients.md). The figures are in seconds: the
 median, and the worst. No call of Cairn's clients failed, no answer was wrong, and there was no needless takeover.
 
 | | deaths | p99 to the last watcher over the next 10 s | write gap |
@@ -103,7 +103,7 @@ median, and the worst. No call of Cairn's clients failed, no answer was wrong, a
 | etcd with Kubernetes' keepalive, the leader's machine cut off | 1 | 45, and 22,303 calls failed | 1.8 |
 
 Four of the leader's 17 deaths missed the goal of one second. The same machine died each time and a client does not move back, so only
-the first death in each row is sure to have hit a third of the clients. [The record](../journal/run-2027-01-05-dead-machines.md) has each one.
+the first death in each row is sure to have hit a third of the clients. [The record](run-2027-01-05-dead-machines.md) has each one.
 
 ## Fifteen nodes
 
@@ -120,7 +120,7 @@ No commit waits for a learner, but the leader's twelve more copies of each entry
 
 ## Ten times the load
 
-[journal/215](../journal/215-six-million-keys.md) has the runs with all 6,000,000 keys. Those below are from when values were in memory, and had more learners.
+[journal/215](215-six-million-keys.md) has the runs with all 6,000,000 keys. Those below are from when values were in memory, and had more learners.
 
 Eight generators together attach 500,000 watchers on 30,000 connections to ten learners, and write to them too. `--tasks` gives
 each of the 120,000 machines 13 keys, 10 GB in all, and leaves the values and the ten deliveries a write as they were. The full
@@ -133,11 +133,11 @@ go run ./bench load --generators 8 --prefix /gN/ --scale 1.25 --tasks 12 --rate 
     --duration 15s --takeover --endpoints LEARNERS
 ```
 
-**Those settings are for this size.** Five voters make four [relays](design/protocol.md#relaying-relaygo). The default `--recent-bytes`
+**Those settings are for this size.** Five voters make four [relays](../docs/design/protocol.md#relaying-relaygo). The default `--recent-bytes`
 is two seconds of such a load, and a learner that falls further behind must go to the bucket. With the default `GOGC` the
 leader collects every 3 or 4 s. Together they took a node from 12-14 GB of memory to 16-18.
 
-The same machines ran the build from before [overload was handled](../journal/57-overload.md) and the one after, with the
+The same machines ran the build from before [overload was handled](57-overload.md) and the one after, with the
 same settings. Writes confirmed a second, then the worst generator's median / p99 to the last watcher in ms. A step of 15 s is short.
 
 | offered | before, 8aa8927 | after, b7d87f9 |
@@ -156,8 +156,8 @@ Those two runs ended with a kill of the leader. In the next ten seconds:
 | 20,000 | 0.18 s | 19,983 | 35 / 326 | 51 / 410 |
 | 30,000 | hidden by late answers, so the ten seconds may be misplaced | 24,392 | 1,025 / 9,064 | 3,181 / 10,426 |
 
-Eight more runs on the way there, most of them worse, are in [journal/58](../journal/58-off-the-leaders-link.md), and the first
-sitting's in [journal/56](../journal/56-what-gives-way.md).
+Eight more runs on the way there, most of them worse, are in [journal/58](58-off-the-leaders-link.md), and the first
+sitting's in [journal/56](56-what-gives-way.md).
 
 ### How watch capacity grows
 
