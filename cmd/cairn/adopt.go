@@ -17,27 +17,34 @@ func adoptCommand() *cobra.Command {
 		Short: "Make a copy of a cluster's bucket its home",
 		Long: "Make a copy of a cluster's bucket its home, after you have moved it or put it back from a backup.\n" +
 			"Until then no node serves there. It changes nothing if the bucket is no copy.\n\n" +
-			"The original must have stopped for good: both would give out the same revisions, and a plain etcd\n" +
-			"client cannot tell them apart. For a second cluster with the same data, use `cairn restore`.",
-		Example: "  cairn adopt --bucket s3://new-bucket/prod",
+			"It also closes the original, so that no node starts there again, and refuses if that still runs or is ahead.\n" +
+			"It finds an original in the same store by itself. For a second cluster with the same data, use `cairn restore`.",
+		Example: "  cairn adopt --bucket s3://new-bucket/prod --from s3://my-bucket/prod",
 		Args:    cobra.NoArgs,
 	}
 	location := newBucketFlag(cmd, "bucket", "the cluster's new home")
+	from := cmd.Flags().String("from", "", "the original's `URL`, which must then be closed (default: look for it in the store of --bucket)")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		a, err := location.open(cmd)
 		if err != nil {
 			return err
 		}
-		cluster, adopted, err := a.Adopt(cmd.Context())
+		done, err := a.Adopt(cmd.Context(), *from)
 		if err != nil {
 			return err
 		}
-		if !adopted {
-			fmt.Fprintf(cmd.OutOrStdout(), "This is already the home of cluster %x. Nothing was changed.\n", cluster)
-			return nil
+		out := cmd.OutOrStdout()
+		if done.Adopted {
+			fmt.Fprintf(out, "This is now the home of cluster %x, and nodes that are waiting start by themselves.\n"+
+				"Restart its proxies, and the programs that use package client.\n", done.Cluster)
+		} else {
+			fmt.Fprintf(out, "This is already the home of cluster %x. Nothing was changed here.\n", done.Cluster)
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "This is now the home of cluster %x, and nodes that are waiting start by themselves.\n"+
-			"Restart its proxies, and the programs that use package client. Never start a node on the original again.\n", cluster)
+		if done.Closed != "" {
+			fmt.Fprintf(out, "The original, %s, is closed: no node starts there.\n", done.Closed)
+		} else if done.Adopted {
+			fmt.Fprintln(out, "No original was closed. If there is one, a node could still start on it: run this again with --from and its URL.")
+		}
 		return nil
 	}
 	return cmd

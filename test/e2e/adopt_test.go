@@ -15,6 +15,7 @@ import (
 	"github.com/cairn-kv/cairn/client"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func requireWaitsForAdoption(t *testing.T, n *cluster.Node) {
@@ -50,6 +51,43 @@ func TestAClusterMovesToAnotherStoreWithItsDisksAndRevisions(t *testing.T) {
 	if must(t, err); len(read.Kvs) != 1 || read.Header.Revision != written.Header.Revision || read.Header.ClusterId != written.Header.ClusterId {
 		t.Errorf("after %v, the moved cluster answers %v", written, read)
 	}
+}
+
+func TestANodeThatWasLeftWithTheOldURLDoesNotServeAfterAMove(t *testing.T) {
+	t.Parallel()
+	c, ctx := startWithKey(t), clustertest.Context(t)
+	forgotten := c.Nodes()[0]
+	must(t, forgotten.Stop(ctx))
+	objects, _ := filepath.Glob(c.ObjectPath("") + "*")
+	for _, object := range objects {
+		dir, name := filepath.Split(object)
+		must(t, os.Link(object, dir+"moved"+strings.TrimPrefix(name, cluster.Prefix)))
+	}
+	moved := strings.Replace(c.BucketURL(), "/"+cluster.Prefix+"?", "/moved?", 1)
+	must(t, errors.Join(c.Adopt(ctx, moved), forgotten.Start()))
+	requireWaitsForAdoption(t, forgotten)
+	if !strings.Contains(forgotten.Log(), "has moved to s3://cairn/moved") {
+		t.Error("it does not say where the cluster is")
+	}
+	n, err := c.AddNode("--bucket", moved)
+	must(t, err)
+	must(t, n.AwaitReady(ctx))
+}
+
+// A snapshot of the store's disks is such a clone.
+func TestANodeDoesNotServeACloneThatHasKeptTheNamesAndTheTimes(t *testing.T) {
+	clustertest.SkipIfShort(t)
+	known.Bug(t, "X10", "is ready without cairn adopt")
+	c := startWithKey(t)
+	must(t, c.Nodes()[0].Stop(clustertest.Context(t)))
+	clone := clustertest.Start(t, cluster.Config{Replicas: 1, NoInit: true})
+	objects, _ := filepath.Glob(c.ObjectPath("") + "*")
+	for _, object := range objects {
+		must(t, os.Link(object, filepath.Join(filepath.Dir(clone.ObjectPath("head")), filepath.Base(object))))
+	}
+	n, err := clone.AddNode()
+	must(t, err)
+	requireWaitsForAdoption(t, n)
 }
 
 func TestARunningClusterKeepsItsIdentityThoughThoseObjectsAreRewrittenOrDeleted(t *testing.T) {

@@ -12,6 +12,8 @@ type Identity struct {
 	// Anchor names an object that is written once, and Modified is the Unix time in milliseconds that a listing shows for it.
 	Anchor   string `json:"anchor"`
 	Modified int64  `json:"modified"`
+	// MovedTo, if it is not empty, is the Location of a copy that has been adopted. The identity then holds nowhere.
+	MovedTo string `json:"moved_to,omitempty"`
 }
 
 // Encode returns the identity's stored form.

@@ -21,10 +21,6 @@ import (
 // ErrCopy says that the cluster's objects are not those that it wrote, or not where it wrote them.
 var ErrCopy = errors.New("this is a copy of the cluster's bucket, or was put back from one")
 
-// ErrRunning says that a bucket cannot be adopted, because its head moves.
-var ErrRunning = errors.New("the head is still being written, so nothing was changed. If objects are still being copied here, stop the original and finish the copy. " +
-	"If the cluster runs here, give every node the same bucket name and prefix; its leader mends its identity within about a minute")
-
 func identityName(cluster uint64) string { return folder(identityPrefix, cluster) + "record" }
 
 // location leaves out the URL's parameters, since nodes may reach one bucket by different endpoints.
@@ -58,47 +54,6 @@ func (a *Archive) EnsureIdentity(ctx context.Context, cluster uint64) (uint64, e
 	}
 }
 
-// Adopt makes a copy the cluster's home, under a new identity. It reports false, and changes nothing, if the bucket is no copy.
-func (a *Archive) Adopt(ctx context.Context) (cluster uint64, adopted bool, err error) {
-	v, err := a.CheckedHead(ctx)
-	switch {
-	case head.IsLoss(err):
-		return 0, false, fmt.Errorf("%w. %s. Then run this again", err, head.Remedy)
-	case err != nil:
-		return 0, false, err
-	case v.Counter == 0:
-		return 0, false, ErrNoCluster
-	}
-	s, err := a.readIdentity(ctx, v.Cluster)
-	if !errors.Is(err, ErrCopy) {
-		return v.Cluster, false, err
-	}
-	if err := a.checkAtRest(ctx, v); err != nil {
-		return 0, false, err
-	}
-	if err := a.putIdentity(ctx, v.Cluster, newIdentity(), s); err != nil {
-		return 0, false, err
-	}
-	_, err = a.Identity(ctx, v.Cluster)
-	return v.Cluster, true, err
-}
-
-// checkAtRest returns ErrRunning if a leader renews v's lease, as it does three times in each.
-// A new identity would cut a running cluster's clients off from every node that restarts.
-func (a *Archive) checkAtRest(ctx context.Context, v head.Version) error {
-	if v.Released {
-		return nil
-	}
-	if err := a.opts.Sleep(ctx, v.Lease/2); err != nil {
-		return err
-	}
-	later, err := a.CurrentHead(ctx)
-	if err == nil && later.Counter != v.Counter {
-		return ErrRunning
-	}
-	return err
-}
-
 // MendIdentity ties id to the bucket again, if that looks like a copy. The caller must know that it is none.
 func (a *Archive) MendIdentity(ctx context.Context, cluster, id uint64) error {
 	s, err := a.readIdentity(ctx, cluster)
@@ -124,6 +79,9 @@ func (a *Archive) readIdentity(ctx context.Context, cluster uint64) (storedIdent
 	}
 	if err != nil || s.ID == 0 {
 		return s, err
+	}
+	if s.MovedTo != "" {
+		return s, fmt.Errorf("%w: the cluster has moved to %s", ErrCopy, s.MovedTo)
 	}
 	if s.Location != a.location() {
 		return s, fmt.Errorf("%w: the cluster's home is %s", ErrCopy, s.Location)

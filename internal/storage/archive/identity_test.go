@@ -75,10 +75,10 @@ func TestABucketIsItselfByAnyEndpointAndAdoptingItChangesNothing(t *testing.T) {
 	h := newHome(t)
 	for _, url := range []string{homeURL, "s3://bucket/prod/", "s3://bucket/prod?endpoint=http://localhost:1&region=r"} {
 		a := openAt(h.store, url)
-		_, adopted, err := a.Adopt(t.Context())
+		done, err := a.Adopt(t.Context(), "")
 		h.check(err)
-		if id, err := a.Identity(t.Context(), homeCluster); adopted || err != nil || id != h.identity {
-			t.Errorf("%s: adopted %v, identity %x, %v", url, adopted, id, err)
+		if id, err := a.Identity(t.Context(), homeCluster); done.Adopted || err != nil || id != h.identity {
+			t.Errorf("%s: adopted %v, identity %x, %v", url, done.Adopted, id, err)
 		}
 	}
 }
@@ -101,10 +101,10 @@ func TestACopyIsRefusedUntilItIsAdoptedAndThenHasAnotherIdentity(t *testing.T) {
 		if _, err := a.EnsureIdentity(t.Context(), homeCluster); !errors.Is(err, ErrCopy) {
 			t.Errorf("%s: got %v", name, err)
 		}
-		_, adopted, err := a.Adopt(t.Context())
+		done, err := a.Adopt(t.Context(), "")
 		h.check(err)
-		if id, err := a.Identity(t.Context(), homeCluster); !adopted || err != nil || id == h.identity || id == 0 {
-			t.Errorf("%s: adopted %v, identity %x, %v", name, adopted, id, err)
+		if id, err := a.Identity(t.Context(), homeCluster); !done.Adopted || err != nil || id == h.identity || id == 0 {
+			t.Errorf("%s: adopted %v, identity %x, %v", name, done.Adopted, id, err)
 		}
 	}
 }
@@ -147,12 +147,12 @@ func TestABucketIsNotAdoptedWhileItsHeadMovesOrIsRolledBack(t *testing.T) {
 		_, err := a.PutHead(ctx, v.Head, v.ETag)
 		return err
 	}
-	if _, _, err := a.Adopt(t.Context()); !errors.Is(err, ErrRunning) {
+	if _, err := a.Adopt(t.Context(), ""); !errors.Is(err, ErrRunning) {
 		t.Errorf("while it moves: %v", err)
 	}
 	v.Counter++
 	h.check(a.PutNode(t.Context(), head.Node{Member: head.Member{Name: "a"}, Seen: v.Mark()}))
-	if _, _, err := a.Adopt(t.Context()); !errors.Is(err, head.RolledBack) {
+	if _, err := a.Adopt(t.Context(), ""); !errors.Is(err, head.RolledBack) {
 		t.Errorf("rolled back: %v", err)
 	}
 	if _, err := a.Identity(t.Context(), homeCluster); !errors.Is(err, ErrCopy) {

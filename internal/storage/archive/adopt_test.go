@@ -1,0 +1,116 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/bucket"
+)
+
+const (
+	besideURL    = "s3://bucket/moved?endpoint=http://127.0.0.1:9000"
+	elsewhereURL = "s3://bucket/prod?endpoint=http://127.0.0.1:9001"
+)
+
+// places are buckets by their URLs.
+type places map[string]bucket.Bucket
+
+func (h *home) withCopies() places {
+	return places{homeURL: h.store, besideURL: h.copyTo(h.newStore(), ""), elsewhereURL: h.copyTo(h.newStore(), "")}
+}
+
+func (p places) open(url string) *Archive {
+	a := openAt(p[url], url)
+	a.opts.Open = func(_ context.Context, url string) (bucket.Bucket, error) {
+		if p[url] == nil {
+			return nil, bucket.ErrNoBucket
+		}
+		return repeatedPuts{p[url]}, nil
+	}
+	return a
+}
+
+func (p places) requireOnlyHome(t *testing.T, home string) {
+	t.Helper()
+	for url := range p {
+		if _, err := p.open(url).EnsureIdentity(t.Context(), homeCluster); (err == nil) != (url == home) || err != nil && !errors.Is(err, ErrCopy) {
+			t.Errorf("while the home is %s, a node at %s gets %v", home, url, err)
+		}
+	}
+}
+
+func TestAClusterHasOneHomeAfterAMoveAndAfterMovingBack(t *testing.T) {
+	for _, moves := range [][]struct{ to, from string }{
+		{{besideURL, ""}, {besideURL, ""}, {homeURL, ""}},
+		{{elsewhereURL, homeURL}, {elsewhereURL, homeURL}, {homeURL, elsewhereURL}},
+	} {
+		p := newHome(t).withCopies()
+		for _, move := range moves {
+			must(p.open(move.to).Adopt(t.Context(), move.from))
+			p.requireOnlyHome(t, move.to)
+		}
+	}
+}
+
+func TestAnOriginalInAnotherStoreCanBeClosedAfterwards(t *testing.T) {
+	p := newHome(t).withCopies()
+	if done := must(p.open(elsewhereURL).Adopt(t.Context(), "")); !done.Adopted || done.Closed != "" {
+		t.Errorf("without its URL: %+v", done)
+	}
+	must(p.open(elsewhereURL).Adopt(t.Context(), homeURL))
+	p.requireOnlyHome(t, elsewhereURL)
+}
+
+func TestAnAdoptionThatWasInterruptedLeavesNoHomeAndCanBeRepeated(t *testing.T) {
+	p := newHome(t).withCopies()
+	a := p.open(besideURL)
+	must(a.closeOriginal(t.Context(), homeURL, new(must(a.CurrentHead(t.Context())).Head)))
+	p.requireOnlyHome(t, "nowhere")
+	must(a.Adopt(t.Context(), ""))
+	p.requireOnlyHome(t, besideURL)
+}
+
+func TestASecondCopyIsNotAdoptedOnceTheClusterHasMovedToTheFirst(t *testing.T) {
+	p := newHome(t).withCopies()
+	must(p.open(elsewhereURL).Adopt(t.Context(), homeURL))
+	if _, err := p.open(besideURL).Adopt(t.Context(), ""); !errors.Is(err, ErrOriginalInUse) {
+		t.Error(err)
+	}
+	p.requireOnlyHome(t, elsewhereURL)
+}
+
+func TestACopyIsNotAdoptedWhileItsOriginalRunsOrIsAhead(t *testing.T) {
+	p := newHome(t).withCopies()
+	original, a := p.open(homeURL), p.open(besideURL)
+	write := func(ctx context.Context, _ time.Duration) error {
+		v := must(original.CurrentHead(ctx))
+		v.Counter++
+		_, err := original.PutHead(ctx, v.Head, v.ETag)
+		return err
+	}
+	a.opts.Sleep = write
+	if _, err := a.Adopt(t.Context(), ""); !errors.Is(err, ErrOriginalInUse) {
+		t.Errorf("while it runs: %v", err)
+	}
+	behind := must(a.CurrentHead(t.Context())).Head
+	behind.Tip.Revision--
+	if _, err := p.open(besideURL).closeOriginal(t.Context(), homeURL, &behind); !errors.Is(err, ErrOriginalInUse) {
+		t.Errorf("when it is ahead: %v", err)
+	}
+	p.requireOnlyHome(t, homeURL)
+}
+
+func TestNothingIsAdoptedOrClosedIfTheOriginalIsMistypedOrIsTheBucketItself(t *testing.T) {
+	h := newHome(t)
+	p := h.withCopies()
+	p["s3://bucket/empty"] = h.newStore()
+	for _, move := range [][2]string{{besideURL, "s3://typo"}, {besideURL, "s3://bucket/empty"}, {besideURL, besideURL}, {homeURL, homeURL}} {
+		if done, err := p.open(move[0]).Adopt(t.Context(), move[1]); err == nil {
+			t.Errorf("to %s from %s: %+v", move[0], move[1], done)
+		}
+	}
+	delete(p, "s3://bucket/empty")
+	p.requireOnlyHome(t, homeURL)
+}
