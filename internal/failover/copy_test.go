@@ -2,6 +2,7 @@ package failover
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -101,4 +102,75 @@ func TestOneRecoveredNodeIsFollowedAndThoseFromBeforeAreLeft(t *testing.T) {
 	}
 	r.putFromSixCallers()
 	r.requireUnwritten()
+}
+
+// A bid has landed on a head that was put back, and then the newest head is back.
+func TestAnEpochThatCameToNothingKeepsNoNodeOut(t *testing.T) {
+	t.Parallel()
+	r := newTwin(t, 1, 1, 0)
+	r.dial(r.addresses()...)
+	r.awaitReady(3)
+	for _, epoch := range []entry.Epoch{2, 1} {
+		for _, s := range r.servers {
+			s.change(func(c *etcdapi.Cluster) { c.Epoch = epoch })
+		}
+		r.awaitStates("the epoch", func(states []NodeState) bool {
+			return !slices.ContainsFunc(states, func(n NodeState) bool { return n.Epoch != uint64(epoch) })
+		})
+	}
+	first := r.servers[0].relay.redirect(nowhere)
+	r.servers[1].relay.redirect(nowhere)
+	r.servers[2].relay.redirect(nowhere)
+	r.awaitReady(0)
+	r.servers[0].change(func(c *etcdapi.Cluster) { c.Epoch = 2 })
+	r.servers[0].relay.redirect(first)
+	r.awaitReady(1)
+}
+
+func TestCallsReachANewLeaderThoughTheOnlyOtherNodeHasNotHeardOfIt(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*server){
+		"paused":     func(s *server) { s.relay.silent.Store(true) },
+		"cut off":    func(s *server) { s.stale.Store(true) },
+		"leaderless": func(s *server) { s.change(func(c *etcdapi.Cluster) { c.Leader, c.Ready = 0, false }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newTwin(t, 1, 1, 0)
+			r.dial(r.addresses()...)
+			r.awaitReady(3)
+			second := r.servers[1].relay.redirect(nowhere)
+			r.servers[2].relay.redirect(nowhere)
+			r.awaitReady(1)
+			fault(r.servers[0])
+			r.servers[1].change(func(c *etcdapi.Cluster) { c.Epoch, c.Leader = 2, 2 })
+			r.servers[1].relay.redirect(second)
+			if !r.awaitVerdict(r.addresses()[1], errOtherHome.Error()) {
+				t.Fatal("it is taken for a copy")
+			}
+			r.putFromSixCallers()
+		})
+	}
+}
+
+func TestANewLeaderIsNotLeftForANodeThatComesBackFromTheOldEpoch(t *testing.T) {
+	t.Parallel()
+	r := newTwin(t, 1, 1, 0)
+	r.dial(r.addresses()...)
+	r.awaitReady(3)
+	first, second := r.servers[0].relay.redirect(nowhere), r.servers[1].relay.redirect(nowhere)
+	r.servers[2].relay.redirect(nowhere)
+	r.awaitReady(0)
+	r.servers[1].change(func(c *etcdapi.Cluster) { c.Epoch, c.Leader = 2, 2 })
+	r.servers[1].relay.redirect(second)
+	r.awaitReady(1)
+
+	before := len(r.reasons())
+	r.servers[0].stale.Store(true)
+	r.servers[0].relay.redirect(first)
+	r.awaitStates("the node that is cut off", func(states []NodeState) bool { return states[0].Usable })
+	if left := r.reasons()[before:]; slices.Contains(left, Disconnected) {
+		t.Errorf("the only node that works was left: %v", left)
+	}
+	r.putFromSixCallers()
 }

@@ -185,3 +185,13 @@ func TestAStrangerDoesNotStopAGrantUnderAStoredIDThatNamesNobody(t *testing.T) {
 		t.Error("her grant was refused:", err)
 	}
 }
+
+// Until her write arrives, nothing tells him from her.
+func TestAStrangerDoesNotCallOffAWriteUnderAnIDThatNamesNobody(t *testing.T) {
+	known.Bug(t, "F51", "her write was refused: .*resolved as never applied")
+	f, id := serveUsers(t), requestID(1)
+	_, _ = f.resolveAs(f.as("bob"), id)
+	if err := failure(f.kv().Put(requestid.Attach(f.as("alice"), id, false), putOf("alice/a"))); err != nil {
+		t.Error("her write was refused:", err)
+	}
+}
