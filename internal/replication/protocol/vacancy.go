@@ -221,7 +221,8 @@ func (m *Machine) waitingFor() string {
 		return "the process that holds the lease under this node's name to stop: no two may share a --name"
 	case m.holderRenews():
 		return "the network: " + m.head.Holder.Name + " renews its lease, but it and this node do not hear each other. " +
-			"Check this node's --peer-advertise, and that no other process has its --name"
+			"Check this node's --peer-advertise, and that no other process has its --name. " +
+			"Its log says if a peer has another release, or a certificate that is refused"
 	case m.anyHearsLeader(false):
 		return "the network: other nodes still hear " + m.head.Holder.Name
 	case len(m.head.Voters) == 0:

@@ -101,11 +101,12 @@ type Server struct {
 	addr    net.Addr
 	sources atomic.Pointer[Sources]
 
-	awaited atomic.Value // a string
-	told    atomic.Pointer[told]
-	trouble atomic.Pointer[Problems]
-	stop    context.CancelFunc
-	tasks   sync.WaitGroup
+	awaited      atomic.Value // a string
+	certificates atomic.Pointer[error]
+	told         atomic.Pointer[told]
+	trouble      atomic.Pointer[Problems]
+	stop         context.CancelFunc
+	tasks        sync.WaitGroup
 
 	recordsMu sync.Mutex // guards the next two
 	records   []head.Node

@@ -52,9 +52,10 @@ var (
 	ofLease      = kind{name: "lease", after: time.Second / 2, shared: true}
 	ofBacklog    = kind{name: "backlog", after: time.Second / 2, shared: true}
 	ofBucket     = kind{name: "bucket", after: time.Second / 2, shared: true}
+	ofTLS        = kind{name: "certificates", after: 3 * time.Second} // a certificate and its key are not replaced at one instant
 	ofLeader     = kind{name: "at_leader"}
 
-	kinds = []kind{ofStart, ofSteps, ofHead, ofDisk, ofData, ofCopy, ofLeadership, ofLease, ofBacklog, ofBucket, ofLeader}
+	kinds = []kind{ofStart, ofSteps, ofHead, ofDisk, ofData, ofCopy, ofLeadership, ofLease, ofBacklog, ofBucket, ofTLS, ofLeader}
 )
 
 func (k kind) problem(level Level, text string) Problem {
@@ -89,7 +90,7 @@ func (v *nodeState) problems() Problems {
 	case v.stuck: // so the rest is stale
 		all = Problems{ofSteps.problem(Stopped, stuck)}
 	case v.started:
-		all = Problems{v.leadershipProblem(), v.leaseProblem(), v.backlogProblem(), v.leaderProblem(), v.diskProblem(), v.dataProblem(), v.copyProblem(), v.bucket}
+		all = Problems{v.leadershipProblem(), v.leaseProblem(), v.backlogProblem(), v.leaderProblem(), v.diskProblem(), v.dataProblem(), v.copyProblem(), v.bucket, v.tlsProblem()}
 	}
 	if all.Level() < Unsafe && !v.Ready {
 		all = append(all, routine.problem(Unsafe, "not a voter yet, or no longer"))
@@ -177,6 +178,13 @@ func (v *nodeState) dataProblem() Problem {
 func (v *nodeState) copyProblem() Problem {
 	if v.bucketLacks != nil {
 		return ofCopy.problem(Unsafe, v.bucketLacks.Error())
+	}
+	return Problem{}
+}
+
+func (v *nodeState) tlsProblem() Problem {
+	if v.certificates != nil {
+		return ofTLS.problem(Unsafe, "new connections or a restart may fail: "+v.certificates.Error())
 	}
 	return Problem{}
 }

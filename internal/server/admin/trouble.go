@@ -49,6 +49,9 @@ func (s *Server) Tell(from head.Member, level Level, text string) {
 // Await says what an operator must do before the node can start or, given "", that nothing is needed.
 func (s *Server) Await(what string) { s.awaited.Store(what) }
 
+// ObserveCertificates says what is wrong with the files of TLS or, given nil, that nothing is.
+func (s *Server) ObserveCertificates(err error) { s.certificates.Store(&err) }
+
 // watchTrouble keeps Trouble and the log up to date until ctx ends.
 func (s *Server) watchTrouble(ctx context.Context, logger *slog.Logger) {
 	log := troubleLog{logger: logger, episodes: map[kind]*episode{}}

@@ -25,15 +25,19 @@ type nodeState struct {
 	watches watch.Stats
 	usage   []quota.Usage
 
-	awaited     string
-	bucket      Problem
-	bucketLacks error
-	told        *told
+	awaited      string
+	bucket       Problem
+	bucketLacks  error
+	certificates error
+	told         *told
 }
 
 func (s *Server) currentState() *nodeState {
 	v := &nodeState{Config: s.config, bucket: s.bucketProblem(), told: s.told.Load()}
 	v.awaited, _ = s.awaited.Load().(string)
+	if err := s.certificates.Load(); err != nil {
+		v.certificates = *err
+	}
 	if sources := s.sources.Load(); sources != nil {
 		v.started, v.Status, v.state = true, sources.Status(), sources.State()
 		v.values, v.stuck = sources.Values(), holds(sources.Stuck)

@@ -47,6 +47,11 @@ func (ca *CA) Issue(name string) Cert {
 	})
 }
 
+// IssueExpired returns a certificate whose time is over.
+func (ca *CA) IssueExpired() Cert {
+	return ca.sign(&x509.Certificate{NotAfter: time.Now().Add(-time.Minute)})
+}
+
 // Client returns the TLS of a client that trusts ca, and shows certs.
 func (ca *CA) Client(certs ...Cert) *tls.Config {
 	config := &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "localhost"}
@@ -72,7 +77,9 @@ func (ca *CA) Revoke(certs ...Cert) string {
 func (ca *CA) sign(template *x509.Certificate) (c Cert) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	ca.must(err)
-	template.NotAfter = time.Now().Add(24 * time.Hour)
+	if template.NotAfter.IsZero() {
+		template.NotAfter = time.Now().Add(24 * time.Hour)
+	}
 	parent, signer := ca.Leaf, ca.PrivateKey
 	if parent == nil {
 		parent, signer = template, key
