@@ -76,7 +76,6 @@ func TestANodeThatWasLeftWithTheOldURLDoesNotServeAfterAMove(t *testing.T) {
 
 // A snapshot of the store's disks is such a clone.
 func TestANodeDoesNotServeACloneThatHasKeptTheNamesAndTheTimes(t *testing.T) {
-	clustertest.SkipIfShort(t)
 	known.Bug(t, "X10", "is ready without cairn adopt")
 	c := startWithKey(t)
 	must(t, c.Nodes()[0].Stop(clustertest.Context(t)))
