@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,14 @@ const (
 	// renewalTimeout is as long as the SDK lets a credential_process run.
 	renewalTimeout = time.Minute
 )
+
+type loggerKey struct{}
+
+// WithLogger returns a context for [Open], whose bucket then logs when its credentials cannot be renewed.
+// Requests go on with the old ones, so nothing else shows that until those stop working.
+func WithLogger(ctx context.Context, logger *slog.Logger) context.Context {
+	return context.WithValue(ctx, loggerKey{}, logger)
+}
 
 // A renewer has credentials ready before they are needed. The SDK reads its files once, and renews
 // only after the expiry, in the path of a request, which on an idle follower is its bid for the
@@ -54,7 +63,7 @@ func renewing(life context.Context, first aws.CredentialsProvider, load func(con
 		}
 		// While a file is being rewritten, the chain would go on to another identity, such as the machine's.
 		if !slices.Equal(sourcesOf(now.Credentials), sources) {
-			return aws.Credentials{}, errors.New("the AWS profile no longer has the kind of credentials that this process started with: put them back, or restart it")
+			return aws.Credentials{}, errors.New("the AWS profile no longer has the kind of credentials that this process started with: put them back, in a file with no byte-order mark, or restart it")
 		}
 		return now.Credentials.Retrieve(ctx)
 	}
@@ -110,6 +119,11 @@ func (r *renewer) renew() {
 	defer r.mu.Unlock()
 	if err == nil {
 		r.current = fetched
+	}
+	if logger, logs := r.life.Value(loggerKey{}).(*slog.Logger); logs && err != nil && r.err == nil {
+		logger.Warn("cannot renew the bucket's credentials; still trying", "error", err)
+	} else if logs && err == nil && r.err != nil {
+		logger.Info("renewed the bucket's credentials")
 	}
 	pause := r.pause
 	if r.current.CanExpire || !r.current.HasKeys() {

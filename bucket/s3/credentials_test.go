@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -21,7 +22,8 @@ func TestNoRequestWaitsForARenewalOrFailsWithAShortOutageOfItsSource(t *testing.
 	synctest.Test(t, func(t *testing.T) {
 		var down atomic.Bool
 		errDown := errors.New("the source is down")
-		life, end := context.WithCancel(t.Context())
+		var log strings.Builder
+		life, end := context.WithCancel(WithLogger(t.Context(), slog.New(slog.NewTextHandler(&log, nil))))
 		r := &renewer{life: life, fetch: func(context.Context) (aws.Credentials, error) {
 			time.Sleep(time.Second)
 			if down.Load() {
@@ -44,6 +46,9 @@ func TestNoRequestWaitsForARenewalOrFailsWithAShortOutageOfItsSource(t *testing.
 		after(time.Hour, time.Second, errDown)
 		down.Store(false)
 		after(3*time.Second, 0, nil)
+		if said := log.String(); strings.Count(said, errDown.Error()) != 1 || strings.Count(said, "renewed") != 1 {
+			t.Errorf("of one outage, the log has:\n%s", said)
+		}
 		end()
 		after(5*time.Hour, time.Second, nil)
 	})
