@@ -257,6 +257,9 @@ Each is true of the commits that it names.
 - [415](415-named-nodes.md) A recovery works from saved logs, and gives up only the nodes that are named
 - [416](416-formats-gaps-and-sleepers.md) Three more guesses of the tools
 - [417](417-files-as-backups-leave-them.md) An import takes files as backups leave them
+- [470](470-breaking-the-fixes.md) Trying to break identity, access, watches, health and the upgrade
+- [471](471-adopting-closes-the-original.md) Adopting a copy closes its original
+- [472](472-a-second-reading-of-their-tests.md) A second reading of the tests that those fixes deleted or changed
 - [450](450-opening-what-was-stored.md) Opening what v0.2.0 stored: format 11 for the head alone, and stored fixtures
 
 - [405](405-settings-belong-to-the-cluster.md) Settings belong to the cluster
