@@ -20,6 +20,9 @@ type Ledger struct {
 	Files Block `json:"files,omitzero"`
 }
 
+// IsHome reports whether a family takes its blocks from this very ledger.
+func (l *Ledger) IsHome() bool { return l.Family != 0 && l.Home == "" }
+
 // BlockOf returns the cluster's block that holds revision, or else the next, or nil if it is past them all.
 func (l *Ledger) BlockOf(revision int64) *Block {
 	for i := range l.Own {

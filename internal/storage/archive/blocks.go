@@ -60,7 +60,10 @@ func ownBlock(l *head.Ledger, revision int64) *head.Block {
 func withdraw(l *head.Ledger) {
 	last := &l.Own[len(l.Own)-1]
 	last.End += largeBlock
-	l.Family, l.Home, l.Next = newFamily(), "", max(l.Next, last.End)+rand.Int64N(largeBlock)
+	l.Next = max(l.Next, last.End) + rand.Int64N(largeBlock)
+	if !l.IsHome() { // or else its restores still come here
+		l.Family, l.Home = newFamily(), ""
+	}
 }
 
 // sizeFor returns a size of block that will last a history for long, going by how much of its own it has used.
@@ -106,7 +109,11 @@ func (a *Archive) jumpForFork(ctx context.Context, to *Archive, highest int64) (
 		ownBlock(&fork, start)
 	}
 	return entry.Body{JumpTo: fork.Own[0].Start}, to.updateLedger(ctx, to.bucket, func(l *head.Ledger) error {
-		*l = fork
+		if l.IsHome() && l.Family == fork.Family { // it has come back to the family's first prefix
+			l.Own, l.Files = fork.Own, head.Block{}
+		} else {
+			*l = fork
+		}
 		return nil
 	})
 }

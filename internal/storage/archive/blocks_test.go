@@ -198,3 +198,27 @@ func TestALeadersOwnJumpIsPartOfTheTail(t *testing.T) {
 		t.Errorf("the tail is %v", tail)
 	}
 }
+
+// Going back to the first prefix keeps its URL, and the policies that name it.
+func TestAFamilyOutlivesANewClusterInThePrefixThatHasItsLedger(t *testing.T) {
+	for name, jump := range map[string]func(from, to *relative) (entry.Body, error){
+		"restore": func(from, to *relative) (entry.Body, error) {
+			return from.jumpForFork(t.Context(), to.Archive, from.used.End)
+		},
+		"import": func(from, to *relative) (entry.Body, error) {
+			return to.jumpPast(t.Context(), from.FileRevision(t.Context(), from.used.End, false))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFamily(t)
+			first := f.found(1)
+			second, third := first.restore(), first.restore()
+			first.jump(second.used.End, must(jump(second, first)).JumpTo)
+			for _, r := range []*relative{first, second, third} {
+				r.restore()
+				r.write(3 * smallBlock)
+			}
+			f.wantApart()
+		})
+	}
+}
