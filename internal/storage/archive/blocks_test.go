@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket/memory"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
 )
 
 // A family is clusters without data, and the revisions that each has used.
@@ -220,5 +222,28 @@ func TestAFamilyOutlivesANewClusterInThePrefixThatHasItsLedger(t *testing.T) {
 			}
 			f.wantApart()
 		})
+	}
+}
+
+func TestAnImportThatIsRunAgainAndAgainUsesUpNoRevisions(t *testing.T) {
+	f := newTestFamily(t)
+	to := f.prefix()
+	to.opts.Now = time.Now
+	failures := 60 * attemptsMax
+	f.buckets[to.opts.URL].intercept(func(verb, name string) error {
+		if verb == "put" && strings.HasPrefix(name, snapshotsPrefix) && failures > 0 {
+			failures--
+			return errFlaky
+		}
+		return nil
+	})
+	const file = 5
+	state := must((&store.Seed{Revision: file}).State())
+	h, err := head.Head{}, errFlaky
+	for errors.Is(err, errFlaky) {
+		h, err = to.Import(t.Context(), head.Head{Cluster: 1, Lease: time.Second, Replicas: 3, Quorum: 2}, state)
+	}
+	if start := h.Tip.Revision; err != nil || start < file+largeBlock || start > 3*largeBlock {
+		t.Errorf("it starts at %d: %v", start, err)
 	}
 }

@@ -52,22 +52,14 @@ func (a *Archive) Fork(ctx context.Context, to *Archive, at RestorePoint, cluste
 	}
 	defer values.file.Close()
 	h := head.Head{Cluster: cluster, Lease: source.Lease, Replicas: source.Replicas, Quorum: source.Quorum}
-	jump, err := a.jumpForFork(ctx, to, source.Tip.Revision)
-	if err != nil {
-		return nil, head.Head{}, err
-	}
-	h, err = to.bootstrap(ctx, h, state, values.load, jump)
+	h, err = to.bootstrap(ctx, h, state, values.load, func() (entry.Body, error) { return a.jumpForFork(ctx, to, source.Tip.Revision) })
 	return state, h, err
 }
 
 // Import is Found for a state that was kept elsewhere. Its source has gone on since, if only
 // to end key leases, and watchers have seen those revisions. So it jumps, as a fork does.
 func (a *Archive) Import(ctx context.Context, h head.Head, state *store.State) (head.Head, error) {
-	jump, err := a.jumpPast(ctx, state.Revision())
-	if err != nil {
-		return head.Head{}, err
-	}
-	return a.Bootstrap(ctx, h, state, jump)
+	return a.bootstrap(ctx, h, state, alreadyLoaded, func() (entry.Body, error) { return a.jumpPast(ctx, state.Revision()) })
 }
 
 // Bootstrap makes a cluster in an empty archive: its history is state, followed by
@@ -75,10 +67,13 @@ func (a *Archive) Import(ctx context.Context, h head.Head, state *store.State) (
 // The head that it writes is released and has no voters, so any node may take it
 // at once. The state must have its large values loaded, as a Seed's has.
 func (a *Archive) Bootstrap(ctx context.Context, h head.Head, state *store.State, body entry.Body) (head.Head, error) {
-	return a.bootstrap(ctx, h, state, func(context.Context, []*entry.KeyValue, []byte) error { return nil }, body)
+	return a.bootstrap(ctx, h, state, alreadyLoaded, func() (entry.Body, error) { return body, nil })
 }
 
-func (a *Archive) bootstrap(ctx context.Context, h head.Head, state *store.State, load Loader, body entry.Body) (head.Head, error) {
+func alreadyLoaded(context.Context, []*entry.KeyValue, []byte) error { return nil }
+
+// bootstrap asks for the last entry only after the long upload, so that attempts which fail there use up no revisions.
+func (a *Archive) bootstrap(ctx context.Context, h head.Head, state *store.State, load Loader, last func() (entry.Body, error)) (head.Head, error) {
 	at, now := state.Position(), a.opts.Now().UnixMilli()
 	h = head.Head{
 		Cluster: h.Cluster, Lease: h.Lease, Replicas: h.Replicas, Quorum: h.Quorum,
@@ -93,6 +88,10 @@ func (a *Archive) bootstrap(ctx context.Context, h head.Head, state *store.State
 		h.Floor, h.Snapshots = at, []head.Snapshot{snapshot}
 	}
 
+	body, err := last()
+	if err != nil {
+		return head.Head{}, err
+	}
 	if err := a.extend(ctx, &h, []entry.Record{finalRecord(&h, state, body)}); err != nil {
 		return head.Head{}, err
 	}
