@@ -5,6 +5,7 @@ import (
 	"archive/zip"
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/bzip2"
 	"compress/gzip"
 	"context"
@@ -60,6 +61,10 @@ const (
 	sniffBytes = 512
 	// layersMax allows for a compressed archive of compressed files, and ends one that holds itself.
 	layersMax = 4
+	// zstdWindowMax is that of `zstd --long=31`, the largest that the tool makes.
+	zstdWindowMax = 1 << 31
+	// zipEncrypted is a flag of a zip's member.
+	zipEncrypted = 1
 )
 
 func kindOf(start []byte) kind {
@@ -156,7 +161,7 @@ func (u *unpacker) visitCompressed(k kind, packed io.Reader, layer int) (err err
 	case bzip2Kind:
 		r = bzip2.NewReader(packed)
 	case zstdKind:
-		decoder, err := zstd.NewReader(packed)
+		decoder, err := zstd.NewReader(packed, zstd.WithDecoderMaxWindow(zstdWindowMax))
 		if err != nil {
 			return err
 		}
@@ -198,9 +203,12 @@ func (u *unpacker) visitZip(f *os.File, layer int) error {
 		if member.Mode().IsDir() {
 			continue
 		}
+		if member.Flags&zipEncrypted != 0 {
+			return errors.New("it has a password, so you must unpack it first")
+		}
 		r, err := member.Open()
 		if err == nil {
-			err = errors.Join(u.visit(fmt.Sprintf("%q", member.Name), r, layer), r.Close())
+			err = cmp.Or(u.visit(fmt.Sprintf("%q", member.Name), r, layer), r.Close())
 		}
 		if err != nil {
 			return err

@@ -34,6 +34,22 @@ func gzipped(data []byte) []byte {
 
 func zstded(data []byte) []byte { return must(zstd.NewWriter(nil)).EncodeAll(data, nil) }
 
+// widened returns what `zstd --long=31` makes of a pipe.
+func widened(data []byte) []byte {
+	frame := must(zstd.NewWriter(nil, zstd.WithSingleSegment(false))).EncodeAll(data, nil)
+	frame[5] = (31 - 10) << 3 // the size of its window
+	return frame
+}
+
+// encryptedZip has the flag that `zip --encrypt` sets.
+func encryptedZip() []byte {
+	var b bytes.Buffer
+	w := zip.NewWriter(&b)
+	must(must(w.CreateRaw(&zip.FileHeader{Name: "db", Method: zip.Deflate, Flags: 1})).Write([]byte("ciphertext")))
+	must(0, w.Close())
+	return b.Bytes()
+}
+
 type archiver interface {
 	AddFS(fs.FS) error
 	io.Closer
@@ -57,6 +73,7 @@ func TestAPackedSnapshotIsReadUnlessItIsCutShortOrDamaged(t *testing.T) {
 		for name, packed := range map[string][]byte{
 			"gz":                 gzipped(file),
 			"zst":                zstded(file),
+			"zst --long":         widened(file),
 			"zip":                archived(zip.NewWriter, file),
 			"zip with others":    archived(zip.NewWriter, other, file, nil),
 			"tar.gz with others": gzipped(archived(tar.NewWriter, file, other)),
@@ -86,6 +103,7 @@ func TestAWrongFileIsNamedForWhatItIs(t *testing.T) {
 		"its content is an SQLite":    gzipped([]byte("SQLite format 3\x00\x10")),
 		`"backup/0" is of the type`:   archived(zip.NewWriter, []byte("notes")),
 		`and "backup/1" are database`: archived(tar.NewWriter, file, file),
+		"has a password":              encryptedZip(),
 		"too many times":              gzipped(gzipped(gzipped(gzipped(gzipped(file))))),
 	} {
 		for _, allowNoHash := range []bool{false, true} {
