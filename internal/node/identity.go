@@ -84,3 +84,14 @@ func (p *deps) keepIdentity(ctx context.Context, r role) {
 		}
 	})
 }
+
+// leaveIdentity is keepIdentity's last look, by the node that has just released the lease and so put the newest head.
+func (m *member) leaveIdentity(ctx context.Context) {
+	var h head.Head
+	if m.doAndWait(func() error { h = m.replica.Status().Head; return nil }) != nil || !h.Released || h.Holder != m.Protocol.Self {
+		return
+	}
+	if err := m.archive.MendIdentity(ctx, h.Cluster, m.identity); err != nil {
+		m.logger.Warn("could not check the cluster's identity", "error", err)
+	}
+}

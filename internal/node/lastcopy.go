@@ -48,6 +48,9 @@ func (m *member) leave(ctx context.Context) error {
 	if err == nil && doubt != nil && m.findOtherCopy(leaving) == nil {
 		doubt = nil // the bucket has come back, or has been repaired
 	}
+	if err == nil {
+		m.leaveIdentity(leaving)
+	}
 	if doubt != nil {
 		doubt = fmt.Errorf("this node may have had the last copy of some data, so keep its disk: %w", doubt)
 	}

@@ -160,6 +160,16 @@ func TestNodesThatStopFirstRepairDamageThatNobodyHadNoticed(t *testing.T) {
 	parallel(t)
 	for name, story := range map[string]func(quiet){
 		"deleted, and together": quiet.expire,
+		"deleted with the identity": func(q quiet) {
+			q.expire()
+			files, _ := filepath.Glob(q.cluster.ObjectPath("identity/") + "*")
+			if len(files) == 0 {
+				q.Fatal("the bucket has no identity")
+			}
+			for _, file := range files {
+				q.must(os.Remove(file))
+			}
+		},
 		"rotten, and in turn": func(q quiet) {
 			q.rot("a")
 			q.must(q.leader().Stop(q.patience()))
