@@ -148,6 +148,9 @@ func (s *lossScene) interruptRebuild(t *testing.T, at int, first, later map[stri
 	} else {
 		// The new head is in place, so the operator had agreed to whatever it loses.
 		mayLose = strings.Contains(said, "LOST")
+		if mayLose && len(first) >= len(later) {
+			t.Fatalf("every node had saved its log, yet the plan was:\n%s", said)
+		}
 		if _, err := s.runRecover(ctx, objects); !errors.Is(err, recovery.ErrNotNeeded) {
 			t.Fatalf("interrupted at request %d, after its head: a second recovery ended with %v", at, err)
 		}

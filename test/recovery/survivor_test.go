@@ -38,7 +38,7 @@ func (s *scene) moveSurvivor() (moved *cluster.Node) {
 func TestARecoveryDoesNotGoOnWithoutANodeThatTheBucketRefusesAtANewAddress(t *testing.T) {
 	s := start(t)
 	moved := s.moveSurvivor()
-	s.requireRefusal(unheard, "", "--yes")
+	s.requireRefusal("["+s.survivor.Name+"] "+unheard, "", "--yes", giveUp(s.leader, s.other))
 	s.must(s.Emulator().ResetClient(s.ctx, moved.Name))
 	s.recoverWithout([]*cluster.Node{s.leader, s.other})
 	s.requireKeys(moved, "flushed", "tail")
