@@ -1,3 +1,5 @@
+*Logged renewals and their margins are replaced by [455](455-renewals-leave-the-log.md).*
+
 Decision: a renewal and its reply travel against the streams, carry their whole answer, and ask the leader for a margin that covers their own delay. 2027-01-05. Stands.
 
 # Renewals through a follower that is far behind

@@ -1,3 +1,5 @@
+*Logged renewals and their margins are replaced by [455](455-renewals-leave-the-log.md).*
+
 # Key leases expire by a replicated clock
 
 **The problem.** A key lease must never expire early, or a live machine is declared dead. And failovers must not

@@ -261,6 +261,7 @@ Each is true of the commits that it names.
 - [471](471-adopting-closes-the-original.md) Adopting a copy closes its original
 - [472](472-a-second-reading-of-their-tests.md) A second reading of the tests that those fixes deleted or changed
 - [450](450-opening-what-was-stored.md) Opening what v0.2.0 stored: format 11 for the head alone, and stored fixtures
+- [455](455-renewals-leave-the-log.md) Renewals of key leases leave the log
 
 - [405](405-settings-belong-to-the-cluster.md) Settings belong to the cluster
 - [406](406-blocks-of-revisions.md) Blocks of revisions
@@ -379,7 +380,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [Z2](bug-Z2-its-own-cluster-taken-for-a-copy.md) A client took its own cluster for a copy, after a new endpoint for the store
 - [Z3](bug-Z3-what-a-proxy-says-of-its-store.md) A proxy changed its name for the store, and reported an old leader with a new epoch
 - [T1](bug-T1-two-winners-of-one-epoch.md) A follower mixed up two winners of one epoch
-- [T2, T3](bug-T2-two-puts-outlast-a-renewal.md) Without voters, two puts of 2 s outlasted a renewal's wait (T3 is narrowed, and still open)
+- [T2, T3](bug-T2-two-puts-outlast-a-renewal.md) Without voters, two puts of 2 s outlasted a renewal's wait (closed by [455](455-renewals-leave-the-log.md))
 - [R8](bug-R8-a-record-hides-another.md) One record hid another that told of a rollback
 - [N1](bug-N1-a-snapshot-of-the-second-branch.md) A halted node saved a snapshot of the wrong branch
 - [N2](bug-N2-recover-refused-an-empty-branch.md) `cairn recover` refused the halt that it is advised for
@@ -416,7 +417,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F24](bug-F24-a-quiet-watch-and-a-newer-token.md) A quiet watch of package `client` was still told of a compaction, once its client had opened another stream
 - [F25](bug-F25-back-to-the-original.md) A client wrote to the cluster that `SetEndpoints` had taken it away from
 - [F26](bug-F26-a-lost-voters-address.md) A stock client that synced moved to another cluster, which had a lost voter's address
-- [F32](bug-F32-a-short-ttl-after-one-stall.md) One stall makes the answer to a renewal short (narrowed, and open)
+- [F32](bug-F32-a-short-ttl-after-one-stall.md) One stall makes the answer to a renewal short (closed by [455](455-renewals-leave-the-log.md))
 - [F33](bug-F33-pauses-on-slow-links.md) On slow links to all followers, confirmations pause for over a second (narrowed, and open)
 - [F40](bug-F40-sent-to-a-second-winner.md) A halted node with a confirmed write sent the operator to one that lacked it
 - [F41](bug-F41-a-later-epoch-of-another-branch.md) A record of a second branch could replace a namesake's that told of the first
@@ -451,7 +452,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F84](bug-F84-a-sign-in-at-a-node-that-is-cut-off.md) One follower that was cut off ended watches of stock Go clients that have a password
 - [F90](bug-F90-a-client-that-never-resumes.md) A node that was cut off silenced python3-etcd3gw's watches for good (its cost is open)
 - [F91](bug-F91-a-client-that-reports-nothing.md) python3-etcd3gw is not told that its watch was refused or has ended (narrowed, and open)
-- [F97](bug-F97-early-answers-are-short.md) While commits are slow, renewals are answered with short TTLs (open)
+- [F97](bug-F97-early-answers-are-short.md) While commits are slow, renewals are answered with short TTLs (closed by [455](455-renewals-leave-the-log.md))
 - [M11](bug-M11-two-responses-took-the-same-room.md) Two responses could take the same room, and have their client's next request refused
 - [F101](bug-F101-no-reads-while-a-head-waits-for-its-record.md) Without voters, reads stop if puts fail in the middle of writes (open)
 - [F93](bug-F93-a-second-compaction.md) A quiet watch that had just skipped one compaction was ended by the next (narrowed, and open)
@@ -460,7 +461,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F98](bug-F98-a-client-that-retries-over-damage.md) npm's client retried without end if its only watch needed a damaged object (open through the proxy)
 - [F99](bug-F99-a-client-that-spins.md) python3-etcd3 spun at a node that was left behind
 - [F100](bug-F100-a-stale-token-taken-for-success.md) After a new password, python3-etcd3 watched again and silently got nothing (narrowed, and open)
-- [F102](bug-F102-renewals-that-go-alone.md) With users, a stall can start an overload in which held leases expire (narrowed, and open)
+- [F102](bug-F102-renewals-that-go-alone.md) With users, a stall can start an overload in which held leases expire (closed by [455](455-renewals-leave-the-log.md))
 - [F103](bug-F103-a-winner-that-went-on-bidding.md) A winner that heard late of its win held up its own record
 - [F104](bug-F104-a-deaf-follower-wins-the-race.md) With two voters, a follower that cannot hear the leader can depose it (open)
 - [M12](bug-M12-two-true-verdicts.md) A test of the benchmark's checker got another true verdict

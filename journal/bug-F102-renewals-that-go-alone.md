@@ -1,3 +1,5 @@
+*Logged renewals and their margins are replaced by [455](455-renewals-leave-the-log.md).*
+
 # F102: With users, a stall can start an overload in which held leases expire
 
 **Found by** a tester of [F32](bug-F32-a-short-ttl-after-one-stall.md)'s third fix, with real processes. It is older than that fix, and F32's page has the runs.

@@ -1,3 +1,5 @@
+*Logged renewals and their margins are replaced by [455](455-renewals-leave-the-log.md).*
+
 # F32: One stall makes the answer to a renewal short (narrowed, and open)
 
 **Found by** the check of the promises, with seeds 270612, 270620 and 270623.

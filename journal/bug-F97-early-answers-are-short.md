@@ -1,3 +1,5 @@
+*Logged renewals and their margins are replaced by [455](455-renewals-leave-the-log.md).*
+
 # F97: While commits are slow, renewals are answered with short TTLs (open)
 
 **Found by** the check of the promises, in *shrink-slow-leases* through proxies, in three runs of three.

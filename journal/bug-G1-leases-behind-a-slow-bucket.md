@@ -1,3 +1,5 @@
+*Logged renewals and their margins are replaced by [455](455-renewals-leave-the-log.md).*
+
 # G1, W11, X13: key leases behind a slow bucket
 
 **How it showed.** With puts of 2 s and no voters, no keep-alive was answered, and every holder gave up its lease. New holders did so from puts of 1 s (G1).

@@ -1,3 +1,5 @@
+*Logged renewals and their margins are replaced by [455](455-renewals-leave-the-log.md).*
+
 # T2, T3: without voters, two puts of 2 s outlasted a renewal's wait
 
 **How it showed.** [R1's second fix](bug-R1-a-head-that-is-put-back.md) makes a commit without voters take 4 to 8 s when a put takes 2 s. That brought most of [G1](bug-G1-leases-behind-a-slow-bucket.md) back,

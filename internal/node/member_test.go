@@ -22,7 +22,6 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/cairn-kv/cairn/bucket/memory"
-	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/replication/replica"
@@ -195,27 +194,6 @@ func TestEtcdsDataDirectoryIsRefused(t *testing.T) {
 	}
 	if err := c.validate(); err == nil || !strings.Contains(err.Error(), "cairn import") {
 		t.Errorf("it would serve an empty cluster in place of etcd's keys: %v", err)
-	}
-}
-
-// Only a node that is restoring lets every stream renew its key leases at once (F102).
-func TestTheAPIIsToldWhetherItsMemberIsRestoring(t *testing.T) {
-	m := joinAlone(t)
-	if !m.Cluster().Restoring {
-		t.Error("it is not told that a member which has loaded nothing is restoring")
-	}
-	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer stop()
-	running.Go(func() { m.run(ctx) })
-	for m.Status().Restoring {
-		if wait.Sleep(ctx, tickInterval) != nil {
-			t.Fatal("the restore never ended")
-		}
-	}
-	if m.Cluster().Restoring {
-		t.Error("it is not told that the restore has ended")
 	}
 }
 

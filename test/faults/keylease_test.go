@@ -103,7 +103,7 @@ type toldTTL struct {
 }
 
 // No TTL is shortened before its request has waited this long.
-const shortenedAfter = 4 * time.Second
+const shortenedAfter = 2 * time.Second
 
 // Without voters a takeover outlasts most leases, and their clock stands still for it. So that time is
 // not counted here: each lease must have left what it was told, less the time for which some node led.
@@ -113,7 +113,7 @@ func TestAShortenedTTLHoldsThoughItsLeaderFailsJustAfterwards(t *testing.T) {
 	}
 	for _, fault := range []string{"killed", "paused", "cut off"} {
 		t.Run(fault, func(t *testing.T) {
-			const renewedTTL, grantedTTL = 40, 20
+			const renewedTTL, grantedTTL, slowGrantTakes = 40, 20, 4 * time.Second
 			b := beginBulk(t, cluster.Config{Nodes: 3, Replicas: 1, Proxies: true})
 			putsTake := func(d time.Duration, nodes ...*cluster.Node) {
 				b.setBucket(func(s *emulator.Settings) { *s = emulator.Settings{PutLatency: emulator.Exactly(d)} }, nodes...)
@@ -126,10 +126,10 @@ func TestAShortenedTTLHoldsThoughItsLeaderFailsJustAfterwards(t *testing.T) {
 			renewed, err := asked.Grant(b.patience(), renewedTTL)
 			b.must(err)
 
-			// The node learns that commits are slow, and widens its margin as far as it goes.
+			// Twenty seconds without a renewal make that lease idle, so its next needs a commit.
+			time.Sleep(20 * time.Second)
 			putsTake(2700 * time.Millisecond)
 			b.must(errorOf(asked.Put(b.patience(), "/slow", "")))
-			b.must(errorOf(asked.KeepAliveOnce(b.patience(), renewed.ID)))
 			sent := time.Now()
 			granted, err := asked.Grant(b.patience(), grantedTTL)
 			b.must(err)
@@ -138,9 +138,13 @@ func TestAShortenedTTLHoldsThoughItsLeaderFailsJustAfterwards(t *testing.T) {
 			if fault == "killed" {
 				b.cluster.Isolate(leader) // so that no log keeps the next renewal
 			}
-			told := []toldTTL{{granted.ID, granted.TTL, sent.Add(shortenedAfter)}, b.firstAnswer(asked, renewed.ID)}
-			if told[0].seconds >= grantedTTL || told[1].seconds >= renewedTTL {
-				t.Fatalf("not every TTL was shortened: %+v", told)
+			told := []toldTTL{{granted.ID, granted.TTL, sent.Add(slowGrantTakes)}, b.firstAnswer(asked, renewed.ID)}
+			sent = time.Now()
+			unlogged, err := asked.KeepAliveOnce(b.patience(), granted.ID)
+			b.must(err)
+			told = append(told, toldTTL{granted.ID, unlogged.TTL, sent})
+			if granted.TTL != grantedTTL || told[1].seconds >= renewedTTL || unlogged.TTL != grantedTTL {
+				t.Fatalf("the idle lease's TTL, and no other, should be shortened: %+v", told)
 			}
 			switch fault {
 			case "killed":

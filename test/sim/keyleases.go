@@ -13,8 +13,11 @@ import (
 // unless it is revoked. Its keys go with it. Ids count from 1.
 type keyLease struct {
 	id       int64
-	alive    bool // in the newest state of the history
+	ttl      time.Duration
+	margin   time.Duration // that its renewals ask for
+	alive    bool          // in the newest state of the history
 	granted  bool
+	toldGone bool
 	promised time.Duration
 	expired  time.Duration // when it did, or 0
 }
@@ -29,49 +32,78 @@ func (w *world) drawKeyLease() int64 {
 }
 
 // tendKeyLease renews the newest key lease. Now and then it leaves that one to
-// expire and asks for another, or revokes one.
+// expire and asks for another, or revokes or renews an older one.
 func (p *process) tendKeyLease() {
 	w := p.w
 	switch id := w.drawKeyLease(); {
 	case id != 0 && w.chance(0.2):
 		p.write(w.begin(&write{revokes: id, expects: -1}, true), w.patience())
 	case len(w.keyLeases) == 0 || w.chance(0.2):
-		p.grantKeyLease(w.patience())
+		if l := p.grantKeyLease(w.patience()); l.id%4 == 0 {
+			l.margin = store.LeaseMarginMillisMax * ms
+		}
+	case id != 0: // perhaps just as it expires
+		p.renewKeyLease(w.keyLeases[id-1], w.patience())
 	default:
 		p.renewKeyLease(w.keyLeases[len(w.keyLeases)-1], w.patience())
 	}
 }
 
 func (p *process) grantKeyLease(timeout time.Duration) *keyLease {
+	return p.grantKeyLeaseOf(store.LeaseTTLMin*second, timeout)
+}
+
+func (p *process) grantKeyLeaseOf(ttl, timeout time.Duration) *keyLease {
 	w, began := p.w, p.w.now
-	l := &keyLease{id: int64(len(w.keyLeases) + 1)}
+	l := &keyLease{id: int64(len(w.keyLeases) + 1), ttl: ttl}
 	w.keyLeases = append(w.keyLeases, l)
-	grant := store.Command{Kind: store.KindGrant, Lease: l.id, TTL: store.LeaseTTLMin}
-	p.submit(replica.NewWrite(store.Proposal{Command: grant}), timeout, func(_ store.Result, err error) {
-		if err == nil {
-			w.promise(l, began)
+	grant := store.Command{Kind: store.KindGrant, Lease: l.id, TTL: int64(ttl / second)}
+	p.submit(replica.NewWrite(store.Proposal{Command: grant}), timeout, func(v store.Result, err error) {
+		if err == nil && v.Refusal == store.Accepted {
+			w.promise(l, began, ttl)
 		}
 	})
 	return l
 }
 
+func renewal(id int64, margin time.Duration) *replica.Call {
+	return replica.NewWrite(store.Proposal{Command: store.Command{
+		Kind: store.KindRenew, Renewals: []store.Renewal{{Leases: []int64{id}}}, Margin: margin.Milliseconds(),
+	}})
+}
+
+// renewKeyLease asks again while the renewal is pending, as the API does. That may pass on what the lease has left meanwhile.
 func (p *process) renewKeyLease(l *keyLease, timeout time.Duration) {
-	began, confirmedBefore := p.w.now, l.promised != 0
-	renew := store.Command{Kind: store.KindRenew, Leases: []int64{l.id}}
-	p.submit(replica.NewWrite(store.Proposal{Command: renew}), timeout, func(v store.Result, err error) {
-		switch {
-		case err != nil || v.Refusal != store.Accepted:
-		case v.TTLs[0] != 0:
-			p.w.promise(l, began)
+	w, began, confirmedBefore, goneBefore := p.w, p.w.now, l.promised != 0, l.toldGone
+	p.submit(renewal(l.id, l.margin), timeout, func(v store.Result, err error) {
+		if err != nil || v.Refusal != store.Accepted {
+			return
+		}
+		switch r := v.Leases[0]; {
+		case r.Pending:
+			if r.Expiry > v.Clock {
+				w.promise(l, began, time.Duration(r.Expiry-v.Clock)*ms)
+			}
+			p.after(20*ms, func() {
+				if left := began + timeout - w.now; left > 0 {
+					p.renewKeyLease(l, left)
+				}
+			})
+		case r.TTL != 0 && goneBefore:
+			w.fail("%v renews key lease %d, which a client was told is gone", p.self, l.id)
+		case r.TTL != 0:
+			w.promise(l, began, l.ttl+l.margin)
 		case confirmedBefore && l.alive:
-			p.w.fail("%v is told that key lease %d is gone, and it is not", p.self, l.id)
+			w.fail("%v is told that key lease %d is gone, and it is not", p.self, l.id)
+		case confirmedBefore:
+			l.toldGone = true
 		}
 	})
 }
 
-// promise notes that a grant or renewal, sent at some time, has been confirmed.
-func (w *world) promise(l *keyLease, sent time.Duration) {
-	l.promised = max(l.promised, sent+w.shortest(store.LeaseTTLMin*second))
+// promise notes that a grant or renewal, sent at some time, has been told that the lease lasts so long.
+func (w *world) promise(l *keyLease, sent, lasts time.Duration) {
+	l.promised = max(l.promised, sent+w.shortest(lasts))
 	w.checkNotEarly(l)
 }
 

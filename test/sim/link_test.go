@@ -6,7 +6,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/replication/replica"
 )
 
 // slowPeerRate is a link between nodes on which one of these values takes two seconds.
@@ -135,8 +134,7 @@ func TestARenewalIsAnsweredByTheReplyToItsFirstCopy(t *testing.T) {
 			w.runFor(10 * ms)
 		}
 		answered := false
-		renew := store.Command{Kind: store.KindRenew, Leases: []int64{1}}
-		follower.process.submit(replica.NewWrite(store.Proposal{Command: renew}), ages, func(store.Result, error) { answered = true })
+		follower.process.submit(renewal(1, 0), ages, func(store.Result, error) { answered = true })
 		for end := w.now + 2*w.config.BucketTimeout; w.now < end; w.runFor(10 * ms) {
 			w.expect(!answered && follower.process.replica.Route().Leader == leader.name, "the follower waits, and keeps its leader")
 		}

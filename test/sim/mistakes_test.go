@@ -326,6 +326,28 @@ var mistakes = []mistake{
 		{"replication/replica/operands.go", "earlier.Request, earlier.at = a.Request, a.at", ""}}},
 	{name: "a write that waits for a value counts as taking up the link", story: "TestAWriteThatWaitsForAValueHoldsUpNoOther", edits: []edit{
 		{"replication/replica/operands.go", "r.reply(a.from, a.Request, Reply{Parked: true})", ""}}},
+	{name: "a successor goes by an active key lease's logged expiry", story: "TestAKeyLeaseOutlastsItsLastRenewal", edits: []edit{
+		{"kv/store/deadlines.go", "return ds.began + l.TTL*1000 + LeaseMarginMillisMax", "return l.Expiry"}}},
+	{name: "a successor forgets the margin of a key lease", story: "TestAKeyLeaseOutlastsItsLastRenewal", edits: []edit{
+		{"kv/store/deadlines.go", "l.TTL*1000 + LeaseMarginMillisMax", "l.TTL*1000"}}},
+	{name: "a key lease goes idle without its renewals", story: "TestRenewalsOfAKeyLeaseTakeNoEntries", edits: []edit{
+		{"kv/store/deadlines.go", "Expiry: ds.expiry(l)}})", "Expiry: l.Expiry}})"}}},
+	{name: "an active key lease expires", story: "TestRenewalsOfAKeyLeaseTakeNoEntries", edits: []edit{
+		{"kv/store/lease.go", "found && !l.Active", "found"}}},
+	{name: "an idle key lease is renewed before its entry commits", story: "TestTheRenewalOfAnIdleKeyLease", edits: []edit{
+		{"kv/store/deadlines.go", "ds.uncommitted[0].awaits <= committed.position.Index", "true"}}},
+	{name: "a key lease is gone before its end commits", story: "TestAKeyLeaseIsNotGone", edits: []edit{
+		{"kv/store/deadlines.go", "TTL: l.TTL, Expiry: l.Expiry, Pending: alive", ""}}},
+	{name: "a deposed leader renews key leases", story: "TestADeposedLeaderRenewsNoKeyLease", edits: []edit{
+		{"replication/replica/decide.go", "var through entry.Index", "if renews(req.Proposal) { r.reply(from, req, Reply{Verdict: verdict}); return }; var through entry.Index"}}},
+	{name: "inherited key leases stay active for a TTL", story: "TestFailoversKeepNoAbandonedKeyLease", edits: []edit{
+		{"kv/store/deadlines.go", "inheritMillis = clockTickMillisMin", "inheritMillis = 4000"}}},
+	{name: "a renewal of a key lease waits for a commit", story: "TestAShortKeyLeaseIsRenewed", edits: []edit{
+		{"replication/replica/decide.go", " && !renews(p) {", " {"}}},
+	{name: "inherited key leases go idle at once", story: "TestAShortKeyLeaseIsRenewed", edits: []edit{
+		{"kv/store/deadlines.go", "inheritMillis = clockTickMillisMin", "inheritMillis = 0"}}},
+	{name: "key leases age while their renewals are stuck", story: "TestNoKeyLeaseExpiresWhileItsRenewalWaits", edits: []edit{
+		{"replication/replica/decide.go", "if stuck || ", "if stuck && false || "}}},
 	{name: "key leases stand still while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{
 		{"replication/protocol/config.go", "return c.BacklogBytes / 8", "return 0"}}},
 	{name: "a follower holds renewals back while the backlog is full", story: "TestKeyLeasesAreRenewedAndExpireWhileTheBacklogIsFull", edits: []edit{

@@ -100,10 +100,11 @@ func BenchmarkRenew(b *testing.B) {
 	for id := range int64(leases) {
 		l.do(grant(id+1, 60))
 	}
-	c := Command{Kind: KindRenew, Leases: make([]int64, 100)}
+	ids := make([]int64, 100)
+	c := renew(ids...)
 	for b.Loop() {
-		for i := range c.Leases {
-			c.Leases[i] = 1 + rand.Int64N(leases)
+		for i := range ids {
+			ids[i] = 1 + rand.Int64N(leases)
 		}
 		l.now.Clock++
 		l.do(c)

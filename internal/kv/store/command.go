@@ -24,8 +24,8 @@ const (
 	KindCompact                 // Revision
 	KindGrant                   // Lease, TTL, Margin
 	KindRevoke                  // Lease
-	KindRenew                   // Leases, Margin
-	KindClock                   // tell the leader's clock
+	KindRenew                   // Renewals, Margin
+	KindClock                   // Lease: tell the leader's clock, and when that lease expires
 	KindFence                   // give the verdict on the proposal's id, or see that there never is another
 	KindAuth                    // Auth
 	KindTokens                  // Tokens, Wall
@@ -46,11 +46,17 @@ type Command struct {
 	Revision int64
 	Lease    int64
 	TTL      int64 // seconds
-	Leases   []int64
+	Renewals []Renewal
 	Margin   int64 // milliseconds for which the leases outlast their TTLs
 	Auth     *auth.Change
 	Tokens   []auth.TokenRecord
 	Wall     int64 // the sender's time, in Unix milliseconds
+}
+
+// A Renewal is one caller's part of a KindRenew.
+type Renewal struct {
+	Caller auth.Caller
+	Leases []int64
 }
 
 // Put returns the transaction that makes only this put.
@@ -74,10 +80,10 @@ func (c Command) Idempotent() bool {
 
 // Size returns a close upper bound on the length of c's encoding.
 func (c Command) Size() int {
-	if c.Kind == KindAuth {
+	if c.Kind == KindAuth || c.Kind == KindRenew {
 		return len(c.Append(nil))
 	}
-	return 1 + (5+len(c.Leases))*binary.MaxVarintLen64 + len(c.Tokens)*auth.TokenRecordBytesMax + proto.Size(c.Txn)
+	return 1 + 5*binary.MaxVarintLen64 + len(c.Tokens)*auth.TokenRecordBytesMax + proto.Size(c.Txn)
 }
 
 // Append appends c's encoding, which runs to the end of whatever contains it.
@@ -99,11 +105,14 @@ func (c Command) Append(b []byte) []byte {
 	if c.Kind == KindTokens {
 		return auth.AppendTokenRecords(appendInt(b, c.Wall), c.Tokens)
 	}
-	for _, v := range [...]int64{c.Revision, c.Lease, c.TTL, c.Margin, int64(len(c.Leases))} {
+	for _, v := range [...]int64{c.Revision, c.Lease, c.TTL, c.Margin, int64(len(c.Renewals))} {
 		b = appendInt(b, v)
 	}
-	for _, id := range c.Leases {
-		b = appendInt(b, id)
+	for _, r := range c.Renewals {
+		b = appendInt(r.Caller.Append(b), int64(len(r.Leases)))
+		for _, id := range r.Leases {
+			b = appendInt(b, id)
+		}
 	}
 	return b
 }
@@ -129,7 +138,11 @@ func DecodeCommand(b []byte) (Command, error) {
 	case KindTxn < c.Kind && c.Kind < kindEnd:
 		c.Revision, c.Lease, c.TTL, c.Margin = readInt(&r), readInt(&r), readInt(&r), readInt(&r)
 		for range r.Count() {
-			c.Leases = append(c.Leases, readInt(&r))
+			renewal := Renewal{Caller: auth.ReadCaller(&r)}
+			for range r.Count() {
+				renewal.Leases = append(renewal.Leases, readInt(&r))
+			}
+			c.Renewals = append(c.Renewals, renewal)
 		}
 	default:
 		r.Fail("unknown kind")

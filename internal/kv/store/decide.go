@@ -162,9 +162,7 @@ func (s *State) evaluate(caller auth.Caller, c *Command, operands *Operands, now
 		}
 	case KindRevoke:
 		changes, v.Refusal = s.revoke(c.Lease, fx)
-	case KindRenew:
-		v.TTLs = s.renew(c.Leases, c.Margin, now, fx)
-	case KindClock:
+	case KindRenew, KindClock: // the rest is up to Deadlines
 		v.Clock = now.Clock
 	case KindFence:
 		v.Refusal = s.fence(caller)
@@ -196,7 +194,7 @@ func (s *State) compact(revision int64, fx *effects) Refusal {
 // Housekeep returns the body of an entry that the passing of time calls for, or
 // nil: one key lease's expiry, a higher floor for request ids, or just the clock.
 func (s *State) Housekeep(now entry.Stamp) *entry.Body {
-	next, leased := s.leases.byExpiry.first()
+	next, leased := s.leases.nextToExpire()
 	if leased && now.Clock > next.Expiry {
 		var fx effects
 		deletions := s.endLease(next.ID, &fx)

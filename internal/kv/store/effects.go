@@ -32,6 +32,7 @@ const (
 	_ // token records without KeptUntil
 	tagTokens
 	tagDigest
+	tagActiveLease
 )
 
 // receiptBytes is room enough for a receipt, unless revisions are vast.
@@ -53,9 +54,13 @@ func (fx *effects) append(b []byte) []byte {
 	for _, e := range fx.leases {
 		if e.remove {
 			b = appendInt(append(b, tagLeaseEnd), e.item.ID)
-		} else {
-			b = appendInt(appendInt(appendInt(append(b, tagLease), e.item.ID), e.item.TTL), e.item.Expiry)
+			continue
 		}
+		tag := byte(tagLease)
+		if e.item.Active {
+			tag = tagActiveLease
+		}
+		b = appendInt(appendInt(appendInt(append(b, tag), e.item.ID), e.item.TTL), e.item.Expiry)
 	}
 	if fx.policy != nil {
 		b = fx.policy.Append(append(b, tagPolicy))
@@ -78,8 +83,8 @@ func decodeEffects(b []byte) (fx effects, err error) {
 			fx.compacts, fx.compactTo = true, readInt(&r)
 		case tagFloor:
 			fx.floor = readInt(&r)
-		case tagLease:
-			fx.leases = append(fx.leases, edit[Lease]{item: Lease{readInt(&r), readInt(&r), readInt(&r)}})
+		case tagLease, tagActiveLease:
+			fx.leases = append(fx.leases, edit[Lease]{item: Lease{readInt(&r), readInt(&r), readInt(&r), tag == tagActiveLease}})
 		case tagLeaseEnd:
 			fx.leases = append(fx.leases, edit[Lease]{item: Lease{ID: readInt(&r)}, remove: true})
 		case tagPolicy:

@@ -17,7 +17,7 @@ import (
 
 var sampleCommands = []Command{
 	grant(1, 60), grant(2, 60), putLeased("a", "1", 1), swap([]byte("b"), 0, []byte("2")),
-	{Kind: KindRenew, Leases: []int64{1, -2}}, {Kind: KindRevoke, Lease: 2}, {Kind: KindCompact, Revision: 2}, {Kind: KindClock}, fence,
+	renew(1, -2), {Kind: KindRevoke, Lease: 2}, {Kind: KindCompact, Revision: 2}, {Kind: KindClock}, fence,
 	{Kind: KindTokens, Tokens: []auth.TokenRecord{{Expiry: 2}}, Wall: 1},
 }
 
@@ -83,8 +83,8 @@ func FuzzProposal(f *testing.F) {
 		if again, err := DecodeProposal(encoded); err != nil || !bytes.Equal(again.Append(nil), encoded) || len(p.Command.Append(nil)) > p.Command.Size() {
 			t.Fatalf("%v does not survive encoding: %v", p, err)
 		}
-		v := (&leader{State: l.State, epoch: 2, now: l.now}).propose(p)
-		v.TTLs = nil // package wire encodes these
+		v := (&leader{State: l.State, epoch: 2, now: l.now, deadlines: NewDeadlines(l.now.Clock)}).propose(p)
+		v.Leases = nil // package wire encodes these
 		if r := codec.NewReader(v.Append(nil)); !reflect.DeepEqual(ReadResult(&r), v) {
 			t.Fatalf("%+v does not survive encoding", v)
 		}

@@ -20,7 +20,7 @@ func (s *State) Exceeds(c *Command, keys int) bool {
 
 // HousekeepingExceeds is Exceeds for what Housekeep would do.
 func (s *State) HousekeepingExceeds(now entry.Stamp, keys int) bool {
-	next, leased := s.leases.byExpiry.first()
+	next, leased := s.leases.nextToExpire()
 	return leased && now.Clock > next.Expiry && s.leases.countKeys(next.ID) > keys
 }
 

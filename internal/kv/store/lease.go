@@ -21,11 +21,13 @@ const (
 	clockTickMillisMax = 60_000
 )
 
-// A Lease is a key lease. Its keys are deleted once the clock passes Expiry.
+// A Lease is a key lease. Its keys are deleted once the clock passes Expiry, unless it is Active.
 type Lease struct {
 	ID     int64
 	TTL    int64 // seconds, as granted
 	Expiry int64 // on entry.Stamp's Clock
+	// Active says that a leader may have renewed it beyond Expiry: see deadlines.go.
+	Active bool
 }
 
 // SecondsLeft returns how long l has to live at clock, rounded down. As with
@@ -59,7 +61,16 @@ type leaseTable struct {
 
 func byID(a, b Lease) int { return cmp.Compare(a.ID, b.ID) }
 
-func byExpiry(a, b Lease) int { return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), byID(a, b)) }
+// byExpiry puts the active leases last.
+func byExpiry(a, b Lease) int {
+	return cmp.Or(cmp.Compare(flag(a.Active, 1), flag(b.Active, 1)), cmp.Compare(a.Expiry, b.Expiry), byID(a, b))
+}
+
+// nextToExpire returns the first of the idle leases, if there are any.
+func (t *leaseTable) nextToExpire() (Lease, bool) {
+	l, found := t.byExpiry.first()
+	return l, found && !l.Active
+}
 
 func byLeaseAndKey(a, b attachment) int {
 	if a.lease != b.lease {
@@ -156,7 +167,7 @@ func appendReattachment(edits []edit[attachment], old, current *entry.KeyValue) 
 // Lease returns the key lease with this id, if it is alive.
 func (s *State) Lease(id int64) (Lease, bool) { return s.leases.get(id) }
 
-// Leases yields the key leases, the first to expire first.
+// Leases yields the idle key leases, the first to expire first, and then the active ones.
 func (s *State) Leases() iter.Seq[Lease] {
 	return func(yield func(Lease) bool) { s.leases.byExpiry.ascend(nil, yield) }
 }
@@ -189,21 +200,9 @@ func (s *State) grant(id, ttl, margin int64, now entry.Stamp, fx *effects) Refus
 		return LeaseExists
 	}
 	l := leaseFrom(now, id, max(ttl, LeaseTTLMin))
-	l.Expiry += margin
+	l.Expiry, l.Active = l.Expiry+margin, true
 	fx.leases = []edit[Lease]{{item: l}}
 	return Accepted
-}
-
-// renew never shortens a lease, since an earlier renewal may have had a wider margin.
-func (s *State) renew(ids []int64, margin int64, now entry.Stamp, fx *effects) (ttls []int64) {
-	ttls = make([]int64, len(ids))
-	for i, id := range ids {
-		if l, ok := s.Lease(id); ok {
-			ttls[i], l.Expiry = l.TTL, max(l.Expiry, leaseFrom(now, id, l.TTL).Expiry+margin)
-			fx.leases = append(fx.leases, edit[Lease]{item: l})
-		}
-	}
-	return ttls
 }
 
 func (s *State) revoke(id int64, fx *effects) ([]entry.KeyValue, Refusal) {
@@ -227,7 +226,7 @@ func (s *State) endLease(id int64, fx *effects) (deletions []entry.KeyValue) {
 // lease to expire. A new leader resumes the clock from the last entry, so the
 // time since then is what a failover would add to every lease. Keeping it under
 // half the leader's tenure lets leases age however often leaders change, and
-// under half of what next has left costs nothing while next is being renewed.
+// under half of what next has left takes few entries. Active leases need none.
 func (s *State) clockIsDue(next Lease, now entry.Stamp) bool {
 	last := s.stamp.Clock
 	interval := min(last-s.epochBegan, next.Expiry-last) / 2

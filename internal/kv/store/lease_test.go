@@ -18,7 +18,7 @@ func TestALeaseExpiresOnTimeAfterItsLastRenewal(t *testing.T) {
 	}
 	l.do(put("moved", ""))
 	l.pass(9000)
-	l.do(Command{Kind: KindRenew, Leases: []int64{7, 8, 7}})
+	l.do(renew(7, 8, 7))
 	if l.pass(10_000); l.Keys() != 3 {
 		t.Fatal("the lease expired early")
 	}
@@ -38,9 +38,10 @@ func TestFailoversNeitherHastenNorPreventExpiry(t *testing.T) {
 		l, ttl := newLeader(), rapid.Int64Range(LeaseTTLMin, 300).Draw(t, "ttl")
 		tenure := step * rapid.Int64Range(2*clockTickMillisMin/step, 2000).Draw(t, "tenure")
 		l.do(grant(1, ttl))
-		var elapsed int64
+		// The first successor cannot know that the lease was not renewed, unless it was idle by then.
+		elapsed, gained := int64(0), min(tenure, idleAfterMillis(ttl))+2*LeaseMarginMillisMax
 		for alive := true; alive; _, alive = l.Lease(1) {
-			if l.pass(step); elapsed > 2*ttl*1000+step {
+			if l.pass(step); elapsed > 2*ttl*1000+step+gained {
 				t.Fatalf("alive after %d ms", elapsed)
 			}
 			if elapsed += step; elapsed%tenure == 0 {
@@ -72,13 +73,16 @@ func TestTheClockIsRarelyLogged(t *testing.T) {
 	if ticks := ticksInAnHour(l, func(int) {}); ticks != 60 {
 		t.Errorf("%d ticks for a long lease", ticks)
 	}
+	l.do(Command{Kind: KindRevoke, Lease: 1})
 	l.do(grant(2, 15))
-	if ticks := ticksInAnHour(l, func(second int) {
+	before := len(l.records)
+	ticksInAnHour(l, func(second int) {
 		if second%5 == 0 {
-			l.do(Command{Kind: KindRenew, Leases: []int64{2}})
+			l.do(renew(2))
 		}
-	}); ticks != 0 {
-		t.Errorf("%d ticks for a lease that is being renewed", ticks)
+	})
+	if entries := len(l.records) - before; entries != 0 {
+		t.Errorf("%d entries for a lease that is being renewed", entries)
 	}
 }
 
@@ -89,7 +93,7 @@ func TestGrantsHaveEtcdsLimits(t *testing.T) {
 	}
 	l.do(grant(1, LeaseTTLMax))
 	l.do(grant(-2, -5))
-	want := []Lease{{-2, LeaseTTLMin, LeaseTTLMin * 1000}, {1, LeaseTTLMax, LeaseTTLMax * 1000}}
+	want := []Lease{{-2, LeaseTTLMin, LeaseTTLMin * 1000, true}, {1, LeaseTTLMax, LeaseTTLMax * 1000, true}}
 	if got := slices.Collect(l.Leases()); !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}

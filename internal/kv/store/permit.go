@@ -27,13 +27,6 @@ func (s *State) Authorize(caller auth.Caller, c *Command) auth.Refusal {
 		return s.policy.MayEnter(caller)
 	case KindRevoke:
 		return s.AuthorizeLease(caller, auth.Write, c.Lease)
-	case KindRenew:
-		for _, id := range c.Leases {
-			if refusal := s.AuthorizeLease(caller, auth.Write, id); refusal != auth.Allowed {
-				return refusal
-			}
-		}
-		return auth.Allowed
 	}
 	return s.policy.MayAdminister(caller)
 }

@@ -40,7 +40,7 @@ func TestAFullStoreRefusesOnlyWhatWouldMakeItLarger(t *testing.T) {
 		{"a larger value", sized("b", 601), NoSpace, true},
 		{"a value of the same size", sized("b", 600), Accepted, true},
 		{"another lease", grant(2, 60), NoSpace, true},
-		{"a renewal", Command{Kind: KindRenew, Leases: []int64{1}}, Accepted, true},
+		{"a renewal", renew(1), Accepted, true},
 		{"a compare that fails", swap([]byte("a"), 99, make([]byte, 900)), Accepted, true},
 		{"shrinking one key twice to pay for another", together(sized("b", 1), sized("b", 1), sized("c", 900)), NoSpace, true},
 		{"moving a value", together(remove("b"), sized("c", 600)), Accepted, true},

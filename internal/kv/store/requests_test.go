@@ -58,7 +58,7 @@ func TestALateFirstCopyCannotContradictAnAnswer(t *testing.T) {
 
 func TestAFirstCopyThatChangesNothingIsNotLogged(t *testing.T) {
 	l := newLeader()
-	for i, c := range []Command{swap([]byte("key"), 7, nil), putLeased("key", "", 1), {Kind: KindClock}, {Kind: KindRenew, Leases: []int64{1}}} {
+	for i, c := range []Command{swap([]byte("key"), 7, nil), putLeased("key", "", 1), {Kind: KindClock}, renew(1)} {
 		if _, body := l.Decide(Proposal{Command: c, ID: l.newID(i)}, l.now); body != nil {
 			t.Errorf("command %d was logged", i)
 		}

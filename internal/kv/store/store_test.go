@@ -13,12 +13,13 @@ import (
 // A leader runs a store as a cluster's leader does, with a clock that tests move.
 type leader struct {
 	*State
-	epoch   entry.Epoch
-	now     entry.Stamp
-	records []entry.Record
+	epoch     entry.Epoch
+	now       entry.Stamp
+	records   []entry.Record
+	deadlines *Deadlines
 }
 
-func newLeader() *leader { return &leader{State: Empty(), epoch: 1} }
+func newLeader() *leader { return &leader{State: Empty(), epoch: 1, deadlines: NewDeadlines(0)} }
 
 func (l *leader) log(body *entry.Body) {
 	if body != nil {
@@ -35,6 +36,9 @@ func (l *leader) propose(p Proposal) Result {
 }
 
 func (l *leader) decide(p Proposal) (Result, *entry.Body) {
+	if kind := p.Command.Kind; kind == KindGrant || kind == KindRenew {
+		return l.deadlines.Decide(l.State, l.State, Quota{}, new(Operands), p, l.now)
+	}
 	v, body, err := l.DecideLoading(p, l.now, l.loadValues)
 	if err != nil {
 		panic(err)
@@ -71,7 +75,11 @@ func (l *leader) do(c Command) Result { return l.propose(Proposal{Command: c}) }
 
 // pass moves the clock on, and does all that is then due.
 func (l *leader) pass(millis int64) {
+	l.deadlines.start(l.State, l.now)
 	l.now.Clock += millis
+	for body := l.deadlines.Housekeep(l.State, l.State, l.now); body != nil; body = l.deadlines.Housekeep(l.State, l.State, l.now) {
+		l.log(body)
+	}
 	for body := l.Housekeep(l.now); body != nil; body = l.Housekeep(l.now) {
 		l.log(body)
 	}
@@ -80,6 +88,7 @@ func (l *leader) pass(millis int64) {
 // failOver starts an epoch, whose clock resumes from the last entry.
 func (l *leader) failOver() {
 	l.epoch, l.now = l.epoch+1, l.Stamp()
+	l.deadlines = NewDeadlines(l.now.Clock)
 	l.log(&entry.Body{})
 }
 
@@ -96,6 +105,8 @@ func (l *leader) newID(n int) RequestID {
 	binary.BigEndian.PutUint64(id.Nonce[:], uint64(n))
 	return id
 }
+
+func renew(ids ...int64) Command { return Command{Kind: KindRenew, Renewals: []Renewal{{Leases: ids}}} }
 
 func put(key, value string) Command { return putLeased(key, value, 0) }
 

@@ -95,16 +95,41 @@ func (r Refusal) Error() string {
 // determines the whole response.
 type Result struct {
 	Revision  int64 // the revision that the command saw
-	Clock     int64 // the leader's clock; only for KindClock
+	Clock     int64 // the leader's clock; only for KindClock and KindRenew
 	Wrote     bool  // it changed keys, at Revision+1
 	Succeeded bool  // it was accepted, and its compares, if any, held
 	// NoOp says that it succeeded but changed nothing at all, which tells a deletion
 	// of nothing from a grant or a compaction. It is set only for a request with an id.
 	NoOp    bool
 	Refusal Refusal
-	// TTLs is only for KindRenew. It has each key lease's time to live as granted, or 0 if
-	// the lease is gone. A renewal has no id and is never remembered, so Append leaves it out.
-	TTLs []int64
+	// Leases is only for those two, and answers for each key lease in the command's order.
+	// They have no id and are never remembered, so Append leaves it out.
+	Leases []LeaseResult
+}
+
+// A LeaseResult is what the leader says of one key lease.
+type LeaseResult struct {
+	Refusal Refusal // the caller may not renew it
+	// Pending says that the renewal's outcome depends on an entry that has yet to commit. Ask again.
+	Pending bool
+	TTL     int64 // as granted, or 0 if the lease is gone
+	// Expiry is a time, on the Result's Clock, until which the lease lasts in any case. A renewal has it only while Pending.
+	Expiry int64
+}
+
+// Append appends l's encoding.
+func (l LeaseResult) Append(b []byte) []byte {
+	return appendInt(appendInt(codec.AppendBool(append(b, byte(l.Refusal)), l.Pending), l.TTL), l.Expiry)
+}
+
+// ReadLeaseResult reads what Append wrote.
+func ReadLeaseResult(r *codec.Reader) LeaseResult {
+	l := LeaseResult{Refusal(r.Byte()), r.Bool(), readInt(r), readInt(r)}
+	if l.Refusal >= refusalEnd {
+		r.Fail("unknown refusal")
+		return LeaseResult{}
+	}
+	return l
 }
 
 // AppliedAt returns what Resolve answers for a request with this verdict: the revision in the

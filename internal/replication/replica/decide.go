@@ -49,9 +49,25 @@ type Reply struct {
 type proposer struct {
 	clock       time.Duration // entry.Stamp's
 	clockEpoch  entry.Epoch
+	deadlines   *store.Deadlines   // of clockEpoch
+	renewals    unansweredRenewals // of clockEpoch
 	housekeepAt time.Duration
 	waiting     line[arrival]
 	rotateAt    protocol.MonoTime
+}
+
+// unansweredRenewals counts the renewals that wait for this leader to be confirmed. A
+// stream sends no more while it waits, so if they are stuck, no key lease may age.
+type unansweredRenewals struct {
+	count   int
+	movedAt protocol.MonoTime // when the first arrived, or one was last answered
+}
+
+func (u *unansweredRenewals) add(n int, now protocol.MonoTime) {
+	if u.count == 0 || n < 0 {
+		u.movedAt = now
+	}
+	u.count += n
 }
 
 type arrival struct {
@@ -61,11 +77,13 @@ type arrival struct {
 	since protocol.MonoTime // when its sender took it in
 }
 
+// stamp returns the time. The first call in an epoch sets the clock, and starts the deadlines afresh.
 func (r *Replica) stamp() entry.Stamp { return (*app)(r).Stamp() }
 
 // advanceLeaseClock runs the key leases' clock, but only while they could be renewed.
 func (r *Replica) advanceLeaseClock(elapsed time.Duration) {
-	if !r.Route().MaintainsKeyLeases {
+	stuck := r.renewals.count > 0 && r.now.Instant-r.renewals.movedAt > r.ProgressTimeout
+	if stuck || !r.Route().MaintainsKeyLeases {
 		return
 	}
 	r.clock += min(elapsed, r.ProgressTimeout)
@@ -79,11 +97,16 @@ func (r *Replica) housekeep() {
 	}
 	r.housekeepAt = r.now.Instant + r.Heartbeat/5
 	for i := 0; i < housekeepingBurst && r.Route().MaintainsKeyLeases; i++ {
-		if r.newest().HousekeepingExceeds(r.stamp(), r.StepKeys) {
+		now := r.stamp()
+		if body := r.deadlines.Housekeep(r.newest(), r.committed, now); body != nil {
+			r.Propose(*body)
+			continue
+		}
+		if r.newest().HousekeepingExceeds(now, r.StepKeys) {
 			r.proposeLarge((*store.State).Housekeep, func(bool) {})
 			return
 		}
-		body := r.newest().Housekeep(r.stamp())
+		body := r.newest().Housekeep(now)
 		if body == nil {
 			return
 		}
@@ -103,7 +126,8 @@ func renews(p *store.Proposal) bool { return p != nil && p.Command.Kind == store
 // That needs no room in the log, and depends on no entry that is still uncommitted.
 func onlyReads(p *store.Proposal) bool { return p == nil || p.Command.Kind == store.KindClock }
 
-// hasRoomFor reports whether a leader on route may decide p, which is nil for a read.
+// hasRoomFor reports whether a leader on route may decide p, which is nil for a read. A renewal needs
+// the leader lease even if it logs nothing: after a lapse a recovered cluster may be expiring the same key leases.
 func hasRoomFor(route protocol.Route, p *store.Proposal) bool {
 	return onlyReads(p) || route.Accepting || urgent(p) && route.MaintainsKeyLeases
 }
@@ -213,7 +237,8 @@ func (r *Replica) decide(a arrival, loaded []*entry.KeyValue) {
 		r.decideLarge(a, loaded)
 	default:
 		r.operands.Loaded = loaded
-		verdict, body := r.newest().DecideWithin(r.Quota, &r.operands, *p, r.stamp())
+		now := r.stamp()
+		verdict, body := r.deadlines.Decide(r.newest(), r.committed, r.Quota, &r.operands, *p, now)
 		needed := r.operands.Needed
 		r.operands = store.Operands{Find: r.operands.Find}
 		if verdict.Refusal == store.ValuesMissing {
@@ -230,19 +255,26 @@ func (r *Replica) decide(a arrival, loaded []*entry.KeyValue) {
 // answer replies once the verdict holds, unless the entry that was logged will tell it.
 func (r *Replica) answer(from head.Member, req *Request, verdict store.Result, logged bool) {
 	var through entry.Index
-	if p := req.Proposal; !onlyReads(p) {
+	if p := req.Proposal; !onlyReads(p) && !renews(p) {
 		if logged && !p.ID.IsZero() {
 			return
 		}
 		// Even a compare that fails has read entries that may never commit.
 		through = r.newest().Position().Index
 	}
-	if !renews(req.Proposal) {
+	renewal := renews(req.Proposal)
+	if !renewal {
 		req = &Request{Serial: req.Serial} // so that the wait does not keep a large proposal in memory
 	}
 	waiting := r.ReadIndex(from, through, func(committed entry.Index) {
+		if renewal {
+			r.renewals.add(-1, r.now.Instant)
+		}
 		r.reply(from, req, Reply{Committed: committed, Verdict: verdict})
 	})
+	if waiting && renewal {
+		r.renewals.add(+1, r.now.Instant)
+	}
 	if !waiting && !logged {
 		r.reply(from, req, Reply{Busy: true})
 	}

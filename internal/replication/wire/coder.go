@@ -86,13 +86,13 @@ func (c *coder) result(v *store.Result) {
 	if c.decoding {
 		*v = store.ReadResult(&c.in)
 		for range c.in.Count() {
-			v.TTLs = append(v.TTLs, int64(c.in.Uvarint()))
+			v.Leases = append(v.Leases, store.ReadLeaseResult(&c.in))
 		}
 		return
 	}
-	c.out = binary.AppendUvarint(v.Append(c.out), uint64(len(v.TTLs)))
-	for _, ttl := range v.TTLs {
-		c.out = binary.AppendUvarint(c.out, uint64(ttl))
+	c.out = binary.AppendUvarint(v.Append(c.out), uint64(len(v.Leases)))
+	for _, l := range v.Leases {
+		c.out = l.Append(c.out)
 	}
 }
 

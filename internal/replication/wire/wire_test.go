@@ -85,7 +85,8 @@ func FuzzDecode(f *testing.F) {
 }
 
 func TestAReplyCarriesARenewalsTTLs(t *testing.T) {
-	sent := &replica.Reply{Serial: 1, Verdict: store.Result{Succeeded: true, TTLs: []int64{store.LeaseTTLMax, 0, 2}}}
+	sent := &replica.Reply{Serial: 1, Verdict: store.Result{Succeeded: true, Leases: []store.LeaseResult{
+		{TTL: store.LeaseTTLMax}, {}, {TTL: 2, Expiry: 7, Pending: true}, {Refusal: store.OtherSender - 1}}}}
 	if got, err := Decode(Encode(sent)); err != nil || !reflect.DeepEqual(got[0], sent) {
 		t.Errorf("got %+v, %v", got, err)
 	}

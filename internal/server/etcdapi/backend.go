@@ -70,8 +70,6 @@ type Cluster struct {
 	Quota store.Quota
 	// LeftBehind says that this node has no leader, though the bucket shows that others have.
 	LeftBehind bool
-	// Restoring says that this node is loading its state from the bucket, and cannot catch up until it has.
-	Restoring bool
 	// CatchingUp says that this node may still lack what was confirmed before it started. It answers nothing meanwhile.
 	CatchingUp bool
 	// Ready says that this node has a leader, has caught up, and is not stopping.

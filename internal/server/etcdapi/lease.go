@@ -19,66 +19,39 @@ type leaseService struct {
 	*Server
 }
 
-// LeaseGrant answers with a TTL that is true, as a batch does. A grant that took longer than its
+// LeaseGrant answers with a TTL that is true, as a renewal does. A grant that took longer than its
 // margin is renewed first, and so is a repeat, whose first copy may have been decided long ago.
 func (s leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
-	began, margin := time.Now(), s.renewer.margin()
-	p, err := proposal(ctx, store.Command{Kind: store.KindGrant, Lease: r.ID, TTL: r.TTL, Margin: (margin + clientDelay).Milliseconds()})
+	began := time.Now()
+	p, err := proposal(ctx, store.Command{Kind: store.KindGrant, Lease: r.ID, TTL: r.TTL, Margin: leaseMargin.Milliseconds()})
 	if err != nil {
 		return nil, err
 	}
-	var early *batch
 	if r.ID == 0 {
-		if p.Command.Lease = chooseLeaseID(p.ID); p.Repeat {
-			// The lease can only be this request's, so there is no need to wait for two slow commits in a row.
-			early = s.beginBatch(ctx, []int64{p.Command.Lease}, margin)
-		}
+		p.Command.Lease = chooseLeaseID(p.ID)
 	}
 	v, err := s.submitFor(ctx, p)
 	if err != nil {
 		return nil, err
 	}
 	response := &pb.LeaseGrantResponse{Header: s.header(v.RevisionAfter()), ID: p.Command.Lease, TTL: max(r.TTL, store.LeaseTTLMin)}
-	if !p.Repeat {
-		if s.renewer.observe(began, nil); secondsLate(began, margin) == 0 {
-			return response, nil
-		}
-		// A renewal would be as late, and can have no wider margin.
-		if late := secondsLate(began, margin); margin == marginMax && s.commitsSlowly() && 2*late <= response.TTL {
-			response.TTL -= late
-			return response, nil
-		}
+	if !p.Repeat && secondsLate(began, leaseMargin) == 0 {
+		return response, nil
 	}
-	switch left, err := s.renewGranted(ctx, response.ID, early); {
+	h := leaseHolder{server: s.Server, answer: func(renewed *pb.LeaseKeepAliveResponse) error {
+		response.TTL = min(response.TTL, renewed.TTL)
+		return nil
+	}}
+	switch err := h.renew(ctx, []int64{response.ID}); {
 	case err == nil:
-		response.TTL = min(response.TTL, left)
 	case ctx.Err() != nil:
 		return nil, errUnknown // the next copy may get the response
 	case p.Repeat:
 		return nil, withoutResponse(v, err)
 	default:
-		response.TTL = max(response.TTL-secondsLate(began, margin), 0)
+		response.TTL = max(response.TTL-secondsLate(began, leaseMargin), 0)
 	}
 	return response, nil
-}
-
-// renewGranted renews a lease, and returns the TTL that may now be promised. An early batch may have come before the grant.
-func (s *Server) renewGranted(ctx context.Context, id int64, early *batch) (ttl int64, err error) {
-	b := early
-	if b != nil {
-		<-b.done
-	}
-	if b == nil || b.err == nil && b.ttl(id) == 0 {
-		b = s.beginBatch(ctx, []int64{id}, 0)
-	}
-	for ; ; b = s.repeatBatches(ctx, b) {
-		if <-b.done; b.err != nil {
-			return 0, b.err
-		}
-		if lost, usable := b.lateness(); usable || b.ttl(id) == 0 {
-			return max(b.ttl(id)-lost, 0), nil
-		}
-	}
 }
 
 // chooseLeaseID returns a positive id, the same for every copy of one request.
@@ -100,7 +73,7 @@ func (s leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest)
 
 func (s leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
 	began := time.Now()
-	v, err := s.submitOwn(ctx, store.Command{Kind: store.KindClock})
+	v, err := s.submitOwn(ctx, store.Command{Kind: store.KindClock, Lease: r.ID})
 	if err != nil {
 		return nil, err
 	}
@@ -116,6 +89,9 @@ func (s leaseService) LeaseTimeToLive(ctx context.Context, r *pb.LeaseTimeToLive
 	response := &pb.LeaseTimeToLiveResponse{Header: s.header(state.Revision()), ID: r.ID, TTL: -1}
 	if lease, alive := state.Lease(r.ID); alive {
 		response.GrantedTTL = lease.TTL
+		if known := v.Leases[0]; known.TTL == lease.TTL { // or the id has been granted again
+			lease.Expiry = max(lease.Expiry, known.Expiry)
+		}
 		// The leader's clock has gone on while this node caught up with its answer.
 		response.TTL = lease.SecondsLeft(max(v.Clock+time.Since(began).Milliseconds(), state.Stamp().Clock))
 		if r.Keys {

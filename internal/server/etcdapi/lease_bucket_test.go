@@ -14,30 +14,47 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 )
 
-// A busyBucket is a cluster without voters in a synctest bubble. A command commits after the put that
-// is under way, its head and its record. Until then, unlike with a slowNode, nothing shows it. So its
-// state is at all times what a successor could inherit.
+// A busyBucket is a cluster without voters in a synctest bubble. Its leader decides at once. An entry
+// commits after the put that is under way, its head and its record, and until then nothing shows it.
 type busyBucket struct {
 	*apitest.Node
 	t     *testing.T
 	began time.Time
 	puts  time.Duration // 3, or 4 if writes do not fit in the head and a chunk goes first
+	tasks sync.WaitGroup
 
 	mu         sync.Mutex // guards the rest
 	put        time.Duration
-	last       chan struct{} // is closed once the last command is committed
-	clock      time.Duration // the Node's: when the last command that is committed was decided
+	newest     *store.State
+	deadlines  *store.Deadlines
+	last       chan struct{} // is closed once the last entry is committed
+	repliesAt  time.Time     // none arrives sooner
+	muteFor    time.Duration // until then
 	commitTook time.Duration
 }
 
 func newBusyBucket(t *testing.T) *busyBucket {
-	b := &busyBucket{Node: apitest.NewNode(t), t: t, began: time.Now(), puts: 3, put: time.Millisecond, last: make(chan struct{})}
+	b := &busyBucket{
+		Node: apitest.NewNode(t), t: t, began: time.Now(), puts: 3, put: time.Millisecond,
+		newest: store.Empty(), deadlines: store.NewDeadlines(0), last: make(chan struct{}),
+	}
 	close(b.last)
+	t.Cleanup(b.tasks.Wait)
+	b.tasks.Go(func() {
+		for wait.Sleep(t.Context(), 50*time.Millisecond) == nil {
+			b.mu.Lock()
+			b.append(b.deadlines.Housekeep(b.newest, b.History.Current(), b.stamp()))
+			b.append(b.newest.Housekeep(b.stamp()))
+			b.mu.Unlock()
+		}
+	})
 	return b
 }
 
@@ -49,30 +66,59 @@ func (b *busyBucket) slowTo(put time.Duration) {
 
 func (b *busyBucket) now() time.Duration { return time.Since(b.began).Truncate(time.Millisecond) }
 
-func (b *busyBucket) Submit(ctx context.Context, p store.Proposal) (store.Result, error) {
-	b.mu.Lock()
-	decided := b.now()
-	if p.Command.Kind == store.KindClock {
-		defer b.mu.Unlock()
-		v, err := b.Node.Submit(ctx, p)
-		v.Clock += (decided - b.clock).Milliseconds()
-		return v, err
-	}
-	takes, before, committed := b.puts*b.put-decided%b.put, b.last, make(chan struct{})
-	b.last = committed
-	b.mu.Unlock()
+// stamp stands still while no renewal can be answered, as a leader's clock does.
+func (b *busyBucket) stamp() entry.Stamp {
+	return entry.Stamp{Clock: (max(b.now(), b.repliesAt.Sub(b.began)) - b.muteFor).Milliseconds()}
+}
 
-	defer close(committed)
-	select {
-	case <-time.After(takes):
-	case <-b.t.Context().Done():
-	}
-	<-before
+func (b *busyBucket) decide(p store.Proposal) (v store.Result, committed <-chan struct{}, repliesAt time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.Pass(decided - b.clock)
-	b.clock, b.commitTook = decided, b.now()-decided
-	return b.Node.Submit(ctx, p)
+	v, body := b.deadlines.Decide(b.newest, b.History.Current(), store.Quota{}, new(store.Operands), p, b.stamp())
+	b.append(body)
+	return v, b.last, b.repliesAt
+}
+
+func (b *busyBucket) Submit(ctx context.Context, p store.Proposal) (store.Result, error) {
+	v, committed, repliesAt := b.decide(p)
+	if kind := p.Command.Kind; kind != store.KindRenew && kind != store.KindClock {
+		<-committed
+	}
+	if d := time.Until(repliesAt); d > 0 && wait.Sleep(ctx, d) != nil {
+		return store.Result{}, store.ErrUnknown
+	}
+	return v, nil
+}
+
+func (b *busyBucket) append(body *entry.Body) {
+	if body == nil {
+		return
+	}
+	state, record := b.newest.Apply(entry.Next(b.newest.Position(), 1, b.stamp(), *body))
+	decided := b.now()
+	takes, before, committed := b.puts*b.put-decided%b.put, b.last, make(chan struct{})
+	b.newest, b.last = state, committed
+	b.tasks.Go(func() {
+		defer close(committed)
+		_ = wait.Sleep(b.t.Context(), takes)
+		<-before
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.History.Publish(state, record)
+		b.commitTook = b.now() - decided
+	})
+}
+
+// expectTrue checks a TTL that has just been received, for a lease that nobody revokes. It must
+// hold at the leader, and at a successor that has only what is committed.
+func (b *busyBucket) expectTrue(id, ttl int64) {
+	b.t.Helper()
+	ask, committed := store.Proposal{Command: store.Command{Kind: store.KindClock, Lease: id}}, b.History.Current()
+	leader, _, _ := b.decide(ask)
+	successor, _ := store.NewDeadlines(leader.Clock).Decide(committed, committed, store.Quota{}, new(store.Operands), ask, b.stamp())
+	if left := min(leader.Leases[0].Expiry, successor.Leases[0].Expiry) - leader.Clock; ttl > 0 && left < ttl*1000 {
+		b.t.Errorf("a holder was told of %d s, and has %d ms", ttl, left)
+	}
 }
 
 func (b *busyBucket) Cluster() etcdapi.Cluster {
@@ -96,7 +142,7 @@ func (b *busyBucket) serve() func() *clientv3.Client {
 	}
 }
 
-// hold renews a new lease until the test ends. Each TTL must be true by the committed state.
+// hold renews a new lease until the test ends.
 func (b *busyBucket) hold(granter, renewer *clientv3.Client, ttl int64) {
 	ctx, joined := b.t.Context(), b.now()
 	granted, err := granter.Grant(ctx, ttl)
@@ -105,10 +151,7 @@ func (b *busyBucket) hold(granter, renewer *clientv3.Client, ttl int64) {
 		return
 	}
 	for answer := range must(renewer.KeepAlive(ctx, granted.ID)) {
-		lease, _ := b.History.Current().Lease(int64(granted.ID))
-		if left := lease.Expiry - b.now().Milliseconds(); left < answer.TTL*1000 {
-			b.t.Errorf("a holder was told of %d s, and has %d ms", answer.TTL, left)
-		}
+		b.expectTrue(int64(granted.ID), answer.TTL)
 	}
 	if ctx.Err() == nil {
 		b.t.Errorf("the holder that began at %v has given up its lease at %v", joined, b.now())
@@ -116,9 +159,8 @@ func (b *busyBucket) hold(granter, renewer *clientv3.Client, ttl int64) {
 }
 
 // Puts take 2 s from one moment to the next, which finds each of the earlier holders at another point between its renewals.
-// Each has had a first answer by then: see E4.
 func TestHoldersKeepShortLeasesWithoutVotersWhilePutsTakeTwoSeconds(t *testing.T) {
-	for ttl, puts := range map[int64]time.Duration{10: 3, 12: 3, 15: 4, 20: 4} {
+	for ttl, puts := range map[int64]time.Duration{2: 4, 5: 4, 10: 3, 12: 3, 15: 4, 20: 4} {
 		for phase := range 4 {
 			t.Run(fmt.Sprint(ttl, "/", phase), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {

@@ -25,22 +25,23 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
-// stall has nothing commit for so long, and then all that has waited.
-func (b *busyBucket) stall(d time.Duration) {
+// stall has nothing commit for so long, and then all that has waited. If it is mute, nothing is answered either.
+func (b *busyBucket) stall(d time.Duration, mute bool) {
 	ended := make(chan struct{})
 	b.mu.Lock()
 	before := b.last
 	b.last = ended
+	if mute {
+		b.repliesAt, b.muteFor = time.Now().Add(d), d
+	}
 	b.mu.Unlock()
 	time.Sleep(d)
 	<-before
 	close(ended)
 }
 
-// After the shorter outages a repeat is still within its margin. After the longer ones only a second try is.
 func TestRenewalsAreAnsweredWithTheirFullTTLAfterAnOutage(t *testing.T) {
 	for _, outage := range []time.Duration{4100, 7300, 8800, 11200, 12300, 15000} {
 		t.Run(fmt.Sprint(outage*time.Millisecond), func(t *testing.T) { renewThroughOutage(t, 10, outage*time.Millisecond) })
@@ -48,14 +49,17 @@ func TestRenewalsAreAnsweredWithTheirFullTTLAfterAnOutage(t *testing.T) {
 	t.Run("etcd's client would have given up", func(t *testing.T) { renewThroughOutage(t, 15, 13300*time.Millisecond) })
 }
 
-// No repeat of the client's is in time, and etcd's client would be about to give up, so the second try is not waited for.
 func TestALongerLeaseIsToldItsFullTTLAfterAnOutageOfTwoThirdsOfIt(t *testing.T) {
-	known.Bug(t, "F32", "was answered with")
 	renewThroughOutage(t, 20, 13300*time.Millisecond)
 }
 
 // renewThroughOutage renews each of two leases every 500 ms, as etcd's client does while it has no answer. It never gives up.
 func renewThroughOutage(t *testing.T, ttl int64, outage time.Duration) {
+	renewThroughStall(t, ttl, outage, false)
+	renewThroughStall(t, ttl, outage, true)
+}
+
+func renewThroughStall(t *testing.T, ttl int64, outage time.Duration, mute bool) {
 	synctest.Test(t, func(t *testing.T) {
 		var sending sync.WaitGroup
 		b := newBusyBucket(t)
@@ -65,7 +69,7 @@ func renewThroughOutage(t *testing.T, ttl int64, outage time.Duration) {
 		ids := []int64{int64(must(c.Grant(t.Context(), ttl)).ID), int64(must(c.Grant(t.Context(), ttl)).ID)}
 		stream := must(pb.NewLeaseClient(c.ActiveConnection()).LeaseKeepAlive(t.Context()))
 		const renewals = 80
-		sending.Go(func() { b.stall(outage) })
+		sending.Go(func() { b.stall(outage, mute) })
 		synctest.Wait()
 		sending.Go(func() {
 			for i := range renewals {
@@ -75,10 +79,10 @@ func renewThroughOutage(t *testing.T, ttl int64, outage time.Duration) {
 		})
 		for i := range renewals {
 			answer := must(stream.Recv())
-			lease, _ := b.History.Current().Lease(answer.ID)
-			if left := lease.Expiry - b.now().Milliseconds(); answer.ID != ids[i%2] || left < answer.TTL*1000 {
-				t.Fatalf("answer %d is %v, and its lease has %d ms", i, answer, left)
+			if answer.ID != ids[i%2] {
+				t.Fatalf("answer %d is %v", i, answer)
 			}
+			b.expectTrue(answer.ID, answer.TTL)
 			if answer.TTL != ttl {
 				t.Errorf("renewal %d was answered with %d s", i, answer.TTL)
 			}
@@ -86,90 +90,54 @@ func renewThroughOutage(t *testing.T, ttl int64, outage time.Duration) {
 	})
 }
 
-// A scriptedNode commits each renewal after the next of some delays, and then after the last.
+// A scriptedNode delays the reply to each renewal by the next of some delays, and then by the last.
 type scriptedNode struct {
 	*apitest.Node
-	delays     []time.Duration
-	tries      atomic.Int64
-	commitTook atomic.Int64
+	delays []time.Duration
+	tries  atomic.Int64
 }
 
 func (n *scriptedNode) Submit(ctx context.Context, p store.Proposal) (store.Result, error) {
+	v, err := n.Node.Submit(ctx, p)
 	if p.Command.Kind == store.KindRenew {
 		delay := n.delays[min(int(n.tries.Add(1)), len(n.delays))-1]
 		if wait.Sleep(ctx, delay) != nil {
 			return store.Result{}, store.ErrUnknown
 		}
-		n.commitTook.Store(int64(delay))
+		n.Pass(delay)
 	}
-	return n.Node.Submit(ctx, p)
+	return v, err
 }
 
-func (n *scriptedNode) Cluster() etcdapi.Cluster {
-	c := n.Node.Cluster()
-	c.CommitTook = time.Duration(n.commitTook.Load())
-	return c
-}
-
-// The first try is late, and the second meets another stall. Only a client that may be about to give up is answered before that ends.
-func TestTheSecondTryIsWaitedForOnlyIfItsClientWillWait(t *testing.T) {
+func TestATTLIsShortOnlyIfRepliesKeepOutlastingTheWidestMargin(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
-		ttl                     int64
-		first, second, answered time.Duration
-		repeats, hasDeadline    bool
-		whole                   bool
+		delays []time.Duration
+		want   int64
 	}{
-		"a silent client":          {ttl: 20, first: 1900 * ms, second: 2900 * ms, answered: 4800 * ms, whole: true},
-		"after a longer stall":     {ttl: 20, first: 4500 * ms, second: 4900 * ms, answered: 9400 * ms, whole: true},
-		"half of the TTL is up":    {ttl: 10, first: 1900 * ms, second: 4000 * ms, answered: 5000 * ms},
-		"a client that repeats":    {ttl: 20, first: 1900 * ms, second: 4000 * ms, answered: 4200 * ms, repeats: true},
-		"a client with a deadline": {ttl: 20, first: 1900 * ms, second: 4000 * ms, answered: 4200 * ms, hasDeadline: true},
+		"one stall":      {[]time.Duration{4100 * ms, 150 * ms}, 20},
+		"two stalls":     {[]time.Duration{1900 * ms, 4000 * ms, ms}, 20},
+		"a slow link":    {[]time.Duration{2200 * ms}, 20},
+		"one yet slower": {[]time.Duration{4000 * ms}, 18},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				n := &scriptedNode{Node: apitest.NewNode(t), delays: []time.Duration{c.first, c.second}}
+				n := &scriptedNode{Node: apitest.NewNode(t), delays: c.delays}
 				listener, server := bufconn.Listen(1<<20), etcdapi.New(n, n.History, n.Hub, etcdapi.Options{})
 				go server.ServePipe(listener)
 				conn := must(grpc.NewClient("passthrough:node", grpc.WithTransportCredentials(insecure.NewCredentials()),
 					grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) })))
-				var sending sync.WaitGroup
-				t.Cleanup(func() { sending.Wait(); conn.Close(); listener.Close(); server.Stop(t.Context()) })
+				t.Cleanup(func() { conn.Close(); listener.Close(); server.Stop(t.Context()) })
 				ctx, leases := t.Context(), pb.NewLeaseClient(conn)
-				if c.hasDeadline {
-					limited, cancel := context.WithTimeout(ctx, 5*time.Second)
-					defer cancel()
-					ctx = limited
-				}
-				request := &pb.LeaseKeepAliveRequest{ID: must(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: c.ttl})).ID}
-				stream, began := must(leases.LeaseKeepAlive(ctx)), time.Now()
-				sending.Go(func() {
-					for stream.Send(request) == nil && c.repeats && wait.Sleep(ctx, 500*ms) == nil {
-					}
-				})
-				if ttl := must(stream.Recv()).TTL; (ttl == c.ttl) != c.whole || time.Since(began).Round(ms) != c.answered {
-					t.Errorf("it was answered with %d s after %v", ttl, time.Since(began))
+				id := must(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 20})).ID
+				ttl := must(askToRenew(ctx, leases, id).Recv()).TTL
+				n.Pass(time.Duration(ttl)*time.Second + 200*ms)
+				if _, alive := n.History.Current().Lease(id); ttl != c.want || !alive {
+					t.Errorf("it was answered with %d s, and lasted so long: %v", ttl, alive)
 				}
 			})
 		})
 	}
-}
-
-// A renewal that is answered before it commits has the whole TTL, if the margin of the one before has left that much.
-func TestAnEarlyAnswerIsNoShorterThanItNeedBe(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := serveSlowly(t)
-		n.put.Store(int64(3 * time.Second))
-		c := n.client()
-		id := must(c.Grant(t.Context(), 20)).ID
-		n.tick()
-		must(n.Node.Submit(t.Context(), store.Proposal{Command: store.Command{Kind: store.KindRenew, Leases: []int64{int64(id)}, Margin: 5000}}))
-		n.losesRenewals.Store(true)
-		answer := must(c.KeepAliveOnce(t.Context(), id))
-		if n.expectTrue(int64(id), answer.TTL); answer.TTL != 20 {
-			t.Errorf("the renewal was answered with %d s", answer.TTL)
-		}
-	})
 }
 
 // signInCrowd adds so many users like alice, and returns a context for each.
@@ -236,23 +204,15 @@ func renewManyInAStall(t *testing.T, users int) {
 	}
 }
 
-// A behindNode never catches up. If it is restoring, its renewals commit only once so many leases are in flight together.
+// A behindNode never catches up. If it is restoring, its renewals are answered only once so many leases are in flight together.
 type behindNode struct {
 	*apitest.Node
 	restoring bool
-	refuses   bool // the leader, whatever shares an entry
 	behind    atomic.Bool
-	entries   atomic.Int64 // of renewals
 
 	together   int64
 	arrived    atomic.Int64
 	allArrived chan struct{}
-}
-
-func (n *behindNode) Cluster() etcdapi.Cluster {
-	c := n.Node.Cluster()
-	c.Restoring = n.restoring
-	return c
 }
 
 func (n *behindNode) Sync(ctx context.Context) error {
@@ -263,15 +223,8 @@ func (n *behindNode) Sync(ctx context.Context) error {
 }
 
 func (n *behindNode) Submit(ctx context.Context, p store.Proposal) (store.Result, error) {
-	if p.Command.Kind == store.KindRenew {
-		n.entries.Add(1)
-	}
-	if n.refuses && len(p.Command.Leases) > 1 {
-		p.Caller = auth.Caller{}
-		return n.Node.Submit(ctx, p)
-	}
 	if n.restoring && n.behind.Load() && p.Command.Kind == store.KindRenew {
-		if n.arrived.Add(int64(len(p.Command.Leases))) == n.together {
+		if n.arrived.Add(int64(len(p.Command.Renewals))) == n.together {
 			close(n.allArrived)
 		}
 		select {
@@ -287,10 +240,10 @@ func (n *behindNode) Submit(ctx context.Context, p store.Proposal) (store.Result
 func TestANodeThatCannotCatchUpRenewsForEveryStream(t *testing.T) {
 	const streams = 300
 	for _, c := range []struct {
-		users              int
-		restoring, refuses bool
-	}{{1, false, false}, {1, true, false}, {streams, false, false}, {streams, true, false}, {1, false, true}, {1, true, true}} {
-		n := &behindNode{Node: populated(t), restoring: c.restoring, refuses: c.refuses, together: streams, allArrived: make(chan struct{})}
+		users     int
+		restoring bool
+	}{{1, false}, {1, true}, {streams, false}, {streams, true}} {
+		n := &behindNode{Node: populated(t), restoring: c.restoring, together: streams, allArrived: make(chan struct{})}
 		administer(n.Node, enable)
 		_, address := n.Serve(t, n, etcdapi.Options{})
 		conn := dialFrom(t, 1, address)
@@ -318,8 +271,8 @@ func TestANodeThatCannotCatchUpRenewsForEveryStream(t *testing.T) {
 	}
 }
 
-// Only the leader knows that one of the leases has been given a key which the user may not write. It refuses all that share an entry with that.
-func TestAStreamIsRefusedOnlyForItsOwnLeaseThoughItSharesAnEntry(t *testing.T) {
+// Only the leader knows that one of the leases has been given a key which the user may not write.
+func TestAStreamIsRefusedOnlyForItsOwnLeaseThoughItSharesARequest(t *testing.T) {
 	const streams, forbidden = 200, 1
 	node := populated(t)
 	administer(node, enable)
@@ -337,7 +290,7 @@ func TestAStreamIsRefusedOnlyForItsOwnLeaseThoughItSharesAnEntry(t *testing.T) {
 		}
 		return ctx.Err()
 	}, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
-		if p.Command.Kind == store.KindRenew && slices.Contains(p.Command.Leases, forbidden) {
+		if slices.ContainsFunc(p.Command.Renewals, func(r store.Renewal) bool { return r.Leases[0] == forbidden }) {
 			attach.Do(func() {
 				must(node.Submit(ctx, store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("bob/a"), Lease: forbidden}), Caller: auth.Node}))
 			})
@@ -365,51 +318,6 @@ func TestAStreamIsRefusedOnlyForItsOwnLeaseThoughItSharesAnEntry(t *testing.T) {
 	}
 }
 
-// The streams of a refused entry go alone, while later ones wait to share the next. If the first held all the
-// tokens and the others all their user's turn, each would wait for the other, and every user's renewals with them.
-func TestRenewalsThatGoAloneAndThoseThatShareDoNotWaitForEachOther(t *testing.T) {
-	const tokens, streams, turn = 64, 300, 16 << 10
-	node := populated(t)
-	administer(node, enable)
-	var behind atomic.Bool
-	alone, unblocked := make(chan struct{}, streams), make(chan struct{})
-	f := serveFaulty(t, apitest.Faulty{Node: node, OnSync: func(ctx context.Context) error {
-		if behind.Load() {
-			<-ctx.Done()
-		}
-		return ctx.Err()
-	}, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
-		if ids := p.Command.Leases; len(ids) == 1 && ids[0] <= streams {
-			wait.Wake(alone)
-			<-unblocked
-		} else if len(ids) > 0 && ids[0] <= streams {
-			p.Caller = auth.Caller{} // so that it is refused
-		}
-		return node.Submit(ctx, p)
-	}}, etcdapi.Options{WriteTimeout: time.Hour})
-	alice, cancel := context.WithTimeout(f.as("alice"), time.Minute)
-	defer cancel()
-	behind.Store(true)
-	var asked []pb.Lease_LeaseKeepAliveClient
-	for id := range int64(streams) {
-		asked = append(asked, askToRenew(alice, f.leases(), 1+id))
-	}
-	for range tokens {
-		<-alone
-	}
-	large := must(f.leases().LeaseKeepAlive(alice))
-	for id := range int64(turn) {
-		must(0, large.Send(&pb.LeaseKeepAliveRequest{ID: 1 + streams + id}))
-	}
-	time.Sleep(time.Second) // if those have not asked for their turn by then, this run shows nothing
-	close(unblocked)
-	for _, stream := range append(asked, large) {
-		if _, err := stream.Recv(); err != nil {
-			t.Fatal(err)
-		}
-	}
-}
-
 // askToRenew sends one renewal on a stream of its own.
 func askToRenew(caller context.Context, leases pb.LeaseClient, id int64) pb.Lease_LeaseKeepAliveClient {
 	stream := must(leases.LeaseKeepAlive(caller))
@@ -417,109 +325,24 @@ func askToRenew(caller context.Context, leases pb.LeaseClient, id int64) pb.Leas
 	return stream
 }
 
-// A right may have been revoked between the two requests, so the node may vouch only for the first.
-func TestANodeDoesNotCheckARenewalByACatchUpThatBeganBeforeIt(t *testing.T) {
-	const tokens, blocker, first, second = 64, 1, 2, 3
-	node := populated(t)
-	administer(node, enable)
-	var behind, waited atomic.Bool
-	blocked, vouched := make(chan struct{}, tokens), make(chan struct{}, 1)
-	waits, caughtUp, unblocked := make(chan struct{}), make(chan struct{}), make(chan struct{})
-	f := serveFaulty(t, apitest.Faulty{Node: node, OnSync: func(ctx context.Context) error {
-		if deadline, _ := ctx.Deadline(); behind.Load() && time.Until(deadline) > time.Second && !waited.Swap(true) {
-			close(waits)
-			<-caughtUp
-		} else if behind.Load() {
-			<-ctx.Done()
-		}
-		return ctx.Err()
-	}, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
-		if slices.Contains(p.Command.Leases, blocker) {
-			wait.Wake(blocked)
-			<-unblocked
-		}
-		if slices.Contains(p.Command.Leases, first) {
-			wait.Wake(vouched)
-		}
-		if slices.Contains(p.Command.Leases, second) && p.Caller == auth.Node {
-			t.Error("the node vouched for the second")
-		}
-		return node.Submit(ctx, p)
-	}}, etcdapi.Options{WriteTimeout: time.Hour})
-	crowd, leases := signInCrowd(t, node, f.ActiveConnection(), tokens+1), pb.NewLeaseClient(f.ActiveConnection())
-	behind.Store(true)
-	for _, user := range crowd[1:] {
-		askToRenew(user, leases, blocker)
-	}
-	for range tokens {
-		<-blocked
-	}
-	early := askToRenew(crowd[0], leases, first)
-	<-waits
-	late := askToRenew(crowd[0], leases, second)
-	time.Sleep(300 * time.Millisecond) // if it has not joined by then, this run shows nothing
-	close(caughtUp)
-	<-vouched
-	close(unblocked)
-	must(early.Recv())
-	must(late.Recv())
-}
-
-func TestRenewalsOfManyStreamsShareEntriesThoughTheNodeCannotCatchUp(t *testing.T) {
+func TestRenewalsTakeNoEntriesThoughTheNodeCannotCatchUp(t *testing.T) {
 	const streams = 100
-	node := populated(t)
-	administer(node, enable)
-	var (
-		stalled atomic.Bool
-		entries atomic.Int64
-	)
-	stall := func(ctx context.Context) error {
-		if stalled.Load() {
-			return wait.Sleep(ctx, 3*time.Second)
+	for _, users := range []int{1, streams} {
+		n := &behindNode{Node: populated(t)}
+		administer(n.Node, enable)
+		_, address := n.Serve(t, n, etcdapi.Options{})
+		conn := dialFrom(t, 1, address)
+		crowd, leases := signInCrowd(t, n.Node, conn, users), pb.NewLeaseClient(conn)
+		id := must(leases.LeaseGrant(crowd[0], &pb.LeaseGrantRequest{TTL: 600})).ID
+		before := n.History.Current().Position().Index
+		n.behind.Store(true)
+		var holders sync.WaitGroup
+		for i := range streams {
+			holders.Go(func() { must(askToRenew(crowd[i%users], leases, id).Recv()) })
 		}
-		return nil
-	}
-	f := serveFaulty(t, apitest.Faulty{Node: node, OnSync: stall, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
-		if p.Command.Kind == store.KindRenew {
-			entries.Add(1)
+		holders.Wait()
+		if entries := n.History.Current().Position().Index - before; entries != 0 {
+			t.Errorf("the renewals of %d users took %d entries", users, entries)
 		}
-		return node.Submit(ctx, p)
-	}}, etcdapi.Options{})
-	alice := f.as("alice")
-	leases := pb.NewLeaseClient(f.ActiveConnection())
-	id := must(leases.LeaseGrant(alice, &pb.LeaseGrantRequest{TTL: 60})).ID
-	entries.Store(0)
-	stalled.Store(true)
-	var holders sync.WaitGroup
-	for range streams {
-		holders.Go(func() {
-			stream := must(leases.LeaseKeepAlive(alice))
-			must(0, stream.Send(&pb.LeaseKeepAliveRequest{ID: id}))
-			must(stream.Recv())
-		})
-	}
-	if holders.Wait(); entries.Load() >= streams {
-		t.Errorf("the renewals took %d entries or more", streams)
-	}
-}
-
-// A node that lags has only 64 of those entries in flight.
-func TestRenewalsOfManyUsersShareEntriesThoughTheNodeCannotCatchUp(t *testing.T) {
-	known.Bug(t, "F102", "each user's renewal took an entry")
-	const users = 100
-	n := &behindNode{Node: populated(t)}
-	administer(n.Node, enable)
-	_, address := n.Serve(t, n, etcdapi.Options{})
-	conn := dialFrom(t, 1, address)
-	crowd, leases := signInCrowd(t, n.Node, conn, users), pb.NewLeaseClient(conn)
-	id := must(leases.LeaseGrant(crowd[0], &pb.LeaseGrantRequest{TTL: 600})).ID
-	n.entries.Store(0)
-	n.behind.Store(true)
-	var holders sync.WaitGroup
-	for _, user := range crowd {
-		holders.Go(func() { must(askToRenew(user, leases, id).Recv()) })
-	}
-	if holders.Wait(); n.entries.Load() >= users {
-		t.Error("each user's renewal took an entry")
 	}
 }

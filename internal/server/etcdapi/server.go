@@ -41,8 +41,7 @@ const (
 	DefaultWriteTimeout = 20 * time.Second
 	// DefaultReadTimeout is shorter: etcd's clients try a read elsewhere.
 	DefaultReadTimeout = 7 * time.Second
-	// DefaultRenewalOverlap fits twice into what is left of 5 s after a commit behind two puts of 2 s.
-	// etcd's client waits no longer for a key lease's first renewal.
+	// DefaultRenewalOverlap is many trips to the leader, and a small part of the shortest key lease.
 	DefaultRenewalOverlap = 200 * time.Millisecond
 )
 
@@ -131,8 +130,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	s.Frontend = NewFrontend(o, s.interceptUnary, s.interceptStream)
 	s.callers = s
 	s.stalled.Store(new(make(chan struct{})))
-	s.renewer.inFlight, s.renewer.alone = make(chan struct{}, overlapsMax), make(chan struct{}, aloneMax)
-	s.renewer.asUser, s.renewer.byUser = make(chan struct{}, aloneMax), map[auth.Caller]*userRenewal{}
+	s.renewer.inFlight = make(chan struct{}, batchesMax)
 	s.Handle("GET /health", http.HandlerFunc(s.serveHealth))
 	pb.RegisterKVServer(s.grpc, kvService{Server: s})
 	pb.RegisterWatchServer(s.grpc, watchService{Server: s})

@@ -26,8 +26,9 @@ type Node struct {
 	Hub        *watch.Hub
 	leaderless chan struct{}
 
-	mu  sync.Mutex // guards now, and orders publishing
-	now entry.Stamp
+	mu        sync.Mutex // guards the rest, and orders publishing
+	now       entry.Stamp
+	deadlines *store.Deadlines
 }
 
 // NewNode returns an empty Node that lasts as long as the test.
@@ -47,7 +48,7 @@ func NewNodeOver(t testing.TB, a *archive.Archive, h *history.History) *Node {
 }
 
 func newNode(t testing.TB, a *archive.Archive, h *history.History, o watch.Options) *Node {
-	n := &Node{Archive: a, History: h, Hub: watch.NewHub(h, o), leaderless: make(chan struct{})}
+	n := &Node{Archive: a, History: h, Hub: watch.NewHub(h, o), leaderless: make(chan struct{}), deadlines: store.NewDeadlines(0)}
 	var hub sync.WaitGroup
 	ctx := t.Context()
 	hub.Go(func() { n.Hub.Run(ctx) })
@@ -78,9 +79,16 @@ func (n *Node) Serve(t testing.TB, backend etcdapi.Backend, o etcdapi.Options) (
 func (n *Node) Submit(_ context.Context, p store.Proposal) (store.Result, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	v, body := n.History.Current().Decide(p, n.now)
+	state := n.History.Current()
+	v, body := n.deadlines.Decide(state, state, store.Quota{}, new(store.Operands), p, n.now)
 	n.commit(body)
+	n.tendDeadlines()
 	return v, nil
+}
+
+func (n *Node) tendDeadlines() {
+	for n.commit(n.deadlines.Housekeep(n.History.Current(), n.History.Current(), n.now)) {
+	}
 }
 
 // Pass moves the clock on, and does all that is then due.
@@ -88,6 +96,7 @@ func (n *Node) Pass(d time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.now.Clock += d.Milliseconds()
+	n.tendDeadlines()
 	for n.commit(n.History.Current().Housekeep(n.now)) {
 	}
 }
