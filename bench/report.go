@@ -28,6 +28,7 @@ type report struct {
 	Dead       []*deadRun        `json:"dead,omitempty"`
 	Idle       *idleResult       `json:"idle,omitempty"`
 	Heartbeats *heartbeatsResult `json:"heartbeats,omitempty"`
+	Renewals   []renewalsRun     `json:"renewals,omitempty"`
 	Storm      *stormResult      `json:"storm,omitempty"`
 	Retention  *retentionResult  `json:"retention,omitempty"`
 }
