@@ -260,6 +260,8 @@ Each is true of the commits that it names.
 - [470](470-breaking-the-fixes.md) Trying to break identity, access, watches, health and the upgrade
 - [471](471-adopting-closes-the-original.md) Adopting a copy closes its original
 - [472](472-a-second-reading-of-their-tests.md) A second reading of the tests that those fixes deleted or changed
+- [475](475-trying-to-break-settings-blocks-repair-and-recovery.md) An attempt to break the settings, the blocks, the repairs and the recovery
+- [476](476-a-second-reading-of-the-changed-tests.md) A second reading of the tests that 405 to 417 changed
 - [450](450-opening-what-was-stored.md) Opening what v0.2.0 stored: format 11 for the head alone, and stored fixtures
 - [455](455-renewals-leave-the-log.md) Renewals of key leases leave the log
 
