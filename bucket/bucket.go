@@ -57,6 +57,8 @@ type Object struct {
 	Bytes int64
 	// Modified is the time that the store itself gave the last put. Every listing shows the same, by any endpoint.
 	Modified time.Time
+	// ETag is the one that Get would return, or empty if the store does not list it.
+	ETag string
 }
 
 type guardKey struct{}

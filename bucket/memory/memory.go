@@ -101,7 +101,7 @@ func (b *Bucket) List(ctx context.Context, prefix string) ([]bucket.Object, erro
 	var list []bucket.Object
 	for name, o := range b.objects {
 		if strings.HasPrefix(name, prefix) {
-			list = append(list, bucket.Object{Name: name, Bytes: int64(len(o.data)), Modified: o.modified})
+			list = append(list, bucket.Object{Name: name, Bytes: int64(len(o.data)), Modified: o.modified, ETag: o.etag})
 		}
 	}
 	slices.SortFunc(list, func(x, y bucket.Object) int { return strings.Compare(x.Name, y.Name) })

@@ -174,7 +174,8 @@ func (s *store) List(ctx context.Context, prefix string) ([]bucket.Object, error
 		}
 		for _, o := range page.Contents {
 			name := strings.TrimPrefix(aws.ToString(o.Key), s.prefix)
-			list = append(list, bucket.Object{Name: name, Bytes: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified)})
+			etag, _ := unquote(o.ETag) // a listing may lack it
+			list = append(list, bucket.Object{Name: name, Bytes: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified), ETag: etag})
 		}
 	}
 	// Stores built on directories list in another order.

@@ -97,17 +97,19 @@ func (p *process) UploadInline(epoch entry.Epoch, chunks []head.Chunk, done func
 	})
 }
 
-func (p *process) PutNode(n head.Node, done func(error)) {
+func (p *process) PutNode(n head.Node, done func(head.NodeVersion, error)) {
 	attempt := p.archive.ReplaceNode(n)
-	ask(p, func(_ any, err error) { done(err) }, func() (any, error) { return nil, attempt(p.ctx) })
+	ask(p, done, func() (head.NodeVersion, error) {
+		err := attempt(p.ctx)
+		return p.archive.NotedNode(n.Seen.Cluster, n.Name), err
+	})
 }
 
-func (p *process) ReadNodes(known []string, done func([]head.Node, error)) {
+func (p *process) NoteNode(v head.NodeVersion) { p.archive.NoteNode(v) }
+
+func (p *process) ReadNodes(except string, done func([]head.Node, error)) {
 	h := p.head
-	ask(p, done, func() ([]head.Node, error) {
-		p.w.running.parallel = len(known) + 1
-		return p.archive.ReadNodesBeyond(p.ctx, &h, known)
-	})
+	ask(p, done, func() ([]head.Node, error) { return p.archive.ReadNodesBeyond(p.ctx, &h, except) })
 }
 
 func (p *process) Restore(from *store.State, done func(*store.State, head.Version, error)) {

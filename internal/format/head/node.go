@@ -34,12 +34,20 @@ type Node struct {
 	// Seen is the newest head that the node knew of when it wrote this. It says
 	// which cluster the record belongs to.
 	Seen Mark `json:"seen"`
+	// Bids, if not 0, is an epoch for which the process has sent a bid, and may have won.
+	Bids entry.Epoch `json:"bids,omitempty"`
 	// Halted says that the process had found the head lost, and was still running.
 	Halted bool `json:"halted,omitempty"`
 	// Saved is where the log ends that it has saved since it last halted.
 	Saved entry.Position `json:"saved,omitzero"`
 	// Left says that the node stopped cleanly.
 	Left bool `json:"left,omitempty"`
+}
+
+// A NodeVersion is a record as the bucket stored it.
+type NodeVersion struct {
+	Node
+	ETag string
 }
 
 // Encode returns the record's stored form.

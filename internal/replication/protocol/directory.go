@@ -18,13 +18,14 @@ type directory struct {
 	peers []*peer // sorted by name
 	links uint64  // counts the times that messages to or from the leader may have been lost
 
-	record       head.Node // as it should be
-	recorded     uint64    // the Serial that the bucket is known to have
-	told         head.Mark // the newest head that a record which landed told of
-	recordAt     MonoTime  // not before
-	recordSent   MonoTime  // the last put of it
-	landedSent   MonoTime  // the last that landed,
-	landedAt     MonoTime  // and when that was known
+	record       head.Node        // as it should be
+	recorded     uint64           // the Serial that the bucket is known to have
+	stored       head.NodeVersion // the last that landed
+	told         head.Mark        // the newest head that a record which landed told of
+	recordAt     MonoTime         // not before
+	recordSent   MonoTime         // the last put of it
+	landedSent   MonoTime         // the last that landed,
+	landedAt     MonoTime         // and when that was known
 	landedInARow uint64
 	changedAt    MonoTime // when the bucket first had that Serial
 	refreshAt    MonoTime
@@ -97,6 +98,9 @@ func (m *Machine) broadcast(msg Message) {
 func (m *Machine) PeerUp(name string) {
 	p := m.peer(name)
 	p.refused, p.told, p.headSent = false, Append{}, 0
+	if m.recorded != 0 {
+		m.env.Send(name, &Recorded{m.stored})
+	}
 	if s := m.source; s != nil && s.leader.Name == name {
 		m.links++
 		s.ackDue = true
@@ -136,7 +140,7 @@ func (m *Machine) putRecord() {
 		if p := m.put; p != nil && p.landing != nil && p.landing.telling {
 			record.Seen = p.landing.Mark()
 		}
-		m.env.PutNode(record, func(err error) {
+		m.env.PutNode(record, func(stored head.NodeVersion, err error) {
 			switch {
 			case errors.Is(err, bucket.ErrConditionFailed): // another put came first
 				if sent == m.recordSent {
@@ -152,6 +156,8 @@ func (m *Machine) putRecord() {
 			m.recordAt = m.now // a put that was sent beside this one will fail, and is not waited for
 			m.landedSent, m.landedAt = sent, m.now
 			m.landedInARow++
+			m.stored = stored
+			m.broadcast(&Recorded{stored})
 			if record.Seen.Counter > m.told.Counter {
 				m.told = record.Seen
 			}
@@ -188,12 +194,8 @@ func (m *Machine) readNodes(spacing time.Duration) {
 
 // learnNodes reads the nodes' records and takes them in, and then calls done.
 func (m *Machine) learnNodes(done func(error)) {
-	known := []string{m.Self.Name}
-	for _, p := range m.peers {
-		known = append(known, p.name)
-	}
 	announced, told := m.recorded != 0, m.told
-	m.env.ReadNodes(known, func(nodes []head.Node, err error) {
+	m.env.ReadNodes("", func(nodes []head.Node, err error) {
 		m.noteNames(nodes)
 		m.listed = m.listed || announced && err == nil
 		for _, n := range nodes {

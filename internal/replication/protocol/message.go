@@ -137,5 +137,8 @@ type Fetched struct {
 	Entries []*entry.Entry
 }
 
+// Recorded is its sender's record, which has landed in the bucket.
+type Recorded struct{ Record head.NodeVersion }
+
 // A Leave is the last message of a node that stops cleanly.
 type Leave struct{}

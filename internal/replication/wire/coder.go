@@ -110,6 +110,17 @@ func (c *coder) head(v **head.Version) {
 	c.text(&(*v).ETag)
 }
 
+func (c *coder) record(v *head.NodeVersion) {
+	if c.decoding {
+		var err error
+		v.Node, err = head.DecodeNode(c.in.Bytes())
+		c.check(err)
+	} else {
+		c.out = codec.AppendBytes(c.out, v.Encode())
+	}
+	c.text(&v.ETag)
+}
+
 // proposal must be a message's last field.
 func (c *coder) settings(s *head.Settings) {
 	if !c.present(*s != head.Settings{}) {

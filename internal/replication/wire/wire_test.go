@@ -26,6 +26,7 @@ func fill(m protocol.Message, i int) protocol.Message {
 		&store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: 5}, ID: store.RequestID{Nonce: [16]byte{1}, Since: 2}, Repeat: true},
 		head.Settings{Replicas: 5, Periods: head.Periods{Retention: 1, RestorePeriod: 2, DeleteGrace: 3}},
 		store.Result{Revision: 7, Wrote: true},
+		head.NodeVersion{Node: head.Node{Serial: 4, Seen: h.Mark()}, ETag: "tag"},
 		head.Member{Name: "leader", Incarnation: 3},
 		protocol.Append{Epoch: 2, Entries: []*entry.Entry{first}},
 	}

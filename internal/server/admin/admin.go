@@ -82,7 +82,7 @@ type Sources struct {
 	Values  func() history.ValueStats
 	Watches func() watch.Stats
 	Usage   func() []quota.Usage
-	Records func(ctx context.Context, known []string) ([]head.Node, error)
+	Records func(ctx context.Context) ([]head.Node, error)
 	// CatchingUp, unless it is nil, says that the node may have a state but answers no client yet.
 	CatchingUp func() bool
 	// Stuck, unless it is nil, says that the node has taken no step for seconds, so that all the rest is stale.
@@ -238,13 +238,9 @@ func (s *Server) nodeRecords(ctx context.Context) []head.Node {
 	if sources == nil || len(s.records) > 0 && time.Since(s.recordsAt) < recordsInterval {
 		return s.records
 	}
-	var known []string
-	for _, n := range s.records {
-		known = append(known, n.Name)
-	}
 	ctx, cancel := context.WithTimeout(ctx, recordsTimeout)
 	defer cancel()
-	if records, err := sources.Records(ctx, known); err == nil || len(records) > len(s.records) {
+	if records, err := sources.Records(ctx); err == nil || len(records) > len(s.records) {
 		s.records = records
 	}
 	s.recordsAt = time.Now()

@@ -18,8 +18,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,6 +101,7 @@ type Archive struct {
 	badRecords sync.Map    // the names that have been logged
 	recordTags sync.Map    // the ETag that each record is believed to have, or "" for none
 	sawSealed  atomic.Bool // this process has saved or found a sealed log
+	records    recordCache
 	unnamed    unnamed
 	reading    reading
 	losses     losses
@@ -202,6 +201,7 @@ func (a *Archive) PutHead(ctx context.Context, h head.Head, over string) (etag s
 // another process of that name, as when this one was given up for dead.
 //
 // After bucket.ErrConditionFailed a later version is known, and a new attempt can be made at once.
+// Several attempts with one record may run side by side.
 func (a *Archive) ReplaceNode(n head.Node) (attempt func(context.Context) error) {
 	name := NodeName(n.Seen.Cluster, n.Name)
 	over, _ := a.recordTags.LoadOrStore(name, "")
@@ -222,6 +222,9 @@ func (a *Archive) ReplaceNode(n head.Node) (attempt func(context.Context) error)
 			}
 			// A leader announces its own heads, and may have to tell of one before it takes in the next.
 			other, undecoded := head.DecodeNode(data)
+			if undecoded == nil && other == n {
+				err = nil // another copy has landed
+			}
 			if undecoded == nil && other.Member != n.Member && other.Seen.Holder != n.Member && !n.Seen.Covers(other.Seen) &&
 				!a.recoveredBetween(ctx, other.Seen, n.Seen) {
 				return fmt.Errorf("%s is process %v's, and tells of a head that this one has not seen", name, other.Member)
@@ -233,7 +236,15 @@ func (a *Archive) ReplaceNode(n head.Node) (attempt func(context.Context) error)
 			}
 		}
 		a.recordTags.CompareAndSwap(name, over, etag) // unless another attempt has learned more
-		return err
+		if err != nil {
+			return err
+		}
+		// The caller must know if its next record will replace another than this one.
+		if known, _ := a.recordTags.Load(name); known != etag {
+			return fmt.Errorf("%s has been replaced already: %w", name, bucket.ErrConditionFailed)
+		}
+		a.NoteNode(head.NodeVersion{Node: n, ETag: etag})
+		return nil
 	}
 }
 
@@ -259,125 +270,10 @@ func (a *Archive) PublishNode(ctx context.Context, n head.Node) error {
 // CurrentNodes is ReadNodes with retries.
 func (a *Archive) CurrentNodes(ctx context.Context, cluster uint64) (nodes []head.Node, err error) {
 	err = a.retry(ctx, func() error {
-		nodes, err = a.ReadNodes(ctx, cluster, nil)
+		nodes, err = a.ReadNodes(ctx, cluster)
 		return err
 	})
 	return nodes, err
-}
-
-const (
-	// recordAttempts is how often one call tries a record. Among a thousand some always fail.
-	recordAttempts = 4
-	// A running node writes its record every minute. One that is older than another by
-	// staleRecordAge has nothing new to tell, and may be done without if it cannot be read.
-	staleRecordAge = time.Hour
-)
-
-// ReadNodes returns the nodes' records, sorted by name, but for those that are damaged. If known
-// names all of them it takes one round trip. With an error, it returns those that it did read.
-func (a *Archive) ReadNodes(ctx context.Context, cluster uint64, known []string) ([]head.Node, error) {
-	return a.readNodes(ctx, cluster, known, func(time.Time) bool { return true })
-}
-
-// ReadNodesBeyond is ReadNodes for a node that may go on from h, and so does without no record that
-// could tell of a later head. Waiting makes no record stale: only a leader that serves does.
-func (a *Archive) ReadNodesBeyond(ctx context.Context, h *head.Head, known []string) ([]head.Node, error) {
-	served := max(h.Flushed, h.Index.Wall)
-	for _, c := range h.Chunks {
-		served = max(served, c.Wall)
-	}
-	return a.readNodes(ctx, h.Cluster, known, func(written time.Time) bool { return time.UnixMilli(served).Sub(written) > staleRecordAge })
-}
-
-func (a *Archive) readNodes(ctx context.Context, cluster uint64, known []string, dispensable func(written time.Time) bool) ([]head.Node, error) {
-	type answer struct {
-		name   string
-		node   head.Node
-		listed []bucket.Object
-		err    error
-	}
-	var (
-		nodes  []head.Node
-		listed []bucket.Object
-		failed = map[string]error{}
-		prefix = folder(nodesPrefix, cluster)
-	)
-	// The listing runs as the request for the empty name.
-	read := func(names []string) {
-		_ = pipeline(ctx, a, names, nil, func(ctx context.Context, name string) (r answer, _ error) {
-			if r.name = name; name == "" {
-				r.listed, r.err = a.bucket.List(ctx, prefix)
-			} else {
-				r.node, r.err = a.ReadNode(ctx, cluster, name)
-			}
-			return r, nil
-		}, func(r answer) error {
-			delete(failed, r.name)
-			switch {
-			case r.err == nil && r.name == "":
-				listed = r.listed
-			case r.err == nil:
-				nodes = append(nodes, r.node)
-			case errors.Is(r.err, bucket.ErrNotFound):
-			// A record has the format of its cluster's head, so any other is damage.
-			case r.name != "" && (errors.Is(r.err, codec.ErrCorrupt) || errors.Is(r.err, codec.ErrUnknownVersion)):
-				a.passOverRecord(prefix+r.name, codec.ErrCorrupt)
-			default:
-				failed[r.name] = fmt.Errorf("read %s: %w", prefix+r.name, r.err)
-			}
-			return nil
-		})
-	}
-	first := slices.Compact(slices.Sorted(slices.Values(append([]string{""}, known...))))
-	read(first)
-	var (
-		unknown []string
-		newest  time.Time
-	)
-	for _, o := range listed {
-		if name := o.Name[len(prefix):]; !slices.Contains(first, name) {
-			unknown = append(unknown, name)
-		}
-		if o.Modified.After(newest) {
-			newest = o.Modified
-		}
-	}
-	read(unknown)
-	// If the listing failed too, the bucket is likely to be down.
-	for n := 1; n < recordAttempts && failed[""] == nil; n++ {
-		read(slices.Sorted(maps.Keys(failed)))
-	}
-	for _, o := range listed {
-		if name := o.Name[len(prefix):]; failed[name] != nil && ctx.Err() == nil && newest.Sub(o.Modified) > staleRecordAge && dispensable(o.Modified) {
-			a.passOverRecord(o.Name, failed[name])
-			delete(failed, name)
-		}
-	}
-	slices.SortFunc(nodes, func(x, y head.Node) int { return cmp.Compare(x.Name, y.Name) })
-	if len(failed) > 0 {
-		return nodes, failed[slices.Min(slices.Collect(maps.Keys(failed)))]
-	}
-	return nodes, nil
-}
-
-func (a *Archive) passOverRecord(object string, cause error) {
-	if _, said := a.badRecords.LoadOrStore(object, true); !said {
-		a.opts.Logger.Error("doing without a node's record that cannot be read; a running node writes its own again, and any other may be deleted", "object", object, "error", cause)
-	}
-}
-
-// ReadNode makes one attempt to read a node's record.
-func (a *Archive) ReadNode(ctx context.Context, cluster uint64, name string) (head.Node, error) {
-	data, etag, err := a.bucket.Get(ctx, NodeName(cluster, name))
-	if err != nil {
-		return head.Node{}, err
-	}
-	a.recordTags.LoadOrStore(NodeName(cluster, name), etag) // for a node's first put; later, a slow answer would mislead
-	n, err := head.DecodeNode(data)
-	if err == nil && (n.Name != name || n.Seen.Cluster != cluster) {
-		return head.Node{}, fmt.Errorf("%w: %s is the record of %q in cluster %x", codec.ErrCorrupt, NodeName(cluster, name), n.Name, n.Seen.Cluster)
-	}
-	return n, err
 }
 
 // PutChunk makes one attempt to upload the records that follow after, of which

@@ -147,11 +147,11 @@ func TestReadNodesFindsNewcomersAndSkipsWhatItCannotRead(t *testing.T) {
 	}
 	l.replace(NodeName(l.head.Cluster, "corrupt"), []byte("{"))
 	l.replace(NodeName(l.head.Cluster, "impostor"), nodes[0].Encode())
-	if got, err := l.archive.ReadNodes(l.ctx, l.head.Cluster, []string{"b", "left", "b"}); err != nil || !slices.Equal(got, nodes) {
+	if got, err := l.archive.ReadNodes(l.ctx, l.head.Cluster); err != nil || !slices.Equal(got, nodes) {
 		t.Fatal(got, err)
 	}
 	l.bucket.intercept(func(string, string) error { return errFlaky })
-	if _, err := l.archive.ReadNodes(l.ctx, l.head.Cluster, []string{"a"}); err == nil {
+	if _, err := l.archive.ReadNodes(l.ctx, l.head.Cluster); err == nil {
 		t.Fatal("an outage passed for an empty directory")
 	}
 }
@@ -181,7 +181,7 @@ func TestNoOneRecordStopsTheOthersFromBeingRead(t *testing.T) {
 		}
 		return nil
 	})
-	if got, err := l.archive.ReadNodes(l.ctx, l.head.Cluster, nil); err != nil || len(got) != sound {
+	if got, err := l.archive.ReadNodes(l.ctx, l.head.Cluster); err != nil || len(got) != sound {
 		t.Fatal(len(got), err)
 	}
 	if said := log.String(); !strings.Contains(said, archived) || !strings.Contains(said, flipped) {
@@ -196,7 +196,7 @@ func TestNoOneRecordStopsTheOthersFromBeingRead(t *testing.T) {
 		}
 		return nil
 	})
-	if _, err := l.archive.ReadNodes(l.ctx, l.head.Cluster, nil); err == nil || !strings.Contains(err.Error(), recent) {
+	if _, err := l.archive.ReadNodes(l.ctx, l.head.Cluster); err == nil || !strings.Contains(err.Error(), recent) {
 		t.Errorf("a recent record that cannot be read: %v", err)
 	}
 }

@@ -202,6 +202,26 @@ func (d *disk) list(bucketName, prefix, after string) iter.Seq2[bucket.Object, e
 	}
 }
 
+// listedETagBytesMax is the largest object whose ETag a listing shows. Finding one means reading the object.
+const listedETagBytesMax = 4 << 10
+
+// listedETag returns the quoted ETag of an object that list has just yielded, or "" to leave it out.
+func (d *disk) listedETag(bucketName string, o bucket.Object) string {
+	if o.Bytes > listedETagBytesMax {
+		return ""
+	}
+	file, err := os.Open(d.path(bucketName, o.Name))
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	etag, err := etagOf(file)
+	if err != nil {
+		return ""
+	}
+	return `"` + etag + `"`
+}
+
 func (d *disk) storedBytes() (total int64, err error) {
 	buckets, err := os.ReadDir(d.dir)
 	for _, b := range buckets {

@@ -104,6 +104,7 @@ type pageObject struct {
 	Key          string
 	Size         int64
 	LastModified string
+	ETag         string `xml:",omitempty"`
 }
 
 type pagePrefix struct{ Prefix string }
@@ -138,7 +139,7 @@ func (x *exchange) list() (reply, error) {
 		if common {
 			p.CommonPrefixes = append(p.CommonPrefixes, pagePrefix{row})
 		} else {
-			p.Contents = append(p.Contents, pageObject{row, object.Bytes, object.Modified.UTC().Format("2006-01-02T15:04:05.000Z")})
+			p.Contents = append(p.Contents, pageObject{row, object.Bytes, object.Modified.UTC().Format("2006-01-02T15:04:05.000Z"), x.disk.listedETag(x.bucket, object)})
 		}
 		p.KeyCount++
 		after = row

@@ -1,0 +1,176 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// This file reads the nodes' records. A takeover waits for all of them, and there is one for every
+// name that the cluster has ever had. So the archive keeps each with its ETag, and reads again only
+// those that a listing shows to have changed. That usually leaves one request, the listing.
+
+const (
+	// recordAttempts is how often one call tries a record. Among a thousand some always fail.
+	recordAttempts = 4
+	// A running node writes its record every minute. One that is older than another by
+	// staleRecordAge has nothing new to tell, and may be done without if it cannot be read.
+	staleRecordAge = time.Hour
+)
+
+// A recordCache has the last version seen of each record. None is used unless a listing has just shown its ETag.
+type recordCache struct {
+	mu       sync.Mutex                  // guards versions
+	versions map[string]head.NodeVersion // by object name
+}
+
+func (c *recordCache) all() map[string]head.NodeVersion {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return maps.Clone(c.versions)
+}
+
+// NoteNode takes in a version of a record, which then need not be read.
+func (a *Archive) NoteNode(v head.NodeVersion) {
+	c := &a.records
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.versions == nil {
+		c.versions = map[string]head.NodeVersion{}
+	}
+	c.versions[NodeName(v.Seen.Cluster, v.Name)] = v
+}
+
+// NotedNode returns the version of a record that was last put, read or noted, or else the zero one.
+func (a *Archive) NotedNode(cluster uint64, name string) head.NodeVersion {
+	c := &a.records
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.versions[NodeName(cluster, name)]
+}
+
+// ReadNodes returns the nodes' records, sorted by name, but for those that are damaged.
+// With an error, it returns those that it did read.
+func (a *Archive) ReadNodes(ctx context.Context, cluster uint64) ([]head.Node, error) {
+	return a.readNodes(ctx, cluster, "", func(time.Time) bool { return true })
+}
+
+// ReadNodesBeyond is ReadNodes for a node that may go on from h, and so does without no record that could tell of
+// a later head. Waiting makes no record stale: only a leader that serves does. It leaves out the node called except.
+func (a *Archive) ReadNodesBeyond(ctx context.Context, h *head.Head, except string) ([]head.Node, error) {
+	served := max(h.Flushed, h.Index.Wall)
+	for _, c := range h.Chunks {
+		served = max(served, c.Wall)
+	}
+	return a.readNodes(ctx, h.Cluster, except, func(written time.Time) bool { return time.UnixMilli(served).Sub(written) > staleRecordAge })
+}
+
+func (a *Archive) readNodes(ctx context.Context, cluster uint64, except string, dispensable func(written time.Time) bool) ([]head.Node, error) {
+	prefix := folder(nodesPrefix, cluster)
+	before := a.records.all() // a version that is noted meanwhile may be newer than the one listed
+	listed, err := a.bucket.List(ctx, prefix)
+	if err != nil {
+		return nil, fmt.Errorf("list %s: %w", prefix, err)
+	}
+	var (
+		after   = a.records.all()
+		nodes   []head.Node
+		changed []string
+		newest  time.Time
+	)
+	for _, o := range listed {
+		switch name := o.Name[len(prefix):]; {
+		case name == "" || name == except:
+		case o.ETag != "" && o.ETag == after[o.Name].ETag:
+			nodes = append(nodes, after[o.Name].Node)
+		case o.ETag != "" && o.ETag == before[o.Name].ETag:
+			nodes = append(nodes, before[o.Name].Node)
+		default:
+			changed = append(changed, name)
+		}
+		if o.Modified.After(newest) {
+			newest = o.Modified
+		}
+	}
+	read, failed := a.readEachNode(ctx, cluster, changed)
+	for _, o := range listed {
+		if name := o.Name[len(prefix):]; failed[name] != nil && ctx.Err() == nil && newest.Sub(o.Modified) > staleRecordAge && dispensable(o.Modified) {
+			a.passOverRecord(o.Name, failed[name])
+			delete(failed, name)
+		}
+	}
+	nodes = append(nodes, read...)
+	slices.SortFunc(nodes, func(x, y head.Node) int { return cmp.Compare(x.Name, y.Name) })
+	if len(failed) > 0 {
+		return nodes, failed[slices.Min(slices.Collect(maps.Keys(failed)))]
+	}
+	return nodes, nil
+}
+
+// readEachNode reads the named records side by side. It passes over those that are missing or damaged.
+func (a *Archive) readEachNode(ctx context.Context, cluster uint64, names []string) (nodes []head.Node, failed map[string]error) {
+	type answer struct {
+		name string
+		node head.Node
+		err  error
+	}
+	// If more fail than this, the bucket is down or throttles, and the caller should pause.
+	failuresMax := 1 + len(names)/10
+	for range recordAttempts {
+		failed = map[string]error{}
+		_ = pipeline(ctx, a, names, nil, func(ctx context.Context, name string) (answer, error) {
+			node, err := a.ReadNode(ctx, cluster, name)
+			return answer{name, node, err}, nil
+		}, func(r answer) error {
+			switch object := NodeName(cluster, r.name); {
+			case r.err == nil:
+				nodes = append(nodes, r.node)
+			case errors.Is(r.err, bucket.ErrNotFound):
+			// Records have one format, so any other is damage.
+			case errors.Is(r.err, codec.ErrCorrupt) || errors.Is(r.err, codec.ErrUnknownVersion):
+				a.passOverRecord(object, codec.ErrCorrupt)
+			default:
+				failed[r.name] = fmt.Errorf("read %s: %w", object, r.err)
+			}
+			return nil
+		})
+		if len(failed) > failuresMax {
+			break
+		}
+		names = slices.Sorted(maps.Keys(failed))
+	}
+	return nodes, failed
+}
+
+func (a *Archive) passOverRecord(object string, cause error) {
+	if _, said := a.badRecords.LoadOrStore(object, true); !said {
+		a.opts.Logger.Error("doing without a node's record that cannot be read; a running node writes its own again, and any other may be deleted", "object", object, "error", cause)
+	}
+}
+
+// ReadNode makes one attempt to read a node's record.
+func (a *Archive) ReadNode(ctx context.Context, cluster uint64, name string) (head.Node, error) {
+	data, etag, err := a.bucket.Get(ctx, NodeName(cluster, name))
+	if err != nil {
+		return head.Node{}, err
+	}
+	a.recordTags.LoadOrStore(NodeName(cluster, name), etag) // for a node's first put; later, a slow answer would mislead
+	n, err := head.DecodeNode(data)
+	if err != nil {
+		return head.Node{}, err
+	}
+	if n.Name != name || n.Seen.Cluster != cluster {
+		return head.Node{}, fmt.Errorf("%w: %s is the record of %q in cluster %x", codec.ErrCorrupt, NodeName(cluster, name), n.Name, n.Seen.Cluster)
+	}
+	a.NoteNode(head.NodeVersion{Node: n, ETag: etag})
+	return n, nil
+}
