@@ -33,14 +33,14 @@ func (l *leader) announce(a *announcement, counter uint64) bool {
 	)
 	answered := func() {
 		if answers++; answers == 2 {
-			a.checkAt = l.now + l.Heartbeat
+			a.checkAt = l.now + max(l.Heartbeat, l.readPause())
 			a.announced = a.announced || listed && inPlace != nil && l.othersSaw.Check(inPlace) == nil
 		}
 	}
 	if listed = l.serving() && l.backed(); listed {
 		answered()
 	} else {
-		l.learnNodes(func(err error) {
+		l.learnNodes(true, func(err error) {
 			listed = err == nil
 			answered()
 		})
@@ -74,8 +74,8 @@ func (l *leader) announceWin() {
 		}
 	} else if l.now >= w.listAt {
 		w.listAt = l.now + l.BucketTimeout
-		l.learnNodes(func(err error) {
-			w.listed, w.listAt = w.listed || err == nil, l.now+max(l.Heartbeat, min((l.now-l.since)/16, l.BucketTimeout))
+		l.learnNodes(true, func(err error) {
+			w.listed, w.listAt = w.listed || err == nil, l.now+max(l.readPause(), min((l.now-l.since)/16, l.BucketTimeout))
 			if !w.listed && l.now >= max(w.warnAt, l.since+l.BucketTimeout) {
 				w.warnAt = l.now + l.Lease
 				l.logger.Error("cannot serve before the nodes' records are read. If the bucket will never return one, "+

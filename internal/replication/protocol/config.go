@@ -28,7 +28,7 @@ type Config struct {
 	BucketTimeout time.Duration
 	// CandidateDelay is the head start that a candidate gives each better one.
 	CandidateDelay time.Duration
-	// Hedge is how many copies of a takeover's put, and of its reads of the head,
+	// Hedge is how many copies of each of a takeover's requests to the bucket
 	// are in flight at once. Clients wait only for the fastest.
 	Hedge int
 	// FlushInterval is how long an entry that a quorum holds waits to be uploaded.

@@ -140,7 +140,11 @@ func (m *Machine) putRecord() {
 		if p := m.put; p != nil && p.landing != nil && p.landing.telling {
 			record.Seen = p.landing.Mark()
 		}
-		m.env.PutNode(record, func(stored head.NodeVersion, err error) {
+		copies := 1
+		if m.recordAwaited() {
+			copies = m.Hedge
+		}
+		hedge(copies, func(done func(head.NodeVersion, error)) { m.env.PutNode(record, done) }, func(stored head.NodeVersion, err error) {
 			switch {
 			case errors.Is(err, bucket.ErrConditionFailed): // another put came first
 				if sent == m.recordSent {
@@ -172,6 +176,12 @@ func (m *Machine) putRecord() {
 	}
 }
 
+// recordAwaited reports whether a takeover may be waiting for the record, and the bucket took the last one.
+func (m *Machine) recordAwaited() bool {
+	takingOver := m.leader != nil && !m.leader.win.announced || m.lateSince != 0 && m.halt == nil && m.head.Voters.Names(m.Self.Name)
+	return takingOver && m.landedInARow > 0
+}
+
 // bidding reports whether this node has just bid, or may be about to. A put of its record
 // that was still on its way when the bid landed would hold up the one that tells of the win.
 func (m *Machine) bidding() bool {
@@ -185,17 +195,17 @@ func (m *Machine) recordNow() { m.record.Serial, m.recordAt = m.record.Serial+1,
 
 // readNodes reads the nodes' records, unless that was begun within spacing.
 func (m *Machine) readNodes(spacing time.Duration) {
-	if m.listing || m.now < m.listedAt+spacing {
+	if m.listing || m.now < m.listedAt+max(spacing, m.readPause()) {
 		return
 	}
 	m.listing, m.listedAt = true, m.now
-	m.learnNodes(func(error) { m.listing = false })
+	m.learnNodes(false, func(error) { m.listing = false })
 }
 
 // learnNodes reads the nodes' records and takes them in, and then calls done.
-func (m *Machine) learnNodes(done func(error)) {
+func (m *Machine) learnNodes(awaited bool, done func(error)) {
 	announced, told := m.recorded != 0, m.told
-	m.env.ReadNodes("", func(nodes []head.Node, err error) {
+	read(m, awaited, func(done func([]head.Node, error)) { m.env.ReadNodes("", done) }, func(nodes []head.Node, err error) {
 		m.noteNames(nodes)
 		m.listed = m.listed || announced && err == nil
 		for _, n := range nodes {

@@ -55,9 +55,13 @@ func (m *Machine) seekLeader() {
 		m.broadcast(m.leaderStatus())
 	}
 	// The first read runs beside the first put, in case that is made from a stale head.
-	waited := m.now - v.since
-	m.readHead(min(waited/16, 2*m.ProgressTimeout))
-	if waited >= m.ProgressTimeout {
+	// An ordinary takeover needs no other, and a bucket that throttles must have reads left for it.
+	if waited := m.now - v.since; waited < m.commonSilence {
+		if m.headReads.sent < v.since {
+			m.readHead(0)
+		}
+	} else {
+		m.readHead(min(waited/16, 2*m.ProgressTimeout))
 		m.readNodes(min(waited/2, m.Lease))
 	}
 	if m.head.Epoch != m.epoch {

@@ -1,0 +1,42 @@
+package protocol
+
+import "time"
+
+// While clients wait for a request to the bucket, several copies of it are sent, and only the fastest counts.
+// A bucket that refuses reads may be throttling them. It then gets single copies, with growing pauses between.
+
+// hedge sends copies of a request, and calls done with the first that succeeds, or else the last.
+func hedge[T any](copies int, request func(func(T, error)), done func(T, error)) {
+	waiting := copies
+	for range copies {
+		request(func(answer T, err error) {
+			if waiting--; waiting == 0 || waiting > 0 && err == nil {
+				waiting = 0
+				done(answer, err)
+			}
+		})
+	}
+}
+
+// read makes a read of the bucket, which is hedged if clients wait for it and the last one succeeded.
+func read[T any](m *Machine, awaited bool, request func(func(T, error)), done func(T, error)) {
+	copies := 1
+	if awaited && m.readFailures == 0 {
+		copies = m.Hedge
+	}
+	hedge(copies, request, func(answer T, err error) {
+		m.readFailures++
+		if err == nil {
+			m.readFailures = 0
+		}
+		done(answer, err)
+	})
+}
+
+// readPause returns the least time between one read and the next of its kind.
+func (m *Machine) readPause() time.Duration {
+	if m.readFailures == 0 {
+		return 0
+	}
+	return m.backoff(m.readFailures + 1)
+}
