@@ -105,6 +105,11 @@ func (p *process) PutNode(n head.Node, done func(head.NodeVersion, error)) {
 	})
 }
 
+func (p *process) FindNode(n head.Node, done func(head.NodeVersion, error)) {
+	attempt := p.archive.FindNode(n)
+	ask(p, done, func() (head.NodeVersion, error) { return attempt(p.ctx) })
+}
+
 func (p *process) NoteNode(v head.NodeVersion) { p.archive.NoteNode(v) }
 
 func (p *process) ReadNodes(except string, done func([]head.Node, error)) {

@@ -15,12 +15,14 @@ import (
 // An announcement is the state of that for one head.
 type announcement struct {
 	announced bool
+	vouched   bool // a quorum had not sealed the epoch when the head landed
+	checked   bool
 	checkAt   MonoTime // not before
 }
 
 // announce reports whether the head with that counter is announced, and sees to the reads.
 // A head that is in place may have been away while the record was put, and a rival may have
-// served meanwhile. So the records are read beside it, unless this leader has served and is still backed.
+// served meanwhile. So the records are read beside it, unless a quorum has vouched for it and still answers.
 func (l *leader) announce(a *announcement, counter uint64) bool {
 	if a.announced || l.told.Counter < counter || l.now < a.checkAt {
 		return a.announced
@@ -33,15 +35,15 @@ func (l *leader) announce(a *announcement, counter uint64) bool {
 	)
 	answered := func() {
 		if answers++; answers == 2 {
-			a.checkAt = l.now + max(l.Heartbeat, l.readPause())
+			a.checked, a.checkAt = true, l.now+max(l.Heartbeat, l.readPause())
 			a.announced = a.announced || listed && inPlace != nil && l.othersSaw.Check(inPlace) == nil
 		}
 	}
-	if listed = l.serving() && l.backed(); listed {
+	if listed = a.vouched && l.backed(); listed {
 		answered()
 	} else {
-		l.learnNodes(true, func(err error) {
-			listed = err == nil
+		l.learnNodes(!a.checked, "", func(final bool, _ error) {
+			listed = final
 			answered()
 		})
 	}
@@ -55,6 +57,11 @@ func (l *leader) announce(a *announcement, counter uint64) bool {
 	return false
 }
 
+// announcing reports whether clients wait for this leader to announce its win, or a head that has landed.
+func (l *leader) announcing() bool {
+	return !l.win.announced || l.put != nil && l.put.landing != nil && l.put.landing.telling
+}
+
 // A win is the head that began a leader's epoch. It first reads the others' records, since its own bid may have been over a head that was put back.
 // It appends nothing until the win is announced. So though an epoch may have two winners, its entries have one author,
 // and a log that ends in an epoch holds all that was confirmed before it. Every ranking of logs relies on both.
@@ -62,27 +69,45 @@ type win struct {
 	announcement
 	counter uint64
 	listed  bool
-	listAt  MonoTime // not before
-	warnAt  MonoTime
+	// afterNotice says that the records were read after its notice had landed, and had no other.
+	afterNotice bool
+	listAt      MonoTime // not before
+	warnAt      MonoTime
 }
 
 func (l *leader) announceWin() {
 	w := &l.win
-	if w.listed {
-		if l.announce(&w.announcement, w.counter) && !l.opened() {
-			l.Propose(entry.Body{})
+	if !w.listed {
+		if l.now >= w.listAt && !l.noticeOnItsWay() {
+			l.listForWin()
 		}
-	} else if l.now >= w.listAt {
-		w.listAt = l.now + l.BucketTimeout
-		l.learnNodes(true, func(err error) {
-			w.listed, w.listAt = w.listed || err == nil, l.now+max(l.readPause(), min((l.now-l.since)/16, l.BucketTimeout))
-			if !w.listed && l.now >= max(w.warnAt, l.since+l.BucketTimeout) {
-				w.warnAt = l.now + l.Lease
-				l.logger.Error("cannot serve before the nodes' records are read. If the bucket will never return one, "+
-					"and no older head has been put back, delete that record", "error", err)
-			}
-		})
+		return
 	}
+	if !w.announced && l.announcedByNotice() {
+		w.announced, l.sole = true, l.epoch
+	}
+	if l.announce(&w.announcement, w.counter) && !l.opened() {
+		l.Propose(entry.Body{})
+	}
+}
+
+func (l *leader) listForWin() {
+	w := &l.win
+	w.listAt = l.now + l.BucketTimeout
+	// Its own record is about to change. If that is not the notice, the put which replaces it fails.
+	noticed, except := l.noticed == l.epoch, ""
+	if noticed {
+		except = l.Self.Name
+	}
+	l.learnNodes(true, except, func(final bool, err error) {
+		w.listed, w.afterNotice = w.listed || err == nil, noticed && final
+		w.listAt = l.now + max(l.readPause(), min((l.now-l.since)/16, l.BucketTimeout))
+		if !w.listed && l.now >= max(w.warnAt, l.since+l.BucketTimeout) {
+			w.warnAt = l.now + l.Lease
+			l.logger.Error("cannot serve before the nodes' records are read. If the bucket will never return one, "+
+				"and no older head has been put back, delete that record", "error", err)
+		}
+	})
 }
 
 // unopposed reports whether the records have nothing against the head that was won. Until then
@@ -143,7 +168,7 @@ func (l *leader) mayAdopt(n *landing) bool {
 	case l.announcesLater(&n.Head):
 		return true
 	case !n.telling:
-		n.telling = true
+		n.telling, n.vouched = true, l.serving() && l.votersVouch(&pendingRead{probe: n.probe})
 		l.recordNow()
 	}
 	return l.heard(&n.announcement, n.Counter)

@@ -65,7 +65,7 @@ func DefaultConfig() Config {
 		ProgressTimeout: 500 * time.Millisecond,
 		BucketTimeout:   3 * time.Second,
 		CandidateDelay:  300 * time.Millisecond,
-		Hedge:           3,
+		Hedge:           5,
 		FlushInterval:   time.Second,
 		ChunkBytes:      16 << 20,
 		UploadBytes:     256 << 20,

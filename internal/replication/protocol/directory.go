@@ -2,11 +2,9 @@ package protocol
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
-	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
@@ -18,18 +16,7 @@ type directory struct {
 	peers []*peer // sorted by name
 	links uint64  // counts the times that messages to or from the leader may have been lost
 
-	record       head.Node        // as it should be
-	recorded     uint64           // the Serial that the bucket is known to have
-	stored       head.NodeVersion // the last that landed
-	told         head.Mark        // the newest head that a record which landed told of
-	recordAt     MonoTime         // not before
-	recordSent   MonoTime         // the last put of it
-	landedSent   MonoTime         // the last that landed,
-	landedAt     MonoTime         // and when that was known
-	landedInARow uint64
-	changedAt    MonoTime // when the bucket first had that Serial
-	refreshAt    MonoTime
-	reclaimAt    MonoTime // not before
+	ownRecord
 
 	othersSaw head.Marks // of the heads in other processes' records that this node's own does not account for
 
@@ -39,8 +26,6 @@ type directory struct {
 	listing  bool
 	listedAt MonoTime
 }
-
-const refreshMax = time.Minute
 
 // A peer is another node.
 type peer struct {
@@ -124,88 +109,20 @@ func (m *Machine) PeerDown(name string, refused bool) {
 	}
 }
 
-// putRecord keeps this node's record in the bucket. Another process of its name may
-// replace it, and peers would then not know this one's key. It may also be damaged or
-// deleted. So it is written again, at intervals that grow to refreshMax.
-func (m *Machine) putRecord() {
-	refresh := m.now >= m.refreshAt && (m.leader == nil || m.mayPutHead())
-	if m.now >= m.recordAt && !m.bidding() && (m.recorded != m.record.Serial || refresh || m.wantsTrial()) {
-		// One put at a time, unless it seems to hang.
-		m.recordSent, m.recordAt = m.now, m.now+m.BucketTimeout
-		sent, record := m.now, m.record
-		// What a record has told is never taken back: nodes may have halted for it, and a recovery must see why.
-		if record.Seen = m.head.Mark(); m.told.Counter > record.Seen.Counter {
-			record.Seen = m.told
-		}
-		if p := m.put; p != nil && p.landing != nil && p.landing.telling {
-			record.Seen = p.landing.Mark()
-		}
-		copies := 1
-		if m.recordAwaited() {
-			copies = m.Hedge
-		}
-		hedge(copies, func(done func(head.NodeVersion, error)) { m.env.PutNode(record, done) }, func(stored head.NodeVersion, err error) {
-			switch {
-			case errors.Is(err, bucket.ErrConditionFailed): // another put came first
-				if sent == m.recordSent {
-					m.recordAt = m.now
-				}
-				return
-			case err != nil:
-				if m.landedInARow = 0; sent == m.recordSent {
-					m.recordAt = m.now + m.ProgressTimeout/4
-				}
-				return
-			}
-			m.recordAt = m.now // a put that was sent beside this one will fail, and is not waited for
-			m.landedSent, m.landedAt = sent, m.now
-			m.landedInARow++
-			m.stored = stored
-			m.broadcast(&Recorded{stored})
-			if record.Seen.Counter > m.told.Counter {
-				m.told = record.Seen
-			}
-			if m.recorded != record.Serial {
-				m.recorded, m.changedAt = record.Serial, m.now
-			}
-			m.refreshAt = m.now + max(m.BucketTimeout, min(m.now-m.changedAt, 4*m.Lease, refreshMax))
-		})
-	}
-	if m.recorded != 0 && !m.listed {
-		m.readNodes(m.ProgressTimeout / 4)
-	}
-}
-
-// recordAwaited reports whether a takeover may be waiting for the record, and the bucket took the last one.
-func (m *Machine) recordAwaited() bool {
-	takingOver := m.leader != nil && !m.leader.win.announced || m.lateSince != 0 && m.halt == nil && m.head.Voters.Names(m.Self.Name)
-	return takingOver && m.landedInARow > 0
-}
-
-// bidding reports whether this node has just bid, or may be about to. A put of its record
-// that was still on its way when the bid landed would hold up the one that tells of the win.
-func (m *Machine) bidding() bool {
-	v := m.vacancy
-	return v != nil && m.recorded != 0 &&
-		(m.put != nil && m.now < m.put.firstSent+m.BucketTimeout || m.now < max(v.since, m.landedAt)+m.Heartbeat/10)
-}
-
-// recordNow has the record put again, without waiting for a put of it that may hang.
-func (m *Machine) recordNow() { m.record.Serial, m.recordAt = m.record.Serial+1, m.now }
-
 // readNodes reads the nodes' records, unless that was begun within spacing.
 func (m *Machine) readNodes(spacing time.Duration) {
 	if m.listing || m.now < m.listedAt+max(spacing, m.readPause()) {
 		return
 	}
 	m.listing, m.listedAt = true, m.now
-	m.learnNodes(false, func(error) { m.listing = false })
+	m.learnNodes(false, "", func(bool, error) { m.listing = false })
 }
 
-// learnNodes reads the nodes' records and takes them in, and then calls done.
-func (m *Machine) learnNodes(awaited bool, done func(error)) {
-	announced, told := m.recorded != 0, m.told
-	read(m, awaited, func(done func([]head.Node, error)) { m.env.ReadNodes("", done) }, func(nodes []head.Node, err error) {
+// learnNodes reads the nodes' records and takes them in, and then calls done. The read
+// is final if nobody whom it does not show can serve without seeing what this node had told.
+func (m *Machine) learnNodes(awaited bool, except string, done func(final bool, err error)) {
+	announced, told, noticesOver := m.recorded != 0, m.told, m.now >= m.noticesEnd()
+	read(m, awaited, func(done func([]head.Node, error)) { m.env.ReadNodes(except, done) }, func(nodes []head.Node, err error) {
 		m.noteNames(nodes)
 		m.listed = m.listed || announced && err == nil
 		for _, n := range nodes {
@@ -218,11 +135,13 @@ func (m *Machine) learnNodes(awaited bool, done func(error)) {
 				m.reclaimName(n)
 			}
 		}
+		toldOfEpoch := told.Holder == m.Self && told.Epoch == m.head.Epoch
+		final := err == nil && (toldOfEpoch && noticesOver || !m.anyNotice(nodes))
 		// Any other winner of that epoch will find this one's record before it serves.
-		if err == nil && told.Holder == m.Self && told.Epoch == m.head.Epoch && m.othersSaw.Check(&m.head.Head) == nil {
+		if final && toldOfEpoch && m.othersSaw.Check(&m.head.Head) == nil {
 			m.sole = told.Epoch
 		}
-		done(err)
+		done(final, err)
 	})
 }
 
@@ -255,6 +174,9 @@ func (m *Machine) learnNode(n head.Node) {
 	speaking := p != nil && p.heard != 0 && m.now < p.heard+m.BucketTimeout
 	switch {
 	case !n.Left:
+		if speaking && p.process != n.Member {
+			n.Against = 0 // an earlier process's petition
+		}
 		m.peer(n.Name).record = n
 		if !speaking {
 			m.env.AddPeer(n)

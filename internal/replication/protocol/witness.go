@@ -51,7 +51,7 @@ func (m *Machine) witness() {
 		}
 	case m.now >= n.listAt && (!m.backed() || m.now >= n.at+m.commonSilence/4 || l != nil && l.votersLag()):
 		n.listAt = m.now + m.BucketTimeout
-		m.learnNodes(true, func(err error) { n.listed, n.listAt = n.listed || err == nil, m.now+m.readPause() })
+		m.learnNodes(true, "", func(_ bool, err error) { n.listed, n.listAt = n.listed || err == nil, m.now+m.readPause() })
 	}
 }
 

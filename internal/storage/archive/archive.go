@@ -236,15 +236,10 @@ func (a *Archive) ReplaceNode(n head.Node) (attempt func(context.Context) error)
 			}
 		}
 		a.recordTags.CompareAndSwap(name, over, etag) // unless another attempt has learned more
-		if err != nil {
-			return err
-		}
-		// The caller must know if its next record will replace another than this one.
-		if known, _ := a.recordTags.Load(name); known != etag {
+		if err == nil && !a.noteOwnNode(head.NodeVersion{Node: n, ETag: etag}) {
 			return fmt.Errorf("%s has been replaced already: %w", name, bucket.ErrConditionFailed)
 		}
-		a.NoteNode(head.NodeVersion{Node: n, ETag: etag})
-		return nil
+		return err
 	}
 }
 

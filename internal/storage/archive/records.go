@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -56,6 +57,30 @@ func (a *Archive) NotedNode(cluster uint64, name string) head.NodeVersion {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.versions[NodeName(cluster, name)]
+}
+
+// noteOwnNode takes in a record that has landed, and reports whether the next one will be put over it.
+func (a *Archive) noteOwnNode(v head.NodeVersion) bool {
+	if known, _ := a.recordTags.Load(NodeName(v.Seen.Cluster, v.Name)); known != v.ETag {
+		return false
+	}
+	a.NoteNode(v)
+	return true
+}
+
+// FindNode returns one attempt to see whether the last record given to ReplaceNode has landed, though
+// that has yet to say so. If it has not, the attempt returns the zero version.
+func (a *Archive) FindNode(n head.Node) (attempt func(context.Context) (head.NodeVersion, error)) {
+	name := NodeName(n.Seen.Cluster, n.Name)
+	over, _ := a.recordTags.Load(name)
+	return func(ctx context.Context) (head.NodeVersion, error) {
+		data, etag, err := a.bucket.Get(ctx, name)
+		v := head.NodeVersion{Node: n, ETag: etag}
+		if err == nil && bytes.Equal(data, n.Encode()) && a.recordTags.CompareAndSwap(name, over, etag) && a.noteOwnNode(v) {
+			return v, nil
+		}
+		return head.NodeVersion{}, err
+	}
 }
 
 // ReadNodes returns the nodes' records, sorted by name, but for those that are damaged.

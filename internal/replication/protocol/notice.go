@@ -1,0 +1,85 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// An announcement takes two trips to the bucket, a put of the record and then a read of the
+// others'. A winner can make both at once if it has given notice: if a record which says that it
+// bids, sent beside the bid, has landed. Its read then follows a put, as every announcer's does,
+// so of the two one still sees the other.
+//
+// A notice cannot stand for the win, since a bidder that lost and died leaves the same one. But it
+// need not stop anybody for long. The winner goes by its early read only if the record of its win lands
+// within noticeWindow. So an announcer that finds a notice waits that long, and reads again.
+// Where a winner can have a quorum, it needs one for this. So one that has it need not wait for a rival that lost.
+
+// noticeWindow allows for one slow put. It must be the same on every node, and relies on clocks' rates as the lease does.
+const noticeWindow = 500 * time.Millisecond
+
+// giveNotice is called as a bid is made. A holder that this process has never heard
+// may be of a version that takes no notice, so its successor makes both trips.
+func (m *Machine) giveNotice() {
+	m.bidAt, m.bidOver = m.now, m.head.Mark()
+	p := m.find(m.head.Holder.Name)
+	holderHeard := m.head.Holder == m.Self || p != nil && (p.process == m.head.Holder || p.earlier == m.head.Holder) && p.heard != 0
+	if m.record.Bids == m.epoch+1 && slices.Equal(m.bidVoters, m.head.Voters) {
+		return // the notice of the last bid stands
+	}
+	m.noticed, m.bidVoters, m.record.Bids = 0, m.head.Voters, 0
+	m.noticeSerial = m.record.Serial + 1
+	if holderHeard {
+		m.record.Bids, m.record.Serial = m.epoch+1, m.noticeSerial
+	}
+}
+
+// withdrawNotice keeps it through a lost bid, since one from a fresher head may follow at once.
+func (m *Machine) withdrawNotice() {
+	if bids := m.record.Bids; bids != 0 && (m.head.Epoch >= bids || m.put == nil && m.now >= m.bidAt+noticeWindow) {
+		m.record.Bids = 0
+		m.record.Serial++
+	}
+}
+
+// noticeOnItsWay reports whether a put that gives notice is worth waiting for. The next record would only race with it.
+func (m *Machine) noticeOnItsWay() bool { return m.now < m.noticeDue }
+
+// announcedByNotice reports whether the win's first read of the records will do.
+func (l *leader) announcedByNotice() bool {
+	w := &l.win
+	return w.afterNotice && l.noticed == l.epoch && l.told.Counter >= w.counter && l.toldAt <= l.since+noticeWindow &&
+		l.othersSaw.Check(&l.head.Head) == nil && (!l.quorumOutlivesLeader() || l.followed())
+}
+
+// quorumOutlivesLeader reports whether a winner can have a quorum without its predecessor.
+func (l *leader) quorumOutlivesLeader() bool { return len(l.head.Voters) > l.head.Quorum }
+
+// followed reports whether a quorum has taken in this leader's win. It will follow no other winner of the epoch.
+func (l *leader) followed() bool {
+	following := 0
+	for _, v := range l.head.Voters {
+		if p := l.peerFor(v); v == l.Self || p != nil && p.ack.HeadCounter >= l.win.counter {
+			following++
+		}
+	}
+	return following >= l.head.Quorum
+}
+
+// outvoted reports whether n's bid was over the same head as this winner's, and needs the quorum that this one has.
+func (l *leader) outvoted(n *head.Node) bool {
+	return !l.win.announced && n.Bids == l.epoch && n.Seen == l.bidOver && l.quorumOutlivesLeader() && l.followed()
+}
+
+// anyNotice reports whether another process may be about to serve without reading the records again. A notice
+// is void once an entry of its epoch is flushed: the author of that was announced, so it and that bidder have met.
+func (m *Machine) anyNotice(records []head.Node) bool {
+	return slices.ContainsFunc(records, func(n head.Node) bool {
+		return n.Member != m.Self && n.Bids > m.head.Tip.Epoch && (m.leader == nil || !m.leader.outvoted(&n))
+	})
+}
+
+// noticesEnd returns when any winner that has missed this node's record must have told of its win.
+func (m *Machine) noticesEnd() MonoTime { return m.toldAt + noticeWindow + noticeWindow/8 }

@@ -1,0 +1,168 @@
+package protocol
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// ownRecord is this node's record in the bucket.
+type ownRecord struct {
+	record       head.Node        // as it should be
+	recorded     uint64           // the Serial that the bucket is known to have
+	stored       head.NodeVersion // the last that landed
+	told         head.Mark        // the newest head that a record which landed told of,
+	toldAt       MonoTime         // and when that was known
+	recordAt     MonoTime         // not before
+	recordSent   MonoTime         // the last put of it
+	sending      *recordPut       // that put, until its outcome is known
+	landedSent   MonoTime         // the last that landed,
+	landedAt     MonoTime         // and when that was known
+	landedInARow uint64
+	changedAt    MonoTime // when the bucket first had that Serial
+	refreshAt    MonoTime
+	reclaimAt    MonoTime // not before
+
+	// See notice.go.
+	bidAt        MonoTime
+	bidOver      head.Mark
+	bidVoters    head.Voters
+	noticeSerial uint64      // of the first record that gives notice of a bid with those voters
+	noticeDue    MonoTime    // while a put that gives notice is under way, when to stop waiting for it
+	noticed      entry.Epoch // every version since that notice has told of the bid, or of the win
+}
+
+type recordPut struct {
+	record head.Node
+	sent   MonoTime
+	lookAt MonoTime // not before
+	over   bool
+}
+
+const refreshMax = time.Minute
+
+// keepRecord keeps this node's record in the bucket. Another process of its name may
+// replace it, and peers would then not know this one's key. It may also be damaged or
+// deleted. So it is written again, at intervals that grow to refreshMax.
+func (m *Machine) keepRecord() {
+	m.withdrawNotice()
+	refresh := m.now >= m.refreshAt && (m.leader == nil || m.mayPutHead())
+	if m.now >= m.recordAt && !m.bidding() && (m.recorded != m.record.Serial || refresh || m.wantsTrial()) {
+		m.putRecord()
+	}
+	m.lookForRecord()
+	if m.recorded != 0 && !m.listed {
+		m.readNodes(m.ProgressTimeout / 4)
+	}
+}
+
+func (m *Machine) putRecord() {
+	// One put at a time, unless it seems to hang.
+	m.recordSent, m.recordAt = m.now, m.now+m.BucketTimeout
+	record := m.record
+	// What a record has told is never taken back: nodes may have halted for it, and a recovery must see why.
+	if record.Seen = m.head.Mark(); m.told.Counter > record.Seen.Counter {
+		record.Seen = m.told
+	}
+	if p := m.put; p != nil && p.landing != nil && p.landing.telling {
+		record.Seen = p.landing.Mark()
+	}
+	if record.Bids != 0 {
+		m.noticeDue = m.now + noticeWindow
+	}
+	if record.Bids != m.noticed && m.led != m.noticed {
+		m.noticed = 0
+	}
+	put := &recordPut{record: record, sent: m.now, lookAt: m.now + m.commonSilence}
+	m.sending = put
+	copies := 1
+	if m.recordAwaited() {
+		copies = m.Hedge
+	}
+	hedge(copies, func(done func(head.NodeVersion, error)) { m.env.PutNode(record, done) }, func(stored head.NodeVersion, err error) {
+		switch {
+		case put.over:
+		case err != nil:
+			m.recordFailed(put, err)
+		default:
+			m.recordLanded(put, stored)
+		}
+	})
+}
+
+// lookForRecord reads the record while a takeover waits for a slow put of it, which may land long before it is answered.
+func (m *Machine) lookForRecord() {
+	put := m.sending
+	takingOver := m.leader == nil && m.put != nil || m.leader != nil && !m.leader.win.announced
+	if put == nil || put.over || m.now < put.lookAt || !takingOver || !m.recordAwaited() {
+		return
+	}
+	put.lookAt = m.now + max(m.Heartbeat, (m.now-m.bidAt)/32, m.readPause())
+	read(m, false, func(done func(head.NodeVersion, error)) { m.env.FindNode(put.record, done) }, func(stored head.NodeVersion, _ error) {
+		if stored.ETag != "" && !put.over {
+			m.recordLanded(put, stored)
+		}
+	})
+}
+
+func (m *Machine) recordFailed(put *recordPut, err error) {
+	put.over = true
+	m.noticed, m.noticeDue = 0, 0 // the notice may have been replaced
+	var pause time.Duration       // none if another put came first
+	if !errors.Is(err, bucket.ErrConditionFailed) {
+		m.landedInARow, pause = 0, m.ProgressTimeout/4
+	}
+	if put == m.sending {
+		m.recordAt = m.now + pause
+	}
+}
+
+func (m *Machine) recordLanded(put *recordPut, stored head.NodeVersion) {
+	record := &put.record
+	put.over = true
+	m.recordAt = m.now // a put that was sent beside this one will fail, and is not waited for
+	m.landedSent, m.landedAt, m.noticeDue = put.sent, m.now, 0
+	m.landedInARow++
+	if record.Bids != 0 && record.Serial >= m.noticeSerial && put == m.sending {
+		m.noticed = record.Bids
+	}
+	if record.Seen.Counter > m.told.Counter {
+		m.told, m.toldAt = record.Seen, m.now
+	}
+	if m.recorded != record.Serial {
+		m.recorded, m.changedAt = record.Serial, m.now
+	}
+	m.refreshAt = m.now + max(m.BucketTimeout, min(m.now-m.changedAt, 4*m.Lease, refreshMax))
+	m.stored = stored
+	m.broadcast(&Recorded{stored})
+}
+
+// recordAwaited reports whether clients may be waiting for the record, and the bucket took the last one.
+func (m *Machine) recordAwaited() bool {
+	if m.landedInARow == 0 || m.halt != nil {
+		return false
+	}
+	if l := m.leader; l != nil {
+		return l.announcing()
+	}
+	return m.put != nil || m.lateSince != 0 && m.now < m.lateSince+m.BucketTimeout && m.head.Voters.Names(m.Self.Name)
+}
+
+// bidding reports whether this node has just bid, or may be about to, and has no notice to send. A put
+// of its record that was still on its way when the bid landed would hold up the one that tells of the win.
+func (m *Machine) bidding() bool {
+	v := m.vacancy
+	switch {
+	case m.noticeOnItsWay():
+		return true
+	case v == nil || m.recorded == 0 || m.record.Bids != 0 && m.recordSent < m.bidAt && m.noticed != m.record.Bids:
+		return false
+	}
+	return m.put != nil && m.now < m.put.firstSent+m.BucketTimeout || m.now < max(v.since+m.Heartbeat/2, m.landedAt+m.Heartbeat/10)
+}
+
+// recordNow has the record put again, without waiting for a put of it that may hang.
+func (m *Machine) recordNow() { m.record.Serial, m.recordAt = m.record.Serial+1, m.now }
