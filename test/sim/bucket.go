@@ -29,10 +29,29 @@ type storage struct {
 	strayAt   time.Duration // when the last put that is late or hung will be over
 
 	bucketSkew time.Duration // of the clock that dates its objects
+
+	reads, refusedReads int           // that nodes have asked for, listings included
+	readsPerSecond      int           // beyond which they are refused, or 0 for no limit
+	readsPaidAt         time.Duration // when the limit will have made up for those so far
 }
 
 func (w *world) openStorage() {
 	w.objects = memory.New(func() time.Time { return w.wall().Add(w.bucketSkew) })
+}
+
+// throttlesRead counts a read. As in the emulator, a second's worth may come at once.
+func (w *world) throttlesRead() bool {
+	w.reads++
+	if w.readsPerSecond == 0 {
+		return false
+	}
+	paidAt := max(w.readsPaidAt, w.now) + second/time.Duration(w.readsPerSecond)
+	if paidAt > w.now+second {
+		w.refusedReads++
+		return true
+	}
+	w.readsPaidAt = paidAt
+	return false
 }
 
 // auditor reads the bucket in no time, and with nothing cached.
@@ -122,6 +141,8 @@ func request[T any](r remote, ctx context.Context, writes bool, land func() (T, 
 	case weather.outages > 0:
 		took, lands, answers = w.between(10*ms, requestTimeout), false, false
 	case writes && weather.refusesPuts, !writes && weather.refusesReads:
+		lands, answers = false, false
+	case !writes && w.throttlesRead():
 		lands, answers = false, false
 	case w.chance(weather.flaky):
 		lands, answers = w.chance(0.7), false

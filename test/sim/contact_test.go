@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestALeaderThatIsCutOffFromEverythingAndItsFollowerSayThatThereIsNoLeader(t *testing.T) {
@@ -96,9 +94,8 @@ func TestALeaderThatComesIntoDoubtWaitsForNoEarlierRead(t *testing.T) {
 	})
 }
 
-// The lease lapses while each head waits for its witness and its announcement.
+// The lease must not lapse while each head waits for its witness and its announcement.
 func TestALeaderThatLosesItsQuorumConfirmsWritesWithinAMinuteThoughTheBucketIsSlow(t *testing.T) {
-	known.Bug(t, "R12", "no progress in 1m0s")
 	p := usualPlan(3, 3)
 	p.requestGap = 200 * ms
 	tell(t, p, func(w *world) {

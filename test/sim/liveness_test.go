@@ -6,8 +6,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // The simulated network has no heartbeats of its own, so every other test sees
@@ -37,7 +35,6 @@ func TestASilentLeaderIsReplacedAfterTheLeaderTimeout(t *testing.T) {
 
 // Promise 84, which unlike the story above allows nothing for the winner's announcement.
 func TestWritesGoOnAboutHalfASecondAfterALeaderFallsSilent(t *testing.T) {
-	known.Bug(t, "C3", "no write was confirmed for")
 	tell(t, usualPlan(3, 3), func(w *world) {
 		w.afterRenewal()
 		old := w.holder()
@@ -70,7 +67,6 @@ func TestAFollowersOldStallDoesNotSlowItsTakeover(t *testing.T) {
 }
 
 func TestAFailoverAfterAKillIsAsQuickAsBeforeWinnersAnnouncedThemselves(t *testing.T) {
-	known.Bug(t, "C3", "no write was confirmed for")
 	tellOfAKillAfterStalls(t, (*world).expectGap)
 }
 

@@ -214,7 +214,6 @@ func TestARequestForASealFromBeforeTheLastFlushIsIgnoredInAnOutage(t *testing.T)
 }
 
 func TestAnOldRequestForASealIsIgnoredInAnOutageThoughNothingWasFlushedSince(t *testing.T) {
-	known.Bug(t, "L5", "not so: every node answers a read")
 	tell(t, usualPlan(3, 3), func(w *world) {
 		leader := w.holder()
 		from, to := w.others(leader)[0].process, w.others(leader)[1].process

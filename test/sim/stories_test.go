@@ -176,9 +176,7 @@ func TestAFollowerThatCannotHearDoesNotWinItsVoteBack(t *testing.T) {
 
 func TestALeaderCutFromTheBucketHandsOver(t *testing.T) { tellOfAHandOver(t, (*world).expectFailover) }
 
-// Few seeds show it, so any change to the protocol may hide it.
 func TestAHandOverIsAsQuickAsBeforeWinnersAnnouncedThemselves(t *testing.T) {
-	known.SlowBug(t, "C3", "no write was confirmed for")
 	tellOfAHandOver(t, (*world).expectGap)
 }
 

@@ -38,5 +38,5 @@ func (m *Machine) readPause() time.Duration {
 	if m.readFailures == 0 {
 		return 0
 	}
-	return m.backoff(m.readFailures + 1)
+	return m.backoff(m.readFailures)
 }

@@ -95,8 +95,9 @@ type AppendReject struct {
 // A LeaderStatus is what a node that has lost the leader keeps telling the others. One
 // that has not lost it answers with its own.
 type LeaderStatus struct {
-	Epoch entry.Epoch
-	Lost  bool
+	Epoch  entry.Epoch
+	Lost   bool
+	LostAt MonoTime // on the sender's clock, for a Seal to repeat
 	// Resigned says that the sender holds the epoch and will not lead it.
 	// Successor is whom it would have go first.
 	Resigned  bool
@@ -114,6 +115,7 @@ type Seal struct {
 	Attempt uint64
 	Tip     entry.Position    // the head's
 	Voter   entry.Incarnation // the one that the head names for this node
+	LostAt  MonoTime          // from this node's last LeaderStatus
 }
 
 // A SealReply answers a Seal.

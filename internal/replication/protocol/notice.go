@@ -38,7 +38,8 @@ func (m *Machine) giveNotice() {
 
 // withdrawNotice keeps it through a lost bid, since one from a fresher head may follow at once.
 func (m *Machine) withdrawNotice() {
-	if bids := m.record.Bids; bids != 0 && (m.head.Epoch >= bids || m.put == nil && m.now >= m.bidAt+noticeWindow) {
+	lost := m.put == nil && m.now >= m.bidAt+noticeWindow || !slices.Equal(m.bidVoters, m.head.Voters)
+	if bids := m.record.Bids; bids != 0 && (m.head.Epoch >= bids || lost) {
 		m.record.Bids = 0
 		m.record.Serial++
 	}

@@ -18,7 +18,8 @@ type ownRecord struct {
 	toldAt       MonoTime         // and when that was known
 	recordAt     MonoTime         // not before
 	recordSent   MonoTime         // the last put of it
-	sending      *recordPut       // that put, until its outcome is known
+	trialSent    MonoTime         // the last put while the leader was late
+	sending      *recordPut       // the last put
 	landedSent   MonoTime         // the last that landed,
 	landedAt     MonoTime         // and when that was known
 	landedInARow uint64
@@ -62,6 +63,9 @@ func (m *Machine) keepRecord() {
 func (m *Machine) putRecord() {
 	// One put at a time, unless it seems to hang.
 	m.recordSent, m.recordAt = m.now, m.now+m.BucketTimeout
+	if m.lateSince != 0 {
+		m.trialSent = m.now
+	}
 	record := m.record
 	// What a record has told is never taken back: nodes may have halted for it, and a recovery must see why.
 	if record.Seen = m.head.Mark(); m.told.Counter > record.Seen.Counter {

@@ -49,5 +49,5 @@ func (m *Machine) wantsTrial() bool {
 		return true
 	}
 	// A leader that is often late must not cost a put each time.
-	return m.head.Voters.Names(m.Self.Name) && m.landedSent < m.lateSince && m.now >= m.recordSent+m.ProgressTimeout
+	return m.head.Voters.Names(m.Self.Name) && m.landedSent < m.lateSince && m.now >= m.trialSent+m.ProgressTimeout
 }

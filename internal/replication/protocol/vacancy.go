@@ -91,9 +91,17 @@ func (m *Machine) eligible() bool {
 	return !m.restore.needed && !m.tooSmall(m.Self) && m.now >= m.outUntil && (!m.departure.requested || m.needed())
 }
 
+// leaderLostAt returns since when this node has been without a leader, or 0.
+func (m *Machine) leaderLostAt() MonoTime {
+	if m.vacancy == nil {
+		return 0
+	}
+	return m.vacancy.since
+}
+
 func (m *Machine) leaderStatus() *LeaderStatus {
 	return &LeaderStatus{
-		Epoch: m.epoch, Lost: m.lostLeader(),
+		Epoch: m.epoch, Lost: m.lostLeader(), LostAt: m.leaderLostAt(),
 		Resigned: m.head.Epoch == m.epoch && m.head.Holder == m.Self, Successor: m.successor,
 		Stands: m.eligible(), Leaving: m.departure.requested, Last: m.log.last(),
 	}
