@@ -175,6 +175,9 @@ func (r remote) Get(ctx context.Context, name string) ([]byte, string, error) {
 		data, etag, err = r.p.w.objects.Get(context.Background(), name)
 		return data, err
 	})
+	if t := r.p.w.running; t.fansOut {
+		t.parallel = min(8*t.parallel, 256)
+	}
 	return data, etag, cmp.Or(err, r.download(ctx, len(data)))
 }
 

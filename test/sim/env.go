@@ -114,7 +114,10 @@ func (p *process) NoteNode(v head.NodeVersion) { p.archive.NoteNode(v) }
 
 func (p *process) ReadNodes(except string, done func([]head.Node, error)) {
 	h := p.head
-	ask(p, done, func() ([]head.Node, error) { return p.archive.ReadNodesBeyond(p.ctx, &h, except) })
+	ask(p, done, func() ([]head.Node, error) {
+		p.w.running.fansOut = true
+		return p.archive.ReadNodesBeyond(p.ctx, &h, except)
+	})
 }
 
 func (p *process) Restore(from *store.State, done func(*store.State, head.Version, error)) {

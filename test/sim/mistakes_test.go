@@ -102,7 +102,7 @@ var mistakes = []mistake{
 	{name: "a lapse that an earlier put ends is not counted", story: "TestALeaderTellsOfEachLapse", edits: []edit{
 		{"replication/protocol/flush.go", "l.lapsed || !l.leased()", "!l.leased()"}}},
 	{name: "a lapse is not recorded", story: "TestALeaderTellsOfEachLapse", edits: []edit{
-		{"replication/protocol/lease.go", "landed && v.Lapses != m.head.Lapses", "false"}}},
+		{"replication/protocol/lease.go", "v.Lapses != m.head.Lapses", "false"}}},
 	{name: "a hand-over does not wait for the bucket", story: "TestReadsGoOnThoughTheLeaderIsAskedToHandOver", edits: []edit{
 		{"replication/protocol/giveway.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "true"}}},
 	{name: "a winner that heard late goes on bidding", story: "TestAWinnerThatHeardLateOfItsWin", edits: []edit{
@@ -220,9 +220,23 @@ var mistakes = []mistake{
 	{name: "a winner serves before its record has landed", story: "TestALeaderThatWasCutOffAnswersNoStaleReadThough", edits: []edit{
 		{"replication/protocol/announce.go", " || l.told.Counter < counter", ""}}},
 	{name: "a winner reads the records only before its own has landed", story: "TestAWinnerWhoseRecordIsSlow", edits: []edit{
-		{"replication/protocol/announce.go", "listed = l.serving() && l.backed()", "listed = true"}}},
+		{"replication/protocol/announce.go", "listed = a.vouched && l.backed()", "listed = true"}}},
 	{name: "a winner does not read the head after its record", story: "TestASuccessorWhoseRecordLandsAfterARollback", edits: []edit{
 		{"replication/protocol/announce.go", "if l.announce(&w.announcement, w.counter) &&", "if w.announced = l.told.Epoch == l.epoch; w.announced &&"}}},
+	{name: "an announcer takes no notice", story: "TestOfTwoWinnersOneServes", edits: []edit{
+		{"replication/protocol/notice.go", "n.Bids > m.head.Tip.Epoch", "false"}}},
+	{name: "an early read of the records is good for ever", story: "TestOfTwoWinnersOneServes", edits: []edit{
+		{"replication/protocol/notice.go", " && l.toldAt <= l.since+noticeWindow", ""}}},
+	{name: "a notice is never waited out", story: "TestALeaderGoesOnAloneThoughABidder", edits: []edit{
+		{"replication/protocol/directory.go", "toldOfEpoch && noticesOver", "false && noticesOver"}}},
+	{name: "a bidder gives no notice", story: "TestAWinnerThatGaveNotice", edits: []edit{
+		{"replication/protocol/takeover.go", "m.giveNotice()", ""}}},
+	{name: "a record is remembered whatever its ETag", story: "TestNobodyTakesOverFromAWholePrefix", edits: []edit{
+		{"storage/archive/records.go", "o.ETag == after[o.Name].ETag", `after[o.Name].ETag != ""`}}},
+	{name: "the records that were read are forgotten", story: "TestAThrottledWinnerKeeps", edits: []edit{
+		{"storage/archive/records.go", "a.NoteNode(head.NodeVersion{Node: n, ETag: etag})", ""}}},
+	{name: "reads that fail are repeated at once", story: "TestNodesWithoutALeaderBackOff", edits: []edit{
+		{"replication/protocol/hedge.go", "m.readFailures++", ""}}},
 	{name: "a winner appends before it is announced", story: "TestATakeoverDoesNotPreferASecondWinnersLog", edits: []edit{
 		{"replication/protocol/lead.go", "l.opening = m.log.last().Index + 1", "l.opening = m.Propose(entry.Body{}).Index"}}},
 	{name: "a second winner's word closes the epoch", story: "TestASecondWinnersWord", edits: []edit{
@@ -251,7 +265,7 @@ var mistakes = []mistake{
 		{"replication/protocol/contact.go", "\tl.glance()\n", ""}}},
 	{name: "a winner does not read the records", story: "TestNobodyTakesOverFromAHeadThatIsPutBackBefore", edits: []edit{
 		{"replication/protocol/lead.go", "l.win.counter = m.head.Counter", "l.win.counter, l.win.listed = m.head.Counter, true"},
-		{"replication/protocol/announce.go", "listed = l.serving() && l.backed()", "listed = true"}}},
+		{"replication/protocol/announce.go", "listed = a.vouched && l.backed()", "listed = true"}}},
 	{name: "a record of the same counter hides one that tells of a rollback", story: "TestNobodyTakesOverFromAHeadThatIsPutBackByOnePut", edits: []edit{
 		{"format/head/mark.go", "return old.Epoch == k.Epoch && old.Holder == k.Holder", "return true"},
 		{"replication/protocol/directory.go", ".Beyond(&m.head.Head)", ""}}},
@@ -271,10 +285,10 @@ var mistakes = []mistake{
 	{name: "a record is put without a condition", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughAnOldRecord", edits: []edit{
 		{"storage/archive/archive.go", `bucket.Condition{Absent: over == "", ETag: over.(string)}`, "bucket.Condition{}"}}},
 	{name: "a winner makes do with the records that it can read", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead$", edits: []edit{
-		{"replication/protocol/announce.go", "listed = err == nil", "listed = true"},
+		{"replication/protocol/announce.go", "listed = final", "listed = true"},
 		{"replication/protocol/announce.go", "w.listed || err == nil,", "w.listed || err == nil || l.now >= l.since+l.BucketTimeout,"}}},
 	{name: "waiting makes a record stale", story: "TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeReadForHours", edits: []edit{
-		{"storage/archive/archive.go", " && dispensable(o.Modified)", ""}}},
+		{"storage/archive/records.go", " && dispensable(o.Modified)", ""}}},
 	{name: "a bidder that is cut off leads at once", story: "TestNodesGoOnWhenTheNewestHeadIsBackThoughACutOffBidder", edits: []edit{
 		{"replication/protocol/witness.go", "len(m.head.Voters) == m.head.Quorum && ", ""}}},
 	{name: "only a recovery ends a halt after a second bid", story: "TestNodesGoOnWhenTheNewestHeadIsBackThoughALosersBid", edits: []edit{
@@ -287,7 +301,7 @@ var mistakes = []mistake{
 	{name: "a head is known by one ETag for good", story: "TestWritesGoOnWhenTheHeadIsStoredAgain", edits: []edit{
 		{"replication/protocol/lease.go", "m.learnETag(v)", ""}}},
 	{name: "a record takes back what it has told", story: "TestTheBucketShowsTheLossForWhichTheNodesHaveHalted", edits: []edit{
-		{"replication/protocol/directory.go", "record.Seen = m.told", ""}}},
+		{"replication/protocol/record.go", "record.Seen = m.told", ""}}},
 	{name: "a halted node tells an earlier leader nothing", story: "TestHaltedNodesDeposeALeaderThatWasCutOff", edits: []edit{
 		{"replication/protocol/protocol.go", "ok && a.Epoch < m.epoch", "ok && a.Epoch < 0"}}},
 	{name: "a takeover without voters drops its own log", story: "TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds", edits: []edit{
@@ -365,7 +379,7 @@ var mistakes = []mistake{
 	{name: "a node whose disk has not recorded it is made a voter", story: "TestANewClusterSurvivesACrash", edits: []edit{
 		{"replication/protocol/voters.go", "p.remembered() && ", ""}}},
 	{name: "a record is written once", story: "TestARecordOverwrittenByALatePutIsRepaired", edits: []edit{
-		{"replication/protocol/directory.go", "refresh := ", "refresh := false && "}}},
+		{"replication/protocol/record.go", "refresh := ", "refresh := false && "}}},
 	{name: "any acknowledgement withdraws a petition", story: "TestALeaderThatCannotBeHeardGivesWay", edits: []edit{
 		{"replication/protocol/follow.go", "if !m.lostLeader() {", "if true {"},
 		{"replication/protocol/follow.go", " || m.lostLeader()", ""}}},
@@ -380,11 +394,13 @@ var mistakes = []mistake{
 	{name: "a leader that is petitioned names no successor", story: "TestAMinorityThatHasAllTheVotes", edits: []edit{
 		{"replication/protocol/giveway.go", "successor: successor, release", "successor: successor[:0], release"}}},
 	{name: "an old request for a seal is obeyed", story: "TestARequestForASealFromBeforeTheLastFlush", edits: []edit{
-		{"replication/protocol/takeover.go", "s.Tip.Index >= m.head.Tip.Index", "true"}}},
+		{"replication/protocol/takeover.go", "(current || ", "(current || true || "}}},
+	{name: "a request for a seal is good until the next flush", story: "TestAnOldRequestForASealIsIgnored", edits: []edit{
+		{"replication/protocol/takeover.go", " && s.LostAt != 0 && s.LostAt == m.leaderLostAt()", ""}}},
 	{name: "a petition outlives its process", story: "TestAPetitionEndsWithTheProcess", edits: []edit{
 		{"replication/protocol/lead.go", "p.record.Against = 0", ""}}},
 	{name: "a new leader's record waits for a put that hangs", story: "TestASuccessorsRecordTellsOfItsEpoch", edits: []edit{
-		{"replication/protocol/directory.go", "m.record.Serial, m.recordAt = m.record.Serial+1, m.now", "m.record.Serial++"}}},
+		{"replication/protocol/record.go", "m.record.Serial, m.recordAt = m.record.Serial+1, m.now", "m.record.Serial++"}}},
 	{name: "a follower believes in a leader that is adrift", story: "TestALeaderThatIsCutOffFromEverythingAndItsFollower", edits: []edit{
 		{"replication/protocol/lead.go", ", Adrift: l.adrift()", ""}}},
 	{name: "a time of flushing that is still to come is carried on", story: "TestARestoreToATimeLacksNoWriteThoughAnEarlierLeadersClockWasAhead", edits: []edit{

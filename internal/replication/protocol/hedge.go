@@ -35,8 +35,5 @@ func read[T any](m *Machine, awaited bool, request func(func(T, error)), done fu
 
 // readPause returns the least time between one read and the next of its kind.
 func (m *Machine) readPause() time.Duration {
-	if m.readFailures == 0 {
-		return 0
-	}
-	return m.backoff(m.readFailures)
+	return min(time.Duration(m.readFailures)*m.Heartbeat/2, m.commonSilence)
 }

@@ -192,6 +192,14 @@ func (m *Machine) candidateWait() MonoTime {
 	return wait
 }
 
+// standBack gives a candidate that has just asked for a seal its head start anew, since its first
+// bid may have been from a stale head. One that keeps losing gets no more.
+func (m *Machine) standBack() {
+	if v := m.vacancy; v != nil && v.agreedAt != 0 && m.now < v.since+m.commonSilence {
+		v.agreedAt = m.now
+	}
+}
+
 // candidateRank puts voters before learners, which are there to be busy with
 // watchers, and both before a node that is stopping.
 func (m *Machine) candidateRank(name string, leaving bool) int {
