@@ -222,7 +222,7 @@ func (a *Archive) ReplaceNode(n head.Node) (attempt func(context.Context) error)
 			}
 			// A leader announces its own heads, and may have to tell of one before it takes in the next.
 			other, undecoded := head.DecodeNode(data)
-			if undecoded == nil && other == n {
+			if bytes.Equal(data, n.Encode()) {
 				err = nil // another copy has landed
 			}
 			if undecoded == nil && other.Member != n.Member && other.Seen.Holder != n.Member && !n.Seen.Covers(other.Seen) &&
