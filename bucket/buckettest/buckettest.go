@@ -128,6 +128,7 @@ func getReturnsWhatWasPut(s subject) {
 			s.wantObject(name, data, etag)
 		}
 		s.wantList(name, name)
+		s.wantListedETag(name)
 	}
 }
 
@@ -265,4 +266,15 @@ func guardStopsWritesAndNotReads(s subject) {
 func probePassesAndLeavesNothing(s subject) {
 	s.inParallel(3, func(int) error { return bucket.Probe(s.ctx, s.b) })
 	s.wantList("")
+}
+
+// wantListedETag allows a store to list none.
+func (s subject) wantListedETag(name string) {
+	s.Helper()
+	etag := s.put(name, []byte("small"), always)
+	objects, err := s.b.List(s.ctx, name)
+	s.must(err)
+	if listed := objects[0].ETag; listed != "" && listed != etag {
+		s.Fatalf("%s is listed with ETag %q, want %q", name, listed, etag)
+	}
 }

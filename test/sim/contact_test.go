@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestALeaderThatIsCutOffFromEverythingAndItsFollowerSayThatThereIsNoLeader(t *testing.T) {
@@ -96,11 +98,20 @@ func TestALeaderThatComesIntoDoubtWaitsForNoEarlierRead(t *testing.T) {
 
 // The lease must not lapse while each head waits for its witness and its announcement.
 func TestALeaderThatLosesItsQuorumConfirmsWritesWithinAMinuteThoughTheBucketIsSlow(t *testing.T) {
+	tellOfALoneLeader(t, 3*second)
+}
+
+func TestALeaderThatLosesItsQuorumConfirmsWritesThoughEachRequestTakesAThirdOfALease(t *testing.T) {
+	known.Bug(t, "R12", "no progress in 1m0s")
+	tellOfALoneLeader(t, 5*second)
+}
+
+func tellOfALoneLeader(t *testing.T, slowReplies time.Duration) {
 	p := usualPlan(3, 3)
 	p.requestGap = 200 * ms
 	tell(t, p, func(w *world) {
 		leader := w.holder()
-		leader.weather.slowReplies = 3 * second
+		leader.weather.slowReplies = slowReplies
 		resume := pauseOthers(w, leader)
 		w.runFor(5 * second)
 		w.awaitService(time.Minute, leader)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cairn-kv/cairn/test/known"
 )
 
 // The simulated network has no heartbeats of its own, so every other test sees
@@ -66,7 +68,9 @@ func TestAFollowersOldStallDoesNotSlowItsTakeover(t *testing.T) {
 	tellOfAKillAfterStalls(t, (*world).expectFailover)
 }
 
+// It shows only if the leader dies during a put of the head, so that the first bid is from a stale one.
 func TestAFailoverAfterAKillIsAsQuickAsBeforeWinnersAnnouncedThemselves(t *testing.T) {
+	known.SlowBug(t, "C3", "no write was confirmed for")
 	tellOfAKillAfterStalls(t, (*world).expectGap)
 }
 

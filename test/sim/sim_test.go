@@ -107,17 +107,22 @@ func TestASeedReplaysIdentically(t *testing.T) {
 	}
 }
 
-// Any change of the dice may hide this. Its page in the journal says what the seed does.
+// Two puts fit well within the follower's wait, but not with their announcements.
 func TestAFollowerThatCannotHearItsOnlyOtherVoterDoesNotDeposeIt(t *testing.T) {
-	known.Bug(t, "F104", "does not serve")
-	if _, err := runSeed(72072876, nil); err != nil {
-		t.Fatal(err)
-	}
+	known.Bug(t, "F104", "not so: the leader stays")
+	p := usualPlan(2, 3)
+	p.config.BucketTimeout, p.bucketLatency, p.requestGap = second, 250*ms, 25*ms
+	tell(t, p, func(w *world) {
+		epoch, heal := w.head.Epoch, deafness(w, w.follower())
+		w.runFor(5 * second)
+		w.expect(w.head.Epoch == epoch, "the leader stays")
+		heal()
+	})
 }
 
-// Any change of the dice may hide this too.
+// Any change of the dice may hide this.
 func TestANodeThatReplaysManySmallChunksIsReadyWithinAMinute(t *testing.T) {
-	known.Bug(t, "F122", "d is not ready")
+	known.SlowBug(t, "F122", "d is not ready")
 	if err := drawWorld(76000528, nil).play(swarm); err != nil {
 		t.Fatal(err)
 	}
