@@ -55,11 +55,22 @@ func TestALeaderThatReachesEitherItsFollowersOrTheBucketSaysThatItLeads(t *testi
 
 // A call or a watch that requires a leader fails once its node has had none for three seconds.
 func TestALeaderThatConfirmsWritesThroughASlowBucketSaysThatItLeads(t *testing.T) {
+	atEachPace(t, tellOfSayingThatItLeads, 1500*ms, 2500*ms, 3*second, 3500*ms)
+}
+
+func atEachPace(t *testing.T, tell func(*testing.T, time.Duration), slowReplies ...time.Duration) {
+	t.Parallel()
+	for _, d := range slowReplies {
+		t.Run(fmt.Sprint(d), func(t *testing.T) { tell(t, d) })
+	}
+}
+
+func tellOfSayingThatItLeads(t *testing.T, slowReplies time.Duration) {
 	p := usualPlan(3, 3)
 	p.requestGap = 50 * ms
 	tell(t, p, func(w *world) {
 		leader, epoch, shown := w.holder(), w.head.Epoch, w.shown
-		leader.weather.slowReplies = 1500 * ms
+		leader.weather.slowReplies = slowReplies
 		resume := pauseOthers(w, leader)
 		var longest time.Duration
 		for ledAt, end := w.now, w.now+time.Minute; w.now < end; w.runFor(50 * ms) {
@@ -121,11 +132,15 @@ func tellOfALoneLeader(t *testing.T, slowReplies time.Duration) {
 }
 
 func TestALeaderThatLosesItsQuorumGoesOnWritingThoughEveryRequestToTheBucketIsSlow(t *testing.T) {
+	atEachPace(t, tellOfWritingOn, 3*second, 5*second, 6*second, 7*second, 8*second)
+}
+
+func tellOfWritingOn(t *testing.T, slowReplies time.Duration) {
 	p := usualPlan(3, 3)
 	p.requestGap = 200 * ms
 	tell(t, p, func(w *world) {
 		leader := w.holder()
-		leader.weather.slowReplies = 3 * second
+		leader.weather.slowReplies = slowReplies
 		resume := pauseOthers(w, leader)
 		w.runFor(second)
 		shown := w.shown

@@ -264,6 +264,22 @@ func TestNobodyTakesOverFromAHeadThatIsPutBackThoughItsLeadersRecordCannotBeRead
 
 // The bid has the counter of the head that was lost. So has the record of the winner's follower, which is read before the old leader's.
 func TestNobodyTakesOverFromAHeadThatIsPutBackByOnePutThoughItsLeaderIsLastByName(t *testing.T) {
+	tellOfALeaderLastByName(t, func(w *world) { w.dieAfterWritesAlone(1, weather{slowReplies: 100 * ms, sparesRecord: true}) })
+}
+
+func TestNobodyTakesOverFromAHeadThatIsPutBackByOnePutThoughTheWinnerReadsTheRecordsLate(t *testing.T) {
+	tellOfALeaderLastByName(t, func(w *world) {
+		old := w.holder()
+		w.every(second, func() {
+			if w.holder() != old {
+				w.clearWeather()
+			}
+		})
+		w.dieAfterWritesAlone(1, weather{refusesReads: true})
+	})
+}
+
+func tellOfALeaderLastByName(t *testing.T, story func(w *world)) {
 	tell(t, rollbackPlan(3), func(w *world) {
 		if old, last := w.holder(), w.node("c"); old != last {
 			w.node("a").weather.refusesPuts, w.node("b").weather.refusesPuts = true, true
@@ -273,7 +289,7 @@ func TestNobodyTakesOverFromAHeadThatIsPutBackByOnePutThoughItsLeaderIsLastByNam
 			old.start()
 			w.awaitHealth()
 		}
-		w.dieAfterWritesAlone(1, weather{slowReplies: 100 * ms, sparesRecord: true})
+		story(w)
 	})
 }
 

@@ -107,11 +107,11 @@ func TestASeedReplaysIdentically(t *testing.T) {
 	}
 }
 
-// Two puts fit well within the follower's wait, but not with their announcements.
+// Two puts fit within the follower's wait, but not with their announcements.
 func TestAFollowerThatCannotHearItsOnlyOtherVoterDoesNotDeposeIt(t *testing.T) {
 	known.Bug(t, "F104", "not so: the leader stays")
 	p := usualPlan(2, 3)
-	p.config.BucketTimeout, p.bucketLatency, p.requestGap = second, 250*ms, 25*ms
+	p.config.BucketTimeout, p.bucketLatency, p.requestGap = second, 350*ms, 25*ms
 	tell(t, p, func(w *world) {
 		epoch, heal := w.head.Epoch, deafness(w, w.follower())
 		w.runFor(5 * second)

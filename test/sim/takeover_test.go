@@ -125,6 +125,7 @@ func TestALeaderGoesOnAloneThoughABidderLeftItsNoticeAndDied(t *testing.T) {
 		heal := w.isolate(leader)
 		bidder, other := w.holdUpABid(time.Hour, w.others(leader))
 		other.kill()
+		bidder.weather.sparesRecord = true
 		w.runFor(100 * ms)
 		bidder.kill()
 		record, err := w.auditor().ReadNode(context.Background(), w.head.Cluster, bidder.name)

@@ -23,14 +23,14 @@ const noticeWindow = 500 * time.Millisecond
 // giveNotice is called as a bid is made. A holder that this process has never heard
 // may be of a version that takes no notice, so its successor makes both trips.
 func (m *Machine) giveNotice() {
-	m.bidAt, m.bidOver = m.now, m.head.Mark()
+	m.bidOver = m.head.Mark()
 	p := m.find(m.head.Holder.Name)
 	holderHeard := m.head.Holder == m.Self || p != nil && (p.process == m.head.Holder || p.earlier == m.head.Holder) && p.heard != 0
 	if m.record.Bids == m.epoch+1 && slices.Equal(m.bidVoters, m.head.Voters) {
 		return // the notice of the last bid stands
 	}
 	m.noticed, m.bidVoters, m.record.Bids = 0, m.head.Voters, 0
-	m.noticeSerial = m.record.Serial + 1
+	m.noticeSerial, m.noticeAt = m.record.Serial+1, m.now
 	if holderHeard {
 		m.record.Bids, m.record.Serial = m.epoch+1, m.noticeSerial
 	}
@@ -38,11 +38,20 @@ func (m *Machine) giveNotice() {
 
 // withdrawNotice keeps it through a lost bid, since one from a fresher head may follow at once.
 func (m *Machine) withdrawNotice() {
-	lost := m.put == nil && m.now >= m.bidAt+noticeWindow || !slices.Equal(m.bidVoters, m.head.Voters)
-	if bids := m.record.Bids; bids != 0 && (m.head.Epoch >= bids || lost) {
+	if m.put != nil {
+		m.biddingAt = m.now
+	}
+	late := m.noticeUnsent() && m.now >= m.noticeAt+2*m.Heartbeat // it would only hold up the record of the win
+	lost := m.now >= m.biddingAt+noticeWindow || !slices.Equal(m.bidVoters, m.head.Voters)
+	if bids := m.record.Bids; bids != 0 && (m.head.Epoch >= bids || lost || late) {
 		m.record.Bids = 0
 		m.record.Serial++
 	}
+}
+
+func (m *Machine) noticeUnsent() bool {
+	n := len(m.sending)
+	return m.record.Bids != 0 && (n == 0 || m.sending[n-1].record.Serial < m.noticeSerial)
 }
 
 // noticeOnItsWay reports whether a put that gives notice is worth waiting for. The next record would only race with it.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
@@ -19,7 +20,7 @@ type ownRecord struct {
 	recordAt     MonoTime         // not before
 	recordSent   MonoTime         // the last put of it
 	trialSent    MonoTime         // the last put while the leader was late
-	sending      *recordPut       // the last put
+	sending      []*recordPut     // the last put, and before it those whose outcome is not known
 	landedSent   MonoTime         // the last that landed,
 	landedAt     MonoTime         // and when that was known
 	landedInARow uint64
@@ -28,7 +29,8 @@ type ownRecord struct {
 	reclaimAt    MonoTime // not before
 
 	// See notice.go.
-	bidAt        MonoTime
+	noticeAt     MonoTime // when it was to be given
+	biddingAt    MonoTime // when a bid was last in doubt
 	bidOver      head.Mark
 	bidVoters    head.Voters
 	noticeSerial uint64      // of the first record that gives notice of a bid with those voters
@@ -81,7 +83,7 @@ func (m *Machine) putRecord() {
 		m.noticed = 0
 	}
 	put := &recordPut{record: record, sent: m.now, lookAt: m.now + m.commonSilence}
-	m.sending = put
+	m.sending = append(slices.DeleteFunc(m.sending, func(p *recordPut) bool { return p.over }), put)
 	copies := 1
 	if m.recordAwaited() {
 		copies = m.Hedge
@@ -99,18 +101,24 @@ func (m *Machine) putRecord() {
 
 // lookForRecord reads the record while a takeover waits for a slow put of it, which may land long before it is answered.
 func (m *Machine) lookForRecord() {
-	put := m.sending
 	takingOver := m.leader == nil && m.put != nil || m.leader != nil && !m.leader.win.announced
-	if put == nil || put.over || m.now < put.lookAt || !takingOver || !m.recordAwaited() {
+	if !takingOver || !m.recordAwaited() {
 		return
 	}
-	put.lookAt = m.now + max(m.Heartbeat, (m.now-m.bidAt)/32, m.readPause())
-	read(m, false, func(done func(head.NodeVersion, error)) { m.env.FindNode(put.record, done) }, func(stored head.NodeVersion, _ error) {
-		if stored.ETag != "" && !put.over {
-			m.recordLanded(put, stored)
+	for _, put := range m.sending {
+		if put.over || m.now < put.lookAt || m.now >= put.sent+m.BucketTimeout {
+			continue
 		}
-	})
+		put.lookAt = m.now + max(m.Heartbeat, m.readPause())
+		read(m, false, func(done func(head.NodeVersion, error)) { m.env.FindNode(put.record, done) }, func(stored head.NodeVersion, _ error) {
+			if stored.ETag != "" && !put.over {
+				m.recordLanded(put, stored)
+			}
+		})
+	}
 }
+
+func (m *Machine) isLast(put *recordPut) bool { return put == m.sending[len(m.sending)-1] }
 
 func (m *Machine) recordFailed(put *recordPut, err error) {
 	put.over = true
@@ -119,7 +127,7 @@ func (m *Machine) recordFailed(put *recordPut, err error) {
 	if !errors.Is(err, bucket.ErrConditionFailed) {
 		m.landedInARow, pause = 0, m.ProgressTimeout/4
 	}
-	if put == m.sending {
+	if m.isLast(put) {
 		m.recordAt = m.now + pause
 	}
 }
@@ -130,7 +138,7 @@ func (m *Machine) recordLanded(put *recordPut, stored head.NodeVersion) {
 	m.recordAt = m.now // a put that was sent beside this one will fail, and is not waited for
 	m.landedSent, m.landedAt, m.noticeDue = put.sent, m.now, 0
 	m.landedInARow++
-	if record.Bids != 0 && record.Serial >= m.noticeSerial && put == m.sending {
+	if record.Bids != 0 && record.Serial >= m.noticeSerial && m.isLast(put) {
 		m.noticed = record.Bids
 	}
 	if record.Seen.Counter > m.told.Counter {
@@ -162,7 +170,7 @@ func (m *Machine) bidding() bool {
 	switch {
 	case m.noticeOnItsWay():
 		return true
-	case v == nil || m.recorded == 0 || m.record.Bids != 0 && m.recordSent < m.bidAt && m.noticed != m.record.Bids:
+	case v == nil || m.recorded == 0 || m.noticeUnsent():
 		return false
 	}
 	return m.put != nil && m.now < m.put.firstSent+m.BucketTimeout || m.now < max(v.since+m.Heartbeat/2, m.landedAt+m.Heartbeat/10)

@@ -68,7 +68,7 @@ func (a *Archive) noteOwnNode(v head.NodeVersion) bool {
 	return true
 }
 
-// FindNode returns one attempt to see whether the last record given to ReplaceNode has landed, though
+// FindNode returns one attempt to see whether a record given to ReplaceNode has landed, though
 // that has yet to say so. If it has not, the attempt returns the zero version.
 func (a *Archive) FindNode(n head.Node) (attempt func(context.Context) (head.NodeVersion, error)) {
 	name := NodeName(n.Seen.Cluster, n.Name)
