@@ -88,6 +88,20 @@ func TestAReadOnlyNodeDoesNotStartOnAHeadThatWasRolledBack(t *testing.T) {
 	}
 }
 
+func TestAReadOnlyNodeDoesNotShowWhatADeposedLeaderPutOverAHeadThatWasPutBack(t *testing.T) {
+	t.Parallel()
+	b := newBranch(t)
+	m, shown := b.startMirror(), b.head.Tip
+	successor := head.Node{Member: head.Member{Name: "b", Incarnation: 1}, Seen: b.head.Mark()}
+	successor.Seen.Epoch, successor.Seen.Counter, successor.Seen.Holder = b.head.Epoch+1, b.head.Counter+1, successor.Member
+	b.must(b.parts.archive.PutNode(t.Context(), successor))
+	b.head.Pending = 1
+	b.flush(puts("unconfirmed", 1)...)
+	if err := m.catchUp(t.Context()); !errors.Is(err, head.RolledBack) || m.history.Current().Position() != shown {
+		t.Fatalf("it is at %v, with the error %v", m.history.Current().Position(), err)
+	}
+}
+
 func TestAReadOnlyNodeRefusesTheDataDirectoryOfAnotherCluster(t *testing.T) {
 	b := newBranch(t)
 	b.parts.DataDir = t.TempDir()
