@@ -159,6 +159,7 @@ func (l *leader) mayAdopt(n *landing) bool {
 	voters := l.head.Voters
 	same := len(voters) > 0 && slices.Equal(voters, n.Voters)
 	switch {
+	case n.unwitnessed:
 	case l.stopped, same && (n.Tip == l.head.Tip || l.quorumIndex(voters) >= n.Tip.Index):
 		return true
 	case same && l.quorumActiveIn(voters) && !l.votersLag() && l.now < n.at+l.commonSilence/4:

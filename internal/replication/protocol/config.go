@@ -65,7 +65,7 @@ func DefaultConfig() Config {
 		ProgressTimeout: 500 * time.Millisecond,
 		BucketTimeout:   3 * time.Second,
 		CandidateDelay:  300 * time.Millisecond,
-		Hedge:           5,
+		Hedge:           8,
 		FlushInterval:   time.Second,
 		ChunkBytes:      16 << 20,
 		UploadBytes:     256 << 20,

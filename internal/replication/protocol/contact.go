@@ -39,13 +39,18 @@ func (l *leader) hearsVoters() bool {
 	if len(l.head.Voters) == 0 {
 		return l.leased()
 	}
-	heard := 0
+	return l.quorumIs(l.live)
+}
+
+// quorumIs reports whether this leader and the voters of which that holds make a quorum.
+func (l *leader) quorumIs(that func(*peer) bool) bool {
+	count := 0
 	for _, v := range l.head.Voters {
-		if p := l.peerFor(v); v == l.Self || p != nil && l.live(p) {
-			heard++
+		if p := l.peerFor(v); v == l.Self || p != nil && that(p) {
+			count++
 		}
 	}
-	return heard >= l.head.Quorum
+	return count >= l.head.Quorum
 }
 
 // adrift reports whether this leader has lost touch with both its voters and the bucket.

@@ -69,13 +69,7 @@ func (l *leader) quorumOutlivesLeader() bool { return len(l.head.Voters) > l.hea
 
 // followed reports whether a quorum has taken in this leader's win. It will follow no other winner of the epoch.
 func (l *leader) followed() bool {
-	following := 0
-	for _, v := range l.head.Voters {
-		if p := l.peerFor(v); v == l.Self || p != nil && p.ack.HeadCounter >= l.win.counter {
-			following++
-		}
-	}
-	return following >= l.head.Quorum
+	return l.quorumIs(func(p *peer) bool { return p.ack.HeadCounter >= l.win.counter })
 }
 
 // outvoted reports whether n's bid was over the same head as this winner's, and needs the quorum that this one has.

@@ -19,7 +19,8 @@ type landing struct {
 	listAt MonoTime // not before
 	listed bool     // the records have been read since
 
-	telling bool // it has its witness, and the record is to tell of it
+	telling     bool // the record is to tell of it
+	unwitnessed bool // so its announcement must read the records, and cannot be done without
 	announcement
 }
 
@@ -49,10 +50,20 @@ func (m *Machine) witness() {
 		if l == nil || l.mayAdopt(n) {
 			m.adoptHead(n.Version)
 		}
+	case l != nil && l.announcesAtOnce(n):
+		n.telling, n.unwitnessed = true, true
+		l.recordNow()
 	case m.now >= n.listAt && (!m.backed() || m.now >= n.at+m.commonSilence/4 || l != nil && l.votersLag()):
 		n.listAt = m.now + m.BucketTimeout
 		m.learnNodes(true, "", func(_ bool, err error) { n.listed, n.listAt = n.listed || err == nil, m.now+m.readPause() })
 	}
+}
+
+// announcesAtOnce reports whether voters that are far behind still answer. The head must then be announced
+// anyway, and the read for that will do for a witness. It is unlikely to find that the record has begun a second branch.
+func (l *leader) announcesAtOnce(n *landing) bool {
+	return l.serving() && l.votersLag() && l.quorumIndex(l.head.Voters) < n.Tip.Index &&
+		l.quorumIs(func(p *peer) bool { return p.heardAt > n.at })
 }
 
 // plainWin reports whether a bid needs no witness. With voters a win confirms nothing by
