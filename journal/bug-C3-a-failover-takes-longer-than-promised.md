@@ -1,3 +1,5 @@
+Narrowed by [440](440-a-takeover-in-two-trips.md).
+
 # C3: A failover after a silent death takes longer than was promised (open)
 
 **Found by** the check of the promises.

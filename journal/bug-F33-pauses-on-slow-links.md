@@ -1,3 +1,5 @@
+Continued in [440](440-a-takeover-in-two-trips.md).
+
 # F33: On slow links to all followers, confirmations pause for over a second (narrowed, and open)
 
 **Found by** `TestSlowLinksToAllFollowersDeposeNobody`, one of whose ten seeds failed when [F5](bug-F5-a-read-only-node-ran-ahead.md) made the heads on those links a few bytes longer.

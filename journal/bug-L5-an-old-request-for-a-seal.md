@@ -1,3 +1,5 @@
+The rest is mended by [440](440-a-takeover-in-two-trips.md).
+
 # L5: an old request for a seal closed an epoch in an outage
 
 **How it showed.** A request for a seal spent seconds in a slow stream, and arrived while the bucket was down and the leader stalled. The voter obeyed, the leader stepped down, and reads stopped until the bucket was back.

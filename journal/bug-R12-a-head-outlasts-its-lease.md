@@ -1,3 +1,5 @@
+Narrowed again by [440](440-a-takeover-in-two-trips.md).
+
 # R12: Without a quorum and on a very slow bucket, each head outlasts its own lease (narrowed, and open)
 
 **Found by** `TestALeaderThatConfirmsWritesThroughASlowBucketSaysThatItLeads`, one of whose ten seeds failed once [R10](bug-R10-a-third-bid.md) had changed the dice.
