@@ -50,11 +50,14 @@ The same gap, in ms, as the median and the worst of all rounds of three runs. v0
 
 | | v0.2.0 | now | goal |
 |---|---|---|---|
-| killed | @k@ | 250 |
-| paused | @p@ | 500 |
-| killed while puts take 2 s | @s@ | 2,500 |
-| paused, through the proxy; no call failed | @proxy@ | 500 |
-| stopped, as in a rolling restart | @roll@ | 200 |
+| killed | 730; 1,054 | 236; 449 | 250 |
+| paused | 989; 1,369 | 488; 702 | 500 |
+| killed while puts take 2 s | 4,407; 5,935 | 3,172; 3,687 | 2,500 |
+| paused, through the proxy; no call failed | 1,027; 1,616 | 511; 633 | 500 |
+| stopped, as in a rolling restart | 702; 1,263 | 220; 397 | 200 |
+
+The median p99 to the last watcher went from 754 to 224 ms after a kill, and from 4.6 to 3.5 s with slow puts. For clients that talk to a paused leader itself it stays 3.1 s, which their own timeouts set.
+In the simulation, at 100 ms a request, the fivefold build took the median gap from 335 to 221 ms after a kill, from 579 to 439 after a pause, and from 309 to 194 in a rolling restart.
 
 **With slow puts it is still two puts in a row.** The emulator applies a put after half of its latency, and a winner now reads its record to see that it has landed, as it already did with its bid.
 A store that applied each put just before it answered would take over 4 s.
@@ -72,7 +75,7 @@ A store that applied each put just before it answered would take over 4 s.
 
 - **L5** is mended as its page proposed: a request for a seal repeats when its receiver lost the leader.
 - **F33.** `TestSlowLinksToAllFollowersDeposeNobody` failed with a pause of 1.04 s, which was three commits of four trips each. While voters lag but answer, the announcement's read now does for the witness too.
-  The worst pause of its ten seeds is 0.6 s. The cost: if such answers were held up across a takeover and the head is put back, it takes a recovery, where putting the newest back would have done. @f33@
+  The worst pause of its ten seeds is 0.6 s. The cost: if such answers were held up across a takeover and the head is put back, it takes a recovery, where putting the newest back would have done. The long story now passes too, but by 36 ms, so it stays marked.
 - **R12's** story passes, mostly because the simulation read the records one after another. It fails with slower replies, so that is the marked test now. Two stories gained slower paces, and one a later read, so that their planted mistakes are still caught.
 - **F104's** seed no longer shows it, but other dice with its plan did once in 890 runs. It is now a story. **F122's** seed is hidden too, and 166 others did not show it. Nothing here mends it.
 - **C3** stays for two voters, and for a leader that dies during a put of the head. Its successor cannot know that head's ETag without a read.

@@ -23,8 +23,8 @@ The emulator now lists the ETags of small objects, as S3 does of all.
 
 | the leader is killed while the bucket allows | v0.2.0 | now: median, worst |
 |---|---|---|
-| 3 reads a second | still down after 15 s, every time | @three@ |
-| 20 reads a second, with 50 old names | the same | @names@ |
+| 3 reads a second | still down after 15 s, every time | 392; 712 ms |
+| 20 reads a second, with 50 old names | the same | 346; 413 ms |
 
 Without a throttle and with three names this change gains nothing: 668 ms against about 720.
 
