@@ -113,7 +113,7 @@ func TestALeaderThatLosesItsQuorumConfirmsWritesWithinAMinuteThoughTheBucketIsSl
 }
 
 func TestALeaderThatLosesItsQuorumConfirmsWritesThoughEachRequestTakesAThirdOfALease(t *testing.T) {
-	known.Bug(t, "R12", "no progress in 1m0s")
+	known.SlowBug(t, "R12", "no progress in 1m0s")
 	tellOfALoneLeader(t, 5*second)
 }
 

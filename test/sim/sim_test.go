@@ -109,7 +109,7 @@ func TestASeedReplaysIdentically(t *testing.T) {
 
 // Two puts fit within the follower's wait, but not with their announcements.
 func TestAFollowerThatCannotHearItsOnlyOtherVoterDoesNotDeposeIt(t *testing.T) {
-	known.Bug(t, "F104", "not so: the leader stays")
+	known.SlowBug(t, "F104", "not so: the leader stays")
 	p := usualPlan(2, 3)
 	p.config.BucketTimeout, p.bucketLatency, p.requestGap = second, 350*ms, 25*ms
 	tell(t, p, func(w *world) {

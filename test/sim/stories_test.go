@@ -383,7 +383,7 @@ func TestOfTwoVotersAFollowerWaitsJustLongEnoughToLearnThatItIsTheOneCutOff(t *t
 }
 
 func TestOfTwoVotersAFailoverIsAsQuickAsBeforeWinnersAnnouncedThemselves(t *testing.T) {
-	known.Bug(t, "C3", "no write was confirmed for")
+	known.SlowBug(t, "C3", "no write was confirmed for")
 	tellOfTwoVoters(t, 0)
 }
 
