@@ -65,7 +65,7 @@ var mistakes = []mistake{
 		{"replication/protocol/takeover.go", " && next.Holder == (head.Member{}) && next.Keep == (head.Keep{})", ""}}},
 	{name: "no phase with both voter sets", seed: 3342, edits: []edit{
 		{"replication/protocol/lead.go", "held = min(held, l.quorumIndex(l.change.voters))", ""},
-		{"replication/protocol/vouch.go", " && (!l.changeInDoubt() || l.vouchedBy(l.change.voters, w))", ""}}},
+		{"replication/protocol/readindex.go", " && (!l.changeInDoubt() || l.vouchedBy(l.change.voters, w))", ""}}},
 	{name: "new voters need not hold the log", seed: 4548, edits: []edit{
 		{"replication/protocol/flush.go", " && max(tip, l.quorumIndex(l.change.voters)) >= l.change.through", ""}}},
 	{name: "rule c with only r answers", seed: 2375, edits: []edit{
@@ -73,13 +73,13 @@ var mistakes = []mistake{
 	{name: "rule c with old answers", story: "TestAnOldAnswerDoesNotCloseAnEpoch", edits: []edit{
 		{"replication/protocol/takeover.go", "a.counter != m.head.Counter || ", ""},
 		{"replication/protocol/takeover.go", "m.restore.needed, v.attempt = true, nil", "m.restore.needed = true"},
-		{"replication/protocol/vacancy.go", "v.agreedAt, v.attempt = 0, nil", "v.agreedAt = 0"}}},
+		{"replication/protocol/leaderless.go", "v.agreedAt, v.attempt = 0, nil", "v.agreedAt = 0"}}},
 	{name: "a log is saved as final without a seal", story: "TestAVoterThatIsLeftAloneSavesAFinalLogAndTheClusterGoesOnIfTheOthersReturn", edits: []edit{
 		{"replication/protocol/savelog.go", "m.seal()", ""}}},
 	{name: "rule b without having led", story: "TestAHolderThatNeverLedDoesNotCloseItsEpochAlone", edits: []edit{
 		{"replication/protocol/takeover.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
 	{name: "a timed read while leaving bucket mode", story: "TestALeaseVouchesForNoReadWhileLeavingBucketMode", edits: []edit{
-		{"replication/protocol/vouch.go", "(!l.changeInDoubt() || l.vouchedBy(", "(!l.changeInDoubt() || len(l.head.Voters) == 0 || l.vouchedBy("}}},
+		{"replication/protocol/readindex.go", "(!l.changeInDoubt() || l.vouchedBy(", "(!l.changeInDoubt() || len(l.head.Voters) == 0 || l.vouchedBy("}}},
 	{name: "a lease timed from a retry", seed: 98, edits: []edit{
 		{"replication/protocol/lease.go", "p.sendAt = m.now + m.BucketTimeout", "p.sendAt, p.firstSent = m.now+m.BucketTimeout, m.now"}}},
 	{name: "a winner whose reply came late leads anyway", story: "TestAWinnerThatHasSealedItsEpochDoesNotLead", edits: []edit{
@@ -104,13 +104,13 @@ var mistakes = []mistake{
 	{name: "a lapse is not recorded", story: "TestALeaderTellsOfEachLapse", edits: []edit{
 		{"replication/protocol/lease.go", "v.Lapses != m.head.Lapses", "false"}}},
 	{name: "a hand-over does not wait for the bucket", story: "TestReadsGoOnThoughTheLeaderIsAskedToHandOver", edits: []edit{
-		{"replication/protocol/giveway.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "true"}}},
+		{"replication/protocol/stepdown.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "true"}}},
 	{name: "a winner that heard late goes on bidding", story: "TestAWinnerThatHeardLateOfItsWin", edits: []edit{
 		{"replication/protocol/lead.go", "m.vacancy = nil", ""}}},
 	{name: "a hand-over waits for all but the head", story: "TestALeaderThatCannotPutTheHeadDoesNotHandOver", edits: []edit{
-		{"replication/protocol/giveway.go", " && l.head.Counter > a.counter", ""}}},
+		{"replication/protocol/stepdown.go", " && l.head.Counter > a.counter", ""}}},
 	{name: "a hand-over waits only for a put of the head", story: "TestReadsGoOnThoughTheLeaderIsAskedToHandOverWhileOnly", edits: []edit{
-		{"replication/protocol/giveway.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "l.head.Counter > a.counter"}}},
+		{"replication/protocol/stepdown.go", "a.read && l.head.Counter > a.counter && l.landedSent >= a.at", "l.head.Counter > a.counter"}}},
 	{name: "an expiry leaves its keys", seed: 17, edits: []edit{
 		{"kv/store/decide.go", "&entry.Body{Changes: deletions, ", "&entry.Body{Changes: deletions[:0], "}}},
 	{name: "a key stays attached to a lease that it has left", seed: 7, edits: []edit{
@@ -301,7 +301,7 @@ var mistakes = []mistake{
 	{name: "a head is known by one ETag for good", story: "TestWritesGoOnWhenTheHeadIsStoredAgain", edits: []edit{
 		{"replication/protocol/lease.go", "m.learnETag(v)", ""}}},
 	{name: "a record takes back what it has told", story: "TestTheBucketShowsTheLossForWhichTheNodesHaveHalted", edits: []edit{
-		{"replication/protocol/record.go", "record.Seen = m.told", ""}}},
+		{"replication/protocol/ownrecord.go", "record.Seen = m.told", ""}}},
 	{name: "a halted node tells an earlier leader nothing", story: "TestHaltedNodesDeposeALeaderThatWasCutOff", edits: []edit{
 		{"replication/protocol/protocol.go", "ok && a.Epoch < m.epoch", "ok && a.Epoch < 0"}}},
 	{name: "a takeover without voters drops its own log", story: "TestARollbackThatNobodyNoticesLosesNothingThatTheLogHolds", edits: []edit{
@@ -369,17 +369,17 @@ var mistakes = []mistake{
 	{name: "a leader keeps a silent voter for its own leader timeout", story: "TestALeaderWithALongTimeoutDropsACutOffVoter", edits: []edit{
 		{"replication/protocol/voters.go", "if l.head.Seals() == 1 {", "if false {"}}},
 	{name: "a leader without the bucket hands over only to a disk with room", story: "TestALeaderCutFromTheBucketHandsOverThoughEveryDiskIsFull", edits: []edit{
-		{"replication/protocol/giveway.go", "(l.healthy(p) || l.keepsUp(p))", "l.healthy(p)"}}},
+		{"replication/protocol/stepdown.go", "(l.healthy(p) || l.keepsUp(p))", "l.healthy(p)"}}},
 	{name: "a released lease vouches for a leader that stalled", story: "TestALeaderThatWakesAfterReleasingItsLease", edits: []edit{
 		{"replication/protocol/lease.go", "l.stallProbe != 0 && !l.stopped && ", "l.stallProbe != 0 && "}}},
 	{name: "a voter takes its whole leader timeout to have passed", story: "TestAVoterWithALongTimeoutWhoseStreamBreaks", edits: []edit{
-		{"replication/protocol/vacancy.go", "min(m.LeaderTimeout, m.commonSilence)", "m.LeaderTimeout"}}},
+		{"replication/protocol/leaderless.go", "min(m.LeaderTimeout, m.commonSilence)", "m.LeaderTimeout"}}},
 	{name: "a voter that is too small keeps its vote", story: "TestALeaderThatIsTooSmall", edits: []edit{
 		{"replication/protocol/voters.go", "case l.tooSmall(p.member):", "case false:"}}},
 	{name: "a node whose disk has not recorded it is made a voter", story: "TestANewClusterSurvivesACrash", edits: []edit{
 		{"replication/protocol/voters.go", "p.remembered() && ", ""}}},
 	{name: "a record is written once", story: "TestARecordOverwrittenByALatePutIsRepaired", edits: []edit{
-		{"replication/protocol/record.go", "refresh := ", "refresh := false && "}}},
+		{"replication/protocol/ownrecord.go", "refresh := ", "refresh := false && "}}},
 	{name: "any acknowledgement withdraws a petition", story: "TestALeaderThatCannotBeHeardGivesWay", edits: []edit{
 		{"replication/protocol/follow.go", "if !m.lostLeader() {", "if true {"},
 		{"replication/protocol/follow.go", " || m.lostLeader()", ""}}},
@@ -388,11 +388,11 @@ var mistakes = []mistake{
 	{name: "a hung upload is waited for", story: "TestAHungUploadDoesNotStallFlushing", edits: []edit{
 		{"replication/protocol/upload.go", "u.inFlight == 1 && oldest", "u.inFlight < 0"}}},
 	{name: "a minority is made the voters at once", story: "TestALeaderThatIsCutOffWithALearner", edits: []edit{
-		{"replication/protocol/giveway.go", "justOutnumbered := ", "justOutnumbered := false && "}}},
+		{"replication/protocol/stepdown.go", "justOutnumbered := ", "justOutnumbered := false && "}}},
 	{name: "a minority keeps the votes when its leader goes", story: "TestAMinorityThatHasAllTheVotes", edits: []edit{
-		{"replication/protocol/giveway.go", " && !l.mayHoldQuorum()", ""}}},
+		{"replication/protocol/stepdown.go", " && !l.mayHoldQuorum()", ""}}},
 	{name: "a leader that is petitioned names no successor", story: "TestAMinorityThatHasAllTheVotes", edits: []edit{
-		{"replication/protocol/giveway.go", "successor: successor, release", "successor: successor[:0], release"}}},
+		{"replication/protocol/stepdown.go", "successor: successor, release", "successor: successor[:0], release"}}},
 	{name: "an old request for a seal is obeyed", story: "TestARequestForASealFromBeforeTheLastFlush", edits: []edit{
 		{"replication/protocol/takeover.go", "(current || ", "(current || true || "}}},
 	{name: "a request for a seal is good until the next flush", story: "TestAnOldRequestForASealIsIgnored", edits: []edit{
@@ -400,7 +400,7 @@ var mistakes = []mistake{
 	{name: "a petition outlives its process", story: "TestAPetitionEndsWithTheProcess", edits: []edit{
 		{"replication/protocol/lead.go", "p.record.Against = 0", ""}}},
 	{name: "a new leader's record waits for a put that hangs", story: "TestASuccessorsRecordTellsOfItsEpoch", edits: []edit{
-		{"replication/protocol/record.go", "m.record.Serial, m.recordAt = m.record.Serial+1, m.now", "m.record.Serial++"}}},
+		{"replication/protocol/ownrecord.go", "m.record.Serial, m.recordAt = m.record.Serial+1, m.now", "m.record.Serial++"}}},
 	{name: "a follower believes in a leader that is adrift", story: "TestALeaderThatIsCutOffFromEverythingAndItsFollower", edits: []edit{
 		{"replication/protocol/lead.go", ", Adrift: l.adrift()", ""}}},
 	{name: "a time of flushing that is still to come is carried on", story: "TestARestoreToATimeLacksNoWriteThoughAnEarlierLeadersClockWasAhead", edits: []edit{
@@ -408,17 +408,17 @@ var mistakes = []mistake{
 	{name: "a head does not say what is yet to be committed", story: "TestWithoutVotersARecordGoesUpBesideTheNextHead", edits: []edit{
 		{"replication/protocol/flush.go", "next.Pending = ", "_ = "}}},
 	{name: "a read ignores what a read-only node may show", story: "TestNoReadLacksWhatAReadOnlyNodeShows", edits: []edit{
-		{"replication/protocol/vouch.go", "through, l.exposed(),", "through, 0,"}}},
+		{"replication/protocol/readindex.go", "through, l.exposed(),", "through, 0,"}}},
 	{name: "a time of flushing goes by a clock that has been set back", story: "TestARestoreToATimeLacksNoWriteThoughTheLeadersClock", edits: []edit{
 		{"replication/protocol/protocol.go", " - n.WallDoubt.Milliseconds()", ""}}},
 	{name: "a follower listens to both winners of an epoch", story: "TestAFollowerDoesNotMixUpTwoWinners", edits: []edit{
 		{"replication/protocol/follow.go", "if m.secondWinner(from) {", "if false {"}}},
 	{name: "a named successor stays out", story: "TestALeaderThatGaveWayCanBeHandedTheLeaseAgain", edits: []edit{
-		{"replication/protocol/vacancy.go", "m.outUntil = 0", ""}}},
+		{"replication/protocol/leaderless.go", "m.outUntil = 0", ""}}},
 	{name: "a dead successor is waited for", story: "TestNobodyWaitsForASuccessorThatIsDead", edits: []edit{
-		{"replication/protocol/vacancy.go", "p != nil && !p.refused && (p.stance.Stands || !m.hasStatus(p, true))", "p != nil"}}},
+		{"replication/protocol/leaderless.go", "p != nil && !p.refused && (p.stance.Stands || !m.hasStatus(p, true))", "p != nil"}}},
 	{name: "a deposed leader's uploads go on", story: "TestADeposedLeaderLetsGoOfTheChunksThatHang", edits: []edit{
-		{"replication/protocol/giveway.go", "l.cancelUploads()", ""}}},
+		{"replication/protocol/stepdown.go", "l.cancelUploads()", ""}}},
 }
 
 // This needs no build, so that a short run notices a mistake that has gone stale.

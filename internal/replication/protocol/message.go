@@ -86,7 +86,7 @@ type Ack struct {
 	Settings head.Settings // that it asks for; zero in most
 }
 
-// A AppendReject answers an Append of an epoch that its sender has sealed or passed.
+// An AppendReject answers an Append of an epoch that its sender has sealed or passed.
 type AppendReject struct {
 	Epoch  entry.Epoch // the highest that the sender has seen
 	Sealed bool        // it has sealed that one too

@@ -1,0 +1,38 @@
+// Package protocol is Cairn's replication as a state machine. It has no sockets,
+// disks, clocks, goroutines or locks: a driver feeds it inputs, and it asks an Env
+// for whatever touches the world. docs/design/protocol.md has the rules and the
+// reasons for them; each file here holds one section.
+//
+// Inputs only record facts. Settle then does whatever the facts allow, so no
+// step depends on which input came last, and a lost message or a failed request
+// needs no path of its own.
+//
+// # Invariants
+//
+//  1. Only a conditional put of the head decides who leads and who votes (lease.go, voters.go).
+//  2. An entry is committed once a quorum of every set of voters in force has synced
+//     it, or an announced head names it (lead.go).
+//  3. An epoch is closed before anyone bids for the next, and the bidder first takes
+//     a log that holds all that was committed in it (takeover.go).
+//  4. A read is answered only on evidence, from after it began, that the leader had no
+//     successor (readindex.go).
+//  5. Nothing is confirmed on a head's word until its holder's record tells of it, and
+//     the others' records do not oppose it. So an epoch's entries have one author, even
+//     if someone puts an older head back (announce.go, notice.go, witness.go, halt.go).
+//
+// When a node takes over or steps down bears on none of these (leaderless.go, trial.go, stepdown.go).
+//
+// # A write
+//
+// The leader appends an entry, and streams it while its own disk syncs (lead.go, disk.go,
+// relay.go). Followers acknowledge what they have synced (follow.go). With a quorum the
+// leader commits it. About a second later a chunk and a head put it in the bucket (flush.go).
+//
+// # A takeover
+//
+// Voters that have lost the leader tell each other, and the one with the best log asks them
+// to seal the epoch. The old leader can then commit nothing, so nobody waits for its lease.
+// The candidate puts the head, and beside it a record that gives notice. When both have landed
+// it puts the record of its win, and beside that lists the others'. Then it appends the
+// epoch's first entry, and serves once that is committed.
+package protocol
