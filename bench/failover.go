@@ -34,6 +34,7 @@ type fault struct {
 	follower  bool
 	cairnOnly bool
 	slowPuts  bool
+	wholeZone bool // it strikes every node of the victim's zone, and their disks are lost
 	strike    func(ctx context.Context, s *system.System, victim int) error
 }
 
@@ -63,6 +64,7 @@ var faults = []fault{
 	{name: "cut-off", cairnOnly: true, strike: cutOff},
 	{name: "cut-from-followers", cairnOnly: true, strike: cutFromPeers},
 	{name: "kill-slow-puts", cairnOnly: true, slowPuts: true, strike: kill},
+	{name: "zone-loss", cairnOnly: true, wholeZone: true, strike: pause},
 	{name: "follower-kill", follower: true, strike: kill},
 	{name: "follower-pause", follower: true, strike: pause},
 }
@@ -97,6 +99,7 @@ func failoverCommand() *cobra.Command {
 	f.addSystemFlags(cmd)
 	cmd.Flags().StringVar(&f.name, "system", system.Cairn, "cairn or etcd, which is only killed and paused")
 	cmd.Flags().StringSliceVar(&f.faults, "faults", faultNames(), "what to do")
+	cmd.Flags().StringSliceVar(&f.system.Cairn.Zones, "zones", nil, "each Cairn node's zone, as x,x,y,y,z; zone-loss needs them")
 	cmd.Flags().IntVar(&f.rounds, "rounds", 10, "how many times to do each")
 	cmd.Flags().DurationVar(&f.calm, "calm", time.Minute, "how long to count takeovers first, with no fault")
 	return cmd
@@ -114,9 +117,16 @@ func (f *failover) run(ctx context.Context) error {
 		checkChoices("system", []string{f.name}, []string{system.Cairn, system.Etcd})); err != nil {
 		return err
 	}
+	zones := f.system.Cairn.Zones
+	if len(zones) > 0 && len(zones) != f.system.Nodes {
+		return fmt.Errorf("--zones: give one for each of the %d --nodes", f.system.Nodes)
+	}
 	chosen := slices.DeleteFunc(slices.Clone(faults), func(c fault) bool {
-		return !slices.Contains(f.faults, c.name) || c.cairnOnly && f.name != system.Cairn
+		return !slices.Contains(f.faults, c.name) || c.cairnOnly && f.name != system.Cairn || c.wholeZone && len(zones) == 0
 	})
+	if len(chosen) == 0 && len(f.faults) > 0 {
+		return errors.New("--faults: none can be done, since etcd is only killed and paused, and zone-loss needs --zones")
+	}
 	// The proxies that cuts need add a hop, so they are there only for those.
 	f.system.Cairn.Proxies = slices.ContainsFunc(chosen, func(c fault) bool { return strings.HasPrefix(c.name, "cut") })
 	f.report.Failover = &failoverResult{System: f.name}
@@ -205,8 +215,11 @@ func (c fault) inflict(ctx context.Context, s *system.System, g *load.Generator)
 		victim = (victim + 1) % len(s.Processes)
 	}
 	term, struck := g.Term(), g.Now()
-	if err := c.strike(ctx, s, victim); err != nil {
-		return 0, 0, err
+	victims := c.victims(s, victim)
+	for _, victim := range victims {
+		if err := c.strike(ctx, s, victim); err != nil {
+			return 0, 0, err
+		}
 	}
 	if !c.follower {
 		if err := g.AwaitTermAfter(term); err != nil {
@@ -216,7 +229,26 @@ func (c fault) inflict(ctx context.Context, s *system.System, g *load.Generator)
 	if err := wait.Sleep(ctx, max(time.Second, struck+faultTime-g.Now())); err != nil {
 		return 0, 0, err
 	}
-	return struck, g.Now(), mend(ctx, s, victim)
+	mended = g.Now()
+	for _, victim := range victims {
+		if c.wholeZone {
+			s.Processes[victim].Kill()
+			err = errors.Join(err, s.Cluster.Nodes()[victim].WipeDisk())
+		}
+		err = errors.Join(err, mend(ctx, s, victim))
+	}
+	return struck, mended, err
+}
+
+func (c fault) victims(s *system.System, first int) (all []int) {
+	if !c.wholeZone {
+		return []int{first}
+	}
+	nodes := s.Cluster.Nodes()
+	for _, n := range s.Cluster.ZoneOf(nodes[first]) {
+		all = append(all, slices.Index(nodes, n))
+	}
+	return all
 }
 
 func mend(ctx context.Context, s *system.System, victim int) error {

@@ -1,4 +1,4 @@
-*From a branch that never landed. Being ported.*
+*From a branch that never landed. Succeeded by [480](480-a-seat-left-empty.md), which leaves a lost zone's seat empty. The rules for a zone that is cut off stand.*
 
 # Zones
 

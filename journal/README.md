@@ -252,6 +252,7 @@ Each is true of the commits that it names.
 - [426](426-never-for-a-plain-id.md) "Never" for an id that names nobody
 - [427](427-a-lock-under-a-request-id.md) A lock under a request id
 - [428](428-faults-that-are-not-ours.md) Faults of the clients, and a fault of two machines
+- [480](480-a-seat-left-empty.md) Zones: no quorum in any, and a seat left empty
 - [430](430-what-is-wrong-now.md) One answer to "what is wrong now", for the log, the checks and the clients
 - [431](431-flags-as-people-type-them.md) Flags as etcd's and Kubernetes' users type them
 - [400](400-only-init-makes-a-cluster.md) Only `cairn init` makes a cluster

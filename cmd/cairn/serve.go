@@ -56,6 +56,9 @@ func serveCommand() *cobra.Command {
 func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	hostname, _ := os.Hostname()
 	flags.StringVar(&cfg.Name, "name", hostname, "this node's name, unique in the cluster")
+	// With zones, the loss of one loses no confirmed write. There is no default because a node cannot tell where it is. Give it
+	// whenever two nodes share a zone. See journal/480-a-seat-left-empty.md.
+	flags.StringVar(&cfg.Protocol.Zone, "zone", "", "this node's availability zone; no zone gets a quorum of the voters, where the nodes allow it")
 	flags.StringVar(&cfg.Bucket, "bucket", "", "the cluster's home: s3://BUCKET/PREFIX[?endpoint=http://HOST:PORT]")
 	flags.StringVar(&cfg.DataDir, "data-dir", "", "directory for the local log and the cache")
 	// This gains a node that needs only read access to the bucket, and serves while the cluster is down. It is off because such a node

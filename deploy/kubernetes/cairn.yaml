@@ -81,10 +81,16 @@ spec:
             - name: POD_NAMESPACE
               valueFrom:
                 fieldRef: {fieldPath: metadata.namespace}
+            # Where Kubernetes does not copy this label from the node, the pod has no zone: see docs/operate/zones.md.
+            - name: POD_ZONE
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.labels['topology.kubernetes.io/zone']
           args:
             - serve
             - --bucket=s3://my-bucket/prod?region=us-east-1
             - --data-dir=/var/lib/cairn
+            - --zone=$(POD_ZONE)
             - --client-listen=:2379
             - --client-advertise=https://$(POD_NAME).cairn.$(POD_NAMESPACE).svc:2379
             - --peer-listen=:2380

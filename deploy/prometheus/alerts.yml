@@ -63,6 +63,13 @@ groups:
         annotations:
           summary: "{{ $labels.job }} lacks {{ $value }} of its voters"
 
+      - alert: CairnQuorumInOneZone
+        expr: max by (job) (cairn_quorum_in_one_zone) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} may not survive the loss of a zone"
+
       - alert: CairnNodeNotReady
         expr: cairn_ready == 0 or up{job=~"cairn.*"} == 0
         for: 5m

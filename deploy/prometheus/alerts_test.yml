@@ -43,6 +43,19 @@ tests:
             exp_annotations: {summary: a found damage (local_log)}
       - {eval_time: 70m, alertname: CairnDamage}
 
+  - name: a quorum in one zone alerts after five minutes, whichever node leads
+    interval: 1m
+    input_series:
+      - {series: 'cairn_quorum_in_one_zone{job="cairn", instance="a"}', values: 1x2 0x9}
+      - {series: 'cairn_quorum_in_one_zone{job="cairn", instance="b"}', values: 0x2 1x4 0x4}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: CairnQuorumInOneZone}
+      - eval_time: 6m
+        alertname: CairnQuorumInOneZone
+        exp_alerts:
+          - {exp_labels: {job: cairn, severity: warning}, exp_annotations: {summary: cairn may not survive the loss of a zone}}
+      - {eval_time: 10m, alertname: CairnQuorumInOneZone}
+
   - name: the quota warns before writes are refused, and only the leader's refuses them
     interval: 1m
     input_series:

@@ -76,6 +76,8 @@ func (c *Config) validate() error {
 	switch {
 	case !validName.MatchString(c.Name) || len(c.Name) > nameBytesMax:
 		return fmt.Errorf("--name %q: use letters, digits, '.', '_' and '-'", c.Name)
+	case p.Zone != "" && (!validName.MatchString(p.Zone) || len(p.Zone) > nameBytesMax):
+		return fmt.Errorf("--zone %q: use letters, digits, '.', '_' and '-'", p.Zone)
 	case c.Bucket == "":
 		return errors.New("--bucket is required, as s3://BUCKET/PREFIX")
 	case c.DataDir == "" && !c.ReadOnly:

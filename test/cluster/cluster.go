@@ -26,6 +26,7 @@ import (
 type Config struct {
 	Nodes    int
 	Replicas int      // 0 means 3
+	Zones    []string // of the first nodes, in order
 	Flags    []string // more flags for every `cairn serve`
 	Env      []string // more environment for every node, as NAME=value
 	// Proxies puts a proxy at each node's advertised peer address. Partitions need them.
@@ -120,6 +121,10 @@ func (c *Cluster) NewNode(flags ...string) (*Node, error) {
 		"--peer-listen", n.PeerAddress, "--peer-advertise", advertised,
 		"--replicas", strconv.Itoa(c.Replicas()),
 	}, c.config.Flags, flags)
+	if i := len(c.nodes); i < len(c.config.Zones) {
+		n.zone = c.config.Zones[i]
+		n.Flags = append(n.Flags, "--zone", n.zone)
+	}
 	n.Env = c.environment(n.Name)
 	c.nodes = append(c.nodes, n)
 	return n, nil

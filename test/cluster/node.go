@@ -32,6 +32,7 @@ type Node struct {
 	Launcher []string
 
 	cluster      *Cluster
+	zone         string
 	proxyAddress string
 
 	mu        sync.Mutex // guards processes

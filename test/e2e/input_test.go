@@ -124,6 +124,7 @@ func TestBadFlagsAreRefusedBeforeAnythingIsWritten(t *testing.T) {
 		{"--memory-bytes", "512", "memory-bytes"},
 		{"--quota-backend-bytes", "-1", "quota-backend-bytes"},
 		{"--name", "a/b", "name"},
+		{"--zone", "us-east-1a\r", "zone"},
 		{"--bucket", "", "bucket"},
 		{"--bucket", "ftp://cairn/x", "s3://"},
 		{"--client-listen", "nowhere", "nowhere"},

@@ -65,10 +65,11 @@ const shortLease = 5 * time.Second
 type setup struct {
 	nodes, replicas int // 0 means 3
 	flags           []string
-	keepHistory     bool   // no client compacts
-	cold            bool   // values are seldom at hand, and some writes compare them
-	binary          string // if not this build
-	evenIfShort     bool   // it is part of `go test -short`
+	zones           []string // of each node
+	keepHistory     bool     // no client compacts
+	cold            bool     // values are seldom at hand, and some writes compare them
+	binary          string   // if not this build
+	evenIfShort     bool     // it is part of `go test -short`
 	// routes, if not nil, gives the clients their ways to the cluster, in place of one node each.
 	routes     func(*trial) []load.Route
 	keys       int // of the load, if not as many as its size has
@@ -106,7 +107,7 @@ func begin(t *testing.T, s setup) *trial {
 	if !s.evenIfShort {
 		clustertest.SkipIfShort(t)
 	}
-	c := startOnDisks(t, cluster.Config{Nodes: max(s.nodes, 3), Replicas: s.replicas, Flags: flags, Proxies: true, Binary: s.binary}, s.diskBytes)
+	c := startOnDisks(t, cluster.Config{Nodes: max(s.nodes, 3), Replicas: s.replicas, Zones: s.zones, Flags: flags, Proxies: true, Binary: s.binary}, s.diskBytes)
 	tr := &trial{T: t, cluster: c, quotaBytes: s.quotaBytes, reader: truth.NewReader(emulatorDisk{cluster: c})}
 	tr.awaitAllVote()
 

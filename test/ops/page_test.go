@@ -70,6 +70,18 @@ func TestPageFollowsAFailover(t *testing.T) {
 	page.await("#health", "this node does not answer")
 }
 
+func TestPageSaysWhenAZoneHoldsAQuorum(t *testing.T) {
+	c := clustertest.Start(t, cluster.Config{Nodes: 3, Zones: []string{"x", "x", "x"}})
+	page := openBrowser(t, "http://"+c.Nodes()[2].HTTPAddress)
+	page.await("#health", "zone x holds a quorum")
+	page.await("#nodes", "n2 in x")
+	for _, zone := range []string{"y", "z"} {
+		_, err := c.AddNode("--zone", zone)
+		must(t, err)
+	}
+	page.await("#health", "healthy")
+}
+
 // A photoShoot gives the page something to show: the benchmark's load, and a
 // spell of trouble with the bucket. Its sleeps only compose the picture.
 type photoShoot struct {

@@ -374,6 +374,14 @@ var mistakes = []mistake{
 		{"replication/protocol/lease.go", "l.stallProbe != 0 && !l.stopped && ", "l.stallProbe != 0 && "}}},
 	{name: "a voter takes its whole leader timeout to have passed", story: "TestAVoterWithALongTimeoutWhoseStreamBreaks", edits: []edit{
 		{"replication/protocol/leaderless.go", "min(m.LeaderTimeout, m.commonSilence)", "m.LeaderTimeout"}}},
+	{name: "a zone may have a quorum", story: "TestLosingAZoneWithItsDisks", edits: []edit{
+		{"replication/protocol/zones.go", "seats[zone] < quorum-1", "seats[zone] < quorum"}}},
+	{name: "a lost zone's seat goes to another", story: "TestALostZonesSeatStaysEmpty", edits: []edit{
+		{"replication/protocol/zones.go", "surplus = nil", ""}}},
+	{name: "the last zone gets no voters", story: "TestALostZonesSeatStaysEmpty", edits: []edit{
+		{"replication/protocol/zones.go", "len(spread) >= quorum", "true"}}},
+	{name: "no zone counts as a zone", story: "TestANodeWhoseZoneWasForgotten", edits: []edit{
+		{"replication/protocol/zones.go", `case zone == "":`, "case false:"}}},
 	{name: "a voter that is too small keeps its vote", story: "TestALeaderThatIsTooSmall", edits: []edit{
 		{"replication/protocol/voters.go", "case l.tooSmall(p.member):", "case false:"}}},
 	{name: "a node whose disk has not recorded it is made a voter", story: "TestANewClusterSurvivesACrash", edits: []edit{

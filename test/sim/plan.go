@@ -18,6 +18,7 @@ const (
 // A plan is what stays the same throughout a run.
 type plan struct {
 	nodeCount int
+	zones     [nodesMax]string // of each node
 	config    protocol.Config
 	policy    archive.Policy
 	rollout   head.Settings // if not zero, the nodes are restarted with these and back
@@ -152,7 +153,7 @@ func (p *plan) quorum() int { return p.config.Replicas/2 + 1 }
 
 // fullVoters returns how many vote when all is well.
 func (p *plan) fullVoters() int {
-	if n := min(p.nodeCount, p.config.Replicas); n >= max(p.quorum(), 2) {
+	if n := min(p.seats(), p.config.Replicas); n >= max(p.quorum(), 2) {
 		return n
 	}
 	return 0

@@ -11,7 +11,10 @@ import (
 const mendLimit = 60 * second
 
 // swarm is the script of every seed.
-func swarm(w *world) {
+func swarm(w *world) { swarmThen(w, loseFollower, loseLeader, loseLeader, stopAll) }
+
+// swarmThen has faults strike, requires the cluster to mend, and plays one of the endings.
+func swarmThen(w *world, endings ...func(*world)) {
 	w.startClients()
 	for _, n := range w.nodes {
 		w.after(w.between(ms, second), n.start)
@@ -24,7 +27,7 @@ func swarm(w *world) {
 	}
 	w.awaitHealth()
 	w.awaitExpiry()
-	pick(w.dice, loseFollower, loseLeader, loseLeader, stopAll)(w)
+	pick(w.dice, endings...)(w)
 	w.checkBucket()
 }
 
@@ -58,7 +61,7 @@ func (w *world) ailment() string {
 	case w.now < w.strayAt:
 		return "a put is still on its way"
 	}
-	return ""
+	return w.needlessQuorum()
 }
 
 // awaitService requires each node to confirm a write and answer a read, both

@@ -65,7 +65,9 @@ func drawWorld(seed uint64, trace io.Writer) *world {
 	return w
 }
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, seedsToRun(), runSeed) }
+
+func runSeeds(t *testing.T, seeds uint64, runSeed func(uint64, io.Writer) (*world, error)) {
 	if *oneSeed != 0 {
 		if _, err := runSeed(*oneSeed, os.Stdout); err != nil {
 			t.Fatalf("seed %d: %v", *oneSeed, err)
@@ -73,7 +75,6 @@ func TestSeeds(t *testing.T) {
 		return
 	}
 	var (
-		seeds   = seedsToRun()
 		started atomic.Uint64
 		failed  atomic.Int64
 		workers sync.WaitGroup
@@ -84,7 +85,7 @@ func TestSeeds(t *testing.T) {
 				seed := *firstSeed + n - 1
 				if _, err := runSeed(seed, nil); err != nil {
 					failed.Add(1)
-					t.Errorf("seed %d: %v\nreplay: go test ./test/sim -run TestSeeds -seed %[1]d", seed, err)
+					t.Errorf("seed %d: %v\nreplay: go test ./test/sim -run %s -seed %[1]d", seed, err, t.Name())
 				}
 			}
 		})

@@ -21,6 +21,8 @@ type Node struct {
 	PeerKey string `json:"peer_key"`
 	// Identity is the ID of the cluster's Identity, which shows that it has had one.
 	Identity uint64 `json:"identity,string,omitempty"`
+	// Zone is the process's --zone, or empty.
+	Zone string `json:"zone,omitempty"`
 	// MemoryBytes is the process's --memory-bytes.
 	MemoryBytes int64 `json:"memory_bytes"`
 	// DiskBytes is the size of the file system that has its --data-dir.

@@ -10,6 +10,8 @@ import (
 // Config holds one process's limits and timing. Only Lease bears on safety.
 type Config struct {
 	Self head.Member
+	// Zone names the machines that may fail together with this one, or is empty. See zones.go.
+	Zone string
 	// Replicas and Periods are what this process asks for. Those in force are the head's: see settings.go.
 	Replicas int
 	Periods  head.Periods

@@ -84,6 +84,7 @@ type Ack struct {
 	ReachesBucket bool // it can, though the leader is ailing
 
 	Settings head.Settings // that it asks for; zero in most
+	Zone     string
 }
 
 // An AppendReject answers an Append of an epoch that its sender has sealed or passed.

@@ -47,6 +47,7 @@ func (out emitter) replication(v *nodeState) {
 	out.emit(prometheus.CounterValue, "takeovers_total", "Takeovers in the cluster's life, clean handovers included.", float64(v.Head.Epoch), nil)
 	out.gauge("voters", "Voters that the head names. With none, writes confirm through the bucket.", float64(len(v.Head.Voters)))
 	out.gauge("replicas", "Voters that the cluster should have.", float64(v.Head.Replicas))
+	out.gauge("quorum_in_one_zone", "At the leader, 1 while one zone holds a quorum of the voters, or may because some of them lack a zone.", oneIf(v.QuorumZone != ""))
 	out.gauge("restoring", "1 while this node loads its state from the bucket.", oneIf(v.Restoring))
 	out.gauge("disk_failed", "1 while the local log cannot be written.", oneIf(v.DiskFailed))
 	out.gauge("backlog_bytes", "Bytes of the log that the bucket lacks, with the values that it replaced.", float64(v.BacklogBytes))

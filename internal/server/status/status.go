@@ -92,6 +92,7 @@ type Bin struct {
 type Node struct {
 	Name      string `json:"name"`
 	ClientURL string `json:"client_url"`
+	Zone      string `json:"zone,omitempty"`
 	Votes     bool   `json:"votes"`
 	// Stopped says that it left cleanly.
 	Stopped bool `json:"stopped"`
@@ -118,6 +119,10 @@ type Cluster struct {
 	Replicas     int         `json:"replicas"`
 	Quorum       int         `json:"quorum"`
 	Settings     Settings    `json:"settings"`
+	// QuorumZone is the zone that holds a quorum, if the voters without a zone are counted
+	// for it. The cluster may not survive its loss. ZoneWarning says so in words.
+	QuorumZone  string `json:"quorum_zone,omitempty"`
+	ZoneWarning string `json:"zone_warning,omitempty"`
 
 	// Committed is the newest revision that any node knows of, and Flushed the
 	// newest in the bucket. If no node answered, the two are equal.
@@ -160,9 +165,10 @@ func Survey(ctx context.Context, h head.Head, records []head.Node, given ...*Rep
 	}
 	for _, record := range records {
 		n := c.node(record.Name)
-		n.ClientURL, n.Stopped = record.ClientURL, record.Left
+		n.ClientURL, n.Zone, n.Stopped = record.ClientURL, record.Zone, record.Left
 		n.LocalOnly = isLoopback(record.HTTPAddress) && !isLoopback(record.PeerAddress)
 	}
+	c.judgeZones(&h)
 	var asking sync.WaitGroup
 	reports := make([]*Report, len(records))
 	for i, record := range records {

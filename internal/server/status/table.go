@@ -18,6 +18,7 @@ func (c *Cluster) WriteTable(w io.Writer) error {
 	fmt.Fprintf(t, "epoch\t%d\n", c.Epoch)
 	fmt.Fprintf(t, "lease\t%s\n", c.lease())
 	fmt.Fprintf(t, "voters\t%s\n", c.voters())
+	c.writeZones(t)
 	fmt.Fprintf(t, "bucket\t%s\n", c.bucket())
 	fmt.Fprintf(t, "history\t%s\n", c.history())
 	c.Settings.writeRows(t)

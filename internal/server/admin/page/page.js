@@ -74,6 +74,7 @@ function health(c) {
   if (c.bucket_failing) return ["warn", "the leader's puts to the bucket fail or hang"];
   if (reportsOf(c).some(r => r.trouble)) return ["warn", "trouble: see the nodes' states"];
   if (c.voters.length === 0) return [c.replicas > 1 ? "warn" : "good", "writes confirm through the bucket"];
+  if (c.zone_warning) return ["warn", c.zone_warning];
   if (c.voters.length < c.replicas) return ["warn", `${c.voters.length} of ${c.replicas} voters`];
   return ["good", "healthy"];
 }
@@ -92,12 +93,12 @@ function facts(c) {
 
 const roleTones = { leader: "good", voter: "plain", joining: "warn", "no answer": "bad" };
 
-function row({ name, client_url, stopped, lag, report }) {
+function row({ name, zone, client_url, stopped, lag, report }) {
   const role = report?.role ?? (stopped ? "stopped" : "no answer");
   const wrong = report?.not_ready ?? report?.trouble?.join("; ");
   const number = n => element("td", "number", typeof n === "number" ? whole(n) : "–");
   return element("tr", "",
-    element("td", "", name),
+    element("td", "", name, element("span", "quiet", zone ? ` in ${zone}` : "")),
     element("td", "", element("span", `pill ${roleTones[role] ?? "quiet"}`, role)),
     element("td", "quiet", client_url),
     number(report?.committed), number(lag), number(report?.watchers),
