@@ -122,9 +122,10 @@ const ofCluster = " (the cluster's: it changes once all nodes agree)"
 func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
 	flags.IntVar(&p.Replicas, "replicas", p.Replicas, "most nodes that vote; the rest follow as learners"+ofCluster)
 	flags.DurationVar(&p.Lease, "lease", p.Lease, "length of the leader lease")
+	flags.DurationVar(&p.Periods.OutageLease, "outage-lease", protocol.DefaultOutageLease, "how long a quorum goes on confirming writes without the bucket; 0 stops them with --lease"+ofCluster)
 	flags.DurationVar(&p.LeaderTimeout, "leader-timeout", p.LeaderTimeout, "how long a node may give no sign of life before it counts as dead; a leader is then replaced")
 	flags.DurationVar(&p.FlushInterval, "flush-interval", p.FlushInterval, "how long a write that a quorum holds waits to be uploaded")
-	sizeFlag(flags, &p.BacklogBytes, "backlog-bytes", 0, "writes, with the values that they replace, that the bucket may lack before more are delayed"+fromMemory)
+	sizeFlag(flags, &p.BacklogBytes, "backlog-bytes", 0, "writes, with the values that they replace, that the bucket may lack before more are delayed, not counting those that wait on the disks in an outage"+fromMemory)
 	sizeFlag(flags, &p.ChunkBytes, "chunk-bytes", 0, "size at which a chunk is uploaded without waiting"+fromMemory)
 	sizeFlag(flags, &p.RecentBytes, "recent-bytes", 0, "newest writes, with the values that they replaced, kept in memory for followers and watchers"+fromMemory)
 	sizeFlag(flags, &p.DirectBytes, "direct-bytes", p.DirectBytes, "most that a leader sends its learners in a second; beyond it the voters relay")

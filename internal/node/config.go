@@ -90,6 +90,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--lease %v: must be at least 1s, and several times what a put to the bucket takes", p.Lease)
 	case p.LeaderTimeout < p.LeaderTimeoutMin():
 		return fmt.Errorf("--leader-timeout %v: must be at least %v", p.LeaderTimeout, p.LeaderTimeoutMin())
+	case p.Periods.OutageLease < 0:
+		return fmt.Errorf("--outage-lease %v: must not be negative", p.Periods.OutageLease)
 	case p.FlushInterval <= 0:
 		return fmt.Errorf("--flush-interval %v: must be positive", p.FlushInterval)
 	case c.MemoryBytes != 0 && c.MemoryBytes < memoryBytesMin:

@@ -25,7 +25,10 @@ func ask[T any](p *process, done func(T, error), request func() (T, error)) {
 	})
 }
 
-func (p *process) HeadChanged(h head.Head) { p.head = h }
+func (p *process) HeadChanged(h head.Head) {
+	p.head = h
+	p.trimSpill()
+}
 
 func (p *process) ReadHead(done func(head.Version, error)) {
 	// This goes round the archive, whose decoding of heads would take a third of a run.

@@ -63,6 +63,7 @@ func (w *world) wreak(d time.Duration) {
 	w.pileUp = pick(w.dice, 0, 0.3, 0.6)
 	w.reckless = w.chance(0.1)
 	w.beginRollouts()
+	w.beginOutages()
 
 	gap := pick(w.dice, 300*ms, second, 3*second)
 	for end := w.now + d; w.now < end; w.runFor(w.between(gap/8, 2*gap)) {

@@ -21,7 +21,10 @@ type plan struct {
 	zones     [nodesMax]string // of each node
 	config    protocol.Config
 	policy    archive.Policy
-	rollout   head.Settings // if not zero, the nodes are restarted with these and back
+
+	outageLease time.Duration
+	longOutages bool          // come on top of the other faults
+	rollout     head.Settings // if not zero, the nodes are restarted with these and back
 
 	tick          time.Duration // between steps without input
 	stepDelay     time.Duration // for which inputs pile up before a step
@@ -36,6 +39,7 @@ type plan struct {
 	bucketBytesPerSecond int64 // each way, for all of its requests together
 	diskBytes            int64
 	memoryBytes          int64 // beside its live keys
+	diskReserveBytes     int64 // that the backlog leaves to the log
 
 	// With datagrams, messages overtake each other and vanish without a stream
 	// breaking. Package peer never does that, but the protocol must not care.
@@ -66,6 +70,7 @@ func usualPlan(nodes, replicas int) plan {
 		nodeCount: nodes, config: protocol.DefaultConfig(),
 		tick: 10 * ms, linkLatency: ms / 2, diskLatency: ms, bucketLatency: 100 * ms,
 		encoded: true, requestGap: 5 * ms, keyCount: 6, valueBytes: 100,
+		outageLease: protocol.DefaultOutageLease, diskReserveBytes: 2 * segmentBytes,
 	}
 	p.config.Replicas = replicas
 	return p

@@ -10,6 +10,7 @@ import (
 func (p *plan) drawRollout(d dice) {
 	if d.chance(0.2) {
 		other := drawPlan(d)
+		other.drawOutages(d)
 		p.rollout = other.settings()
 	}
 }
@@ -18,7 +19,7 @@ func (p *plan) drawRollout(d dice) {
 func (p *plan) settings() head.Settings {
 	return head.Settings{
 		Replicas: p.config.Replicas,
-		Periods:  head.Periods{Retention: p.policy.Retention, RestorePeriod: p.policy.RestorePeriod, DeleteGrace: p.policy.DeleteGrace},
+		Periods:  head.Periods{Retention: p.policy.Retention, RestorePeriod: p.policy.RestorePeriod, DeleteGrace: p.policy.DeleteGrace, OutageLease: p.outageLease},
 	}
 }
 

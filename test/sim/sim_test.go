@@ -60,6 +60,7 @@ func drawWorld(seed uint64, trace io.Writer) *world {
 	d := newDice(seed)
 	p := drawPlan(d)
 	p.drawValues(newDice(^seed))
+	p.drawOutages(newDice(seed ^ 1<<62))
 	w := newWorld(p, d, trace)
 	w.messages = *messages
 	return w

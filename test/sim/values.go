@@ -42,9 +42,9 @@ func (w *world) valueOf(kv *entry.KeyValue) []byte {
 	return value
 }
 
-// keepRecent adds a published record, and forgets those that the bucket is known to hold.
+// keepRecent adds a published record, and forgets those that the bucket or the spill is known to hold.
 func (p *process) keepRecent(record entry.Record) {
-	flushed := sort.Search(len(p.recent), func(i int) bool { return p.recent[i].Index > p.head.Tip.Index })
+	flushed := sort.Search(len(p.recent), func(i int) bool { return p.recent[i].Index > p.stored() })
 	p.recent = append(p.recent[flushed:], record)
 }
 
@@ -94,7 +94,9 @@ func (p *process) Load(versions []*entry.KeyValue, done func(error)) {
 
 // loadValues must be called in a task.
 func (p *process) loadValues(ctx context.Context, kvs []*entry.KeyValue) error {
-	if p.loadAtHand(kvs); store.UnloadedBytes(kvs) == 0 {
+	p.loadAtHand(kvs)
+	p.loadSpilled(kvs)
+	if store.UnloadedBytes(kvs) == 0 {
 		return nil
 	}
 	wanted := slices.Clone(kvs)
@@ -121,7 +123,7 @@ func (w *world) checkLoaded(who string, wanted, loaded []*entry.KeyValue) {
 func (w *world) checkValuesOfOne() {
 	p := w.nodes[int(w.now/valuesInterval)%len(w.nodes)].process
 	if p != nil && p.shown != nil && p.shown.Position().Index >= w.head.Floor.Index && !w.headLost {
-		w.checkValues(p.node.name, p.shown, p.Find)
+		w.checkValues(p.node.name, p.shown, p.findWithoutCache)
 	}
 }
 

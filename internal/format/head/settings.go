@@ -12,7 +12,7 @@ type Settings struct {
 	Periods
 }
 
-// Periods say for how long the bucket keeps things.
+// Periods say for how long the bucket keeps things, and may be done without.
 type Periods struct {
 	// Retention is the age at which history is compacted without being asked, or 0 for never.
 	Retention time.Duration `json:"retention_ns"`
@@ -20,11 +20,13 @@ type Periods struct {
 	RestorePeriod time.Duration `json:"restore_period_ns"`
 	// DeleteGrace is the least time for which an object outlives the last head that named it.
 	DeleteGrace time.Duration `json:"delete_grace_ns"`
+	// OutageLease is how long after its last put a leader may go on confirming writes by a quorum, or 0.
+	OutageLease time.Duration `json:"outage_lease_ns,omitempty"`
 }
 
 // Longest returns periods that keep all that p or q would.
 func (p Periods) Longest(q Periods) Periods {
-	longest := Periods{max(p.Retention, q.Retention), max(p.RestorePeriod, q.RestorePeriod), max(p.DeleteGrace, q.DeleteGrace)}
+	longest := Periods{max(p.Retention, q.Retention), max(p.RestorePeriod, q.RestorePeriod), max(p.DeleteGrace, q.DeleteGrace), max(p.OutageLease, q.OutageLease)}
 	if p.Retention == 0 || q.Retention == 0 {
 		longest.Retention = 0
 	}
@@ -66,6 +68,7 @@ func (h *Head) Differences(asked Settings) (all []Difference) {
 		compare("--retention", asked.Retention, h.Keep.Retention)
 		compare("--restore-period", asked.RestorePeriod, h.Keep.RestorePeriod)
 		compare("--delete-grace", asked.DeleteGrace, h.Keep.DeleteGrace)
+		compare("--outage-lease", asked.OutageLease, h.Keep.OutageLease)
 	}
 	return all
 }

@@ -42,7 +42,8 @@ type Config struct {
 	// that their entries replaced. An entry that is larger goes alone.
 	UploadBytes int64
 	// BacklogBytes bounds the entries that the bucket lacks, with the values that
-	// they replaced. At the bound the leader takes no writes.
+	// they replaced. At the bound the leader takes no writes. Those that were spilled
+	// to the disks in an outage do not count: see backlog.go.
 	BacklogBytes int64
 	// RecentBytes bounds the log in memory, counted in the same way, unless the
 	// backlog is larger. A follower that is further behind catches up from the bucket.
@@ -90,6 +91,19 @@ func (c *Config) batchBytes() int64 { return c.WindowBytes / 16 }
 // keyLeaseReserveBytes is how far renewals and expiries of key leases may take the
 // backlog past its limit. A renewal is small, so this lasts for many flushes.
 func (c *Config) keyLeaseReserveBytes() int64 { return c.BacklogBytes / 8 }
+
+// spillAfterBytes is the backlog from which it is spilled, if the bucket is late. The rest of
+// BacklogBytes absorbs a disk that is slow for a while.
+func (c *Config) spillAfterBytes() int64 { return c.BacklogBytes / 4 }
+
+// spillChunkBytes bounds a spilled chunk of several entries, counted with the values that they
+// replaced. It is later uploaded as one chunk, and sent to a peer as one message.
+func (c *Config) spillChunkBytes() int64 {
+	return max(min(c.ChunkBytes, c.WindowBytes, c.spillAfterBytes())/2, 1)
+}
+
+// lateAfter returns when a put is far slower than the last one, which took so long.
+func (c *Config) lateAfter(took time.Duration) time.Duration { return c.BucketTimeout/3 + 2*took }
 
 // backoff returns how long to wait after so many failures in a row.
 func (c *Config) backoff(failures int) time.Duration {

@@ -39,8 +39,6 @@ func (m *Machine) Amend(epoch entry.Epoch, a head.Amendment, done func(error)) {
 	m.leader.amendments = append(m.leader.amendments, amendment{a, done})
 }
 
-func (l *leader) backlogBytes() int64 { return l.log.sizeAfter(l.head.Tip.Index) }
-
 // mayUpload is false with a lapsed lease, and after a stall long enough to have
 // cost the lease, until it is known not to have.
 func (l *leader) mayUpload() bool { return l.leased() && !l.stopped && l.mayPutHead() }
@@ -75,7 +73,7 @@ func (l *leader) flush() {
 	urgent := l.urgent()
 	// The opening entry goes with what was inherited, or the first commit by the bucket would take two heads.
 	if l.mayUpload() && l.opened() {
-		allSent := l.resend()
+		allSent := l.resend() && l.cutSpilled()
 		if urgent && l.fitsInHead() {
 			l.cutInline()
 		} else if allSent {
@@ -94,7 +92,7 @@ func (l *leader) flush() {
 // head itself, and so be confirmed by one put rather than two. A node that is
 // stopping cuts no such chunks: see shedInline.
 func (l *leader) fitsInHead() bool {
-	if len(l.head.Voters) > 0 || l.departure.requested || l.cut == l.log.last() {
+	if len(l.head.Voters) > 0 || l.departure.requested || l.cut == l.log.last() || len(l.spill.chunks) > 0 {
 		return false
 	}
 	room := min(head.InlineBytesMax, l.ChunkBytes) - l.head.InlineBytes() - l.log.bytesAfter(l.cut.Index)
@@ -171,7 +169,7 @@ func (l *leader) updateHead(urgent bool) {
 			l.logger.Info("the voters have changed", "voters", next.Voters)
 		}
 		if s := next.Settings(); s != before {
-			l.logger.Info("the cluster has new settings", "replicas", s.Replicas, "retention", s.Retention, "restore_period", s.RestorePeriod, "delete_grace", s.DeleteGrace)
+			l.logger.Info("the cluster has new settings", "replicas", s.Replicas, "retention", s.Retention, "restore_period", s.RestorePeriod, "delete_grace", s.DeleteGrace, "outage_lease", s.OutageLease)
 		}
 	})
 }

@@ -18,9 +18,11 @@ type Append struct {
 	Round   uint64
 	After   entry.Position
 	Entries []*entry.Entry
-	// Oldest says that the leader holds nothing before After: a follower that
-	// lacks it must go to the bucket.
-	Oldest    bool
+	// Oldest says that the leader has nothing before After in memory: a follower that
+	// lacks it must go to the bucket, or Fetch it from the leader's spill.
+	Oldest bool
+	// Spilled is the last entry in the leader's spill, or 0.
+	Spilled   entry.Index
 	Committed entry.Index
 	Probe     uint64
 	Head      *head.Version // the leader's newest, if the follower may lack it
@@ -81,6 +83,7 @@ type Ack struct {
 	RecordSerial  uint64 // petitions up to this one are withdrawn
 	Restoring     bool
 	Leaving       bool
+	DiskFull      bool // its disk takes no more of the backlog
 	ReachesBucket bool // it can, though the leader is ailing
 
 	Settings head.Settings // that it asks for; zero in most
@@ -128,7 +131,7 @@ type SealReply struct {
 	Last      entry.Position
 }
 
-// A Fetch asks a node that has reported for its entries after a position.
+// A Fetch asks a node that has reported, or a leader that has spilled, for its entries after a position.
 type Fetch struct {
 	Attempt uint64
 	After   entry.Position
@@ -138,6 +141,7 @@ type Fetch struct {
 type Fetched struct {
 	Attempt uint64
 	Entries []*entry.Entry
+	Spilled bool // they come from the sender's spill, and so are committed
 }
 
 // Recorded is its sender's record, which has landed in the bucket.

@@ -103,6 +103,9 @@ func unanimous(asked []head.Settings, otherwise head.Settings) head.Settings {
 		if s.RestorePeriod != first.RestorePeriod {
 			agreed.RestorePeriod = otherwise.RestorePeriod
 		}
+		if s.OutageLease != first.OutageLease {
+			agreed.OutageLease = otherwise.OutageLease
+		}
 		if s.DeleteGrace != first.DeleteGrace {
 			agreed.DeleteGrace = otherwise.DeleteGrace
 		}

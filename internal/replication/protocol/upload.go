@@ -40,6 +40,7 @@ type uploader struct {
 type upload struct {
 	after   entry.Position
 	records []entry.Record
+	spilled *head.Chunk // has the records instead, unless it is nil
 	size    int64
 	started MonoTime
 
@@ -132,7 +133,7 @@ func (l *leader) send(u *upload) {
 	// On a slow link a second copy would only take half of it from the first.
 	u.retryAt = l.now + max(l.BucketTimeout, 2*l.uploadTook)
 	sent := l.now
-	cancel := l.env.PutChunk(l.epoch, u.after, u.records, func(c head.Chunk, err error) {
+	done := func(c head.Chunk, err error) {
 		took := l.now - sent
 		if u.chunk == nil && (err == nil || took > l.uploadTarget()) {
 			l.fitWindow(u.size, took)
@@ -150,8 +151,12 @@ func (l *leader) send(u *upload) {
 				cancel()
 			}
 		}
-	})
-	u.cancels = append(u.cancels, cancel)
+	}
+	if u.spilled != nil {
+		u.cancels = append(u.cancels, l.env.PutSpilled(l.epoch, u.after, *u.spilled, done))
+	} else {
+		u.cancels = append(u.cancels, l.env.PutChunk(l.epoch, u.after, u.records, done))
+	}
 }
 
 // cancelUploads frees the memory of chunks that no head will name. They may hang, and this process may soon send the same entries in another epoch.

@@ -128,7 +128,7 @@ func (c *coder) settings(s *head.Settings) {
 	}
 	replicas := int64(s.Replicas)
 	numbers(c, &replicas)
-	numbers(c, &s.Retention, &s.RestorePeriod, &s.DeleteGrace)
+	numbers(c, &s.Retention, &s.RestorePeriod, &s.DeleteGrace, &s.OutageLease)
 	s.Replicas = int(replicas)
 }
 

@@ -72,6 +72,8 @@ type Limits struct {
 	Smallest string
 	// TooSmall says that this node has too little memory or disk for the live data to become a voter.
 	TooSmall bool
+	// Room is this node's own.
+	Room Room
 }
 
 // Sources are what one incarnation of a node lets the port see.

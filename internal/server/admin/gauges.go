@@ -37,6 +37,7 @@ func (g gauges) Collect(metrics chan<- prometheus.Metric) {
 	out.limits(v)
 	if !v.ReadOnly {
 		out.replication(v)
+		out.outage(v)
 	}
 }
 

@@ -53,9 +53,10 @@ var (
 	ofBacklog    = kind{name: "backlog", after: time.Second / 2, shared: true}
 	ofBucket     = kind{name: "bucket", after: time.Second / 2, shared: true}
 	ofTLS        = kind{name: "certificates", after: 3 * time.Second} // a certificate and its key are not replaced at one instant
+	ofRoom       = kind{name: "backlog_on_disk"}
 	ofLeader     = kind{name: "at_leader"}
 
-	kinds = []kind{ofStart, ofSteps, ofHead, ofDisk, ofData, ofCopy, ofLeadership, ofLease, ofBacklog, ofBucket, ofTLS, ofLeader}
+	kinds = []kind{ofStart, ofSteps, ofHead, ofDisk, ofData, ofCopy, ofLeadership, ofLease, ofBacklog, ofRoom, ofBucket, ofTLS, ofLeader}
 )
 
 func (k kind) problem(level Level, text string) Problem {
@@ -90,7 +91,7 @@ func (v *nodeState) problems() Problems {
 	case v.stuck: // so the rest is stale
 		all = Problems{ofSteps.problem(Stopped, stuck)}
 	case v.started:
-		all = Problems{v.leadershipProblem(), v.leaseProblem(), v.backlogProblem(), v.leaderProblem(), v.diskProblem(), v.dataProblem(), v.copyProblem(), v.bucket, v.tlsProblem()}
+		all = Problems{v.leadershipProblem(), v.leaseProblem(), v.backlogProblem(), v.roomProblem(), v.leaderProblem(), v.diskProblem(), v.dataProblem(), v.copyProblem(), v.bucket, v.tlsProblem()}
 	}
 	if all.Level() < Unsafe && !v.Ready {
 		all = append(all, routine.problem(Unsafe, "not a voter yet, or no longer"))
@@ -128,11 +129,14 @@ func (v *nodeState) leadershipProblem() Problem {
 }
 
 func (v *nodeState) leaseProblem() Problem {
+	late := v.RenewalLate && v.bucket.Level > 0 || v.LeaseLeft < v.Head.Lease/5
 	switch {
 	case !v.Leading:
+	case late && v.OutageLeaseLeft > max(v.LeaseLeft, 0):
+		return v.outageProblem()
 	case v.LeaseLeft <= 0:
 		return ofLease.problem(Stopped, "the leader lease has run out, and writes wait until it is renewed in the bucket")
-	case v.RenewalLate && v.bucket.Level > 0, v.LeaseLeft < v.Head.Lease/5:
+	case late:
 		return ofLease.problem(Unsafe, fmt.Sprintf("writes stop in %v unless the leader lease is renewed in the bucket", v.LeaseLeft.Round(time.Second)))
 	}
 	return Problem{}

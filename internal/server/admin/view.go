@@ -81,6 +81,8 @@ func (s *Server) report(v *nodeState) *status.Report {
 		Quota: status.Quota{Bytes: v.Quota.Bytes, KeysBytes: v.Quota.MemoryBytes, Used: v.Quota.Used(v.state), Smallest: v.Smallest},
 		Lags:  map[string]entry.Index{}, Writes: bins(s.writes),
 	}
+	left, _ := v.writesLast()
+	r.BacklogDiskBytes, r.BacklogRoomBytes, r.OutageLeftSeconds = v.Room.UsedBytes, v.Room.FreeBytes, left.Seconds()
 	if v.started {
 		r.Cluster = status.ID(&v.Head)
 	}

@@ -14,6 +14,7 @@ type Settings struct {
 	RetentionSeconds     float64   `json:"retention_seconds"`
 	RestorePeriodSeconds float64   `json:"restore_period_seconds"`
 	DeleteGraceSeconds   float64   `json:"delete_grace_seconds"`
+	OutageLeaseSeconds   float64   `json:"outage_lease_seconds"`
 	Dissent              []Dissent `json:"dissent"`
 
 	periods head.Periods
@@ -27,7 +28,7 @@ type Dissent struct {
 
 func settingsOf(h *head.Head, records []head.Node) Settings {
 	p := h.Keep.Periods
-	s := Settings{h.Keep.Decided, p.Retention.Seconds(), p.RestorePeriod.Seconds(), p.DeleteGrace.Seconds(), []Dissent{}, p}
+	s := Settings{h.Keep.Decided, p.Retention.Seconds(), p.RestorePeriod.Seconds(), p.DeleteGrace.Seconds(), p.OutageLease.Seconds(), []Dissent{}, p}
 	for _, record := range records {
 		if record.Left || record.Settings == (head.Settings{}) {
 			continue
@@ -41,7 +42,8 @@ func settingsOf(h *head.Head, records []head.Node) Settings {
 
 func (s *Settings) writeRows(w io.Writer) {
 	if s.Decided {
-		fmt.Fprintf(w, "settings\t--retention %v, --restore-period %v, --delete-grace %v\n", s.periods.Retention, s.periods.RestorePeriod, s.periods.DeleteGrace)
+		fmt.Fprintf(w, "settings\t--retention %v, --restore-period %v, --delete-grace %v, --outage-lease %v\n",
+			s.periods.Retention, s.periods.RestorePeriod, s.periods.DeleteGrace, s.periods.OutageLease)
 	} else {
 		fmt.Fprintln(w, "settings\tnone yet: all history is kept, whatever --retention says, until the nodes are running")
 	}

@@ -60,6 +60,11 @@ type Report struct {
 	Watchers     int64 `json:"watchers"`
 	Lagging      int64 `json:"lagging_watchers"`
 	Quota        Quota `json:"quota"`
+	// BacklogDiskBytes is what the backlog takes on the node's disk, and BacklogRoomBytes what more it may take.
+	BacklogDiskBytes int64 `json:"backlog_disk_bytes"`
+	BacklogRoomBytes int64 `json:"backlog_room_bytes"`
+	// OutageLeftSeconds is how long the node can take writes without the bucket.
+	OutageLeftSeconds float64 `json:"outage_left_seconds"`
 	// BucketFailing, at the leader, says that its puts fail or hang.
 	BucketFailing bool `json:"bucket_failing,omitempty"`
 	// Lags, at the leader, are the entries that each live follower's disk lacks.

@@ -60,6 +60,8 @@ type Options struct {
 	DiskFreeBytes func() (int64, error)
 	// DiskTimeout is how long a reader waits for that disk before it does without. By default it waits.
 	DiskTimeout time.Duration
+	// Spill, if not nil, holds the chunks that wait on the local disk for the bucket.
+	Spill *Spill
 	// BlockBytes and PartBytes are the sizes, before compression, at which a
 	// chunk's block and a snapshot's part end. BlockBytes is at most 4 MiB.
 	BlockBytes, PartBytes int
@@ -276,7 +278,11 @@ func (a *Archive) CurrentNodes(ctx context.Context, cluster uint64) (nodes []hea
 // the record StoresPrevious. Repeating it never writes other bytes to the same name.
 func (a *Archive) PutChunk(ctx context.Context, cluster uint64, epoch entry.Epoch, after entry.Position, records []entry.Record) (head.Chunk, error) {
 	p := a.packers.get()
-	footer := p.packChunk(cluster, epoch, after, records, a.opts.BlockBytes)
+	return a.putPacked(ctx, &p, p.packChunk(cluster, epoch, after, records, a.opts.BlockBytes))
+}
+
+// putPacked uploads the chunk that p holds.
+func (a *Archive) putPacked(ctx context.Context, p *packer, footer *table) (head.Chunk, error) {
 	c := footer.chunks[0].Chunk
 	if err := a.put(ctx, p.name, p.object); err != nil {
 		return head.Chunk{}, err

@@ -97,6 +97,10 @@ func (a *Archive) knownHarm() (found damageSet) {
 }
 
 func (a *Archive) damaged(object string, cause error) error {
+	if isSpilled(object) {
+		// Other nodes have those entries, and the bucket soon will. So a reader is to try again, and not to take them for lost.
+		return fmt.Errorf("%s/%s in the data directory is damaged: %w", SpillDir, spillFile(object), cause)
+	}
 	a.ReportDamage(object)
 	if a.opts.Damaged != nil {
 		a.opts.Damaged(object)

@@ -19,8 +19,9 @@ type extent struct {
 
 // An object is what a download needs to know of its source.
 type object struct {
-	name   string
-	inline head.Inline // its bytes, if the head carries them
+	name    string
+	inline  head.Inline // its bytes, if the head carries them
+	spilled bool        // it is on the local disk, and not in the bucket
 	// namedBy reports whether a newer manifest still needs it.
 	namedBy func(context.Context, head.Manifest) bool
 }
@@ -133,7 +134,7 @@ func (a *Archive) fetchCached(ctx context.Context, o object, offset, bytes int64
 			return sections, nil
 		}
 		data, sections, err := a.download(ctx, o, offset, bytes, nil)
-		if err == nil {
+		if err == nil && !o.spilled {
 			a.cache.write(e, data)
 		}
 		return sections, err

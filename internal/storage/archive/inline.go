@@ -29,6 +29,8 @@ func (a *Archive) read(ctx context.Context, o object, offset, bytes int64) (data
 		return []byte(o.inline), nil
 	case size > 0:
 		return []byte(o.inline[min(offset, size):min(offset+bytes, size)]), nil
+	case o.spilled:
+		return a.opts.Spill.read(o.name, offset, bytes)
 	case bytes == 0:
 		data, _, err = a.bucket.Get(ctx, o.name)
 		return data, err

@@ -173,7 +173,7 @@ func (a *Archive) keys(ctx context.Context, s source) (keyList, error) {
 }
 
 func chunkObject(c head.Chunk) object {
-	return object{name: ChunkName(c), inline: c.Inline, namedBy: func(_ context.Context, m head.Manifest) bool {
+	return object{name: ChunkName(c), inline: c.Inline, spilled: c.Epoch == spillEpoch, namedBy: func(_ context.Context, m head.Manifest) bool {
 		return c.Last.Index > m.Floor.Index || m.Prelude.Spans(c.Last.Index)
 	}}
 }

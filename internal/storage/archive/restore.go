@@ -35,7 +35,8 @@ type RestorePoint struct {
 }
 
 // Restore reads the head and returns the state at its tip, checked against the
-// checksum chain. A bucket with no head holds the empty state.
+// checksum chain. A bucket with no head holds the empty state. If the spill goes on
+// from the tip, Restore replays that too.
 //
 // from may be nil, or a state to go on from if that is cheaper than a snapshot.
 // If it proves not to be of the bucket's history it is ignored. If it is already
@@ -90,10 +91,13 @@ func (r *restorer) run(ctx context.Context) (*store.State, head.Version, error) 
 		if err == nil {
 			err = r.reach(ctx, v.Manifest)
 		}
+		if err == nil && r.stop == (RestorePoint{}) {
+			err = r.replaySpilled(ctx)
+		}
 		switch {
 		case err == nil:
 			return r.state, v, nil
-		case errors.Is(err, ErrGone):
+		case errors.Is(err, ErrGone), errors.Is(err, ErrSpillTrimmed):
 			r.opts.Logger.Info("restoring from a newer head", "reason", err)
 		case !transient(err) || ctx.Err() != nil:
 			return nil, v, fmt.Errorf("restore: %w", err)

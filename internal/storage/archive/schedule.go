@@ -48,6 +48,11 @@ func (k *Maintainer) takeSnapshot(ctx context.Context) error {
 	h, now := k.holder.Head(), k.archive.opts.Now
 	k.resumeDraft(h.Manifest)
 	k.flush.note(h.Tip.Index, k.holder.State().Position().Index, now())
+	if k.archive.SpilledRevision() != 0 {
+		// It could be named only after the whole backlog, and no chunk would be folded out of the head meanwhile.
+		k.endSnapshot()
+		return nil
+	}
 	if k.flush.behind && now().Before(k.snapshotAt) {
 		return nil
 	}

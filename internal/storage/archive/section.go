@@ -59,6 +59,16 @@ func appendSection(object []byte, name string, raw []byte) []byte {
 		object = append(object, packed[n:]...)
 		maybeYield(len(piece))
 	}
+	return endSection(object, name, start)
+}
+
+// appendPacked is appendSection for a payload that is compressed already.
+func appendPacked(object []byte, name string, s section) []byte {
+	return endSection(append(append(object, formatVersion, 0, 0, 0, 0), s...), name, len(object))
+}
+
+// endSection gives its length and its checksum to the section that begins at start.
+func endSection(object []byte, name string, start int) []byte {
 	binary.LittleEndian.PutUint32(object[start+1:], uint32(len(object)-start-sectionHeaderBytes))
 	return binary.LittleEndian.AppendUint64(object, sectionChecksum(name, int64(start), object[start:]))
 }

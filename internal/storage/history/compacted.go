@@ -92,7 +92,7 @@ func (h *History) eachFlushedChange(ctx context.Context, from, through int64, yi
 		return err
 	}
 	defer h.searching.Release(1)
-	return h.withManifest(ctx, from, through, func(m head.Manifest) error {
+	return h.withManifests(ctx, from, through, func() {}, func(m head.Manifest, from, through int64) error {
 		return h.archive.Keys(ctx, m, from, through, func(key []byte, changes []archive.Change) {
 			for _, c := range changes {
 				yield(key, c.Revision)

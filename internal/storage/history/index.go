@@ -241,9 +241,9 @@ func (h *History) extendIndex(ctx context.Context) error {
 // loadIndex adds what the bucket has from revision from on, and memory has not.
 func (h *History) loadIndex(ctx context.Context, from int64) error {
 	_, inMemory := h.bounds()
-	err := h.withManifest(ctx, from, inMemory-1, func(m head.Manifest) error {
+	err := h.withManifests(ctx, from, inMemory-1, func() {}, func(m head.Manifest, from, through int64) error {
 		newest := from
-		return h.archive.Keys(ctx, m, from, inMemory-1, func(key []byte, changes []archive.Change) {
+		return h.archive.Keys(ctx, m, from, through, func(key []byte, changes []archive.Change) {
 			newest = max(newest, changes[len(changes)-1].Revision)
 			h.index.addChanges(key, changes)
 			h.index.shrink(h.options.IndexBytes, newest)
@@ -270,8 +270,8 @@ func (h *History) repairIndex(ctx context.Context) {
 	if damage == nil || oldest >= from {
 		return
 	}
-	if h.withManifest(ctx, oldest, from-1, func(m head.Manifest) error {
-		return h.archive.Keys(ctx, m, oldest, from-1, x.insertChanges)
+	if h.withManifests(ctx, oldest, from-1, func() {}, func(m head.Manifest, from, through int64) error {
+		return h.archive.Keys(ctx, m, from, through, x.insertChanges)
 	}) != nil {
 		return
 	}

@@ -320,9 +320,9 @@ func (v pastView) addChangedInBucket(later []changedKey, r entry.KeyRange, throu
 			}
 		}
 	}
-	err := h.withManifest(v.ctx, v.revision+1, through, func(m head.Manifest) error {
-		first = map[string]archive.Change{}
-		return h.archive.Keys(v.ctx, m, v.revision+1, through, note)
+	restart := func() { first = map[string]archive.Change{} }
+	err := h.withManifests(v.ctx, v.revision+1, through, restart, func(m head.Manifest, from, through int64) error {
+		return h.archive.Keys(v.ctx, m, from, through, note)
 	})
 	if err != nil {
 		return nil, err

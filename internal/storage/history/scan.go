@@ -82,13 +82,36 @@ func (h *History) Scan(ctx context.Context, from int64, visit Visitor) (through 
 	if through = inMemory - 1; from > through {
 		return through, nil
 	}
+	return through, ignoreStop(resuming(from, visit, func(from int64, visit Visitor) error { return h.scan(ctx, from, through, visit) }))
+}
+
+// resuming calls read, which visits records from a revision on. If the spill is trimmed under it,
+// it calls read again for the records that are left, which the bucket then has.
+func resuming(from int64, visit Visitor, read func(from int64, visit Visitor) error) error {
+	for {
+		err := read(from, func(records []entry.Record) func() bool {
+			next := records[len(records)-1].Revision + 1
+			inOrder := visit(records)
+			return func() bool {
+				from = next
+				return inOrder == nil || inOrder()
+			}
+		})
+		if !errors.Is(err, archive.ErrSpillTrimmed) {
+			return err
+		}
+	}
+}
+
+func (h *History) scan(ctx context.Context, from, through int64, visit Visitor) error {
 	var chunks []head.Chunk
-	err = h.withManifest(ctx, from, through, func(m head.Manifest) (err error) {
-		chunks, err = h.archive.Chunks(ctx, m, from, through)
+	err := h.withManifests(ctx, from, through, func() { chunks = nil }, func(m head.Manifest, from, through int64) error {
+		more, err := h.archive.Chunks(ctx, m, from, through)
+		chunks = append(chunks, more...)
 		return err
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	var bytes int64
 	for _, c := range chunks {
@@ -98,7 +121,7 @@ func (h *History) Scan(ctx context.Context, from int64, visit Visitor) (through 
 	for i, c := range chunks {
 		fetches[i] = h.fetchOfChunk(c, through, h.tooLongToCache(bytes))
 	}
-	return through, ignoreStop(h.read(ctx, fetches, from, through, visit))
+	return h.read(ctx, fetches, from, through, visit)
 }
 
 // tooLongToCache reports whether a read of so many bytes would only flush the disk
@@ -146,30 +169,37 @@ func (h *History) Fetch(ctx context.Context, revisions []int64, visit Visitor) e
 	return nil
 }
 
-// blocks returns the bucket's blocks that hold some ascending revisions.
+// blocks returns the blocks that hold some ascending revisions.
 func (h *History) blocks(ctx context.Context, revisions []int64) (blocks []archive.Block, err error) {
-	err = h.withManifest(ctx, revisions[0], revisions[len(revisions)-1], func(m head.Manifest) (err error) {
-		blocks, err = h.archive.Blocks(ctx, m, revisions)
+	err = h.withManifests(ctx, revisions[0], revisions[len(revisions)-1], func() { blocks = nil }, func(m head.Manifest, from, through int64) error {
+		first, _ := slices.BinarySearch(revisions, from)
+		end, _ := slices.BinarySearch(revisions, through+1)
+		more, err := h.archive.Blocks(ctx, m, revisions[first:end])
+		blocks = append(blocks, more...)
 		return err
 	})
 	return blocks, err
 }
 
 func (h *History) fetchBlocks(ctx context.Context, revisions []int64, visit Visitor) error {
-	from, through := revisions[0], revisions[len(revisions)-1]
-	blocks, err := h.blocks(ctx, revisions)
-	if err != nil {
-		return err
-	}
-	fetches := make([]fetch, len(blocks))
-	for i, b := range blocks {
-		fetches[i] = h.fetchOfBlock(b, through)
-	}
-	return h.read(ctx, fetches, from, through, func(records []entry.Record) func() bool {
+	through := revisions[len(revisions)-1]
+	visitWanted := func(records []entry.Record) func() bool {
 		return visit(slices.DeleteFunc(records, func(r entry.Record) bool {
 			_, wanted := slices.BinarySearch(revisions, r.Revision)
 			return !wanted
 		}))
+	}
+	return resuming(revisions[0], visitWanted, func(from int64, visit Visitor) error {
+		first, _ := slices.BinarySearch(revisions, from)
+		blocks, err := h.blocks(ctx, revisions[first:])
+		if err != nil {
+			return err
+		}
+		fetches := make([]fetch, len(blocks))
+		for i, b := range blocks {
+			fetches[i] = h.fetchOfBlock(b, through)
+		}
+		return h.read(ctx, fetches, from, through, visit)
 	})
 }
 
@@ -180,7 +210,32 @@ func ignoreStop(err error) error {
 	return err
 }
 
-// withManifest calls use with a manifest that has the revisions from from through
+// withManifests divides the revisions from from through through between the bucket and the spill, and calls
+// use with the manifest of each part, in order. If one turns out to be stale, it calls restart and begins again.
+func (h *History) withManifests(ctx context.Context, from, through int64, restart func(), use func(m head.Manifest, from, through int64) error) error {
+	for {
+		spilled, inBucket := h.archive.Spilled(), through
+		if through <= spilled.Tip.Revision {
+			inBucket = min(through, spilled.Floor.Revision)
+		}
+		var err error
+		restart()
+		if from <= inBucket {
+			err = h.withManifest(ctx, from, inBucket, func(m head.Manifest) error {
+				restart()
+				return use(m, from, inBucket)
+			})
+		}
+		if err == nil && inBucket < through {
+			err = use(spilled, max(from, inBucket+1), through)
+		}
+		if !errors.Is(err, archive.ErrSpillTrimmed) {
+			return err
+		}
+	}
+}
+
+// withManifest calls use with a manifest of the bucket that has the revisions from from through
 // through. If the last one seen turns out to be stale, it reads the head.
 func (h *History) withManifest(ctx context.Context, from, through int64, use func(head.Manifest) error) error {
 	for fresh := false; ; fresh = true {
@@ -297,6 +352,9 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 		if b.Last < from || b.After >= through {
 			continue
 		}
+		// The spill's first blocks may repeat revisions of the bucket's last.
+		first := from
+		from = b.Last + 1
 		release, err := h.archive.Admit(ctx, b.Packed)
 		if err != nil {
 			return err
@@ -314,7 +372,7 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 			yield.Yield()
 			records, err := b.Records(d.scratch)
 			records = slices.DeleteFunc(records, func(r entry.Record) bool {
-				return len(r.Changes) == 0 || r.Revision < from || r.Revision > through
+				return len(r.Changes) == 0 || r.Revision < first || r.Revision > through
 			})
 			if len(records) > 0 {
 				d.visit = visit(records)

@@ -20,7 +20,8 @@ import (
 
 // A large value is looked for in three places: the recent record that wrote it, the
 // local cache, and the bucket. The first and the last have every value between them,
-// since a record stays in memory until the bucket holds it. The cache only saves time,
+// since a record stays in memory until the bucket holds it, or the spill does in its place.
+// The cache only saves time,
 // unless the bucket loses a value. The other nodes are then asked too: see peers.go.
 
 const (
@@ -200,19 +201,30 @@ func (h *History) readValues(ctx context.Context, kvs []*entry.KeyValue, yield f
 	return h.readValuesFrom(ctx, h.peers, kvs, yield)
 }
 
+// readStoredValues reads values from the spill, and the rest from the bucket. It may yield one twice.
+func (h *History) readStoredValues(ctx context.Context, kvs []*entry.KeyValue, yield func(i int, value []byte)) error {
+	rest, err := h.archive.ReadSpilledValues(ctx, kvs, yield)
+	var newest int64
+	for _, kv := range rest {
+		if kv != nil {
+			newest = max(newest, kv.ModRevision)
+		}
+	}
+	if err != nil || newest == 0 {
+		return err
+	}
+	return h.withManifest(ctx, math.MaxInt64, newest, func(m head.Manifest) error { return h.archive.ReadValues(ctx, m, rest, yield) })
+}
+
 // readValuesFrom is readValues with other peers, or with nil for the bucket alone.
 func (h *History) readValuesFrom(ctx context.Context, peers Peers, kvs []*entry.KeyValue, yield func(i int, value []byte)) error {
-	var newest int64
-	for _, kv := range kvs {
-		newest = max(newest, kv.ModRevision)
-	}
 	found := make([]atomic.Bool, len(kvs))
 	deliver := func(i int, value []byte) {
 		if !found[i].Swap(true) {
 			yield(i, value)
 		}
 	}
-	err := h.withManifest(ctx, math.MaxInt64, newest, func(m head.Manifest) error { return h.archive.ReadValues(ctx, m, kvs, deliver) })
+	err := h.readStoredValues(ctx, kvs, deliver)
 	if !isLoss(err) {
 		return err
 	}

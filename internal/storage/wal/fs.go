@@ -16,9 +16,13 @@ type FS interface {
 	// Lock creates dir if need be, and holds it until the result is closed or
 	// the process ends. It fails with ErrInUse if dir is held.
 	Lock(dir string) (io.Closer, error)
+	// MakeDir is os.MkdirAll, except that what it makes survives a power loss.
+	MakeDir(dir string) error
 	// List returns the sorted names in dir.
 	List(dir string) ([]string, error)
 	ReadFile(path string) ([]byte, error)
+	// ReadRange returns fewer bytes than are asked for only if the file ends first.
+	ReadRange(path string, offset, bytes int64) ([]byte, error)
 	// Open opens a file for writing. With create, it starts out empty.
 	Open(path string, create bool) (File, error)
 	Rename(from, to string) error
@@ -44,7 +48,7 @@ var OS FS = osFS{}
 type osFS struct{}
 
 func (fs osFS) Lock(dir string) (io.Closer, error) {
-	if err := fs.makeDir(dir); err != nil {
+	if err := fs.MakeDir(dir); err != nil {
 		return nil, err
 	}
 	f, err := os.OpenFile(filepath.Join(dir, lockName), os.O_RDWR|os.O_CREATE, 0o600)
@@ -73,13 +77,12 @@ func (l osLock) lost() bool {
 	return errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(held, named)
 }
 
-// makeDir is os.MkdirAll, except that what it makes survives a power loss.
-func (fs osFS) makeDir(dir string) error {
+func (fs osFS) MakeDir(dir string) error {
 	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(filepath.Clean(dir))
-	if err := fs.makeDir(parent); err != nil {
+	if err := fs.MakeDir(parent); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -124,6 +127,20 @@ func (osFS) FreeBytes(dir string) (int64, error) {
 		return 0, os.NewSyscallError("statfs "+dir, err)
 	}
 	return int64(stat.Bavail) * int64(stat.Bsize), nil
+}
+
+func (osFS) ReadRange(path string, offset, bytes int64) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data := make([]byte, bytes)
+	n, err := f.ReadAt(data, offset)
+	if err == io.EOF {
+		err = nil
+	}
+	return data[:n], err
 }
 
 func (osFS) ReadFile(path string) ([]byte, error) { return os.ReadFile(path) }

@@ -25,6 +25,9 @@ type Options struct {
 	Node         string
 	Incarnation  entry.Incarnation
 	SegmentBytes int64
+	// Check, if not nil, is called once the directory is locked. It checks the other files to which
+	// the log's entries have been moved. Damage that it reports counts as damage to the log.
+	Check func() error
 }
 
 // Contents are what Open found.
@@ -97,13 +100,15 @@ func (l *Log) open(o Options) (Contents, error) {
 		} else {
 			c.Entries, err = l.read(o)
 		}
-		// An error that says nothing of the data, such as a lack of permission, must not destroy it.
-		if errors.Is(err, codec.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
-			c.Damage = l.describe(err)
-			l.base, l.incarnations, l.segments = entry.Origin, nil, nil
-		} else if err != nil {
-			return c, err
-		}
+	}
+	if o.Check != nil && (err == nil || isDamage(err)) {
+		err = cmp.Or(o.Check(), err)
+	}
+	if isDamage(err) {
+		c.Damage, c.Entries = l.describe(err), nil
+		l.base, l.incarnations, l.segments, l.positions = entry.Origin, nil, nil, nil
+	} else if err != nil {
+		return c, err
 	}
 	l.node, l.cluster = o.Node, cmp.Or(l.cluster, o.Cluster)
 	// One beyond the limit never got through Join, so it cannot have voted.
@@ -131,6 +136,11 @@ func (l *Log) open(o Options) (Contents, error) {
 	}
 	c.Cluster, c.Base, c.Incarnations = l.cluster, l.base, slices.Clone(l.incarnations)
 	return c, err
+}
+
+// isDamage is false for an error that says nothing of the data, such as a lack of permission. That must not destroy the log.
+func isDamage(err error) bool {
+	return errors.Is(err, codec.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
 }
 
 // discard durably removes the manifest, so that a new segment cannot pass for one that it names.

@@ -269,6 +269,16 @@ func (m *FS) ReadFile(path string) (data []byte, err error) {
 	return data, err
 }
 
+// ReadRange implements wal.FS.
+func (m *FS) ReadRange(path string, offset, bytes int64) ([]byte, error) {
+	data, err := m.ReadFile(path)
+	size := int64(len(data))
+	return data[min(offset, size):min(offset+bytes, size)], err
+}
+
+// MakeDir implements wal.FS. Every directory exists already.
+func (m *FS) MakeDir(string) error { return nil }
+
 // Open implements wal.FS.
 func (m *FS) Open(path string, create bool) (h wal.File, err error) {
 	open := func(f *file) { h = handle{m, f, path, m.process} }

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/server/admin"
+)
+
+const (
+	// diskReserveBytes is what the backlog leaves free, beside room for the local log. It is
+	// more than the caches leave, so that they need give up nothing while the bucket is away.
+	diskReserveBytes = 256 * mib
+	// growthChunks are about half a minute of a busy cluster's spill.
+	growthChunks = 64
+)
+
+func (e *env) SpillChunk(after entry.Position, records []entry.Record, done func(head.Chunk, error)) {
+	startRequest(e, done, func(context.Context) (head.Chunk, error) {
+		buffer := previousValues.Get().(*[]byte)
+		defer previousValues.Put(buffer)
+		return e.archive.SpillChunk(e.peers.Cluster, after, e.history.WithPrevious(records, previousValuesTimeout, buffer))
+	})
+}
+
+func (e *env) ReadSpilled(c head.Chunk, after entry.Index, done func([]*entry.Entry, error)) {
+	startRequest(e, done, func(ctx context.Context) ([]*entry.Entry, error) { return e.archive.EntriesAfter(ctx, c, after) })
+}
+
+func (e *env) PutSpilled(epoch entry.Epoch, after entry.Position, c head.Chunk, done func(head.Chunk, error)) func() {
+	ctx, cancel := context.WithCancel(e.permit.guardData(e.running, epoch))
+	startRequest(e, done, func(context.Context) (head.Chunk, error) {
+		defer cancel()
+		return e.archive.PutSpilled(ctx, epoch, after, c)
+	})
+	return cancel
+}
+
+// tendSpill deletes the spilled chunks that have been flushed, and measures the room for more.
+func (m *member) tendSpill() {
+	if err := m.spill.Trim(m.head.Load().Tip.Index); err != nil {
+		m.logger.Debug("cannot delete the flushed part of the backlog", "error", err)
+	}
+	spare, err := m.diskSpareBytes()
+	if err != nil {
+		return // a disk that is really failing is reported by the log's writes
+	}
+	// The local log may grow by a whole backlog in memory, and need as much again to be written afresh.
+	room := measureRoom(m.spill.Chunks(), spare-diskReserveBytes-2*m.limits().BacklogBytesMax, time.Now())
+	if old := m.room.Swap(&room); old == nil || old.Full != room.Full {
+		m.do(func() { m.replica.DiskFull = room.Full })
+	}
+}
+
+// measureRoom works out how long the free bytes last, if the spill grows as fast as it lately has.
+func measureRoom(spilled []head.Chunk, freeBytes int64, now time.Time) admin.Room {
+	room := admin.Room{FreeBytes: max(freeBytes, 0), Full: freeBytes <= 0}
+	for _, c := range spilled {
+		room.UsedBytes += c.Bytes
+	}
+	if len(spilled) < 2 {
+		return room
+	}
+	recent := spilled[max(0, len(spilled)-growthChunks):]
+	var grown int64
+	for _, c := range recent[1:] {
+		grown += c.Bytes
+	}
+	// The entries bear the leader's clock, which may be ahead of this one.
+	took := time.Duration(max(now.UnixMilli(), recent[len(recent)-1].Wall)-recent[0].Wall) * time.Millisecond
+	room.Lasts = time.Duration(min(float64(max(took, 0))*float64(room.FreeBytes)/float64(grown), math.MaxInt64/2))
+	return room
+}

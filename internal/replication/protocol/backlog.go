@@ -1,0 +1,84 @@
+package protocol
+
+// The backlog is the entries that the bucket lacks. Writes that outrun a working bucket
+// must wait once it reaches BacklogBytes, or they would fill the disks. So only the part
+// that was spilled while the bucket was failing is excused from that limit, and only
+// while the disks have room.
+
+// backlog is what a leader knows of the backlog on the disks.
+type backlog struct {
+	excused   int64 // of the spill's size
+	disksFull bool  // this node, or too many voters, can spill no more
+}
+
+// backlogBytes returns the size of the records that count toward BacklogBytes.
+func (l *leader) backlogBytes() int64 {
+	size := l.log.sizeAfter(l.storedTip().Index) + l.spill.size
+	if !l.backlog.disksFull {
+		size -= min(l.backlog.excused, l.spill.size)
+	}
+	return size
+}
+
+// planSpill decides how far the nodes spill, and how much of that is excused.
+func (l *leader) planSpill() {
+	b := &l.backlog
+	b.excused = min(b.excused, l.spill.size)
+	pressing := !l.leased() || len(l.spill.chunks) > 0 || l.backlogBytes() >= l.spillAfterBytes()
+	outage := pressing && l.outageLeaseLeft() > 0 && l.bucketLate()
+	if outage {
+		b.excused = l.spill.size
+	}
+	b.disksFull = pressing && l.disksLackRoom()
+	draining := l.cut.Index < l.spill.last().Index
+	if (outage || draining) && !b.disksFull && l.unspilledSize(l.shown) >= l.spillChunkBytes() {
+		l.spill.through = l.spillChunkEnd(l.shown)
+	}
+}
+
+// bucketLate reports whether the bucket fails, or takes far longer than it did. It is quicker to
+// say so than putsFail, since a small node's memory fills in a second or two.
+func (l *leader) bucketLate() bool {
+	if p := l.put; p != nil && p.landing == nil && l.now >= p.firstSent+l.lateAfter(l.headTook) {
+		return true
+	}
+	for _, u := range l.uploads {
+		if u.chunk == nil {
+			return l.uploadTook > 0 && l.now >= u.started+l.lateAfter(l.uploadTook) || l.putsFail()
+		}
+	}
+	return l.putsFail()
+}
+
+// disksLackRoom reports whether the backlog must stop growing. Writes that too few voters could
+// take would wait with their outcome unknown, so it is better to refuse them before they have a revision.
+func (l *leader) disksLackRoom() bool {
+	var full, able int
+	for _, v := range l.head.Voters {
+		switch p := l.peerFor(v); {
+		case p != nil && p.ack.DiskFull:
+			full++
+		case v == l.Self || p != nil && l.live(p):
+			able++
+		}
+	}
+	return l.DiskFull || full > 0 && able < l.head.Quorum
+}
+
+// cutSpilled uploads the spilled chunks that follow the last one cut, and reports whether none is left.
+func (l *leader) cutSpilled() bool {
+	for {
+		c, ok := l.spill.chunkAfter(l.cut.Index)
+		if !ok {
+			return true
+		}
+		// These take memory beside the log's, and the window alone would allow more than a backlog of them.
+		if len(l.uploads) >= uploadsMax || !l.hasRoom(c.size) || l.uploading() >= l.BacklogBytes/2 {
+			return false
+		}
+		u := &upload{after: l.cut, spilled: &c.Chunk, size: c.size, started: l.now}
+		l.uploads = append(l.uploads, u)
+		l.cut, l.cutAt = c.Last, l.now
+		l.send(u)
+	}
+}

@@ -1,0 +1,236 @@
+package protocol
+
+import (
+	"sort"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// In an outage the backlog can grow far larger than memory. So each node spills its oldest
+// unflushed entries to chunks on its own disk, and then trims its log as if they were flushed.
+//
+//  1. Only entries that a leader has called committed are spilled. They are never dropped, and they
+//     are the same in every log and in the bucket. So the spill is an immutable prefix of the log.
+//  2. An entry leaves the local log only once the bucket has it, or its spilled chunk is durable.
+//  3. The leader decides when to spill (backlog.go), and the others spill as far as it has. So a
+//     cluster whose bucket is well writes nothing twice, however heavy its load.
+
+// spill tracks the chunks on the local disk.
+type spill struct {
+	// chunks have no gap. The first starts at or before the flushed tip, and all end after it.
+	chunks  []spilledChunk
+	size    int64       // of chunks
+	through entry.Index // how far the log is to be spilled
+	writing bool
+	failed  bool // the last write failed, and its entries have yet to be spilled
+	retryAt MonoTime
+}
+
+type spilledChunk struct {
+	head.Chunk
+	size int64 // of its records
+}
+
+func (s *spill) add(c head.Chunk, size int64) {
+	s.chunks = append(s.chunks, spilledChunk{c, size})
+	s.size += size
+}
+
+// trim forgets the chunks of which the bucket has every entry. The Env deletes them by itself.
+func (s *spill) trim(tip entry.Index) {
+	for len(s.chunks) > 0 && s.chunks[0].Last.Index <= tip {
+		s.size -= s.chunks[0].size
+		s.chunks = s.chunks[1:]
+	}
+}
+
+// last returns the last spilled entry, or the zero position.
+func (s *spill) last() entry.Position {
+	if n := len(s.chunks); n > 0 {
+		return s.chunks[n-1].Last
+	}
+	return entry.Position{}
+}
+
+// chunkAfter returns the chunk that holds the entry after index.
+func (s *spill) chunkAfter(index entry.Index) (c spilledChunk, ok bool) {
+	i := sort.Search(len(s.chunks), func(i int) bool { return s.chunks[i].Last.Index > index })
+	if i == len(s.chunks) || index < s.chunks[i].After.Index {
+		return spilledChunk{}, false
+	}
+	return s.chunks[i], true
+}
+
+// resumeSpill takes over the chunks that an earlier process spilled, and makes the log start after them.
+func (m *Machine) resumeSpill(chunks []head.Chunk) {
+	if len(chunks) == 0 {
+		return
+	}
+	for _, c := range chunks {
+		m.spill.add(c, max(c.Bytes, c.Weight)) // near enough: a chunk does not say how much its entries replaced
+	}
+	end := m.spill.last()
+	if !m.log.contains(end) {
+		m.restartLog(end)
+	}
+	m.settled = end.Index
+	m.log.trimTo(0, end.Index)
+}
+
+// storedTip returns the last entry that the bucket or the spill holds.
+func (m *Machine) storedTip() entry.Position {
+	if len(m.spill.chunks) > 0 {
+		return m.spill.last()
+	}
+	return m.head.Tip
+}
+
+// heldAfter returns the index after which this node has every entry, in its spill or its log.
+func (m *Machine) heldAfter() entry.Index {
+	if len(m.spill.chunks) > 0 {
+		return min(m.spill.chunks[0].After.Index, m.log.base.Index)
+	}
+	return m.log.base.Index
+}
+
+// holdsTip reports whether the log, with the spill before it, passes through a flushed tip. The index is
+// enough to tell for the spill, because no two committed entries share one.
+func (m *Machine) holdsTip(tip entry.Position) bool {
+	return m.heldAfter() <= tip.Index && tip.Index < m.log.base.Index || m.log.contains(tip)
+}
+
+// unspilledSize returns the size of the entries through index that only the log holds.
+func (m *Machine) unspilledSize(through entry.Index) int64 {
+	from := m.storedTip().Index
+	if through <= from {
+		return 0
+	}
+	return m.log.size(through) - m.log.size(from)
+}
+
+// spillStuck reports whether this node must take no more entries, because it has not been able to spill
+// those that it has. It is restoring, or its disk is full or slow. Only committed entries count, so the
+// node never refuses the entry that would commit them. The leader's own limit bounds the others.
+func (m *Machine) spillStuck() bool {
+	return m.spill.through > m.storedTip().Index && m.unspilledSize(m.settled) >= m.BacklogBytes
+}
+
+// spillChunkEnd returns the last entry, no later than through, of the next chunk to spill.
+func (m *Machine) spillChunkEnd(through entry.Index) entry.Index {
+	first := m.storedTip().Index + 1
+	return first + entry.Index(sort.Search(int(through-first), func(i int) bool {
+		return m.unspilledSize(first+1+entry.Index(i)) > m.spillChunkBytes()
+	}))
+}
+
+// maybeSpill begins to write the next chunk, if one is due.
+func (m *Machine) maybeSpill() {
+	s, after := &m.spill, m.storedTip()
+	through := min(s.through, m.settled)
+	if through <= after.Index {
+		s.failed = false
+		return
+	}
+	// A takeover may use the disk's reserve, since no room comes back without a leader.
+	full := m.DiskFull && m.vacancy == nil
+	if s.writing || m.now < s.retryAt || full || m.restore.needed || !m.log.contains(after) {
+		return
+	}
+	// Entries that came during a restore are otherwise shown only with the next, and a stuck node takes no more.
+	m.publish(through)
+	through = m.spillChunkEnd(through)
+	size := m.unspilledSize(through)
+	s.writing = true
+	m.env.SpillChunk(after, m.log.records(after.Index, through), func(c head.Chunk, err error) { m.chunkSpilled(c, size, err) })
+}
+
+func (m *Machine) chunkSpilled(c head.Chunk, size int64, err error) {
+	s := &m.spill
+	s.writing = false
+	if err != nil {
+		if !s.failed {
+			m.logger.Error("the backlog cannot be moved to the disk; if this node leads or a quorum needs it, writes stop until it can or the bucket is back", "error", err)
+		}
+		s.failed, s.retryAt = true, m.now+m.BucketTimeout
+		return
+	}
+	if len(s.chunks) == 0 && c.Last.Index > m.head.Tip.Index {
+		m.logger.Info("the bucket is behind; moving the backlog to the disk", "flushed_revision", m.head.Tip.Revision)
+	}
+	s.failed = false
+	s.add(c, size)
+	s.trim(m.head.Tip.Index)
+}
+
+// sendSpilled answers a Fetch from the spill. It reads one chunk at a time for each peer.
+func (m *Machine) sendSpilled(p *peer, f *Fetch) {
+	c, ok := m.spill.chunkAfter(f.After.Index)
+	if !ok || p.readingSpill {
+		return
+	}
+	p.readingSpill = true
+	m.env.ReadSpilled(c.Chunk, f.After.Index, func(entries []*entry.Entry, err error) {
+		p.readingSpill = false
+		if err != nil {
+			m.logger.Warn("cannot read the backlog from the disk for another node", "node", p.name, "error", err)
+			return
+		}
+		m.env.Send(p.name, &Fetched{Attempt: f.Attempt, Entries: entries, Spilled: true})
+	})
+}
+
+// lastCommitted returns the last entry that is known to be committed, in a log that holds the flushed tip.
+func (m *Machine) lastCommitted() entry.Position {
+	return m.log.position(max(m.settled, m.head.Tip.Index))
+}
+
+// catchUp is called while the leader's log starts after the end of this one. What lies between
+// comes from the leader's spill if this node lacks nothing before that, and else from the bucket.
+func (m *Machine) catchUp(s *follower, a *Append) {
+	if a.After.Index <= a.Spilled && m.holdsTip(m.head.Tip) {
+		s.fetchThrough = a.After.Index
+		m.fetchSpilled(s)
+	} else {
+		m.fallBehind(a.After)
+	}
+}
+
+// fetchSpilled asks the leader for the next of the entries that have left its memory.
+func (m *Machine) fetchSpilled(s *follower) {
+	if m.now >= s.fetchAt && m.settled < s.fetchThrough && !m.spillStuck() {
+		s.fetchAt = m.now + m.BucketTimeout
+		m.env.Send(s.leader.Name, &Fetch{After: m.lastCommitted()})
+	}
+}
+
+// acceptSpilled adds entries from another node's spill to the log. They are committed, so every later
+// leader has them too, and a node may take them whatever it has sealed. A candidate therefore need not
+// keep them apart until it has won, which could take more memory than it has.
+func (m *Machine) acceptSpilled(entries []*entry.Entry) {
+	if m.leader != nil || m.put != nil || !m.holdsTip(m.head.Tip) {
+		return
+	}
+	known := m.lastCommitted().Index
+	for len(entries) > 0 && entries[0].Index <= known {
+		entries = entries[1:]
+	}
+	if len(entries) == 0 {
+		return
+	}
+	if after := entries[0].Index - 1; after > m.log.last().Index || !entries[0].Follows(m.log.position(after)) {
+		return
+	}
+	last := entries[len(entries)-1]
+	m.observeEpoch(last.Epoch) // the sender may have spilled them after it followed a later leader
+	m.accept(entries)
+	m.publish(last.Index)
+	m.spill.through = max(m.spill.through, last.Index)
+	if s := m.source; s != nil {
+		s.fetchAt, s.ackDue = 0, true
+		m.fetchSpilled(s)
+	}
+	if v := m.vacancy; v != nil {
+		v.attempt = nil // the next one starts from the longer log
+	}
+}

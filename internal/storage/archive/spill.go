@@ -1,0 +1,270 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/wal"
+)
+
+const (
+	// SpillDir is the folder of the data directory that holds the spill.
+	SpillDir       = "backlog"
+	spillDraftName = "draft"
+	// spillEpoch stands in a spilled chunk for the epoch of its writer. No leader has it, so a
+	// spilled chunk never shares a name with one in the bucket.
+	spillEpoch entry.Epoch = 0
+	// spillSyncBytes are written at a time, so that a sync of the local log never waits behind more.
+	spillSyncBytes = 512 << 10
+)
+
+// ErrSpillTrimmed says that a spilled chunk was deleted while it was being read, because the
+// bucket now has its entries. Read them there.
+var ErrSpillTrimmed = errors.New("the spilled chunk has been flushed and deleted")
+
+// A Spill is a gapless run of chunks on the local disk, which holds committed entries that the
+// bucket lacks. An Archive reads them like any other chunks, given the manifest from Spilled.
+//
+// Unlike the disk cache, a spill is durable, because the local log is trimmed of the entries that
+// it holds. Damage to it is therefore damage to the log. It is safe for concurrent use.
+type Spill struct {
+	fs     wal.FS
+	dir    string
+	chunks atomic.Pointer[[]head.Chunk] // elements are never modified; each has a durable file
+
+	mu       sync.Mutex // is held while a file is written or deleted, and guards the rest
+	packer   packer
+	garbage  []string // the files to delete, oldest first
+	doubtful string   // the path of a chunk whose write failed, and which may exist
+}
+
+// NewSpill returns an empty spill in a data directory. It does no I/O.
+func NewSpill(fs wal.FS, dataDir string) *Spill {
+	s := &Spill{fs: fs, dir: filepath.Join(dataDir, SpillDir)}
+	s.set(nil)
+	return s
+}
+
+// Chunks returns the spilled chunks, oldest first. The caller must not modify them. s may be nil.
+func (s *Spill) Chunks() []head.Chunk {
+	if s == nil {
+		return nil
+	}
+	return slices.Clip(*s.chunks.Load())
+}
+
+func (s *Spill) set(chunks []head.Chunk) { s.chunks.Store(&chunks) }
+
+// spillFile returns the name of the file that holds an object. Such names sort in the order of the log.
+func spillFile(object string) string { return strings.ReplaceAll(object, "/", "_") }
+
+func spilledObject(file string) string { return strings.ReplaceAll(file, "_", "/") }
+
+// isSpilled reports whether an object's name is that of a spilled chunk.
+func isSpilled(object string) bool {
+	name, ok := parseName(object)
+	return ok && name.kind == chunksPrefix && name.writer == spillEpoch
+}
+
+// Load finds the chunks that an earlier process spilled, and checks every byte of them. It is
+// meant for wal.Options.Check. After an error the spill is empty.
+func (s *Spill) Load() error {
+	files, err := s.fs.List(s.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	s.garbage = slices.DeleteFunc(files, func(file string) bool { return !isSpilled(spilledObject(file)) })
+	if len(s.garbage) == 0 {
+		return nil
+	}
+	var chunks []head.Chunk
+	for _, file := range s.garbage {
+		c, err := s.check(file)
+		if n := len(chunks); err == nil && n > 0 && chunks[n-1].Last != c.After {
+			err = fmt.Errorf("%w: it does not follow %v", codec.ErrCorrupt, chunks[n-1].Last)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", filepath.Join(SpillDir, file), err)
+		}
+		chunks = append(chunks, c)
+	}
+	// A process that was killed may have left the last name in the page cache only.
+	if err := s.fs.SyncDir(s.dir); err != nil {
+		return err
+	}
+	s.garbage = nil
+	s.set(chunks)
+	return nil
+}
+
+func (s *Spill) check(file string) (head.Chunk, error) {
+	data, err := s.fs.ReadFile(filepath.Join(s.dir, file))
+	if err != nil {
+		return head.Chunk{}, err
+	}
+	sections, err := splitSections(spilledObject(file), 0, data[:max(0, len(data)-trailerBytes)])
+	if err != nil {
+		return head.Chunk{}, err
+	}
+	footer, err := decodeFooter(sections[max(0, len(sections)-footerSections):], int64(len(data)))
+	if err != nil {
+		return head.Chunk{}, err
+	}
+	return footer.chunks[0].Chunk, nil
+}
+
+// Resume keeps the loaded chunks that continue h's history, and returns them. It deletes the rest.
+// h must have passed the check for a rollback.
+func (s *Spill) Resume(h *head.Head) []head.Chunk {
+	through := h.Tip.Index
+	if kept := endingAfter(s.Chunks(), through); len(kept) > 0 {
+		// A recovery may have discarded any entry of an earlier epoch.
+		if first := kept[0]; first.Cluster != h.Cluster || first.Last.Epoch < h.Recovered || first.After.Index > h.Tip.Index {
+			through = kept[len(kept)-1].Last.Index
+		}
+	}
+	_ = s.Trim(through) // the next write tries again, and reports a failure
+	return s.Chunks()
+}
+
+func endingAfter(chunks []head.Chunk, index entry.Index) []head.Chunk {
+	return chunks[sort.Search(len(chunks), func(i int) bool { return chunks[i].Last.Index > index }):]
+}
+
+// Trim deletes the chunks of which the bucket has every entry. It does no I/O if there are none.
+func (s *Spill) Trim(tip entry.Index) (err error) {
+	s.mu.Lock()
+	s.forget(tip)
+	s.mu.Unlock()
+	for more := true; more && err == nil; { // a write may come between two deletions
+		s.mu.Lock()
+		more, err = s.removeOldest()
+		s.mu.Unlock()
+	}
+	return err
+}
+
+// forget makes garbage of the chunks that end no later than an index.
+func (s *Spill) forget(through entry.Index) {
+	all := *s.chunks.Load()
+	kept := endingAfter(all, through)
+	for _, c := range all[:len(all)-len(kept)] {
+		s.garbage = append(s.garbage, spillFile(ChunkName(c)))
+	}
+	if len(kept) == 0 {
+		kept, s.packer = nil, packer{}
+	}
+	s.set(kept)
+}
+
+// removeOldest deletes one file of the garbage. Each deletion is durable before the next, so that a crash leaves no gap.
+func (s *Spill) removeOldest() (more bool, err error) {
+	if len(s.garbage) == 0 {
+		return false, nil
+	}
+	if err := s.fs.Remove(filepath.Join(s.dir, s.garbage[0])); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return true, err
+	}
+	if err := s.fs.SyncDir(s.dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return true, err
+	}
+	s.garbage = s.garbage[1:]
+	return len(s.garbage) > 0, nil
+}
+
+// add durably stores a chunk of the records. If they do not follow the spill, they begin a new one.
+func (s *Spill) add(cluster uint64, after entry.Position, records []entry.Record, blockBytes int) (head.Chunk, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if chunks := s.Chunks(); len(chunks) == 0 || chunks[len(chunks)-1].Last != after {
+		if err := s.begin(after.Index); err != nil {
+			return head.Chunk{}, err
+		}
+	}
+	c := s.packer.packChunk(cluster, spillEpoch, after, records, blockBytes).chunks[0].Chunk
+	if err := s.write(); err != nil {
+		return head.Chunk{}, err
+	}
+	s.set(append(*s.chunks.Load(), c))
+	return c, nil
+}
+
+// begin leaves an empty folder, since a file from an earlier spill would make a gap.
+func (s *Spill) begin(flushed entry.Index) (err error) {
+	s.forget(flushed)
+	err = s.fs.MakeDir(s.dir)
+	for more := true; more && err == nil; {
+		more, err = s.removeOldest()
+	}
+	return err
+}
+
+// write durably stores the object that s.packer holds.
+func (s *Spill) write() error {
+	if s.doubtful != "" {
+		// It may end elsewhere than this one, and the two would not follow each other.
+		if err := s.fs.Remove(s.doubtful); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := s.fs.SyncDir(s.dir); err != nil {
+			return err
+		}
+	}
+	draft := filepath.Join(s.dir, spillDraftName)
+	f, err := s.fs.Open(draft, true)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writeInPieces(f, s.packer.object), f.Close()); err != nil {
+		_ = s.fs.Remove(draft) // only to give the log its room back
+		return err
+	}
+	s.doubtful = filepath.Join(s.dir, spillFile(s.packer.name))
+	if err := s.fs.Rename(draft, s.doubtful); err != nil {
+		return err
+	}
+	if err := s.fs.SyncDir(s.dir); err != nil {
+		return err
+	}
+	s.doubtful = ""
+	return nil
+}
+
+func writeInPieces(f wal.File, data []byte) error {
+	var at int64
+	for piece := range slices.Chunk(data, spillSyncBytes) {
+		if _, err := f.WriteAt(piece, at); err != nil {
+			return err
+		}
+		if err := f.Sync(); err != nil {
+			return err
+		}
+		at += int64(len(piece))
+	}
+	return nil
+}
+
+// read returns a range of a spilled chunk's object, or as much of it as the file has.
+func (s *Spill) read(object string, offset, bytes int64) ([]byte, error) {
+	data, err := s.fs.ReadRange(filepath.Join(s.dir, spillFile(object)), offset, bytes)
+	if errors.Is(err, fs.ErrNotExist) {
+		name, _ := parseName(object)
+		if chunks := s.Chunks(); len(chunks) == 0 || name.last <= chunks[0].After.Index {
+			return nil, ErrSpillTrimmed
+		}
+		return nil, nil // which its reader takes for damage
+	}
+	return data, err
+}

@@ -1,0 +1,156 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// The calls in this file write, read and upload the chunks of Options.Spill.
+
+// Spilled returns a manifest of the spilled chunks, which is zero if there are none. Its floor is at or
+// before the tip of the newest head that this node knows.
+func (a *Archive) Spilled() head.Manifest {
+	chunks := a.opts.Spill.Chunks()
+	if len(chunks) == 0 {
+		return head.Manifest{}
+	}
+	return head.Manifest{Floor: chunks[0].After, Tip: chunks[len(chunks)-1].Last, Chunks: chunks}
+}
+
+// SpilledRevision returns the last revision in the spill, or 0. It is cheap.
+func (a *Archive) SpilledRevision() int64 {
+	if chunks := a.opts.Spill.Chunks(); len(chunks) > 0 {
+		return chunks[len(chunks)-1].Last.Revision
+	}
+	return 0
+}
+
+// SpillChunk is like PutChunk, but adds the chunk to the spill, and returns once it is durable there.
+// The records must be committed. They must follow the spill or else the flushed tip, and in that case
+// the bucket must have all that was spilled before.
+func (a *Archive) SpillChunk(cluster uint64, after entry.Position, records []entry.Record) (head.Chunk, error) {
+	return a.opts.Spill.add(cluster, after, records, a.opts.BlockBytes)
+}
+
+// recordsAfter returns c's records after an index.
+func (a *Archive) recordsAfter(ctx context.Context, c head.Chunk, after entry.Index) ([]entry.Record, error) {
+	blocks, err := a.DownloadChunk(ctx, c, nil)
+	if err != nil {
+		return nil, err
+	}
+	records, err := a.decodeChunk(c, blocks)
+	return slices.DeleteFunc(records, func(r entry.Record) bool { return r.Index <= after }), err
+}
+
+// EntriesAfter returns c's entries after an index.
+func (a *Archive) EntriesAfter(ctx context.Context, c head.Chunk, after entry.Index) ([]*entry.Entry, error) {
+	records, err := a.recordsAfter(ctx, c, after)
+	entries := make([]*entry.Entry, len(records))
+	for i, r := range records {
+		entries[i] = r.Entry
+	}
+	return entries, err
+}
+
+// PutSpilled is PutChunk for the records of a spilled chunk that follow after.
+func (a *Archive) PutSpilled(ctx context.Context, epoch entry.Epoch, after entry.Position, c head.Chunk) (head.Chunk, error) {
+	if after != c.After {
+		records, err := a.recordsAfter(ctx, c, after.Index)
+		if err != nil {
+			return head.Chunk{}, err
+		}
+		if !records[0].Follows(after) {
+			return head.Chunk{}, fmt.Errorf("%s: %w", spillFile(ChunkName(c)), errDiverged)
+		}
+		return a.PutChunk(ctx, c.Cluster, epoch, after, records)
+	}
+	_, sections, err := a.download(ctx, chunkObject(c), 0, c.Bytes-trailerBytes, nil)
+	if err != nil {
+		return head.Chunk{}, err
+	}
+	body := sections[:max(0, len(sections)-footerSections)]
+	footer, err := source{chunk: c}.decodeTable(sections[len(body):])
+	if err != nil {
+		return head.Chunk{}, a.damaged(ChunkName(c), err)
+	}
+	p := a.packers.get()
+	return a.putPacked(ctx, &p, p.relabelChunk(epoch, body, footer))
+}
+
+// relabelChunk is packChunk for a chunk that differs from another only in its writer. An object's name and
+// footer tell that, and its checksums cover the name. But nothing has to be decompressed.
+func (p *packer) relabelChunk(epoch entry.Epoch, body []section, footer *table) *table {
+	l := footer.chunks[0]
+	l.Epoch = epoch
+	p.begin(ChunkName(l.Chunk), 2*(l.Bytes+binary.MaxVarintLen64))
+	for _, s := range body {
+		p.object = appendPacked(p.object, p.name, s)
+	}
+	p.block = l.append(entry.AppendPosition(p.block, l.After))
+	p.endBlock()
+	p.object = appendPacked(p.object, p.name, footer.keys)
+	p.object = binary.LittleEndian.AppendUint64(p.object, uint64(l.Footer))
+	l.Bytes = int64(len(p.object))
+	return &table{chunks: []layout{l}, keys: bytes.Clone(footer.keys)}
+}
+
+// ReadSpilledValues is ReadValues for those of kvs that spilled entries wrote. It returns kvs with
+// those elements set to nil. If the spill is trimmed meanwhile, it may yield a value twice.
+func (a *Archive) ReadSpilledValues(ctx context.Context, kvs []*entry.KeyValue, yield func(i int, value []byte)) (rest []*entry.KeyValue, err error) {
+	m := a.Spilled()
+	if len(m.Chunks) == 0 {
+		return kvs, nil
+	}
+	spilled, rest := make([]*entry.KeyValue, len(kvs)), slices.Clone(kvs)
+	for i, kv := range kvs {
+		if kv != nil && m.Floor.Revision < kv.ModRevision && kv.ModRevision <= m.Tip.Revision {
+			spilled[i], rest[i] = kv, nil
+		}
+	}
+	err = a.ReadValues(ctx, m, spilled, yield)
+	if errors.Is(err, ErrSpillTrimmed) {
+		return a.ReadSpilledValues(ctx, kvs, yield)
+	}
+	return rest, err
+}
+
+// replaySpilled brings r.state to the end of the spill, if the spill goes on from it.
+func (r *restorer) replaySpilled(ctx context.Context) error {
+	m, at := r.Spilled(), r.state.Position().Index
+	if at < m.Floor.Index || at >= m.Tip.Index {
+		return nil
+	}
+	return r.replay(ctx, m)
+}
+
+// saveSpilled uploads the spilled entries after the tip that seen records, as ordinary chunks. They
+// lead from there to a saved log, so a recovery finds them all. It gives up once a leader flushes again.
+func (a *Archive) saveSpilled(ctx context.Context, seen head.Mark) error {
+	spilled := a.Spilled()
+	for _, c := range endingAfter(spilled.Chunks, seen.Tip.Index) {
+		if a.Spilled().Floor.Index > max(spilled.Floor.Index, seen.Tip.Index) {
+			return ErrSpillTrimmed
+		}
+		after := c.After
+		if after.Index < seen.Tip.Index {
+			after = seen.Tip
+		}
+		err := a.retry(ctx, func() error {
+			_, err := a.PutSpilled(ctx, max(seen.Epoch, c.Last.Epoch), after, c)
+			return err
+		})
+		if errors.Is(err, errDiverged) {
+			return nil // the spill is from before a recovery
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+)
+
+// drawOutages has dice of its own, like drawValues. A third of the runs get long outages,
+// and so little memory that the backlog soon moves to the disks.
+func (p *plan) drawOutages(d dice) {
+	c := &p.config
+	p.outageLease = pick(d, 0, 2*c.Lease, p.outageLease, p.outageLease)
+	if !d.chance(1.0 / 3) {
+		return
+	}
+	p.longOutages, p.outageLease = true, max(p.outageLease, 2*c.Lease)
+	c.BacklogBytes, c.RecentBytes = pick[int64](d, 4<<10, 16<<10, 64<<10), pick[int64](d, 1<<10, 16<<10)
+	p.memoryBytes = p.memoryNeeded()
+}
+
+// beginOutages takes the bucket away again and again while the faults last, so that they strike in outages and in drains.
+func (w *world) beginOutages() {
+	if !w.longOutages || len(w.kinds) == 0 {
+		return
+	}
+	var end func()
+	heal := bucketOutage(w, nil)
+	end = func() {
+		end = func() {}
+		heal()
+	}
+	w.active = append(w.active, &end)
+	w.after(w.between(3*second, 15*second), func() {
+		end()
+		w.after(w.between(200*ms, 5*second), w.beginOutages)
+	})
+}
+
+// SpillChunk implements protocol.Env. The spill shares the disk, and so its faults, with the log.
+func (p *process) SpillChunk(after entry.Position, records []entry.Record, done func(head.Chunk, error)) {
+	w, n := p.w, p.node
+	last := records[len(records)-1].Position
+	if p.spilling != nil {
+		w.fail("%v has two writes of its spill in flight", p.self)
+	}
+	if last.Index > w.shown || w.states[last.Index].Position() != last {
+		w.fail("%v spills %v, which is not committed", p.self, last)
+	}
+	w.spilled = max(w.spilled, last.Index)
+	p.spilling = func() (head.Chunk, error) {
+		return p.archive.SpillChunk(p.head.Cluster, after, p.withPrevious(records))
+	}
+	w.after(max(0, n.diskHangs-w.now)+w.about(w.diskLatency), func() {
+		if p.dead {
+			return
+		}
+		if n.diskFails {
+			n.failDiskAfter(w.IntN(6))
+		}
+		c, err := p.spilling()
+		p.spilling = nil
+		n.disk.Inject(nil)
+		full := (w.diskBytes > 0 || n.diskResized) && errors.Is(err, syscall.ENOSPC)
+		if err != nil && !n.diskFails && !full {
+			w.fail("%v cannot spill to a sound disk: %v", p.self, err)
+		}
+		p.do(fromDisk, func() { done(c, err) })
+	})
+}
+
+// abandonSpill leaves the spill as a process does that dies in mid-write.
+func (p *process) abandonSpill() {
+	if p.spilling != nil {
+		p.node.failDiskAfter(p.w.IntN(8))
+		_, _ = p.spilling()
+		p.node.disk.Inject(nil)
+	}
+}
+
+// trimSpill deletes, in a while, the spilled chunks that the process's head has flushed.
+func (p *process) trimSpill() {
+	if len(p.spill.Chunks()) > 0 {
+		p.after(p.w.about(p.w.diskLatency), func() { _ = p.spill.Trim(p.head.Tip.Index) })
+	}
+}
+
+// diskFull reports whether the backlog would take the room that the log needs, as package node reckons it.
+func (n *node) diskFull() bool {
+	return n.diskCapacity > 0 && n.diskCapacity-n.disk.UsedBytes() < n.w.diskReserveBytes
+}
+
+// ReadSpilled implements protocol.Env.
+func (p *process) ReadSpilled(c head.Chunk, after entry.Index, done func([]*entry.Entry, error)) {
+	w := p.w
+	w.spillReads++
+	ask(p, done, func() ([]*entry.Entry, error) {
+		if err := p.sleep(p.ctx, max(0, p.node.diskHangs-w.now)+w.about(w.diskLatency)); err != nil {
+			return nil, err
+		}
+		entries, err := p.archive.EntriesAfter(p.ctx, c, after)
+		if err != nil && !errors.Is(err, archive.ErrSpillTrimmed) && !p.node.damaged {
+			w.fail("%v cannot read its spill from a sound disk: %v", p.self, err)
+		}
+		return entries, err
+	})
+}
+
+// PutSpilled implements protocol.Env.
+func (p *process) PutSpilled(epoch entry.Epoch, after entry.Position, c head.Chunk, done func(head.Chunk, error)) func() {
+	ctx, cancel := context.WithCancel(p.guardData(epoch))
+	ask(p, done, func() (head.Chunk, error) {
+		defer cancel()
+		return p.archive.PutSpilled(ctx, epoch, after, c)
+	})
+	return cancel
+}
+
+// stored returns the last entry that the process can read from the bucket or from its spill.
+func (p *process) stored() entry.Index { return max(p.head.Tip.Index, p.archive.Spilled().Tip.Index) }
+
+// loadSpilled loads those of kvs that spilled entries wrote.
+func (p *process) loadSpilled(kvs []*entry.KeyValue) {
+	wanted := slices.Clone(kvs)
+	_, err := p.archive.ReadSpilledValues(p.ctx, wanted, func(i int, value []byte) { kvs[i] = wanted[i].WithValue(slices.Clone(value)) })
+	if err != nil && !p.dead && !p.node.damaged {
+		p.w.fail("%v cannot read values from its spill: %v", p.self, err)
+	}
+}
+
+// findWithoutCache looks for a value in the recent records, and then in the spill.
+func (p *process) findWithoutCache(id entry.ValueID) ([]byte, bool) {
+	if value, found := p.Find(id); found {
+		return value, true
+	}
+	for _, c := range p.spill.Chunks() {
+		if id.Revision <= c.After.Revision || id.Revision > c.Last.Revision {
+			continue
+		}
+		entries, _ := p.archive.EntriesAfter(p.ctx, c, 0)
+		for _, e := range entries {
+			if value, found := e.Value(id); found {
+				return value, true
+			}
+		}
+	}
+	return nil, false
+}
