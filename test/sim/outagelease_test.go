@@ -8,6 +8,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 )
 
+var outages = map[string]fault{"down": bucketOutage, "refusing puts": refusedPuts}
+
 // outagePlan has a short lease, so that an outage soon outlasts it.
 func outagePlan(nodes int, outageLease time.Duration) plan {
 	p := usualPlan(nodes, 3)
@@ -39,17 +41,14 @@ func TestAQuorumConfirmsWritesUntilTheOutageLeaseEnds(t *testing.T) {
 	for name, outage := range outages {
 		t.Run(name, func(t *testing.T) {
 			tellWithOutageLease(t, outagePlan(3, 20*second), func(w *world) {
-				leader, epoch, heal := w.holder().process, w.head.Epoch, outage(w, nil)
+				leader, heal := w.holder().process, outage(w, nil)
 				w.expectGap(15*second, second)
 				left := leader.replica.Status().OutageLeaseLeft
 				w.expect(0 < left && left < 6*second, "the leader says how much is left")
 				w.runFor(left + second)
 				w.expectNoWrites(2 * second)
-				w.awaitReads(second)
+				w.requireReads()
 				heal()
-				w.awaitService(mendLimit, w.nodes...)
-				w.runFor(w.config.Lease)
-				w.expect(w.head.Epoch == epoch, "the leader stays")
 			})
 		})
 	}
@@ -193,14 +192,19 @@ func TestOneSealDoesNotDeposeALeaderInAnOutage(t *testing.T) {
 func TestNoHandoverIsRiskedOnABucketThatIsBackForAMoment(t *testing.T) {
 	tellWithOutageLease(t, outagePlan(3, time.Hour), func(w *world) {
 		leader, healLeader := w.holder(), w.holder().cutFromBucket()
-		heal := writeOutage(w, nil)
+		refusePuts := func(refuse bool) {
+			for _, n := range w.nodes {
+				n.weather.refusesPuts = refuse
+			}
+		}
+		refusePuts(true)
 		w.runFor(w.config.Lease)
-		heal()
+		refusePuts(false)
 		w.runFor(5 * second)
-		heal = writeOutage(w, nil)
+		refusePuts(true)
 		w.expectGap(3*second, second)
 		w.expect(w.holder() == leader, "the leader stays")
-		heal()
+		refusePuts(false)
 		w.runFor(15 * second)
 		w.expect(w.holder() != leader, "it hands over once only its own way to the bucket is cut")
 		healLeader()

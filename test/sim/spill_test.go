@@ -55,11 +55,12 @@ func TestALongBacklogWaitsOnTheDisksAndDrainsUnderLoad(t *testing.T) {
 	for name, outage := range outages {
 		t.Run(name, func(t *testing.T) {
 			tellWithOutageLease(t, spillPlan(3), func(w *world) {
-				heal := outage(w, nil)
+				epoch, heal := w.head.Epoch, outage(w, nil)
 				w.spillFor(12 * second)
 				heal()
 				w.awaitDrained()
 				w.expectGap(second, second)
+				w.expect(w.head.Epoch == epoch, "the leader stays")
 			})
 		})
 	}
@@ -145,7 +146,7 @@ func TestADiskThatLacksSpilledEntriesVouchesForNothing(t *testing.T) {
 			for _, file := range deleted {
 				_ = disk.Remove(file)
 			}
-			spill := archive.NewSpill(disk, dataDir, 0)
+			spill := archive.NewSpill(disk, dataDir)
 			_, local, err := wal.Open(disk, dataDir, wal.Options{Node: n.name, Incarnation: 1, SegmentBytes: segmentBytes, Check: spill.Load})
 			w.expect(err == nil, "the log opens")
 			start := protocol.Start{Base: local.Base, Entries: local.Entries, Spilled: spill.Chunks()}
@@ -214,7 +215,7 @@ func TestWritesAreRefusedWhileTheDisksHaveNoRoomToSpill(t *testing.T) {
 				w.runFor(2 * w.config.BucketTimeout)
 				s := leader.process.replica.Status()
 				w.expect(s.Committed == s.Last.Index, "no write is left in doubt")
-				w.awaitReads(second)
+				w.requireReads()
 				for _, n := range nodes {
 					n.resizeDisk(0)
 				}
@@ -244,7 +245,7 @@ func TestAFollowerThatRestartsAfterALongOutageServesBeforeTheDrainEnds(t *testin
 	for _, emptied := range []bool{false, true} {
 		t.Run(fmt.Sprint("emptied: ", emptied), func(t *testing.T) {
 			tellWithOutageLease(t, spillPlan(3), func(w *world) {
-				heal, n := writeOutage(w, nil), w.follower()
+				heal, n := refusedPuts(w, nil), w.follower()
 				w.spillFor(12 * second)
 				n.losePower()
 				w.spillFor(12 * second)
