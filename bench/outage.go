@@ -54,12 +54,12 @@ func outageCommand() *cobra.Command {
 	o.addSystemFlags(cmd)
 	cmd.Flags().DurationVar(&o.duration, "duration", 10*time.Minute, "how long the bucket is down")
 	cmd.Flags().DurationVar(&o.calm, "calm", time.Minute, "how long to measure before the outage")
-	cmd.Flags().StringVar(&o.kind, "kind", string(emulator.OutageErrors), "how the bucket is down: errors, silence or writes")
+	cmd.Flags().StringVar(&o.kind, "kind", string(emulator.OutageErrors), "how the bucket is down: errors or silence")
 	return cmd
 }
 
 func (o *outage) run(ctx context.Context) error {
-	if err := checkChoices("kind", []string{o.kind}, []string{string(emulator.OutageErrors), string(emulator.OutageSilence), string(emulator.OutageWrites)}); err != nil {
+	if err := checkChoices("kind", []string{o.kind}, []string{string(emulator.OutageErrors), string(emulator.OutageSilence)}); err != nil {
 		return err
 	}
 	o.report.Outage = &o.result

@@ -38,6 +38,9 @@ func recoverCommand() *cobra.Command {
 	// journal/bug-K2-recover-refuses.md and journal/bug-O6-the-last-copy.md.
 	flags.BoolVar(&options.AcceptLoss, "accept-loss", false, "go on even though the command has named a way that loses less")
 	giveUp := flags.StringSlice("give-up", nil, "`names` of the nodes that are gone for good, with commas between; writes that only they hold are lost")
+	// This saves waiting out --outage-lease, which takes hours. It is off because nodes that are only cut off would go on confirming
+	// writes that are then dropped. Give it once you have seen that they are stopped. See journal/460-the-outage-lease.md.
+	flags.BoolVar(&options.AssumeStopped, "assume-stopped", false, "do not wait for the --outage-lease of the nodes that are given up; if they are running after all, what they go on confirming is lost")
 	// The command once dialled the nodes. Scripts that still say how keep working.
 	for _, name := range []string{"reply-listen", "reply-advertise", "peer-cert-file", "peer-key-file", "peer-trusted-ca-file"} {
 		flags.String(name, "", "")
@@ -58,7 +61,8 @@ func recoverCommand() *cobra.Command {
 		options.GiveUp = strings.Fields(strings.Join(*giveUp, " "))
 		plan, err := recovery.NewPlan(cmd.Context(), a, options)
 		if unheard, ok := errors.AsType[*recovery.UnheardError](err); ok {
-			return fmt.Errorf("%w.\nIf they are gone for good, make sure that they stay stopped, and give up what only they hold:\n\n  %s",
+			return fmt.Errorf("%w.\nIf they are gone for good, make sure that they stay stopped, and give up what only they hold.\n"+
+				"If they may be a quorum, this waits for their --outage-lease to end, unless you add --assume-stopped:\n\n  %s",
 				err, commandGivingUp(cmd, append(options.GiveUp, unheard.Nodes...)))
 		}
 		if err != nil {

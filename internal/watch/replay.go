@@ -130,12 +130,14 @@ func (r *replayer) run(ctx context.Context) {
 // passFor returns the pass that w should board, or nil if it must wait.
 func (r *replayer) passFor(w *watcher) (best *pass, isNew bool) {
 	_, inMemory := r.hub.history.Recent(w.next)
+	spilled := r.hub.history.IsSpilled(w.next)
 	var young *pass
 	rivals, selectiveRivals := 0, 0
 	for _, p := range r.passes {
 		switch {
 		case p.offshoot || p.pace != w.pace || p.fromMemory != inMemory:
 		case !inMemory && !(r.near(p.position, w.next) && r.near(w.next, p.position)):
+		case !inMemory && r.hub.history.IsSpilled(p.position) != spilled: // one of them may wait for hours for the bucket
 		case p.selective:
 			selectiveRivals++
 		case p.position <= w.next:

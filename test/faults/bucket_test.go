@@ -80,7 +80,7 @@ func TestWithoutTheBucketWritesStopWhenTheLeaseLapsesAndReadsGoOn(t *testing.T) 
 	parallel(t)
 	for _, outage := range []emulator.Outage{emulator.OutageErrors, emulator.OutageSilence} {
 		t.Run(string(outage), func(t *testing.T) {
-			tr := begin(t, setup{flags: []string{"--lease", shortLease.String()}})
+			tr := begin(t, setup{flags: []string{"--lease", shortLease.String(), "--outage-lease", "0"}})
 			tr.setBucket(func(s *emulator.Settings) { s.Outage = outage })
 			lapsed := tr.load.Now() + shortLease
 			time.Sleep(shortLease)
@@ -96,7 +96,7 @@ func TestWithoutTheBucketWritesStopWhenTheLeaseLapsesAndReadsGoOn(t *testing.T) 
 }
 
 func TestWithoutTheBucketWritesStopWhenTheBacklogFillsAndReadsGoOn(t *testing.T) {
-	tr := begin(t, setup{flags: []string{"--lease", "10m", "--backlog-bytes", sized("300000", "200000000")}})
+	tr := begin(t, setup{flags: []string{"--lease", "10m", "--outage-lease", "0", "--backlog-bytes", sized("300000", "200000000")}})
 	tr.setBucket(func(s *emulator.Settings) { s.Outage = emulator.OutageErrors })
 	tr.must(cluster.Await(tr.patience(), "writes to stop", func(context.Context) error {
 		was := tr.load.Revision()

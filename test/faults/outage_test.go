@@ -168,7 +168,10 @@ func TestDisksThatTheBacklogFillsRefuseWritesAndLoseNone(t *testing.T) {
 		if spilledChunks(n) < 16 || ranOutOfSpace(n) {
 			t.Errorf("%s has spilled %d chunks; it ran out of space: %v", n, spilledChunks(n), ranOutOfSpace(n))
 		}
-		b.requireAllOn(n)
+		client := clustertest.Client(t, n.ClientAddress)
+		_, err := client.Get(b.patience(), "/") // so that the node has caught up
+		b.must(err)
+		b.requireAllAt(n, client)
 	}
 
 	b.setBucket(func(*emulator.Settings) {})

@@ -66,7 +66,7 @@ func (b *dyingBucket) Delete(_ context.Context, name string) error {
 
 // runRecover does what the command does.
 func (s *lossScene) runRecover(ctx context.Context, b bucket.Bucket) (said string, _ error) {
-	plan, err := recovery.NewPlan(ctx, archive.New(b, archive.Options{}), recovery.Options{GiveUp: names(s.Nodes()), Logger: slog.New(slog.DiscardHandler)})
+	plan, err := recovery.NewPlan(ctx, archive.New(b, archive.Options{}), recovery.Options{AssumeStopped: true, GiveUp: names(s.Nodes()), Logger: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return "", err
 	}

@@ -203,7 +203,7 @@ func TestRecoverRefusesWhileAnEmptyNodeUnderTheMissingNameWouldDo(t *testing.T) 
 	}
 	// A node that is slow to start has saved no log, so the command is run until both have, and never confirmed.
 	s.must(cluster.Await(s.ctx, "both nodes to save their logs", func(context.Context) error {
-		said, _ := s.cairn("no\n", "recover", giveUp(gone))
+		said, _ := s.cairn("no\n", "recover", assumeStopped, giveUp(gone))
 		if strings.Contains(said, "Type yes") {
 			t.Fatal("recover did not refuse")
 		}

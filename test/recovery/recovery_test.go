@@ -32,10 +32,10 @@ type scene struct {
 	leader, other, survivor *cluster.Node
 }
 
-func start(t *testing.T) *scene {
+func start(t *testing.T, flags ...string) *scene {
 	t.Parallel()
 	s := &scene{t: t}
-	s.begin(cluster.Config{Nodes: 1, Flags: []string{"--lease", "3s", "--flush-interval", "1h", "--leader-timeout", "2s"}})
+	s.begin(cluster.Config{Nodes: 1, Flags: append([]string{"--lease", "3s", "--flush-interval", "1h", "--leader-timeout", "2s"}, flags...)})
 	// Alone, a node confirms through the bucket.
 	s.put(s.Nodes()[0], "flushed", "")
 	for range 2 {
@@ -95,8 +95,11 @@ func (s *scene) recover(mentions ...string) {
 // recoverWithout gives up what only those nodes have.
 func (s *scene) recoverWithout(gone []*cluster.Node, mentions ...string) {
 	s.t.Helper()
-	s.recoverWith([]string{giveUp(gone...)}, mentions...)
+	s.recoverWith([]string{giveUp(gone...), assumeStopped}, mentions...)
 }
+
+// assumeStopped spares a test the wait for the outage lease.
+const assumeStopped = "--assume-stopped"
 
 func giveUp(gone ...*cluster.Node) (flag string) {
 	return "--give-up=" + strings.Join(names(gone), ",")
@@ -204,7 +207,7 @@ func TestTheSurvivorsLogIsKept(t *testing.T) {
 	s.leader.Kill()
 	s.other.Kill()
 
-	s.requireRefusal("not confirmed", "no\n", giveUp(s.leader, s.other))
+	s.requireRefusal("not confirmed", "no\n", assumeStopped, giveUp(s.leader, s.other))
 	s.recoverWithout(s.Others(s.survivor), "the bucket reaches revision 2,", fmt.Sprintf("through revision %d,", last),
 		s.leader.Name+" is given up", s.other.Name+" is given up", s.survivor.Name+" saved its log")
 	s.requireKeys(s.survivor, want...)
@@ -241,7 +244,7 @@ func TestARecoveryDoesNotGoOnWithoutANodeThatIsRunning(t *testing.T) {
 		t.Fatalf("recover ended with %v, and advised %q", err, advice)
 	}
 	cairn := s.command(s.ctx)
-	shell := exec.CommandContext(s.ctx, "sh", "-c", cairn.Path+" "+advice)
+	shell := exec.CommandContext(s.ctx, "sh", "-c", cairn.Path+" "+strings.TrimSpace(advice)+" "+assumeStopped)
 	shell.Env = cairn.Env
 	if said, err := shell.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, said)

@@ -51,7 +51,7 @@ func TestARecoveryDoesNotGoOnWithoutANodeThatHasShownItselfSinceThePlanWasMade(t
 	objects, err := s3.Open(s.ctx, s.BucketURL())
 	s.must(err)
 	a := archive.New(objects, archive.Options{})
-	plan, err := recovery.NewPlan(s.ctx, a, recovery.Options{GiveUp: []string{s.leader.Name, s.other.Name, s.survivor.Name}, Logger: slog.New(slog.DiscardHandler)})
+	plan, err := recovery.NewPlan(s.ctx, a, recovery.Options{AssumeStopped: true, GiveUp: []string{s.leader.Name, s.other.Name, s.survivor.Name}, Logger: slog.New(slog.DiscardHandler)})
 	s.must(err)
 	h, err := s.Head(s.ctx)
 	s.must(err)
@@ -98,7 +98,7 @@ func TestTheKeysOfASurvivorCanBeSavedThoughAChunkIsLostWithTheOtherVoters(t *tes
 			s.must(cluster.Await(s.ctx, "a deletion", func(ctx context.Context) error { return s.objects.Delete(ctx, name) }))
 		}
 	}
-	if said, err := s.cairn("", "recover", "--yes", giveUp(leader, other)); err == nil || !strings.Contains(said, "Do not stop") {
+	if said, err := s.cairn("", "recover", "--yes", assumeStopped, giveUp(leader, other)); err == nil || !strings.Contains(said, "Do not stop") {
 		t.Errorf("recover did not refuse, or did not say how to save the keys: %v", err)
 	}
 

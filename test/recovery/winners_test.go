@@ -106,7 +106,7 @@ func TestARecoveryDoesNotDropWritesForTheOpeningEntryOfAWinnerThatLeftNoRecord(t
 	s, survivor, won := twoWinners(t, func(*lossScene, *cluster.Node) {})
 	gone := s.Others(survivor)[:2]
 	s.must(cluster.Await(s.ctx, "the survivor to save its log", func(context.Context) error {
-		said, _ := s.cairn("no\n", "recover", giveUp(gone...))
+		said, _ := s.cairn("no\n", "recover", assumeStopped, giveUp(gone...))
 		if strings.Contains(said, survivor.Name+" saved its log") {
 			t.Fatal("recover would drop confirmed writes that a running node has")
 		}
@@ -128,7 +128,7 @@ func TestARecoveryDoesNotDropWritesUnsaidForASecondWinnerThatWentOn(t *testing.T
 	gone := s.Others(survivor)[:2]
 	var said string
 	s.must(cluster.Await(s.ctx, "the survivor to save its log", func(context.Context) error {
-		said, _ = s.cairn("no\n", "recover", giveUp(gone...))
+		said, _ = s.cairn("no\n", "recover", assumeStopped, giveUp(gone...))
 		if strings.Contains(said, survivor.Name+" saved its log") {
 			return nil
 		}

@@ -120,6 +120,7 @@ func TestNoReadLacksWhatAReadOnlyNodeShowsOfAHeadThatIsNotAnnounced(t *testing.T
 		t.Run(name, func(t *testing.T) {
 			p := usualPlan(c.nodes, c.nodes)
 			p.requestGap = 100 * ms
+			p.outageLease = 0 // or the leader commits those entries as soon as the disks work
 			tell(t, p, func(w *world) {
 				lasts := 2 * w.config.Lease
 				for _, n := range w.nodes {
@@ -155,7 +156,16 @@ func TestWithoutVotersReadsGoOnThoughAPutOfTheHeadIsRefused(t *testing.T) {
 // A read-only node may come to show the last head's entries, and the leader cannot commit them once its lease has lapsed.
 func TestReadsGoOnWithoutTheBucketThoughTheVotersWereLateToSyncTheLastHead(t *testing.T) {
 	known.Bug(t, "F5", "not so: every node answers a read")
+	tellOfVotersLateToSync(t, 0)
+}
+
+func TestTheOutageLeaseCommitsTheLastHeadThoughTheVotersWereLateToSyncIt(t *testing.T) {
+	tellOfVotersLateToSync(t, protocol.DefaultOutageLease)
+}
+
+func tellOfVotersLateToSync(t *testing.T, outageLease time.Duration) {
 	p := usualPlan(3, 3)
+	p.outageLease = outageLease
 	p.requestGap = 100 * ms
 	tell(t, p, func(w *world) {
 		for _, n := range w.nodes {

@@ -10,7 +10,6 @@ import (
 func (p *plan) drawRollout(d dice) {
 	if d.chance(0.2) {
 		other := drawPlan(d)
-		other.drawOutages(d)
 		p.rollout = other.settings()
 	}
 }

@@ -50,21 +50,25 @@ func TestMain(m *testing.M) {
 }
 
 func runSeed(seed uint64, trace io.Writer) (*world, error) {
-	w := drawWorld(seed, trace)
+	outages := newDice(seed ^ 1<<61)
+	w := drawWorld(seed, trace, func(p *plan) { p.drawOutages(outages) })
 	w.drawRollout(newDice(seed + 1<<62))
+	w.rollout.OutageLease = pick(outages, 0, 2*w.config.Lease, w.outageLease)
 	return w, w.play(swarm)
 }
 
 // drawWorld returns a seed's world, in which every node keeps its settings.
-func drawWorld(seed uint64, trace io.Writer) *world {
+func drawWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 	d := newDice(seed)
 	p := drawPlan(d)
 	p.drawValues(newDice(^seed))
-	p.drawOutages(newDice(seed ^ 1<<62))
+	adjust(&p)
 	w := newWorld(p, d, trace)
 	w.messages = *messages
 	return w
 }
+
+func withoutOutageLease(p *plan) { p.outageLease = 0 }
 
 func TestSeeds(t *testing.T) { runSeeds(t, seedsToRun(), runSeed) }
 
@@ -125,7 +129,7 @@ func TestAFollowerThatCannotHearItsOnlyOtherVoterDoesNotDeposeIt(t *testing.T) {
 // Any change of the dice may hide this.
 func TestANodeThatReplaysManySmallChunksIsReadyWithinAMinute(t *testing.T) {
 	known.SlowBug(t, "F122", "d is not ready")
-	if err := drawWorld(76000528, nil).play(swarm); err != nil {
+	if err := drawWorld(76000528, nil, withoutOutageLease).play(swarm); err != nil {
 		t.Fatal(err)
 	}
 }

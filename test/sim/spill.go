@@ -11,12 +11,12 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
-// drawOutages has dice of its own, like drawValues. A third of the runs get long outages,
+// drawOutages has dice of its own, like drawValues. Two runs in five get long outages,
 // and so little memory that the backlog soon moves to the disks.
 func (p *plan) drawOutages(d dice) {
 	c := &p.config
 	p.outageLease = pick(d, 0, 2*c.Lease, p.outageLease, p.outageLease)
-	if !d.chance(1.0 / 3) {
+	if !d.chance(0.4) {
 		return
 	}
 	p.longOutages, p.outageLease = true, max(p.outageLease, 2*c.Lease)

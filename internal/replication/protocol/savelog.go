@@ -42,8 +42,8 @@ func (m *Machine) saveLogIfStuck(v *leaderless) {
 	}
 	m.seal()
 	log := head.SavedLog{Node: m.Self.Name, Seen: m.head.Mark(), Base: m.log.base, Last: m.log.last(), Process: m.Self.Incarnation, Sealed: true}
-	if m.log.contains(m.head.Tip) {
-		log.Base = m.head.Tip
+	if m.log.contains(m.storedTip()) {
+		log.Base = m.storedTip()
 	}
 	for _, voter := range m.head.Voters {
 		if voter.Name == m.Self.Name && slices.Contains(m.remembered, voter.Incarnation) {

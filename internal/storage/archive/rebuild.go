@@ -174,12 +174,8 @@ func (a *Archive) Rebuild(ctx context.Context, r *Survivors, defaults head.Head)
 	if err := a.saveHead(ctx, r.over.ETag, fmt.Sprintf("%shead.e%d", folder(logsPrefix, h.Cluster), h.Epoch)); err != nil {
 		return head.Head{}, err
 	}
-	for serial := uint64(1); len(h.Chunks) > 0; serial++ {
-		x, err := a.writeIndex(ctx, h.Manifest, h.Epoch, serial)
-		if err != nil {
-			return head.Head{}, err
-		}
-		h.Manifest = h.Amend(head.Amendment{Index: x})
+	if err := a.foldAll(ctx, &h); err != nil {
+		return head.Head{}, err
 	}
 	return a.putRecovered(ctx, h, r.over.ETag, r.state, r.Tail, r.highest)
 }

@@ -20,19 +20,10 @@ var ErrHeadMoved = errors.New("the cluster is alive, so nothing was changed")
 // Runs that end at one of but are passed over.
 func (a *Archive) UploadedTail(ctx context.Context, h *head.Head, but ...entry.Position) (tail []*entry.Entry, err error) {
 	tip := h.Tip
-	listed, err := a.list(ctx, folder(chunksPrefix, h.Cluster))
+	endingAt, err := a.chunksBeyond(ctx, h.Cluster, tip)
 	if err != nil {
 		return nil, err
 	}
-	found, err := collect(ctx, a, slices.DeleteFunc(listed, func(o bucket.Object) bool {
-		l, _ := parseName(o.Name)
-		return l.first <= tip.Index
-	}), a.identifyChunk)
-	if err != nil {
-		return nil, err
-	}
-	endingAt := byEnd(found)
-	dropUnusedJumps(endingAt, tip)
 	best := head.Manifest{Floor: tip, Tip: tip}
 	for end := range endingAt {
 		if run := chainTo(endingAt, end, tip.Index); len(run) > 0 && run[0].After == tip && end.Compare(best.Tip) > 0 && !slices.Contains(but, end) {
@@ -113,7 +104,7 @@ func following(entries []*entry.Entry, at entry.Position) []*entry.Entry {
 // Recover replaces the head over, whose lease must have lapsed, without closing
 // its epoch. The new head's history is the old one's, then tail, then a jump past
 // every revision that the old leader can have given out. It is released and has
-// no voters, so any node may take it at once.
+// no voters, so any node may take it at once. The manifest of over may come from WithBacklog.
 func (a *Archive) Recover(ctx context.Context, over head.Version, tail []*entry.Entry) (head.Head, error) {
 	// Chunks hold what each entry replaced, which only the state can tell.
 	state, v, err := a.Restore(ctx, nil)
@@ -123,13 +114,24 @@ func (a *Archive) Recover(ctx context.Context, over head.Version, tail []*entry.
 	if v.ETag != over.ETag {
 		return head.Head{}, ErrHeadMoved
 	}
+	r := restorer{Archive: a, state: state}
+	if over.Tip != v.Tip {
+		if err := r.replay(withRestoreRetries(ctx), over.Manifest); err != nil {
+			return head.Head{}, err
+		}
+	}
 	h := over.Head
-	h.Surveyed, h.SurveyedEpoch = 0, v.Epoch // over's may have been raised
+	h.Surveyed, h.SurveyedEpoch = 0, max(v.Epoch, over.Tip.Epoch) // over's may have been raised
 	for _, e := range tail {
 		h.SurveyedEpoch = max(h.SurveyedEpoch, e.Epoch) // which is higher only if the head was rolled back
 	}
 	h.Counter, h.Epoch = h.Counter+1, max(h.Epoch, h.SurveyedEpoch)+1
-	return a.putRecovered(ctx, h, over.ETag, state, tail, 0)
+	if over.Tip != v.Tip {
+		if err := a.foldAll(ctx, &h); err != nil {
+			return head.Head{}, err
+		}
+	}
+	return a.putRecovered(ctx, h, over.ETag, r.state, tail, 0)
 }
 
 // putRecovered ends a recovery. It adds tail to h, whose tip is state, and then a

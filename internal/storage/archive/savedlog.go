@@ -31,7 +31,7 @@ func savedLogName(l head.SavedLog) string {
 	return name + "/"
 }
 
-// SaveLog puts a node's log in the bucket, for a recovery. A log that is there
+// SaveLog puts a node's spill and log in the bucket, for a recovery. A log that is there
 // already stays as it is: the process that first saved it knew the most.
 func (a *Archive) SaveLog(ctx context.Context, l head.SavedLog, entries []*entry.Entry) error {
 	name := savedLogName(l)
@@ -40,6 +40,9 @@ func (a *Archive) SaveLog(ctx context.Context, l head.SavedLog, entries []*entry
 		return err
 	}
 	if err := a.checkTraced(ctx, l.Seen); err != nil {
+		return err
+	}
+	if err := a.saveSpilled(ctx, l.Seen); err != nil {
 		return err
 	}
 	var p packer

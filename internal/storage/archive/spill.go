@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"slices"
 	"sort"
@@ -23,7 +24,7 @@ const (
 	spillDraftName = "draft"
 	// spillEpoch stands in a spilled chunk for the epoch of its writer. No leader has it, so a
 	// spilled chunk never shares a name with one in the bucket.
-	spillEpoch entry.Epoch = 0
+	spillEpoch entry.Epoch = math.MaxInt64
 	// spillSyncBytes are written at a time, so that a sync of the local log never waits behind more.
 	spillSyncBytes = 512 << 10
 )

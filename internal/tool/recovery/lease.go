@@ -39,14 +39,22 @@ func awaitLeaseExpiry(ctx context.Context, a *archive.Archive, o Options) (v hea
 		lease = max(lease, n.Seen.Lease)
 	}
 	lease = cmp.Or(lease, protocol.DefaultConfig().Lease)
-	lapse := lease + lease/10 // since clocks' rates differ
-	o.Logger.Info("waiting to see that no leader renews the lease", "for", lapse)
-	for end := time.Now().Add(lapse); err == nil && time.Now().Before(end); {
-		if err = wait.Sleep(ctx, min(headPollInterval, time.Until(end))); err == nil {
+	o.Logger.Info("waiting to see that no leader renews the lease", "for", outlast(lease))
+	return v, cluster, watchHead(ctx, a, v, outlast(lease))
+}
+
+// outlast returns how long to wait for a lease on another machine's clock, whose rate may differ.
+func outlast(lease time.Duration) time.Duration { return lease + lease/10 }
+
+// watchHead returns archive.ErrHeadMoved unless the head stays v for so long. It looks ever more seldom.
+func watchHead(ctx context.Context, a *archive.Archive, v head.Version, d time.Duration) (err error) {
+	began := time.Now()
+	for end := began.Add(d); err == nil && time.Now().Before(end); {
+		if err = wait.Sleep(ctx, min(max(headPollInterval, time.Since(began)/100), time.Until(end))); err == nil {
 			err = checkUnmoved(ctx, a, v)
 		}
 	}
-	return v, cluster, err
+	return err
 }
 
 // chooseCluster returns the head's cluster or, without a head, the only one in the

@@ -42,7 +42,9 @@ type Options struct {
 	GiveUp []string
 	// AcceptLoss goes on even where there seems to be a way that loses less. It gives up no node.
 	AcceptLoss bool
-	Logger     *slog.Logger
+	// AssumeStopped does not wait for the outage lease of the nodes that are given up.
+	AssumeStopped bool
+	Logger        *slog.Logger
 }
 
 // A Plan is what survives of a cluster.
@@ -50,7 +52,10 @@ type Plan struct {
 	archive *archive.Archive
 	cluster uint64
 	head    head.Version // that is to be replaced
-	roll    roll
+	// backed is that head, with the backlog that nodes have saved from their disks.
+	backed         head.Version
+	assumedStopped bool
+	roll           roll
 	choice
 	// If the head is not the newest, loss says why, and survivors stand in for it.
 	loss      error
@@ -93,14 +98,23 @@ func NewPlan(ctx context.Context, a *archive.Archive, o Options) (*Plan, error) 
 	if err := p.roll.checkGivenUp(o.GiveUp); err != nil {
 		return nil, err
 	}
+	if err := p.awaitOutageLease(ctx, o); err != nil {
+		return nil, err
+	}
 	return p, nil
 }
 
 // findHistory goes on from the head if that is sound, and otherwise follows the checksum chain through the objects.
 func (p *Plan) findHistory(ctx context.Context) error {
 	if p.loss == nil {
-		tails, err := p.archive.Tails(ctx, &p.head.Head, p.roll.logs)
-		p.choice = choose(&p.head.Head, tails)
+		m, err := p.archive.WithBacklog(ctx, &p.head.Head, p.roll.logs)
+		if err != nil {
+			return err
+		}
+		p.backed = p.head
+		p.backed.Manifest = m
+		tails, err := p.archive.Tails(ctx, &p.backed.Head, p.roll.logs)
+		p.choice = choose(&p.backed.Head, tails)
 		return err
 	}
 	s, err := p.archive.FindSurvivors(ctx, p.cluster, p.head)
@@ -161,7 +175,7 @@ func (p *Plan) Apply(ctx context.Context) (head.Head, error) {
 		defaults := protocol.DefaultConfig()
 		return p.archive.Rebuild(ctx, &p.survivors, defaults.Bootstrap(p.cluster, 0))
 	}
-	over := p.head
+	over := p.backed
 	over.Epoch = max(over.Epoch, p.epoch) // the recovery must outrank a log that was passed over too
 	h, err := p.archive.Recover(ctx, over, p.kept.Entries)
 	if errors.As(err, new(*archive.DamageError)) {

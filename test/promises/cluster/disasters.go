@@ -113,7 +113,7 @@ func (t *turn) rebuildHead(rollBack bool) {
 			tool := t.Profile.Tools["recover"]
 			for _, i := range t.all() {
 				if !slices.Contains(kept, i) {
-					tool.Command = append(slices.Clip(tool.Command), "--give-up", t.name(i))
+					tool.Command = append(slices.Clip(tool.Command), "--assume-stopped", "--give-up", t.name(i))
 				}
 			}
 			err = t.inherit(tool, name, "", func(ctx context.Context) error {

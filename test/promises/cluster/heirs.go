@@ -37,7 +37,7 @@ func (t *turn) bequeath(tools ...string) {
 			if tool == "recover" {
 				// No node runs on this copy.
 				for node := range t.Profile.Nodes {
-					command.Command = slices.Concat(command.Command, []string{"--give-up", t.name(node)})
+					command.Command = slices.Concat(command.Command, []string{"--assume-stopped", "--give-up", t.name(node)})
 				}
 			}
 			err = t.inherit(command, name, snapshot, func(ctx context.Context) error {

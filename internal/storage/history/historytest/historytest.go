@@ -26,6 +26,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/storage/values"
+	"github.com/cairn-kv/cairn/internal/storage/wal/memfs"
 )
 
 // Options say how a Node is built. Zero sizes are the packages' defaults.
@@ -55,6 +56,7 @@ type Node struct {
 	t         testing.TB
 	options   Options
 	archive   *archive.Archive
+	spill     *archive.Spill
 	state     *store.State
 	head      head.Version
 	unflushed []entry.Record
@@ -70,7 +72,8 @@ type Node struct {
 // Start returns a node at the empty state, whose History runs until the test ends.
 func Start(t testing.TB, o Options) *Node {
 	n := &Node{t: t, options: o, Bucket: &Bucket{Bucket: memory.New(time.Now)}, state: store.Empty()}
-	n.archive = archive.New(n.Bucket, archive.Options{BlockBytes: o.BlockBytes})
+	n.spill = archive.NewSpill(memfs.New(), "data")
+	n.archive = archive.New(n.Bucket, archive.Options{BlockBytes: o.BlockBytes, Spill: n.spill})
 	n.flushed = map[entry.Index]*store.State{}
 	n.States = map[int64]*store.State{n.state.Revision(): n.state}
 	n.head.Head = head.Head{Epoch: 1, Quorum: 1, Lease: time.Second, Manifest: head.Manifest{Tip: entry.Origin}}
@@ -83,7 +86,7 @@ func Start(t testing.TB, o Options) *Node {
 // Restart flushes, and replaces History with one that has only the bucket.
 func (n *Node) Restart() {
 	n.stop()
-	n.History = history.New(archive.New(n.Bucket, archive.Options{}), history.Options{
+	n.History = history.New(archive.New(n.Bucket, archive.Options{Spill: n.spill}), history.Options{
 		RecentBytes: n.options.RecentBytes, IndexBytes: n.options.IndexBytes, ReadAheadBytes: n.options.ReadAheadBytes,
 		Values: values.Open(n.options.Values), Audit: n.options.Audit,
 	})
@@ -239,9 +242,12 @@ func (n *Node) Scribble(r *rand.Rand) {
 }
 
 // Flush puts what has been committed in the bucket, and tells History.
-func (n *Node) Flush() {
-	if len(n.unflushed) > 0 {
-		records := n.History.WithPrevious(n.unflushed, time.Minute, new([]byte))
+func (n *Node) Flush() { n.FlushSome(len(n.unflushed)) }
+
+// FlushSome is Flush for so many entries at most.
+func (n *Node) FlushSome(entries int) {
+	if entries = min(entries, len(n.unflushed)); entries > 0 {
+		records := n.History.WithPrevious(n.unflushed[:entries], time.Minute, new([]byte))
 		for i := 0; n.options.WholeChunks && i < len(records); i++ {
 			_ = n.load(n.t.Context(), records[i].Previous, nil)
 		}
@@ -249,13 +255,31 @@ func (n *Node) Flush() {
 		if err != nil {
 			n.t.Fatal(err)
 		}
-		n.head.Manifest, n.unflushed = n.head.Extend([]head.Chunk{chunk}), nil
-		if !n.options.Forgetful {
+		n.head.Manifest, n.unflushed = n.head.Extend([]head.Chunk{chunk}), append([]entry.Record(nil), n.unflushed[entries:]...)
+		if !n.options.Forgetful && len(n.unflushed) == 0 {
 			n.flushed[chunk.Last.Index] = n.state
 		}
 	}
 	n.putHead()
 	n.History.SetHead(n.head.Head)
+	if err := n.spill.Trim(n.head.Tip.Index); err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+// Spill puts what has been committed in the spill, as a node does while the bucket is down.
+func (n *Node) Spill() {
+	after := n.head.Tip
+	if spilled := n.archive.Spilled(); len(spilled.Chunks) > 0 {
+		after = spilled.Tip
+	}
+	records := n.unflushed[after.Index-n.head.Tip.Index:]
+	if len(records) == 0 {
+		return
+	}
+	if _, err := n.archive.SpillChunk(n.head.Cluster, after, n.History.WithPrevious(records, time.Minute, new([]byte))); err != nil {
+		n.t.Fatal(err)
+	}
 }
 
 func (n *Node) putHead() {

@@ -1,0 +1,105 @@
+package history_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/storage/history"
+	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
+)
+
+// noting returns a Visitor that appends each revision to *visited, and then calls after.
+func noting(visited *[]int64, after func()) history.Visitor {
+	return func(records []entry.Record) func() bool {
+		return func() bool {
+			for _, r := range records {
+				*visited = append(*visited, r.Revision)
+			}
+			after()
+			return true
+		}
+	}
+}
+
+func revisionsBetween(from, through int64) (revisions []int64) {
+	for ; from <= through; from++ {
+		revisions = append(revisions, from)
+	}
+	return revisions
+}
+
+// Flushes end inside spilled chunks, as they do on a follower, so the bucket and the spill overlap.
+func TestHistoryIsExactWhileItIsSpilledAndDrained(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := rand.New(rand.NewPCG(seed, 0))
+				n := historytest.Start(t, historytest.Options{RecentBytes: 1 << 10, BlockBytes: 1 << (6 + r.IntN(8)), IndexBytes: int64(seed % 2)})
+				for range 600 {
+					revision := 1 + r.Int64N(n.Revision())
+					switch step := r.IntN(100); {
+					case step < 3:
+						n.FlushSome(r.IntN(30))
+					case step < 10:
+						n.Spill()
+					case step < 20:
+						mustRead(t, n, revision, historytest.Range(r), 1+r.IntN(50))
+					case step < 25:
+						var visited []int64
+						through, err := n.History.Scan(t.Context(), revision+1, noting(&visited, func() {}))
+						if err != nil || !slices.Equal(visited, revisionsBetween(revision+1, through)) {
+							t.Fatalf("a scan from %d through %d visited %v: %v", revision+1, through, visited, err)
+						}
+					default:
+						n.WriteRandom(r)
+					}
+				}
+			})
+		})
+	}
+}
+
+func spillMany(t *testing.T) *historytest.Node {
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1 << 10, BlockBytes: 64})
+	for i := range 1000 {
+		n.Put(fmt.Sprint("key", i%7), fmt.Sprintf("%0400d", i))
+		if i%50 == 49 {
+			n.Spill()
+		}
+	}
+	return n
+}
+
+func TestSpilledRevisionsLeaveMemoryAndNeedNoBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := spillMany(t)
+		n.Bucket.Disturb(func() error { return errors.New("the bucket is down") })
+		if _, inMemory := n.History.Recent(900); inMemory {
+			t.Error("a spilled revision is still in memory")
+		}
+		for revision := int64(1); revision <= n.Revision(); revision += 97 {
+			mustRead(t, n, revision, everything, 10)
+		}
+	})
+}
+
+func TestAFetchGoesOnFromTheBucketWhenTheSpillIsTrimmedUnderIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := spillMany(t)
+		var visited []int64
+		want := revisionsBetween(2, 900)
+		err := n.History.Fetch(t.Context(), want, noting(&visited, func() {
+			if len(visited) == 1 {
+				n.Flush()
+			}
+		}))
+		if err != nil || !slices.Equal(visited, want) {
+			t.Errorf("visited %v: %v", visited, err)
+		}
+	})
+}

@@ -1,0 +1,137 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/tool/emulator"
+	"github.com/cairn-kv/cairn/test/cluster"
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+)
+
+// cutFromBucket leaves the bucket to the operator alone, once the outage lease is in force.
+func (s *scene) cutFromBucket() (reconnect func()) {
+	decided, err := s.AwaitHead(s.ctx, "the outage lease", func(h head.Head) bool { return h.Keep.OutageLease > 0 && len(h.Voters) == 3 })
+	s.must(err)
+	_, err = s.AwaitHead(s.ctx, "the leader to know of it", func(h head.Head) bool { return h.Counter > decided.Counter })
+	s.must(err)
+	for _, n := range s.Nodes() {
+		s.must(s.Emulator().SetClient(s.ctx, n.Name, emulator.Settings{Outage: emulator.OutageErrors}))
+	}
+	return func() {
+		for _, n := range s.Nodes() {
+			s.must(s.Emulator().ResetClient(s.ctx, n.Name))
+		}
+	}
+}
+
+// putUntilSpilled writes many times what the backlog may hold in memory, and returns the keys.
+func (s *scene) putUntilSpilled(n *cluster.Node, prefix string) (keys []string) {
+	for i := range 80 {
+		keys = append(keys, fmt.Sprintf("%s-%02d", prefix, i))
+		s.put(n, keys[i], strings.Repeat("x", 20_000))
+	}
+	if files, _ := os.ReadDir(filepath.Join(n.DataDir, archive.SpillDir)); len(files) < 50 {
+		s.t.Fatalf("%s has spilled only %d chunks", n, len(files))
+	}
+	return keys
+}
+
+func TestTheSurvivorsBacklogIsKeptAndLongerOnesNeverComeBack(t *testing.T) {
+	t.Parallel()
+	for _, headLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("head lost: ", headLost), func(t *testing.T) {
+			s := start(t, "--backlog-bytes", "200000", "--recent-bytes", "50000")
+			reconnect := s.cutFromBucket()
+			want := append([]string{"flushed"}, s.putUntilSpilled(s.survivor, "kept")...)
+			s.other.Pause() // so that the survivor's disk is needed for the next write
+			s.put(s.survivor, "last", "")
+			s.survivor.Kill()
+			s.other.Resume()
+			s.putUntilSpilled(s.other, "lost")
+			s.other.Pause()
+			s.leader.Kill()
+
+			reconnect()
+			if headLost {
+				s.must(os.Remove(s.ObjectPath("head")))
+				s.must(s.survivor.Start())
+				s.must(cluster.Await(s.ctx, "the survivor to save its log and exit", func(context.Context) error {
+					if s.survivor.Running() {
+						return errors.New("it is running")
+					}
+					return nil
+				}))
+			} else {
+				s.must(s.survivor.Start())
+			}
+			s.recoverWithout(s.Others(s.survivor), "--assume-stopped")
+			if headLost {
+				s.must(s.survivor.Start())
+			}
+			s.put(s.survivor, "new", "")
+			s.must(s.leader.Start())
+			s.other.Resume()
+			for _, n := range s.Nodes() {
+				s.requireKeys(n, append(want, "last", "new")...)
+			}
+			_, err := s.AwaitHead(s.ctx, "three voters", func(h head.Head) bool { return len(h.Voters) == 3 })
+			s.must(err)
+			s.verify()
+		})
+	}
+}
+
+func TestNodesThatWereGivenUpAndWakeWithoutTheBucketConfirmNothing(t *testing.T) {
+	s := start(t)
+	reconnect := s.cutFromBucket()
+	client := clustertest.Client(t, s.leader.ClientAddress)
+	s.put(s.leader, "lost", "")
+	for _, n := range s.Nodes() {
+		n.Pause()
+	}
+	s.recoverWithout(s.Nodes())
+	for _, n := range s.Nodes() {
+		n.Resume()
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, 4*time.Second)
+	defer cancel()
+	if _, err := client.Put(ctx, "late", ""); err == nil {
+		t.Error("a write was confirmed after the recovery")
+	}
+	reconnect()
+	_, err := s.AwaitHead(s.ctx, "three voters", func(h head.Head) bool { return len(h.Voters) == 3 })
+	s.must(err)
+	s.requireKeys(s.leader, "flushed")
+}
+
+func TestARecoveryWaitsForAQuorumThatIsOnlyCutOff(t *testing.T) {
+	s := start(t)
+	reconnect := s.cutFromBucket()
+	said, err := os.Create(filepath.Join(t.TempDir(), "said"))
+	s.must(err)
+	defer said.Close()
+	cmd := s.command(s.ctx, "recover", "--yes", "--give-up", strings.Join(names(s.Nodes()), ","), "--bucket", s.BucketURL())
+	cmd.Stderr = said
+	s.must(cmd.Start())
+	s.must(cluster.Await(s.ctx, "the recovery to wait", func(context.Context) error {
+		if text, _ := os.ReadFile(said.Name()); !strings.Contains(string(text), "--assume-stopped") {
+			return fmt.Errorf("it has said %q", text)
+		}
+		return nil
+	}))
+	s.put(s.leader, "late", "")
+	reconnect()
+	if cmd.Wait() == nil || s.ctx.Err() != nil {
+		t.Error("the recovery did not give way to the cluster")
+	}
+	s.requireKeys(s.survivor, "flushed", "late")
+}
