@@ -23,7 +23,8 @@ func (l *leader) backlogBytes() int64 {
 // planSpill decides how far the nodes spill, and how much of that is excused.
 func (l *leader) planSpill() {
 	b := &l.backlog
-	b.excused = min(b.excused, l.spill.size)
+	// The excuse shrinks later than the spill, or each hiccup of a drain would stop the writes.
+	b.excused = min(b.excused, 2*l.spill.size)
 	pressing := !l.leased() || len(l.spill.chunks) > 0 || l.backlogBytes() >= l.spillAfterBytes()
 	outage := pressing && l.outageLeaseLeft() > 0 && l.bucketLate()
 	if outage {

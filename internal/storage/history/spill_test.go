@@ -56,7 +56,7 @@ func TestHistoryIsExactWhileItIsSpilledAndDrained(t *testing.T) {
 							t.Fatalf("a scan from %d through %d visited %v: %v", revision+1, through, visited, err)
 						}
 					default:
-						n.WriteRandom(r)
+						n.Scribble(r)
 					}
 				}
 			})
