@@ -19,11 +19,25 @@ groups:
           summary: "{{ $labels.instance }} has trouble ({{ $labels.kind }}); its log names the cause"
 
       - alert: CairnBacklogHigh
-        expr: max by (job) (cairn_backlog_bytes / cairn_backlog_limit_bytes) > 0.25
+        expr: max by (job) (cairn_backlog_bytes / cairn_backlog_limit_bytes) > 0.25 unless max by (job) (cairn_backlog_disk_bytes) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.job }} writes faster than it flushes; its backlog is at {{ $value | humanizePercentage }} of the limit"
+
+      - alert: CairnBacklogOnDisk
+        expr: min by (job) (cairn_outage_left_seconds) and max by (job) (cairn_backlog_disk_bytes) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} keeps writes on its disks for the bucket, and can go on for {{ $value | humanizeDuration }}"
+
+      - alert: CairnOutageRoomLow
+        expr: min by (job) (cairn_outage_left_seconds) < 3600 and max by (job) (cairn_trouble{kind="lease"}) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.job }} stops taking writes in {{ $value | humanizeDuration }} unless the bucket comes back"
 
       - alert: CairnQuotaNear
         expr: max by (job) (cairn_quota_used_ratio) >= 0.8

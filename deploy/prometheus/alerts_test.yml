@@ -73,3 +73,22 @@ tests:
         alertname: CairnQuotaReached
         exp_alerts:
           - {exp_labels: {job: cairn, severity: critical}, exp_annotations: {summary: cairn refuses writes that add data}}
+
+  - name: an outage alerts with the time that is left, and again in its last hour
+    interval: 1m
+    input_series:
+      - {series: 'cairn_backlog_disk_bytes{job="cairn", instance="a"}', values: 0x2 1000x10}
+      - {series: 'cairn_trouble{job="cairn", instance="a", kind="lease"}', values: 0x2 1x10}
+      - {series: 'cairn_outage_left_seconds{job="cairn", instance="a"}', values: 7200x13}
+      - {series: 'cairn_outage_left_seconds{job="cairn", instance="b"}', values: 21600x6 600x6}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: CairnBacklogOnDisk}
+      - {eval_time: 5m, alertname: CairnOutageRoomLow}
+      - eval_time: 5m
+        alertname: CairnBacklogOnDisk
+        exp_alerts:
+          - {exp_labels: {job: cairn, severity: critical}, exp_annotations: {summary: "cairn keeps writes on its disks for the bucket, and can go on for 2h 0m 0s"}}
+      - eval_time: 10m
+        alertname: CairnOutageRoomLow
+        exp_alerts:
+          - {exp_labels: {job: cairn, severity: critical}, exp_annotations: {summary: cairn stops taking writes in 10m 0s unless the bucket comes back}}

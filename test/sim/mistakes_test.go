@@ -53,7 +53,7 @@ var mistakes = []mistake{
 	{name: "serving before the opening entry is committed", seed: 41, edits: []edit{
 		{"replication/protocol/lead.go", "index < l.opening || ", ""}}},
 	{name: "the bucket does not win", seed: 2527, edits: []edit{
-		{"replication/protocol/takeover.go", "if !m.log.contains(m.head.Tip) {", "if m.log.last().Index < m.head.Tip.Index {"},
+		{"replication/protocol/takeover.go", "if !m.holdsTip(m.head.Tip) {", "if m.log.last().Index < m.head.Tip.Index {"},
 		{"replication/protocol/takeover.go", "r.HoldsTip && ", ""}}},
 	{name: "the quorum changes under its voters", story: "TestALargerQuorumLosesNoWriteWhileItsPutIsInDoubt", edits: []edit{
 		{"replication/protocol/voters.go", "wanted = nil // the quorum", "// the quorum"}}},
@@ -96,7 +96,7 @@ var mistakes = []mistake{
 	{name: "rule d without its margin", story: "TestASlowClockDoesNotOutlastATakeoverWithoutVoters", edits: []edit{
 		{"replication/protocol/takeover.go", "h.Lease+h.Lease/10", "h.Lease"}}},
 	{name: "committing on a lapsed lease", story: "TestAnAcknowledgementAfterTheLeaseCommitsNothing", edits: []edit{
-		{"replication/protocol/lead.go", "if l.stopped || !l.leased() ||", "if l.stopped ||"}}},
+		{"replication/protocol/lead.go", "if l.stopped || !l.mayCommit() ||", "if l.stopped ||"}}},
 	{name: "a lapse is not counted", story: "TestALeaderTellsOfEachLapse", edits: []edit{
 		{"replication/protocol/flush.go", "l.lapsed || !l.leased()", "l.lapsed"}}},
 	{name: "a lapse that an earlier put ends is not counted", story: "TestALeaderTellsOfEachLapse", edits: []edit{
@@ -242,7 +242,7 @@ var mistakes = []mistake{
 	{name: "a second winner's word closes the epoch", story: "TestASecondWinnersWord", edits: []edit{
 		{"replication/protocol/takeover.go", " && m.sole == s.Epoch", ""}}},
 	{name: "a voter reports a log that starts after the taker's tip", story: "TestNobodyTakesOverFromAHeadThatIsPutBackPastAVotersLog", edits: []edit{
-		{"replication/protocol/takeover.go", "s.Tip.Index < m.log.base.Index", "false"}}},
+		{"replication/protocol/takeover.go", "s.Tip.Index < m.heldAfter()", "false"}}},
 	{name: "a winner that cannot put its record leads on", story: "TestAWinnerThatCannotPutItsRecord", edits: []edit{
 		{"replication/protocol/flush.go", "!l.win.announced && ", "false && "}}},
 	{name: "the bucket confirms a write of which no record tells", story: "TestNobodyTakesOverFromAHeadThatIsPutBackJustAfter", edits: []edit{

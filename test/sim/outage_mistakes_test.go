@@ -1,0 +1,32 @@
+package sim
+
+func init() { mistakes = append(mistakes, outageMistakes...) }
+
+var outageMistakes = []mistake{
+	{name: "the outage lease never ends", story: "TestAQuorumConfirmsWritesUntilTheOutageLeaseEnds/down", edits: []edit{
+		{"replication/protocol/outage.go", "l.leased() || l.outageLeaseLeft() > 0 &&", "l.leased() ||"}}},
+	{name: "the outage lease outlasts a gap in the quorum", story: "TestAQuorumThatWasAwayForALease", edits: []edit{
+		{"replication/protocol/outage.go", " || l.renewedAt() < l.outage.gapAt", ""}}},
+	{name: "the outage lease needs no quorum", story: "TestKeyLeasesStandStillInAnOutage", edits: []edit{
+		{"replication/protocol/outage.go", " && l.quorumActive() }", " }"}}},
+	{name: "the outage lease covers uploads", story: "TestALongBacklogWaitsOnTheDisks/refusing", edits: []edit{
+		{"replication/protocol/flush.go", "return l.leased() && !l.stopped", "return l.mayCommit() && !l.stopped"},
+		{"replication/protocol/lease.go", "l != nil && l.leased() &&", "l != nil && l.mayCommit() &&"},
+		{"replication/protocol/lease.go", "min(m.now+permitLength, l.leaseEnd)", "m.now + permitLength"}}},
+	{name: "one seal deposes a leader in an outage", story: "TestOneSealDoesNotDeposeALeaderInAnOutage", edits: []edit{
+		{"replication/protocol/giveway.go", " && !l.outlastsSeal()", ""}}},
+	{name: "a leader that takes writes is handed over in haste", story: "TestNoHandoverIsRiskedOnABucket", edits: []edit{
+		{"replication/protocol/outage.go", "return 10", "return 3"}}},
+	{name: "a log that has spilled the tip does not count in a takeover", story: "TestATakeoverKeepsASpilledTail/far", edits: []edit{
+		{"replication/protocol/takeover.go", "m.holdsTip(s.Tip)", "m.log.contains(s.Tip)"}}},
+	{name: "a log is trimmed before its entries are spilled", story: "TestAFollowerThatCannotSpill", edits: []edit{
+		{"replication/protocol/protocol.go", "min(m.storedTip().Index, m.settled)", "min(max(m.storedTip().Index, m.spill.through), m.settled)"}}},
+	{name: "a spilled chunk is not synced", seed: 1, edits: []edit{
+		{"storage/archive/spill.go", "err := f.Sync()", "err := error(nil)"}}},
+	{name: "a follower that cannot spill goes on taking entries", story: "TestAFollowerThatCannotSpill", edits: []edit{
+		{"replication/protocol/follow.go", "!m.spillStuck() && ", ""}}},
+	{name: "the leader takes writes that no quorum can spill", story: "TestWritesAreRefusedWhileTheDisksHaveNoRoom", edits: []edit{
+		{"replication/protocol/follow.go", "m.DiskFull || m.spill.failed", "false"}}},
+	{name: "the spill is excused though the bucket works", story: "TestWritesThatOutrunAWorkingBucketStillWait", edits: []edit{
+		{"replication/protocol/backlog.go", "min(l.backlog.excused, l.spill.size)", "l.spill.size"}}},
+}
