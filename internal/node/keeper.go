@@ -47,7 +47,8 @@ func (m *member) updateMaintainer() {
 		every(ctx, keeperInterval, func() {
 			k.Obey(m.head.Load().Keep)
 			err := k.Step(ctx)
-			if err != nil && ctx.Err() == nil {
+			// An outage is logged as trouble, and may last for hours.
+			if err != nil && ctx.Err() == nil && m.Status().LeaseLeft > 0 {
 				m.logger.Warn("housekeeping in the bucket failed, and will be tried again", "error", err)
 			}
 		})

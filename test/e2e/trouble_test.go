@@ -118,7 +118,7 @@ func refusalAt(t *testing.T, address string) func(context.Context) string {
 
 func TestEverythingNamesABucketThatRefusesWritesAndReadersStayInService(t *testing.T) {
 	t.Parallel()
-	c, ctx := startDeniable(t, 3), clustertest.Context(t)
+	c, ctx := startDeniable(t, 3, "--outage-lease", "0"), clustertest.Context(t)
 	proxy, err := c.AddClientProxy(ctx, c.Endpoints())
 	must(t, err)
 	leader, err := c.Leader(ctx)

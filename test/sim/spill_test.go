@@ -293,6 +293,7 @@ func TestWritesGoOnThroughFiveHoursWithoutTheBucket(t *testing.T) {
 	p := spillPlan(3)
 	p.config.Lease, p.tick, p.requestGap, p.valueBytes = protocol.DefaultConfig().Lease, 45*ms, 500*ms, 100
 	p.config.ChunkBytes, p.config.WindowBytes, p.encoded = 64<<10, 64<<10, false
+	p.memoryCheckGap = 20 * second
 	err := newWorld(p, newDice(1), nil).play(func(w *world) {
 		w.startClients()
 		for _, n := range w.nodes {

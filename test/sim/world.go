@@ -65,7 +65,7 @@ func newWorld(p plan, d dice, trace io.Writer) *world {
 		w.every(heartbeatInterval, w.passHeartbeats)
 	}
 	if p.memoryBytes > 0 {
-		w.every(memoryInterval, w.checkMemory)
+		w.every(max(memoryInterval, w.memoryCheckGap), w.checkMemory)
 	}
 	return w
 }
