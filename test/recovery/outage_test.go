@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -63,13 +62,7 @@ func TestTheSurvivorsBacklogIsKeptAndLongerOnesNeverComeBack(t *testing.T) {
 			reconnect()
 			if headLost {
 				s.must(os.Remove(s.ObjectPath("head")))
-				s.must(s.survivor.Start())
-				s.must(cluster.Await(s.ctx, "the survivor to save its log and exit", func(context.Context) error {
-					if s.survivor.Running() {
-						return errors.New("it is running")
-					}
-					return nil
-				}))
+				(&lossScene{scene: s}).requireNoStart(s.survivor, head.Missing)
 			} else {
 				s.must(s.survivor.Start())
 			}
@@ -77,6 +70,7 @@ func TestTheSurvivorsBacklogIsKeptAndLongerOnesNeverComeBack(t *testing.T) {
 			if headLost {
 				s.must(s.survivor.Start())
 			}
+			s.requireKeys(s.survivor, append(want, "last")...)
 			s.put(s.survivor, "new", "")
 			s.must(s.leader.Start())
 			s.other.Resume()

@@ -39,7 +39,7 @@ func (a *Archive) SaveLog(ctx context.Context, l head.SavedLog, entries []*entry
 	if _, err := a.getWithRetries(ctx, name+savedDescription); !errors.Is(err, bucket.ErrNotFound) {
 		return err
 	}
-	if err := a.checkTraced(ctx, l.Seen); err != nil {
+	if err := a.retry(ctx, func() error { return a.checkTraced(ctx, l.Seen) }); err != nil {
 		return err
 	}
 	if err := a.saveSpilled(ctx, l.Seen); err != nil {

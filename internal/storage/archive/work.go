@@ -27,7 +27,7 @@ func transient(err error) bool {
 		return false
 	}
 	for _, lasting := range []error{
-		ErrGone, ErrSpillTrimmed, ErrNotRetained, ErrHeadMoved, bucket.ErrNotFound, bucket.ErrNoBucket,
+		ErrGone, ErrSpillTrimmed, ErrNotRetained, ErrHeadMoved, ErrWrongBucket, bucket.ErrNotFound, bucket.ErrNoBucket,
 		bucket.ErrConditionFailed, codec.ErrCorrupt, codec.ErrUnknownVersion,
 	} {
 		if errors.Is(err, lasting) {
