@@ -37,7 +37,10 @@ That branch never landed. It had this design, and ran it for ten minutes at the 
 - **Epoch 0 as the mark of a spilled chunk** was taken: an index lists a gap as a chunk of that epoch.
 - **A snapshot during the drain** could be named only after the whole backlog, and the maintainer folds no chunks while it waits. We saw that by reading. It takes none while there is a spill.
 - **The first drain hurt the writes:** for 50 s they fell to about 2,200 a second, and calls timed out. The excuse from the backlog's limit then shrank with the spill, so the drain had only a second of slack.
-  It now shrinks half as fast. But the machine's load average was over 100 at the time, and we did not prove the cause.
+  It now shrinks by a quarter of what is uploaded. But the machine's load average was over 100 at the time, and we did not prove the cause.
+- **Our first repair of that** let the excuse stay at twice the spill. Seed 46000063 showed a drain that never ended, because the writes were as fast as it was.
+- **Each hiccup excused the whole spill,** so writes that outran a slow link never had to wait. A story of key leases found that. Until the lease lapses, only what is spilled while the bucket is late is excused.
+- **A follower that stalled for 50 ms as an outage began was dropped** by the first put of the head, which then stayed in doubt. When the other follower died, writes stopped. The voters now stay as soon as uploads fail.
 
 ## Runs
 

@@ -147,6 +147,7 @@ func TestWritesThatAreHandedBackAreServedBeforeNewerOnes(t *testing.T) {
 func TestAFollowerOffersItsOldestWritesFirstAfterAnOutage(t *testing.T) {
 	p := usualPlan(3, 3)
 	p.config.BacklogBytes, p.valueBytes = 64<<10, 3<<10
+	p.outageLease = 0 // so that the writes wait
 	tell(t, p, func(w *world) {
 		w.idle = true
 		var heals []func()

@@ -17,6 +17,8 @@ var outageMistakes = []mistake{
 		{"replication/protocol/giveway.go", " && !l.outlastsSeal()", ""}}},
 	{name: "a leader that takes writes is handed over in haste", story: "TestNoHandoverIsRiskedOnABucket", edits: []edit{
 		{"replication/protocol/outage.go", "return 10", "return 3"}}},
+	{name: "a voter is dropped in an outage, before the lease lapses", story: "TestAFollowerThatStallsAsAnOutageBegins", edits: []edit{
+		{"replication/protocol/outage.go", "l.uploads[0].failures > 1", "false"}}},
 	{name: "a log that has spilled the tip does not count in a takeover", story: "TestATakeoverKeepsASpilledTail/far", edits: []edit{
 		{"replication/protocol/takeover.go", "m.holdsTip(s.Tip)", "m.log.contains(s.Tip)"}}},
 	{name: "a log is trimmed before its entries are spilled", story: "TestAFollowerThatCannotSpill", edits: []edit{

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/replication/protocol"
 )
 
 var outages = map[string]fault{"down": bucketOutage, "refusing puts": refusedPuts}
@@ -176,11 +175,12 @@ func TestOneSealDoesNotDeposeALeaderInAnOutage(t *testing.T) {
 	tellWithOutageLease(t, outagePlan(3, time.Hour), func(w *world) {
 		leader, heal := w.holder(), bucketOutage(w, nil)
 		w.runFor(w.config.Lease)
-		sealer, asker := w.others(leader)[0].process, w.others(leader)[1].process
+		// A node that reaches only the bucket, and sees the head stand still, seals so as to save its log.
+		sealer := w.follower().process
 		reconnect := w.isolate(sealer.node)
-		w.runFor(second)
-		sealer.do(asker.node.index, func() { sealer.replica.Receive(asker.self, &protocol.Seal{Epoch: w.head.Epoch, Tip: w.head.Tip}) })
-		w.runFor(100 * ms)
+		sealer.node.weather.outages--
+		w.runFor(3 * w.config.Lease)
+		sealer.node.weather.outages++
 		reconnect()
 		w.runFor(2 * w.config.BucketTimeout)
 		w.expect(sealer.replica.Route().Leader == "", "one follower has sealed the epoch")
@@ -208,5 +208,24 @@ func TestNoHandoverIsRiskedOnABucketThatIsBackForAMoment(t *testing.T) {
 		w.runFor(15 * second)
 		w.expect(w.holder() != leader, "it hands over once only its own way to the bucket is cut")
 		healLeader()
+	})
+}
+
+// The first put of the head comes seconds after the uploads began to fail, and stays in doubt for the whole outage.
+func TestAFollowerThatStallsAsAnOutageBeginsKeepsItsVote(t *testing.T) {
+	tellWithOutageLease(t, usualPlan(3, 3), func(w *world) {
+		leader, followers := w.holder(), w.others(w.holder())
+		w.requestGap = 25 * ms
+		w.afterRenewal()
+		heal := refusedPuts(w, nil)
+		w.runFor(2 * second)
+		resume := pause(w, followers[0])
+		w.runFor(5 * second)
+		resume()
+		w.runFor(second)
+		resume = pause(w, followers[1])
+		w.awaitService(second, leader)
+		resume()
+		heal()
 	})
 }

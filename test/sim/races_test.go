@@ -173,7 +173,9 @@ func TestASlowClockDoesNotOutlastATakeoverWithoutVoters(t *testing.T) {
 // The leader takes no writes once its lease has lapsed, but some that it took
 // before may only then reach a quorum of disks.
 func TestAnAcknowledgementAfterTheLeaseCommitsNothing(t *testing.T) {
-	tell(t, unflushedPlan(), func(w *world) {
+	p := unflushedPlan()
+	p.outageLease = 0
+	tell(t, p, func(w *world) {
 		w.afterRenewal()
 		leader, heal := w.holder().process, bucketOutage(w, nil)
 		w.runFor(leader.leaseEnd - w.now - 200*ms)

@@ -49,6 +49,9 @@ func (w *world) ailment() string {
 		if s := p.replica.Status(); !s.Ready || s.Epoch != w.head.Epoch || s.DiskFailed || w.now < n.diskHangs {
 			return n.name + " is not ready"
 		}
+		if len(p.spill.Chunks()) > 0 {
+			return n.name + " still has a backlog on its disk"
+		}
 		if w.head.Voters.Contains(p.self) {
 			voting++
 		}

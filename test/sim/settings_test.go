@@ -109,7 +109,7 @@ func TestANodeThatIsGoneHoldsUpAChangeForTenMinutesUnlessOnlyOneIsLeft(t *testin
 // That seal is from a node which lacks what the other two confirmed while the change was in doubt.
 func TestALargerQuorumLosesNoWriteWhileItsPutIsInDoubt(t *testing.T) {
 	tell(t, unflushedPlan(), func(w *world) {
-		flags := &head.Settings{Replicas: 5}
+		flags := &head.Settings{Replicas: 5, Periods: w.settings().Periods}
 		last := w.follower()
 		w.roll(flags, w.others(last)...)
 		w.stopCleanly(last)
@@ -151,7 +151,7 @@ func TestAHeadWithoutSettingsWaitsForAllNodesAndTakesTheLongestPeriods(t *testin
 			n.start()
 			w.runFor(5 * second)
 		}
-		longest := head.Settings{Replicas: 3, Periods: head.Periods{RestorePeriod: time.Hour, DeleteGrace: second}}
+		longest := head.Settings{Replicas: 3, Periods: head.Periods{RestorePeriod: time.Hour, DeleteGrace: second, OutageLease: w.outageLease}}
 		w.expect(w.head.Keep.Decided && w.head.Settings() == longest, "the cluster keeps all that any node would")
 	})
 }

@@ -261,7 +261,9 @@ func TestASlowBucketDelaysNoWrite(t *testing.T) {
 }
 
 func TestWithoutTheBucketWritesStopAndReadsGoOn(t *testing.T) {
-	tell(t, usualPlan(3, 3), func(w *world) {
+	p := usualPlan(3, 3)
+	p.outageLease = 0
+	tell(t, p, func(w *world) {
 		heal := bucketOutage(w, nil)
 		w.runFor(w.config.Lease + second)
 		shown, reads := w.shown, 0

@@ -5,9 +5,14 @@ package protocol
 // that was spilled while the bucket was failing is excused from that limit, and only
 // while the disks have room.
 
+// drainShare says that one part in so many of what a drain uploads is taken off the excuse. So a backlog
+// drains even if the writes could fill the link, and a drain that is faster builds up slack for its hiccups.
+const drainShare = 4
+
 // backlog is what a leader knows of the backlog on the disks.
 type backlog struct {
 	excused   int64 // of the spill's size
+	spilled   int64 // the spill's size at the last step
 	disksFull bool  // this node, or too many voters, can spill no more
 }
 
@@ -23,13 +28,18 @@ func (l *leader) backlogBytes() int64 {
 // planSpill decides how far the nodes spill, and how much of that is excused.
 func (l *leader) planSpill() {
 	b := &l.backlog
-	// The excuse shrinks later than the spill, or each hiccup of a drain would stop the writes.
-	b.excused = min(b.excused, 2*l.spill.size)
 	pressing := !l.leased() || len(l.spill.chunks) > 0 || l.backlogBytes() >= l.spillAfterBytes()
 	outage := pressing && l.outageLeaseLeft() > 0 && l.bucketLate()
-	if outage {
+	grown := l.spill.size - b.spilled
+	switch {
+	case l.spill.size == 0, outage && !l.leased():
 		b.excused = l.spill.size
+	case grown < 0:
+		b.excused = max(b.excused+grown/drainShare, 0)
+	case outage:
+		b.excused += grown
 	}
+	b.spilled = l.spill.size
 	b.disksFull = pressing && l.disksLackRoom()
 	draining := l.cut.Index < l.spill.last().Index
 	if (outage || draining) && !b.disksFull && l.unspilledSize(l.shown) >= l.spillChunkBytes() {
@@ -73,11 +83,12 @@ func (l *leader) cutSpilled() bool {
 		if !ok {
 			return true
 		}
-		// These take memory beside the log's, and the window alone would allow more than a backlog of them.
-		if len(l.uploads) >= uploadsMax || !l.hasRoom(c.size) || l.uploading() >= l.BacklogBytes/2 {
+		// Each is in memory as a file and as an object, beside the log. The window alone would allow more than a backlog of them.
+		size := 2 * c.Bytes
+		if len(l.uploads) >= uploadsMax || !l.hasRoom(size) || l.uploading() >= l.BacklogBytes {
 			return false
 		}
-		u := &upload{after: l.cut, spilled: &c.Chunk, size: c.size, started: l.now}
+		u := &upload{after: l.cut, spilled: &c.Chunk, size: size, started: l.now}
 		l.uploads = append(l.uploads, u)
 		l.cut, l.cutAt = c.Last, l.now
 		l.send(u)

@@ -73,9 +73,12 @@ func (l *leader) noteQuorum() {
 }
 
 // keepsVoters reports whether the voters must stay as they are. In an outage no change can land, and
-// one that waited in force would hold up the writes whenever either set lacked a quorum.
+// one that waited in force would hold up the writes whenever either set lacked a quorum. It could
+// not even be abandoned if the outage's first put of the head named it, so failing uploads count too.
 func (l *leader) keepsVoters() bool {
-	return !l.leased() && !l.draining && l.outageLeaseLeft() > 0 && l.quorumActiveIn(l.head.Voters)
+	out := !l.leased() || len(l.spill.chunks) > 0 && l.bucketLate() ||
+		len(l.uploads) > 0 && l.uploads[0].chunk == nil && l.uploads[0].failures > 1
+	return out && !l.draining && l.outageLeaseLeft() > 0 && l.quorumActiveIn(l.head.Voters)
 }
 
 // outlastsSeal reports whether a leader that has met a seal should stay for now. Stepping down
