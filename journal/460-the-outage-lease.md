@@ -53,4 +53,4 @@ A node could restart in an outage, from a local snapshot, and serve without a vo
 ## Tests that changed
 
 These assert that writes stop with the lease or at the backlog's limit. They are as they were, but run with `--outage-lease 0`: both `TestWithoutTheBucketWritesStop…` in `test/faults`, *bucket-outage* and *bucket-long-outage* in `test/promises`,
-`TestEverythingNamesABucketThatRefusesWritesAndReadersStayInService`, and in the simulation F5's story, F122's seed, `TestWithoutTheBucketWritesStopAndReadsGoOn`, `TestAnAcknowledgementAfterTheLeaseCommitsNothing`, `TestAFollowerOffersItsOldestWritesFirstAfterAnOutage` and `TestNoReadLacksWhatAReadOnlyNodeShowsOfAHeadThatIsNotAnnounced`. Tests that give up a quorum say `--assume-stopped`.
+`TestEverythingNamesABucketThatRefusesWritesAndReadersStayInService`, and in the simulation F5's story, F122's seed, `TestALargerQuorumLosesNoWriteWhileItsPutIsInDoubt`, `TestWithoutTheBucketWritesStopAndReadsGoOn`, `TestAnAcknowledgementAfterTheLeaseCommitsNothing`, `TestAFollowerOffersItsOldestWritesFirstAfterAnOutage` and `TestNoReadLacksWhatAReadOnlyNodeShowsOfAHeadThatIsNotAnnounced`. Tests that give up a quorum say `--assume-stopped`.

@@ -108,8 +108,10 @@ func TestANodeThatIsGoneHoldsUpAChangeForTenMinutesUnlessOnlyOneIsLeft(t *testin
 // With three voters, five replicas mean that all three confirm a write, so that one seal closes an epoch.
 // That seal is from a node which lacks what the other two confirmed while the change was in doubt.
 func TestALargerQuorumLosesNoWriteWhileItsPutIsInDoubt(t *testing.T) {
-	tell(t, unflushedPlan(), func(w *world) {
-		flags := &head.Settings{Replicas: 5, Periods: w.settings().Periods}
+	p := unflushedPlan()
+	p.outageLease = 0 // so that a leader without replies is replaced within a lease
+	tell(t, p, func(w *world) {
+		flags := &head.Settings{Replicas: 5}
 		last := w.follower()
 		w.roll(flags, w.others(last)...)
 		w.stopCleanly(last)

@@ -1,5 +1,7 @@
 package protocol
 
+import "time"
+
 // The backlog is the entries that the bucket lacks. Writes that outrun a working bucket
 // must wait once it reaches BacklogBytes, or they would fill the disks. So only the part
 // that was spilled while the bucket was failing is excused from that limit, and only
@@ -55,7 +57,8 @@ func (l *leader) bucketLate() bool {
 	}
 	for _, u := range l.uploads {
 		if u.chunk == nil {
-			return l.uploadTook > 0 && l.now >= u.started+l.lateAfter(l.uploadTook) || l.putsFail()
+			expected := l.uploadTook * time.Duration(max(1, u.size/max(1, l.uploadSize)))
+			return expected > 0 && l.now >= u.started+l.lateAfter(expected) || l.putsFail()
 		}
 	}
 	return l.putsFail()

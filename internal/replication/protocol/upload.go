@@ -34,6 +34,7 @@ type uploader struct {
 
 	window     int64
 	uploadTook time.Duration // the last that succeeded
+	uploadSize int64         // of that one
 	headTook   time.Duration // the last put of the head, which stands for the bucket's latency
 }
 
@@ -146,7 +147,7 @@ func (l *leader) send(u *upload) {
 			u.retryAt = l.now + l.backoff(u.failures)
 			l.logger.Debug("an upload failed", "after", u.after, "error", err)
 		default:
-			u.chunk, u.records, l.uploadTook = &c, nil, took
+			u.chunk, u.records, l.uploadTook, l.uploadSize = &c, nil, took, u.size
 			for _, cancel := range u.cancels {
 				cancel()
 			}
