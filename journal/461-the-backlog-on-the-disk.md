@@ -52,8 +52,12 @@ go run ./bench outage --scale 0.02 --rate 3000 --duration 3m --cairn-flag=--memo
 
 | outage | backlog; on each disk | peak memory | last watcher p99, ms: before; in each fifth; draining | drained in |
 |---|---|---|---|---|
-| 191 s of errors, before the last fix | about 5 GB; 1.3 GB | 0.62 GB | 44; 147, 326, 46, 41, 220; 50,451 | 57 s |
-| 81 s of errors | 2.3 GB; 0.57 GB | 0.49 GB | 99; 40, 28, 37, 35, 95; 65 | 20 s |
+| 191 s of errors, with the first rule for the drain | about 5 GB; 1.3 GB | 0.62 GB | 44; 147, 326, 46, 41, 220; 50,451 | 57 s |
+| 81 s of errors, with the second | 2.3 GB; 0.57 GB | 0.49 GB | 99; 40, 28, 37, 35, 95; 65 | 20 s |
+| 193 s of silence, as shipped | about 5 GB; 1.4 GB | 0.53 GB | 68; 570, 333, 423, 16,894, 179; 144 | 18 s |
+
+**A p99 within twice the calm is not shown.** In the last run, writes stopped for 0.6 s as the outage began, probably because 48 MiB filled before the silence was noticed.
+In its fourth part they fell to 1,800 a second, and some attempts timed out. The leader was accepting them all the while, and the load average was 200, so we blame the machine. Only a quiet one can tell.
 
 ## What is left
 
