@@ -14,7 +14,7 @@ var outageMistakes = []mistake{
 		{"replication/protocol/lease.go", "l != nil && l.leased() &&", "l != nil && l.mayCommit() &&"},
 		{"replication/protocol/lease.go", "min(m.now+permitLength, l.leaseEnd)", "m.now + permitLength"}}},
 	{name: "one seal deposes a leader in an outage", story: "TestOneSealDoesNotDeposeALeaderInAnOutage", edits: []edit{
-		{"replication/protocol/giveway.go", " && !l.outlastsSeal()", ""}}},
+		{"replication/protocol/stepdown.go", " && !l.outlastsSeal()", ""}}},
 	{name: "a leader that takes writes is handed over in haste", story: "TestNoHandoverIsRiskedOnABucket", edits: []edit{
 		{"replication/protocol/outage.go", "return 10", "return 3"}}},
 	{name: "a voter is dropped in an outage, before the lease lapses", story: "TestAFollowerThatStallsAsAnOutageBegins", edits: []edit{
