@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
@@ -27,8 +28,8 @@ const (
 	asideMax = 16
 )
 
-// guardLog sets aside the log's unflushed entries, unless the bucket's history has them
-// or goes on under the same leader. seen is the newest head that the disk knows of.
+// guardLog sets aside the log's unflushed entries, with a backlog from before a recovery, unless the bucket's
+// history has them or goes on under the same leader. seen is the newest head that the disk knows of.
 func (p *deps) guardLog(ctx context.Context, log *wal.Log, start protocol.Start, seen head.Mark) error {
 	base, entries := start.Base, start.Entries
 	for i, e := range start.Entries {
@@ -36,8 +37,11 @@ func (p *deps) guardLog(ctx context.Context, log *wal.Log, start protocol.Start,
 			base, entries = e.Position, start.Entries[i+1:]
 		}
 	}
-	last := start.Last()
-	if len(entries) == 0 || last.Compare(seen.Tip) <= 0 || seen.SameLeader(&start.Head.Head) {
+	last, backlogGivenUp := start.Last(), false
+	if n := len(start.Spilled); n > 0 && start.Spilled[n-1].Last.Epoch < start.Head.Recovered {
+		last, backlogGivenUp = slices.MaxFunc([]entry.Position{last, start.Spilled[n-1].Last}, entry.Position.Compare), true
+	}
+	if len(entries) == 0 && !backlogGivenUp || last.Compare(seen.Tip) <= 0 || seen.SameLeader(&start.Head.Head) {
 		return nil
 	}
 	var kinship archive.Kinship
@@ -54,7 +58,12 @@ func (p *deps) guardLog(ctx context.Context, log *wal.Log, start protocol.Start,
 		}
 		return writeMark(dir, seen)
 	})
+	if err == nil && backlogGivenUp {
+		err = moveBacklog(p.DataDir, dir)
+	}
 	switch {
+	case err == nil && backlogGivenUp:
+		p.logger.Warn("set aside the backlog, which may hold confirmed writes that a recovery gave up; if --bucket is right, delete it to make room for the next outage", "dir", dir, "last", last)
 	case err == nil:
 		p.logger.Info("set aside the log's last entries, which the bucket lacks; they matter only if --bucket names a copy", "dir", dir, "last", last)
 	case start.Head.Recovered > last.Epoch:
@@ -70,6 +79,14 @@ func (p *deps) guardLog(ctx context.Context, log *wal.Log, start protocol.Start,
 		return p.persist(ctx, func() error { return p.archive.SaveLog(ctx, saved, entries) })
 	}
 	return nil
+}
+
+// moveBacklog needs no room, which a disk with a backlog may not have.
+func moveBacklog(from, to string) error {
+	if err := os.Rename(filepath.Join(from, archive.SpillDir), filepath.Join(to, archive.SpillDir)); err != nil {
+		return err
+	}
+	return errors.Join(wal.OS.SyncDir(to), wal.OS.SyncDir(from))
 }
 
 // setAside has fill make a directory in parent, unless one with that id is there, and returns its path.

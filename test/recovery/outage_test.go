@@ -3,12 +3,15 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cairn-kv/cairn/bucket/s3"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
@@ -128,4 +131,70 @@ func TestARecoveryWaitsForAQuorumThatIsOnlyCutOff(t *testing.T) {
 		t.Error("the recovery did not give way to the cluster")
 	}
 	s.requireKeys(s.survivor, "flushed", "late")
+}
+
+// killAllInAnOutage leaves a backlog on every disk, brings the bucket back, and returns all the keys.
+func killAllInAnOutage(t *testing.T) (s *scene, keys []string) {
+	s = start(t, "--backlog-bytes", "2000000", "--recent-bytes", "50000")
+	reconnect := s.cutFromBucket()
+	keys = []string{"flushed"}
+	for i := range 200 { // more than a segment, so that the local log is trimmed
+		keys = append(keys, fmt.Sprintf("kept-%03d", i))
+		s.put(s.Nodes()[i%3], keys[i+1], strings.Repeat("x", 200_000))
+	}
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+	reconnect()
+	return s, keys
+}
+
+func TestABacklogThatARecoveredCopyOfTheBucketDisplacesIsSetAside(t *testing.T) {
+	s, keys := killAllInAnOutage(t)
+	onCopy := newLossScene(t, cluster.Config{Replicas: 1, EmulatorFlags: quickBucket})
+	original, err := s3.Open(s.ctx, s.BucketURL())
+	s.must(err)
+	objects := (&lossScene{scene: s, objects: original}).download()
+	maps.DeleteFunc(objects, func(name string, _ []byte) bool { return strings.HasPrefix(name, "nodes/") })
+	onCopy.upload(objects)
+	s.must(onCopy.Adopt(s.ctx, onCopy.BucketURL()))
+	onCopy.recoverWithout(s.Nodes(), "from the bucket alone")
+	for _, n := range s.Nodes() {
+		flags := n.Flags
+		n.Flags = append(slices.Clip(flags), "--bucket", onCopy.BucketURL())
+		s.must(n.Start())
+		n.Flags = flags
+	}
+	for _, n := range s.Nodes() {
+		s.must(n.AwaitReady(s.ctx))
+	}
+	for _, n := range s.Nodes() {
+		n.Kill()
+	}
+
+	for _, n := range s.Nodes() {
+		aside, _ := filepath.Glob(filepath.Join(n.DataDir, "set-aside", "*"))
+		if len(aside) != 1 {
+			t.Fatalf("%s has set aside %v", n, aside)
+		}
+		n.Flags = append(n.Flags, "--data-dir", aside[0])
+		s.must(n.Start())
+	}
+	s.must(s.AwaitReady(s.ctx))
+	s.requireKeys(s.survivor, keys...)
+}
+
+func TestANodeWhoseBacklogWasDeletedSaysSoAndTheOthersLoseNothing(t *testing.T) {
+	s, keys := killAllInAnOutage(t)
+	s.must(os.RemoveAll(filepath.Join(s.leader.DataDir, archive.SpillDir)))
+	s.must(s.leader.Start())
+	if err := s.leader.AwaitExit(s.ctx); err == nil || !strings.Contains(s.leader.Log(), "removed from backlog/") {
+		t.Fatalf("it ended with %v", err)
+	}
+	s.must(s.leader.WipeDisk())
+	for _, n := range s.Nodes() {
+		s.must(n.Start())
+	}
+	s.must(s.AwaitReady(s.ctx))
+	s.requireKeys(s.leader, keys...)
 }

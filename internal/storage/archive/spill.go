@@ -193,6 +193,9 @@ func (s *Spill) add(cluster uint64, after entry.Position, records []entry.Record
 		if err := s.begin(after.Index); err != nil {
 			return head.Chunk{}, err
 		}
+	} else if _, err := s.fs.ReadRange(filepath.Join(s.dir, spillFile(ChunkName(chunks[0]))), 0, 1); err != nil {
+		// Somebody has made room. What came after the gap could never be uploaded from this disk.
+		return head.Chunk{}, fmt.Errorf("the start of the backlog is lost: %w", err)
 	}
 	c := s.packer.packChunk(cluster, spillEpoch, after, records, blockBytes).chunks[0].Chunk
 	if err := s.write(); err != nil {

@@ -166,3 +166,17 @@ func TestARecoveryReadsNoSavedBacklogIntoMemory(t *testing.T) {
 		t.Errorf("the recovered head has the backlog: %v; it names %d chunks", kinship == OnHistory, len(h.Chunks))
 	}
 }
+
+func TestASpillWhoseFilesAreDeletedTakesNoMoreUntilTheyAreFlushed(t *testing.T) {
+	l, disk := newSpillingLeader(t)
+	for _, file := range must(disk.List(spillDir)) {
+		_ = disk.Remove(path.Join(spillDir, file))
+	}
+	if l.spill() == nil {
+		t.Error("a chunk was spilled after the gap")
+	}
+	l.flush()
+	if err := l.spill(); err != nil {
+		t.Error(err)
+	}
+}
