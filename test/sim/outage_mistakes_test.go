@@ -7,6 +7,10 @@ var outageMistakes = []mistake{
 		{"replication/protocol/outage.go", "l.leased() || l.outageLeaseLeft() > 0 &&", "l.leased() ||"}}},
 	{name: "the outage lease outlasts a gap in the quorum", story: "TestAQuorumThatWasAwayForALease", edits: []edit{
 		{"replication/protocol/outage.go", " || l.renewedAt() < l.outage.gapAt", ""}}},
+	{name: "a pause between a bid and its win is no gap", story: "TestAWinnerThatSleptForALease", edits: []edit{
+		{"replication/protocol/lead.go", "l.outage.quorumAt = leaseStart", "l.outage.quorumAt = m.now"}}},
+	{name: "uploads keep spilled records in memory", story: "TestUploadsThatHangDoNotKeepSpilledRecords", edits: []edit{
+		{"replication/protocol/flush.go", "l.releaseUploads()", ""}}},
 	{name: "the outage lease needs no quorum", story: "TestKeyLeasesStandStillInAnOutage", edits: []edit{
 		{"replication/protocol/outage.go", " && l.quorumActive() }", " }"}}},
 	{name: "the outage lease covers uploads", story: "TestALongBacklogWaitsOnTheDisks/refusing", edits: []edit{

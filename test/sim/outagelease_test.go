@@ -103,6 +103,23 @@ func TestAQuorumThatWasAwayForALeaseConfirmsNothingWithoutTheBucket(t *testing.T
 	}
 }
 
+// The pause comes before it knows that it leads. The check is the one made of every commit.
+func TestAWinnerThatSleptForALeaseAfterItsBidHasNoOutageLease(t *testing.T) {
+	tellWithOutageLease(t, outagePlan(3, time.Hour), func(w *world) {
+		old, epoch := w.holder(), w.head.Epoch
+		rest := w.others(old)
+		old.kill()
+		for w.head.Epoch == epoch {
+			w.runFor(ms)
+		}
+		resume := both(pause(w, rest[0]), pause(w, rest[1]))
+		w.runFor(2 * w.config.Lease)
+		resume()
+		w.awaitService(mendLimit, rest...)
+		old.start()
+	})
+}
+
 func TestAPausedLeaderWakesDeposedInAnOutage(t *testing.T) {
 	tellWithOutageLease(t, outagePlan(3, time.Hour), func(w *world) {
 		old := w.holder()

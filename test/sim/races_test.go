@@ -172,15 +172,21 @@ func TestASlowClockDoesNotOutlastATakeoverWithoutVoters(t *testing.T) {
 
 // The leader takes no writes once its lease has lapsed, but some that it took
 // before may only then reach a quorum of disks.
-func TestAnAcknowledgementAfterTheLeaseCommitsNothing(t *testing.T) {
+func TestAnAcknowledgementAfterTheLeaseCommitsNothing(t *testing.T) { tellOfALateAcknowledgement(t, 0) }
+
+func TestAnAcknowledgementAfterTheOutageLeaseCommitsNothing(t *testing.T) {
+	tellOfALateAcknowledgement(t, unflushedPlan().config.Lease+5*second)
+}
+
+func tellOfALateAcknowledgement(t *testing.T, outageLease time.Duration) {
 	p := unflushedPlan()
-	p.outageLease = 0
-	tell(t, p, func(w *world) {
+	p.outageLease = outageLease
+	tellWithOutageLease(t, p, func(w *world) {
 		w.afterRenewal()
 		leader, heal := w.holder().process, bucketOutage(w, nil)
-		w.runFor(leader.leaseEnd - w.now - 200*ms)
+		w.runFor(leader.commitEnd - w.now - 200*ms)
 		for _, n := range w.nodes {
-			n.diskHangs = leader.leaseEnd + 200*ms
+			n.diskHangs = leader.commitEnd + 200*ms
 		}
 		w.runFor(2 * second)
 		status := leader.replica.Status()

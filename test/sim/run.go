@@ -33,13 +33,46 @@ func swarmThen(w *world, endings ...func(*world)) {
 
 // awaitHealth requires full voters, and that every node serves.
 func (w *world) awaitHealth() {
-	w.await(mendLimit, w.ailment)
+	w.awaitMended()
 	w.awaitService(mendLimit, w.nodes...)
-	w.await(mendLimit, w.ailment)
+	w.awaitMended()
 	w.say("", "HEALTHY")
 }
 
+// awaitMended requires that nothing ails within mendLimit. Only a drain may take longer, since new writes
+// may have three quarters of the link. It must then lose a sixth of its largest size in each mendLimit.
+func (w *world) awaitMended() {
+	largest, restMended := int64(0), false
+	for began := w.now; w.ailment() != ""; w.runFor(50 * ms) {
+		limits := int64((w.now - began - 1) / mendLimit)
+		if limits == 0 {
+			largest, restMended = max(largest, w.spilledBytes()), restMended || w.ailmentBesideBacklog() == ""
+		} else if !restMended || 6*w.spilledBytes() > (6-limits)*largest {
+			w.fail("no progress in %v: %s%s", mendLimit, w.ailment(), w.describe())
+		}
+	}
+}
+
+// spilledBytes returns the size of the largest spill.
+func (w *world) spilledBytes() (most int64) {
+	for _, p := range w.processes() {
+		var bytes int64
+		for _, c := range p.spill.Chunks() {
+			bytes += c.Bytes
+		}
+		most = max(most, bytes)
+	}
+	return most
+}
+
 func (w *world) ailment() string {
+	if other := w.ailmentBesideBacklog(); other != "" || w.spilledBytes() == 0 {
+		return other
+	}
+	return "a node still has a backlog on its disk"
+}
+
+func (w *world) ailmentBesideBacklog() string {
 	voting := 0
 	for _, n := range w.nodes {
 		p := n.process
@@ -48,9 +81,6 @@ func (w *world) ailment() string {
 		}
 		if s := p.replica.Status(); !s.Ready || s.Epoch != w.head.Epoch || s.DiskFailed || w.now < n.diskHangs {
 			return n.name + " is not ready"
-		}
-		if len(p.spill.Chunks()) > 0 {
-			return n.name + " still has a backlog on its disk"
 		}
 		if w.head.Voters.Contains(p.self) {
 			voting++

@@ -107,9 +107,15 @@ func TestANodeThatIsGoneHoldsUpAChangeForTenMinutesUnlessOnlyOneIsLeft(t *testin
 
 // With three voters, five replicas mean that all three confirm a write, so that one seal closes an epoch.
 // That seal is from a node which lacks what the other two confirmed while the change was in doubt.
-func TestALargerQuorumLosesNoWriteWhileItsPutIsInDoubt(t *testing.T) {
+func TestALargerQuorumLosesNoWriteWhileItsPutIsInDoubt(t *testing.T) { tellOfALargerQuorumInDoubt(t, 0) }
+
+func TestALargerQuorumLosesNoWriteUnderTheOutageLease(t *testing.T) {
+	tellOfALargerQuorumInDoubt(t, time.Hour)
+}
+
+func tellOfALargerQuorumInDoubt(t *testing.T, outageLease time.Duration) {
 	p := unflushedPlan()
-	p.outageLease = 0 // so that a leader without replies is replaced within a lease
+	p.outageLease = outageLease
 	tell(t, p, func(w *world) {
 		flags := &head.Settings{Replicas: 5}
 		last := w.follower()
@@ -122,6 +128,9 @@ func TestALargerQuorumLosesNoWriteWhileItsPutIsInDoubt(t *testing.T) {
 		w.afterRenewal()
 		leader.weather.slowReplies = ages
 		last.flags, last.process.replica.Replicas = flags, flags.Replicas
+		if outageLease > 0 {
+			w.until("the leader has handed over, which it is slower to do", func() bool { return w.holder() != leader })
+		}
 		w.finely("the put has landed", func() bool { return w.head.Replicas == 5 })
 		heal := w.isolate(last)
 		w.runFor(100 * ms)

@@ -240,6 +240,22 @@ func TestAFollowerThatCannotSpillStopsTakingEntries(t *testing.T) {
 	})
 }
 
+// The uploads that were under way as the outage began have their records. Then the log fills too, since the disk hangs.
+func TestUploadsThatHangDoNotKeepSpilledRecordsInMemory(t *testing.T) {
+	p := spillPlan(3)
+	p.config.Lease, p.config.FlushInterval, p.config.ChunkBytes, p.requestGap = 15*second, 50*ms, 1<<20, 4*ms
+	tellWithOutageLease(t, p, func(w *world) {
+		heal, leader := bucketOutage(w, nil), w.holder()
+		w.runFor(3 * second)
+		leader.diskHangs = w.now + 3*second
+		w.until("the backlog is full", func() bool { return !leader.process.replica.Route().Accepting })
+		// The limit counts each value again in the record that replaces it.
+		w.expect(2*reachableBytes(leader.process.replica) < w.config.BacklogBytes, "the records in memory are within the limit")
+		w.requestGap = 25 * ms
+		heal()
+	})
+}
+
 func TestAFollowerThatRestartsAfterALongOutageServesBeforeTheDrainEnds(t *testing.T) {
 	t.Parallel()
 	for _, emptied := range []bool{false, true} {

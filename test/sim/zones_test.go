@@ -8,18 +8,19 @@ import (
 )
 
 // TestZonedSeeds runs a tenth as many seeds as TestSeeds, with zones and their faults.
-func TestZonedSeeds(t *testing.T) {
-	runSeeds(t, (seedsToRun()+9)/10, func(seed uint64, trace io.Writer) (*world, error) {
-		d := newDice(seed + 1<<61)
-		p := drawPlan(d)
-		p.drawValues(d)
-		p.drawZones(d)
-		p.drawRollout(d)
-		w := newWorld(p, d, trace)
-		w.messages = *messages
-		w.say("", "ZONES %q", p.zones[:p.nodeCount])
-		return w, w.play(zonedSwarm)
-	})
+func TestZonedSeeds(t *testing.T) { runSeeds(t, (seedsToRun()+9)/10, runZonedSeed) }
+
+func runZonedSeed(seed uint64, trace io.Writer) (*world, error) {
+	d := newDice(seed + 1<<61)
+	p := drawPlan(d)
+	p.drawValues(d)
+	p.drawOutages(d)
+	p.drawZones(d)
+	p.drawRollout(d)
+	w := newWorld(p, d, trace)
+	w.messages = *messages
+	w.say("", "ZONES %q", p.zones[:p.nodeCount])
+	return w, w.play(zonedSwarm)
 }
 
 // zonedPlan has a node in each of the given zones.

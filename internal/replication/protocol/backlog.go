@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // The backlog is the entries that the bucket lacks. Writes that outrun a working bucket
 // must wait once it reaches BacklogBytes, or they would fill the disks. So only the part
@@ -86,14 +89,50 @@ func (l *leader) cutSpilled() bool {
 		if !ok {
 			return true
 		}
-		// Each is in memory as a file and as an object, beside the log. The window alone would allow more than a backlog of them.
-		size := 2 * c.Bytes
-		if len(l.uploads) >= uploadsMax || !l.hasRoom(size) || l.uploading() >= l.BacklogBytes {
+		// The window alone would allow more than a backlog of them in memory.
+		if len(l.uploads) >= uploadsMax || !l.hasRoom(c.uploadSize()) || l.uploading() >= l.BacklogBytes {
 			return false
 		}
-		u := &upload{after: l.cut, spilled: &c.Chunk, size: size, started: l.now}
-		l.uploads = append(l.uploads, u)
-		l.cut, l.cutAt = c.Last, l.now
-		l.send(u)
+		l.send(l.cutFromSpill(c))
 	}
+}
+
+// uploadSize counts a chunk twice, since it is in memory as a file and as an object.
+func (c spilledChunk) uploadSize() int64 { return 2 * c.Bytes }
+
+// cutFromSpill adds an upload, not yet sent, of the entries of c that follow the last one cut.
+func (l *leader) cutFromSpill(c spilledChunk) *upload {
+	u := &upload{after: l.cut, spilled: &c.Chunk, size: c.uploadSize(), started: l.now}
+	l.uploads = append(l.uploads, u)
+	l.cut, l.cutAt = c.Last, l.now
+	return u
+}
+
+// releaseUploads gives up the uploads that keep spilled records in memory, once newer writes need
+// that room. Their entries go up from the spill instead. The bucket has been late for no less long.
+func (l *leader) releaseUploads() {
+	spilled := l.spill.last().Index
+	keepsSpilled := func(u *upload) bool { return u.records != nil && u.after.Index < spilled }
+	first := slices.IndexFunc(l.uploads, keepsSpilled)
+	if first < 0 {
+		return
+	}
+	held := l.log.sizeAfter(spilled)
+	for _, u := range l.uploads[first:] {
+		if keepsSpilled(u) {
+			held += u.size - l.unspilledSize(u.records[len(u.records)-1].Index)
+		}
+	}
+	old := l.uploads[first]
+	c, ok := l.spill.chunkAfter(old.after.Index)
+	if !ok || held < l.BacklogBytes {
+		return
+	}
+	for _, u := range l.uploads[first:] {
+		u.cancel()
+		u.records = nil
+	}
+	l.uploads, l.cut = slices.Delete(l.uploads, first, len(l.uploads)), old.after
+	u := l.cutFromSpill(c)
+	u.started, u.failures = old.started, old.failures
 }

@@ -71,6 +71,7 @@ func (l *leader) ailing() bool {
 
 func (l *leader) flush() {
 	urgent := l.urgent()
+	l.releaseUploads()
 	// The opening entry goes with what was inherited, or the first commit by the bucket would take two heads.
 	if l.mayUpload() && l.opened() {
 		allSent := l.resend() && l.cutSpilled()

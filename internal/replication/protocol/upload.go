@@ -148,9 +148,7 @@ func (l *leader) send(u *upload) {
 			l.logger.Debug("an upload failed", "after", u.after, "error", err)
 		default:
 			u.chunk, u.records, l.uploadTook, l.uploadSize = &c, nil, took, u.size
-			for _, cancel := range u.cancels {
-				cancel()
-			}
+			u.cancel()
 		}
 	}
 	if u.spilled != nil {
@@ -163,9 +161,13 @@ func (l *leader) send(u *upload) {
 // cancelUploads frees the memory of chunks that no head will name. They may hang, and this process may soon send the same entries in another epoch.
 func (l *leader) cancelUploads() {
 	for _, u := range l.uploads {
-		for _, cancel := range u.cancels {
-			cancel()
-		}
+		u.cancel()
+	}
+}
+
+func (u *upload) cancel() {
+	for _, cancel := range u.cancels {
+		cancel()
 	}
 }
 
