@@ -48,7 +48,7 @@ A node could restart in an outage, from a local snapshot, and serve without a vo
 
 - A leader that dies in an outage cannot be replaced.
 - A quorum that is away for over 15 s in an outage ends the writes until the bucket is back. That is the price of rule 4.
-- A node that a recovery has superseded says so, but does not keep its backlog. No tool could bring those writes back into the new history.
+- A node that a recovery has superseded says so, but does not keep its backlog. No tool could bring those writes back into the new history. ([500](500-breaking-the-outage-lease.md) sets it aside.)
 
 ## Tests that changed
 
