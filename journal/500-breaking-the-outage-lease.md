@@ -32,6 +32,7 @@ That is looser for a slow drain, and still fails one that does not end.
 - A spill that is damaged, has a gap or lacks an end: the node forgets its incarnations, or does not start. Files and folder are synced before the log is trimmed.
 - `holdsTip` goes by index, but a spill from before a recovery never reaches it, and a start checks the lineage of the spill's beginning.
 - A new node under a given-up voter's name does not shorten the recovery's wait.
+- With real processes, `backlog/` was deleted under the leader and one follower, and the third node uploaded it all. Deleted under all three, a snapshot could still be saved. Each was run once.
 - Zones only choose among sets that the usual change brings into force.
 
 ## What is left

@@ -107,7 +107,9 @@ func TestANodeThatIsGoneHoldsUpAChangeForTenMinutesUnlessOnlyOneIsLeft(t *testin
 
 // With three voters, five replicas mean that all three confirm a write, so that one seal closes an epoch.
 // That seal is from a node which lacks what the other two confirmed while the change was in doubt.
-func TestALargerQuorumLosesNoWriteWhileItsPutIsInDoubt(t *testing.T) { tellOfALargerQuorumInDoubt(t, 0) }
+func TestALargerQuorumLosesNoWriteWhileItsPutIsInDoubt(t *testing.T) {
+	tellOfALargerQuorumInDoubt(t, 0)
+}
 
 func TestALargerQuorumLosesNoWriteUnderTheOutageLease(t *testing.T) {
 	tellOfALargerQuorumInDoubt(t, time.Hour)
