@@ -43,6 +43,10 @@ func kill(_ context.Context, s *system.System, victim int) error {
 	return nil
 }
 
+func terminate(ctx context.Context, s *system.System, victim int) error {
+	return s.Processes[victim].Stop(ctx)
+}
+
 func pause(_ context.Context, s *system.System, victim int) error {
 	s.Processes[victim].Pause()
 	return nil
@@ -61,6 +65,7 @@ func cutOff(ctx context.Context, s *system.System, victim int) error {
 var faults = []fault{
 	{name: "kill", strike: kill},
 	{name: "pause", strike: pause},
+	{name: "restart", strike: terminate},
 	{name: "cut-off", cairnOnly: true, strike: cutOff},
 	{name: "cut-from-followers", cairnOnly: true, strike: cutFromPeers},
 	{name: "kill-slow-puts", cairnOnly: true, slowPuts: true, strike: kill},
@@ -97,7 +102,7 @@ func failoverCommand() *cobra.Command {
 	var f failover
 	cmd := f.command("failover", "Measure the longest gap between confirmed writes through each kind of fault", f.run)
 	f.addSystemFlags(cmd)
-	cmd.Flags().StringVar(&f.name, "system", system.Cairn, "cairn or etcd, which is only killed and paused")
+	cmd.Flags().StringVar(&f.name, "system", system.Cairn, "cairn or etcd, which is only killed, paused and restarted")
 	cmd.Flags().StringSliceVar(&f.faults, "faults", faultNames(), "what to do")
 	cmd.Flags().StringSliceVar(&f.system.Cairn.Zones, "zones", nil, "each Cairn node's zone, as x,x,y,y,z; zone-loss needs them")
 	cmd.Flags().IntVar(&f.rounds, "rounds", 10, "how many times to do each")
@@ -125,7 +130,7 @@ func (f *failover) run(ctx context.Context) error {
 		return !slices.Contains(f.faults, c.name) || c.cairnOnly && f.name != system.Cairn || c.wholeZone && len(zones) == 0
 	})
 	if len(chosen) == 0 && len(f.faults) > 0 {
-		return errors.New("--faults: none can be done, since etcd is only killed and paused, and zone-loss needs --zones")
+		return errors.New("--faults: none can be done, since etcd is only killed, paused and restarted, and zone-loss needs --zones")
 	}
 	// The proxies that cuts need add a hop, so they are there only for those.
 	f.system.Cairn.Proxies = slices.ContainsFunc(chosen, func(c fault) bool { return strings.HasPrefix(c.name, "cut") })
@@ -267,25 +272,26 @@ func mend(ctx context.Context, s *system.System, victim int) error {
 
 func (f *failover) print(chosen []fault) (headline string) {
 	result := f.report.Failover
-	t := table{{"longest gap between confirmed writes, ms", "median", "worst", "rounds", "needless takeovers"}}
+	t := table{{"longest gap between confirmed writes, ms", "median", "worst", "rounds", "needless takeovers", "last watcher's p99: median (worst)"}}
 	headline = "headline:"
 	total := result.CalmTakeovers
 	for _, c := range chosen {
-		var gaps []float64
+		var gaps, p99s []float64
 		var needless int64
 		for _, trial := range result.Faults {
 			if trial.Fault == c.name {
 				gaps, needless = append(gaps, trial.Load.LongestGap), needless+trial.Needless
+				p99s = append(p99s, trial.Load.LastWatcher.P99)
 			}
 		}
 		if slices.Sort(gaps); len(gaps) > 0 {
-			t.add(c.name, number(median(gaps)), number(slices.Max(gaps)), fmt.Sprint(len(gaps)), fmt.Sprint(needless))
+			t.add(c.name, number(median(gaps)), number(slices.Max(gaps)), fmt.Sprint(len(gaps)), fmt.Sprint(needless), medianAndWorst(p99s))
 			headline += fmt.Sprintf(" %s_ms=%s", strings.ReplaceAll(c.name, "-", "_"), number(median(gaps)))
 		}
 		total += needless
 	}
 	if result.Calm != nil {
-		t.add(fmt.Sprintf("no fault, for %v", f.calm), "-", number(result.Calm.LongestGap), "1", fmt.Sprint(result.CalmTakeovers))
+		t.add(fmt.Sprintf("no fault, for %v", f.calm), "-", number(result.Calm.LongestGap), "1", fmt.Sprint(result.CalmTakeovers), number(result.Calm.LastWatcher.P99))
 	}
 	t.print()
 	return fmt.Sprintf("%s needless_takeovers=%d", headline, total)

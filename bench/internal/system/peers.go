@@ -1,6 +1,7 @@
 package system
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -137,6 +138,17 @@ func (p *process) Kill()    { _ = p.child.Kill(); <-p.exited }
 func (p *process) Pause()   { _ = p.child.Signal(syscall.SIGSTOP) }
 func (p *process) Resume()  { _ = p.child.Signal(syscall.SIGCONT) }
 func (p *process) PID() int { return p.child.Pid }
+
+// Stop sends SIGTERM, and waits for the exit.
+func (p *process) Stop(ctx context.Context) error {
+	_ = p.child.Signal(syscall.SIGTERM)
+	select {
+	case <-p.exited:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 func (p *process) Running() bool {
 	select {

@@ -46,6 +46,7 @@ type Config struct {
 type Process interface {
 	Start() error
 	Kill()
+	Stop(context.Context) error
 	Pause()
 	Resume()
 	Running() bool
