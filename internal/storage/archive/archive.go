@@ -178,13 +178,18 @@ func (a *Archive) ExistingHead(ctx context.Context) (head.Version, error) {
 	if err == nil && v.Counter == 0 {
 		v, err = a.CheckedHead(ctx)
 	}
+	return v, explainHead(v, err)
+}
+
+// explainHead adds the remedy to a head.Loss, and makes an error of an empty bucket.
+func explainHead(v head.Version, err error) error {
 	switch {
 	case head.IsLoss(err):
-		return v, fmt.Errorf("%w. %s", err, head.Remedy)
+		return fmt.Errorf("%w. %s", err, head.Remedy)
 	case err == nil && v.Counter == 0:
-		return v, ErrNoCluster
+		return ErrNoCluster
 	}
-	return v, err
+	return err
 }
 
 // PutHead makes one attempt to replace the head whose ETag is over or, if that

@@ -28,6 +28,16 @@ func (a *Archive) CheckNoCluster(ctx context.Context) error {
 	return err
 }
 
+// CheckSource fails unless the bucket has its cluster's newest head, and that follows from the one that was read.
+// One that was put back lacks confirmed writes, and a deposed leader may have added unconfirmed ones to it.
+func (a *Archive) CheckSource(ctx context.Context, read head.Mark) error {
+	v, err := a.CheckedHead(withRestoreRetries(ctx))
+	if err == nil {
+		err = read.Check(&v.Head)
+	}
+	return explainHead(v, err)
+}
+
 // Fork makes a new cluster, with that id, in the empty archive to, from a's state
 // at a moment. It returns the state that it forked, and the new head.
 //
@@ -36,7 +46,7 @@ func (a *Archive) CheckNoCluster(ctx context.Context) error {
 // afresh. Of a, it changes only the ledger. It writes the head last, so if it is interrupted no
 // cluster exists yet, and it can be run again.
 func (a *Archive) Fork(ctx context.Context, to *Archive, at RestorePoint, cluster uint64) (*store.State, head.Head, error) {
-	if _, err := a.ExistingHead(ctx); err != nil {
+	if err := a.CheckSource(ctx, head.Mark{}); err != nil {
 		return nil, head.Head{}, fmt.Errorf("source: %w", err)
 	}
 	if err := to.CheckNoCluster(ctx); err != nil {
@@ -45,6 +55,9 @@ func (a *Archive) Fork(ctx context.Context, to *Archive, at RestorePoint, cluste
 	state, source, err := a.RestoreAt(ctx, at)
 	if err != nil {
 		return nil, head.Head{}, err
+	}
+	if err := a.CheckSource(ctx, source.Mark()); err != nil {
+		return nil, head.Head{}, fmt.Errorf("source: %w", err)
 	}
 	values, err := a.spoolValues(ctx, source.Manifest, allKeys(state))
 	if err != nil {

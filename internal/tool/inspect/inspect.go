@@ -59,6 +59,9 @@ func (in *Inspector) Objects(ctx context.Context) error {
 
 // Chunk prints the entries of the chunk that has a name, or holds a revision.
 func (in *Inspector) Chunk(ctx context.Context, which string) error {
+	if err := in.archive.CheckSource(ctx, in.head.Mark()); err != nil {
+		return err
+	}
 	_, chunks, err := in.archive.Live(ctx, in.head.Manifest)
 	if err != nil {
 		return err
@@ -91,6 +94,9 @@ func (in *Inspector) Chunk(ctx context.Context, which string) error {
 // Snapshot prints the contents of the snapshot that has a name, or is the newest
 // at or before a revision.
 func (in *Inspector) Snapshot(ctx context.Context, which string) error {
+	if err := in.archive.CheckSource(ctx, in.head.Mark()); err != nil {
+		return err
+	}
 	revision, _ := strconv.ParseInt(which, 10, 64)
 	snapshots := in.head.Snapshots
 	if before := in.head.Prelude.Snapshot; before.At.Index > 0 {
@@ -113,6 +119,9 @@ func (in *Inspector) Snapshot(ctx context.Context, which string) error {
 // Key prints every retained change to a key, oldest first. It reads only the
 // blocks that hold them.
 func (in *Inspector) Key(ctx context.Context, key string) error {
+	if err := in.archive.CheckSource(ctx, in.head.Mark()); err != nil {
+		return err
+	}
 	m := in.head.Manifest
 	var revisions []int64
 	err := in.archive.Keys(ctx, m, m.FirstRevision(), m.Tip.Revision, func(changed []byte, changes []archive.Change) {
