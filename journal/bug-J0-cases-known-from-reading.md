@@ -29,7 +29,7 @@ The journal and the reviews named these, and nobody had run them. "Not reproduce
 | J23 | None of `test/abuse` runs in CI, and three of its cases failed on a busy machine | A short form now runs in CI. |
 | J24 | A snapshot from a read-only node without a disk reads twelve times its size | Not run. It is slow, and right. |
 | J25 | A second process with the same `--name` that reaches only the bucket spoils a record | Run with real processes for three minutes each, under the name of the leader and of a follower, with a restart and a failover. No write was lost, none waited 50 ms but for the failover, and a restarted node was ready in about 3 s. But see [F1](bug-F1-replaced-under-its-own-name.md). |
-| J26 | A handshake between nodes must end in a second, so those with a longer round trip never connect | Reproduced with three real nodes at a round trip of 1.2 s, and **open**: it breaks promise 42. Only the leader served, at 0.3 s a write, also after a failover. The others said why, and served once the delay was gone. Nodes that had connected before it began all went on. Nothing was lost. No fix was tried: a longer limit would let a healed partition go unnoticed for longer. `TestPeersConnectThoughARoundTripTakesOverASecond`. |
+| J26 | A handshake between nodes must end in a second, so those with a longer round trip never connect | Reproduced with three real nodes at a round trip of 1.2 s, and **open**: it breaks promise 42. Only the leader served, at 0.3 s a write, also after a failover. The others said why, and served once the delay was gone. Nodes that had connected before it began all went on. Nothing was lost. No fix was tried: a longer limit would let a healed partition go unnoticed for longer. `TestPeersConnectThoughARoundTripTakesOverASecond`. The limit has since been [raised to two seconds](490-a-refusal-and-a-slow-round-trip.md). |
 | J27 | Puts carry no checksum of their own, so bytes that change on a path without TLS are stored and acknowledged | Reproduced and fixed: [J27](bug-J27-a-put-that-changed-on-the-way.md). |
 | J28 | If voters are gone for good and a chunk is lost too, `cairn recover` cannot load the store, and a survivor that has not halted saves no snapshot | Reproduced with real processes. Nothing was lost, but the command named only the object, and a restart of the survivor would have ended the last copy. It now says not to stop any node, and to move the head away. The survivor then halts, and saves every confirmed write: `TestTheKeysOfASurvivorCanBeSavedThoughAChunkIsLostWithTheOtherVoters`. |
 

@@ -18,8 +18,8 @@ import (
 
 const (
 	// roundTripMax is how long connecting may take, and then the TLS handshake.
-	// It bounds how long a healed partition goes unnoticed.
-	roundTripMax = time.Second
+	// The kernel repeats a lost SYN after a second, so a healed partition is noticed sooner.
+	roundTripMax = silenceMax
 
 	redialDelayMin = 5 * time.Millisecond
 	redialDelayMax = 250 * time.Millisecond

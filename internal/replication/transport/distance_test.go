@@ -5,8 +5,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // A distantListener's first answer on each connection comes a round trip late.
@@ -34,7 +32,7 @@ func (c distantConn) Write(b []byte) (int, error) {
 }
 
 func TestPeersConnectThoughARoundTripTakesOverASecond(t *testing.T) {
-	known.SlowBug(t, "J26", `a never saw \[up b\]`)
+	t.Parallel()
 	var d directory
 	distant := func(c *Config) { c.Listener = distantListener{c.Listener, 1200 * time.Millisecond} }
 	a, b := d.start(t, "a", distant), d.start(t, "b", distant)
