@@ -46,7 +46,7 @@ func (a *Archive) CheckSource(ctx context.Context, read head.Mark) error {
 // afresh. Of a, it changes only the ledger. It writes the head last, so if it is interrupted no
 // cluster exists yet, and it can be run again.
 func (a *Archive) Fork(ctx context.Context, to *Archive, at RestorePoint, cluster uint64) (*store.State, head.Head, error) {
-	if err := a.CheckSource(ctx, head.Mark{}); err != nil {
+	if _, err := a.ExistingHead(ctx); err != nil {
 		return nil, head.Head{}, fmt.Errorf("source: %w", err)
 	}
 	if err := to.CheckNoCluster(ctx); err != nil {
@@ -56,8 +56,11 @@ func (a *Archive) Fork(ctx context.Context, to *Archive, at RestorePoint, cluste
 	if err != nil {
 		return nil, head.Head{}, err
 	}
-	if err := a.CheckSource(ctx, source.Mark()); err != nil {
-		return nil, head.Head{}, fmt.Errorf("source: %w", err)
+	// A confirmed revision is the same under every head, so one that is asked for by number needs no newer.
+	if at.Revision == 0 || !source.Confirms(state.Position().Index) {
+		if err := a.CheckSource(ctx, source.Mark()); err != nil {
+			return nil, head.Head{}, fmt.Errorf("source: %w", err)
+		}
 	}
 	values, err := a.spoolValues(ctx, source.Manifest, allKeys(state))
 	if err != nil {
