@@ -1,4 +1,4 @@
-*From a branch that never landed. Being ported.*
+*From a branch that never landed. Succeeded by [460](460-the-outage-lease.md).*
 
 # The outage lease
 

@@ -1,4 +1,4 @@
-*From a branch that never landed. Being ported.*
+*From a branch that never landed. Succeeded by [461](461-the-backlog-on-the-disk.md).*
 
 # The backlog on the disk
 

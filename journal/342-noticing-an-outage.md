@@ -1,4 +1,4 @@
-*From a branch that never landed. Being ported.*
+*From a branch that never landed. How an outage is noticed today is in [461](461-the-backlog-on-the-disk.md).*
 
 # Noticing a cut, and an outage of the bucket
 
