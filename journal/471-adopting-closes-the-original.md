@@ -21,6 +21,9 @@ While `adopt` has both heads, it also refuses an original that runs, or whose ti
 
 An original in another store takes `--from`, and one that takes other credentials cannot be closed. `adopt` says so. A node that starts on the original in the moment between the check and the closing is not stopped.
 
+The [outage lease](460-the-outage-lease.md) then broke the test for "runs": three nodes without the bucket confirmed writes under a head that stood still, `adopt` closed their prefix, and a minute after the bucket
+was back their leader mended it open again. So an original with voters and an outage lease must have been released, and mending leaves `moved_to` alone.
+
 ## An exact clone
 
 A snapshot of the store's disks keeps names and times, so nothing in it differs. From a node, it is the same as a stopped cluster's bucket at a new endpoint, which must work.

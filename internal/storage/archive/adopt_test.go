@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
 const (
@@ -113,4 +114,28 @@ func TestNothingIsAdoptedOrClosedIfTheOriginalIsMistypedOrIsTheBucketItself(t *t
 	}
 	delete(p, "s3://bucket/empty")
 	p.requireOnlyHome(t, homeURL)
+}
+
+func TestACopyIsNotAdoptedWhileItsOriginalMayBeWritingWithoutTheBucket(t *testing.T) {
+	h := newHome(t)
+	original := openAt(h.store, homeURL)
+	v := must(original.CurrentHead(t.Context()))
+	v.Counter, v.Released, v.Keep.OutageLease = v.Counter+1, false, time.Hour
+	v.Voters = head.Voters{{Name: "a", Incarnation: 1}, {Name: "b", Incarnation: 2}}
+	must(original.PutHead(t.Context(), v.Head, v.ETag))
+	p := h.withCopies()
+	if _, err := p.open(besideURL).Adopt(t.Context(), ""); !errors.Is(err, ErrOriginalInUse) {
+		t.Error(err)
+	}
+	p.requireOnlyHome(t, homeURL)
+}
+
+func TestALeaderDoesNotReopenAnOriginalThatWasClosed(t *testing.T) {
+	p := newHome(t).withCopies()
+	id := must(p.open(homeURL).Identity(t.Context(), homeCluster))
+	must(p.open(besideURL).Adopt(t.Context(), ""))
+	if err := p.open(homeURL).MendIdentity(t.Context(), homeCluster, id); !errors.Is(err, ErrCopy) {
+		t.Error(err)
+	}
+	p.requireOnlyHome(t, besideURL)
 }

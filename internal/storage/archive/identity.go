@@ -55,9 +55,10 @@ func (a *Archive) EnsureIdentity(ctx context.Context, cluster uint64) (uint64, e
 }
 
 // MendIdentity ties id to the bucket again, if that looks like a copy. The caller must know that it is none.
+// An original that Adopt has closed stays closed.
 func (a *Archive) MendIdentity(ctx context.Context, cluster, id uint64) error {
 	s, err := a.readIdentity(ctx, cluster)
-	if errors.Is(err, ErrCopy) || err == nil && s.ID == 0 {
+	if errors.Is(err, ErrCopy) && s.MovedTo == "" || err == nil && s.ID == 0 {
 		return a.putIdentity(ctx, cluster, id, s)
 	}
 	return err
