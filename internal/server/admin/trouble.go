@@ -103,7 +103,9 @@ func (l *troubleLog) update(now Problems) (trouble Problems) {
 
 func (l *troubleLog) log(e *episode) {
 	p, level := e.logged, slog.LevelWarn
-	if p.Level == Stopped {
+	// A takeover on a slow bucket, or after a power cut, takes seconds and needs nobody's help.
+	mending := p.kind == ofLeadership && e.age() < remindInterval
+	if p.Level == Stopped && !mending {
 		level = slog.LevelError
 	}
 	attributes := []any{"kind", p.kind.name, "for", e.age(), "what", p.Text}
