@@ -33,8 +33,9 @@ func swarmThen(w *world, endings ...func(*world)) {
 
 // awaitHealth requires full voters, and that every node serves.
 func (w *world) awaitHealth() {
-	w.awaitMended()
+	w.await(mendLimit, w.ailmentBesideBacklog)
 	w.awaitService(mendLimit, w.nodes...)
+	w.await(mendLimit, w.ailmentBesideBacklog)
 	w.awaitMended()
 	w.say("", "HEALTHY")
 }
