@@ -244,6 +244,8 @@ Each is true of the commits that it names.
 - [440](440-a-takeover-in-two-trips.md) A takeover in two trips to the bucket, and why not in one
 - [441](441-records-by-their-etags.md) The records are listed, and only those that changed are read
 - [485](485-a-second-reading-of-takeovers-and-renewals.md) A second reading of the quicker takeover, and of renewals from memory
+- [495](495-checks-of-the-redesign.md) The promises, checked from outside after the redesign
+- [510](510-the-redesign-at-full-size.md) The redesign at full size, and what failed on the way
 - [490](490-a-refusal-and-a-slow-round-trip.md) Tools refuse a head that was rolled back, and peers wait two seconds to connect
 - [460](460-the-outage-lease.md) A quorum confirms writes for six hours without the bucket
 - [461](461-the-backlog-on-the-disk.md) The backlog waits on the disks, as chunks
