@@ -5,6 +5,7 @@ package bucket
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"time"
 )
 
@@ -94,4 +95,20 @@ func Buffer(ctx context.Context, n int64) []byte {
 		return buffer[:n]
 	}
 	return make([]byte, n)
+}
+
+type loggerKey struct{}
+
+// WithLogger returns a context to open a bucket with, which then logs when its credentials cannot be renewed.
+// Requests go on with the old ones, so nothing else shows that until those stop working.
+func WithLogger(ctx context.Context, logger *slog.Logger) context.Context {
+	return context.WithValue(ctx, loggerKey{}, logger)
+}
+
+// Logger returns ctx's logger, or one that logs nothing.
+func Logger(ctx context.Context) *slog.Logger {
+	if logger, ok := ctx.Value(loggerKey{}).(*slog.Logger); ok {
+		return logger
+	}
+	return slog.New(slog.DiscardHandler)
 }

@@ -37,6 +37,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 
 ## The bucket, the disk and the network
 
+- [590](590-a-directory-as-a-bucket.md) A directory as a bucket
 - [10](10-emulator.md) The emulator: a handler of our own over a directory with no index
 - [11](11-s3-client.md) The S3 client: one attempt, a guard at the socket, and a probe
 - [12](12-dev-processes.md) `cairn dev`: children tied by pipes

@@ -3,12 +3,13 @@ package s3
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"github.com/cairn-kv/cairn/bucket"
 )
 
 const (
@@ -20,14 +21,6 @@ const (
 	// renewalTimeout is as long as the SDK lets a credential_process run.
 	renewalTimeout = time.Minute
 )
-
-type loggerKey struct{}
-
-// WithLogger returns a context for [Open], whose bucket then logs when its credentials cannot be renewed.
-// Requests go on with the old ones, so nothing else shows that until those stop working.
-func WithLogger(ctx context.Context, logger *slog.Logger) context.Context {
-	return context.WithValue(ctx, loggerKey{}, logger)
-}
 
 // A renewer has credentials ready before they are needed. The SDK reads its files once, and renews
 // only after the expiry, in the path of a request, which on an idle follower is its bid for the
@@ -120,9 +113,9 @@ func (r *renewer) renew() {
 	if err == nil {
 		r.current = fetched
 	}
-	if logger, logs := r.life.Value(loggerKey{}).(*slog.Logger); logs && err != nil && r.err == nil {
+	if logger := bucket.Logger(r.life); err != nil && r.err == nil {
 		logger.Warn("cannot renew the bucket's credentials; still trying", "error", err)
-	} else if logs && err == nil && r.err != nil {
+	} else if err == nil && r.err != nil {
 		logger.Info("renewed the bucket's credentials")
 	}
 	pause := r.pause

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+
+	"github.com/cairn-kv/cairn/bucket"
 )
 
 func TestNoRequestWaitsForARenewalOrFailsWithAShortOutageOfItsSource(t *testing.T) {
@@ -23,7 +25,7 @@ func TestNoRequestWaitsForARenewalOrFailsWithAShortOutageOfItsSource(t *testing.
 		var down atomic.Bool
 		errDown := errors.New("the source is down")
 		var log strings.Builder
-		life, end := context.WithCancel(WithLogger(t.Context(), slog.New(slog.NewTextHandler(&log, nil))))
+		life, end := context.WithCancel(bucket.WithLogger(t.Context(), slog.New(slog.NewTextHandler(&log, nil))))
 		r := &renewer{life: life, fetch: func(context.Context) (aws.Credentials, error) {
 			time.Sleep(time.Second)
 			if down.Load() {

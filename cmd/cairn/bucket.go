@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-kv/cairn/bucket/s3"
+	"github.com/cairn-kv/cairn/bucket/stores"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
@@ -17,18 +17,18 @@ type bucketFlag struct{ url string }
 
 func newBucketFlag(cmd *cobra.Command, name, usage string) *bucketFlag {
 	f := new(bucketFlag)
-	cmd.PersistentFlags().StringVar(&f.url, name, "", usage+": s3://BUCKET/PREFIX[?endpoint=URL]")
+	cmd.PersistentFlags().StringVar(&f.url, name, "", usage+": "+stores.Forms)
 	_ = cmd.MarkPersistentFlagRequired(name) // fails only if there is no such flag
 	return f
 }
 
 // open returns the bucket's archive, which logs progress to standard error.
 func (f *bucketFlag) open(cmd *cobra.Command) (*archive.Archive, error) {
-	b, err := s3.Open(cmd.Context(), f.url)
+	b, err := stores.Open(cmd.Context(), f.url)
 	if err != nil {
 		return nil, err
 	}
-	return archive.New(b, archive.Options{URL: f.url, Open: s3.Open, Logger: progressLogger(cmd)}), nil
+	return archive.New(b, archive.Options{URL: f.url, Open: stores.Open, Logger: progressLogger(cmd)}), nil
 }
 
 // warnOfRollback is for commands that read the head as it is, and so give a true

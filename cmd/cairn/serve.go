@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/cairn-kv/cairn/bucket/stores"
 	"github.com/cairn-kv/cairn/internal/base/certs"
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/node"
@@ -59,7 +60,7 @@ func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	// With zones, the loss of one loses no confirmed write. There is no default because a node cannot tell where it is. Give it
 	// whenever two nodes share a zone. See journal/480-a-seat-left-empty.md.
 	flags.StringVar(&cfg.Protocol.Zone, "zone", "", "this node's availability zone; no zone gets a quorum of the voters, where the nodes allow it")
-	flags.StringVar(&cfg.Bucket, "bucket", "", "the cluster's home: s3://BUCKET/PREFIX[?endpoint=http://HOST:PORT]")
+	flags.StringVar(&cfg.Bucket, "bucket", "", "the cluster's home: "+stores.Forms)
 	flags.StringVar(&cfg.DataDir, "data-dir", "", "directory for the local log and the cache")
 	// This gains a node that needs only read access to the bucket, and serves while the cluster is down. It is off because such a node
 	// lags, does not vote, and refuses writes and linearizable reads. Turn it on for readers that can use the past, or to save a

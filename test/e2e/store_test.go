@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cairn-kv/cairn/bucket/s3"
+	"github.com/cairn-kv/cairn/bucket/stores"
 	"github.com/cairn-kv/cairn/internal/server/status"
 	"github.com/cairn-kv/cairn/test/cluster"
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
@@ -53,7 +53,7 @@ func TestFailoverOnARealStore(t *testing.T) {
 	last, record := l.Revision(), l.Close()
 	l = nil
 
-	b, err := s3.Open(t.Context(), bucket)
+	b, err := stores.Open(t.Context(), bucket)
 	must(t, err)
 	reader := truth.NewReader(b)
 	must(t, reader.Follow(clustertest.Context(t), func(revision int64) bool { return revision >= last }))

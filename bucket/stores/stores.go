@@ -1,0 +1,27 @@
+// Package stores turns a URL into a bucket, on whichever store it names.
+package stores
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/file"
+	"github.com/cairn-kv/cairn/bucket/s3"
+)
+
+// Forms shows the URLs that Open takes, for messages and help.
+const Forms = "s3://BUCKET/PREFIX[?endpoint=URL] or file:///PATH"
+
+// Open returns the bucket that url names. It sends no request: [bucket.Probe] finds out whether the bucket is usable.
+// Credentials are renewed in the background until ctx ends.
+func Open(ctx context.Context, url string) (bucket.Bucket, error) {
+	switch scheme, _, _ := strings.Cut(url, ":"); strings.ToLower(scheme) {
+	case "s3":
+		return s3.Open(ctx, url)
+	case "file":
+		return file.Open(ctx, url)
+	}
+	return nil, errors.New("bucket URL: want " + Forms)
+}
