@@ -69,3 +69,17 @@ func TestTheRetentionBenchmarkSamplesTheBucketAndAuditsItsWatchers(t *testing.T)
 		t.Errorf("the last sample is %+v", last)
 	}
 }
+
+func TestTheHeartbeatsBenchmarkCompactsAndTimesAKill(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a cluster")
+	}
+	dir := t.TempDir()
+	results := filepath.Join(dir, "heartbeats.json")
+	execute(t, "heartbeats", "--keys=2000", "--rate=100", "--duration=3s", "--compact-every=100ms", "--warm-up=0s", "--kill", "--dir", dir, "--json", results)
+	var r report
+	decodeFile(t, results, json.Unmarshal, &r)
+	if run := r.Heartbeats[0]; len(run.Periods) == 0 || run.Steady.LastWatcher.Count == 0 || run.Kill.LastWatcher.Count == 0 {
+		t.Errorf("the run is %+v", run)
+	}
+}

@@ -148,7 +148,7 @@ func (c *comparison) measure(ctx context.Context, s *system.System, r *run) erro
 			err = t.ramp(ctx)
 		}
 		if err == nil && c.wants("kill") && len(s.Processes) > 1 {
-			err = t.kill()
+			t.result.Kill, err = killLeader(t.servers, t.generator, t.rate)
 		}
 		return err
 	})
@@ -223,25 +223,26 @@ func (t trial) ramp(ctx context.Context) error {
 	return nil
 }
 
-func (t trial) kill() error {
+// killLeader measures the writes that are due after the leader is killed.
+func killLeader(s *system.System, g *load.Generator, rate float64) (*stretch, error) {
 	log.Printf("  kill: the leader, after %v", killLeadIn)
 	var killed time.Duration
-	record, err := t.generator.Run(t.rate, func(ctx context.Context) error {
+	record, err := g.Run(rate, func(ctx context.Context) error {
 		if err := wait.Sleep(ctx, killLeadIn); err != nil {
 			return err
 		}
-		leader, err := t.servers.Leader(ctx)
+		leader, err := s.Leader(ctx)
 		if err != nil {
 			return err
 		}
-		killed = t.generator.Now()
-		t.servers.Processes[leader].Kill()
-		return wait.Sleep(ctx, killed+killWindow-t.generator.Now())
+		killed = g.Now()
+		s.Processes[leader].Kill()
+		return wait.Sleep(ctx, killed+killWindow-g.Now())
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	t.result.Kill = newStretch(record, killed, killed+killWindow)
-	log.Printf("  kill: last watcher %v; longest gap %.0f ms", t.result.Kill.LastWatcher, t.result.Kill.LongestGap)
-	return nil
+	after := newStretch(record, killed, killed+killWindow)
+	log.Printf("  kill: last watcher %v; longest gap %.0f ms", after.LastWatcher, after.LongestGap)
+	return after, nil
 }

@@ -22,16 +22,16 @@ type report struct {
 	Started time.Time `json:"started"`
 	Machine string    `json:"machine"`
 
-	Floors     *diskFloors       `json:"floors,omitempty"`
-	Runs       []*run            `json:"runs,omitempty"`
-	Outage     *outageResult     `json:"outage,omitempty"`
-	Failover   *failoverResult   `json:"failover,omitempty"`
-	Dead       []*deadRun        `json:"dead,omitempty"`
-	Idle       *idleResult       `json:"idle,omitempty"`
-	Heartbeats *heartbeatsResult `json:"heartbeats,omitempty"`
-	Renewals   []renewalsRun     `json:"renewals,omitempty"`
-	Storm      *stormResult      `json:"storm,omitempty"`
-	Retention  *retentionResult  `json:"retention,omitempty"`
+	Floors     *diskFloors      `json:"floors,omitempty"`
+	Runs       []*run           `json:"runs,omitempty"`
+	Outage     *outageResult    `json:"outage,omitempty"`
+	Failover   *failoverResult  `json:"failover,omitempty"`
+	Dead       []*deadRun       `json:"dead,omitempty"`
+	Idle       *idleResult      `json:"idle,omitempty"`
+	Heartbeats []*heartbeatsRun `json:"heartbeats,omitempty"`
+	Renewals   []renewalsRun    `json:"renewals,omitempty"`
+	Storm      *stormResult     `json:"storm,omitempty"`
+	Retention  *retentionResult `json:"retention,omitempty"`
 }
 
 func newReport() report {

@@ -37,6 +37,8 @@ const stockClientRate = 9 * workload.PeakRate
 func (g *Generator) fitProcessors(rate float64) {
 	if g.StockClient {
 		rate += stockClientRate
+	} else {
+		rate = min(rate, bulkRate*2/3)
 	}
 	FitProcessors(rate)
 }

@@ -95,18 +95,16 @@ func (c Call) opening(authority string) ([]byte, error) {
 	if len(body) > initialWindowBytes {
 		return nil, ErrCallTooLarge
 	}
-	headers := [][2]string{
-		{":method", "POST"}, {":scheme", "http"}, {":path", c.Method}, {":authority", authority},
-		{"content-type", "application/grpc"}, {"te", "trailers"},
-	}
+	usual := requestHeaders(c.Method, authority)
+	headers := usual[:]
 	for name, value := range c.Metadata {
-		headers = append(headers, [2]string{name, value})
+		headers = append(headers, hpack.HeaderField{Name: name, Value: value})
 	}
 	var block bytes.Buffer
 	var err error
 	encoder := hpack.NewEncoder(&block)
 	for _, h := range headers {
-		err = errors.Join(err, encoder.WriteField(hpack.HeaderField{Name: h[0], Value: h[1]}))
+		err = errors.Join(err, encoder.WriteField(h))
 	}
 	out := bytes.NewBufferString(http2.ClientPreface)
 	framer := http2.NewFramer(out, nil)
@@ -118,6 +116,14 @@ func (c Call) opening(authority string) ([]byte, error) {
 		err = errors.Join(err, framer.WriteData(streamID, false, piece))
 	}
 	return out.Bytes(), err
+}
+
+// requestHeaders returns those that gRPC's client begins every call with.
+func requestHeaders(method, authority string) [7]hpack.HeaderField {
+	return [...]hpack.HeaderField{
+		{Name: ":method", Value: "POST"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: method}, {Name: ":authority", Value: authority},
+		{Name: "content-type", Value: "application/grpc"}, {Name: "user-agent", Value: "cairn-bench"}, {Name: "te", Value: "trailers"},
+	}
 }
 
 type stream struct {

@@ -1,5 +1,5 @@
-// Package wire moves watch responses at the least cost: it sends them already
-// encoded, receives them straight from the socket, and parses them in place.
+// Package wire speaks gRPC at the least cost, so that the generator is not the limit. It sends watch
+// responses already encoded, receives them straight from the socket, and parses them in place. It also makes unary calls.
 package wire
 
 import (

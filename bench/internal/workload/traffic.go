@@ -29,6 +29,8 @@ const (
 	// offset one key would take 7% of all updates, and the benchmark would
 	// measure how many compare-and-sets can follow each other on one key.
 	zipfOffset = 100
+	// Without tasks, half of the heartbeats come in turn, and half by Zipf's law. The rate is far higher then, so the offset is too.
+	heartbeatsZipfOffset = 1000
 )
 
 // Traffic is an endless sequence of arrivals, fixed by its seed.
@@ -45,7 +47,10 @@ func (f *Fleet) Traffic(seed uint64) *Traffic {
 
 // Gap returns the time until the next arrival, at rate writes a second.
 func (t *Traffic) Gap(rate float64) time.Duration {
-	return time.Duration(t.random.ExpFloat64() / (rate * arrivals / 100) * float64(time.Second))
+	if t.fleet.tasks > 0 {
+		rate = rate * arrivals / 100
+	}
+	return time.Duration(t.random.ExpFloat64() / rate * float64(time.Second))
 }
 
 // Next returns the next arrival.
@@ -54,6 +59,8 @@ func (t *Traffic) Next() Op {
 		return Op{t.fleet.Settings(), 1}
 	}
 	switch n := t.random.IntN(arrivals); {
+	case t.fleet.tasks == 0 && n%2 == 0:
+		return Op{t.fleet.heartbeat(t.zipf(t.fleet.machines, heartbeatsZipfOffset)), 1}
 	case n < heartbeats || t.fleet.tasks == 0:
 		t.beats++
 		return Op{t.fleet.heartbeat(scatter(t.beats, t.fleet.machines)), 1}
@@ -66,12 +73,24 @@ func (t *Traffic) Next() Op {
 	}
 }
 
+// NextWrite returns the key of the next arrival that writes.
+func (t *Traffic) NextWrite() Key {
+	for {
+		if op := t.Next(); op.Writers > 0 {
+			return op.Key
+		}
+	}
+}
+
 func (t *Traffic) task() Key {
 	each := t.fleet.tasks
-	tasks := t.fleet.machines * each
-	rank := zipfOffset*math.Pow(1+float64(tasks)/zipfOffset, t.random.Float64()) - zipfOffset
-	task := scatter(int(rank), tasks)
+	task := t.zipf(t.fleet.machines*each, zipfOffset)
 	return t.fleet.heartbeat(task/each) + Key(1+task%each)
+}
+
+// zipf draws a number below n. The likeliest ones are scattered.
+func (t *Traffic) zipf(n int, offset float64) int {
+	return scatter(int(offset*math.Pow(1+float64(n)/offset, t.random.Float64())-offset), n)
 }
 
 // scatter permutes the numbers below n, so that neighbours land far apart.

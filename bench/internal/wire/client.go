@@ -1,0 +1,338 @@
+package wire
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/url"
+	"runtime"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
+)
+
+// A Client makes unary gRPC calls to one address, for a fraction of the CPU that gRPC's
+// client takes. It sends the same frames and headers, so the server's work is the same.
+type Client struct {
+	Address string
+
+	mu   sync.Mutex
+	link *link // or nil
+}
+
+// Invoke implements grpc.ClientConnInterface. It ignores the options, and dials if it must.
+func (c *Client) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
+	l, err := c.connect(ctx)
+	if err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	u := unaries.Get().(*unary)
+	defer unaries.Put(u)
+	if u.request, err = (proto.MarshalOptions{}).MarshalAppend(append(u.request[:0], make([]byte, prefixBytes)...), request.(proto.Message)); err != nil {
+		return err
+	}
+	binary.BigEndian.PutUint32(u.request[1:], uint32(len(u.request)-prefixBytes))
+	l.send(ctx, method, u)
+	select {
+	case err = <-u.done:
+	case <-ctx.Done():
+		l.abandon(u, status.FromContextError(ctx.Err()).Err())
+		err = <-u.done
+	}
+	if err != nil {
+		return err
+	}
+	if len(u.response) < prefixBytes {
+		return status.Error(codes.Internal, "the call ended with no response")
+	}
+	return proto.Unmarshal(u.response[prefixBytes:], response.(proto.Message))
+}
+
+// NewStream implements grpc.ClientConnInterface. It always fails: streams are a Call's job.
+func (c *Client) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, errors.ErrUnsupported
+}
+
+// Close fails the calls in flight.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.link != nil {
+		c.link.conn.Close()
+	}
+	return nil
+}
+
+func (c *Client) connect(ctx context.Context) (*link, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.link != nil {
+		select {
+		case <-c.link.retired:
+		default:
+			return c.link, nil
+		}
+	}
+	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", c.Address)
+	if err != nil {
+		return nil, err
+	}
+	c.link = newLink(conn, c.Address)
+	return c.link, nil
+}
+
+// A unary is one call. Whoever takes it out of its link's map sends its outcome on done.
+type unary struct {
+	id                uint32
+	request, response []byte
+	window            int // what the server has added to the stream's initial window, less what was sent
+	done              chan error
+}
+
+var unaries = sync.Pool{New: func() any { return &unary{done: make(chan error, 1)} }}
+
+// A link is one connection. Callers add frames to out, and one goroutine writes all that it finds there.
+type link struct {
+	conn      net.Conn
+	authority string
+	pending   chan struct{} // out is not empty
+	retired   chan struct{} // closed once it takes no more calls
+	retire    func()
+
+	mu                    sync.Mutex
+	widened               sync.Cond // a window has grown, or a call has ended
+	out                   *bytes.Buffer
+	framer                *http2.Framer // writes to out, which cannot fail
+	block                 bytes.Buffer
+	encoder               *hpack.Encoder
+	calls                 map[uint32]*unary
+	lastID                uint32
+	window, initialWindow int
+	failure               error
+}
+
+func newLink(conn net.Conn, authority string) *link {
+	l := &link{
+		conn: conn, authority: authority, pending: make(chan struct{}, 1), retired: make(chan struct{}),
+		out: new(bytes.Buffer), calls: map[uint32]*unary{}, window: initialWindowBytes, initialWindow: initialWindowBytes,
+	}
+	l.retire, l.widened.L = sync.OnceFunc(func() { close(l.retired) }), &l.mu
+	l.framer, l.encoder = http2.NewFramer(l.out, bufio.NewReaderSize(conn, 2*readBufferBytes)), hpack.NewEncoder(&l.block)
+	l.framer.SetReuseFrames()
+	l.out.WriteString(http2.ClientPreface)
+	_ = l.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: math.MaxInt32})
+	_ = l.framer.WriteWindowUpdate(0, WindowBytes-initialWindowBytes)
+	ended := make(chan struct{})
+	go l.write(ended)
+	go func() {
+		l.fail(l.read())
+		close(ended)
+	}()
+	return l
+}
+
+func (l *link) send(ctx context.Context, method string, u *unary) {
+	defer wait.Wake(l.pending)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if u.id = 0; l.failure != nil {
+		u.done <- l.failure
+		return
+	}
+	l.lastID = l.lastID + 1 | 1
+	u.id, u.window, u.response = l.lastID, 0, u.response[:0]
+	l.calls[u.id] = u
+	l.block.Reset()
+	for _, h := range requestHeaders(method, l.authority) {
+		_ = l.encoder.WriteField(h)
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		_ = l.encoder.WriteField(hpack.HeaderField{Name: "grpc-timeout", Value: timeoutHeader(time.Until(deadline))})
+	}
+	_ = l.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: u.id, BlockFragment: l.block.Bytes(), EndHeaders: true})
+	for rest := u.request; len(rest) > 0 && l.calls[u.id] == u && ctx.Err() == nil; {
+		n := min(len(rest), frameBytesMax, l.window, l.initialWindow+u.window)
+		if n <= 0 {
+			l.awaitWindow(ctx)
+			continue
+		}
+		_ = l.framer.WriteData(u.id, n == len(rest), rest[:n])
+		rest, l.window, u.window = rest[n:], l.window-n, u.window-n
+	}
+}
+
+// timeoutHeader keeps to gRPC's eight digits.
+func timeoutHeader(d time.Duration) string {
+	if d < 100*time.Second {
+		return strconv.FormatInt(max(d.Microseconds(), 1), 10) + "u"
+	}
+	return strconv.FormatInt(d.Milliseconds(), 10) + "m"
+}
+
+func (l *link) awaitWindow(ctx context.Context) {
+	wait.Wake(l.pending)
+	defer context.AfterFunc(ctx, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.widened.Broadcast()
+	})()
+	l.widened.Wait()
+}
+
+func (l *link) abandon(u *unary, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.calls[u.id] == u {
+		_ = l.framer.WriteRSTStream(u.id, http2.ErrCodeCancel)
+		wait.Wake(l.pending)
+		l.finish(u.id, err)
+	}
+}
+
+// finish ends a call, unless it has ended. The caller holds mu.
+func (l *link) finish(id uint32, err error) {
+	if u := l.calls[id]; u != nil {
+		delete(l.calls, id)
+		u.done <- err
+		l.widened.Broadcast()
+	}
+}
+
+func (l *link) fail(cause error) {
+	l.retire()
+	l.conn.Close()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.failure = status.Error(codes.Unavailable, cause.Error())
+	for id := range l.calls {
+		l.finish(id, l.failure)
+	}
+}
+
+func (l *link) write(ended <-chan struct{}) {
+	var batch bytes.Buffer
+	for {
+		select {
+		case <-l.pending:
+		case <-ended:
+			return
+		}
+		runtime.Gosched() // so that callers which are ready share the write, as in gRPC's client
+		l.mu.Lock()
+		batch, *l.out = *l.out, batch
+		l.mu.Unlock()
+		if _, err := batch.WriteTo(l.conn); err != nil {
+			l.conn.Close()
+			return
+		}
+	}
+}
+
+// read handles frames until the connection fails.
+func (l *link) read() error {
+	var code, message string
+	decoder := hpack.NewDecoder(headerTableBytes, func(h hpack.HeaderField) {
+		switch h.Name {
+		case "grpc-status":
+			code = h.Value
+		case "grpc-message":
+			message = h.Value
+		}
+	})
+	for consumed := uint32(0); ; {
+		frame, err := l.framer.ReadFrame()
+		if err != nil {
+			return err
+		}
+		l.mu.Lock()
+		switch f := frame.(type) {
+		case *http2.HeadersFrame:
+			code, message = "", ""
+			if _, err = decoder.Write(f.HeaderBlockFragment()); f.StreamEnded() {
+				l.finish(f.StreamID, outcome(code, message))
+			}
+			err = cmp.Or(err, decoder.Close())
+		case *http2.DataFrame:
+			if u := l.calls[f.StreamID]; u != nil {
+				u.response = append(u.response, f.Data()...)
+			}
+			if consumed += f.Length; consumed >= WindowBytes/4 {
+				_ = l.framer.WriteWindowUpdate(0, consumed)
+				consumed = 0
+				wait.Wake(l.pending)
+			}
+		default:
+			err = l.control(frame)
+		}
+		l.mu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// control handles any frame but a call's headers and data. The caller holds mu.
+func (l *link) control(frame http2.Frame) error {
+	switch f := frame.(type) {
+	case *http2.WindowUpdateFrame:
+		if f.StreamID == 0 {
+			l.window += int(f.Increment)
+		} else if u := l.calls[f.StreamID]; u != nil {
+			u.window += int(f.Increment)
+		}
+		l.widened.Broadcast()
+	case *http2.SettingsFrame:
+		if window, ok := f.Value(http2.SettingInitialWindowSize); ok {
+			l.initialWindow = int(window)
+			l.widened.Broadcast()
+		}
+		if !f.IsAck() {
+			_ = l.framer.WriteSettingsAck()
+			wait.Wake(l.pending)
+		}
+	case *http2.PingFrame:
+		if !f.IsAck() {
+			_ = l.framer.WritePing(true, f.Data)
+			wait.Wake(l.pending)
+		}
+	case *http2.RSTStreamFrame:
+		l.finish(f.StreamID, status.Errorf(codes.Unavailable, "the server reset the stream: %v", f.ErrCode))
+	case *http2.GoAwayFrame:
+		l.retire()
+		for id := range l.calls {
+			if id > f.LastStreamID {
+				l.finish(id, status.Error(codes.Unavailable, "the server is going away"))
+			}
+		}
+	default:
+		return fmt.Errorf("the server sent %v", frame.Header().Type)
+	}
+	return nil
+}
+
+func outcome(code, message string) error {
+	n, err := strconv.Atoi(code)
+	if err != nil {
+		return status.Errorf(codes.Internal, "the call ended with the status %q", code)
+	}
+	if n == int(codes.OK) {
+		return nil
+	}
+	unescaped, _ := url.PathUnescape(message) // it is only for a complaint
+	return status.Error(codes.Code(n), unescaped)
+}
