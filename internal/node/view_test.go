@@ -6,6 +6,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/replication/transport"
 )
 
 func TestANodeIsNotLeftBehindByAWinnerThatHasYetToSpeak(t *testing.T) {
@@ -24,5 +25,17 @@ func TestANodeIsNotLeftBehindByAWinnerThatHasYetToSpeak(t *testing.T) {
 		if got := goesOnWithout(&c.status); got != c.want {
 			t.Errorf("when %s, it is left behind: %v", name, got)
 		}
+	}
+}
+
+func TestAVoterIsListedFromItsRecordBeforeItHasIntroducedItself(t *testing.T) {
+	self, other := head.Member{Name: "a"}, head.Member{Name: "b"}
+	r, h := newRoster(transport.Identity{Member: self}, capacity{}), &head.Head{Holder: self, Voters: head.Voters{self, other}}
+	if !r.lacksVoter(h) {
+		t.Error("the roster passes for whole before it knows the other voter")
+	}
+	r.expect(head.Node{Member: other, ClientURL: "http://b"})
+	if members := r.members(h, nil); r.lacksVoter(h) || len(members) != 2 || members[1].ClientURL != "http://b" {
+		t.Errorf("the members are %v", members)
 	}
 }

@@ -74,6 +74,8 @@ type Cluster struct {
 	CatchingUp bool
 	// Ready says that this node has a leader, has caught up, and is not stopping.
 	Ready bool
+	// LacksVoter says that Members leaves out a voter, whose addresses this node has yet to learn.
+	LacksVoter bool
 	// CommitTook is how long the last entry that this node saw committed had waited for that.
 	CommitTook time.Duration
 	// Changed is closed once there is a Cluster that Differs. It is nil if there never will be.

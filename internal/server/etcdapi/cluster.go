@@ -2,10 +2,13 @@ package etcdapi
 
 import (
 	"context"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 type clusterService struct {
@@ -23,12 +26,29 @@ func (s clusterService) MemberList(ctx context.Context, r *pb.MemberListRequest)
 		}
 	}
 	response := &pb.MemberListResponse{Header: s.header(0)}
-	for _, m := range s.backend.Cluster().Members {
+	for _, m := range s.members(ctx) {
 		response.Members = append(response.Members, &pb.Member{
 			ID: m.ID, Name: m.Name, PeerURLs: urls(m.PeerURL), ClientURLs: urls(m.ClientURL), IsLearner: m.Learner,
 		})
 	}
 	return response, nil
+}
+
+const (
+	// meetingMax is time for a node to read a new voter's record from the bucket.
+	meetingMax  = 2 * time.Second
+	meetingPoll = 20 * time.Millisecond
+)
+
+// members waits a little for a voter that this node has not met, so that the list of a cluster that has just formed is whole.
+func (s clusterService) members(ctx context.Context) []Member {
+	ctx, cancel := context.WithTimeout(ctx, meetingMax)
+	defer cancel()
+	for {
+		if c := s.backend.Cluster(); !c.LacksVoter || wait.Sleep(ctx, meetingPoll) != nil {
+			return c.Members
+		}
+	}
 }
 
 func urls(url string) []string {
