@@ -58,7 +58,7 @@ func Replaced(v Result, previous []*entry.KeyValue) *State {
 		}
 	}
 	s := &State{position: entry.Position{Revision: v.Revision}}
-	s.keys = s.keys.with(edits, nil)
+	s.keys = s.keys.viewWith(edits)
 	return s
 }
 

@@ -172,3 +172,13 @@ func (d *pendingTxn) deleteRange(r *pb.DeleteRangeRequest) ([]*entry.KeyValue, e
 	}
 	return deleted, refusal
 }
+
+func ascendKeys(keys tree[*entry.KeyValue], r entry.KeyRange, yield func(*entry.KeyValue) bool) {
+	keys.ascend(seekKey(r.Start), func(kv *entry.KeyValue) bool {
+		return (r.End == nil || bytes.Compare(kv.Key, r.End) < 0) && yield(kv)
+	})
+}
+
+func seekKey(key []byte) func(*entry.KeyValue) int {
+	return func(kv *entry.KeyValue) int { return bytes.Compare(kv.Key, key) }
+}

@@ -2,213 +2,189 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
-	"math"
-	"math/bits"
+	"slices"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
-// A keyTree is the tree of a state's keys, made quick for one key at a time.
+// A keyTable is a state's keys. The zero table is empty.
 //
-// Among millions of keys, the cost of a search is its waits for memory, and each
-// key that it compares is three pointers away. So a node notes the first bit in which
-// each of its keys differs from the one before. Those critical bits are a Patricia
-// trie: they lead to the one key that has most in common with the key sought, and
-// comparing with that one places it among all the others. This is Ferguson's bit-tree
-// (CACM 35.6, 1992); journal/210-one-key-for-each-node.md has the measurements.
-type keyTree struct{ tree[*entry.KeyValue] }
-
-type (
-	keyNode = node[*entry.KeyValue]
-	keyEdit = edit[*entry.KeyValue]
-)
-
-// criticalBits has at i the critical bit of a node's keys i and i+1.
-type criticalBits struct {
-	at    [fanout - 1]uint32
-	known bool // false only in a node that no state has yet
+// Each key has a slot. Most writes replace a key's version, and change nothing but what is in its slot
+// (versions.go). Only a creation or a deletion copies a path of the tree that has the slots in key order
+// (order.go). One key is usually found without the tree (hints.go).
+//
+// Slots are private to a process: equal states may number theirs differently.
+type keyTable struct {
+	versions versionTable
+	order    tree[slot]
+	hints    *hints // nil in a table that has never been written to
+	slots    int    // how many are in use or free
+	free     *freeSlots
 }
 
-// Bits are numbered in order of significance, 16 to a byte. The first 7 are unused,
-// and the next is set if the key has that byte at all, so a prefix sorts first.
-const (
-	bitsPerByte = 16
-	hasByte     = 1 << 8
-	noBit       = math.MaxUint32
-)
-
-func symbol(key []byte, i int) uint16 {
-	if i < len(key) {
-		return hasByte | uint16(key[i])
-	}
-	return 0
+// freeSlots is an immutable stack of the slots that deletions have left.
+type freeSlots struct {
+	slots []slot // never empty
+	below *freeSlots
 }
 
-func hasBit(key []byte, bit uint32) bool {
-	return symbol(key, int(bit/bitsPerByte))<<(bit%bitsPerByte)&0x8000 != 0
+type keyEdit = edit[*entry.KeyValue]
+
+// lastKeyEdits puts edits in key order, and keeps the last for each key.
+func lastKeyEdits(edits []keyEdit) []keyEdit {
+	return lastEdits(edits, func(a, b keyEdit) int { return byKey(a.item, b.item) })
 }
 
-// criticalBit returns the first bit in which two keys differ, or noBit.
-func criticalBit(a, b []byte) uint32 {
-	i, shorter := 0, min(len(a), len(b))
-	for i+8 <= shorter && binary.LittleEndian.Uint64(a[i:]) == binary.LittleEndian.Uint64(b[i:]) {
-		i += 8
+// newKeyTable returns the table of kvs, which are sorted and distinct, and take residentBytes.
+func newKeyTable(kvs []*entry.KeyValue, residentBytes int64) keyTable {
+	t, slots := keyTable{hints: new(hints), slots: len(kvs)}, make([]slot, len(kvs))
+	w := t.versions.write(len(kvs), len(kvs), residentBytes)
+	for i, kv := range kvs {
+		slots[i] = slot(i)
+		w.set(slot(i), kv)
 	}
-	for i < shorter && a[i] == b[i] {
-		i++
-	}
-	if difference := symbol(a, i) ^ symbol(b, i); difference != 0 {
-		return uint32(i*bitsPerByte + bits.LeadingZeros16(difference))
-	}
-	return noBit
+	w.done()
+	t.order = newTree(slots)
+	t.noteCriticalBits(t.order.root, nil)
+	return t
 }
 
-// slot returns a leaf's i'th item, or the first item under another node's i'th child.
-func slot(n *keyNode, i int) *entry.KeyValue {
-	if n.children == nil {
-		return n.items[i]
-	}
-	return n.children[i].first
-}
+func (t *keyTable) len() int { return t.order.len() }
 
-// floor returns n's last slot that is not after key, or -1, and whether it is key.
-func floor(n *keyNode, key []byte) (i int, found bool) {
-	critical := n.critical.at[:n.width()-1]
-	// A clear bit rules out the slots that follow, up to the next more significant bit.
-	ruledOut := uint32(noBit)
-	for j, bit := range critical {
-		if bit < ruledOut {
-			if ruledOut = bit; hasBit(key, bit) {
-				i, ruledOut = j+1, noBit
+// find returns key's slot and its version, or nil.
+func (t *keyTable) find(key []byte) (slot, *entry.KeyValue) {
+	hash := hashKey(key)
+	if t.hints != nil {
+		if i, found := t.hints.get(hash); found {
+			if kv := t.versions.at(i); kv != nil && bytes.Equal(kv.Key, key) {
+				return i, kv
 			}
 		}
 	}
-	bit := criticalBit(key, slot(n, i).Key)
-	if bit == noBit {
-		return i, true
+	leaf, place := t.search(key)
+	if leaf == nil {
+		return 0, nil
 	}
-	// The neighbours that agree with slot i through that bit are on the same side of key.
-	if hasBit(key, bit) {
-		for i < len(critical) && critical[i] > bit {
-			i++
-		}
-		return i, false
-	}
-	for i > 0 && critical[i-1] > bit {
-		i--
-	}
-	return i - 1, false
+	i := leaf.items[place]
+	t.hint(hash, i)
+	return i, t.versions.at(i)
 }
 
-// newKeyTree returns the tree of kvs, which are sorted and distinct.
-func newKeyTree(kvs []*entry.KeyValue) keyTree {
-	t := newTree(kvs)
-	noteCriticalBits(t.root, nil)
-	return keyTree{t}
+func (t *keyTable) hint(hash keyHash, i slot) {
+	if t.versions.undone == nil {
+		t.hints.put(hash, i, t.len())
+	}
 }
 
-// noteCriticalBits completes the new nodes from n down. It saves reading their keys
-// where they are those of old, which is the node that n may be a copy of, or nil.
-func noteCriticalBits(n, old *keyNode) {
-	if n == nil || n.critical.known {
+// ascend yields the versions of the keys in r, in order.
+func (t *keyTable) ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) {
+	if t.order.root == nil {
 		return
 	}
-	if old != nil && (len(old.items) != len(n.items) || len(old.children) != len(n.children)) {
-		old = nil
-	}
-	if old != nil && sameKeys(n, old) {
-		n.critical = old.critical
-	} else {
-		for i := range n.width() - 1 {
-			n.critical.at[i] = criticalBit(slot(n, i).Key, slot(n, i+1).Key)
-		}
-		n.critical.known = true
-	}
-	for i, child := range n.children {
-		if old == nil {
-			noteCriticalBits(child, nil)
-		} else if child != old.children[i] {
-			noteCriticalBits(child, old.children[i])
-		}
-	}
-}
-
-func sameKeys(n, old *keyNode) bool {
-	for i := range n.width() {
-		if a, b := slot(n, i), slot(old, i); a != b && !bytes.Equal(a.Key, b.Key) {
-			return false
-		}
-	}
-	return true
-}
-
-// find returns key's version, or nil.
-func (t keyTree) find(key []byte) *entry.KeyValue {
-	for n := t.root; n != nil; {
-		switch i, found := floor(n, key); {
-		case found:
-			return slot(n, i)
-		case i < 0 || n.children == nil:
-			return nil
-		default:
-			n = n.children[i]
-		}
-	}
-	return nil
-}
-
-// with is tree's.
-func (t keyTree) with(edits []keyEdit, changed func(old, current *entry.KeyValue)) keyTree {
-	if len(edits) == 1 && !edits[0].remove && t.root != nil {
-		if root, old := replace(t.root, edits[0].item); old != nil {
-			if changed != nil {
-				changed(old, edits[0].item)
+	t.order.root.ascendLeaves(t.rank(r.Start), func(slots []slot) bool {
+		for _, i := range slots {
+			if kv := t.versions.at(i); r.End != nil && bytes.Compare(kv.Key, r.End) >= 0 || !yield(kv) {
+				return false
 			}
-			return keyTree{tree[*entry.KeyValue]{root}}
 		}
-	}
-	next := t.tree.with(edits, byKey, changed)
-	noteCriticalBits(next.root, t.root)
-	return keyTree{next}
+		return true
+	})
 }
 
-// replace returns a copy of n with kv in place of its key's old version, or nils if it
-// has none. Most writes are such, and they change no node's size or critical bits.
-func replace(n *keyNode, kv *entry.KeyValue) (next *keyNode, old *entry.KeyValue) {
-	i, found := floor(n, kv.Key)
-	switch {
-	case n.children == nil && found:
-		next, items := copyNode(n, n.items)
-		items[i] = kv
-		next.items, next.first = items, items[0]
-		return next, n.items[i]
-	case n.children == nil || i < 0:
-		return nil, nil
-	}
-	child, old := replace(n.children[i], kv)
-	if old == nil {
-		return nil, nil
-	}
-	next, children := copyNode(n, n.children)
-	if next.children, children[i] = children, child; i == 0 {
-		next.first = child.first
-	}
-	return next, old
+// viewWith returns t after edits, which it reorders. The result is good for reading, and for viewWith.
+func (t keyTable) viewWith(edits []keyEdit) keyTable {
+	edits = lastKeyEdits(edits)
+	t.versions.detach(len(edits))
+	t.edit(edits, 0, func(_, _ *entry.KeyValue) {})
+	return t
 }
 
-// copyNode copies n and its slots into one allocation, where they are also read together.
-func copyNode[E any](n *keyNode, slots []*E) (*keyNode, []*E) {
-	if len(slots) <= fanout/2 { // as keys that were written in order leave every node
-		both := &struct {
-			node  keyNode
-			slots [fanout / 2]*E
-		}{node: *n}
-		return &both.node, append(both.slots[:0], slots...)
+// edit modifies t, which nobody else has seen yet, and whose keys and small values take residentBytes. The edits
+// are in key order, one to a key. changed hears of each key before and after, nil for absent.
+func (t *keyTable) edit(edits []keyEdit, residentBytes int64, changed func(old, current *entry.KeyValue)) {
+	if len(edits) == 0 {
+		return
 	}
-	both := &struct {
-		node  keyNode
-		slots [fanout]*E
-	}{node: *n}
-	return &both.node, append(both.slots[:0], slots...)
+	if t.hints == nil && t.versions.undone == nil {
+		t.hints = new(hints)
+	}
+	w := t.versions.write(len(edits), t.slots+len(edits), residentBytes)
+	defer w.done()
+	keys := keyFinder{keyTable: t, many: len(edits) > walkEditsMin}
+	reordered := make([]edit[slot], 0, 1)
+	var unused, freed []slot
+	for n, e := range edits {
+		i, old := keys.find(e.item.Key)
+		if (old == nil) != e.remove {
+			reordered = slices.Grow(reordered, len(edits)-n)
+		}
+		switch {
+		case e.remove && old != nil:
+			reordered, freed = append(reordered, edit[slot]{i, true}), append(slices.Grow(freed, len(edits)-n), i)
+			fallthrough
+		case e.remove:
+			changed(old, nil)
+			continue
+		case old == nil:
+			i, unused = t.takeSlot(unused)
+			if reordered = append(reordered, edit[slot]{item: i}); !keys.many {
+				t.hint(hashKey(e.item.Key), i)
+			}
+		}
+		w.set(i, e.item)
+		changed(old, e.item)
+	}
+	if len(reordered) > 0 {
+		t.reorder(reordered)
+	}
+	for _, i := range freed {
+		w.set(i, nil)
+	}
+	t.release(unused)
+	t.release(freed)
+}
+
+// takeSlot returns a slot for a new key. It takes free ones in batches, of which unused is the rest.
+func (t *keyTable) takeSlot(unused []slot) (_ slot, rest []slot) {
+	if len(unused) == 0 && t.free != nil {
+		unused, t.free = t.free.slots, t.free.below
+	}
+	if len(unused) > 0 {
+		return unused[0], unused[1:]
+	}
+	t.slots++
+	return slot(t.slots - 1), nil
+}
+
+func (t *keyTable) release(slots []slot) {
+	if len(slots) > 0 {
+		t.free = &freeSlots{slots, t.free}
+	}
+}
+
+// walkEditsMin is the number of edits beyond which they go without hints. So many are a range's or a
+// lease's deletions, or a restore. Their keys are close in the tree, and their hints far apart.
+const walkEditsMin = 1024
+
+// A keyFinder finds keys that come in order.
+type keyFinder struct {
+	*keyTable
+	many bool
+	next []slot // the rest of the leaf that had the last one
+}
+
+func (f *keyFinder) find(key []byte) (slot, *entry.KeyValue) {
+	if !f.many {
+		return f.keyTable.find(key)
+	}
+	if len(f.next) == 0 || !bytes.Equal(f.key(f.next[0]), key) {
+		leaf, place := f.search(key)
+		if leaf == nil {
+			return 0, nil
+		}
+		f.next = leaf.items[place:]
+	}
+	i := f.next[0]
+	f.next = f.next[1:]
+	return i, f.versions.at(i)
 }

@@ -1,64 +1,217 @@
 package store
 
 import (
+	"fmt"
 	"maps"
+	"math/rand/v2"
+	"runtime"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
-
-	"pgregory.net/rapid"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
-func TestKeyTreeFindsWhatAMapDoesInEveryVersion(t *testing.T) {
-	// Few pieces make keys that are prefixes of each other, or differ in one bit, early or late.
-	pieces := rapid.SampledFrom([]string{"\x00", "\x01", "\x7f", "\x80", "\xff", "/registry/"})
-	keys := rapid.Custom(func(t *rapid.T) (key string) {
-		for _, piece := range rapid.SliceOfN(pieces, 0, 5).Draw(t, "pieces") {
-			key += piece
+// A keyedPair is a table beside its oracle: a plain tree of versions, of which every edit copies a path.
+type keyedPair struct {
+	table  keyTable
+	oracle tree[*entry.KeyValue]
+}
+
+// keyPool returns keys that are prefixes of each other, or differ in one bit, early or late.
+func keyPool(random *rand.Rand, n int) (pool [][]byte) {
+	pieces, distinct := []string{"\x00", "\x01", "\x7f", "\x80", "\xff", "/registry/"}, map[string]bool{}
+	for len(distinct) < n {
+		var key strings.Builder
+		for range random.IntN(7) {
+			key.WriteString(pieces[random.IntN(len(pieces))])
 		}
-		return key
-	})
-	rapid.Check(t, func(t *rapid.T) {
-		pool := rapid.SliceOfN(keys, 1000, 1000).Draw(t, "pool")
-		live := map[string]*entry.KeyValue{}
-		for _, key := range pool[:rapid.IntRange(0, len(pool)).Draw(t, "loaded")] {
-			live[key] = &entry.KeyValue{Key: []byte(key)}
+		distinct[key.String()] = true
+	}
+	for _, key := range slices.Sorted(maps.Keys(distinct)) {
+		pool = append(pool, []byte(key))
+	}
+	return pool
+}
+
+func randomEdits(random *rand.Rand, pool [][]byte) (edits []keyEdit) {
+	n := 1
+	if random.IntN(8) == 0 {
+		n = 1 + random.IntN([]int{3, 3, 30, 30, 30, 200, 200, 2 * walkEditsMin}[random.IntN(8)])
+	}
+	from, isRange, removeOneIn := random.IntN(len(pool)), random.IntN(2) == 0, []int{1, 2, 10, 1000, 1000}[random.IntN(5)]
+	for i := range n {
+		key := pool[(from+i)%len(pool)]
+		if !isRange {
+			key = pool[random.IntN(1+random.IntN(len(pool)))]
 		}
-		current := newKeyTree(slices.SortedFunc(maps.Values(live), byKey))
-		trees, wanted := []keyTree{current}, []map[string]*entry.KeyValue{maps.Clone(live)}
-		for range 20 {
-			var edits []keyEdit
-			from, n := rapid.IntRange(0, len(pool)-1).Draw(t, "from"), rapid.SampledFrom([]int{1, 1, 1, 2, 30, 900}).Draw(t, "n")
-			removeEvery := rapid.SampledFrom([]int{1, 2, len(pool), len(pool)}).Draw(t, "removeEvery")
-			for i, key := range pool[from:min(from+n, len(pool))] {
-				e := keyEdit{&entry.KeyValue{Key: []byte(key)}, (i+1)%removeEvery == 0}
-				if edits, live[key] = append(edits, e), e.item; e.remove {
-					delete(live, key)
+		edits = append(edits, keyEdit{&entry.KeyValue{Key: key}, random.IntN(removeOneIn) == 0})
+	}
+	return edits
+}
+
+// with returns p after edits, and an error if the two do not report the same changes.
+func (p keyedPair) with(edits []keyEdit) (keyedPair, error) {
+	var got, want [][2]*entry.KeyValue
+	p.oracle = p.oracle.with(slices.Clone(edits), byKey, func(old, kv *entry.KeyValue) { want = append(want, [2]*entry.KeyValue{old, kv}) })
+	p.table.edit(lastKeyEdits(edits), 0, func(old, kv *entry.KeyValue) { got = append(got, [2]*entry.KeyValue{old, kv}) })
+	if !slices.Equal(got, want) {
+		return p, fmt.Errorf("%d edits reported other changes than the oracle's", len(edits))
+	}
+	return p, nil
+}
+
+func (p keyedPair) viewWith(edits []keyEdit) keyedPair {
+	return keyedPair{oracle: p.oracle.with(slices.Clone(edits), byKey, nil), table: p.table.viewWith(edits)}
+}
+
+// check compares the two at some keys, and in the range between the first and the last of those.
+func (p keyedPair) check(keys [][]byte) error {
+	if p.table.len() != p.oracle.len() {
+		return fmt.Errorf("%d keys, want %d", p.table.len(), p.oracle.len())
+	}
+	for _, key := range keys {
+		want, _ := p.oracle.get(seekKey(key))
+		if _, got := p.table.find(key); got != want {
+			return fmt.Errorf("%q has version %p, want %p", key, got, want)
+		}
+		if got, want := p.table.rank(key), p.oracle.rank(seekKey(key)); got != want {
+			return fmt.Errorf("%d keys are before %q, want %d", got, key, want)
+		}
+	}
+	var got, want []*entry.KeyValue
+	r := entry.KeyRange{Start: keys[0], End: keys[len(keys)-1]}
+	p.table.ascend(r, func(kv *entry.KeyValue) bool { got = append(got, kv); return true })
+	ascendKeys(p.oracle, r, func(kv *entry.KeyValue) bool { want = append(want, kv); return true })
+	if !slices.Equal(got, want) {
+		return fmt.Errorf("the %d versions in %q are not the oracle's %d", len(got), r, len(want))
+	}
+	return nil
+}
+
+func someKeys(random *rand.Rand, pool [][]byte) [][]byte {
+	from := random.IntN(len(pool))
+	return pool[from:min(from+1+random.IntN(20), len(pool))]
+}
+
+// Several goroutines write to the newest table, to old ones and to views of them, and read them all meanwhile.
+// With one goroutine the run is the seed's alone.
+func TestEveryKeyTableAgreesWithAPlainTreeWhateverIsWrittenLater(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			pool := keyPool(rand.New(rand.NewPCG(seed, 0)), []int{5, 300, 3000}[seed%3])
+			var loaded []*entry.KeyValue
+			for _, key := range pool[:len(pool)*int(seed/6)] {
+				loaded = append(loaded, &entry.KeyValue{Key: key})
+			}
+			var mu sync.Mutex // guards all
+			all := []keyedPair{{newKeyTable(loaded, 0), newTree(slices.Clone(loaded))}}
+			work := func(random *rand.Rand, steps int) {
+				for range steps {
+					mu.Lock()
+					newest, old := all[len(all)-1], all[len(all)-1-random.IntN(1+random.IntN(len(all)))]
+					mu.Unlock()
+					if random.IntN(100) == 0 {
+						newest = old
+					}
+					next, err := newest.with(randomEdits(random, pool))
+					mu.Lock()
+					all = append(all, next)
+					mu.Unlock()
+					if random.IntN(20) == 0 {
+						old = old.viewWith(randomEdits(random, pool)).viewWith(randomEdits(random, pool))
+					}
+					for _, err := range []error{err, next.check(someKeys(random, pool)), old.check(someKeys(random, pool))} {
+						if err != nil {
+							t.Error(err)
+							return
+						}
+					}
 				}
 			}
-			before := wanted[len(wanted)-1]
-			current = current.with(edits, func(old, kv *entry.KeyValue) {
-				if len(edits) == 1 && (old != before[pool[from]] || kv != live[pool[from]]) {
-					t.Fatalf("%q is said to have gone from %v to %v", pool[from], old, kv)
+			var workers sync.WaitGroup
+			n := 1 + 2*(seed%2)
+			for i := range n {
+				workers.Go(func() { work(rand.New(rand.NewPCG(seed, 1+i)), 1500/int(n)) })
+			}
+			workers.Wait()
+			for i := 0; i < len(all); i += 1 + len(pool)/30 {
+				if err := all[i].check(pool); err != nil {
+					t.Fatalf("table %d: %v", i, err)
 				}
-			})
-			trees, wanted = append(trees, current), append(wanted, maps.Clone(live))
+			}
+		})
+	}
+}
+
+func TestReadersOfAStateSeeNoneOfTheWritesThatShareItsGeneration(t *testing.T) {
+	const keys = 4
+	l, states := newLeader(), make(chan *State, 64)
+	var readers sync.WaitGroup
+	for range 3 {
+		readers.Go(func() {
+			for s := range states {
+				for _, kv := range slices.Concat(allKeys(s), allKeys(s)) {
+					if kv.ModRevision > s.Revision() || kv.ModRevision <= s.Revision()-keys || s.Get(kv.Key) != kv {
+						t.Errorf("the state at %d has a version from %d", s.Revision(), kv.ModRevision)
+					}
+				}
+			}
+		})
+	}
+	for i := range 20_000 {
+		l.do(put(fmt.Sprint(i%keys), "v"))
+		states <- l.State
+	}
+	close(states)
+	readers.Wait()
+}
+
+func liveBytes() int64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc)
+}
+
+func TestAStateTakesWhatItEstimatesAndAHeldOneNoMoreHoweverMuchIsWrittenLater(t *testing.T) {
+	for _, c := range []struct{ keys, hotKeys, keyBytes, valueBytes int }{
+		{20_000, 20_000, 30, 200}, {20_000, 20_000, 10, 0}, {20_000, 1, 30, 200}, {200, 200, 20_000, 0},
+	} {
+		empty, l, value := liveBytes(), newLeader(), strings.Repeat("v", c.valueBytes)
+		write := func(writes, keys int) {
+			for i := range writes {
+				l.do(put(fmt.Sprintf("%0*d", c.keyBytes, i%keys), value))
+				l.records = nil
+			}
 		}
-		for i, tree := range trees {
-			if tree.len() != len(wanted[i]) {
-				t.Fatalf("tree %d has %d keys, want %d", i, tree.len(), len(wanted[i]))
-			}
-			for rank, key := range slices.Sorted(maps.Keys(wanted[i])) {
-				if got := tree.rank(seekKey([]byte(key))); got != rank {
-					t.Fatalf("tree %d has %d keys before %q, want %d", i, got, key, rank)
-				}
-			}
-			for _, key := range pool {
-				if got := tree.find([]byte(key)); got != wanted[i][key] {
-					t.Fatalf("tree %d finds %v for %q, want %v", i, got, key, wanted[i][key])
-				}
-			}
+		write(c.keys, c.keys)
+		write(c.keys/2, c.hotKeys)
+		held, estimate := l.State, l.MemoryBytes()
+		if used := liveBytes() - empty; used > estimate*11/10 {
+			t.Errorf("%+v: a state takes %d bytes, and estimates %d", c, used, estimate)
 		}
-	})
+		write(5*c.keys, c.hotKeys)
+		l = nil
+		if used := liveBytes() - empty; used > estimate*5/4 {
+			t.Errorf("%+v: a held state of %d bytes keeps %d alive", c, estimate, used)
+		}
+		runtime.KeepAlive(held)
+	}
+}
+
+func TestKeysThatComeAndGoUseTheSameSlotsAgain(t *testing.T) {
+	l := newLeader()
+	for i := range int64(300) {
+		l.do(grant(i+1, 60))
+		for j := range 1 + i%7 {
+			l.do(putLeased(fmt.Sprint(i, j), "v", i+1))
+		}
+		l.do(Command{Kind: KindRevoke, Lease: i})
+	}
+	if l.keys.slots > 14 {
+		t.Errorf("14 keys at a time took %d slots", l.keys.slots)
+	}
 }

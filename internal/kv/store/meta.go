@@ -106,7 +106,7 @@ func (s *State) loadKeys(keys []*entry.KeyValue) error {
 	for _, id := range slices.Sorted(maps.Keys(leased)) {
 		attached = append(attached, leased[id]...)
 	}
-	s.keys, s.leases.attached = newKeyTree(keys), newTree(attached)
+	s.keys, s.leases.attached = newKeyTable(keys, s.resident), newTree(attached)
 	s.leases.grow(growth)
 	return nil
 }

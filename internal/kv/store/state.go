@@ -38,7 +38,7 @@ type State struct {
 	stamp      entry.Stamp
 	epochBegan int64 // the clock at the first entry of position's epoch
 	compacted  int64
-	keys       keyTree
+	keys       keyTable
 	bytes      int64 // of the keys and values
 	resident   int64 // the same, without the large values
 	leases     leaseTable
@@ -78,31 +78,24 @@ func (s *State) MemoryBytes() int64 { return s.usage().memoryBytes() }
 func (s *State) Keys() int { return s.keys.len() }
 
 // Get returns the key's live version, or nil.
-func (s *State) Get(key []byte) *entry.KeyValue { return s.keys.find(key) }
+func (s *State) Get(key []byte) *entry.KeyValue {
+	_, kv := s.keys.find(key)
+	return kv
+}
 
 // Count implements View, without visiting the keys. It never fails.
 func (s *State) Count(r entry.KeyRange) (int, error) {
 	end := s.keys.len()
 	if r.End != nil {
-		end = s.keys.rank(seekKey(r.End))
+		end = s.keys.rank(r.End)
 	}
-	return max(0, end-s.keys.rank(seekKey(r.Start))), nil
+	return max(0, end-s.keys.rank(r.Start)), nil
 }
 
 // Ascend implements View. It never fails.
 func (s *State) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) error {
-	ascendKeys(s.keys.tree, r, yield)
+	s.keys.ascend(r, yield)
 	return nil
-}
-
-func ascendKeys(keys tree[*entry.KeyValue], r entry.KeyRange, yield func(*entry.KeyValue) bool) {
-	keys.ascend(seekKey(r.Start), func(kv *entry.KeyValue) bool {
-		return (r.End == nil || bytes.Compare(kv.Key, r.End) < 0) && yield(kv)
-	})
-}
-
-func seekKey(key []byte) func(*entry.KeyValue) int {
-	return func(kv *entry.KeyValue) int { return bytes.Compare(kv.Key, key) }
 }
 
 func byKey(a, b *entry.KeyValue) int { return bytes.Compare(a.Key, b.Key) }
@@ -117,10 +110,11 @@ func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
 	mustFollow(e, s.position)
 	next, record := *s, entry.Record{Entry: e}
 	next.advance(runEntry{e.Position, e.Stamp, e.JumpTo, e.Effects})
-	if len(e.Changes) > 0 {
-		record.Previous = make([]*entry.KeyValue, len(e.Changes))
+	if len(e.Changes) == 0 {
+		return &next, record
 	}
-	// The tree reports what it replaces in key order. A single change and a range's deletions
+	record.Previous = make([]*entry.KeyValue, len(e.Changes))
+	// The table reports what it replaces in key order. A single change and a range's deletions
 	// are in that order already, so their previous versions need not be looked up.
 	inOrder := strictlyAscending(e.Changes)
 	edits := slices.Grow(make([]keyEdit, 0, 1), len(e.Changes))
@@ -137,7 +131,7 @@ func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
 	if inOrder {
 		next.editKeys(edits, record.Previous)
 	} else {
-		next.editKeys(edits, nil)
+		next.editKeys(lastKeyEdits(edits), nil)
 	}
 	return &next, record
 }
@@ -169,13 +163,13 @@ func (s *State) advance(e runEntry) {
 	s.applyEffects(&fx)
 }
 
-// editKeys fills replaced, unless that is nil, with the old version of each key that
-// is edited, in key order.
+// editKeys makes edits, which are in key order, one to a key. It fills replaced, unless
+// that is nil, with the old version of each.
 func (s *State) editKeys(edits []keyEdit, replaced []*entry.KeyValue) {
 	var attachments []edit[attachment]
 	var vacated []edit[vacancy]
 	growth := leaseGrowth{}
-	s.keys = s.keys.with(edits, func(old, current *entry.KeyValue) {
+	s.keys.edit(edits, s.resident, func(old, current *entry.KeyValue) {
 		if len(replaced) > 0 {
 			replaced[0], replaced = old, replaced[1:]
 		}
@@ -227,6 +221,6 @@ func (s *State) Undo(records []entry.Record) *State {
 			past.position.Revision = record.Revision - 1
 		}
 	}
-	past.keys = s.keys.with(edits, nil)
+	past.keys = s.keys.viewWith(edits)
 	return past
 }

@@ -10,7 +10,7 @@ import "slices"
 // compares with the one sought, so that they need not build an item.
 type tree[T any] struct{ root *node[T] }
 
-// fanout is the most items or children in a node. Every write copies a node on
+// fanout is the most items or children in a node. Every edit copies a node on
 // each level, so it is small: see journal/23-the-tree.md.
 const fanout = 16
 
@@ -20,7 +20,7 @@ type node[T any] struct {
 	size     int
 	items    []T
 	children []*node[T]
-	critical criticalBits // only a keyTree has them
+	critical criticalBits // only a keyNode has them
 }
 
 // An edit adds or replaces an item, or removes it.
@@ -128,6 +128,20 @@ func (n *node[T]) ascend(from func(T) int, yield func(T) bool) bool {
 	return true
 }
 
+// ascendLeaves yields the items of the leaves in order, but for the first skip of them.
+func (n *node[T]) ascendLeaves(skip int, yield func([]T) bool) bool {
+	if n.children == nil {
+		return yield(n.items[skip:])
+	}
+	for _, child := range n.children {
+		if skip < child.size && !child.ascendLeaves(skip, yield) {
+			return false
+		}
+		skip = max(skip-child.size, 0)
+	}
+	return true
+}
+
 // with returns t after edits, which it reorders. Of several edits to one item
 // the last counts. A node is copied once, however many of them it takes. If
 // changed isn't nil it hears of each item before and after, zero for absent.
@@ -135,7 +149,26 @@ func (t tree[T]) with(edits []edit[T], compare func(a, b T) int, changed func(ol
 	if len(edits) == 0 {
 		return t
 	}
-	slices.SortStableFunc(edits, func(a, b edit[T]) int { return compare(a.item, b.item) })
+	return t.withSorted(lastEdits(edits, func(a, b edit[T]) int { return compare(a.item, b.item) }), compare, changed)
+}
+
+// lastEdits sorts edits, and keeps the last of those to each item.
+func lastEdits[E any](edits []E, compare func(a, b E) int) []E {
+	if len(edits) < 2 {
+		return edits
+	}
+	slices.SortStableFunc(edits, compare)
+	last := edits[:0]
+	for i, e := range edits {
+		if i+1 == len(edits) || compare(e, edits[i+1]) != 0 {
+			last = append(last, e)
+		}
+	}
+	return last
+}
+
+// withSorted is with for edits that are in order, one to an item.
+func (t tree[T]) withSorted(edits []edit[T], compare func(a, b T) int, changed func(old, current T)) tree[T] {
 	root := t.root
 	if root == nil {
 		root = new(node[T])
@@ -152,8 +185,9 @@ func (n *node[T]) appendEdited(level []*node[T], edits []edit[T], compare func(a
 	children, next := make([]*node[T], 0, min(fanout, len(n.children)+1)), 0
 	for len(edits) > 0 {
 		i := n.childFor(func(item T) int { return compare(item, edits[0].item) })
-		its := 1
-		for its < len(edits) && (i+1 == len(n.children) || compare(edits[its].item, n.children[i+1].first) < 0) {
+		its := len(edits)
+		if i+1 < len(n.children) {
+			its, _ = search(edits[1:], func(e edit[T]) int { return compare(e.item, n.children[i+1].first) })
 			its++
 		}
 		children = append(children, n.children[next:i]...)
@@ -165,11 +199,11 @@ func (n *node[T]) appendEdited(level []*node[T], edits []edit[T], compare func(a
 
 func editedItems[T any](old []T, edits []edit[T], compare func(a, b T) int, changed func(old, current T)) []T {
 	items := make([]T, 0, min(fanout, len(old)+len(edits)))
-	for j, e := range edits {
-		if j+1 < len(edits) && compare(e.item, edits[j+1].item) == 0 {
-			continue
+	for _, e := range edits {
+		i, found := 0, len(old) > 0 && compare(old[0], e.item) == 0 // as it is throughout a range
+		if !found {
+			i, found = search(old, func(item T) int { return compare(item, e.item) })
 		}
-		i, found := search(old, func(item T) int { return compare(item, e.item) })
 		items = append(items, old[:i]...)
 		var before, after T
 		if old = old[i:]; found {
