@@ -16,13 +16,16 @@ const (
 	diskReserveBytes = 256 * mib
 	// growthChunks are about half a minute of a busy cluster's spill.
 	growthChunks = 64
+	// spillValuesTimeout is how long a spilled chunk waits for the values that its records replaced. It is
+	// long, since only the bucket would have one that it left out. A disk that says nothing is given up sooner.
+	spillValuesTimeout = 10 * time.Second
 )
 
 func (e *env) SpillChunk(after entry.Position, records []entry.Record, done func(head.Chunk, error)) {
 	startRequest(e, done, func(context.Context) (head.Chunk, error) {
 		buffer := previousValues.Get().(*[]byte)
 		defer previousValues.Put(buffer)
-		return e.archive.SpillChunk(e.peers.Cluster, after, e.history.WithPrevious(records, previousValuesTimeout, buffer))
+		return e.archive.SpillChunk(e.peers.Cluster, after, e.history.WithPrevious(records, spillValuesTimeout, buffer))
 	})
 }
 

@@ -69,7 +69,7 @@ func (p *packer) packChunk(cluster uint64, epoch entry.Epoch, after entry.Positi
 	}
 
 	l.Footer = int64(len(p.object))
-	keys := keysOf(records)
+	keys := p.keysOf(records)
 	l.KeysWeight = int64(len(keys))
 	p.block = l.append(entry.AppendPosition(p.block, l.After))
 	p.endBlock()

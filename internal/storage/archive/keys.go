@@ -51,10 +51,7 @@ type keyWriter struct {
 }
 
 func (w *keyWriter) add(key []byte, changes []Change) {
-	shared := 0
-	for shared < min(len(key), len(w.key)) && key[shared] == w.key[shared] {
-		shared++
-	}
+	shared := sharedBytes(key, w.key)
 	w.key = append(w.key[:shared], key[shared:]...)
 	w.list = binary.AppendUvarint(w.list, uint64(shared))
 	w.list = codec.AppendBytes(w.list, key[shared:])
@@ -96,25 +93,17 @@ func (r *keyReader) next() bool {
 	return r.Err() == nil
 }
 
-func keysOf(records []entry.Record) keyList {
-	var all []*entry.KeyValue
-	for _, r := range records {
-		for i := range r.Changes {
-			all = append(all, &r.Changes[i])
-		}
+func keysOf(records []entry.Record) keyList { return new(packer).keysOf(records) }
+
+// keysOf returns the list of the records' keys, in memory that p uses again.
+func (p *packer) keysOf(records []entry.Record) keyList {
+	p.changes.Reset()
+	p.changes.Add(records)
+	w := keyWriter{list: p.keys[:0]}
+	for key, changes := range p.changes.ByKey() {
+		w.add(key, changes)
 	}
-	slices.SortStableFunc(all, func(x, y *entry.KeyValue) int { return bytes.Compare(x.Key, y.Key) })
-	var (
-		w       keyWriter
-		changes []Change
-	)
-	for i, kv := range all {
-		changes = append(changes, changeOf(kv))
-		if i == len(all)-1 || !bytes.Equal(kv.Key, all[i+1].Key) {
-			w.add(kv.Key, changes)
-			changes = changes[:0]
-		}
-	}
+	p.keys = w.list
 	return w.list
 }
 

@@ -86,6 +86,9 @@ type packer struct {
 	name   string
 	object []byte
 	block  []byte // the next section, before compression
+	// These are for a chunk's footer.
+	changes ChangeSet
+	keys    keyList
 }
 
 // begin starts an object whose blocks will come to about so many bytes.
@@ -100,7 +103,7 @@ func (p *packer) endBlock() {
 // retire leaves p for another object. No put of this one may have failed: that
 // could still be reading it, and could yet land.
 func (p *packer) retire(to freeList[packer], bytesMax int64) {
-	if int64(cap(p.object)+cap(p.block)) <= bytesMax {
+	if int64(cap(p.object)+cap(p.block)+cap(p.keys))+p.changes.Bytes() <= bytesMax {
 		to.keep(*p)
 	}
 }

@@ -4,18 +4,20 @@ import (
 	"bytes"
 	"iter"
 	"slices"
-	"sort"
 )
 
 // groupBlocksMax bounds the blocks that the split of one must move, and that one trim visits.
 const groupBlocksMax = 256
 
 // keyGroups is packedKeys for millions of keys. Its groups are in key order, and none is empty.
-type keyGroups struct{ groups []packedKeys }
+type keyGroups struct {
+	groups []packedKeys
+	edited int // the group that was last added to
+}
 
 // find returns the group that has key, if any has.
 func (g *keyGroups) find(key []byte) int {
-	return max(0, sort.Search(len(g.groups), func(i int) bool { return bytes.Compare(g.groups[i].firstKey(), key) > 0 })-1)
+	return findNear(g.edited, len(g.groups), func(i int) bool { return bytes.Compare(g.groups[i].firstKey(), key) > 0 })
 }
 
 func (g *keyGroups) size() (size int64) {
@@ -52,9 +54,10 @@ func (g *keyGroups) edit(key []byte, change func(*packedKeys)) {
 		g.groups = []packedKeys{{}}
 	}
 	change(&g.groups[i])
+	g.edited = i
 	if blocks := g.groups[i].blocks; len(blocks) > groupBlocksMax {
 		half := len(blocks) / 2
-		g.groups = slices.Replace(g.groups, i, i+1, packedKeys{slices.Clone(blocks[:half])}, packedKeys{slices.Clone(blocks[half:])})
+		g.groups = slices.Replace(g.groups, i, i+1, packedKeys{blocks: slices.Clone(blocks[:half])}, packedKeys{blocks: slices.Clone(blocks[half:])})
 	}
 }
 

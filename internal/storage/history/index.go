@@ -6,7 +6,9 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/cairn-kv/cairn/internal/base/yield"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -17,6 +19,13 @@ const (
 	// Measuring the index visits every block, so it is done only this many times
 	// while as much as the budget is added.
 	measuresPerBudget = 8
+	// A batch of changes takes at most so much memory, and one part in batchShare of the index's budget.
+	batchBytesMax = 16 << 20
+	batchShare    = 8
+	// Changes wait for their batch for batchWaitMax, if more than batchRevisionsMin have come since the last look.
+	// Fewer are not worth saving on, and a watch that resumes skips only as far as the index goes.
+	batchWaitMax      = 500 * time.Millisecond
+	batchRevisionsMin = 1024
 )
 
 // A keyIndex knows which revisions changed each key. Adding a change twice is
@@ -39,16 +48,17 @@ type keyIndex struct {
 	sweepKey   []byte // nil between sweeps
 }
 
-func (x *keyIndex) addRecords(records []entry.Record) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	for _, record := range records {
-		for i := range record.Changes {
-			x.keys.add(record.Changes[i].Key, indexedChange{record.Revision, record.Previous[i] == nil})
-			x.added += int64(len(record.Changes[i].Key) + marksHeaderBytes)
+// addBatch adds all the changes from x.through on, up to a later revision. In the order of the keys,
+// each finds its way and its block in the processor's cache, where the one before has left them.
+func (x *keyIndex) addBatch(batch *archive.ChangeSet, through int64) {
+	keys := 0
+	for key, changes := range batch.ByKey() {
+		x.addChanges(key, changes)
+		if keys++; keys%keysBetweenYields == 0 {
+			yield.Yield()
 		}
-		x.through = record.Revision
 	}
+	x.cover(0, through, nil)
 }
 
 func (x *keyIndex) addChanges(key []byte, changes []archive.Change) {
@@ -192,9 +202,7 @@ func (h *History) TryNextChange(r entry.KeyRange, from int64, keysMax int) (next
 		x.mu.RLock()
 		through := x.through
 		x.mu.RUnlock()
-		if records, _ := h.Recent(through + 1); len(records) > 0 {
-			x.addRecords(records)
-		}
+		h.indexFromMemory(through+1, through+1)
 		h.indexing.Release(1)
 	}
 	x.mu.RLock()
@@ -217,6 +225,36 @@ func (h *History) TryNextChange(r entry.KeyRange, from int64, keysMax int) (next
 	return next, false
 }
 
+// indexFromMemory adds a batch that starts at revision from, and ends soon after through at the latest.
+// It reports false if memory does not have from. The caller holds h.indexing.
+func (h *History) indexFromMemory(from, through int64) bool {
+	batch, next := &h.batch, from
+	for batch.Reset(); next <= through && batch.Bytes() <= min(batchBytesMax, h.options.IndexBytes/batchShare); {
+		records := h.inMemoryAfter(next)
+		if len(records) == 0 || records[0].Revision != next {
+			break
+		}
+		batch.Add(records)
+		next += int64(len(records))
+	}
+	if next == from {
+		return false
+	}
+	h.index.addBatch(batch, next-1)
+	if batch.Bytes() > 2*batchBytesMax { // a deletion of many keys
+		*batch = archive.ChangeSet{}
+	}
+	return true
+}
+
+// indexDue reports whether Run is to extend the index, which it last did so long ago.
+func (h *History) indexDue(waited time.Duration) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	indexed := h.lingering.indexed
+	return waited >= batchWaitMax || h.Current().Revision()-indexed <= batchRevisionsMin || indexed+1 < h.recent.from
+}
+
 // extendIndex indexes all that has been published.
 func (h *History) extendIndex(ctx context.Context) error {
 	if err := h.indexing.Acquire(ctx, 1); err != nil {
@@ -225,11 +263,10 @@ func (h *History) extendIndex(ctx context.Context) error {
 	defer h.indexing.Release(1)
 	for target := h.Current().Revision(); ; {
 		next := h.index.cover(h.Oldest(), 0, nil)
-		if next > target {
+		if h.takenIn(&h.lingering.indexed, next-1); next > target {
 			return nil
 		}
-		if records, ok := h.Recent(next); ok {
-			h.index.addRecords(records)
+		if h.indexFromMemory(next, target) {
 			_, inMemory := h.bounds() // the bucket has all before it
 			h.index.shrink(h.options.IndexBytes, min(inMemory, next))
 		} else if err := h.loadIndex(ctx, next); err != nil && !errors.Is(err, store.Compacted) {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
 )
 
@@ -111,4 +112,33 @@ func BenchmarkIndexOfAnHour(b *testing.B) {
 	b.ReportMetric((heap()-ofKeys)/revisions, "B/revision")
 	b.ReportMetric((ofKeys-empty)/keys, "B/key")
 	runtime.KeepAlive(x)
+}
+
+// BenchmarkIndexingHeartbeats indexes writes to a million keys, in batches of several sizes.
+func BenchmarkIndexingHeartbeats(b *testing.B) {
+	const keys = 1_000_000
+	for _, size := range []int{256, 20_000, 100_000} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			var (
+				x     keyIndex
+				batch archive.ChangeSet
+			)
+			records := make([]entry.Record, size)
+			for i := range records {
+				records[i].Entry = &entry.Entry{Body: entry.Body{Changes: make([]entry.KeyValue, 1)}}
+			}
+			for revision := int64(1); revision < int64(b.N); {
+				b.StopTimer()
+				for _, r := range records {
+					revision++
+					r.Changes[0] = entry.KeyValue{Key: fmt.Appendf(r.Changes[0].Key[:0], "/registry/leases/machine-%07d", rand.N(keys)), ModRevision: revision, Version: 2}
+				}
+				b.StartTimer()
+				batch.Reset()
+				batch.Add(records)
+				x.addBatch(&batch, revision)
+			}
+			b.ReportMetric(float64(x.keys.size())/float64(b.N), "B/revision")
+		})
+	}
 }

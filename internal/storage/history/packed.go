@@ -20,14 +20,17 @@ import (
 //	4 bytes   the length of its marks
 //	marks     a uvarint for each change: its revision less the one before, times
 //	          two, plus one if it created the key. The first counts from 0.
-type packedKeys struct{ blocks []keyBlock }
+type packedKeys struct {
+	blocks []keyBlock
+	edited int // the block that was last added to
+}
 
 type keyBlock []byte
 
 const (
 	// keyBlockBytesMax bounds what adding a change must search and move. Only a block
 	// of one key is larger.
-	keyBlockBytesMax = 4096
+	keyBlockBytesMax = 1024
 	marksHeaderBytes = 12
 )
 
@@ -50,6 +53,11 @@ func (b keyBlock) at(start int) keyEntry {
 	header := start + n + int(keyBytes)
 	end := header + marksHeaderBytes + int(binary.LittleEndian.Uint32(b[header+8:]))
 	return keyEntry{b[start+n : header], b[header+marksHeaderBytes : end], int64(binary.LittleEndian.Uint64(b[header:])), start, end}
+}
+
+func (b keyBlock) firstKey() []byte {
+	keyBytes, n := binary.Uvarint(b)
+	return b[n : n+int(keyBytes)]
 }
 
 func (b keyBlock) all() iter.Seq[keyEntry] {
@@ -127,11 +135,24 @@ func (p *packedKeys) size() (size int64) {
 	return size
 }
 
-func (p *packedKeys) firstKey() []byte { return p.blocks[0].at(0).key }
+func (p *packedKeys) firstKey() []byte { return p.blocks[0].firstKey() }
 
 // find returns the block that has key, if any has.
 func (p *packedKeys) find(key []byte) int {
-	return max(0, sort.Search(len(p.blocks), func(i int) bool { return bytes.Compare(p.blocks[i].at(0).key, key) > 0 })-1)
+	return findNear(p.edited, len(p.blocks), func(i int) bool { return bytes.Compare(p.blocks[i].firstKey(), key) > 0 })
+}
+
+// findNear returns the last of n places that does not start after a key, or else 0. Keys mostly
+// come in order, so it first looks at a guess and just beyond, in steps that double.
+func findNear(guess, n int, startsAfter func(int) bool) int {
+	from, end := 0, min(guess, n)
+	if guess < n && !startsAfter(guess) {
+		from, end = guess+1, guess+1
+		for step := 1; end < n && !startsAfter(end); step *= 2 {
+			from, end = end+1, min(end+step, n)
+		}
+	}
+	return max(0, from+sort.Search(end-from, func(i int) bool { return startsAfter(from + i) })-1)
 }
 
 // from yields the keys from start on.
@@ -160,6 +181,7 @@ func (p *packedKeys) add(key []byte, marks ...indexedChange) {
 	b := &p.blocks[i]
 	b.extend(b.entryFor(key), marks)
 	p.split(i)
+	p.edited = i
 }
 
 // merge is add for changes in any order.

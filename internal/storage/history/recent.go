@@ -44,9 +44,10 @@ func (r *recent) add(record entry.Record, after *store.State, weight, budget int
 	r.bytes += weight
 }
 
-// trim drops the oldest pages while over budget, but none past flushed.
-func (r *recent) trim(budget, flushed int64) {
+// trim drops the oldest pages while over budget, but none past flushed. It tells dropped of each.
+func (r *recent) trim(budget, flushed int64, dropped func(records []entry.Record, bytes int64)) {
 	for r.bytes > budget && r.pages[0].after.Revision() <= flushed {
+		dropped(r.pages[0].records, r.pages[0].bytes)
 		r.from = r.pages[0].after.Revision() + 1
 		r.bytes -= r.pages[0].bytes
 		r.pages[0] = nil

@@ -7,10 +7,12 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
+	"github.com/cairn-kv/cairn/internal/storage/values"
 )
 
 // noting returns a Visitor that appends each revision to *visited, and then calls after.
@@ -102,4 +104,29 @@ func TestAFetchGoesOnFromTheBucketWhenTheSpillIsTrimmedUnderIt(t *testing.T) {
 			t.Errorf("visited %v: %v", visited, err)
 		}
 	})
+}
+
+// The index and the cache of values take records in a moment after they are published.
+func TestWhatLeftMemoryJustBeforeAnOutageIsNotReadBackFromTheBucket(t *testing.T) {
+	for name, valueBytes := range map[string]int{"the index": 1, "the cache": 400} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := historytest.Start(t, historytest.Options{RecentBytes: 1, Values: values.Options{MemoryBytes: 1 << 20}})
+				time.Sleep(time.Second) // it has started up
+				n.Put("a", fmt.Sprintf("%0*d", valueBytes, 1))
+				n.Put("b", fmt.Sprintf("%0*d", valueBytes, 2))
+				n.Flush()
+				n.Bucket.Disturb(func() error { return errors.New("the bucket is down") })
+				then := n.Put("c", "1")
+				for i := range 10 {
+					n.Put("a", fmt.Sprint(i))
+				}
+				n.Spill()
+				n.Put("c", "2")
+				mustRead(t, n, then, everything, 10)
+				time.Sleep(time.Minute)
+				mustRead(t, n, then+1, everything, 10)
+			})
+		})
+	}
 }

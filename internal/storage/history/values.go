@@ -60,6 +60,7 @@ func (h *History) LoadNoWait(kv *entry.KeyValue, buffer []byte) *entry.KeyValue 
 	}
 	value, found := h.findInMemory(kv.ValueID())
 	if !found {
+		h.copyLingering(kv.ValueID())
 		value, found = h.options.Values.GetNoWait(kv.ValueID(), buffer)
 	}
 	if !found {

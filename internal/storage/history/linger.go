@@ -1,0 +1,82 @@
+package history
+
+import (
+	"sort"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+)
+
+// lingerBytesMin is seconds of writes for a node that keeps few recent records.
+const lingerBytesMin = 8 << 20
+
+// lingering holds the records that have left recent before the index or the cache of values took them in.
+// Otherwise both would have to read them back from the bucket, which may have gone away meanwhile.
+// Readers are not shown them. History's lock guards it.
+type lingering struct {
+	runs  []lingeringRun // oldest first
+	bytes int64
+	// indexed and copied are the last revisions that those two have taken in.
+	indexed, copied int64
+}
+
+type lingeringRun struct {
+	records []entry.Record // of consecutive revisions
+	bytes   int64
+}
+
+func (r lingeringRun) last() int64 { return r.records[len(r.records)-1].Revision }
+
+func (l *lingering) add(records []entry.Record, bytes int64) {
+	l.runs, l.bytes = append(l.runs, lingeringRun{records, bytes}), l.bytes+bytes
+}
+
+// trim drops the runs that have been taken in, and the oldest beyond the budget.
+func (l *lingering) trim(budget int64) {
+	for len(l.runs) > 0 && (l.runs[0].last() <= min(l.indexed, l.copied) || l.bytes > budget) {
+		l.bytes -= l.runs[0].bytes
+		l.runs[0] = lingeringRun{}
+		l.runs = l.runs[1:]
+	}
+}
+
+// after returns the first records that it has from revision on.
+func (l *lingering) after(revision int64) []entry.Record {
+	i := sort.Search(len(l.runs), func(i int) bool { return l.runs[i].last() >= revision })
+	if i == len(l.runs) {
+		return nil
+	}
+	records := l.runs[i].records
+	return records[max(0, revision-records[0].Revision):]
+}
+
+// inMemoryAfter returns some records of consecutive revisions: the first, from revision
+// on, that are recent or linger. They start later than that if the others have left memory.
+func (h *History) inMemoryAfter(revision int64) []entry.Record {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	records := h.lingering.after(revision)
+	if records == nil {
+		records, _ = h.recent.since(max(revision, h.recent.from))
+	}
+	return records
+}
+
+// copyLingering puts a value into the cache ahead of its turn, if its record lingers, and reports whether it did.
+func (h *History) copyLingering(id entry.ValueID) bool {
+	h.mu.Lock()
+	records := h.lingering.after(id.Revision)
+	h.mu.Unlock()
+	if records == nil {
+		return false
+	}
+	value, found := records[0].Value(id)
+	return found && h.options.Values.Put(id, value)
+}
+
+// takenIn moves one of the cursors of h.lingering.
+func (h *History) takenIn(cursor *int64, revision int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	*cursor = revision
+	h.trimRecent()
+}
