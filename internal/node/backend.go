@@ -39,11 +39,30 @@ func (m *member) await(ctx context.Context, call *replica.Call) error {
 		return nil
 	case <-ctx.Done():
 	}
-	if err := m.doAndWaitUntil(time.After(stuckAfter), func() error { return m.replica.Cancel(call) }); err != nil {
+	if err := m.Cancel(call); err != nil {
 		return fmt.Errorf("%w: %w", err, ctx.Err())
 	}
 	return nil
 }
+
+var _ etcdapi.Batcher = (*member)(nil)
+
+// Start implements etcdapi.Batcher.
+func (m *member) Start(calls []*replica.Call) {
+	m.do(func() {
+		for _, call := range calls {
+			m.replica.Submit(call)
+		}
+	})
+}
+
+// Cancel implements etcdapi.Batcher.
+func (m *member) Cancel(call *replica.Call) error {
+	return m.doAndWaitUntil(time.After(stuckAfter), func() error { return m.replica.Cancel(call) })
+}
+
+// OnFinished implements etcdapi.Batcher.
+func (m *member) OnFinished(f func(calls []*replica.Call, idle bool)) { m.finished = f }
 
 // MoveLeader implements etcdapi.Backend.
 func (m *member) MoveLeader(ctx context.Context, id uint64) error {

@@ -15,6 +15,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/base/incoming"
 )
 
 // An ID makes a request safe to repeat. The zero ID is none.
@@ -207,17 +209,17 @@ func Attach(ctx context.Context, id ID, repeat bool) context.Context {
 
 // Attached returns what the sender of an incoming request attached, if anything.
 func Attached(ctx context.Context) (id ID, repeat bool, err error) {
-	ids := metadata.ValueFromIncomingContext(ctx, IDKey)
+	ids := incoming.Values(ctx, IDKey)
 	if len(ids) == 0 {
 		return id, false, nil
 	}
 	id, err = ParseID(ids[0])
-	return id, IsRepeat(metadata.ValueFromIncomingContext(ctx, RepeatKey)), err
+	return id, IsRepeat(incoming.Values(ctx, RepeatKey)), err
 }
 
 // MaySend reports whether the id of an incoming request, if it has one, names that user or nobody.
 func MaySend(ctx context.Context, user string) bool {
-	ids := metadata.ValueFromIncomingContext(ctx, IDKey)
+	ids := incoming.Values(ctx, IDKey)
 	if len(ids) == 0 {
 		return true
 	}
@@ -227,7 +229,7 @@ func MaySend(ctx context.Context, user string) bool {
 
 // Nameless reports whether an incoming request has an id that names nobody, and whether that is private: see AsOwn.
 func Nameless(ctx context.Context) (nameless, private bool) {
-	ids := metadata.ValueFromIncomingContext(ctx, IDKey)
+	ids := incoming.Values(ctx, IDKey)
 	if len(ids) == 0 {
 		return false, false
 	}

@@ -4,10 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
@@ -51,6 +49,8 @@ type Command struct {
 	Auth     *auth.Change
 	Tokens   []auth.TokenRecord
 	Wall     int64 // the sender's time, in Unix milliseconds
+
+	encoded []byte // what Txn was decoded from, if that is at hand. Txn must then stay as it is
 }
 
 // A Renewal is one caller's part of a KindRenew.
@@ -83,7 +83,15 @@ func (c Command) Size() int {
 	if c.Kind == KindAuth || c.Kind == KindRenew {
 		return len(c.Append(nil))
 	}
-	return 1 + 5*binary.MaxVarintLen64 + len(c.Tokens)*auth.TokenRecordBytesMax + proto.Size(c.Txn)
+	return 1 + 5*binary.MaxVarintLen64 + len(c.Tokens)*auth.TokenRecordBytesMax + c.TxnBytes()
+}
+
+// TxnBytes returns the length of the transaction's encoding.
+func (c *Command) TxnBytes() int {
+	if c.encoded != nil {
+		return len(c.encoded)
+	}
+	return proto.Size(c.Txn)
 }
 
 // Append appends c's encoding, which runs to the end of whatever contains it.
@@ -91,6 +99,9 @@ func (c Command) Append(b []byte) []byte {
 	if b = append(b, byte(c.Kind)); c.Kind == KindTxn && c.Revision != 0 {
 		b[len(b)-1] |= kindHasRevision
 		b = appendInt(b, c.Revision)
+	}
+	if c.encoded != nil {
+		return append(b, c.encoded...)
 	}
 	if c.Kind == KindTxn {
 		b, err := proto.MarshalOptions{}.MarshalAppend(b, c.Txn)
@@ -126,8 +137,8 @@ func DecodeCommand(b []byte) (Command, error) {
 	}
 	switch {
 	case c.Kind == KindTxn:
-		c.Txn = new(pb.TxnRequest)
-		if decodeTxn(r.Take(r.Len()), c.Txn) != nil {
+		decoded, ok := decodeAnyTxn(r.Take(r.Len()))
+		if c.Txn, c.encoded = decoded.Txn, decoded.encoded; !ok {
 			r.Fail("bad transaction")
 		}
 	case c.Kind == KindAuth:
@@ -151,46 +162,6 @@ func DecodeCommand(b []byte) (Command, error) {
 		return Command{}, fmt.Errorf("command: %w", err)
 	}
 	return c, nil
-}
-
-// decodeTxn is proto.Unmarshal, except that the usual puts keep their keys and
-// values in b. The entry will copy them, and another copy would be a fifth of a
-// leader's garbage.
-func decodeTxn(b []byte, txn *pb.TxnRequest) error {
-	const txnSuccess, opPut, putKey, putValue = 2, 2, 1, 2
-	for len(b) > 0 {
-		_, _, n := protowire.ConsumeField(b)
-		if n < 0 {
-			return protowire.ParseError(n)
-		}
-		field, into := b[:n], proto.Message(txn)
-		op, _ := cutField(field, txnSuccess)
-		put, afterPut := cutField(op, opPut)
-		key, afterKey := cutField(put, putKey)
-		if value, rest := cutField(afterKey, putValue); len(value) > 0 && len(afterPut) == 0 {
-			r := &pb.PutRequest{Key: key, Value: value}
-			txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: r}})
-			field, into = rest, r
-		}
-		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(field, into); err != nil {
-			return err
-		}
-		b = b[n:]
-	}
-	return nil
-}
-
-// cutField returns the bytes of message's first field, and what follows it, or
-// nothing if that field has another number.
-func cutField(message []byte, number protowire.Number) (contents, rest []byte) {
-	if len(message) == 0 || uint64(message[0]) != protowire.EncodeTag(number, protowire.BytesType) {
-		return nil, nil
-	}
-	contents, n := protowire.ConsumeBytes(message[1:])
-	if n < 0 {
-		return nil, nil
-	}
-	return slices.Clip(contents), message[1+n:]
 }
 
 // A RequestID makes a request safe to repeat.
@@ -225,7 +196,7 @@ const digestPrivate Digest = 1
 
 // Digest returns the same for every copy of a request, whichever node made c of it.
 func (c Command) Digest(private bool) Digest {
-	c.Margin = 0
+	c.Margin, c.encoded = 0, nil // two encoders may make different bytes of one transaction
 	if c.Auth != nil {
 		unsalted := *c.Auth
 		unsalted.Secret, c.Auth = nil, &unsalted

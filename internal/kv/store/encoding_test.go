@@ -7,9 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
@@ -87,20 +84,6 @@ func FuzzProposal(f *testing.F) {
 		v.Leases = nil // package wire encodes these
 		if r := codec.NewReader(v.Append(nil)); !reflect.DeepEqual(ReadResult(&r), v) {
 			t.Fatalf("%+v does not survive encoding", v)
-		}
-	})
-}
-
-func FuzzATransactionDecodesAsProtobufWould(f *testing.F) {
-	f.Add(Put(&pb.PutRequest{Key: []byte("k"), Value: []byte("v"), Lease: 7, PrevKv: true}).Append(nil)[1:])
-	for _, c := range sampleCommands {
-		f.Add(c.Append(nil)[1:])
-	}
-	f.Fuzz(func(t *testing.T, b []byte) {
-		var got, want pb.TxnRequest
-		err, wantErr := decodeTxn(b, &got), proto.Unmarshal(b, &want)
-		if (err == nil) != (wantErr == nil) || err == nil && !proto.Equal(&got, &want) {
-			t.Fatalf("got %v (%v), want %v (%v)", &got, err, &want, wantErr)
 		}
 	})
 }

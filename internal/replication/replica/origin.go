@@ -28,7 +28,9 @@ const (
 type Call struct {
 	// Done is closed once clients can see everything that Verdict speaks of. A renewal's
 	// verdict is its whole answer, so that does not wait for this node to catch up.
+	// It is nil for a call that has an Owner: TakeFinished returns that one instead.
 	Done    chan struct{}
+	Owner   any
 	Verdict store.Result
 
 	proposal        *store.Proposal // nil for a read
@@ -62,6 +64,7 @@ type forwarder struct {
 	forwardBytes   int64 // the limit on sentBytes at a follower
 	readsInFlight  int
 	answered       []*Call
+	finished       []*Call // see TakeFinished
 	byID           map[store.RequestID]*Call
 
 	readsAt, urgentAt, writesAt protocol.MonoTime // when to try a busy leader again
@@ -82,6 +85,24 @@ func NewWrite(p store.Proposal) *Call {
 // NewRead returns a call that is done once what clients see here is at least as
 // new as anything that they had seen anywhere before it was submitted.
 func NewRead() *Call { return &Call{Done: make(chan struct{})} }
+
+// InitWrite is NewWrite for a call that has an owner. It takes over p.
+func (c *Call) InitWrite(p *store.Proposal, owner any) {
+	c.Owner, c.proposal, c.bytes = owner, p, int64(p.Command.Size())
+}
+
+// InitRead is NewRead for a call that has an owner.
+func (c *Call) InitRead(owner any) { c.Owner = owner }
+
+// TakeFinished returns the calls with owners that have been done since it was last called.
+func (r *Replica) TakeFinished() (calls []*Call) {
+	if len(r.finished) > 0 {
+		calls = slices.Clone(r.finished)
+		clear(r.finished)
+		r.finished = r.finished[:0]
+	}
+	return calls
+}
 
 // Submit is the input for a new call.
 func (r *Replica) Submit(c *Call) {
@@ -128,7 +149,11 @@ func (o *forwarder) drop(c *Call) {
 
 func (o *forwarder) finish(c *Call) {
 	o.drop(c)
-	close(c.Done)
+	if c.Owner != nil {
+		o.finished = append(o.finished, c)
+	} else {
+		close(c.Done)
+	}
 	for _, rider := range c.batchedReads {
 		if !rider.ended {
 			o.finish(rider)
@@ -299,9 +324,11 @@ func (r *Replica) send(c *Call) {
 		r.readsInFlight++
 	} else {
 		r.identify(c)
-		p := *c.proposal
-		p.Repeat = p.Repeat || c.attemptsInDoubt > 0
-		req.Proposal, req.Age = &p, r.now.Instant-c.arrivedAt
+		req.Proposal, req.Age = c.proposal, r.now.Instant-c.arrivedAt
+		if c.attemptsInDoubt > 0 { // an earlier attempt may still share c's
+			repeat := *c.proposal
+			repeat.Repeat, req.Proposal = true, &repeat
+		}
 	}
 	c.attemptsInDoubt++
 	switch {
@@ -370,8 +397,8 @@ func (r *Replica) finishDecidedBy(e *entry.Entry) {
 	if len(r.byID) == 0 {
 		return
 	}
-	if id, verdict, ok := store.DedupRecordOf(e); ok && r.byID[id] != nil {
-		c := r.byID[id]
+	id, verdict, ok := store.DedupRecordOf(e)
+	if c := r.byID[id]; ok && c != nil {
 		r.growForwardLimit(c)
 		if c.ended {
 			r.drop(c)

@@ -10,8 +10,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/metadata"
 
+	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/extension"
@@ -97,9 +97,9 @@ func (s *Server) identify(ctx context.Context, state *store.State) (caller auth.
 	if isStream && stream.Load() != nil {
 		return *stream.Load(), auth.Allowed
 	}
-	tokens := metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC)
+	tokens := incoming.Values(ctx, rpctypes.TokenFieldNameGRPC)
 	if len(tokens) == 0 {
-		tokens = metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameSwagger)
+		tokens = incoming.Values(ctx, rpctypes.TokenFieldNameSwagger)
 	}
 	switch c := connectionOf(ctx); {
 	case len(tokens) == 0 && c != nil && !IsStranger(ctx): // a proxy lends a stranger nothing

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
 )
 
 // A Backend is the node behind the API.
@@ -27,6 +28,17 @@ type Backend interface {
 	Leaderless() <-chan struct{}
 	// MoveLeader, on the leader, hands over to another voter.
 	MoveLeader(ctx context.Context, member uint64) error
+}
+
+// A Batcher is a Backend that can Submit and Sync without a goroutine to wait for each.
+type Batcher interface {
+	// Start submits calls that have owners. It takes over the slice, and does not wait.
+	Start([]*replica.Call)
+	// Cancel gives one up. It returns nil if that is done after all, and otherwise one of Submit's errors.
+	Cancel(*replica.Call) error
+	// OnFinished says, before any Start, whom to give those calls when they are done. That does
+	// not wait. idle says that the Backend has nothing else for the goroutine to do.
+	OnFinished(func(calls []*replica.Call, idle bool))
 }
 
 // A Mirror is a Backend that only follows the bucket, and so cannot Sync.

@@ -108,23 +108,46 @@ func (c *cost) keysIn(key, rangeEnd []byte) int {
 	return keys
 }
 
-// submitInTurn is the Backend's Submit, after any wait that p's cost calls for.
-func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Result, err error) {
-	switch p.Command.Kind {
+// unitsOf returns what a command costs its client, or 0 if it does not count.
+func (s *Server) unitsOf(command *store.Command) (units int64, cheap bool) {
+	switch command.Kind {
 	case store.KindTxn:
 	case store.KindGrant, store.KindRevoke, store.KindFence:
-		return s.submitCheap(ctx, p, 1)
+		return writeUnits + 1, true
 	default: // renewals have had their turn, and only root or the node itself asks for the rest
-		return s.backend.Submit(ctx, p)
+		return 0, false
 	}
-	c := s.costOf(s.history.Current(), p.Command.Txn)
-	units := c.ops + (c.bytes+min(c.kept, store.KeptBytesMax))/bytesPerUnit + c.compared/keysPerUnit
+	c := s.costOf(s.history.Current(), command.Txn)
+	units = int64(c.ops + (c.bytes+min(c.kept, store.KeptBytesMax))/bytesPerUnit + c.compared/keysPerUnit)
 	if units <= cheapMax && c.ops <= cheapOpsMax {
-		return s.submitCheap(ctx, p, c.ops)
+		return int64(writeUnits + c.ops), true
 	}
-	clientOf(ctx).AddCostlyWrites(int64(units))
-	defer clientOf(ctx).AddCostlyWrites(-int64(units))
-	late := clientOf(ctx).Do(ctx, quota.Writing, int64(units), func() error {
+	return units, false
+}
+
+// takeCheapWrite counts a cheap write as under way, unless its client has too many.
+func takeCheapWrite(account *quota.Account, units int64) (taken bool) {
+	if taken = account.AddWrites(units) <= cheapWritesMax; !taken {
+		account.AddWrites(-units)
+	}
+	return taken
+}
+
+// submitInTurn is the Backend's Submit, after any wait that p's cost calls for.
+func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Result, err error) {
+	units, cheap := s.unitsOf(&p.Command)
+	switch {
+	case units == 0:
+		return s.backend.Submit(ctx, p)
+	case cheap && !takeCheapWrite(clientOf(ctx), units):
+		return store.Result{Refusal: store.Overloaded}, nil
+	case cheap:
+		defer clientOf(ctx).AddWrites(-units)
+		return s.submitThroughFlood(ctx, p)
+	}
+	clientOf(ctx).AddCostlyWrites(units)
+	defer clientOf(ctx).AddCostlyWrites(-units)
+	late := clientOf(ctx).Do(ctx, quota.Writing, units, func() error {
 		v, err = s.submitThroughFlood(ctx, p)
 		return nil
 	})
@@ -134,27 +157,31 @@ func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Re
 	return v, err
 }
 
-func (s *Server) submitCheap(ctx context.Context, p store.Proposal, ops int) (store.Result, error) {
-	account, units := clientOf(ctx), int64(writeUnits+ops)
-	defer account.AddWrites(-units)
-	if account.AddWrites(units) > cheapWritesMax {
-		return store.Result{Refusal: store.Overloaded}, nil
+// submitThroughFlood is the Backend's Submit, and then resubmit if that is called for.
+func (s *Server) submitThroughFlood(ctx context.Context, p store.Proposal) (store.Result, error) {
+	began := time.Now()
+	v, err := s.backend.Submit(ctx, p)
+	if turnedAway(v, err) {
+		return s.resubmit(ctx, p, began, v)
 	}
-	return s.submitThroughFlood(ctx, p)
+	return v, err
 }
 
-// submitThroughFlood submits a modest client's write again if the line turns it away, which
-// that does to whoever has waited long. It stops in time for the last copy to be answered.
-func (s *Server) submitThroughFlood(ctx context.Context, p store.Proposal) (store.Result, error) {
+// turnedAway reports whether the line has refused a write, of which no copy was decided.
+func turnedAway(v store.Result, err error) bool {
+	return err == nil && v.Refusal == store.Overloaded && v.Revision == 0
+}
+
+// resubmit submits a modest client's write again, which the line has turned away with v, as it
+// does whoever has waited long. It stops in time for the last copy to be answered.
+func (s *Server) resubmit(ctx context.Context, p store.Proposal, began time.Time, v store.Result) (_ store.Result, err error) {
 	account, counted := clientOf(ctx), false
-	for began := time.Now(); ; {
-		v, err := s.backend.Submit(ctx, p)
-		turnedAway := err == nil && v.Refusal == store.Overloaded && v.Revision == 0 // so no copy was decided
-		if !turnedAway || account.AddWrites(0) > modestWritesMax || time.Since(began) > s.options.WriteTimeout/4*3 {
+	for ; ; v, err = s.backend.Submit(ctx, p) {
+		if !turnedAway(v, err) || account.AddWrites(0) > modestWritesMax || time.Since(began) > s.options.WriteTimeout/4*3 {
 			return v, err
 		}
 		if p.Caller.Name == "" {
-			deadline, _ := ctx.Deadline() // submit has set one
+			deadline, _ := ctx.Deadline() // there always is one
 			if account.AddCostlyWrites(0) > modestWritesMax || time.Until(deadline) < resubmitMargin {
 				return v, nil
 			}

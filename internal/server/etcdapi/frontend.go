@@ -58,12 +58,17 @@ func NewFrontend(o Options, unary grpc.UnaryServerInterceptor, stream grpc.Strea
 	s.grpc = grpcserver.NewServer(grpcserver.Options{
 		Account: s.clientFor, OverLimit: limitError,
 		Vet:   s.vetMessage,
-		Unary: invitingNoSecondWrite(s.chargingResponses(unary)), Stream: announcing(stream),
+		Unary: s.intercepted(unary), Stream: announcing(stream),
 		HTTP:            http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.http.Handler.ServeHTTP(w, r) }),
 		LongHeaders:     func(ctx context.Context) func() { return s.noteLongHeaders(connectionOf(ctx)) },
 		MessageBytesMax: o.MaxRequestBytes + messageOverheadBytes, HeaderBytesMax: headerBytesMax,
 	})
 	return s
+}
+
+// intercepted adds to an interceptor what a Frontend does about every unary call.
+func (s *Frontend) intercepted(unary grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
+	return invitingNoSecondWrite(s.chargingResponses(unary))
 }
 
 // RegisterService implements grpc.ServiceRegistrar. It must precede Serve.

@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -19,6 +18,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 )
 
@@ -37,17 +37,16 @@ type kvService struct {
 }
 
 func (s kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
-	if observe := s.options.ObserveRead; observe != nil {
-		defer observe(time.Now())
-	}
+	defer s.options.ObserveRead(time.Now())
 	if err := validateRange(r); err != nil {
 		return nil, err
 	}
-	return s.readRange(ctx, r)
+	return s.readRange(ctx, r, false)
 }
 
-func (s *Server) readRange(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
-	state, view, err := s.read(ctx, r.Revision, r.Serializable, mayRead(r.Key, r.RangeEnd))
+// readRange answers r. synced says that this node has made sure already that its state is linearizable.
+func (s *Server) readRange(ctx context.Context, r *pb.RangeRequest, synced bool) (*pb.RangeResponse, error) {
+	state, view, err := s.read(ctx, r.Revision, r.Serializable || synced, mayRead(r.Key, r.RangeEnd))
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +60,7 @@ func (s *Server) readRange(ctx context.Context, r *pb.RangeRequest) (*pb.RangeRe
 		return err
 	})
 	if r.Revision <= 0 && s.compactedDuringRead(revision, err) {
-		return s.readRange(ctx, r)
+		return s.readRange(ctx, r, synced)
 	}
 	if err != nil {
 		return nil, readError(err)
@@ -107,7 +106,11 @@ func (s *Server) viewAt(ctx context.Context, known *store.State, revision int64)
 	if revision == known.Revision() {
 		return known, nil
 	}
-	return s.history.At(ctx, revision)
+	view, err := s.history.At(ctx, revision)
+	if grpcserver.InHurry(ctx) && !inMemory(view) {
+		return nil, grpcserver.ErrWouldWait
+	}
+	return view, err
 }
 
 func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
@@ -224,7 +227,10 @@ func readPart(view store.View, keys entry.KeyRange, limit int, keysOnly bool, lo
 }
 
 func (s kvService) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {
-	txn, err := s.Txn(ctx, store.Put(r).Txn)
+	return putResponse(s.Txn(ctx, store.Put(r).Txn))
+}
+
+func putResponse(txn *pb.TxnResponse, err error) (*pb.PutResponse, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -234,7 +240,10 @@ func (s kvService) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, 
 }
 
 func (s kvService) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
-	txn, err := s.Txn(ctx, store.DeleteRange(r).Txn)
+	return deleteRangeResponse(s.Txn(ctx, store.DeleteRange(r).Txn))
+}
+
+func deleteRangeResponse(txn *pb.TxnResponse, err error) (*pb.DeleteRangeResponse, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -249,12 +258,9 @@ func (s kvService) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, 
 
 // txnSince is Txn with a store.Command's Revision.
 func (s kvService) txnSince(ctx context.Context, r *pb.TxnRequest, revision int64) (*pb.TxnResponse, error) {
-	ops, err := validateTxn(r, s.options.MaxTxnOps)
+	ops, err := s.checkTxn(ctx, r)
 	if err != nil {
 		return nil, err
-	}
-	if (ops-1)/nestedOpsFactor >= s.options.MaxTxnOps {
-		return nil, cmp.Or(s.vet(ctx), rpctypes.ErrGRPCTooManyOps)
 	}
 	if decoded := int64(ops) * decodedOpBytes; decoded > responseBytesFree {
 		if err := clientOf(ctx).Take(quota.Bytes, decoded); err != nil {
@@ -265,20 +271,43 @@ func (s kvService) txnSince(ctx context.Context, r *pb.TxnRequest, revision int6
 	if !requestid.Writes(r) {
 		return s.query(ctx, r, serializable(r))
 	}
-	if ops <= s.options.MaxTxnOps {
-		err = validateDistinct(r)
-	} else {
-		err = clientOf(ctx).Do(ctx, quota.Decoding, 1, func() error { return validateDistinct(r) })
-	}
-	if err != nil {
+	c := store.Command{Kind: store.KindTxn, Txn: r, Revision: revision}
+	if err := s.checkWritingTxn(ctx, &c, ops); err != nil {
 		return nil, err
 	}
-	if proto.Size(r) > s.options.MaxRequestBytes {
-		_, _, badToken := s.authorize(ctx, anyone) // which etcd finds first
-		return nil, cmp.Or(badToken, rpctypes.ErrGRPCRequestTooLarge)
+	w := new(write)
+	if w.Proposal, err = proposal(ctx, c); err != nil {
+		return nil, err
 	}
-	before := s.history.Current()
-	v, err := s.write(ctx, store.Command{Kind: store.KindTxn, Txn: r, Revision: revision})
+	v, err := s.allowAndCarryOut(ctx, w)
+	return s.txnResponse(ctx, w, v, err)
+}
+
+// checkTxn validates any transaction, and returns how many compares and operations it has in all.
+func (s *Server) checkTxn(ctx context.Context, r *pb.TxnRequest) (ops int, err error) {
+	if ops, err = validateTxn(r, s.options.MaxTxnOps); err == nil && (ops-1)/nestedOpsFactor >= s.options.MaxTxnOps {
+		err = cmp.Or(s.vet(ctx), rpctypes.ErrGRPCTooManyOps)
+	}
+	return ops, err
+}
+
+// checkWritingTxn follows checkTxn for one that can write.
+func (s *Server) checkWritingTxn(ctx context.Context, c *store.Command, ops int) (err error) {
+	if ops <= s.options.MaxTxnOps {
+		err = validateDistinct(c.Txn)
+	} else {
+		err = clientOf(ctx).Do(ctx, quota.Decoding, 1, func() error { return validateDistinct(c.Txn) })
+	}
+	if err == nil && c.TxnBytes() > s.options.MaxRequestBytes {
+		_, _, badToken := s.authorize(ctx, anyone) // which etcd finds first
+		err = cmp.Or(badToken, rpctypes.ErrGRPCRequestTooLarge)
+	}
+	return err
+}
+
+// txnResponse answers a transaction that can write, given what carrying it out has returned.
+func (s *Server) txnResponse(ctx context.Context, w *write, v store.Result, err error) (*pb.TxnResponse, error) {
+	r := w.Command.Txn
 	refused := err != nil
 	if refused {
 		// A caller that has lost its rights since the write may still learn what that did.
@@ -292,7 +321,7 @@ func (s kvService) txnSince(ctx context.Context, r *pb.TxnRequest, revision int6
 	}
 	var response *pb.TxnResponse
 	if !refused {
-		response, err = s.answer(ctx, r, v, before)
+		response, err = s.answer(ctx, r, v, w.before)
 	}
 	if refused || errors.Is(err, store.Compacted) && store.OnlyWrites(r, v) {
 		response, err = s.answerFromRecord(ctx, r, v)
@@ -361,6 +390,9 @@ func (s *Server) answer(ctx context.Context, r *pb.TxnRequest, v store.Result, k
 // compacted, or are no longer its caller's to see. The write's own record has all that it
 // replaced and nothing else, and stays in the bucket for as long as it could be restored.
 func (s *Server) answerFromRecord(ctx context.Context, r *pb.TxnRequest, v store.Result) (*pb.TxnResponse, error) {
+	if grpcserver.InHurry(ctx) {
+		return nil, grpcserver.ErrWouldWait
+	}
 	replaced := store.Replaced(v, nil)
 	if v.Wrote {
 		err := s.history.Fetch(ctx, []int64{v.RevisionAfter()}, func(records []entry.Record) func() bool {

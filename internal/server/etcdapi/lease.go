@@ -19,18 +19,27 @@ type leaseService struct {
 	*Server
 }
 
-// LeaseGrant answers with a TTL that is true, as a renewal does. A grant that took longer than its
-// margin is renewed first, and so is a repeat, whose first copy may have been decided long ago.
 func (s leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
 	began := time.Now()
-	p, err := proposal(ctx, store.Command{Kind: store.KindGrant, Lease: r.ID, TTL: r.TTL, Margin: leaseMargin.Milliseconds()})
+	p, err := grantProposal(ctx, r)
 	if err != nil {
 		return nil, err
 	}
+	v, err := s.submitFor(ctx, p)
+	return s.grantResponse(ctx, r, &p, began, v, err)
+}
+
+func grantProposal(ctx context.Context, r *pb.LeaseGrantRequest) (store.Proposal, error) {
+	p, err := proposal(ctx, store.Command{Kind: store.KindGrant, Lease: r.ID, TTL: r.TTL, Margin: leaseMargin.Milliseconds()})
 	if r.ID == 0 {
 		p.Command.Lease = chooseLeaseID(p.ID)
 	}
-	v, err := s.submitFor(ctx, p)
+	return p, err
+}
+
+// grantResponse answers with a TTL that is true, as a renewal does. A grant that took longer than its
+// margin is renewed first, and so is a repeat, whose first copy may have been decided long ago.
+func (s *Server) grantResponse(ctx context.Context, r *pb.LeaseGrantRequest, p *store.Proposal, began time.Time, v store.Result, err error) (*pb.LeaseGrantResponse, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +47,7 @@ func (s leaseService) LeaseGrant(ctx context.Context, r *pb.LeaseGrantRequest) (
 	if !p.Repeat && secondsLate(began, leaseMargin) == 0 {
 		return response, nil
 	}
-	h := leaseHolder{server: s.Server, answer: func(renewed *pb.LeaseKeepAliveResponse) error {
+	h := leaseHolder{server: s, answer: func(renewed *pb.LeaseKeepAliveResponse) error {
 		response.TTL = min(response.TTL, renewed.TTL)
 		return nil
 	}}
@@ -64,7 +73,10 @@ func chooseLeaseID(request store.RequestID) int64 {
 }
 
 func (s leaseService) LeaseRevoke(ctx context.Context, r *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
-	v, err := s.write(ctx, store.Command{Kind: store.KindRevoke, Lease: r.ID})
+	return s.revokeResponse(s.write(ctx, store.Command{Kind: store.KindRevoke, Lease: r.ID}))
+}
+
+func (s *Server) revokeResponse(v store.Result, err error) (*pb.LeaseRevokeResponse, error) {
 	if err != nil {
 		return nil, err
 	}

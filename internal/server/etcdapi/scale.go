@@ -20,15 +20,21 @@ import (
 func (s *Server) build(ctx context.Context, work cost, f func(store.Loader, store.ResponseBudget) error) error {
 	call := grpcserver.CallOf(ctx)
 	call.Keep(nil)
-	sc := &scale{room: call.Account().Room()}
+	sc, hurried := &scale{room: call.Account().Room()}, grpcserver.InHurry(ctx)
 	load := func(kvs []*entry.KeyValue) error {
 		if err := sc.Weigh(store.UnloadedBytes(kvs)); err != nil {
 			return err
+		}
+		if hurried {
+			return s.loadNoWait(kvs)
 		}
 		return s.history.Load(ctx, kvs)
 	}
 	// Whatever the limit, there is room for a key or two.
 	sc.weightMax = max(call.Account().Share(quota.Bytes), 2*int64(s.options.MaxRequestBytes+messageOverheadBytes))
+	if hurried { // so it takes little time, and no room
+		sc.weightMax = responseBytesFree - 1
+	}
 	for {
 		sc.weight = 0
 		err := readInTurn(ctx, work, func() error { return f(load, sc) })
@@ -37,7 +43,7 @@ func (s *Server) build(ctx context.Context, work cost, f func(store.Loader, stor
 			sc.room.Resize(sc.weight)
 			call.Keep(&sc.room)
 			return nil
-		case !errors.Is(err, errNoRoom):
+		case hurried || !errors.Is(err, errNoRoom):
 			sc.room.Release()
 			return err
 		case sc.weight > sc.weightMax:
@@ -49,6 +55,16 @@ func (s *Server) build(ctx context.Context, work cost, f func(store.Loader, stor
 			return cmp.Or(ctx.Err(), error(oversizeError{err}))
 		}
 	}
+}
+
+// loadNoWait is a store.Loader for a hurried call.
+func (s *Server) loadNoWait(kvs []*entry.KeyValue) error {
+	for i, kv := range kvs {
+		if kvs[i] = s.history.LoadNoWait(kv, nil); kvs[i].NeedsLoading() {
+			return grpcserver.ErrWouldWait
+		}
+	}
+	return nil
 }
 
 var errNoRoom = errors.New("there is no room for the response yet")

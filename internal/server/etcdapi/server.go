@@ -23,8 +23,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/metadata"
 
+	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
@@ -85,6 +85,8 @@ type Options struct {
 	Trouble func() (texts []string, stopsWrites bool)
 	// ObserveRead, if not nil, is called as each Range ends.
 	ObserveRead func(began time.Time)
+	// ObserveWrite, if not nil, is called as each write that was given to a Batcher's Start ends.
+	ObserveWrite func(began time.Time, err error)
 	// ObserveDenial, if not nil, is called for each caller that is turned away.
 	ObserveDenial func(auth.Denial)
 }
@@ -93,6 +95,7 @@ type Options struct {
 type Server struct {
 	*Frontend
 	backend Backend
+	batcher Batcher // is backend, or nil
 	history *history.History
 	hub     *watch.Hub
 
@@ -126,6 +129,12 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	if o.Now == nil {
 		o.Now = time.Now
 	}
+	if o.ObserveRead == nil {
+		o.ObserveRead = func(time.Time) {}
+	}
+	if o.ObserveWrite == nil {
+		o.ObserveWrite = func(time.Time, error) {}
+	}
 	s := &Server{backend: backend, history: h, hub: hub, health: health.NewServer(), tokens: newTokens(), signIns: signInLocks{locks: map[signIn]*signInLock{}}}
 	s.Frontend = NewFrontend(o, s.interceptUnary, s.interceptStream)
 	s.callers = s
@@ -142,6 +151,10 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	v3electionpb.RegisterElectionServer(s.grpc, electionService{Server: s})
 	healthpb.RegisterHealthServer(s.grpc, s.health)
 	s.grpc.RegisterService(&resolveService, s)
+	s.grpc.Prompt(s.begin, promptMethods...)
+	if s.batcher, _ = backend.(Batcher); s.batcher != nil {
+		s.batcher.OnFinished(tripsFinished)
+	}
 	s.ServeViews(s.view)
 	return s
 }
@@ -183,6 +196,10 @@ func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 	if err := s.admit(ctx, info.FullMethod, request, s.leaderlessFor(ctx)); err != nil {
 		return nil, s.errorForAllCopies(ctx, info.FullMethod, request, err)
 	}
+	return s.handleAdmitted(ctx, request, info, handler)
+}
+
+func (s *Server) handleAdmitted(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	response, err := handler(ctx, request)
 	if err != nil {
 		return nil, s.errorForAllCopies(ctx, info.FullMethod, request, err)
@@ -229,7 +246,7 @@ func (s streamWithContext) Context() context.Context { return s.ctx }
 // leaderlessFor returns the Backend's Leaderless if the caller requires a
 // leader, or else nil.
 func (s *Server) leaderlessFor(ctx context.Context) <-chan struct{} {
-	if slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader) {
+	if slices.Contains(incoming.Values(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader) {
 		return s.backend.Leaderless()
 	}
 	return nil

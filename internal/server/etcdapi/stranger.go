@@ -9,8 +9,8 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/metadata"
 
+	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
@@ -30,7 +30,7 @@ func IsStranger(ctx context.Context) bool {
 	if c := connectionOf(ctx); c != nil && !c.trusted && !(c.local && managesUsers(ctx)) {
 		return true
 	}
-	return len(metadata.ValueFromIncomingContext(ctx, StrangerKey)) > 0
+	return len(incoming.Values(ctx, StrangerKey)) > 0
 }
 
 func managesUsers(ctx context.Context) bool {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/base/quota"
 )
 
@@ -24,7 +25,10 @@ type Call struct {
 	id        uint32
 	userAgent string
 	method    *method
-	ctx       context.Context
+	fields    incoming.Fields
+	metadata  atomic.Pointer[metadata.MD] // is made of those when first asked for
+	deadline  time.Time                   // is zero if there is none
+	ctx       context.Context             // is nil until the call has a goroutine, as is cancel
 	cancel    context.CancelFunc
 	account   *quota.Account
 	exchange  *httpExchange // nil for gRPC
@@ -34,8 +38,17 @@ type Call struct {
 	room     atomic.Pointer[quota.Room] // see Keep
 	finished atomic.Bool                // its handler has returned, and its response is written
 
+	// These are for a prompt method: see prompt.go.
+	request       *buffer // while it is being begun
+	pending       Pending
+	overdueAt     time.Time
+	claimed       atomic.Bool // by Resume or by interrupt, whichever came first
+	response      any         // that Resume has got, and could not write
+	responseBytes int         // see encodeResponses
+
 	// The connection's lock guards the rest.
-	ended bool // no more frames may be written for it
+	ended     bool // no more frames may be written for it
+	suspended bool
 
 	// These are for receiving.
 	prefix     [prefixBytes]byte
@@ -43,6 +56,7 @@ type Call struct {
 	partial    *buffer
 	missing    int // bytes of partial
 	inbox      []*buffer
+	inboxSpace [1]*buffer
 	halfClosed bool
 	refusal    error         // follows the inbox; whatever else arrives is dropped
 	credit     int           // what the client may still send
@@ -64,15 +78,6 @@ type Call struct {
 	blocked, wasBlocked bool // a write waits for room, and one did at the last look
 	sent                int  // bytes since then
 }
-
-type callKey struct{}
-
-// CallOf returns the call that a handler's context belongs to.
-func CallOf(ctx context.Context) *Call { return ctx.Value(callKey{}).(*Call) }
-
-// Context ends when the client gives up, or the handler has returned and its
-// response has been written.
-func (c *Call) Context() context.Context { return c.ctx }
 
 // Method returns the path of a gRPC call's method.
 func (c *Call) Method() string { return c.method.path }
@@ -113,33 +118,54 @@ func (c *Call) SetTrailer(metadata.MD) { panic(errNoMetadata) }
 func (c *Call) run() {
 	defer c.conn.handlers.Done()
 	c.conn.server.started.Add(1)
-	response, err := c.method.serve(c)
-	if err == nil && response != nil {
+	response, err := c.respond()
+	if encoded, is := response.(Encoded); is && err == nil {
+		err = c.Write(encoded)
+	} else if response != nil && err == nil {
 		err = c.queue(response)
 	}
-	c.finished.Store(true)
-	c.Keep(nil)
 
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
+	if c.finish(err) {
+		c.conn.flush()
+	}
+}
+
+func (c *Call) respond() (response any, err error) {
+	switch {
+	case c.response != nil:
+		return c.response, nil
+	case c.pending != nil:
+		return c.pending.Finish(c.ctx)
+	}
+	return c.method.serve(c)
+}
+
+// finish gives back all that a call holds, and ends it. It needs the connection's lock, and reports whether it wrote a frame.
+func (c *Call) finish(err error) (wrote bool) {
+	c.finished.Store(true)
+	c.room.Swap(nil).Release()
 	c.account.Release(quota.Bytes, c.charged)
 	c.account.Release(quota.Streams, 1)
 	switch {
 	case c.ended:
-		return
+		return false
 	case c.torn:
 		c.conn.reset(c.id, http2.ErrCodeCancel)
 	default:
 		c.writeStatus(err)
 		c.end()
 	}
-	c.conn.flush()
+	return true
 }
 
 // end takes a call off its connection, whose lock it needs.
 func (c *Call) end() {
-	c.ended = true
-	c.cancel()
+	if c.ended = true; c.cancel != nil {
+		c.cancel()
+	}
+	c.interrupt()
 	delete(c.conn.calls, c.id)
 	c.conn.closeIfDone()
 }

@@ -49,6 +49,11 @@ func TestMessagesMayBeCutAndPaddedAnyhow(t *testing.T) {
 }
 
 func TestABadCallEndsAloneAndHoldsNothing(t *testing.T) {
+	t.Run("ordinary", func(t *testing.T) { testBadCalls(t, service{}) })
+	t.Run("prompt", func(t *testing.T) { testBadCalls(t, service{begin: echoAtOnce}) })
+}
+
+func testBadCalls(t *testing.T, s service) {
 	for name, c := range map[string]struct {
 		headers []string
 		act     func(*wire)
@@ -67,12 +72,14 @@ func TestABadCallEndsAloneAndHoldsNothing(t *testing.T) {
 		"malformed timeout":  {headers: []string{"grpc-timeout", "-1S"}, want: "1 status 13, 1 reset NO_ERROR"},
 		"malformed metadata": {headers: []string{"a-bin", "*"}, want: "1 status 13, 1 reset NO_ERROR"},
 		"malformed name":     {headers: []string{"Capital", ""}, want: "1 reset PROTOCOL_ERROR"},
+		"malformed value":    {headers: []string{"a", "line\nbreak"}, want: "1 reset PROTOCOL_ERROR"},
+		"late pseudo-header": {headers: []string{":authority", "a"}, want: "1 reset PROTOCOL_ERROR"},
 		"too much metadata":  {headers: slices.Repeat([]string{"a", "b"}, 300), want: "1 status 8, 1 reset NO_ERROR"},
 		"not gRPC":           {headers: []string{"content-type", "text/plain"}, want: "1 http 415, 1 reset NO_ERROR"},
 		"gRPC-Web":           {headers: []string{"content-type", "application/grpc-web"}, want: "1 http 415, 1 reset NO_ERROR"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			onWire(t, service{}, func(w *wire) {
+			onWire(t, s, func(w *wire) {
 				if w.open(1, unaryPath, c.headers...); c.act != nil {
 					c.act(w)
 				}
@@ -351,7 +358,11 @@ func FuzzFrames(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, frames []byte, shutdownAt uint) {
-		onWire(t, service{limits: quota.Limits{quota.Bytes: 4 << 20}}, func(w *wire) {
+		s := service{limits: quota.Limits{quota.Bytes: 4 << 20}}
+		if len(frames)%2 == 0 {
+			s.begin = echoAtOnce
+		}
+		onWire(t, s, func(w *wire) {
 			cut := shutdownAt % uint(len(frames)+1)
 			w.conn.Write(frames[:cut])
 			var client sync.WaitGroup

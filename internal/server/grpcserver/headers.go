@@ -2,10 +2,10 @@ package grpcserver
 
 import (
 	"cmp"
-	"context"
 	"encoding/base64"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,9 +13,9 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/base/quota"
 )
 
@@ -37,12 +37,13 @@ type request struct {
 	userAgent string
 	isGRPC    bool
 	timeout   time.Duration // negative if there is none
-	metadata  metadata.MD
+	fields    incoming.Fields
 	cost      int64 // of the metadata
 }
 
 // parseRequest sets isGRPC even if it fails, since that decides how to say so.
-func parseRequest(f *http2.MetaHeadersFrame) (r request, malformed error) {
+func (c *conn) parseRequest(f *http2.MetaHeadersFrame) (r request, malformed error) {
+	fields := make(incoming.Fields, 0, 16)
 	r.path, r.timeout = f.PseudoValue("path"), -1
 	for _, h := range f.RegularFields() {
 		var err error
@@ -59,25 +60,37 @@ func parseRequest(f *http2.MetaHeadersFrame) (r request, malformed error) {
 		case "grpc-timeout":
 			r.timeout, err = parseTimeout(h.Value)
 		default:
-			if r.metadata == nil {
-				r.metadata = metadata.MD{}
-			}
 			if strings.HasSuffix(h.Name, "-bin") {
 				var value []byte
 				value, err = base64.RawStdEncoding.DecodeString(strings.TrimRight(h.Value, "="))
 				h.Value = string(value)
 			}
-			r.metadata[h.Name] = append(r.metadata[h.Name], h.Value)
+			fields = append(fields, h.Name, h.Value)
 			r.cost += cost(len(h.Name) + len(h.Value))
 		}
 		if err != nil && malformed == nil {
 			malformed = status.Errorf(codes.Internal, "malformed header %s: %v", h.Name, err)
 		}
 	}
+	r.fields = c.metadata.copyOf(fields, r.cost)
 	if f.Truncated {
 		return r, errMetadataTooLarge
 	}
 	return r, malformed
+}
+
+// A metadataCache is the metadata of a connection's last call, which is mostly that of the next too.
+type metadataCache struct{ last incoming.Fields }
+
+func (m *metadataCache) copyOf(fields incoming.Fields, cost int64) incoming.Fields {
+	if slices.Equal(fields, m.last) {
+		return m.last
+	}
+	kept := make(incoming.Fields, len(fields))
+	if copy(kept, fields); cost <= metadataBytesFree {
+		m.last = kept
+	}
+	return kept
 }
 
 // UserAgent returns what the client calls itself, or nothing if that is very long.
@@ -107,8 +120,8 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 	}
 	c.pacing.calls++
 	call := &Call{conn: c, id: f.StreamID, window: c.callWindow, credit: c.server.callWindowBytes(), halfClosed: f.StreamEnded()}
-	r, err := parseRequest(f)
-	call.userAgent = r.userAgent
+	r, err := c.parseRequest(f)
+	call.userAgent, call.fields, call.inbox = r.userAgent, r.fields, call.inboxSpace[:0]
 	switch {
 	case r.isGRPC:
 		call.method = c.server.methods[r.path]
@@ -132,7 +145,11 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 		c.crowded.Store(true)
 	}
 	c.handlers.Add(1)
-	c.server.start(call)
+	if call.method.prompt && !call.account.Anonymous() {
+		c.unbegun = append(c.unbegun, call)
+	} else {
+		c.server.start(call)
+	}
 	return nil
 }
 
@@ -148,17 +165,13 @@ func (c *conn) endWithTrailers(f *http2.MetaHeadersFrame) error {
 	return nil
 }
 
-// admit gives a call its context and its account.
+// admit gives a call its account and its deadline.
 func (c *Call) admit(r request) (err error) {
 	s := c.conn.server
 	if c.method == nil {
 		return status.Errorf(codes.Unimplemented, "unknown method %s", r.path)
 	}
-	ctx := context.WithValue(c.conn.ctx, callKey{}, c)
-	if r.metadata != nil {
-		ctx = metadata.NewIncomingContext(ctx, r.metadata)
-	}
-	if c.account, err = s.options.Account(ctx); err != nil {
+	if c.account, err = s.options.Account(lasting{c}); err != nil {
 		return err
 	}
 	c.conn.pacing.known = c.conn.pacing.known || !c.account.Anonymous()
@@ -171,10 +184,8 @@ func (c *Call) admit(r request) (err error) {
 			return err
 		}
 	}
-	if r.timeout < 0 {
-		c.ctx, c.cancel = context.WithCancel(ctx)
-	} else {
-		c.ctx, c.cancel = context.WithTimeout(ctx, r.timeout)
+	if r.timeout >= 0 {
+		c.deadline = time.Now().Add(r.timeout)
 	}
 	return nil
 }
@@ -193,7 +204,34 @@ func (c *conn) writeHeaders(id uint32, flags http2.Flags, fields ...string) {
 	for i := 0; i < len(fields); i += 2 {
 		_ = c.encoder.WriteField(hpack.HeaderField{Name: fields[i], Value: fields[i+1]}) // the block takes everything
 	}
+	if len(c.block) > len(fields)/2 { // so the encoder's table may have changed
+		clear(c.repeated[:])
+	}
 	c.writeFrame(http2.FrameHeaders, flags|http2.FlagHeadersEndHeaders, id, c.block)
+}
+
+// These blocks are in nearly every response.
+const (
+	openingBlock = iota
+	successBlock
+	repeatedBlocks
+)
+
+var repeatedFields = [repeatedBlocks][]string{
+	openingBlock: {":status", "200", "content-type", contentType},
+	successBlock: {"grpc-status", "0"},
+}
+
+// writeRepeated is writeHeaders for one of those. Once the encoder has all its fields in its table, and
+// so takes a byte for each, it is not asked again until that table changes.
+func (c *conn) writeRepeated(id uint32, flags http2.Flags, block int) {
+	if known := c.repeated[block]; known != nil {
+		c.writeFrame(http2.FrameHeaders, flags|http2.FlagHeadersEndHeaders, id, known)
+		return
+	}
+	if c.writeHeaders(id, flags, repeatedFields[block]...); len(c.block) == len(repeatedFields[block])/2 {
+		c.repeated[block] = slices.Clone(c.block)
+	}
 }
 
 // writeStatus writes the end of the response.
@@ -202,9 +240,14 @@ func (c *Call) writeStatus(err error) {
 		c.exchange.end(err)
 		return
 	}
+	defer c.stopClient()
+	if c.begun && err == nil {
+		c.conn.writeRepeated(c.id, http2.FlagHeadersEndStream, successBlock)
+		return
+	}
 	fields := make([]string, 0, 8)
 	if !c.begun {
-		fields = append(fields, ":status", "200", "content-type", contentType)
+		fields = append(fields, repeatedFields[openingBlock]...)
 	}
 	s, ok := status.FromError(err)
 	if !ok {
@@ -215,7 +258,6 @@ func (c *Call) writeStatus(err error) {
 		fields = append(fields, "grpc-message", escape(message[:min(len(message), statusMessageBytesMax)]))
 	}
 	c.conn.writeHeaders(c.id, http2.FlagHeadersEndStream, fields...)
-	c.stopClient()
 }
 
 // stopClient follows the end of a response: whatever else the client has to send is not wanted.

@@ -50,6 +50,7 @@ func (c *Call) receive(data []byte, paddedBytes int, last bool) error {
 	c.conn.arrived += int64(len(data))
 	wasIdle := c.prefixed == 0
 	c.halfClosed = last
+	c.noteRequest()
 	c.giveCredit(paddedBytes - len(data))
 	if c.exchange != nil {
 		c.exchange.receive(data)

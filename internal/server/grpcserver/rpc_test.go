@@ -37,6 +37,7 @@ type message = wrapperspb.BytesValue
 type service struct {
 	unary  func(context.Context, *message) (*message, error)
 	stream func(*grpcserver.Call) error
+	begin  func([]*grpcserver.Call) // if not nil, makes the unary method prompt
 	limits quota.Limits
 	vet    func(context.Context, int) error
 	http   http.Handler
@@ -100,6 +101,9 @@ func newFixture(t testing.TB, s service) fixture {
 		Vet: s.vet, MessageBytesMax: messageBytesMax, HeaderBytesMax: 8 << 10,
 	})
 	f.RegisterService(s.describe(), nil)
+	if s.begin != nil {
+		f.Prompt(s.begin, unaryPath)
+	}
 	t.Cleanup(func() {
 		now, cancel := context.WithCancel(context.Background())
 		cancel()

@@ -257,7 +257,7 @@ func (c *Call) writeData(m *outgoing, n int) {
 	conn := c.conn
 	if !c.begun {
 		c.begun = true
-		conn.writeHeaders(c.id, 0, ":status", "200", "content-type", contentType)
+		conn.writeRepeated(c.id, 0, openingBlock)
 	}
 	c.window, conn.window, c.sent = c.window-n, conn.window-n, c.sent+n
 	conn.out = conn.out.withRoom(n + (1+n/frameBytesMax)*frameHeaderBytes)

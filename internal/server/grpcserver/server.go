@@ -52,11 +52,13 @@ type Options struct {
 type Server struct {
 	options Options
 	methods map[string]*method // by path
+	begin   func([]*Call)      // see Prompt
 
 	strangers *rate.Limiter // see pacing
 	yielders  chan struct{} // has a token for each caller of giveWay that is in the run queue
 
-	opened, started atomic.Int64 // count calls, as their handlers are queued and as they begin
+	connected       atomic.Uint64 // numbers the connections
+	opened, started atomic.Int64  // count calls, as their handlers are queued and as they begin
 
 	work        chan *Call
 	idleWorkers atomic.Int32
@@ -69,6 +71,7 @@ type Server struct {
 type method struct {
 	path    string
 	streams bool
+	prompt  bool // see Server.Prompt
 	mayIdle bool // its client need not send any message
 	serve   func(*Call) (response any, err error)
 }
@@ -143,8 +146,9 @@ func (s *Server) Shutdown(ctx context.Context) {
 	close(s.work)
 }
 
-// start runs a call's handler on another goroutine.
+// start gives a call a goroutine. It needs the connection's lock.
 func (s *Server) start(c *Call) {
+	c.makeContext()
 	s.opened.Add(1)
 	if c.method.streams {
 		go c.run()

@@ -1,0 +1,97 @@
+package etcdapi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
+)
+
+// answeredInPlaceMax calls are answered by the goroutine that has finished them, if that has
+// nothing else to do. A lone write is then handed to no other goroutine on its way out.
+const answeredInPlaceMax = 8
+
+// A trip is a suspended call's Submit or Sync, for which no goroutine waits.
+type trip struct {
+	call         replica.Call
+	proposal     *store.Proposal // nil for a Sync
+	rpc          *grpcserver.Call
+	began, until time.Time
+
+	over atomic.Bool // it has a verdict, or err
+	// These are for a Backend that is no Batcher.
+	err    error
+	cancel func()
+}
+
+// startTrips starts the trips of one connection together.
+func (s *Server) startTrips(calls []*replica.Call) {
+	if s.batcher != nil {
+		s.batcher.Start(calls)
+		return
+	}
+	for _, call := range calls {
+		s.startAlone(call.Owner.(*trip))
+	}
+}
+
+func (s *Server) startAlone(t *trip) {
+	until := t.until
+	if deadline, ok := t.rpc.Hurried().Deadline(); ok && deadline.Before(until) {
+		until = deadline
+	}
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(t.rpc.Hurried()), until)
+	ended := make(chan struct{})
+	t.cancel = func() {
+		cancel()
+		<-ended
+	}
+	s.tasks.Go(func() {
+		defer cancel()
+		if t.proposal == nil {
+			t.err = s.backend.Sync(ctx)
+		} else {
+			t.call.Verdict, t.err = s.backend.Submit(ctx, *t.proposal)
+		}
+		close(ended)
+		resume([]*replica.Call{&t.call})
+	})
+}
+
+// tripsFinished is what a Batcher calls.
+func tripsFinished(calls []*replica.Call, idle bool) {
+	if idle && len(calls) <= answeredInPlaceMax {
+		resume(calls)
+	} else {
+		go resume(calls)
+	}
+}
+
+func resume(calls []*replica.Call) {
+	ready := make([]*grpcserver.Call, len(calls))
+	for i, call := range calls {
+		t := call.Owner.(*trip)
+		t.over.Store(true)
+		ready[i] = t.rpc
+	}
+	grpcserver.Resume(ready)
+}
+
+// endTrip returns what Submit or Sync would have. If t is not over, its call has ended or is overdue, and it is given up.
+func (s *Server) endTrip(ctx context.Context, t *trip) (store.Result, error) {
+	switch {
+	case t.over.Load():
+	case s.batcher == nil:
+		t.cancel()
+	default:
+		if err := s.batcher.Cancel(&t.call); err != nil {
+			return store.Result{}, fmt.Errorf("%w: %w", err, cmp.Or(ctx.Err(), context.DeadlineExceeded))
+		}
+	}
+	return t.call.Verdict, t.err
+}
