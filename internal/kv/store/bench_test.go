@@ -12,29 +12,81 @@ import (
 
 const benchKeys = 600_000
 
-// BenchmarkSwap is a leader's work for a compare-and-set of a random key, with a
-// small value, so that copying it doesn't hide the store's own cost.
+// BenchmarkSwap is a leader's work, and then a follower's, for a compare-and-set of a random key under a request id.
 func BenchmarkSwap(b *testing.B) {
-	for _, name := range []string{"anonymous", "identified"} {
-		b.Run(name, func(b *testing.B) {
-			l, keys := newLeader(), manyKeys(benchKeys, make([]byte, 64), 0)
+	for _, role := range []string{"leader", "follower"} {
+		b.Run(role, func(b *testing.B) {
+			const batch = 256
+			l, keys, value := newLeader(), manyKeys(benchKeys, make([]byte, 200), 0), make([]byte, 200)
 			l.load(scattered(keys))
-			revisions := make([]int64, benchKeys)
-			p := Proposal{Command: swap(nil, 0, keys[0].Value.Bytes())}
-			compare, put := p.Command.Txn.Compare[0], p.Command.Txn.Success[0].GetRequestPut()
-			seen := compare.TargetUnion.(*pb.Compare_ModRevision)
+			for _, kv := range keys {
+				l.Get(kv.Key)
+			}
+			revisions, chosen := make([]int64, benchKeys), make([]int, batch)
+			proposals, entries := make([]Proposal, batch), make([]*entry.Entry, batch)
+			for i := range proposals {
+				proposals[i].Command = swap(nil, 0, value)
+			}
+			var operands Operands
 			b.ReportAllocs()
-			for i := 0; b.Loop(); i++ {
-				k := rand.N(benchKeys)
-				compare.Key, put.Key, seen.ModRevision = keys[k].Key, keys[k].Key, max(revisions[k], 1)
-				if name == "identified" {
-					p.ID = l.newID(i)
+			b.ResetTimer()
+			for n := 0; n < b.N; n += batch {
+				b.StopTimer()
+				after := l.Position()
+				for i := range proposals {
+					chosen[i] = rand.N(benchKeys)
+					kv, txn := keys[chosen[i]], proposals[i].Command.Txn
+					key := slices.Clone(kv.Key)
+					txn.Compare[0].Key, txn.Success[0].GetRequestPut().Key = key, key
+					txn.Compare[0].TargetUnion.(*pb.Compare_ModRevision).ModRevision = max(revisions[chosen[i]], 1)
+					revisions[chosen[i]], proposals[i].ID = l.Revision()+int64(i)+1, l.newID(n+i)
+					if role == "follower" {
+						fx := effects{id: proposals[i].ID, verdict: Result{Revision: after.Revision, Wrote: true, Succeeded: true}}
+						change := entry.KeyValue{Key: key, Value: entry.ValueOf(value), CreateRevision: 1, Version: 2}
+						entries[i] = entry.Next(after, l.epoch, l.now, entry.Body{Changes: []entry.KeyValue{change}, Effects: fx.append(nil)})
+						after = entries[i].Position
+					}
 				}
-				revisions[k] = l.propose(p).RevisionAfter()
 				l.pass(0)
-				l.records = l.records[:0]
+				b.StartTimer()
+				for i, e := range entries {
+					if role == "leader" {
+						_, body := l.DecideWithin(Quota{MemoryBytes: 1 << 40}, &operands, proposals[i], l.now)
+						e = entry.Next(l.Position(), l.epoch, l.now, *body)
+					}
+					l.State, _ = l.Apply(e)
+				}
 			}
 		})
+	}
+}
+
+// BenchmarkManyPuts is a leader's work for a transaction of 128 puts to random keys.
+func BenchmarkManyPuts(b *testing.B) {
+	l, keys := newLeader(), manyKeys(benchKeys, make([]byte, 64), 0)
+	l.load(scattered(keys))
+	for _, kv := range keys {
+		l.Get(kv.Key)
+	}
+	c := Command{Kind: KindTxn, Txn: new(pb.TxnRequest)}
+	for range 128 {
+		c.Txn.Success = append(c.Txn.Success, put("", "value").Txn.Success...)
+	}
+	for b.Loop() {
+		for _, op := range c.Txn.Success {
+			op.GetRequestPut().Key = keys[rand.N(benchKeys)].Key
+		}
+		l.do(c)
+		l.records = l.records[:0]
+	}
+}
+
+// BenchmarkAscend passes over every key.
+func BenchmarkAscend(b *testing.B) {
+	l := newLeader()
+	l.load(scattered(manyKeys(benchKeys, make([]byte, 64), 0)))
+	for b.Loop() {
+		_ = l.Ascend(entry.KeyRange{End: []byte("~")}, func(*entry.KeyValue) bool { return true })
 	}
 }
 

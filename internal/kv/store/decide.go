@@ -101,7 +101,9 @@ func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now en
 		return Result{Revision: v.Revision, Refusal: Overloaded}, nil
 	}
 	fx.verdict = v
-	return v, &entry.Body{Changes: changes, Effects: fx.append(make([]byte, 0, receiptBytes))}
+	d := &operands.decision
+	d.body = entry.Body{Changes: changes, Effects: fx.append(d.effects[:0])}
+	return v, &d.body
 }
 
 // Remembered returns the verdict that was logged for a request, if s still has it.
@@ -191,16 +193,19 @@ func (s *State) compact(revision int64, fx *effects) Refusal {
 	return Accepted
 }
 
-// Housekeep returns the body of an entry that the passing of time calls for, or
+// Housekeep is HousekeepWithin for a store that has no memory to spare for request ids.
+func (s *State) Housekeep(now entry.Stamp) *entry.Body { return s.HousekeepWithin(Quota{}, now) }
+
+// HousekeepWithin returns the body of an entry that the passing of time calls for, or
 // nil: one key lease's expiry, a higher floor for request ids, or just the clock.
-func (s *State) Housekeep(now entry.Stamp) *entry.Body {
+func (s *State) HousekeepWithin(quota Quota, now entry.Stamp) *entry.Body {
 	next, leased := s.leases.nextToExpire()
 	if leased && now.Clock > next.Expiry {
 		var fx effects
 		deletions := s.endLease(next.ID, &fx)
 		return &entry.Body{Changes: deletions, Effects: fx.append(nil)}
 	}
-	if floor := s.requests.dueFloor(now.Clock); floor != 0 {
+	if floor := s.requests.dueFloor(now.Clock, quota); floor != 0 {
 		fx := effects{floor: floor}
 		return &entry.Body{Effects: fx.append(nil)}
 	}

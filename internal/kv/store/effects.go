@@ -35,9 +35,6 @@ const (
 	tagActiveLease
 )
 
-// receiptBytes is room enough for a receipt, unless revisions are vast.
-const receiptBytes = 32
-
 func (fx *effects) append(b []byte) []byte {
 	if !fx.id.IsZero() {
 		b = fx.verdict.Append(appendRequestID(append(b, tagReceipt), fx.id))

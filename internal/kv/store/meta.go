@@ -15,9 +15,12 @@ import (
 // the format of package head too: only that is checked before a node goes on from a bucket.
 const metaVersion = 7
 
+// storedReceiptBytes is room enough for the usual receipt without an owner.
+const storedReceiptBytes = 21
+
 // AppendMeta appends all of s but its keys. Equal states give equal bytes.
 func (s *State) AppendMeta(b []byte) []byte {
-	b = slices.Grow(b, (1+s.requests.count)*receiptBytes)
+	b = slices.Grow(b, (1+s.requests.count)*storedReceiptBytes)
 	b = entry.AppendPosition(append(b, metaVersion), s.position)
 	for _, v := range [...]int64{s.stamp.Wall, s.stamp.Clock, s.epochBegan, int64(s.requests.count)} {
 		b = appendInt(b, v)
@@ -30,7 +33,7 @@ func (s *State) AppendMeta(b []byte) []byte {
 		if r.owner != 0 {
 			b = appendInt(b, int64(r.digest))
 		}
-		last = *r
+		last = r
 	}
 
 	// The rest is written as the effects that would bring it about.

@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"math/rand/v2"
 	"reflect"
+	"slices"
 	"sync"
 	"testing"
 
@@ -101,6 +103,71 @@ func TestTheRequestsKeptAreBounded(t *testing.T) {
 	}
 	if l.pass(0); l.requests.count > requestsMax || l.requests.count < requestsMax/2 {
 		t.Errorf("%d writes are remembered", l.requests.count)
+	}
+}
+
+func TestAtAHighRateRequestsAreRememberedWhileTheyMayBeRepeatedIfTheMemoryAllows(t *testing.T) {
+	const perMilli, seconds = 50, 40
+	for _, c := range []struct {
+		quota       Quota
+		least, most int
+	}{
+		{Quota{MemoryBytes: 4 << 30}, 30_000 * perMilli, 34_000 * perMilli},
+		{Quota{MemoryBytes: 1_200_000 * 8 * receiptMemoryBytesMax}, 1_080_000, 1_200_000},
+		{Quota{MemoryBytes: 100 << 20}, 900_000, requestsMax},
+	} {
+		l := newLeader()
+		var ids []RequestID // one for each second
+		for i := range seconds * 1000 * perMilli {
+			id := l.newID(i)
+			l.now.Clock = int64(i / perMilli)
+			l.requests.add(newDedupRecord(id, Result{Revision: l.Revision(), Wrote: true}, l.now.Clock))
+			l.position.Revision++
+			if i%(1000*perMilli) == 0 {
+				ids = append(ids, id)
+			}
+			if (i+1)%(100*perMilli) != 0 {
+				continue
+			}
+			l.log(l.HousekeepWithin(c.quota, l.now))
+			if n := l.requests.count; n < min(i, c.least) || n > c.most {
+				t.Fatalf("%+v: %d of %d requests are remembered", c.quota, n, i+1)
+			}
+		}
+		for second, id := range ids {
+			v, body := l.Decide(Proposal{Command: put("key", ""), ID: id, Repeat: true}, l.now)
+			remembered := v.Wrote && v.Revision == id.Since
+			if body != nil || !remembered && (v.Refusal != TooOld || (seconds-second)*1000*perMilli <= c.least) {
+				t.Errorf("%+v: a repeat from second %d got %+v and %v", c.quota, second, v, body)
+			}
+		}
+	}
+}
+
+func TestEveryFieldOfAReceiptIsKeptHoweverFarItIsFromTheOneBefore(t *testing.T) {
+	var table requestTable
+	var want []dedupRecord
+	random, r := rand.New(rand.NewPCG(1, 2)), dedupRecord{}
+	for i := range 2000 {
+		r = dedupRecord{revision: r.revision, clock: r.clock, refusal: Refusal(random.IntN(256)), wrote: i&1 != 0, succeeded: i&2 != 0, noOp: i&4 != 0}
+		binary.LittleEndian.PutUint64(r.nonce[8:], uint64(i))
+		if i%10 == 0 {
+			r.revision += 1<<random.IntN(36) - random.Int64N(2)
+			r.clock += 1<<random.IntN(36) - random.Int64N(2)
+		}
+		if i > 500 && random.IntN(20) == 0 {
+			r.owner, r.digest = random.Uint64(), Digest(random.Uint64())
+		}
+		table.add(r)
+		want = append(want, r)
+	}
+	if !slices.Equal(slices.Collect(table.all()), want) {
+		t.Error("the table lists other receipts than it was given")
+	}
+	for _, r := range want {
+		if got := table.findAmongAll(RequestID{Nonce: r.nonce, Since: r.revision}, func(*dedupRecord) bool { return true }); got == nil || *got != r {
+			t.Fatalf("found %+v, want %+v", got, r)
+		}
 	}
 }
 
@@ -251,7 +318,7 @@ func TestUsersWhoseNamesHashAlikeDoNotShareRequestIDs(t *testing.T) {
 
 // A lookup walks a row of taken slots to its end.
 func TestIDsChosenToCollideLeaveNoLongRowOfSlots(t *testing.T) {
-	table := requestTable{open: span{segment: newSegment(segmentReceiptsMax)}}
+	table := requestTable{open: span{segment: newSegment(segmentReceiptsMax, new(dedupRecord))}}
 	const ids = segmentReceiptsMax / 4
 	for n := uint64(0); table.count < ids; n++ {
 		r := dedupRecord{wrote: true}

@@ -28,6 +28,8 @@ const OperandBytesMax = 64 << 20
 
 // Operands are the large values that one command compares, or puts again for
 // ignore_value. Most commands have none. The zero value knows no value.
+//
+// The body that a decision returns is good until its Operands are used again or Reset.
 type Operands struct {
 	// Find, if not nil, returns a value that is in memory. It must not wait.
 	Find func(entry.ValueID) ([]byte, bool)
@@ -36,6 +38,9 @@ type Operands struct {
 	// Needed is set by a decision, to the versions that it used. Those that it had are
 	// loaded, since Find may no longer have them once the rest are.
 	Needed []*entry.KeyValue
+
+	// decision is the memory of the last decision, which saves allocating it for each.
+	decision decision
 
 	known    map[entry.ValueID]operand
 	bytes    int64 // of those that the decision has used
@@ -47,9 +52,19 @@ type operand struct {
 	used  bool
 }
 
+// A decision has room for the body of a write to one key.
+type decision struct {
+	body    entry.Body
+	change  [1]entry.KeyValue
+	effects [64]byte
+}
+
+// Reset lets go of all but Find.
+func (o *Operands) Reset() { *o = Operands{Find: o.Find} }
+
 // begin readies o for a decision.
 func (o *Operands) begin() {
-	*o = Operands{Find: o.Find, Loaded: o.Loaded}
+	o.Needed, o.known, o.bytes, o.anyLacks = nil, nil, 0, false
 	for _, kv := range o.Loaded {
 		o.note(kv.ValueID(), operand{value: kv.Value.Bytes()})
 	}

@@ -106,7 +106,7 @@ func (r *Replica) housekeep() {
 			r.proposeLarge((*store.State).Housekeep, func(bool) {})
 			return
 		}
-		body := r.newest().Housekeep(now)
+		body := r.newest().HousekeepWithin(r.Quota, now)
 		if body == nil {
 			return
 		}
@@ -239,14 +239,14 @@ func (r *Replica) decide(a arrival, loaded []*entry.KeyValue) {
 		r.operands.Loaded = loaded
 		now := r.stamp()
 		verdict, body := r.deadlines.Decide(r.newest(), r.committed, r.Quota, &r.operands, *p, now)
+		if body != nil {
+			r.Propose(*body)
+		}
 		needed := r.operands.Needed
-		r.operands = store.Operands{Find: r.operands.Find}
+		r.operands.Reset()
 		if verdict.Refusal == store.ValuesMissing {
 			r.park(a, needed)
 			return
-		}
-		if body != nil {
-			r.Propose(*body)
 		}
 		r.answer(from, req, verdict, body != nil)
 	}
