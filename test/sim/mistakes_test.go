@@ -137,8 +137,7 @@ var mistakes = []mistake{
 	{name: "a step decides all that waits", story: "TestOverloadLevelsOff", edits: []edit{
 		{"replication/replica/decide.go", "stepBudget = time.Millisecond", "stepBudget = time.Hour"}}},
 	{name: "a crowded line is served in order", story: "TestOverloadLevelsOff", edits: []edit{
-		{"replication/replica/line.go", "if crowded && ", "if false && "},
-		{"replication/replica/line.go", "= crowded && ", "= false && "}}},
+		{"replication/replica/line.go", "return crowded && ", "return false && "}}},
 	{name: "a leader decides a large deletion inside a step", story: "TestALargeDeletionHoldsUpNoStep", edits: []edit{
 		{"replication/replica/decide.go", "r.newest().Exceeds(&p.Command, r.StepKeys)", "false"}}},
 	{name: "a follower applies a large deletion inside a step", story: "TestALargeDeletionHoldsUpNoStep", edits: []edit{

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -29,11 +30,17 @@ import (
 // carries the chain of checksums, so a restore need not read the values.
 
 const (
-	checksumBytes     = 8
-	prefixBytes       = checksumBytes + 4
-	headerBytesMax    = prefixBytes + checksumBytes + 1 + 7*binary.MaxVarintLen64
-	perChangeBytesMax = 5*binary.MaxVarintLen64 + checksumBytes
+	checksumBytes = 8
+	prefixBytes   = checksumBytes + 4
 )
+
+// uvarintBytes returns the length of the numbers' encodings.
+func uvarintBytes(numbers ...int64) (n int) {
+	for _, v := range numbers {
+		n += (bits.Len64(uint64(v)|1) + 6) / 7
+	}
+	return n
+}
 
 // Next makes the entry that follows after. It copies what it needs of body, and
 // sets the changes' ModRevision itself.
@@ -45,15 +52,20 @@ func Next(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
 	case len(body.Changes) > 0:
 		revision++
 	}
-	size := headerBytesMax + len(body.Effects)
+	header := [...]int64{int64(epoch), int64(after.Index + 1), revision, stamp.Wall, stamp.Clock}
+	size := prefixBytes + checksumBytes + uvarintBytes(header[:]...) + 1 + uvarintBytes(int64(len(body.Changes)), int64(len(body.Effects))) + len(body.Effects)
 	for i := range body.Changes {
-		size += perChangeBytesMax + len(body.Changes[i].Key) + body.Changes[i].Value.Len()
+		kv := &body.Changes[i]
+		size += len(kv.Key) + kv.Value.Len() + uvarintBytes(int64(len(kv.Key)), int64(kv.Value.Len()), kv.CreateRevision, kv.Version, kv.Lease)
+		if kv.Value.Large() {
+			size += checksumBytes
+		}
 	}
 
 	b := make([]byte, prefixBytes, size)
 	b = binary.LittleEndian.AppendUint64(b, uint64(after.Checksum))
-	for _, v := range [...]uint64{uint64(epoch), uint64(after.Index + 1), uint64(revision), uint64(stamp.Wall), uint64(stamp.Clock)} {
-		b = binary.AppendUvarint(b, v)
+	for _, v := range header {
+		b = binary.AppendUvarint(b, uint64(v))
 	}
 	b = codec.AppendBool(b, body.JumpTo != 0)
 	b = binary.AppendUvarint(b, uint64(len(body.Changes)))
@@ -74,7 +86,7 @@ func Next(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
 		}
 	}
 
-	e := new(Entry)
+	e := newEntry()
 	if err := errors.Join(e.parseSummary(summaryOf(b)), e.attachValues(b)); err != nil {
 		panic(fmt.Sprintf("entry: cannot read back a new entry: %v", err))
 	}
@@ -83,7 +95,17 @@ func Next(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
 
 // Decode checks and decodes one entry. The entry keeps b.
 func Decode(b []byte) (*Entry, error) {
-	return new(Entry).Decode(b)
+	return newEntry().Decode(b)
+}
+
+// newEntry returns an entry with room for one change, which is all that most have.
+func newEntry() *Entry {
+	both := new(struct {
+		Entry
+		change [1]KeyValue
+	})
+	both.Changes = both.change[:0]
+	return &both.Entry
 }
 
 // Decode is the function Decode, into the memory of an entry that nobody uses any more.

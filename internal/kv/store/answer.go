@@ -26,7 +26,7 @@ func Answer(txn *pb.TxnRequest, v Result, at func(revision int64) (View, error),
 	if err != nil {
 		return nil, err
 	}
-	a := answerer{pendingTxn: pendingTxn{base: base, operand: load.One}, at: at, load: load, scale: scale}
+	a := answerer{pendingTxn: pendingTxn{base: base, operands: load}, at: at, load: load, scale: scale}
 	if response.Responses, err = a.answerAll(ops); err != nil {
 		return nil, err
 	}

@@ -32,6 +32,7 @@ func BenchmarkSwap(b *testing.B) {
 			b.ResetTimer()
 			for n := 0; n < b.N; n += batch {
 				b.StopTimer()
+				l.pass(0)
 				after := l.Position()
 				for i := range proposals {
 					chosen[i] = rand.N(benchKeys)
@@ -47,9 +48,19 @@ func BenchmarkSwap(b *testing.B) {
 						after = entries[i].Position
 					}
 				}
-				l.pass(0)
 				b.StartTimer()
 				for i, e := range entries {
+					if i%prefetchBatch == 0 {
+						prefetcher := l.Prefetcher()
+						for j := i; j < i+prefetchBatch; j++ {
+							if role == "leader" {
+								prefetcher.Proposal(&proposals[j])
+							} else {
+								prefetcher.Entry(entries[j])
+							}
+						}
+						prefetcher.Flush()
+					}
 					if role == "leader" {
 						_, body := l.DecideWithin(Quota{MemoryBytes: 1 << 40}, &operands, proposals[i], l.now)
 						e = entry.Next(l.Position(), l.epoch, l.now, *body)

@@ -14,16 +14,18 @@ import (
 // one, so they cannot disagree.
 type pendingTxn struct {
 	base View
-	// operand loads a value that the transaction compares or puts again. It may
+	// operands loads a value that the transaction compares or puts again. It may
 	// leave it unloaded, and the draft is then good for nothing.
-	operand func(*entry.KeyValue) (*entry.KeyValue, error)
+	operands interface {
+		One(*entry.KeyValue) (*entry.KeyValue, error)
+	}
 	found   *entry.KeyValue // the last that original returned: a compare-and-set asks twice
 	changes []entry.KeyValue
 	size    entrySize
 	walked  int // the keys that its ranges have passed over, deleted ones too
 	kept    int // the bytes of the values that it has put again, for ignore_value
 	// own is changes[:indexed] by key, deletions too. It is brought up to date
-	// only when it is read, which a transaction with one write never does.
+	// only when a range is read, or when the rest are too many to pass over.
 	own     tree[*entry.KeyValue]
 	indexed int
 }
@@ -88,14 +90,31 @@ func (d *pendingTxn) Ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) 
 }
 
 func (d *pendingTxn) get(key []byte) (*entry.KeyValue, error) {
-	change, changed := d.index().get(seekKey(key))
-	switch {
-	case !changed:
+	switch change := d.lastChange(key); {
+	case change == nil:
 		return d.original(key)
 	case change.Deleted():
 		return nil, nil
+	default:
+		return change, nil
 	}
-	return change, nil
+}
+
+// unindexedMax is about as many changes as can be passed over in the time that it takes to index one.
+const unindexedMax = 128
+
+// lastChange returns the transaction's last change to a key, or nil.
+func (d *pendingTxn) lastChange(key []byte) *entry.KeyValue {
+	if len(d.changes)-d.indexed > unindexedMax {
+		d.index()
+	}
+	for i := len(d.changes) - 1; i >= d.indexed; i-- {
+		if bytes.Equal(d.changes[i].Key, key) {
+			return &d.changes[i]
+		}
+	}
+	change, _ := d.own.get(seekKey(key))
+	return change
 }
 
 // original returns the version of a key that the transaction began with, or nil.
@@ -141,7 +160,7 @@ func (d *pendingTxn) put(r *pb.PutRequest) (*entry.KeyValue, error) {
 		return nil, KeyNotFound
 	}
 	if r.IgnoreValue && previous.ModRevision <= d.base.Revision() { // or it is the draft's own
-		if previous, err = d.operand(previous); err != nil {
+		if previous, err = d.operands.One(previous); err != nil {
 			return nil, err
 		}
 	}

@@ -34,10 +34,17 @@ func (h keyHash) matches(hint uint64) bool { return hint>>32 == uint64(h)>>32 }
 
 func (h keyHash) setIn(sets []hintSet) *hintSet { return &sets[uint64(h)>>32*uint64(len(sets))>>32] }
 
+// set returns the set that a key's hint would be in, or nil.
+func (c *hints) set(h keyHash) *hintSet {
+	if sets := c[h%hintShards].Load(); sets != nil {
+		return h.setIn(*sets)
+	}
+	return nil
+}
+
 // get returns the slot that a key may be in.
 func (c *hints) get(h keyHash) (_ slot, found bool) {
-	if sets := c[h%hintShards].Load(); sets != nil {
-		set := h.setIn(*sets)
+	if set := c.set(h); set != nil {
 		for i := range set {
 			if hint := atomic.LoadUint64(&set[i]); h.matches(hint) {
 				return slot(hint), true

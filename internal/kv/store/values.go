@@ -54,6 +54,7 @@ type operand struct {
 
 // A decision has room for the body of a write to one key.
 type decision struct {
+	draft   pendingTxn
 	body    entry.Body
 	change  [1]entry.KeyValue
 	effects [64]byte
@@ -77,9 +78,9 @@ func (o *Operands) note(id entry.ValueID, op operand) {
 	o.known[id] = op
 }
 
-// load returns kv with its value, or as it is if that is missing. The decision then
+// One returns kv with its value, or as it is if that is missing. The decision then
 // goes on as if each such compare held, to find all that it needs in few attempts.
-func (o *Operands) load(kv *entry.KeyValue) (*entry.KeyValue, error) {
+func (o *Operands) One(kv *entry.KeyValue) (*entry.KeyValue, error) {
 	if !kv.NeedsLoading() {
 		return kv, nil
 	}

@@ -79,22 +79,27 @@ func (t *versionTable) at(i slot) *entry.KeyValue {
 			return kv
 		}
 	}
-	g := t.generation
-	if g == nil || int(i/pageCells) >= len(g.pages) {
+	c := t.cell(i)
+	if c == nil {
 		return nil
 	}
-	p := g.pages[i/pageCells].Load()
-	if p == nil {
-		return nil
-	}
-	c := &p[i%pageCells]
-	kv := c.version.Load()
+	g, kv := t.generation, c.version.Load()
 	for write := c.write.Load(); write > t.writes; {
 		n := write - g.after - 1
 		replaced := &g.log[n/logPageWrites][n%logPageWrites]
 		kv, write = replaced.version, replaced.write
 	}
 	return kv
+}
+
+// cell returns a slot's cell, or nil if it has never been written.
+func (t *versionTable) cell(i slot) *cell {
+	if g := t.generation; g != nil && int(i/pageCells) < len(g.pages) {
+		if p := g.pages[i/pageCells].Load(); p != nil {
+			return &p[i%pageCells]
+		}
+	}
+	return nil
 }
 
 // A versionWriter makes the writes that lead from one table to the next.

@@ -75,6 +75,8 @@ type arrival struct {
 	from  head.Member
 	at    protocol.MonoTime
 	since protocol.MonoTime // when its sender took it in
+
+	prefetched bool
 }
 
 // stamp returns the time. The first call in an epoch sets the clock, and starts the deadlines afresh.
@@ -133,7 +135,7 @@ func hasRoomFor(route protocol.Route, p *store.Proposal) bool {
 }
 
 func (r *Replica) admit(from head.Member, req *Request) {
-	switch a := (arrival{req, from, r.now.Instant, r.now.Instant - req.Age}); {
+	switch a := (arrival{req, from, r.now.Instant, r.now.Instant - req.Age, false}); {
 	case req.Proposal == nil, urgent(req.Proposal) && !r.computing:
 		r.decide(a, nil)
 	case urgent(req.Proposal) && len(r.deferred) < waitingMax:
@@ -161,7 +163,7 @@ func (r *Replica) decideWaiting() {
 			r.unpark(p)
 			r.decide(p.arrival, r.withSuccessors(p))
 		} else {
-			r.decide(r.waiting.pop(r.longestWait() >= r.Heartbeat/10), nil)
+			r.decide(r.nextWaiting(r.longestWait() >= r.Heartbeat/10), nil)
 		}
 		if !r.mayDecide() || r.env.Elapsed() >= end {
 			return

@@ -15,16 +15,19 @@ func (l *line[T]) len() int { return len(l.items) }
 
 func (l *line[T]) push(item T) { l.items = append(l.items, item) }
 
+// servesNewest reports whether pop would take the newest.
+func (l *line[T]) servesNewest(crowded bool) bool { return crowded && !l.newestNext }
+
 // peek returns what pop would.
 func (l *line[T]) peek(crowded bool) T {
-	if crowded && !l.newestNext {
+	if l.servesNewest(crowded) {
 		return l.items[len(l.items)-1]
 	}
 	return l.items[0]
 }
 
 func (l *line[T]) pop(crowded bool) T {
-	if l.newestNext = crowded && !l.newestNext; !l.newestNext {
+	if l.newestNext = l.servesNewest(crowded); !l.newestNext {
 		return pop(&l.items)
 	}
 	var none T

@@ -12,9 +12,10 @@ const (
 	pageRecordsMax = 256
 	// pagesMin is into how many pages a full budget is cut, at least.
 	pagesMin = 32
-	// pageShareBytes is charged to a record for its share of the tree nodes that
-	// its page's state keeps alive.
-	pageShareBytes = 768
+	// A record is charged for its share of what its page's state keeps alive: pathShareBytes if it
+	// copies paths of the store's trees, and slotShareBytes for each version that it puts in another's slot.
+	pathShareBytes = 768
+	slotShareBytes = 160
 )
 
 // recent holds the records of the newest revisions, without a gap. They come in
@@ -68,13 +69,25 @@ func (r *recent) since(revision int64) ([]entry.Record, *store.State) {
 
 // recordBytes estimates the memory that a record keeps alive. It errs on the high side: of
 // the large values that the record replaced it keeps only the names.
-func recordBytes(record entry.Record) int64 { return record.Size() + pageShareBytes }
+func recordBytes(record entry.Record) int64 { return record.Size() + pageShareBytes(record) }
+
+func pageShareBytes(record entry.Record) (bytes int64) {
+	var paths int64
+	for i, previous := range record.Previous {
+		if previous == nil || previous.Lease != 0 || record.Changes[i].Lease != 0 || record.Changes[i].Deleted() {
+			paths = pathShareBytes
+		} else {
+			bytes += slotShareBytes
+		}
+	}
+	return bytes + paths
+}
 
 // displacedBytes estimates what a state from before a record keeps alive because of it: the
-// versions that it replaced, which are without their large values, and nodes of the tree.
+// versions that it replaced, which are without their large values, and nodes of the tree or pages of slots.
 func displacedBytes(record entry.Record) int64 {
 	const versionBytes = 128
-	bytes := int64(pageShareBytes)
+	bytes := int64(pathShareBytes)
 	for _, previous := range record.Previous {
 		if previous == nil {
 			continue
@@ -86,9 +99,9 @@ func displacedBytes(record entry.Record) int64 {
 	return bytes
 }
 
-// statesMax is how many of the newest revisions have their states at hand: about
-// a second's worth, which is ample for answering the writes that made them.
-const statesMax = 4096
+// statesMax is how many of the newest revisions have their states at hand: at 200,000 writes
+// a second, 80 ms' worth, which is ample for answering the writes that made them.
+const statesMax = 16 << 10
 
 // newestStates holds the states of the newest revisions, without a gap.
 type newestStates struct {

@@ -1,0 +1,121 @@
+package store
+
+import (
+	"runtime"
+	"sync/atomic"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+)
+
+// prefetchBatch is about as many reads as a processor has under way at once.
+const prefetchBatch = 32
+
+// A Prefetcher brings into the processor's cache what writes will soon look up in a state, or in its successors.
+// It changes no answer.
+//
+// Finding a key among millions is three waits for memory, each of which needs the one before. Those of
+// different keys are independent, so a batch of them takes little longer than one.
+type Prefetcher struct {
+	state       *State
+	keys        [prefetchBatch]keyHash
+	nonces      [prefetchBatch]uint64
+	nKeys, nIDs int
+}
+
+// Prefetcher returns one for s. Its user must call Flush.
+func (s *State) Prefetcher() Prefetcher { return Prefetcher{state: s} }
+
+// Proposal adds what deciding p will probably need.
+func (f *Prefetcher) Proposal(p *Proposal) {
+	f.nonce(p.ID.Nonce)
+	f.txn(p.Command.Txn)
+}
+
+// txn adds the first keys that a transaction compares or puts. The cache would not hold those of many large ones.
+func (f *Prefetcher) txn(txn *pb.TxnRequest) {
+	compares, ops := txn.GetCompare(), txn.GetSuccess()
+	for _, c := range compares[:min(len(compares), prefetchTxnKeysMax)] {
+		f.key(c.GetKey())
+	}
+	for _, op := range ops[:min(len(ops), prefetchTxnKeysMax)] {
+		if put := op.GetRequestPut(); put != nil {
+			f.key(put.Key)
+		}
+	}
+}
+
+// prefetchTxnKeysMax is etcd's usual limit on a transaction's operations.
+const prefetchTxnKeysMax = 128
+
+// Entry adds what applying e will need.
+func (f *Prefetcher) Entry(e *entry.Entry) {
+	if len(e.Effects) > len(RequestID{}.Nonce) && e.Effects[0] == tagReceipt {
+		f.nonce([16]byte(e.Effects[1:]))
+	}
+	for i := range min(len(e.Changes), prefetchTxnKeysMax) {
+		f.key(e.Changes[i].Key)
+	}
+}
+
+func (f *Prefetcher) key(key []byte) {
+	hash := hashKey(key)
+	if f.nKeys > 0 && f.keys[f.nKeys-1] == hash {
+		return
+	}
+	f.keys[f.nKeys] = hash
+	if f.nKeys++; f.nKeys == prefetchBatch {
+		f.Flush()
+	}
+}
+
+func (f *Prefetcher) nonce(nonce [16]byte) {
+	f.nonces[f.nIDs] = hashNonce(nonce)
+	if f.nIDs++; f.nIDs == prefetchBatch {
+		f.Flush()
+	}
+}
+
+// Flush reads what has been added. No loop branches on what it reads itself, which would make it wait.
+func (f *Prefetcher) Flush() {
+	t, keys, nonces := &f.state.keys, f.keys[:f.nKeys], f.nonces[:f.nIDs]
+	f.nKeys, f.nIDs = 0, 0
+	if t.hints == nil || len(keys) < 2 {
+		return
+	}
+	if open := f.state.requests.open.segment; open != nil {
+		for _, hash := range nonces {
+			open.slot(hash).Load()
+		}
+	}
+	for _, hash := range keys {
+		if set := t.hints.set(hash); set != nil {
+			atomic.LoadUint64(&set[0])
+		}
+	}
+	var cells [prefetchBatch]*cell
+	for i, hash := range keys {
+		if at, found := t.hints.get(hash); found {
+			cells[i] = t.versions.cell(at)
+		}
+	}
+	var versions [prefetchBatch]*entry.KeyValue
+	for i, c := range cells[:len(keys)] {
+		if c != nil {
+			versions[i] = c.version.Load()
+		}
+	}
+	var sum int64
+	for _, kv := range versions[:len(keys)] {
+		if kv != nil {
+			sum += int64(len(kv.Key)) + kv.Lease
+		}
+	}
+	for _, kv := range versions[:len(keys)] {
+		if kv != nil && len(kv.Key) > 0 {
+			sum += int64(kv.Key[len(kv.Key)-1])
+		}
+	}
+	runtime.KeepAlive(sum)
+}
