@@ -1,6 +1,7 @@
 // Package gctuner fits Go's runtime to a node: a heap that must stay within
 // its memory, and a load that usually needs a core or two but sometimes all of them.
 // GOGC, GOMEMLIMIT or GOMAXPROCS in the environment turns the matching part off.
+// On Linux a large heap gets huge pages, unless GODEBUG has disablethp=1.
 package gctuner
 
 import (
@@ -9,6 +10,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -17,7 +19,15 @@ const (
 	interval = 100 * time.Millisecond
 	// programBytes is the executable's own pages, which the runtime does not count.
 	programBytes = 32 << 20
+	// largeHeapBytes is where huge pages begin to be worth their cost.
+	largeHeapBytes = 32 << 20
+	// largeMemoryBytes is the least memory at which huge pages are used. They take memory that the runtime
+	// does not count, and a smaller node cannot spare it.
+	largeMemoryBytes = 4 << 30
 )
+
+// reserveOnce keeps the heap's address space from being reserved twice, if Run is called again.
+var reserveOnce sync.Once
 
 // Run governs the whole process until ctx ends, and has the collector keep it
 // within memoryBytes. mappedBytes tells the size of buffers outside the heap.
@@ -45,6 +55,9 @@ func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
 		}
 		metrics.Read(live)
 		liveBytes := int64(live[0].Value.Uint64())
+		if liveBytes > largeHeapBytes && memoryBytes >= largeMemoryBytes {
+			reserveOnce.Do(reserveHugePages)
+		}
 		// Each setting stops the world, so small changes are not worth making.
 		if next := runtimeLimit(memoryBytes, mappedBytes()); !fixedLimit && max(next-limit, limit-next) > memoryBytes/50 {
 			debug.SetMemoryLimit(next)
