@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/system"
@@ -32,7 +33,9 @@ const (
 type death struct {
 	name   string
 	leader bool
-	strike func(ctx context.Context, s *system.System, victim int) error
+	// wholeZone says that every other node of its zone is struck with it.
+	wholeZone bool
+	strike    func(ctx context.Context, s *system.System, victim int) error
 }
 
 func unplug(_ context.Context, s *system.System, victim int) error {
@@ -44,11 +47,12 @@ func cutFromClients(_ context.Context, s *system.System, victim int) error {
 }
 
 var deaths = []death{
-	{"leader-unplugged", true, unplug},
-	{"leader-paused", true, pause},
-	{"follower-unplugged", false, unplug},
-	{"follower-paused", false, pause},
-	{"client-cut", false, cutFromClients},
+	{name: "leader-unplugged", leader: true, strike: unplug},
+	{name: "leader-paused", leader: true, strike: pause},
+	{name: "follower-unplugged", strike: unplug},
+	{name: "follower-paused", strike: pause},
+	{name: "client-cut", strike: cutFromClients},
+	{name: "zone-unplugged", leader: true, wholeZone: true, strike: unplug},
 }
 
 // A deadRun is one kind of client's turn, on fresh data.
@@ -80,6 +84,7 @@ type deathTrial struct {
 type deadMachine struct {
 	options
 	clients, faults []string
+	chosen          []death // by faults
 	endpoints       []string
 	rounds, idle    int
 	steady, rest    time.Duration
@@ -92,6 +97,7 @@ func deadCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.StringSliceVar(&d.clients, "clients", clientNames(), "the clients to try; all but etcd's use Cairn")
 	f.StringSliceVar(&d.faults, "faults", deathNames(), "what to do")
+	f.StringSliceVar(&d.system.Cairn.Zones, "zones", nil, "each Cairn node's zone, as x,x,y,y,z; zone-unplugged needs them")
 	f.IntVar(&d.rounds, "rounds", 10, "how many times to do each")
 	f.DurationVar(&d.steady, "duration", 20*time.Second, "length of the steady measurement that comes first")
 	// A rest lets clients find a mended node before the next death; on an earlier build 9 s of it brought the median from 1.2-1.6 s to
@@ -121,6 +127,14 @@ func deathNames() (names []string) {
 func (d *deadMachine) run(ctx context.Context) error {
 	if err := errors.Join(checkChoices("clients", d.clients, clientNames()), checkChoices("faults", d.faults, deathNames())); err != nil {
 		return err
+	}
+	zones := d.system.Cairn.Zones
+	if len(zones) > 0 && len(zones) != d.system.Nodes {
+		return fmt.Errorf("--zones: give one for each of the %d --nodes", d.system.Nodes)
+	}
+	d.chosen = slices.DeleteFunc(slices.Clone(deaths), func(c death) bool { return !slices.Contains(d.faults, c.name) || c.wholeZone && len(zones) == 0 })
+	if len(d.chosen) == 0 && len(d.faults) > 0 {
+		return errors.New("--faults: zone-unplugged needs --zones")
 	}
 	kinds := slices.DeleteFunc(slices.Clone(clientKinds), func(k clientKind) bool { return !slices.Contains(d.clients, k.name) })
 	if d.endpoints != nil && (len(kinds) != 1 || kinds[0].name == "haproxy") {
@@ -160,7 +174,7 @@ func (d *deadMachine) run(ctx context.Context) error {
 func (d *deadMachine) withServers(ctx context.Context, k clientKind, work func(*system.System) error) error {
 	if d.endpoints == nil {
 		round := surveyTime + 2*deathLeadIn + killWindow
-		return d.withSystem(ctx, k.system, d.rate*(d.steady+time.Duration(d.rounds*len(d.faults))*round).Seconds(), work)
+		return d.withSystem(ctx, k.system, d.rate*(d.steady+time.Duration(d.rounds*len(d.chosen))*round).Seconds(), work)
 	}
 	s, err := system.Given(d.endpoints, d.system)
 	if err != nil {
@@ -198,8 +212,7 @@ func (d *deadMachine) measure(ctx context.Context, s *system.System, k clientKin
 		if d.endpoints != nil {
 			return repeat(d.rounds, r, func(int) (*deathTrial, error) { return d.observe(ctx, s, g) })
 		}
-		chosen := slices.DeleteFunc(slices.Clone(deaths), func(c death) bool { return !slices.Contains(d.faults, c.name) })
-		return repeat(d.rounds*len(chosen), r, func(i int) (*deathTrial, error) { return d.inflict(ctx, s, g, chosen[i%len(chosen)]) })
+		return repeat(d.rounds*len(d.chosen), r, func(i int) (*deathTrial, error) { return d.inflict(ctx, s, g, d.chosen[i%len(d.chosen)]) })
 	})
 }
 
@@ -226,7 +239,8 @@ func repeat(times int, r *deadRun, try func(i int) (*deathTrial, error)) error {
 			return err
 		}
 		r.Trials = append(r.Trials, t)
-		log.Printf("  %s, %s: last watcher p99 %.0f ms, longest gap %.0f ms, %d failed", r.Client, t.Fault, t.Load.LastWatcher.P99, t.Load.LongestGap, t.Failures)
+		log.Printf("  %s, %s: last watcher p99 %.0f ms, confirm p99 %.0f ms, longest gap %.0f ms, %d failed",
+			r.Client, t.Fault, t.Load.LastWatcher.P99, t.Load.Confirm.P99, t.Load.LongestGap, t.Failures)
 	}
 	return nil
 }
@@ -234,10 +248,11 @@ func repeat(times int, r *deadRun, try func(i int) (*deathTrial, error)) error {
 // inflict does one death. The victim stays dead until every write has reached every watcher.
 func (d *deadMachine) inflict(ctx context.Context, s *system.System, g *load.Generator, c death) (*deathTrial, error) {
 	failures := g.Failures()
-	victim, share, err := d.busiest(s, g)
+	victims, share, err := d.busiest(s, g, c.wholeZone)
 	if err != nil {
 		return nil, err
 	}
+	victim := victims[0]
 	leader, err := s.Leader(ctx)
 	switch {
 	case err != nil:
@@ -254,15 +269,21 @@ func (d *deadMachine) inflict(ctx context.Context, s *system.System, g *load.Gen
 			return 0, err
 		}
 		struck := g.Now()
-		return struck, c.strike(ctx, s, victim)
+		var strikes errgroup.Group
+		for _, victim := range victims {
+			strikes.Go(func() error { return c.strike(ctx, s, victim) })
+		}
+		return struck, strikes.Wait()
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.name, err)
 	}
-	if err := s.Machines[victim].Plug(); err != nil {
-		return nil, err
+	for _, victim := range victims {
+		if err := s.Machines[victim].Plug(); err != nil {
+			return nil, err
+		}
+		s.Processes[victim].Resume()
 	}
-	s.Processes[victim].Resume()
 	err = errors.Join(s.AwaitReady(ctx), wait.Sleep(ctx, d.rest))
 	return &deathTrial{c.name, window, g.Failures() - failures, share}, err
 }
@@ -303,8 +324,8 @@ func (d *deadMachine) playThrough(g *load.Generator, strike func(context.Context
 	return &stretch{Summary: record.Between(struck, struck+killWindow).Summary(), LongestGap: milliseconds(to - from)}, nil
 }
 
-// busiest returns the node that sends its clients the most, and its share of all that is sent.
-func (d *deadMachine) busiest(s *system.System, g *load.Generator) (node int, share float64, err error) {
+// busiest returns the node that sends its clients the most, or all of the zone that does, and their share of all that is sent.
+func (d *deadMachine) busiest(s *system.System, g *load.Generator, wholeZone bool) (nodes []int, share float64, err error) {
 	sent := make([]float64, len(s.Machines))
 	read := func() error {
 		for i, m := range s.Machines {
@@ -317,20 +338,33 @@ func (d *deadMachine) busiest(s *system.System, g *load.Generator) (node int, sh
 		return nil
 	}
 	if err := read(); err != nil {
-		return 0, 0, err
+		return nil, 0, err
 	}
 	if _, err := g.Run(d.rate, load.For(surveyTime)); err != nil {
-		return 0, 0, err
+		return nil, 0, err
 	}
 	if err := read(); err != nil {
-		return 0, 0, err
+		return nil, 0, err
 	}
 	var all float64
 	for _, bytes := range sent {
 		all += bytes
 	}
-	most := slices.Max(sent)
-	return slices.Index(sent, most), most / max(all, 1), nil
+	zones := d.system.Cairn.Zones
+	for first := range sent {
+		var group []int
+		var bytes float64
+		for i := range sent {
+			if i == first || wholeZone && zones[i] == zones[first] {
+				group, bytes = append(group, i), bytes+sent[i]
+			}
+		}
+		// A zone of one node would be no more than a leader's death.
+		if part := bytes / max(all, 1); len(group) > len(nodes) || len(group) == len(nodes) && part > share {
+			nodes, share = group, part
+		}
+	}
+	return nodes, share, nil
 }
 
 func (d *deadMachine) print() (headline string) {
