@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -9,8 +10,10 @@ import (
 
 const (
 	// suspectTimeout is how long a node that another reports silent has to answer.
-	// It ends about when a takeover does, so it adds nothing to a leader's death.
 	suspectTimeout = 100 * time.Millisecond
+	// agreedTimeout is the same once most members report it. Watches that move then are in place
+	// before a new leader commits, and need not be created while the writes that have waited are delivered.
+	agreedTimeout = 20 * time.Millisecond
 	// A node is probed once its heartbeat is plainly late.
 	busyProbeAfter = extension.BusyHeartbeat * 5 / 4
 	idleProbeAfter = extension.IdleHeartbeat * 5 / 4
@@ -113,23 +116,24 @@ func (p *pool) checkProbes(now time.Time) (next time.Time) {
 			}
 			p.startProbe(n, now)
 		}
-		deadline, why := p.probeDeadline(l, now)
+		deadline, why := p.probeDeadline(n, now)
 		switch { // the pool looks again within checkInterval, and when any probe is answered
 		case now.Before(deadline):
 			next = earliest(next, deadline)
 		case why == Reported:
-			if p.mayFollowReport(n, l.suspectedAt, now) {
+			// If it is the leader, no other is ready.
+			if p.mayFollowReport(n, (*node).heard, l.suspectedAt, now) {
 				p.leave(n, why)
 			}
 		case why == Unanswered && n.probeIsQueued():
-			if now.Sub(l.probedAt) > p.trickles.timeout(now) && p.anotherAnswers(n, l.probedAt, now) {
+			if now.Sub(l.probedAt) > p.trickles.timeout(now) && p.anotherAnswers(n, (*node).ready, l.probedAt, now) {
 				p.trickles.add(n, now)
 				p.leave(n, why)
 			} else {
 				p.divertRenewals(n, now)
 				n.startWaiting(now)
 			}
-		case p.anotherAnswers(n, l.probedAt, now) || now.Sub(deadline) > lastResortTimeout:
+		case p.anotherAnswers(n, (*node).ready, l.probedAt, now) || now.Sub(deadline) > lastResortTimeout:
 			n.noteSilence(now)
 			p.leaveAtOwnRisk(n, why, now)
 		}
@@ -153,7 +157,7 @@ func (n *node) noteSilence(now time.Time) {
 // node answers. Their key leases may not last until the message has come, or n is left.
 func (p *pool) divertRenewals(n *node, now time.Time) {
 	for renewer := range n.traffic.renewers.Range {
-		if a := renewer.(*attempt); a.countedIn.Load() != nil && p.anotherAnswers(n, n.link.probedAt, now) {
+		if a := renewer.(*attempt); a.countedIn.Load() != nil && p.anotherAnswers(n, (*node).ready, n.link.probedAt, now) {
 			a.diverted.Store(true)
 			a.cancel()
 		}
@@ -162,16 +166,16 @@ func (p *pool) divertRenewals(n *node, now time.Time) {
 
 // mayFollowReport reports whether to leave n for what the nodes have said of it since then. Just after
 // one node is lost, the others are busy with its clients, and find fault with each other for that alone.
-func (p *pool) mayFollowReport(n *node, since, now time.Time) bool {
-	return now.Sub(p.lostAt) > crowdedFor || p.anotherAnswers(n, since.Add(-checkInterval), now) ||
+func (p *pool) mayFollowReport(n *node, couldServe func(*node) bool, since, now time.Time) bool {
+	return now.Sub(p.lostAt) > crowdedFor || p.anotherAnswers(n, couldServe, since.Add(-checkInterval), now) ||
 		now.Sub(since) > p.mistakes.scale(lastResortTimeout, now)
 }
 
 // anotherAnswers reports whether a node that could take n's calls has promptly answered
 // a probe that was sent since then. If none has, it asks them.
-func (p *pool) anotherAnswers(n *node, since, now time.Time) bool {
+func (p *pool) anotherAnswers(n *node, couldServe func(*node) bool, since, now time.Time) bool {
 	for _, other := range p.nodes {
-		if other == n || !other.ready() {
+		if other == n || !couldServe(other) {
 			continue
 		}
 		if !other.link.promptAt.Before(since) {
@@ -246,9 +250,11 @@ func (n *node) startWaiting(now time.Time) {
 	n.traffic.pushed.Store(false)
 }
 
-// probeDeadline returns when l is to be left if its probe stays unanswered, and for what reason.
-func (p *pool) probeDeadline(l *link, now time.Time) (time.Time, Reason) {
-	switch {
+// probeDeadline returns when n is to be left if its probe stays unanswered, and for what reason.
+func (p *pool) probeDeadline(n *node, now time.Time) (time.Time, Reason) {
+	switch l := n.link; {
+	case !l.suspectedAt.IsZero() && p.mostReport(n):
+		return l.suspectedAt.Add(p.mistakes.scale(agreedTimeout, now)), Reported
 	case !l.suspectedAt.IsZero():
 		return l.suspectedAt.Add(p.mistakes.scale(suspectTimeout, now)), Reported
 	case l.socket.heardAt().After(l.waitingSince):
@@ -256,6 +262,17 @@ func (p *pool) probeDeadline(l *link, now time.Time) (time.Time, Reason) {
 	default:
 		return l.waitingSince.Add(p.mistakes.scale(probeTimeout, now)), Quiet
 	}
+}
+
+// mostReport reports whether more than half of the members have stopped hearing from n, which is usable.
+func (p *pool) mostReport(n *node) bool {
+	var witnesses []uint64 // several addresses may lead to one
+	for _, other := range p.nodes {
+		if other.heard() && other.link.view.Silent(n.member) && !slices.Contains(witnesses, other.member) {
+			witnesses = append(witnesses, other.member)
+		}
+	}
+	return len(witnesses) > max(len(n.link.view.Members)/2, 1)
 }
 
 // probeIsQueued reports whether n's probe is only waiting its turn on a slow link. Either other
@@ -282,7 +299,7 @@ func (p *pool) checkBehind(now time.Time) (next time.Time) {
 		}
 		if !l.behindTooLong(now) {
 			next = earliest(next, l.abandonAt)
-		} else if n.calls.Load() > 0 && p.mayFollowReport(n, l.abandonAt, now) {
+		} else if n.calls.Load() > 0 && p.mayFollowReport(n, (*node).ready, l.abandonAt, now) {
 			p.leaveAtOwnRisk(n, LeftBehind, now)
 		}
 	}
@@ -317,7 +334,7 @@ func (l *link) behindTooLong(now time.Time) bool {
 // own if possible. It returns nil if no node has a leader.
 func (p *pool) newestView() (newest *extension.View) {
 	for _, n := range p.nodes {
-		if !n.usable() || !n.link.view.Ready || !n.link.suspectedAt.IsZero() {
+		if !n.heard() || !n.link.view.Ready {
 			continue
 		}
 		view := n.link.view

@@ -113,6 +113,39 @@ func TestAfterALossANodeIsLeftOnlyForOneThatAnswersPromptlyOrAsALastResort(t *te
 	}
 }
 
+// Its watches are then in place when a new leader commits. The pool has lost another node just before, and no survivor is ready.
+func TestALeaderThatMostReportIsLeftBeforeItsSuccessorIsKnown(t *testing.T) {
+	for _, c := range []struct {
+		members, witnesses int
+		after              time.Duration
+		want               bool
+	}{
+		{3, 2, agreedTimeout / 2, false},
+		{3, 2, agreedTimeout, true},
+		{3, 1, agreedTimeout, false},
+		{3, 1, suspectTimeout, true},
+		{5, 2, agreedTimeout, false},
+		{5, 3, agreedTimeout, true},
+	} {
+		began := time.Now()
+		p := &pool{cc: closingConn{}, lostAt: began}
+		for i := range c.members {
+			view := &extension.View{Ready: i == 0, Members: make([]extension.Member, c.members)}
+			view.Members[0] = extension.Member{ID: 1, Silent: i > 0 && i <= c.witnesses}
+			conn, _ := net.Pipe()
+			n := &node{member: uint64(i + 1), link: &link{
+				admitted: true, view: view, cancel: func() {}, socket: &socket{Conn: conn, opened: began},
+				probing: true, probedAt: began, promptAt: began, waitingSince: began,
+			}}
+			p.nodes = append(p.nodes, n)
+		}
+		p.nodes[0].link.suspectedAt = began
+		if p.checkProbes(began.Add(c.after)); (p.nodes[0].link == nil) != c.want {
+			t.Errorf("with %+v, left is %v", c, !c.want)
+		}
+	}
+}
+
 // The node is left only after ten seconds, which a short key lease does not outlast.
 func TestARenewalDoesNotWaitBehindALargeMessageWhileAnotherNodeAnswers(t *testing.T) {
 	for _, c := range []struct {
