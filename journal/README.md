@@ -34,6 +34,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [171](171-the-proxy-answers-as-a-node-would.md) The proxy answers as a node would
 - [175](175-one-cluster-for-life.md) One cluster for life, and nodes known by their member ids
 - [176](176-a-node-that-half-works.md) A node that half works: probes while a client waits, and one check of freshness for all
+- [570](570-the-proxys-own-client.md) The proxy has a client of its own, which passes events on undecoded
 
 ## The bucket, the disk and the network
 

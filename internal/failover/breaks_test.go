@@ -76,7 +76,7 @@ func (r *rig) dialThrough(wrap func(net.Conn) net.Conn, onRetry func(method stri
 		endpoints = append(endpoints, s.relay.address)
 	}
 	retrier := &Retrier{Patience: time.Minute, OnRetry: onRetry, Unknown: func(_ string, cause error) error { return cause }}
-	conn, err := retrier.Dial(endpoints, 0, nil, grpc.WithTransportCredentials(insecure.NewCredentials()),
+	conn, err := retrier.dial(endpoints, 0, nil, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: time.Millisecond, Multiplier: 1, MaxDelay: time.Millisecond}, MinConnectTimeout: time.Minute}),
 		grpc.WithReadBufferSize(256<<10), grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(16<<20),
 		grpc.WithChainStreamInterceptor(openHesitant),

@@ -10,10 +10,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/attributes"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/resolver"
-	"google.golang.org/grpc/resolver/manual"
 )
 
 // reconnect replaces gRPC's pauses between attempts to connect, which grow to two
@@ -101,32 +99,6 @@ const (
 	LeftBehind   Reason = "left_behind"  // the cluster is going on without it
 	Disconnected Reason = "disconnected" // it closed the connection
 )
-
-// settings are what Dial tells its pool, through the resolver.
-type settings struct{ observer Observer }
-
-type settingsKey struct{}
-
-// Dial returns a connection that starts from endpoints, and also finds the nodes that
-// are not among them. The options must include transport credentials.
-func (r *Retrier) Dial(endpoints []string, cluster uint64, o Observer, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	state := resolver.State{Attributes: attributes.New(settingsKey{}, settings{o})}
-	for _, endpoint := range endpoints {
-		address, err := parseEndpoint(endpoint)
-		if err != nil {
-			return nil, err
-		}
-		state.Addresses = append(state.Addresses, address)
-	}
-	source := manual.NewBuilderWithScheme(balancerName)
-	source.InitialState(state)
-	options = append(r.DialOptions(cluster, options...), grpc.WithResolvers(source))
-	conn, err := grpc.NewClient(balancerName+":///cluster", options...)
-	if err == nil {
-		conn.Connect()
-	}
-	return conn, err
-}
 
 // parseEndpoint reads HOST:PORT, with or without http:// or https:// before it.
 func parseEndpoint(endpoint string) (resolver.Address, error) {

@@ -61,11 +61,17 @@ func (a *attempt) accept(response any, isRead bool) error {
 		response = part.RangeResponse
 	}
 	headed, ok := response.(interface{ GetHeader() *pb.ResponseHeader })
-	n, f := a.picked.Load(), a.floor.Load()
-	if !ok || f == nil || headed.GetHeader().GetRevision() == 0 {
+	if !ok {
 		return nil
 	}
-	revision := headed.GetHeader().Revision
+	return a.acceptRevision(headed.GetHeader().GetRevision(), isRead)
+}
+
+func (a *attempt) acceptRevision(revision int64, isRead bool) error {
+	n, f := a.picked.Load(), a.floor.Load()
+	if f == nil || revision == 0 {
+		return nil
+	}
 	if isRead && revision < f.revision && n != f.node && f.node.works.Load() {
 		return errBehind
 	}

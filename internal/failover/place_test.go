@@ -40,7 +40,7 @@ func TestALateCopyOfACampaignChangesNothing(t *testing.T) {
 		return r.store.Submit(ctx, p)
 	}}, etcdapi.Options{})
 	relay := startRelay(t, address)
-	conn, err := (&Retrier{Patience: time.Minute}).Dial([]string{relay.address}, 0, r, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	conn, err := (&Retrier{Patience: time.Minute}).dial([]string{relay.address}, 0, r, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	r.must(err)
 	defer conn.Close()
 	go func() {

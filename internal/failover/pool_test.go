@@ -234,7 +234,7 @@ func TestAWriteThatReachedNoNodeIsNotInDoubt(t *testing.T) {
 func TestAPoolWithNoNodeKeepsTryingUntilItSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var tries atomic.Int32
-		conn, err := new(Retrier).Dial([]string{"127.0.0.1:1"}, 0, nil, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		conn, err := new(Retrier).dial([]string{"127.0.0.1:1"}, 0, nil, grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
 				tries.Add(1)
 				return nil, net.ErrClosed

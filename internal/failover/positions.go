@@ -86,11 +86,15 @@ func (p *keepAlivePosition) unansweredBytes() int { return p.bytes }
 func (p *keepAlivePosition) waiting() bool { return len(p.unanswered) > 0 }
 
 func (p *keepAlivePosition) receive(any) (bool, error) {
+	p.answered()
+	return true, nil
+}
+
+func (p *keepAlivePosition) answered() {
 	if len(p.unanswered) > 0 {
 		p.bytes -= retainedBytes(p.unanswered[0])
 		p.unanswered[0], p.unanswered = nil, p.unanswered[1:]
 	}
-	return true, nil
 }
 
 func (p *keepAlivePosition) interrupt(error) error { return nil }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/resolver/manual"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -29,7 +31,7 @@ type rig struct {
 	ctx         context.Context
 	store       *apitest.Node
 	servers     []*server
-	conn        *grpc.ClientConn
+	conn        grpc.ClientConnInterface
 	named       uint64 // the cluster that conn is told to serve
 	windowBytes int32  // of each stream that conn opens
 
@@ -66,13 +68,36 @@ func newCluster(t *testing.T, o etcdapi.Options, cluster uint64) *rig {
 	return r
 }
 
+// dial gives the rig gRPC's own client, unless the test is named for a Channel.
 func (r *rig) dial(endpoints ...string) {
 	retrier := &Retrier{Patience: time.Minute, Unknown: func(_ string, cause error) error { return fmt.Errorf("unknown: %w", cause) }}
-	var err error
-	r.conn, err = retrier.Dial(endpoints, r.named, r, grpc.WithTransportCredentials(insecure.NewCredentials()),
+	if strings.HasPrefix(r.Name(), "TestAChannel") {
+		channel, err := retrier.Open(endpoints, r.named, r, insecure.NewCredentials())
+		r.must(err)
+		r.conn = channel
+		r.Cleanup(channel.Close)
+		return
+	}
+	conn, err := retrier.dial(endpoints, r.named, r, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithStaticStreamWindowSize(r.windowBytes), grpc.WithStaticConnWindowSize(r.windowBytes), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	r.must(err)
-	r.Cleanup(func() { r.conn.Close() })
+	r.conn = conn
+	r.Cleanup(func() { conn.Close() })
+}
+
+// dial is Open on gRPC's own client, which is what package client has.
+func (r *Retrier) dial(endpoints []string, cluster uint64, o Observer, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	state, err := resolve(endpoints, o)
+	if err != nil {
+		return nil, err
+	}
+	source := manual.NewBuilderWithScheme(balancerName)
+	source.InitialState(state)
+	conn, err := grpc.NewClient(balancerName+":///cluster", append(r.DialOptions(cluster, options...), grpc.WithResolvers(source))...)
+	if err == nil {
+		conn.Connect()
+	}
+	return conn, err
 }
 
 func (r *rig) Nodes(states []NodeState) {

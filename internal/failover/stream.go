@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/failover/grpcclient"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 )
 
@@ -55,20 +57,26 @@ type holder interface {
 	holds() bool
 }
 
-// A Budget pays for what a stream keeps.
-type Budget interface {
+// An Outlet pays for what a proxy's stream keeps, and takes the responses that need no decoding.
+// None of its methods waits. The receiver calls Dropped and the two that try, or another does while the receiver waits.
+type Outlet interface {
 	// Keep reports whether the stream may keep requests of that weight in all. If not, it takes no more until it has fewer.
 	Keep(requestBytes int) bool
-	// Dropped says that the responses that were announced will not be given to the caller. The receiver calls it.
+	// Dropped says that the responses that were announced will not be given to the caller.
 	Dropped()
+	// TryExpect reports whether it has paid for a response that is announced. If not, RecvMsg returns the announcement.
+	TryExpect(bytes int64) bool
+	// TryPass reports whether the caller is sure to get an encoded response, after a Flush. If not, RecvMsg returns it.
+	TryPass(encoded []byte) bool
+	Flush()
 }
 
-type budgetKey struct{}
+type outletKey struct{}
 
-// WithBudget returns the context for a stream that b pays for. Its caller also receives
+// WithOutlet returns the context for a stream that o pays for. Its caller also receives
 // an extension.Announcement before each large response, in time to Shed the stream.
-func WithBudget(ctx context.Context, b Budget) context.Context {
-	return metadata.AppendToOutgoingContext(context.WithValue(ctx, budgetKey{}, b), extension.AnnounceKey, "true")
+func WithOutlet(ctx context.Context, o Outlet) context.Context {
+	return metadata.AppendToOutgoingContext(context.WithValue(ctx, outletKey{}, o), extension.AnnounceKey, "true")
 }
 
 // errShed ends a stream that was shed, and cannot be resumed.
@@ -111,7 +119,6 @@ var errMessageType = status.Error(codes.Unimplemented, "cairn: a stream that fai
 
 func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, streamer grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	s := &stream{loop: retryLoop{retrier: r, method: method}, shrunk: make(chan struct{}, 1)}
-	s.budget, _ = ctx.Value(budgetKey{}).(Budget)
 	// A caller that resumes streams by itself needs all that this one does.
 	md, _ := metadata.FromOutgoingContext(ctx)
 	callerResumes := len(md[extension.ResumableKey]) > 0
@@ -128,6 +135,9 @@ func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, co
 		s.position = new(startPosition)
 	default:
 		return streamer(ctx, desc, conn, method, options...)
+	}
+	if s.outlet, _ = ctx.Value(outletKey{}).(Outlet); s.outlet != nil {
+		options = append(slices.Clip(options), grpcclient.WithShortcut{Shortcut: shortcut{s}})
 	}
 	s.ctx, s.end = context.WithCancel(ctx)
 	s.signIn = func() bool { return signedInAgain(r.signingIn(s.ctx, conn), rpctypes.ErrGRPCInvalidAuthToken) }
@@ -156,7 +166,7 @@ type stream struct {
 	end    context.CancelFunc
 	dial   func(context.Context) (grpc.ClientStream, error)
 	signIn func() bool // reports whether the next leg will have a good token
-	budget Budget      // may be nil
+	outlet Outlet      // may be nil
 
 	// These three belong to the receiver.
 	moved bool
@@ -234,7 +244,7 @@ func (s *stream) backlogIsFull() bool {
 // backlogBytes, like payForBacklog, needs the lock.
 func (s *stream) backlogBytes() int { return s.current.queuedBytes + s.position.unansweredBytes() }
 
-func (s *stream) payForBacklog() bool { return s.budget == nil || s.budget.Keep(s.backlogBytes()) }
+func (s *stream) payForBacklog() bool { return s.outlet == nil || s.outlet.Keep(s.backlogBytes()) }
 
 // noteShrinking is called, with the lock, whenever the backlog may have shrunk.
 func (s *stream) noteShrinking() {
@@ -309,7 +319,7 @@ func (s *stream) receive(m any) error {
 			s.err = s.move(err)
 			continue
 		}
-		if s.budget != nil {
+		if s.outlet != nil {
 			if _, ok := extension.Announced(m.(proto.Message)); ok {
 				return nil
 			}
@@ -330,8 +340,8 @@ func (s *stream) receive(m any) error {
 			s.loop.progressed()
 			return nil
 		}
-		if s.budget != nil && !held && proto.Size(m.(proto.Message)) >= extension.AnnouncedBytesMin {
-			s.budget.Dropped()
+		if s.outlet != nil && !held && proto.Size(m.(proto.Message)) >= extension.AnnouncedBytesMin {
+			s.outlet.Dropped()
 		}
 		if errors.Is(err, errWatchLacksToken) && s.signIn() { // the caller would resume from its last event, which may be compacted
 			err = s.move(err)

@@ -127,8 +127,7 @@ func (p *watchPosition) receive(m any) (bool, error) {
 		return w.advance(r.Header.GetRevision()) || p.callerResumes, nil
 	}
 	if !r.Fragment {
-		w.advance(r.Events[len(r.Events)-1].Kv.GetModRevision())
-		w.untold = false // and older clients resume at a notice's own revision, so one would repeat this event
+		w.delivered(r.Events[len(r.Events)-1].Kv.GetModRevision())
 	}
 	if !r.Fragment && len(p.fragments) == 0 {
 		return true, nil
@@ -223,6 +222,12 @@ func distinctFilters(r *pb.WatchCreateRequest) (kept []pb.WatchCreateRequest_Fil
 func (w *watch) advance(revision int64) bool {
 	w.next, w.running = max(w.next, revision+1), true
 	return w.request.StartRevision <= revision
+}
+
+// delivered notes that the caller gets w's events through one of that revision.
+func (w *watch) delivered(revision int64) {
+	w.advance(revision)
+	w.untold = false // and older clients resume at a notice's own revision, so one would repeat this event
 }
 
 func (w *watch) resumption() extension.Resumption {

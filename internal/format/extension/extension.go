@@ -183,21 +183,27 @@ func Announced(response proto.Message) (size int64, ok bool) {
 	return int64(value), ok
 }
 
+// AnnouncedIn is Announced for a response that is still encoded.
+func AnnouncedIn(encoded []byte) (size int64, ok bool) {
+	value, ok := leadingField(encoded, announcementField)
+	return int64(value), ok
+}
+
 func encodeField(field protowire.Number, value uint64) []byte {
 	return protowire.AppendVarint(protowire.AppendTag(nil, field, protowire.VarintType), value)
 }
 
 // decodeField returns the first of a message's unknown fields, if it is that one.
 func decodeField(m proto.Message, field protowire.Number) (value uint64, ok bool) {
-	unknown := m.ProtoReflect().GetUnknown()
-	if len(unknown) == 0 {
-		return 0, false
-	}
-	found, kind, n := protowire.ConsumeTag(unknown)
+	return leadingField(m.ProtoReflect().GetUnknown(), field)
+}
+
+func leadingField(encoded []byte, field protowire.Number) (value uint64, ok bool) {
+	found, kind, n := protowire.ConsumeTag(encoded)
 	if found != field || kind != protowire.VarintType {
 		return 0, false
 	}
-	value, _ = protowire.ConsumeVarint(unknown[n:])
+	value, _ = protowire.ConsumeVarint(encoded[n:])
 	return value, true
 }
 

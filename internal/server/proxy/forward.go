@@ -162,7 +162,7 @@ func (m method) forwardStream(desc *grpc.StreamDesc, caller grpc.ServerStream) e
 func (m method) copyStream(ctx context.Context, cancel context.CancelCauseFunc, desc *grpc.StreamDesc, caller grpc.ServerStream) error {
 	out := m.memory.open(ctx)
 	defer out.close()
-	node, err := m.cluster.NewStream(failover.WithBudget(ctx, out), desc, m.path)
+	node, err := m.cluster.NewStream(failover.WithOutlet(ctx, out), desc, m.path)
 	if err != nil {
 		return err
 	}

@@ -15,13 +15,14 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/base/wait"
 	"github.com/cairn-kv/cairn/internal/failover"
+	"github.com/cairn-kv/cairn/internal/failover/grpcclient"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
 
-// gRPC gives every stream the same window, and takes in a whole message once it has seen its
+// Every stream has the same window, and takes in a whole message once it has seen its
 // start. A window that is wide enough for one watcher of everything is far too wide for
-// thousands that do not read. So the proxy leaves nothing in gRPC's hands unpaid:
+// thousands that do not read. So the proxy leaves nothing with a node's connection unpaid:
 //
 //  1. It reads a node's responses as they come. Those that the caller has no room for wait,
 //     encoded, in the stream's outbox, at the expense of the caller's address.
@@ -31,8 +32,7 @@ import (
 //  5. While any cannot, the callers that have stopped reading are cut off.
 
 const (
-	// streamWindowBytes carries 60 MB/s over a round trip of 100 ms.
-	streamWindowBytes = 8 << 20
+	streamWindowBytes = grpcclient.StreamWindowBytes
 	// From pauseBytes in its outbox, a stream would rather pay for a window than read on.
 	pauseBytes = 1 << 20
 	// sureBytes, of responses and of requests, are never refused. The limit on streams bounds them.
@@ -125,7 +125,7 @@ func (o *outbox) take(bytes int64) bool {
 	return true
 }
 
-// Keep implements failover.Budget.
+// Keep implements failover.Outlet.
 func (o *outbox) Keep(requestBytes int) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -142,15 +142,23 @@ func (o *outbox) Keep(requestBytes int) bool {
 	return true
 }
 
+// TryExpect implements failover.Outlet.
+func (o *outbox) TryExpect(bytes int64) bool {
+	announced := o.announced + responseCopies*bytes
+	if announced > o.paid && !o.take(announced-o.paid) {
+		return false
+	}
+	o.announced, o.paid = announced, max(o.paid, announced)
+	return true
+}
+
 // expect pays for a response that node has announced.
 func (o *outbox) expect(ctx context.Context, node grpc.ClientStream, bytes int64) {
-	o.announced += responseCopies * bytes
-	if o.announced <= o.paid || o.take(o.announced-o.paid) {
-		o.paid = max(o.paid, o.announced)
+	if o.TryExpect(bytes) {
 		return
 	}
 	// The fragments of a response are held until the last. If it asked only for those so far, it might start over for each.
-	needed := o.announced + o.paid
+	needed := o.announced + responseCopies*bytes + o.paid
 	failover.Shed(node)
 	o.forget()
 	o.sender.Wait()
@@ -162,7 +170,7 @@ func (o *outbox) expect(ctx context.Context, node grpc.ClientStream, bytes int64
 	o.paid = needed
 }
 
-// Dropped implements failover.Budget.
+// Dropped implements failover.Outlet.
 func (o *outbox) Dropped() { o.forget() }
 
 // forget gives back what was paid for announced responses.
@@ -171,6 +179,24 @@ func (o *outbox) forget() {
 		o.account.Release(quota.Bytes, o.paid)
 	}
 	o.announced, o.paid = 0, 0
+}
+
+// TryPass implements failover.Outlet.
+func (o *outbox) TryPass(encoded []byte) bool {
+	if !o.isEmpty() || !o.call.TryWrite(encoded) {
+		return false
+	}
+	o.forget()
+	return true
+}
+
+// Flush implements failover.Outlet.
+func (o *outbox) Flush() { o.call.Flush() }
+
+func (o *outbox) isEmpty() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.queue) == 0
 }
 
 // pass sends or queues a response of node's, and empties it. It returns when the next may be read.
@@ -196,10 +222,7 @@ func (o *outbox) pass(node grpc.ClientStream, response proto.Message) error {
 
 // put returns the cost of the queue.
 func (o *outbox) put(response proto.Message) (queued int64, _ error) {
-	o.mu.Lock()
-	isEmpty := len(o.queue) == 0
-	o.mu.Unlock()
-	if isEmpty && o.call.TrySendMsg(response, extension.AnnouncedBytesMin) {
+	if o.isEmpty() && o.call.TrySendMsg(response, extension.AnnouncedBytesMin) {
 		return 0, nil
 	}
 	encoded, err := proto.Marshal(response)

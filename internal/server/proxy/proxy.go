@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/cairn-kv/cairn/internal/base/certs"
@@ -34,8 +32,6 @@ const (
 	modestWrites = 1000
 	// drainTimeout is how long a stopping proxy lets its callers' calls finish.
 	drainTimeout = 5 * time.Second
-	// connWindowBytes is given back as data arrives. See outbox.go for each stream's window.
-	connWindowBytes = 16 << 20
 )
 
 // A Proxy serves one client port.
@@ -44,7 +40,7 @@ type Proxy struct {
 	clients  net.Listener
 	operator net.Listener // nil unless there is an HTTPListen
 	frontend *etcdapi.Frontend
-	cluster  *grpc.ClientConn
+	cluster  *failover.Channel
 	monitor  *monitor
 	memory   *streamMemory
 
@@ -91,10 +87,7 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 
 	retrier := &failover.Retrier{Patience: patience, Unknown: func(_ string, cause error) error { return inDoubt{cause} }, OnRetry: p.monitor.observeRetry}
 	retrier.ConfirmCaller, retrier.ModestWrites, retrier.Relays = p.frontend.ConfirmCaller, modestWrites, true
-	p.cluster, err = retrier.Dial(config.Endpoints, cluster, p.monitor,
-		grpc.WithTransportCredentials(nodeCredentials),
-		grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithStaticConnWindowSize(connWindowBytes),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+	p.cluster, err = retrier.Open(config.Endpoints, cluster, p.monitor, nodeCredentials)
 	if err != nil {
 		return nil, fmt.Errorf("--endpoints: %w", err)
 	}

@@ -1,0 +1,224 @@
+package failover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/attributes"
+	"google.golang.org/grpc/balancer"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/resolver"
+	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/failover/grpcclient"
+)
+
+// A Channel is to the proxy what a grpc.ClientConn is to package client. It has the
+// same pool and the same interceptors, over the connections of package grpcclient.
+type Channel struct {
+	retrier *Retrier
+	pool    balancer.Balancer
+	state   atomic.Pointer[channelState]
+}
+
+// A channelState is what a pool has last published.
+type channelState struct {
+	picker   balancer.Picker // nil at first
+	closed   bool
+	replaced chan struct{}
+}
+
+// settings are what a Channel tells its pool, as a resolver would.
+type settings struct{ observer Observer }
+
+type settingsKey struct{}
+
+// Open returns a Channel that starts from endpoints, and also finds the nodes that are not among
+// them. It serves the given cluster, or with 0 the one that most endpoints first lead to.
+func (r *Retrier) Open(endpoints []string, cluster uint64, o Observer, creds credentials.TransportCredentials) (*Channel, error) {
+	state, err := resolve(endpoints, o)
+	if err != nil {
+		return nil, err
+	}
+	c := &Channel{retrier: r}
+	c.state.Store(&channelState{replaced: make(chan struct{})})
+	c.pool = poolBuilder{}.Build(poolHost{channel: c}, balancer.BuildOptions{DialCreds: creds})
+	return c, c.pool.UpdateClientConnState(balancer.ClientConnState{ResolverState: state, BalancerConfig: &poolConfig{Cluster: cluster}})
+}
+
+func resolve(endpoints []string, o Observer) (resolver.State, error) {
+	state := resolver.State{Attributes: attributes.New(settingsKey{}, settings{o})}
+	for _, endpoint := range endpoints {
+		address, err := parseEndpoint(endpoint)
+		if err != nil {
+			return state, err
+		}
+		state.Endpoints = append(state.Endpoints, resolver.Endpoint{Addresses: []resolver.Address{address}})
+	}
+	return state, nil
+}
+
+// Close fails every call.
+func (c *Channel) Close() {
+	c.pool.Close()
+	c.publish(channelState{closed: true})
+}
+
+func (c *Channel) publish(s channelState) {
+	s.replaced = make(chan struct{})
+	close(c.state.Swap(&s).replaced)
+}
+
+// Invoke implements grpc.ClientConnInterface.
+func (c *Channel) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	return c.retrier.interceptUnary(ctx, method, request, reply, nil, c.invokeOnce, options...)
+}
+
+// NewStream implements grpc.ClientConnInterface. The caller must end ctx sooner or later.
+func (c *Channel) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	return c.retrier.interceptStream(ctx, desc, nil, method, c.openOnce, options...)
+}
+
+func (c *Channel) invokeOnce(ctx context.Context, method string, request, reply any, _ *grpc.ClientConn, options ...grpc.CallOption) error {
+	conn, done, err := c.pick(ctx, method)
+	if err != nil {
+		return err
+	}
+	err = conn.Invoke(ctx, method, request, reply, options...)
+	done(balancer.DoneInfo{Err: err, BytesReceived: err == nil})
+	return err
+}
+
+func (c *Channel) openOnce(ctx context.Context, desc *grpc.StreamDesc, _ *grpc.ClientConn, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	conn, done, err := c.pick(ctx, method)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { done(balancer.DoneInfo{Err: ctx.Err()}) })
+	return conn.NewStream(ctx, desc, method, options...)
+}
+
+var errClosed = status.Error(codes.Canceled, "cairn: the connection to the cluster is closing")
+
+// pick waits until the pool has a node for a call, or fails it. done must be called when the call has ended.
+func (c *Channel) pick(ctx context.Context, method string) (_ *grpcclient.Conn, done func(balancer.DoneInfo), _ error) {
+	for {
+		state := c.state.Load()
+		if state.closed {
+			return nil, nil, errClosed
+		}
+		if state.picker != nil {
+			result, err := state.picker.Pick(balancer.PickInfo{FullMethodName: method, Ctx: ctx})
+			if err == nil {
+				if conn := result.SubConn.(*subConn).conn.Load(); conn != nil {
+					return conn, result.Done, nil
+				}
+				result.Done(balancer.DoneInfo{}) // it has just ended, and the pool is being told
+			} else if !errors.Is(err, balancer.ErrNoSubConnAvailable) {
+				return nil, nil, err
+			}
+		}
+		select {
+		case <-state.replaced:
+		case <-ctx.Done():
+			return nil, nil, status.FromContextError(ctx.Err()).Err()
+		}
+	}
+}
+
+// A poolHost is the part of balancer.ClientConn that a pool uses. It is called under the pool's lock.
+type poolHost struct {
+	balancer.ClientConn // nil
+	channel             *Channel
+}
+
+func (h poolHost) UpdateState(s balancer.State) { h.channel.publish(channelState{picker: s.Picker}) }
+
+//lint:ignore SA1019 See pool.dial.
+func (h poolHost) NewSubConn(addresses []resolver.Address, o balancer.NewSubConnOptions) (balancer.SubConn, error) {
+	//lint:ignore SA1019 See pool.dial.
+	s := &subConn{address: addresses[0], creds: o.CredsBundle.TransportCredentials(), report: o.StateListener}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s, nil
+}
+
+// A subConn is the part of balancer.SubConn that a pool uses.
+type subConn struct {
+	balancer.SubConn // nil
+
+	address resolver.Address
+	creds   credentials.TransportCredentials
+	report  func(balancer.SubConnState)
+	ctx     context.Context // ends with Shutdown, and so does the goroutine of Connect
+	cancel  context.CancelFunc
+	conn    atomic.Pointer[grpcclient.Conn] // nil unless it is connected
+	pause   time.Duration                   // after the last attempt to connect
+}
+
+// Connect tries once, and reports the state Idle when it is time to try again.
+func (s *subConn) Connect() {
+	go func() {
+		if err := s.serve(); err != nil {
+			s.report(balancer.SubConnState{ConnectivityState: connectivity.TransientFailure, ConnectionError: err})
+			b := reconnect.Backoff
+			s.pause = min(max(b.BaseDelay, time.Duration(b.Multiplier*float64(s.pause))), b.MaxDelay)
+			_ = wait.Sleep(s.ctx, time.Duration(float64(s.pause)*(1+b.Jitter*(2*rand.Float64()-1)))) // the context is looked at next
+		}
+		if s.ctx.Err() == nil {
+			s.report(balancer.SubConnState{ConnectivityState: connectivity.Idle})
+		}
+	}()
+}
+
+// serve connects, and serves the connection until that ends. It fails only if it cannot connect.
+func (s *subConn) serve() error {
+	connecting, cancel := context.WithTimeout(s.ctx, reconnect.MinConnectTimeout)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(connecting, "tcp", s.address.Addr)
+	if err != nil {
+		return err
+	}
+	defer raw.Close()
+	defer context.AfterFunc(s.ctx, func() { raw.Close() })()
+	stopTimeout := context.AfterFunc(connecting, func() { raw.Close() })
+	conn, err := s.greet(connecting, raw)
+	if inTime := stopTimeout(); !inTime {
+		return fmt.Errorf("no answer in %v", reconnect.MinConnectTimeout)
+	}
+	if err != nil {
+		return err
+	}
+	s.conn.Store(conn)
+	defer s.conn.Store(nil)
+	s.report(balancer.SubConnState{ConnectivityState: connectivity.Ready})
+	conn.Serve()
+	return nil
+}
+
+func (s *subConn) greet(ctx context.Context, raw net.Conn) (*grpcclient.Conn, error) {
+	socket, _, err := s.creds.ClientHandshake(ctx, s.address.ServerName, raw)
+	if err != nil {
+		return nil, fmt.Errorf("the TLS handshake failed: %w", err)
+	}
+	scheme := "http"
+	if s.creds.Info().SecurityProtocol == "tls" {
+		scheme = "https"
+	}
+	return grpcclient.New(socket, scheme, s.address.ServerName)
+}
+
+// GetOrBuildProducer is called only as the state Ready is reported.
+func (s *subConn) GetOrBuildProducer(b balancer.ProducerBuilder) (balancer.Producer, func()) {
+	return b.Build(s.conn.Load())
+}
+
+func (s *subConn) Shutdown() { s.cancel() }

@@ -1,0 +1,96 @@
+package grpcclient
+
+import (
+	"context"
+	"io"
+	"net/url"
+	"strconv"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+// timeoutMax is the most that grpc-timeout's eight digits hold, in milliseconds.
+const timeoutMax = 99_999_999 * time.Millisecond
+
+// appendFields appends the names and values of a call's headers, by turns. Its metadata must be text.
+func (c *Conn) appendFields(fields []string, ctx context.Context, method string) []string {
+	fields = append(fields, ":method", "POST", ":scheme", c.scheme, ":path", method, ":authority", c.authority,
+		"content-type", "application/grpc", "te", "trailers")
+	if deadline, ok := ctx.Deadline(); ok {
+		if left := max(time.Until(deadline), 0); left < timeoutMax {
+			fields = append(fields, "grpc-timeout", strconv.FormatInt(left.Milliseconds()+1, 10)+"m")
+		}
+	}
+	md, _ := metadata.FromOutgoingContext(ctx)
+	for key, values := range md {
+		for _, value := range values {
+			fields = append(fields, key, value)
+		}
+	}
+	return fields
+}
+
+// writeHeaders needs the lock.
+func (c *Conn) writeHeaders(s *stream, fields []string) {
+	c.block.Reset()
+	for i := 0; i < len(fields); i += 2 {
+		_ = c.encoder.WriteField(hpack.HeaderField{Name: fields[i], Value: fields[i+1]})
+	}
+	first := c.block.Next(frameBytesMax)
+	_ = c.frames.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: first, EndHeaders: c.block.Len() == 0})
+	for c.block.Len() > 0 {
+		next := c.block.Next(frameBytesMax)
+		_ = c.frames.WriteContinuation(s.id, c.block.Len() == 0, next)
+	}
+}
+
+// trailers are what a response's headers say of its end.
+type trailers struct {
+	last          bool // these headers end it
+	code, message string
+}
+
+func (t *trailers) note(h hpack.HeaderField) {
+	switch h.Name {
+	case "grpc-status":
+		t.code = h.Value
+	case "grpc-message":
+		t.message = h.Value
+	}
+}
+
+// err returns io.EOF for a call that has succeeded.
+func (t *trailers) err() error {
+	code, err := strconv.ParseUint(t.code, 10, 32)
+	switch {
+	case err != nil:
+		return errNoStatus
+	case codes.Code(code) == codes.OK:
+		return io.EOF
+	}
+	if message, err := url.PathUnescape(t.message); err == nil {
+		return status.Error(codes.Code(code), message)
+	}
+	return status.Error(codes.Code(code), t.message)
+}
+
+var errNoStatus = status.Error(codes.Internal, "cairn: the response has no gRPC status")
+
+// resetError has the code that gRPC's client would give.
+func resetError(ctx context.Context, reason http2.ErrCode) error {
+	code := codes.Internal
+	switch deadline, limited := ctx.Deadline(); {
+	case reason == http2.ErrCodeRefusedStream:
+		code = codes.Unavailable
+	case reason == http2.ErrCodeCancel && limited && time.Now().After(deadline):
+		code = codes.DeadlineExceeded
+	case reason == http2.ErrCodeCancel:
+		code = codes.Canceled
+	}
+	return status.Errorf(code, "cairn: the node has reset the stream: %v", reason)
+}
