@@ -191,6 +191,5 @@ func (k *picker) choose(turn uint32, avoid *node) *node {
 }
 
 func requiresLeader(ctx context.Context) bool {
-	md, _ := metadata.FromOutgoingContext(ctx)
-	return slices.Contains(md[rpctypes.MetadataRequireLeaderKey], rpctypes.MetadataHasLeader)
+	return slices.Contains(metadata.ValueFromOutgoingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
 }

@@ -120,8 +120,7 @@ var errMessageType = status.Error(codes.Unimplemented, "cairn: a stream that fai
 func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, streamer grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	s := &stream{loop: retryLoop{retrier: r, method: method}, shrunk: make(chan struct{}, 1)}
 	// A caller that resumes streams by itself needs all that this one does.
-	md, _ := metadata.FromOutgoingContext(ctx)
-	callerResumes := len(md[extension.ResumableKey]) > 0
+	callerResumes := len(metadata.ValueFromOutgoingContext(ctx, extension.ResumableKey)) > 0
 	switch {
 	case method == pb.Watch_Watch_FullMethodName:
 		s.position, ctx = newWatchPosition(callerResumes), extension.AskResumable(ctx)

@@ -37,8 +37,11 @@ func UserInToken(ctx context.Context) string {
 
 // tokenOf returns the token in a call's metadata, if any.
 func tokenOf(ctx context.Context) string {
-	md, _ := metadata.FromOutgoingContext(ctx)
-	if tokens := slices.Concat(md[rpctypes.TokenFieldNameGRPC], md[rpctypes.TokenFieldNameSwagger]); len(tokens) > 0 && tokens[0] != extension.AnonymousToken {
+	tokens := metadata.ValueFromOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC)
+	if len(tokens) == 0 {
+		tokens = metadata.ValueFromOutgoingContext(ctx, rpctypes.TokenFieldNameSwagger)
+	}
+	if len(tokens) > 0 && tokens[0] != extension.AnonymousToken {
 		return tokens[0]
 	}
 	return ""

@@ -123,9 +123,8 @@ func Repeatable(ctx context.Context) context.Context {
 
 // hasID reports whether a call comes with an id: its caller's, or that of its last answer.
 func hasID(ctx context.Context) bool {
-	md, _ := metadata.FromOutgoingContext(ctx)
 	answered, ok := ctx.Value(answeredKey{}).(*string)
-	return len(md[requestid.IDKey]) > 0 || ok && *answered != ""
+	return len(metadata.ValueFromOutgoingContext(ctx, requestid.IDKey)) > 0 || ok && *answered != ""
 }
 
 // copyTimeout returns the limit for a write's first copy. While the cluster is slow, a fleet
@@ -153,12 +152,11 @@ type write struct {
 // run sends copies until it has an answer, or gives up.
 func (w *write) run(ctx context.Context, send func(context.Context) error) (err error) {
 	r := w.loop.retrier
-	md, _ := metadata.FromOutgoingContext(ctx)
-	if ids := md[requestid.IDKey]; len(ids) > 0 {
+	if ids := metadata.ValueFromOutgoingContext(ctx, requestid.IDKey); len(ids) > 0 {
 		if _, err := requestid.ParseID(ids[0]); err != nil {
 			return requestid.Refused(codes.InvalidArgument, err)
 		}
-		w.id, w.given, w.inDoubt = ids[0], true, requestid.IsRepeat(md[requestid.RepeatKey])
+		w.id, w.given, w.inDoubt = ids[0], true, requestid.IsRepeat(metadata.ValueFromOutgoingContext(ctx, requestid.RepeatKey))
 	}
 	if answered, ok := ctx.Value(answeredKey{}).(*string); ok && *answered != "" {
 		w.id, w.inDoubt = *answered, true
@@ -172,7 +170,10 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 			}
 			w.sender.guess(ctx, r)
 		}
-		labeled := metadata.Join(md)
+		labeled, ok := metadata.FromOutgoingContext(ctx) // which is a copy
+		if !ok {
+			labeled = metadata.MD{}
+		}
 		labeled[requestid.IDKey], labeled[requestid.RepeatKey] = []string{w.label()}, []string{strconv.FormatBool(w.inDoubt)}
 		began := time.Now()
 		limited, cancel := context.WithTimeout(metadata.NewOutgoingContext(w.loop.begin(ctx), labeled), w.timeout)
