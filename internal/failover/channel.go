@@ -143,7 +143,6 @@ type poolHost struct {
 
 func (h poolHost) UpdateState(s balancer.State) { h.channel.publish(channelState{picker: s.Picker}) }
 
-//lint:ignore SA1019 See pool.dial.
 func (h poolHost) NewSubConn(addresses []resolver.Address, o balancer.NewSubConnOptions) (balancer.SubConn, error) {
 	//lint:ignore SA1019 See pool.dial.
 	s := &subConn{address: addresses[0], creds: o.CredsBundle.TransportCredentials(), report: o.StateListener}
