@@ -3,6 +3,7 @@ package failover
 import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/cairn-kv/cairn/internal/format/extension"
 )
@@ -50,10 +51,29 @@ func (s shortcut) Take(encoded []byte) bool {
 		return false
 	}
 	a := s.current.attempt
-	_ = a.acceptRevision(int64(findField(findField(encoded, headerField).bytes, revisionField).integer), false) // it fails only for a read
+	_ = a.acceptRevision(revisionOf(encoded), false) // it fails only for a read
 	a.received(s.loop.method != pb.Watch_Watch_FullMethodName, s.position.waiting())
 	s.loop.progressed()
 	return true
+}
+
+// An Undecoded is a reply for a caller that will only send it on. It is a message that encodes as the response did.
+type Undecoded struct {
+	emptypb.Empty
+	header pb.ResponseHeader
+}
+
+// Keep implements grpcclient.Keeper.
+func (u *Undecoded) Keep(encoded []byte) {
+	u.ProtoReflect().SetUnknown(encoded)
+	u.header.Revision = revisionOf(encoded)
+}
+
+// GetHeader returns a header that has only the revision.
+func (u *Undecoded) GetHeader() *pb.ResponseHeader { return &u.header }
+
+func revisionOf(response []byte) int64 {
+	return int64(findField(findField(response, headerField).bytes, revisionField).integer)
 }
 
 // scanEvents returns the watch of an encoded WatchResponse, and the revision of its last

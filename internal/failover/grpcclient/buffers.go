@@ -1,6 +1,10 @@
 package grpcclient
 
-import "google.golang.org/grpc/mem"
+import (
+	"bytes"
+
+	"google.golang.org/grpc/mem"
+)
 
 // pooledBytesMax is the largest buffer that is used again. A larger one would be kept, and cleared, for a smaller message.
 const pooledBytesMax = 1 << 21
@@ -22,4 +26,13 @@ func putBuffer(b *[]byte) {
 	if cap(*b) <= pooledBytesMax {
 		buffers.Put(b)
 	}
+}
+
+// detach returns a buffer's bytes for good, in place of putBuffer.
+func detach(b *[]byte) []byte {
+	if cap(*b) > pooledBytesMax {
+		return *b
+	}
+	defer putBuffer(b)
+	return bytes.Clone(*b)
 }

@@ -171,7 +171,14 @@ func (s *stream) next() (*[]byte, error) {
 	return response, nil
 }
 
+// A Keeper is a reply that takes its response as it is encoded.
+type Keeper interface{ Keep(encoded []byte) }
+
 func decode(response *[]byte, m any) error {
+	if keeper, ok := m.(Keeper); ok {
+		keeper.Keep(detach(response))
+		return nil
+	}
 	defer putBuffer(response)
 	if err := proto.Unmarshal(*response, m.(proto.Message)); err != nil {
 		return status.Errorf(codes.Internal, "cannot unmarshal the response: %v", err)

@@ -97,7 +97,7 @@ func (m method) forwardUnary(ctx context.Context, request any) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	response := m.response.New().Interface()
+	response := m.newReply()
 	invoke := func() error { return m.cluster.Invoke(ctx, m.path, request, response) }
 	if err = invoke(); m.path == pb.Auth_Authenticate_FullMethodName && foundNoRoom(err) {
 		err = m.signInAgain(ctx, invoke)
@@ -111,6 +111,14 @@ func (m method) forwardUnary(ctx context.Context, request any) (any, error) {
 		m.advertise(ctx, list)
 	}
 	return response, nil
+}
+
+// newReply spares a list from being taken apart and put together again.
+func (m method) newReply() proto.Message {
+	if m.path == pb.KV_Range_FullMethodName {
+		return new(failover.Undecoded)
+	}
+	return m.response.New().Interface()
 }
 
 // inDoubt is the last error of a write that may have been applied.
