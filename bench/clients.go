@@ -55,7 +55,11 @@ func startHAProxy(s *system.System, ctx context.Context) (address string, pid in
 
 // dial returns a new client's connection, with the client's interceptors on it.
 func (k clientKind) dial(endpoints []string) (load.Conn, error) {
-	c, err := k.connect(endpoints)
+	return connOf(k.connect(endpoints))
+}
+
+// connOf returns a new client's connection, which closes the client.
+func connOf(c *clientv3.Client, err error) (load.Conn, error) {
 	if err != nil {
 		return nil, err
 	}

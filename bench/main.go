@@ -38,6 +38,6 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(loadCommand(), compareCommand(), failoverCommand(), deadCommand(), idleCommand(), idleClientsCommand(),
-		heartbeatsCommand(), renewalsCommand(), stormCommand(), retentionCommand(), outageCommand(), plotCommand(), relayCommand(), spreadCommand())
+		heartbeatsCommand(), callsCommand(), stormCommand(), retentionCommand(), outageCommand(), plotCommand(), relayCommand(), spreadCommand())
 	return root
 }

@@ -29,7 +29,7 @@ type report struct {
 	Dead       []*deadRun       `json:"dead,omitempty"`
 	Idle       *idleResult      `json:"idle,omitempty"`
 	Heartbeats []*heartbeatsRun `json:"heartbeats,omitempty"`
-	Renewals   []renewalsRun    `json:"renewals,omitempty"`
+	Calls      []callRun        `json:"calls,omitempty"`
 	Storm      *stormResult     `json:"storm,omitempty"`
 	Retention  *retentionResult `json:"retention,omitempty"`
 }

@@ -179,7 +179,7 @@ func (a *Audience) followDecoded(l *link, call wire.Call) error {
 	}
 	ctx, cancel := context.WithCancel(metadata.NewOutgoingContext(a.ctx, metadata.New(call.Metadata)))
 	defer cancel()
-	stream, err := pb.NewWatchClient(l.conn).Watch(ctx, etcdCallOptions...)
+	stream, err := pb.NewWatchClient(l.conn).Watch(ctx, EtcdCallOptions...)
 	for i := 0; i < len(call.Requests) && err == nil; i++ {
 		err = stream.SendMsg(call.Requests[i])
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -38,12 +39,15 @@ func (s *System) startEtcd(c Config) (err error) {
 	for i, member := range members {
 		name, peer, _ := strings.Cut(member, "=")
 		client, dir := "http://"+s.Endpoints[i], filepath.Join(s.dir, name)
+		if c.TLS {
+			client = "https://" + s.Endpoints[i]
+		}
 		s.dataDirs = append(s.dataDirs, dir)
-		if err := s.spawnNode(name, append(s.launcher(i), c.EtcdBinary, "--name", name, "--data-dir", dir,
+		if err := s.spawnNode(name, slices.Concat(s.launcher(i), []string{c.EtcdBinary, "--name", name, "--data-dir", dir,
 			"--listen-client-urls", client, "--advertise-client-urls", client,
 			"--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer,
 			"--initial-cluster", strings.Join(members, ","),
-			"--quota-backend-bytes", fmt.Sprint(etcdQuotaBytes), "--log-level", "error")...); err != nil {
+			"--quota-backend-bytes", fmt.Sprint(etcdQuotaBytes), "--log-level", "error"}, s.tlsFlags)...); err != nil {
 			return err
 		}
 	}

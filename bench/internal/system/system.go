@@ -5,6 +5,7 @@ package system
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -14,6 +15,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -40,6 +43,8 @@ type Config struct {
 	Machines bool
 	// Cores, unless it is 0, is how many cores each node has to itself. It can use no others.
 	Cores int
+	// TLS has the nodes show their clients a certificate. It does not go with Machines or a proxy.
+	TLS bool
 }
 
 // A Process is one node of a system.
@@ -64,7 +69,9 @@ type System struct {
 	config   Config
 	dir      string
 	dataDirs []string
-	proxy    *process // or nil
+	proxy    *process    // or nil
+	tls      *tls.Config // or nil
+	tlsFlags []string
 }
 
 // Start returns once every node serves.
@@ -79,6 +86,11 @@ func Start(ctx context.Context, name string, c Config) (*System, error) {
 	s := &System{Name: name, config: c, dir: dir}
 	if c.Machines {
 		if err := s.startMachines(ctx); err != nil {
+			return nil, s.Close(err)
+		}
+	}
+	if c.TLS {
+		if s.tlsFlags, err = s.makeCertificate(); err != nil {
 			return nil, s.Close(err)
 		}
 	}
@@ -112,7 +124,7 @@ func (s *System) startCairn(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	for i := range c.Nodes {
-		n, err := s.Cluster.NewNode()
+		n, err := s.Cluster.NewNode(s.tlsFlags...)
 		if err != nil {
 			return err
 		}
@@ -132,30 +144,35 @@ func (s *System) startCairn(ctx context.Context, c Config) (err error) {
 	return nil
 }
 
-// StartProxy runs `cairn proxy` in front of the endpoints, until the system is closed.
+// StartProxy runs `cairn proxy` in front of the endpoints, or etcd's own in front of etcd, until the system is closed.
 func (s *System) StartProxy(ctx context.Context) (address string, pid int, err error) {
-	binary := s.config.Cairn.Binary
-	if binary == "" {
-		if binary, err = cluster.Build(); err != nil {
-			return "", 0, err
-		}
-	}
 	addresses, err := freeAddresses(2)
 	if err != nil {
 		return "", 0, err
 	}
-	s.proxy, err = s.spawn("proxy", binary, "proxy", "--endpoints", strings.Join(s.Endpoints, ","), "--client-listen", addresses[0], "--http-listen", addresses[1])
+	binary, build := s.config.Cairn.Binary, cluster.Build
+	args := []string{"proxy", "--client-listen", addresses[0], "--http-listen", addresses[1]}
+	if s.Name == Etcd {
+		binary, build = s.config.EtcdBinary, buildEtcd
+		args = []string{"grpc-proxy", "start", "--listen-addr", addresses[0], "--advertise-client-url", addresses[0], "--data-dir", filepath.Join(s.dir, "proxy")}
+	}
+	if binary == "" {
+		if binary, err = build(); err != nil {
+			return "", 0, err
+		}
+	}
+	s.proxy, err = s.spawn("proxy", slices.Concat([]string{binary}, args, []string{"--endpoints", strings.Join(s.Endpoints, ",")})...)
 	if err != nil {
 		return "", 0, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	return addresses[0], s.proxy.PID(), awaitServing(ctx, addresses[0])
+	return addresses[0], s.proxy.PID(), s.awaitServing(ctx, addresses[0])
 }
 
-func awaitServing(ctx context.Context, endpoint string) error {
+func (s *System) awaitServing(ctx context.Context, endpoint string) error {
 	return cluster.Await(ctx, endpoint+" to serve", func(ctx context.Context) error {
-		return ask(ctx, endpoint, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("ready")}, new(pb.RangeResponse))
+		return s.ask(ctx, endpoint, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("ready")}, new(pb.RangeResponse))
 	})
 }
 
@@ -184,7 +201,7 @@ func (s *System) AwaitReady(ctx context.Context) error {
 		if i < len(s.Processes) && !s.Processes[i].Running() {
 			return fmt.Errorf("the node at %s has exited", endpoint)
 		}
-		if err := awaitServing(ctx, endpoint); err != nil {
+		if err := s.awaitServing(ctx, endpoint); err != nil {
 			return err
 		}
 	}
@@ -198,7 +215,7 @@ func (s *System) Leader(ctx context.Context) (leader int, err error) {
 	err = cluster.Await(ctx, "a leader", func(ctx context.Context) error {
 		leader = slices.IndexFunc(s.Endpoints, func(endpoint string) bool {
 			var r pb.StatusResponse
-			return ask(ctx, endpoint, pb.Maintenance_Status_FullMethodName, new(pb.StatusRequest), &r) == nil && r.Leader == r.Header.GetMemberId()
+			return s.ask(ctx, endpoint, pb.Maintenance_Status_FullMethodName, new(pb.StatusRequest), &r) == nil && r.Leader == r.Header.GetMemberId()
 		})
 		if leader < 0 {
 			return errors.New("no node says that it leads")
@@ -218,11 +235,11 @@ func (s *System) MoveLeader(ctx context.Context, to int) error {
 			return err
 		}
 		var target pb.StatusResponse
-		if err := ask(ctx, s.Endpoints[to], pb.Maintenance_Status_FullMethodName, new(pb.StatusRequest), &target); err != nil {
+		if err := s.ask(ctx, s.Endpoints[to], pb.Maintenance_Status_FullMethodName, new(pb.StatusRequest), &target); err != nil {
 			return err
 		}
 		request := &pb.MoveLeaderRequest{TargetID: target.Header.GetMemberId()}
-		err = ask(ctx, s.Endpoints[leader], pb.Maintenance_MoveLeader_FullMethodName, request, new(pb.MoveLeaderResponse))
+		err = s.ask(ctx, s.Endpoints[leader], pb.Maintenance_MoveLeader_FullMethodName, request, new(pb.MoveLeaderResponse))
 		return cmp.Or(err, errors.New("it has only been asked"))
 	})
 	if err != nil {
@@ -231,8 +248,12 @@ func (s *System) MoveLeader(ctx context.Context, to int) error {
 	return s.AwaitReady(ctx)
 }
 
-func ask(ctx context.Context, endpoint, method string, request, response any) error {
-	conn, err := load.Dial(endpoint)
+func (s *System) ask(ctx context.Context, endpoint, method string, request, response any) error {
+	var options []grpc.DialOption
+	if s.tls != nil {
+		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(s.tls)))
+	}
+	conn, err := load.Dial(endpoint, options...)
 	if err != nil {
 		return err
 	}
