@@ -1,9 +1,13 @@
 package kubernetes
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,10 +34,9 @@ import (
 // demands every update from it.
 func TestAPIServerRidesThroughLeaderKillsWithoutListingAgain(t *testing.T) {
 	const objects, watchers, kills, updatesPerPhase = 16, 8, 3, 500
-	klog.LogToStderr(false)
-	klog.SetOutput(io.Discard)
 	for _, flag := range []string{"--watch-cache=true", "--watch-cache=false"} {
 		t.Run(flag, func(t *testing.T) {
+			explainEndedWatches(t)
 			cluster := target.Start(t)
 			resource := startAPIServer(t, cluster, flag)
 			for i := range objects {
@@ -74,6 +77,23 @@ func TestAPIServerRidesThroughLeaderKillsWithoutListingAgain(t *testing.T) {
 			t.Logf("%d watches each saw %d updates through %d leader kills", watchers, updates.Load(), kills)
 		})
 	}
+}
+
+// explainEndedWatches has a failed test show why the API server ended watches: because it lost
+// its place in the store, or because it found its own client too slow.
+func explainEndedWatches(t *testing.T) {
+	log, err := os.Create(filepath.Join(t.TempDir(), "apiserver.log"))
+	require.NoError(t, err)
+	klog.LogToStderr(false)
+	klog.SetOutput(log)
+	require.NoError(t, new(klog.Level).Set("1"))
+	t.Cleanup(func() {
+		klog.SetOutput(io.Discard)
+		log.Close()
+		if logged, _ := os.ReadFile(log.Name()); t.Failed() {
+			t.Logf("the API server logged:\n%s", bytes.Join(regexp.MustCompile(`.*(Forcing|Terminating|watch chan error).*`).FindAll(logged, 20), []byte("\n")))
+		}
+	})
 }
 
 // startAPIServer returns a custom resource of a new API server on the cluster.
