@@ -19,6 +19,12 @@ const (
 	shortDivisor               = 16
 	// Less than this is not worth a marking, however little is live.
 	dueBytesMin, dueValuesMin = 2 * segmentBytes, 1 << 15
+	// The work of a marking and its sweep follows what is live, so with those shares alone each write would
+	// pay for five lookups and two copies. Where there is room, new values may therefore come to
+	// slackBytesMax, and garbage to half of that. Most of a segment is then dead before it is swept.
+	slackBytesMax = 1 << 30
+	// The slack takes at most one part in slackShare of the disk's room.
+	slackShare = 8
 
 	// A segment with less than this in use is always rewritten, so that small files don't pile up.
 	liveBytesMin = segmentBytes / 16
@@ -29,7 +35,17 @@ const (
 // Due reports whether a marking is worth its cost.
 func (c *Cache) Due() bool {
 	return c.due.Load() || c.putBytes.Load() > c.dueBytes() ||
-		c.putValues.Load() > max(dueValuesMin, c.index.values.Load()/dueDivisor)
+		c.putValues.Load() > max(dueValuesMin, c.index.values.Load()/dueDivisor, c.slackBytes()/slackBytesPerValue)
+}
+
+// slackBytesPerValue keeps the index of the slack to about a tenth of Options.MemoryBytes, however well values compress.
+const slackBytesPerValue = 400
+
+func (c *Cache) slackBytes() int64 {
+	if c.diskUnusable.Load() {
+		return 0
+	}
+	return min(slackBytesMax, c.options.MemoryBytes, c.roomBytes.Load()/slackShare)
 }
 
 func (c *Cache) dueBytes() int64 {
@@ -37,7 +53,7 @@ func (c *Cache) dueBytes() int64 {
 		return max(pieceBytes, c.index.recordBytes.Load(), c.options.MemoryBytes) / shortDivisor
 	}
 	held := c.index.recordBytes.Load()
-	return max(dueBytesMin, held/shortDivisor, min(held/dueDivisor, c.roomBytes.Load()))
+	return max(dueBytesMin, held/shortDivisor, min(held/dueDivisor, c.roomBytes.Load()), c.slackBytes())
 }
 
 // SpareBytes is Options.DiskFreeBytes for a cache that matters less, and that leaves the log the same
@@ -109,7 +125,7 @@ func (c *Cache) sparsest(segments []*segment, live map[uint32]int64) (chosen []*
 	if c.diskUnusable.Load() {
 		allowed = 0
 	}
-	excess -= max(allowed, liveBytes/shortDivisor)
+	excess -= max(allowed, liveBytes/shortDivisor, c.slackBytes()/2)
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(share(a), share(b)) })
 	for _, s := range segments {
 		if excess > 0 || live[s.number] < liveBytesMin {
