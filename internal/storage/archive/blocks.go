@@ -29,8 +29,9 @@ const (
 	largeBlock = entry.JumpMin
 	// blockMax lasts 19 months at 200,000 writes a second.
 	blockMax = 5 * largeBlock
-	// blockReserve is how near its block's end a history moves on: 83 minutes at that rate.
-	blockReserve = smallBlock / 10
+	// blockReserve is how near its block's end a history moves on. Taking more needs the bucket, so
+	// it must last through an outage: at that rate it does for over six hours.
+	blockReserve = 4_500_000_000
 	// fileStep lies between two snapshot files. It is small, so that one can be saved every few minutes for decades.
 	fileStep = 10_000_000
 	// fileClaimTimeout bounds the wait for the ledger, since a snapshot must not need the bucket.

@@ -247,3 +247,18 @@ func TestAnImportThatIsRunAgainAndAgainUsesUpNoRevisions(t *testing.T) {
 		t.Errorf("it starts at %d: %v", start, err)
 	}
 }
+
+func TestWhatIsLeftOfABlockLastsThroughTheLongestOutageOfTheBusiestCluster(t *testing.T) {
+	const outage = 6 * 60 * 60 * 200_000
+	f := newTestFamily(t)
+	source := f.found(1)
+	r := source.restore()
+	source.restore() // so that r cannot extend its block
+	for range 40 {
+		r.write(smallBlock / 20)
+		ledger, _, err := r.readLedger(t.Context(), r.bucket)
+		if own := must(ledger, err).Own; own[len(own)-1].End-r.used.End < outage {
+			t.Fatalf("at revision %d its blocks are %v", r.used.End, own)
+		}
+	}
+}
