@@ -66,6 +66,22 @@ func TestALongBacklogWaitsOnTheDisksAndDrainsUnderLoad(t *testing.T) {
 	}
 }
 
+func TestADrainOnAFastLinkKeepsAnEvenPace(t *testing.T) {
+	p := spillPlan(3)
+	p.bucketLatency = ms
+	tellWithOutageLease(t, p, func(w *world) {
+		heal := bucketOutage(w, nil)
+		w.spillFor(32 * second)
+		shown := w.shown
+		heal()
+		w.runFor(2 * second)
+		w.expect(w.head.Tip.Index < shown, "the backlog is not sent all at once")
+		w.runFor(6 * second)
+		w.expect(w.head.Tip.Index >= shown, "it goes several times as fast as it came")
+		w.awaitDrained()
+	})
+}
+
 func TestAFollowerThatWasAwayCatchesUpFromTheLeadersSpill(t *testing.T) {
 	tellWithOutageLease(t, spillPlan(3), func(w *world) {
 		heal, followers := bucketOutage(w, nil), w.others(w.holder())

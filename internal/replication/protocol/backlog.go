@@ -14,11 +14,17 @@ import (
 // drains even if the writes could fill the link, and a drain that is faster builds up slack for its hiccups.
 const drainShare = 4
 
+// On a fast link a drain would take the disk and the processors from the writes, a window of chunks at a time.
+// So unless somebody waits for the bucket its chunks go at an even pace: drainSpeed times as fast as they were
+// written, or drainChunks of ChunkBytes in each FlushInterval if that is faster.
+const drainSpeed, drainChunks = 8, 2
+
 // backlog is what a leader knows of the backlog on the disks.
 type backlog struct {
-	excused   int64 // of the spill's size
-	spilled   int64 // the spill's size at the last step
-	disksFull bool  // this node, or too many voters, can spill no more
+	excused   int64    // of the spill's size
+	spilled   int64    // the spill's size at the last step
+	disksFull bool     // this node, or too many voters, can spill no more
+	drainAt   MonoTime // when the pace allows the next spilled chunk
 }
 
 // backlogBytes returns the size of the records that count toward BacklogBytes.
@@ -83,7 +89,7 @@ func (l *leader) disksLackRoom() bool {
 }
 
 // cutSpilled uploads the spilled chunks that follow the last one cut, and reports whether none is left.
-func (l *leader) cutSpilled() bool {
+func (l *leader) cutSpilled(urgent bool) bool {
 	for {
 		c, ok := l.spill.chunkAfter(l.cut.Index)
 		if !ok {
@@ -93,8 +99,22 @@ func (l *leader) cutSpilled() bool {
 		if len(l.uploads) >= uploadsMax || !l.hasRoom(c.uploadSize()) || l.uploading() >= l.BacklogBytes {
 			return false
 		}
+		if !urgent && l.now < l.backlog.drainAt {
+			return false
+		}
+		// Steps come only so often, so the pace makes up for a little lateness. It saves up no debt.
+		l.backlog.drainAt = min(max(l.backlog.drainAt, l.now-l.Heartbeat/4), l.now) + l.drainPause(c)
 		l.send(l.cutFromSpill(c))
 	}
+}
+
+// drainPause returns the time that a chunk takes of a drain.
+func (l *leader) drainPause(c spilledChunk) time.Duration {
+	pause := time.Duration(float64(l.FlushInterval) * float64(c.Bytes) / float64(drainChunks*l.ChunkBytes))
+	if next, ok := l.spill.chunkAfter(c.Last.Index); ok {
+		pause = min(pause, max(0, time.Duration(next.Wall-c.Wall)*time.Millisecond/drainSpeed))
+	}
+	return pause
 }
 
 // uploadSize counts a chunk twice, since it is in memory as a file and as an object.

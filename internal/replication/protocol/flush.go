@@ -74,7 +74,7 @@ func (l *leader) flush() {
 	l.releaseUploads()
 	// The opening entry goes with what was inherited, or the first commit by the bucket would take two heads.
 	if l.mayUpload() && l.opened() {
-		allSent := l.resend() && l.cutSpilled()
+		allSent := l.resend() && l.cutSpilled(urgent)
 		if urgent && l.fitsInHead() {
 			l.cutInline()
 		} else if allSent {
