@@ -56,15 +56,20 @@ type index struct {
 }
 
 type shard struct {
-	mu      sync.Mutex // guards the maps
-	slots   map[key]slot
-	records map[key][]byte // of the slots that are inMemory
+	mu    sync.Mutex // guards the rest
+	slots table
+	// records has those of the slots that are inMemory, at their offsets. vacant lists the places that are nil.
+	records [][]byte
+	vacant  []uint32
 }
 
-func (x *index) init(memoryBytesMax int64) {
-	x.memoryBytesMax = memoryBytesMax
-	for i := range x.shards {
-		x.shards[i].slots, x.shards[i].records = map[key]slot{}, map[key][]byte{}
+// touchedKeys is how many keys are best touched at a time, before they are looked up.
+const touchedKeys = 32
+
+// touch makes the next lookups of a few keys quicker.
+func (x *index) touch(keys []key) {
+	for _, k := range keys {
+		x.shards[k[0]].slots.touch(k)
 	}
 }
 
@@ -78,16 +83,20 @@ func (x *index) lock(k key) *shard {
 func (x *index) find(k key) (location, []byte) {
 	s := x.lock(k)
 	defer s.mu.Unlock()
-	return s.slots[k].location(), s.records[k]
+	p := s.slots.get(k).location()
+	if p.segment == inMemory {
+		return p, s.records[p.offset]
+	}
+	return p, nil
 }
 
 // mark brings a key's mark up to date, and returns its place.
 func (x *index) mark(k key) location {
 	s := x.lock(k)
 	defer s.mu.Unlock()
-	p := s.slots[k].location()
+	p := s.slots.get(k).location()
 	if p != nowhere {
-		s.slots[k] = slotOf(p, uint8(x.markings.Load()))
+		s.slots.set(k, slotOf(p, uint8(x.markings.Load())))
 	}
 	return p
 }
@@ -110,34 +119,47 @@ func (x *index) put(k key, record []byte) bool {
 	record = bytes.Clone(record)
 	s := x.lock(k)
 	defer s.mu.Unlock()
-	x.setLocked(s, k, nowhere, location{inMemory, 0, uint32(len(record))})
-	s.records[k] = record
+	if len(s.vacant) == 0 {
+		s.records, s.vacant = append(s.records, nil), append(s.vacant, uint32(len(s.records)))
+	}
+	offset := s.vacant[len(s.vacant)-1]
+	s.records[offset], s.vacant = record, s.vacant[:len(s.vacant)-1]
+	x.setLocked(s, k, nowhere, location{inMemory, offset, uint32(len(record))})
 	return true
 }
 
 func (x *index) setLocked(s *shard, k key, from, to location) bool {
-	old, found := s.slots[k]
+	old := s.slots.get(k)
 	mark := old.mark()
 	if from == nowhere {
 		mark = uint8(x.markings.Load())
 	} else if from != old.location() {
 		return false
 	}
-	if old.segment == inMemory {
-		delete(s.records, k)
-		x.memoryBytes.Add(-int64(old.length) - memoryOverheadBytes)
-	}
-	x.recordBytes.Add(int64(to.length) - int64(old.length))
 	if to == nowhere {
-		delete(s.slots, k)
-		x.values.Add(-1)
-		return true
+		s.slots.delete(k)
+	} else {
+		s.slots.set(k, slotOf(to, mark))
 	}
-	s.slots[k] = slotOf(to, mark)
-	if !found {
-		x.values.Add(1)
-	}
+	x.replace(s, old.location(), to)
 	return true
+}
+
+// replace accounts for a key's move. Either place may be nowhere.
+func (x *index) replace(s *shard, from, to location) {
+	if from.segment == inMemory {
+		s.records[from.offset], s.vacant = nil, append(s.vacant, from.offset)
+		x.memoryBytes.Add(-int64(from.length) - memoryOverheadBytes)
+	}
+	if from.length != to.length {
+		x.recordBytes.Add(int64(to.length) - int64(from.length))
+	}
+	switch {
+	case from == nowhere:
+		x.values.Add(1)
+	case to == nowhere:
+		x.values.Add(-1)
+	}
 }
 
 // filter visits every key, and forgets those that keep turns down. keep runs under a shard's lock.
@@ -145,12 +167,14 @@ func (x *index) filter(keep func(key, slot) bool) {
 	for i := range x.shards {
 		s := &x.shards[i]
 		s.mu.Lock()
-		busy := len(s.slots) > yieldSlots
-		for k, at := range s.slots {
-			if !keep(k, at) {
-				x.setLocked(s, k, at.location(), nowhere)
+		busy := s.slots.used > yieldSlots
+		s.slots.filter(func(k key, at slot) bool {
+			kept := keep(k, at)
+			if !kept {
+				x.replace(s, at.location(), nowhere)
 			}
-		}
+			return kept
+		})
 		s.mu.Unlock()
 		if busy {
 			yield.Yield()

@@ -565,3 +565,27 @@ func TestFillWaitsOnlyOnceForADiskThatHangs(t *testing.T) {
 		wantHits(t, c, 0, 1000, 1000)
 	})
 }
+
+// BenchmarkHeartbeats replaces values of 430 bytes at random, among 700,000, with all the marking and sweeping that this takes.
+func BenchmarkHeartbeats(b *testing.B) {
+	c, _ := start(b, Options{Dir: b.TempDir(), MemoryBytes: 1 << 30})
+	live, batch := make([]entry.ValueID, 700_000), make([]*entry.KeyValue, 256)
+	value := entry.ValueAt(0, make([]byte, 430))
+	for i := range batch {
+		batch[i] = &entry.KeyValue{Value: value}
+	}
+	for revision := int64(0); revision < int64(b.N); {
+		for _, kv := range batch {
+			revision++
+			kv.ModRevision = revision
+			live[rand.N(len(live))] = kv.ValueID()
+		}
+		if c.PutAll(batch); c.Due() {
+			marking := c.Mark()
+			for _, id := range live {
+				marking.Keep(id)
+			}
+			marking.Sweep(b.Context())
+		}
+	}
+}

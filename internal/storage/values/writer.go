@@ -83,7 +83,10 @@ func (c *Cache) drain() {
 	if c.diskUnusable.Load() {
 		return
 	}
-	for _, k := range keys {
+	for i, k := range keys {
+		if i%touchedKeys == 0 {
+			c.index.touch(keys[i:min(i+touchedKeys, len(keys))])
+		}
 		if p, record := c.index.find(k); record != nil && !c.writer.add(k, p, record) {
 			return
 		}
