@@ -27,10 +27,12 @@ type announceRules struct {
 	putBackOnce   bool // or else any number of times
 	byQuorum      bool // a winner can have a quorum without the old leader
 	quorumVouches bool // the leader may skip the records if its voters have not sealed
+	oldLeader     bool // it is of v0.2.0, and so takes no notice
 
 	readsBesideNotice, ignoresNotices, hasNoWindow, servesOnNotice       bool
 	trustsReplacedNotice, readsOnlyHolder, trustsSealedQuorum, sendsNone bool
 	outvotesAnyRival, needsNoQuorum                                      bool
+	givesNoticeToOld, noticeTellsOfNoHead                                bool
 }
 
 type announcer struct {
@@ -129,6 +131,11 @@ func (r announceRules) passes(s *announceState, p, passed int8, waited bool) boo
 	if r.readsOnlyHolder && p > 0 && q != max(s.process[p].base-1, 0) {
 		return true
 	}
+	if r.oldLeader && p == 0 {
+		// All that it sees of a notice is the mark of the head that was bid over.
+		over, ours := s.headAt(s.process[q].base), s.headAt(p+1)
+		return !s.opposes(q, p+1) && (!s.notices[q] || r.noticeTellsOfNoHead || over.Mark().Check(&ours) == nil)
+	}
 	outvoted := s.process[p].followed && (s.process[p].base == s.process[q].base || r.outvotesAnyRival)
 	return !s.opposes(q, p+1) && (!s.notices[q] || waited || outvoted || r.ignoresNotices)
 }
@@ -157,7 +164,8 @@ func (r announceRules) announcing(s *announceState, p int8, step announceStep) {
 
 func (r announceRules) givingNotice(s *announceState, p int8, step announceStep) {
 	a := s.process[p]
-	step(p, "lands its notice", a.sent && !a.noticeLanded && !a.told, func(n *announceState, a *announcer) { a.noticeLanded, n.notices[p] = true, !r.sendsNone })
+	heardHolder := !r.oldLeader || a.base > 1 || r.givesNoticeToOld
+	step(p, "lands its notice", heardHolder && a.sent && !a.noticeLanded && !a.told, func(n *announceState, a *announcer) { a.noticeLanded, n.notices[p] = true, !r.sendsNone })
 	step(p, "has its notice replaced by a namesake", p == 1 && s.notices[p], func(n *announceState, a *announcer) { n.notices[p], a.putFailed = false, true })
 	step(p, "comes to the end of its window", a.landed, func(_ *announceState, a *announcer) { a.windowOver = true })
 	// Each head has voters of its own, of which a quorum follows one winner.
@@ -217,7 +225,7 @@ func violatesAnnouncements(s *announceState) bool { return s.violation() != "" }
 func TestAnnouncementsKeepOneHistoryThoughHeadsArePutBack(t *testing.T) {
 	t.Parallel()
 	// A leader that a quorum vouches for reads only the head, and so relies on that not being put back twice in half a second.
-	for _, r := range []announceRules{{}, {byQuorum: true}, {putBackOnce: true, quorumVouches: true}} {
+	for _, r := range []announceRules{{}, {byQuorum: true}, {putBackOnce: true, quorumVouches: true}, {oldLeader: true}} {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			r.skipIfLong(t)
@@ -247,16 +255,18 @@ func TestANoticeSavesATripAndStopsNobodyForGood(t *testing.T) {
 func TestEachMistakeInAnnouncementsIsCaught(t *testing.T) {
 	t.Parallel()
 	for name, r := range map[string]announceRules{
-		"the record and the read go together, with no notice": {sendsNone: true},
-		"the records are read beside the bid":                 {readsBesideNotice: true},
-		"a quorum outvotes a rival with other voters":         {byQuorum: true, outvotesAnyRival: true},
-		"a winner that is outvoted goes by its early read":    {byQuorum: true, needsNoQuorum: true},
-		"an announcer takes no notice":                        {ignoresNotices: true},
-		"an early read is good for ever":                      {hasNoWindow: true},
-		"a notice stands for the win":                         {servesOnNotice: true},
-		"a notice counts though it was replaced":              {trustsReplacedNotice: true},
-		"a winner reads only its predecessor's record":        {readsOnlyHolder: true},
-		"a quorum that was heard before the put vouches":      {quorumVouches: true, trustsSealedQuorum: true},
+		"the record and the read go together, with no notice":   {sendsNone: true},
+		"the records are read beside the bid":                   {readsBesideNotice: true},
+		"a quorum outvotes a rival with other voters":           {byQuorum: true, outvotesAnyRival: true},
+		"a winner that is outvoted goes by its early read":      {byQuorum: true, needsNoQuorum: true},
+		"an announcer takes no notice":                          {ignoresNotices: true},
+		"an early read is good for ever":                        {hasNoWindow: true},
+		"a notice stands for the win":                           {servesOnNotice: true},
+		"a notice counts though it was replaced":                {trustsReplacedNotice: true},
+		"a winner reads only its predecessor's record":          {readsOnlyHolder: true},
+		"a notice is given over the head of a leader of v0.2.0": {oldLeader: true, givesNoticeToOld: true},
+		"a notice does not tell of the head that was bid over":  {oldLeader: true, noticeTellsOfNoHead: true},
+		"a quorum that was heard before the put vouches":        {quorumVouches: true, trustsSealedQuorum: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

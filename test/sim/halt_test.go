@@ -6,20 +6,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
-
-// replaceHead does what an operator might. The zero Version deletes the head.
-func (w *world) replaceHead(v head.Version) {
-	w.say("", "THE HEAD BECOMES %s", describeHead(&v))
-	w.headLost, w.head = true, v
-	err := w.objects.Delete(context.Background(), "head")
-	if v.Counter != 0 {
-		w.head.ETag, err = w.objects.Put(context.Background(), "head", v.Encode(), bucket.Condition{})
-	}
-	w.expect(err == nil, "the head can be replaced")
-}
 
 func TestNodesHaltWhileTheHeadIsLostAndGoOnWhenItIsBack(t *testing.T) {
 	for _, replicas := range []int{1, 3} {

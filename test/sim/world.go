@@ -48,6 +48,7 @@ type world struct {
 	network
 	storage
 	history
+	branches
 	clients
 	faults
 }

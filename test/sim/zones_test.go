@@ -151,3 +151,21 @@ func TestANodeWithAWrongZoneCostsNoSeatAndMovesNoVoters(t *testing.T) {
 		})
 	}
 }
+
+// The voters change twice for each node, and the zone goes at any moment of that.
+func TestAZoneThatIsDestroyedAmidARollingRestartTakesNoWriteWithIt(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
+			p := usualPlan(5, replicas)
+			p.zones, p.requestGap = [nodesMax]string{"x", "x", "y", "y", "z"}, 20*ms
+			tell(t, p, func(w *world) {
+				restarted := pick(w.dice, w.nodes...)
+				restarted.stop(restarted.start)
+				w.runFor(w.between(50*ms, 2*second))
+				replace := wholeZone(destruction)(w, pick(w.dice, w.holder(), pick(w.dice, w.nodes...)))
+				w.runFor(3 * second)
+				replace()
+			})
+		})
+	}
+}
