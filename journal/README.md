@@ -248,6 +248,8 @@ Each is true of the commits that it names.
 - [485](485-a-second-reading-of-takeovers-and-renewals.md) A second reading of the quicker takeover, and of renewals from memory
 - [495](495-checks-of-the-redesign.md) The promises, checked from outside after the redesign
 - [510](510-the-redesign-at-full-size.md) The redesign at full size, and what failed on the way
+- [580](580-putting-heads-back-at-random.md) Trying to break notices, renewals and zones: heads are put back at random
+- [582](582-the-stalls-that-a-takeover-reaches.md) A read that was never answered, a follower that was too quick, and the stalls that stay
 - [490](490-a-refusal-and-a-slow-round-trip.md) Tools refuse a head that was rolled back, and peers wait two seconds to connect
 - [460](460-the-outage-lease.md) A quorum confirms writes for six hours without the bucket
 - [461](461-the-backlog-on-the-disk.md) The backlog waits on the disks, as chunks
@@ -459,7 +461,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F89](bug-F89-a-restore-to-the-next-second.md) A restore to a moment less than a second ahead lacked the writes until then
 - [F95](bug-F95-a-name-that-no-snapshot-holds.md) A role with a very long name made `etcdctl snapshot save` fail
 - [F56](bug-F56-voters-with-full-disks.md) A new cluster makes voters of nodes whose disks are full
-- [R12](bug-R12-a-head-outlasts-its-lease.md) Without a quorum and on a very slow bucket, each head outlasts its own lease (narrowed, and open)
+- [R12](bug-R12-a-head-outlasts-its-lease.md) Without a quorum and on a very slow bucket, each head outlasts its own lease
 - [R10, R11](bug-R10-a-third-bid.md) A takeover after a head was put back lost writes that only the voters held
 - [F96](bug-F96-only-the-head-cannot-be-put.md) Reads stop if only the head cannot be put (open)
 - [F81](bug-F81-a-refusal-that-nobody-heard.md) After 7 s without a leader, Python's and npm's new watches were dead, with no error
@@ -479,7 +481,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F100](bug-F100-a-stale-token-taken-for-success.md) After a new password, python3-etcd3 watched again and silently got nothing (narrowed, and open)
 - [F102](bug-F102-renewals-that-go-alone.md) With users, a stall can start an overload in which held leases expire (closed by [455](455-renewals-leave-the-log.md))
 - [F103](bug-F103-a-winner-that-went-on-bidding.md) A winner that heard late of its win held up its own record
-- [F104](bug-F104-a-deaf-follower-wins-the-race.md) With two voters, a follower that cannot hear the leader can depose it (open)
+- [F104](bug-F104-a-deaf-follower-wins-the-race.md) With two voters, a follower that cannot hear the leader can depose it
 - [M12](bug-M12-two-true-verdicts.md) A test of the benchmark's checker got another true verdict
 - [F110](bug-F110-one-forbidden-lease.md) One lease that its user might not renew made the others expire
 - [F111](bug-F111-a-notice-that-repeats-an-event.md) Through the proxy, etcd's client 3.4 got an event twice
@@ -493,5 +495,5 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F119](bug-F119-young-history-after-an-outage.md) After a long outage of the bucket, revisions of a few seconds were compacted
 - [F120](bug-F120-one-bad-read-of-the-head.md) One read of the head that changed on the way halted a node
 - [F121](bug-F121-uploads-of-an-ended-epoch.md) A deposed leader's uploads kept their memory
-- [F122](bug-F122-a-slow-replay-of-small-chunks.md) A node that replayed many small chunks was not ready in time (open)
+- [F122](bug-F122-a-slow-replay-of-small-chunks.md) A node that replayed many small chunks was not ready in time (the simulation's fault)
 - [J27](bug-J27-a-put-that-changed-on-the-way.md) One bit that changed on the way to the bucket lost a confirmed write

@@ -1,4 +1,6 @@
-# F104: With two voters, a follower that cannot hear the leader can depose it (open)
+Mended by [582](582-the-stalls-that-a-takeover-reaches.md).
+
+# F104: With two voters, a follower that cannot hear the leader can depose it
 
 **Found by** seed 72072876 of the simulation, one of 100,000.
 

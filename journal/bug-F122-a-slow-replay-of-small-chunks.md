@@ -1,4 +1,6 @@
-# F122: A node that replayed many small chunks was not ready in time (open)
+Closed by [582](582-the-stalls-that-a-takeover-reaches.md): no real node does this.
+
+# F122: A node that replayed many small chunks was not ready in time
 
 **Found by** seed 76000528 of the simulation, one of 100,000. It fails at 2b1ef41 too, and was not seen with real processes.
 

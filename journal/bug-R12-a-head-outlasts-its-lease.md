@@ -1,6 +1,8 @@
+Mended by [582](582-the-stalls-that-a-takeover-reaches.md).
+
 Narrowed again by [440](440-a-takeover-in-two-trips.md).
 
-# R12: Without a quorum and on a very slow bucket, each head outlasts its own lease (narrowed, and open)
+# R12: Without a quorum and on a very slow bucket, each head outlasts its own lease
 
 **Found by** `TestALeaderThatConfirmsWritesThroughASlowBucketSaysThatItLeads`, one of whose ten seeds failed once [R10](bug-R10-a-third-bid.md) had changed the dice.
 The story had passed by luck: before R10, 48 of 300 seeds failed.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestALeaderThatIsCutOffFromEverythingAndItsFollowerSayThatThereIsNoLeader(t *testing.T) {
@@ -113,7 +111,6 @@ func TestALeaderThatLosesItsQuorumConfirmsWritesWithinAMinuteThoughTheBucketIsSl
 }
 
 func TestALeaderThatLosesItsQuorumConfirmsWritesThoughEachRequestTakesAThirdOfALease(t *testing.T) {
-	known.SlowBug(t, "R12", "no progress in 1m0s")
 	tellOfALoneLeader(t, 5*second)
 }
 
@@ -198,4 +195,21 @@ func TestTheRecordInTheBucketTellsOfEveryWriteThatTheBucketAloneConfirmed(t *tes
 			})
 		})
 	}
+}
+
+// Its node sends the read again every three seconds, and each copy waits for the records and the head.
+func TestAReadIsAnsweredThoughTheBucketTakesLongerToVouchForItThanItsNodeWaits(t *testing.T) {
+	tell(t, rollbackPlan(3), func(w *world) {
+		leader := w.holder()
+		w.idle = true
+		w.runFor(3 * second)
+		leader.weather.slowReplies = 5 * second
+		resume, answered := pauseOthers(w, leader), false
+		leader.process.read(ages, func() { answered = true })
+		w.runFor(25 * second)
+		w.expect(answered, "the read is answered")
+		w.clearWeather()
+		resume()
+		w.idle = false
+	})
 }

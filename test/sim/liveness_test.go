@@ -65,16 +65,16 @@ func TestALeaderThatIsOnlyBusyIsGivenLonger(t *testing.T) {
 
 // A process that has stalled must read the records and the head before it may bid.
 func TestAFollowersOldStallDoesNotSlowItsTakeover(t *testing.T) {
-	tellOfAKillAfterStalls(t, (*world).expectFailover)
+	tellOfAKillAfterStalls(t, func(*world) {}, (*world).expectFailover)
 }
 
-// It shows only if the leader dies during a put of the head, so that the first bid is from a stale one.
+// The leader dies during a put of the head, so that the first bid is from a stale one.
 func TestAFailoverAfterAKillIsAsQuickAsBeforeWinnersAnnouncedThemselves(t *testing.T) {
 	known.SlowBug(t, "C3", "no write was confirmed for")
-	tellOfAKillAfterStalls(t, (*world).expectGap)
+	tellOfAKillAfterStalls(t, (*world).duringAPut, (*world).expectGap)
 }
 
-func tellOfAKillAfterStalls(t *testing.T, expectGap func(w *world, d, limit time.Duration)) {
+func tellOfAKillAfterStalls(t *testing.T, wait func(*world), expectGap func(w *world, d, limit time.Duration)) {
 	tell(t, usualPlan(3, 3), func(w *world) {
 		old := w.holder()
 		for _, n := range w.others(old) {
@@ -83,6 +83,7 @@ func tellOfAKillAfterStalls(t *testing.T, expectGap func(w *world, d, limit time
 			n.process.resume()
 			w.runFor(3 * second)
 		}
+		wait(w)
 		w.longestGap = 0
 		old.kill()
 		expectGap(w, 3*second, 250*ms)

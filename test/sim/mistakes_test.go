@@ -22,6 +22,8 @@ type mistake struct {
 	seed uint64
 	// story catches it instead, where chance would need too many seeds.
 	story string
+	// search is the test whose seeds are searched, unless that is TestSeeds.
+	search string
 }
 
 // An edit replaces text that occurs once in a file under internal/.
@@ -228,6 +230,14 @@ var mistakes = []mistake{
 		{"replication/protocol/notice.go", " && l.toldAt <= l.since+noticeWindow", ""}}},
 	{name: "a notice is never waited out", story: "TestALeaderGoesOnAloneThoughABidder", edits: []edit{
 		{"replication/protocol/directory.go", "toldOfEpoch && noticesOver", "false && noticesOver"}}},
+	{name: "a notice stands for the win", search: "TestPutBackSeeds", seed: 295, edits: []edit{
+		{"replication/protocol/notice.go", " && l.told.Counter >= w.counter && l.toldAt <= l.since+noticeWindow", ""}}},
+	{name: "a bid is made over the head before a silent leader's last", story: "TestALeaderThatFallsSilentDuringAPut", edits: []edit{
+		{"replication/protocol/leaderless.go", "return m.headMoving && ", "return false && "}}},
+	{name: "a head that moves is no sign of life", story: "TestAFollowerThatCannotHearItsOnlyOtherVoter", edits: []edit{
+		{"replication/protocol/leaderless.go", ", m.headSince) + m.timeToDropVoter()", ") + m.timeToDropVoter()"}}},
+	{name: "only the last copy of a read counts", story: "TestAReadIsAnsweredThoughTheBucketTakesLonger", edits: []edit{
+		{"replication/replica/origin.go", "r.repeatReads(now - r.BucketTimeout)", ""}}},
 	{name: "a bidder gives no notice", story: "TestAWinnerThatGaveNotice", edits: []edit{
 		{"replication/protocol/takeover.go", "m.giveNotice()", ""}}},
 	{name: "a record is remembered whatever its ETag", story: "TestNobodyTakesOverFromAWholePrefix", edits: []edit{
@@ -447,7 +457,7 @@ func TestEachMistakeIsCaught(t *testing.T) {
 			if m.story != "" {
 				args = append(args, "-run", m.story)
 			} else {
-				args = append(args, "-run", "TestSeeds", "-failures=1", fmt.Sprint("-first=", m.seed), fmt.Sprint("-seeds=", searchSeeds))
+				args = append(args, "-run", cmp.Or(m.search, "TestSeeds"), "-failures=1", fmt.Sprint("-first=", m.seed), fmt.Sprint("-seeds=", searchSeeds))
 			}
 			output, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
 			caught := verdict.FindSubmatch(output)

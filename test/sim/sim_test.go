@@ -13,8 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 var (
@@ -68,8 +66,6 @@ func drawWorld(seed uint64, trace io.Writer, adjust func(*plan)) *world {
 	return w
 }
 
-func withoutOutageLease(p *plan) { p.outageLease = 0 }
-
 func TestSeeds(t *testing.T) { runSeeds(t, seedsToRun(), runSeed) }
 
 func runSeeds(t *testing.T, seeds uint64, runSeed func(uint64, io.Writer) (*world, error)) {
@@ -113,9 +109,8 @@ func TestASeedReplaysIdentically(t *testing.T) {
 	}
 }
 
-// Two puts fit within the follower's wait, but not with their announcements.
+// Two puts fit within the follower's wait, but not with their announcements. So the wait starts again at each.
 func TestAFollowerThatCannotHearItsOnlyOtherVoterDoesNotDeposeIt(t *testing.T) {
-	known.SlowBug(t, "F104", "not so: the leader stays")
 	p := usualPlan(2, 3)
 	p.config.BucketTimeout, p.bucketLatency, p.requestGap = second, 350*ms, 25*ms
 	tell(t, p, func(w *world) {
@@ -124,12 +119,4 @@ func TestAFollowerThatCannotHearItsOnlyOtherVoterDoesNotDeposeIt(t *testing.T) {
 		w.expect(w.head.Epoch == epoch, "the leader stays")
 		heal()
 	})
-}
-
-// Any change of the dice may hide this.
-func TestANodeThatReplaysManySmallChunksIsReadyWithinAMinute(t *testing.T) {
-	known.SlowBug(t, "F122", "d is not ready")
-	if err := drawWorld(76000528, nil, withoutOutageLease).play(swarm); err != nil {
-		t.Fatal(err)
-	}
 }

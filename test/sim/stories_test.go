@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"io"
 	"os"
@@ -9,18 +10,17 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // tellings is how many seeds each story is told with. They vary only latencies
 // and requests. Times here are simulated, and so the same on every machine.
-const tellings = 10
+var tellings = flag.Uint64("tellings", 10, "how many seeds each story is told with")
 
 // tell starts a cluster under load, runs the story, and requires health after it.
 func tell(t *testing.T, p plan, story func(w *world)) {
 	t.Parallel()
 	var gaps []time.Duration
-	for seed := uint64(1); seed <= tellings && (seed == 1 || !hurried()); seed++ {
+	for seed := uint64(1); seed <= *tellings && (seed == 1 || !hurried()); seed++ {
 		var trace io.Writer
 		if seed == *oneSeed {
 			trace = os.Stdout
@@ -385,7 +385,6 @@ func TestOfTwoVotersAFollowerWaitsJustLongEnoughToLearnThatItIsTheOneCutOff(t *t
 }
 
 func TestOfTwoVotersAFailoverIsAsQuickAsBeforeWinnersAnnouncedThemselves(t *testing.T) {
-	known.SlowBug(t, "C3", "no write was confirmed for")
 	tellOfTwoVoters(t, 0)
 }
 

@@ -201,3 +201,33 @@ func TestNobodyTakesOverFromAWholePrefixThatIsPutBackWhileALearnerKnowsBetter(t 
 		w.forked = true
 	})
 }
+
+// duringAPut runs to some moment of the leader's next put of the head.
+func (w *world) duringAPut() {
+	p := w.holder().process
+	w.runFor(4 * second) // by when it seldom puts its record as well
+	w.afterRenewal()
+	w.finely("the leader puts the head", func() bool { return p.headPuts[headKey{w.head.Counter + 1, w.head.Epoch}] != 0 })
+	w.runFor(w.about(w.bucketLatency / 2))
+}
+
+// The followers have read that head by the time that they give the leader up.
+func TestALeaderThatFallsSilentDuringAPutOfTheHeadCostsNoBid(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.duringAPut()
+		old := w.holder()
+		old.losePower()
+		w.expectGap(3*second, 490*ms)
+		old.start()
+	})
+}
+
+func TestALeaderThatIsKilledDuringAPutOfTheHeadCostsOneMoreTrip(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		w.duringAPut()
+		old := w.holder()
+		old.kill()
+		w.expectGap(3*second, 350*ms)
+		old.start()
+	})
+}

@@ -33,6 +33,19 @@ func read[T any](m *Machine, awaited bool, request func(func(T, error)), done fu
 	})
 }
 
+// headAwaited reports whether clients are waiting, or soon will be, for what a read of the head would show.
+func (m *Machine) headAwaited() bool {
+	if l := m.leader; l != nil {
+		return l.announcing() || l.heldUp()
+	}
+	return m.vacancy != nil && m.put != nil && m.put.outbid || m.chasesHead()
+}
+
+// heldUp reports whether writes can be confirmed only by the bucket, and wait for a read that ends a lapse or settles a put.
+func (l *leader) heldUp() bool {
+	return !l.quorumActive() && (!l.leased() || l.put != nil && l.putOverdue())
+}
+
 // readPause returns the least time between one read and the next of its kind.
 func (m *Machine) readPause() time.Duration {
 	return min(time.Duration(m.readFailures)*m.Heartbeat/2, m.commonSilence)

@@ -87,6 +87,18 @@ func (m *Machine) seekLeader() {
 	}
 }
 
+// chasesHead reports whether a takeover is near whose bid would lose to the leader's last put. No
+// bid can be made over that head without its ETag, so it is read while the silence is still being timed.
+func (m *Machine) chasesHead() bool {
+	return m.headMoving && m.lateSince != 0 && m.now < m.lateSince+m.commonSilence && m.head.Voters.Names(m.Self.Name)
+}
+
+func (m *Machine) chaseHead() {
+	if m.chasesHead() && m.now >= m.headReads.sent+max(2*m.Heartbeat, m.readPause()) {
+		m.readHeadNow()
+	}
+}
+
 func (m *Machine) eligible() bool {
 	return !m.restore.needed && !m.tooSmall(m.Self) && m.now >= m.outUntil && (!m.departure.requested || m.needed())
 }
@@ -143,7 +155,8 @@ func (m *Machine) agreed(v *leaderless) bool {
 	// One seal is enough, so this node may only be cut off. If it is, a live
 	// leader drops it from the voters in the time that it waits here.
 	// The silence began before the vacancy, but a broken stream cuts a long timeout short.
-	v.droppedAt = v.since - min(m.LeaderTimeout, m.commonSilence) + m.timeToDropVoter()
+	// A head that moves shows that the leader lives, however many trips it needs for that.
+	v.droppedAt = max(v.since-min(m.LeaderTimeout, m.commonSilence), m.headSince) + m.timeToDropVoter()
 	return !m.anyHearsLeader(false) && (m.holderGone() || m.anyHearsLeader(true) || m.now >= v.droppedAt)
 }
 
@@ -157,10 +170,10 @@ func (m *Machine) votersLost() (count int) {
 	return count
 }
 
-// timeToDropVoter returns how long a leader may take to leave a silent voter out
-// of the head, where one seal is enough: see voterTimeout and wantedVoters.
+// timeToDropVoter returns how long a leader may take to leave a silent voter out of the head, or
+// else to put some other head, where one seal is enough: see voterTimeout and wantedVoters.
 func (m *Machine) timeToDropVoter() MonoTime {
-	puts := m.BucketTimeout * 5 / 6 // of a chunk and then the head; with the defaults, 2.5 s
+	puts := m.BucketTimeout * 2 / 3 // of a chunk and then the head; with the defaults, 2 s
 	if len(m.head.Voters) == 2 {
 		return 2*m.commonSilence + puts
 	}

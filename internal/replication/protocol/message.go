@@ -31,6 +31,7 @@ type Append struct {
 	Accepting bool // writes are being taken
 	Ailing    bool // the leader cannot write to the bucket
 	Adrift    bool // the leader reaches neither its voters nor the bucket
+	Putting   bool // a put of the head is in doubt, so the follower's copy may be stale
 	Standing  MemberState
 }
 

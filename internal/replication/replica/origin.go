@@ -192,6 +192,9 @@ func (r *Replica) dispatch() (sent bool) {
 		if r.linkIsSlow(now - r.BucketTimeout) {
 			r.forwardBytes = r.WindowBytes / forwardMinShare
 		}
+		if !renewalsOnly {
+			r.repeatReads(now - r.BucketTimeout)
+		}
 		r.requeueSent(now - r.BucketTimeout)
 	}
 	if route.Leader == "" {
@@ -273,16 +276,32 @@ func (r *Replica) growForwardLimit(c *Call) {
 	}
 }
 
-// requeueSent takes back the calls that were sent no later than a given time.
-func (r *Replica) requeueSent(sentBy protocol.MonoTime) {
-	r.sweepAt = r.now.Instant + r.ProgressTimeout
-	var late []*Call
-	for _, c := range r.sent {
-		if c.sentAt <= sentBy {
+// sentBy returns the calls that were sent no later than a given time, in that order.
+func (o *forwarder) sentBy(at protocol.MonoTime) (late []*Call) {
+	for _, c := range o.sent {
+		if c.sentAt <= at {
 			late = append(late, c)
 		}
 	}
 	slices.SortFunc(late, func(a, b *Call) int { return cmp.Compare(a.serial, b.serial) })
+	return late
+}
+
+// repeatReads sends late reads again under their own serials, so that the reply to any copy will do. A leader that
+// only a slow bucket vouches for may take longer over each than is waited. They are not held, where later reads would join them.
+func (r *Replica) repeatReads(sentBy protocol.MonoTime) {
+	for _, c := range r.sentBy(sentBy) {
+		if c.proposal == nil && !c.ended {
+			c.sentAt = r.now.Instant
+			r.deliver(c, &Request{Epoch: r.route.Epoch, Serial: c.serial})
+		}
+	}
+}
+
+// requeueSent takes back the calls that were sent no later than a given time.
+func (r *Replica) requeueSent(sentBy protocol.MonoTime) {
+	r.sweepAt = r.now.Instant + r.ProgressTimeout
+	late := r.sentBy(sentBy)
 	cancelled := func(c *Call) bool { return c.ended }
 	for _, c := range r.heldReads {
 		c.batchedReads = slices.DeleteFunc(c.batchedReads, cancelled)
@@ -330,6 +349,10 @@ func (r *Replica) send(c *Call) {
 			repeat.Repeat, req.Proposal = true, &repeat
 		}
 	}
+	r.deliver(c, req)
+}
+
+func (r *Replica) deliver(c *Call, req *Request) {
 	c.attemptsInDoubt++
 	switch {
 	case r.route.Leader == r.Self.Name:

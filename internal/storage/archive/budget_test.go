@@ -76,3 +76,27 @@ func TestAReaderOfAMissingIndexDoesNotWaitForItsOwnBudget(t *testing.T) {
 		}
 	})
 }
+
+// One after another, they would take a minute and a half.
+func TestARestoreReadsHundredsOfSmallChunksSideBySide(t *testing.T) {
+	const chunks, request = 600, 150 * time.Millisecond
+	l := newLeader(t, Options{}, Policy{})
+	for i := range chunks {
+		l.put(string(key(i)), 4<<10)
+		l.flush()
+	}
+	l.bucket.intercept(func(_, _ string) error {
+		time.Sleep(request)
+		return nil
+	})
+	synctest.Test(t, func(t *testing.T) { // whose clock counts only the requests
+		began := time.Now()
+		state, _, err := New(l.bucket, l.opts).Restore(t.Context(), nil)
+		if err != nil || state.Position() != l.head.Tip {
+			t.Fatalf("the restore failed: %v", err)
+		}
+		if inARow := time.Since(began) / request; inARow > 20 {
+			t.Errorf("it made %d requests in a row", inARow)
+		}
+	})
+}
