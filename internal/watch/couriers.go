@@ -47,6 +47,21 @@ type route struct {
 	streams chan *Stream
 }
 
+// startCouriers returns what stops them.
+func (h *Hub) startCouriers() (stop func()) {
+	for lane := range lanes {
+		h.routes[lane] = route{lane, make(chan *Stream, routeMax)}
+		for range couriers[lane] {
+			h.background.Go(h.routes[lane].serve)
+		}
+	}
+	return func() {
+		for _, r := range h.routes {
+			close(r.streams)
+		}
+	}
+}
+
 func (r route) join(s *Stream) {
 	if s.waitsIn[r.lane].Swap(true) {
 		return
