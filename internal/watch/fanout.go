@@ -29,7 +29,7 @@ func (g *group) overlaps(record entry.Record) []overlap {
 		byKey[i] = i
 	}
 	slices.SortFunc(byKey, func(a, b int) int { return bytes.Compare(record.Changes[a].Key, record.Changes[b].Key) })
-	return g.ranges.overlapping(record.Changes, byKey, nil)
+	return g.ranges.overlapping(record.Changes, byKey)
 }
 
 // deliverOversize delivers a record that has too many matches for a plan. It lists

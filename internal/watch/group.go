@@ -29,7 +29,7 @@ type group struct {
 	shared     *sharedEvents
 
 	matching sync.RWMutex // guards the next two, and the intervals, against plan
-	ranges   *interval
+	ranges   rangeIndex
 	added    int // counts the members that it has ever had
 
 	// Scratch space.
@@ -48,7 +48,7 @@ type member struct {
 }
 
 func (h *Hub) newGroup(next int64) *group {
-	return &group{next: next, matchesMax: h.options.MatchesMax, history: h.history, shared: &h.shared, members: make(map[*watcher]*member)}
+	return &group{next: next, matchesMax: h.options.MatchesMax, history: h.history, shared: &h.shared, members: make(map[*watcher]*member), ranges: newRangeIndex()}
 }
 
 // add takes over w, whose cursor must not be behind the group's.
@@ -59,11 +59,7 @@ func (g *group) add(w *watcher) {
 	g.matching.Lock()
 	defer g.matching.Unlock()
 	g.added++
-	in := g.ranges.find(w.Range)
-	if in == nil {
-		in = newInterval(w.Range)
-		g.ranges = g.ranges.insert(in)
-	}
+	in := g.ranges.add(w.Range)
 	m := &member{watcher: w, from: w.next, interval: in, slot: len(in.members)}
 	in.members = append(in.members, m)
 	g.members[w] = m
@@ -79,7 +75,7 @@ func (g *group) release(m *member) *watcher {
 	in.members[m.slot].slot = m.slot
 	in.members[last] = nil
 	if in.members = in.members[:last]; last == 0 {
-		g.ranges = g.ranges.remove(in)
+		g.ranges.remove(in)
 	}
 	delete(g.members, m.watcher)
 	m.slot, m.next = -1, g.cursor(m)
@@ -93,7 +89,7 @@ func (g *group) releaseAll() []*watcher {
 		w.next = g.cursor(m)
 		released = append(released, w)
 	}
-	g.members, g.ranges = make(map[*watcher]*member), nil
+	g.members, g.ranges = make(map[*watcher]*member), newRangeIndex()
 	return released
 }
 
