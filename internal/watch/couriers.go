@@ -2,6 +2,7 @@ package watch
 
 import (
 	"runtime"
+	"sync"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
 )
@@ -17,15 +18,15 @@ type DirectSender interface {
 }
 
 const (
-	// ownMax is how many streams the hub serves itself before it looks for newer revisions.
-	ownMax = 8
-	// promptMax is how many of a revision's watchers are served before the rest, its crowd.
+	// ownMax is how many streams the hub serves itself, if it has no newer revisions to see to. Waking a courier costs as much as a few writes.
+	ownMax = 16
+	// promptMax is how many watchers a revision may have before they are a crowd, which other revisions need not wait behind.
 	promptMax = 32
 
 	// satchelMax is how many streams a courier serves between flushes.
-	satchelMax = 8
-	// routeMax bounds the streams that wait for couriers. Any more have their own goroutines woken.
-	routeMax = 1 << 16
+	satchelMax = 16
+	// backlogMax is how many streams may wait for each courier at work before another is woken.
+	backlogMax = 32
 )
 
 // A priority is a kind of route. See journal/03-the-slowest-writes.md.
@@ -41,61 +42,99 @@ const (
 var couriers = [lanes]int{promptLane: 8, crowdLane: 4}
 
 // A route is the streams that have live events, and wait for one of some couriers
-// to send them. What a stream gets meanwhile shares that one write.
+// to send them. What a stream gets meanwhile shares that one write. A stream is in it at most once.
 type route struct {
-	lane    priority
-	streams chan *Stream
+	lane priority
+	call chan struct{} // has a token for each courier that is to begin work
+
+	mu      sync.Mutex // guards the next two
+	streams []*Stream
+	working int // couriers that have been called, and have yet to find nothing to do
 }
 
 // startCouriers returns what stops them.
 func (h *Hub) startCouriers() (stop func()) {
 	for lane := range lanes {
-		h.routes[lane] = route{lane, make(chan *Stream, routeMax)}
+		r := &h.routes[lane]
+		r.lane, r.call = lane, make(chan struct{}, couriers[lane])
 		for range couriers[lane] {
-			h.background.Go(h.routes[lane].serve)
+			h.background.Go(r.serve)
 		}
 	}
 	return func() {
-		for _, r := range h.routes {
-			close(r.streams)
+		for lane := range lanes {
+			close(h.routes[lane].call)
 		}
 	}
 }
 
-func (r route) join(s *Stream) {
-	if s.waitsIn[r.lane].Swap(true) {
+// dispatch has the streams that are due served, up to own of them by the hub itself.
+func (h *Hub) dispatch(own int) {
+	prompt, crowd := h.due[promptLane], h.due[crowdLane]
+	own = min(own, len(prompt))
+	h.routes[promptLane].join(prompt[own:])
+	h.routes[crowdLane].join(crowd)
+	h.routes[promptLane].send(prompt[:own])
+	clear(prompt)
+	clear(crowd)
+	h.due = [lanes][]*Stream{promptLane: prompt[:0], crowdLane: crowd[:0]}
+}
+
+func (r *route) join(streams []*Stream) {
+	if len(streams) == 0 {
 		return
 	}
-	select {
-	case r.streams <- s:
-	default:
-		s.waitsIn[r.lane].Store(false)
-		wait.Wake(s.wake)
+	r.mu.Lock()
+	r.streams = append(r.streams, streams...)
+	more := max(0, min(couriers[r.lane], 1+(len(r.streams)-1)/backlogMax)-r.working)
+	r.working += more
+	r.mu.Unlock()
+	for range more {
+		r.call <- struct{}{}
 	}
 }
 
 // serve is one courier, who works until the route's channel is closed.
-func (r route) serve() {
+func (r *route) serve() {
 	satchel := make([]*Stream, 0, satchelMax)
-	for first := range r.streams {
-		for s := first; s != nil; {
-			s.waitsIn[r.lane].Store(false)
-			if satchel, s = append(satchel, s), nil; len(satchel) < satchelMax {
-				select {
-				case s = <-r.streams:
-				default:
-				}
+	for range r.call {
+		for served := 0; ; served += len(satchel) {
+			if satchel = r.take(satchel[:0]); len(satchel) == 0 {
+				break
 			}
-		}
-		if satchel = sendAll(satchel); len(r.streams) > 0 {
-			runtime.Gosched()
+			if r.send(satchel); served >= backlogMax {
+				served = 0
+				runtime.Gosched()
+			}
 		}
 	}
 }
 
-// sendAll sends what the streams have, and returns the slice emptied. Streams that
+// take fills a courier's satchel. If it stays empty, that courier has stopped working.
+func (r *route) take(satchel []*Stream) []*Stream {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	n := min(len(r.streams), satchelMax)
+	if n == 0 {
+		r.working--
+	}
+	satchel = append(satchel, r.streams[:n]...)
+	clear(r.streams[:n])
+	r.streams = r.streams[n:]
+	return satchel
+}
+
+// send serves streams that have left the route.
+func (r *route) send(streams []*Stream) {
+	for _, s := range streams {
+		s.waitsIn[r.lane].Store(false)
+	}
+	sendAll(streams)
+}
+
+// sendAll sends what the streams have, and clears the slice. Streams that
 // share a connection share a write.
-func sendAll(streams []*Stream) []*Stream {
+func sendAll(streams []*Stream) {
 	for _, s := range streams {
 		if !s.trySend() {
 			wait.Wake(s.wake)
@@ -105,7 +144,6 @@ func sendAll(streams []*Stream) []*Stream {
 		s.flush()
 	}
 	clear(streams)
-	return streams[:0]
 }
 
 func (s *Stream) flush() {

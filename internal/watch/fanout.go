@@ -60,7 +60,7 @@ func (g *group) deliverOversize(record entry.Record, compacted int64, offer offe
 				continue
 			}
 			least := memoryRequest{size: int64(len(o.changes)) * overheadBytes}
-			if !offer(m.watcher, g.next, nil) || !m.stream.mayTake(least) || !offer(m.watcher, g.next, eventsOf(m, o.changes)) {
+			if !offer(m.watcher, parcel{}) || !m.stream.mayTake(least) || !offer(m.watcher, parcel{events: eventsOf(m, o.changes), first: g.next, last: g.next}) {
 				m.stream.park(g.release(m))
 			}
 		}

@@ -51,8 +51,8 @@ func TestAPlanIsBoundedHoweverManyWatchersAndChangesThereAre(t *testing.T) {
 			if len(g.own.debts) > matchesMax+2*watchers {
 				t.Fatalf("a plan of %d debts", len(g.own.debts))
 			}
-			records = records[g.carryOut(&g.own, func(_ *watcher, _ int64, events []Event) bool {
-				delivered += len(events)
+			records = records[g.carryOut(&g.own, func(_ *watcher, owed parcel) bool {
+				delivered += len(owed.events)
 				return true
 			}):]
 		}

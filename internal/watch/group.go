@@ -1,17 +1,19 @@
 package watch
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 )
 
-// A member keeps room for owedKeptMax events between revisions, and a plan for
-// debtsKeptMax debts between uses.
+// Between uses a plan keeps room for debtsKeptMax debts. A group keeps room for owedKeptMax events in each
+// of its first parcelsKeptMax parcels, and for one in the rest.
 const (
-	owedKeptMax  = 16
-	debtsKeptMax = 1 << 16
+	debtsKeptMax   = 1 << 16
+	parcelsKeptMax = 1 << 10
+	owedKeptMax    = 1 << 8
 )
 
 // countedChangesMin is how many changes a record has whose matches are counted before they are listed.
@@ -25,6 +27,7 @@ type group struct {
 	members map[*watcher]*member
 	// matchesMax bounds a plan, beyond one match for each member.
 	matchesMax int
+	runBytes   int64
 	history    *history.History
 	shared     *sharedEvents
 
@@ -33,8 +36,8 @@ type group struct {
 	added    int // counts the members that it has ever had
 
 	// Scratch space.
-	own     matchList
-	matched []*member
+	own matchList
+	run []addressedParcel
 }
 
 // A member is a watcher's place in a group.
@@ -43,12 +46,16 @@ type member struct {
 	// from is the first revision that this group owes it.
 	from     int64
 	interval *interval
-	slot     int     // in interval.members, or -1 once released
-	pending  []Event // of the revision being delivered
+	slot     int32 // in interval.members, or -1 once released
+	inRun    int32 // one more than its parcel's place in the group's run, or 0
 }
 
 func (h *Hub) newGroup(next int64) *group {
-	return &group{next: next, matchesMax: h.options.MatchesMax, history: h.history, shared: &h.shared, members: make(map[*watcher]*member), ranges: newRangeIndex()}
+	return &group{
+		next:       next,
+		matchesMax: h.options.MatchesMax, runBytes: h.options.runBytes(), history: h.history, shared: &h.shared,
+		members: make(map[*watcher]*member), ranges: newRangeIndex(),
+	}
 }
 
 // add takes over w, whose cursor must not be behind the group's.
@@ -60,8 +67,10 @@ func (g *group) add(w *watcher) {
 	defer g.matching.Unlock()
 	g.added++
 	in := g.ranges.add(w.Range)
-	m := &member{watcher: w, from: w.next, interval: in, slot: len(in.members)}
-	in.members = append(in.members, m)
+	m := &member{watcher: w, from: w.next, interval: in, slot: int32(len(in.members))}
+	if in.members = append(in.members, m); len(in.members) > len(in.sole) {
+		clear(in.sole[:])
+	}
 	g.members[w] = m
 }
 
@@ -107,14 +116,34 @@ type matchList struct {
 	count     int // pairs of a change and a member, whether or not that is owed it
 	added     int // the group's count then: a plan knows nothing of later members
 	debts     []delivery
+	revisions []revisionDebts
 	events    []Event // that it holds
 	hits      []*interval
 }
 
 type delivery struct {
-	to       *member
+	to    *member
+	event Event
+}
+
+// revisionDebts describes the next so many of a plan's debts, which are all those of one revision.
+type revisionDebts struct {
 	revision int64
-	event    Event
+	debts    int
+	bytes    int64 // no member is owed more
+}
+
+// A parcel is all that a watcher is owed of one or more revisions.
+type parcel struct {
+	events      []Event
+	first, last int64 // their revisions
+	// prompt says that one of those has no more than promptMax watchers.
+	prompt bool
+}
+
+type addressedParcel struct {
+	to *member
+	parcel
 }
 
 // match makes p the plan for as many of records as it has room for, and at least one.
@@ -139,7 +168,7 @@ func (g *group) matchRecord(p *matchList, record entry.Record) bool {
 	if g.overflows(p, record) {
 		return false
 	}
-	shared := g.shared.of(record)
+	shared, debts, events := g.shared.of(record), len(p.debts), len(p.events)
 	for i := range record.Changes {
 		if p.count > g.matchesMax+len(g.members) {
 			return false
@@ -150,11 +179,14 @@ func (g *group) matchRecord(p *matchList, record entry.Record) bool {
 			p.count += len(in.members)
 			for _, m := range in.members {
 				if record.Revision >= m.from && !m.filters(c.kv) {
-					p.debts = append(p.debts, delivery{m, record.Revision, c.event(m.PrevKV, &p.loader)})
+					p.debts = append(p.debts, delivery{m, c.event(m.PrevKV, &p.loader)})
 				}
 			}
 		}
 		p.events = c.appendEncoded(p.events)
+	}
+	if debts < len(p.debts) {
+		p.revisions = append(p.revisions, revisionDebts{record.Revision, len(p.debts) - debts, chargeFor(p.events[events:])})
 	}
 	return true
 }
@@ -184,14 +216,13 @@ func (p *matchList) discard() {
 	free(p.events)
 	clear(p.events)
 	clear(p.debts)
-	if p.records, p.events, p.debts = nil, p.events[:0], p.debts[:0]; cap(p.debts) > debtsKeptMax {
+	if p.records, p.events, p.debts, p.revisions = nil, p.events[:0], p.debts[:0], p.revisions[:0]; cap(p.debts) > debtsKeptMax {
 		*p = matchList{}
 	}
 }
 
-// An offerFunc queues a watcher's events of one revision, or turns them down. Given
-// none, it only says whether it would take some.
-type offerFunc func(w *watcher, revision int64, events []Event) bool
+// An offerFunc queues a parcel, or turns it down. Given an empty one, it only says whether it would take another.
+type offerFunc func(*watcher, parcel) bool
 
 // carryOut offers each member its events, and discards the plan, whose records
 // must be the group's next ones that concern any. A member whose offer is turned
@@ -204,30 +235,56 @@ func (g *group) carryOut(p *matchList, offer offerFunc) (delivered int) {
 	if p.oversize {
 		g.deliverOversize(p.records[0], p.compacted, offer)
 	}
-	for debts := p.debts; len(debts) > 0; {
-		for g.next = debts[0].revision; len(debts) > 0 && debts[0].revision == g.next; debts = debts[1:] {
-			if m := debts[0].to; m.slot >= 0 {
-				if m.pending = append(m.pending, debts[0].event); len(m.pending) == 1 {
-					g.matched = append(g.matched, m)
-				}
-			}
+	debts, bytes := p.debts, int64(0)
+	for _, r := range p.revisions {
+		if bytes += r.bytes; bytes > g.runBytes {
+			g.offerRun(offer)
+			bytes = r.bytes
 		}
-		for _, m := range g.matched {
-			if !offer(m.watcher, g.next, m.pending) {
-				m.stream.park(g.release(m))
-			}
-			clear(m.pending)
-			if m.pending = m.pending[:0]; cap(m.pending) > owedKeptMax {
-				m.pending = nil
-			}
+		if len(g.run) == 0 {
+			g.next = r.revision
 		}
-		clear(g.matched)
-		g.matched = g.matched[:0]
+		g.addToRun(r.revision, debts[:r.debts])
+		debts = debts[r.debts:]
 	}
+	g.offerRun(offer)
 	delivered = len(p.records)
 	g.next = p.records[delivered-1].Revision + 1
 	p.discard()
 	return delivered
+}
+
+// addToRun adds a revision to the run: the revisions from g.next on, which are offered together.
+func (g *group) addToRun(revision int64, debts []delivery) {
+	for _, d := range debts {
+		m := d.to
+		if m.slot < 0 {
+			continue
+		}
+		if m.inRun == 0 {
+			g.run = slices.Grow(g.run, 1)[:len(g.run)+1]
+			m.inRun = int32(len(g.run))
+			p := &g.run[m.inRun-1]
+			p.to, p.first, p.prompt = m, revision, false
+		}
+		p := &g.run[m.inRun-1]
+		p.events, p.last, p.prompt = append(p.events, d.event), revision, p.prompt || len(debts) <= promptMax
+	}
+}
+
+// offerRun ends the run. A member that turns its parcel down has had nothing from g.next on.
+func (g *group) offerRun(offer offerFunc) {
+	for i := range g.run {
+		p := &g.run[i]
+		if p.to.inRun = 0; !offer(p.to.watcher, p.parcel) {
+			p.to.stream.park(g.release(p.to))
+		}
+		clear(p.events)
+		if p.to, p.events = nil, p.events[:0]; cap(p.events) > owedKeptMax || i >= parcelsKeptMax && cap(p.events) > 1 {
+			p.events = nil
+		}
+	}
+	g.run = g.run[:0]
 }
 
 // A change is encoded when the first watcher needs it, and only once.

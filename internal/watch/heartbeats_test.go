@@ -104,6 +104,7 @@ func BenchmarkHeartbeats(b *testing.B) {
 				}
 				used, began := processTime(), time.Now()
 				hub.deliver(records, 0)
+				hub.dispatch(ownMax)
 				inHub += time.Since(began)
 				for got.events.Load() < owed {
 					time.Sleep(50 * time.Microsecond)

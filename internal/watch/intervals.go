@@ -8,7 +8,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
-// An interval is a key range with everyone in a group who watches it, and a
+// An interval is a key range with everyone in a group who watches it. It may be a
 // node of that group's interval tree: a treap in order of range, in which each
 // node knows how far its subtree reaches. A nil *interval is the empty tree.
 type interval struct {
@@ -17,6 +17,7 @@ type interval struct {
 	left, right *interval
 	priority    uint64
 	members     []*member
+	sole        [1]*member // is where members begins, since most have no more
 }
 
 // find returns the tree's node for r, or nil.
@@ -35,7 +36,9 @@ func (t *interval) find(r entry.KeyRange) *interval {
 }
 
 func newInterval(r entry.KeyRange) *interval {
-	return &interval{KeyRange: r, reach: r.End, priority: rand.Uint64()}
+	in := &interval{KeyRange: r, reach: r.End, priority: rand.Uint64()}
+	in.members = in.sole[:0]
+	return in
 }
 
 // insert returns the tree with n, whose range it must not have yet.

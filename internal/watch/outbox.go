@@ -47,6 +47,13 @@ func (r *Response) isDropped() bool { return r.withdrawn || r.watcher != nil && 
 // overheadBytes is charged for each response and event, beside its encoding.
 const overheadBytes = 64
 
+func chargeFor(events []Event) (bytes int64) {
+	for _, e := range events {
+		bytes += int64(e.Len()) + overheadBytes
+	}
+	return bytes
+}
+
 // bulkBytes is how much a stream sends between offers of its core.
 const bulkBytes = 96 << 10
 
@@ -183,16 +190,17 @@ func (s *Stream) forget(r *Response) {
 	s.hub.memory.add(-dequeue(r.Events), -responseBytes-listedEventBytes*int64(len(r.Events)))
 }
 
-// queueEvents queues w's events of one revision, unless the outbox is full for a
+// queueEvents queues a parcel for w, unless the outbox is full for a
 // sender with that share. The caller must see that they are sent.
-func (s *Stream) queueEvents(w *watcher, revision int64, events []Event, share share) bool {
+func (s *Stream) queueEvents(w *watcher, p parcel, share share) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.pushEvents(w, revision, events, share)
+	return s.pushEvents(w, p, share)
 }
 
 // pushEvents is queueEvents for a caller that has the stream's lock.
-func (s *Stream) pushEvents(w *watcher, revision int64, events []Event, share share) bool {
+func (s *Stream) pushEvents(w *watcher, p parcel, share share) bool {
+	events := p.events
 	switch {
 	case w.ended.Load():
 		return true
@@ -201,11 +209,7 @@ func (s *Stream) pushEvents(w *watcher, revision int64, events []Event, share sh
 	case len(events) == 0:
 		return true
 	}
-	size, needsValues := int64(0), false
-	for _, e := range events {
-		size += int64(e.Len()) + overheadBytes
-		needsValues = needsValues || e.previous != nil
-	}
+	size := chargeFor(events)
 	needed := memoryRequest{size, slices.ContainsFunc(events, Event.isNew)}
 	if !s.findMemory(needed) {
 		return false
@@ -214,13 +218,13 @@ func (s *Stream) pushEvents(w *watcher, revision int64, events []Event, share sh
 	lists := listedEventBytes * int64(len(events))
 	if w.last < s.open || s.queue[w.last-s.first].bytes+size > s.hub.options.StreamBytes/4 {
 		w.last = s.first + uint64(len(s.queue))
-		s.queue = append(s.queue, Response{ID: w.ID, Range: &w.Range, MayFragment: w.Fragment, watcher: w, firstRevision: revision})
+		s.queue = append(s.queue, Response{ID: w.ID, Range: &w.Range, MayFragment: w.Fragment, watcher: w, firstRevision: p.first})
 		lists += responseBytes
 	}
 	s.hub.memory.add(enqueue(events), lists)
 	r := &s.queue[w.last-s.first]
-	r.Revision, r.Events = revision, append(r.Events, events...)
-	r.needsValues = r.needsValues || needsValues
+	r.Revision, r.Events = p.last, append(r.Events, events...)
+	r.needsValues = r.needsValues || slices.ContainsFunc(events, Event.needsValue)
 	s.charge(r, size)
 	w.quiet = false
 	return true
@@ -274,7 +278,7 @@ func (s *Stream) push(r Response) {
 // full reports whether a sender with that share must wait. While the hub as a
 // whole holds too much, every stream makes do with a sixteenth.
 func (s *Stream) full(share share) bool {
-	limit := s.hub.options.StreamBytes * int64(share)
+	limit := s.hub.options.StreamBytes*int64(share) - s.hub.options.runBytes() // an outbox that is not full takes a whole run
 	return s.queued > limit || s.queued > limit/16 && s.hub.queued.Load() > s.hub.options.QueuedBytes
 }
 
