@@ -27,9 +27,11 @@ type group struct {
 	members map[*watcher]*member
 	// matchesMax bounds a plan, beyond one match for each member.
 	matchesMax int
-	runBytes   int64
-	history    *history.History
-	shared     *sharedEvents
+	// planBytesMax, if not 0, ends a plan with the record that takes its events past that.
+	planBytesMax int64
+	runBytes     int64 // see Options.runBytes
+	history      *history.History
+	shared       *sharedEvents
 
 	matching sync.RWMutex // guards the next two, and the intervals, against plan
 	ranges   rangeIndex
@@ -113,8 +115,9 @@ type matchList struct {
 	oversize  bool
 	compacted int64
 	loader    noWaitLoader
-	count     int // pairs of a change and a member, whether or not that is owed it
-	added     int // the group's count then: a plan knows nothing of later members
+	count     int   // pairs of a change and a member, whether or not that is owed it
+	bytes     int64 // of its events
+	added     int   // the group's count then: a plan knows nothing of later members
 	debts     []delivery
 	revisions []revisionDebts
 	events    []Event // that it holds
@@ -151,13 +154,17 @@ type addressedParcel struct {
 func (g *group) match(p *matchList, records []entry.Record, compacted int64) {
 	g.matching.RLock()
 	defer g.matching.RUnlock()
-	p.records, p.added, p.compacted, p.count, p.oversize = records, g.added, compacted, 0, false
+	p.records, p.added, p.compacted, p.count, p.bytes, p.oversize = records, g.added, compacted, 0, 0, false
 	p.loader = noWaitLoader{history: g.history, budget: atHandBytesMax}
 	for n, record := range records {
 		debts := len(p.debts)
 		if !g.matchRecord(p, record) {
 			clear(p.debts[debts:])
 			p.records, p.debts, p.oversize = records[:max(n, 1)], p.debts[:debts], n == 0
+			return
+		}
+		if g.planBytesMax > 0 && p.bytes > g.planBytesMax {
+			p.records = records[:n+1]
 			return
 		}
 	}
@@ -186,7 +193,8 @@ func (g *group) matchRecord(p *matchList, record entry.Record) bool {
 		p.events = c.appendEncoded(p.events)
 	}
 	if debts < len(p.debts) {
-		p.revisions = append(p.revisions, revisionDebts{record.Revision, len(p.debts) - debts, chargeFor(p.events[events:])})
+		r := revisionDebts{record.Revision, len(p.debts) - debts, chargeFor(p.events[events:])}
+		p.revisions, p.bytes = append(p.revisions, r), p.bytes+r.bytes
 	}
 	return true
 }

@@ -69,7 +69,7 @@ func BenchmarkHeartbeats(b *testing.B) {
 	for _, audience := range heartbeatAudiences {
 		b.Run(audience.name, func(b *testing.B) {
 			hub := NewHub(historytest.Start(b, historytest.Options{}).History, Options{})
-			hub.live = hub.newGroup(2)
+			hub.begin(2)
 			b.Cleanup(hub.startCouriers())
 			var got tally
 			streams := make([]*Stream, audience.streams)

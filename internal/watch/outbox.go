@@ -195,11 +195,6 @@ func (s *Stream) forget(r *Response) {
 func (s *Stream) queueEvents(w *watcher, p parcel, share share) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.pushEvents(w, p, share)
-}
-
-// pushEvents is queueEvents for a caller that has the stream's lock.
-func (s *Stream) pushEvents(w *watcher, p parcel, share share) bool {
 	events := p.events
 	switch {
 	case w.ended.Load():
@@ -216,7 +211,7 @@ func (s *Stream) pushEvents(w *watcher, p parcel, share share) bool {
 	}
 	s.growReserved(needed)
 	lists := listedEventBytes * int64(len(events))
-	if w.last < s.open || s.queue[w.last-s.first].bytes+size > s.hub.options.StreamBytes/4 {
+	if w.last < s.open || s.queue[w.last-s.first].bytes+size > s.hub.options.responseBytes() {
 		w.last = s.first + uint64(len(s.queue))
 		s.queue = append(s.queue, Response{ID: w.ID, Range: &w.Range, MayFragment: w.Fragment, watcher: w, firstRevision: p.first})
 		lists += responseBytes
@@ -234,7 +229,7 @@ func (s *Stream) pushEvents(w *watcher, p parcel, share share) bool {
 // fills a response.
 func (s *Stream) notifySoon() {
 	s.mu.Lock()
-	enough := s.queued > s.hub.options.StreamBytes/4
+	enough := s.queued > s.hub.options.responseBytes()
 	s.mu.Unlock()
 	if enough || !s.hub.replay.turns.join(s) {
 		wait.Wake(s.wake)
@@ -264,21 +259,35 @@ func (s *Stream) timeSending() time.Duration {
 	return s.busy + time.Since(s.sendingSince)
 }
 
-// push queues a response without events.
+// push queues a response without events, and has it sent.
 func (s *Stream) push(r Response) {
+	s.add(r)
+	wait.Wake(s.wake)
+}
+
+// answer queues the response to a request.
+func (s *Stream) answer(r Response) {
+	if s.add(r); !s.HoldsAnswers {
+		wait.Wake(s.wake)
+	}
+}
+
+func (s *Stream) add(r Response) {
 	s.charge(&r, overheadBytes)
 	s.hub.memory.add(0, responseBytes)
 	s.queue = append(s.queue, r)
 	if !r.Created && !r.Canceled {
 		s.open = s.first + uint64(len(s.queue))
 	}
-	wait.Wake(s.wake)
 }
 
 // full reports whether a sender with that share must wait. While the hub as a
 // whole holds too much, every stream makes do with a sixteenth.
 func (s *Stream) full(share share) bool {
-	limit := s.hub.options.StreamBytes*int64(share) - s.hub.options.runBytes() // an outbox that is not full takes a whole run
+	limit := s.hub.options.StreamBytes * int64(share)
+	if share == liveShare {
+		limit -= s.hub.options.responseBytes() // which is the most that a parcel of several revisions has
+	}
 	return s.queued > limit || s.queued > limit/16 && s.hub.queued.Load() > s.hub.options.QueuedBytes
 }
 

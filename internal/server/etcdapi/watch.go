@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -13,21 +12,10 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cairn-kv/cairn/internal/base/wait"
-	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
-
-// anonymousRequestsMax bounds the refusals that a stream without a user can pile up unread.
-const anonymousRequestsMax = 64
-
-// errAnonymousStream has etcd's Go client open another stream, with a new token if it can get one.
-var errAnonymousStream = status.Error(codes.Unavailable, "cairn: too many requests on a stream without a valid user")
-
-// errNoStartRevision has a client open another stream, and ask for the watch again.
-var errNoStartRevision = status.Error(codes.Unavailable, "cairn: no leader has said where a new watch begins")
 
 type watchService struct {
 	*Server
@@ -48,13 +36,14 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	g := &watchGuard{server: s.Server, ctx: ctx, end: cancel, stream: stream, stays: stays, stranger: IsStranger(ctx)}
 	out := &watchSender{Server: s.Server, ctx: ctx, stream: stream, guard: g, Call: grpcserver.CallOf(ctx)}
 	out.workarounds = WorkaroundsFor(out.UserAgent())
-	stream.Shortcut = out
+	stream.Shortcut, stream.HoldsAnswers = out, true
 	stream.Resumable = extension.IsResumable(ctx)
 	stream.NumberFrom(extension.NextWatchID(ctx))
 	s.guards.Store(g, nil)
 	defer s.guards.Delete(g)
 	go func() { // ends with the stream, just after this call
-		if err := s.receive(ctx, out.workarounds.readAhead(ctx, cancel, conn.Recv, out.Retain), g); !errors.Is(err, io.EOF) {
+		in := watchReceiver{Server: s.Server, ctx: ctx, call: out.Call, stream: stream, guard: g}
+		if err := in.run(out.workarounds.readAhead(ctx, cancel, conn.Recv, out.Retain)); !errors.Is(err, io.EOF) {
 			cancel(err)
 		}
 	}()
@@ -88,105 +77,6 @@ func turnWatchAway(ctx context.Context) error {
 	return errLeftBehind
 }
 
-func (s watchService) receive(ctx context.Context, recv func() (*pb.WatchRequest, error), g *watchGuard) error {
-	stream := g.stream
-	var seen int64 // the latest revision that a resumed watch may have seen on another node
-	tokenRefused := false
-	for requests := 1; ; requests++ {
-		request, err := recv()
-		switch {
-		case err != nil:
-		case requests%anonymousRequestsMax == 0 && s.vet(ctx) != nil:
-			err = errAnonymousStream
-		case request.GetCreateRequest() != nil:
-			seen = max(seen, request.GetCreateRequest().StartRevision-1)
-			err = s.create(ctx, g, request.GetCreateRequest(), &tokenRefused)
-		case request.GetCancelRequest() != nil:
-			err = stream.Cancel(ctx, request.GetCancelRequest().WatchId)
-		case request.GetProgressRequest() != nil:
-			if stream.Resumable && seen > s.history.Current().Revision() {
-				_ = s.sync(ctx) // a node that is still behind does not answer, and the client asks again
-			}
-			err = stream.RequestProgress(ctx)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// create starts a watch. One without a start revision begins after every write
-// that was confirmed before it was asked for, on whichever node, so it needs a leader.
-//
-// A stream whose token has expired since its first watch has one refused, as with etcd.
-// The next ends the stream: etcd's Go client signs in again for nothing less.
-func (s watchService) create(ctx context.Context, g *watchGuard, r *pb.WatchCreateRequest, tokenRefused *bool) error {
-	stream := g.stream
-	if r.StartRevision < 0 {
-		return stream.Refuse(ctx, rpctypes.ErrCompacted)
-	}
-	foreign := func() bool { return entry.JumpedAhead(r.StartRevision, s.history.Current().Revision()) }
-	if r.StartRevision == 0 && s.backend.Cluster().ReadOnly {
-		return stream.Refuse(ctx, errMayBeBehind)
-	}
-	if m, ok := s.backend.(Mirror); ok && foreign() { // it may have yet to see a recovery
-		if err := m.Refresh(ctx); err != nil {
-			return err
-		}
-	}
-	for (r.StartRevision == 0 || foreign()) && s.catchUp(ctx) != nil {
-		if err := awaitLeader(ctx, stream); err != nil {
-			return err
-		}
-	}
-	if len(r.Key) == 0 {
-		r.Key = []byte{0}
-	}
-	state, caller, err := s.authorize(forgetCaller(ctx), mayRead(r.Key, r.RangeEnd))
-	for errors.Is(err, rpctypes.ErrGRPCTimeout) {
-		if err := awaitLeader(ctx, stream); err != nil {
-			return err
-		}
-		state, caller, err = s.authorize(forgetCaller(ctx), mayRead(r.Key, r.RangeEnd))
-	}
-	if err != nil {
-		expired := stream.Account != nil && errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken)
-		if expired && *tokenRefused {
-			return errAnonymousStream
-		}
-		*tokenRefused = *tokenRefused || expired
-		return stream.Refuse(ctx, err)
-	}
-	g.admit(state, caller)
-	if stream.Account == nil { // the call's own is the anonymous one if this node had yet to hear of the user
-		stream.Account, _ = s.clientFor(ctx)
-	}
-	resumption := extension.ResumptionOf(r)
-	return stream.Watch(ctx, watch.Request{
-		ID:       r.WatchId,
-		KeepID:   resumption != extension.NotResumed,
-		Running:  resumption == extension.Running,
-		Foreign:  foreign(),
-		Range:    entry.RangeOf(r.Key, r.RangeEnd),
-		Start:    r.StartRevision,
-		PrevKV:   r.PrevKv,
-		NoPut:    slices.Contains(r.Filters, pb.WatchCreateRequest_NOPUT),
-		NoDelete: slices.Contains(r.Filters, pb.WatchCreateRequest_NODELETE),
-		Fragment: r.Fragment,
-		Progress: r.ProgressNotify,
-	})
-}
-
-// awaitLeader comes between two tries to reach a leader for a new watch. That is never refused for want of one:
-// etcd refuses a watch only for its caller's mistake, and several clients do not notice. The stream's other watches
-// go on meanwhile. A stream that can be resumed is ended instead, since another node may have a leader.
-func awaitLeader(ctx context.Context, stream *watch.Stream) error {
-	if stream.Resumable {
-		return errNoStartRevision
-	}
-	return wait.Sleep(ctx, patrolInterval)
-}
-
 // A watchSender puts a stream's responses on its call. A protobuf message is its
 // fields end to end, so the events follow the rest as they are.
 type watchSender struct {
@@ -209,7 +99,7 @@ const piecesKeptMax = 128
 
 // TrySend implements watch.Shortcut. It leaves all that is unusual to send.
 func (w *watchSender) TrySend(r *watch.Response) bool {
-	if r.Canceled || r.Created && w.workarounds.countsAnswers() || w.fillHead(r) != nil || w.eventsThatFit(r, r.Events) < len(r.Events) {
+	if r.Canceled && (r.Created || r.Reason != "" || r.Damage != nil) || r.Created && w.workarounds.countsAnswers() || w.fillHead(r) != nil || w.eventsThatFit(r, r.Events) < len(r.Events) {
 		return false
 	}
 	defer w.clearPieces()
