@@ -289,11 +289,30 @@ func TestOnlyATricklesBandwidthProbeWaitsForItsAnswer(t *testing.T) {
 		w.WritePing(false, probe)
 		w.expect()
 		w.send(1, framed(1))
-		w.expect("1 http 200", "1 data 8", "ping ack")
+		w.expect("1 http 200", "1 data 8")
 		w.WritePing(false, [8]byte{})
 		w.expect("ping ack")
-		w.send(1, framed(50_000))
-		w.take()
+		w.WriteWindowUpdate(0, 1<<20)
+		w.WriteWindowUpdate(1, 1<<20)
+		answered := func(messages int) bool {
+			for range messages {
+				w.send(1, framed(50_000))
+			}
+			return slices.Contains(w.take(), "ping ack")
+		}
+		if early, due, unasked := answered(2), answered(1), answered(3); early || !due || unasked {
+			w.t.Error(early, due, unasked)
+		}
+		w.WritePing(false, probe)
+		w.expect("ping ack")
+		w.WritePing(false, probe)
+		w.expect()
+		w.open(3, streamPath)
+		w.send(3, framed(50_000))
+		w.send(3, framed(50_000))
+		if !slices.Contains(w.take(), "ping ack") {
+			w.t.Error("a client whose window is too small had no answer")
+		}
 		w.WritePing(false, probe)
 		w.expect("ping ack")
 	})

@@ -228,6 +228,10 @@ func (c *Call) awaitRoom() error {
 		} else if conn.room() > 0 && conn.line.first() == c.place {
 			return nil
 		}
+		if min(c.window, conn.window) <= 0 {
+			conn.prompt = promptProbes
+			conn.answerProbe()
+		}
 		if c.writable == nil {
 			c.writable = make(chan struct{}, 1)
 		}

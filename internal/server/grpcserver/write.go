@@ -13,10 +13,10 @@ const (
 	// backlogBytesMax is how much may wait for a flush before data is held back. It
 	// is also the most of a large message that goes ahead of another call's turn.
 	backlogBytesMax = 128 << 10
-	// After a write that is large enough to make a client's window grow, this many
-	// bandwidth probes are answered at once.
-	largeWriteBytes = 32 << 10
-	promptProbes    = 16
+	// probeBytes are written between two answers to bandwidth probes.
+	probeBytes = 128 << 10
+	// promptProbes are answered at once after a client's window has held a call back.
+	promptProbes = 16
 )
 
 // bandwidthProbe is the ping that gRPC's Go client sends on receiving data, unless
@@ -52,18 +52,24 @@ func (c *conn) writeSettings(settings ...http2.Setting) {
 	c.writeFrame(http2.FrameSettings, 0, 0, payload)
 }
 
-// answerPing leaves a bandwidth probe's answer for the next flush, since answering
-// at once would double the packets that a trickle of events takes. But the client
-// takes that wait for the link's latency, which keeps its windows from growing, so
-// one that has lately been sent much does not wait.
+// answerPing holds a bandwidth probe's answer until probeBytes have been written since the last. Each answer brings
+// another probe, and reading that costs more than sending an event does. The client also widens its windows to twice
+// what it got meanwhile, and so sends fewer updates of them. But it takes the wait for the link's latency, which keeps
+// them from growing further, so one whose windows have lately been too small does not wait.
 func (c *conn) answerPing(data [8]byte) {
 	if data == bandwidthProbe && !c.probed {
-		if c.probed = c.prompt == 0; c.probed {
-			return
-		}
-		c.prompt--
+		c.probed = true
+		c.answerProbe()
+		return
 	}
 	c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, data[:])
+}
+
+func (c *conn) answerProbe() {
+	if c.probed && (c.prompt > 0 || c.sinceProbe+c.out.len() >= probeBytes) {
+		c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, bandwidthProbe[:])
+		c.probed, c.prompt, c.sinceProbe = false, max(0, c.prompt-1), -c.out.len()
+	}
 }
 
 // room is how much data the connection will take now.
@@ -101,13 +107,8 @@ func (c *conn) keepWriting() {
 // writeOnce reports whether its caller must go on, or else ends the flush.
 func (c *conn) writeOnce() (more bool) {
 	if c.out != nil {
-		if c.probed {
-			c.probed = false
-			c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, bandwidthProbe[:])
-		}
-		if c.out.len() >= largeWriteBytes {
-			c.prompt = promptProbes
-		}
+		c.answerProbe()
+		c.sinceProbe += c.out.len()
 		out := c.out
 		c.out, c.quietTicks = nil, 0
 		c.wakeLine()
