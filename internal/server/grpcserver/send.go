@@ -10,6 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// lineRoomBytes of a connection's room are kept for the calls that wait for it.
+const lineRoomBytes = frameBytesMax
+
 // outgoing is what is left to write of a message.
 type outgoing struct {
 	prefix  [prefixBytes]byte
@@ -130,7 +133,7 @@ func (c *Call) write(m outgoing) error {
 	c.blocked = true // is seen only while the lock is let go
 	defer func() { c.blocked = false }()
 	for m.left > 0 {
-		if err := c.awaitRoom(); err != nil {
+		if err := c.awaitRoom(m.left); err != nil {
 			return err
 		}
 		n := min(m.left, c.window, c.conn.room())
@@ -148,11 +151,21 @@ func (c *Call) TryWrite(pieces ...[]byte) bool {
 		return false
 	}
 	defer c.conn.mu.Unlock()
-	if c.ended || c.torn || c.conn.line.first() != nil || m.left > min(c.window, c.conn.room()) {
+	if c.ended || c.torn || !c.mayPass(m.left) {
 		return false
 	}
 	c.writeData(&m, m.left)
 	return true
+}
+
+// mayPass reports whether n bytes may be written without a turn. They may pass the line if they leave plenty of room for it.
+// Otherwise a line of many streams would never end: each message would join it, and cost a wake-up and a write.
+func (c *Call) mayPass(n int) bool {
+	room := c.conn.room()
+	if c.conn.line.first() != nil {
+		room -= lineRoomBytes
+	}
+	return n <= min(c.window, room)
 }
 
 // Flush sends what has been written on the call's connection. It never waits for the client.
@@ -216,7 +229,7 @@ func (c *conn) flushLate() {
 
 // awaitRoom waits until some data may be written. Calls that wait for the
 // connection, and not for a window of their own, are served in the line's order.
-func (c *Call) awaitRoom() error {
+func (c *Call) awaitRoom(wanted int) error {
 	conn := c.conn
 	defer c.leaveLine()
 	for flushed := false; ; flushed = !flushed {
@@ -225,7 +238,7 @@ func (c *Call) awaitRoom() error {
 		}
 		if c.window <= 0 {
 			c.leaveLine()
-		} else if conn.room() > 0 && conn.line.first() == c.place {
+		} else if conn.room() > 0 && conn.line.first() == c.place || c.mayPass(wanted) {
 			return nil
 		}
 		if min(c.window, conn.window) <= 0 {
