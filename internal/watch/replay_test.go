@@ -242,3 +242,24 @@ func TestALostChunkEndsOnlyTheWatchesThatNeedIt(t *testing.T) {
 		}
 	})
 }
+
+func TestWatchesThatResumeTogetherEachGetExactlyWhatTheyMissed(t *testing.T) {
+	run(t, historytest.Options{}, Options{StreamBytes: 16 << 10}, func(r rig) {
+		random := rand.New(rand.NewPCG(1, 2))
+		for range 300 {
+			r.Scribble(random)
+		}
+		clients := []*client{r.connect(), r.connect(), r.connect()}
+		for i := range 2 * turnTasksMax {
+			start := max(r.History.Current().Compacted()+1, r.Revision()-random.Int64N(1<<random.IntN(9)))
+			clients[i%len(clients)].watch(Request{Range: historytest.Range(random), Start: start, PrevKV: i%2 == 0})
+			if i%50 == 0 {
+				r.Put(historytest.Key(random), "meanwhile")
+			}
+		}
+		settle()
+		for _, c := range clients {
+			c.verify()
+		}
+	})
+}

@@ -178,4 +178,3 @@ func awaitLeader(ctx context.Context, stream *watch.Stream) error {
 	}
 	return wait.Sleep(ctx, patrolInterval)
 }
-
