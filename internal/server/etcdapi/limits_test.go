@@ -33,7 +33,7 @@ func serveWith(t *testing.T, o etcdapi.Options) (address string) {
 }
 
 // dialFrom connects from the loopback address that ends in host.
-func dialFrom(t *testing.T, host byte, address string, options ...grpc.DialOption) *grpc.ClientConn {
+func dialFrom(t testing.TB, host byte, address string, options ...grpc.DialOption) *grpc.ClientConn {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}
 	conn := must(grpc.NewClient(address, append([]grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
