@@ -13,15 +13,11 @@ import (
 // It asks at for the keys that the transaction saw, unless it needs none, and
 // for any older revision that it reads. Headers carry only revisions.
 func Answer(txn *pb.TxnRequest, v Result, at func(revision int64) (View, error), load Loader, scale ResponseBudget) (*pb.TxnResponse, error) {
-	ops := branch(txn, v.Succeeded)
-	response := &pb.TxnResponse{Header: header(v.RevisionAfter()), Succeeded: v.Succeeded}
-	if !slices.ContainsFunc(ops, readsKeys) {
-		response.Responses = make([]*pb.ResponseOp, len(ops))
-		for i := range ops {
-			response.Responses[i] = putResponse(v.RevisionAfter(), nil)
-		}
+	if response := AnswerUnseen(txn, v); response != nil {
 		return response, nil
 	}
+	ops := branch(txn, v.Succeeded)
+	response := &pb.TxnResponse{Header: header(v.RevisionAfter()), Succeeded: v.Succeeded}
 	base, err := at(v.Revision)
 	if err != nil {
 		return nil, err
@@ -31,6 +27,24 @@ func Answer(txn *pb.TxnRequest, v Result, at func(revision int64) (View, error),
 		return nil, err
 	}
 	return response, nil
+}
+
+// AnswerUnseen is Answer if that needs no keys, and otherwise returns nil.
+func AnswerUnseen(txn *pb.TxnRequest, v Result) *pb.TxnResponse {
+	ops := branch(txn, v.Succeeded)
+	if slices.ContainsFunc(ops, readsKeys) {
+		return nil
+	}
+	x := new(struct {
+		pb.TxnResponse
+		header pb.ResponseHeader
+		first  [1]*pb.ResponseOp
+	})
+	x.header.Revision, x.Header, x.Succeeded, x.Responses = v.RevisionAfter(), &x.header, v.Succeeded, x.first[:0]
+	for range ops {
+		x.Responses = append(x.Responses, putResponse(v.RevisionAfter(), nil))
+	}
+	return &x.TxnResponse
 }
 
 // OnlyWrites reports whether the branch of txn that ran has nothing but puts and
@@ -70,8 +84,14 @@ func readsKeys(op *pb.RequestOp) bool {
 func header(revision int64) *pb.ResponseHeader { return &pb.ResponseHeader{Revision: revision} }
 
 func putResponse(revision int64, previous *mvccpb.KeyValue) *pb.ResponseOp {
-	r := &pb.PutResponse{Header: header(revision), PrevKv: previous}
-	return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: r}}
+	x := new(struct {
+		op     pb.ResponseOp
+		choice pb.ResponseOp_ResponsePut
+		put    pb.PutResponse
+		header pb.ResponseHeader
+	})
+	x.op.Response, x.choice.ResponsePut, x.put.Header, x.put.PrevKv, x.header.Revision = &x.choice, &x.put, &x.header, previous, revision
+	return &x.op
 }
 
 // An answerer runs a transaction again, this time for its responses.

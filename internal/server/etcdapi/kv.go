@@ -374,7 +374,11 @@ func (s *Server) query(ctx context.Context, r *pb.TxnRequest, serializable bool)
 // answer builds a transaction's response. It saves a visit to the history if
 // known is the state that the transaction saw.
 func (s *Server) answer(ctx context.Context, r *pb.TxnRequest, v store.Result, known *store.State) (*pb.TxnResponse, error) {
-	var response *pb.TxnResponse
+	response := store.AnswerUnseen(r, v)
+	if response != nil {
+		s.fillHeader(response.Header, v.RevisionAfter())
+		return response, nil
+	}
 	err := s.build(ctx, s.costOf(s.history.Current(), r), func(load store.Loader, scale store.ResponseBudget) (err error) {
 		response, err = store.Answer(r, v, func(revision int64) (store.View, error) { return s.viewAt(ctx, known, revision) }, load, scale)
 		return err
@@ -382,7 +386,7 @@ func (s *Server) answer(ctx context.Context, r *pb.TxnRequest, v store.Result, k
 	if err != nil {
 		return nil, err
 	}
-	response.Header = s.header(v.RevisionAfter())
+	s.fillHeader(response.Header, v.RevisionAfter())
 	return response, nil
 }
 

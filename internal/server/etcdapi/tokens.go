@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"hash/maphash"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,8 @@ const (
 	// knownTokensMax bounds each generation of a tokenCache, and the records that wait to
 	// be logged, to a few megabytes.
 	knownTokensMax = 1 << 16
+	// busyTokensMax bounds those that are kept parsed.
+	busyTokensMax = 1 << 12
 )
 
 // A tokenCache is what a node knows of tokens beyond what has been logged.
@@ -118,8 +121,18 @@ type tokens struct {
 	cache tokenCache
 	// forged has the tokens whose signatures have failed, since each call is judged several times.
 	forged tokenCache
+	// busy has tokens that were good at their last use, by their hashes. It spares a call two parsings and a lock.
+	busy   [busyTokensMax]atomic.Pointer[busyToken]
+	seed   maphash.Seed
 	checks atomic.Int64  // of signatures
 	wake   chan struct{} // says that the cache has records to log
+}
+
+// A busyToken needs no more than a look at its user until extendAt, when less than the TTL is left of it.
+type busyToken struct {
+	text     string
+	caller   auth.Caller
+	extendAt time.Time
 }
 
 func newTokens() *tokens {
@@ -127,7 +140,7 @@ func newTokens() *tokens {
 	if err != nil {
 		panic(err) // the system's source of randomness does not fail
 	}
-	t := &tokens{key: private, keyID: auth.KeyID(public), wake: make(chan struct{}, 1)}
+	t := &tokens{key: private, keyID: auth.KeyID(public), seed: maphash.MakeSeed(), wake: make(chan struct{}, 1)}
 	t.cache.unlogged = map[auth.TokenID]int64{}
 	return t
 }
@@ -180,6 +193,10 @@ func (s *Server) awaitKey(ctx context.Context) {
 // not block. If it refuses a token that was good once, it still says whose that was.
 func (s *Server) verifyToken(state *store.State, text string) (auth.Caller, auth.Refusal) {
 	now := s.options.Now()
+	slot := &s.tokens.busy[maphash.String(s.tokens.seed, text)%busyTokensMax]
+	if t := slot.Load(); t != nil && t.text == text && now.Before(t.extendAt) && state.Policy().MayEnter(t.caller) == auth.Allowed {
+		return t.caller, auth.Allowed
+	}
 	t, ok := auth.ParseToken(text)
 	if !ok {
 		return auth.Caller{}, auth.InvalidToken
@@ -202,6 +219,8 @@ func (s *Server) verifyToken(state *store.State, text string) (auth.Caller, auth
 	if own < now.Add(s.options.TokenTTL).UnixMilli() {
 		s.tokens.cache.extend(id, s.tokenExpiry(now))
 		s.tokens.notify()
+	} else {
+		slot.Store(&busyToken{text, t.Caller, time.UnixMilli(own).Add(-s.options.TokenTTL)})
 	}
 	return t.Caller, auth.Allowed
 }

@@ -29,6 +29,11 @@ func (c *Call) Hurried() context.Context { return hurried{lasting{c}} }
 // InHurry reports whether ctx is a hurried context, or comes from one.
 func InHurry(ctx context.Context) bool { return errors.Is(ctx.Err(), ErrWouldWait) }
 
+// withoutCancel is context.WithoutCancel under a layer, without which each look for a value allocates.
+func withoutCancel(ctx context.Context) context.Context {
+	return context.WithValue(context.WithoutCancel(ctx), callKey{}, nil)
+}
+
 // lasting is a context with a call's values, which never ends.
 type lasting struct{ call *Call }
 

@@ -19,6 +19,9 @@ import (
 const (
 	// begunAtOnce bounds the calls that wait for their reader to run out of bytes.
 	begunAtOnce = 256
+	// While a reader has such calls, so many frames count as one for its pacing. They start
+	// few goroutines, and giving way wakes another processor, which costs as much as three calls.
+	promptFramesPerFrame = 4
 	// requestGrace is how long a call waits without a goroutine for a request that did not come with its headers.
 	requestGrace = 100 * time.Millisecond
 	// A connection looks for suspended calls that are overdue no more often than
