@@ -18,8 +18,8 @@ const (
 	// stepBudget bounds the time that a step spends on writes that wait, and so how
 	// long they can hold up an acknowledgement, a heartbeat or a read.
 	stepBudget = time.Millisecond
-	// waitingMax bounds those writes. More are turned away.
-	waitingMax = 1 << 17
+	// waitingMax bounds those writes, to over a second of a leader's work. More are turned away.
+	waitingMax = 1 << 18
 )
 
 // A Request asks the leader of Epoch to decide a proposal or, without one, to

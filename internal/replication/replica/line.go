@@ -8,12 +8,22 @@ package replica
 // waits more than twice as long for this.
 type line[T any] struct {
 	items      []T
+	space      []T // the memory through which items slides
 	newestNext bool
 }
 
 func (l *line[T]) len() int { return len(l.items) }
 
-func (l *line[T]) push(item T) { l.items = append(l.items, item) }
+func (l *line[T]) push(item T) {
+	if old := l.items; len(old) == cap(old) {
+		if cap(l.space) <= 2*len(old) {
+			l.space = make([]T, 0, 4*len(old)+1)
+		}
+		l.items = append(l.space, old...)
+		clear(old)
+	}
+	l.items = append(l.items, item)
+}
 
 // servesNewest reports whether pop would take the newest.
 func (l *line[T]) servesNewest(crowded bool) bool { return crowded && !l.newestNext }

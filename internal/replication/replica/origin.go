@@ -13,7 +13,8 @@ import (
 
 const (
 	// heldMax bounds the writes that wait for a leader. More are refused.
-	heldMax = 1 << 16
+	// It is over half a second of a leader's work, which is what a failover may take.
+	heldMax = 1 << 17
 	// barriersMax bounds the reads' requests in flight. More reads share the next.
 	barriersMax = 4
 	// Writes may fill the stream to the leader with one part in queueShare of
@@ -308,7 +309,10 @@ func (r *Replica) requeueSent(sentBy protocol.MonoTime) {
 	}
 	r.heldUrgent = slices.DeleteFunc(r.heldUrgent, cancelled)
 	newer := slices.DeleteFunc(r.held.items, cancelled)
-	r.held.items = nil
+	if r.held.items = newer; len(late) == 0 {
+		return
+	}
+	r.held.items, r.held.space = nil, nil
 	for _, c := range late {
 		r.hold(c)
 	}

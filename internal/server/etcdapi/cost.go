@@ -28,8 +28,8 @@ const (
 
 	// Cheap writes wait in the replica's own line, which deals better with overload than a
 	// queue can. One client may have this much of them under way, counting writeUnits more
-	// for each: 44,000 puts, which is two thirds of that line and over a second of the leader.
-	cheapWritesMax = 400_000
+	// for each: 88,000 puts, which is two thirds of that line and almost half a second of the leader.
+	cheapWritesMax = 800_000
 	writeUnits     = 8
 	// A user with up to this much of them under way, which is 1,000 puts, is not the cause of an overload.
 	modestWritesMax = 1000 * (writeUnits + 1)
