@@ -72,10 +72,27 @@ func (a *Account) Begin(ctx context.Context, w Work, n int64) (done func(), _ er
 		own.running.Release(n)
 		return nil, err
 	}
+	return release(own, all, n), nil
+}
+
+// TryBegin is Begin if that would not wait, and otherwise returns nil.
+func (a *Account) TryBegin(w Work, n int64) (done func()) {
+	own, all := a.queues[w], a.ledger.queues[w]
+	if n = min(n, own.size); !own.running.TryAcquire(n) {
+		return nil
+	}
+	if !all.running.TryAcquire(n) {
+		own.running.Release(n)
+		return nil
+	}
+	return release(own, all, n)
+}
+
+func release(own, all queue, n int64) func() {
 	return func() {
 		all.running.Release(n)
 		own.running.Release(n)
-	}, nil
+	}
 }
 
 // Do runs f between Begin and its end.

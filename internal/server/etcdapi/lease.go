@@ -51,7 +51,7 @@ func (s *Server) grantResponse(ctx context.Context, r *pb.LeaseGrantRequest, p *
 		response.TTL = min(response.TTL, renewed.TTL)
 		return nil
 	}}
-	switch err := h.renew(ctx, []int64{response.ID}); {
+	switch err := h.finish(ctx, renewalRound{ids: []int64{response.ID}}); {
 	case err == nil:
 	case ctx.Err() != nil:
 		return nil, errUnknown // the next copy may get the response

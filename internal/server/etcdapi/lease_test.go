@@ -2,6 +2,7 @@ package etcdapi_test
 
 import (
 	"context"
+	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -237,4 +238,40 @@ func TestAShortLeaseIsKeptBesideALongOneAndOneThatIsBeingRevoked(t *testing.T) {
 		must(c.Revoke(t.Context(), revoked))
 		time.Sleep(3 * time.Minute)
 	})
+}
+
+// Some requests are too odd for the connection's reader to take, and the client's window soon has no room for its answers.
+func TestRenewalsAreAnsweredInOrderWhoeverTakesAndAnswersThem(t *testing.T) {
+	f, ctx := serve(t), t.Context()
+	const leases, renewals = 7, 20_000
+	for id := int64(1); id <= leases; id++ {
+		must(f.leases().LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: id, TTL: 100 + id}))
+	}
+	stream := must(f.leases().LeaseKeepAlive(ctx))
+	send := func(i int64) {
+		r := &pb.LeaseKeepAliveRequest{ID: 1 + i%leases}
+		if i%101 == 100 {
+			r.ProtoReflect().SetUnknown([]byte("\x12\x0bsome future"))
+		}
+		stream.Send(r)
+	}
+	expect := func(i int64) {
+		if got := must(stream.Recv()); got.ID != 1+i%leases || got.TTL != 100+got.ID {
+			t.Fatalf("answer %d is %v", i, got)
+		}
+	}
+	for i := range int64(500) {
+		send(i)
+		expect(i)
+	}
+	for i := range int64(renewals) {
+		send(i)
+	}
+	stream.CloseSend()
+	for i := range int64(renewals) {
+		expect(i)
+	}
+	if _, err := stream.Recv(); err != io.EOF {
+		t.Errorf("the stream ended with %v", err)
+	}
 }

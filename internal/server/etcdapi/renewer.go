@@ -18,6 +18,8 @@ const (
 	// wakersMax of a batch's streams are woken at once, and each wakes the next. Waking
 	// thousands together would leave the leader's heartbeat waiting behind them all.
 	wakersMax = 4
+	// answeredTogetherMax streams take one goroutine about a millisecond, if each has a connection of its own.
+	answeredTogetherMax = 128
 )
 
 // A renewer gathers the keep-alives of all a node's streams, so that the node has one
@@ -35,6 +37,7 @@ type renewalBatch struct {
 	renewals []store.Renewal
 	leases   int // in all of them
 	margin   time.Duration
+	streams  []*keepAlives // whose goroutines do not wait for it
 
 	done   chan struct{} // gets tokens once the rest is set. Whoever takes one puts it back
 	sent   time.Time
@@ -42,56 +45,74 @@ type renewalBatch struct {
 	err    error
 }
 
-// askToRenew has the leader renew the caller's leases, and returns its result for each. The
-// leader checks who may renew what, so a node that is far behind need not catch up.
-func (s *Server) askToRenew(ctx context.Context, ids []int64, margin time.Duration) (*renewalBatch, []store.LeaseResult, error) {
-	state, caller, err := s.authorize(ctx, anyUser)
-	if err != nil {
-		return nil, nil, err
-	}
-	var (
-		b     *renewalBatch
-		first int
-	)
-	err = clientOf(ctx).Do(ctx, quota.Renewing, int64(len(ids)), func() error {
-		b, first = s.joinBatch(store.Renewal{Caller: caller, Leases: ids}, margin)
-		select {
-		case token := <-b.done:
-			b.done <- token
-			return b.err
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	results := b.result.Leases[first:][:len(ids)]
-	if results[0].Refusal.Denial() == auth.UserEmpty && !state.Policy().Enabled() { // there are users after all
-		if err := s.sync(ctx); err != nil {
-			return nil, nil, err
-		}
-		return s.askToRenew(ctx, ids, margin)
-	}
-	return b, results, nil
+// A renewalRound is one caller's leases on one such trip.
+type renewalRound struct {
+	ids []int64
+
+	batch    *renewalBatch // is nil until it has joined one
+	first    int           // where ids begin in that
+	revision int64         // is read before the trip, as etcd does. A later one might show a lease revoked
+	named    bool          // its caller has a name
 }
 
-// joinBatch adds r to the node's next batch, and returns that and where r's leases begin in it.
-func (s *Server) joinBatch(r store.Renewal, margin time.Duration) (b *renewalBatch, first int) {
+func (r *renewalRound) results() []store.LeaseResult {
+	return r.batch.result.Leases[r.first:][:len(r.ids)]
+}
+
+// askToRenew has the leader renew a round's leases, unless that has been done, and returns its result
+// for each. The leader checks who may renew what, so a node that is far behind need not catch up.
+func (s *Server) askToRenew(ctx context.Context, round *renewalRound, margin time.Duration) ([]store.LeaseResult, error) {
+	if round.batch == nil {
+		_, caller, err := s.authorize(ctx, anyUser)
+		if err != nil {
+			return nil, err
+		}
+		if err := clientOf(ctx).Do(ctx, quota.Renewing, int64(len(round.ids)), func() error {
+			s.joinBatch(round, caller, margin, nil)
+			select {
+			case token := <-round.batch.done:
+				round.batch.done <- token
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}); err != nil {
+			return nil, err
+		}
+	}
+	if round.batch.err != nil {
+		return nil, round.batch.err
+	}
+	if round.results()[0].Refusal.Denial() == auth.UserEmpty && !round.named { // there are users after all
+		if err := s.sync(ctx); err != nil {
+			return nil, err
+		}
+		round.batch = nil
+		return s.askToRenew(ctx, round, margin)
+	}
+	return round.results(), nil
+}
+
+// joinBatch adds a round to the node's next batch. If stream is not nil, the batch answers that.
+func (s *Server) joinBatch(round *renewalRound, caller auth.Caller, margin time.Duration, stream *keepAlives) {
+	r := store.Renewal{Caller: caller, Leases: round.ids}
+	round.revision, round.named = s.history.Current().Revision(), caller.Name != ""
 	q := &s.renewer
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if n := len(q.waiting); n == 0 || q.waiting[n-1].leases+len(r.Leases) > batchLeasesMax {
 		q.waiting = append(q.waiting, &renewalBatch{done: make(chan struct{}, wakersMax)})
 	}
-	b = q.waiting[len(q.waiting)-1]
-	first = b.leases
-	b.renewals, b.leases, b.margin = append(b.renewals, r), first+len(r.Leases), max(b.margin, margin)
+	b := q.waiting[len(q.waiting)-1]
+	round.batch, round.first = b, b.leases
+	b.renewals, b.leases, b.margin = append(b.renewals, r), b.leases+len(r.Leases), max(b.margin, margin)
+	if stream != nil {
+		b.streams = append(b.streams, stream)
+	}
 	if !q.busy {
 		q.busy = true
 		s.tasks.Go(s.submitBatches)
 	}
-	return b, first
 }
 
 // submitBatches begins each batch when the last has ended, or has proved slow.
@@ -107,6 +128,12 @@ func (s *Server) submitBatches() {
 			for range wakersMax {
 				b.done <- struct{}{}
 			}
+			streams := b.streams
+			for ; len(streams) > answeredTogetherMax; streams = streams[answeredTogetherMax:] {
+				share := streams[:answeredTogetherMax]
+				s.tasks.Go(func() { answerAll(share) })
+			}
+			answerAll(streams)
 		})
 		select {
 		case <-ended:

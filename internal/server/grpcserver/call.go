@@ -58,6 +58,8 @@ type Call struct {
 	inbox      []*buffer
 	inboxSpace [1]*buffer
 	halfClosed bool
+	listener   Listener
+	idle       bool          // RecvMsg waits, and for no message in particular
 	refusal    error         // follows the inbox; whatever else arrives is dropped
 	credit     int           // what the client may still send
 	owed       int           // credit that has not been given back yet

@@ -60,8 +60,9 @@ func (c *Call) Suspend(p Pending, until time.Time) { c.pending, c.overdueAt = p,
 // promptCalls is a connection's part in this.
 type promptCalls struct {
 	// These are the reader's.
-	unbegun []*Call // have neither a goroutine nor anything to wait for
-	offered []*Call
+	unbegun   []*Call // have neither a goroutine nor anything to wait for
+	offered   []*Call
+	listeners []Listener // that have taken messages
 
 	// The connection's lock guards these.
 	sweeper *time.Timer
@@ -70,7 +71,7 @@ type promptCalls struct {
 
 // beginCalls sees to the calls that the reader has gathered. It must not have the lock.
 func (c *conn) beginCalls() {
-	if len(c.unbegun) == 0 {
+	if c.tellListeners(); len(c.unbegun) == 0 {
 		return
 	}
 	c.mu.Lock()

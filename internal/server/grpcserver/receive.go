@@ -56,6 +56,9 @@ func (c *Call) receive(data []byte, paddedBytes int, last bool) error {
 		c.exchange.receive(data)
 		return nil
 	}
+	if data = c.offer(data); len(data) == 0 && !last {
+		return nil
+	}
 	for len(data) > 0 && c.refusal == nil {
 		if c.partial == nil {
 			n := copy(c.prefix[c.prefixed:], data)
@@ -224,7 +227,9 @@ func (c *Call) next() (*buffer, error) {
 			timeout, had = time.After(StallTimeout), c.partial.len()
 			turns = c.conn.turnsFromNow()
 		default:
+			c.idle = timeout == nil
 			late := c.await(c.readable, timeout)
+			c.idle = false
 			turns.count(c.conn)
 			switch {
 			case !late:
