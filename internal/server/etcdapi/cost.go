@@ -28,11 +28,13 @@ const (
 
 	// Cheap writes wait in the replica's own line, which deals better with overload than a
 	// queue can. One client may have this much of them under way, counting writeUnits more
-	// for each: 88,000 puts, which is two thirds of that line and almost half a second of the leader.
-	cheapWritesMax = 800_000
-	writeUnits     = 8
+	// for each: 85,000 puts, which is two thirds of that line and almost half a second of the leader.
+	cheapWritesMax = 255_000
+	writeUnits     = 2
 	// A user with up to this much of them under way, which is 1,000 puts, is not the cause of an overload.
 	modestWritesMax = 1000 * (writeUnits + 1)
+	// modestCostlyMax is the same for the writes that queue.
+	modestCostlyMax = 9000
 	// resubmitPause is the least time between two submissions of such a user's write.
 	resubmitPause = 50 * time.Millisecond
 	// Without users each machine of a fleet is modest, however they overload the leader together. So a node
@@ -182,7 +184,7 @@ func (s *Server) resubmit(ctx context.Context, p store.Proposal, began time.Time
 		}
 		if p.Caller.Name == "" {
 			deadline, _ := ctx.Deadline() // there always is one
-			if account.AddCostlyWrites(0) > modestWritesMax || time.Until(deadline) < resubmitMargin {
+			if account.AddCostlyWrites(0) > modestCostlyMax || time.Until(deadline) < resubmitMargin {
 				return v, nil
 			}
 			if !counted {
