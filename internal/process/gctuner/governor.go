@@ -32,7 +32,9 @@ var reserveOnce sync.Once
 // Run governs the whole process until ctx ends, and has the collector keep it
 // within memoryBytes. mappedBytes tells the size of buffers outside the heap.
 func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(heap)
+	allocation := allocationMeter{total: heap[1].Value.Uint64()}
 	percent := 0 // unknown: an earlier Run may have set it
 	procs := processors{limit: runtime.GOMAXPROCS(0)}
 	procs.current = procs.limit
@@ -53,8 +55,9 @@ func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
 			return
 		case <-ticks.C:
 		}
-		metrics.Read(live)
-		liveBytes := int64(live[0].Value.Uint64())
+		metrics.Read(heap)
+		liveBytes := int64(heap[0].Value.Uint64())
+		allocation.add(heap[1].Value.Uint64())
 		if liveBytes > largeHeapBytes && memoryBytes >= largeMemoryBytes {
 			reserveOnce.Do(reserveHugePages)
 		}
@@ -63,7 +66,7 @@ func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
 			debug.SetMemoryLimit(next)
 			limit = next
 		}
-		if next := garbagePercent(memoryBytes, liveBytes); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
+		if next := garbagePercent(memoryBytes, liveBytes, allocation.recentBytes); !fixedGC && (next < percent*9/10 || next > percent*11/10) {
 			debug.SetGCPercent(next)
 			percent = next
 		}
@@ -93,10 +96,27 @@ const (
 	garbagePercentMax = 400
 )
 
+// collectionIntervals is the time that a busy node would like between collections. Marking a million
+// keys and their recent history takes about a second of CPU, and slows the writes that meet it.
+const collectionIntervals = int64(10 * time.Second / interval)
+
+// An allocationMeter knows about how much was allocated in the last collectionIntervals.
+type allocationMeter struct {
+	total       uint64
+	recentBytes int64
+}
+
+// add takes the total that has been allocated, after each interval.
+func (m *allocationMeter) add(total uint64) {
+	m.recentBytes += int64(total-m.total) - m.recentBytes/collectionIntervals
+	m.total = total
+}
+
 // garbagePercent gives garbage as much room as the live heap, as Go would, but more to
 // a small heap, which is then collected less often. It takes at most a quarter of the memory.
-func garbagePercent(memoryBytes, liveBytes int64) int {
-	garbage := min(max(liveBytes, garbageBytesMin), memoryBytes/4)
+// Up to an eighth, it also has room for what was allocated lately: see journal/522-the-collector-at-a-high-rate.md.
+func garbagePercent(memoryBytes, liveBytes, allocatedBytes int64) int {
+	garbage := min(max(liveBytes, garbageBytesMin, min(allocatedBytes, memoryBytes/8)), memoryBytes/4)
 	return int(min(max(100*garbage/(liveBytes+1), garbagePercentMin), garbagePercentMax))
 }
 

@@ -28,7 +28,7 @@ func TestProcessorsFollowTheLoadButNotACollection(t *testing.T) {
 
 func TestGarbageIsBoundedAtEverySize(t *testing.T) {
 	for live, want := range map[int64]int{0: garbagePercentMax, garbageBytesMin/2 - 1: 200, 1 << 40: garbagePercentMin} {
-		if got := garbagePercent(128<<30, live); got != want {
+		if got := garbagePercent(128<<30, live, 0); got != want {
 			t.Errorf("with %d bytes live: %d%%, want %d%%", live, got, want)
 		}
 	}
@@ -37,8 +37,33 @@ func TestGarbageIsBoundedAtEverySize(t *testing.T) {
 func TestManyKeysAreNotMarkedMoreOftenThanMemoryRequires(t *testing.T) {
 	const live = 2 << 30
 	for memory, want := range map[int64]int{12 << 30: 100, 4 << 30: 50} {
-		if got := garbagePercent(memory, live+1<<20); got < want-1 || got > want {
+		if got := garbagePercent(memory, live+1<<20, 0); got < want-1 || got > want {
 			t.Errorf("with %d bytes of memory: %d%%, want %d%%", memory, got, want)
+		}
+	}
+}
+
+func TestABusyNodeCollectsLessOftenOnlyWhileItIsBusyAndHasTheMemory(t *testing.T) {
+	const live = 2<<30 - 1
+	var meter allocationMeter
+	for _, phase := range []struct {
+		bytesPerSecond uint64
+		seconds        int
+		memory         int64
+		least, most    int
+	}{
+		{50 << 20, 60, 128 << 30, 99, 100},
+		{600 << 20, 60, 128 << 30, 280, 300},
+		{600 << 20, 1, 32 << 30, 199, 200},
+		{600 << 20, 1, 12 << 30, 99, 100},
+		{4 << 30, 60, 1 << 40, garbagePercentMax, garbagePercentMax},
+		{0, 60, 128 << 30, 99, 100},
+	} {
+		for range phase.seconds * 10 {
+			meter.add(meter.total + phase.bytesPerSecond/10)
+		}
+		if got := garbagePercent(phase.memory, live, meter.recentBytes); got < phase.least || got > phase.most {
+			t.Errorf("%+v: %d%%", phase, got)
 		}
 	}
 }
