@@ -92,6 +92,69 @@ func BenchmarkManyPuts(b *testing.B) {
 	}
 }
 
+// BenchmarkRangeOfOneKey is a read of a random key.
+func BenchmarkRangeOfOneKey(b *testing.B) {
+	l, keys := newLeader(), manyKeys(benchKeys, make([]byte, 64), 0)
+	l.load(scattered(keys))
+	for _, kv := range keys {
+		l.Get(kv.Key)
+	}
+	for b.Loop() {
+		_ = l.Ascend(entry.RangeOf(keys[rand.N(benchKeys)].Key, nil), func(*entry.KeyValue) bool { return true })
+	}
+}
+
+// BenchmarkLeasedPut is a leader's work for a put of a random key under its own lease, with a value of another size.
+func BenchmarkLeasedPut(b *testing.B) {
+	const leases = 12_000
+	l, keys := newLeader(), manyKeys(benchKeys, make([]byte, 64), leases)
+	for id := range int64(leases) {
+		l.do(grant(id+1, 60))
+	}
+	l.load(scattered(keys))
+	for _, kv := range keys {
+		l.Get(kv.Key)
+	}
+	value := make([]byte, 200)
+	for b.Loop() {
+		kv := keys[rand.N(benchKeys)]
+		l.do(Put(&pb.PutRequest{Key: kv.Key, Value: value[:rand.N(len(value))], Lease: kv.Lease}))
+		l.records = l.records[:0]
+	}
+}
+
+// BenchmarkUndo rebuilds a state that is 256 updates old.
+func BenchmarkUndo(b *testing.B) {
+	l, keys := newLeader(), manyKeys(benchKeys, make([]byte, 64), 0)
+	l.load(scattered(keys))
+	for range 256 {
+		l.do(Put(&pb.PutRequest{Key: keys[rand.N(benchKeys)].Key}))
+	}
+	for b.Loop() {
+		l.Undo(l.records)
+	}
+}
+
+// BenchmarkApplyRun is a restore's work for entries that create every key, and then for ones that update every key.
+func BenchmarkApplyRun(b *testing.B) {
+	keys, runs, after := manyKeys(benchKeys, make([]byte, 64), 0), [2]*Run{}, entry.Origin
+	for i := range runs {
+		runs[i] = NewShortRun(after)
+		for part := range slices.Chunk(keys, 1000) {
+			var body entry.Body
+			for _, kv := range part {
+				body.Changes = append(body.Changes, *kv)
+			}
+			runs[i].Add(entry.Next(runs[i].Last(), 1, entry.Stamp{}, body))
+		}
+		runs[i].Sort()
+		after = runs[i].Last()
+	}
+	for b.Loop() {
+		Empty().ApplyRun(runs[0]).ApplyRun(runs[1])
+	}
+}
+
 // BenchmarkAscend passes over every key.
 func BenchmarkAscend(b *testing.B) {
 	l := newLeader()
@@ -192,5 +255,20 @@ func BenchmarkDeleteAll(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// BenchmarkApplyAfterTruncation applies an entry to a state that already has a successor, late in a generation.
+func BenchmarkApplyAfterTruncation(b *testing.B) {
+	l, keys := newLeader(), manyKeys(benchKeys, make([]byte, 64), 0)
+	l.load(scattered(keys))
+	for range benchKeys / 10 {
+		l.do(Put(&pb.PutRequest{Key: keys[rand.N(benchKeys)].Key}))
+	}
+	_, body := l.decide(Proposal{Command: put("key", "")})
+	e := entry.Next(l.Position(), l.epoch, l.now, *body)
+	l.Apply(e)
+	for b.Loop() {
+		l.Apply(e)
 	}
 }

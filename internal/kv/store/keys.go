@@ -78,12 +78,24 @@ func (t *keyTable) hint(hash keyHash, i slot) {
 
 // ascend yields the versions of the keys in r, in order.
 func (t *keyTable) ascend(r entry.KeyRange, yield func(*entry.KeyValue) bool) {
+	if n := len(r.Start); len(r.End) == n+1 && r.End[n] == 0 && bytes.HasPrefix(r.End, r.Start) {
+		if _, kv := t.find(r.Start); kv != nil {
+			yield(kv)
+		}
+		return
+	}
 	if t.order.root == nil {
 		return
 	}
 	t.order.root.ascendLeaves(t.rank(r.Start), func(slots []slot) bool {
-		for _, i := range slots {
-			if kv := t.versions.at(i); r.End != nil && bytes.Compare(kv.Key, r.End) >= 0 || !yield(kv) {
+		var leaf [fanout]*entry.KeyValue
+		versions := leaf[:len(slots)]
+		for i := range versions {
+			versions[i] = t.versions.at(slots[i])
+		}
+		warm(versions)
+		for _, kv := range versions {
+			if r.End != nil && bytes.Compare(kv.Key, r.End) >= 0 || !yield(kv) {
 				return false
 			}
 		}

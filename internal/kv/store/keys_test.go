@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -75,6 +76,11 @@ func (p keyedPair) check(keys [][]byte) error {
 		want, _ := p.oracle.get(seekKey(key))
 		if _, got := p.table.find(key); got != want {
 			return fmt.Errorf("%q has version %p, want %p", key, got, want)
+		}
+		var one []*entry.KeyValue
+		p.table.ascend(entry.RangeOf(key, nil), func(kv *entry.KeyValue) bool { one = append(one, kv); return true })
+		if want == nil && len(one) > 0 || want != nil && !slices.Equal(one, []*entry.KeyValue{want}) {
+			return fmt.Errorf("the range of %q alone has %v, want %p", key, one, want)
 		}
 		if got, want := p.table.rank(key), p.oracle.rank(seekKey(key)); got != want {
 			return fmt.Errorf("%d keys are before %q, want %d", got, key, want)
@@ -169,6 +175,22 @@ func TestReadersOfAStateSeeNoneOfTheWritesThatShareItsGeneration(t *testing.T) {
 	readers.Wait()
 }
 
+func TestATableCanBeWrittenToWhileItsSuccessorIsBeingMade(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	pool := keyPool(random, 300)
+	for p := (keyedPair{}); p.table.len() < 150; {
+		first, second := p, p
+		edit := []keyEdit{{item: &entry.KeyValue{Key: pool[random.IntN(len(pool))]}}}
+		first.oracle = p.oracle.with(edit, byKey, nil)
+		var err error
+		first.table.edit(edit, 0, func(_, _ *entry.KeyValue) { second, err = p.with(randomEdits(random, pool)) })
+		if err := errors.Join(err, p.check(pool), first.check(pool), second.check(pool)); err != nil {
+			t.Fatal(err)
+		}
+		p = first
+	}
+}
+
 func liveBytes() int64 {
 	var m runtime.MemStats
 	runtime.GC()
@@ -190,6 +212,7 @@ func TestAStateTakesWhatItEstimatesAndAHeldOneNoMoreHoweverMuchIsWrittenLater(t 
 		write(c.keys, c.keys)
 		write(c.keys/2, c.hotKeys)
 		held, estimate := l.State, l.MemoryBytes()
+		t.Logf("%+v: %d bytes of an estimated %d", c, liveBytes()-empty, estimate)
 		if used := liveBytes() - empty; used > estimate*11/10 {
 			t.Errorf("%+v: a state takes %d bytes, and estimates %d", c, used, estimate)
 		}

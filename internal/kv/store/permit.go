@@ -57,7 +57,7 @@ func (s *State) AuthorizeLease(caller auth.Caller, access auth.Access, id int64)
 // seen, since each costs a look at its keys.
 func (s *State) authorizeTxn(caller auth.Caller, txn *pb.TxnRequest, seen map[int64]bool) auth.Refusal {
 	for _, c := range txn.GetCompare() {
-		if refusal := s.policy.May(caller, auth.Read, entry.RangeOf(c.Key, c.RangeEnd)); refusal != auth.Allowed {
+		if refusal := s.may(caller, auth.Read, c.Key, c.RangeEnd); refusal != auth.Allowed {
 			return refusal
 		}
 	}
@@ -74,10 +74,10 @@ func (s *State) authorizeTxn(caller auth.Caller, txn *pb.TxnRequest, seen map[in
 func (s *State) authorizeOp(caller auth.Caller, op *pb.RequestOp, seen map[int64]bool) auth.Refusal {
 	switch op := op.GetRequest().(type) {
 	case *pb.RequestOp_RequestRange:
-		return s.policy.May(caller, auth.Read, entry.RangeOf(op.RequestRange.Key, op.RequestRange.RangeEnd))
+		return s.may(caller, auth.Read, op.RequestRange.Key, op.RequestRange.RangeEnd)
 	case *pb.RequestOp_RequestPut:
 		r := op.RequestPut
-		refusal := s.authorizeWrite(caller, entry.RangeOf(r.Key, nil), r.PrevKv)
+		refusal := s.authorizeWrite(caller, r.Key, nil, r.PrevKv)
 		if refusal == auth.Allowed && r.Lease != 0 && !seen[r.Lease] {
 			seen[r.Lease] = true
 			// Or anyone could add a key to a lease, and so deny it to its owner.
@@ -86,19 +86,28 @@ func (s *State) authorizeOp(caller auth.Caller, op *pb.RequestOp, seen map[int64
 		return refusal
 	case *pb.RequestOp_RequestDeleteRange:
 		r := op.RequestDeleteRange
-		return s.authorizeWrite(caller, entry.RangeOf(r.Key, r.RangeEnd), r.PrevKv)
+		return s.authorizeWrite(caller, r.Key, r.RangeEnd, r.PrevKv)
 	case *pb.RequestOp_RequestTxn:
 		return s.authorizeTxn(caller, op.RequestTxn, seen)
 	}
 	return auth.Allowed
 }
 
-func (s *State) authorizeWrite(caller auth.Caller, keys entry.KeyRange, showsPrevious bool) auth.Refusal {
-	refusal := s.policy.May(caller, auth.Write, keys)
+func (s *State) authorizeWrite(caller auth.Caller, key, rangeEnd []byte, showsPrevious bool) auth.Refusal {
+	refusal := s.may(caller, auth.Write, key, rangeEnd)
 	if showsPrevious {
-		return cmp.Or(refusal, s.policy.May(caller, auth.Read, keys))
+		return cmp.Or(refusal, s.may(caller, auth.Read, key, rangeEnd))
 	}
 	return refusal
+}
+
+// may is the policy's May for one of etcd's ranges. It allocates no end for a single key.
+func (s *State) may(caller auth.Caller, access auth.Access, key, rangeEnd []byte) auth.Refusal {
+	if len(rangeEnd) == 0 {
+		_, refusal := s.policy.Reach(caller, access, key)
+		return refusal
+	}
+	return s.policy.May(caller, access, entry.RangeOf(key, rangeEnd))
 }
 
 func (s *State) administer(c *auth.Change, fx *effects) Refusal {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"maps"
-	"math"
 	"sync/atomic"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -18,8 +17,8 @@ type slot uint32
 // full the next generation begins. That shares the pages of the array until it first writes to each, and nothing
 // points from a generation to its successor. So however long a state is held, it keeps alive one array and one log.
 //
-//  1. Only the state that includes all of a generation's writes may add to them, and it claims the right first.
-//     Any other state that is written to, as after a truncation, begins a generation from what it sees.
+//  1. Only the state that includes all of a generation's writes may add to them. Any other that is
+//     written to, as after a truncation, begins a successor, and undoes in that the writes that it lacks.
 //  2. A generation writes only to pages that it has made. Once it has a successor it writes no more.
 //  3. A write is logged before its number is in the cell, and its number is there before its version.
 //     Readers go the other way, and so need no lock.
@@ -28,36 +27,40 @@ type slot uint32
 type versionTable struct {
 	generation *generation
 	writes     uint64 // the number of the last write that it includes
-	// undone overrides the generation. A view of the past is written here, and so claims nothing.
+	// undone overrides the generation. A view of the past is written here, and so leaves that alone.
 	undone map[slot]*entry.KeyValue
 }
 
 const (
 	// pageCells is small, so that the copying which follows a new generation is spread over many writes.
 	pageCells = 32
-	// logPageWrites is how much of the log is allocated at a time.
-	logPageWrites = 32
+	// logPageWrites is how much of the log is allocated at a time: a kilobyte.
+	logPageWrites = 42
 	// A generation logs one write for each logShare slots, and at most that share of the table's bytes.
 	// A longer log would keep more replaced versions alive, and a shorter one would copy the pages more often.
 	logShare = 8
 	// Below these a new generation would cost more than it frees.
 	logWritesMin = 128
 	logBytesMin  = 64 << 10
-
-	// ended is a generation's claimed once it has a successor.
-	ended = math.MaxUint64
 )
 
 type generation struct {
-	claimed atomic.Uint64 // the number of the last write that has been claimed
-	pages   []atomic.Pointer[page]
-	made    []atomic.Bool // for each page, whether this generation made it; set before the page is stored
-
+	pages []atomic.Pointer[page]
 	after uint64 // the log begins with the write after this one
 	log   []*[logPageWrites]replacement
-	// logBytesLeft belongs to whoever has the claim.
-	logBytesLeft atomic.Int64
+
+	// tip is the number of the last finished write, perhaps with beingWritten or hasSuccessor added.
+	tip atomic.Uint64
+
+	// These belong to whoever has added beingWritten.
+	made         []bool // for each page, whether this generation made it
+	logBytesLeft int64
 }
+
+const (
+	beingWritten = 1 << 63
+	hasSuccessor = 1 << 62
+)
 
 type page [pageCells]cell
 
@@ -70,6 +73,13 @@ type cell struct {
 type replacement struct {
 	version *entry.KeyValue
 	write   uint64
+	slot    slot
+}
+
+// replaced returns the log's place for a write.
+func (g *generation) replaced(write uint64) *replacement {
+	n := write - g.after - 1
+	return &g.log[n/logPageWrites][n%logPageWrites]
 }
 
 // at returns the version in a slot, or nil. The slot may be any number.
@@ -85,8 +95,7 @@ func (t *versionTable) at(i slot) *entry.KeyValue {
 	}
 	g, kv := t.generation, c.version.Load()
 	for write := c.write.Load(); write > t.writes; {
-		n := write - g.after - 1
-		replaced := &g.log[n/logPageWrites][n%logPageWrites]
+		replaced := g.replaced(write)
 		kv, write = replaced.version, replaced.write
 	}
 	return kv
@@ -105,101 +114,106 @@ func (t *versionTable) cell(i slot) *cell {
 // A versionWriter makes the writes that lead from one table to the next.
 type versionWriter struct {
 	*versionTable
-	// last is the number of the last write made, or ended if they need no log.
-	last     uint64
-	logBytes int64
+	logs bool
 }
 
 // write readies t, which nobody else has seen yet, for so many writes, to slots below a bound.
 // residentBytes is the size of its keys and small values. The caller must call done.
 func (t *versionTable) write(writes, slots int, residentBytes int64) versionWriter {
 	if t.undone != nil {
-		return versionWriter{versionTable: t, last: ended}
+		return versionWriter{versionTable: t}
 	}
-	if g, last := t.generation, t.writes+uint64(writes); g != nil && g.hasRoom(last, slots) && g.claimed.CompareAndSwap(t.writes, last) {
-		w := versionWriter{versionTable: t, last: t.writes}
-		t.writes = last
-		return w
+	if g := t.generation; g != nil && g.tip.CompareAndSwap(t.writes, t.writes|beingWritten) {
+		if int(t.writes-g.after)+writes <= len(g.log)*logPageWrites && slots <= len(g.pages)*pageCells && g.logBytesLeft > 0 {
+			return versionWriter{versionTable: t, logs: true}
+		}
+		g.tip.Store(t.writes | hasSuccessor)
 	}
 	// No state of the new generation comes before these writes, so none will have to undo them.
 	t.generation = t.nextGeneration(slots, residentBytes)
-	return versionWriter{versionTable: t, last: ended}
+	return versionWriter{versionTable: t}
 }
 
-func (g *generation) hasRoom(last uint64, slots int) bool {
-	return last-g.after <= uint64(len(g.log)*logPageWrites) && slots <= len(g.pages)*pageCells && g.logBytesLeft.Load() > 0
+// end stops g's writes for good, and returns the last. It fails if another goroutine is writing.
+func (g *generation) end() (last uint64, ended bool) {
+	tip := g.tip.Load()
+	return tip &^ hasSuccessor, tip&beingWritten == 0 && g.tip.CompareAndSwap(tip, tip|hasSuccessor)
 }
 
 // nextGeneration returns a generation that begins with t's versions.
 func (t *versionTable) nextGeneration(slots int, residentBytes int64) *generation {
 	writes := max(slots/logShare, logWritesMin)
 	pages := (slots + writes + pageCells - 1) / pageCells // every write may be a creation
-	next := &generation{
-		pages: make([]atomic.Pointer[page], pages),
-		made:  make([]atomic.Bool, pages),
-		after: t.writes,
-		log:   make([]*[logPageWrites]replacement, writes/logPageWrites),
+	g, last, ended := t.generation, t.writes, false
+	if g != nil {
+		if last, ended = g.end(); ended && last > t.writes {
+			pages = max(pages, len(g.pages))
+		}
 	}
-	next.claimed.Store(t.writes)
-	next.logBytesLeft.Store(max(residentBytes/logShare, logBytesMin))
-	switch g := t.generation; {
-	case g == nil:
-	case g.claimed.CompareAndSwap(t.writes, ended):
-		copy(next.pages, g.pages)
-	default: // the pages that g has made hold other states' writes, or may yet
-		for i := range min(len(g.pages), pages) {
-			if p := g.pages[i].Load(); !g.made[i].Load() {
-				next.pages[i].Store(p)
-				continue
-			}
-			p := next.ownPage(i)
-			for j := range p {
-				p[j].version.Store(t.at(slot(i*pageCells + j)))
+	next := &generation{
+		pages:        make([]atomic.Pointer[page], pages),
+		after:        t.writes,
+		log:          make([]*[logPageWrites]replacement, writes/logPageWrites),
+		made:         make([]bool, pages),
+		logBytesLeft: max(residentBytes/logShare, logBytesMin),
+	}
+	next.tip.Store(t.writes)
+	if !ended { // so none of its pages can be shared
+		for i := range slot(slots) {
+			if kv := t.at(i); kv != nil {
+				next.ownCell(i).version.Store(kv)
 			}
 		}
+		return next
+	}
+	copy(next.pages, g.pages)
+	for write := last; write > t.writes; write-- {
+		replaced := g.replaced(write)
+		c := next.ownCell(replaced.slot)
+		c.version.Store(replaced.version)
+		c.write.Store(replaced.write)
 	}
 	return next
 }
 
-// ownPage returns the i'th page, ready to be written.
-func (g *generation) ownPage(i int) *page {
-	inherited := g.pages[i].Load()
-	if g.made[i].Load() {
-		return inherited
+// ownCell returns a slot's cell, ready to be written.
+func (g *generation) ownCell(i slot) *cell {
+	n := i / pageCells
+	if !g.made[n] {
+		p := new(page)
+		if inherited := g.pages[n].Load(); inherited != nil {
+			copy(p[:], inherited[:])
+		}
+		g.made[n] = true
+		g.pages[n].Store(p)
 	}
-	p := new(page)
-	if inherited != nil {
-		copy(p[:], inherited[:])
-	}
-	g.made[i].Store(true)
-	g.pages[i].Store(p)
-	return p
+	return &g.pages[n].Load()[i%pageCells]
 }
 
 // set puts kv, which may be nil, in a slot.
-func (w *versionWriter) set(i slot, kv *entry.KeyValue) {
+func (w versionWriter) set(i slot, kv *entry.KeyValue) {
 	if w.undone != nil {
 		w.undone[i] = kv
 		return
 	}
 	g := w.generation
-	c := &g.ownPage(int(i / pageCells))[i%pageCells]
-	if w.last != ended {
-		n, old := w.last-g.after, c.version.Load()
-		if g.log[n/logPageWrites] == nil {
+	c := g.ownCell(i)
+	if w.logs {
+		if n := w.writes - g.after; n%logPageWrites == 0 {
 			g.log[n/logPageWrites] = new([logPageWrites]replacement)
 		}
-		g.log[n/logPageWrites][n%logPageWrites] = replacement{old, c.write.Load()}
-		w.logBytes += residentBytes(old)
-		w.last++
-		c.write.Store(w.last)
+		old := c.version.Load()
+		w.writes++
+		*g.replaced(w.writes) = replacement{old, c.write.Load(), i}
+		g.logBytesLeft -= residentBytes(old)
+		c.write.Store(w.writes)
 	}
 	c.version.Store(kv)
 }
 
-func (w *versionWriter) done() {
-	if w.logBytes > 0 {
-		w.generation.logBytesLeft.Add(-w.logBytes)
+func (w versionWriter) done() {
+	if w.logs {
+		w.generation.tip.Store(w.writes)
 	}
 }
 

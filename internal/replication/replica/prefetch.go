@@ -12,7 +12,7 @@ const (
 // nextWaiting takes the next write from the line. Unless an earlier one has done so,
 // it first has the keys of those at its end of the line brought into the cache.
 func (r *Replica) nextWaiting(crowded bool) arrival {
-	if items := r.waiting.items; len(items) > 1 && !r.waiting.peek(crowded).prefetched {
+	if items := r.waiting.items; !r.waiting.peek(crowded).prefetched {
 		n := min(len(items), prefetchWrites)
 		batch := items[:n]
 		if r.waiting.servesNewest(crowded) {
