@@ -63,6 +63,9 @@ func (h *History) inMemoryAfter(revision int64) []entry.Record {
 
 // copyLingering puts a value into the cache ahead of its turn, if its record lingers, and reports whether it did.
 func (h *History) copyLingering(id entry.ValueID) bool {
+	if id.Revision < h.forgottenBefore.Load() {
+		return false
+	}
 	h.mu.Lock()
 	records := h.lingering.after(id.Revision)
 	h.mu.Unlock()
@@ -71,6 +74,17 @@ func (h *History) copyLingering(id entry.ValueID) bool {
 	}
 	value, found := records[0].Value(id)
 	return found && h.options.Values.Put(id, value)
+}
+
+// noteForgotten sets h.forgottenBefore. The caller holds h.mu.
+func (h *History) noteForgotten() {
+	from := h.recent.from
+	if len(h.lingering.runs) > 0 {
+		from = h.lingering.runs[0].records[0].Revision
+	}
+	if from != h.forgottenBefore.Load() && h.beforeJump.to == 0 {
+		h.forgottenBefore.Store(from)
+	}
 }
 
 // takenIn moves one of the cursors of h.lingering.

@@ -46,6 +46,9 @@ func (o Options) loadBytesMax() int64 { return max(o.ReadAheadBytes, readerBytes
 
 // Find returns a value if the record that wrote it is still in memory.
 func (h *History) Find(id entry.ValueID) ([]byte, bool) {
+	if id.Revision < h.forgottenBefore.Load() {
+		return nil, false
+	}
 	if records, _ := h.Recent(id.Revision); len(records) > 0 {
 		return records[0].Value(id)
 	}
@@ -115,7 +118,7 @@ func (h *History) WithPrevious(records []entry.Record, timeout time.Duration, bu
 	}
 	// A busy key is written twice in one chunk, and the first write may not be published yet.
 	for i, kv := range previous {
-		if !kv.NeedsLoading() {
+		if !kv.NeedsLoading() || kv.ModRevision < records[0].Revision {
 			continue
 		}
 		writer := sort.Search(len(records), func(i int) bool { return records[i].Revision >= kv.ModRevision })
