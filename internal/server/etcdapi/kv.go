@@ -106,9 +106,22 @@ func (s *Server) viewAt(ctx context.Context, known *store.State, revision int64)
 	if revision == known.Revision() {
 		return known, nil
 	}
-	view, err := s.history.At(ctx, revision)
-	if grpcserver.InHurry(ctx) && !inMemory(view) {
-		return nil, grpcserver.ErrWouldWait
+	if !grpcserver.InHurry(ctx) {
+		return s.history.At(ctx, revision)
+	}
+	if state := s.history.AtHand(revision); state != nil {
+		return state, nil
+	}
+	return nil, grpcserver.ErrWouldWait
+}
+
+// viewFor is viewAt for the response to r. Its ranges may have had far more keys then than when it was found cheap.
+func (s *Server) viewFor(ctx context.Context, r *pb.TxnRequest, known *store.State, revision int64) (store.View, error) {
+	view, err := s.viewAt(ctx, known, revision)
+	if state, ok := view.(*store.State); ok && grpcserver.InHurry(ctx) {
+		if c := s.costOf(state, r); c.ops > cheapOpsMax || c.compared > keysPerUnit {
+			return nil, grpcserver.ErrWouldWait
+		}
 	}
 	return view, err
 }
@@ -380,7 +393,7 @@ func (s *Server) answer(ctx context.Context, r *pb.TxnRequest, v store.Result, k
 		return response, nil
 	}
 	err := s.build(ctx, s.costOf(s.history.Current(), r), func(load store.Loader, scale store.ResponseBudget) (err error) {
-		response, err = store.Answer(r, v, func(revision int64) (store.View, error) { return s.viewAt(ctx, known, revision) }, load, scale)
+		response, err = store.Answer(r, v, func(revision int64) (store.View, error) { return s.viewFor(ctx, r, known, revision) }, load, scale)
 		return err
 	})
 	if err != nil {

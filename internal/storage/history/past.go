@@ -38,6 +38,13 @@ const (
 	readerBytesMax = ownReadAheadBytes + decodeAheadBytesMax
 )
 
+// AtHand is At if that costs nothing, and otherwise returns nil.
+func (h *History) AtHand(revision int64) *store.State {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.newest.at(revision)
+}
+
 // At returns the keys at revision. It costs nothing for the newest revisions, a
 // little for those still in memory, and for older ones at most a request to the
 // bucket for each key that is read and has changed since; ctx bounds those too.
