@@ -19,12 +19,21 @@ var (
 	ErrConditionFailed = errors.New("condition failed")
 )
 
+// Errors that say why a request has failed. Its outcome still counts as unknown.
+var (
+	ErrDenied    = errors.New("access denied")
+	ErrThrottled = errors.New("the store asks for fewer requests")
+	// ErrConflict says that a rival put was in progress, which may yet fail.
+	ErrConflict = errors.New("a rival put was under way")
+)
+
 // ErrAbandoned is for a guard's error to wrap, so that it is not taken for a fault of the store's.
 var ErrAbandoned = errors.New("abandoned")
 
 // A Bucket holds objects under slash-separated names. Each call is one attempt:
 // retrying is the caller's decision. A call that stops making progress fails by
-// itself, so it needs no deadline. A Bucket is safe for concurrent use.
+// itself, so it needs no deadline. After the store has throttled a name, the next
+// call for it may first wait for a few seconds. A Bucket is safe for concurrent use.
 type Bucket interface {
 	// Get returns a whole object and its ETag.
 	Get(ctx context.Context, name string) (data []byte, etag string, err error)

@@ -1,11 +1,14 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
@@ -22,30 +25,25 @@ const (
 	probeRacers      = 6
 	probeAttemptsMax = 5
 	probeRetryPause  = 50 * time.Millisecond // doubles each time
+	// A store may take one write a second to a name, or turn away every put that has a rival. A write that
+	// it has turned away is sent again every busyPause, for up to busyTimeout.
+	busyPause   = 250 * time.Millisecond
+	busyTimeout = 5 * time.Second
 )
 
-// Probe checks that b exists, and that of several puts racing on one condition
-// exactly one succeeds. It returns ErrNoBucket or ErrUnsafe only on proof; any
+// Probe checks that b exists, that of several puts racing on one condition
+// exactly one succeeds, and that no put brings back an object that it was to replace. It returns ErrNoBucket or ErrUnsafe only on proof; any
 // other error means that it could not tell. A store that is only rarely wrong
-// can pass.
+// can pass. If there are others, which are the same bucket by other endpoints, the puts are spread over all.
 //
-// It takes three round trips, and any number of probes may run at once. It
-// deletes its object, of a few bytes under probes/, unless it is interrupted.
-func Probe(ctx context.Context, b Bucket) error {
-	var names []string
-	verdict := persist(ctx, func() error {
-		// A fresh name, because a put of the last attempt may be still on its way.
-		names = append(names, probePrefix+rand.Text())
-		return probe(ctx, b, names[len(names)-1])
-	})
-	failures := make([]error, len(names))
-	var deletes sync.WaitGroup
-	for i, name := range names {
-		deletes.Go(func() { failures[i] = persist(ctx, func() error { return b.Delete(ctx, name) }) })
-	}
-	deletes.Wait()
+// It takes three round trips, or two seconds more where a name takes one write a second. Any number of probes may run at once. It
+// deletes its objects, of a few bytes under probes/, unless it is interrupted.
+func Probe(ctx context.Context, b Bucket, others ...Bucket) error {
+	p := prober{endpoints: append([]Bucket{b}, others...)}
+	verdict := persist(ctx, func() error { return p.probe(ctx) })
+	p.deletes.Wait()
 	if verdict == nil {
-		verdict = errors.Join(failures...)
+		verdict = p.undeleted
 	}
 	if verdict != nil {
 		return fmt.Errorf("probe the bucket: %w", verdict)
@@ -53,11 +51,51 @@ func Probe(ctx context.Context, b Bucket) error {
 	return nil
 }
 
+// CheckRights returns an error if a probe could not delete what it puts. It changes nothing.
+func CheckRights(ctx context.Context, b Bucket) error {
+	return persist(ctx, func() error { return b.Delete(ctx, probePrefix+rand.Text()) })
+}
+
+type prober struct {
+	endpoints []Bucket
+	serial    atomic.Int64
+	deletes   sync.WaitGroup
+	mu        sync.Mutex // guards undeleted
+	undeleted error
+}
+
+// discard sets out to delete an object.
+func (p *prober) discard(ctx context.Context, name string) {
+	p.deletes.Go(func() {
+		err := persist(ctx, func() error { return Patiently(ctx, func() error { return p.endpoints[0].Delete(ctx, name) }) })
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.undeleted = cmp.Or(p.undeleted, err)
+	})
+}
+
+// put takes the endpoints in turn. Contents differ, so that ETags do.
+func (p *prober) put(ctx context.Context, name string, cond Condition) (etag string, err error) {
+	n := p.serial.Add(1)
+	return p.endpoints[int(n)%len(p.endpoints)].Put(ctx, name, fmt.Appendln(nil, n), cond)
+}
+
+// Patiently calls try again, for a few seconds, while the store is too busy for it.
+func Patiently(ctx context.Context, try func() error) error {
+	for began := time.Now(); ; {
+		if err := try(); !busy(err) || time.Since(began) > busyTimeout || wait.Sleep(ctx, busyPause) != nil {
+			return err
+		}
+	}
+}
+
+func busy(err error) bool { return errors.Is(err, ErrThrottled) || errors.Is(err, ErrConflict) }
+
 // persist calls try until it gives a definite answer, or too often.
 func persist(ctx context.Context, try func() error) error {
 	for attempt := range probeAttemptsMax - 1 {
 		err := try()
-		if err == nil || errors.Is(err, ErrUnsafe) || errors.Is(err, ErrNoBucket) {
+		if err == nil || errors.Is(err, ErrUnsafe) || errors.Is(err, ErrNoBucket) || errors.Is(err, ErrDenied) {
 			return err
 		}
 		if wait.Sleep(ctx, probeRetryPause<<attempt) != nil {
@@ -69,54 +107,101 @@ func persist(ctx context.Context, try func() error) error {
 
 // probe races to create an object, and then to replace it. The second race need
 // not wait for the first one's losers: they must lose whenever they arrive.
-func probe(ctx context.Context, b Bucket, name string) error {
-	var replaced error
+func (p *prober) probe(ctx context.Context) error {
+	// A fresh name, because a put of the last attempt may be still on its way.
+	name := probePrefix + rand.Text()
+	create := race{prober: p, name: name, header: "If-None-Match", cond: Condition{Absent: true}}
+	replace := race{prober: p, name: name, header: "If-Match"}
+	var missing error
+	var third sync.WaitGroup
 	var second sync.Once
-	created := race(ctx, b, name, "If-None-Match", Condition{Absent: true}, func(etag string) {
-		second.Do(func() { replaced = race(ctx, b, name, "If-Match", Condition{ETag: etag}, func(string) {}) })
-	})
-	if created == nil || errors.Is(replaced, ErrUnsafe) && !errors.Is(created, ErrUnsafe) {
-		return replaced
-	}
-	return created
-}
-
-// race sends rival puts under a condition that holds at first, and calls won for
-// each that succeeds. It returns nil only if it saw one win and another lose. A
-// put that fails in any other way may have done either, and proves nothing.
-func race(ctx context.Context, b Bucket, name, header string, cond Condition, won func(etag string)) error {
-	var outcomes [probeRacers]error
-	var racers sync.WaitGroup
-	for i := range outcomes {
-		racers.Go(func() {
-			var etag string
-			// Contents differ, so that ETags do.
-			if etag, outcomes[i] = b.Put(ctx, name, fmt.Appendf(nil, "%s %d\n", header, i), cond); outcomes[i] == nil {
-				won(etag)
-			}
+	won := func(etag string) {
+		second.Do(func() {
+			replace.cond.ETag = etag
+			third.Go(func() { missing = p.replaceMissing(ctx, name+"-missing", etag) })
+			replace.run(ctx, nil)
 		})
 	}
-	racers.Wait()
+	create.run(ctx, won)
+	verdicts := []error{create.settle(ctx, won)}
+	if replace.cond.ETag != "" {
+		verdicts = append(verdicts, replace.settle(ctx, nil))
+	}
+	p.discard(ctx, name)
+	third.Wait()
+	verdicts = append(verdicts, missing)
+	if i := slices.IndexFunc(verdicts, func(err error) bool { return errors.Is(err, ErrUnsafe) }); i >= 0 {
+		return verdicts[i]
+	}
+	return cmp.Or(verdicts...)
+}
 
-	var winners, losers int
-	var unknown error
-	for _, err := range outcomes {
-		switch {
-		case err == nil:
-			winners++
-		case errors.Is(err, ErrConditionFailed):
-			losers++
-		default:
-			unknown = err
+// replaceMissing returns nil if the store refuses. If it did not, a deposed leader could put back a head that was lost, over its successor's history.
+func (p *prober) replaceMissing(ctx context.Context, name, etag string) error {
+	return persist(ctx, func() error {
+		_, err := p.put(ctx, name, Condition{ETag: etag})
+		if errors.Is(err, ErrConditionFailed) {
+			return nil
+		}
+		p.discard(ctx, name)
+		name += "-" // that put may have landed
+		return cmp.Or(err, fmt.Errorf("a put with If-Match made an object that did not exist, as old releases of MinIO do: %w", ErrUnsafe))
+	})
+}
+
+// A race is rival puts under a condition that holds at first. One that fails in any
+// other way than by its condition may have won or lost, and proves nothing.
+type race struct {
+	*prober
+	name, header string
+	cond         Condition
+
+	mu                    sync.Mutex // guards what follows, while puts are under way
+	sent, winners, losers int
+	unknown               error
+}
+
+// send makes one put, and calls won if that succeeds.
+func (r *race) send(ctx context.Context, won func(etag string)) error {
+	etag, err := r.put(ctx, r.name, r.cond)
+	if err == nil && won != nil {
+		won(etag)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch r.sent++; {
+	case err == nil:
+		r.winners++
+	case errors.Is(err, ErrConditionFailed):
+		r.losers++
+	case r.unknown == nil || busy(err):
+		r.unknown = err
+	}
+	return err
+}
+
+func (r *race) run(ctx context.Context, won func(etag string)) {
+	var racers sync.WaitGroup
+	for range probeRacers {
+		racers.Go(func() { _ = r.send(ctx, won) })
+	}
+	racers.Wait()
+}
+
+// settle returns nil only if it has seen one put win and another lose. If the store was too busy to show that, it sends more, one at a time.
+func (r *race) settle(ctx context.Context, won func(etag string)) error {
+	for busy(r.unknown) && r.winners <= 1 && r.losers == 0 {
+		if err := Patiently(ctx, func() error { return r.send(ctx, won) }); err != nil {
+			break
 		}
 	}
 	switch {
-	case winners > 1:
-		return fmt.Errorf("%d of %d rival puts with %s succeeded: %w", winners, probeRacers, header, ErrUnsafe)
-	case losers == probeRacers:
-		return fmt.Errorf("every put with %s was refused, though the condition held: %w", header, ErrUnsafe)
-	case winners == 1 && losers > 0:
+	case r.winners > 1:
+		return fmt.Errorf("%d of %d rival puts with %s succeeded: %w", r.winners, r.sent, r.header, ErrUnsafe)
+	case r.losers == r.sent:
+		return fmt.Errorf("every put with %s was refused, though the condition held: %w", r.header, ErrUnsafe)
+	case r.winners == 1 && r.losers > 0:
 		return nil
 	}
-	return unknown
+	return r.unknown
 }

@@ -12,6 +12,8 @@ A laptop, an edge box and an embedding program want a bucket that is just there.
 | `flock` around write, sync and rename | A stopped process would be caught holding it for most of each put, and one snapshot's part would hold up the head. |
 | **`flock` around only the test and the rename** | Chosen. The bytes are synced first, and the directory afterwards. |
 
+The lock was first a file of its own, which `cairn check` would have left behind. It is the directory itself.
+
 ## What a reader may see
 
 The first sketch had readers just open the file. But a writer can be killed between its rename and its sync. A rival then reads that head and acts on it, and a

@@ -39,6 +39,8 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 ## The bucket, the disk and the network
 
 - [590](590-a-directory-as-a-bucket.md) A directory as a bucket
+- [591](591-real-stores.md) Eleven ways in which real stores differ from the emulator
+- [592](592-three-clouds.md) Google's and Azure's stores, and what their SDKs cost
 - [10](10-emulator.md) The emulator: a handler of our own over a directory with no index
 - [11](11-s3-client.md) The S3 client: one attempt, a guard at the socket, and a probe
 - [12](12-dev-processes.md) `cairn dev`: children tied by pipes

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 // Run checks the contract. Each call of open must return an empty bucket that
@@ -35,7 +36,7 @@ func Run(t *testing.T, open func(*testing.T) bucket.Bucket) {
 		"ProbePassesAndLeavesNothing":    probePassesAndLeavesNothing,
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := subject{t, t.Context(), open(t)}
+			s := subject{t, t.Context(), patient{open(t)}}
 			defer s.empty()
 			claim(s)
 		})
@@ -47,11 +48,29 @@ const parallelism = 16
 
 var always, absent = bucket.Condition{}, bucket.Condition{Absent: true}
 
+// A patient bucket waits for a store that takes only one write a second to a name.
+type patient struct{ bucket.Bucket }
+
+func (p patient) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (etag string, err error) {
+	for {
+		// A put that was throttled has changed nothing, so the outcome is that of the last attempt.
+		if etag, err = p.Bucket.Put(ctx, name, data, cond); !errors.Is(err, bucket.ErrThrottled) || wait.Sleep(ctx, patience) != nil {
+			return etag, err
+		}
+	}
+}
+
+func (p patient) Delete(ctx context.Context, name string) error {
+	return bucket.Patiently(ctx, func() error { return p.Bucket.Delete(ctx, name) })
+}
+
+const patience = 250 * time.Millisecond
+
 // A subject is a bucket under test.
 type subject struct {
 	*testing.T
 	ctx context.Context
-	b   bucket.Bucket
+	b   patient
 }
 
 func (s subject) must(err error) {
@@ -264,7 +283,7 @@ func guardStopsWritesAndNotReads(s subject) {
 }
 
 func probePassesAndLeavesNothing(s subject) {
-	s.inParallel(3, func(int) error { return bucket.Probe(s.ctx, s.b) })
+	s.inParallel(3, func(int) error { return bucket.Probe(s.ctx, s.b.Bucket) })
 	s.wantList("")
 }
 

@@ -1,8 +1,8 @@
 // Package file is the bucket in a directory, for the processes of one machine.
 //
 // An object is a plain file with the object's name and bytes, so any tool can copy
-// the directory to a real store. A put writes and syncs a file under .cairn/, and then,
-// holding a lock that all processes share, tests its condition and renames the file into place.
+// the directory to a real store. A put writes and syncs a draft, and then,
+// holding a lock on the directory, tests its condition and renames the draft into place.
 // So no crash leaves part of an object, and the lock is not held while bytes go to the disk.
 //
 // A rename can be seen before it is durable, and its process may die before it syncs the
@@ -32,8 +32,8 @@ import (
 	"github.com/cairn-kv/cairn/bucket"
 )
 
-// private is the directory of the lock, and of puts that are under way. No listing shows it.
-const private = ".cairn"
+// draftPrefix begins the names of the puts that are under way. No listing shows them.
+const draftPrefix = ".cairn-put-"
 
 type store struct {
 	root string
@@ -143,7 +143,7 @@ func (s *store) walk(ctx context.Context, list []bucket.Object, folder, prefix s
 	}
 	for _, file := range files {
 		name := folder + file.Name()
-		if !strings.HasPrefix(name, prefix) || name == private || name == "lost+found" {
+		if !strings.HasPrefix(name, prefix) || strings.HasPrefix(name, draftPrefix) || name == "lost+found" {
 			continue
 		}
 		// A symbolic link counts as what it leads to, as it does for a get.
@@ -164,12 +164,11 @@ func (s *store) walk(ctx context.Context, list []bucket.Object, folder, prefix s
 
 // readDir keeps writers out, because some file systems skip a name that is replaced while its directory is read.
 func (s *store) readDir(ctx context.Context, folder string) ([]fs.DirEntry, error) {
-	unlock, err := s.lock(ctx, os.O_RDONLY, syscall.LOCK_SH)
-	if err == nil {
-		defer unlock()
-	} else if !isMissing(err) { // without that file there has been no writer
+	unlock, err := s.lock(ctx, syscall.LOCK_SH)
+	if err != nil {
 		return nil, err
 	}
+	defer unlock()
 	return os.ReadDir(s.path(folder))
 }
 
@@ -218,7 +217,7 @@ func (s *store) syncDir(dir string) error {
 }
 
 func checkName(name string) error {
-	if first, _, _ := strings.Cut(name, "/"); !fs.ValidPath(name) || name == "." || first == private {
+	if !fs.ValidPath(name) || name == "." || strings.HasPrefix(name, draftPrefix) {
 		return errors.New("a directory cannot hold an object of that name")
 	}
 	return nil

@@ -65,7 +65,7 @@ func TestWithoutItsParentThereIsNoBucketAndNothingIsMade(t *testing.T) {
 }
 
 func TestNoNameLeadsOutOfTheBucket(t *testing.T) {
-	for _, name := range []string{"../x", "/x", "a//b", "", ".", lockName} {
+	for _, name := range []string{"../x", "/x", "a//b", "", ".", draftPrefix + "1"} {
 		if _, err := open(t.TempDir()+"/b").Put(t.Context(), name, nil, bucket.Condition{}); err == nil {
 			t.Errorf("%q was put", name)
 		}
@@ -223,12 +223,12 @@ func TestAPowerCutTakesBackNoAnswerWhereverAWriterDied(t *testing.T) {
 
 func TestDraftsOfTheDeadAndEmptyDirectoriesGo(t *testing.T) {
 	b, old := open(t.TempDir()), time.Now().Add(-2*draftAge)
-	draft := b.path(private + "/" + draftPrefix + "1")
-	must(0, errors.Join(os.Mkdir(b.path(private), 0o700), os.WriteFile(draft, nil, 0o600), os.Chtimes(draft, old, old)))
+	draft := b.path(draftPrefix + "1")
+	must(0, errors.Join(os.WriteFile(draft, nil, 0o600), os.Chtimes(draft, old, old)))
 	must(b.Put(t.Context(), "a/b/c", nil, bucket.Condition{}))
 	must(0, b.Delete(t.Context(), "a/b/c"))
-	if left := append(must(os.ReadDir(b.root)), must(os.ReadDir(b.path(private)))...); len(left) != 2 {
-		t.Errorf("left %v, want only the lock and its directory", left)
+	if left := must(os.ReadDir(b.root)); len(left) != 0 {
+		t.Errorf("left %v", left)
 	}
 }
 

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	lockName    = private + "/lock"
-	draftPrefix = "put-"
 	// The lock is held for some microseconds, unless its holder has been stopped.
 	lockPollMin, lockPollMax = 50 * time.Microsecond, 10 * time.Millisecond
 	lockTimeout              = 15 * time.Second
@@ -25,7 +23,7 @@ const (
 	draftAge = time.Minute
 )
 
-var errLocked = errors.New("another process holds " + lockName + ", and may have been stopped")
+var errLocked = errors.New("another process holds the directory's lock, and may have been stopped")
 
 func (s *store) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
 	tag, err := s.put(ctx, name, data, cond)
@@ -43,7 +41,7 @@ func (s *store) put(ctx context.Context, name string, data []byte, cond bucket.C
 	if err := s.prepare(); err != nil {
 		return "", err
 	}
-	draft, err := os.CreateTemp(s.path(private), draftPrefix)
+	draft, err := os.CreateTemp(s.root, draftPrefix)
 	if err != nil {
 		return "", err
 	}
@@ -90,9 +88,7 @@ func (s *store) Delete(ctx context.Context, name string) error {
 	if info, err := os.Stat(s.path(name)); isMissing(err) || err == nil && info.IsDir() {
 		return s.wrap("delete", name, s.settled(name, s.absence(nil)))
 	}
-	if err = s.prepare(); err == nil {
-		err = s.change(ctx, name, bucket.Condition{}, s.remove)
-	}
+	err = s.change(ctx, name, bucket.Condition{}, s.remove)
 	return s.wrap("delete", name, s.settled(name, err))
 }
 
@@ -109,7 +105,7 @@ func (s *store) remove(target string) error {
 
 // change calls do with the object's path if cond holds, and lets nobody else write meanwhile.
 func (s *store) change(ctx context.Context, name string, cond bucket.Condition, do func(target string) error) error {
-	unlock, err := s.lock(ctx, os.O_RDWR|os.O_CREATE, syscall.LOCK_EX)
+	unlock, err := s.lock(ctx, syscall.LOCK_EX)
 	if err != nil {
 		return err
 	}
@@ -137,10 +133,10 @@ func (s *store) mayChange(ctx context.Context, name string, cond bucket.Conditio
 }
 
 // lock takes the lock in one of flock's modes. The kernel frees it if the process dies.
-func (s *store) lock(ctx context.Context, openFlags, mode int) (unlock func(), err error) {
+func (s *store) lock(ctx context.Context, mode int) (unlock func(), err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, lockTimeout, errLocked)
 	defer cancel()
-	f, err := os.OpenFile(s.path(lockName), openFlags, 0o600)
+	f, err := os.Open(s.root)
 	if err != nil {
 		return nil, err
 	}
@@ -167,16 +163,16 @@ func (s *store) lock(ctx context.Context, openFlags, mode int) (unlock func(), e
 	}
 }
 
-// prepare makes the private directory, and once clears it of what dead processes have left.
+// prepare makes the directory, and once clears it of what dead processes have left.
 func (s *store) prepare() error {
-	if err := s.makeDir(s.path(private)); err != nil {
+	if err := s.makeDir(s.root); err != nil {
 		return s.absence(err)
 	}
 	s.tidied.Do(func() {
-		files, _ := os.ReadDir(s.path(private)) // what stays only takes space
+		files, _ := os.ReadDir(s.root) // what stays only takes space
 		for _, file := range files {
 			if info, err := file.Info(); err == nil && strings.HasPrefix(file.Name(), draftPrefix) && time.Since(info.ModTime()) > draftAge {
-				_ = os.Remove(filepath.Join(s.path(private), file.Name()))
+				_ = os.Remove(s.path(file.Name()))
 			}
 		}
 	})

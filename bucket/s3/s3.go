@@ -6,15 +6,11 @@
 package s3
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/md5"
-	"encoding/base64"
 	"errors"
 	"fmt"
-	"io"
-	"math"
+	"path"
 	"slices"
 	"strings"
 
@@ -27,17 +23,17 @@ import (
 	"github.com/aws/smithy-go"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/internal/remote"
 )
 
-const (
-	defaultRegion = "us-east-1"
-	// objectBytesMax is the most that one put can store, so no object of ours is larger.
-	objectBytesMax = 5 << 30
-)
+const defaultRegion = "us-east-1"
 
+// A store implements [remote.API].
 type store struct {
 	location
-	client *s3.Client
+	client         *s3.Client
+	dialect        *dialect
+	warnOfVersions func()
 }
 
 // Open returns the bucket that a URL of the form s3://BUCKET/PREFIX names. It
@@ -51,12 +47,20 @@ type store struct {
 //	sse             server-side encryption for every put, such as AES256 or aws:kms
 //	sse-kms-key-id  the key for aws:kms
 func Open(ctx context.Context, url string) (bucket.Bucket, error) {
+	s, err := open(ctx, url)
+	if err != nil {
+		return nil, err
+	}
+	return remote.New(s.Location, s), nil
+}
+
+func open(ctx context.Context, url string) (*store, error) {
 	l, err := parseLocation(url)
 	if err != nil {
 		return nil, fmt.Errorf("bucket URL: %w", err)
 	}
-	// The SDK fetches credentials with this client too, and does not pass through our transport.
-	pool := newPool().WithTimeout(stallTimeout)
+	// The SDK fetches credentials with this client, to which it adds AWS_CA_BUNDLE.
+	pool := awshttp.NewBuildableClient().WithTimeout(remote.StallTimeout)
 	load := func(ctx context.Context) (aws.Config, error) {
 		return config.LoadDefaultConfig(ctx, config.WithRegion(l.region), config.WithDefaultRegion(defaultRegion), config.WithHTTPClient(pool),
 			config.WithCredentialsCacheOptions(func(o *aws.CredentialsCacheOptions) { o.ExpiryWindow = 0 })) // a renewer needs the true expiry
@@ -66,22 +70,19 @@ func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 		return nil, fmt.Errorf("load AWS configuration: %w", err)
 	}
 	renew := func(o *s3.Options) { o.Credentials = renewing(ctx, o.Credentials, load) }
-	return &store{l, s3.NewFromConfig(shared, l.configure, renew)}, nil
+	return &store{l, s3.NewFromConfig(shared, l.configure, renew), newDialect(), remote.WarnOfVersions(ctx)}, nil
 }
 
 func (l location) configure(o *s3.Options) {
 	o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0
-	if pool, ok := o.HTTPClient.(*awshttp.BuildableClient); ok {
-		o.HTTPClient = pool.WithTimeout(0) // an object may take any time, as long as it moves
-	}
-	o.HTTPClient = transport{o.HTTPClient, stallTimeout}
-	// Not every store knows the SDK's checksums. Put sends the oldest kind, and what we read carries its own.
+	o.HTTPClient = remote.Client(o.HTTPClient.(*awshttp.BuildableClient).GetTransport())
+	// Not every store knows the SDK's checksums. Put chooses its own, and what we read carries one.
 	o.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 	o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
 	o.APIOptions = append(o.APIOptions, v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
 	o.ContinueHeaderThresholdBytes = -1 // "Expect: 100-continue" costs a round trip
 
-	endpoint := cmp.Or(l.endpoint, aws.ToString(o.BaseEndpoint))
+	endpoint := cmp.Or(l.Endpoint, aws.ToString(o.BaseEndpoint))
 	if endpoint == "" {
 		return
 	}
@@ -93,136 +94,85 @@ func (l location) configure(o *s3.Options) {
 	}
 }
 
-func (s *store) Get(ctx context.Context, name string) ([]byte, string, error) {
-	out, data, err := s.get(ctx, name, nil)
+func (s *store) Get(ctx context.Context, key string, offset, length int64) (remote.Download, error) {
+	in := &s3.GetObjectInput{Bucket: &s.Bucket, Key: &key}
+	if length > 0 {
+		in.Range = new(remote.RangeHeader(offset, length))
+	}
+	out, err := s.client.GetObject(ctx, in)
 	if err != nil {
-		return nil, "", s.wrap("get", name, err)
+		return remote.Download{}, s.translate(err)
 	}
-	etag, err := unquote(out.ETag)
-	return data, etag, s.wrap("get", name, err)
-}
-
-func (s *store) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	if offset < 0 || length <= 0 {
-		return nil, s.wrap("get", name, fmt.Errorf("bad range of %d bytes from %d", length, offset))
-	}
-	last := offset + min(length, math.MaxInt64-offset) - 1
-	out, data, err := s.get(ctx, name, new(fmt.Sprintf("bytes=%d-%d", offset, last)))
-	switch {
-	case code(err) == "InvalidRange": // it starts beyond the end
-		return nil, nil
-	case err != nil:
-		return nil, s.wrap("get", name, err)
-	case out.ContentRange == nil: // HTTP lets a server send the whole object instead
-		data = data[min(offset, int64(len(data))):]
-	}
-	return data[:min(length, int64(len(data)))], nil
-}
-
-func (s *store) get(ctx context.Context, name string, byteRange *string) (*s3.GetObjectOutput, []byte, error) {
-	out, err := s.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &s.bucket, Key: s.key(name), Range: byteRange})
-	if err != nil {
-		return nil, nil, err
-	}
-	defer out.Body.Close()
-	if out.ContentLength == nil || *out.ContentLength < 0 || *out.ContentLength > objectBytesMax {
-		return nil, nil, errors.New("the answer has no plausible Content-Length")
-	}
-	data := bucket.Buffer(ctx, *out.ContentLength)
-	_, err = io.ReadFull(out.Body, data)
-	return out, data, err
-}
-
-func (s *store) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
-	in := &s3.PutObjectInput{Bucket: &s.bucket, Key: s.key(name), Body: bytes.NewReader(data), ServerSideEncryption: s.encryption}
-	// A put that is acknowledged may be the only copy of a write, so the store must refuse bytes that changed on the way.
-	sum := md5.Sum(data)
-	in.ContentMD5 = new(base64.StdEncoding.EncodeToString(sum[:]))
-	if s.kmsKey != "" {
-		in.SSEKMSKeyId = &s.kmsKey
-	}
-	if cond.Absent {
-		in.IfNoneMatch = new("*")
-	}
-	if cond.ETag != "" {
-		in.IfMatch = &cond.ETag // without quotes: S3 takes either form, and Ceph only this
-	}
-	out, err := s.client.PutObject(ctx, in)
-	// A 409 is not among these. It says that a rival was in progress, and the
-	// rival may yet fail.
-	if c := code(err); c == "PreconditionFailed" || c == "NoSuchKey" && cond.ETag != "" {
-		err = bucket.ErrConditionFailed
-	}
-	if err != nil {
-		return "", s.wrap("put", name, err)
-	}
-	etag, err := unquote(out.ETag)
-	return etag, s.wrap("put", name, err)
+	return remote.Download{Body: out.Body, Bytes: out.ContentLength, ETag: unquote(out.ETag), Partial: out.ContentRange != nil}, nil
 }
 
 func (s *store) List(ctx context.Context, prefix string) ([]bucket.Object, error) {
-	var list []bucket.Object
-	pages := s3.NewListObjectsV2Paginator(s.client, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: s.key(prefix)})
+	list, err := s.list(ctx, prefix)
+	// A directory bucket lists only whole directories.
+	if directory, _ := path.Split(prefix); directory != prefix && malformed(err) {
+		list, err = s.list(ctx, directory)
+		list = slices.DeleteFunc(list, func(o bucket.Object) bool { return !strings.HasPrefix(o.Name, prefix) })
+	}
+	return list, err
+}
+
+func (s *store) list(ctx context.Context, prefix string) (list []bucket.Object, _ error) {
+	pages := s3.NewListObjectsV2Paginator(s.client, &s3.ListObjectsV2Input{Bucket: &s.Bucket, Prefix: &prefix})
 	for pages.HasMorePages() {
 		page, err := pages.NextPage(ctx)
-		// The SDK takes an empty body, or any XML at all, for the last page of a listing.
-		if err == nil && (page.IsTruncated == nil || *page.IsTruncated && aws.ToString(page.NextContinuationToken) == "") {
-			err = errors.New("the answer says neither that the listing is whole nor where it goes on")
-		}
 		if err != nil {
-			return nil, s.wrap("list", prefix, err)
+			return nil, s.translate(err)
+		}
+		// The SDK takes an empty body, or any XML at all, for the last page of a listing.
+		if page.IsTruncated == nil || *page.IsTruncated && aws.ToString(page.NextContinuationToken) == "" {
+			return nil, remote.ErrNoListing
 		}
 		for _, o := range page.Contents {
-			name := strings.TrimPrefix(aws.ToString(o.Key), s.prefix)
-			etag, _ := unquote(o.ETag) // a listing may lack it
-			list = append(list, bucket.Object{Name: name, Bytes: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified), ETag: etag})
+			list = append(list, bucket.Object{Name: aws.ToString(o.Key), Bytes: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified), ETag: unquote(o.ETag)})
 		}
 	}
-	// Stores built on directories list in another order.
-	slices.SortFunc(list, func(a, b bucket.Object) int { return strings.Compare(a.Name, b.Name) })
 	return list, nil
 }
 
-func (s *store) Delete(ctx context.Context, name string) error {
-	_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.bucket, Key: s.key(name)})
-	if code(err) == "NoSuchKey" {
-		return nil
-	}
-	return s.wrap("delete", name, err)
+func (s *store) Delete(ctx context.Context, key string) error {
+	_, err := s.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &s.Bucket, Key: &key})
+	return s.translate(err)
 }
 
-func (s *store) key(name string) *string { return new(s.prefix + name) }
+func unquote(etag *string) string { return strings.Trim(aws.ToString(etag), `"`) }
 
-// unquote refuses an empty ETag, which would make the next put unconditional.
-func unquote(header *string) (string, error) {
-	etag := strings.Trim(aws.ToString(header), `"`)
-	if etag == "" {
-		return "", errors.New("the answer has no ETag")
-	}
-	return etag, nil
+var meanings = map[string]error{
+	"NoSuchKey":                  bucket.ErrNotFound,
+	"NoSuchBucket":               bucket.ErrNoBucket,
+	"PreconditionFailed":         bucket.ErrConditionFailed,
+	"ConditionalRequestConflict": bucket.ErrConflict,
+	"OperationAborted":           bucket.ErrConflict,
+	"SlowDown":                   bucket.ErrThrottled,
+	"SlowDownRead":               bucket.ErrThrottled,
+	"SlowDownWrite":              bucket.ErrThrottled,
+	"ExpiredToken":               bucket.ErrDenied,
 }
 
-// code returns S3's name for an error that S3 reported, and otherwise "".
-func code(err error) string {
-	if reported, ok := errors.AsType[smithy.APIError](err); ok {
-		return reported.ErrorCode()
+// translate makes a [remote.Refusal] of an error that S3 has reported.
+func (s *store) translate(err error) error {
+	sdk, ok := errors.AsType[*smithy.OperationError](err)
+	if !ok {
+		return err
 	}
-	return ""
-}
-
-// wrap names the object, and translates to package bucket's errors.
-func (s *store) wrap(operation, name string, err error) error {
-	if err == nil {
-		return nil
+	// What failed may be a request for credentials, whose status says nothing of the store.
+	response, answered := errors.AsType[*awshttp.ResponseError](sdk.Err)
+	reported, named := errors.AsType[smithy.APIError](sdk.Err)
+	if _, nested := errors.AsType[*smithy.OperationError](sdk.Err); nested || !answered || !named {
+		return sdk.Err // the outer text repeats the operation
 	}
-	switch code(err) {
-	case "NoSuchKey":
-		err = bucket.ErrNotFound
-	case "NoSuchBucket":
-		err = bucket.ErrNoBucket
+	r := &remote.Refusal{Status: response.HTTPStatusCode(), Header: response.Response.Header, Code: reported.ErrorCode(), Message: reported.ErrorMessage()}
+	if id := response.ServiceRequestID(); id != "" {
+		r.Message += " (request " + id + ")"
 	}
-	if sdk, ok := errors.AsType[*smithy.OperationError](err); ok {
-		err = sdk.Err // its own text repeats the operation
+	r.Meaning = meanings[r.Code]
+	used, right := s.client.Options().Region, r.Header.Get("X-Amz-Bucket-Region")
+	if right != "" && right != used && (r.Status/100 == 3 || r.Code == "AuthorizationHeaderMalformed" || r.Code == "IllegalLocationConstraintException") {
+		r.Meaning = fmt.Errorf("%w in region %s: it is in %.40s, so add region=%.40s to the URL's parameters", bucket.ErrNoBucket, used, right, right)
 	}
-	return fmt.Errorf("%s s3://%s/%s%s: %w", operation, s.bucket, s.prefix, name, err)
+	return r
 }

@@ -7,19 +7,25 @@ import (
 	"strings"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/bucket/azure"
 	"github.com/cairn-kv/cairn/bucket/file"
+	"github.com/cairn-kv/cairn/bucket/gcs"
 	"github.com/cairn-kv/cairn/bucket/s3"
 )
 
 // Forms shows the URLs that Open takes, for messages and help.
-const Forms = "s3://BUCKET/PREFIX[?endpoint=URL] or file:///PATH"
+const Forms = "s3://BUCKET/PREFIX[?endpoint=URL], gs://BUCKET/PREFIX, azblob://CONTAINER/PREFIX?account=NAME or file:///PATH"
 
-// Open returns the bucket that url names. It sends no request: [bucket.Probe] finds out whether the bucket is usable.
+// Open returns the bucket that url names. It sends the store no request: [bucket.Probe] finds out whether the bucket is usable.
 // Credentials are renewed in the background until ctx ends.
 func Open(ctx context.Context, url string) (bucket.Bucket, error) {
 	switch scheme, _, _ := strings.Cut(url, ":"); strings.ToLower(scheme) {
 	case "s3":
 		return s3.Open(ctx, url)
+	case "gs":
+		return gcs.Open(ctx, url)
+	case "azblob":
+		return azure.Open(ctx, url)
 	case "file":
 		return file.Open(ctx, url)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/bucket/stores"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
@@ -24,7 +25,7 @@ func newBucketFlag(cmd *cobra.Command, name, usage string) *bucketFlag {
 
 // open returns the bucket's archive, which logs progress to standard error.
 func (f *bucketFlag) open(cmd *cobra.Command) (*archive.Archive, error) {
-	b, err := stores.Open(cmd.Context(), f.url)
+	b, err := stores.Open(bucket.WithLogger(cmd.Context(), progressLogger(cmd)), f.url)
 	if err != nil {
 		return nil, err
 	}

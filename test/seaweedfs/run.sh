@@ -51,6 +51,6 @@ until put cairn '' || true; put cairn/ready yes; do
 done
 
 if (($# == 0)); then
-	set -- go test -count=1 -v -run OnARealStore ./bucket/s3 ./test/e2e
+	set -- go test -count=1 -v -run OnARealStore ./bucket/stores ./test/e2e
 fi
 "$@"

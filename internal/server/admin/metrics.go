@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -32,10 +33,10 @@ type Metrics struct {
 
 // An operation is one kind of request to the bucket.
 type operation struct {
-	name          string
-	outcomes      outcomes
-	durations     prometheus.Histogram
-	errors, bytes prometheus.Counter
+	name                     string
+	outcomes                 outcomes
+	durations                prometheus.Histogram
+	errors, throttled, bytes prometheus.Counter
 }
 
 func newMetrics(registry *prometheus.Registry) *Metrics {
@@ -49,10 +50,11 @@ func newMetrics(registry *prometheus.Registry) *Metrics {
 	failures := counters("write_failures", "Writes that got no verdict: certainly not applied, or perhaps applied.", "outcome")
 	damage := counters("damage", "Times that stored data was found missing or corrupt.", "where")
 	bucketErrors := counters("bucket_errors", "Requests to the bucket that failed or timed out.", "operation")
+	bucketThrottled := counters("bucket_throttled", "Requests that the bucket turned away as too many.", "operation")
 	bucketBytes := counters("bucket_bytes", "Bytes of objects downloaded and uploaded.", "operation")
 	newOperation := func(name string) *operation {
 		requests := durations("bucket_request", "Requests to the bucket, each attempt by itself.", prometheus.Labels{"operation": name})
-		return &operation{name: name, durations: requests, errors: bucketErrors(name), bytes: bucketBytes(name)}
+		return &operation{name: name, durations: requests, errors: bucketErrors(name), throttled: bucketThrottled(name), bytes: bucketBytes(name)}
 	}
 	denials, denied := map[auth.Denial]prometheus.Counter{}, counters("auth_denials", "Callers turned away, by what was wrong.", "reason")
 	for _, d := range auth.Denials {
@@ -156,6 +158,14 @@ func (o *operation) observe(began time.Time, bytes int, err error) {
 		o.bytes.Add(float64(bytes))
 	case isAnswer(err), errors.Is(err, context.Canceled):
 		// The bucket answered, or the caller lost interest.
+	case errors.Is(err, bucket.ErrThrottled) && errors.Is(err, bucket.ErrAbandoned):
+		// It was never sent.
+	case errors.Is(err, bucket.ErrThrottled):
+		o.throttled.Inc()
+		// A store that limits the writes of each name answers 429 now and then, in good health.
+		if httpStatus(err) != http.StatusTooManyRequests {
+			o.errors.Inc()
+		}
 	default:
 		o.errors.Inc()
 	}

@@ -19,6 +19,9 @@ func (a *Archive) Init(ctx context.Context, first head.Head) (cluster uint64, er
 	if err != nil || v.Counter != 0 {
 		return v.Cluster, err
 	}
+	if err := bucket.CheckRights(ctx, a.bucket); err != nil {
+		return 0, err
+	}
 	if err := bucket.Probe(ctx, a.bucket); err != nil {
 		return 0, err
 	}

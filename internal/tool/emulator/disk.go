@@ -104,7 +104,7 @@ func (d *disk) receive(body io.Reader) (*upload, error) {
 		return nil, err
 	}
 	u := &upload{path: file.Name()}
-	u.etag, u.bytes, err = hash(io.TeeReader(body, file))
+	u.etag, u.bytes, err = fingerprint(io.TeeReader(body, file))
 	if err = errors.Join(err, file.Close()); err != nil {
 		u.discard()
 		return nil, err
@@ -112,7 +112,7 @@ func (d *disk) receive(body io.Reader) (*upload, error) {
 	return u, nil
 }
 
-func hash(content io.Reader) (etag string, bytes int64, err error) {
+func fingerprint(content io.Reader) (etag string, bytes int64, err error) {
 	digest := xxhash.New()
 	bytes, err = io.Copy(digest, content)
 	return fmt.Sprintf("%016x", digest.Sum64()), bytes, err
@@ -120,7 +120,7 @@ func hash(content io.Reader) (etag string, bytes int64, err error) {
 
 // etagOf leaves the file's offset where it was.
 func etagOf(file *os.File) (string, error) {
-	etag, _, err := hash(io.NewSectionReader(file, 0, math.MaxInt64))
+	etag, _, err := fingerprint(io.NewSectionReader(file, 0, math.MaxInt64))
 	return etag, err
 }
 

@@ -3,6 +3,8 @@ package emulator
 import (
 	"crypto/md5"
 	"encoding/base64"
+	"hash"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"os"
@@ -15,16 +17,19 @@ import (
 
 // An exchange is one S3 request and its answer.
 type exchange struct {
-	*Request // the log's row: change it only through the ledger
-	disk     *disk
-	ledger   *requestLog
-	w        http.ResponseWriter
-	r        *http.Request
-	body     io.Reader // r's, at the speed of the link
-	bucket   string
-	key      string   // empty if the request is about the bucket
-	upload   *upload  // a put's body, once received
-	file     *os.File // a get's object, once opened
+	*Request  // the log's row: change it only through the ledger
+	disk      *disk
+	ledger    *requestLog
+	names     *names
+	settings  *Settings
+	contested bool // a rival put has overlapped this one; guarded by names.mu
+	w         http.ResponseWriter
+	r         *http.Request
+	body      io.Reader // r's, at the speed of the link
+	bucket    string
+	key       string   // empty if the request is about the bucket
+	upload    *upload  // a put's body, once received
+	file      *os.File // a get's object, once opened
 }
 
 var credentialPattern = regexp.MustCompile(`Credential=([^/]{1,128})/`)
@@ -65,13 +70,13 @@ func (x *exchange) finish() {
 
 // prepare receives the request, and returns the function that makes it take
 // effect, at the instant when it is called.
-func (x *exchange) prepare(conditions Conditions) func() reply {
-	act, err := x.route(conditions)
+func (x *exchange) prepare() func() reply {
+	act, err := x.route()
 	return func() reply {
 		if err != nil {
 			return failure(err)
 		}
-		answer, err := act()
+		answer, err := x.names.admit(x, act)
 		if err != nil {
 			return failure(err)
 		}
@@ -84,7 +89,10 @@ func (x *exchange) prepare(conditions Conditions) func() reply {
 
 type action func() (reply, error)
 
-func (x *exchange) route(conditions Conditions) (action, error) {
+func (x *exchange) route() (action, error) {
+	if err := x.quirk(); err != nil {
+		return nil, err
+	}
 	method := x.r.Method
 	switch {
 	case !bucketPattern.MatchString(x.bucket):
@@ -104,7 +112,7 @@ func (x *exchange) route(conditions Conditions) (action, error) {
 	case method == http.MethodGet || method == http.MethodHead:
 		return x.get, nil
 	case method == http.MethodPut:
-		return x.receivePut(conditions)
+		return x.receivePut()
 	case method == http.MethodDelete:
 		return func() (reply, error) { return reply{status: http.StatusNoContent}, x.disk.remove(x.bucket, x.key) }, nil
 	}
@@ -124,27 +132,60 @@ func (x *exchange) supported() bool {
 		!strings.HasPrefix(header.Get("X-Amz-Content-Sha256"), "STREAMING-")
 }
 
-func (x *exchange) receivePut(conditions Conditions) (action, error) {
+func (x *exchange) receivePut() (action, error) {
 	var err error
-	digest := md5.New()
-	if x.upload, err = x.disk.receive(io.TeeReader(x.body, digest)); err != nil {
+	body, verify := x.checksummed()
+	if x.upload, err = x.disk.receive(body); err != nil {
 		return nil, err
 	}
 	x.ledger.transferred(x.Request, x.upload.bytes)
-	if sum := x.r.Header.Get("Content-MD5"); sum != "" && sum != base64.StdEncoding.EncodeToString(digest.Sum(nil)) {
-		return nil, errBadDigest
+	if err := verify(); err != nil {
+		return nil, err
 	}
 	cond := x.Condition
-	if conditions == ConditionsRacy {
-		err = x.disk.check(x.bucket, x.key, cond)
-	}
-	if conditions != ConditionsAtomic {
+	switch x.settings.Conditions {
+	case ConditionsRacy, ConditionsPerHost:
+		err, cond = x.disk.check(x.bucket, x.key, cond), bucket.Condition{}
+	case ConditionsIgnored:
 		cond = bucket.Condition{}
 	}
 	return func() (reply, error) {
 		x.w.Header().Set("ETag", strconv.Quote(x.upload.etag))
-		return reply{status: http.StatusOK}, x.disk.commit(x.upload, x.bucket, x.key, cond)
+		if x.settings.Versioning {
+			x.w.Header().Set("X-Amz-Version-Id", x.upload.etag)
+		}
+		err := x.disk.commit(x.upload, x.bucket, x.key, cond)
+		if err == errNoSuchKey && x.settings.Conditions == ConditionsRecreate {
+			err = x.disk.commit(x.upload, x.bucket, x.key, bucket.Condition{Absent: true})
+		}
+		return reply{status: http.StatusOK}, err
 	}, err
+}
+
+const md5Header, crcHeader = "Content-Md5", "X-Amz-Checksum-Crc32c"
+
+// checksummed returns the body, and what to call once that is read. It computes only the checksums that were sent.
+func (x *exchange) checksummed() (body io.Reader, verify func() error) {
+	digests := map[string]hash.Hash{md5Header: md5.New(), crcHeader: crc32.New(crc32.MakeTable(crc32.Castagnoli))}
+	body = x.body
+	for header, digest := range digests {
+		if x.r.Header.Get(header) == "" || x.settings.Checksums == ChecksumsIgnored || x.settings.Checksums == ChecksumsOld && header == crcHeader {
+			delete(digests, header)
+		} else {
+			body = io.TeeReader(body, digest)
+		}
+	}
+	return body, func() error {
+		for header, digest := range digests {
+			if x.r.Header.Get(header) != base64.StdEncoding.EncodeToString(digest.Sum(nil)) {
+				return errBadDigest
+			}
+		}
+		if digests[crcHeader] != nil {
+			x.w.Header().Set(crcHeader, x.r.Header.Get(crcHeader))
+		}
+		return nil
+	}
 }
 
 // get holds the object open, so what it later sends is the object as it is now.
@@ -185,6 +226,9 @@ func (x *exchange) send(answer reply) {
 	header := x.w.Header()
 	if answer.status >= http.StatusBadRequest {
 		header.Del("ETag") // it would give away that a failed put took effect
+	}
+	if pause := x.settings.RetryAfter; pause > 0 && (answer.status == http.StatusTooManyRequests || answer.status == http.StatusServiceUnavailable) {
+		header.Set("Retry-After", strconv.Itoa(pause))
 	}
 	header.Set("Content-Length", strconv.FormatInt(answer.bytes, 10))
 	if x.r.Method == http.MethodHead {

@@ -85,7 +85,9 @@ func (s *Server) serveS3(w http.ResponseWriter, r *http.Request) {
 	p := s.profileOf(x.Client)
 	fate, half := p.drawFault(x.Operation), p.drawLatency(x.Operation)/2
 	x.body = &linkReader{s, r.Body, func() *rate.Limiter { return s.profileOf(x.Client).up }}
-	apply := x.prepare(p.Conditions)
+	x.settings, x.names = &p.Settings, &s.names
+	defer s.names.enter(x)()
+	apply := x.prepare()
 	// Answering a client that is still sending could reset its connection.
 	io.Copy(io.Discard, x.body)
 

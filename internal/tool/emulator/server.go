@@ -29,6 +29,7 @@ const (
 type Server struct {
 	disk     *disk
 	ledger   *requestLog
+	names    names
 	stopping chan struct{}
 	// Each request holds running for reading, so that Serve can wait for them all.
 	running sync.RWMutex
@@ -49,6 +50,7 @@ func Open(dir string, settings Settings) (*Server, error) {
 	return &Server{
 		disk:     disk,
 		ledger:   newRequestLog(),
+		names:    names{closed: map[string]time.Time{}, rivals: map[*exchange]struct{}{}},
 		stopping: make(chan struct{}),
 		profiles: map[string]*profile{"": newProfile(settings)},
 	}, nil

@@ -37,6 +37,8 @@ type Settings struct {
 
 	Outage     Outage     `json:"outage"`
 	Conditions Conditions `json:"conditions"`
+
+	Quirks
 }
 
 // Defaults imitate S3 on a poor day.
@@ -73,10 +75,14 @@ const (
 	// ConditionsRacy checks a condition when the put arrives, and not again when
 	// it takes effect.
 	ConditionsRacy Conditions = "racy"
+	// ConditionsPerHost are atomic only among the puts that name one host.
+	ConditionsPerHost Conditions = "per-host"
+	// ConditionsRecreate lets a put with If-Match make an object that is missing, as MinIO once did.
+	ConditionsRecreate Conditions = "recreate"
 )
 
 func (s Settings) validate() error {
-	for _, rate := range []float64{s.FailureRate, s.LostReplyRate, s.LatePutRate} {
+	for _, rate := range []float64{s.FailureRate, s.LostReplyRate, s.LatePutRate, s.FalseMissRate} {
 		if !(0 <= rate && rate <= 1) {
 			return fmt.Errorf("rate %v is not between 0 and 1", rate)
 		}
@@ -86,10 +92,9 @@ func (s Settings) validate() error {
 		return errors.New("a limit on requests or bytes per second is negative")
 	case s.Outage != NoOutage && s.Outage != OutageErrors && s.Outage != OutageSilence:
 		return fmt.Errorf("outage %q is none of %q, %q and %q", s.Outage, NoOutage, OutageErrors, OutageSilence)
-	case s.Conditions != ConditionsAtomic && s.Conditions != ConditionsIgnored && s.Conditions != ConditionsRacy:
-		return fmt.Errorf("conditions %q is none of %q, %q and %q", s.Conditions, ConditionsAtomic, ConditionsIgnored, ConditionsRacy)
 	}
-	return errors.Join(s.Latency.validate(), s.PutLatency.validate(), s.LatePutDelay.validate())
+	return errors.Join(oneOf("conditions", s.Conditions, ConditionsIgnored, ConditionsRacy, ConditionsPerHost, ConditionsRecreate),
+		s.Quirks.validate(), s.Latency.validate(), s.PutLatency.validate(), s.LatePutDelay.validate())
 }
 
 // A Span is a range from which durations are drawn uniformly. It is written

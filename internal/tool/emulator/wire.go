@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 )
 
 var bucketPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
@@ -22,7 +23,7 @@ type s3Error struct {
 }
 
 var (
-	errBadDigest      = s3Error{http.StatusBadRequest, "BadDigest", "The body does not match its Content-MD5."}
+	errBadDigest      = s3Error{http.StatusBadRequest, "BadDigest", "The body does not match its checksum."}
 	errBucketName     = s3Error{http.StatusBadRequest, "InvalidBucketName", "The path does not begin with a bucket's name."}
 	errKeyTooLong     = s3Error{http.StatusBadRequest, "KeyTooLongError", "The key, once escaped, is too long for a file name."}
 	errMaxKeys        = s3Error{http.StatusBadRequest, "InvalidArgument", "max-keys is not a positive number."}
@@ -124,6 +125,9 @@ func (x *exchange) list() (reply, error) {
 	for object, err := range x.disk.list(x.bucket, p.Prefix, after) {
 		if err != nil {
 			return reply{}, err
+		}
+		if lag := x.settings.ListLag; lag != (Span{}) && time.Since(object.Modified) < lag.draw() {
+			continue
 		}
 		row, common := object.Name, false
 		if i := strings.Index(row[len(p.Prefix):], delimiter); i >= 0 && delimiter != "" {

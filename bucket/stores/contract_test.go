@@ -1,4 +1,4 @@
-package s3_test
+package stores_test
 
 import (
 	"crypto/rand"
@@ -8,7 +8,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/bucket/buckettest"
-	"github.com/cairn-kv/cairn/bucket/s3"
+	"github.com/cairn-kv/cairn/bucket/stores"
 	"github.com/cairn-kv/cairn/internal/tool/emulator"
 	"github.com/cairn-kv/cairn/internal/tool/emulator/emulatortest"
 )
@@ -32,7 +32,7 @@ func runContract(t *testing.T, location string) {
 		t.Fatal(err)
 	}
 	buckettest.Run(t, func(t *testing.T) bucket.Bucket {
-		b, err := s3.Open(t.Context(), base.JoinPath(rand.Text()).String())
+		b, err := stores.Open(t.Context(), base.JoinPath(rand.Text()).String())
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,4 +1,4 @@
-package s3
+package remote
 
 import (
 	"context"
@@ -8,9 +8,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"time"
-
-	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/base/wait"
@@ -23,16 +20,16 @@ const (
 	// idleTimeout is under the 20 s or so after which S3 closes an idle
 	// connection: a put that meets that close cannot be sent again.
 	idleTimeout = 15 * time.Second
-	// stallTimeout ends a request that has moved no byte for this long, however
+	// StallTimeout ends a request that has moved no byte for this long, however
 	// large it is and whatever its caller's deadline.
-	stallTimeout = 15 * time.Second
+	StallTimeout = 15 * time.Second
 	// What we have written may still be crossing a slow link, in the buffers of the
 	// kernel or of a proxy, where we cannot see it move. So a put may be silent for
-	// one more stallTimeout for each bufferedBytes that it has written, up to
+	// one more StallTimeout for each bufferedBytes that it has written, up to
 	// bufferedTimeoutsMax of them.
 	bufferedBytes       = 256 << 10
 	bufferedTimeoutsMax = 3
-	// A put waits for its guard for one part in guardWaitShare of stallTimeout, which
+	// A put waits for its guard for one part in guardWaitShare of StallTimeout, which
 	// is time enough for a leader to learn whether it still leads. It looks every guardPoll.
 	guardWaitShare = 5
 	guardPoll      = 10 * time.Millisecond
@@ -40,25 +37,33 @@ const (
 
 var errStalled = errors.New("the connection stalled")
 
-func newPool() *awshttp.BuildableClient {
-	limited := awshttp.NewBuildableClient().WithDialerOptions(func(d *net.Dialer) { d.Control = limitUnsent })
-	return limited.WithTransportOptions(func(t *http.Transport) {
-		t.MaxIdleConns, t.MaxIdleConnsPerHost, t.IdleConnTimeout = idleConnectionsMax, idleConnectionsMax, idleTimeout
-		// With a connection to each request, one that stalls or is closed by the
-		// guard takes no other with it.
-		t.Protocols = new(http.Protocols)
-		t.Protocols.SetHTTP1(true)
-	})
+// Client returns the client for a store's requests, which it sends through pool. If that is nil it makes one.
+// It follows no redirect: a signature holds for one host, and a get that followed would hide that puts cannot.
+func Client(pool *http.Transport) *http.Client {
+	if pool == nil {
+		pool = &http.Transport{Proxy: http.ProxyFromEnvironment}
+	}
+	pool.DialContext = (&net.Dialer{Timeout: StallTimeout, Control: limitUnsent}).DialContext
+	pool.MaxIdleConns, pool.MaxIdleConnsPerHost, pool.IdleConnTimeout = idleConnectionsMax, idleConnectionsMax, idleTimeout
+	pool.TLSHandshakeTimeout, pool.DisableCompression = StallTimeout, true
+	// With a connection to each request, one that stalls or is closed by the
+	// guard takes no other with it.
+	pool.Protocols = new(http.Protocols)
+	pool.Protocols.SetHTTP1(true)
+	if pool.TLSClientConfig != nil {
+		pool.TLSClientConfig.NextProtos = nil // a pool that was cloned may still offer HTTP/2
+	}
+	return &http.Client{Transport: transport{pool, StallTimeout}, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 
 // A transport is the last of our code that a request passes through. It enforces
 // the context's guard, and ends requests that stall.
 type transport struct {
-	next         s3.HTTPClient
+	next         http.RoundTripper
 	stallTimeout time.Duration
 }
 
-func (t transport) Do(request *http.Request) (*http.Response, error) {
+func (t transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx, abandon := context.WithCancelCause(request.Context())
 	watchdog := time.AfterFunc(t.stallTimeout, func() { abandon(errStalled) })
 	wrote := func(bytes int64) {
@@ -70,10 +75,10 @@ func (t transport) Do(request *http.Request) (*http.Response, error) {
 	}
 
 	request = request.WithContext(ctx)
-	if request.Method == http.MethodPut || request.Method == http.MethodDelete {
+	if request.Method != http.MethodGet {
 		request = t.guarded(request, abandon, wrote)
 	}
-	response, err := t.next.Do(request)
+	response, err := t.next.RoundTrip(request)
 	if err != nil {
 		if cause := context.Cause(ctx); cause != nil {
 			err = cause
@@ -100,7 +105,7 @@ func (t transport) guarded(request *http.Request, abandon func(error), wrote fun
 		}
 		return err
 	}
-	// Checking before Do would be too soon: dialling can take seconds, and
+	// Checking before RoundTrip would be too soon: dialling can take seconds, and
 	// net/http tries again by itself if a kept connection turns out to be dead.
 	// GotConn comes after both, just before the first byte. It cannot return an
 	// error, but it can leave nowhere to write.
@@ -113,7 +118,7 @@ func (t transport) guarded(request *http.Request, abandon func(error), wrote fun
 		},
 	}))
 	if request.Body != nil && request.Body != http.NoBody {
-		body := &watchedBody{body: request.Body, afterRead: wrote, afterClose: func() {}}
+		body := &watchedBody{body: request.Body, afterRead: wrote, afterClose: func() {}, garble: garbledByte(ctx)}
 		body.beforeRead = func() error {
 			if body.bytes > 0 {
 				awaitGuard(ctx, t.stallTimeout/guardWaitShare)
@@ -143,6 +148,7 @@ type watchedBody struct {
 	beforeRead func() error
 	afterRead  func(bytes int64)
 	afterClose func()
+	garble     int64 // if not 0, the offset of a byte to change
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
@@ -150,6 +156,9 @@ func (b *watchedBody) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	n, err := b.body.Read(p)
+	if at := b.garble - b.bytes; b.garble != 0 && 0 <= at && at < int64(n) {
+		p[at] ^= 1
+	}
 	b.bytes += int64(n)
 	b.afterRead(b.bytes)
 	return n, err
@@ -158,4 +167,16 @@ func (b *watchedBody) Read(p []byte) (int, error) {
 func (b *watchedBody) Close() error {
 	defer b.afterClose()
 	return b.body.Close()
+}
+
+type garbleKey struct{}
+
+// WithGarbling returns a context under which a request's body changes at offset on its way. It shows whether a store tests checksums.
+func WithGarbling(ctx context.Context, offset int64) context.Context {
+	return context.WithValue(ctx, garbleKey{}, offset)
+}
+
+func garbledByte(ctx context.Context) int64 {
+	offset, _ := ctx.Value(garbleKey{}).(int64)
+	return offset
 }

@@ -1,0 +1,211 @@
+// Package remote is what the backends that speak HTTP share. A backend translates four
+// requests to its cloud's SDK, and this package makes a [bucket.Bucket] of them.
+package remote
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cairn-kv/cairn/bucket"
+)
+
+// An API is one store's requests, with whole keys for names. It sends them through a [Client],
+// repeats none whose outcome is unknown, and returns a [*Refusal] for each error that the store reports.
+type API interface {
+	// Get asks for a range, or for all of the object if length is 0.
+	Get(ctx context.Context, key string, offset, length int64) (Download, error)
+	// Put has the store refuse bytes that changed on the way, since they may be the only copy of a write.
+	Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (etag string, err error)
+	// List returns all pages, in any order.
+	List(ctx context.Context, prefix string) ([]bucket.Object, error)
+	Delete(ctx context.Context, key string) error
+}
+
+// A Download is the answer to a get.
+type Download struct {
+	Body    io.ReadCloser
+	Bytes   *int64 // nil if the store does not say
+	ETag    string
+	Partial bool // HTTP lets a server send the whole object instead of a range
+}
+
+// RangeHeader returns the Range for a get's arguments.
+func RangeHeader(offset, length int64) string {
+	return fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)
+}
+
+// CRC32C returns that checksum as S3 and GCS want it written.
+func CRC32C(data []byte) string {
+	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))))
+}
+
+// WarnOfVersions returns what to call whenever a put shows that the bucket keeps old versions. It logs once.
+func WarnOfVersions(ctx context.Context) func() {
+	return sync.OnceFunc(func() {
+		bucket.Logger(ctx).Warn("the bucket keeps old versions, and the head gains one every second: expire them after a day. " +
+			"On MinIO, or for a single node, use a bucket without versioning, since puts grow slower with each")
+	})
+}
+
+const (
+	// objectBytesMax is the most that one put can store, so no object of ours is larger.
+	objectBytesMax = 5 << 30
+	// getsMax is how often a get is sent, while the store lists the object and yet cannot find it.
+	getsMax = 3
+)
+
+// ErrNoListing is for an answer that an SDK would take for the end of a listing. One that
+// lacks objects lets a node found a cluster over them, and hides a rollback.
+var ErrNoListing = errors.New("the answer says neither that the listing is whole nor where it goes on")
+
+var (
+	// Without an ETag the next put would be unconditional.
+	errNoETag = errors.New("the answer has no ETag")
+	errListed = errors.New("the store lists the object, but answers that there is none, as S3 may for 15 minutes after versioning is turned on")
+)
+
+type store struct {
+	Location
+	api  API
+	pace pacer
+}
+
+// New returns the bucket at l.
+func New(l Location, api API) bucket.Bucket {
+	return &store{Location: l, api: api, pace: pacer{holds: map[lane]*hold{}}}
+}
+
+func (s *store) Get(ctx context.Context, name string) ([]byte, string, error) {
+	got, data, err := s.get(ctx, name, 0, 0)
+	if err == nil && got.ETag == "" {
+		err = errNoETag
+	}
+	if err != nil {
+		return nil, "", s.wrap("get", name, err)
+	}
+	return data, got.ETag, nil
+}
+
+func (s *store) GetRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if offset < 0 || length <= 0 {
+		return nil, s.wrap("get", name, fmt.Errorf("bad range of %d bytes from %d", length, offset))
+	}
+	// Not every store can read the largest numbers.
+	got, data, err := s.get(ctx, name, min(offset, objectBytesMax), min(length, objectBytesMax))
+	switch {
+	case Status(err) == http.StatusRequestedRangeNotSatisfiable: // it starts beyond the end
+		return nil, nil
+	case err != nil:
+		return nil, s.wrap("get", name, err)
+	case !got.Partial:
+		data = data[min(offset, int64(len(data))):]
+	}
+	return data[:min(length, int64(len(data)))], nil
+}
+
+func (s *store) get(ctx context.Context, name string, offset, length int64) (got Download, data []byte, err error) {
+	for range getsMax {
+		err = s.pace.read(ctx, name, func() (err error) {
+			got, err = s.api.Get(ctx, s.Prefix+name, offset, length)
+			return err
+		})
+		if errors.Is(err, bucket.ErrNotFound) {
+			err = s.confirmAbsence(ctx, name, bucket.ErrNotFound)
+		}
+		if err != errListed {
+			break
+		}
+	}
+	if err != nil {
+		return got, nil, err
+	}
+	defer got.Body.Close()
+	if got.Bytes == nil || *got.Bytes < 0 || *got.Bytes > objectBytesMax {
+		return got, nil, errors.New("the answer has no plausible Content-Length")
+	}
+	data = bucket.Buffer(ctx, *got.Bytes)
+	_, err = io.ReadFull(got.Body, data)
+	return got, data, err
+}
+
+// confirmAbsence follows a 404, and returns verdict if a listing agrees. That an object is missing is evidence:
+// without the head a node halts, and without a rival's record it goes on. So one answer, which may be a passing
+// fault, is not enough. The verdict was true at the instant of the listing, which lies within the call.
+func (s *store) confirmAbsence(ctx context.Context, name string, verdict error) error {
+	listed, err := s.list(ctx, name)
+	switch {
+	case err != nil:
+		return fmt.Errorf("list, to see that it is missing: %w", err)
+	case len(listed) > 0 && listed[0].Name == name:
+		return errListed
+	}
+	return verdict
+}
+
+func (s *store) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (etag string, err error) {
+	err = s.pace.write(ctx, name, func() (err error) {
+		etag, err = s.api.Put(ctx, s.Prefix+name, data, cond)
+		return err
+	})
+	switch {
+	case errors.Is(err, bucket.ErrNotFound) && cond.ETag != "":
+		err = s.confirmAbsence(ctx, name, bucket.ErrConditionFailed)
+	case err == nil && etag == "":
+		err = errNoETag
+	}
+	if err != nil {
+		return "", s.wrap("put", name, err)
+	}
+	return etag, nil
+}
+
+func (s *store) List(ctx context.Context, prefix string) ([]bucket.Object, error) {
+	list, err := s.list(ctx, prefix)
+	return list, s.wrap("list", prefix, err)
+}
+
+func (s *store) list(ctx context.Context, prefix string) (list []bucket.Object, err error) {
+	err = s.pace.read(ctx, prefix, func() (err error) {
+		list, err = s.api.List(ctx, s.Prefix+prefix)
+		return err
+	})
+	if errors.Is(err, bucket.ErrNotFound) { // which must not pass for the absence of an object
+		err = errors.New(err.Error())
+	}
+	if err != nil {
+		return nil, err
+	}
+	for i := range list {
+		list[i].Name = strings.TrimPrefix(list[i].Name, s.Prefix)
+	}
+	// Stores built on directories list in another order.
+	slices.SortFunc(list, func(a, b bucket.Object) int { return strings.Compare(a.Name, b.Name) })
+	return list, nil
+}
+
+func (s *store) Delete(ctx context.Context, name string) error {
+	err := s.pace.write(ctx, name, func() error { return s.api.Delete(ctx, s.Prefix+name) })
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil
+	}
+	return s.wrap("delete", name, err)
+}
+
+func (s *store) wrap(operation, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, bucket.ErrDenied) {
+		err = fmt.Errorf("%w. Check the credentials, and that they may get, put, list and delete under the prefix: docs/operate/buckets.md", err)
+	}
+	return fmt.Errorf("%s %s://%s/%s%s: %w", operation, s.Scheme, s.Bucket, s.Prefix, name, err)
+}
