@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/s2"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/parcel"
 )
 
 // A batch is what one write carries. It is padded to whole blocks, so that a
@@ -19,7 +21,9 @@ import (
 //	 8  serial      one more than the batch before
 //	16  checksum    xxhash64 of the payload
 //	24  length      of the payload, 4 bytes
-//	28  compressed  4 bytes: 1 if the payload is an s2 block, else 0
+//	28  compressed  1 if the payload is an s2 block, else 0
+//	29  role        0 if it has a witness; 1 or 2 for a twin
+//	30  room        2 bytes: how many blank blocks follow it, or its twin
 //	32  payload     entries, each behind its length
 const (
 	headerBytes = 32
@@ -37,7 +41,15 @@ type batch []byte
 func (b batch) serial() uint64   { return binary.LittleEndian.Uint64(b[8:]) }
 func (b batch) checksum() uint64 { return binary.LittleEndian.Uint64(b[16:]) }
 func (b batch) length() int      { return int(binary.LittleEndian.Uint32(b[24:])) }
-func (b batch) compressed() bool { return binary.LittleEndian.Uint32(b[28:]) != 0 }
+func (b batch) compressed() bool { return b[28] != 0 }
+func (b batch) role() role       { return role(b[29]) }
+func (b batch) room() int        { return int(binary.LittleEndian.Uint16(b[30:])) * blockBytes }
+
+// setPlace must come before finishHeader.
+func (b batch) setPlace(r role, room int) {
+	b[29] = byte(r)
+	binary.LittleEndian.PutUint16(b[30:], uint16(room/blockBytes))
+}
 
 func (b batch) headerChecksum(salt uint64) uint64 {
 	header := [headerBytes]byte(b)
@@ -66,58 +78,94 @@ func (b batch) payload() []byte { return b[headerBytes:][:b.length()] }
 // entries decodes a whole batch. Each entry gets its own copy of its bytes,
 // because a value that stays live must not pin a segment's worth of memory.
 func (b batch) entries() ([]*entry.Entry, error) {
-	payload := b.payload()
+	var frames [][]byte
 	if b.compressed() {
-		n, err := s2.DecodedLen(payload)
-		if err != nil || n > batchBytesMax+entryBytesMax {
-			return nil, fmt.Errorf("%w: impossible length", codec.ErrCorrupt)
-		}
-		if payload, err = s2.Decode(nil, payload); err != nil {
-			return nil, fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
-		}
-	}
-	var entries []*entry.Entry
-	for r := codec.NewReader(payload); r.Len() > 0; {
-		e, err := entry.Decode(bytes.Clone(r.Bytes()))
+		p, err := parcel.Unpack(b.payload(), batchBytesMax+entryBytesMax)
 		if err != nil {
 			return nil, err
 		}
-		entries = append(entries, e)
+		frames = p.Frames
+	} else {
+		for r := codec.NewReader(b.payload()); r.Len() > 0; {
+			frames = append(frames, bytes.Clone(r.Bytes()))
+		}
+	}
+	entries := make([]*entry.Entry, len(frames))
+	for i, frame := range frames {
+		var err error
+		if entries[i], err = entry.Decode(frame); err != nil {
+			return nil, err
+		}
 	}
 	return entries, nil
 }
 
 // An encoder makes batches in buffers that it reuses.
 type encoder struct {
-	plain, blocks []byte
+	frames [][]byte // of the batch's entries
+	blocks [][]byte // the same, packed
+	packed []byte   // those blocks that no parcel had
+	batch  batch
 }
 
-// encode makes an unsealed batch of the first n entries, at least one. The
-// batch is valid until the next call.
-func (c *encoder) encode(entries []*entry.Entry) (b batch, n int) {
-	c.plain = c.plain[:0]
-	for ; n < len(entries) && len(c.plain) < batchBytesMax; n++ {
-		c.plain = codec.AppendBytes(c.plain, entries[n].Bytes())
+// encode makes an unsealed batch of the first n entries, at least one. It compresses only those
+// that are in none of the parcels, which are in order. The batch is valid until the next call.
+func (c *encoder) encode(entries []*entry.Entry, parcels []*parcel.Parcel) (b batch, n int) {
+	bytes := 0
+	for ; n < len(entries) && bytes < batchBytesMax; n++ {
+		c.frames = append(c.frames, entries[n].Bytes())
+		bytes += binary.MaxVarintLen32 + len(entries[n].Bytes())
 	}
-	if need := wholeBlocks(headerBytes + s2.MaxEncodedLen(len(c.plain))); need > len(c.blocks) {
-		c.blocks = make([]byte, max(need, min(2*need, batchBytesMax)))
-	}
-	b = c.blocks
-	length, compressed := len(c.plain), uint32(0)
-	if headerBytes+length > blockBytes { // or else there is no block to save
-		length, compressed = len(s2.Encode(b[headerBytes:], c.plain)), 1
+	b, compressed := append(c.batch[:0], make([]byte, headerBytes)...), uint32(0)
+	if headerBytes+bytes > blockBytes { // or else there is no block to save
+		b, compressed = c.appendPacked(b, parcels), 1
 	} else {
-		copy(b[headerBytes:], c.plain)
+		for _, frame := range c.frames {
+			b = codec.AppendBytes(b, frame)
+		}
 	}
-	b = b[:wholeBlocks(headerBytes+length)]
-	clear(b[headerBytes+length:])
-	binary.LittleEndian.PutUint32(b[24:], uint32(length))
+	binary.LittleEndian.PutUint32(b[24:], uint32(len(b)-headerBytes))
 	binary.LittleEndian.PutUint32(b[28:], compressed)
 	binary.LittleEndian.PutUint64(b[16:], xxhash.Sum64(b.payload()))
-	if len(c.plain) > 2*batchBytesMax { // one huge entry must not hold memory for ever
+	b = append(b, make([]byte, wholeBlocks(len(b))-len(b))...)
+
+	clear(c.frames)
+	clear(c.blocks)
+	*c = encoder{c.frames[:0], c.blocks[:0], c.packed[:0], b}
+	if bytes > 2*batchBytesMax { // one huge entry must not hold memory for ever
 		*c = encoder{}
 	}
 	return b, n
+}
+
+// twice returns the last batch that was encoded, followed by a copy of it.
+func (c *encoder) twice() batch {
+	c.batch = append(c.batch, c.batch...)
+	return c.batch
+}
+
+// appendPacked appends the frames as one s2 block.
+func (c *encoder) appendPacked(b []byte, parcels []*parcel.Parcel) []byte {
+	rest := c.frames
+	packThrough := func(n int) {
+		if at := len(c.packed); n > 0 {
+			c.packed = parcel.Pack(c.packed, rest[:n])
+			c.blocks = append(c.blocks, c.packed[at:])
+		}
+	}
+	for _, p := range parcels {
+		at := slices.IndexFunc(rest, p.StartsWith)
+		if end := at + len(p.Frames); at >= 0 && end <= len(rest) && p.EndsWith(rest[end-1]) {
+			packThrough(at)
+			c.blocks, rest = append(c.blocks, p.Packed()), rest[end:]
+		}
+	}
+	packThrough(len(rest))
+	b, err := s2.ConcatBlocks(b, c.blocks...)
+	if err != nil {
+		panic(fmt.Sprintf("wal: cannot join blocks: %v", err))
+	}
+	return b
 }
 
 func wholeBlocks(n int) int { return (n + blockBytes - 1) / blockBytes * blockBytes }

@@ -52,6 +52,7 @@ type trial struct {
 	rand         *rand.Rand
 	fs           *memfs.FS
 	log          *wal.Log
+	segmentBytes int64
 	outcomes     []chain // just one, unless a call failed half way
 	trimmed      entry.Index
 	found        wal.Contents        // by the last Open
@@ -60,13 +61,13 @@ type trial struct {
 }
 
 func newTrial(t *testing.T, seed uint64) *trial {
-	tr := &trial{T: t, rand: rand.New(rand.NewPCG(seed, 0)), fs: memfs.New(), outcomes: []chain{{entry.Origin}}}
+	tr := &trial{T: t, rand: rand.New(rand.NewPCG(seed, 0)), fs: memfs.New(), outcomes: []chain{{entry.Origin}}, segmentBytes: segmentBytes}
 	tr.mustOpen()
 	return tr
 }
 
 func (t *trial) options() wal.Options {
-	return wal.Options{Node: "a", Incarnation: entry.Incarnation(t.rand.Uint64()), SegmentBytes: segmentBytes}
+	return wal.Options{Node: "a", Incarnation: entry.Incarnation(t.rand.Uint64()), SegmentBytes: t.segmentBytes}
 }
 
 func (t *trial) mustOpen() {

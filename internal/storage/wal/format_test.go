@@ -1,17 +1,20 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/parcel"
 )
 
 func withChecksum(b []byte) []byte { return binary.LittleEndian.AppendUint64(b, xxhash.Sum64(b)) }
@@ -36,7 +39,7 @@ func TestABatchOfAnySizeReadsBack(t *testing.T) {
 			value := make([]byte, size)
 			_, _ = random.Read(value[:noisy])
 			e := entry.Next(entry.Origin, 1, entry.Stamp{}, entry.Body{Effects: value})
-			b, _ := c.encode([]*entry.Entry{e})
+			b, _ := c.encode([]*entry.Entry{e}, nil)
 			if got, err := b.entries(); err != nil || !b.intact() || len(got) != 1 || got[0].Position != e.Position {
 				t.Fatalf("%d bytes, %d of them noise: %v", size, noisy, err)
 			}
@@ -70,7 +73,7 @@ func (fs oneFile) ReadFile(string) ([]byte, error) { return fs.data, nil }
 func FuzzSegment(f *testing.F) {
 	for _, size := range []int{10, 2 * blockBytes} {
 		e := entry.Next(entry.Origin, 1, entry.Stamp{}, entry.Body{Effects: make([]byte, size)})
-		b, _ := new(encoder).encode([]*entry.Entry{e})
+		b, _ := new(encoder).encode([]*entry.Entry{e}, nil)
 		f.Add([]byte(b[:headerBytes+b.length()]))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -86,4 +89,31 @@ func FuzzSegment(f *testing.F) {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestABatchReadsBackWhicheverOfItsEntriesCameInParcels(t *testing.T) {
+	var entries []*entry.Entry
+	var frames [][]byte
+	for last := entry.Origin; len(entries) < 10; last = entries[len(entries)-1].Position {
+		e := entry.Next(last, 1, entry.Stamp{}, entry.Body{Effects: bytes.Repeat([]byte(last.String()), 1000)})
+		entries, frames = append(entries, e), append(frames, e.Bytes())
+	}
+	replaced := entry.Next(entries[5].Position, 2, entry.Stamp{}, entry.Body{})
+	parcels := []*parcel.Parcel{parcel.New(frames[1:3]), parcel.New(frames[3:4]), parcel.New([][]byte{frames[5], replaced.Bytes()}), parcel.New(frames[7:])}
+	for from := range entries {
+		for to := from + 1; to <= len(entries); to++ {
+			b, _ := new(encoder).encode(entries[from:to], parcels)
+			got, err := b.entries()
+			if err != nil || !slices.Equal(appendPositions(nil, got), appendPositions(nil, entries[from:to])) {
+				t.Fatalf("entries %d to %d: found %d, %v", from, to, len(got), err)
+			}
+		}
+	}
+
+	// Only what came in a parcel is not compressed again.
+	clear(frames[3])
+	b, _ := new(encoder).encode(entries, parcels)
+	if _, err := b.entries(); err != nil {
+		t.Errorf("a parcel was not used: %v", err)
+	}
 }

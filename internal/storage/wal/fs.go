@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"unsafe"
 )
 
 // ErrInUse says that another process has the data directory.
@@ -23,7 +24,7 @@ type FS interface {
 	ReadFile(path string) ([]byte, error)
 	// ReadRange returns fewer bytes than are asked for only if the file ends first.
 	ReadRange(path string, offset, bytes int64) ([]byte, error)
-	// Open opens a file for writing. With create, it starts out empty.
+	// Open opens a file for writing. With create, it starts out empty. Without, it takes only whole blocks.
 	Open(path string, create bool) (File, error)
 	Rename(from, to string) error
 	Remove(path string) error
@@ -109,6 +110,9 @@ func (osFS) Open(path string, create bool) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !create && bypassCache(f) {
+		return &directFile{osFile: osFile{f}}, nil
+	}
 	return osFile{f}, nil
 }
 
@@ -148,3 +152,24 @@ func (osFS) Rename(from, to string) error         { return os.Rename(from, to) }
 func (osFS) Remove(path string) error             { return os.Remove(path) }
 
 type osFile struct{ *os.File }
+
+// A directFile writes past the page cache, from memory that starts at a block's boundary.
+type directFile struct {
+	osFile
+	aligned []byte
+}
+
+// directBytesMax bounds that memory.
+const directBytesMax = 1 << 20
+
+func (f *directFile) WriteAt(b []byte, at int64) (written int, err error) {
+	if len(f.aligned) < min(len(b), directBytesMax) {
+		size := min(2*len(b), directBytesMax)
+		space := make([]byte, size+blockBytes)
+		f.aligned = space[-uintptr(unsafe.Pointer(&space[0]))%blockBytes:][:size]
+	}
+	for n := 0; written < len(b) && err == nil; written += n {
+		n, err = f.osFile.WriteAt(f.aligned[:copy(f.aligned, b[written:])], at+int64(written))
+	}
+	return written, err
+}

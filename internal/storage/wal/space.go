@@ -125,7 +125,7 @@ func (l *Log) forceBase() error {
 // makeRoom sees to it that the current segment is a good place for n more bytes.
 func (l *Log) makeRoom(n int) error {
 	s := l.spareFor(n)
-	if l.current.size-l.current.end >= n && (l.current.preallocated || s == nil || !s.preallocated) {
+	if at, _ := l.current.place(n); at+n <= l.current.size && (l.current.preallocated || s == nil || !s.preallocated) {
 		return nil
 	}
 	if s == nil {
@@ -211,7 +211,7 @@ func (l *Log) createSegment(entries []*entry.Entry, size int) (*segment, error) 
 	s := l.newSegment()
 	return s, l.create(s.name(), func(f File) error {
 		for len(entries) > 0 {
-			b, n := l.encoder.encode(entries)
+			b, n := l.encoder.encode(entries, nil)
 			b.finishHeader(s.batches, s.salt)
 			if _, err := f.WriteAt(b, int64(s.end)); err != nil {
 				return err

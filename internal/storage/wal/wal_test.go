@@ -228,10 +228,12 @@ func TestAppendRefusesWhatDoesNotFollow(t *testing.T) {
 	must(t, tr.log.Append(entries[3:]))
 }
 
-func TestAPreparedLogAppendsOnlyABatchAndItsWitnessInBoundedSpace(t *testing.T) {
+func TestAPreparedLogAppendsASmallBatchWithOneSyncInBoundedSpace(t *testing.T) {
 	tr := newTrial(t, 1)
 	last := entry.Origin
-	for range 500 {
+	// Each segment begins with two batches that have witnesses: one makes room for twins, and one announces it.
+	turn := []string{"Open WriteAt WriteAt Sync WriteAt Sync", "WriteAt Sync WriteAt Sync", "WriteAt Sync", "WriteAt Sync", "WriteAt Sync"}
+	for i := range 500 {
 		must(t, tr.log.Prepare())
 		var ops []string
 		tr.fs.Inject(func(op, _ string) error { ops = append(ops, op); return nil })
@@ -239,7 +241,7 @@ func TestAPreparedLogAppendsOnlyABatchAndItsWitnessInBoundedSpace(t *testing.T) 
 		must(t, tr.log.Append([]*entry.Entry{e}))
 		must(t, tr.log.Trim(last.Index))
 		last = e.Position
-		if got := strings.TrimPrefix(strings.Join(ops, " "), "Open "); got != "WriteAt Sync WriteAt Sync" {
+		if strings.Join(ops, " ") != turn[i%len(turn)] {
 			t.Fatalf("appending %v took %v", last, ops)
 		}
 	}
@@ -391,10 +393,6 @@ func witnessPath(t *testing.T, fs *memfs.FS) string {
 }
 
 func TestTheLossOfAnyBlocksAfterAPowerLossIsNoticedUnlessItLosesNothing(t *testing.T) {
-	type block struct {
-		path string
-		at   int
-	}
 	for seed := range uint64(10) {
 		tr := newTrial(t, seed)
 		must(t, tr.steps(int(seed)))

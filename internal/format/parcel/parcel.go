@@ -1,0 +1,121 @@
+// Package parcel compresses a run of entries once, for every peer's stream and every node's local log.
+//
+// A packed parcel is one s2 block of frames, each behind its length. Blocks that are joined with
+// s2.ConcatBlocks are one again, of all their frames.
+package parcel
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/cairn-kv/cairn/internal/format/codec"
+)
+
+const (
+	// FrameCostBytes is what a frame counts for beyond its length, so that a bound
+	// on bytes also bounds tiny frames.
+	FrameCostBytes = 32
+	// sharedBytesMin is the least parcel that is packed alone. A smaller one is
+	// quickly done again, and shrinks more beside its neighbours.
+	sharedBytesMin = 2 << 10
+	// scratchBytesMax is the largest buffer that is kept for the next parcel.
+	scratchBytesMax = 4 << 20
+)
+
+// A Parcel is frames that nobody modifies. It is safe for concurrent use.
+type Parcel struct {
+	Frames [][]byte
+	// Bytes is their length, with FrameCostBytes for each.
+	Bytes int
+
+	packing sync.Once
+	packed  []byte
+}
+
+// New returns a parcel that keeps frames.
+func New(frames [][]byte) *Parcel {
+	p := &Parcel{Frames: frames}
+	for _, frame := range frames {
+		p.Bytes += FrameCostBytes + len(frame)
+	}
+	return p
+}
+
+// Shared reports whether p is large enough that its users should take it Packed.
+func (p *Parcel) Shared() bool { return p.Bytes >= sharedBytesMin }
+
+// StartsWith reports whether p's first frame is that very one, and not a copy.
+func (p *Parcel) StartsWith(frame []byte) bool { return same(p.Frames[0], frame) }
+
+// EndsWith is StartsWith for the last. Consecutive entries that start and end as p does are p's,
+// since each names the checksum of the one before.
+func (p *Parcel) EndsWith(frame []byte) bool { return same(p.Frames[len(p.Frames)-1], frame) }
+
+func same(a, b []byte) bool { return len(a) > 0 && len(a) == len(b) && &a[0] == &b[0] }
+
+// Packed returns p's block. The first caller makes it for all.
+func (p *Parcel) Packed() []byte {
+	p.packing.Do(func() {
+		block := borrow()
+		defer block.giveBack()
+		block.bytes = Pack(block.bytes, p.Frames)
+		p.packed = bytes.Clone(block.bytes)
+	})
+	return p.packed
+}
+
+// Pack appends a block of frames to b.
+func Pack(b []byte, frames [][]byte) []byte {
+	plain := borrow()
+	defer plain.giveBack()
+	for _, frame := range frames {
+		plain.bytes = codec.AppendBytes(plain.bytes, frame)
+	}
+	b = slices.Grow(b, s2.MaxEncodedLen(len(plain.bytes)))
+	return b[:len(b)+len(s2.Encode(b[len(b):cap(b)], plain.bytes))]
+}
+
+// Unpack returns the parcel that block is, which keeps block. Each frame is an allocation
+// of its own, because a value that stays live must not pin its neighbours.
+func Unpack(block []byte, bytesMax int) (*Parcel, error) {
+	if n, err := s2.DecodedLen(block); err != nil || n > bytesMax {
+		return nil, fmt.Errorf("%w: a block of impossible length", codec.ErrCorrupt)
+	}
+	plain := borrow()
+	defer plain.giveBack()
+	var err error
+	if plain.bytes, err = s2.Decode(plain.bytes[:cap(plain.bytes)], block); err != nil {
+		return nil, fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
+	}
+	count, r := 0, codec.NewReader(plain.bytes)
+	for ; r.Len() > 0 && r.Err() == nil; count++ {
+		r.Bytes()
+	}
+	if r.Err() != nil || count > bytesMax/FrameCostBytes {
+		return nil, fmt.Errorf("%w: a block of impossible frames", codec.ErrCorrupt)
+	}
+	frames, r := make([][]byte, count), codec.NewReader(plain.bytes)
+	for i := range frames {
+		frames[i] = bytes.Clone(r.Bytes())
+	}
+	p := New(frames)
+	p.packing.Do(func() { p.packed = block })
+	return p, nil
+}
+
+type scratch struct{ bytes []byte }
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func borrow() *scratch { return scratches.Get().(*scratch) }
+
+func (s *scratch) giveBack() {
+	if cap(s.bytes) <= scratchBytesMax {
+		s.bytes = s.bytes[:0]
+		scratches.Put(s)
+	}
+}
