@@ -163,6 +163,7 @@ func TestANodeWhoseLogHangsSaysThatItsDiskHasFailed(t *testing.T) {
 	if m.publishView(); !m.Status().DiskFailed {
 		t.Error("it does not, while a write is overdue")
 	}
+	m.startLogWrite()
 	(<-m.logWrites).done(nil)
 	if m.publishView(); m.Status().DiskFailed {
 		t.Error("it still does once the write has ended")

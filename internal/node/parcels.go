@@ -1,25 +1,25 @@
 package node
 
-import "github.com/cairn-kv/cairn/internal/replication/transport"
+import (
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/parcel"
+	"github.com/cairn-kv/cairn/internal/replication/transport"
+)
 
 // parcelCostBytes is what a parcel counts for beyond its entries.
 const parcelCostBytes = 1 << 10
 
-// parcels are the runs of entries that this node has lately sent, so that they
-// are compressed once however many followers get them, and whenever. An entry is
+// parcels are the runs of entries that this node has lately sent or received, so that they are
+// compressed once for all logs, however many followers get them, and whenever. An entry is
 // known by the address of its encoding.
 type parcels struct {
 	bytesMax int // of the entries whose parcels are kept for followers that lag
 
-	byFirst map[*byte]*run
-	runs    []*run // oldest first
+	byFirst map[*byte]*parcel.Parcel
+	runs    []*parcel.Parcel // oldest first
 	bytes   int
-}
-
-type run struct {
-	*transport.Parcel
-	first, last   *byte
-	length, bytes int
 }
 
 // add appends the encodings of consecutive entries to a batch. Those that follow
@@ -30,33 +30,43 @@ func (p *parcels) add(batch *transport.Batch, entries [][]byte) {
 		switch {
 		case r == nil:
 			i++
-		case i+r.length <= len(entries) && &entries[i+r.length-1][0] == r.last:
+		case i+len(r.Frames) <= len(entries) && r.EndsWith(entries[i+len(r.Frames)-1]):
 			batch.Add(entries[:i]...)
-			batch.AddParcel(r.Parcel)
-			entries, i = entries[i+r.length:], 0
+			batch.AddParcel(r)
+			entries, i = entries[i+len(r.Frames):], 0
 		default:
 			batch.Add(entries...)
 			return
 		}
 	}
 	if len(entries) > 0 {
-		batch.AddParcel(p.keep(entries))
+		r := parcel.New(slices.Clone(entries))
+		batch.AddParcel(r)
+		p.keep(r)
 	}
 }
 
-func (p *parcels) keep(entries [][]byte) *transport.Parcel {
-	r := &run{transport.NewParcel(entries), &entries[0][0], &entries[len(entries)-1][0], len(entries), parcelCostBytes}
-	for _, e := range entries {
-		r.bytes += len(e)
+// startingAmong returns the runs that start with one of entries, in order.
+func (p *parcels) startingAmong(entries []*entry.Entry) (runs []*parcel.Parcel) {
+	for i := 0; i < len(entries); i++ {
+		if r := p.byFirst[&entries[i].Bytes()[0]]; r != nil {
+			runs, i = append(runs, r), i+len(r.Frames)-1
+		}
+	}
+	return runs
+}
+
+func (p *parcels) keep(r *parcel.Parcel) {
+	if !r.Shared() || len(r.Frames[0]) == 0 {
+		return
 	}
 	if p.byFirst == nil {
-		p.byFirst = map[*byte]*run{}
+		p.byFirst = map[*byte]*parcel.Parcel{}
 	}
-	p.byFirst[r.first], p.runs, p.bytes = r, append(p.runs, r), p.bytes+r.bytes
+	p.byFirst[&r.Frames[0][0]], p.runs, p.bytes = r, append(p.runs, r), p.bytes+r.Bytes+parcelCostBytes
 	for p.bytes > p.bytesMax {
-		delete(p.byFirst, p.runs[0].first)
-		p.bytes -= p.runs[0].bytes
+		delete(p.byFirst, &p.runs[0].Frames[0][0])
+		p.bytes -= p.runs[0].Bytes + parcelCostBytes
 		p.runs[0], p.runs = nil, p.runs[1:]
 	}
-	return r.Parcel
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"reflect"
 	"testing"
 
@@ -10,7 +11,7 @@ import (
 func TestAFollowerThatLagsGetsTheParcelsThatOthersGot(t *testing.T) {
 	log := make([][]byte, 10)
 	for i := range log {
-		log[i] = []byte{byte(i)}
+		log[i] = bytes.Repeat([]byte{byte(i)}, 4<<10)
 	}
 	p := parcels{bytesMax: 1 << 20}
 	for _, step := range [][][]byte{log[0:3], log[3:4], log[4:7], log[7:10]} {
@@ -19,8 +20,8 @@ func TestAFollowerThatLagsGetsTheParcelsThatOthersGot(t *testing.T) {
 	var got, want transport.Batch
 	p.add(&got, log[1:9])
 	want.Add(log[1:3]...)
-	want.AddParcel(p.runs[1].Parcel)
-	want.AddParcel(p.runs[2].Parcel)
+	want.AddParcel(p.runs[1])
+	want.AddParcel(p.runs[2])
 	want.Add(log[7:9]...)
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, want %v", got, want)
@@ -33,7 +34,7 @@ func TestAFollowerThatLagsGetsTheParcelsThatOthersGot(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 
-	p.add(&got, [][]byte{make([]byte, p.bytesMax-parcelCostBytes)})
+	p.add(&got, [][]byte{make([]byte, p.bytesMax-2*parcelCostBytes)})
 	if len(p.runs) != 1 || len(p.byFirst) != 1 {
 		t.Errorf("%d runs are kept beyond the bound", len(p.byFirst)-1)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/parcel"
 )
 
 // BenchmarkReplication sends entries of 6.7 KB to two peers, open loop, and each
@@ -27,7 +28,7 @@ func replicate(b *testing.B, rate int) {
 	var waits []time.Duration
 	done := make(chan struct{})
 	leader = d.start(b, "leader", func(c *Config) {
-		c.Receive = func(_ head.Member, acks [][]byte) {
+		c.Receive = func(_ head.Member, acks [][]byte, _ []*parcel.Parcel) {
 			leader.mu.Lock()
 			defer leader.mu.Unlock()
 			for through := int(binary.LittleEndian.Uint64(acks[len(acks)-1])); len(waits) <= through; {
@@ -41,7 +42,9 @@ func replicate(b *testing.B, rate int) {
 	for _, name := range followers {
 		var follower *node
 		follower = d.start(b, name, func(c *Config) {
-			c.Receive = func(_ head.Member, frames [][]byte) { follower.Send("leader", frames[len(frames)-1][:8]) }
+			c.Receive = func(_ head.Member, frames [][]byte, _ []*parcel.Parcel) {
+				follower.Send("leader", frames[len(frames)-1][:8])
+			}
 		})
 		connect(leader, follower)
 	}

@@ -44,7 +44,7 @@ func (t *Transport) Call(ctx context.Context, to string, question []byte) ([]byt
 		return nil, err
 	}
 	closeWhenDone(ctx, conn)
-	sock, config := &socket{Conn: conn}, t.secureConfig(false)
+	sock, config := &socket{Conn: conn}, t.config.Credentials.tls.Clone()
 	config.NextProtos = []string{callProtocol}
 	secure := tls.Client(sock, config)
 	if _, err := t.greet(ctx, secure, to); err != nil {

@@ -119,7 +119,7 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 	}
 	closeWhenDone(ctx, conn)
 	sock := &socket{Conn: conn}
-	secure := tls.Client(sock, t.secureConfig(t.config.Compress))
+	secure := tls.Client(sock, t.config.Credentials.tls)
 	incarnation, err := t.greet(ctx, secure, l.name)
 	if err == nil {
 		err = sock.holdWrites()
@@ -128,14 +128,14 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 		return false, fmt.Errorf("greet %s: %w", address, err)
 	}
 
-	s := newSender(sock, newFrameWriter(secure, compressed(secure)), abort)
+	s := newSender(sock, newFrameWriter(secure, t.config.Compress), abort)
 	var stream sync.WaitGroup
 	stream.Go(func() { s.run(ctx, diallerHeartbeat) })
 	stream.Go(func() {
 		sock.watchReads(recordBytes, t.config.streamTimeout(), func() { t.config.Alive(l.name) })
-		abort(readBatches(secure, func(frames [][]byte) {
-			if len(frames) > 0 {
-				t.config.Receive(head.Member{Name: l.name, Incarnation: incarnation}, slices.Clone(frames))
+		abort(readBatches(secure, func(b *Batch) {
+			if len(b.Frames) > 0 {
+				t.config.Receive(head.Member{Name: l.name, Incarnation: incarnation}, slices.Clone(b.Frames), nil)
 			}
 		}))
 	})

@@ -6,100 +6,123 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/klauspost/compress/s2"
-
 	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/parcel"
 )
 
-// After the greetings, each end sends a run of 4-byte little-endian words:
-// a frame's length, followed by the frame; or endOfBatch. A batch with no frames
-// is a heartbeat.
-const endOfBatch = 1<<32 - 1
+// After the greetings, each end sends a run of 4-byte little-endian words: endOfBatch, or a kind
+// and a length, followed by so many bytes. A batch with no frames is a heartbeat.
+const (
+	endOfBatch = 1<<32 - 1
+
+	kindMask   = 3 << 30
+	kindFrame  = 0 << 30
+	kindPacked = 1 << 30 // frames, packed as a parcel is
+	kindParcel = 2 << 30 // the same, and the receiver has a use for them packed
+)
+
+const (
+	// packedBytesMin is the least that is worth compressing.
+	packedBytesMin = 512
+	// packedBytesMax is where a long run of frames is split, so that its two ends work at the same time.
+	packedBytesMax = 256 << 10
+)
 
 // A frameWriter writes batches to a stream. It leaves errors for flush to report.
 type frameWriter struct {
-	out        *bufio.Writer
-	compressor *s2.Writer // into out, or nil if the stream is not compressed
-	word       [4]byte
+	out      *bufio.Writer
+	compress bool
+	word     [4]byte
+	packed   []byte
 }
 
 func newFrameWriter(w io.Writer, compress bool) *frameWriter {
-	f := &frameWriter{out: bufio.NewWriterSize(w, recordBytes)}
-	if compress {
-		f.compressor = newCompressor(f.out)
-	}
-	return f
+	return &frameWriter{out: bufio.NewWriterSize(w, recordBytes), compress: compress}
 }
 
-func (f *frameWriter) write(b []byte) {
-	if f.compressor != nil {
-		f.compressor.Write(b)
-	} else {
-		f.out.Write(b)
-	}
-}
-
-func (f *frameWriter) writeWord(word uint32) {
-	f.write(binary.LittleEndian.AppendUint32(f.word[:0], word))
+func (f *frameWriter) write(word uint32, b []byte) {
+	f.out.Write(binary.LittleEndian.AppendUint32(f.word[:0], word|uint32(len(b))))
+	f.out.Write(b)
 }
 
 func (f *frameWriter) writeFrames(frames ...[]byte) {
-	for _, frame := range frames {
-		f.writeWord(uint32(len(frame)))
-		f.write(frame)
+	for len(frames) > 0 {
+		n, bytes := 0, 0
+		for ; n < len(frames) && bytes < packedBytesMax; n++ {
+			bytes += len(frames[n])
+		}
+		if f.compress && bytes >= packedBytesMin {
+			f.packed = parcel.Pack(f.packed[:0], frames[:n])
+			f.write(kindPacked, f.packed)
+		} else {
+			for _, frame := range frames[:n] {
+				f.write(kindFrame, frame)
+			}
+		}
+		frames = frames[n:]
+	}
+	if cap(f.packed) > 4*packedBytesMax { // one huge frame must not hold memory for ever
+		f.packed = nil
 	}
 }
 
 func (f *frameWriter) writeBatch(b *Batch) {
-	for _, part := range b.parts {
-		switch p := part.parcel; {
-		case p == nil:
-			f.writeFrames(part.frame)
-		case f.compressor == nil || p.cost < sharedBytesMin:
-			f.writeFrames(p.frames...)
-		default:
-			f.endPacking()
-			f.out.Write(p.pack())
+	written := 0
+	if f.compress {
+		for i, p := range b.Parcels {
+			f.writeFrames(b.Frames[written:b.starts[i]]...)
+			f.write(kindParcel, p.Packed())
+			written = b.starts[i] + len(p.Frames)
 		}
 	}
-	f.writeWord(endOfBatch)
+	f.writeFrames(b.Frames[written:]...)
+	f.write(endOfBatch, nil)
 }
 
-// endPacking ends an s2 stream. A reader takes several in a row for one.
-func (f *frameWriter) endPacking() {
-	if f.compressor != nil {
-		f.compressor.Flush()
-		f.compressor.Reset(f.out)
-	}
-}
-
-func (f *frameWriter) flush() error {
-	f.endPacking()
-	return f.out.Flush()
-}
+func (f *frameWriter) flush() error { return f.out.Flush() }
 
 // readBatches calls yield with each whole batch, which it may not keep, until r fails.
-func readBatches(r io.Reader, yield func(frames [][]byte)) error {
-	var word [4]byte
-	var frames [][]byte
-	for cost := 0; ; {
-		if _, err := io.ReadFull(r, word[:]); err != nil {
+func readBatches(r io.Reader, yield func(*Batch)) error {
+	var header [4]byte
+	var b Batch
+	for {
+		if _, err := io.ReadFull(r, header[:]); err != nil {
 			return err
 		}
-		length := binary.LittleEndian.Uint32(word[:])
-		if length == endOfBatch {
-			yield(frames)
-			clear(frames)
-			frames, cost = frames[:0], 0
+		word := binary.LittleEndian.Uint32(header[:])
+		if word == endOfBatch {
+			yield(&b)
+			clear(b.Frames)
+			clear(b.Parcels)
+			b = Batch{Frames: b.Frames[:0], Parcels: b.Parcels[:0], starts: b.starts[:0]}
 			continue
 		}
-		if cost += frameCostBytes + int(length); length > FrameBytesMax || cost > QueueBytesMax {
-			return fmt.Errorf("%w: a frame of %d bytes in a batch of %d", codec.ErrCorrupt, length, cost)
-		}
-		frame := make([]byte, length)
-		if _, err := io.ReadFull(r, frame); err != nil {
+		if err := b.read(r, word&kindMask, int(word&^kindMask)); err != nil {
 			return err
 		}
-		frames = append(frames, frame)
 	}
+}
+
+// read adds what follows a word.
+func (b *Batch) read(r io.Reader, kind uint32, length int) error {
+	if kind == kindMask || kind == kindFrame && length > FrameBytesMax || length > QueueBytesMax {
+		return fmt.Errorf("%w: %d bytes of kind %d", codec.ErrCorrupt, length, kind>>30)
+	}
+	bytes := make([]byte, length)
+	if _, err := io.ReadFull(r, bytes); err != nil {
+		return err
+	}
+	if kind == kindFrame {
+		b.Add(bytes)
+	} else if p, err := parcel.Unpack(bytes, QueueBytesMax-b.cost); err != nil {
+		return err
+	} else if kind == kindParcel {
+		b.AddParcel(p)
+	} else {
+		b.Add(p.Frames...)
+	}
+	if b.largest > FrameBytesMax || b.cost > QueueBytesMax {
+		return fmt.Errorf("%w: a frame of %d bytes in a batch of %d", codec.ErrCorrupt, b.largest, b.cost)
+	}
+	return nil
 }

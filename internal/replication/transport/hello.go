@@ -13,7 +13,7 @@ import (
 
 const (
 	magic   = "cairn"
-	version = 9
+	version = 10
 
 	// greetingBytesMax bounds what is read from a peer that is not yet trusted.
 	greetingBytesMax = 4096

@@ -24,6 +24,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/parcel"
 )
 
 const (
@@ -73,8 +74,9 @@ type Config struct {
 	// Whatever came on that name's earlier streams has been delivered by now.
 	Hello func(Identity)
 	// Receive gets all the whole batches that have arrived, as one list. It may
-	// keep the list, and each frame, which is an allocation of its own.
-	Receive func(from head.Member, frames [][]byte)
+	// keep the list, and each frame, which is an allocation of its own. The parcels are
+	// runs of those frames that came packed.
+	Receive func(from head.Member, frames [][]byte, parcels []*parcel.Parcel)
 	// Down says that the stream to or from a peer broke or, with refused, that
 	// nobody listens at its address. The latter repeats for each attempt to dial.
 	Down func(name string, refused bool)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/parcel"
 )
 
 const patience = 20 * time.Second
@@ -65,7 +66,7 @@ func (d *directory) start(t testing.TB, name string, changes ...func(*Config)) *
 		Credentials: must(NewCredentials(Files{}, quiet)),
 		Lookup:      d.lookup,
 		Hello:       func(peer Identity) { n.note("hello", peer) },
-		Receive:     func(_ head.Member, frames [][]byte) { n.received <- frames },
+		Receive:     func(_ head.Member, frames [][]byte, _ []*parcel.Parcel) { n.received <- frames },
 		Down:        func(name string, refused bool) { n.note("down", name, refused) },
 		Up:          func(name string) { n.note("up", name) },
 		Alive:       func(string) {},
@@ -246,7 +247,7 @@ func TestAParcelIsCompressedOnceForAllPeers(t *testing.T) {
 	var d directory
 	a, frame := d.start(t, "a", compressing), make([]byte, 100_000)
 	var batch Batch
-	batch.AddParcel(NewParcel([][]byte{frame}))
+	batch.AddParcel(parcel.New([][]byte{frame}))
 	for _, name := range []string{"b", "c"} {
 		to := d.start(t, name)
 		connect(a, to)
@@ -264,7 +265,7 @@ func sendNumbered(t *testing.T, a, b *node) {
 			frames := numbered(sent)
 			loose := rand.IntN(len(frames) + 1)
 			batch := batchOf(frames[:loose]...)
-			batch.AddParcel(NewParcel(frames[loose:]))
+			batch.AddParcel(parcel.New(frames[loose:]))
 			send := []func(string, *Batch){a.Transport.Send, a.Queue}[rand.IntN(2)]
 			send(b.Name, batch)
 			sent++
@@ -352,7 +353,7 @@ func TestSendNeverBlocksAndLosesNothingToAStalledReceiver(t *testing.T) {
 	var d directory
 	stalled, frames := make(chan struct{}), make(chan []byte, 1000)
 	a, b := d.start(t, "a"), d.start(t, "b", func(c *Config) {
-		c.Receive = func(_ head.Member, batch [][]byte) {
+		c.Receive = func(_ head.Member, batch [][]byte, _ []*parcel.Parcel) {
 			<-stalled
 			for _, frame := range batch {
 				frames <- frame
@@ -394,7 +395,7 @@ func TestHeartbeatsComeFromAPeerWhoseReceiverIsStuck(t *testing.T) {
 		}
 	})
 	b := d.start(t, "b", func(c *Config) {
-		c.Receive = func(head.Member, [][]byte) { close(stuck); <-release }
+		c.Receive = func(head.Member, [][]byte, []*parcel.Parcel) { close(stuck); <-release }
 	})
 	defer close(release)
 	a.Meet("b", b.Address)
@@ -415,7 +416,7 @@ func TestABatchThatIsSentBackOvertakesAStuckStream(t *testing.T) {
 	back, stuck, release := make(chan head.Member, 1), make(chan struct{}), make(chan struct{})
 	defer close(release)
 	a, b := d.start(t, "a"), d.start(t, "b", func(c *Config) {
-		c.Receive = func(from head.Member, frames [][]byte) {
+		c.Receive = func(from head.Member, frames [][]byte, _ []*parcel.Parcel) {
 			if string(frames[0]) == "back" {
 				back <- from
 				return

@@ -16,7 +16,10 @@ const (
 	inlineBytesMax = 64 << 10
 	// inlineShare keeps a busy caller from spending more than about one part in
 	// this many of its time on one peer's system calls.
-	inlineShare = 10
+	inlineShare = 5
+	// inlineBurst is how far ahead of that share it may get. Messages come in
+	// clusters, and to wake a goroutine costs the caller as much as one write.
+	inlineBurst = 2 * time.Millisecond
 )
 
 var errQueueFull = errors.New("the peer is too slow: its queue is full")
@@ -34,8 +37,8 @@ type sender struct {
 	busy        bool       // run has work, and alone may write
 	broken      bool       // a batch was refused, so no later one may follow
 	queue       []*Batch
-	queuedBytes int // includes what run is writing
-	inlineAfter time.Time
+	queuedBytes int       // includes what run is writing
+	inlineAfter time.Time // when what send has spent on writing will be within its share
 }
 
 func newSender(s *socket, frames *frameWriter, abort context.CancelCauseFunc) *sender {
@@ -54,12 +57,12 @@ func (s *sender) send(b *Batch, inline bool) {
 	case s.queuedBytes+b.cost > QueueBytesMax:
 		s.refuse(errQueueFull)
 		return
-	case !inline || s.busy || b.cost > inlineBytesMax || now.Before(s.inlineAfter):
+	case !inline || s.busy || b.cost > inlineBytesMax || s.inlineAfter.Sub(now) > inlineBurst:
 		s.queue, s.queuedBytes = append(s.queue, b), s.queuedBytes+b.cost
 	default:
 		s.frames.writeBatch(b)
 		done := s.frames.flush() == nil && s.socket.tryFlush()
-		s.inlineAfter = now.Add(inlineShare * time.Since(now))
+		s.inlineAfter = now.Add(max(s.inlineAfter.Sub(now), 0) + inlineShare*time.Since(now))
 		if done {
 			return
 		}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/format/parcel"
 )
 
 func encodeBatch(frames ...[]byte) []byte {
@@ -161,6 +162,12 @@ func FuzzStream(f *testing.F) {
 	f.Add(hello{7, Identity{Member: head.Member{Name: "a", Incarnation: 1}}, "b"}.encode())
 	f.Add(welcome{1, "no"}.encode())
 	f.Add(append(encodeBatch([]byte("one"), nil), encodeBatch()...))
+	var packed bytes.Buffer
+	w, batch := newFrameWriter(&packed, true), batchOf(make([]byte, packedBytesMin))
+	batch.AddParcel(parcel.New([][]byte{make([]byte, 4<<10), {1}}))
+	w.writeBatch(batch)
+	w.flush()
+	f.Add(packed.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if h, err := readHello(bytes.NewReader(data)); err == nil && must(readHello(bytes.NewReader(h.encode()))) != h {
 			t.Fatal("a hello changed in a round trip")
@@ -168,9 +175,10 @@ func FuzzStream(f *testing.F) {
 		if w, err := readWelcome(bytes.NewReader(data)); err == nil && must(readWelcome(bytes.NewReader(w.encode()))) != w {
 			t.Fatal("a welcome changed in a round trip")
 		}
-		var again []byte
-		err := readBatches(bytes.NewReader(data), func(frames [][]byte) { again = append(again, encodeBatch(frames...)...) })
-		if !bytes.HasPrefix(data, again) || !errors.Is(err, codec.ErrCorrupt) && err != io.EOF && err != io.ErrUnexpectedEOF {
+		var again, third []byte
+		err := readBatches(bytes.NewReader(data), func(b *Batch) { again = append(again, encodeBatch(b.Frames...)...) })
+		_ = readBatches(bytes.NewReader(again), func(b *Batch) { third = append(third, encodeBatch(b.Frames...)...) })
+		if !bytes.Equal(again, third) || !errors.Is(err, codec.ErrCorrupt) && err != io.EOF && err != io.ErrUnexpectedEOF {
 			t.Fatalf("read %q, then %v", again, err)
 		}
 	})

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -158,6 +159,7 @@ func (c *coder) entries(entries *[]*entry.Entry) {
 		c.in.Fail("entries are missing")
 		return
 	}
+	*entries = slices.Grow(*entries, int(n))
 	for _, frame := range c.frames[:n] {
 		e, err := entry.Decode(frame)
 		if c.check(err); err != nil {
