@@ -22,8 +22,9 @@ import (
 const (
 	sectorBytes   = 512
 	twinBlocksMin = 2
-	// roomBytesMax bounds a pair of twins. Beyond it their bytes would take longer than a witness.
-	roomBytesMax = 64 << 10
+	// roomBytesMax bounds a pair of twins. Each of their blocks is written twice, and on a disk
+	// of 125 MB/s more would take longer than a witness.
+	roomBytesMax = 32 << 10
 	// blankBytes is how much is made blank at a time.
 	blankBytes = 256 << 10
 )
@@ -65,7 +66,10 @@ func (l *Log) blankAhead(s *segment, end int) (blankEnd int, err error) {
 	if !s.preallocated || from-end >= 2*roomBytesMax || from == s.size {
 		return s.blankEnd, nil
 	}
-	blank := s.blank(min(blankBytes, s.size-from))
+	if !bytes.HasPrefix(l.blank, s.blank(sectorBytes)) {
+		l.blank = s.blank(min(blankBytes, s.size))
+	}
+	blank := l.blank[:min(len(l.blank), s.size-from)]
 	_, err = l.file.WriteAt(blank, int64(from))
 	return from + len(blank), err
 }
