@@ -190,3 +190,35 @@ func TestAWinnerThatHeardLateOfItsWinAnnouncesItsLaterHeadsAtOnce(t *testing.T) 
 		other.start()
 	})
 }
+
+// Its bid was over a later head than the other's, so the other's head does not tell it that it has lost. It
+// hears late that it has won, and by then it has helped the other to confirm writes, which its own log of that epoch would lack.
+func TestABidderThatHasFollowedAnotherWinnerOfItsEpochKeepsWhatItAcknowledged(t *testing.T) {
+	tell(t, rollbackPlan(3), func(w *world) {
+		w.afterRenewal()
+		old, last := w.holder(), w.head
+		late, other := w.others(old)[0], w.others(old)[1]
+		w.finely("the leader puts the head", func() bool { return old.process.headPuts[headKey{last.Counter + 1, last.Epoch}] != 0 })
+		other.weather = weather{refusesReads: true, losesRecord: true}
+		w.cut([]*node{old}, []*node{other})
+		w.finely("one follower has that head", func() bool { return late.process.head.Counter > last.Counter })
+		late.weather = weather{slowReplies: 2 * second, losesRecord: true, refusesReads: true}
+		old.kill()
+		w.finely("its bid has landed", func() bool { return w.holder() == late })
+		w.replaceHead(last)
+		w.forked = true
+		w.finely("the other has won", func() bool { return other.process.replica.Route().Leader == other.name })
+		w.runFor(3 * second) // by when it has heard of its win
+		reads := w.reads
+		late.weather.refusesReads, late.weather.slowReplies = false, 6*second
+		w.finely("it lists the records", func() bool { return w.reads > reads })
+		late.weather.refusesReads = true
+		w.runFor(30 * ms)
+		other.weather = weather{}
+		w.awaitService(2*second, other)
+		other.kill()
+		shown := w.shown
+		w.runFor(10 * second)
+		w.expect(max(late.process.replica.Status().Last.Index, w.head.Tip.Index) >= shown, "its log or the bucket has the confirmed writes")
+	})
+}
