@@ -45,6 +45,13 @@ This trusts listings, as the protocol always has. A store whose gets and listing
 
 Under `test/faults`' small load, on a busy machine, with the emulator at 50 to 300 ms, the longest gap in writes over two killed leaders was 1.4 s with a strict limit, and 1.3 s with 409 for every race.
 With three 404s in ten it was 0.26 s over one, and nobody halted. Those are single runs. A bid must wait for the dead leader's last head to be a second old, so about a second is the floor on such a store.
+A second run gave 1.6 s, 1.4 s and 0.21 s.
+
+With that limit, 20 to 60 ms and four clients, three nodes confirmed a put in 4 ms at the median, and 5 of 33 heads were refused. The audit had 67 of 94. One node took 2.04 s, as the audit found (2.2 s):
+each write needs a head and then a record, and both wait. That is not mended.
+
+Two things were wrong at first. A 409 held up the name's next put, which on S3 would have cost a takeover up to 100 ms after its own copies had collided; the jitter is now in the call that failed.
+And every start on such a store logged that the bucket was failing, because of the probe's own 429s. Those now count as trouble only after three seconds without an answer.
 
 ## The form of a put
 
@@ -53,3 +60,5 @@ and the next form is tried. It begins without quotes, because a store that wants
 
 A store may ignore a checksum that it does not know, so CRC32C could not simply replace MD5. The first put has both, and MD5 is dropped only if the answer repeats the CRC.
 A trial with a wrong CRC would be better proof, but a store that kept that CRC would then fail other programs' reads. `cairn check` changes a byte on the wire instead, which tests any backend.
+
+`go test ./bucket/stores -run '^$' -bench Chunk`, three times in turn on a busy machine: a put of 8 MiB over loopback takes 16.6 to 17.1 ms with MD5, and 4.5 to 7.0 ms with CRC32C.

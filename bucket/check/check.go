@@ -198,7 +198,7 @@ func (c *checker) oneName(ctx context.Context) error {
 	const puts = 5
 	for range puts {
 		if _, err := c.Put(ctx, "often", random(smallBytes), bucket.Condition{}); errors.Is(err, bucket.ErrThrottled) {
-			c.say("one name", "limited: a failover takes a second or two longer, and a node that confirms through the bucket takes as long for each write")
+			c.say("one name", "limited: a failover takes a second or two longer, and a node that confirms through the bucket takes two seconds for each write")
 			return nil
 		}
 	}

@@ -2,6 +2,9 @@ package stores_test
 
 import (
 	"crypto/rand"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"testing"
@@ -38,4 +41,24 @@ func runContract(t *testing.T, location string) {
 		}
 		return b
 	})
+}
+
+// The server only reads. Without a CRC in the answer, puts keep to MD5.
+func BenchmarkPutOfAChunk(b *testing.B) {
+	for name, repeatsCRC := range map[string]bool{"md5": false, "crc": true} {
+		b.Run(name, func(b *testing.B) {
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				io.Copy(io.Discard, r.Body)
+				if w.Header().Set("ETag", "x"); repeatsCRC {
+					w.Header().Set("X-Amz-Checksum-Crc32c", r.Header.Get("X-Amz-Checksum-Crc32c"))
+				}
+			}))
+			defer server.Close()
+			store, data := must(stores.Open(b.Context(), "s3://name?endpoint="+server.URL)), make([]byte, 8<<20)
+			b.SetBytes(int64(len(data)))
+			for b.Loop() {
+				must(store.Put(b.Context(), "x", data, always))
+			}
+		})
+	}
 }

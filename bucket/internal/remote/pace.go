@@ -70,6 +70,10 @@ func (p *pacer) do(ctx context.Context, l lane, request func() error) error {
 		err = request()
 		p.note(l, sent, err)
 	}
+	// This puts rivals out of step. A hold would also delay the next put, after another copy of this one has won.
+	if errors.Is(err, bucket.ErrConflict) {
+		_ = wait.Sleep(ctx, rand.N(jitterMax))
+	}
 	return err
 }
 
@@ -106,7 +110,7 @@ func (p *pacer) note(l lane, sent time.Time, err error) {
 		maps.DeleteFunc(p.holds, func(_ lane, h *hold) bool { return now.After(h.expires) })
 		p.swept = now
 	}
-	if errors.Is(err, bucket.ErrThrottled) || errors.Is(err, bucket.ErrConflict) {
+	if errors.Is(err, bucket.ErrThrottled) {
 		if h == nil || now.After(h.expires) {
 			h = new(hold)
 			p.holds[l] = h

@@ -25,6 +25,8 @@ const (
 	// Failures are forgotten after forgetAfter, which is longer than any pause between retries.
 	// A follower may have no reason to make another request.
 	forgetAfter = 5 * time.Second
+	// A store that takes one write a second to a name answers 429 in good health, but not for longer than this.
+	limitedAfter = 3 * time.Second
 )
 
 // outcomes is how the latest requests of one kind have ended.
@@ -34,6 +36,7 @@ type outcomes struct {
 	err      error      // the latest failure
 	failedAt time.Time
 	answers  uint64
+	limited  time.Time // of the first 429 since the last answer
 	// These are of the requests that began after the last answer. An older one that hangs says little of the store.
 	waiting int
 	since   time.Time
@@ -62,6 +65,10 @@ func (o *outcomes) end(answers uint64, err error) {
 	case isAnswer(err), httpStatus(err) == http.StatusConflict: // which a rival put causes
 		o.failed, o.waiting, o.since = o.failed<<1, 0, time.Now()
 		o.answers++
+		o.limited = time.Time{}
+	case httpStatus(err) == http.StatusTooManyRequests && o.limited.IsZero():
+		o.limited = time.Now()
+	case httpStatus(err) == http.StatusTooManyRequests && time.Since(o.limited) < limitedAfter:
 	default:
 		o.failed, o.err, o.failedAt = o.failed<<1|1, err, time.Now()
 	}
