@@ -26,6 +26,7 @@ import (
 // same pool and the same interceptors, over the connections of package grpcclient.
 type Channel struct {
 	retrier *Retrier
+	ended   func(tags []any)
 	pool    balancer.Balancer
 	state   atomic.Pointer[channelState]
 }
@@ -44,12 +45,13 @@ type settingsKey struct{}
 
 // Open returns a Channel that starts from endpoints, and also finds the nodes that are not among
 // them. It serves the given cluster, or with 0 the one that most endpoints first lead to.
-func (r *Retrier) Open(endpoints []string, cluster uint64, o Observer, creds credentials.TransportCredentials) (*Channel, error) {
+// ended hears of the attempts of SendAhead, as from grpcclient.New.
+func (r *Retrier) Open(endpoints []string, cluster uint64, o Observer, creds credentials.TransportCredentials, ended func(tags []any)) (*Channel, error) {
 	state, err := resolve(endpoints, o)
 	if err != nil {
 		return nil, err
 	}
-	c := &Channel{retrier: r}
+	c := &Channel{retrier: r, ended: ended}
 	c.state.Store(&channelState{replaced: make(chan struct{})})
 	c.pool = poolBuilder{}.Build(poolHost{channel: c}, balancer.BuildOptions{DialCreds: creds})
 	return c, c.pool.UpdateClientConnState(balancer.ClientConnState{ResolverState: state, BalancerConfig: &poolConfig{Cluster: cluster}})
@@ -89,6 +91,9 @@ func (c *Channel) NewStream(ctx context.Context, desc *grpc.StreamDesc, method s
 }
 
 func (c *Channel) invokeOnce(ctx context.Context, method string, request, reply any, _ *grpc.ClientConn, options ...grpc.CallOption) error {
+	if a := aheadOf(ctx); a != nil {
+		return a.await(ctx, reply)
+	}
 	conn, done, err := c.pick(ctx, method)
 	if err != nil {
 		return err
@@ -112,27 +117,38 @@ var errClosed = status.Error(codes.Canceled, "cairn: the connection to the clust
 // pick waits until the pool has a node for a call, or fails it. done must be called when the call has ended.
 func (c *Channel) pick(ctx context.Context, method string) (_ *grpcclient.Conn, done func(balancer.DoneInfo), _ error) {
 	for {
-		state := c.state.Load()
-		if state.closed {
-			return nil, nil, errClosed
-		}
-		if state.picker != nil {
-			result, err := state.picker.Pick(balancer.PickInfo{FullMethodName: method, Ctx: ctx})
-			if err == nil {
-				if conn := result.SubConn.(*subConn).conn.Load(); conn != nil {
-					return conn, result.Done, nil
-				}
-				result.Done(balancer.DoneInfo{}) // it has just ended, and the pool is being told
-			} else if !errors.Is(err, balancer.ErrNoSubConnAvailable) {
-				return nil, nil, err
-			}
+		conn, done, changed, err := c.tryPick(ctx, method)
+		if conn != nil || err != nil {
+			return conn, done, err
 		}
 		select {
-		case <-state.replaced:
+		case <-changed:
 		case <-ctx.Done():
 			return nil, nil, status.FromContextError(ctx.Err()).Err()
 		}
 	}
+}
+
+// tryPick is pick, but in place of waiting it returns a channel that is closed when it may do better.
+func (c *Channel) tryPick(ctx context.Context, method string) (_ *grpcclient.Conn, done func(balancer.DoneInfo), changed <-chan struct{}, _ error) {
+	state := c.state.Load()
+	switch {
+	case state.closed:
+		return nil, nil, nil, errClosed
+	case state.picker == nil:
+		return nil, nil, state.replaced, nil
+	}
+	result, err := state.picker.Pick(balancer.PickInfo{FullMethodName: method, Ctx: ctx})
+	if errors.Is(err, balancer.ErrNoSubConnAvailable) {
+		return nil, nil, state.replaced, nil
+	} else if err != nil {
+		return nil, nil, nil, err
+	}
+	conn := result.SubConn.(*subConn).conn.Load()
+	if conn == nil { // it has just ended, and the pool is being told
+		result.Done(balancer.DoneInfo{})
+	}
+	return conn, result.Done, state.replaced, nil
 }
 
 // A poolHost is the part of balancer.ClientConn that a pool uses. It is called under the pool's lock.
@@ -145,7 +161,7 @@ func (h poolHost) UpdateState(s balancer.State) { h.channel.publish(channelState
 
 func (h poolHost) NewSubConn(addresses []resolver.Address, o balancer.NewSubConnOptions) (balancer.SubConn, error) {
 	//lint:ignore SA1019 See pool.dial.
-	s := &subConn{address: addresses[0], creds: o.CredsBundle.TransportCredentials(), report: o.StateListener}
+	s := &subConn{address: addresses[0], creds: o.CredsBundle.TransportCredentials(), report: o.StateListener, ended: h.channel.ended}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }
@@ -157,6 +173,7 @@ type subConn struct {
 	address resolver.Address
 	creds   credentials.TransportCredentials
 	report  func(balancer.SubConnState)
+	ended   func(tags []any)
 	ctx     context.Context // ends with Shutdown, and so does the goroutine of Connect
 	cancel  context.CancelFunc
 	conn    atomic.Pointer[grpcclient.Conn] // nil unless it is connected
@@ -212,7 +229,7 @@ func (s *subConn) greet(ctx context.Context, raw net.Conn) (*grpcclient.Conn, er
 	if s.creds.Info().SecurityProtocol == "tls" {
 		scheme = "https"
 	}
-	return grpcclient.New(socket, scheme, s.address.ServerName)
+	return grpcclient.New(socket, scheme, s.address.ServerName, s.ended)
 }
 
 // GetOrBuildProducer is called only as the state Ready is reported.

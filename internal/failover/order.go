@@ -81,9 +81,13 @@ func (a *attempt) acceptRevision(revision int64, isRead bool) error {
 
 // acceptReply is accept for the attempt that a unary call's context has.
 func acceptReply(ctx context.Context, request, reply any) error {
-	_, isRead := request.(*pb.RangeRequest)
+	return ctx.Value(attemptKey{}).(*attempt).accept(reply, isRead(request))
+}
+
+func isRead(request any) bool {
 	if txn, ok := request.(*pb.TxnRequest); ok {
-		isRead = !requestid.Writes(txn)
+		return !requestid.Writes(txn)
 	}
-	return ctx.Value(attemptKey{}).(*attempt).accept(reply, isRead)
+	_, isRange := request.(*pb.RangeRequest)
+	return isRange
 }

@@ -53,6 +53,10 @@ type retryLoop struct {
 
 // begin returns the context for the next attempt, which goes to another node if there is one.
 func (l *retryLoop) begin(ctx context.Context) context.Context {
+	if a := aheadOf(ctx); a != nil {
+		l.last, l.lastBegan = &a.attempt, a.began
+		return context.WithValue(ctx, attemptKey{}, l.last)
+	}
 	next := &attempt{cluster: &l.retrier.cluster}
 	if l.last != nil {
 		next.avoid = l.last.picked.Load()

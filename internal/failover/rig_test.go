@@ -72,7 +72,7 @@ func newCluster(t *testing.T, o etcdapi.Options, cluster uint64) *rig {
 func (r *rig) dial(endpoints ...string) {
 	retrier := &Retrier{Patience: time.Minute, Unknown: func(_ string, cause error) error { return fmt.Errorf("unknown: %w", cause) }}
 	if strings.HasPrefix(r.Name(), "TestAChannel") {
-		channel, err := retrier.Open(endpoints, r.named, r, insecure.NewCredentials())
+		channel, err := retrier.Open(endpoints, r.named, r, insecure.NewCredentials(), nil)
 		r.must(err)
 		r.conn = channel
 		r.Cleanup(channel.Close)

@@ -60,19 +60,30 @@ func (r *Retrier) interceptUnary(ctx context.Context, method string, request, re
 	}
 	// A repeat's header is that of its first response, which is no older than the call unless the id is.
 	began, isOld := time.Now(), hasID(ctx)
+	if a := aheadOf(ctx); a != nil {
+		began = a.began
+	}
 	err := call(ctx, method, request, reply)
 	switch response, ok := reply.(interface{ GetHeader() *pb.ResponseHeader }); {
 	case errors.Is(err, rpctypes.ErrGRPCUserEmpty):
 		r.seenBy(ctx).Store(nil)
 	case errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken):
 		r.accepted.remove(tokenOf(ctx))
-	case err == nil && ok && response.GetHeader().GetRevision() > 0 && !strings.HasPrefix(method, requestid.AuthPrefix): // anyone may sign in
-		if !isOld {
-			r.seenBy(ctx).Store(&seenRevision{response.GetHeader().Revision, began})
-		}
-		r.accepted.add(tokenOf(ctx))
+	case err == nil && ok:
+		r.noteRevision(ctx, method, response.GetHeader().GetRevision(), began, isOld)
 	}
 	return err
+}
+
+// noteRevision takes the revision in the response to a call that began then. isOld says that the call came with an id.
+func (r *Retrier) noteRevision(ctx context.Context, method string, revision int64, began time.Time, isOld bool) {
+	if revision <= 0 || strings.HasPrefix(method, requestid.AuthPrefix) { // anyone may sign in
+		return
+	}
+	if !isOld {
+		r.seenBy(ctx).Store(&seenRevision{revision, began})
+	}
+	r.accepted.add(tokenOf(ctx))
 }
 
 // repeating returns an Invoker for calls that are safe to repeat.
@@ -93,13 +104,14 @@ func (r *Retrier) repeating(once Invoker) Invoker {
 // exactlyOnce returns an Invoker for writes.
 func (r *Retrier) exactlyOnce(once Invoker) Invoker {
 	return func(ctx context.Context, method string, request, reply any) error {
-		w := write{loop: retryLoop{retrier: r, method: method}, ask: r.repeating(once), timeout: r.copyTimeout()}
-		if message, ok := request.(proto.Message); ok {
-			w.timeout += time.Duration(proto.Size(message)) * time.Second / slowLinkBytesPerSecond
-		}
+		w := r.newWrite(method, request)
+		w.ask = r.repeating(once)
 		r.writes.Add(1)
 		defer r.writes.Add(-1)
 		began := time.Now()
+		if a := aheadOf(ctx); a != nil {
+			began = a.began
+		}
 		err := w.run(ctx, func(ctx context.Context) error { return once(ctx, method, request, reply) })
 		r.lastWriteTook.Store(int64(time.Since(began)))
 		if answered, ok := ctx.Value(answeredKey{}).(*string); ok && err == nil {
@@ -149,9 +161,16 @@ type write struct {
 	inDoubt bool   // some copy may have been applied
 }
 
-// run sends copies until it has an answer, or gives up.
-func (w *write) run(ctx context.Context, send func(context.Context) error) (err error) {
-	r := w.loop.retrier
+func (r *Retrier) newWrite(method string, request any) write {
+	w := write{loop: retryLoop{retrier: r, method: method}, timeout: r.copyTimeout()}
+	if message, ok := request.(proto.Message); ok {
+		w.timeout += time.Duration(proto.Size(message)) * time.Second / slowLinkBytesPerSecond
+	}
+	return w
+}
+
+// adoptID takes the id that the call comes with, if any.
+func (w *write) adoptID(ctx context.Context) error {
 	if ids := metadata.ValueFromOutgoingContext(ctx, requestid.IDKey); len(ids) > 0 {
 		if _, err := requestid.ParseID(ids[0]); err != nil {
 			return requestid.Refused(codes.InvalidArgument, err)
@@ -161,8 +180,40 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 	if answered, ok := ctx.Value(answeredKey{}).(*string); ok && *answered != "" {
 		w.id, w.inDoubt = *answered, true
 	}
+	return nil
+}
+
+// tryNewID gives w a new id, and reports true, if that takes no call and the id need name no sender.
+func (w *write) tryNewID(ctx context.Context) bool {
+	r := w.loop.retrier
+	since, ok := r.recentRevision(ctx)
+	if ok {
+		w.id = idSince(since)
+	}
+	return ok && r.Sender == nil
+}
+
+// labeled returns the context for w's next copy.
+func (w *write) labeled(ctx context.Context) context.Context {
+	id, isRepeat := w.label(), strconv.FormatBool(w.inDoubt)
+	if !w.given && metadata.ValueFromOutgoingContext(ctx, requestid.RepeatKey) == nil {
+		return metadata.AppendToOutgoingContext(ctx, requestid.IDKey, id, requestid.RepeatKey, isRepeat)
+	}
+	md, _ := metadata.FromOutgoingContext(ctx) // which is a copy
+	md[requestid.IDKey], md[requestid.RepeatKey] = []string{id}, []string{isRepeat}
+	return metadata.NewOutgoingContext(ctx, md)
+}
+
+// run sends copies until it has an answer, or gives up.
+func (w *write) run(ctx context.Context, send func(context.Context) error) (err error) {
+	r := w.loop.retrier
+	if err := w.adoptID(ctx); err != nil {
+		return err
+	}
 	for {
-		if !w.inDoubt && !w.given {
+		if a := aheadOf(ctx); a != nil {
+			w.id = a.id
+		} else if !w.inDoubt && !w.given {
 			if w.id, err = r.NewID(ctx, w.ask); errors.Is(err, rpctypes.ErrGRPCUserEmpty) || errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken) {
 				w.id = unappliableID
 			} else if err != nil {
@@ -170,13 +221,9 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 			}
 			w.sender.guess(ctx, r)
 		}
-		labeled, ok := metadata.FromOutgoingContext(ctx) // which is a copy
-		if !ok {
-			labeled = metadata.MD{}
-		}
-		labeled[requestid.IDKey], labeled[requestid.RepeatKey] = []string{w.label()}, []string{strconv.FormatBool(w.inDoubt)}
-		began := time.Now()
-		limited, cancel := context.WithTimeout(metadata.NewOutgoingContext(w.loop.begin(ctx), labeled), w.timeout)
+		sending := w.labeled(w.loop.begin(ctx))
+		began := w.loop.lastBegan
+		limited, cancel := context.WithDeadline(sending, began.Add(w.timeout))
 		err = send(limited)
 		cancel()
 		if status.Code(err) == codes.DeadlineExceeded || time.Since(began) >= w.timeout { // the node may be first to say so
@@ -314,16 +361,27 @@ func (r *Retrier) seenBy(ctx context.Context) *atomic.Pointer[seenRevision] {
 
 // NewID returns a fresh request id. If it must ask the cluster for a revision, it uses ask.
 func (r *Retrier) NewID(ctx context.Context, ask Invoker) (string, error) {
-	var id requestid.ID
-	if seen := r.seenBy(ctx).Load(); seen != nil && time.Since(seen.at) < sightingAgeMax && r.accepted.has(tokenOf(ctx)) {
-		id.Since = seen.revision
-	} else {
-		response := new(pb.StatusResponse)
-		if err := ask(ctx, pb.Maintenance_Status_FullMethodName, &pb.StatusRequest{}, response); err != nil {
-			return "", err
-		}
-		id.Since = response.GetHeader().GetRevision()
+	if since, ok := r.recentRevision(ctx); ok {
+		return idSince(since), nil
 	}
+	response := new(pb.StatusResponse)
+	if err := ask(ctx, pb.Maintenance_Status_FullMethodName, &pb.StatusRequest{}, response); err != nil {
+		return "", err
+	}
+	return idSince(response.GetHeader().GetRevision()), nil
+}
+
+// recentRevision returns one that will do for a new id of ctx's caller, if it has seen one.
+func (r *Retrier) recentRevision(ctx context.Context) (revision int64, ok bool) {
+	seen := r.seenBy(ctx).Load()
+	if seen == nil || time.Since(seen.at) >= sightingAgeMax || !r.accepted.has(tokenOf(ctx)) {
+		return 0, false
+	}
+	return seen.revision, true
+}
+
+func idSince(revision int64) string {
+	id := requestid.ID{Since: revision}
 	rand.Read(id.Nonce[:])
-	return requestid.FormatID(id), nil
+	return requestid.FormatID(id)
 }

@@ -50,7 +50,7 @@ func connect(t *testing.T, handle func(grpc.ServerStream) error) *Conn {
 }
 
 func serve(t *testing.T, socket net.Conn) *Conn {
-	c, err := New(socket, "http", "test")
+	c, err := New(socket, "http", "test", nil)
 	must(t, err)
 	var reader sync.WaitGroup
 	reader.Go(c.Serve)

@@ -45,6 +45,7 @@ const (
 type Conn struct {
 	socket            net.Conn
 	scheme, authority string
+	ended             func(tags []any)
 	written           chan struct{} // wakes the writer
 
 	// These belong to the reader.
@@ -53,10 +54,12 @@ type Conn struct {
 	trailers  trailers
 	received  int // bytes not yet given back to the window
 	unflushed []Shortcut
+	tags      []any // that ended has yet to be given
 
 	mu           sync.Mutex // guards what follows, and the sending half of each stream
 	err          error      // that every call gets once the connection has ended
 	streams      map[uint32]*stream
+	unaries      int // among those
 	nextID       uint32
 	out          bytes.Buffer  // frames that wait for the writer
 	frames       *http2.Framer // writes to out, which takes everything
@@ -68,9 +71,10 @@ type Conn struct {
 }
 
 // New greets the server on a socket, which may be TLS, and waits for its answer. The caller must Serve, or close the socket.
-func New(socket net.Conn, scheme, authority string) (*Conn, error) {
+// The reader passes ended the tags of the started calls that one read has ended. That must not wait, nor keep the slice.
+func New(socket net.Conn, scheme, authority string, ended func(tags []any)) (*Conn, error) {
 	c := &Conn{
-		socket: socket, scheme: scheme, authority: authority, written: make(chan struct{}, 1),
+		socket: socket, scheme: scheme, authority: authority, ended: ended, written: make(chan struct{}, 1),
 		streams: map[uint32]*stream{}, nextID: 1, window: initialWindowBytes, streamWindow: initialWindowBytes,
 	}
 	c.frames, c.encoder = http2.NewFramer(&c.out, nil), hpack.NewEncoder(&c.block)
@@ -110,14 +114,21 @@ func (c *Conn) Serve() {
 		}
 	}
 	c.socket.Close()
-	c.flush()
 	c.mu.Lock()
 	c.err = status.Errorf(codes.Unavailable, "cairn: the connection to a node has ended: %v", err)
 	streams := c.streams
 	c.streams = nil
 	c.mu.Unlock()
 	for _, s := range streams {
-		s.end(c.err, false)
+		c.finish(s, c.err)
+	}
+	c.flush()
+}
+
+// finish is how the reader ends a stream.
+func (c *Conn) finish(s *stream, err error) {
+	if s.end(err, false); s.tag != nil {
+		c.tags = append(c.tags, s.tag)
 	}
 }
 
@@ -140,7 +151,11 @@ func (c *Conn) flush() {
 		go flush(c.unflushed[:flushesInARow])
 	}
 	flush(c.unflushed)
-	c.unflushed = c.unflushed[:0]
+	if c.unflushed = c.unflushed[:0]; len(c.tags) > 0 {
+		c.ended(c.tags)
+		clear(c.tags)
+		c.tags = c.tags[:0]
+	}
 }
 
 // handle acts on a frame. Its error ends the connection, and so does any breach of the protocol.
@@ -161,7 +176,7 @@ func (c *Conn) handle(frame http2.Frame) error {
 		return c.readHeaders(f.StreamID, f.HeaderBlockFragment(), f.HeadersEnded())
 	case *http2.RSTStreamFrame:
 		if s := c.find(f.StreamID); s != nil {
-			s.end(resetError(s.ctx, f.ErrCode), false)
+			c.finish(s, s.resetError(f.ErrCode))
 		}
 	case *http2.GoAwayFrame:
 		return errors.New("the node is stopping")
@@ -185,7 +200,7 @@ func (c *Conn) readHeaders(id uint32, fragment []byte, whole bool) error {
 		return err
 	}
 	if s := c.find(id); s != nil {
-		s.end(c.trailers.err(), false)
+		c.finish(s, c.trailers.err())
 	}
 	return nil
 }
@@ -243,6 +258,9 @@ func (c *Conn) register(s *stream, fields []string) error {
 	}
 	s.id, s.window = c.nextID, c.streamWindow
 	c.streams[s.id], c.nextID = s, c.nextID+2
+	if s.unary {
+		c.unaries++
+	}
 	c.writeHeaders(s, fields)
 	return nil
 }

@@ -18,11 +18,11 @@ import (
 const timeoutMax = 99_999_999 * time.Millisecond
 
 // appendFields appends the names and values of a call's headers, by turns. Its metadata must be text.
-func (c *Conn) appendFields(fields []string, ctx context.Context, method string) []string {
-	fields = append(fields, ":method", "POST", ":scheme", c.scheme, ":path", method, ":authority", c.authority,
+func (s *stream) appendFields(fields []string, ctx context.Context, method string) []string {
+	fields = append(fields, ":method", "POST", ":scheme", s.conn.scheme, ":path", method, ":authority", s.conn.authority,
 		"content-type", "application/grpc", "te", "trailers")
-	if deadline, ok := ctx.Deadline(); ok {
-		if left := max(time.Until(deadline), 0); left < timeoutMax {
+	if !s.deadline.IsZero() {
+		if left := max(time.Until(s.deadline), 0); left < timeoutMax {
 			fields = append(fields, "grpc-timeout", strconv.FormatInt(left.Milliseconds()+1, 10)+"m")
 		}
 	}
@@ -82,12 +82,12 @@ func (t *trailers) err() error {
 var errNoStatus = status.Error(codes.Internal, "cairn: the response has no gRPC status")
 
 // resetError has the code that gRPC's client would give.
-func resetError(ctx context.Context, reason http2.ErrCode) error {
+func (s *stream) resetError(reason http2.ErrCode) error {
 	code := codes.Internal
-	switch deadline, limited := ctx.Deadline(); {
+	switch {
 	case reason == http2.ErrCodeRefusedStream:
 		code = codes.Unavailable
-	case reason == http2.ErrCodeCancel && limited && time.Now().After(deadline):
+	case reason == http2.ErrCodeCancel && !s.deadline.IsZero() && time.Now().After(s.deadline):
 		code = codes.DeadlineExceeded
 	case reason == http2.ErrCodeCancel:
 		code = codes.Canceled

@@ -56,7 +56,7 @@ func (s *stream) awaited() bool { return s.waiting && len(s.inbox) == 0 }
 // receive gathers a frame's data into responses. Only the connection's reader calls it.
 func (s *stream) receive(f *http2.DataFrame) error {
 	if f.StreamEnded() {
-		defer s.end(errNoStatus, false)
+		defer s.conn.finish(s, errNoStatus)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -3,6 +3,7 @@ package grpcclient
 import (
 	"bytes"
 	"container/list"
+	"context"
 	"encoding/binary"
 	"io"
 	"runtime"
@@ -18,8 +19,9 @@ const (
 	// backlogBytesMax is how much may wait for the writer before data is held back. It is
 	// also the most of other calls' requests that goes ahead of one that has its turn.
 	backlogBytesMax = 128 << 10
-	// With fewer than batchBytes to write, the writer first lets the goroutines run that may have more.
+	// With fewer than batchBytes to write and busyCalls under way, the writer first lets the goroutines run that may have more.
 	batchBytes = 1 << 10
+	busyCalls  = 16
 )
 
 // sending is the half of a stream that its connection's lock guards.
@@ -56,14 +58,14 @@ func (s *stream) SendMsg(m any) error {
 	defer putBuffer(request)
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	if !s.send(*request) && !s.oneRequest {
+	if !s.send(s.ctx, *request) && !s.oneRequest {
 		return io.EOF
 	}
 	return nil
 }
 
 // send reports whether the connection has taken all of a request. It needs the lock, and lets go of that to wait.
-func (s *stream) send(request []byte) bool {
+func (s *stream) send(ctx context.Context, request []byte) bool {
 	c := s.conn
 	if s.closed {
 		return false
@@ -79,8 +81,8 @@ func (s *stream) send(request []byte) bool {
 		c.mu.Unlock()
 		select {
 		case <-s.sent:
-		case <-s.ctx.Done():
-			s.abandon()
+		case <-ctx.Done():
+			s.abandon(ctx)
 		}
 		c.mu.Lock()
 	}
@@ -101,6 +103,11 @@ func (s *stream) CloseSend() error {
 }
 
 // The rest of this file, but for write and giveCredit, needs the connection's lock.
+
+// takesAtOnce reports whether a new stream could send a request of that size without waiting.
+func (c *Conn) takesAtOnce(size int) bool {
+	return c.line.Len() == 0 && size <= min(c.window, c.streamWindow) && c.out.Len()+size <= backlogBytesMax/2 // which leaves room for headers
+}
 
 func (s *stream) growWindow(n int) {
 	s.window += n
@@ -159,7 +166,7 @@ func (c *Conn) write(done <-chan struct{}) {
 			return
 		}
 		c.mu.Lock()
-		if c.out.Len() < batchBytes {
+		if c.out.Len() < batchBytes && c.unaries >= busyCalls {
 			c.mu.Unlock()
 			runtime.Gosched()
 			c.mu.Lock()

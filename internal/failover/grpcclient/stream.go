@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
@@ -17,9 +18,11 @@ import (
 // A stream is one call, and its grpc.ClientStream. As with any, one goroutine may send while another receives.
 type stream struct {
 	conn       *Conn
-	ctx        context.Context
+	ctx        context.Context // nil if it is unary
+	deadline   time.Time       // may be zero
 	oneRequest bool
 	unary      bool          // its receiver is woken only by its end
+	tag        any           // see Call.Start
 	shortcut   Shortcut      // may be nil
 	readable   chan struct{} // wakes the receiver
 
@@ -32,41 +35,6 @@ type stream struct {
 // fieldsUsual have room for the headers of any call of the API.
 const fieldsUsual = 32
 
-// Invoke implements grpc.ClientConnInterface. It takes no options.
-func (c *Conn) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
-	if err := ctx.Err(); err != nil {
-		return status.FromContextError(err).Err()
-	}
-	encoded, err := encode(request)
-	if err != nil {
-		return err
-	}
-	fields := c.appendFields(make([]string, 0, fieldsUsual), ctx, method)
-	s := &stream{conn: c, ctx: ctx, oneRequest: true, unary: true, readable: make(chan struct{}, 1), receiving: receiving{waiting: true}}
-	c.mu.Lock()
-	if err = c.register(s, fields); err == nil {
-		s.send(*encoded)
-	}
-	c.mu.Unlock()
-	if putBuffer(encoded); err != nil {
-		return err
-	}
-	select {
-	case <-s.readable:
-	case <-ctx.Done():
-		s.abandon()
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch {
-	case s.err != io.EOF:
-		return s.err
-	case len(s.inbox) != 1:
-		return status.Errorf(codes.Internal, "cairn: a unary call has %d responses", len(s.inbox))
-	}
-	return decode(s.inbox[0], reply)
-}
-
 // NewStream implements grpc.ClientConnInterface. Its one option is WithShortcut. The caller must end ctx sooner or later.
 func (c *Conn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	if err := ctx.Err(); err != nil {
@@ -78,20 +46,21 @@ func (c *Conn) NewStream(ctx context.Context, desc *grpc.StreamDesc, method stri
 			s.shortcut = with.Shortcut
 		}
 	}
-	fields := c.appendFields(make([]string, 0, fieldsUsual), ctx, method)
+	s.deadline, _ = ctx.Deadline()
+	fields := s.appendFields(make([]string, 0, fieldsUsual), ctx, method)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.register(s, fields); err != nil {
 		return nil, err
 	}
 	c.wakeWriter()
-	context.AfterFunc(ctx, s.abandon)
+	context.AfterFunc(ctx, func() { s.abandon(ctx) })
 	return s, nil
 }
 
 // abandon ends a stream whose context has ended, and drops what it has received.
-func (s *stream) abandon() {
-	err := status.FromContextError(s.ctx.Err()).Err()
+func (s *stream) abandon(ctx context.Context) {
+	err := status.FromContextError(ctx.Err()).Err()
 	s.end(err, true)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -117,7 +86,9 @@ func (s *stream) end(err error, ours bool) {
 		_ = c.frames.WriteRSTStream(s.id, http2.ErrCodeCancel)
 		c.wakeWriter()
 	}
-	delete(c.streams, s.id)
+	if delete(c.streams, s.id); s.unary {
+		c.unaries--
+	}
 	s.closed = true
 	s.leaveLine()
 	wait.Wake(s.sent)

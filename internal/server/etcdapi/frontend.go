@@ -71,6 +71,19 @@ func (s *Frontend) intercepted(unary grpc.UnaryServerInterceptor) grpc.UnaryServ
 	return invitingNoSecondWrite(s.chargingResponses(unary))
 }
 
+// Intercepted is intercepted for a proxy, whose prompt calls pass through no interceptor unless it sees to that.
+func (s *Frontend) Intercepted(unary grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
+	return s.intercepted(unary)
+}
+
+// ResponseBytesFree is the size from which a response must pass through that, to be charged for.
+const ResponseBytesFree = responseBytesFree
+
+// Prompt is grpcserver.Server.Prompt.
+func (s *Frontend) Prompt(begin func([]*grpcserver.Call), paths ...string) {
+	s.grpc.Prompt(begin, paths...)
+}
+
 // RegisterService implements grpc.ServiceRegistrar. It must precede Serve.
 func (s *Frontend) RegisterService(desc *grpc.ServiceDesc, service any) {
 	s.grpc.RegisterService(desc, service)

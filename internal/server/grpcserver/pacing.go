@@ -8,6 +8,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/metadata"
+
+	"github.com/cairn-kv/cairn/internal/base/incoming"
 )
 
 const (
@@ -114,11 +116,20 @@ func repeatedBytes(f *http2.MetaHeadersFrame) int {
 // CheckForwardable refuses metadata that could have repeatedBytes once it is encoded again. Whoever
 // forwards many clients' calls down one connection must ask, or one of them could have all slowed.
 func CheckForwardable(md metadata.MD) error {
-	size := 0
+	var fields incoming.Fields
 	for key, values := range md {
 		for _, value := range values {
-			size += int(hpack.HeaderField{Name: key, Value: value}.Size())
+			fields = append(fields, key, value)
 		}
+	}
+	return CheckForwardableFields(fields)
+}
+
+// CheckForwardableFields is CheckForwardable for names and values by turns.
+func CheckForwardableFields(fields incoming.Fields) error {
+	size := 0
+	for ; len(fields) > 0; fields = fields[2:] {
+		size += int(hpack.HeaderField{Name: fields[0], Value: fields[1]}.Size())
 	}
 	if size > forwardableBytesMax {
 		return errMetadataTooLarge

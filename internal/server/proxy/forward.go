@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/cairn-kv/cairn/internal/base/incoming"
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
@@ -32,6 +33,9 @@ var forwardedKeys = []string{
 	requestid.IDKey, requestid.RepeatKey, extension.ResumableKey, extension.NextWatchIDKey, extension.ObservedKey, extension.PlaceIDKey,
 	extension.UnpingedKey,
 }
+
+// fieldsUsual is the most of those that a call is likely to have.
+const fieldsUsual = 6
 
 // A method is one call of the API, and the types of its messages.
 type method struct {
@@ -56,6 +60,7 @@ func (p *Proxy) registerServices() {
 		ServiceName: requestid.Service,
 		Methods:     []grpc.MethodDesc{{MethodName: requestid.ResolveMethod, Handler: resolve.handleUnary}},
 	}, nil)
+	p.frontend.Prompt(p.begin, promptPaths...)
 	p.frontend.ServeViews(p.monitor.view)
 }
 
@@ -65,7 +70,7 @@ func (p *Proxy) describe(service protoreflect.ServiceDescriptor) *grpc.ServiceDe
 		d := service.Methods().Get(i)
 		name := string(d.Name())
 		m := method{p, "/" + desc.ServiceName + "/" + name, typeOf(d.Input()), typeOf(d.Output())}
-		if !d.IsStreamingServer() {
+		if p.methods[m.path] = &m; !d.IsStreamingServer() {
 			desc.Methods = append(desc.Methods, grpc.MethodDesc{MethodName: name, Handler: m.handleUnary})
 			continue
 		}
@@ -222,18 +227,20 @@ func (m method) copyRequests(desc *grpc.StreamDesc, caller grpc.ServerStream, no
 
 // outgoing returns the context in which to forward a caller's call.
 func (p *Proxy) outgoing(ctx context.Context) (context.Context, error) {
-	md := metadata.MD{}
+	fields := make([]string, 0, 2*fieldsUsual)
 	for _, key := range forwardedKeys {
-		md.Set(key, metadata.ValueFromIncomingContext(ctx, key)...)
+		for _, value := range incoming.Values(ctx, key) {
+			fields = append(fields, key, value)
+		}
 	}
 	if etcdapi.IsStranger(ctx) {
-		md.Set(etcdapi.StrangerKey, "true")
+		fields = append(fields, etcdapi.StrangerKey, "true")
 	}
-	hasToken := len(md[rpctypes.TokenFieldNameGRPC])+len(md[rpctypes.TokenFieldNameSwagger]) > 0
+	hasToken := len(incoming.Values(ctx, rpctypes.TokenFieldNameGRPC))+len(incoming.Values(ctx, rpctypes.TokenFieldNameSwagger)) > 0
 	if !hasToken && p.config.NodeTLS.CertFile != "" && !p.config.LendIdentity {
-		md.Set(rpctypes.TokenFieldNameGRPC, extension.AnonymousToken)
+		fields = append(fields, rpctypes.TokenFieldNameGRPC, extension.AnonymousToken)
 	}
-	return metadata.NewOutgoingContext(ctx, md), grpcserver.CheckForwardable(md)
+	return metadata.AppendToOutgoingContext(ctx, fields...), grpcserver.CheckForwardableFields(fields)
 }
 
 // noteConnection keeps a connection's calls on one node, so that the proxy is to its caller what a node would be.

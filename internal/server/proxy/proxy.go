@@ -41,6 +41,7 @@ type Proxy struct {
 	operator net.Listener // nil unless there is an HTTPListen
 	frontend *etcdapi.Frontend
 	cluster  *failover.Channel
+	methods  map[string]*method // by path
 	monitor  *monitor
 	memory   *streamMemory
 
@@ -66,7 +67,7 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("--cluster-id %s is not in hexadecimal, as `cairn status` prints it", config.ClusterID)
 	}
-	p := &Proxy{config: config, memory: newStreamMemory(config.API.Limits[quota.Bytes]), signInRetriers: make(chan struct{}, signInRetriersMax)}
+	p := &Proxy{config: config, methods: map[string]*method{}, memory: newStreamMemory(config.API.Limits[quota.Bytes]), signInRetriers: make(chan struct{}, signInRetriersMax)}
 	p.running, p.stop = context.WithCancel(context.Background())
 	defer func() {
 		if err != nil {
@@ -87,7 +88,7 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 
 	retrier := &failover.Retrier{Patience: patience, Unknown: func(_ string, cause error) error { return inDoubt{cause} }, OnRetry: p.monitor.observeRetry}
 	retrier.ConfirmCaller, retrier.ModestWrites, retrier.Relays = p.frontend.ConfirmCaller, modestWrites, true
-	p.cluster, err = retrier.Open(config.Endpoints, cluster, p.monitor, nodeCredentials)
+	p.cluster, err = retrier.Open(config.Endpoints, cluster, p.monitor, nodeCredentials, resume)
 	if err != nil {
 		return nil, fmt.Errorf("--endpoints: %w", err)
 	}
