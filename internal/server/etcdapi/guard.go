@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -97,8 +98,14 @@ func (g *watchGuard) check(keys entry.KeyRange) error {
 
 const errWatchForbidden = watch.Forbidden("cairn: this watch is no longer permitted: etcdserver: permission denied")
 
+const notPermitted = "cairn: a watch on this stream is no longer permitted: "
+
 func errNotPermitted(refusal auth.Refusal) error {
-	return status.Error(codes.Unavailable, "cairn: a watch on this stream is no longer permitted: "+status.Convert(refusal.Err()).Message())
+	return status.Error(codes.Unavailable, notPermitted+status.Convert(refusal.Err()).Message())
+}
+
+func isNotPermitted(err error) bool {
+	return strings.HasPrefix(status.Convert(err).Message(), notPermitted)
 }
 
 func (s *Server) recheckWatches() {

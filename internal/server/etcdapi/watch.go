@@ -52,7 +52,8 @@ func (s watchService) Watch(conn pb.Watch_WatchServer) error {
 	if errors.Is(err, context.Canceled) {
 		return rpctypes.ErrGRPCWatchCanceled
 	}
-	if status.Code(err) == codes.Unavailable && conn.Context().Err() == nil && !stream.Resumable { // which has checkpoints
+	// A resumable stream has checkpoints. But the last may be behind a compaction, which matters if etcd's client must resume it.
+	if status.Code(err) == codes.Unavailable && conn.Context().Err() == nil && (!stream.Resumable || isNotPermitted(err)) {
 		for _, notice := range stream.FinalNotices() {
 			if out.send(&notice) != nil {
 				break

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
@@ -115,5 +116,36 @@ func changeRightsUnderAQuietWatch(t *testing.T, proxied bool) {
 				t.Errorf("got %+v: %v", r, r.Err())
 			}
 		})
+	}
+}
+
+// A proxy must not depend on a checkpoint for that, which follows a compaction only as soon as the node gets to it.
+func TestANodeSaysHowFarAQuietWatchHasComeWhenAResumableStreamNeedsASignIn(t *testing.T) {
+	t.Parallel()
+	node := populated(t)
+	administer(t, node, auth.Change{Op: auth.Disable})
+	_, address := node.Serve(t, node, etcdapi.Options{})
+	stream, err := pb.NewWatchClient(dialNarrow(t, address)).Watch(extension.AskResumable(t.Context()))
+	must(t, err)
+	await := func(id int64) *pb.WatchResponse {
+		for {
+			r, err := stream.Recv()
+			if must(t, err); r.WatchId == id {
+				return r
+			}
+		}
+	}
+	must(t, stream.Send(createRequest(&pb.WatchCreateRequest{Key: []byte("quiet")})))
+	await(0)
+	writer := dial(t, clientv3.Config{}, address)
+	put, err := writer.Put(t.Context(), "other", "")
+	must(t, err)
+	_, err = writer.Compact(t.Context(), put.Header.Revision)
+	must(t, err)
+	for await(extension.CheckpointID).Header.Revision < put.Header.Revision { // the watch has come that far
+	}
+	administer(t, node, auth.Change{Op: auth.Enable, Secret: []byte("again")})
+	if notice := await(0); notice.Header.Revision < put.Header.Revision || notice.Canceled {
+		t.Errorf("got %v", notice)
 	}
 }
