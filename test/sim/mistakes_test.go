@@ -151,7 +151,7 @@ var mistakes = []mistake{
 	{name: "the leader's own writes take all the room in the backlog", story: "TestFollowersGetAShareOfAFullBacklog", edits: []edit{
 		{"replication/protocol/lead.go", "l.now < l.admittedAt+l.BucketTimeout", "false"}}},
 	{name: "the writes during a restore are dropped", story: "TestAVoterThatWasAwayCatchesUp", edits: []edit{
-		{"replication/protocol/protocol.go", "m.app.Defer(m.log.base, m.log.items[0].Entry)", ""}}},
+		{"replication/protocol/protocol.go", "m.app.Defer(m.log.base, m.log.items.At(0).Entry)", ""}}},
 	{name: "the writes during a restore are kept without a bound", story: "TestAFollowerWithNoRoomForTheWrites", edits: []edit{
 		{"replication/replica/replica.go", "a.Quota.MemoryBytes > 0 && ", "false && "}}},
 	{name: "a repeat is turned away", story: "TestOverloadTurnsAwayNoWriteThatALeaderMayHaveTaken", edits: []edit{
@@ -189,7 +189,7 @@ var mistakes = []mistake{
 	{name: "a log does not open on a full disk", story: "TestNodesRestartOnDisksThatTheLogFilled", edits: []edit{
 		{"storage/wal/open.go", "if isFull(err) {", "if false {"}}},
 	{name: "a full log is emptied before it is flushed", story: "TestAFullDiskKeepsWhatIsNotFlushed", edits: []edit{
-		{"storage/wal/wal.go", " && l.position(len(l.positions)).Compare(base) <= 0", ""}}},
+		{"storage/wal/wal.go", " && l.position(l.positions.Len()).Compare(base) <= 0", ""}}},
 	{name: "a message that is still arriving counts as silence", story: "TestAMessageThatIsSlowToArriveIsNotTakenForSilence", edits: []edit{
 		{"replication/protocol/liveness.go", "extend(&m.lostAt)", ""}}},
 	{name: "a takeover's fetch has a limit on its whole length", story: "TestATakeoverFetchesOverASlowLink", edits: []edit{

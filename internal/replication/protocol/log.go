@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sort"
 
+	"github.com/cairn-kv/cairn/internal/base/deque"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
 
@@ -17,7 +18,7 @@ type log struct {
 	base       entry.Position // what the first item follows
 	baseOffset int64
 	baseSize   int64
-	items      []logItem
+	items      deque.Deque[logItem]
 }
 
 type logItem struct {
@@ -27,9 +28,9 @@ type logItem struct {
 	size   int64    // the size of all records up to and including it
 }
 
-func (l *log) last() entry.Position { return l.position(l.base.Index + entry.Index(len(l.items))) }
+func (l *log) last() entry.Position { return l.position(l.base.Index + entry.Index(l.items.Len())) }
 
-func (l *log) item(index entry.Index) *logItem { return &l.items[index-l.base.Index-1] }
+func (l *log) item(index entry.Index) *logItem { return l.items.At(int(index - l.base.Index - 1)) }
 
 func (l *log) position(index entry.Index) entry.Position {
 	if index == l.base.Index {
@@ -63,15 +64,18 @@ func (l *log) sizeAfter(index entry.Index) int64 { return l.size(l.last().Index)
 // bytesAfter returns the bytes of the entries in memory after index.
 func (l *log) bytesAfter(index entry.Index) int64 { return l.offset(l.last().Index) - l.offset(index) }
 
-// after returns the items after index: at least one, if there is one, and then
-// as many as fit in bytesMax.
-func (l *log) after(index entry.Index, bytesMax int64) []logItem {
-	items, start := l.items[index-l.base.Index:], l.offset(index)
-	return items[:sort.Search(len(items), func(i int) bool { return i > 0 && items[i].offset-start > bytesMax })]
+// fitting returns the last of the entries after index that fit in bytesMax. That is at least one, if there is one.
+func (l *log) fitting(index entry.Index, bytesMax int64) entry.Index {
+	if l.bytesAfter(index) <= bytesMax {
+		return l.last().Index
+	}
+	start, first := l.offset(index), index+1
+	more := sort.Search(int(l.last().Index-first), func(i int) bool { return l.offset(first+1+entry.Index(i))-start > bytesMax })
+	return first + entry.Index(more)
 }
 
 func (l *log) entriesAfter(index entry.Index, bytesMax int64) []*entry.Entry {
-	return l.entries(index, index+entry.Index(len(l.after(index, bytesMax))))
+	return l.entries(index, l.fitting(index, bytesMax))
 }
 
 func (l *log) entries(after, through entry.Index) []*entry.Entry {
@@ -92,7 +96,7 @@ func (l *log) records(after, through entry.Index) []entry.Record {
 
 // bytesSince returns the weight of the entries in memory that came after a time.
 func (l *log) bytesSince(at MonoTime) int64 {
-	older := sort.Search(len(l.items), func(i int) bool { return l.items[i].at > at })
+	older := sort.Search(l.items.Len(), func(i int) bool { return l.items.At(i).at > at })
 	return l.bytesAfter(l.base.Index + entry.Index(older))
 }
 
@@ -102,32 +106,28 @@ func (l *log) append(r entry.Record, now MonoTime) {
 		panic(fmt.Sprintf("protocol: entry %v does not follow %v", r.Position, last))
 	}
 	offset := l.offset(last.Index) + int64(len(r.Bytes())) + entry.OverheadBytes
-	l.items = append(l.items, logItem{r, now, offset, l.size(last.Index) + r.Size()})
+	l.items.Push(logItem{r, now, offset, l.size(last.Index) + r.Size()})
 }
 
 // restage gives each entry the record that stage makes of it.
 func (l *log) restage(stage func(*entry.Entry) entry.Record) {
 	size := l.baseSize
-	for i := range l.items {
-		item := &l.items[i]
+	for i := range l.items.Len() {
+		item := l.items.At(i)
 		item.Record = stage(item.Entry)
 		size += item.Size()
 		item.size = size
 	}
 }
 
-func (l *log) dropAfter(index entry.Index) {
-	n := index - l.base.Index
-	clear(l.items[n:])
-	l.items = l.items[:n]
-}
+func (l *log) dropAfter(index entry.Index) { l.items.Truncate(int(index - l.base.Index)) }
 
 // trimTo drops the oldest entries, none past limit, until the rest are within size.
 func (l *log) trimTo(size int64, limit entry.Index) {
 	for l.base.Index < limit && l.sizeAfter(l.base.Index) > size {
-		l.base, l.baseOffset, l.baseSize = l.items[0].Position, l.items[0].offset, l.items[0].size
-		l.items[0] = logItem{}
-		l.items = l.items[1:]
+		first := l.items.At(0)
+		l.base, l.baseOffset, l.baseSize = first.Position, first.offset, first.size
+		l.items.DropFront(1)
 	}
 }
 

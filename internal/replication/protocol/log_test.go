@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 )
@@ -24,8 +25,28 @@ func TestTheBacklogCountsWhatItsEntriesReplaced(t *testing.T) {
 			t.Errorf("%s: the backlog of %d deletions of %d bytes is %d", name, entries, valueBytes, got)
 		}
 		l.log.trimTo(3*valueBytes, l.log.last().Index)
-		if got := len(l.log.items); got != 2 {
+		if got := l.log.items.Len(); got != 2 {
 			t.Errorf("%s: %d entries stay within the size of three values, want 2", name, got)
 		}
 	}
+}
+
+// BenchmarkLog appends to a log of 500,000 entries and trims it, and reports the longest that one append took.
+func BenchmarkLog(b *testing.B) {
+	const kept = 500_000
+	entries, last := make([]*entry.Entry, b.N), entry.Origin
+	for i := range entries {
+		entries[i] = entry.Next(last, 1, entry.Stamp{}, entry.Body{})
+		last = entries[i].Position
+	}
+	l, longest := log{base: entry.Origin}, time.Duration(0)
+	b.ReportAllocs()
+	b.ResetTimer()
+	for _, e := range entries {
+		began, r := time.Now(), entry.Record{Entry: e}
+		l.append(r, 0)
+		l.trimTo(kept*r.Size(), e.Index)
+		longest = max(longest, time.Since(began))
+	}
+	b.ReportMetric(float64(longest.Microseconds()), "longest-µs")
 }

@@ -62,7 +62,7 @@ func (m *Machine) rebase(at entry.Position) {
 		m.restartLog(at)
 	}
 	m.restore.needed = false
-	m.logger.Info("restored from the bucket", "tip", at, "local_entries_after_it", len(m.log.items))
+	m.logger.Info("restored from the bucket", "tip", at, "local_entries_after_it", m.log.items.Len())
 }
 
 // restartLog replaces a log that does not pass through a flushed tip. The bucket

@@ -85,6 +85,7 @@ func (f *frameWriter) flush() error { return f.out.Flush() }
 func readBatches(r io.Reader, yield func(*Batch)) error {
 	var header [4]byte
 	var b Batch
+	scratch := make([]byte, packedBytesMax/2)
 	for {
 		if _, err := io.ReadFull(r, header[:]); err != nil {
 			return err
@@ -97,18 +98,21 @@ func readBatches(r io.Reader, yield func(*Batch)) error {
 			b = Batch{Frames: b.Frames[:0], Parcels: b.Parcels[:0], starts: b.starts[:0]}
 			continue
 		}
-		if err := b.read(r, word&kindMask, int(word&^kindMask)); err != nil {
+		if err := b.read(r, word&kindMask, int(word&^kindMask), scratch); err != nil {
 			return err
 		}
 	}
 }
 
-// read adds what follows a word.
-func (b *Batch) read(r io.Reader, kind uint32, length int) error {
+// read adds what follows a word. What nobody keeps is read into scratch, if it fits.
+func (b *Batch) read(r io.Reader, kind uint32, length int, scratch []byte) error {
 	if kind == kindMask || kind == kindFrame && length > FrameBytesMax || length > QueueBytesMax {
 		return fmt.Errorf("%w: %d bytes of kind %d", codec.ErrCorrupt, length, kind>>30)
 	}
-	bytes := make([]byte, length)
+	bytes := scratch[:min(length, len(scratch))]
+	if kind != kindPacked || length > len(scratch) {
+		bytes = make([]byte, length)
+	}
 	if _, err := io.ReadFull(r, bytes); err != nil {
 		return err
 	}

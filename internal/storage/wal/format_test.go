@@ -104,7 +104,7 @@ func TestABatchReadsBackWhicheverOfItsEntriesCameInParcels(t *testing.T) {
 		for to := from + 1; to <= len(entries); to++ {
 			b, _ := new(encoder).encode(entries[from:to], parcels)
 			got, err := b.entries()
-			if err != nil || !slices.Equal(appendPositions(nil, got), appendPositions(nil, entries[from:to])) {
+			if err != nil || !slices.EqualFunc(got, entries[from:to], func(a, b *entry.Entry) bool { return a.Position == b.Position }) {
 				t.Fatalf("entries %d to %d: found %d, %v", from, to, len(got), err)
 			}
 		}

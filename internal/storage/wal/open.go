@@ -106,7 +106,8 @@ func (l *Log) open(o Options) (Contents, error) {
 	}
 	if isDamage(err) {
 		c.Damage, c.Entries = l.describe(err), nil
-		l.base, l.incarnations, l.segments, l.positions = entry.Origin, nil, nil, nil
+		l.base, l.incarnations, l.segments = entry.Origin, nil, nil
+		l.setPositions(0, nil)
 	} else if err != nil {
 		return c, err
 	}
@@ -205,7 +206,7 @@ func (l *Log) read(o Options) (entries []*entry.Entry, err error) {
 	if err := checkRun(l.base, entries); err != nil {
 		return nil, fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
 	}
-	l.positions = appendPositions(nil, entries)
+	l.setPositions(0, entries)
 	return entries, nil
 }
 
