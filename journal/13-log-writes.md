@@ -1,5 +1,7 @@
 # How the local log writes
 
+Replaced in part by [540](540-one-sync-for-a-small-batch.md): appends bypass the page cache.
+
 A write is confirmed after two logs have synced it, so one append is on the path of every write. The load is
 3,000 to 30,000 entries a second, of 6.7 KB on average; a local cluster puts three logs on one disk.
 

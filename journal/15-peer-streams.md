@@ -1,5 +1,7 @@
 How an operator's certificate is used has changed: see [422](422-renewal.md).
 
+Replaced in part by [541](541-packets-and-wake-ups.md): the share of inline writes, and how streams are compressed.
+
 # Streams between nodes
 
 ## Who writes to the socket?
