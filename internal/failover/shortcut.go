@@ -69,6 +69,9 @@ func (u *Undecoded) Keep(encoded []byte) {
 	u.header.Revision = revisionOf(encoded)
 }
 
+// Encoded returns the response.
+func (u *Undecoded) Encoded() []byte { return u.ProtoReflect().GetUnknown() }
+
 // GetHeader returns a header that has only the revision.
 func (u *Undecoded) GetHeader() *pb.ResponseHeader { return &u.header }
 

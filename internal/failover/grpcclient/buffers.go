@@ -28,9 +28,12 @@ func putBuffer(b *[]byte) {
 	}
 }
 
+// copiedBytesMax is the most that detach copies, so as to use the buffer again.
+const copiedBytesMax = 16 << 10
+
 // detach returns a buffer's bytes for good, in place of putBuffer.
 func detach(b *[]byte) []byte {
-	if cap(*b) > pooledBytesMax {
+	if len(*b) > copiedBytesMax {
 		return *b
 	}
 	defer putBuffer(b)

@@ -92,9 +92,12 @@ func (s *stream) receive(f *http2.DataFrame) error {
 }
 
 func (s *stream) beginResponse() {
-	if s.awaited() {
+	switch {
+	case s.unary && s.missing > copiedBytesMax: // it is likely to be detached
+		s.partial = new(make([]byte, 0, s.missing))
+	case s.awaited():
 		s.partial = getBuffer(s.missing)
-	} else {
+	default:
 		s.partial = getBuffer(min(s.missing, unawaitedBytes))
 	}
 }

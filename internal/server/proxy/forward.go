@@ -94,7 +94,15 @@ func (m method) handleUnary(_ any, ctx context.Context, decode func(any) error, 
 	if err := decode(request); err != nil {
 		return nil, err
 	}
-	return intercept(ctx, request, &grpc.UnaryServerInfo{FullMethod: m.path}, m.forwardUnary)
+	return m.respond(ctx, request, intercept)
+}
+
+func (m method) respond(ctx context.Context, request any, intercept grpc.UnaryServerInterceptor) (any, error) {
+	response, err := intercept(ctx, request, &grpc.UnaryServerInfo{FullMethod: m.path}, m.forwardUnary)
+	if list, ok := response.(*failover.Undecoded); ok {
+		return grpcserver.Encoded(list.Encoded()), err
+	}
+	return response, err
 }
 
 func (m method) forwardUnary(ctx context.Context, request any) (any, error) {

@@ -74,5 +74,5 @@ func (c *promptCall) Finish(ctx context.Context) (any, error) {
 		m.monitor.observeCall(m.path, c.began, err)
 		return response, err
 	})
-	return intercept(ctx, c.request, &grpc.UnaryServerInfo{FullMethod: m.path}, m.forwardUnary)
+	return m.respond(ctx, c.request, intercept)
 }
