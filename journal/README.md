@@ -116,6 +116,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [58](58-off-the-leaders-link.md) Taking followers off the leader
 - [215](215-six-million-keys.md) 6,000,000 keys on separate machines
 - [59](59-a-paused-follower.md) Why a paused follower cost more than a killed one
+- [512](512-a-generator-for-heartbeats.md) A generator for a million heartbeats, and a benchmark of every call
 
 ## Faults
 
@@ -151,6 +152,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 
 ## Running it
 
+- [511](511-releases-and-the-chart.md) Releases and the chart
 - [465](465-a-short-manual.md) A short manual, apart from the records
 - [80](80-recovery.md) How `cairn recover` gets the surviving logs, and what running nodes do about it
 - [81](81-etcd-snapshots.md) etcd's snapshot files: live keys only, built by bbolt on disk

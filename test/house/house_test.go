@@ -100,7 +100,7 @@ func TestImportsPointDownTheTableThatNamesEveryPackage(t *testing.T) {
 	}
 	for _, name := range files(t, ".go") {
 		dir := path.Dir(name)
-		if within(dir, "test", "bench", "examples") {
+		if within(dir, "test", "bench", "examples", "deploy") {
 			continue
 		}
 		if rank(dir) < 0 {

@@ -115,7 +115,7 @@ func TestUnitIsValid(t *testing.T) {
 	binary, err := cluster.Build()
 	must(t, err)
 	path := filepath.Join(t.TempDir(), filepath.Base(unit))
-	must(t, os.WriteFile(path, []byte(strings.Replace(read(t, unit), "/usr/local/bin/cairn", binary, 1)), 0o644))
+	must(t, os.WriteFile(path, []byte(strings.Replace(read(t, unit), "ExecStart=cairn", "ExecStart="+binary, 1)), 0o644))
 	// A misspelt setting is only a warning to it.
 	if output := run(t, nil, "systemd-analyze", "verify", path); strings.Contains(output, filepath.Base(unit)) {
 		t.Error(output)

@@ -1,0 +1,117 @@
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  {{- include "cairn.metadata" . | nindent 2 }}
+spec:
+  replicas: {{ .Values.nodes }}
+  serviceName: {{ include "cairn.name" . }}
+  # After a crash of all nodes, none is ready until the others are running too.
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels:
+      {{- include "cairn.selector" . | nindent 6 }}
+  template:
+    metadata:
+      labels: {{ merge (include "cairn.selector" . | fromYaml) .Values.podLabels | toJson }}
+      annotations: {{ toJson .Values.podAnnotations }}
+    spec:
+      {{- include "cairn.pod" . | nindent 6 }}
+      # A clean stop takes 25 seconds at worst.
+      terminationGracePeriodSeconds: 40
+      {{- if .Values.zones.onePerMachine }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels:
+                  {{- include "cairn.selector" . | nindent 18 }}
+      {{- end }}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: {{ .Values.zones.whenUnsatisfiable }}
+          labelSelector:
+            matchLabels:
+              {{- include "cairn.selector" . | nindent 14 }}
+      containers:
+        - name: cairn
+          {{- include "cairn.container" . | nindent 10 }}
+          env:
+            - name: POD_IP
+              valueFrom:
+                fieldRef: {fieldPath: status.podIP}
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+            # Where Kubernetes does not copy this label from the node, the pod has no zone: see docs/operate/zones.md.
+            - name: POD_ZONE
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.labels['topology.kubernetes.io/zone']
+            - name: MEMORY_LIMIT
+              valueFrom:
+                resourceFieldRef: {resource: limits.memory}
+            {{- range .Values.env }}
+            - {{ toJson . }}
+            {{- end }}
+          args:
+            - serve
+            - {{ include "cairn.bucket" . }}
+            - --name=$(POD_NAME)
+            - --zone=$(POD_ZONE)
+            - --replicas={{ .Values.voters }}
+            - --memory-bytes=$(MEMORY_LIMIT)
+            - --data-dir=/var/lib/cairn
+            - --client-listen=:2379
+            - --client-advertise={{ include "cairn.scheme" . }}://$(POD_NAME).{{ include "cairn.host" . }}:2379
+            - --peer-listen=:2380
+            - --peer-advertise=[$(POD_IP)]:2380
+            - --http-listen=:2381
+            - --log-format=json
+            {{- if include "cairn.secret" . }}
+            - --cert-file=/etc/cairn/tls.crt
+            - --key-file=/etc/cairn/tls.key
+            {{- if .Values.tls.clientCertificates }}
+            - --trusted-ca-file=/etc/cairn/ca.crt
+            - --client-cert-auth
+            {{- end }}
+            {{- else }}
+            - --insecure-listen
+            {{- end }}
+            {{- range .Values.args }}
+            - {{ quote . }}
+            {{- end }}
+          ports:
+            - {name: client, containerPort: 2379}
+            - {name: peer, containerPort: 2380}
+            - {name: http, containerPort: 2381}
+          livenessProbe:
+            httpGet: {path: /livez, port: http}
+            timeoutSeconds: 5
+          readinessProbe:
+            httpGet: {path: /readyz, port: http}
+            periodSeconds: 2
+            # Only rollouts and the disruption budget go by this, and they must stop at once.
+            failureThreshold: 1
+          resources:
+            requests: {cpu: {{ quote .Values.cpu }}, memory: {{ .Values.memory }}}
+            limits: {memory: {{ .Values.memory }}}
+          volumeMounts:
+            - {name: data, mountPath: /var/lib/cairn}
+      {{- with include "cairn.secret" . }}
+            - {name: tls, mountPath: /etc/cairn, readOnly: true}
+      volumes:
+        - name: tls
+          secret: {secretName: {{ quote . }}}
+      {{- end }}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Values.storage.className }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+        resources:
+          requests: {storage: {{ .Values.storage.size }}}

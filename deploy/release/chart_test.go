@@ -1,0 +1,130 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	appsv1 "k8s.io/api/apps/v1"
+	batchv1 "k8s.io/api/batch/v1"
+	corev1 "k8s.io/api/core/v1"
+	policyv1 "k8s.io/api/policy/v1"
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	"k8s.io/apimachinery/pkg/labels"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/serializer"
+	"k8s.io/client-go/kubernetes/scheme"
+	"sigs.k8s.io/yaml"
+)
+
+const chart = "../helm/cairn"
+
+// least are the settings without which the chart refuses to render.
+var least = []string{"--set-string=bucket=s3://b/prod?region=us-east-1&x=y", "--set=tls.secretName=mine"}
+
+var everything = []string{
+	"--set=bucket=azblob://c/prod,nodes=7,voters=5,tls.issuerRef.name=ca,tls.clientCertificates=false,cpu=2,storage.className=fast",
+	"--set=zones.onePerMachine=false,image.pullSecrets={pull},envFrom[0].secretRef.name=keys,env[0].name=A,env[0].value=b,args={--retention=24h}",
+	"--set=monitoring.podMonitor=true,monitoring.alerts=true,monitoring.dashboard=true,monitoring.labels.release=stack,tolerations[0].key=k",
+	`--set-string=podLabels.azure\.workload\.identity/use=true,serviceAccount.annotations.azure\.workload\.identity/client-id=1,nodeSelector.a=b`,
+}
+
+// helm returns what Helm printed, or its complaint as an error. It is given no cluster to talk to.
+func helm(t *testing.T, args ...string) (output []byte, complaint string, err error) {
+	cmd := exec.Command("go", append([]string{"tool", "helm"}, args...)...)
+	var stderr bytes.Buffer
+	cmd.Env, cmd.Stderr = append(os.Environ(), "KUBECONFIG="+filepath.Join(t.TempDir(), "none")), &stderr
+	output, err = cmd.Output()
+	return output, stderr.String(), err
+}
+
+// render decodes a chart's objects, strictly if Kubernetes itself has their types.
+func render(t *testing.T, chart string, args ...string) (objects []runtime.Object) {
+	output, complaint, err := helm(t, append([]string{"template", "prod", chart, "--namespace=space"}, args...)...)
+	require.NoError(t, err, complaint)
+	strict := serializer.NewCodecFactory(scheme.Scheme, serializer.EnableStrict).UniversalDeserializer()
+	for _, document := range bytes.Split(append([]byte("\n"), output...), []byte("\n---\n"))[1:] {
+		object, _, err := strict.Decode(document, nil, nil)
+		if runtime.IsNotRegisteredError(err) {
+			custom := new(unstructured.Unstructured)
+			object, err = custom, yaml.UnmarshalStrict(document, &custom.Object)
+		}
+		require.NoError(t, err, "%s", document)
+		objects = append(objects, object)
+	}
+	return objects
+}
+
+func find[T runtime.Object](objects []runtime.Object) (found T) {
+	for _, o := range objects {
+		if o, ok := o.(T); ok {
+			found = o
+		}
+	}
+	return found
+}
+
+func TestTheChartLintsAndItsObjectsFitTogether(t *testing.T) {
+	for _, args := range [][]string{least, everything} {
+		output, complaint, err := helm(t, append([]string{"lint", "--strict", chart}, args...)...)
+		require.NoError(t, err, "%s%s", output, complaint)
+		objects := render(t, chart, args...)
+		nodes, job, service := find[*appsv1.StatefulSet](objects), find[*batchv1.Job](objects), find[*corev1.Service](objects)
+		for _, selector := range []map[string]string{nodes.Spec.Selector.MatchLabels, service.Spec.Selector, find[*policyv1.PodDisruptionBudget](objects).Spec.Selector.MatchLabels} {
+			require.True(t, labels.SelectorFromSet(selector).Matches(labels.Set(nodes.Spec.Template.Labels)))
+			require.False(t, labels.SelectorFromSet(selector).Matches(labels.Set(job.Spec.Template.Labels)))
+		}
+		require.Equal(t, service.Name, nodes.Spec.ServiceName)
+		require.True(t, service.Spec.PublishNotReadyAddresses)
+		for _, pod := range []corev1.PodSpec{nodes.Spec.Template.Spec, job.Spec.Template.Spec} {
+			require.Equal(t, find[*corev1.ServiceAccount](objects).Name, pod.ServiceAccountName)
+		}
+		node := nodes.Spec.Template.Spec.Containers[0]
+		require.Equal(t, []string{"init", node.Args[1]}, job.Spec.Template.Spec.Containers[0].Args)
+		require.Equal(t, "/livez /readyz", node.LivenessProbe.HTTPGet.Path+" "+node.ReadinessProbe.HTTPGet.Path)
+	}
+}
+
+func TestTheCloudsIdentityAndTheMonitoringAreRendered(t *testing.T) {
+	objects := render(t, chart, everything...)
+	require.Equal(t, "1", find[*corev1.ServiceAccount](objects).Annotations["azure.workload.identity/client-id"])
+	require.Equal(t, "true", find[*batchv1.Job](objects).Spec.Template.Labels["azure.workload.identity/use"])
+	dashboard, err := os.ReadFile("../grafana/dashboard.json")
+	require.NoError(t, err)
+	require.Equal(t, string(dashboard), find[*corev1.ConfigMap](objects).Data["cairn.json"])
+	specs := map[string]map[string]any{}
+	for _, o := range objects {
+		if custom, ok := o.(*unstructured.Unstructured); ok {
+			specs[custom.GetKind()] = custom.Object["spec"].(map[string]any)
+		}
+	}
+	require.NotEmpty(t, specs["PrometheusRule"]["groups"])
+	require.NotEmpty(t, specs["PodMonitor"]["podMetricsEndpoints"])
+	require.Equal(t, find[*appsv1.StatefulSet](objects).Spec.Template.Spec.Volumes[0].Secret.SecretName, specs["Certificate"]["secretName"])
+}
+
+func TestOnlyTheFirstInstallMakesACluster(t *testing.T) {
+	for _, arg := range []string{"--is-upgrade", "--set=init=false"} {
+		require.Nil(t, find[*batchv1.Job](render(t, chart, append(slices.Clone(least), arg)...)), arg)
+	}
+}
+
+func TestBadValuesAreRefusedWithTheirCause(t *testing.T) {
+	for values, cause := range map[string]string{
+		"tls.insecure=true":                                  "set bucket",
+		"tls.insecure=true,bucket=file:///data":              "set bucket",
+		"bucket=s3://b/p":                                    "exactly one of",
+		"bucket=s3://b/p,tls.insecure=true,tls.secretName=s": "exactly one of",
+		"bucket=s3://b/p,tls.insecure=true,replicas=5":       "replicas",
+		"bucket=s3://b/p,tls.insecure=true,memory=12GB":      "memory",
+	} {
+		if _, complaint, err := helm(t, "template", chart, "--set="+values); err == nil || !strings.Contains(complaint, cause) {
+			t.Errorf("%s gave %v: %s", values, err, complaint)
+		}
+	}
+}
