@@ -1,6 +1,8 @@
 # One sync for a small batch
 
-Decision: a small batch is written twice, in one write, over sectors that were made blank beforehand, and needs no witness. Appends bypass the page cache. 2027-01-08. Stands.
+Decision: a small batch is written twice, in one write, over sectors that were made blank beforehand, and needs no witness. Appends bypass the page cache. 2027-01-08.
+
+Replaced in part by [610](610-why-two-syncs-stay.md): twins were taken out again, and are kept as [a patch](540-twins.patch). Appends still bypass the page cache.
 
 ## The problem
 
@@ -31,7 +33,7 @@ So the trips count and the bytes do not, and only a single write gains much.
 ## What we chose
 
 The last point leaves a choice, and we take that state for damage, which is the safe side. The principle is still L12's: a log passes for whole only on *proof* that the next batch was never acknowledged.
-The proof used to be an old witness. For twins it is a sector that is still blank. [The format](../docs/reference/formats/wal.md#twins) has the rules.
+The proof used to be an old witness. For twins it is a sector that is still blank. [The patch](540-twins.patch) has the rules.
 
 - **Blank is a pattern of the salt.** Zeros are what damage leaves too, and a fixed pattern could be planted in a value.
 - **Blanks are written ahead by the appends, and only by small ones.** If `Prepare` did it, a log at 200,000 writes a second would write every byte twice.

@@ -203,7 +203,8 @@ Each begins with what became of it, and [L0](bug-L0-the-later-work.md) says whic
 - [261](261-a-leader-that-stays-cut-off.md) A leader that stays cut off, and whose head is put back
 - [262](262-a-small-spare-that-starts-first.md) A small spare that starts while nobody leads
 - [265](265-what-a-write-costs-in-wake-ups.md) What a write costs in wake-ups, and four tries at it
-- [540](540-one-sync-for-a-small-batch.md) One sync for a small batch
+- [540](540-one-sync-for-a-small-batch.md) One sync for a small batch (taken out again)
+- [610](610-why-two-syncs-stay.md) Why the log keeps its second sync
 - [541](541-packets-and-wake-ups.md) Packets, wake-ups and stalls in replication
 - [270](270-attacking-packed-values-and-the-check.md) Attacking packed values, the check of the bucket and the accounts
 - [275](275-ten-times-through-proxies.md) Ten times the fleet, through proxies

@@ -1,6 +1,6 @@
 # L12: damage to the last batch passed for a tear
 
-Replaced in part by [540](540-one-sync-for-a-small-batch.md): a small batch needs no second sync.
+[540](540-one-sync-for-a-small-batch.md) tried to do without the second sync, and [610](610-why-two-syncs-stay.md) says why it stays.
 
 **How it showed.** A write is on two disks, and not yet in the bucket. All nodes stop uncleanly, one of those machines is lost, and the other's last batch is damaged. That log passed for whole.
 When an empty node was started under the lost name, the cluster went on without the write and said nothing. Both copies are gone by then, so the most that a fix can do is refuse.

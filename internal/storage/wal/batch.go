@@ -21,9 +21,7 @@ import (
 //	 8  serial      one more than the batch before
 //	16  checksum    xxhash64 of the payload
 //	24  length      of the payload, 4 bytes
-//	28  compressed  1 if the payload is an s2 block, else 0
-//	29  role        0 if it has a witness; 1 or 2 for a twin
-//	30  room        2 bytes: how many blank blocks follow it, or its twin
+//	28  compressed  4 bytes: 1 if the payload is an s2 block, else 0
 //	32  payload     entries, each behind its length
 const (
 	headerBytes = 32
@@ -41,15 +39,7 @@ type batch []byte
 func (b batch) serial() uint64   { return binary.LittleEndian.Uint64(b[8:]) }
 func (b batch) checksum() uint64 { return binary.LittleEndian.Uint64(b[16:]) }
 func (b batch) length() int      { return int(binary.LittleEndian.Uint32(b[24:])) }
-func (b batch) compressed() bool { return b[28] != 0 }
-func (b batch) role() role       { return role(b[29]) }
-func (b batch) room() int        { return int(binary.LittleEndian.Uint16(b[30:])) * blockBytes }
-
-// setPlace must come before finishHeader.
-func (b batch) setPlace(r role, room int) {
-	b[29] = byte(r)
-	binary.LittleEndian.PutUint16(b[30:], uint16(room/blockBytes))
-}
+func (b batch) compressed() bool { return binary.LittleEndian.Uint32(b[28:]) != 0 }
 
 func (b batch) headerChecksum(salt uint64) uint64 {
 	header := [headerBytes]byte(b)
@@ -136,12 +126,6 @@ func (c *encoder) encode(entries []*entry.Entry, parcels []*parcel.Parcel) (b ba
 		*c = encoder{}
 	}
 	return b, n
-}
-
-// twice returns the last batch that was encoded, followed by a copy of it.
-func (c *encoder) twice() batch {
-	c.batch = append(c.batch, c.batch...)
-	return c.batch
 }
 
 // appendPacked appends the frames as one s2 block.

@@ -12,9 +12,7 @@ import (
 
 const (
 	magic   = "cairnwal"
-	version = 5
-	// versionMin has no twins, and is otherwise the same.
-	versionMin = 4
+	version = 4
 
 	incarnationsMax = 1024
 )
@@ -44,9 +42,6 @@ type segment struct {
 	end     int         // where the next batch would go
 	batches uint64      // how many it holds
 	highest entry.Index // of all entries in it, replaced ones included
-
-	room     int // for twins at end, as the last batch has announced
-	blankEnd int // how far this process has made it blank, if that is beyond end
 }
 
 func (s *segment) name() string { return fmt.Sprintf("%016x%s", s.file, segmentSuffix) }
@@ -78,7 +73,7 @@ func decodeManifest(file []byte) (manifest, error) {
 	if string(r.Take(len(magic))) != magic {
 		r.Fail("not a log's manifest")
 	}
-	if v := r.Uvarint(); r.Err() == nil && (v < versionMin || v > version) {
+	if v := r.Uvarint(); r.Err() == nil && v != version {
 		return manifest{}, fmt.Errorf("%w %d: this build reads %d. %s", codec.ErrUnknownVersion, v, version, codec.Migration)
 	}
 	m := manifest{node: string(r.Bytes()), base: entry.ReadPosition(&r)}

@@ -245,17 +245,8 @@ func (l *Log) readSegment(s *segment, entries []*entry.Entry) ([]*entry.Entry, e
 				entries = append(entries[:e.Index-l.base.Index-1], e)
 			}
 		}
-		end := at + wholeBlocks(headerBytes+b.length())
-		if b.role() == firstTwin {
-			end += end - at
-		}
-		if s.room = b.room(); end+s.room > wholeBlocks(len(data)) {
-			return nil, fmt.Errorf("%w: batch %d reaches beyond the segment", codec.ErrCorrupt, l.next)
-		}
-		s.add(end, added)
+		s.add(at+wholeBlocks(headerBytes+b.length()), added)
 		l.next, l.current = l.next+1, s
 	}
-	room := data[min(s.end, len(data)):min(s.end+s.room, len(data))]
-	s.end, s.room = s.end+s.room, 0 // so that what it shows stays
-	return entries, s.checkRoom(room, l.next)
+	return entries, nil
 }

@@ -125,7 +125,7 @@ func (l *Log) forceBase() error {
 // makeRoom sees to it that the current segment is a good place for n more bytes.
 func (l *Log) makeRoom(n int) error {
 	s := l.spareFor(n)
-	if at, _ := l.current.place(n); at+n <= l.current.size && (l.current.preallocated || s == nil || !s.preallocated) {
+	if l.current.size-l.current.end >= n && (l.current.preallocated || s == nil || !s.preallocated) {
 		return nil
 	}
 	if s == nil {

@@ -228,12 +228,10 @@ func TestAppendRefusesWhatDoesNotFollow(t *testing.T) {
 	must(t, tr.log.Append(entries[3:]))
 }
 
-func TestAPreparedLogAppendsASmallBatchWithOneSyncInBoundedSpace(t *testing.T) {
+func TestAPreparedLogAppendsOnlyABatchAndItsWitnessInBoundedSpace(t *testing.T) {
 	tr := newTrial(t, 1)
 	last := entry.Origin
-	// Each segment begins with two batches that have witnesses: one makes room for twins, and one announces it.
-	turn := []string{"Open WriteAt WriteAt Sync WriteAt Sync", "WriteAt Sync WriteAt Sync", "WriteAt Sync", "WriteAt Sync", "WriteAt Sync"}
-	for i := range 500 {
+	for range 500 {
 		must(t, tr.log.Prepare())
 		var ops []string
 		tr.fs.Inject(func(op, _ string) error { ops = append(ops, op); return nil })
@@ -241,7 +239,7 @@ func TestAPreparedLogAppendsASmallBatchWithOneSyncInBoundedSpace(t *testing.T) {
 		must(t, tr.log.Append([]*entry.Entry{e}))
 		must(t, tr.log.Trim(last.Index))
 		last = e.Position
-		if strings.Join(ops, " ") != turn[i%len(turn)] {
+		if got := strings.TrimPrefix(strings.Join(ops, " "), "Open "); got != "WriteAt Sync WriteAt Sync" {
 			t.Fatalf("appending %v took %v", last, ops)
 		}
 	}
@@ -393,6 +391,10 @@ func witnessPath(t *testing.T, fs *memfs.FS) string {
 }
 
 func TestTheLossOfAnyBlocksAfterAPowerLossIsNoticedUnlessItLosesNothing(t *testing.T) {
+	type block struct {
+		path string
+		at   int
+	}
 	for seed := range uint64(10) {
 		tr := newTrial(t, seed)
 		must(t, tr.steps(int(seed)))

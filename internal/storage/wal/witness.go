@@ -6,8 +6,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/codec"
 )
 
-// A last batch that was damaged is, byte for byte, one whose write was cut short. So once a batch that has no
-// twin is synced, a witness of that is written and synced too: a header with the next serial, and no payload.
+// A last batch that was damaged is, byte for byte, one whose write was cut short. So once a batch is
+// synced, a witness of that is written and synced too: a header with the next serial, and no payload.
 // It cannot share the batch's sync, since a power loss might then keep it and not the batch.
 //
 // Witnesses take turns in the two blocks of a file of their own.
@@ -41,20 +41,8 @@ func (l *Log) useWitnesses() (err error) {
 	return err
 }
 
-// Witness writes a witness of the last twins, if they have none. Call it now and then. Twins show damage by
-// themselves, but not that their whole segment has gone back to an older state. After an error, Append is refused
-// until a Replace has succeeded.
-func (l *Log) Witness() {
-	if l.failed == nil && l.unwitnessed {
-		if err := l.writeWitness(l.next); err != nil {
-			l.fail(l.describe(err))
-		}
-	}
-}
-
 // writeWitness records that every batch before next is synced.
 func (l *Log) writeWitness(next uint64) error {
-	l.unwitnessed = false
 	batch(l.witness[:]).finishHeader(next, l.witnesses)
 	return writeAndSync(l.witnessFile, l.witness[:], witnessOffset(next))
 }
