@@ -1,6 +1,15 @@
 # 580: Trying to break notices, renewals and zones
 
-Somebody who wrote none of [440](440-a-takeover-in-two-trips.md), [455](455-renewals-leave-the-log.md) or [480](480-a-seat-left-empty.md) tried, in the simulation and the model. **No wrong answer was found.** 2027-01-08.
+Somebody who wrote none of [440](440-a-takeover-in-two-trips.md), [455](455-renewals-leave-the-log.md) or [480](480-a-seat-left-empty.md) tried, in the simulation and the model. One fault was found, and mended. 2027-01-08.
+
+## A bidder dropped writes that it had helped to confirm
+
+We found it by asking when a follower's word can be trusted not to be a rival's. A bid lands, and its answer is slow. A head from *before* the one that it was over is put back, and another node wins the same epoch from that.
+The second winner's head has no higher counter than the bidder knows, so it does not settle the bid. The bidder follows that winner, and the two confirm writes. Then it hears that it has won, and cuts its log back to what it had bid with.
+
+The story of that panicked in eight seeds of ten, since those entries were known to be committed. One that the bidder had only acknowledged would have gone without a word, and been left on one disk.
+It needs no notice: only that the bidder's record is late, and its read of the others' early. Now a node leads no epoch in which it has followed another.
+`TestABidderThatHasFollowedAnotherWinnerOfItsEpochKeepsWhatItAcknowledged` has a planted mistake. The model has no logs, so it could not have seen this, and the new seeds below did not.
 
 ## Heads that are put back at random
 

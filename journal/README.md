@@ -256,6 +256,7 @@ Each is true of the commits that it names.
 - [495](495-checks-of-the-redesign.md) The promises, checked from outside after the redesign
 - [510](510-the-redesign-at-full-size.md) The redesign at full size, and what failed on the way
 - [580](580-putting-heads-back-at-random.md) Trying to break notices, renewals and zones: heads are put back at random
+- [581](581-what-is-left-of-a-failover.md) What is left of a failover, and why it still takes two puts
 - [582](582-the-stalls-that-a-takeover-reaches.md) A read that was never answered, a follower that was too quick, and the stalls that stay
 - [490](490-a-refusal-and-a-slow-round-trip.md) Tools refuse a head that was rolled back, and peers wait two seconds to connect
 - [460](460-the-outage-lease.md) A quorum confirms writes for six hours without the bucket

@@ -1,4 +1,4 @@
-Narrowed by [440](440-a-takeover-in-two-trips.md).
+Narrowed by [440](440-a-takeover-in-two-trips.md) and [581](581-what-is-left-of-a-failover.md).
 
 # C3: A failover after a silent death takes longer than was promised (open)
 

@@ -111,7 +111,7 @@ func (w *world) replaceUnrecorded() (old *node, last head.Version, heal func()) 
 	w.runFor(3 * second)
 	w.afterRenewal()
 	heal, last = w.isolate(old), w.head
-	w.runFor(200 * ms) // for their trials of the bucket
+	w.runFor(w.config.LeaderTimeout - w.config.Heartbeat) // for their trials of the bucket, but not their bids
 	for _, n := range w.others(old) {
 		n.weather.losesRecord = true
 	}

@@ -217,7 +217,7 @@ func TestALeaderThatFallsSilentDuringAPutOfTheHeadCostsNoBid(t *testing.T) {
 		w.duringAPut()
 		old := w.holder()
 		old.losePower()
-		w.expectGap(3*second, 490*ms)
+		w.expectGap(3*second, w.config.LeaderTimeout+240*ms)
 		old.start()
 	})
 }

@@ -64,7 +64,7 @@ func DefaultConfig() Config {
 		Replicas:        3,
 		Lease:           15 * time.Second,
 		Heartbeat:       50 * time.Millisecond,
-		LeaderTimeout:   250 * time.Millisecond,
+		LeaderTimeout:   200 * time.Millisecond,
 		ProgressTimeout: 500 * time.Millisecond,
 		BucketTimeout:   3 * time.Second,
 		CandidateDelay:  300 * time.Millisecond,
