@@ -156,6 +156,15 @@ func TestALeaderWithALongTimeoutDropsACutOffVoterBeforeThatTakesOver(t *testing.
 // A broken stream ends the wait for the leader early, so a long timeout is no sign
 // that the leader has had that long to drop the follower.
 func TestAVoterWithALongTimeoutWhoseStreamBreaksStillWaitsToBeDropped(t *testing.T) {
+	tellOfABrokenStream(t, 2*second)
+}
+
+// A head that has just moved would make it wait anyway.
+func TestAVoterWithALongTimeoutWhoseStreamBreaksStillWaitsThoughTheHeadIsAtRest(t *testing.T) {
+	tellOfABrokenStream(t, 4500*ms)
+}
+
+func tellOfABrokenStream(t *testing.T, idle time.Duration) {
 	p := usualPlan(2, 3)
 	p.requestGap = 50 * ms
 	tellAtTwoPaces(t, p, func(w *world) {
@@ -166,7 +175,7 @@ func TestAVoterWithALongTimeoutWhoseStreamBreaksStillWaitsToBeDropped(t *testing
 		w.awaitHealth()
 
 		w.idle = true
-		w.runFor(2 * second)
+		w.runFor(idle)
 		epoch, heal := w.head.Epoch, w.isolate(follower)
 		w.breakStream(leader.process.links[follower.index].stream)
 		w.runFor(20 * second)
