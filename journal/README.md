@@ -88,6 +88,8 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [160](160-what-the-budget-missed.md) What the memory budget missed
 - [161](161-a-place-in-line.md) A write that is handed back keeps its place in line
 - [162](162-a-small-nodes-reserve.md) A small node keeps a larger reserve, and so has a smaller quota
+- [550](550-mid-sized-values-stay-on-the-disk.md) Mid-sized values stay on the disk, and the cache gets cheaper
+- [552](552-pacing-a-drain.md) A drain keeps an even pace, and a block lasts through an outage
 
 ## Watches and history
 
@@ -102,6 +104,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [48](48-reading-ahead.md) Reading ahead: how far, and into what
 - [49](49-damage-and-watches.md) Which watches a damaged chunk ends
 - [127](127-listing-the-past.md) A list of the past fetches ahead for its later pages
+- [551](551-the-index-in-sorted-batches.md) The index takes changes in sorted batches, and records wait for it
 - [205](205-previous-values-for-watchers.md) Previous values for watchers, a piece at a time
 - [206](206-replaying-chunks-that-omit-values.md) Replaying chunks that omit their previous values
 
