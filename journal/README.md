@@ -21,6 +21,8 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [125](125-two-signs-of-a-death.md) The deathwatch acts on either sign of a death
 - [190](190-renewals-through-a-lagging-follower.md) Renewals through a follower that is far behind
 - [192](192-a-leader-that-keeps-stalling.md) A leader that keeps stalling
+- [530](530-calls-without-goroutines.md) Small calls take no goroutine
+- [531](531-renewals-on-the-reader.md) Renewals of key leases wake none of their stream's goroutines
 
 ## Clients, and a machine that dies
 
