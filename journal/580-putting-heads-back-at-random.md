@@ -26,6 +26,7 @@ Only what a node shows joins the history there. Reads, writes, request ids and k
 | An announcer takes no notice | Not in 1,000. It needs two winners within one request, which only the story and the model reach. |
 
 The shipped code failed one seed of the first 6,000, and that was the checker's fault: a copy of an older put landed on the head that was put back, and moved the end of the lease backwards.
+With the fix above and [581](581-what-is-left-of-a-failover.md), the 10,000 from 137200001 passed, as did 3,000 ordinary seeds and 300 with zones from 137100001.
 
 ## The doubt about nodes of v0.2.0
 

@@ -39,6 +39,9 @@ We logged every silence of the leader that a follower saw, less the follower's o
 With each node held to two cores, and all of them busy for 20 s, there were three: 86, 99 and 111 ms. A CPU quota stops a process for 100 ms, which with a heartbeat makes 140.
 The cost is slack: a machine that stalls for between 160 and 210 ms may now lose the lead, which pauses writes for about as long again. No less is allowed, since a leader's permit must run out first.
 
+One story failed by it. `replaceUnrecorded` waited 200 ms for the trials, and then lost the records of a takeover that was yet to begin. The takeover now came first, so the winner rightly served.
+It waits for the timeout less a heartbeat, which is what that was. Of the 66 planted mistakes that a story catches in the takeover's files, one had been hidden by [582](582-the-stalls-that-a-takeover-reaches.md)'s longer wait, and has a second story.
+
 ## One put
 
 With slow puts the gap is two puts, each seen by a read once the emulator has applied it, halfway. If the leader's own put has yet to land, the first bid loses to it, which adds up to a second. **The goal of 2.5 s is missed.**
