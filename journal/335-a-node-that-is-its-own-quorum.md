@@ -1,4 +1,4 @@
-*From a branch that never landed. Not ported, and to be redone, since its proof is older than today's takeover.*
+This design never landed as it is. [600](600-a-first-run.md) has the one that did.
 
 # 335. A node that is its own quorum
 

@@ -87,8 +87,6 @@ func describeCommand(page *strings.Builder, cmd *cobra.Command) {
 			return
 		case len(f.Annotations[cobra.BashCompOneRequiredFlag]) > 0:
 			value = "required"
-		case f.Name == "name":
-			value = "the host's name"
 		case slices.Contains([]string{"", "0", "false", "[]"}, f.DefValue): // it is off, or its usage gives the default
 			value = ""
 		}

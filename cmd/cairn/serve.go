@@ -1,8 +1,8 @@
 package main
 
 import (
+	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -24,16 +24,24 @@ func serveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",
-		Long: "Run one node. Nodes that are given the same bucket find each other through it, and form a cluster.\n" +
+		Long: "Run one node. With no --bucket it is a cluster of its own, all of which is in --data-dir.\n\n" +
+			"Nodes that are given the same bucket find each other through it, and form a cluster.\n" +
 			"If the bucket holds none yet, they wait for `cairn init`.\n\n" +
 			"SIGTERM stops a node cleanly: it hands over if it leads, and leaves the voters.",
-		Example: "  cairn serve --name a --bucket s3://my-bucket/prod --data-dir /var/lib/cairn",
+		Example: "  cairn serve\n  cairn serve --name a --bucket s3://my-bucket/prod --data-dir /var/lib/cairn",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			logger, err := logs.logger()
 			if err != nil {
 				return err
 			}
+			if cmd.Flags().Changed("bucket") && cfg.Bucket == "" { // as from a variable that is not set
+				return errors.New("--bucket is empty: give " + stores.Forms + ", or leave it out for a single node")
+			}
+			if cfg.Bucket == "" && !cmd.Flags().Changed("data-dir") {
+				cfg.DataDir = node.FirstRunName + ".cairn"
+			}
+			cfg.FillDefaults(cmd.Flags().Changed)
 			return node.Run(cmd.Context(), cfg, logger.With("node", cfg.Name))
 		},
 	}
@@ -55,13 +63,12 @@ func serveCommand() *cobra.Command {
 }
 
 func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
-	hostname, _ := os.Hostname()
-	flags.StringVar(&cfg.Name, "name", hostname, "this node's name, unique in the cluster")
+	flags.StringVar(&cfg.Name, "name", "", "this node's name, unique in the cluster (default: the host's name, or \""+node.FirstRunName+"\" with no --bucket)")
 	// With zones, the loss of one loses no confirmed write. There is no default because a node cannot tell where it is. Give it
 	// whenever two nodes share a zone. See journal/480-a-seat-left-empty.md.
 	flags.StringVar(&cfg.Protocol.Zone, "zone", "", "this node's availability zone; no zone gets a quorum of the voters, where the nodes allow it")
-	flags.StringVar(&cfg.Bucket, "bucket", "", "the cluster's home: "+stores.Forms)
-	flags.StringVar(&cfg.DataDir, "data-dir", "", "directory for the local log and the cache")
+	flags.StringVar(&cfg.Bucket, "bucket", "", "the cluster's home: "+stores.Forms+" (default: a single node, with its bucket in --data-dir)")
+	flags.StringVar(&cfg.DataDir, "data-dir", "", "directory for the local log and the cache (default with no --bucket: "+node.FirstRunName+".cairn)")
 	// This gains a node that needs only read access to the bucket, and serves while the cluster is down. It is off because such a node
 	// lags, does not vote, and refuses writes and linearizable reads. Turn it on for readers that can use the past, or to save a
 	// snapshot of a cluster that is down. The gain was not measured. See journal/bug-X9-a-read-only-node-is-asked-for-the-present.md.
@@ -122,6 +129,10 @@ const ofCluster = " (the cluster's: it changes once all nodes agree)"
 
 func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
 	flags.IntVar(&p.Replicas, "replicas", p.Replicas, "most nodes that vote; the rest follow as learners"+ofCluster)
+	// This gains a single node a put in under a millisecond instead of 100 ms or more, and a small bill for requests. It is off because a lost disk
+	// then loses the last writes. Turn it on where that is better than running three nodes. See journal/600-a-first-run.md.
+	flags.BoolVar(&p.ConfirmFromDisk, "confirm-from-disk", false, "while this is the only node, confirm writes from its disk, whose loss then loses those of the last --flush-interval; "+
+		"makes the defaults --replicas 1 and --flush-interval "+node.ThriftyFlushInterval.String())
 	flags.DurationVar(&p.Lease, "lease", p.Lease, "length of the leader lease")
 	flags.DurationVar(&p.Periods.OutageLease, "outage-lease", protocol.DefaultOutageLease, "how long a quorum goes on confirming writes without the bucket; 0 stops them with --lease"+ofCluster)
 	flags.DurationVar(&p.LeaderTimeout, "leader-timeout", p.LeaderTimeout, "how long a node may give no sign of life before it counts as dead; a leader is then replaced")

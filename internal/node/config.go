@@ -27,7 +27,7 @@ import (
 // Config is all that an operator says about a node.
 type Config struct {
 	Name    string
-	Bucket  string // s3://BUCKET/PREFIX
+	Bucket  string // a URL, or empty for a cluster of one inside DataDir: see firstrun.go
 	DataDir string
 	// ReadOnly serves what the bucket alone holds, and joins no cluster.
 	ReadOnly bool
@@ -78,14 +78,14 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--name %q: use letters, digits, '.', '_' and '-'", c.Name)
 	case p.Zone != "" && (!validName.MatchString(p.Zone) || len(p.Zone) > nameBytesMax):
 		return fmt.Errorf("--zone %q: use letters, digits, '.', '_' and '-'", p.Zone)
-	case c.Bucket == "":
-		return errors.New("--bucket is required, as s3://BUCKET/PREFIX")
 	case c.DataDir == "" && !c.ReadOnly:
 		return errors.New("--data-dir is required")
 	case c.DataDir != "" && isEtcds(c.DataDir):
 		return fmt.Errorf("--data-dir %s is etcd's, which Cairn cannot read: bring its keys over with `cairn import`, and give another directory", c.DataDir)
 	case p.Replicas < 1 || p.Replicas > head.ReplicasMax:
 		return fmt.Errorf("--replicas %d: must be from 1 to %d", p.Replicas, head.ReplicasMax)
+	case p.ConfirmFromDisk && (p.Replicas != 1 || c.ReadOnly):
+		return errors.New("--confirm-from-disk is for a single node: it does not go with --read-only, or --replicas above 1")
 	case p.Lease < time.Second:
 		return fmt.Errorf("--lease %v: must be at least 1s, and several times what a put to the bucket takes", p.Lease)
 	case p.LeaderTimeout < p.LeaderTimeoutMin():

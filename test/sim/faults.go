@@ -116,6 +116,8 @@ func (n *node) restart() {
 	w := n.w
 	if n.process == nil && w.chance(w.diskLoss) {
 		switch others := w.forgetful(n); {
+		case w.config.ConfirmFromDisk:
+			n.tryWrongDisk()
 		case w.reckless:
 			n.wipeDisk()
 		case others+1 < w.quorum() || w.fullVoters() == 0:

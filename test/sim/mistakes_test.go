@@ -96,7 +96,7 @@ var mistakes = []mistake{
 
 	// And some for the checks that those do not call on.
 	{name: "rule d without its margin", story: "TestASlowClockDoesNotOutlastATakeoverWithoutVoters", edits: []edit{
-		{"replication/protocol/takeover.go", "h.Lease+h.Lease/10", "h.Lease"}}},
+		{"replication/protocol/alone.go", "h.Lease+h.Lease/10", "h.Lease"}}},
 	{name: "committing on a lapsed lease", story: "TestAnAcknowledgementAfterTheLeaseCommitsNothing", edits: []edit{
 		{"replication/protocol/lead.go", "if l.stopped || !l.mayCommit() ||", "if l.stopped ||"}}},
 	{name: "a lapse is not counted", story: "TestALeaderTellsOfEachLapse", edits: []edit{

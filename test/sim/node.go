@@ -36,6 +36,7 @@ type node struct {
 
 	disk         *memfs.FS
 	backup       *memfs.FS
+	dirLock      dirLock
 	diskCapacity int64 // 0 means no limit
 	diskResized  bool  // so its log may refuse a write for want of space, even once there is room
 	diskFails    bool
@@ -127,6 +128,7 @@ func (n *node) losePower() {
 		n.process.end()
 	}
 	n.dark = true
+	n.dirLock.boots++
 	n.disk.Crash(n.w.Rand)
 }
 

@@ -162,6 +162,9 @@ func (p *plan) fullVoters() int {
 	if n := min(p.seats(), p.config.Replicas); n >= max(p.quorum(), 2) {
 		return n
 	}
+	if p.config.ConfirmFromDisk && p.nodeCount == 1 {
+		return 1
+	}
 	return 0
 }
 

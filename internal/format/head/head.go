@@ -55,6 +55,10 @@ type Head struct {
 	// Released says that the holder has stopped serving for good.
 	Released bool   `json:"released"`
 	Voters   Voters `json:"voters"`
+	// HolderLock, unless it is 0, identifies the holder's lock on its data directory.
+	HolderLock uint64 `json:"holder_lock,string,omitempty"`
+	// Disk means something only if there is one voter.
+	Disk Disk `json:"disk,omitzero"`
 	// Replicas is the most voters that there may be, and Quorum is how many of
 	// them confirm a write.
 	Replicas int `json:"replicas"`
@@ -80,6 +84,22 @@ type Head struct {
 	// They are kept, but for a moment its reads lack them. Only a read-only node goes by it.
 	Pending entry.Index `json:"pending,omitempty"`
 	Manifest
+}
+
+// A Disk describes the only voter's, so that an old or copied one cannot pass for it.
+type Disk struct {
+	// File identifies the lock file of its data directory.
+	File uint64 `json:"file,string"`
+	// Synced is how far its log reached when the head was made.
+	Synced entry.Index `json:"synced"`
+}
+
+// OutageLease returns how long the holder may go on confirming writes without the bucket. That takes several voters.
+func (h *Head) OutageLease() time.Duration {
+	if len(h.Voters) < 2 {
+		return 0
+	}
+	return h.Keep.OutageLease
 }
 
 // Confirms reports whether h shows that no read will lack the entries through index.

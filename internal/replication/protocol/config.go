@@ -7,7 +7,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
-// Config holds one process's limits and timing. Only Lease bears on safety.
+// Config holds one process's limits and timing. Only Lease and Lock bear on safety.
 type Config struct {
 	Self head.Member
 	// Zone names the machines that may fail together with this one, or is empty. See zones.go.
@@ -15,6 +15,9 @@ type Config struct {
 	// Replicas and Periods are what this process asks for. Those in force are the head's: see settings.go.
 	Replicas int
 	Periods  head.Periods
+	// ConfirmFromDisk has this process be the only voter while it is alone, and Replicas is 1. See alone.go.
+	ConfirmFromDisk bool
+	Lock            DirLock
 
 	// Lease is the length of the leader lease.
 	Lease time.Duration

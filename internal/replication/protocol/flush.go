@@ -181,6 +181,7 @@ func (l *leader) renew(next head.Head, landed func()) {
 	if next.Tip == l.log.last() {
 		next.Flushed = l.wall
 	}
+	next.Disk = l.describeDisk(&next)
 	next.Pending = next.Tip.Index - min(l.committed, next.Tip.Index)
 	if l.lapsed || !l.leased() {
 		next.Lapses, l.lapsed = next.Lapses+1, false

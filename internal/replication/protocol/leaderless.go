@@ -260,6 +260,8 @@ func (m *Machine) waitingFor() string {
 		return "the network: other nodes still hear " + m.head.Holder.Name
 	case len(m.head.Voters) == 0:
 		return "the lease of " + m.head.Holder.String() + " to run out"
+	case len(m.head.Voters) == 1:
+		return m.waitingForOnlyVoter()
 	}
 	a := m.vacancy.attempt
 	silent := slices.DeleteFunc(slices.Clone(m.head.Voters), func(v head.Member) bool {

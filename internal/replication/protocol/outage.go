@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// While the head names voters, a takeover has them seal the epoch and waits for no lease. So a
+// While the head names several voters, a takeover has them seal the epoch and waits for no lease. So a
 // commit by a quorum is safe however old the leader's last put is. It is limited in time only for
 // the sake of `cairn recover`, which goes on without those seals, and so must know when the old
 // leader has stopped. That limit is the outage lease.
@@ -36,7 +36,7 @@ func (l *leader) renewedAt() MonoTime { return l.leaseEnd - l.head.Lease }
 // A recovery takes longer than a leader lease. So if the quorum has been away for that long, an
 // operator may have given its nodes up, and only a put from after the gap shows that none has.
 func (l *leader) outageLeaseLeft() time.Duration {
-	if len(l.head.Voters) == 0 || l.inGap() || l.renewedAt() < l.outage.gapAt {
+	if len(l.head.Voters) < 2 || l.inGap() || l.renewedAt() < l.outage.gapAt {
 		return 0
 	}
 	length := l.head.Keep.OutageLease

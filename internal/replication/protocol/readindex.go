@@ -103,13 +103,16 @@ func (l *leader) changeInDoubt() bool { return l.change != nil && l.change.inDou
 
 // vouchable reports whether the voters or the head seem to be there to vouch for reads.
 func (l *leader) vouchable() bool {
-	return l.quorumActiveIn(l.head.Voters) && (!l.changeInDoubt() || l.quorumActiveIn(l.change.voters)) ||
+	return l.quorumBacks() && (!l.changeInDoubt() || l.quorumActiveIn(l.change.voters)) ||
 		l.now < l.headReads.answered+l.BucketTimeout
 }
 
 func (l *leader) vouchedBy(voters head.Voters, w *pendingRead) bool {
 	if len(voters) == 0 {
 		return l.unrivalled()
+	}
+	if len(voters) == 1 && !l.unrivalled() {
+		return false // it may have been replaced, though it has sealed nothing
 	}
 	answered := 0
 	for _, v := range voters {

@@ -46,7 +46,7 @@ func (m *Machine) saveLogIfStuck(v *leaderless) {
 		log.Base = m.storedTip()
 	}
 	for _, voter := range m.head.Voters {
-		if voter.Name == m.Self.Name && slices.Contains(m.remembered, voter.Incarnation) {
+		if voter.Name == m.Self.Name && slices.Contains(m.remembered, voter.Incarnation) && m.diskFault() == "" {
 			log.Process = voter.Incarnation
 		}
 	}

@@ -79,7 +79,7 @@ func (m *Machine) plainWin() bool {
 // epoch has begun after the head's.
 func (m *Machine) backed() bool {
 	if l := m.leader; l != nil {
-		return len(l.head.Voters) == 0 && l.unrivalled() || l.quorumActiveIn(l.head.Voters)
+		return len(l.head.Voters) == 0 && l.unrivalled() || l.quorumBacks()
 	}
 	return m.epoch == m.head.Epoch && m.votersLost() >= m.head.Quorum
 }

@@ -141,7 +141,7 @@ func (a *Archive) checkLeftFor(ctx context.Context, copied *head.Head) error {
 		return err
 	}
 	// A quorum that cannot reach the bucket confirms writes while its head stands still.
-	if !v.Released && len(v.Voters) > 0 && v.Keep.OutageLease > 0 {
+	if !v.Released && v.OutageLease() > 0 {
 		return fmt.Errorf("the cluster has not stopped cleanly there, and may be confirming writes without the bucket, so %w", ErrOriginalInUse)
 	}
 	if cmp.Or(cmp.Compare(v.Tip.Revision, copied.Tip.Revision), cmp.Compare(v.Tip.Index, copied.Tip.Index)) > 0 {

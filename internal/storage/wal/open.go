@@ -19,6 +19,9 @@ const DefaultSegmentBytes = 16 << 20
 // ErrForeign says that the data directory is another node's or another cluster's.
 var ErrForeign = errors.New("not this node's data")
 
+// ErrDamaged is Open's error for a damaged log that may be the only copy.
+var ErrDamaged = errors.New("the log is damaged")
+
 // Options say who opens a log.
 type Options struct {
 	Cluster      uint64 // 0 if not yet known: see Bind
@@ -28,6 +31,8 @@ type Options struct {
 	// Check, if not nil, is called once the directory is locked. It checks the other files to which
 	// the log's entries have been moved. Damage that it reports counts as damage to the log.
 	Check func() error
+	// OnlyCopy has Open fail with ErrDamaged, and change nothing, where it would empty a damaged log.
+	OnlyCopy bool
 }
 
 // Contents are what Open found.
@@ -104,7 +109,9 @@ func (l *Log) open(o Options) (Contents, error) {
 	if o.Check != nil && (err == nil || isDamage(err)) {
 		err = cmp.Or(o.Check(), err)
 	}
-	if isDamage(err) {
+	if isDamage(err) && o.OnlyCopy {
+		return c, fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if isDamage(err) {
 		c.Damage, c.Entries = l.describe(err), nil
 		l.base, l.incarnations, l.segments = entry.Origin, nil, nil
 		l.setPositions(0, nil)

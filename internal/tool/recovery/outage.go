@@ -26,7 +26,7 @@ func (r *roll) outageLease() time.Duration {
 	}
 	leads := slices.Contains(unheard, r.head.Holder.Name)
 	voters := slices.DeleteFunc(unheard, func(name string) bool { return !r.head.Voters.Names(name) })
-	if !leads || len(voters) < r.head.Quorum {
+	if !leads || len(voters) < max(r.head.Quorum, 2) { // an only voter stops with its leader lease
 		return 0
 	}
 	return longest
