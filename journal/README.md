@@ -111,6 +111,8 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [551](551-the-index-in-sorted-batches.md) The index takes changes in sorted batches, and records wait for it
 - [205](205-previous-values-for-watchers.md) Previous values for watchers, a piece at a time
 - [206](206-replaying-chunks-that-omit-values.md) Replaying chunks that omit their previous values
+- [560](560-the-packets-of-a-delivery.md) The packets and wake-ups of a delivery
+- [561](561-the-hub-at-200000-events-a-second.md) The hub at 200,000 events a second
 
 ## Measuring, and scale
 
