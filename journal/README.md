@@ -42,6 +42,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 
 - [590](590-a-directory-as-a-bucket.md) A directory as a bucket
 - [600](600-a-first-run.md) A first run, and a node that is its own quorum
+- [601](601-a-node-inside-another-program.md) A node inside another program
 - [335](335-a-node-that-is-its-own-quorum.md) An earlier design of that node, which never landed
 - [591](591-real-stores.md) Eleven ways in which real stores differ from the emulator
 - [592](592-three-clouds.md) Google's and Azure's stores, and what their SDKs cost

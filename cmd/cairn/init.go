@@ -2,12 +2,10 @@ package main
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/node"
 )
 
 func initCommand() *cobra.Command {
@@ -22,17 +20,11 @@ func initCommand() *cobra.Command {
 	}
 	location := newBucketFlag(cmd, "bucket", "where the new cluster will live")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		a, err := location.open(cmd)
+		cluster, made, err := node.Init(cmd.Context(), location.url, progressLogger(cmd))
 		if err != nil {
 			return err
 		}
-		defaults := protocol.DefaultConfig()
-		first := defaults.Bootstrap(max(rand.Uint64(), 1), time.Now().UnixMilli())
-		cluster, err := a.Init(cmd.Context(), first)
-		if err != nil {
-			return err
-		}
-		if cluster != first.Cluster {
+		if !made {
 			fmt.Fprintf(cmd.OutOrStdout(), "Cluster %x is already there. Nothing was changed.\n", cluster)
 			return nil
 		}

@@ -13,14 +13,14 @@ import (
 	"github.com/cairn-kv/cairn/internal/node"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/replication/transport"
-	"github.com/cairn-kv/cairn/internal/server/etcdapi"
-	"github.com/cairn-kv/cairn/internal/storage/archive"
-	"github.com/cairn-kv/cairn/internal/watch"
+	"github.com/cairn-kv/cairn/internal/server/profiles"
 )
 
 func serveCommand() *cobra.Command {
-	cfg := node.Config{Protocol: protocol.DefaultConfig()}
+	cfg := node.DefaultConfig()
+	cfg.Host.TuneRuntime = true
 	var logs logOptions
+	var profiling bool
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",
@@ -41,7 +41,11 @@ func serveCommand() *cobra.Command {
 			if cfg.Bucket == "" && !cmd.Flags().Changed("data-dir") {
 				cfg.DataDir = node.FirstRunName + ".cairn"
 			}
-			cfg.FillDefaults(cmd.Flags().Changed)
+			given := cmd.Flags().Changed
+			cfg.FillDefaults(node.Given{Name: given("name"), Replicas: given("replicas"), FlushInterval: given("flush-interval")})
+			if profiling {
+				cfg.Host.Routes = profiles.Handle
+			}
 			return node.Run(cmd.Context(), cfg, logger.With("node", cfg.Name))
 		},
 	}
@@ -54,11 +58,11 @@ func serveCommand() *cobra.Command {
 	historyFlags(flags, &cfg)
 	limitFlags(flags, &cfg)
 	logs.flags(flags)
-	flags.BoolVar(&cfg.Deathwatch, "deathwatch", true, "on Linux, keep a small second process that hangs up on everyone at once if this one is killed")
+	flags.BoolVar(&cfg.Host.Deathwatch, "deathwatch", true, "on Linux, keep a small second process that hangs up on everyone at once if this one is killed")
 	// Profiles show where time and memory go. They are off because anyone who reaches the HTTP port could take them. Turn them on to
 	// look into a slow or large node, on a private network. The gain is no figure, and what they cost was not measured.
 	// journal/56-what-gives-way.md shows them in use.
-	flags.BoolVar(&cfg.Profiling, "enable-pprof", false, "serve Go's profiles at /debug/pprof/ on --http-listen")
+	flags.BoolVar(&profiling, "enable-pprof", false, "serve Go's profiles at /debug/pprof/ on --http-listen")
 	return cmd
 }
 
@@ -77,7 +81,7 @@ func placeFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	flags.StringVar(&cfg.ClientAdvertise, "client-advertise", "", "URL that clients are told (default: from --client-listen)")
 	flags.StringVar(&cfg.PeerListen, "peer-listen", "127.0.0.1:2380", "address for other nodes")
 	flags.StringVar(&cfg.PeerAdvertise, "peer-advertise", "", "address that other nodes dial (default: --peer-listen)")
-	flags.BoolVar(&cfg.PeerCompression, "peer-compression", true, "compress what this node sends to the others, since traffic between zones is billed")
+	flags.BoolVar(&cfg.PeerCompression, "peer-compression", cfg.PeerCompression, "compress what this node sends to the others, since traffic between zones is billed")
 	flags.StringVar(&cfg.HTTPListen, "http-listen", "127.0.0.1:2381", "address for the status page, metrics and health checks")
 	peerTLSFlags(flags, &cfg.PeerTLS)
 }
@@ -109,7 +113,7 @@ func clientSecurityFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	// etcd, because whoever the CA signs for can then be any user. Turn it on for a fleet, with a CA that is for this cluster alone.
 	// The gain was not measured. See journal/85-who-is-calling.md.
 	flags.BoolVar(&cfg.API.ClientCertAuth, "client-cert-auth", false, "take a client certificate's common name as its user")
-	flags.IntVar(&cfg.TokenSeconds, "auth-token-ttl", int(etcdapi.DefaultTokenTTL.Seconds()), "`seconds` that a token stays good after its last use")
+	flags.IntVar(&cfg.TokenSeconds, "auth-token-ttl", cfg.TokenSeconds, "`seconds` that a token stays good after its last use")
 	// This gains a cluster that other machines can use without certificates. It is off because whoever is on the network can then read
 	// and change all traffic. Turn it on only where the network is trusted, or something else encrypts it. What it saves was not
 	// measured. See journal/420-strangers.md.
@@ -134,7 +138,7 @@ func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
 	flags.BoolVar(&p.ConfirmFromDisk, "confirm-from-disk", false, "while this is the only node, confirm writes from its disk, whose loss then loses those of the last --flush-interval; "+
 		"makes the defaults --replicas 1 and --flush-interval "+node.ThriftyFlushInterval.String())
 	flags.DurationVar(&p.Lease, "lease", p.Lease, "length of the leader lease")
-	flags.DurationVar(&p.Periods.OutageLease, "outage-lease", protocol.DefaultOutageLease, "how long a quorum goes on confirming writes without the bucket; 0 stops them with --lease"+ofCluster)
+	flags.DurationVar(&p.Periods.OutageLease, "outage-lease", p.Periods.OutageLease, "how long a quorum goes on confirming writes without the bucket; 0 stops them with --lease"+ofCluster)
 	flags.DurationVar(&p.LeaderTimeout, "leader-timeout", p.LeaderTimeout, "how long a node may give no sign of life before it counts as dead; a leader is then replaced")
 	flags.DurationVar(&p.FlushInterval, "flush-interval", p.FlushInterval, "how long a write that a quorum holds waits to be uploaded")
 	sizeFlag(flags, &p.BacklogBytes, "backlog-bytes", 0, "writes, with the values that they replace, that the bucket may lack before more are delayed, not counting those that wait on the disks in an outage"+fromMemory)
@@ -145,16 +149,16 @@ func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
 
 func historyFlags(flags *pflag.FlagSet, cfg *node.Config) {
 	p := &cfg.Protocol.Periods
-	flags.DurationVar(&p.Retention, "retention", archive.DefaultRetention, "how long history is kept, not counting time without a leader, unless a client compacts it; 0 is for ever"+ofCluster)
-	flags.DurationVar(&p.RestorePeriod, "restore-period", archive.DefaultRestorePeriod, "how far back a restore can go, even past a compaction"+ofCluster)
-	flags.DurationVar(&p.DeleteGrace, "delete-grace", archive.DefaultDeleteGrace, "how long an object outlives the last head that named it"+ofCluster)
-	sizeFlag(flags, &cfg.Policy.SnapshotBytes, "snapshot-bytes", archive.DefaultSnapshotBytes, "least writes between two snapshots")
-	sizeFlag(flags, &cfg.CacheBytes, "cache-bytes", 8<<30, "local disk for history read from the bucket")
+	flags.DurationVar(&p.Retention, "retention", p.Retention, "how long history is kept, not counting time without a leader, unless a client compacts it; 0 is for ever"+ofCluster)
+	flags.DurationVar(&p.RestorePeriod, "restore-period", p.RestorePeriod, "how far back a restore can go, even past a compaction"+ofCluster)
+	flags.DurationVar(&p.DeleteGrace, "delete-grace", p.DeleteGrace, "how long an object outlives the last head that named it"+ofCluster)
+	sizeFlag(flags, &cfg.Policy.SnapshotBytes, "snapshot-bytes", cfg.Policy.SnapshotBytes, "least writes between two snapshots")
+	sizeFlag(flags, &cfg.CacheBytes, "cache-bytes", cfg.CacheBytes, "local disk for history read from the bucket")
 }
 
 func limitFlags(flags *pflag.FlagSet, cfg *node.Config) {
-	flags.IntVar(&cfg.API.MaxTxnOps, "max-txn-ops", etcdapi.DefaultMaxTxnOps, "most operations in a transaction")
-	sizeFlag(flags, &cfg.API.MaxRequestBytes, "max-request-bytes", etcdapi.DefaultMaxRequestBytes, "largest request")
+	flags.IntVar(&cfg.API.MaxTxnOps, "max-txn-ops", cfg.API.MaxTxnOps, "most operations in a transaction")
+	sizeFlag(flags, &cfg.API.MaxRequestBytes, "max-request-bytes", cfg.API.MaxRequestBytes, "largest request")
 	for r := range quota.Defaults {
 		resource := quota.Resource(r)
 		usage := fmt.Sprintf("most %v; one user or address may have three quarters", resource) + fromMemory
@@ -164,5 +168,5 @@ func limitFlags(flags *pflag.FlagSet, cfg *node.Config) {
 			flags.Int64Var(&cfg.API.Limits[r], resource.Flag(), 0, usage)
 		}
 	}
-	flags.DurationVar(&cfg.Watch.ProgressInterval, "watch-progress-notify-interval", watch.DefaultProgressInterval, "time between progress notices to idle watchers")
+	flags.DurationVar(&cfg.Watch.ProgressInterval, "watch-progress-notify-interval", cfg.Watch.ProgressInterval, "time between progress notices to idle watchers")
 }

@@ -42,9 +42,8 @@ type Config struct {
 	HTTPListen      string
 	PeerTLS         transport.Files
 	PeerCompression bool
-	Profiling       bool
-	// Deathwatch needs a main function that calls deathwatch.RunIfWatcher.
-	Deathwatch bool
+
+	Host       Host
 	deathwatch *fastclose.Handle
 
 	// MemoryBytes and QuotaBytes take their defaults if they are 0, and so does each
@@ -58,6 +57,19 @@ type Config struct {
 	Policy     archive.Policy
 	API        etcdapi.Options
 	Watch      watch.Options
+}
+
+// DefaultConfig has the defaults that depend on nothing else. FillDefaults and Run see to the rest.
+func DefaultConfig() Config {
+	c := Config{PeerCompression: true, TokenSeconds: int(etcdapi.DefaultTokenTTL.Seconds()), CacheBytes: 8 << 30, Protocol: protocol.DefaultConfig()}
+	c.Protocol.Periods = head.Periods{
+		Retention: archive.DefaultRetention, RestorePeriod: archive.DefaultRestorePeriod,
+		DeleteGrace: archive.DefaultDeleteGrace, OutageLease: protocol.DefaultOutageLease,
+	}
+	c.Policy.SnapshotBytes = archive.DefaultSnapshotBytes
+	c.API.MaxTxnOps, c.API.MaxRequestBytes = etcdapi.DefaultMaxTxnOps, etcdapi.DefaultMaxRequestBytes
+	c.Watch.ProgressInterval = watch.DefaultProgressInterval
+	return c
 }
 
 // A name is part of an object's name, and of log lines.

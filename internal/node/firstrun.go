@@ -25,18 +25,21 @@ const (
 	ThriftyFlushInterval = 4 * time.Second
 )
 
-// FillDefaults sets the defaults that depend on whether the node is a single one. given reports whether the operator has set a flag.
-func (c *Config) FillDefaults(given func(flag string) bool) {
-	if !given("name") {
+// Given says which fields of a Config the operator has set.
+type Given struct{ Name, Replicas, FlushInterval bool }
+
+// FillDefaults sets the defaults that depend on whether the node is a single one.
+func (c *Config) FillDefaults(given Given) {
+	if !given.Name {
 		if c.Name = FirstRunName; c.Bucket != "" {
 			c.Name, _ = os.Hostname() // if there is none, the empty name is refused
 		}
 	}
 	p := &c.Protocol
-	if !given("replicas") && (c.Bucket == "" || p.ConfirmFromDisk) {
+	if !given.Replicas && (c.Bucket == "" || p.ConfirmFromDisk) {
 		p.Replicas = 1
 	}
-	if !given("flush-interval") && c.Bucket != "" && p.ConfirmFromDisk {
+	if !given.FlushInterval && c.Bucket != "" && p.ConfirmFromDisk {
 		p.FlushInterval = ThriftyFlushInterval
 	}
 }
@@ -74,7 +77,7 @@ func (c *Config) useOwnBucket() (err error) {
 
 // makeCluster is `cairn init` for a node's own bucket. The data directory is locked, and belongs to no cluster.
 func (p *deps) makeCluster(ctx context.Context) error {
-	if _, err := p.archive.Init(ctx, p.Protocol.Bootstrap(randomID(), time.Now().UnixMilli())); err != nil {
+	if _, _, err := Init(ctx, p.Bucket, p.logger); err != nil {
 		return err
 	}
 	p.logger.Info("made a new cluster of one node, since no --bucket was given", "bucket", p.Bucket)

@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,8 +57,8 @@ type Config struct {
 	Name        string
 	ReadOnly    bool
 	MemoryBytes int64
-	// Profiling serves Go's profiles, which cost CPU time to anyone who asks.
-	Profiling bool
+	// Routes, unless it is nil, adds to what the port serves.
+	Routes func(*http.ServeMux)
 	// Logger, unless it is nil, is told of trouble.
 	Logger *slog.Logger
 }
@@ -129,8 +128,8 @@ func Start(l net.Listener, config Config) *Server {
 	mux.HandleFunc("GET /status", s.serveCluster)
 	mux.HandleFunc("GET "+status.ReportPath, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, s.report(s.currentState())) })
 	mux.HandleFunc("GET /", servePage)
-	if config.Profiling {
-		HandleProfiles(mux)
+	if config.Routes != nil {
+		config.Routes(mux)
 	}
 	s.http = NewHTTPServer(mux)
 	go s.http.Serve(l) // which fails only with its listener
@@ -138,13 +137,6 @@ func Start(l net.Listener, config Config) *Server {
 	s.stop = stop
 	s.tasks.Go(func() { s.watchTrouble(ctx, cmp.Or(config.Logger, slog.New(slog.DiscardHandler))) })
 	return s
-}
-
-// HandleProfiles serves Go's profiles.
-func HandleProfiles(mux *http.ServeMux) {
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 }
 
 // NewHTTPServer returns a server for a port that anyone may reach, so it holds little for its callers.

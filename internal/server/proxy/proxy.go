@@ -22,6 +22,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/failover"
 	"github.com/cairn-kv/cairn/internal/server/admin"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/profiles"
 )
 
 const (
@@ -134,7 +135,7 @@ func (p *Proxy) Serve(ctx context.Context) (err error) {
 		mux := http.NewServeMux()
 		p.monitor.handle(mux)
 		if p.config.Profiling {
-			admin.HandleProfiles(mux)
+			profiles.Handle(mux)
 		}
 		server := admin.NewHTTPServer(mux)
 		defer server.Close()

@@ -1,0 +1,110 @@
+package embed
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/base/certs"
+	"github.com/cairn-kv/cairn/internal/node"
+	"github.com/cairn-kv/cairn/internal/replication/transport"
+)
+
+const (
+	// DefaultMemoryBytes is modest, because an embedded node shares its process.
+	DefaultMemoryBytes = 1 << 30
+
+	anyLoopbackPort = "127.0.0.1:0"
+)
+
+// Config describes a node. Only DataDir is required. A field that is left out has its default,
+// so those for which zero is a useful setting are pointers.
+//
+// A field means what the flag of `cairn serve` with that name does, so DataDir is --data-dir, and has the same
+// default unless it says otherwise. Errors and the log use the flag's name.
+type Config struct {
+	// DataDir is made if it is missing, and must not be shared with another node.
+	DataDir string
+	// Bucket is a URL, such as s3://BUCKET/PREFIX or file:///PATH, at which [Init] or `cairn init` has made a cluster.
+	// If it is empty, the node is a cluster of its own, all of which is in DataDir.
+	Bucket string
+	// Name must be unique in the cluster, so give one to each node if several run on one machine.
+	Name     string
+	Zone     string
+	ReadOnly bool
+
+	// Logger receives the node's log. By default that is discarded.
+	Logger *slog.Logger
+
+	// Each of these is by default a free port on 127.0.0.1.
+	ClientListen, PeerListen, HTTPListen string
+	ClientAdvertise, PeerAdvertise       string
+
+	ClientTLS      ClientTLS
+	PeerTLS        PeerTLS
+	ClientCertAuth bool
+	InsecureListen bool
+
+	// These belong to the cluster, and change once all its nodes ask for the same.
+	Replicas                                           int
+	Retention, RestorePeriod, DeleteGrace, OutageLease *time.Duration
+
+	// ConfirmFromDisk makes a single node with a Bucket quick, and has it lose its last writes with its disk.
+	ConfirmFromDisk                     bool
+	Lease, LeaderTimeout, FlushInterval time.Duration
+
+	// MemoryBytes sizes the node's queues and caches, and bounds its keys. It is not allocated
+	// in advance. The default is DefaultMemoryBytes.
+	MemoryBytes                 int64
+	QuotaBackendBytes           int64
+	CacheBytes                  *int64
+	MaxTxnOps, MaxRequestBytes  int
+	WatchProgressNotifyInterval time.Duration
+}
+
+// ClientTLS names the PEM files that secure the client port. They are reloaded when they change.
+type ClientTLS struct {
+	CertFile, KeyFile string
+	// TrustedCAFile makes every client show a certificate from one of its CAs.
+	TrustedCAFile string
+	// ClientCRLFile lists the client certificates that have been revoked.
+	ClientCRLFile string
+	// MinVersion is "TLS1.2", the default, or "TLS1.3".
+	MinVersion string
+}
+
+// PeerTLS names PEM files for the connections between nodes, which are encrypted even without them.
+// With TrustedCAFile, which needs the other two, a peer must show a certificate from one of its CAs.
+type PeerTLS struct {
+	CertFile, KeyFile, TrustedCAFile string
+}
+
+func (c *Config) nodeConfig() node.Config {
+	n := node.DefaultConfig()
+	n.Name, n.Bucket, n.DataDir, n.ReadOnly = c.Name, c.Bucket, c.DataDir, c.ReadOnly
+	n.ClientListen, n.ClientAdvertise = cmp.Or(c.ClientListen, anyLoopbackPort), c.ClientAdvertise
+	n.PeerListen, n.PeerAdvertise = cmp.Or(c.PeerListen, anyLoopbackPort), c.PeerAdvertise
+	n.HTTPListen = cmp.Or(c.HTTPListen, anyLoopbackPort)
+	n.ClientTLS, n.InsecureListen, n.API.ClientCertAuth = certs.Options(c.ClientTLS), c.InsecureListen, c.ClientCertAuth
+	n.PeerTLS = transport.Files{CA: c.PeerTLS.TrustedCAFile, Cert: c.PeerTLS.CertFile, Key: c.PeerTLS.KeyFile}
+
+	n.MemoryBytes, n.QuotaBytes = cmp.Or(c.MemoryBytes, DefaultMemoryBytes), c.QuotaBackendBytes
+	n.CacheBytes = *cmp.Or(c.CacheBytes, &n.CacheBytes)
+	n.API.MaxTxnOps = cmp.Or(c.MaxTxnOps, n.API.MaxTxnOps)
+	n.API.MaxRequestBytes = cmp.Or(c.MaxRequestBytes, n.API.MaxRequestBytes)
+	n.Watch.ProgressInterval = cmp.Or(c.WatchProgressNotifyInterval, n.Watch.ProgressInterval)
+
+	p := &n.Protocol
+	p.Zone, p.ConfirmFromDisk = c.Zone, c.ConfirmFromDisk
+	p.Replicas = cmp.Or(c.Replicas, p.Replicas)
+	p.Lease = cmp.Or(c.Lease, p.Lease)
+	p.LeaderTimeout = cmp.Or(c.LeaderTimeout, p.LeaderTimeout)
+	p.FlushInterval = cmp.Or(c.FlushInterval, p.FlushInterval)
+	p.Periods.Retention = *cmp.Or(c.Retention, &p.Periods.Retention)
+	p.Periods.RestorePeriod = *cmp.Or(c.RestorePeriod, &p.Periods.RestorePeriod)
+	p.Periods.DeleteGrace = *cmp.Or(c.DeleteGrace, &p.Periods.DeleteGrace)
+	p.Periods.OutageLease = *cmp.Or(c.OutageLease, &p.Periods.OutageLease)
+
+	n.FillDefaults(node.Given{Name: c.Name != "", Replicas: c.Replicas != 0, FlushInterval: c.FlushInterval != 0})
+	return n
+}
