@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -30,7 +31,19 @@ func (c *Cluster) startEmulator(ctx context.Context) (err error) {
 	if c.emulator, err = c.spawn("emulator", c.config.Binary, args, nil); err != nil {
 		return err
 	}
-	return c.emulator.await(ctx, func(ctx context.Context) error { return listening(ctx, c.emulatorAddress) })
+	// It listens before it has made its directory, so only an answer shows that it is ready. Any answer will do.
+	return c.emulator.await(ctx, func(ctx context.Context) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodOptions, c.EmulatorURL(), nil)
+		if err != nil {
+			return err
+		}
+		request.URL.Opaque, request.Close = "*", true // the HTTP server answers this itself, so the emulator does not count it
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	})
 }
 
 // EmulatorURL returns the emulator's endpoint.
