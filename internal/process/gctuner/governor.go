@@ -21,13 +21,13 @@ const (
 	programBytes = 32 << 20
 	// largeHeapBytes is where huge pages begin to be worth their cost.
 	largeHeapBytes = 32 << 20
-	// largeMemoryBytes is the least memory at which huge pages are used. They take memory that the runtime
-	// does not count, and a smaller node cannot spare it.
+	// largeMemoryBytes is the least memory at which huge pages are used. They and prefaulting take
+	// memory that the runtime does not count, and a smaller node cannot spare it.
 	largeMemoryBytes = 4 << 30
 )
 
 // reserveOnce keeps the heap's address space from being reserved twice, if Run is called again.
-var reserveOnce sync.Once
+var reserveOnce = sync.OnceValue(reserveHugePages)
 
 // Run governs the whole process until ctx ends, and has the collector keep it
 // within memoryBytes. mappedBytes tells the size of buffers outside the heap.
@@ -47,6 +47,9 @@ func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
 		defer runtime.SetDefaultGOMAXPROCS()
 	}
 
+	var growth sync.WaitGroup
+	defer growth.Wait()
+	large := false
 	ticks := time.NewTicker(interval)
 	defer ticks.Stop()
 	for at, used := time.Now(), cpuTime(); ; {
@@ -58,8 +61,10 @@ func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
 		metrics.Read(heap)
 		liveBytes := int64(heap[0].Value.Uint64())
 		allocation.add(heap[1].Value.Uint64())
-		if liveBytes > largeHeapBytes && memoryBytes >= largeMemoryBytes {
-			reserveOnce.Do(reserveHugePages)
+		if !large && liveBytes > largeHeapBytes && memoryBytes >= largeMemoryBytes {
+			large = true
+			reserved := reserveOnce()
+			growth.Go(func() { reserved.prefault(ctx) })
 		}
 		// Each setting stops the world, so small changes are not worth making.
 		if next := runtimeLimit(memoryBytes, mappedBytes()); !fixedLimit && max(next-limit, limit-next) > memoryBytes/50 {
