@@ -1,3 +1,5 @@
+*Since [520](520-updates-off-the-tree.md) the tree holds slots, and only a creation or a deletion edits it.*
+
 # A search reads one key for each node
 
 **The problem.** With heartbeats alone (`go run ./bench heartbeats`) the leader's step, which is serial, is the limit. A profile of three

@@ -1,3 +1,5 @@
+*Since [520](520-updates-off-the-tree.md) the tree holds slots, and only a creation or a deletion edits it.*
+
 # A tree of our own for the keys
 
 **The problem.** Every entry makes a new immutable state, so every write copies a path of the tree. The plan was

@@ -1,4 +1,4 @@
-*From a branch that never landed. Not ported. Huge pages and `State.Prefetch` are still wanted.*
+*From a branch that never landed. Huge pages and prefetching were taken up in [520](520-updates-off-the-tree.md) and [522](522-the-collector-at-a-high-rate.md).*
 
 # What a write costs in wake-ups, and four tries at it
 

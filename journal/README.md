@@ -66,6 +66,9 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [108](108-receipts-without-a-write.md) Receipts without a write
 - [23](23-the-tree.md) A tree of our own for the keys
 - [210](210-one-key-for-each-node.md) A search reads one key for each node
+- [520](520-updates-off-the-tree.md) An update copies no path of the tree
+- [521](521-request-ids-at-a-high-rate.md) Request ids are remembered for 30 s at any rate
+- [522](522-the-collector-at-a-high-rate.md) The collector and the heap at a high rate
 
 ## The archive, and memory
 
