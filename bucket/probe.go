@@ -29,6 +29,8 @@ const (
 	// it has turned away is sent again every busyPause, for up to busyTimeout.
 	busyPause   = 250 * time.Millisecond
 	busyTimeout = 5 * time.Second
+	// restTime is how long such a store is given before a race, and as much longer at each attempt.
+	restTime = 1100 * time.Millisecond
 )
 
 // Probe checks that b exists, that of several puts racing on one condition
@@ -36,7 +38,7 @@ const (
 // other error means that it could not tell. A store that is only rarely wrong
 // can pass. If there are others, which are the same bucket by other endpoints, the puts are spread over all.
 //
-// It takes three round trips, or two seconds more where a name takes one write a second. Any number of probes may run at once. It
+// It takes three round trips, or two to three seconds more where a name takes one write a second. Any number of probes may run at once. It
 // deletes its objects, of a few bytes under probes/, unless it is interrupted.
 func Probe(ctx context.Context, b Bucket, others ...Bucket) error {
 	p := prober{endpoints: append([]Bucket{b}, others...)}
@@ -59,6 +61,7 @@ func CheckRights(ctx context.Context, b Bucket) error {
 type prober struct {
 	endpoints []Bucket
 	serial    atomic.Int64
+	rest      time.Duration
 	deletes   sync.WaitGroup
 	mu        sync.Mutex // guards undeleted
 	undeleted error
@@ -111,21 +114,23 @@ func (p *prober) probe(ctx context.Context) error {
 	// A fresh name, because a put of the last attempt may be still on its way.
 	name := probePrefix + rand.Text()
 	create := race{prober: p, name: name, header: "If-None-Match", cond: Condition{Absent: true}}
-	replace := race{prober: p, name: name, header: "If-Match"}
+	var replace *race
 	var missing error
 	var third sync.WaitGroup
-	var second sync.Once
+	var second atomic.Bool
 	won := func(etag string) {
-		second.Do(func() {
-			replace.cond.ETag = etag
+		if !second.Swap(true) {
 			third.Go(func() { missing = p.replaceMissing(ctx, name+"-missing", etag) })
-			replace.run(ctx, nil)
-		})
+			replace = p.raceToReplace(ctx, name, etag)
+		}
 	}
 	create.run(ctx, won)
 	verdicts := []error{create.settle(ctx, won)}
-	if replace.cond.ETag != "" {
+	if replace != nil {
 		verdicts = append(verdicts, replace.settle(ctx, nil))
+		if replace.name != name {
+			p.discard(ctx, replace.name)
+		}
 	}
 	p.discard(ctx, name)
 	third.Wait()
@@ -134,6 +139,22 @@ func (p *prober) probe(ctx context.Context) error {
 		return verdicts[i]
 	}
 	return cmp.Or(verdicts...)
+}
+
+// raceToReplace races over an object that has just been made. If throttling keeps those puts from meeting, it makes
+// another object, whose name no backend has reason to pace, and races for that once it has rested.
+func (p *prober) raceToReplace(ctx context.Context, name, etag string) *race {
+	r := &race{prober: p, name: name, header: "If-Match", cond: Condition{ETag: etag}}
+	if r.run(ctx, nil); r.throttled == 0 || r.winners+r.losers > 1 {
+		return r
+	}
+	r = &race{prober: p, name: name + "-rested", header: r.header}
+	p.rest += restTime
+	if r.cond.ETag, r.unknown = p.put(ctx, r.name, Condition{}); r.unknown == nil {
+		_ = wait.Sleep(ctx, p.rest) // or else the puts say why not
+		r.run(ctx, nil)
+	}
+	return r
 }
 
 // replaceMissing returns nil if the store refuses. If it did not, a deposed leader could put back a head that was lost, over its successor's history.
@@ -158,6 +179,7 @@ type race struct {
 
 	mu                    sync.Mutex // guards what follows, while puts are under way
 	sent, winners, losers int
+	throttled             int
 	unknown               error
 }
 
@@ -169,6 +191,9 @@ func (r *race) send(ctx context.Context, won func(etag string)) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if errors.Is(err, ErrThrottled) {
+		r.throttled++
+	}
 	switch r.sent++; {
 	case err == nil:
 		r.winners++
@@ -189,7 +214,11 @@ func (r *race) run(ctx context.Context, won func(etag string)) {
 }
 
 // settle returns nil only if it has seen one put win and another lose. If the store was too busy to show that, it sends more, one at a time.
+// Those would pass any store that tests conditions at all, so they cannot make up for a race that was throttled whole.
 func (r *race) settle(ctx context.Context, won func(etag string)) error {
+	if r.throttled == r.sent {
+		return r.unknown
+	}
 	for busy(r.unknown) && r.winners <= 1 && r.losers == 0 {
 		if err := Patiently(ctx, func() error { return r.send(ctx, won) }); err != nil {
 			break

@@ -137,3 +137,45 @@ func BenchmarkProbeWithTheEmulatorsDefaults(b *testing.B) {
 		}
 	}
 }
+
+// It takes one write a second to a name, and tests one of the two conditions well before it writes.
+func TestProbeRacesAlsoWhereItsPutsAreThrottled(t *testing.T) {
+	for name, c := range map[string]struct {
+		racy      func(bucket.Condition) bool
+		busyUntil time.Duration
+		want      error
+	}{
+		"sound":                        {func(bucket.Condition) bool { return false }, 0, nil},
+		"sound, and busy at first":     {func(bucket.Condition) bool { return false }, 200 * time.Millisecond, nil},
+		"If-Match":                     {func(c bucket.Condition) bool { return c.ETag != "" }, 0, bucket.ErrUnsafe},
+		"If-None-Match, busy at first": {func(c bucket.Condition) bool { return c.Absent }, 200 * time.Millisecond, bucket.ErrUnsafe},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := throttled{memory.New(time.Now), c.racy, time.Now().Add(c.busyUntil)}
+				if err := bucket.Probe(t.Context(), b); !errors.Is(err, c.want) {
+					t.Errorf("got %v, want %v", err, c.want)
+				}
+				wantEmpty(t, b)
+			})
+		})
+	}
+}
+
+type throttled struct {
+	bucket.Bucket
+	racy      func(bucket.Condition) bool
+	busyUntil time.Time
+}
+
+func (b throttled) Put(ctx context.Context, name string, data []byte, cond bucket.Condition) (string, error) {
+	listed, _ := b.List(ctx, name)
+	if time.Now().Before(b.busyUntil) || len(listed) > 0 && listed[0].Name == name && time.Since(listed[0].Modified) < time.Second {
+		return "", bucket.ErrThrottled
+	}
+	if _, etag, _ := b.Get(ctx, name); b.racy(cond) && cond.Holds(etag) {
+		cond = bucket.Condition{}
+	}
+	time.Sleep(10 * time.Millisecond)
+	return b.Bucket.Put(ctx, name, data, cond)
+}

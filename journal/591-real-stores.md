@@ -1,5 +1,7 @@
 # Eleven ways in which real stores differ from the emulator
 
+Replaced in part by [611](611-two-proofs-that-proved-nothing.md): throttled puts must still race, and a repeated CRC is no proof.
+
 **Problem.** The emulator shared the client's assumptions, so no test could contradict them. An audit of other stores' documents and bug reports, and a real MinIO, found eleven.
 The worst: no node started where a name takes one write a second (GCS, R2), and the probe passed a MinIO that lets `If-Match` make a missing object.
 

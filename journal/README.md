@@ -218,6 +218,7 @@ Each begins with what became of it, and [L0](bug-L0-the-later-work.md) says whic
 - [265](265-what-a-write-costs-in-wake-ups.md) What a write costs in wake-ups, and four tries at it
 - [540](540-one-sync-for-a-small-batch.md) One sync for a small batch (taken out again)
 - [610](610-why-two-syncs-stay.md) Why the log keeps its second sync
+- [611](611-two-proofs-that-proved-nothing.md) Two proofs of a store that proved nothing
 - [541](541-packets-and-wake-ups.md) Packets, wake-ups and stalls in replication
 - [270](270-attacking-packed-values-and-the-check.md) Attacking packed values, the check of the bucket and the accounts
 - [275](275-ten-times-through-proxies.md) Ten times the fleet, through proxies

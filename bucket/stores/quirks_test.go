@@ -124,7 +124,7 @@ func TestPutsSettleOnTheCheapestChecksumThatTheStoreTests(t *testing.T) {
 				proxy.ServeHTTP(w, r)
 			}))
 			defer front.Close()
-			ctx, data := t.Context(), make([]byte, 100)
+			ctx, data := t.Context(), make([]byte, 1<<20)
 			b := must(stores.Open(ctx, "s3://cairn?endpoint="+front.URL))
 			_, err := b.Put(remote.WithGarbling(ctx, 50), "x", data, always)
 			wantError(t, err, nil, "BadDigest")
@@ -245,5 +245,25 @@ func TestPutsGoOnThroughTheExpiryOfAWebIdentitysToken(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+func TestAStoreThatRepeatsACRCWithoutTestingItKeepsItsMD5(t *testing.T) {
+	e, _ := quirky(t, emulator.Quirks{Checksums: emulator.ChecksumsOld})
+	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(e.Endpoint)))
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header()["X-Amz-Checksum-Crc32c"] = r.Header["X-Amz-Checksum-Crc32c"]
+		proxy.ServeHTTP(w, r)
+	}))
+	defer front.Close()
+	ctx := t.Context()
+	b := must(stores.Open(ctx, "s3://cairn?endpoint="+front.URL))
+	for _, size := range []int{100, 1 << 20, 1 << 20} {
+		must(b.Put(ctx, "x", make([]byte, size), always))
+		_, err := b.Put(remote.WithGarbling(ctx, 50), "x", make([]byte, size), always)
+		wantError(t, err, nil, "BadDigest")
+	}
+	if left := must(b.List(ctx, "")); len(left) != 1 {
+		t.Errorf("left %v", left)
 	}
 }
