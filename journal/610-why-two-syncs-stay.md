@@ -13,6 +13,9 @@ Twins were to save a sync and keep all that it detects. Someone who had not writ
 | the last batch rots | noticed | noticed, or mended |
 | **the disk drops the last write** | noticed | **unnoticed for 100 ms, or for good after a crash** |
 
+Three real nodes were also killed at once, and 8 KiB of noise was put behind the last batch of each. With witnesses they came back with all of some 265 confirmed writes.
+With twins they emptied their logs, and the cluster did not come back.
+
 540 called the second row the safe side. It is, for one node of three. But one power loss reaches all nodes, and they are writing the same batch. Each then deletes its log, with every
 confirmed write that the bucket lacks, which in an outage of the bucket may be hours of them. The promise is that any number of nodes may crash and return with their disks,
 and the log has always assumed only that a cut write harms nothing *outside* its blocks. The fourth row reopens [L12](bug-L12-the-last-batch.md).

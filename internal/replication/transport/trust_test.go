@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/binary"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -175,13 +178,46 @@ func FuzzStream(f *testing.F) {
 		if w, err := readWelcome(bytes.NewReader(data)); err == nil && must(readWelcome(bytes.NewReader(w.encode()))) != w {
 			t.Fatal("a welcome changed in a round trip")
 		}
-		var again, third []byte
-		err := readBatches(bytes.NewReader(data), func(b *Batch) { again = append(again, encodeBatch(b.Frames...)...) })
-		_ = readBatches(bytes.NewReader(again), func(b *Batch) { third = append(third, encodeBatch(b.Frames...)...) })
-		if !bytes.Equal(again, third) || !errors.Is(err, codec.ErrCorrupt) && err != io.EOF && err != io.ErrUnexpectedEOF {
+		var again []byte
+		var repacked bytes.Buffer
+		w := newFrameWriter(&repacked, true)
+		err := readBatches(bytes.NewReader(data), func(b *Batch) {
+			again = append(again, encodeBatch(b.Frames...)...)
+			w.writeBatch(b)
+		})
+		if !bytes.HasPrefix(unpacked(data), again) || !errors.Is(err, codec.ErrCorrupt) && err != io.EOF && err != io.ErrUnexpectedEOF {
 			t.Fatalf("read %q, then %v", again, err)
 		}
+		var third []byte
+		w.flush()
+		if _ = readBatches(&repacked, func(b *Batch) { third = append(third, encodeBatch(b.Frames...)...) }); !bytes.Equal(again, third) {
+			t.Fatalf("%q came back as %q", again, third)
+		}
 	})
+}
+
+// unpacked returns as much of a stream as can be read, as it would be without compression. It shares no code with readBatches.
+func unpacked(stream []byte) (plain []byte) {
+	for len(stream) >= 4 {
+		word := binary.LittleEndian.Uint32(stream)
+		end := 4 + int(word&^kindMask)
+		if word == endOfBatch {
+			end = 4
+		} else if end > len(stream) {
+			break
+		}
+		if word == endOfBatch || word&kindMask == kindFrame {
+			plain = append(plain, stream[:end]...)
+		} else if n, _ := s2.DecodedLen(stream[4:end]); n <= QueueBytesMax {
+			block, _ := s2.Decode(nil, stream[4:end])
+			for r := codec.NewReader(block); r.Len() > 0 && r.Err() == nil; {
+				frame := r.Bytes()
+				plain = append(binary.LittleEndian.AppendUint32(plain, uint32(len(frame))), frame...)
+			}
+		}
+		stream = stream[end:]
+	}
+	return plain
 }
 
 func TestSilentSocketsDoNotKeepAPeerOut(t *testing.T) {
