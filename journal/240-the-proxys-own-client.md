@@ -1,4 +1,4 @@
-*From a branch that never landed. Deferred: the proxy's memory has since been bounded another way, but its saving of CPU is still wanted.*
+*From a branch that never landed. [570](570-the-proxys-own-client.md) built it again, without the credit.*
 
 # The proxy's own client
 

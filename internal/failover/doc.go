@@ -27,6 +27,9 @@
 //  4. Every request on a stream is either answered or sent again, in order.
 //  5. Nothing else sends a request again: gRPC's own retries are given none to replay.
 //
+// Package client has both halves on gRPC's own connection. The proxy has them on a Channel, which
+// can also pass a response on undecoded (shortcut.go) and send a first attempt with no goroutine (ahead.go).
+//
 // A pool has one lock, a timer, and a goroutine for each connection that reads
 // its node's reports. Calls take none of them. A stream has a lock of its own, and
 // a goroutine only while it has requests to send.
