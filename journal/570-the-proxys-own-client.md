@@ -36,7 +36,11 @@ The proxy's cores at Tallowmere's load, on a quiet machine of 32 cores, three ru
 |---|---|---|---|
 | before | 3.62, 3.61, 3.57 | 333 to 345 | 142, 22, 20 |
 | the client, with events passed on | 2.50, 2.54, 2.48 | 290 to 301 | 24, 17, 11 |
-@CPU@
+| and first attempts sent ahead, in a later sitting | 2.00, 2.02, 1.91 | 304 to 311 | 191, 36, 27 |
+
+The last row also has the server's fewer probes and window updates, and its cheaper calls. That is 45% less in all, and not quite half. The runs had one second of warm-up, so their p99 says
+little, and we did not trace the 142 or the 191. What is left is 39% system calls and 9% the scheduler, on a busy machine. Fewer than eight processors were not tried.
+
 The proxy's µs for each call, on three cores of a busy machine, with 96 callers for the small ones:
 
 | | put | serializable get | list of 500 | get of 1 MB |

@@ -41,7 +41,21 @@ The p99 is of ten seconds' writes, so it is about the time at which the writes t
 
 ## Where it stands
 
-@DEATHS@
+With the leader timeout at 200 ms and the quicker takeover, nine deaths each on a quiet machine. No call failed.
+
+    go run ./bench dead --clients proxy --tasks 4 --rounds 3 --faults leader-unplugged
+    go run ./bench dead --clients proxy --tasks 4 --rounds 3 --faults zone-unplugged --nodes 5 --replicas 5 --zones x,x,y,y,z
+
+| ms: median (worst) | p99 to the last watcher | first confirmation | watches in place, 99% |
+|---|---|---|---|
+| the leader | 383 (475) | 388 (462) | 350 (473) |
+| its zone, two nodes of five | 397 (756) | 432 (633) | 297 (366) |
+
+The goal of 500 is met for the leader, and in the median for a zone. The third loss of a zone missed it in every run, with 756, 574 and 741. There the first confirmation came 220 to 320 ms
+after the survivors had named the new leader, and not the usual 100, though the watches and the writes were waiting. That is at the nodes, and was not traced.
+
+A victim with 38,000 watches now has them in place only about when writes resume. The proxy spent 0.8 cores on such a move, on a busy machine, so the rest is likely the nodes'.
+These runs have a tenth of the fleet's keys.
 
 ## A flake that was traced on the way
 

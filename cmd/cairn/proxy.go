@@ -12,7 +12,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/proxy"
 )
 
-// proxyProcessorsMax is twice what a whole fleet's load takes. With more, the collector's
+// proxyProcessorsMax is four times what a whole fleet's load takes. With more, the collector's
 // idle workers crowd out the calls: on 32 cores a proxy took half as much CPU again.
 const proxyProcessorsMax = 8
 
