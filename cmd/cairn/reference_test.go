@@ -19,6 +19,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/server/admin"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
@@ -94,7 +95,7 @@ func describeCommand(page *strings.Builder, cmd *cobra.Command) {
 	})
 }
 
-const metricsIntroduction = `A node serves these at /metrics on its HTTP port, with the usual metrics of a Go process.
+const metricsIntroduction = `A node serves these at /metrics on its HTTP port and [its client port](../operate/monitoring.md#etcds-alerts-and-dashboard), with the usual metrics of a Go process.
 [Alerts](../operate/alerts.md) says which need action. A proxy has [metrics of its own](../guide/clients.md#watching-it).
 
 Most gauges are absent until the node has reached its bucket. Those of the live data are absent while it restores, and those of
@@ -115,11 +116,17 @@ func scrapeLeader(t *testing.T) string {
 	}
 	port := admin.Start(listener, admin.Config{})
 	defer port.Close()
+	port.PeerBytes(1)
 	port.Show(&admin.Sources{
 		Status: func() protocol.Status {
 			return protocol.Status{Leading: true, Followers: []protocol.FollowerStatus{{Name: varies, Live: true}}}
 		},
-		Limits:  func() admin.Limits { return admin.Limits{} },
+		Limits: func() admin.Limits { return admin.Limits{Quota: store.Quota{Bytes: 1}} },
+		Calls: func() []grpcserver.Counts {
+			counts := grpcserver.Counts{Path: "/service/method"}
+			counts.Durations[0] = 1
+			return []grpcserver.Counts{counts}
+		},
 		State:   store.Empty,
 		Values:  func() history.ValueStats { return history.ValueStats{} },
 		Watches: func() watch.Stats { return watch.Stats{} },
@@ -139,22 +146,25 @@ func scrapeLeader(t *testing.T) string {
 
 func TestTheReferenceHasEveryMetric(t *testing.T) {
 	page, metrics := metricsIntroduction, scrapeLeader(t)
-	for _, m := range regexp.MustCompile(`# HELP (cairn_\w+) (.*)\n# TYPE \w+ (\w+)`).FindAllStringSubmatch(metrics, -1) {
+	for _, m := range regexp.MustCompile(`# HELP ((?:cairn|etcd|grpc)_\w+) (.*)\n# TYPE \w+ (\w+)`).FindAllStringSubmatch(metrics, -1) {
 		page += fmt.Sprintf("| `%s` | %s | %s | %s |\n", m[1], m[3], describeLabel(metrics, m[1]), m[2])
 	}
 	checkReference(t, "metrics.md", "Metrics", page)
 }
 
-// describeLabel returns a metric's label, of which it has at most one, with its values if they are fixed.
-func describeLabel(metrics, name string) (label string) {
-	var values []string
-	for _, m := range regexp.MustCompile(`(?m)^`+name+`(?:_count)?\{(\w+)="(.*)"\}`).FindAllStringSubmatch(metrics, -1) {
-		if label = "`" + m[1] + "`"; m[1] != "version" && m[2] != varies {
-			values = append(values, m[2])
+// describeLabel returns a metric's labels. One of Cairn's own has at most one, which comes with its values if they are fixed.
+func describeLabel(metrics, name string) string {
+	var labels, values []string
+	for _, series := range regexp.MustCompile(`(?m)^`+name+`(?:_count)?\{(.*)\}`).FindAllStringSubmatch(metrics, -1) {
+		labels = nil
+		for _, m := range regexp.MustCompile(`(\w+)="(.*?)"`).FindAllStringSubmatch(series[1], -1) {
+			if labels = append(labels, "`"+m[1]+"`"); strings.HasPrefix(name, "cairn_") && m[1] != "version" && m[2] != varies {
+				values = append(values, m[2])
+			}
 		}
 	}
 	if len(values) == 0 {
-		return label
+		return strings.Join(labels, ", ")
 	}
-	return label + ": " + strings.Join(values, ", ")
+	return labels[0] + ": " + strings.Join(values, ", ")
 }

@@ -149,6 +149,9 @@ func TestALeaderLetsInNoMoreDataThanItsSmallestVoterHolds(t *testing.T) {
 		t.Errorf("the alarms of %s are %v, %v", big, list, err)
 	}
 	awaitMetric(t, big, `cairn_quota_used_ratio 1(\.\d+)?`)
+	if size, quota := sumOf(t, big, "etcd_mvcc_db_total_size_in_bytes"), sumOf(t, big, "etcd_server_quota_backend_bytes"); size < quota {
+		t.Errorf("to etcd's alerts a full store has %v bytes of %v", size, quota)
+	}
 	awaitMetric(t, big, `cairn_backlog_limit_bytes 1.6777216e\+07`)
 	requireMatches(t, cairn(t, "status", "--bucket", c.BucketURL()), `^quota +1\d\d% of .* or 29.4 MB in memory, which is what fits in n1.*NOSPACE`)
 }

@@ -50,6 +50,7 @@ func (t *Transport) Call(ctx context.Context, to string, question []byte) ([]byt
 	if _, err := t.greet(ctx, secure, to); err != nil {
 		return nil, fmt.Errorf("greet %s: %w", address, err)
 	}
+	t.count(sock, to)
 	sock.watchReads(recordBytes, callSilenceMax, func() {})
 	if err := writeFrame(secure, question); err != nil {
 		return nil, err

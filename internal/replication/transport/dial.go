@@ -128,6 +128,7 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 		return false, fmt.Errorf("greet %s: %w", address, err)
 	}
 
+	t.count(sock, l.name)
 	s := newSender(sock, newFrameWriter(secure, t.config.Compress), abort)
 	var stream sync.WaitGroup
 	stream.Go(func() { s.run(ctx, diallerHeartbeat) })

@@ -49,7 +49,7 @@ type Identity struct {
 	ClientURL string
 }
 
-// Config describes a Transport. Only Logger and PauseMax are optional.
+// Config describes a Transport. Only Logger, PauseMax and Bytes are optional.
 //
 // The callbacks run on the transport's goroutines with none of its locks held,
 // and may call any of its methods but Close.
@@ -69,6 +69,8 @@ type Config struct {
 	// rate, only when a peer shows a key that is not the one last read.
 	Lookup func(ctx context.Context, name string) (head.Node, error)
 	Logger *slog.Logger
+	// Bytes returns what counts the traffic of a new connection with a trusted peer.
+	Bytes func(peer string) (sent, received func(bytes float64))
 
 	// Hello says that a peer dialled us. The transport dials back by itself.
 	// Whatever came on that name's earlier streams has been delivered by now.

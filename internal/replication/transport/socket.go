@@ -16,6 +16,7 @@ const socketBytes = 256 << 10
 // without blocking. It passes everything through until its stream is trusted.
 type socket struct {
 	net.Conn
+	countSent, countReceived func(bytes float64) // may be nil
 
 	reader   *bufio.Reader
 	received int64 // bytes, through reader
@@ -32,7 +33,22 @@ func (s *socket) watchReads(bufferBytes int, timeout time.Duration, beforeIO fun
 	s.reader, s.timeout, s.beforeIO = bufio.NewReaderSize(s.Conn, bufferBytes), timeout, beforeIO
 }
 
+// count is called once the peer is trusted, before any other goroutine has the socket.
+func (t *Transport) count(s *socket, peer string) {
+	if t.config.Bytes != nil {
+		s.countSent, s.countReceived = t.config.Bytes(peer)
+	}
+}
+
 func (s *socket) Read(p []byte) (int, error) {
+	n, err := s.read(p)
+	if s.countReceived != nil {
+		s.countReceived(float64(n))
+	}
+	return n, err
+}
+
+func (s *socket) read(p []byte) (int, error) {
 	if s.reader == nil {
 		return s.Conn.Read(p)
 	}
@@ -54,6 +70,9 @@ func (s *socket) holdWrites() (err error) {
 }
 
 func (s *socket) Write(p []byte) (int, error) {
+	if s.countSent != nil {
+		s.countSent(float64(len(p)))
+	}
 	if s.raw == nil {
 		return s.Conn.Write(p)
 	}

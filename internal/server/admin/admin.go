@@ -24,9 +24,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/server/status"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/watch"
@@ -47,6 +49,8 @@ const (
 	headerBytesMax = 8 << 10
 	// connectionsMax keeps strangers from using up the descriptors that the log needs.
 	connectionsMax = 256
+	// clientScrapesMax at once are served on the client port. Each holds about a megabyte, which no client is charged for.
+	clientScrapesMax = 8
 )
 
 //go:embed page
@@ -84,6 +88,10 @@ type Sources struct {
 	Watches func() watch.Stats
 	Usage   func() []quota.Usage
 	Records func(ctx context.Context) ([]head.Node, error)
+	// Calls, unless it is nil, counts the clients' calls.
+	Calls func() []grpcserver.Counts
+	// FirstEpoch is the one that the incarnation found as it started.
+	FirstEpoch entry.Epoch
 	// CatchingUp, unless it is nil, says that the node may have a state but answers no client yet.
 	CatchingUp func() bool
 	// Stuck, unless it is nil, says that the node has taken no step for seconds, so that all the rest is stale.
@@ -97,6 +105,9 @@ type Sources struct {
 // A Server is the port, and the Metrics that the node feeds.
 type Server struct {
 	*Metrics
+	// ClientMetrics is /metrics for the client port.
+	ClientMetrics http.Handler
+
 	config  Config
 	http    *http.Server
 	addr    net.Addr
@@ -119,6 +130,7 @@ func Start(l net.Listener, config Config) *Server {
 	registry := prometheus.NewRegistry()
 	s := &Server{Metrics: newMetrics(registry), config: config, addr: l.Addr()}
 	registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.ClientMetrics = promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: clientScrapesMax})
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /livez", s.serveLive)

@@ -28,6 +28,7 @@ func (g gauges) Collect(metrics chan<- prometheus.Metric) {
 		out.labelled("trouble", "1 while this node has trouble of that kind. Its log and its status name the cause.",
 			oneIf(slices.ContainsFunc(trouble, func(p Problem) bool { return p.kind == k })), "kind", k.name)
 	}
+	out.etcd(v, g.server.Metrics)
 	if !v.started {
 		return // zeroes would look like a cluster that had lost everything
 	}
@@ -35,6 +36,9 @@ func (g gauges) Collect(metrics chan<- prometheus.Metric) {
 	out.values(v)
 	out.bucket(v)
 	out.limits(v)
+	if v.calls != nil {
+		out.calls(v.calls())
+	}
 	if !v.ReadOnly {
 		out.replication(v)
 		out.outage(v)
@@ -117,8 +121,12 @@ func (out emitter) labelled(name, help string, value float64, label, labelValue 
 }
 
 func (out emitter) emit(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
+	out.named(kind, prefix+name, help, value, labels)
+}
+
+func (out emitter) named(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
 	// A label that is not UTF-8, which a peer's name could be, costs only its own series.
-	if m, err := prometheus.NewConstMetric(prometheus.NewDesc(prefix+name, help, nil, labels), kind, value); err == nil {
+	if m, err := prometheus.NewConstMetric(prometheus.NewDesc(name, help, nil, labels), kind, value); err == nil {
 		out <- m
 	}
 }

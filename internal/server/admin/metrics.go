@@ -29,6 +29,7 @@ type Metrics struct {
 	bucketDamage, logDamage prometheus.Counter
 	get, put, list, delete  *operation
 	denials                 map[auth.Denial]prometheus.Counter
+	peers                   peerBytes
 }
 
 // An operation is one kind of request to the bucket.
@@ -62,6 +63,7 @@ func newMetrics(registry *prometheus.Registry) *Metrics {
 	}
 	return &Metrics{
 		denials:  denials,
+		peers:    newPeerBytes(registry),
 		writes:   durations("write", "Writes by this node's clients, until they are confirmed or fail.", nil),
 		reads:    durations("read", "Range requests, with the wait that makes them linearizable.", nil),
 		logSyncs: durations("log_sync", "Writes to the local log, with their syncs.", nil),
@@ -176,6 +178,8 @@ func readMetric(m prometheus.Metric) *dto.Metric {
 	_ = m.Write(value) // counters and histograms never fail
 	return value
 }
+
+func readCounter(c prometheus.Counter) float64 { return readMetric(c).GetCounter().GetValue() }
 
 func bins(h prometheus.Histogram) (bins []status.Bin) {
 	for _, b := range readMetric(h).GetHistogram().GetBucket() {

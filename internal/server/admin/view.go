@@ -8,6 +8,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
+	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 	"github.com/cairn-kv/cairn/internal/server/status"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/watch"
@@ -24,6 +25,9 @@ type nodeState struct {
 	values  history.ValueStats
 	watches watch.Stats
 	usage   []quota.Usage
+
+	calls      func() []grpcserver.Counts
+	firstEpoch entry.Epoch
 
 	awaited      string
 	bucket       Problem
@@ -42,6 +46,7 @@ func (s *Server) currentState() *nodeState {
 		v.started, v.Status, v.state = true, sources.Status(), sources.State()
 		v.values, v.stuck = sources.Values(), holds(sources.Stuck)
 		v.Limits, v.watches, v.usage = sources.Limits(), sources.Watches(), sources.Usage()
+		v.calls, v.firstEpoch = sources.Calls, sources.FirstEpoch
 		if sources.BucketLacks != nil {
 			v.bucketLacks = sources.BucketLacks()
 		}
@@ -93,7 +98,7 @@ func (s *Server) report(v *nodeState) *status.Report {
 	}
 	for _, o := range []*operation{s.get, s.put, s.list, s.delete} {
 		r.BucketRequests += readMetric(o.durations).GetHistogram().GetSampleCount()
-		r.BucketErrors += uint64(readMetric(o.errors).GetCounter().GetValue())
+		r.BucketErrors += uint64(readCounter(o.errors))
 	}
 	return r
 }

@@ -114,3 +114,6 @@ func (s *Frontend) Usage() []quota.Usage {
 	}
 	return all
 }
+
+// Counts returns what has become of each method's calls.
+func (s *Frontend) Counts() []grpcserver.Counts { return s.grpc.Counts() }

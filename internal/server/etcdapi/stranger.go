@@ -53,6 +53,17 @@ func markingStrangers(gateway http.Handler) http.Handler {
 	})
 }
 
+// WithoutStrangers keeps strangers from a page of the client port. No token lets one in, since Prometheus has none.
+func WithoutStrangers(page http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !connectionOf(r.Context()).trusted {
+			http.Error(w, "cairn: show a certificate from --trusted-ca-file, or ask at --http-listen", http.StatusUnauthorized)
+			return
+		}
+		page.ServeHTTP(w, r)
+	})
+}
+
 // refuseStranger stops a stranger's call before its handler, while authentication is off. It spares
 // probes, and the calls that a client or a proxy makes before it has a token.
 func (s *Server) refuseStranger(ctx context.Context, method string) error {

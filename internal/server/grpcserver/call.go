@@ -32,6 +32,8 @@ type Call struct {
 	cancel    context.CancelFunc
 	account   *quota.Account
 	exchange  *httpExchange // nil for gRPC
+	tally     *tally
+	began     time.Duration // the server's age then
 	// Announce, if not nil, returns a message to send before one of that size, or nil. It is set before any is sent.
 	Announce func(size int) []byte
 
@@ -129,7 +131,7 @@ func (c *Call) run() {
 
 	c.conn.mu.Lock()
 	defer c.conn.mu.Unlock()
-	if c.finish(err) {
+	if c.finish(err, c.conn.server.age()) {
 		c.conn.flush()
 	}
 }
@@ -145,7 +147,8 @@ func (c *Call) respond() (response any, err error) {
 }
 
 // finish gives back all that a call holds, and ends it. It needs the connection's lock, and reports whether it wrote a frame.
-func (c *Call) finish(err error) (wrote bool) {
+func (c *Call) finish(err error, now time.Duration) (wrote bool) {
+	c.countEnd(err, now)
 	c.finished.Store(true)
 	c.room.Swap(nil).Release()
 	c.account.Release(quota.Bytes, c.charged)

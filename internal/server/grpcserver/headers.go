@@ -134,10 +134,15 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 		call.stopClient()
 		return nil
 	}
-	if err == nil {
+	if call.method == nil {
+		call.writeStatus(cmp.Or(err, status.Errorf(codes.Unimplemented, "unknown method %s", r.path)))
+		return nil
+	}
+	if call.countStart(); err == nil {
 		err = call.admit(r)
 	}
 	if err != nil {
+		call.countEnd(err, call.began)
 		call.writeStatus(err)
 		return nil
 	}
@@ -168,9 +173,6 @@ func (c *conn) endWithTrailers(f *http2.MetaHeadersFrame) error {
 // admit gives a call its account and its deadline.
 func (c *Call) admit(r request) (err error) {
 	s := c.conn.server
-	if c.method == nil {
-		return status.Errorf(codes.Unimplemented, "unknown method %s", r.path)
-	}
 	if c.account, err = s.options.Account(lasting{c}); err != nil {
 		return err
 	}
@@ -249,10 +251,7 @@ func (c *Call) writeStatus(err error) {
 	if !c.begun {
 		fields = append(fields, repeatedFields[openingBlock]...)
 	}
-	s, ok := status.FromError(err)
-	if !ok {
-		s = status.FromContextError(err)
-	}
+	s := statusOf(err)
 	fields = append(fields, "grpc-status", strconv.Itoa(int(s.Code())))
 	if message := s.Message(); message != "" {
 		fields = append(fields, "grpc-message", escape(message[:min(len(message), statusMessageBytesMax)]))

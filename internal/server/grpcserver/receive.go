@@ -48,6 +48,7 @@ func (c *Call) receive(data []byte, paddedBytes int, last bool) error {
 		return http2.StreamError{StreamID: c.id, Code: http2.ErrCodeFlowControl}
 	}
 	c.conn.arrived += int64(len(data))
+	c.tally.receivedBytes.Add(uint64(len(data)))
 	wasIdle := c.prefixed == 0
 	c.halfClosed = last
 	c.noteRequest()

@@ -100,7 +100,7 @@ func encodeResponses(calls []*Call) *buffer {
 // writeResponses takes what encodeResponses returned. It needs the lock.
 func (c *conn) writeResponses(calls []*Call, encoded *buffer) {
 	defer encoded.free()
-	finished, rest := 0, encoded.bytes
+	finished, rest, now := 0, encoded.bytes, c.server.age()
 	for _, call := range calls {
 		if call.responseBytes < 0 {
 			c.server.start(call)
@@ -120,7 +120,7 @@ func (c *conn) writeResponses(calls []*Call, encoded *buffer) {
 			c.line.charge(call, m.left)
 			call.writeData(&m, m.left)
 		}
-		call.finish(nil)
+		call.finish(nil, now)
 		finished++
 	}
 	c.flush()

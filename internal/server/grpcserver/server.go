@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/time/rate"
@@ -53,6 +54,7 @@ type Server struct {
 	options Options
 	methods map[string]*method // by path
 	begin   func([]*Call)      // see Prompt
+	born    time.Time
 
 	strangers *rate.Limiter // see pacing
 	yielders  chan struct{} // has a token for each caller of giveWay that is in the run queue
@@ -74,13 +76,16 @@ type method struct {
 	prompt  bool // see Server.Prompt
 	mayIdle bool // its client need not send any message
 	serve   func(*Call) (response any, err error)
+
+	serverStreams bool
+	tallies       [tallyShards]tally
 }
 
 // NewServer returns a Server with no services.
 func NewServer(o Options) *Server {
 	return &Server{
 		options: o, methods: map[string]*method{}, work: make(chan *Call), conns: map[*conn]struct{}{},
-		strangers: newStrangersLimiter(), yielders: make(chan struct{}, yieldersMax),
+		strangers: newStrangersLimiter(), yielders: make(chan struct{}, yieldersMax), born: time.Now(),
 	}
 }
 
@@ -95,7 +100,7 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 		info := &grpc.StreamServerInfo{
 			FullMethod: "/" + desc.ServiceName + "/" + m.StreamName, IsClientStream: m.ClientStreams, IsServerStream: m.ServerStreams,
 		}
-		s.methods[info.FullMethod] = &method{path: info.FullMethod, streams: true, mayIdle: m.ClientStreams, serve: func(c *Call) (any, error) {
+		s.methods[info.FullMethod] = &method{path: info.FullMethod, streams: true, mayIdle: m.ClientStreams, serverStreams: m.ServerStreams, serve: func(c *Call) (any, error) {
 			return nil, s.options.Stream(service, c, info, m.Handler)
 		}}
 	}
