@@ -32,6 +32,7 @@ Five puts of 400 bytes a second, counted by the emulator for five minutes after 
 | `--confirm-from-disk --flush-interval 1s` | 542 | 40 | 103 | $25.90 |
 | 3 s | 211 | 41 | 91 | $11.40 |
 | **4 s** | 158 | 40 | 89 | **$9.00** |
+| 4 s, and a retention of a minute, so that it also compacts | 161 | 52 | 168 | $9.90 |
 
 We had hoped to lose only a second and pay under $10. That cannot be: one put a second is $13. So the default is 4 s, and the guide gives both prices.
 A chunk inside the head would bring 2 s within reach. We did not build that, since inline chunks are folded out at once while there are voters.
@@ -46,7 +47,20 @@ A chunk inside the head would bring 2 s within reach. We did not build that, sin
 | no bucket | 0.51 | 0.63 | 61,700 | 34,000 |
 | the emulator, `--confirm-from-disk` | 1.37 | 1.61 | 18,800 | 11,000 |
 
-From `exec` to the first confirmed put of an empty store: 105 ms at first, 102 to 104 ms after `kill -9`, and 126 ms after a clean stop.
+Those runs had a log that synced a small batch once. That was then taken out, and three runs with no bucket, at a load average of 85, gave:
+
+| put alone, ms | etcd's | puts a second | etcd's |
+|---|---|---|---|
+| 2.14 | 2.42 | 17,100 | 13,100 |
+| 1.05 | 1.28 | 28,800 | 14,000 |
+| 1.05 | 1.10 | 26,000 | 14,000 |
+
+From `exec` to the first confirmed put of an empty store: 105 ms at first, 102 to 104 ms after `kill -9`, and 126 ms after a clean stop. With 229,000 keys of 300 bytes, killed under load, it was 474 ms.
+
+## Power cuts
+
+A node with no flags ran on ext4 on a loop device, under 32 writers. Fifteen times, at a random moment, it was killed and the file system shut down without writing anything back, as `test/power-cuts` does.
+None of 72,867 confirmed writes was lost, and it answered again within 0.5 s each time. That was run once, by hand, and no test repeats it. The simulation passed 3,000 seeds of `TestAloneSeeds`.
 
 ## Wrong guesses
 

@@ -11,7 +11,12 @@ import (
 func TestAloneSeeds(t *testing.T) { runSeeds(t, (seedsToRun()+9)/10, runAloneSeed) }
 
 func runAloneSeed(seed uint64, trace io.Writer) (*world, error) {
-	w := drawWorld(seed+1<<59, trace, func(p *plan) { p.drawAlone(newDice(seed ^ 1<<58)) })
+	d := newDice(seed ^ 1<<58)
+	w := drawWorld(seed+1<<59, trace, func(p *plan) {
+		p.drawAlone(d)
+		p.drawOutages(d)
+	})
+	w.drawRollout(d)
 	return w, w.play(func(w *world) { swarmThen(w, stopAll) })
 }
 
