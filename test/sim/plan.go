@@ -88,6 +88,7 @@ func drawPlan(d dice) plan {
 	c.Hedge = pick(d, 1, 1, 3)
 	c.FlushInterval = pick(d, 200*ms, second, second, 10*second)
 	c.ChunkBytes = pick(d, 4<<10, 32<<10, c.ChunkBytes)
+	c.DrainBytes = 2 * c.ChunkBytes * int64(second) / int64(c.FlushInterval) // so that small backlogs are paced too
 	c.BacklogBytes = pick(d, 16<<10, 128<<10, c.BacklogBytes)
 	c.RecentBytes = pick(d, 1<<10, 16<<10, c.RecentBytes)
 	c.WindowBytes = pick(d, 2<<10, 32<<10, c.WindowBytes)

@@ -68,7 +68,7 @@ func TestALongBacklogWaitsOnTheDisksAndDrainsUnderLoad(t *testing.T) {
 
 func TestADrainOnAFastLinkKeepsAnEvenPace(t *testing.T) {
 	p := spillPlan(3)
-	p.bucketLatency = ms
+	p.bucketLatency, p.config.DrainBytes = ms, 2*p.config.ChunkBytes
 	tellWithOutageLease(t, p, func(w *world) {
 		heal := bucketOutage(w, nil)
 		w.spillFor(32 * second)

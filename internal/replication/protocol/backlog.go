@@ -16,8 +16,8 @@ const drainShare = 4
 
 // On a fast link a drain would take the disk and the processors from the writes, a window of chunks at a time.
 // So unless somebody waits for the bucket its chunks go at an even pace: drainSpeed times as fast as they were
-// written, or drainChunks of ChunkBytes in each FlushInterval if that is faster.
-const drainSpeed, drainChunks = 8, 2
+// written, or at DrainBytes if that is faster.
+const drainSpeed = 8
 
 // backlog is what a leader knows of the backlog on the disks.
 type backlog struct {
@@ -110,7 +110,7 @@ func (l *leader) cutSpilled(urgent bool) bool {
 
 // drainPause returns the time that a chunk takes of a drain.
 func (l *leader) drainPause(c spilledChunk) time.Duration {
-	pause := time.Duration(float64(l.FlushInterval) * float64(c.Bytes) / float64(drainChunks*l.ChunkBytes))
+	pause := time.Duration(float64(time.Second) * float64(c.Bytes) / float64(l.DrainBytes))
 	if next, ok := l.spill.chunkAfter(c.Last.Index); ok {
 		pause = min(pause, max(0, time.Duration(next.Wall-c.Wall)*time.Millisecond/drainSpeed))
 	}

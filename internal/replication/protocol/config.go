@@ -48,6 +48,8 @@ type Config struct {
 	// they replaced. At the bound the leader takes no writes. Those that were spilled
 	// to the disks in an outage do not count: see backlog.go.
 	BacklogBytes int64
+	// DrainBytes is how much of a spilled backlog may go up in a second, however slowly it grew.
+	DrainBytes int64
 	// RecentBytes bounds the log in memory, counted in the same way, unless the
 	// backlog is larger. A follower that is further behind catches up from the bucket.
 	RecentBytes int64
@@ -76,6 +78,7 @@ func DefaultConfig() Config {
 		ChunkBytes:      16 << 20,
 		UploadBytes:     256 << 20,
 		BacklogBytes:    1536 << 20,
+		DrainBytes:      32 << 20,
 		RecentBytes:     512 << 20,
 		WindowBytes:     16 << 20,
 		DirectBytes:     256 << 20,
