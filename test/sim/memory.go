@@ -111,13 +111,19 @@ func (m *memoryWalk) walk(v reflect.Value) {
 		for items := v.MapRange(); items.Next(); {
 			m.walk(items.Value())
 		}
+	case reflect.Array:
+		m.walkItems(v)
 	case reflect.Slice:
 		if v.Type().Elem().Kind() == reflect.Uint8 {
 			m.spans = append(m.spans, span{v.Pointer(), v.Pointer() + uintptr(v.Len())})
 			return
 		}
-		for i := range v.Len() {
-			m.walk(v.Index(i))
-		}
+		m.walkItems(v)
+	}
+}
+
+func (m *memoryWalk) walkItems(v reflect.Value) {
+	for i := range v.Len() {
+		m.walk(v.Index(i))
 	}
 }

@@ -165,10 +165,19 @@ func TestAFollowerThatCannotHearDoesNotWinItsVoteBack(t *testing.T) {
 		epoch := w.head.Epoch
 		w.idle = true
 		w.runFor(2 * second)
-		heal := deafness(w, w.follower())
-		w.runFor(3 * w.config.BucketTimeout)
-		w.awaitService(second, w.holder())
-		w.runFor(2 * w.config.BucketTimeout)
+		deaf, dropped := w.follower(), false
+		heal := deafness(w, deaf)
+		staysOutFor := func(d time.Duration) {
+			for end := w.now + d; w.now < end; w.runFor(w.tick) {
+				votes := w.head.Voters.Names(deaf.name)
+				w.expect(!dropped || !votes, "the deaf node does not vote again")
+				dropped = !votes
+			}
+		}
+		staysOutFor(3 * w.config.BucketTimeout)
+		w.expect(dropped, "it has lost its vote")
+		w.awaitService(second, w.holder()) // which gives it a write to restore from the bucket, and so news to acknowledge
+		staysOutFor(2 * w.config.BucketTimeout)
 		w.expect(w.head.Epoch == epoch, "the leader stays")
 		heal()
 	})
