@@ -55,3 +55,13 @@ That is 19 µs, and the floor is about 3. None of it is in the serial step, and 
 At 10,000 of the fleet's writes a second, of 365 µs a write, the three caches took 22 µs to put values and 9 to write them, the chunks 15, and a snapshot that was running 7.
 Values that travel packed ([250](250-compressing-a-value-once.md)) would save about 15 of those, or 4%, for a new format of every entry. A cache that does not compress would save
 an estimated 9, and take over twice the disk and the page cache. Neither was built.
+
+## Snapshots do not set the fleet's p99
+
+We thought that they might, since a step packs 128 MB at once. These are alternating runs of `bench compare --systems cairn --rows steady --duration 10s` on a 32-core machine
+that ran nothing else. The first row has `--snapshot-bytes` of 1 TB. Snapshots were left as they are.
+
+| | MB put a second | p99 to the last watcher, ms | cores |
+|---|---|---|---|
+| no snapshot | 7, 7, 7 | 13.0, 7.8, 10.3 | 4.2, 3.9, 4.5 |
+| one is being written | 38, 37, 41 | 8.4, 9.0, 9.3 | 4.3, 4.3, 4.6 |
