@@ -165,12 +165,28 @@ func checkSchemes(flags *pflag.FlagSet) (err error) {
 var etcdsFlags = map[string]string{
 	"listen-client-urls": "client-listen", "advertise-client-urls": "client-advertise", "listen-metrics-urls": "http-listen",
 	"listen-peer-urls": "peer-listen", "initial-advertise-peer-urls": "peer-advertise", "auto-compaction-retention": "retention",
+	"experimental-watch-progress-notify-interval": "watch-progress-notify-interval", "election-timeout": "leader-timeout",
+}
+
+const foundInBucket = "leave it out: nodes that are given the same --bucket find each other"
+
+// etcdsOtherFlags says what to do about those of etcd's flags that have no counterpart, such as kubeadm gives it.
+var etcdsOtherFlags = map[string]string{
+	"initial-cluster": foundInBucket, "initial-cluster-state": foundInBucket, "initial-cluster-token": foundInBucket,
+	"experimental-initial-corrupt-check": "leave it out: stored data is always checked against its checksums",
+	"feature-gates":                      "leave it out: there are none, and stored data is always checked against its checksums",
+	"peer-client-cert-auth":              "leave it out: --peer-trusted-ca-file alone makes peers show a certificate",
+	"snapshot-count":                     "leave it out: snapshots go by --snapshot-bytes",
+	"heartbeat-interval":                 "leave it out: give only --leader-timeout",
+	"metrics":                            "leave it out: calls are always timed",
 }
 
 func explainFlagError(cmd *cobra.Command, err error) error {
 	var advice string
 	if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok && cmd.Flag(etcdsFlags[unknown.GetSpecifiedName()]) != nil {
 		advice = "write --" + etcdsFlags[unknown.GetSpecifiedName()]
+	} else if ok && cmd.Name() == "serve" {
+		advice = etcdsOtherFlags[unknown.GetSpecifiedName()]
 	}
 	return fmt.Errorf("%w; %s", err, cmp.Or(advice, "see `"+cmd.CommandPath()+" --help`"))
 }

@@ -73,3 +73,20 @@ func TestEtcdsNameForAFlagIsRefusedWithOurs(t *testing.T) {
 		}
 	}
 }
+
+func TestEachFlagThatKubeadmGivesEtcdWorksOrSaysWhatToDo(t *testing.T) {
+	for _, flag := range strings.Fields(`--name=a --data-dir=/var/lib/etcd --cert-file=s.crt --key-file=s.key --trusted-ca-file=ca.crt --client-cert-auth=true
+		--advertise-client-urls=https://10.0.0.1:2379 --listen-client-urls=https://127.0.0.1:2379,https://10.0.0.1:2379 --listen-metrics-urls=http://127.0.0.1:2381
+		--listen-peer-urls=https://10.0.0.1:2380 --initial-advertise-peer-urls=https://10.0.0.1:2380 --initial-cluster=a=https://10.0.0.1:2380 --initial-cluster-state=existing
+		--peer-cert-file=p.crt --peer-key-file=p.key --peer-trusted-ca-file=ca.crt --peer-client-cert-auth=true --snapshot-count=10000
+		--feature-gates=InitialCorruptCheck=true --experimental-initial-corrupt-check=true
+		--watch-progress-notify-interval=5s --experimental-watch-progress-notify-interval=5s`) {
+		got := parsed("log-level", "serve --cert-file=c "+flag)
+		if _, ours, renamed := strings.Cut(got, "; write "); renamed { // and etcd's value must do
+			got = parsed("log-level", "serve --cert-file=c "+ours+flag[strings.Index(flag, "="):])
+		}
+		if strings.HasPrefix(got, "refused") && !strings.Contains(got, "; leave it out: ") {
+			t.Errorf("%s: %s", flag, got)
+		}
+	}
+}
