@@ -60,6 +60,8 @@ type Call struct {
 	inbox      []*buffer
 	inboxSpace [1]*buffer
 	halfClosed bool
+	compressed bool  // its headers name an encoding
+	bodyLeft   int64 // of its content-length; negative if it has none
 	listener   Listener
 	idle       bool          // RecvMsg waits, and for no message in particular
 	refusal    error         // follows the inbox; whatever else arrives is dropped

@@ -53,30 +53,43 @@ func TestABadCallEndsAloneAndHoldsNothing(t *testing.T) {
 	t.Run("prompt", func(t *testing.T) { testBadCalls(t, service{begin: echoAtOnce}) })
 }
 
+func sendCompressed(w *wire) { w.send(1, []byte{1, 0, 0, 0, 0}) }
+
 func testBadCalls(t *testing.T, s service) {
 	for name, c := range map[string]struct {
 		headers []string
 		act     func(*wire)
 		want    string
 	}{
-		"no message":         {act: func(w *wire) { w.WriteData(1, true, nil) }, want: "1 status 13"},
-		"half a prefix":      {act: func(w *wire) { w.WriteData(1, true, framed(9)[:3]) }, want: "1 status 13"},
-		"half a message":     {act: func(w *wire) { w.WriteData(1, true, framed(9)[:8]) }, want: "1 status 13"},
-		"no protobuf":        {act: func(w *wire) { w.WriteData(1, true, append(prefixFor(1), 0xff)) }, want: "1 status 13"},
-		"compressed":         {act: func(w *wire) { w.send(1, []byte{1, 0, 0, 0, 0}) }, want: "1 status 12, 1 reset NO_ERROR"},
-		"too large":          {act: func(w *wire) { w.send(1, prefixFor(1<<32-1)) }, want: "1 status 8, 1 reset NO_ERROR"},
-		"abandoned":          {act: func(w *wire) { w.send(1, prefixFor(1000)); w.WriteRSTStream(1, http2.ErrCodeCancel) }},
-		"no more window":     {act: func(w *wire) { w.WriteWindowUpdate(1, 0) }, want: "1 reset PROTOCOL_ERROR"},
-		"too much window":    {act: func(w *wire) { w.WriteWindowUpdate(1, 1<<31-1) }, want: "1 reset FLOW_CONTROL_ERROR"},
-		"late":               {headers: []string{"grpc-timeout", "1S"}, act: func(*wire) { time.Sleep(time.Second) }, want: "1 status 4, 1 reset NO_ERROR"},
-		"malformed timeout":  {headers: []string{"grpc-timeout", "-1S"}, want: "1 status 13, 1 reset NO_ERROR"},
-		"malformed metadata": {headers: []string{"a-bin", "*"}, want: "1 status 13, 1 reset NO_ERROR"},
-		"malformed name":     {headers: []string{"Capital", ""}, want: "1 reset PROTOCOL_ERROR"},
-		"malformed value":    {headers: []string{"a", "line\nbreak"}, want: "1 reset PROTOCOL_ERROR"},
-		"late pseudo-header": {headers: []string{":authority", "a"}, want: "1 reset PROTOCOL_ERROR"},
-		"too much metadata":  {headers: slices.Repeat([]string{"a", "b"}, 300), want: "1 status 8, 1 reset NO_ERROR"},
-		"not gRPC":           {headers: []string{"content-type", "text/plain"}, want: "1 http 415, 1 reset NO_ERROR"},
-		"gRPC-Web":           {headers: []string{"content-type", "application/grpc-web"}, want: "1 http 415, 1 reset NO_ERROR"},
+		"no message":             {act: func(w *wire) { w.WriteData(1, true, nil) }, want: "1 status 13"},
+		"half a prefix":          {act: func(w *wire) { w.WriteData(1, true, framed(9)[:3]) }, want: "1 status 13"},
+		"half a message":         {act: func(w *wire) { w.WriteData(1, true, framed(9)[:8]) }, want: "1 status 13"},
+		"no protobuf":            {act: func(w *wire) { w.WriteData(1, true, append(prefixFor(1), 0xff)) }, want: "1 status 13"},
+		"compressed":             {headers: []string{"grpc-encoding", "gzip"}, act: sendCompressed, want: "1 status 12 accepting identity, 1 reset NO_ERROR"},
+		"compressed by nothing":  {act: sendCompressed, want: "1 status 13, 1 reset NO_ERROR"},
+		"compressed by identity": {headers: []string{"grpc-encoding", "identity"}, act: sendCompressed, want: "1 status 13, 1 reset NO_ERROR"},
+		"nine digits":            {headers: []string{"grpc-timeout", "100000000m"}, want: "1 status 13, 1 reset NO_ERROR"},
+		"too many commas":        {headers: []string{"a-bin", strings.Repeat(",", 4000)}, want: "1 status 13, 1 reset NO_ERROR"},
+		"a connection header":    {headers: []string{"connection", "keep-alive"}, want: "1 reset PROTOCOL_ERROR"},
+		"chunks":                 {headers: []string{"transfer-encoding", "chunked"}, want: "1 reset PROTOCOL_ERROR"},
+		"more than trailers":     {headers: []string{"te", "trailers, deflate"}, want: "1 reset PROTOCOL_ERROR"},
+		"a malformed length":     {headers: []string{"content-length", "-1"}, want: "1 reset PROTOCOL_ERROR"},
+		"two lengths":            {headers: []string{"content-length", "7", "content-length", "8"}, want: "1 reset PROTOCOL_ERROR"},
+		"a longer body":          {headers: []string{"content-length", "7"}, act: func(w *wire) { w.send(1, framed(1)) }, want: "1 reset PROTOCOL_ERROR"},
+		"a shorter body":         {headers: []string{"content-length", "9"}, act: func(w *wire) { w.WriteData(1, true, framed(1)) }, want: "1 reset PROTOCOL_ERROR"},
+		"too large":              {act: func(w *wire) { w.send(1, prefixFor(1<<32-1)) }, want: "1 status 8, 1 reset NO_ERROR"},
+		"abandoned":              {act: func(w *wire) { w.send(1, prefixFor(1000)); w.WriteRSTStream(1, http2.ErrCodeCancel) }},
+		"no more window":         {act: func(w *wire) { w.WriteWindowUpdate(1, 0) }, want: "1 reset PROTOCOL_ERROR"},
+		"too much window":        {act: func(w *wire) { w.WriteWindowUpdate(1, 1<<31-1) }, want: "1 reset FLOW_CONTROL_ERROR"},
+		"late":                   {headers: []string{"grpc-timeout", "1S"}, act: func(*wire) { time.Sleep(time.Second) }, want: "1 status 4, 1 reset NO_ERROR"},
+		"malformed timeout":      {headers: []string{"grpc-timeout", "-1S"}, want: "1 status 13, 1 reset NO_ERROR"},
+		"malformed metadata":     {headers: []string{"a-bin", "*"}, want: "1 status 13, 1 reset NO_ERROR"},
+		"malformed name":         {headers: []string{"Capital", ""}, want: "1 reset PROTOCOL_ERROR"},
+		"malformed value":        {headers: []string{"a", "line\nbreak"}, want: "1 reset PROTOCOL_ERROR"},
+		"late pseudo-header":     {headers: []string{":authority", "a"}, want: "1 reset PROTOCOL_ERROR"},
+		"too much metadata":      {headers: slices.Repeat([]string{"a", "b"}, 300), want: "1 status 8, 1 reset NO_ERROR"},
+		"not gRPC":               {headers: []string{"content-type", "text/plain"}, want: "1 http 415, 1 reset NO_ERROR"},
+		"gRPC-Web":               {headers: []string{"content-type", "application/grpc-web"}, want: "1 http 415, 1 reset NO_ERROR"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onWire(t, s, func(w *wire) {
@@ -326,6 +339,8 @@ func TestNoCallAfterTheLastThatGoAwayNamesIsEverRun(t *testing.T) {
 		w.open(3, unaryPath)
 		w.expect()
 		go w.Shutdown(w.t.Context())
+		w.expect(notice...)
+		time.Sleep(time.Second)
 		w.expect("goaway after 3 NO_ERROR")
 		w.open(5, unaryPath)
 		w.WriteData(5, true, framed(1))

@@ -3,8 +3,10 @@ package grpcserver
 import (
 	"cmp"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,46 +29,59 @@ const (
 	metadataBytesFree = 4096
 	// userAgentBytesMax is the longest user agent that is kept, since it is not charged for.
 	userAgentBytesMax = 512
+	timeoutDigitsMax  = 8
 )
 
 var errMetadataTooLarge = status.Error(codes.ResourceExhausted, "the call's metadata is too large")
 
 // A request is what a call's headers say.
 type request struct {
-	path      string
-	userAgent string
-	isGRPC    bool
-	timeout   time.Duration // negative if there is none
-	fields    incoming.Fields
-	cost      int64 // of the metadata
+	path       string
+	userAgent  string
+	isGRPC     bool
+	timeout    time.Duration // negative if there is none
+	fields     incoming.Fields
+	cost       int64 // of the metadata
+	compressed bool  // it names an encoding
+	bodyBytes  int64 // negative if it does not say
+	forbidden  bool  // by HTTP/2, which wants its stream reset
 }
 
 // parseRequest sets isGRPC even if it fails, since that decides how to say so.
 func (c *conn) parseRequest(f *http2.MetaHeadersFrame) (r request, malformed error) {
 	fields := make(incoming.Fields, 0, 16)
-	r.path, r.timeout = f.PseudoValue("path"), -1
+	r.path, r.timeout, r.bodyBytes = f.PseudoValue("path"), -1, -1
+	verb := f.PseudoValue("method")
+	r.forbidden = !f.Truncated && verb != http.MethodConnect && (verb == "" || r.path == "" || f.PseudoValue("scheme") == "")
 	for _, h := range f.RegularFields() {
 		var err error
 		switch h.Name {
-		case "te", "grpc-accept-encoding":
+		case "grpc-accept-encoding":
+		case "te":
+			r.forbidden = r.forbidden || !strings.EqualFold(h.Value, "trailers")
+		case "connection", "proxy-connection", "keep-alive", "transfer-encoding", "upgrade":
+			r.forbidden = true
+		case "content-length":
+			n, bad := strconv.ParseUint(h.Value, 10, 63)
+			r.forbidden = r.forbidden || bad != nil || r.bodyBytes >= 0 && r.bodyBytes != int64(n) || f.StreamEnded() && n > 0
+			r.bodyBytes = int64(n)
 		case "user-agent":
 			if len(h.Value) <= userAgentBytesMax {
 				r.userAgent = h.Value
 			}
 		case "grpc-encoding": // is refused with the first message that uses it
+			r.compressed = h.Value != "" && h.Value != "identity"
 		case "content-type":
 			rest, ok := strings.CutPrefix(h.Value, contentType)
-			r.isGRPC = ok && (rest == "" || rest[0] == '+' || rest[0] == ';') && f.PseudoValue("method") == "POST"
+			r.isGRPC = ok && (rest == "" || rest[0] == '+' || rest[0] == ';') && verb == http.MethodPost
 		case "grpc-timeout":
 			r.timeout, err = parseTimeout(h.Value)
 		default:
 			if strings.HasSuffix(h.Name, "-bin") {
-				var value []byte
-				value, err = base64.RawStdEncoding.DecodeString(strings.TrimRight(h.Value, "="))
-				h.Value = string(value)
+				fields, err = r.appendBinary(fields, h, c.server.options.HeaderBytesMax)
+			} else {
+				fields, r.cost = append(fields, h.Name, h.Value), r.cost+cost(len(h.Name)+len(h.Value))
 			}
-			fields = append(fields, h.Name, h.Value)
-			r.cost += cost(len(h.Name) + len(h.Value))
 		}
 		if err != nil && malformed == nil {
 			malformed = status.Errorf(codes.Internal, "malformed header %s: %v", h.Name, err)
@@ -77,6 +92,22 @@ func (c *conn) parseRequest(f *http2.MetaHeadersFrame) (r request, malformed err
 		return r, errMetadataTooLarge
 	}
 	return r, malformed
+}
+
+// appendBinary appends a binary header's values, which a proxy may have joined with commas. They
+// may cost no more than the most that headers of bytesMax could if nothing was joined.
+func (r *request) appendBinary(fields incoming.Fields, h hpack.HeaderField, bytesMax int) (incoming.Fields, error) {
+	for text := range strings.SplitSeq(h.Value, ",") {
+		value, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(strings.TrimSpace(text), "="))
+		if err != nil {
+			return fields, err
+		}
+		if r.cost += cost(len(h.Name) + len(value)); r.cost > 2*int64(bytesMax) {
+			return fields, errors.New("it has too many values")
+		}
+		fields = append(fields, h.Name, string(value))
+	}
+	return fields, nil
 }
 
 // A metadataCache is the metadata of a connection's last call, which is mostly that of the next too.
@@ -104,6 +135,9 @@ func parseTimeout(text string) (time.Duration, error) {
 	if text == "" || timeoutUnits[text[len(text)-1]] == 0 {
 		return 0, fmt.Errorf("%q has no unit", text)
 	}
+	if len(text) > timeoutDigitsMax+1 {
+		return 0, fmt.Errorf("%q has more than %d digits", text, timeoutDigitsMax)
+	}
 	unit := timeoutUnits[text[len(text)-1]]
 	n, err := strconv.ParseUint(text[:len(text)-1], 10, 32)
 	return min(time.Duration(n), math.MaxInt64/unit) * unit, err
@@ -121,6 +155,10 @@ func (c *conn) open(f *http2.MetaHeadersFrame) error {
 	c.pacing.calls++
 	call := &Call{conn: c, id: f.StreamID, window: c.callWindow, credit: c.server.callWindowBytes(), halfClosed: f.StreamEnded()}
 	r, err := c.parseRequest(f)
+	if r.forbidden {
+		return http2.StreamError{StreamID: f.StreamID, Code: http2.ErrCodeProtocol}
+	}
+	call.compressed, call.bodyLeft = r.compressed, r.bodyBytes
 	call.userAgent, call.fields, call.inbox = r.userAgent, r.fields, call.inboxSpace[:0]
 	switch {
 	case r.isGRPC:
@@ -250,6 +288,9 @@ func (c *Call) writeStatus(err error) {
 	fields := make([]string, 0, 8)
 	if !c.begun {
 		fields = append(fields, repeatedFields[openingBlock]...)
+	}
+	if c.compressed {
+		fields = append(fields, "grpc-accept-encoding", "identity")
 	}
 	s := statusOf(err)
 	fields = append(fields, "grpc-status", strconv.Itoa(int(s.Code())))

@@ -47,6 +47,11 @@ func (c *Call) receive(data []byte, paddedBytes int, last bool) error {
 	if c.credit -= paddedBytes; c.credit < 0 {
 		return http2.StreamError{StreamID: c.id, Code: http2.ErrCodeFlowControl}
 	}
+	if c.bodyLeft >= 0 {
+		if c.bodyLeft -= int64(len(data)); c.bodyLeft < 0 || last && c.bodyLeft > 0 {
+			return http2.StreamError{StreamID: c.id, Code: http2.ErrCodeProtocol}
+		}
+	}
 	c.conn.arrived += int64(len(data))
 	c.tally.receivedBytes.Add(uint64(len(data)))
 	wasIdle := c.prefixed == 0
@@ -95,8 +100,10 @@ func (c *Call) beginMessage(arrived int) error {
 	o := &c.conn.server.options
 	size := int(binary.BigEndian.Uint32(c.prefix[1:]))
 	switch {
-	case c.prefix[0] != 0:
+	case c.prefix[0] == 1 && c.compressed:
 		return status.Error(codes.Unimplemented, "compressed messages are not supported")
+	case c.prefix[0] != 0:
+		return status.Errorf(codes.Internal, "a message's compressed flag is %d, which its grpc-encoding does not explain", c.prefix[0])
 	case size > o.MessageBytesMax: // clients know this error by gRPC's words
 		return status.Errorf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", size, o.MessageBytesMax)
 	}

@@ -139,9 +139,18 @@ func (s *Server) Shutdown(ctx context.Context) {
 	if conns == nil {
 		return
 	}
-	for c := range conns {
-		c.goAway(http2.ErrCodeNo)
+	dismiss := func() {
+		for c := range conns {
+			c.goAway(http2.ErrCodeNo)
+		}
 	}
+	if ctx.Err() != nil {
+		dismiss()
+	}
+	for c := range conns {
+		c.giveNotice()
+	}
+	defer time.AfterFunc(noticeTimeout, dismiss).Stop()
 	defer context.AfterFunc(ctx, func() {
 		for c := range conns {
 			c.socket.Close()

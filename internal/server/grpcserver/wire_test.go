@@ -108,6 +108,9 @@ func describe(frame http2.Frame) string {
 	switch f := frame.(type) {
 	case *http2.MetaHeadersFrame:
 		if i := slices.IndexFunc(f.Fields, func(h hpack.HeaderField) bool { return h.Name == "grpc-status" }); i >= 0 {
+			if j := slices.IndexFunc(f.Fields, func(h hpack.HeaderField) bool { return h.Name == "grpc-accept-encoding" }); j >= 0 {
+				return fmt.Sprint(id, " status ", f.Fields[i].Value, " accepting ", f.Fields[j].Value)
+			}
 			return fmt.Sprint(id, " status ", f.Fields[i].Value)
 		}
 		return fmt.Sprint(id, " http ", f.PseudoValue("status"))
@@ -147,12 +150,16 @@ func (w *wire) expect(want ...string) {
 func (w *wire) open(id uint32, path string, more ...string) { writeOpen(w.Framer, id, path, more...) }
 
 func writeOpen(framer *http2.Framer, id uint32, path string, more ...string) {
+	writeFields(framer, id, false, append([]string{":method", "POST", ":scheme", "http", ":path", path, "content-type", "application/grpc"}, more...)...)
+}
+
+func writeFields(framer *http2.Framer, id uint32, last bool, fields ...string) {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
-	for field := range slices.Chunk(append([]string{":method", "POST", ":scheme", "http", ":path", path, "content-type", "application/grpc"}, more...), 2) {
+	for field := range slices.Chunk(fields, 2) {
 		encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true}) // so none is indexed
 	}
-	framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})
+	framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: last})
 }
 
 func (w *wire) send(id uint32, data []byte) {
