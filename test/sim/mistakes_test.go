@@ -178,7 +178,7 @@ var mistakes = []mistake{
 	{name: "the backlog ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/small", edits: []edit{
 		{"replication/protocol/lead.go", "l.backlogBytes() < l.BacklogBytes", "l.log.bytesAfter(l.head.Tip.Index) < l.BacklogBytes"}}},
 	{name: "the recent log ignores replaced values", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/small", edits: []edit{
-		{"replication/protocol/log.go", "l.sizeAfter(l.base.Index) > size", "l.bytesAfter(l.base.Index) > size"}}},
+		{"replication/protocol/log.go", "l.sizeAfter(base) > size", "l.bytesAfter(base) > size"}}},
 	{name: "all chunks are built at once", story: "TestDeletingMostOfTheDataAtOnceFitsInMemory/large", edits: []edit{
 		{"replication/protocol/upload.go", "return uploading == 0 || ", "return true || "}}},
 	{name: "all uploads share the link at once", story: "TestWritesThatOutrunTheLinkToTheBucketAreStillFlushed", edits: []edit{

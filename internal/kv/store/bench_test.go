@@ -23,9 +23,9 @@ func BenchmarkSwap(b *testing.B) {
 				l.Get(kv.Key)
 			}
 			revisions, chosen := make([]int64, benchKeys), make([]int, batch)
-			proposals, entries := make([]Proposal, batch), make([]*entry.Entry, batch)
+			proposals, entries := make([]*Proposal, batch), make([]*entry.Entry, batch)
 			for i := range proposals {
-				proposals[i].Command = swap(nil, 0, value)
+				proposals[i] = &Proposal{Command: swap(nil, 0, value)}
 			}
 			var operands Operands
 			b.ReportAllocs()
@@ -52,17 +52,17 @@ func BenchmarkSwap(b *testing.B) {
 				for i, e := range entries {
 					if i%prefetchBatch == 0 {
 						prefetcher := l.Prefetcher()
-						for j := i; j < i+prefetchBatch; j++ {
-							if role == "leader" {
-								prefetcher.Proposal(&proposals[j])
-							} else {
-								prefetcher.Entry(entries[j])
+						if role == "leader" {
+							prefetcher.Proposals(proposals[i : i+prefetchBatch])
+						} else {
+							for _, e := range entries[i : i+prefetchBatch] {
+								prefetcher.Entry(e)
 							}
 						}
 						prefetcher.Flush()
 					}
 					if role == "leader" {
-						_, body := l.DecideWithin(Quota{MemoryBytes: 1 << 40}, &operands, proposals[i], l.now)
+						_, body := l.DecideWithin(Quota{MemoryBytes: 1 << 40}, &operands, *proposals[i], l.now)
 						e = entry.Next(l.Position(), l.epoch, l.now, *body)
 					}
 					l.State, _ = l.Apply(e)

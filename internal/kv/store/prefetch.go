@@ -2,6 +2,7 @@ package store
 
 import (
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -27,10 +28,55 @@ type Prefetcher struct {
 // Prefetcher returns one for s. Its user must call Flush.
 func (s *State) Prefetcher() Prefetcher { return Prefetcher{state: s} }
 
-// Proposal adds what deciding p will probably need.
-func (f *Prefetcher) Proposal(p *Proposal) {
-	f.nonce(p.ID.Nonce)
-	f.txn(p.Command.Txn)
+// Proposals adds what deciding them will probably need.
+func (f *Prefetcher) Proposals(proposals []*Proposal) {
+	for batch := range slices.Chunk(proposals, prefetchBatch) {
+		warmRequests(batch)
+		for _, p := range batch {
+			f.nonce(p.ID.Nonce)
+			f.txn(p.Command.Txn)
+		}
+	}
+}
+
+// warmRequests reads the first compare and put of each proposal, a level at a time. Another core decoded them.
+func warmRequests(batch []*Proposal) {
+	const lineBytes, valueBytesMax = 64, 1 << 10
+	var (
+		txns     [prefetchBatch]*pb.TxnRequest
+		compares [prefetchBatch]*pb.Compare
+		ops      [prefetchBatch]*pb.RequestOp
+		puts     [prefetchBatch]*pb.PutRequest
+		sum      byte
+	)
+	for i, p := range batch {
+		txns[i], sum = p.Command.Txn, sum+p.ID.Nonce[0]
+	}
+	for i, txn := range txns[:len(batch)] {
+		if len(txn.GetCompare()) > 0 {
+			compares[i] = txn.Compare[0]
+		}
+		if len(txn.GetSuccess()) > 0 {
+			ops[i] = txn.Success[0]
+		}
+	}
+	for i, op := range ops[:len(batch)] {
+		puts[i] = op.GetRequestPut()
+	}
+	for i, put := range puts[:len(batch)] {
+		for _, b := range [...][]byte{compares[i].GetKey(), put.GetKey()} {
+			if len(b) > 0 {
+				sum += b[0]
+			}
+		}
+	}
+	for _, put := range puts[:len(batch)] {
+		value := put.GetValue()
+		for at := 0; at < min(len(value), valueBytesMax); at += lineBytes {
+			sum += value[at]
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // txn adds the first keys that a transaction compares or puts. The cache would not hold those of many large ones.

@@ -28,7 +28,9 @@ type logItem struct {
 	size   int64    // the size of all records up to and including it
 }
 
-func (l *log) last() entry.Position { return l.position(l.base.Index + entry.Index(l.items.Len())) }
+func (l *log) last() entry.Position { return l.position(l.lastIndex()) }
+
+func (l *log) lastIndex() entry.Index { return l.base.Index + entry.Index(l.items.Len()) }
 
 func (l *log) item(index entry.Index) *logItem { return l.items.At(int(index - l.base.Index - 1)) }
 
@@ -59,10 +61,10 @@ func (l *log) size(index entry.Index) int64 {
 }
 
 // sizeAfter returns the size of the records in memory after index.
-func (l *log) sizeAfter(index entry.Index) int64 { return l.size(l.last().Index) - l.size(index) }
+func (l *log) sizeAfter(index entry.Index) int64 { return l.size(l.lastIndex()) - l.size(index) }
 
 // bytesAfter returns the bytes of the entries in memory after index.
-func (l *log) bytesAfter(index entry.Index) int64 { return l.offset(l.last().Index) - l.offset(index) }
+func (l *log) bytesAfter(index entry.Index) int64 { return l.offset(l.lastIndex()) - l.offset(index) }
 
 // fitting returns the last of the entries after index that fit in bytesMax. That is at least one, if there is one.
 func (l *log) fitting(index entry.Index, bytesMax int64) entry.Index {
@@ -124,11 +126,13 @@ func (l *log) dropAfter(index entry.Index) { l.items.Truncate(int(index - l.base
 
 // trimTo drops the oldest entries, none past limit, until the rest are within size.
 func (l *log) trimTo(size int64, limit entry.Index) {
-	for l.base.Index < limit && l.sizeAfter(l.base.Index) > size {
-		first := l.items.At(0)
-		l.base, l.baseOffset, l.baseSize = first.Position, first.offset, first.size
-		l.items.DropFront(1)
+	base := l.base.Index
+	for base < limit && l.sizeAfter(base) > size {
+		base++
 	}
+	dropped := int(base - l.base.Index)
+	l.base, l.baseOffset, l.baseSize = l.position(base), l.offset(base), l.size(base)
+	l.items.DropFront(dropped)
 }
 
 // accept makes the log pass through entries, the first of which must follow a

@@ -40,6 +40,7 @@ type Call struct {
 	sequence        uint64 // numbers the writes as they were submitted
 	serial          uint64 // of the last attempt, or 0
 	awaited         bool   // that attempt is among the sent
+	unlisted        bool   // it is the first, and its serial is in the id, so byID does not have it
 	parked          bool   // and it waits at the leader for a value, so it takes up no link
 	sentAt          protocol.MonoTime
 	arrivedAt       protocol.MonoTime
@@ -65,8 +66,8 @@ type forwarder struct {
 	forwardBytes   int64 // the limit on sentBytes at a follower
 	readsInFlight  int
 	answered       []*Call
-	finished       []*Call // see TakeFinished
-	byID           map[store.RequestID]*Call
+	finished       []*Call                   // see TakeFinished
+	byID           map[store.RequestID]*Call // but for the unlisted: see callWith
 
 	readsAt, urgentAt, writesAt protocol.MonoTime // when to try a busy leader again
 	sweepAt                     protocol.MonoTime
@@ -142,7 +143,7 @@ func (r *Replica) Cancel(c *Call) error {
 
 func (o *forwarder) drop(c *Call) {
 	o.abandonAttempt(c)
-	if c.proposal != nil && o.byID[c.proposal.ID] == c {
+	if c.proposal != nil && !c.unlisted && o.byID[c.proposal.ID] == c {
 		delete(o.byID, c.proposal.ID)
 	}
 	c.ended, c.proposal = true, nil
@@ -321,6 +322,7 @@ func (r *Replica) requeueSent(sentBy protocol.MonoTime) {
 
 func (o *forwarder) hold(c *Call) {
 	o.abandonAttempt(c)
+	o.list(c)
 	switch {
 	case c.ended:
 		o.drop(c)
@@ -377,10 +379,30 @@ func (r *Replica) identify(c *Call) {
 		}
 		binary.LittleEndian.PutUint64(id.Nonce[:8], uint64(r.Self.Incarnation))
 		binary.LittleEndian.PutUint64(id.Nonce[8:], c.serial)
-		id.Since = r.committed.Revision()
+		id.Since, c.unlisted = r.committed.Revision(), true
+		return
 	}
 	// Of two calls with one id, the earlier is answered when it is next repeated.
 	r.byID[*id] = c
+}
+
+// list keeps a call within callWith's reach, once its attempt is not among the sent.
+func (o *forwarder) list(c *Call) {
+	if c.unlisted && c.proposal != nil {
+		o.byID[c.proposal.ID], c.unlisted = c, false
+	}
+}
+
+// callWith returns the call that has an id, or nil. Most writes are sent once, under an id that
+// identify made, so most ids say by themselves whose they are.
+func (r *Replica) callWith(id store.RequestID) *Call {
+	if c := r.byID[id]; c != nil || binary.LittleEndian.Uint64(id.Nonce[:8]) != uint64(r.Self.Incarnation) {
+		return c
+	}
+	if c := r.sent[binary.LittleEndian.Uint64(id.Nonce[8:])]; c != nil && c.unlisted && c.proposal.ID == id {
+		return c
+	}
+	return nil
 }
 
 func (r *Replica) receiveReply(reply *Reply) {
@@ -410,6 +432,7 @@ func (r *Replica) receiveReply(reply *Reply) {
 		if renews(c.proposal) || r.hasPublished(c.waitsFor) {
 			r.finish(c)
 		} else {
+			r.list(c)
 			r.answered = append(r.answered, c)
 		}
 	}
@@ -421,11 +444,11 @@ func (r *Replica) hasPublished(index entry.Index) bool {
 
 // finishDecidedBy finishes the call, if it is this node's, that a committed entry decides.
 func (r *Replica) finishDecidedBy(e *entry.Entry) {
-	if len(r.byID) == 0 {
+	if len(r.byID)+len(r.sent) == 0 {
 		return
 	}
 	id, verdict, ok := store.DedupRecordOf(e)
-	if c := r.byID[id]; ok && c != nil {
+	if c := r.callWith(id); ok && c != nil {
 		r.growForwardLimit(c)
 		if c.ended {
 			r.drop(c)

@@ -1,6 +1,11 @@
 package replica
 
-import "github.com/cairn-kv/cairn/internal/format/entry"
+import (
+	"runtime"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
 
 const (
 	// prefetchWrites is how many of the writes that wait are looked up together.
@@ -18,13 +23,14 @@ func (r *Replica) nextWaiting(crowded bool) arrival {
 		if r.waiting.servesNewest(crowded) {
 			batch = items[len(items)-n:]
 		}
-		prefetcher := r.newest().Prefetcher()
+		proposals := make([]*store.Proposal, 0, prefetchWrites)
 		for i := range batch {
 			if a := &batch[i]; !a.prefetched {
-				a.prefetched = true
-				prefetcher.Proposal(a.Proposal)
+				a.prefetched, proposals = true, append(proposals, a.Proposal)
 			}
 		}
+		prefetcher := r.newest().Prefetcher()
+		prefetcher.Proposals(proposals)
 		prefetcher.Flush()
 	}
 	return r.waiting.pop(crowded)
@@ -40,4 +46,22 @@ func (r *Replica) prefetchEntries(entries []*entry.Entry) {
 		prefetcher.Entry(e)
 	}
 	prefetcher.Flush()
+}
+
+// prefetchStaged does the same for what publishing reads. It was staged a round trip ago, often on another core.
+func prefetchStaged(batch []staged) {
+	var sum int64
+	for i := range batch {
+		s := &batch[i]
+		sum += s.state.Revision() + s.record.Revision + int64(len(s.record.Effects)+len(s.record.Bytes()))
+	}
+	for i := range batch {
+		if record := &batch[i].record; len(record.Effects) > 0 && len(record.Previous) > 0 {
+			sum += int64(record.Effects[0]) + record.Changes[0].Lease
+			if previous := record.Previous[0]; previous != nil {
+				sum += int64(len(previous.Key)) + previous.Lease
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
 }
