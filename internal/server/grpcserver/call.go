@@ -61,9 +61,9 @@ type Call struct {
 	inboxSpace [1]*buffer
 	halfClosed bool
 	compressed bool  // its headers name an encoding
+	idle       bool  // RecvMsg waits, and for no message in particular
 	bodyLeft   int64 // of its content-length; negative if it has none
 	listener   Listener
-	idle       bool          // RecvMsg waits, and for no message in particular
 	refusal    error         // follows the inbox; whatever else arrives is dropped
 	credit     int           // what the client may still send
 	owed       int           // credit that has not been given back yet
