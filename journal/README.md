@@ -38,6 +38,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [176](176-a-node-that-half-works.md) A node that half works: probes while a client waits, and one check of freshness for all
 - [570](570-the-proxys-own-client.md) The proxy has a client of its own, which passes events on undecoded
 - [571](571-moving-before-the-takeover.md) Watches move before the takeover ends
+- [615](615-attacking-the-write-path.md) Attacking calls without goroutines, the key table, the hub and the proxy's client
 
 ## The bucket, the disk and the network
 
