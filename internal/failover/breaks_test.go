@@ -151,7 +151,7 @@ func TestEveryKindOfStreamIsExactThroughThousandsOfBreaks(t *testing.T) {
 		v3lockpb.Lock_Lock_FullMethodName:             {100, 15, 1500, locking},
 	} {
 		t.Run(method, func(t *testing.T) {
-			r := newRig(t, etcdapi.Options{ScratchDir: t.TempDir()})
+			r := newRig(t, etcdapi.Options{})
 			var breaks atomic.Int64
 			conn := r.dialThrough(func(socket net.Conn) net.Conn { return brittleConn{socket, c.odds} }, func(retried string) {
 				if retried == method {

@@ -141,7 +141,7 @@ func (m *member) writeLastCopy(ctx context.Context) (path string, err error) {
 	}
 	defer os.Remove(file.Name())
 	// The file is for `cairn import`, which jumps by itself, so a bucket in trouble is not asked for revisions.
-	err = etcdsnap.Write(ctx, state, state.Revision()+entry.JumpMin, m.history.Loader(ctx), m.DataDir, func(piece []byte, _ int64) error {
+	err = etcdsnap.Write(ctx, state, state.Revision()+entry.JumpMin, m.history.Loader(ctx), func(piece []byte, _ int64) error {
 		_, err := file.Write(piece)
 		return err
 	})

@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
-	"time"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -25,9 +25,6 @@ var minorVersion = version.Cluster(version.Version) + ".0"
 
 // emptyStoreBytes is added to the size that Status gives: clients take 0 for a fault.
 const emptyStoreBytes = 4096
-
-// snapshotDiskTimeout is how long the disk may take over one part of a snapshot, of up to 16 MiB.
-const snapshotDiskTimeout = 20 * time.Second
 
 type maintenanceService struct {
 	pb.UnsafeMaintenanceServer
@@ -157,15 +154,12 @@ func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenanc
 	if !s.snapshotting.TryLock() {
 		return status.Error(codes.ResourceExhausted, "cairn: this node is already saving a snapshot")
 	}
-	// On a disk that hangs, the work outlives the call. It keeps the lock, so that there is no second.
-	return watchDisk(snapshotDiskTimeout, func(inCall inCall) error {
-		defer s.snapshotting.Unlock()
-		for {
-			if again, err := s.sendSnapshot(stream, inCall); !again {
-				return err
-			}
+	defer s.snapshotting.Unlock()
+	for {
+		if again, err := s.sendSnapshot(stream); !again {
+			return err
 		}
-	})
+	}
 }
 
 // maySave judges the caller of a halted node by its remnant. What it has shown may have other users, or none.
@@ -177,80 +171,61 @@ func (s *Server) maySave(ctx context.Context, remnant *store.State) error {
 	return refusal.Err()
 }
 
-var errDiskHangs = status.Error(codes.Unavailable, "cairn: save a snapshot: this node's disk does not answer: ask another node")
-
-// An inCall has a step run by the goroutine of a call's handler, unless that has given up.
-type inCall func(step func() error) error
-
-// watchDisk runs work beside its caller, and gives it up once it has spent timeout between two
-// steps. So all that uses the call, or may wait for anything but the disk, must be in a step.
-func watchDisk(timeout time.Duration, work func(inCall) error) error {
-	steps, stepped, done, over := make(chan func() error), make(chan error), make(chan error, 1), make(chan struct{})
-	defer close(over)
-	go func() {
-		done <- work(func(step func() error) error {
-			select {
-			case steps <- step:
-				return <-stepped
-			case <-over:
-				return errDiskHangs
-			}
-		})
-	}()
-	for {
-		select {
-		case step := <-steps:
-			stepped <- step()
-		case err := <-done:
-			return err
-		case <-time.After(timeout):
-			return errDiskHangs
-		}
-	}
-}
-
-// sendSnapshot reads every value before it sends anything, so one that is overtaken can begin again.
-func (s *Server) sendSnapshot(stream pb.Maintenance_SnapshotServer, inCall inCall) (again bool, _ error) {
+// sendSnapshot fetches and pins every value before it sends anything, so one that is overtaken can begin again.
+func (s *Server) sendSnapshot(stream pb.Maintenance_SnapshotServer) (again bool, err error) {
 	ctx := stream.Context()
 	remnant, unshown := s.remnant()
 	state := s.history.Current()
-	err := inCall(func() (err error) {
-		if remnant == nil {
-			state, _, err = s.read(ctx, 0, s.backend.Cluster().ReadOnly, rootOnly)
-		} else {
-			err = s.maySave(ctx, remnant)
-		}
-		return err
-	})
+	if remnant == nil {
+		state, _, err = s.read(ctx, 0, s.backend.Cluster().ReadOnly, rootOnly)
+	} else {
+		err = s.maySave(ctx, remnant)
+	}
 	if err != nil {
 		return false, err
 	}
 	defer s.history.Pin(state)(state.Keys())
 	if remnant != nil {
-		if err := inCall(func() error { return s.backend.(Halter).CheckRemnant(ctx, remnant.Position()) }); err != nil {
+		if err := s.backend.(Halter).CheckRemnant(ctx, remnant.Position()); err != nil {
 			return false, status.Errorf(codes.FailedPrecondition, "cairn: %v", err)
 		}
 		state = remnant
 	}
 	revision := state.Revision() // a slow client must not keep the whole state alive
-	loader := loaderWith(unshown, s.history.Loader(ctx))
-	load := func(kvs []*entry.KeyValue) error { return inCall(func() error { return loader(kvs) }) }
 	fileRevision := revision + entry.JumpMin
 	if s.options.FileRevision != nil {
-		_ = inCall(func() error { // or the wait for the bucket would pass for a disk that hangs
-			fileRevision = s.options.FileRevision(ctx, revision, s.backend.Cluster().ReadOnly)
-			return nil
+		fileRevision = s.options.FileRevision(ctx, revision, s.backend.Cluster().ReadOnly)
+	}
+	var buffer []byte
+	load := loaderWith(unshown, func(kvs []*entry.KeyValue) error {
+		buffer = slices.Grow(buffer[:0], int(store.UnloadedBytes(kvs)))
+		return s.history.LoadInto(ctx, kvs, buffer)
+	})
+	begun := false
+	if err = s.cacheValuesOf(ctx, state, unshown); err == nil {
+		err = etcdsnap.Write(ctx, state, fileRevision, load, func(piece []byte, remaining int64) error {
+			begun = true
+			return stream.Send(&pb.SnapshotResponse{Header: s.header(revision), RemainingBytes: uint64(remaining), Blob: piece})
 		})
 	}
-	err = etcdsnap.Write(ctx, state, fileRevision, load, s.options.ScratchDir, func(piece []byte, remaining int64) error {
-		return inCall(func() error {
-			return cmp.Or(ctx.Err(), stream.Send(&pb.SnapshotResponse{Header: s.header(revision), RemainingBytes: uint64(remaining), Blob: piece}))
-		})
-	})
 	if err != nil {
-		return s.compactedDuringRead(revision, err), status.Errorf(codes.Internal, "cairn: save a snapshot: %v", err)
+		return !begun && s.compactedDuringRead(revision, err), status.Errorf(codes.Internal, "cairn: save a snapshot: %v", err)
 	}
 	return false, nil
+}
+
+// cacheValuesOf fetches the values of state that this node lacks, and that unshown did not write.
+func (s *Server) cacheValuesOf(ctx context.Context, state *store.State, unshown []entry.Record) error {
+	var unloaded []*entry.KeyValue
+	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool { // a State never fails
+		if kv.NeedsLoading() {
+			unloaded = append(unloaded, kv)
+		}
+		return true
+	})
+	return loaderWith(unshown, func(kvs []*entry.KeyValue) error {
+		return s.history.CacheValues(ctx, slices.DeleteFunc(kvs, func(kv *entry.KeyValue) bool { return !kv.NeedsLoading() }))
+	})(unloaded)
 }
 
 // loaderWith extends load to the values that records wrote.

@@ -43,7 +43,7 @@ func TestAHaltedNodeSavesTheWritesThatItHasNotShown(t *testing.T) {
 	shown := n.History.Current()
 	_, body := shown.Decide(store.Proposal{Command: store.Put(&pb.PutRequest{Key: []byte("k"), Value: large})}, entry.Stamp{})
 	n.state, n.record = shown.Apply(entry.Next(shown.Position(), 1, entry.Stamp{}, *body))
-	_, address := n.Serve(t, n, etcdapi.Options{ScratchDir: t.TempDir()})
+	_, address := n.Serve(t, n, etcdapi.Options{})
 	conn := must(grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials())))
 	defer conn.Close()
 
@@ -105,7 +105,7 @@ func TestAHaltedNodeGoesByTheUsersThatItHasNotShown(t *testing.T) {
 			shown := n.History.Current()
 			_, body := shown.Decide(store.Proposal{Command: store.Command{Kind: store.KindAuth, Auth: &c.unshown}, Caller: auth.Node}, entry.Stamp{})
 			n.state, n.record = shown.Apply(entry.Next(shown.Position(), 1, entry.Stamp{}, *body))
-			_, address := n.Serve(t, n, etcdapi.Options{ScratchDir: t.TempDir()})
+			_, address := n.Serve(t, n, etcdapi.Options{})
 			conn := dialFrom(t, 1, address)
 			save := func(user, password string) error {
 				ctx := t.Context()
@@ -140,7 +140,7 @@ func TestAStrangerKeepsNobodyFromSavingAHaltedNode(t *testing.T) {
 	n.state, n.record = shown.Apply(entry.Next(shown.Position(), 1, entry.Stamp{}, *body))
 	denied, saved := make(chan struct{}), make(chan struct{})
 	defer close(saved)
-	_, address := n.Serve(t, n, etcdapi.Options{ScratchDir: t.TempDir(), ObserveDenial: func(auth.Denial) { close(denied); <-saved }})
+	_, address := n.Serve(t, n, etcdapi.Options{ObserveDenial: func(auth.Denial) { close(denied); <-saved }})
 	conn := dialFrom(t, 1, address)
 	must(pb.NewMaintenanceClient(conn).Snapshot(t.Context(), &pb.SnapshotRequest{}))
 	<-denied

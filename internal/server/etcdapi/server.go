@@ -57,7 +57,6 @@ type Options struct {
 	WriteTimeout    time.Duration // after which a write is refused, or its outcome unknown
 	ReadTimeout     time.Duration // that a linearizable read waits for the leader
 	RenewalOverlap  time.Duration // after which a renewal of key leases no longer holds up the next
-	ScratchDir      string        // where a snapshot for etcd is built
 	TokenTTL        time.Duration // that a token lasts after its last use
 	Limits          quota.Limits
 	TLS             *tls.Config // nil for plain text
@@ -111,7 +110,7 @@ type Server struct {
 	signIns   signInLocks
 
 	resubmitting atomic.Int64 // see unnamedResubmitsMax
-	snapshotting sync.Mutex   // bounds ScratchDir to one copy of the store
+	snapshotting sync.Mutex   // bounds what slow clients of Snapshot hold to one copy of the keys
 
 	tasks sync.WaitGroup // goroutines that outlive the call that started them
 }

@@ -96,7 +96,7 @@ func TestAStreamOfThePresentThatHasSentNothingIsNotCalledCompacted(t *testing.T)
 		n.Put("a", strings.Repeat("o", 1000))
 		n.Bucket.Disturb(func() error { <-answer; return nil })
 		n.Restart()
-		f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{ScratchDir: t.TempDir()})
+		f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{})
 		ended := make(chan error, 1)
 		go func() { ended <- first(f) }()
 		for n.History.ValueStats().FromBucket == 0 {

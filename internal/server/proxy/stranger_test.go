@@ -44,7 +44,7 @@ func onNodeAndProxy(t *testing.T, e exposure, test func(*testing.T, exposedPort)
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
 			ca, node := certstest.NewCA(t), apitest.NewNode(t)
-			_, local := node.Serve(t, node, etcdapi.Options{ScratchDir: t.TempDir()})
+			_, local := node.Serve(t, node, etcdapi.Options{})
 			port := exposedPort{tls: ca.Client(), local: dial(t, clientv3.Config{Username: "root", Password: "secret"}, local)}
 			own := ca.Issue("server")
 			files := certs.Options{CertFile: own.CertFile, KeyFile: own.KeyFile}
@@ -63,7 +63,7 @@ func onNodeAndProxy(t *testing.T, e exposure, test func(*testing.T, exposedPort)
 				must(t, err)
 				l, err := net.Listen("tcp", "127.0.0.1:0")
 				must(t, err)
-				server := etcdapi.New(node, node.History, node.Hub, etcdapi.Options{TLS: config, AdmitStrangers: e.insecure, ScratchDir: t.TempDir()})
+				server := etcdapi.New(node, node.History, node.Hub, etcdapi.Options{TLS: config, AdmitStrangers: e.insecure})
 				port.address = l.Addr().String()
 				go func() { served <- server.Serve(apitest.Remote(l)) }()
 				context.AfterFunc(t.Context(), func() { server.Stop(t.Context()) })

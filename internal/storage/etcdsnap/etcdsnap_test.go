@@ -13,6 +13,8 @@ import (
 	"slices"
 	"testing"
 
+	"go.etcd.io/bbolt"
+
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -38,7 +40,6 @@ func sample(keys, valueBytes int) *store.State {
 }
 
 func save(t *testing.T, state *store.State) (file []byte) {
-	dir := t.TempDir()
 	// Write gets what a node has: a state without its large values.
 	var keys []*entry.KeyValue
 	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool {
@@ -53,10 +54,7 @@ func save(t *testing.T, state *store.State) (file []byte) {
 		}
 		return nil
 	}
-	if err := Write(t.Context(), must(store.Load(state.AppendMeta(nil), [][]*entry.KeyValue{keys})), state.Revision()+entry.JumpMin, load, dir, func(piece []byte, _ int64) error {
-		if named := must(os.ReadDir(dir)); len(named) > 0 {
-			t.Errorf("a crash would leave %v behind", named)
-		}
+	if err := Write(t.Context(), must(store.Load(state.AppendMeta(nil), [][]*entry.KeyValue{keys})), state.Revision()+entry.JumpMin, load, func(piece []byte, _ int64) error {
 		file = append(file, piece...)
 		return nil
 	}); err != nil {
@@ -83,10 +81,69 @@ func contents(s *store.State) []any {
 }
 
 func TestWhatIsWrittenIsReadBack(t *testing.T) {
-	for _, state := range []*store.State{sample(0, 0), sample(1000, 10), sample(40, commitBytes/16)} {
+	for _, state := range []*store.State{sample(0, 0), sample(1000, 10), sample(40, loadBytes/4)} {
 		if got := must(load(t, save(t, state), false)); !reflect.DeepEqual(contents(got), contents(state)) {
 			t.Errorf("a state of %d keys came back different, with %d", state.Keys(), got.Keys())
 		}
+	}
+}
+
+func TestBboltFindsNoFaultInAFileAndCanChangeIt(t *testing.T) {
+	sound := func(tx *bbolt.Tx) (err error) {
+		for fault := range tx.Check() {
+			err = errors.Join(err, fault)
+		}
+		return err
+	}
+	// The sizes leave every remainder for a last leaf, and make up to two levels of branches.
+	states := []*store.State{sample(30_000, 100), sample(251, 1300), sample(300, 4096), sample(5, 1<<20)}
+	for keys := range 12 {
+		states = append(states, sample(keys, 900), sample(3*122+keys, 1220))
+	}
+	for _, state := range states {
+		file := save(t, state)
+		if got := must(load(t, file, false)); !reflect.DeepEqual(contents(got), contents(state)) {
+			t.Errorf("a state of %d keys came back different, with %d", state.Keys(), got.Keys())
+		}
+		deleteTwoThirds := func(tx *bbolt.Tx) error {
+			b := tx.Bucket(keyBucket)
+			var keys [][]byte
+			must(0, b.ForEach(func(key, _ []byte) error { keys = append(keys, key); return nil }))
+			for i, key := range keys {
+				if b.Get(key) == nil {
+					t.Fatalf("of %d keys, the branches do not lead to %x", state.Keys(), key)
+				}
+				if i%3 != 0 || i > len(keys)-5 {
+					must(0, b.Delete(key))
+				}
+			}
+			return errors.Join(b.Put(revisionKey(1<<60, 0), nil), tx.Bucket([]byte("members")).Put([]byte("a"), nil))
+		}
+		edited(t, file, sound, deleteTwoThirds, sound)
+	}
+}
+
+func TestAFileIsSentAsItsValuesAreLoaded(t *testing.T) {
+	var loaded, sent int
+	var left int64 = -1
+	load := func(kvs []*entry.KeyValue) error {
+		if loaded-sent > loadBytes {
+			t.Errorf("%d bytes are loaded and only %d sent", loaded, sent)
+		}
+		for _, kv := range kvs {
+			loaded += kv.Value.Len()
+		}
+		return nil
+	}
+	must(0, Write(t.Context(), sample(2000, 10_000), entry.JumpMin, load, func(piece []byte, remaining int64) error {
+		if left > 0 && remaining != left-int64(len(piece)) || left == 0 && len(piece) != sha256.Size {
+			t.Errorf("%d bytes were left, and %d after a piece of %d", left, remaining, len(piece))
+		}
+		sent, left = sent+len(piece), remaining
+		return nil
+	}))
+	if left != 0 || sent < loaded || sent > loaded*8/7 {
+		t.Errorf("%d bytes of values made a file of %d, with %d left", loaded, sent, left)
 	}
 }
 
@@ -120,7 +177,7 @@ func TestADamagedFileIsRefused(t *testing.T) {
 func TestWritingStopsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if err := Write(ctx, sample(10, 10), entry.JumpMin, func([]*entry.KeyValue) error { return nil }, t.TempDir(), nil); !errors.Is(err, context.Canceled) {
+	if err := Write(ctx, sample(10, 10), entry.JumpMin, func([]*entry.KeyValue) error { return nil }, nil); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -41,7 +41,11 @@ const (
 )
 
 func revisionKey(revision int64, place int) []byte {
-	b := binary.BigEndian.AppendUint64(make([]byte, 0, revisionKeyBytes), uint64(revision))
+	return appendRevisionKey(make([]byte, 0, revisionKeyBytes), revision, place)
+}
+
+func appendRevisionKey(b []byte, revision int64, place int) []byte {
+	b = binary.BigEndian.AppendUint64(b, uint64(revision))
 	return binary.BigEndian.AppendUint64(append(b, '_'), uint64(place))
 }
 

@@ -65,30 +65,25 @@ func readNamed[T any](b *bbolt.Bucket, items map[string]*T) error {
 	})
 }
 
-// putPolicy leaves out the Salt, for which etcd has no place.
-func putPolicy(tx *bbolt.Tx, policy *auth.Policy) error {
-	settings, err := tx.CreateBucket(authBucket)
-	if err != nil {
-		return err
-	}
+// addPolicy leaves out the Salt, for which etcd has no place.
+func addPolicy(buckets map[string]items, policy *auth.Policy) error {
 	e := policy.Whole()
-	return errors.Join(
-		settings.Put(authEnabledKey, codec.AppendBool(nil, policy.Enabled())),
-		settings.Put(authRevisionKey, binary.BigEndian.AppendUint64(nil, e.Revision)),
-		putNamed(tx, usersBucket, e.Users),
-		putNamed(tx, rolesBucket, e.Roles))
+	buckets[string(authBucket)] = list{
+		{authEnabledKey, codec.AppendBool(nil, policy.Enabled())},
+		{authRevisionKey, binary.BigEndian.AppendUint64(nil, e.Revision)},
+	}
+	return errors.Join(addNamed(buckets, usersBucket, e.Users), addNamed(buckets, rolesBucket, e.Roles))
 }
 
-func putNamed[T proto.Message](tx *bbolt.Tx, bucket []byte, items map[string]T) error {
-	b, err := tx.CreateBucket(bucket)
-	if err != nil {
-		return err
-	}
-	for _, name := range slices.Sorted(maps.Keys(items)) {
-		value, err := proto.Marshal(items[name])
-		if err := errors.Join(err, b.Put([]byte(name), value)); err != nil {
+func addNamed[T proto.Message](buckets map[string]items, bucket []byte, named map[string]T) error {
+	var all list
+	for _, name := range slices.Sorted(maps.Keys(named)) {
+		value, err := proto.Marshal(named[name])
+		if err != nil {
 			return err
 		}
+		all = append(all, item{[]byte(name), value})
 	}
+	buckets[string(bucket)] = all
 	return nil
 }

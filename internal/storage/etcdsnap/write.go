@@ -1,152 +1,155 @@
 package etcdsnap
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
-	"io"
-	"os"
+	"encoding/binary"
+	"maps"
 	"slices"
-
-	"go.etcd.io/bbolt"
-	"google.golang.org/protobuf/proto"
+	"sync"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/kvwire"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 )
 
 const (
-	// commitBytes bounds the keys and values that wait in memory for bbolt to write them.
-	commitBytes = 16 << 20
+	// loadBytes is about how much of the keys and values is loaded at a time.
+	loadBytes = 4 << 20
 	// pieceBytes is the size of the pieces in which a file is sent.
-	pieceBytes = 1 << 20
+	pieceBytes = 256 << 10
 )
 
 // Write sends a snapshot of state piece by piece, each with the bytes of database
 // that remain after it. As with etcd, the hash is a last piece of its own.
+// The database names no storage version, which etcd reads as 3.5.
 //
-// The database is first built in dir, in a file that has no name and so cannot
-// be left behind. It names no storage version, which etcd reads as 3.5.
+// A piece is valid until send returns, and load may use the memory of its last values again.
+// While it waits for send, Write holds the versions that it has yet to send, and no more of state.
 //
 // The cluster goes on after the snapshot, if only to end key leases, and etcd must not use
 // those revisions again. So the file is at the given revision, with all before it compacted.
-func Write(ctx context.Context, state *store.State, revision int64, load store.Loader, dir string, send func(piece []byte, remaining int64) error) error {
-	f, err := os.CreateTemp(dir, "snapshot-")
+func Write(ctx context.Context, state *store.State, revision int64, load store.Loader, send func(piece []byte, remaining int64) error) error {
+	nodes, err := layOut(state, revision, load)
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	db, err := bbolt.Open(f.Name(), 0, &bbolt.Options{NoSync: true, NoGrowSync: true})
-	unlinkErr := os.Remove(f.Name())
-	if err != nil {
-		return err
-	}
-	remaining, err := build(ctx, db, state, revision, load)
-	if err := errors.Join(err, unlinkErr, db.Close()); err != nil {
-		return err
-	}
-	// Pages that bbolt reserved and never used may lie beyond the file's end.
-	if err := f.Truncate(remaining); err != nil {
-		return err
-	}
-
-	hash := sha256.New()
-	for remaining > 0 {
-		piece := make([]byte, min(pieceBytes, remaining))
-		if _, err := io.ReadFull(f, piece); err != nil {
+	hash, remaining := sha256.New(), int64(nodes.pages())*int64(pageBytes)
+	// One piece is hashed while it is sent, and the next is made.
+	var hashing sync.WaitGroup
+	defer hashing.Wait()
+	var spare []byte
+	b := nodes.appendStart(nil)
+	for i := range nodes {
+		if b, err = nodes.appendNode(b, &nodes[i]); err != nil {
 			return err
 		}
-		hash.Write(piece)
-		remaining -= int64(len(piece))
-		if err := send(piece, remaining); err != nil {
-			return err
+		if len(b) < pieceBytes && i < len(nodes)-1 {
+			continue
 		}
+		made := b
+		hashing.Wait()
+		hashing.Go(func() { hash.Write(made) })
+		for piece := range slices.Chunk(made, 2*pieceBytes) { // large values make large nodes
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			remaining -= int64(len(piece))
+			if err := send(piece, remaining); err != nil {
+				return err
+			}
+		}
+		b, spare = spare[:0], made
 	}
+	hashing.Wait()
 	return send(hash.Sum(nil), 0)
 }
 
-// build fills an empty database, and returns its size.
-func build(ctx context.Context, db *bbolt.DB, state *store.State, revision int64, load store.Loader) (size int64, err error) {
-	keys := make([]*entry.KeyValue, 0, state.Keys()+1)
-	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool { // a State never fails
-		keys = append(keys, kv)
-		return true
-	})
-	slices.SortFunc(keys, func(a, b *entry.KeyValue) int {
-		return cmp.Or(cmp.Compare(a.ModRevision, b.ModRevision), bytes.Compare(a.Key, b.Key))
-	})
+func layOut(state *store.State, revision int64, load store.Loader) (layout, error) {
+	var leases, marks list
+	for _, l := range slices.SortedFunc(state.Leases(), func(a, b store.Lease) int { return cmp.Compare(uint64(a.ID), uint64(b.ID)) }) {
+		key, value := encodeLease(l)
+		leases = append(leases, item{key, value})
+	}
+	for _, mark := range slices.SortedFunc(slices.Values(compactionMarks), slices.Compare) {
+		marks = append(marks, item{mark, revisionKey(revision, 0)})
+	}
+	buckets := map[string]items{
+		string(keyBucket): newVersions(state, revision, load), string(leaseBucket): leases, string(metaBucket): marks,
+		// etcdutl expects the buckets of the membership, which it replaces.
+		"cluster": list{}, "members": list{}, "members_removed": list{},
+	}
+	if err := addPolicy(buckets, state.Policy()); err != nil {
+		return nil, err
+	}
+	var nodes layout
+	var roots list
+	for _, name := range slices.Sorted(maps.Keys(buckets)) {
+		root := make([]byte, bucketHeaderBytes)
+		binary.LittleEndian.PutUint64(root, nodes.addTree(buckets[name], 0))
+		roots = append(roots, item{[]byte(name), root})
+	}
+	nodes.addTree(roots, bucketFlag)
+	return nodes, nil
+}
 
-	err = db.Update(func(tx *bbolt.Tx) error { return putAllButKeys(tx, state, revision) })
+// versions are the items of the bucket of keys.
+type versions struct {
+	all  []version // oldest first
+	load store.Loader
+	// loaded are those from the next to be appended on. They lie in batch.
+	loaded, batch []*entry.KeyValue
+}
+
+type version struct {
+	kv       *entry.KeyValue // nil once it is loaded
+	revision int64
+	place    uint32 // within that revision
+	bytes    uint32
+}
+
+func newVersions(state *store.State, revision int64, load store.Loader) *versions {
+	all := make([]version, 0, state.Keys()+1)
+	add := func(kv *entry.KeyValue) bool {
+		all = append(all, version{kv, kv.ModRevision, uint32(len(all)), uint32(kvwire.Size(kv))})
+		return true
+	}
+	_ = state.Ascend(entry.KeyRange{}, add) // a State never fails
+	slices.SortFunc(all, func(a, b version) int {
+		if a.revision != b.revision {
+			return cmp.Compare(a.revision, b.revision)
+		}
+		return cmp.Compare(a.place, b.place) // so far, among all keys
+	})
 	// etcdutl takes the newest version's revision for the store's, and would bump too
 	// little. So it is given a version with no key, such as it makes itself.
-	keys = append(keys, &entry.KeyValue{ModRevision: revision})
-	w := keyWriter{keys: keys, load: load}
-	for err == nil && len(w.keys) > 0 {
-		err = errors.Join(ctx.Err(), db.Update(w.putSome))
+	add(&entry.KeyValue{ModRevision: revision})
+	for i := range all {
+		if all[i].place = 0; i > 0 && all[i].revision == all[i-1].revision {
+			all[i].place = all[i-1].place + 1
+		}
 	}
-	if err != nil {
-		return 0, err
-	}
-	err = db.View(func(tx *bbolt.Tx) error {
-		size = tx.Size()
-		return nil
-	})
-	return size, err
+	return &versions{all: all, load: load}
 }
 
-func putAllButKeys(tx *bbolt.Tx, state *store.State, compacted int64) error {
-	// etcdutl expects the buckets of the membership, which it replaces.
-	for _, name := range [][]byte{keyBucket, leaseBucket, metaBucket, []byte("cluster"), []byte("members"), []byte("members_removed")} {
-		if _, err := tx.CreateBucket(name); err != nil {
-			return err
-		}
-	}
-	for _, mark := range compactionMarks {
-		if err := tx.Bucket(metaBucket).Put(mark, revisionKey(compacted, 0)); err != nil {
-			return err
-		}
-	}
-	// In any other order, one transaction's puts take quadratic time.
-	for _, l := range slices.SortedFunc(state.Leases(), func(a, b store.Lease) int { return cmp.Compare(uint64(a.ID), uint64(b.ID)) }) {
-		if err := tx.Bucket(leaseBucket).Put(encodeLease(l)); err != nil {
-			return err
-		}
-	}
-	return putPolicy(tx, state.Policy())
-}
+func (v *versions) len() int              { return len(v.all) }
+func (v *versions) size(i int) (int, int) { return revisionKeyBytes, int(v.all[i].bytes) }
+func (v *versions) key(i int) []byte      { return revisionKey(v.all[i].revision, int(v.all[i].place)) }
 
-type keyWriter struct {
-	keys     []*entry.KeyValue // still to write, oldest first
-	load     store.Loader
-	revision int64 // of the last one written
-	place    int   // within that revision
-}
-
-func (w *keyWriter) putSome(tx *bbolt.Tx) error {
-	b := tx.Bucket(keyBucket)
-	b.FillPercent = 1 // nothing will be inserted between them
-	n := 0
-	for bytes := 0; n < len(w.keys) && bytes < commitBytes; n++ {
-		bytes += revisionKeyBytes + len(w.keys[n].Key) + w.keys[n].Value.Len()
-	}
-	some := slices.Clone(w.keys[:n])
-	if err := w.load(some); err != nil {
-		return err
-	}
-	w.keys = w.keys[n:]
-	for _, kv := range some {
-		if w.place++; kv.ModRevision != w.revision {
-			w.revision, w.place = kv.ModRevision, 0
+func (v *versions) append(b []byte, i int) ([]byte, error) {
+	if len(v.loaded) == 0 {
+		v.batch = v.batch[:0]
+		for j, bytes := i, 0; j < len(v.all) && bytes < loadBytes; j++ {
+			v.batch, bytes = append(v.batch, v.all[j].kv), bytes+int(v.all[j].bytes)
+			v.all[j].kv = nil
 		}
-		value, err := proto.Marshal(store.Message(kv))
-		if err != nil {
-			return err
+		if err := v.load(v.batch); err != nil {
+			return b, err
 		}
-		if err := b.Put(revisionKey(w.revision, w.place), value); err != nil {
-			return err
-		}
+		v.loaded = v.batch
 	}
-	return nil
+	b = kvwire.Append(appendRevisionKey(b, v.all[i].revision, int(v.all[i].place)), v.loaded[0])
+	v.loaded = v.loaded[1:]
+	return b, nil
 }
