@@ -224,7 +224,7 @@ func (s *Server) cacheValuesOf(ctx context.Context, state *store.State, unshown 
 		return true
 	})
 	return loaderWith(unshown, func(kvs []*entry.KeyValue) error {
-		return s.history.CacheValues(ctx, slices.DeleteFunc(kvs, func(kv *entry.KeyValue) bool { return !kv.NeedsLoading() }))
+		return s.history.AwaitValues(ctx, slices.DeleteFunc(kvs, func(kv *entry.KeyValue) bool { return !kv.NeedsLoading() }))
 	})(unloaded)
 }
 

@@ -3,19 +3,24 @@ package etcdapi_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"runtime"
 	"strings"
 	"sync"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
+	"github.com/cairn-kv/cairn/internal/storage/values"
 )
 
 // npm's client repeats any call that is Unavailable, and has no ids.
@@ -75,6 +80,37 @@ func TestAReadOfThePresentIsNotCalledCompactedBecauseItsValueWentMeanwhile(t *te
 		if reading.Wait(); err != nil || string(response.Kvs[0].Value) != "new" {
 			t.Errorf("%s: %v, %v", name, response, err)
 		}
+	}
+}
+
+func TestASnapshotThatHasBegunOutlivesACompaction(t *testing.T) {
+	const keys, valueBytes = 100, 256 << 10 // far more than is loaded or sent ahead of the client
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1, Values: values.Options{MemoryBytes: 128 << 20}})
+	putAll := func(letter string) {
+		for k := range keys {
+			n.Put(fmt.Sprint(k), strings.Repeat(letter, valueBytes))
+		}
+		n.Flush()
+	}
+	putAll("o")
+	n.Restart() // so that the values are in the bucket alone
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{})
+	conn := must(grpc.NewClient(f.address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10)))
+	defer conn.Close()
+	stream := must(pb.NewMaintenanceClient(conn).Snapshot(t.Context(), new(pb.SnapshotRequest)))
+	file := must(stream.Recv()).Blob
+	putAll("n")
+	n.Compact(n.Put("b", ""))
+	n.Expire(n.Revision())
+	for {
+		r, err := stream.Recv()
+		if err == io.EOF {
+			break
+		}
+		file = append(file, must(r, err).Blob...)
+	}
+	if old := strings.Count(string(file), strings.Repeat("o", valueBytes)); old != keys {
+		t.Errorf("the file has %d of the %d values", old, keys)
 	}
 }
 
