@@ -8,12 +8,13 @@ A reader who wrote none of [520](520-updates-off-the-tree.md) to [570](570-the-p
 |---|---|
 | `TestCallsThatAreGivenUpAtAnyMomentTellTheTruthAndLeaveNothingHeld`: deadlines from 1 µs, cancellations and closed connections, at three real nodes and a proxy, while leaders are paused and stopped | With the race detector and four rounds of faults: 163,255 writes, of which 23,599 were confirmed, 8 refused, and 19,952 applied though given up. Each was applied once at most, and watched in order. No read was stale, and no node held anything afterwards. It catches a request that is decoded without being copied. |
 | 600 writes with ids at f87f8f7, repeated after an upgrade: once after a kill of all nodes, and once from the bucket alone | Each repeat got its first revision, and none was applied. No test of the suite does this. |
+| Twelve users lose their password, their account or their role amid puts, reads and renewals, at three real nodes and a proxy | No call that began afterwards was served. This was a test for one use. |
 | `FuzzHeadersDecodeAsTheFramerWould`, 320,000 inputs | One harmless difference: after a bad pseudo-header ours skips the strings that no table keeps, so it may end the stream where the framer ends the connection. |
 | `FuzzATransactionDecodesAsProtobufWould` and `FuzzFrames`, 700,000 and 530,000 inputs | Nothing. |
 | All of internal/failover's tests that use the rig's own connection, over a `Channel` in place of gRPC's client | All passed. |
 | The hub's random tests, six times with the race detector | All passed. |
 
-Users, certificates, memory under a held state and clients that never read were attacked only by reading.
+Certificates, overload, memory under a held state and clients that never read were attacked only by reading.
 
 ## Noticed, and left
 
