@@ -3,6 +3,11 @@ package sim
 import (
 	"testing"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/replication/replica"
 )
 
 // These stories take more steps in the right order than seeds come upon often.
@@ -214,5 +219,23 @@ func TestALeaderThatWakesAfterReleasingItsLeaseDoesNotPutTheHeadAgain(t *testing
 		leader.process.resume()
 		w.runFor(second)
 		heal()
+	})
+}
+
+// A follower may send it in the moment before it learns that the leader has restarted.
+func TestAWriteForTheLastProcessReachesANodeThatHasNoStateYet(t *testing.T) {
+	tell(t, usualPlan(3, 3), func(w *world) {
+		n, from, epoch := w.holder(), w.follower().process.self, w.head.Epoch
+		n.kill()
+		n.start()
+		p := n.process
+		for p.replica == nil {
+			w.runFor(ms)
+		}
+		w.expect(p.replica.Committed() == nil, "it has not yet restored")
+		put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: keyName(0)}}}
+		proposal := &store.Proposal{Command: store.Command{Kind: store.KindTxn, Txn: &pb.TxnRequest{Success: []*pb.RequestOp{put}}}}
+		p.do(fromClient, func() { p.replica.Receive(from, &replica.Request{Epoch: epoch, Proposal: proposal}) })
+		w.awaitService(ages, w.nodes...)
 	})
 }

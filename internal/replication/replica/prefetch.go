@@ -16,8 +16,9 @@ const (
 
 // nextWaiting takes the next write from the line. Unless an earlier one has done so,
 // it first has the keys of those at its end of the line brought into the cache.
+// A node that has just started has no state, yet may get writes that were meant for its last process.
 func (r *Replica) nextWaiting(crowded bool) arrival {
-	if items := r.waiting.items; !r.waiting.peek(crowded).prefetched {
+	if items := r.waiting.items; r.newest() != nil && !r.waiting.peek(crowded).prefetched {
 		n := min(len(items), prefetchWrites)
 		batch := items[:n]
 		if r.waiting.servesNewest(crowded) {
