@@ -55,9 +55,7 @@ func BenchmarkSwap(b *testing.B) {
 						if role == "leader" {
 							prefetcher.Proposals(proposals[i : i+prefetchBatch])
 						} else {
-							for _, e := range entries[i : i+prefetchBatch] {
-								prefetcher.Entry(e)
-							}
+							prefetcher.Entries(entries[i : i+prefetchBatch])
 						}
 						prefetcher.Flush()
 					}

@@ -41,7 +41,6 @@ func (f *Prefetcher) Proposals(proposals []*Proposal) {
 
 // warmRequests reads the first compare and put of each proposal, a level at a time. Another core decoded them.
 func warmRequests(batch []*Proposal) {
-	const lineBytes, valueBytesMax = 64, 1 << 10
 	var (
 		txns     [prefetchBatch]*pb.TxnRequest
 		compares [prefetchBatch]*pb.Compare
@@ -71,12 +70,19 @@ func warmRequests(batch []*Proposal) {
 		}
 	}
 	for _, put := range puts[:len(batch)] {
-		value := put.GetValue()
-		for at := 0; at < min(len(value), valueBytesMax); at += lineBytes {
-			sum += value[at]
-		}
+		sum += warmBytes(put.GetValue())
 	}
 	runtime.KeepAlive(sum)
+}
+
+// warmBytes reads the first cache lines of b. The processor finds the rest of a long one by itself.
+func warmBytes(b []byte) (sum byte) {
+	const lineBytes, bytesMax = 64, 1 << 10
+	b = b[:min(len(b), bytesMax)]
+	for at := 0; at < len(b); at += lineBytes {
+		sum += b[at] + b[min(at+lineBytes, len(b))-1] // b need not start where a line does
+	}
+	return sum
 }
 
 // txn adds the first keys that a transaction compares or puts. The cache would not hold those of many large ones.
@@ -95,8 +101,25 @@ func (f *Prefetcher) txn(txn *pb.TxnRequest) {
 // prefetchTxnKeysMax is etcd's usual limit on a transaction's operations.
 const prefetchTxnKeysMax = 128
 
-// Entry adds what applying e will need.
-func (f *Prefetcher) Entry(e *entry.Entry) {
+// Entries adds what applying them will need.
+func (f *Prefetcher) Entries(entries []*entry.Entry) {
+	var sum byte
+	for _, e := range entries {
+		sum += byte(len(e.Bytes()) + len(e.Effects))
+		if len(e.Changes) > 0 {
+			sum += byte(len(e.Changes[0].Key)) + byte(e.Changes[0].Lease)
+		}
+	}
+	for _, e := range entries {
+		sum += warmBytes(e.Bytes())
+	}
+	runtime.KeepAlive(sum)
+	for _, e := range entries {
+		f.entry(e)
+	}
+}
+
+func (f *Prefetcher) entry(e *entry.Entry) {
 	if len(e.Effects) > len(RequestID{}.Nonce) && e.Effects[0] == tagReceipt {
 		f.nonce([16]byte(e.Effects[1:]))
 	}
@@ -110,17 +133,19 @@ func (f *Prefetcher) key(key []byte) {
 	if f.nKeys > 0 && f.keys[f.nKeys-1] == hash {
 		return
 	}
-	f.keys[f.nKeys] = hash
-	if f.nKeys++; f.nKeys == prefetchBatch {
+	if f.nKeys == prefetchBatch {
 		f.Flush()
 	}
+	f.keys[f.nKeys] = hash
+	f.nKeys++
 }
 
 func (f *Prefetcher) nonce(nonce [16]byte) {
-	f.nonces[f.nIDs] = hashNonce(nonce)
-	if f.nIDs++; f.nIDs == prefetchBatch {
+	if f.nIDs == prefetchBatch {
 		f.Flush()
 	}
+	f.nonces[f.nIDs] = hashNonce(nonce)
+	f.nIDs++
 }
 
 // Flush reads what has been added. No loop branches on what it reads itself, which would make it wait.

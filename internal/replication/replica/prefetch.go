@@ -7,12 +7,8 @@ import (
 	"github.com/cairn-kv/cairn/internal/kv/store"
 )
 
-const (
-	// prefetchWrites is how many of the writes that wait are looked up together.
-	prefetchWrites = 32
-	// prefetchEntriesMax is about as many entries' keys as a processor's own cache has room for.
-	prefetchEntriesMax = 1024
-)
+// prefetchWrites is how many writes are looked up together.
+const prefetchWrites = 32
 
 // nextWaiting takes the next write from the line. Unless an earlier one has done so,
 // it first has the keys of those at its end of the line brought into the cache.
@@ -37,15 +33,17 @@ func (r *Replica) nextWaiting(crowded bool) arrival {
 	return r.waiting.pop(crowded)
 }
 
-// prefetchEntries does the same for entries that have come from the leader.
-func (r *Replica) prefetchEntries(entries []*entry.Entry) {
-	if len(entries) == 0 || r.newest() == nil {
+// prefetchArriving does the same for e, which is about to be staged, and for the entries that came behind it.
+// A whole message's worth would push its own first out of the cache.
+func (r *Replica) prefetchArriving(e *entry.Entry) {
+	if len(r.arriving) == 0 || e.Index < r.arriving[0].Index {
 		return
 	}
+	rest := r.arriving[min(e.Index-r.arriving[0].Index, entry.Index(len(r.arriving))):]
+	n := min(len(rest), prefetchWrites)
+	r.arriving = rest[n:]
 	prefetcher := r.newest().Prefetcher()
-	for _, e := range entries[:min(len(entries), prefetchEntriesMax)] {
-		prefetcher.Entry(e)
-	}
+	prefetcher.Entries(rest[:n])
 	prefetcher.Flush()
 }
 
