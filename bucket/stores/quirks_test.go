@@ -109,12 +109,18 @@ func TestAnObjectIsMissingOnlyIfAListingAgrees(t *testing.T) {
 }
 
 func TestPutsSettleOnTheCheapestChecksumThatTheStoreTests(t *testing.T) {
-	for want, all := range map[string][]emulator.Quirks{
-		"crc": {{}, {Directory: true}, {Quotes: emulator.QuotesRequired}},
-		"md5": {{Checksums: emulator.ChecksumsOld}, {Checksums: emulator.ChecksumsMD5Only}},
+	for _, c := range []struct {
+		quirks       emulator.Quirks
+		small, large string // only a large put tries whether the store tests a CRC
+	}{
+		{emulator.Quirks{}, "md5crc", "crc"},
+		{emulator.Quirks{Directory: true}, "crc", "crc"},
+		{emulator.Quirks{Quotes: emulator.QuotesRequired}, "md5crc", "crc"},
+		{emulator.Quirks{Checksums: emulator.ChecksumsOld}, "md5", "md5"},
+		{emulator.Quirks{Checksums: emulator.ChecksumsMD5Only}, "md5", "md5"},
 	} {
-		for _, quirks := range all {
-			e, _ := quirky(t, quirks)
+		for size, want := range map[int]string{100: c.small, 1 << 20: c.large} {
+			e, _ := quirky(t, c.quirks)
 			var sent atomic.Value
 			var puts atomic.Int32
 			proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(e.Endpoint)))
@@ -124,7 +130,7 @@ func TestPutsSettleOnTheCheapestChecksumThatTheStoreTests(t *testing.T) {
 				proxy.ServeHTTP(w, r)
 			}))
 			defer front.Close()
-			ctx, data := t.Context(), make([]byte, 1<<20)
+			ctx, data := t.Context(), make([]byte, size)
 			b := must(stores.Open(ctx, "s3://cairn?endpoint="+front.URL))
 			_, err := b.Put(remote.WithGarbling(ctx, 50), "x", data, always)
 			wantError(t, err, nil, "BadDigest")
@@ -133,7 +139,7 @@ func TestPutsSettleOnTheCheapestChecksumThatTheStoreTests(t *testing.T) {
 			_, err = b.Put(remote.WithGarbling(ctx, 50), "x", data, bucket.Condition{ETag: etag})
 			wantError(t, err, nil, "BadDigest")
 			if sent.Load() != want || puts.Load() != 1 {
-				t.Errorf("%+v: a put took %d requests, with %q; want one with %q", quirks, puts.Load(), sent.Load(), want)
+				t.Errorf("%+v: a put of %d bytes took %d requests, with %q; want one with %q", c.quirks, size, puts.Load(), sent.Load(), want)
 			}
 		}
 	}
