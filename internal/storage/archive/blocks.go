@@ -23,8 +23,8 @@ import (
 
 const (
 	// smallBlock is what a restore gets, since most are drills. It also exceeds the writes that a
-	// recovery can have lost, which the leader's backlog bounds: this many would weigh 5 TB.
-	smallBlock = 10_000_000_000
+	// recovery can have lost, which the leader's backlog bounds: this many would weigh over 5 TB.
+	smallBlock = 9_000_000_000 + blockReserve
 	// largeBlock is what the first of a family gets.
 	largeBlock = entry.JumpMin
 	// blockMax lasts 19 months at 200,000 writes a second.

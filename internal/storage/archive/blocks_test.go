@@ -262,3 +262,14 @@ func TestWhatIsLeftOfABlockLastsThroughTheLongestOutageOfTheBusiestCluster(t *te
 		}
 	}
 }
+
+// docs/guide/guarantees.md gives this figure, in the exception to promise 23.
+func TestARestoreKeepsItsHistoryForNineBillionWrites(t *testing.T) {
+	source := newTestFamily(t).found(1)
+	r := source.restore()
+	source.restore() // so that r cannot extend its block
+	first := r.used
+	if r.write(9e9 - 1); r.used != first {
+		t.Errorf("it jumped after %d writes", first.End-first.Start)
+	}
+}
