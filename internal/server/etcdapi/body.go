@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
@@ -275,8 +276,10 @@ func (c jsonCodec) decode(b *gatewayBody, messages *json.Decoder, v any) error {
 	if err := messages.Decode(&message); err != nil {
 		return err
 	}
+	// c.Unmarshal would look for the end of the message once more, which takes longer than to parse it.
+	unmarshal := func() error { return c.UnmarshalOptions.Unmarshal(message, v.(proto.Message)) }
 	if len(message) < grpcserver.QueuedBytesMin {
-		return c.Unmarshal(message, v)
+		return unmarshal()
 	}
-	return b.account.Do(b.ctx, quota.Decoding, 1, func() error { return c.Unmarshal(message, v) })
+	return b.account.Do(b.ctx, quota.Decoding, 1, unmarshal)
 }
