@@ -184,14 +184,20 @@ func (s *Server) sendSnapshot(stream pb.Maintenance_SnapshotServer) (again bool,
 	if err != nil {
 		return false, err
 	}
-	defer s.history.Pin(state)(state.Keys())
-	if remnant != nil {
+	revision, keys := state.Revision(), state.Keys() // a slow client must not keep the whole state alive
+	if remnant == nil {
+		release, err := s.history.PinFetched(ctx, state)
+		if err != nil {
+			return s.compactedDuringRead(revision, err), snapshotError(err)
+		}
+		defer release(keys)
+	} else {
+		defer s.history.Pin(state)(keys)
 		if err := s.backend.(Halter).CheckRemnant(ctx, remnant.Position()); err != nil {
 			return false, status.Errorf(codes.FailedPrecondition, "cairn: %v", err)
 		}
-		state = remnant
+		state, revision = remnant, remnant.Revision()
 	}
-	revision := state.Revision() // a slow client must not keep the whole state alive
 	fileRevision := revision + entry.JumpMin
 	if s.options.FileRevision != nil {
 		fileRevision = s.options.FileRevision(ctx, revision, s.backend.Cluster().ReadOnly)
@@ -202,30 +208,18 @@ func (s *Server) sendSnapshot(stream pb.Maintenance_SnapshotServer) (again bool,
 		return s.history.LoadInto(ctx, kvs, buffer)
 	})
 	begun := false
-	if err = s.cacheValuesOf(ctx, state, unshown); err == nil {
-		err = etcdsnap.Write(ctx, state, fileRevision, load, func(piece []byte, remaining int64) error {
-			begun = true
-			return stream.Send(&pb.SnapshotResponse{Header: s.header(revision), RemainingBytes: uint64(remaining), Blob: piece})
-		})
-	}
+	err = etcdsnap.Write(ctx, state, fileRevision, load, func(piece []byte, remaining int64) error {
+		begun = true
+		return stream.Send(&pb.SnapshotResponse{Header: s.header(revision), RemainingBytes: uint64(remaining), Blob: piece})
+	})
 	if err != nil {
-		return !begun && s.compactedDuringRead(revision, err), status.Errorf(codes.Internal, "cairn: save a snapshot: %v", err)
+		return !begun && s.compactedDuringRead(revision, err), snapshotError(err)
 	}
 	return false, nil
 }
 
-// cacheValuesOf fetches the values of state that this node lacks, and that unshown did not write.
-func (s *Server) cacheValuesOf(ctx context.Context, state *store.State, unshown []entry.Record) error {
-	var unloaded []*entry.KeyValue
-	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool { // a State never fails
-		if kv.NeedsLoading() {
-			unloaded = append(unloaded, kv)
-		}
-		return true
-	})
-	return loaderWith(unshown, func(kvs []*entry.KeyValue) error {
-		return s.history.AwaitValues(ctx, slices.DeleteFunc(kvs, func(kv *entry.KeyValue) bool { return !kv.NeedsLoading() }))
-	})(unloaded)
+func snapshotError(err error) error {
+	return status.Errorf(codes.Internal, "cairn: save a snapshot: %v", err)
 }
 
 // loaderWith extends load to the values that records wrote.

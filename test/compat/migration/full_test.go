@@ -21,7 +21,7 @@ import (
 	"github.com/cairn-kv/cairn/test/compat/target"
 )
 
-// -full tries a migration at the customer's size: 16.0 s to save 4.93 GB and 23.8 s to import it, in one run. It is off because of
+// -full tries a migration at the customer's size. It is off because of
 // the disk and memory that it takes. Give it after a change to how snapshots are read or written. See
 // journal/81-etcd-snapshots.md.
 var full = flag.Bool("full", false, "also move 4 GB, which takes 15 GB each of disk and memory")
