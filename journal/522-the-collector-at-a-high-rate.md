@@ -1,6 +1,6 @@
 # The collector and the heap at a high rate
 
-Decision: a busy node's garbage gets room for ten seconds, a large heap is in huge pages, and those are touched ahead of use. 2027-01-08. Stands, but the huge pages still want a quiet machine's verdict.
+Decision: a busy node's garbage gets room for ten seconds, a large heap is in huge pages, and those are touched ahead of use. 2027-01-08. Stands.
 
 ## The problem
 
@@ -26,7 +26,7 @@ These are µs for each write, from profiles of 12 s. The heap was still growing 
   It goes when the load does. The nodes' whole CPU was no lower in these short runs, for the reason below.
 - **Huge pages** made no difference that this machine could show. `BenchmarkSwap/leader` took 2.28, 2.42 and 3.22 µs with them, and 2.53, 2.89 and 2.70 without.
   They are here on the strength of [265](265-what-a-write-costs-in-wake-ups.md), which found a quarter on a quiet machine, but for a tree that updates do not search any more.
-  `--cairn-env GODEBUG=disablethp=1` switches them and the prefaulting off. If that is no worse, both should go.
+  `--cairn-env GODEBUG=disablethp=1` switches them and the prefaulting off. On a quiet machine, one run each, that gave 110,000 writes a second against 127,000, so both stay.
 
 ## A wrong guess: room is not free
 

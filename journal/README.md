@@ -72,6 +72,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [520](520-updates-off-the-tree.md) An update copies no path of the tree
 - [521](521-request-ids-at-a-high-rate.md) Request ids are remembered for 30 s at any rate
 - [522](522-the-collector-at-a-high-rate.md) The collector and the heap at a high rate
+- [523](523-what-bounds-the-rate.md) What bounds the rate of small writes
 
 ## The archive, and memory
 
