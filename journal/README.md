@@ -150,6 +150,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [131](131-key-leases-under-a-full-backlog.md) Key leases go on while the backlog is full
 - [132](132-what-the-limits-found.md) What else the wider simulation found
 - [583](583-five-mistakes-that-went-uncaught.md) Five mistakes went uncaught, and a drain was too slow
+- [584](584-seeds-after-the-speed-work.md) The seeds after the speed work
 - [143](143-a-revocation-is-not-a-deletion.md) etcd's checker was shown revocations as deletions
 - [153](153-what-a-second-reader-found.md) What a second reader found in the work on a lost head
 - [154](154-what-the-second-reader-left.md) What the second reader examined and left alone
