@@ -134,6 +134,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [215](215-six-million-keys.md) 6,000,000 keys on separate machines
 - [59](59-a-paused-follower.md) Why a paused follower cost more than a killed one
 - [512](512-a-generator-for-heartbeats.md) A generator for a million heartbeats, and a benchmark of every call
+- [513](513-the-write-path-measured.md) The write path, measured whole
 - [516](516-putting-the-quicker-parts-together.md) What failed when the quicker parts were put together
 
 ## Faults
