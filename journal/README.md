@@ -288,6 +288,7 @@ Each is true of the commits that it names.
 - [500](500-breaking-the-outage-lease.md) Trying to break the outage lease, the backlog and zones
 - [501](501-a-second-reading-of-the-outage-tests.md) A second reading of the tests that the outage lease changed
 - [505](505-a-last-check.md) A last check of the promises, and a second reading of eight commits
+- [625](625-the-promises-after-the-rebuilt-write-path.md) The promise check, after the write path was rebuilt
 - [410](410-looking-for-damage.md) The leader looks for damage, and nodes fetch what is lost from each other
 - [411](411-leaving-with-the-last-copy.md) No node leaves cleanly with the last copy
 - [420](420-strangers.md) A caller from another machine needs credentials, judged for each call; etcd's variables are refused
