@@ -24,3 +24,10 @@ In one run of 200 s at 82,000 heartbeats a second, on that busy machine, writes 
 ## CI's time
 
 The comparisons with etcd send one request at a time, and were the longest part of the suites that run alone. They now run beside the other tests, which made room for the release and the stores.
+
+## A throttled winner that never finished
+
+A later run of CI failed `TestALeaderIsReplacedWhileTheBucketAllowsThreeReadsASecond`: the winner did not serve for 12 s, and then gave way. One of 16 repeats had a gap of 5.3 s, and the rest under 0.6.
+A winner that cannot go by its notice must read the head and the records in one check. Each read that succeeded reset the pause, so checks came every 50 ms, with copies, and took each allowed read as it became free. Two were never free at once.
+A check that gets only one of its reads now waits 0.2, 0.8 and then 1 s, and the next has no copies. Only the timing changes. `TestAThrottledWinnerLeavesRoomForTwoReadsAtOnce` shows it, and its mistake is planted.
+Keeping the read that succeeded for the next check would be quicker, but the rule that both are made side by side would have had to be modelled again.

@@ -244,6 +244,9 @@ var mistakes = []mistake{
 		{"replication/protocol/takeover.go", "m.giveNotice()", ""}}},
 	{name: "a record is remembered whatever its ETag", story: "TestNobodyTakesOverFromAWholePrefix", edits: []edit{
 		{"storage/archive/records.go", "o.ETag == after[o.Name].ETag", `after[o.Name].ETag != ""`}}},
+	{name: "a check that got one of its reads is repeated at once", story: "TestAThrottledWinnerLeavesRoom", edits: []edit{
+		{"replication/protocol/announce.go", "if split {", "if false {"},
+	}},
 	{name: "the records that were read are forgotten", story: "TestAThrottledWinnerKeeps", edits: []edit{
 		{"storage/archive/records.go", "a.NoteNode(head.NodeVersion{Node: n, ETag: etag})", ""}}},
 	{name: "reads that fail are repeated at once", story: "TestNodesWithoutALeaderBackOff", edits: []edit{

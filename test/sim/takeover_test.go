@@ -44,6 +44,23 @@ func TestAThrottledBucketDelaysATakeoverByUnderASecond(t *testing.T) {
 	}
 }
 
+// Its record is too late for its notice, so it must read the head and the records side by side.
+func TestAThrottledWinnerLeavesRoomForTwoReadsAtOnce(t *testing.T) {
+	tell(t, rollbackPlan(3), func(w *world) {
+		w.afterRenewal()
+		old := w.holder()
+		old.kill()
+		w.finely("another has won", func() bool { return w.holder() != old })
+		winner := w.holder()
+		winner.weather.slowRecord = 600 * ms
+		w.readsPerSecond, w.readsPaidAt = 3, w.now+second
+		w.awaitService(5*second, winner)
+		w.readsPerSecond = 0
+		w.clearWeather()
+		old.start()
+	})
+}
+
 func TestAThrottledWinnerKeepsTheRecordsThatItHasRead(t *testing.T) {
 	tell(t, rollbackPlan(3), func(w *world) {
 		w.leaveOldRecords(50)

@@ -18,6 +18,7 @@ type announcement struct {
 	vouched   bool // a quorum had not sealed the epoch when the head landed
 	checked   bool
 	checkAt   MonoTime // not before
+	splits    int      // checks in which one read was answered and the other was not
 }
 
 // announce reports whether the head with that counter is announced, and sees to the reads.
@@ -32,18 +33,21 @@ func (l *leader) announce(a *announcement, counter uint64) bool {
 		inPlace *head.Head
 		listed  bool
 		answers int
+		// These are the outcomes of the read of the records, if there is one.
+		gotRecords, lacksRecords bool
 	)
 	answered := func() {
 		if answers++; answers == 2 {
-			a.checked, a.checkAt = true, l.now+max(l.Heartbeat, l.readPause())
+			a.checked, a.checkAt = true, l.now+l.pauseAfterCheck(a, gotRecords && inPlace == nil || lacksRecords && inPlace != nil)
 			a.announced = a.announced || listed && inPlace != nil && l.othersSaw.Check(inPlace) == nil
 		}
 	}
 	if listed = a.vouched && l.backed(); listed {
 		answered()
 	} else {
-		l.learnNodes(!a.checked, "", func(final bool, _ error) {
+		l.learnNodes(!a.checked, "", func(final bool, err error) {
 			listed = final
+			gotRecords, lacksRecords = err == nil, err != nil
 			answered()
 		})
 	}
@@ -55,6 +59,16 @@ func (l *leader) announce(a *announcement, counter uint64) bool {
 		answered()
 	})
 	return false
+}
+
+// pauseAfterCheck returns the time until the next. A check needs both of its reads. If it were repeated
+// at once on a bucket that throttles, one of them would take each read that is allowed, for ever.
+func (l *leader) pauseAfterCheck(a *announcement, split bool) MonoTime {
+	if split {
+		a.splits++
+		l.readFailures = max(l.readFailures, 1) // the next has no copies
+	}
+	return max(l.readPause(), min(l.Heartbeat<<min(2*a.splits, 8), 2*l.commonSilence))
 }
 
 // announcing reports whether clients wait for this leader to announce its win, or a head that has landed.
