@@ -39,6 +39,7 @@ var figures = []figure{
 	{"  generator", "", func(r *run) float64 { return r.Usage.GeneratorCores }},
 	{"  emulator", "", func(r *run) float64 { return orZero(r.Usage.Bucket).EmulatorCores }},
 	{"MB a second between nodes", "peer_mb", func(r *run) float64 { return r.Usage.PeerBytesPerSecond / 1e6 }},
+	{"  bytes between zones, for each write", "zone_bytes", func(r *run) float64 { return r.Usage.ZoneBytesPerSecond / max(orZero(r.Steady).Rate, 1) }},
 	{"confirm p99 during the burst, ms", "burst_p99_ms", func(r *run) float64 { return r.Burst.Confirm.P99 }},
 	{"  the contended transactions' own", "", func(r *run) float64 { return r.Contended.P99 }},
 	{"loading, s", "load_s", func(r *run) float64 { return r.LoadSeconds }},

@@ -97,7 +97,6 @@ func deadCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.StringSliceVar(&d.clients, "clients", clientNames(), "the clients to try; all but etcd's use Cairn")
 	f.StringSliceVar(&d.faults, "faults", deathNames(), "what to do")
-	f.StringSliceVar(&d.system.Cairn.Zones, "zones", nil, "each Cairn node's zone, as x,x,y,y,z; zone-unplugged needs them")
 	f.IntVar(&d.rounds, "rounds", 10, "how many times to do each")
 	f.DurationVar(&d.steady, "duration", 20*time.Second, "length of the steady measurement that comes first")
 	// A rest lets clients find a mended node before the next death; on an earlier build 9 s of it brought the median from 1.2-1.6 s to

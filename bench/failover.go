@@ -104,7 +104,6 @@ func failoverCommand() *cobra.Command {
 	f.addSystemFlags(cmd)
 	cmd.Flags().StringVar(&f.name, "system", system.Cairn, "cairn or etcd, which is only killed, paused and restarted")
 	cmd.Flags().StringSliceVar(&f.faults, "faults", faultNames(), "what to do")
-	cmd.Flags().StringSliceVar(&f.system.Cairn.Zones, "zones", nil, "each Cairn node's zone, as x,x,y,y,z; zone-loss needs them")
 	cmd.Flags().IntVar(&f.rounds, "rounds", 10, "how many times to do each")
 	cmd.Flags().DurationVar(&f.calm, "calm", time.Minute, "how long to count takeovers first, with no fault")
 	return cmd

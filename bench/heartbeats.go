@@ -172,6 +172,7 @@ func (r *heartbeatsRun) print() {
 	t.add("largest node's memory, GB", memories)
 	t.addf("nodes' CPU", "%.1f cores, %.1f us a write", r.Usage.Cores, r.Usage.Cores/r.Rate*1e6)
 	t.addf("generator's CPU", "%.1f cores, %.1f us a write", r.Usage.GeneratorCores, r.Usage.GeneratorCores/r.Rate*1e6)
+	t.addf("between zones", "%.0f bytes a write", r.Usage.ZoneBytesPerSecond/r.Rate)
 	if r.Steady != nil {
 		t.add("last watcher", r.Steady.LastWatcher.String())
 		t.add("confirm", r.Steady.Confirm.String())

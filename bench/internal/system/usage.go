@@ -5,10 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -27,6 +24,7 @@ type Usage struct {
 	DiskBytes       float64 `json:"disk_bytes"`
 
 	PeerBytesPerSecond float64 `json:"peer_bytes_per_second"` // that all nodes send each other
+	ZoneBytesPerSecond float64 `json:"zone_bytes_per_second"` // of those, from one zone to another
 
 	Bucket *BucketUsage `json:"bucket,omitempty"`
 }
@@ -72,12 +70,13 @@ func (s *System) Measure(ctx context.Context, work func() error) (u Usage, err e
 		return u, err
 	}
 	cores, generatorCores := MeterCores(nodes...), MeterCores(os.Getpid())
-	began, sent := time.Now(), s.peerBytes()
+	began, before := time.Now(), s.peerTraffic()
 	if err := work(); err != nil {
 		return u, err
 	}
 	u.Cores, u.GeneratorCores = cores(), generatorCores()
-	u.PeerBytesPerSecond = (s.peerBytes() - sent) / time.Since(began).Seconds()
+	seconds, after := time.Since(began).Seconds(), s.peerTraffic()
+	u.PeerBytesPerSecond, u.ZoneBytesPerSecond = (after.all-before.all)/seconds, (after.betweenZones-before.betweenZones)/seconds
 	for _, pid := range nodes {
 		process, err := procfs.NewProc(pid)
 		if err != nil {
@@ -173,19 +172,4 @@ func CheckDisk(dir string, expectedBytes float64) error {
 			expectedBytes/1e9, dir, free/1e9)
 	}
 	return nil
-}
-
-// peerBytes asks the kernel what has been sent to the nodes' peer ports.
-func (s *System) peerBytes() (sum float64) {
-	if s.Cluster == nil {
-		return 0
-	}
-	for _, n := range s.Cluster.Nodes() {
-		sockets, _ := exec.Command("ss", "-tinH", "dst", n.PeerAddress).Output()
-		for _, match := range regexp.MustCompile(`bytes_acked:(\d+)`).FindAllSubmatch(sockets, -1) {
-			bytes, _ := strconv.ParseFloat(string(match[1]), 64)
-			sum += bytes
-		}
-	}
-	return sum
 }
