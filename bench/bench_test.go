@@ -5,6 +5,8 @@ import (
 	"encoding/xml"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 )
 
@@ -81,5 +83,21 @@ func TestTheHeartbeatsBenchmarkCompactsAndTimesAKill(t *testing.T) {
 	decodeFile(t, results, json.Unmarshal, &r)
 	if run := r.Heartbeats[0]; len(run.Periods) == 0 || run.Steady.LastWatcher.Count == 0 || run.Kill.LastWatcher.Count == 0 {
 		t.Errorf("the run is %+v", run)
+	}
+}
+
+func TestTheFleetBenchmarkListsAndCompacts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a cluster")
+	}
+	dir := t.TempDir()
+	results := filepath.Join(dir, "fleet.json")
+	execute(t, "fleet", "--scale=0.001", "--audience=0.004", "--rate=20", "--duration=2s", "--list-after=100ms", "--compact-every=500ms",
+		"--warm-up=0s", "--dir", dir, "--json", results)
+	var r report
+	decodeFile(t, results, json.Unmarshal, &r)
+	compacted := func(e episode) bool { return strings.HasSuffix(e.Name, "compactions") }
+	if s := r.Shifts[0]; s.ListSeconds == 0 || s.Whole.LastWatcher.Count == 0 || !slices.ContainsFunc(s.Episodes, compacted) {
+		t.Errorf("the shift is %+v", s)
 	}
 }

@@ -37,7 +37,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.AddCommand(loadCommand(), compareCommand(), failoverCommand(), deadCommand(), idleCommand(), idleClientsCommand(),
+	root.AddCommand(loadCommand(), fleetCommand(), compareCommand(), failoverCommand(), deadCommand(), idleCommand(), idleClientsCommand(),
 		heartbeatsCommand(), callsCommand(), stormCommand(), retentionCommand(), outageCommand(), plotCommand(), relayCommand(), spreadCommand())
 	return root
 }

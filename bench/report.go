@@ -24,6 +24,7 @@ type report struct {
 
 	Floors     *diskFloors      `json:"floors,omitempty"`
 	Runs       []*run           `json:"runs,omitempty"`
+	Shifts     []*shiftResult   `json:"shifts,omitempty"`
 	Outage     *outageResult    `json:"outage,omitempty"`
 	Failover   *failoverResult  `json:"failover,omitempty"`
 	Dead       []*deadRun       `json:"dead,omitempty"`

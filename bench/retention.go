@@ -116,7 +116,7 @@ func (r *retention) summarize(record *load.Record) {
 	var snapshotEnds []int
 	for i, request := range r.requests {
 		chore := deleting
-		if request.Operation == emulator.Put && strings.HasPrefix(request.Object, cluster.Prefix+"/snapshots/") {
+		if putsSnapshot(request) {
 			if chore = snapshotting; strings.HasSuffix(request.Object, "/meta") && !request.Applied.IsZero() {
 				snapshotEnds = append(snapshotEnds, i)
 			}
@@ -135,6 +135,10 @@ func (r *retention) summarize(record *load.Record) {
 	if n := len(snapshotEnds); n > 1 {
 		r.bill(snapshotEnds[0], snapshotEnds[n-1])
 	}
+}
+
+func putsSnapshot(r emulator.Request) bool {
+	return r.Operation == emulator.Put && strings.HasPrefix(r.Object, cluster.Prefix+"/snapshots/")
 }
 
 // bill works out the bucket's use after one request, through another. Its stored

@@ -23,7 +23,8 @@ const (
 )
 
 const (
-	// settingsEvery makes the settings change once a second at the peak rate.
+	// settingsEvery makes the settings change once a second at the peak rate. In a larger fleet it grows with that
+	// rate. The key's watchers grow too, so otherwise its deliveries would grow with the square of the scale.
 	settingsEvery = PeakRate * arrivals / 100
 	// The task of rank r is chosen in proportion to 1/(r+zipfOffset). With no
 	// offset one key would take 7% of all updates, and the benchmark would
@@ -35,14 +36,19 @@ const (
 
 // Traffic is an endless sequence of arrivals, fixed by its seed.
 type Traffic struct {
-	fleet        *Fleet
-	random       *rand.Rand
-	count, beats int
+	fleet         *Fleet
+	random        *rand.Rand
+	count, beats  int
+	settingsEvery int
 }
 
 // Traffic starts a sequence of arrivals.
 func (f *Fleet) Traffic(seed uint64) *Traffic {
-	return &Traffic{fleet: f, random: rand.New(rand.NewPCG(seed, 0))}
+	larger := 1.0
+	if f.tasks > 0 {
+		larger = max(larger, f.scale)
+	}
+	return &Traffic{fleet: f, random: rand.New(rand.NewPCG(seed, 0)), settingsEvery: scaled(settingsEvery, larger)}
 }
 
 // Gap returns the time until the next arrival, at rate writes a second.
@@ -55,7 +61,7 @@ func (t *Traffic) Gap(rate float64) time.Duration {
 
 // Next returns the next arrival.
 func (t *Traffic) Next() Op {
-	if t.count++; t.count%settingsEvery == 0 {
+	if t.count++; t.count%t.settingsEvery == 0 {
 		return Op{t.fleet.Settings(), 1}
 	}
 	switch n := t.random.IntN(arrivals); {
