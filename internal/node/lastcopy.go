@@ -141,7 +141,7 @@ func (m *member) writeLastCopy(ctx context.Context) (path string, err error) {
 	}
 	defer os.Remove(file.Name())
 	// The file is for `cairn import`, which jumps by itself, so a bucket in trouble is not asked for revisions.
-	err = etcdsnap.Write(ctx, state, state.Revision()+entry.JumpMin, m.history.Loader(ctx), func(piece []byte, _ int64) error {
+	err = etcdsnap.Write(ctx, state, func() int64 { return state.Revision() + entry.JumpMin }, m.history.Loader(ctx), func(piece []byte, _ int64) error {
 		_, err := file.Write(piece)
 		return err
 	})
@@ -149,4 +149,16 @@ func (m *member) writeLastCopy(ctx context.Context) (path string, err error) {
 		return "", err
 	}
 	return path, errors.Join(os.Rename(file.Name(), path), wal.OS.SyncDir(m.DataDir))
+}
+
+// scratchTimeout is how long the disk may take over one piece of a snapshot for a client.
+const scratchTimeout = 20 * time.Second
+
+// scratch returns where such a snapshot waits to be sent.
+func (p *deps) scratch() *etcdsnap.Scratch {
+	s := &etcdsnap.Scratch{Dir: p.DataDir, SpareBytes: p.diskSpareBytes, Disk: wait.Disk{Timeout: scratchTimeout}}
+	if p.DataDir == "" {
+		s.Dir, s.SpareBytes = os.TempDir(), func() (int64, error) { return wal.OS.FreeBytes(os.TempDir()) }
+	}
+	return s
 }

@@ -41,6 +41,18 @@ func Append(b []byte, kv *entry.KeyValue) []byte {
 	return AppendInt(b, kvLease, kv.Lease)
 }
 
+// RevisionBytes is what AppendRevision appends.
+const RevisionBytes = 10
+
+// AppendRevision appends a version that has nothing but a positive ModRevision. Protobuf lets a number be padded.
+func AppendRevision(b []byte, revision int64) []byte {
+	b = protowire.AppendTag(b, kvModRevision, protowire.VarintType)
+	for range RevisionBytes - 2 {
+		b, revision = append(b, byte(revision)|0x80), revision>>7
+	}
+	return append(b, byte(revision))
+}
+
 // As in proto3, the functions below leave out a zero or empty field. Their
 // fields must be below 16, so that a tag takes one byte.
 

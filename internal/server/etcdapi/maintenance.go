@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -15,9 +14,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
-	"github.com/cairn-kv/cairn/internal/kv/auth"
 	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/internal/storage/etcdsnap"
 )
 
 // Clients choose features by version, so Cairn gives that of the API it speaks.
@@ -141,105 +138,6 @@ func (s maintenanceService) Alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.
 // Defragment succeeds at once: there is no file to defragment.
 func (s maintenanceService) Defragment(context.Context, *pb.DefragmentRequest) (*pb.DefragmentResponse, error) {
 	return &pb.DefragmentResponse{Header: s.currentHeader()}, nil
-}
-
-// Snapshot sends the store as a file that etcd can be restored from. It holds
-// every write that was confirmed before the call. A halted node adds the rest of its log.
-func (s maintenanceService) Snapshot(_ *pb.SnapshotRequest, stream pb.Maintenance_SnapshotServer) error {
-	if remnant, _ := s.remnant(); remnant != nil { // admit has let anyone in, and a stranger must not hold the lock
-		if err := s.maySave(stream.Context(), remnant); err != nil {
-			return err
-		}
-	}
-	if !s.snapshotting.TryLock() {
-		return status.Error(codes.ResourceExhausted, "cairn: this node is already saving a snapshot")
-	}
-	defer s.snapshotting.Unlock()
-	for {
-		if again, err := s.sendSnapshot(stream); !again {
-			return err
-		}
-	}
-}
-
-// maySave judges the caller of a halted node by its remnant. What it has shown may have other users, or none.
-func (s *Server) maySave(ctx context.Context, remnant *store.State) error {
-	_, refusal := s.checkAccess(ctx, remnant, rootOnly)
-	if refusal != auth.Allowed {
-		s.options.ObserveDenial(refusal.Stage())
-	}
-	return refusal.Err()
-}
-
-// sendSnapshot fetches and pins every value before it sends anything, so one that is overtaken can begin again.
-func (s *Server) sendSnapshot(stream pb.Maintenance_SnapshotServer) (again bool, err error) {
-	ctx := stream.Context()
-	remnant, unshown := s.remnant()
-	state := s.history.Current()
-	if remnant == nil {
-		state, _, err = s.read(ctx, 0, s.backend.Cluster().ReadOnly, rootOnly)
-	} else {
-		err = s.maySave(ctx, remnant)
-	}
-	if err != nil {
-		return false, err
-	}
-	revision, keys := state.Revision(), state.Keys() // a slow client must not keep the whole state alive
-	if remnant == nil {
-		release, err := s.history.PinFetched(ctx, state)
-		if err != nil {
-			return s.compactedDuringRead(revision, err), snapshotError(err)
-		}
-		defer release(keys)
-	} else {
-		defer s.history.Pin(state)(keys)
-		if err := s.backend.(Halter).CheckRemnant(ctx, remnant.Position()); err != nil {
-			return false, status.Errorf(codes.FailedPrecondition, "cairn: %v", err)
-		}
-		state, revision = remnant, remnant.Revision()
-	}
-	fileRevision := revision + entry.JumpMin
-	if s.options.FileRevision != nil {
-		fileRevision = s.options.FileRevision(ctx, revision, s.backend.Cluster().ReadOnly)
-	}
-	var buffer []byte
-	load := loaderWith(unshown, func(kvs []*entry.KeyValue) error {
-		buffer = slices.Grow(buffer[:0], int(store.UnloadedBytes(kvs)))
-		return s.history.LoadInto(ctx, kvs, buffer)
-	})
-	begun := false
-	err = etcdsnap.Write(ctx, state, fileRevision, load, func(piece []byte, remaining int64) error {
-		begun = true
-		return stream.Send(&pb.SnapshotResponse{Header: s.header(revision), RemainingBytes: uint64(remaining), Blob: piece})
-	})
-	if err != nil {
-		return !begun && s.compactedDuringRead(revision, err), snapshotError(err)
-	}
-	return false, nil
-}
-
-func snapshotError(err error) error {
-	return status.Errorf(codes.Internal, "cairn: save a snapshot: %v", err)
-}
-
-// loaderWith extends load to the values that records wrote.
-func loaderWith(records []entry.Record, load store.Loader) store.Loader {
-	written := map[entry.ValueID][]byte{}
-	for _, r := range records {
-		for i := range r.Changes {
-			if kv := &r.Changes[i]; kv.Value.Large() {
-				written[kv.ValueID()] = kv.Value.Bytes()
-			}
-		}
-	}
-	return func(kvs []*entry.KeyValue) error {
-		for i, kv := range kvs {
-			if kv.NeedsLoading() && written[kv.ValueID()] != nil {
-				kvs[i] = kv.WithValue(written[kv.ValueID()])
-			}
-		}
-		return load(kvs)
-	}
 }
 
 func (maintenanceService) Downgrade(context.Context, *pb.DowngradeRequest) (*pb.DowngradeResponse, error) {

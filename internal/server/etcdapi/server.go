@@ -28,6 +28,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/extension"
 	"github.com/cairn-kv/cairn/internal/kv/auth"
+	"github.com/cairn-kv/cairn/internal/storage/etcdsnap"
 	"github.com/cairn-kv/cairn/internal/storage/history"
 	"github.com/cairn-kv/cairn/internal/watch"
 )
@@ -74,6 +75,8 @@ type Options struct {
 	Repeatable func(context.Context) context.Context
 	// FileRevision gives the revision of a snapshot for etcd. Without it, that is entry.JumpMin past the store's.
 	FileRevision func(ctx context.Context, highest int64, readOnly bool) int64
+	// Scratch, if not nil, holds a snapshot for etcd that is too large for the memory.
+	Scratch *etcdsnap.Scratch
 	// Now is the clock by which tokens expire.
 	Now func() time.Time
 	// Stuck, if not nil, says that the Backend has done nothing for seconds, not even ended a call at its deadline.
@@ -110,7 +113,7 @@ type Server struct {
 	signIns   signInLocks
 
 	resubmitting atomic.Int64 // see unnamedResubmitsMax
-	snapshotting sync.Mutex   // bounds what slow clients of Snapshot hold to one copy of the keys
+	snapshotting sync.Mutex   // bounds what slow clients of Snapshot hold to one copy of the store
 
 	tasks sync.WaitGroup // goroutines that outlive the call that started them
 }

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"runtime"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -16,9 +19,11 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
+	"github.com/cairn-kv/cairn/internal/base/quota"
 	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
+	"github.com/cairn-kv/cairn/internal/storage/etcdsnap"
 	"github.com/cairn-kv/cairn/internal/storage/history/historytest"
 	"github.com/cairn-kv/cairn/internal/storage/values"
 )
@@ -84,8 +89,39 @@ func TestAReadOfThePresentIsNotCalledCompactedBecauseItsValueWentMeanwhile(t *te
 }
 
 func TestASnapshotThatHasBegunOutlivesACompaction(t *testing.T) {
-	const keys, valueBytes = 100, 256 << 10 // far more than is loaded or sent ahead of the client
-	n := historytest.Start(t, historytest.Options{RecentBytes: 1, Values: values.Options{MemoryBytes: 128 << 20}})
+	// scratch has room for so many looks at it.
+	scratch := func(looks int) *etcdsnap.Scratch {
+		return &etcdsnap.Scratch{Dir: t.TempDir(), SpareBytes: func() (int64, error) {
+			looks--
+			return int64(max(0, looks+1)) << 30, nil
+		}}
+	}
+	hanging, looks := scratch(0), 0
+	hanging.Disk.Timeout, hanging.SpareBytes = 200*time.Millisecond, func() (int64, error) {
+		if looks++; looks > 3 {
+			<-t.Context().Done()
+		}
+		return 1 << 30, nil
+	}
+	roomy, littleMemory := values.Options{MemoryBytes: 128 << 20}, quota.Limits{quota.Bytes: 32 << 20}
+	for name, c := range map[string]struct {
+		cache values.Options
+		etcdapi.Options
+	}{
+		"the cache is full, and the file in memory":    {},
+		"the cache is full, and the file on the disk":  {values.Options{}, etcdapi.Options{Limits: littleMemory, Scratch: scratch(1000)}},
+		"the cache is wiped, and the file on the disk": {values.Options{Dir: t.TempDir()}, etcdapi.Options{Limits: littleMemory, Scratch: scratch(1000)}},
+		"the disk fills": {roomy, etcdapi.Options{Limits: littleMemory, Scratch: scratch(5)}},
+		"the disk hangs": {roomy, etcdapi.Options{Limits: littleMemory, Scratch: hanging}},
+	} {
+		t.Run(name, func(t *testing.T) { saveAcrossACompaction(t, 40, c.cache, c.Options) })
+	}
+	saveAcrossACompaction(t, 100, roomy, etcdapi.Options{Limits: littleMemory, Scratch: scratch(0)}) // only the cache has room
+}
+
+func saveAcrossACompaction(t *testing.T, keys int, cache values.Options, o etcdapi.Options) {
+	const valueBytes = 256 << 10 // forty are twice what is loaded or sent ahead of the client
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1, Values: cache})
 	putAll := func(letter string) {
 		for k := range keys {
 			n.Put(fmt.Sprint(k), strings.Repeat(letter, valueBytes))
@@ -94,7 +130,7 @@ func TestASnapshotThatHasBegunOutlivesACompaction(t *testing.T) {
 	}
 	putAll("o")
 	n.Restart() // so that the values are in the bucket alone
-	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{})
+	f := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, o)
 	conn := must(grpc.NewClient(f.address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10)))
 	defer conn.Close()
 	stream := must(pb.NewMaintenanceClient(conn).Snapshot(t.Context(), new(pb.SnapshotRequest)))
@@ -102,6 +138,11 @@ func TestASnapshotThatHasBegunOutlivesACompaction(t *testing.T) {
 	putAll("n")
 	n.Compact(n.Put("b", ""))
 	n.Expire(n.Revision())
+	if cache.Dir != "" {
+		for _, f := range must(os.ReadDir(cache.Dir)) {
+			_ = os.Truncate(filepath.Join(cache.Dir, f.Name()), 0) // it may have been swept
+		}
+	}
 	for {
 		r, err := stream.Recv()
 		if err == io.EOF {

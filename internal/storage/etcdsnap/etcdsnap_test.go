@@ -54,7 +54,7 @@ func save(t *testing.T, state *store.State) (file []byte) {
 		}
 		return nil
 	}
-	if err := Write(t.Context(), must(store.Load(state.AppendMeta(nil), [][]*entry.KeyValue{keys})), state.Revision()+entry.JumpMin, load, func(piece []byte, _ int64) error {
+	if err := Write(t.Context(), must(store.Load(state.AppendMeta(nil), [][]*entry.KeyValue{keys})), func() int64 { return state.Revision() + entry.JumpMin }, load, func(piece []byte, _ int64) error {
 		file = append(file, piece...)
 		return nil
 	}); err != nil {
@@ -135,7 +135,7 @@ func TestAFileIsSentAsItsValuesAreLoaded(t *testing.T) {
 		}
 		return nil
 	}
-	must(0, Write(t.Context(), sample(2000, 10_000), entry.JumpMin, load, func(piece []byte, remaining int64) error {
+	must(0, Write(t.Context(), sample(2000, 10_000), func() int64 { return entry.JumpMin }, load, func(piece []byte, remaining int64) error {
 		if left > 0 && remaining != left-int64(len(piece)) || left == 0 && len(piece) != sha256.Size {
 			t.Errorf("%d bytes were left, and %d after a piece of %d", left, remaining, len(piece))
 		}
@@ -177,7 +177,7 @@ func TestADamagedFileIsRefused(t *testing.T) {
 func TestWritingStopsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if err := Write(ctx, sample(10, 10), entry.JumpMin, func([]*entry.KeyValue) error { return nil }, nil); !errors.Is(err, context.Canceled) {
+	if err := Write(ctx, sample(10, 10), func() int64 { return entry.JumpMin }, func([]*entry.KeyValue) error { return nil }, nil); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -30,7 +30,8 @@ const (
 //
 // The cluster goes on after the snapshot, if only to end key leases, and etcd must not use
 // those revisions again. So the file is at the given revision, with all before it compacted.
-func Write(ctx context.Context, state *store.State, revision int64, load store.Loader, send func(piece []byte, remaining int64) error) error {
+// That is asked for once all the keys are written.
+func Write(ctx context.Context, state *store.State, revision func() int64, load store.Loader, send func(piece []byte, remaining int64) error) error {
 	nodes, err := layOut(state, revision, load)
 	if err != nil {
 		return err
@@ -66,17 +67,17 @@ func Write(ctx context.Context, state *store.State, revision int64, load store.L
 	return send(hash.Sum(nil), 0)
 }
 
-func layOut(state *store.State, revision int64, load store.Loader) (layout, error) {
+func layOut(state *store.State, revision func() int64, load store.Loader) (layout, error) {
 	var leases, marks list
 	for _, l := range slices.SortedFunc(state.Leases(), func(a, b store.Lease) int { return cmp.Compare(uint64(a.ID), uint64(b.ID)) }) {
 		key, value := encodeLease(l)
 		leases = append(leases, item{key, value})
 	}
 	for _, mark := range slices.SortedFunc(slices.Values(compactionMarks), slices.Compare) {
-		marks = append(marks, item{mark, revisionKey(revision, 0)})
+		marks = append(marks, item{mark, revisionKey(0, 0)})
 	}
 	buckets := map[string]items{
-		string(keyBucket): newVersions(state, revision, load), string(leaseBucket): leases, string(metaBucket): marks,
+		string(keyBucket): newVersions(state, revision, load), string(leaseBucket): leases, string(metaBucket): lateMarks{marks, revision},
 		// etcdutl expects the buckets of the membership, which it replaces.
 		"cluster": list{}, "members": list{}, "members_removed": list{},
 	}
@@ -94,10 +95,21 @@ func layOut(state *store.State, revision int64, load store.Loader) (layout, erro
 	return nodes, nil
 }
 
+// lateMarks are items whose values are the file's revision.
+type lateMarks struct {
+	list
+	revision func() int64
+}
+
+func (m lateMarks) append(b []byte, i int) ([]byte, error) {
+	return appendRevisionKey(append(b, m.list[i].key...), m.revision(), 0), nil
+}
+
 // versions are the items of the bucket of keys.
 type versions struct {
-	all  []version // oldest first
-	load store.Loader
+	all      []version // oldest first
+	revision func() int64
+	load     store.Loader
 	// loaded are those from the next to be appended on. They lie in batch.
 	loaded, batch []*entry.KeyValue
 }
@@ -109,7 +121,7 @@ type version struct {
 	bytes    uint32
 }
 
-func newVersions(state *store.State, revision int64, load store.Loader) *versions {
+func newVersions(state *store.State, revision func() int64, load store.Loader) *versions {
 	all := make([]version, 0, state.Keys()+1)
 	add := func(kv *entry.KeyValue) bool {
 		all = append(all, version{kv, kv.ModRevision, uint32(len(all)), uint32(kvwire.Size(kv))})
@@ -122,15 +134,14 @@ func newVersions(state *store.State, revision int64, load store.Loader) *version
 		}
 		return cmp.Compare(a.place, b.place) // so far, among all keys
 	})
-	// etcdutl takes the newest version's revision for the store's, and would bump too
-	// little. So it is given a version with no key, such as it makes itself.
-	add(&entry.KeyValue{ModRevision: revision})
 	for i := range all {
 		if all[i].place = 0; i > 0 && all[i].revision == all[i-1].revision {
 			all[i].place = all[i-1].place + 1
 		}
 	}
-	return &versions{all: all, load: load}
+	// etcdutl takes the newest version's revision for the store's, and would bump too little. So it is given a
+	// version with no key, such as it makes itself. That is never the first of a leaf that a branch names.
+	return &versions{all: append(all, version{bytes: kvwire.RevisionBytes}), revision: revision, load: load}
 }
 
 func (v *versions) len() int              { return len(v.all) }
@@ -138,9 +149,13 @@ func (v *versions) size(i int) (int, int) { return revisionKeyBytes, int(v.all[i
 func (v *versions) key(i int) []byte      { return revisionKey(v.all[i].revision, int(v.all[i].place)) }
 
 func (v *versions) append(b []byte, i int) ([]byte, error) {
+	last := len(v.all) - 1
+	if i == last {
+		return kvwire.AppendRevision(appendRevisionKey(b, v.revision(), 0), v.revision()), nil
+	}
 	if len(v.loaded) == 0 {
 		v.batch = v.batch[:0]
-		for j, bytes := i, 0; j < len(v.all) && bytes < loadBytes; j++ {
+		for j, bytes := i, 0; j < last && bytes < loadBytes; j++ {
 			v.batch, bytes = append(v.batch, v.all[j].kv), bytes+int(v.all[j].bytes)
 			v.all[j].kv = nil
 		}

@@ -11,4 +11,5 @@ func stopReadAhead(*os.File) {}
 // readNoWait finds nothing, since only Linux can read on condition that it need not wait.
 func readNoWait(*os.File, []byte, int64) error { return errWouldWait }
 
-func writeBack(*os.File, int64, int64) {}
+// WriteBack does nothing.
+func WriteBack(*os.File, int64, int64) {}

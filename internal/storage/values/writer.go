@@ -189,7 +189,7 @@ func writeThrough(f *os.File, b []byte, at int64) error {
 		}
 		at, b = at+int64(n), b[n:]
 		if at%pieceBytes == 0 {
-			writeBack(f, at-pieceBytes, pieceBytes)
+			WriteBack(f, at-pieceBytes, pieceBytes)
 		}
 	}
 	return nil
@@ -201,8 +201,8 @@ func (w *writer) seal() {
 	if s == nil {
 		return
 	}
-	writeBack(w.file, s.written.Load()/pieceBytes*pieceBytes, 0)
-	writeBack(w.list, 0, 0)
+	WriteBack(w.file, s.written.Load()/pieceBytes*pieceBytes, 0)
+	WriteBack(w.list, 0, 0)
 	_ = w.list.Close()
 	s.release(w.file)
 	w.segment, w.file, w.list = nil, nil, nil

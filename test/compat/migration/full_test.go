@@ -44,7 +44,7 @@ func fullSnapshot(t *testing.T) (file string, last *entry.KeyValue) {
 	f, err := os.Create(filepath.Join(t.TempDir(), "full.db"))
 	require.NoError(t, err)
 	defer f.Close()
-	require.NoError(t, etcdsnap.Write(t.Context(), state, entry.JumpMin, func([]*entry.KeyValue) error { return nil }, func(piece []byte, _ int64) error {
+	require.NoError(t, etcdsnap.Write(t.Context(), state, func() int64 { return entry.JumpMin }, func([]*entry.KeyValue) error { return nil }, func(piece []byte, _ int64) error {
 		_, err := f.Write(piece)
 		return err
 	}))
