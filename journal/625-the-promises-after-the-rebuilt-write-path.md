@@ -55,7 +55,7 @@ On 806949fa and an idle machine it found none either, and 99,400 held. Across th
 - A second `cairn serve` on the directory is refused.
 - About 45 cases of damage, after a crash, after a clean stop or while it ran, each with a ledger of confirmed writes: logs that were deleted, cut or overwritten; a bucket, head or chunks that were deleted;
   an older head, bucket or log; a full disk. **In each the node had every write, or refused to serve.** Writes were lost only through `cairn recover`, when a log or part of the bucket was gone or old, and no revision was used twice.
-- Open: if `lock` is deleted under a running node, which the manual forbids, a second process takes the first for dead and bids at once. The first noticed at its next write, and nothing was lost. Whether an idle one answers a stale read first was not tried.
+- Open: if `lock` is deleted under a running node, which the manual forbids, a second process takes the first for dead and bids at once. The first noticed at its next write, and nothing was lost. Whether an idle one answers a stale read first was not tried. Since mended: the directory itself is locked too.
 - Open: when the whole bucket was put back, the refusal suggests an empty data directory, without saying that `bucket/` must be spared. The manual's steps lost nothing.
 
 A wrong guess: that the newest segment holds the log's end. It is a spare, so the first overwrites damaged nothing, and were made again.

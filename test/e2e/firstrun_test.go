@@ -98,6 +98,9 @@ func TestAFirstRunRefusesADirectoryThatIsInUseOrHasLostPartOfItself(t *testing.T
 	must(t, err)
 	second.Flags = []string{"--data-dir", n.DataDir, "--client-listen", second.ClientAddress, "--peer-listen", second.PeerAddress, "--http-listen", second.HTTPAddress}
 	requireExit(t, second, "in use")
+	n.Pause() // or it could notice, and exit
+	must(t, os.Remove(filepath.Join(n.DataDir, "lock")))
+	requireExit(t, second, "in use")
 	n.Kill()
 
 	bucket, aside := filepath.Join(n.DataDir, "bucket"), filepath.Join(t.TempDir(), "aside")

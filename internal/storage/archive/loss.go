@@ -75,7 +75,7 @@ func checkDisk(k head.Mark, h *head.Head) error {
 		return err
 	}
 	return fmt.Errorf("%w: it holds a history of epoch %d of which the bucket has no trace, and nothing has been changed. "+
-		"If it last ran on a copy of the bucket, start this node with an empty one. If the whole bucket was put back, see docs/operate/recovery.md",
+		"If it last ran on a copy of the bucket, start this node with another, empty one. Never empty one that has the bucket in it. If the whole bucket was put back, see docs/operate/recovery.md",
 		ErrWrongBucket, k.Epoch)
 }
 

@@ -52,7 +52,22 @@ func (fs osFS) Lock(dir string) (io.Closer, error) {
 	if err := fs.MakeDir(dir); err != nil {
 		return nil, err
 	}
-	f, err := os.OpenFile(filepath.Join(dir, lockName), os.O_RDWR|os.O_CREATE, 0o600)
+	// The directory itself is locked too, so that deleting the file lets no second process in. Some
+	// network file systems can lock only files, and there the file has to do.
+	folder, err := lockPath(dir, os.O_RDONLY)
+	if errors.Is(err, ErrInUse) {
+		return nil, err
+	}
+	f, err := lockPath(filepath.Join(dir, lockName), os.O_RDWR|os.O_CREATE)
+	if err != nil {
+		folder.Close()
+		return nil, err
+	}
+	return osLock{f, folder}, nil
+}
+
+func lockPath(path string, flags int) (*os.File, error) {
+	f, err := os.OpenFile(path, flags, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -63,10 +78,18 @@ func (fs osFS) Lock(dir string) (io.Closer, error) {
 		}
 		return nil, os.NewSyscallError("flock", err)
 	}
-	return osLock{f}, nil
+	return f, nil
 }
 
-type osLock struct{ *os.File }
+type osLock struct {
+	*os.File
+	folder *os.File // or nil
+}
+
+func (l osLock) Close() error {
+	defer l.folder.Close()
+	return l.File.Close()
+}
 
 // lost reports whether the lock's name is gone, or is now another file's.
 func (l osLock) lost() bool {
