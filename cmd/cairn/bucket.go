@@ -11,6 +11,7 @@ import (
 	"github.com/cairn-kv/cairn/bucket/stores"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/tool/backup"
 )
 
 // A bucketFlag is a required flag that names a bucket.
@@ -25,11 +26,43 @@ func newBucketFlag(cmd *cobra.Command, name, usage string) *bucketFlag {
 
 // open returns the bucket's archive, which logs progress to standard error.
 func (f *bucketFlag) open(cmd *cobra.Command) (*archive.Archive, error) {
-	b, err := stores.Open(bucket.WithLogger(cmd.Context(), progressLogger(cmd)), f.url)
+	b, options, err := f.openBucket(cmd)
 	if err != nil {
 		return nil, err
 	}
-	return archive.New(b, archive.Options{URL: f.url, Open: stores.Open, Logger: progressLogger(cmd)}), nil
+	return archive.New(b, options), nil
+}
+
+func (f *bucketFlag) openBucket(cmd *cobra.Command) (bucket.Bucket, archive.Options, error) {
+	b, err := stores.Open(bucket.WithLogger(cmd.Context(), progressLogger(cmd)), f.url)
+	return b, archive.Options{URL: f.url, Open: stores.Open, Logger: progressLogger(cmd)}, err
+}
+
+// openEither returns a cluster's archive, or else a backup.
+func (f *bucketFlag) openEither(cmd *cobra.Command) (*archive.Archive, *backup.Backup, error) {
+	b, options, err := f.openBucket(cmd)
+	if err != nil {
+		return nil, nil, err
+	}
+	a := archive.New(b, options)
+	switch _, err := a.CurrentHead(cmd.Context()); {
+	case err == nil, head.IsLoss(err): // which the command explains
+		return a, nil, nil
+	case !errors.Is(err, head.ErrBackup):
+		return nil, nil, err
+	}
+	copied, err := backup.Open(cmd.Context(), b, options)
+	return nil, copied, err
+}
+
+// openAt is open for a command that reads one moment, which it may also do in a backup.
+func (f *bucketFlag) openAt(cmd *cobra.Command, at archive.RestorePoint) (_ *archive.Archive, isBackup bool, _ error) {
+	a, copied, err := f.openEither(cmd)
+	if copied == nil {
+		return a, false, err
+	}
+	stretch, err := copied.At(cmd.Context(), at)
+	return stretch.Archive, true, err
 }
 
 // warnOfRollback is for commands that read the head as it is, and so give a true

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cairn-kv/cairn/internal/storage/archive"
 	"github.com/cairn-kv/cairn/internal/tool/inspect"
 )
 
@@ -19,7 +20,7 @@ func inspectCommand() *cobra.Command {
 	values := cmd.PersistentFlags().Bool("values", false, "print values too, which may be secrets")
 	add := func(use, short string, args int, show func(context.Context, *inspect.Inspector, []string) error) {
 		cmd.AddCommand(&cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(args), RunE: func(cmd *cobra.Command, args []string) error {
-			a, err := source.open(cmd)
+			a, _, err := source.openAt(cmd, archive.RestorePoint{})
 			if err != nil {
 				return err
 			}

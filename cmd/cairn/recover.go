@@ -69,7 +69,7 @@ func recoverCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprint(cmd.OutOrStdout(), plan)
-		if !*yes && !confirm(cmd) {
+		if !*yes && !confirm(cmd, "recover") {
 			return errors.New("not confirmed, so nothing was changed")
 		}
 		h, err := plan.Apply(cmd.Context())
@@ -97,8 +97,8 @@ func commandGivingUp(cmd *cobra.Command, nodes []string) string {
 	return strings.Join(append(words, "--give-up", strings.Join(nodes, ",")), " ")
 }
 
-func confirm(cmd *cobra.Command) bool {
-	fmt.Fprint(cmd.OutOrStdout(), "Type yes to recover: ")
+func confirm(cmd *cobra.Command, deed string) bool {
+	fmt.Fprintf(cmd.OutOrStdout(), "Type yes to %s: ", deed)
 	typed := make(chan string, 1)
 	go func() {
 		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n') // no input is no

@@ -1,17 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.uber.org/zap"
 	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/client"
@@ -19,7 +15,7 @@ import (
 )
 
 func resolveCommand() *cobra.Command {
-	spec := clientv3.ConfigSpec{Secure: &clientv3.SecureConfig{InsecureTransport: true}, Auth: new(clientv3.AuthConfig)}
+	var cluster clientFlags
 	var timeout time.Duration
 	cmd := &cobra.Command{
 		Use:   "resolve REQUEST-ID",
@@ -31,12 +27,10 @@ func resolveCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 			defer cancel()
-			spec.Auth.Username, spec.Auth.Password, _ = strings.Cut(cmp.Or(spec.Auth.Username, os.Getenv("ETCDCTL_USER")), ":")
-			config, err := clientv3.NewClientConfig(&spec, zap.NewNop())
+			config, err := cluster.config(ctx)
 			if err != nil {
 				return err
 			}
-			config.Logger, config.Context = zap.NewNop(), ctx
 			answer, err := resolve(ctx, *config, args[0])
 			if err == nil {
 				_, err = fmt.Fprintln(cmd.OutOrStdout(), answer)
@@ -44,11 +38,7 @@ func resolveCommand() *cobra.Command {
 			return err
 		},
 	}
-	cmd.Flags().StringSliceVar(&spec.Endpoints, "endpoints", []string{"127.0.0.1:2379"}, "client addresses of the cluster's nodes")
-	cmd.Flags().StringVar(&spec.Secure.Cacert, "cacert", "", "CA of the nodes' certificates")
-	cmd.Flags().StringVar(&spec.Secure.Cert, "cert", "", "certificate to show")
-	cmd.Flags().StringVar(&spec.Secure.Key, "key", "", "key of --cert")
-	cmd.Flags().StringVar(&spec.Auth.Username, "user", "", "NAME:PASSWORD of the user who sent the write (default: $ETCDCTL_USER)")
+	cluster.add(cmd.Flags(), "who sent the write")
 	cmd.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "how long to keep trying")
 	return cmd
 }

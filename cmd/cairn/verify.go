@@ -1,9 +1,14 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+	"github.com/cairn-kv/cairn/internal/tool/backup"
 )
 
 func verifyCommand() *cobra.Command {
@@ -16,30 +21,53 @@ func verifyCommand() *cobra.Command {
 			"and is safe beside a running cluster. It needs memory for the live data.",
 		Args: cobra.NoArgs,
 	}
-	source := newBucketFlag(cmd, "bucket", "the bucket to check")
+	source := newBucketFlag(cmd, "bucket", "the bucket or backup to check")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		a, err := source.open(cmd)
+		a, copied, err := source.openEither(cmd)
 		if err != nil {
 			return err
+		}
+		if copied != nil {
+			return verifyBackup(cmd, copied)
 		}
 		warnOfRollback(cmd, a)
-		report, err := a.Verify(cmd.Context())
-		out := cmd.OutOrStdout()
-		for _, damage := range report.Damaged {
-			fmt.Fprintln(out, damage)
-		}
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(out, "history through revision %d: %d chunks, %d indexes and %d snapshots are sound\n",
-			report.Head.Tip.Revision, report.Chunks, report.Indexes, report.Snapshots)
-		if report.Gone > 0 {
-			fmt.Fprintf(out, "%d more were deleted by the cluster before they could be checked\n", report.Gone)
-		}
-		if n := len(report.Damaged); n > 0 {
-			return fmt.Errorf("damaged objects: %d", n)
-		}
-		return nil
+		return verify(cmd, a)
 	}
 	return cmd
+}
+
+func verifyBackup(cmd *cobra.Command, copied *backup.Backup) error {
+	stretches, damaged, err := copied.Stretches(cmd.Context())
+	if len(damaged) > 0 {
+		err = fmt.Errorf("damaged objects: %v", damaged)
+	}
+	for i, s := range stretches {
+		if i > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "the backup has a gap between revisions %d and %d\n", stretches[i-1].Tip.Revision, s.Floor.Revision)
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "the backup holds revisions %d to %d, the last written at %s\n",
+			max(s.Floor.Revision, 1), s.Tip.Revision, s.Written().UTC().Format(time.RFC3339))
+		err = errors.Join(err, verify(cmd, s.Archive))
+	}
+	return err
+}
+
+func verify(cmd *cobra.Command, a *archive.Archive) error {
+	report, err := a.Verify(cmd.Context())
+	out := cmd.OutOrStdout()
+	for _, damage := range report.Damaged {
+		fmt.Fprintln(out, damage)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "history through revision %d: %d chunks, %d indexes and %d snapshots are sound\n",
+		report.Head.Tip.Revision, report.Chunks, report.Indexes, report.Snapshots)
+	if report.Gone > 0 {
+		fmt.Fprintf(out, "%d more were deleted by the cluster before they could be checked\n", report.Gone)
+	}
+	if n := len(report.Damaged); n > 0 {
+		return fmt.Errorf("damaged objects: %d", n)
+	}
+	return nil
 }

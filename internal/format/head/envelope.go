@@ -54,6 +54,9 @@ func open(b []byte) (e envelope, err error) {
 	if e.Format == 0 { // which no version has written
 		return e, fmt.Errorf("%w: it is JSON, but not in Cairn's envelope", codec.ErrCorrupt)
 	}
+	if e.Format == backupFormat {
+		return e, ErrBackup
+	}
 	if e.Format != recordFormat && e.Format != Format {
 		return e, fmt.Errorf("%w %d: this build reads %d and %d. %s", codec.ErrUnknownVersion, e.Format, recordFormat, Format, codec.Migration)
 	}

@@ -38,6 +38,18 @@ func (a *Archive) CheckSource(ctx context.Context, read head.Mark) error {
 	return explainHead(v, err)
 }
 
+// ConfirmedAt is RestoreAt for those who act on the state. It fails if a head that was put back could have made that wrong.
+func (a *Archive) ConfirmedAt(ctx context.Context, at RestorePoint) (*store.State, head.Version, error) {
+	state, source, err := a.RestoreAt(ctx, at)
+	// A confirmed revision is the same under every head, so one that is asked for by number needs no newer.
+	if err == nil && (at.Revision == 0 || !source.Confirms(state.Position().Index)) {
+		if err := a.CheckSource(ctx, source.Mark()); err != nil {
+			return nil, source, fmt.Errorf("source: %w", err)
+		}
+	}
+	return state, source, err
+}
+
 // Fork makes a new cluster, with that id, in the empty archive to, from a's state
 // at a moment. It returns the state that it forked, and the new head.
 //
@@ -52,23 +64,17 @@ func (a *Archive) Fork(ctx context.Context, to *Archive, at RestorePoint, cluste
 	if err := to.CheckNoCluster(ctx); err != nil {
 		return nil, head.Head{}, fmt.Errorf("destination: %w", err)
 	}
-	state, source, err := a.RestoreAt(ctx, at)
+	state, source, err := a.ConfirmedAt(ctx, at)
 	if err != nil {
 		return nil, head.Head{}, err
 	}
-	// A confirmed revision is the same under every head, so one that is asked for by number needs no newer.
-	if at.Revision == 0 || !source.Confirms(state.Position().Index) {
-		if err := a.CheckSource(ctx, source.Mark()); err != nil {
-			return nil, head.Head{}, fmt.Errorf("source: %w", err)
-		}
-	}
-	values, err := a.spoolValues(ctx, source.Manifest, allKeys(state))
+	values, err := a.SpoolValues(ctx, source.Manifest, allKeys(state))
 	if err != nil {
 		return nil, head.Head{}, err
 	}
-	defer values.file.Close()
+	defer values.Close()
 	h := head.Head{Cluster: cluster, Lease: source.Lease, Replicas: source.Replicas, Quorum: source.Quorum}
-	h, err = to.bootstrap(ctx, h, state, values.load, func() (entry.Body, error) { return a.jumpForFork(ctx, to, source.Tip.Revision) })
+	h, err = to.bootstrap(ctx, h, state, values.Load, func() (entry.Body, error) { return a.jumpForFork(ctx, to, source.Tip.Revision) })
 	return state, h, err
 }
 

@@ -29,9 +29,9 @@ const (
 	futureSlack = time.Minute
 )
 
-// awaitTime returns once the bucket has every write that was confirmed by that time. A leader
+// AwaitTime returns once the bucket has every write that was confirmed by that time. A leader
 // shows that within a lease, by a later entry or by its head. If none does, it is ErrNotRetained.
-func (a *Archive) awaitTime(ctx context.Context, at time.Time) error {
+func (a *Archive) AwaitTime(ctx context.Context, at time.Time) error {
 	ctx = withRestoreRetries(ctx)
 	for waited := time.Duration(0); ; waited += restorePause {
 		asked := a.opts.Now()

@@ -52,7 +52,7 @@ func (a *Archive) Restore(ctx context.Context, from *store.State) (*store.State,
 // It returns ErrNotRetained if the bucket does not hold that moment.
 func (a *Archive) RestoreAt(ctx context.Context, at RestorePoint) (*store.State, head.Version, error) {
 	if !at.Time.IsZero() {
-		if err := a.awaitTime(ctx, at.Time); err != nil {
+		if err := a.AwaitTime(ctx, at.Time); err != nil {
 			return nil, head.Version{}, err
 		}
 	}

@@ -13,22 +13,22 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
-// A spool is a temporary file with the large values of a state, for a fork. A snapshot is
+// A Spool is a temporary file with the large values of a state, for a fork or an undo. A snapshot is
 // written in the order of the keys, and chunks are in that of the revisions. So loading each
 // part's values from the bucket would read every chunk since the last snapshot many times.
-type spool struct {
+type Spool struct {
 	file    *os.File // has no name, and so cannot be left behind
 	keys    []*entry.KeyValue
 	offsets []int64 // of each key's value
 }
 
-// spoolValues copies the values of keys, which are in order. The caller closes the file.
-func (a *Archive) spoolValues(ctx context.Context, m head.Manifest, keys []*entry.KeyValue) (*spool, error) {
+// SpoolValues copies the values of keys, which are in order.
+func (a *Archive) SpoolValues(ctx context.Context, m head.Manifest, keys []*entry.KeyValue) (*Spool, error) {
 	file, err := os.CreateTemp("", "cairn-values-")
 	if err != nil {
 		return nil, err
 	}
-	s := &spool{file: file, keys: keys, offsets: make([]int64, len(keys))}
+	s := &Spool{file: file, keys: keys, offsets: make([]int64, len(keys))}
 	var size int64
 	for i, kv := range keys {
 		if s.offsets[i] = size; kv.Value.Large() {
@@ -45,7 +45,7 @@ func (a *Archive) spoolValues(ctx context.Context, m head.Manifest, keys []*entr
 	return s, nil
 }
 
-func (s *spool) fill(ctx context.Context, a *Archive, m head.Manifest) error {
+func (s *Spool) fill(ctx context.Context, a *Archive, m head.Manifest) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	for left := slices.Clone(s.keys); ; {
@@ -75,8 +75,8 @@ func (s *spool) fill(ctx context.Context, a *Archive, m head.Manifest) error {
 	}
 }
 
-// load is a Loader for consecutive ones of s's keys.
-func (s *spool) load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
+// Load is a Loader for consecutive ones of s's keys.
+func (s *Spool) Load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 	if len(kvs) == 0 {
 		return nil
 	}
@@ -96,3 +96,6 @@ func (s *spool) load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
 	}
 	return nil
 }
+
+// Close frees the file.
+func (s *Spool) Close() error { return s.file.Close() }

@@ -184,9 +184,9 @@ func TestAForkFollowsASourceThatMovesOn(t *testing.T) {
 	s := l.takeSnapshot()
 	_ = l.Amend(l.ctx, head.Amendment{Snapshots: []head.Snapshot{s}, Floor: s.At})
 	l.replace(ChunkName(before.Chunks[3]), nil)
-	values := must(a.spoolValues(l.ctx, before, keys))
-	defer values.file.Close()
-	if err := values.load(l.ctx, slices.Clone(keys[7:]), nil); err != nil {
+	values := must(a.SpoolValues(l.ctx, before, keys))
+	defer values.Close()
+	if err := values.Load(l.ctx, slices.Clone(keys[7:]), nil); err != nil {
 		t.Error(err)
 	}
 }

@@ -28,7 +28,7 @@ func transient(err error) bool {
 	}
 	for _, lasting := range []error{
 		ErrGone, ErrSpillTrimmed, ErrNotRetained, ErrHeadMoved, ErrWrongBucket, bucket.ErrNotFound, bucket.ErrNoBucket,
-		bucket.ErrConditionFailed, codec.ErrCorrupt, codec.ErrUnknownVersion,
+		bucket.ErrConditionFailed, codec.ErrCorrupt, codec.ErrUnknownVersion, errors.ErrUnsupported,
 	} {
 		if errors.Is(err, lasting) {
 			return false

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-kv/cairn/internal/tool/backup"
+)
+
+const (
+	// defaultBackupRetention leaves time to notice a mistake that was made before a holiday.
+	defaultBackupRetention = 7 * 24 * time.Hour
+	// scrapeTimeout frees what a caller of --http-listen holds without using it.
+	scrapeTimeout = 10 * time.Second
+)
+
+func backupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup",
+		Short: "Keep a second copy of a cluster in another bucket",
+		Long: "Keep a second copy of a cluster in another bucket, region or cloud.\n\n" +
+			"It only reads the source, checks all that it copies, and never overwrites an object.\n" +
+			"It may be killed at any time. Run again, it copies only what is new.\n" +
+			"No node serves a backup: `cairn restore` makes a cluster from it.",
+		Args: cobra.NoArgs,
+	}
+	source := newBucketFlag(cmd, "bucket", "the cluster's bucket")
+	destination := newBucketFlag(cmd, "to", "where the backup is kept")
+	// This keeps the copy seconds behind. It is off because the command then never exits. Turn it on for a
+	// service, and leave it off for a job that runs on a schedule. See journal/720-a-second-copy.md.
+	follow := cmd.Flags().Bool("follow", false, "go on copying new writes until stopped")
+	retention := cmd.Flags().Duration("keep", defaultBackupRetention, "how far back the backup can restore; 0 deletes nothing, and needs no right to")
+	// This gains the metric of the lag. It is off because no port is safe to assume. Give it with --follow. See journal/720-a-second-copy.md.
+	listen := cmd.Flags().String("http-listen", "", "address for /metrics")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		ctx := cmd.Context()
+		if *retention < 0 {
+			return errors.New("--keep must not be negative")
+		}
+		from, err := source.open(cmd)
+		if err != nil {
+			return err
+		}
+		to, options, err := destination.openBucket(cmd)
+		if err != nil {
+			return err
+		}
+		copier, err := backup.NewCopier(ctx, from, to, options)
+		if err != nil {
+			return err
+		}
+		if *listen != "" {
+			listener, err := net.Listen("tcp", *listen)
+			if err != nil {
+				return fmt.Errorf("--http-listen: %w", err)
+			}
+			server := http.Server{Handler: promhttp.HandlerFor(copier.Metrics(), promhttp.HandlerOpts{}), ReadTimeout: scrapeTimeout, WriteTimeout: scrapeTimeout}
+			defer server.Close()
+			go func() { _ = server.Serve(listener) }() // until Close
+		}
+		if *follow {
+			options.Logger.Info("following the source", "revision", copier.Revision())
+			copier.Follow(ctx, *retention)
+			return nil
+		}
+		if err := from.AwaitTime(ctx, time.Now()); err != nil && ctx.Err() == nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "Warning: no leader shows that the source's bucket is up to date, so the nodes' disks may have later confirmed writes.")
+		}
+		if err := copier.Once(ctx); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "the backup reaches revision %d\n", copier.Revision())
+		if err := copier.Expire(ctx, *retention); err != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: %v. If the destination forbids deleting, give --keep 0.\n", err)
+		}
+		return nil
+	}
+	return cmd
+}

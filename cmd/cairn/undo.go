@@ -1,0 +1,69 @@
+package main
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cairn-kv/cairn/client"
+	"github.com/cairn-kv/cairn/internal/tool/undo"
+)
+
+func undoCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "undo PREFIX",
+		Short: "Put the keys under a prefix back as they were, in the running cluster",
+		Long: "Put the keys under a prefix back as they were at a revision or a time, in the running cluster.\n\n" +
+			"It shows what will change, and asks. The past comes from the bucket, so it may have been compacted.\n" +
+			"Watchers see ordinary writes. A key that changes after it was shown is left alone, and named.\n" +
+			"If interrupted, run it again with the --revision that it printed.",
+		Example: `  cairn undo /registry/configmaps/shop/ --time "10m ago" --bucket s3://my-bucket/prod`,
+		Args:    cobra.ExactArgs(1),
+	}
+	source := newBucketFlag(cmd, "bucket", "the cluster's bucket, or a backup of it")
+	moment := momentFlags(cmd, "put the keys back as they were")
+	cmd.MarkFlagsOneRequired("revision", "time")
+	var cluster clientFlags
+	cluster.add(cmd.Flags(), "who may read and write the prefix")
+	// This lets a script undo. It is off because an undo also drops the good writes since that moment, so someone should
+	// read the list first. Give it where nobody else writes to the prefix. See journal/721-undoing-a-mistake.md.
+	yes := cmd.Flags().Bool("yes", false, "do not ask")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, out := cmd.Context(), cmd.OutOrStdout()
+		at, err := moment()
+		if err != nil {
+			return err
+		}
+		if strings.TrimSpace(args[0]) == "" && *yes {
+			return errors.New("the prefix is empty, which means every key, so leave out --yes and read the list first")
+		}
+		past, _, err := source.openAt(cmd, at)
+		if err != nil {
+			return err
+		}
+		config, err := cluster.config(ctx)
+		if err != nil {
+			return err
+		}
+		config.DialTimeout = undo.CallTimeout
+		live, err := client.New(*config)
+		if err != nil {
+			return err
+		}
+		defer live.Close()
+		plan, err := undo.NewPlan(ctx, past, live.Client, args[0], at)
+		if err != nil {
+			return err
+		}
+		defer plan.Close()
+		if err := plan.Show(out); err != nil || plan.Changes() == 0 {
+			return err
+		}
+		if !*yes && !confirm(cmd, "make these changes") {
+			return errors.New("not confirmed, so nothing was changed")
+		}
+		return plan.Apply(ctx, out)
+	}
+	return cmd
+}

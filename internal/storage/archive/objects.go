@@ -1,0 +1,122 @@
+package archive
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// This file is for those who keep whole objects elsewhere, where no head names them.
+
+// A Listed is a chunk, or one object of a snapshot, as a listing shows it.
+type Listed struct {
+	bucket.Object
+	After, Last entry.Index // the entries that it covers
+}
+
+// ListedChunk returns c as a listing would show it.
+func ListedChunk(c head.Chunk) Listed {
+	return Listed{bucket.Object{Name: ChunkName(c), Bytes: c.Bytes}, c.After.Index, c.Last.Index}
+}
+
+// ListChunks returns all of a cluster's, in the order of their names.
+func (a *Archive) ListChunks(ctx context.Context, cluster uint64) ([]Listed, error) {
+	return a.listRanges(ctx, folder(chunksPrefix, cluster))
+}
+
+// ListSnapshots returns the objects of all of a cluster's snapshots, finished or not.
+func (a *Archive) ListSnapshots(ctx context.Context, cluster uint64) ([]Listed, error) {
+	return a.listRanges(ctx, folder(snapshotsPrefix, cluster))
+}
+
+func (a *Archive) listRanges(ctx context.Context, prefix string) (all []Listed, _ error) {
+	objects, err := a.list(ctx, prefix)
+	for _, o := range objects {
+		if name, ours := parseName(o.Name); ours && 0 < name.first && name.first <= name.last {
+			all = append(all, Listed{o, name.first - 1, name.last})
+		}
+	}
+	return all, err
+}
+
+// DescribeChunks returns what each chunk's footer says of it, or the zero Chunk if that is damaged or missing.
+func (a *Archive) DescribeChunks(ctx context.Context, chunks []Listed) ([]head.Chunk, error) {
+	return collect(ctx, a, chunks, func(ctx context.Context, l Listed) (head.Chunk, error) { return a.identifyChunk(ctx, l.Object) })
+}
+
+// ChunksAfter returns the chunks that hold the entries after since, even if an index is damaged.
+func (a *Archive) ChunksAfter(ctx context.Context, m head.Manifest, since entry.Index) ([]head.Chunk, error) {
+	return a.chunksAfter(ctx, m, since)
+}
+
+// Outlasts reports whether m has an entry that was made after that time.
+func (a *Archive) Outlasts(ctx context.Context, m head.Manifest, at time.Time) (bool, error) {
+	last, err := a.lastEntryBy(ctx, m, at)
+	return last < m.Tip.Index, err
+}
+
+// RevisionsGivenOut returns the end of the last block of revisions that this cluster knows of, or 0.
+func (a *Archive) RevisionsGivenOut(ctx context.Context) (int64, error) {
+	l, _, err := a.readLedger(ctx, a.bucket)
+	return l.Next, err
+}
+
+// Retry calls attempt, which makes a request of a bucket, until it succeeds, fails for good, or has failed for a few seconds.
+func (a *Archive) Retry(ctx context.Context, attempt func() error) error {
+	return a.retry(ctx, attempt)
+}
+
+// A Sink stores an object whose every byte has been checked. It is called from many goroutines.
+type Sink func(ctx context.Context, name string, data []byte) error
+
+// CopyChunks gives the chunks' objects to sink. It tells done of each in order, with its damage if it was left out for that.
+func (a *Archive) CopyChunks(ctx context.Context, chunks []head.Chunk, sink Sink, done func(c head.Chunk, damage error)) error {
+	return pipeline(ctx, a, chunks, chunkBytes, func(ctx context.Context, c head.Chunk) (func(), error) {
+		data, sections, err := a.download(ctx, chunkObject(c), 0, c.Bytes-trailerBytes, make([]byte, c.Bytes))
+		if err == nil {
+			_, err = a.packedBlocks(c, sections)
+		}
+		if isDamage(err) {
+			return func() { done(c, err) }, nil
+		}
+		if err == nil {
+			err = sink(ctx, ChunkName(c), binary.LittleEndian.AppendUint64(data, uint64(c.Footer)))
+		}
+		return func() { done(c, nil) }, err
+	}, func(report func()) error {
+		report()
+		return nil
+	})
+}
+
+// CopySnapshot gives sink those of s's objects that are not among had.
+func (a *Archive) CopySnapshot(ctx context.Context, s head.Snapshot, had []bucket.Object, sink Sink) error {
+	contents, err := a.contents(ctx, s)
+	if err != nil {
+		return err
+	}
+	parts := slices.DeleteFunc(append(partsOf(s, contents), part{name: metaName(s)}), func(p part) bool {
+		return slices.ContainsFunc(had, func(o bucket.Object) bool { return o.Name == p.name })
+	})
+	progress := a.newProgress("copying a snapshot", len(parts))
+	return pipeline(ctx, a, parts, func(p part) int64 { return p.bytes }, func(ctx context.Context, p part) (struct{}, error) {
+		data, sections, err := a.download(ctx, snapshotObject(s, p.name), 0, p.bytes, nil)
+		if err == nil && p.name == metaName(s) { // its size is not known, so it may have been cut between sections
+			if _, err = decodePartLayouts(sections, s.Parts); err != nil {
+				err = a.damaged(p.name, err)
+			}
+		}
+		if err == nil {
+			err = sink(ctx, p.name, data)
+		}
+		return struct{}{}, err
+	}, func(struct{}) error {
+		progress.advance()
+		return nil
+	})
+}

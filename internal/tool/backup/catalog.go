@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+)
+
+// A base is a state from which chunks can be replayed: a whole snapshot or, if its Index is 0, the empty state.
+type base struct {
+	head.Snapshot
+	finished time.Time // when its copy was whole, by the target's clock
+}
+
+var origin = base{Snapshot: head.Snapshot{At: entry.Origin}}
+
+// A catalog is what a backup holds. Both lists are in the order of history.
+type catalog struct {
+	bases  []base
+	chunks []archive.Listed
+}
+
+func (c *catalog) findChunk(name string) (int, bool) {
+	return slices.BinarySearchFunc(c.chunks, name, func(l archive.Listed, name string) int { return strings.Compare(l.Name, name) })
+}
+
+func (c *catalog) addChunk(l archive.Listed) {
+	if i, found := c.findChunk(l.Name); !found {
+		c.chunks = slices.Insert(c.chunks, i, l)
+	}
+	if l.After == 0 {
+		c.addBase(origin)
+	}
+}
+
+func (c *catalog) addBase(b base) {
+	if i, found := slices.BinarySearchFunc(c.bases, b, func(x, y base) int { return cmp.Compare(x.At.Index, y.At.Index) }); !found {
+		c.bases = slices.Insert(c.bases, i, b)
+	}
+}
+
+// chain returns the longest gapless run of chunks that goes on from an entry. After a
+// recovery the source may name other chunks for the same entries, so there can be several ways.
+func (c *catalog) chain(from entry.Index) (run []archive.Listed) {
+	endingAt, end := map[entry.Index]archive.Listed{}, from
+	for _, l := range c.chunks {
+		if l.After > end {
+			break
+		}
+		if l.Last <= from {
+			continue
+		}
+		if _, joins := endingAt[l.After]; joins || l.After <= from {
+			endingAt[l.Last], end = l, max(end, l.Last)
+		}
+	}
+	for ; end > from; end = endingAt[end].After {
+		run = append(run, endingAt[end])
+	}
+	slices.Reverse(run)
+	return run
+}
+
+// reach returns the last entry that can be restored from b.
+func (c *catalog) reach(b base) entry.Index {
+	if run := c.chain(b.At.Index); len(run) > 0 {
+		return run[len(run)-1].Last
+	}
+	return b.At.Index
+}
+
+// tip returns the last entry that can be restored, or 0.
+func (c *catalog) tip() entry.Index {
+	if len(c.bases) == 0 {
+		return 0
+	}
+	return c.reach(c.bases[len(c.bases)-1])
+}
+
+// firstEnd returns the first place, no earlier than floor, at which the restorable history breaks off.
+func (c *catalog) firstEnd(floor entry.Index) (end entry.Index, found bool) {
+	for i, b := range c.bases {
+		if i > 0 && b.At.Index <= end {
+			continue
+		}
+		if end = c.reach(b); end >= floor {
+			return end, true
+		}
+	}
+	return 0, false
+}

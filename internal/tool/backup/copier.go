@@ -1,0 +1,269 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+)
+
+// damagePause is how long a damaged object of the source's is left alone. Its cluster may have mended it by then.
+const damagePause = time.Minute
+
+// ErrDiverged says that the source's history does not pass through the backup's.
+var ErrDiverged = errors.New("the source has lost writes that the backup has, so nothing more is copied. " +
+	"Put its newest head back, or keep this backup as it is and begin another in a new prefix")
+
+// A Copier brings a backup up to date. It only reads the source. Chunks and snapshots
+// can be copied side by side, so that a snapshot of many gigabytes holds up no write.
+type Copier struct {
+	source *archive.Archive
+	backup *Backup
+	now    func() time.Time
+
+	copiedBytes, failures atomic.Int64
+
+	// Only the caller of copyChunks uses these.
+	highest entry.Position // the furthest entry that any object in the backup may have
+	cursor  entry.Index    // no chunk is wanted up to here, unless it is 0
+
+	mu      sync.Mutex
+	catalog catalog
+	head    head.Head // the source's last that passed the checks
+	damage  map[string]damage
+	// revision is the last that can be restored. The backup has all that the source's bucket had at the time current.
+	revision int64
+	current  time.Time
+}
+
+type damage struct {
+	error
+	found time.Time
+}
+
+// NewCopier returns a Copier into target, which must be empty or hold a backup of the same cluster.
+func NewCopier(ctx context.Context, source *archive.Archive, target bucket.Bucket, o archive.Options) (*Copier, error) {
+	v, err := source.ExistingHead(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("source: %w", err)
+	}
+	c := &Copier{source: source, now: o.Now, damage: map[string]damage{}}
+	if c.now == nil {
+		c.now = time.Now
+	}
+	if c.backup, err = openFor(ctx, target, o, &v.Head); err == nil {
+		err = c.resume(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("destination: %w", err)
+	}
+	return c, nil
+}
+
+// resume learns what earlier processes have copied.
+func (c *Copier) resume(ctx context.Context) (err error) {
+	if c.catalog, err = c.backup.survey(ctx); err != nil {
+		return err
+	}
+	tip, wall, err := c.backup.entryAt(ctx, &c.catalog, c.catalog.tip())
+	if err != nil {
+		return err
+	}
+	if tip.Index > 0 {
+		c.revision, c.current = tip.Revision, time.UnixMilli(min(wall, c.now().UnixMilli()))
+	}
+	highest := c.catalog.tip()
+	for _, l := range c.catalog.chunks {
+		highest = max(highest, l.Last)
+	}
+	if c.highest, _, err = c.backup.entryAt(ctx, &c.catalog, highest); err == nil && c.highest.Index != highest {
+		return fmt.Errorf("its last chunk, which ends with entry %d, is damaged: delete that object, or begin another backup in a new prefix", highest)
+	}
+	return err
+}
+
+// Revision returns the last that the backup can restore, or 0.
+func (c *Copier) Revision() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.revision
+}
+
+// readHead returns the source's head, if all that it names may be copied.
+func (c *Copier) readHead(ctx context.Context) (*head.Head, error) {
+	v, err := c.source.ExistingHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	h, last := &v.Head, c.head.Mark()
+	last.Cluster = c.backup.Cluster
+	if err := last.Check(h); err != nil {
+		return nil, err
+	}
+	// A deposed leader may have added entries that it could not commit to a head that was put back.
+	if !last.SameLeader(h) || h.Tip != last.Tip && !h.Confirms(h.Tip.Index) {
+		if err := c.source.CheckSource(ctx, h.Mark()); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.checkLineage(ctx, h); err != nil {
+		return nil, err
+	}
+	if c.highest = h.Tip; !last.SameLeader(h) {
+		c.cursor = 0 // a recovery may name other chunks for the same entries
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.head = *h
+	maps.DeleteFunc(c.damage, func(_ string, d damage) bool { return c.now().Sub(d.found) >= damagePause })
+	return h, nil
+}
+
+func (c *Copier) checkLineage(ctx context.Context, h *head.Head) error {
+	switch {
+	case c.highest.Index == 0, c.highest == h.Tip, c.highest.Index < h.Floor.Index:
+		return nil
+	case c.highest.Index >= h.Tip.Index:
+		return ErrDiverged
+	}
+	kinship, err := c.source.Kinship(ctx, h.Manifest, c.highest)
+	if err == nil && (kinship == archive.OffHistory || kinship == archive.Unproven && h.Recovered > c.highest.Epoch) {
+		return ErrDiverged
+	}
+	return err
+}
+
+// bestBase returns the source's newest that is not known to be damaged, or else its newest. The caller holds mu.
+func (c *Copier) bestBase() head.Snapshot {
+	for _, s := range slices.Backward(c.head.Snapshots) {
+		if _, damaged := c.damage[archive.SnapshotName(s)]; !damaged {
+			return s
+		}
+	}
+	if c.head.Floor.Index > 0 {
+		return c.head.Snapshots[len(c.head.Snapshots)-1]
+	}
+	return origin.Snapshot
+}
+
+func (c *Copier) store(ctx context.Context, name string, data []byte) error {
+	err := c.backup.put(ctx, dataPrefix+name, data)
+	if err == nil {
+		c.copiedBytes.Add(int64(len(data)))
+	}
+	return err
+}
+
+// copyChunks copies those of h's that lengthen the backup's history, or follow the best base. It goes on past damage, and then returns it.
+func (c *Copier) copyChunks(ctx context.Context, h *head.Head) error {
+	c.mu.Lock()
+	from := c.bestBase().At.Index
+	if c.cursor > 0 && c.cursor >= h.Floor.Index {
+		from = min(from, c.cursor)
+	} else if end, found := c.catalog.firstEnd(h.Floor.Index); found {
+		from = min(from, end)
+	}
+	c.mu.Unlock()
+	chunks, err := c.source.ChunksAfter(ctx, h.Manifest, from)
+	if err != nil {
+		return err
+	}
+
+	var damaged error
+	c.mu.Lock()
+	chunks = slices.DeleteFunc(chunks, func(chunk head.Chunk) bool {
+		name := archive.ChunkName(chunk)
+		if d, known := c.damage[name]; known {
+			damaged = d.error
+			return true
+		}
+		_, copied := c.catalog.findChunk(name)
+		return copied
+	})
+	c.mu.Unlock()
+	err = c.source.CopyChunks(ctx, chunks, c.store, func(chunk head.Chunk, err error) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if err != nil {
+			damaged, c.damage[archive.ChunkName(chunk)] = err, damage{err, c.now()}
+		} else {
+			c.catalog.addChunk(archive.ListedChunk(chunk))
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if damaged == nil {
+		c.cursor = h.Tip.Index
+	}
+	return damaged
+}
+
+// copySnapshot copies the best base, unless the backup has one as new. It reports whether it did.
+func (c *Copier) copySnapshot(ctx context.Context) (bool, error) {
+	c.mu.Lock()
+	s := c.bestBase()
+	known := c.damage[archive.SnapshotName(s)].error
+	needless := s.At.Index == 0 || slices.ContainsFunc(c.catalog.bases, func(b base) bool { return b.At.Index >= s.At.Index })
+	c.mu.Unlock()
+	if needless {
+		return false, nil
+	}
+	if known != nil {
+		return false, known
+	}
+
+	var had []bucket.Object
+	err := c.source.Retry(ctx, func() (err error) {
+		had, err = view{backup: c.backup.bucket}.List(ctx, archive.SnapshotName(s))
+		return err
+	})
+	if err == nil {
+		err = c.source.CopySnapshot(ctx, s, had, c.store)
+	}
+	if err == nil {
+		err = c.backup.put(ctx, finishedName(s), head.EncodeForBackup(s))
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil {
+		c.catalog.addBase(base{s, c.now()})
+	} else if isDamage(err) {
+		c.damage[archive.SnapshotName(s)] = damage{err, c.now()}
+	}
+	return err == nil, err
+}
+
+func isDamage(err error) bool { return errors.As(err, new(*archive.DamageError)) }
+
+// copyLedger notes which revisions the source's restores may use, so that one from the backup keeps clear of them.
+func (c *Copier) copyLedger(ctx context.Context) error {
+	given, err := c.source.RevisionsGivenOut(ctx)
+	if err != nil || given == 0 {
+		return err
+	}
+	if noted, err := c.backup.revisionsGivenOut(ctx); err != nil || noted >= given {
+		return err
+	}
+	return c.backup.put(ctx, fmt.Sprintf("%s%019d", givenPrefix, given), nil)
+}
+
+// noteIfCurrent reports whether the backup can restore the tip of h, which was read no earlier than asked.
+func (c *Copier) noteIfCurrent(h *head.Head, asked time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.catalog.tip() < h.Tip.Index {
+		return false
+	}
+	c.revision, c.current = h.Tip.Revision, asked
+	return true
+}

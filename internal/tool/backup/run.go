@@ -1,0 +1,94 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+)
+
+const (
+	// pollInterval is how often Follow reads the source's head. A leader writes one about as often.
+	pollInterval = time.Second
+	// slowInterval is how often it looks for new blocks of revisions, and repeats a complaint.
+	slowInterval = time.Minute
+	// roundsMax lets Once pass over each of a head's snapshots, should all but the last be damaged.
+	roundsMax = 10
+)
+
+// Once returns nil when the backup can restore all that the source's bucket held as it was called.
+func (c *Copier) Once(ctx context.Context) error {
+	var obstacle error
+	for range roundsMax {
+		asked := c.now()
+		h, err := c.readHead(ctx)
+		if err != nil {
+			return err
+		}
+		chunksErr := c.copyChunks(ctx, h)
+		if !canBeGotAround(chunksErr) {
+			return chunksErr
+		}
+		_, snapshotErr := c.copySnapshot(ctx)
+		if !canBeGotAround(snapshotErr) {
+			return snapshotErr
+		}
+		if obstacle = cmp.Or(snapshotErr, chunksErr, obstacle); c.noteIfCurrent(h, asked) {
+			if isDamage(obstacle) {
+				c.backup.opts.Logger.Warn("the source is damaged, so the backup may lack some earlier moments", "error", obstacle)
+			}
+			return c.copyLedger(ctx)
+		}
+	}
+	return errors.Join(errors.New("the backup is not up to date"), obstacle)
+}
+
+// canBeGotAround reports whether another snapshot, or a newer head, may do without what could not be copied.
+func canBeGotAround(err error) bool {
+	return err == nil || isDamage(err) || errors.Is(err, archive.ErrGone)
+}
+
+// Follow keeps the backup up to date until ctx ends. It logs and counts each failure, and tries again.
+// Nothing expires but when a new snapshot has come, so a backup whose source is gone stays as it is.
+func (c *Copier) Follow(ctx context.Context, retention time.Duration) {
+	var jobs sync.WaitGroup
+	jobs.Go(func() {
+		c.repeat(ctx, "copying new writes", pollInterval, func() error {
+			asked := c.now()
+			h, err := c.readHead(ctx)
+			if err == nil {
+				err = c.copyChunks(ctx, h)
+				c.noteIfCurrent(h, asked)
+			}
+			return err
+		})
+	})
+	jobs.Go(func() {
+		c.repeat(ctx, "copying and expiring snapshots", pollInterval, func() error {
+			if copied, err := c.copySnapshot(ctx); !copied {
+				return err
+			}
+			return c.Expire(ctx, retention)
+		})
+	})
+	jobs.Go(func() { c.repeat(ctx, "copying the ledger", slowInterval, func() error { return c.copyLedger(ctx) }) })
+	jobs.Wait()
+}
+
+func (c *Copier) repeat(ctx context.Context, job string, interval time.Duration, step func() error) {
+	var complained time.Time
+	for ctx.Err() == nil {
+		began := time.Now()
+		if err := step(); err != nil && ctx.Err() == nil {
+			if c.failures.Add(1); time.Since(complained) >= slowInterval {
+				complained = time.Now()
+				c.backup.opts.Logger.Error(job+" has failed", "error", err)
+			}
+		}
+		_ = wait.Sleep(ctx, interval-time.Since(began)) // the loop's condition sees why it failed
+	}
+}

@@ -1,0 +1,74 @@
+package undo
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+)
+
+// A transaction stays well within the default limits on a request, unless one value is larger.
+const (
+	batchKeys  = 64
+	batchBytes = 256 << 10
+)
+
+// Apply makes each change whose key is still as the plan saw it. It names the others, and then fails.
+func (p *Plan) Apply(ctx context.Context, out io.Writer) error {
+	written := 0
+	for left := p.changes; len(left) > 0; {
+		batch := left[:nextBatch(left)]
+		response, err := p.write(ctx, batch)
+		if err != nil {
+			return fmt.Errorf("stopped at %q, with at least %d keys put back: %w. To go on, run it again with --revision %d", batch[0].key, written, err, p.past.Revision())
+		}
+		for i, r := range response.Responses {
+			if !r.GetResponseTxn().GetSucceeded() {
+				fmt.Fprintf(out, "changed meanwhile, and left alone: %q\n", batch[i].key)
+			} else if written++; written == 1 {
+				fmt.Fprintf(out, "To take this back, undo to --revision %d.\n", response.Header.Revision-1)
+			}
+		}
+		left = left[len(batch):]
+	}
+	fmt.Fprintf(out, "Put back %d keys.\n", written)
+	if skipped := len(p.changes) - written; skipped > 0 {
+		return fmt.Errorf("%d keys were changed meanwhile, and left alone. To put them back too, run it again with --revision %d", skipped, p.past.Revision())
+	}
+	return nil
+}
+
+func nextBatch(changes []change) (n int) {
+	for size := 0; n < min(len(changes), batchKeys); n++ {
+		if size += 2 * len(changes[n].key); changes[n].past != nil {
+			size += changes[n].past.Value.Len()
+		}
+		if n > 0 && size > batchBytes {
+			break
+		}
+	}
+	return n
+}
+
+// write gives each change a transaction of its own inside one, so that a key which has changed holds back no other.
+func (p *Plan) write(ctx context.Context, batch []change) (*clientv3.TxnResponse, error) {
+	var guarded []clientv3.Op
+	for _, c := range batch {
+		op := clientv3.OpDelete(string(c.key))
+		if c.past != nil {
+			loaded := []*entry.KeyValue{c.past}
+			if err := p.values.Load(ctx, loaded, nil); err != nil {
+				return nil, err
+			}
+			op = clientv3.OpPut(string(c.key), string(loaded[0].Value.Bytes()), clientv3.WithLease(clientv3.LeaseID(c.past.Lease)))
+		}
+		unchanged := clientv3.Compare(clientv3.ModRevision(string(c.key)), "=", c.seen)
+		guarded = append(guarded, clientv3.OpTxn([]clientv3.Cmp{unchanged}, []clientv3.Op{op}, nil))
+	}
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	return p.live.Txn(ctx).Then(guarded...).Commit()
+}

@@ -1,0 +1,193 @@
+// Package undo puts the keys under a prefix back as they were, by ordinary writes to the running cluster.
+package undo
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/storage/archive"
+)
+
+const (
+	// CallTimeout bounds each call to the cluster. It outlasts any failover.
+	CallTimeout = 30 * time.Second
+	// pageKeys keeps a page of the largest values within what a response may hold.
+	pageKeys = 500
+)
+
+// A change puts one key back.
+type change struct {
+	key  []byte
+	past *entry.KeyValue // nil if the key did not exist
+	seen int64           // its ModRevision when the plan was made, or 0 if it did not exist
+}
+
+func (c change) verb() string {
+	switch {
+	case c.past == nil:
+		return "delete"
+	case c.seen == 0:
+		return "create"
+	}
+	return "update"
+}
+
+// A Plan is what an undo will do. Close it.
+type Plan struct {
+	live    *clientv3.Client
+	past    *store.State
+	values  *archive.Spool
+	changes []change // in the order of their keys
+	expired []change // are left out, since their key leases have ended
+}
+
+// NewPlan compares the prefix at a moment with the present. It reads every value that it will need, and changes nothing.
+func NewPlan(ctx context.Context, a *archive.Archive, live *clientv3.Client, prefix string, at archive.RestorePoint) (*Plan, error) {
+	v, err := a.ExistingHead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{live: live}
+	now, err := p.get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+	switch {
+	case err != nil:
+		return nil, err
+	case now.Header.ClusterId != v.Cluster:
+		return nil, fmt.Errorf("--bucket holds cluster %x, but --endpoints lead to cluster %x", v.Cluster, now.Header.ClusterId)
+	case at.Revision > now.Header.Revision:
+		return nil, fmt.Errorf("revision %d is in the future: the cluster is at %d", at.Revision, now.Header.Revision)
+	case at.Revision > v.Tip.Revision:
+		if err := a.AwaitTime(ctx, time.Now()); err != nil {
+			return nil, err
+		}
+	}
+	if p.past, v, err = a.ConfirmedAt(ctx, at); err != nil {
+		return nil, err
+	}
+	if err := p.compare(ctx, prefix); err != nil {
+		return nil, err
+	}
+	if err := p.leaveOutExpired(ctx); err != nil {
+		return nil, err
+	}
+	var wanted []*entry.KeyValue
+	for _, c := range p.changes {
+		if c.past != nil {
+			wanted = append(wanted, c.past)
+		}
+	}
+	p.values, err = a.SpoolValues(ctx, v.Manifest, wanted)
+	return p, err
+}
+
+func (p *Plan) get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	response, err := p.live.Get(ctx, key, options...)
+	if err != nil {
+		return nil, fmt.Errorf("read from %v: %w", p.live.Endpoints(), err)
+	}
+	return response, nil
+}
+
+// compare finds the changes. Its pages need not be of one revision, since each change tests its own key.
+func (p *Plan) compare(ctx context.Context, prefix string) error {
+	var past []*entry.KeyValue
+	_ = p.past.Ascend(entry.KeyRange{Start: []byte(prefix)}, func(kv *entry.KeyValue) bool { // a State never fails
+		within := bytes.HasPrefix(kv.Key, []byte(prefix))
+		if within {
+			past = append(past, kv)
+		}
+		return within
+	})
+	createBefore := func(key []byte) {
+		for ; len(past) > 0 && (key == nil || bytes.Compare(past[0].Key, key) < 0); past = past[1:] {
+			p.changes = append(p.changes, change{key: past[0].Key, past: past[0]})
+		}
+	}
+	for from, more := max(prefix, "\x00"), true; more; {
+		page, err := p.get(ctx, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(pageKeys))
+		if err != nil {
+			return err
+		}
+		for _, kv := range page.Kvs {
+			createBefore(kv.Key)
+			c := change{key: kv.Key, seen: kv.ModRevision}
+			if len(past) > 0 && bytes.Equal(past[0].Key, kv.Key) {
+				c.past, past = past[0], past[1:]
+			}
+			if !alike(c.past, kv) {
+				p.changes = append(p.changes, c)
+			}
+			from = string(kv.Key) + "\x00"
+		}
+		more = page.More
+	}
+	createBefore(nil)
+	return nil
+}
+
+func alike(past *entry.KeyValue, now *mvccpb.KeyValue) bool {
+	switch {
+	case past == nil || past.Lease != now.Lease:
+		return false
+	case past.Value.Large():
+		return past.ValueID().Matches(now.Value)
+	}
+	return bytes.Equal(past.Value.Bytes(), now.Value)
+}
+
+// leaveOutExpired sets aside the keys whose leases have ended. Without its lease, a dead holder's lock would be held for ever.
+func (p *Plan) leaveOutExpired(ctx context.Context) error {
+	ended := map[int64]bool{0: false}
+	for _, c := range p.changes {
+		if c.past == nil {
+			continue
+		}
+		if _, known := ended[c.past.Lease]; !known {
+			asking, cancel := context.WithTimeout(ctx, CallTimeout)
+			lease, err := p.live.TimeToLive(asking, clientv3.LeaseID(c.past.Lease))
+			cancel()
+			if err != nil {
+				return fmt.Errorf("ask for the lease of %q: %w", c.key, err)
+			}
+			ended[c.past.Lease] = lease.TTL < 0
+		}
+		if ended[c.past.Lease] {
+			p.expired = append(p.expired, c)
+		}
+	}
+	p.changes = slices.DeleteFunc(p.changes, func(c change) bool { return c.past != nil && ended[c.past.Lease] })
+	return nil
+}
+
+// Changes returns how many keys Apply would write.
+func (p *Plan) Changes() int { return len(p.changes) }
+
+// Show lists the keys. It leaves out their values, which may be secrets.
+func (p *Plan) Show(out io.Writer) error {
+	w, counts := bufio.NewWriter(out), map[string]int{}
+	for _, c := range p.changes {
+		counts[c.verb()]++
+		fmt.Fprintf(w, "%s %q\n", c.verb(), c.key)
+	}
+	for _, c := range p.expired {
+		fmt.Fprintf(w, "leave  %q: its lease %x has ended\n", c.key, c.past.Lease)
+	}
+	fmt.Fprintf(w, "Back to revision %d, as of %s: %d to create, %d to update, %d to delete, and %d left out.\n",
+		p.past.Revision(), p.past.Stamp().Time().UTC().Format(time.RFC3339), counts["create"], counts["update"], counts["delete"], len(p.expired))
+	return w.Flush()
+}
+
+// Close frees the values.
+func (p *Plan) Close() error { return p.values.Close() }

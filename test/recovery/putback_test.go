@@ -1,0 +1,111 @@
+package recovery
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/cairn-kv/cairn/test/cluster/clustertest"
+)
+
+func TestUndoPutsAPrefixBackAndSparesWhatChangesMeanwhile(t *testing.T) {
+	s := startLoss(t, 3)
+	c := clustertest.Client(t, s.Endpoints()...)
+	do := func(ops ...clientv3.Op) int64 {
+		response, err := c.Txn(s.ctx).Then(ops...).Commit()
+		s.must(err)
+		return response.Header.Revision
+	}
+	read := func() (map[string]string, int64) {
+		response, err := c.Get(s.ctx, "/", clientv3.WithPrefix())
+		s.must(err)
+		all := map[string]string{}
+		for _, kv := range response.Kvs {
+			all[string(kv.Key)] = fmt.Sprint(string(kv.Value), kv.Lease)
+		}
+		return all, response.Header.Revision
+	}
+	var leases [2]clientv3.LeaseID
+	for i := range leases {
+		granted, err := c.Grant(s.ctx, 1000)
+		s.must(err)
+		leases[i] = granted.ID
+		do(clientv3.OpPut(fmt.Sprint("/a/leased", i), "held", clientv3.WithLease(granted.ID)))
+	}
+	for i := range 12 {
+		var puts []clientv3.Op
+		for j := range 100 {
+			puts = append(puts, clientv3.OpPut(fmt.Sprintf("/a/%02d/%02d", i, j), strings.Repeat(fmt.Sprint(i, j), j*2)))
+		}
+		do(puts...)
+	}
+	do(clientv3.OpPut("/a/large", strings.Repeat("x", 1<<20)))
+	want, good := read()
+	then := time.Now()
+	for time.Now().UnixMilli() <= then.UnixMilli()+1 { // entries are stamped in milliseconds
+		time.Sleep(time.Millisecond)
+	}
+
+	do(clientv3.OpDelete("/a/03", clientv3.WithRange("/a/05")), clientv3.OpDelete("/a/l", clientv3.WithPrefix()), clientv3.OpPut("/a/11/99", "wrong"),
+		clientv3.OpPut("/a/00/01", "wrong"), clientv3.OpPut("/a/new", "wrong"), clientv3.OpPut("/a0", "outside"))
+	_, err := c.Revoke(s.ctx, leases[1])
+	s.must(err)
+	watched, bad := read()
+	_, err = c.Compact(s.ctx, bad)
+	s.must(err)
+	endpoints := "--endpoints=" + strings.Join(s.Endpoints(), ",")
+
+	said, err := s.cairn("no\n", "undo", "/a/", "--time", then.Format(time.RFC3339Nano), endpoints)
+	if _, revision := read(); err == nil || revision != bad || !strings.Contains(said, "202 to create, 2 to update, 1 to delete, and 1 left out") {
+		t.Fatalf("unconfirmed, it ended with %v at revision %d, after %d", err, revision, bad)
+	}
+
+	cmd := s.command(s.ctx, "undo", "/a/", "--revision", fmt.Sprint(good), endpoints, "--bucket", s.BucketURL())
+	typed, err := cmd.StdinPipe()
+	s.must(err)
+	pipe, err := cmd.StdoutPipe()
+	s.must(err)
+	s.must(cmd.Start())
+	output := bufio.NewReader(pipe)
+	for line := ""; !strings.HasPrefix(line, "Back to"); s.must(err) {
+		line, err = output.ReadString('\n')
+	}
+	do(clientv3.OpPut("/a/00/01", "mended"), clientv3.OpPut("/a/03/00", "mended"))
+	fmt.Fprintln(typed, "yes")
+	rest, _ := io.ReadAll(output)
+	if err := cmd.Wait(); err == nil || strings.Count(string(rest), "changed meanwhile") != 2 {
+		t.Errorf("with two keys changed meanwhile it ended with %v: %s", err, rest)
+	}
+	want["/a/00/01"], want["/a/03/00"], want["/a0"] = "mended0", "mended0", "outside0"
+	delete(want, "/a/leased1")
+	got, last := read()
+	if !maps.Equal(got, want) {
+		t.Errorf("the %d keys are not the %d that were wanted", len(got), len(want))
+	}
+	for response := range c.Watch(s.ctx, "/", clientv3.WithPrefix(), clientv3.WithRev(bad+1)) {
+		s.must(response.Err())
+		for _, e := range response.Events {
+			if watched[string(e.Kv.Key)] = fmt.Sprint(string(e.Kv.Value), e.Kv.Lease); e.Type == clientv3.EventTypeDelete {
+				delete(watched, string(e.Kv.Key))
+			}
+		}
+		if n := len(response.Events); n > 0 && response.Events[n-1].Kv.ModRevision == last {
+			break
+		}
+	}
+	if !maps.Equal(watched, want) {
+		t.Error("a watcher did not arrive at the same keys")
+	}
+
+	other := strings.Replace(s.BucketURL(), "cluster", "other", 1)
+	s.must(s.Init(s.ctx, other))
+	if said, err := s.command(s.ctx, "undo", "/a/", "--revision=1", "--yes", endpoints, "--bucket", other).CombinedOutput(); err == nil || !strings.Contains(string(said), "--endpoints lead to") {
+		t.Errorf("with another cluster's bucket it said %s", said)
+	}
+}
