@@ -132,28 +132,30 @@ func (s *store) Put(ctx context.Context, key string, data []byte, cond bucket.Co
 	return unquote(out.ETag), translate(err)
 }
 
-func (s *store) List(ctx context.Context, prefix string) (list []bucket.Object, _ error) {
+func (s *store) List(ctx context.Context, prefix string) ([]bucket.Object, error) {
 	// Only its metadata tells a directory from an empty blob, in an account with a hierarchical namespace.
-	pages := s.container.NewListBlobsFlatPager(&container.ListBlobsFlatOptions{Prefix: &prefix, Include: container.ListBlobsInclude{Metadata: true}})
-	for pages.More() {
+	options := container.ListBlobsFlatOptions{Prefix: &prefix, Include: container.ListBlobsInclude{Metadata: true}}
+	return remote.AllPages(ctx, func() (list []bucket.Object, more bool, _ error) {
+		pages := s.container.NewListBlobsFlatPager(&options)
 		page, err := pages.NextPage(ctx)
 		if err != nil {
-			return nil, translate(err)
+			return nil, false, translate(err)
 		}
 		if page.Segment == nil {
-			return nil, remote.ErrNoListing
+			return nil, false, remote.ErrNoListing
 		}
 		for _, o := range page.Segment.BlobItems {
 			p := o.Properties
 			if o.Name == nil || p == nil || p.ContentLength == nil || p.LastModified == nil {
-				return nil, errors.New("the listing lacks a blob's name, size or time")
+				return nil, false, errors.New("the listing lacks a blob's name, size or time")
 			}
 			if o.Metadata["hdi_isfolder"] == nil {
 				list = append(list, bucket.Object{Name: *o.Name, Bytes: *p.ContentLength, Modified: *p.LastModified, ETag: unquote(p.ETag)})
 			}
 		}
-	}
-	return list, nil
+		options.Marker = page.NextMarker
+		return list, pages.More(), nil
+	})
 }
 
 func (s *store) Delete(ctx context.Context, key string) error {

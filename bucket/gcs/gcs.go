@@ -103,23 +103,27 @@ func (s *store) Put(ctx context.Context, key string, data []byte, cond bucket.Co
 	return etag(stored), nil
 }
 
-func (s *store) List(ctx context.Context, prefix string) (list []bucket.Object, _ error) {
-	call := s.objects.List(s.bucket).Prefix(prefix).Fields("kind,nextPageToken,items(name,size,generation,timeCreated)")
-	err := call.Pages(ctx, func(page *storage.Objects) error {
+func (s *store) List(ctx context.Context, prefix string) ([]bucket.Object, error) {
+	call := s.objects.List(s.bucket).Prefix(prefix).Fields("kind,nextPageToken,items(name,size,generation,timeCreated)").Context(ctx)
+	return remote.AllPages(ctx, func() (list []bucket.Object, more bool, _ error) {
+		page, err := call.Do()
+		if err != nil {
+			return nil, false, translate(err, bucket.ErrNoBucket)
+		}
 		if page.Kind != "storage#objects" {
-			return remote.ErrNoListing
+			return nil, false, remote.ErrNoListing
 		}
 		for _, o := range page.Items {
 			// This is the generation's time. The other one changes with its metadata.
 			created, err := time.Parse(time.RFC3339, o.TimeCreated)
 			if err != nil {
-				return err
+				return nil, false, err
 			}
 			list = append(list, bucket.Object{Name: o.Name, Bytes: int64(o.Size), Modified: created, ETag: etag(o)})
 		}
-		return nil
+		call.PageToken(page.NextPageToken)
+		return list, page.NextPageToken != "", nil
 	})
-	return list, translate(err, bucket.ErrNoBucket)
 }
 
 func (s *store) Delete(ctx context.Context, key string) error {

@@ -116,22 +116,23 @@ func (s *store) List(ctx context.Context, prefix string) ([]bucket.Object, error
 	return list, err
 }
 
-func (s *store) list(ctx context.Context, prefix string) (list []bucket.Object, _ error) {
-	pages := s3.NewListObjectsV2Paginator(s.client, &s3.ListObjectsV2Input{Bucket: &s.Bucket, Prefix: &prefix})
-	for pages.HasMorePages() {
-		page, err := pages.NextPage(ctx)
+func (s *store) list(ctx context.Context, prefix string) ([]bucket.Object, error) {
+	var token *string
+	return remote.AllPages(ctx, func() (list []bucket.Object, more bool, _ error) {
+		page, err := s.client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &s.Bucket, Prefix: &prefix, ContinuationToken: token})
 		if err != nil {
-			return nil, s.translate(err)
+			return nil, false, s.translate(err)
 		}
 		// The SDK takes an empty body, or any XML at all, for the last page of a listing.
 		if page.IsTruncated == nil || *page.IsTruncated && aws.ToString(page.NextContinuationToken) == "" {
-			return nil, remote.ErrNoListing
+			return nil, false, remote.ErrNoListing
 		}
 		for _, o := range page.Contents {
 			list = append(list, bucket.Object{Name: aws.ToString(o.Key), Bytes: aws.ToInt64(o.Size), Modified: aws.ToTime(o.LastModified), ETag: unquote(o.ETag)})
 		}
-	}
-	return list, nil
+		token = page.NextContinuationToken
+		return list, *page.IsTruncated, nil
+	})
 }
 
 func (s *store) Delete(ctx context.Context, key string) error {

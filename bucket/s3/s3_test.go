@@ -203,3 +203,24 @@ func TestOnlyAWholeListingPassesForOne(t *testing.T) {
 		}
 	}
 }
+
+func TestALongListingGoesOnFromAPageThatFailed(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "none")
+	const pages = 6
+	for broken, whole := range map[int]bool{-1: true, 3: false} {
+		var requests atomic.Int64
+		b := openOn(t, "", func(w http.ResponseWriter, r *http.Request) {
+			token := r.URL.Query().Get("continuation-token")
+			if requests.Add(1)%3 == 0 || len(token) == broken {
+				w.WriteHeader(http.StatusInternalServerError)
+				return
+			}
+			fmt.Fprintf(w, "<ListBucketResult><IsTruncated>%t</IsTruncated><NextContinuationToken>%sx</NextContinuationToken>"+
+				"<Contents><Key>some/prefix/%d</Key></Contents></ListBucketResult>", len(token)+1 < pages, token, len(token))
+		})
+		if listed, err := b.List(t.Context(), ""); whole != (err == nil) || whole && len(listed) != pages {
+			t.Errorf("while page %d always fails, there are %v, and the error %v", broken, listed, err)
+		}
+	}
+}

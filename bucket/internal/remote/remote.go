@@ -14,8 +14,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 // An API is one store's requests, with whole keys for names. It sends them through a [Client],
@@ -25,7 +27,7 @@ type API interface {
 	Get(ctx context.Context, key string, offset, length int64) (Download, error)
 	// Put has the store refuse bytes that changed on the way, since they may be the only copy of a write.
 	Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (etag string, err error)
-	// List returns all pages, in any order.
+	// List returns all pages, in any order: see [AllPages].
 	List(ctx context.Context, prefix string) ([]bucket.Object, error)
 	Delete(ctx context.Context, key string) error
 }
@@ -62,6 +64,33 @@ const (
 	// getsMax is how often a get is sent, while the store lists the object and yet cannot find it.
 	getsMax = 3
 )
+
+// A page after the first is asked for up to pageAttemptsMax times, pagePause apart.
+const (
+	pageAttemptsMax = 4
+	pagePause       = 100 * time.Millisecond
+)
+
+// AllPages joins the pages of a listing. After an error, next must ask for the same page again.
+//
+// A long history has hundreds of pages, and only a backend can go on from the middle of them. If one
+// request in a hundred failed and the caller began again each time, few such listings would ever end.
+func AllPages(ctx context.Context, next func() (page []bucket.Object, more bool, err error)) ([]bucket.Object, error) {
+	list, more, err := next()
+	for more && err == nil {
+		var page []bucket.Object
+		for attempt := 1; ; attempt++ {
+			if page, more, err = next(); err == nil || attempt == pageAttemptsMax || wait.Sleep(ctx, pagePause) != nil {
+				break
+			}
+		}
+		list = append(list, page...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return list, nil
+}
 
 // ErrNoListing is for an answer that an SDK would take for the end of a listing. One that
 // lacks objects lets a node found a cluster over them, and hides a rollback.
