@@ -52,7 +52,7 @@ func (p *process) uploadingBytes() (bytes int64) {
 // clients' requests, and the simulation.
 var uncounted = []reflect.Type{
 	reflect.TypeFor[*store.State](), reflect.TypeFor[*replica.Call](), reflect.TypeFor[*replica.Request](),
-	reflect.TypeFor[*process](), reflect.TypeFor[*slog.Logger](),
+	reflect.TypeFor[*process](), reflect.TypeFor[*shelved](), reflect.TypeFor[*slog.Logger](),
 }
 
 // reachableBytes adds up the byte slices that r keeps alive, counting each byte

@@ -7,7 +7,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 // smallNodePlan has the limits of a node of 1 GiB, with 50 MB of keys, divided by a scale.
@@ -34,7 +33,7 @@ func TestARestartedFollowerCatchesUpThoughTheBucketIsSlowerThanTheWrites(t *test
 	})
 }
 
-// Its state takes all of its quota, so it has room to defer only a few seconds of the writes.
+// Its state takes all of its quota, and its disk takes nothing, so it has room to defer only a few seconds of the writes.
 func TestAFollowerWithNoRoomForTheWritesOfItsRestoreRestoresAgain(t *testing.T) {
 	const scale = 2048 // at which the values are small, and so take memory
 	p := smallNodePlan(scale)
@@ -48,6 +47,7 @@ func TestAFollowerWithNoRoomForTheWritesOfItsRestoreRestoresAgain(t *testing.T) 
 		w.runFor(10 * second)
 		away.resume()
 		w.until("it is restoring", func() bool { return away.replica.Status().Restoring })
+		away.shelfFails = true
 		first, log := away.shown, away.recordLog()
 		w.until("a restore ends", func() bool { return away.shown != first })
 		w.expect(strings.Contains(log.String(), "restoring again"), "it has dropped the writes rather than hold a third copy of the data")
@@ -56,9 +56,8 @@ func TestAFollowerWithNoRoomForTheWritesOfItsRestoreRestoresAgain(t *testing.T) 
 	})
 }
 
-// As above, but the link stays slow.
+// As above, but the disk works, and the link stays slow.
 func TestAFollowerWithNoRoomForTheWritesOfItsRestoreCatchesUpInTheEnd(t *testing.T) {
-	known.Bug(t, "K4", "no progress in .*it is still restoring")
 	const scale = 2048
 	p := smallNodePlan(scale)
 	p.config.RecentBytes /= 16
@@ -77,6 +76,28 @@ func TestAFollowerWithNoRoomForTheWritesOfItsRestoreCatchesUpInTheEnd(t *testing
 			}
 			return ""
 		})
+		away.replica.Quota = store.Quota{}
+	})
+}
+
+func TestAFollowerWhoseDiskLosesTheWritesOfItsRestoreRestoresAgain(t *testing.T) {
+	const scale = 2048
+	p := smallNodePlan(scale)
+	p.config.RecentBytes /= 16
+	tell(t, p, func(w *world) {
+		w.runFor(10 * second)
+		away := w.follower().process
+		away.replica.Quota = store.Quota{MemoryBytes: away.shown.MemoryBytes()}
+		away.pause()
+		away.node.limitBucketLink(15_000_000 / scale)
+		w.runFor(10 * second)
+		away.resume()
+		log := away.recordLog()
+		w.until("it has shelved seconds of writes", func() bool { return len(away.shelf) > 5 })
+		away.shelf[len(away.shelf)-1].data = nil
+		w.await(mendLimit, w.ailment)
+		w.expect(strings.Count(log.String(), "restoring again") == 1, "it has restored once more")
+		w.expect(len(away.shelf) == 0, "it has freed the disk")
 		away.replica.Quota = store.Quota{}
 	})
 }

@@ -14,11 +14,11 @@ import (
 // A Run is what some consecutive entries do. Making one needs no state, so a restore
 // makes many at once, and joins them.
 //
-// Its changes stay encoded, in sorted lists that ApplyRun merges. Millions of them are
+// Its steps and its changes stay encoded, the changes in sorted lists that ApplyRun merges. Millions of them are
 // then read in the order in which they lie, and give the collector nothing to mark.
 type Run struct {
-	after entry.Position
-	steps []runEntry
+	after, last entry.Position
+	steps       [][]byte // each has some whole runEntries
 	// A change is its key, and then its entry.AppendVersion, each behind its length.
 	lists    [][]byte // oldest first; each is in key order, with one change for a key
 	unsorted []byte   // the changes since those
@@ -35,29 +35,34 @@ type runEntry struct {
 	effects []byte
 }
 
-// stepOverheadBytes is what a run holds for a step beside its effects.
-const stepOverheadBytes = 96
+func (e *runEntry) append(b []byte) []byte {
+	return codec.AppendBytes(appendInt(appendInt(appendInt(entry.AppendPosition(b, e.Position), e.Wall), e.Clock), e.jumpTo), e.effects)
+}
+
+func readRunEntry(r *codec.Reader) runEntry {
+	return runEntry{entry.ReadPosition(r), entry.Stamp{Wall: readInt(r), Clock: readInt(r)}, readInt(r), r.Bytes()}
+}
+
+// stepsPieceBytes bounds what is copied as a run's steps grow.
+const stepsPieceBytes = 1 << 20
 
 // latestOverheadBytes is a key's place in Run.latest.
 const latestOverheadBytes = 64
 
 // NewRun returns the run of no entries. It grows with the keys that are changed, and by a
 // step for each entry, but not with how often a key changes.
-func NewRun(after entry.Position) *Run { return &Run{after: after, latest: map[string][]byte{}} }
+func NewRun(after entry.Position) *Run {
+	return &Run{after: after, last: after, latest: map[string][]byte{}}
+}
 
 // NewShortRun is NewRun for a bounded number of entries. It keeps every change until Sort, which is quicker.
-func NewShortRun(after entry.Position) *Run { return &Run{after: after} }
+func NewShortRun(after entry.Position) *Run { return &Run{after: after, last: after} }
 
 // After returns the position that r starts from.
 func (r *Run) After() entry.Position { return r.after }
 
 // Last returns the position that r leads to.
-func (r *Run) Last() entry.Position {
-	if len(r.steps) == 0 {
-		return r.after
-	}
-	return r.steps[len(r.steps)-1].Position
-}
+func (r *Run) Last() entry.Position { return r.last }
 
 // Bytes estimates r's memory.
 func (r *Run) Bytes() int64 { return r.bytes }
@@ -65,9 +70,13 @@ func (r *Run) Bytes() int64 { return r.bytes }
 // Add adds the next entry, of whose memory it keeps none.
 func (r *Run) Add(e *entry.Entry) {
 	mustFollow(e, r.Last())
-	r.steps = append(r.steps, runEntry{e.Position, e.Stamp, e.JumpTo, slices.Clone(e.Effects)})
+	if n := len(r.steps); n == 0 || len(r.steps[n-1]) >= stepsPieceBytes {
+		r.steps = append(r.steps, nil)
+	}
+	steps := &r.steps[len(r.steps)-1]
+	before := len(*steps) + len(r.unsorted)
+	*steps, r.last = (&runEntry{e.Position, e.Stamp, e.JumpTo, e.Effects}).append(*steps), e.Position
 	var version [entry.SmallValueBytesMax + 64]byte
-	before := len(r.unsorted)
 	for i := range e.Changes {
 		key, kv := e.Changes[i].Key, &e.Changes[i]
 		if kv.Deleted() {
@@ -79,7 +88,7 @@ func (r *Run) Add(e *entry.Entry) {
 			r.unsorted = codec.AppendBytes(codec.AppendBytes(r.unsorted, key), encoded)
 		}
 	}
-	r.bytes += int64(stepOverheadBytes + len(e.Effects) + len(r.unsorted) - before)
+	r.bytes += int64(len(*steps) + len(r.unsorted) - before)
 }
 
 func (r *Run) keepLatest(key, version []byte) {
@@ -121,13 +130,43 @@ func (r *Run) From(p entry.Position) *Run {
 	if p == r.after {
 		return r
 	}
-	i := slices.IndexFunc(r.steps, func(s runEntry) bool { return s.Position == p })
-	if i < 0 {
-		return nil
+	for i, piece := range r.steps {
+		for steps := codec.NewReader(piece); steps.Len() > 0; {
+			if readRunEntry(&steps).Position == p {
+				rest := *r
+				rest.after, rest.steps = p, append([][]byte{piece[len(piece)-steps.Len():]}, r.steps[i+1:]...)
+				return &rest
+			}
+		}
 	}
-	rest := *r
-	rest.after, rest.steps = p, r.steps[i+1:]
-	return &rest
+	return nil
+}
+
+// Encode returns pieces, mostly of r's own memory, that are for DecodeRun once they are joined.
+// They never leave the process, and so have no version.
+func (r *Run) Encode() [][]byte {
+	r.Sort()
+	header := entry.AppendPosition(entry.AppendPosition(nil, r.after), r.last)
+	for _, pieces := range [][][]byte{r.steps, r.lists} {
+		header = appendInt(header, int64(len(pieces)))
+		for _, piece := range pieces {
+			header = appendInt(header, int64(len(piece)))
+		}
+	}
+	return slices.Concat([][]byte{codec.AppendBytes(nil, header)}, r.steps, r.lists)
+}
+
+// DecodeRun returns a run that keeps encoded, which must be just what Encode made.
+func DecodeRun(encoded []byte) *Run {
+	rest := codec.NewReader(encoded)
+	header := codec.NewReader(rest.Bytes())
+	r := &Run{after: entry.ReadPosition(&header), last: entry.ReadPosition(&header), bytes: int64(len(encoded))}
+	for _, pieces := range []*[][]byte{&r.steps, &r.lists} {
+		for range readInt(&header) {
+			*pieces = append(*pieces, rest.Take(int(readInt(&header))))
+		}
+	}
+	return r
 }
 
 // Extend adds the next run.
@@ -136,6 +175,7 @@ func (r *Run) Extend(next *Run) {
 	r.Sort()
 	next.Sort()
 	r.steps, r.lists, r.bytes = append(r.steps, next.steps...), append(r.lists, next.lists...), r.bytes+next.bytes
+	r.last = next.last
 }
 
 // A change is one of a run's.
@@ -201,8 +241,10 @@ func (r *Run) edits() (edits []keyEdit) {
 func (s *State) ApplyRun(r *Run) *State {
 	mustStartAt(r, s.position)
 	next := *s
-	for _, step := range r.steps {
-		next.advance(step)
+	for _, piece := range r.steps {
+		for steps := codec.NewReader(piece); steps.Len() > 0; {
+			next.advance(readRunEntry(&steps))
+		}
 	}
 	next.editKeys(r.edits(), nil)
 	next.vacancies = vacancyTable{since: next.Revision()} // a run does not show the keys that came and went
