@@ -25,7 +25,6 @@ type maintainer struct {
 func (m *member) updateMaintainer() {
 	var epoch entry.Epoch
 	s := m.Status()
-	m.archive.TidyDraft(&s.Head)
 	if s.Leading {
 		epoch = s.Epoch
 	}

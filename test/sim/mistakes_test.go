@@ -153,7 +153,9 @@ var mistakes = []mistake{
 	{name: "the writes during a restore are dropped", story: "TestAVoterThatWasAwayCatchesUp", edits: []edit{
 		{"replication/protocol/protocol.go", "m.app.Defer(m.log.base, m.log.items.At(0).Entry)", ""}}},
 	{name: "the writes during a restore are kept without a bound", story: "TestAFollowerWithNoRoomForTheWrites", edits: []edit{
-		{"replication/replica/replica.go", "a.Quota.MemoryBytes > 0 && ", "false && "}}},
+		{"replication/replica/restore.go", "unshelved+d.run.Bytes() > room", "false"}}},
+	{name: "the writes during a restore never go to the disk", story: "TestAFollowerWithNoRoomForTheWritesOfItsRestoreCatchesUp", edits: []edit{
+		{"replication/replica/restore.go", "d.run.Bytes() > room/shelveShare", "false"}}},
 	{name: "a repeat is turned away", story: "TestOverloadTurnsAwayNoWriteThatALeaderMayHaveTaken", edits: []edit{
 		{"replication/replica/decide.go", "if a.Proposal.Repeat {", "if false {"}}},
 	{name: "a voter relays from a log that is not the leader's", story: "TestAVoterRelaysOnlyTheLeadersEntries", edits: []edit{
@@ -164,6 +166,10 @@ var mistakes = []mistake{
 		{"replication/protocol/relay.go", " && (a.After.Index < p.sent || p.received < p.sent)", ""}}},
 	{name: "a failed relay is kept", story: "TestALearnerOutlastsItsRelay", edits: []edit{
 		{"replication/protocol/relay.go", "p.movedAt+5*l.Heartbeat/2", "p.movedAt+time.Hour"}}},
+	{name: "a successor deletes the parts of the draft", story: "TestASnapshotIsFinishedThoughEachLeaderIsKilled", edits: []edit{
+		{"storage/archive/sweep.go", "case inDraft(h.Manifest, o.Name):", "case false:"}}},
+	{name: "a successor writes the draft's last key again", story: "TestASnapshotIsFinishedThoughEachLeaderIsKilled", edits: []edit{
+		{"storage/archive/draft.go", "bytes.Compare(keys[0].Key, w.lastKey) <= 0", "bytes.Compare(keys[0].Key, w.lastKey) < 0"}}},
 	{name: "the keeper deletes a chunk that is about to be named", seed: 38, edits: []edit{
 		{"storage/archive/sweep.go", "return o.last <= h.Tip.Index", "return true"}}},
 	{name: "an inline chunk is folded without being uploaded", seed: 18, edits: []edit{

@@ -26,7 +26,7 @@ type Manifest struct {
 	Snapshots []Snapshot `json:"snapshots,omitempty"`
 	// Salvage is zero, or a Partial snapshot that may have the last copies of some values.
 	Salvage Snapshot `json:"salvage,omitzero"`
-	// Draft is zero, or a snapshot that is being written over several epochs.
+	// Draft is zero, or a snapshot that is being written, and that any leader can go on with.
 	Draft Draft `json:"draft,omitzero"`
 	// Index is the newest index, or zero. It names the earlier ones.
 	Index Index `json:"index,omitzero"`
@@ -123,12 +123,33 @@ type Snapshot struct {
 	Parts   int            `json:"parts"`
 	// Partial says that it lacks some large values. Only a manifest's Salvage does.
 	Partial bool `json:"partial,omitempty"`
+	// Outline says that it has no large values. Only a draft's Outline does.
+	Outline bool `json:"outline,omitempty"`
 }
 
-// A Draft keeps an unfinished snapshot's objects from being deleted. Nobody reads them.
+// A Draft is an unfinished snapshot. Its objects are not deleted, and only its writers read them.
 type Draft struct {
 	Name  string      `json:"name"`  // what theirs begin with
-	Epoch entry.Epoch `json:"epoch"` // in which its process last claimed it
+	Epoch entry.Epoch `json:"epoch"` // in which it was begun
+	// Outline has its keys, and the serial before its own. A draft that v0.2.0 stored has none, and is given up.
+	Outline Snapshot `json:"outline,omitzero"`
+	// PartBytes is the weight at which each of its parts ends.
+	PartBytes int `json:"part_bytes,omitempty"`
+}
+
+// Snapshot returns what d will be, but for the count of its parts.
+func (d Draft) Snapshot() Snapshot {
+	s := d.Outline
+	s.Serial, s.Parts, s.Outline = s.Serial+1, 0, false
+	return s
+}
+
+// Outlines returns the draft's outline, if there is one. It is not older than any of the Snapshots.
+func (m Manifest) Outlines() []Snapshot {
+	if !m.Draft.Outline.Outline {
+		return nil
+	}
+	return []Snapshot{m.Draft.Outline}
 }
 
 // FirstRevision returns the oldest revision whose changes are sure to be retained.
@@ -245,8 +266,11 @@ func (m Manifest) Check() error {
 	if last := m.Prelude.Chunk.Last; m.Prelude.Exists() && (last.Revision != m.Floor.Revision || last.Index > m.Floor.Index) {
 		return fmt.Errorf("the prelude ends at %v, which does not lead to the floor %v", last, m.Floor)
 	}
+	if at := m.Draft.Outline.At; at.Index > m.Tip.Index {
+		return fmt.Errorf("the draft at %v is past the tip %v", at, m.Tip)
+	}
 	for _, s := range m.Snapshots {
-		if s.Partial {
+		if s.Partial || s.Outline {
 			return fmt.Errorf("the snapshot at %v lacks values", s.At)
 		}
 		if s.At.Index > m.Tip.Index {

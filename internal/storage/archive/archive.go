@@ -107,7 +107,6 @@ type Archive struct {
 	unnamed    unnamed
 	reading    reading
 	losses     losses
-	shelf      shelf
 	partPutAt  atomic.Pointer[time.Time] // when the last part of a snapshot was uploaded
 }
 

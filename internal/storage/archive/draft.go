@@ -1,107 +1,157 @@
 package archive
 
 import (
+	"bytes"
 	"context"
-	"math"
-	"strings"
-	"sync"
+	"errors"
+	"fmt"
+	"slices"
 
+	"github.com/cairn-kv/cairn/bucket"
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
-// If no leader lasts for one upload, a snapshot has to take several epochs. Its parts would be garbage to
-// the leaders in between, so the head names it as its draft, and every keeper spares those. Only the process
-// that began it has its state, and goes on with it whenever it leads again.
+// A large snapshot takes minutes, and its leader may die meanwhile. So that leader first uploads an
+// outline, which is the state without its large values, and the head names the snapshot as its draft.
+// Any later leader can then go on with it: the outline says which values are left to write, and
+// each of those is on its disk or in the bucket. A restore starts from the outline too.
 //
 // A draft gets into the head only in the epoch in which it was begun, and one that has left never returns.
 // So if a head names it, all have since then, and no keeper can have condemned a part of it.
+//
+// A dead leader's put may land late, and another build may compress the same part to other bytes. So a
+// draft's objects are put only if they are absent, and whoever comes second takes the one that is there.
+//
+// After each share of the parts, their writer puts a progress object beside the outline. It has two sections:
+// the last key written, and the list of the parts so far, as in the meta.
 
-// draftEpochsMax is how long a draft waits for its process to renew it, before another may take its place.
-const draftEpochsMax = 2 * head.ReplicasMax
-
-// A shelf holds this process's draft between its epochs.
-type shelf struct {
-	mu      sync.Mutex // guards the rest
-	writer  *snapshotWriter
-	release func(keys int)
-	// cutShort counts this process's snapshots that ended with their epochs, while the head's newest was that.
-	cutShort int
-	newest   head.Snapshot
+// newOutlineWriter returns the writer of the outline for w, which has written nothing yet.
+func newOutlineWriter(w *snapshotWriter) *snapshotWriter {
+	s := w.Snapshot
+	s.Serial, s.Outline = s.Serial-1, true
+	// Once they are decoded, keys take several times their weight.
+	outline := w.archive.writerOf(s, nil, w.archive.opts.partBytes()/4, 1)
+	outline.keys, outline.meta = w.keys, w.meta
+	return outline
 }
 
-// countCutShort adds to the count, and returns it.
-func (s *shelf) countCutShort(m head.Manifest, more int) int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if newest := newestSnapshot(m); newest != s.newest {
-		s.cutShort, s.newest = 0, newest
-	}
-	s.cutShort += more
-	return s.cutShort
+// asDraft returns what the head says of w, once its outline is complete.
+func (w *snapshotWriter) asDraft() *head.Draft {
+	return &head.Draft{Name: SnapshotName(w.Snapshot), Epoch: w.Epoch, Outline: w.outline.Snapshot, PartBytes: w.partBytes}
 }
 
-// swap puts a draft, or nil, on the shelf and returns what was there.
-func (s *shelf) swap(w *snapshotWriter, release func(int)) (*snapshotWriter, func(int)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.writer, w = w, s.writer
-	s.release, release = release, s.release
-	return w, release
-}
-
-// TidyDraft lets go of this process's draft, and of the values kept for it, once a later head no longer names it.
-func (a *Archive) TidyDraft(h *head.Head) {
-	s := &a.shelf
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.writer != nil && h.Epoch > s.writer.Epoch && !s.writer.isDraftOf(h.Manifest) {
-		s.release(math.MaxInt)
-		s.writer, s.release = nil, nil
-	}
-}
-
-func (w *snapshotWriter) isDraftOf(m head.Manifest) bool {
-	return m.Draft.Name == SnapshotName(w.Snapshot)
-}
-
+// inDraft reports whether an object is one of the draft's, or of its outline's.
 func inDraft(m head.Manifest, object string) bool {
-	return m.Draft.Name != "" && strings.HasPrefix(object, m.Draft.Name)
+	return m.Draft.Outline.Outline && (inSnapshot(m.Draft.Outline, object) || inSnapshot(m.Draft.Snapshot(), object))
 }
 
-// resumeDraft goes on with this process's draft, if there is one.
-func (k *Maintainer) resumeDraft(m head.Manifest) {
-	if w, release := k.archive.shelf.swap(nil, nil); w != nil && w.isDraftOf(m) {
-		k.endSnapshot()
-		k.snapshot, k.release = w, release
-	} else if w != nil {
-		release(math.MaxInt)
+func draftObject(name string) object {
+	return object{name: name, namedBy: func(_ context.Context, m head.Manifest) bool { return inDraft(m, name) }}
+}
+
+// canResume reports whether this node can go on with h's draft. Its parts may be too large for this node's memory.
+func (a *Archive) canResume(h head.Head) bool {
+	d, found := h.Draft, a.knownHarm()
+	return d.Outline.Outline && d.Epoch >= h.Recovered && 0 < d.PartBytes && d.PartBytes <= a.opts.PartBytes &&
+		!found.has(d.Outline) && !found.has(d.Snapshot())
+}
+
+// resumeDraft returns a writer that goes on from the draft's last progress object.
+func (a *Archive) resumeDraft(ctx context.Context, d head.Draft) (*snapshotWriter, error) {
+	meta, outline, err := a.readMeta(ctx, d.Outline)
+	if err != nil {
+		return nil, err
 	}
-	// The listing would show that too, but an epoch may not last for one.
-	k.hurry = k.hurry || m.Draft.Name != "" || k.archive.shelf.countCutShort(m, 0) >= abandonedMax
+	// Nothing has kept the replaced values on this node's disk, so several parts wait for the bucket together.
+	w := a.writerOf(d.Snapshot(), nil, d.PartBytes, partsInFlight)
+	w.draft, w.resumed = d.Outline, true
+	if w.meta, err = meta.unpack(nil); err != nil {
+		return nil, a.damaged(metaName(d.Outline), err)
+	}
+	if err := w.readProgress(ctx); err != nil {
+		return nil, err
+	}
+	for w.unread = partsOf(d.Outline, outline); len(w.unread) > 1 && bytes.Compare(w.unread[1].firstKey, w.lastKey) <= 0; {
+		w.unread = w.unread[1:]
+	}
+	return w, nil
 }
 
-// nameDraft makes a draft of the snapshot in progress, if takeovers keep cutting those short and
-// no other process is at work on one. If it is the draft already, it now and then renews that.
-func (k *Maintainer) nameDraft(ctx context.Context, h head.Head) error {
-	w := k.snapshot
-	switch {
-	case w.isDraftOf(h.Manifest):
-		if h.Epoch < h.Draft.Epoch+draftEpochsMax/2 {
-			return nil
+func (w *snapshotWriter) putProgress(ctx context.Context) error {
+	name := fmt.Sprintf("%s%06d", progressPrefix(w.draft), w.Parts)
+	return w.putSections(ctx, name, w.lastKey, w.layouts)
+}
+
+func (w *snapshotWriter) readProgress(ctx context.Context) error {
+	a := w.archive
+	listed, err := a.list(ctx, progressPrefix(w.draft))
+	listed = slices.DeleteFunc(listed, func(o bucket.Object) bool { return !namePattern.MatchString(o.Name) })
+	if err != nil || len(listed) == 0 {
+		return err
+	}
+	name := listed[len(listed)-1].Name
+	sections, err := a.fetch(ctx, draftObject(name), 0, 0)
+	if err != nil {
+		return err
+	}
+	if _, err = fmt.Sscanf(name, progressPrefix(w.draft)+"%d", &w.Parts); err == nil {
+		_, err = decodePartLayouts(sections, w.Parts)
+	}
+	if err == nil {
+		w.lastKey, err = sections[0].unpack(nil)
+	}
+	if err == nil {
+		w.layouts, err = sections[1].unpack(nil)
+	}
+	if err != nil {
+		return a.damaged(name, err)
+	}
+	return nil
+}
+
+// readOutline adds the next part of the outline to the keys that are left to write.
+func (w *snapshotWriter) readOutline(ctx context.Context) error {
+	a, p := w.archive, w.unread[0]
+	sections, err := a.fetch(ctx, draftObject(p.name), p.keysAt, p.bytes-p.keysAt)
+	if err != nil {
+		return err
+	}
+	keys, err := decodeKeys(sections)
+	if err != nil {
+		return a.damaged(p.name, err)
+	}
+	for len(keys) > 0 && bytes.Compare(keys[0].Key, w.lastKey) <= 0 {
+		keys = keys[1:]
+	}
+	w.keys, w.unread = slices.Concat(w.keys, keys), w.unread[1:]
+	return nil
+}
+
+// adoptPart returns the layout of the part that the bucket already has, in place of ours.
+// The two hold the same sections, but their sizes may differ, and so the table of the blocks.
+func (a *Archive) adoptPart(ctx context.Context, p part, ours []byte) (partLayout, error) {
+	theirs, err := a.fetch(ctx, draftObject(p.name), 0, 0)
+	if err != nil {
+		return partLayout{}, err
+	}
+	sections, _ := splitSections(p.name, 0, ours)
+	l, same := partLayout{firstKey: p.firstKey}, len(sections) == len(theirs)
+	for i, at := 0, int64(0); same && i < len(sections); i++ {
+		if at == p.keysAt {
+			l.keysAt = l.bytes
 		}
-	case !k.hurry || w.Epoch != h.Epoch || h.Draft.Name != "" && h.Epoch <= h.Draft.Epoch+draftEpochsMax:
-		return nil
+		if at == p.tableAt {
+			l.tableAt = l.bytes
+		} else {
+			want, _ := sections[i].unpack(nil)
+			got, err := theirs[i].unpack(nil)
+			same = err == nil && bytes.Equal(got, want)
+		}
+		at += int64(len(sections[i]) + sectionFrameBytes)
+		l.bytes += int64(len(theirs[i]) + sectionFrameBytes)
 	}
-	return k.amend(ctx, head.Amendment{Needs: w.At.Index, Draft: &head.Draft{Name: SnapshotName(w.Snapshot), Epoch: h.Epoch}})
-}
-
-// Close gives up a snapshot that is in progress, unless it may be the head's draft. Call it once the last Step has returned.
-func (k *Maintainer) Close() {
-	if k.snapshot != nil {
-		k.archive.shelf.countCutShort(k.holder.Head().Manifest, 1)
+	if !same {
+		return partLayout{}, a.damaged(p.name, errors.New("it does not hold what its snapshot's outline says"))
 	}
-	if w := k.snapshot; w != nil && (w.isDraftOf(k.holder.Head().Manifest) || k.inDoubt != nil && k.inDoubt.Draft != nil) {
-		k.snapshot, k.release = k.archive.shelf.swap(w, k.release)
-	}
-	k.endSnapshot()
+	return l, nil
 }

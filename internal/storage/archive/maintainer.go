@@ -75,7 +75,8 @@ type Maintainer struct {
 	inDoubt  *head.Amendment
 	snapshot *snapshotWriter // in progress, or nil
 	release  func(keys int)  // of what the holder retains for it
-	hurry    bool            // takeovers keep cutting snapshots short
+	sharedAt time.Time       // when its last share was begun
+	caughtUp bool            // there has been a moment in this epoch when no snapshot was due
 
 	tip      entry.Position // the flushed one
 	tipSince time.Time
@@ -110,6 +111,10 @@ func (k *Maintainer) Step(ctx context.Context) error {
 	}
 	return k.each(ctx, k.rebuildIndexes, k.upkeep, k.collectGarbage, k.lookForRepairs)
 }
+
+// Close gives up a snapshot that is in progress. The next leader goes on with it if it is the head's draft.
+// Call it once the last Step has returned.
+func (k *Maintainer) Close() { k.endSnapshot() }
 
 // A chore does a bounded share of one kind of housekeeping, if that is due.
 type chore func(context.Context) error

@@ -20,7 +20,6 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
-	"github.com/cairn-kv/cairn/test/known"
 )
 
 func TestSizesAndFailuresNeverChangeAnAnswer(t *testing.T) {
@@ -306,127 +305,6 @@ func TestGarbageIsDeletedThoughNoEpochLastsForTheGracePeriod(t *testing.T) {
 	}
 }
 
-// slowSnapshots returns a leader whose snapshots have 40 parts, each of which takes so long to upload.
-func slowSnapshots(t *testing.T, partTime time.Duration) *leader {
-	l := newLeader(t, Options{PartBytes: 1, Parallelism: 1}, Policy{SnapshotBytes: 1, DeleteGrace: DefaultDeleteGrace})
-	for i := range 40 {
-		l.put(string(key(i)), 1000)
-	}
-	l.bucket.intercept(func(verb, name string) error {
-		if verb == "put" && strings.HasPrefix(name, snapshotsPrefix) {
-			l.now = l.now.Add(partTime)
-		}
-		return nil
-	})
-	return l
-}
-
-func (l *leader) wantSnapshotThroughEpochsOf(tenure time.Duration) {
-	for range 10 {
-		l.leadAgain()
-		for began := l.now; l.now.Sub(began) < tenure; {
-			l.run(1, 0)
-		}
-	}
-	if len(l.head.Snapshots) == 0 {
-		l.t.Error("no snapshot was finished")
-	}
-}
-
-func TestASnapshotThatTakeoversKeepCuttingShortIsHurried(t *testing.T) {
-	slowSnapshots(t, 100*time.Millisecond).wantSnapshotThroughEpochsOf(8 * time.Second)
-}
-
-func TestASnapshotIsTakenThoughNoEpochLastsForItsUpload(t *testing.T) {
-	slowSnapshots(t, time.Second).wantSnapshotThroughEpochsOf(8 * time.Second)
-}
-
-// takeTurns gives each process an epoch of 8 s, so many times or until there is a snapshot. A nil one is new each time.
-func (l *leader) takeTurns(rounds int, processes ...*Archive) {
-	for turn := 0; turn < rounds*len(processes) && len(l.head.Snapshots) == 0; turn++ {
-		l.keeper.Close()
-		if l.takeOver(); processes[turn%len(processes)] != nil {
-			l.archive = processes[turn%len(processes)]
-			l.keeper = NewMaintainer(l.archive, l, l.policy)
-		}
-		for began := l.now; l.now.Sub(began) < 8*time.Second; {
-			l.run(1, 1)
-		}
-	}
-}
-
-func TestASnapshotIsTakenThoughTheLeaseGoesRoundAndTheOthersCollectGarbage(t *testing.T) {
-	l := slowSnapshots(t, time.Second)
-	l.policy.DeleteGrace = 10 * time.Second
-	processes := []*Archive{l.reader(), l.reader(), l.reader()}
-	if l.takeTurns(12, processes...); len(l.head.Snapshots) == 0 || l.head.Snapshots[0].Epoch == l.head.Epoch {
-		t.Fatalf("the snapshots in epoch %d are %v", l.head.Epoch, l.head.Snapshots)
-	}
-	l.policy.SnapshotBytes = 1 << 30
-	l.leadAgain()
-	l.run(60, 0)
-	l.wantSound()
-	l.wantRestorable(nil)
-	if left := l.names(snapshotsPrefix); len(left) != 1+l.head.Snapshots[0].Parts || l.retained != 0 {
-		t.Errorf("%d are in progress, and the bucket holds %v", l.retained, left)
-	}
-}
-
-func TestASnapshotIsTakenThoughNoEpochLastsForAListing(t *testing.T) {
-	l := slowSnapshots(t, time.Second)
-	for epoch := 0; len(l.head.Snapshots) == 0; epoch++ {
-		if epoch == 20 {
-			t.Fatal("no snapshot was finished")
-		}
-		l.leadAgain()
-		l.run(1, 0)
-	}
-	l.wantSound()
-}
-
-func TestADraftWhoseProcessStaysAwayIsReplacedAndNeverTakenUpAgain(t *testing.T) {
-	l := slowSnapshots(t, time.Second)
-	l.policy.DeleteGrace = 10 * time.Second
-	away, other := l.reader(), l.reader()
-	for l.head.Draft.Name == "" {
-		l.takeTurns(1, away)
-	}
-	draft := l.head.Draft.Name
-	if l.takeTurns(draftEpochsMax+3, other); l.head.Draft.Name == draft {
-		t.Fatal("it is still the draft")
-	}
-	l.takeTurns(12, away, other)
-	if len(l.head.Snapshots) == 0 || SnapshotName(l.head.Snapshots[0]) == draft || len(l.names(draft)) > 0 {
-		t.Fatalf("the snapshots are %v, and %v are left", l.head.Snapshots, l.names(draft))
-	}
-	l.wantSound()
-}
-
-func TestAFollowerLetsGoOfItsDraftOnceAnotherHasTakenASnapshot(t *testing.T) {
-	l := slowSnapshots(t, time.Second)
-	follower := l.reader()
-	for l.head.Draft.Name == "" {
-		l.takeTurns(1, follower)
-	}
-	l.keeper.Close()
-	l.takeOver()
-	if follower.TidyDraft(&l.head.Head); l.retained != 1 {
-		t.Fatal("it has let go too soon")
-	}
-	l.run(20, 0)
-	if follower.TidyDraft(&l.head.Head); l.retained != 0 || len(l.head.Snapshots) == 0 {
-		t.Errorf("%d are in progress, and %d complete", l.retained, len(l.head.Snapshots))
-	}
-}
-
-func TestASnapshotIsTakenThoughNoProcessLastsForItsUpload(t *testing.T) {
-	known.Bug(t, "K6", "no snapshot was finished")
-	l := slowSnapshots(t, time.Second)
-	if l.takeTurns(40, nil); len(l.head.Snapshots) == 0 {
-		t.Error("no snapshot was finished")
-	}
-}
-
 // Renewals of key leases are such entries.
 func TestTheFloorRisesThoughNoEntryChangesAKey(t *testing.T) {
 	l := newLeader(t, small, Policy{IndexChunks: 4, SnapshotChunks: 10, Retention: 20 * time.Second})
@@ -477,6 +355,32 @@ func TestSnapshotsGoOnWhileADeleteHangs(t *testing.T) {
 	l.run(4, 0)
 	if l.run(60, 1); len(l.head.Snapshots) == 0 {
 		t.Fatal("none was due")
+	}
+}
+
+func TestOtherGarbageGoesWhileSeveralDeletesHang(t *testing.T) {
+	const objects, hung = 1000, 10
+	l := newLeader(t, Options{}, Policy{})
+	hangs := map[string]bool{}
+	for i := range uint64(objects) {
+		name := IndexName(head.Index{Cluster: l.head.Cluster, Epoch: 1, Serial: i})
+		l.replace(name, []byte("x"))
+		hangs[name] = i%(objects/hung) == 0
+	}
+	l.takeOver()
+	waiting, answer := context.WithTimeout(l.ctx, time.Minute)
+	defer answer()
+	var deleted atomic.Int64
+	l.bucket.intercept(func(verb, name string) error {
+		if verb == "delete" && hangs[name] {
+			<-waiting.Done()
+		} else if verb == "delete" && deleted.Add(1) == objects-hung {
+			answer()
+		}
+		return nil
+	})
+	if l.run(2, 0); !errors.Is(waiting.Err(), context.Canceled) {
+		t.Error("the other garbage waited")
 	}
 }
 

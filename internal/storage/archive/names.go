@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
@@ -56,11 +57,22 @@ func SnapshotName(s head.Snapshot) string {
 const (
 	metaSuffix    = "meta"
 	salvageSuffix = "salvage"
+	outlineSuffix = "outline"
 )
 
+func inSnapshot(s head.Snapshot, object string) bool {
+	return strings.HasPrefix(object, SnapshotName(s))
+}
+
+// progressPrefix returns what the names of a draft's progress objects begin with.
+func progressPrefix(outline head.Snapshot) string { return SnapshotName(outline) + "progress." }
+
 func metaName(s head.Snapshot) string {
-	if s.Partial {
+	switch {
+	case s.Partial:
 		return SnapshotName(s) + salvageSuffix
+	case s.Outline:
+		return SnapshotName(s) + outlineSuffix
 	}
 	return SnapshotName(s) + metaSuffix
 }
@@ -90,7 +102,7 @@ func (l parsedName) withoutSerial() parsedName {
 	return l
 }
 
-var namePattern = regexp.MustCompile(`^([a-z]+/)[0-9a-f]{16}/(\d{16,19})-(\d{16,19})\.([0-9a-f]{16})\.e(\d{1,19})(?:\.(\d{1,19})(?:/meta|/salvage|/\d+)?)?$`)
+var namePattern = regexp.MustCompile(`^([a-z]+/)[0-9a-f]{16}/(\d{16,19})-(\d{16,19})\.([0-9a-f]{16})\.e(\d{1,19})(?:\.(\d{1,19})(?:/meta|/salvage|/outline|/progress\.\d+|/\d+)?)?$`)
 
 // parseName reports false for a name that Cairn did not make.
 func parseName(name string) (parsedName, bool) {

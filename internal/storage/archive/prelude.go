@@ -106,7 +106,7 @@ func (a *Archive) Live(ctx context.Context, m head.Manifest) (snapshots []head.S
 		}
 	}
 	chunks, err = a.AllChunks(ctx, m)
-	return slices.Concat(prelude.Snapshots, m.SnapshotsAndSalvage()), slices.Concat(prelude.Chunks, chunks), err
+	return slices.Concat(prelude.Snapshots, m.SnapshotsAndSalvage(), m.Outlines()), slices.Concat(prelude.Chunks, chunks), err
 }
 
 // inPrelude looks for values that the prelude's revision replaced, and its chunk omits.

@@ -120,7 +120,7 @@ func (r *restorer) reach(ctx context.Context, m head.Manifest) error {
 			r.state = nil
 		}
 	}
-	snapshots := slices.DeleteFunc(slices.Clone(m.Snapshots), func(s head.Snapshot) bool {
+	snapshots := slices.DeleteFunc(slices.Concat(m.Snapshots, m.Outlines()), func(s head.Snapshot) bool {
 		return !r.includes(s.At)
 	})
 

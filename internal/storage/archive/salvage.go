@@ -50,6 +50,13 @@ func (l *losses) note(m head.Manifest, without []*DamageError) {
 	}
 }
 
+// gaveUp reports whether this process has failed to follow m's newest snapshot.
+func (l *losses) gaveUp(m head.Manifest) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.salvaged != nil && l.newest == newestSnapshot(m)
+}
+
 // worthSalvaging reports whether a snapshot should go on as a salvage, once it lacks a value of that object.
 // The first time it should not, since a node that has the value may only be restarting.
 func (l *losses) worthSalvaging(m head.Manifest, object string) bool {
@@ -58,7 +65,7 @@ func (l *losses) worthSalvaging(m head.Manifest, object string) bool {
 	return l.salvaged != nil && l.newest == newestSnapshot(m) && !l.salvaged[object] && l.written < salvagesMax
 }
 
-// doWithout reports whether w may go on without the values that a load has failed for. It needs w.packing.
+// doWithout reports whether w may go on without the values that a load has failed for. Its caller holds w's one buffer.
 func (w *snapshotWriter) doWithout(err error) bool {
 	damage, ok := errors.AsType[*DamageError](err)
 	if !ok || w.maySalvage == nil || len(w.lost) == 0 && !w.maySalvage(damage.Object) {

@@ -25,17 +25,18 @@ const (
 	// It also waits for one more chunk than SnapshotChunks for each bytesPerChunk that it weighs.
 	bytesPerChunk = 8 << 20
 
-	// snapshotSteps is how many steps a large snapshot is spread over. More would be
-	// gentler, but all that is written meanwhile adds to what a restore replays.
+	// snapshotSteps is how many seconds a large snapshot is spread over. More would be gentler, but
+	// the values that are replaced meanwhile stay on the disk. If other chores have held it up, a step
+	// makes up for sharesMax of them.
 	snapshotSteps = 128
+	sharesMax     = 4
 	// The flush is behind when an entry takes longer than flushLagMax to reach the
 	// bucket, several times what it should. A snapshot then takes a step only once
 	// in snapshotRest, and leaves the link to the chunks.
 	flushLagMax  = 10 * time.Second
 	snapshotRest = time.Minute
-	// Once takeovers have cut abandonedMax snapshots short, the next writes for hurriedStep at each step.
-	abandonedMax = 2
-	hurriedStep  = 5 * time.Second
+	// A repair, or a draft's outline, is written for hurriedStep at each step.
+	hurriedStep = 5 * time.Second
 	// A repair that lacked a value is tried again after retryPauseMin, doubling up to snapshotRest.
 	// A peer may only have missed one call, and nodes that are stopping wait only seconds for a repair.
 	retryPauseMin = 2 * time.Second
@@ -46,7 +47,6 @@ const (
 // takeSnapshot starts one if it is due, and writes the next share of it.
 func (k *Maintainer) takeSnapshot(ctx context.Context) error {
 	h, now := k.holder.Head(), k.archive.opts.Now
-	k.resumeDraft(h.Manifest)
 	k.flush.note(h.Tip.Index, k.holder.State().Position().Index, now())
 	if k.archive.SpilledRevision() != 0 {
 		// It could be named only after the whole backlog, and no chunk would be folded out of the head meanwhile.
@@ -57,24 +57,21 @@ func (k *Maintainer) takeSnapshot(ctx context.Context) error {
 		return nil
 	}
 	defer func() { k.snapshotAt = now().Add(snapshotRest) }()
-	if k.snapshot == nil {
-		if now().Before(k.retryAt) {
-			return nil
-		}
-		if due, err := k.snapshotDue(ctx, h.Manifest, k.holder.State()); !due {
+	if k.snapshot == nil && !now().Before(k.retryAt) {
+		if err := k.beginSnapshot(ctx, h); err != nil {
 			return err
 		}
-		var load Loader
-		state := k.holder.State()
-		load, k.release = k.holder.Retain(state)
-		k.snapshot = k.archive.newSnapshotWriter(state, load, h.Cluster, h.Epoch, k.nextSerial())
-		k.snapshot.maySalvage = func(object string) bool { return k.archive.losses.worthSalvaging(h.Manifest, object) }
 	}
-	if err := k.nameDraft(ctx, h); err != nil {
-		return err
+	w := k.snapshot
+	if w == nil {
+		return nil
 	}
-	done, err := k.writeShare(ctx)
-	if w := k.snapshot; done && w.Partial {
+	if w.outline != nil {
+		return k.writeOutline(ctx)
+	}
+	// While the nodes have the only copy, speed matters more than gentleness.
+	done, err := k.writeShare(ctx, w, k.archive.Lacks(h.Manifest) != nil)
+	if done && w.Partial {
 		k.endSnapshot()
 		done, err = false, k.nameSalvage(ctx, w, h.Manifest)
 	} else if !done {
@@ -83,7 +80,12 @@ func (k *Maintainer) takeSnapshot(ctx context.Context) error {
 	if !done {
 		if isDamage(err) || errors.Is(err, ErrNotRetained) || errors.Is(err, store.Compacted) {
 			// A value is lost, so only a state in which its key has changed can be written.
-			k.endSnapshot()
+			if k.endSnapshot(); w.draft.Outline && k.inDoubt == nil {
+				err = errors.Join(err, k.dropDraft(ctx))
+			}
+			if w.resumed { // the present state may be such a one
+				return err
+			}
 			k.archive.losses.note(h.Manifest, nil)
 			k.retryPause = min(max(2*k.retryPause, retryPauseMin), snapshotRest)
 			if k.archive.Lacks(h.Manifest) == nil { // there is no hurry
@@ -94,9 +96,9 @@ func (k *Maintainer) takeSnapshot(ctx context.Context) error {
 		}
 		return err
 	}
-	s := k.snapshot.Snapshot
+	s := w.Snapshot
 	k.endSnapshot()
-	k.hurry, k.retryPause = false, 0
+	k.caughtUp, k.retryPause = true, 0
 	// One at the same position is there only if it is damaged.
 	kept := slices.DeleteFunc(slices.Clone(h.Snapshots), func(old head.Snapshot) bool { return old.At == s.At })
 	change := head.Amendment{Needs: s.At.Index, Snapshots: thinSnapshots(append(kept, s)), Draft: new(head.Draft)}
@@ -110,16 +112,89 @@ func (k *Maintainer) takeSnapshot(ctx context.Context) error {
 	return nil
 }
 
-func (k *Maintainer) writeShare(ctx context.Context) (done bool, err error) {
-	now := k.archive.opts.Now
-	// While the nodes have the only copy, speed matters more than gentleness.
-	hurry := k.hurry || k.archive.Lacks(k.holder.Head().Manifest) != nil
-	for until := now().Add(hurriedStep); ; {
-		done, err = k.snapshot.write(ctx, k.snapshot.Weight/snapshotSteps)
-		if done || err != nil || !hurry || k.flush.behind || !now().Before(until) {
-			return done, err
+// beginSnapshot goes on with the head's draft, or else starts a snapshot if one is due.
+func (k *Maintainer) beginSnapshot(ctx context.Context, h head.Head) error {
+	a := k.archive
+	if k.sharedAt = a.opts.Now(); a.canResume(h) {
+		w, err := a.resumeDraft(ctx, h.Draft)
+		if err != nil {
+			return err
+		}
+		// The present state has most of the draft's values, in about the same places.
+		state := k.holder.State()
+		w.load, k.release = k.holder.Retain(state)
+		w.keysWritten, _ = state.Count(entry.KeyRange{End: append([]byte{}, w.lastKey...)})
+		k.snapshot = w
+		a.opts.Logger.Info("going on with an earlier leader's snapshot", "revision", w.At.Revision, "bytes", w.Weight, "parts_written", w.Parts)
+		return nil
+	}
+	if h.Draft != (head.Draft{}) {
+		if err := k.dropDraft(ctx); err != nil {
+			return err
 		}
 	}
+	if due, err := k.snapshotDue(ctx, h.Manifest, k.holder.State()); !due {
+		k.caughtUp = k.caughtUp || err == nil
+		return err
+	}
+	var load Loader
+	state := k.holder.State()
+	load, k.release = k.holder.Retain(state)
+	// A draft cannot become a salvage, since its next writer would not know what was left out.
+	draft := k.worthAnOutline(state) && !a.losses.gaveUp(h.Manifest)
+	if draft {
+		k.nextSerial() // the outline's
+	}
+	k.snapshot = a.newSnapshotWriter(state, load, h.Cluster, h.Epoch, k.nextSerial())
+	if draft {
+		k.snapshot.outline = newOutlineWriter(k.snapshot)
+	} else {
+		k.snapshot.maySalvage = func(object string) bool { return a.losses.worthSalvaging(h.Manifest, object) }
+	}
+	return nil
+}
+
+// worthAnOutline reports whether a snapshot of state should be a draft. With few large values an outline is most of
+// the work over again. It is then only for a snapshot that was due before this epoch, and so may have been cut short already.
+func (k *Maintainer) worthAnOutline(state *store.State) bool {
+	return state.Bytes() > partsInFlight*int64(k.archive.opts.PartBytes) && (state.Bytes() >= 2*state.MemoryBytes() || !k.caughtUp)
+}
+
+// writeOutline makes a draft of the snapshot, once all its outline is written.
+func (k *Maintainer) writeOutline(ctx context.Context) error {
+	w := k.snapshot
+	if done, err := k.writeShare(ctx, w.outline, true); !done {
+		return err
+	}
+	d := w.asDraft()
+	w.outline, w.draft = nil, d.Outline
+	return k.amend(ctx, head.Amendment{Needs: w.At.Index, Draft: d})
+}
+
+func (k *Maintainer) dropDraft(ctx context.Context) error {
+	return k.amend(ctx, head.Amendment{Draft: new(head.Draft)})
+}
+
+// writeShare writes what is due since the last share. That may take seconds, so folding goes on beside it.
+func (k *Maintainer) writeShare(ctx context.Context, w *snapshotWriter, hurry bool) (done bool, err error) {
+	now, share := k.archive.opts.Now, w.Weight/snapshotSteps
+	if !k.flush.behind {
+		share = int64(float64(share) * min(max(now().Sub(k.sharedAt).Seconds(), 1), sharesMax))
+	}
+	k.sharedAt = now()
+	// A fold that fails here is tried again in the next step, and says nothing of the snapshot.
+	foldErr := k.beside(ctx, k.buildIndex, func(ctx context.Context) error {
+		for until := now().Add(hurriedStep); ; {
+			done, err = w.write(ctx, share)
+			if done || err != nil || !hurry || k.flush.behind || !now().Before(until) {
+				return nil
+			}
+		}
+	})
+	if k.inDoubt != nil {
+		return false, errors.Join(err, fmt.Errorf("fold beside a snapshot: %v", foldErr))
+	}
+	return done, err
 }
 
 // dropDamagedSnapshots takes them out of the head once a sound one follows, so that no leader raises

@@ -2,11 +2,8 @@ package archive
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/cairn-kv/cairn/internal/format/codec"
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -27,12 +24,8 @@ import (
 //	key       its first, behind its length
 //	uvarints  the offset of its table, that of its keys, its bytes
 
-const (
-	// partsInFlight is how many parts are uploaded together.
-	partsInFlight = 4
-	// decodersMax bounds the cores that reading a snapshot's keys, or many values, takes.
-	decodersMax = 8
-)
+// decodersMax bounds the cores that reading a snapshot's keys, or many values, takes.
+const decodersMax = 8
 
 // A partLayout says where a part's sections are.
 type partLayout struct {
@@ -51,53 +44,6 @@ type valueBlock struct {
 // a *DamageError, ErrNotRetained or store.Compacted. With the first, it has loaded all the others.
 type Loader = func(ctx context.Context, kvs []*entry.KeyValue, buffer []byte) error
 
-// A snapshotWriter uploads a state a few parts at a time, so that its caller
-// can pace it and do other work between. Only those parts' values are in memory.
-type snapshotWriter struct {
-	archive *Archive
-	load    Loader
-	packing sync.Mutex // guards buffer and lost
-	buffer  []byte     // for the values of one part
-	// lost is why some values were left out, which maySalvage, if not nil, can allow: see salvage.go.
-	lost       []*DamageError
-	maySalvage func(object string) bool
-	packers    freeList[packer]
-	// Parts counts those written so far.
-	head.Snapshot
-	written     int64 // of Weight
-	keysWritten int
-	// What is left to write. The state itself would be a second tree for the collector to mark.
-	keys    []*entry.KeyValue
-	meta    []byte // its object's first section, before compression
-	layouts []byte // its second
-}
-
-func (a *Archive) newSnapshotWriter(state *store.State, load Loader, cluster uint64, epoch entry.Epoch, serial uint64) *snapshotWriter {
-	s := head.Snapshot{Cluster: cluster, Epoch: epoch, Serial: serial, At: state.Position(), Wall: state.Stamp().Wall, Weight: state.Bytes()}
-	return &snapshotWriter{
-		archive: a, load: load, packers: make(freeList[packer], partsInFlight), Snapshot: s,
-		keys: allKeys(state), meta: state.AppendMeta(nil),
-	}
-}
-
-// pack builds a part's object. Parts upload together but are packed in turn, which keeps
-// a snapshot to one core, and to one part's values in memory.
-func (w *snapshotWriter) pack(ctx context.Context, p *part, into *packer) error {
-	w.packing.Lock()
-	defer w.packing.Unlock()
-	loaded := slices.Clone(p.keys)
-	w.buffer = slices.Grow(w.buffer, int(store.UnloadedBytes(loaded)))
-	if err := w.load(ctx, loaded, w.buffer); err != nil && !w.doWithout(err) {
-		return fmt.Errorf("load the values of %s: %w", p.name, err)
-	}
-	if len(w.lost) == 0 && slices.ContainsFunc(loaded, (*entry.KeyValue).NeedsLoading) {
-		panic("archive: a snapshot lacks a value that was said to be loaded")
-	}
-	into.begin(p.name, int64(p.weight))
-	p.partLayout = into.packPart(loaded, w.archive.opts.BlockBytes)
-	return nil
-}
-
 func allKeys(state *store.State) []*entry.KeyValue {
 	keys := make([]*entry.KeyValue, 0, state.Keys())
 	_ = state.Ascend(entry.KeyRange{}, func(kv *entry.KeyValue) bool { // a State never fails
@@ -105,54 +51,6 @@ func allKeys(state *store.State) []*entry.KeyValue {
 		return true
 	})
 	return keys
-}
-
-// write uploads at least bytes more of the state, or else all that is left, and
-// reports whether the snapshot is complete. After an error it can be called again, unless that is damage.
-func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err error) {
-	a := w.archive
-	for goal := w.written + bytes; ; {
-		err := pipeline(ctx, a, w.cut(), nil, func(ctx context.Context, p part) (part, error) {
-			packer, attempts := w.packers.get(), 0
-			if err := w.pack(ctx, &p, &packer); err != nil {
-				return p, err
-			}
-			err := a.retry(ctx, func() error { attempts++; return a.put(ctx, p.name, packer.object) })
-			if err == nil && attempts == 1 {
-				packer.retire(w.packers, a.opts.packerBytes())
-			}
-			return p, err
-		}, func(p part) error {
-			w.layouts = appendNumbers(codec.AppendBytes(w.layouts, p.firstKey), p.tableAt, p.keysAt, p.bytes)
-			a.partPutAt.Store(new(a.opts.Now()))
-			clear(p.keys)
-			w.keysWritten += len(p.keys)
-			w.Parts, w.written, w.keys = w.Parts+1, w.written+int64(p.weight), w.keys[len(p.keys):]
-			return nil
-		})
-		if err != nil {
-			// A failed put may yet land, so no part may be packed again with other values.
-			if w.maySalvage = nil; len(w.lost) > 0 {
-				err = errors.Join(err, w.lost[0])
-			}
-			return false, err
-		}
-		if len(w.keys) == 0 {
-			w.Partial = len(w.lost) > 0
-			name := metaName(w.Snapshot)
-			err := a.putWithRetries(ctx, name, appendSection(appendSection(nil, name, w.meta), name, w.layouts))
-			return err == nil, err
-		}
-		if w.written >= goal {
-			return false, nil
-		}
-	}
-}
-
-// SnapshotAdvanced reports whether this process has uploaded a part of a snapshot within that time.
-func (a *Archive) SnapshotAdvanced(within time.Duration) bool {
-	at := a.partPutAt.Load()
-	return at != nil && a.opts.Now().Sub(*at) < within
 }
 
 // decodePartLayouts decodes the second of a meta's sections, which must list so many parts.
@@ -179,19 +77,6 @@ type part struct {
 	keys   []*entry.KeyValue
 	weight int
 	partLayout
-}
-
-// cut returns the next few parts.
-func (w *snapshotWriter) cut() (parts []part) {
-	for rest := w.keys; len(rest) > 0 && len(parts) < partsInFlight; {
-		p, n := part{name: partName(w.Snapshot, w.Parts+len(parts))}, 0
-		for ; n < len(rest) && p.weight < w.archive.opts.PartBytes; n++ {
-			p.weight += len(rest[n].Key) + rest[n].Value.Len()
-		}
-		p.keys, rest = rest[:n], rest[n:]
-		parts = append(parts, p)
-	}
-	return parts
 }
 
 func (p *packer) packPart(keys []*entry.KeyValue, blockBytes int) partLayout {
@@ -260,7 +145,7 @@ func decodeKeys(sections []section) (keys []*entry.KeyValue, err error) {
 
 func snapshotObject(s head.Snapshot, name string) object {
 	return object{name: name, namedBy: func(_ context.Context, m head.Manifest) bool {
-		return slices.Contains(m.SnapshotsAndSalvage(), s) || s == m.Prelude.Snapshot
+		return slices.Contains(m.SnapshotsAndSalvage(), s) || s == m.Prelude.Snapshot || s == m.Draft.Outline
 	}}
 }
 

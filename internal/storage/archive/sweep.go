@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -33,7 +32,9 @@ import (
 // clock, or from when an earlier keeper in this process did. Modification times are never consulted.
 
 const (
-	// deletesPerStep bounds one step's share of the deleting.
+	// deleters work side by side, and each makes up to deletesPerStep in a step. At 175 ms a request they
+	// delete 360 objects a second, which is over ten times what the busiest cluster makes.
+	deleters       = 64
 	deletesPerStep = 128
 	// deleteRetryTime has room for all the attempts of a delete that fails quickly.
 	deleteRetryTime = 5 * time.Second
@@ -76,25 +77,46 @@ func (k *Maintainer) deleteGarbage(ctx context.Context, names *[]string) error {
 	if len(*names) == 0 {
 		return nil
 	}
-	a, passedOver := k.archive, false
+	a := k.archive
+	var (
+		mu         sync.Mutex // guards names, and these
+		failure    error
+		passedOver bool
+	)
+	// A deleter stops at its first failure, and the others go on.
+	deleteSome := func(ctx context.Context) {
+		mu.Lock()
+		defer mu.Unlock()
+		for n := 0; n < deletesPerStep && len(*names) > 0; n++ {
+			name := (*names)[0]
+			*names = (*names)[1:]
+			mu.Unlock()
+			err := a.delete(ctx, name)
+			fenced := err != nil && (ctx.Err() != nil || bucket.CheckGuard(ctx) != nil)
+			mu.Lock()
+			if fenced { // which says nothing of the object
+				*names = append(*names, name)
+			}
+			if err != nil {
+				failure, passedOver = cmp.Or(failure, err), passedOver || !fenced
+				return
+			}
+		}
+	}
 	// The indexes are not rebuilt meanwhile, since that may find a use for what was garbage.
 	err := k.beside(ctx, k.upkeep, func(ctx context.Context) error {
-		return pipeline(ctx, a, (*names)[:min(len(*names), deletesPerStep)], nil, func(ctx context.Context, name string) (failed, _ error) {
-			return a.delete(ctx, name), nil
-		}, func(failed error) error {
-			if failed != nil && (ctx.Err() != nil || bucket.CheckGuard(ctx) != nil) {
-				return failed // which says nothing of the object
-			}
-			// One that cannot be deleted must not hold up the rest. The next listing finds it again.
-			*names, passedOver = (*names)[1:], failed != nil
-			return failed
-		})
+		var group sync.WaitGroup
+		for range min(deleters, a.opts.Parallelism) {
+			a.start(&group, func() { deleteSome(ctx) })
+		}
+		group.Wait()
+		return failure
 	})
-	k.listed = k.listed && !passedOver
+	k.listed = k.listed && !passedOver // the next listing finds it again
 	return err
 }
 
-// delete tries again after a quick failure, but not after one that hung: the other garbage is waiting.
+// delete tries again after a quick failure, but not after one that hung: the next listing is waiting.
 func (a *Archive) delete(ctx context.Context, name string) (err error) {
 	began := a.opts.Now()
 	_ = a.retry(ctx, func() error {
@@ -119,14 +141,15 @@ func (k *Maintainer) findGarbage(ctx context.Context) error {
 	}
 	var listed, garbage []dataObject
 	current := k.holder.Head()
-	err = k.beside(ctx, k.buildIndex, func(ctx context.Context) (err error) {
+	// A chore that fails meanwhile is tried again in the next step, and must not cost the listing.
+	choreErr := k.beside(ctx, k.upkeep, func(ctx context.Context) error {
 		if listed, err = k.archive.listData(ctx, current.Cluster); err == nil {
 			garbage, err = k.archive.spentLogs(ctx, current)
 		}
-		return err
+		return nil
 	})
-	if err != nil {
-		return err
+	if err != nil || k.inDoubt != nil {
+		return errors.Join(choreErr, err)
 	}
 	h := k.holder.Head()
 	named, err := k.archive.liveObjects(ctx, h.Manifest)
@@ -163,7 +186,6 @@ func (k *Maintainer) findGarbage(ctx context.Context) error {
 		}
 	}
 	k.schedule(garbage)
-	k.hurry = abandonedSnapshots(garbage, h) >= abandonedMax
 	// The listing doubles as a check on what was named all through it.
 	for _, name := range slices.Sorted(maps.Keys(before)) {
 		if _, live := named[name]; live {
@@ -194,17 +216,6 @@ func (k *Maintainer) schedule(garbage []dataObject) {
 	}
 }
 
-// abandonedSnapshots counts those that earlier epochs have begun since the newest was taken.
-func abandonedSnapshots(garbage []dataObject, h head.Head) int {
-	begun := map[parsedName]bool{}
-	for _, o := range garbage {
-		if n := len(h.Snapshots); o.kind == snapshotsPrefix && o.writer < h.Epoch && (n == 0 || o.last > h.Snapshots[n-1].At.Index) {
-			begun[o.parsedName] = true
-		}
-	}
-	return len(begun)
-}
-
 // mayDelete applies the rule above to an object that h does not name.
 func (k *Maintainer) mayDelete(o dataObject, h head.Head) bool {
 	switch {
@@ -219,7 +230,7 @@ func (k *Maintainer) mayDelete(o dataObject, h head.Head) bool {
 	case o.kind == chunksPrefix:
 		return o.last <= h.Tip.Index
 	}
-	return k.snapshot == nil || !strings.HasPrefix(o.Name, SnapshotName(k.snapshot.Snapshot))
+	return !k.snapshot.owns(o.Name)
 }
 
 // liveObjects returns the objects that m keeps alive, with their sizes or 0 if unknown.

@@ -33,7 +33,7 @@ func (a *Archive) Verify(ctx context.Context) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	v := verifier{Archive: a, report: Report{Head: h.Head}, snapshots: h.Snapshots, sizes: map[string]sized{}}
+	v := verifier{Archive: a, report: Report{Head: h.Head}, snapshots: slices.Concat(h.Snapshots, h.Outlines()), sizes: map[string]sized{}}
 	if err := h.Check(); err != nil {
 		return v.report, &DamageError{headName, err}
 	}
@@ -310,13 +310,16 @@ func (v *verifier) checkSnapshots(ctx context.Context, reached entry.Index) erro
 		} else {
 			v.state, err = v.LoadSnapshot(ctx, s)
 		}
-		if err == nil {
+		sound := &v.report.Snapshots
+		if s.Outline {
+			sound = new(int)
+		} else if err == nil {
 			err = v.checkValues(ctx, s)
 		}
 		if s.At.Index < reached {
 			v.state = nil // it lies within a bad chunk
 		}
-		if err := v.note(err, &v.report.Snapshots); err != nil {
+		if err := v.note(err, sound); err != nil {
 			return err
 		}
 		if isDamage(err) {

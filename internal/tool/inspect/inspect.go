@@ -157,6 +157,8 @@ func (in *Inspector) printSnapshot(s head.Snapshot) {
 	var partial string
 	if s.Partial {
 		partial = ", a salvage that lacks some values"
+	} else if s.Outline {
+		partial = ", the outline of a snapshot that is being written"
 	}
 	fmt.Fprintf(in.out, "%s: revision %d, %s, %d bytes of keys and values in %d parts%s\n",
 		archive.SnapshotName(s), s.At.Revision, timestamp(s.Wall), s.Weight, s.Parts, partial)

@@ -1,0 +1,192 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/codec"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+// partsInFlight is how many parts are uploaded together.
+const partsInFlight = 4
+
+// A snapshotWriter uploads a state a few parts at a time, so that its caller
+// can pace it and do other work between. Only those parts' values are in memory.
+type snapshotWriter struct {
+	archive   *Archive
+	load      Loader
+	partBytes int
+	// Whoever holds one of the buffers may pack a part, with its values in that. There is
+	// only one unless the writer is resumed, which keeps a snapshot to one core.
+	buffers chan []byte
+	// lost is why some values were left out, which maySalvage, if not nil, can allow: see salvage.go.
+	lost       []*DamageError
+	maySalvage func(object string) bool
+	packers    freeList[packer]
+	// Parts counts those written so far.
+	head.Snapshot
+	keysWritten int
+	lastKey     []byte // of those
+	// What is left to write. The state itself would be a second tree for the collector to mark.
+	keys    []*entry.KeyValue
+	meta    []byte // its object's first section, before compression
+	layouts []byte // its second
+
+	// The rest is for a draft: see draft.go.
+	outline *snapshotWriter // while that has yet to be named in the head
+	draft   head.Snapshot   // the outline, from then on
+	resumed bool            // an earlier epoch began it
+	unread  []part          // of the outline, if so. They follow keys
+}
+
+func (a *Archive) newSnapshotWriter(state *store.State, load Loader, cluster uint64, epoch entry.Epoch, serial uint64) *snapshotWriter {
+	s := head.Snapshot{Cluster: cluster, Epoch: epoch, Serial: serial, At: state.Position(), Wall: state.Stamp().Wall, Weight: state.Bytes()}
+	w := a.writerOf(s, load, a.opts.PartBytes, 1)
+	w.keys, w.meta = allKeys(state), state.AppendMeta(nil)
+	return w
+}
+
+func (a *Archive) writerOf(s head.Snapshot, load Loader, partBytes, buffers int) *snapshotWriter {
+	w := &snapshotWriter{
+		archive: a, load: load, partBytes: partBytes, Snapshot: s,
+		buffers: make(chan []byte, buffers), packers: make(freeList[packer], partsInFlight),
+	}
+	for range buffers {
+		w.buffers <- nil
+	}
+	return w
+}
+
+// write uploads at least bytes more of the state, or else all that is left, and
+// reports whether the snapshot is complete. After an error it can be called again, unless that is damage.
+func (w *snapshotWriter) write(ctx context.Context, bytes int64) (done bool, err error) {
+	a := w.archive
+	parts, err := w.cut(ctx, bytes)
+	if err != nil {
+		return false, err
+	}
+	err = pipeline(ctx, a, parts, func(part) int64 { return a.opts.TransferBytes / partsInFlight }, w.putPart, func(p part) error {
+		w.layouts = appendNumbers(codec.AppendBytes(w.layouts, p.firstKey), p.tableAt, p.keysAt, p.bytes)
+		a.partPutAt.Store(new(a.opts.Now()))
+		n := len(p.keys)
+		w.Parts, w.keysWritten, w.lastKey, w.keys = w.Parts+1, w.keysWritten+n, p.keys[n-1].Key, w.keys[n:]
+		if !w.Outline { // whose snapshot still needs them
+			clear(p.keys)
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		// A failed put may yet land, so no part may be packed again with other values.
+		if w.maySalvage = nil; len(w.lost) > 0 {
+			err = errors.Join(err, w.lost[0])
+		}
+	case len(w.keys)+len(w.unread) == 0:
+		w.Partial = len(w.lost) > 0
+		err = w.putSections(ctx, metaName(w.Snapshot), w.meta, w.layouts)
+		done = err == nil
+	case w.draft.Outline:
+		err = w.putProgress(ctx)
+	}
+	return done, err
+}
+
+// cut returns the next parts: at least partsInFlight, that weigh at least bytes. Where a part ends
+// depends only on where it starts, so all writers of a draft agree on it.
+func (w *snapshotWriter) cut(ctx context.Context, bytes int64) (parts []part, _ error) {
+	var ends []int
+	for n := 0; len(parts) < partsInFlight || bytes > 0; {
+		p := part{name: partName(w.Snapshot, w.Parts+len(parts))}
+		for p.weight < w.partBytes && n < len(w.keys)+len(w.unread) {
+			if n < len(w.keys) {
+				p.weight, n = p.weight+w.weigh(w.keys[n]), n+1
+			} else if err := w.readOutline(ctx); err != nil {
+				return nil, err
+			}
+		}
+		if p.weight == 0 {
+			break
+		}
+		parts, ends, bytes = append(parts, p), append(ends, n), bytes-int64(p.weight)
+	}
+	start := 0
+	for i, end := range ends {
+		parts[i].keys, start = w.keys[start:end], end
+	}
+	return parts, nil
+}
+
+func (w *snapshotWriter) weigh(kv *entry.KeyValue) int {
+	if w.Outline && kv.Value.Large() {
+		return len(kv.Key)
+	}
+	return len(kv.Key) + kv.Value.Len()
+}
+
+func (w *snapshotWriter) putPart(ctx context.Context, p part) (part, error) {
+	a, packer, attempts := w.archive, w.packers.get(), 0
+	if err := w.pack(ctx, &p, &packer); err != nil {
+		return p, err
+	}
+	err := a.retry(ctx, func() error { attempts++; return w.put(ctx, p.name, packer.object) })
+	if errors.Is(err, bucket.ErrConditionFailed) {
+		p.partLayout, err = a.adoptPart(ctx, p, packer.object)
+	} else if err == nil && attempts == 1 {
+		packer.retire(w.packers, a.opts.packerBytes())
+	}
+	return p, err
+}
+
+// pack builds a part's object.
+func (w *snapshotWriter) pack(ctx context.Context, p *part, into *packer) error {
+	buffer := <-w.buffers
+	defer func() { w.buffers <- buffer }()
+	loaded := p.keys
+	if !w.Outline {
+		loaded = slices.Clone(loaded)
+		buffer = slices.Grow(buffer, int(store.UnloadedBytes(loaded)))
+		if err := w.load(ctx, loaded, buffer); err != nil && !w.doWithout(err) {
+			return fmt.Errorf("load the values of %s: %w", p.name, err)
+		}
+		if len(w.lost) == 0 && slices.ContainsFunc(loaded, (*entry.KeyValue).NeedsLoading) {
+			panic("archive: a snapshot lacks a value that was said to be loaded")
+		}
+	}
+	into.begin(p.name, int64(p.weight))
+	p.partLayout = into.packPart(loaded, w.archive.opts.BlockBytes)
+	return nil
+}
+
+// putSections puts an object that is only read whole, and that says the same whoever writes it.
+func (w *snapshotWriter) putSections(ctx context.Context, name string, first, second []byte) error {
+	object := appendSection(appendSection(nil, name, first), name, second)
+	if err := w.archive.retry(ctx, func() error { return w.put(ctx, name, object) }); !errors.Is(err, bucket.ErrConditionFailed) {
+		return err
+	}
+	return nil
+}
+
+func (w *snapshotWriter) put(ctx context.Context, name string, object []byte) error {
+	if _, err := w.archive.bucket.Put(ctx, name, object, bucket.Condition{Absent: w.draft.Outline}); err != nil {
+		return fmt.Errorf("put %s: %w", name, err)
+	}
+	return nil
+}
+
+// owns reports whether w, which may be nil, is at work on an object.
+func (w *snapshotWriter) owns(object string) bool {
+	return w != nil && (inSnapshot(w.Snapshot, object) || w.outline.owns(object))
+}
+
+// SnapshotAdvanced reports whether this process has uploaded a part of a snapshot within that time.
+func (a *Archive) SnapshotAdvanced(within time.Duration) bool {
+	at := a.partPutAt.Load()
+	return at != nil && a.opts.Now().Sub(*at) < within
+}
