@@ -35,7 +35,7 @@ type Append struct {
 	Standing  MemberState
 }
 
-// A Relay asks a voter to pass an Append on, with its entries through a position.
+// A Relay asks a follower to pass an Append on, with its entries through a position.
 type Relay struct {
 	To string
 	Append
