@@ -45,6 +45,7 @@ type budget struct {
 	readAheadBytes int64
 	transferBytes  int64
 	parcelBytes    int64
+	quoteBytes     int64
 	valueBytes     int64
 	// doubt is why the default of --memory-bytes may be more than the node can have.
 	doubt error
@@ -81,6 +82,7 @@ func (c *Config) splitMemory() {
 	c.budget.transferBytes = share(16, 512*mib)
 	c.budget.readAheadBytes = share(32, 480*mib)
 	c.budget.parcelBytes = share(64, 64*mib)
+	c.budget.quoteBytes = share(256, 32*mib)
 
 	// To and from clients.
 	c.Watch.QueuedBytes = share(48, 256*mib)

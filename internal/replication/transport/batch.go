@@ -9,8 +9,11 @@ type Batch struct {
 	Frames [][]byte
 	// Parcels are runs of those that are compressed once, wherever they go.
 	Parcels []*parcel.Parcel
+	// Lean asks for the fewest bytes on the wire, at some cost in time. See lean.go.
+	Lean bool
 
 	starts        []int // of the parcels among the frames
+	quotable      []int // likewise
 	cost, largest int
 }
 
@@ -20,6 +23,12 @@ func (b *Batch) Add(frames ...[]byte) {
 	for _, frame := range frames {
 		b.cost, b.largest = b.cost+parcel.FrameCostBytes+len(frame), max(b.largest, len(frame))
 	}
+}
+
+// AddQuotable appends a frame of which the peer is likely to send parts back. See ledger.go.
+func (b *Batch) AddQuotable(frame []byte) {
+	b.quotable = append(b.quotable, len(b.Frames))
+	b.Add(frame)
 }
 
 // AddParcel appends p's frames.

@@ -129,12 +129,19 @@ func (t *Transport) attempt(ctx context.Context, l *link) (wasUp bool, err error
 	}
 
 	t.count(sock, l.name)
-	s := newSender(sock, newFrameWriter(secure, t.config.Compress), abort)
+	frames := newFrameWriter(secure, t.config.Compress)
+	if t.config.Compress {
+		ledger, done := t.ledgers.use(head.Member{Name: l.name, Incarnation: incarnation})
+		defer done()
+		defer ledger.startHolding()()
+		frames.lean = newLeanWriter(ledger)
+	}
+	s := newSender(sock, frames, abort)
 	var stream sync.WaitGroup
 	stream.Go(func() { s.run(ctx, diallerHeartbeat) })
 	stream.Go(func() {
 		sock.watchReads(recordBytes, t.config.streamTimeout(), func() { t.config.Alive(l.name) })
-		abort(readBatches(secure, func(b *Batch) {
+		abort(readBatches(secure, nil, func(b *Batch) {
 			if len(b.Frames) > 0 {
 				t.config.Receive(head.Member{Name: l.name, Incarnation: incarnation}, slices.Clone(b.Frames), nil)
 			}

@@ -19,6 +19,7 @@ const (
 	kindFrame  = 0 << 30
 	kindPacked = 1 << 30 // frames, packed as a parcel is
 	kindParcel = 2 << 30 // the same, and the receiver has a use for them packed
+	kindLean   = 3 << 30 // all of a batch's frames: see lean.go
 )
 
 const (
@@ -32,6 +33,7 @@ const (
 type frameWriter struct {
 	out      *bufio.Writer
 	compress bool
+	lean     *leanWriter // or nil
 	word     [4]byte
 	packed   []byte
 }
@@ -67,6 +69,13 @@ func (f *frameWriter) writeFrames(frames ...[]byte) {
 }
 
 func (f *frameWriter) writeBatch(b *Batch) {
+	if f.lean != nil {
+		if record := f.lean.encode(b); record != nil {
+			f.write(kindLean, record)
+			f.write(endOfBatch, nil)
+			return
+		}
+	}
 	written := 0
 	if f.compress {
 		for i, p := range b.Parcels {
@@ -82,7 +91,8 @@ func (f *frameWriter) writeBatch(b *Batch) {
 func (f *frameWriter) flush() error { return f.out.Flush() }
 
 // readBatches calls yield with each whole batch, which it may not keep, until r fails.
-func readBatches(r io.Reader, yield func(*Batch)) error {
+func readBatches(r io.Reader, l *ledger, yield func(*Batch)) error {
+	lean := leanReader{ledger: l}
 	var header [4]byte
 	var b Batch
 	scratch := make([]byte, packedBytesMax/2)
@@ -98,23 +108,26 @@ func readBatches(r io.Reader, yield func(*Batch)) error {
 			b = Batch{Frames: b.Frames[:0], Parcels: b.Parcels[:0], starts: b.starts[:0]}
 			continue
 		}
-		if err := b.read(r, word&kindMask, int(word&^kindMask), scratch); err != nil {
+		if err := b.read(r, word&kindMask, int(word&^kindMask), scratch, &lean); err != nil {
 			return err
 		}
 	}
 }
 
 // read adds what follows a word. What nobody keeps is read into scratch, if it fits.
-func (b *Batch) read(r io.Reader, kind uint32, length int, scratch []byte) error {
-	if kind == kindMask || kind == kindFrame && length > FrameBytesMax || length > QueueBytesMax {
+func (b *Batch) read(r io.Reader, kind uint32, length int, scratch []byte, lean *leanReader) error {
+	if kind == kindLean && (lean.ledger == nil || length > 2*leanBytesMax) || kind == kindFrame && length > FrameBytesMax || length > QueueBytesMax {
 		return fmt.Errorf("%w: %d bytes of kind %d", codec.ErrCorrupt, length, kind>>30)
 	}
 	bytes := scratch[:min(length, len(scratch))]
-	if kind != kindPacked || length > len(scratch) {
+	if kind == kindFrame || kind == kindParcel || length > len(scratch) {
 		bytes = make([]byte, length)
 	}
 	if _, err := io.ReadFull(r, bytes); err != nil {
 		return err
+	}
+	if kind == kindLean {
+		return lean.decode(b, bytes)
 	}
 	if kind == kindFrame {
 		b.Add(bytes)

@@ -13,7 +13,7 @@ import (
 
 const (
 	magic   = "cairn"
-	version = 10
+	version = 11
 
 	// greetingBytesMax bounds what is read from a peer that is not yet trusted.
 	greetingBytesMax = 4096

@@ -49,7 +49,7 @@ type Identity struct {
 	ClientURL string
 }
 
-// Config describes a Transport. Only Logger, PauseMax and Bytes are optional.
+// Config describes a Transport. Only Logger, Quoting, PauseMax and Bytes are optional.
 //
 // The callbacks run on the transport's goroutines with none of its locks held,
 // and may call any of its methods but Close.
@@ -59,6 +59,8 @@ type Config struct {
 	Cluster  uint64
 	// Compress applies to what this node sends. It reads either kind of stream.
 	Compress bool
+	// Quoting applies to lean batches, which need Compress.
+	Quoting Quoting
 	// PauseMax is the longest pause of a peer that its streams must outlast. A broken
 	// stream counts as a lost leader, so it must be no less than the leader timeout.
 	PauseMax time.Duration
@@ -104,6 +106,7 @@ func (c *Config) streamTimeout() time.Duration {
 type Transport struct {
 	config     Config
 	keys       *keyring
+	ledgers    ledgers
 	warnings   rate.Sometimes // so that strangers cannot flood the log
 	ctx        context.Context
 	stop       context.CancelFunc
@@ -123,6 +126,7 @@ func Start(c Config) *Transport {
 	t := &Transport{
 		config:    c,
 		keys:      newKeyring(c.Lookup),
+		ledgers:   ledgers{Quoting: c.Quoting, open: map[head.Member]*ledger{}},
 		warnings:  rate.Sometimes{First: 3, Interval: 10 * time.Second},
 		answering: make(chan struct{}, callsMax),
 		links:     map[string]*link{},

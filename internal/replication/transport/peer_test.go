@@ -366,7 +366,7 @@ func TestSendNeverBlocksAndLosesNothingToAStalledReceiver(t *testing.T) {
 	a.Transport.mu.Unlock()
 	for i := range 500 { // enough to fill the kernel's buffers, part way through an inline write
 		s.mu.Lock()
-		s.inlineAfter = time.Time{}
+		s.inline.evenAt = time.Time{}
 		s.mu.Unlock()
 		a.Send("b", bytes.Repeat([]byte{byte(i)}, 60_000))
 	}

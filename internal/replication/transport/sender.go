@@ -14,6 +14,8 @@ const (
 	// inlineBytesMax bounds the time that Send spends encrypting. It is well
 	// below socketBytes, so that an inline write never waits for the network.
 	inlineBytesMax = 64 << 10
+	// inlineLeanBytesMax takes about as long, with its compressing.
+	inlineLeanBytesMax = 16 << 10
 	// inlineShare keeps a busy caller from spending more than about one part in
 	// this many of its time on one peer's system calls.
 	inlineShare = 5
@@ -37,8 +39,20 @@ type sender struct {
 	busy        bool       // run has work, and alone may write
 	broken      bool       // a batch was refused, so no later one may follow
 	queue       []*Batch
-	queuedBytes int       // includes what run is writing
-	inlineAfter time.Time // when what send has spent on writing will be within its share
+	queuedBytes int  // includes what run is writing
+	inline      pace // of what send spends on writing
+}
+
+// A pace keeps some work within a share of the time.
+type pace struct {
+	evenAt time.Time // when what was spent will be within the share
+}
+
+func (p *pace) allows(now time.Time, burst time.Duration) bool { return p.evenAt.Sub(now) <= burst }
+
+// spend charges the time since began, to a share of one in so many parts.
+func (p *pace) spend(began time.Time, parts time.Duration) {
+	p.evenAt = began.Add(max(p.evenAt.Sub(began), 0) + parts*time.Since(began))
 }
 
 func newSender(s *socket, frames *frameWriter, abort context.CancelCauseFunc) *sender {
@@ -57,12 +71,12 @@ func (s *sender) send(b *Batch, inline bool) {
 	case s.queuedBytes+b.cost > QueueBytesMax:
 		s.refuse(errQueueFull)
 		return
-	case !inline || s.busy || b.cost > inlineBytesMax || s.inlineAfter.Sub(now) > inlineBurst:
+	case !inline || s.busy || b.cost > inlineBytesMax || b.Lean && b.cost > inlineLeanBytesMax || !s.inline.allows(now, inlineBurst):
 		s.queue, s.queuedBytes = append(s.queue, b), s.queuedBytes+b.cost
 	default:
 		s.frames.writeBatch(b)
 		done := s.frames.flush() == nil && s.socket.tryFlush()
-		s.inlineAfter = now.Add(max(s.inlineAfter.Sub(now), 0) + inlineShare*time.Since(now))
+		s.inline.spend(now, inlineShare)
 		if done {
 			return
 		}

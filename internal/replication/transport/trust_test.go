@@ -181,7 +181,7 @@ func FuzzStream(f *testing.F) {
 		var again []byte
 		var repacked bytes.Buffer
 		w := newFrameWriter(&repacked, true)
-		err := readBatches(bytes.NewReader(data), func(b *Batch) {
+		err := readBatches(bytes.NewReader(data), nil, func(b *Batch) {
 			again = append(again, encodeBatch(b.Frames...)...)
 			w.writeBatch(b)
 		})
@@ -190,7 +190,7 @@ func FuzzStream(f *testing.F) {
 		}
 		var third []byte
 		w.flush()
-		if _ = readBatches(&repacked, func(b *Batch) { third = append(third, encodeBatch(b.Frames...)...) }); !bytes.Equal(again, third) {
+		if _ = readBatches(&repacked, nil, func(b *Batch) { third = append(third, encodeBatch(b.Frames...)...) }); !bytes.Equal(again, third) {
 			t.Fatalf("%q came back as %q", again, third)
 		}
 	})
