@@ -36,6 +36,8 @@ const (
 	// delete 360 objects a second, which is over ten times what the busiest cluster makes.
 	deleters       = 64
 	deletesPerStep = 128
+	// Only folding goes on beside a listing, until that has taken longListing. Hours of chunks can take a minute.
+	longListing = 3 * time.Second
 	// deleteRetryTime has room for all the attempts of a delete that fails quickly.
 	deleteRetryTime = 5 * time.Second
 )
@@ -141,8 +143,15 @@ func (k *Maintainer) findGarbage(ctx context.Context) error {
 	}
 	var listed, garbage []dataObject
 	current := k.holder.Head()
-	// A chore that fails meanwhile is tried again in the next step, and must not cost the listing.
-	choreErr := k.beside(ctx, k.upkeep, func(ctx context.Context) error {
+	longAt := k.archive.opts.Now().Add(longListing)
+	meanwhile := func(ctx context.Context) error {
+		if k.archive.opts.Now().Before(longAt) {
+			return k.buildIndex(ctx)
+		}
+		return k.upkeep(ctx)
+	}
+	// A chore that fails meanwhile must not cost the listing.
+	choreErr := k.beside(ctx, meanwhile, func(ctx context.Context) error {
 		if listed, err = k.archive.listData(ctx, current.Cluster); err == nil {
 			garbage, err = k.archive.spentLogs(ctx, current)
 		}
@@ -150,6 +159,9 @@ func (k *Maintainer) findGarbage(ctx context.Context) error {
 	})
 	if err != nil || k.inDoubt != nil {
 		return errors.Join(choreErr, err)
+	}
+	if choreErr != nil {
+		k.archive.opts.Logger.Warn("housekeeping in the bucket failed, and will be tried again", "error", choreErr)
 	}
 	h := k.holder.Head()
 	named, err := k.archive.liveObjects(ctx, h.Manifest)
