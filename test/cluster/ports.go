@@ -16,6 +16,12 @@ type ports struct {
 	sockets []int
 }
 
+// ReserveAddress returns a loopback address that is given to nobody else until the cluster is closed.
+func (c *Cluster) ReserveAddress() (address string, err error) {
+	err = c.ports.reserve(&address)
+	return address, err
+}
+
 // reserve fills in each address with a fresh port.
 func (p *ports) reserve(addresses ...*string) error {
 	p.mu.Lock()

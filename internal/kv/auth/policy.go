@@ -50,6 +50,11 @@ func (p *Policy) Salt() []byte { return p.settings.Salt }
 // Revision returns the revision of the users and roles, which is not that of keys.
 func (p *Policy) Revision() uint64 { return p.settings.Revision }
 
+// Precedes reports whether p is older than a policy of the same lineage. Turning authentication on takes no revision.
+func (p *Policy) Precedes(revision uint64, enabled bool) bool {
+	return p.Revision() < revision || p.Revision() == revision && enabled && !p.Enabled()
+}
+
 // User returns the named user, or nil. Its roles are sorted.
 func (p *Policy) User(name string) *authpb.User { return p.users.get(name) }
 

@@ -28,6 +28,7 @@ const (
 	KindAuth                    // Auth
 	KindTokens                  // Tokens, Wall
 	KindJump                    // Revision: skip ahead to it, unless the store is there already
+	KindImport                  // Import
 	kindEnd
 )
 
@@ -49,6 +50,7 @@ type Command struct {
 	Auth     *auth.Change
 	Tokens   []auth.TokenRecord
 	Wall     int64 // the sender's time, in Unix milliseconds
+	Import   *Import
 
 	encoded []byte // what Txn was decoded from, if that is at hand. Txn must then stay as it is
 }
@@ -75,11 +77,15 @@ func only(op *pb.RequestOp) Command {
 
 // Idempotent reports whether c may be carried out twice, and so needs no id.
 func (c Command) Idempotent() bool {
-	return c.Kind == KindRenew || c.Kind == KindClock || c.Kind == KindTokens || c.Kind == KindJump
+	return c.Kind == KindRenew || c.Kind == KindClock || c.Kind == KindTokens || c.Kind == KindJump || c.Kind == KindImport
 }
 
 // Size returns a close upper bound on the length of c's encoding.
 func (c Command) Size() int {
+	if c.Kind == KindImport {
+		_, bytes := c.Import.weigh()
+		return bytes
+	}
 	if c.Kind == KindAuth || c.Kind == KindRenew {
 		return len(c.Append(nil))
 	}
@@ -113,6 +119,9 @@ func (c Command) Append(b []byte) []byte {
 	if c.Kind == KindAuth {
 		return c.Auth.Append(b)
 	}
+	if c.Kind == KindImport {
+		return c.Import.append(b)
+	}
 	if c.Kind == KindTokens {
 		return auth.AppendTokenRecords(appendInt(b, c.Wall), c.Tokens)
 	}
@@ -143,6 +152,8 @@ func DecodeCommand(b []byte) (Command, error) {
 		}
 	case c.Kind == KindAuth:
 		c.Auth = auth.ReadChange(&r)
+	case c.Kind == KindImport:
+		c.Import = readImport(&r)
 	case c.Kind == KindTokens:
 		c.Wall = readInt(&r)
 		c.Tokens = auth.ReadTokenRecords(&r)

@@ -87,7 +87,7 @@ func (s *State) DecideWithin(quota Quota, operands *Operands, p Proposal, now en
 		v, changes, fx.leases = Result{Revision: v.Revision, Refusal: NoSpace}, nil, nil
 	}
 	fences := identified && (p.Repeat || p.Command.Kind == KindFence)
-	unchanged := !v.Wrote && !fx.compacts && len(fx.leases) == 0 && fx.policy == nil && len(fx.tokens) == 0
+	unchanged := !v.Wrote && !fx.compacts && len(fx.leases) == 0 && fx.policy == nil && len(fx.tokens) == 0 && fx.source.Cluster == 0
 	v.NoOp = identified && unchanged && v.Succeeded
 	if unchanged && !fences {
 		return v, nil
@@ -172,6 +172,8 @@ func (s *State) evaluate(caller auth.Caller, c *Command, operands *Operands, now
 		v.Refusal = s.administer(c.Auth, fx)
 	case KindTokens:
 		s.recordTokens(c, now, fx)
+	case KindImport:
+		changes, v.Refusal = s.follow(c.Import, now, fx)
 	default:
 		panic("store: a command without a kind")
 	}

@@ -20,6 +20,7 @@ type effects struct {
 	leases    []edit[Lease]
 	policy    *auth.Edit
 	tokens    []auth.TokenRecord
+	source    Source // zero if it stays
 }
 
 const (
@@ -33,6 +34,7 @@ const (
 	tagTokens
 	tagDigest
 	tagActiveLease
+	tagSource
 )
 
 func (fx *effects) append(b []byte) []byte {
@@ -65,6 +67,9 @@ func (fx *effects) append(b []byte) []byte {
 	if len(fx.tokens) > 0 {
 		b = auth.AppendTokenRecords(append(b, tagTokens), fx.tokens)
 	}
+	if fx.source.Cluster != 0 {
+		b = appendInt(appendInt(append(b, tagSource), int64(fx.source.Cluster)), fx.source.SwitchedAt)
+	}
 	return b
 }
 
@@ -88,6 +93,8 @@ func decodeEffects(b []byte) (fx effects, err error) {
 			fx.policy = auth.ReadEdit(&r)
 		case tagTokens:
 			fx.tokens = auth.ReadTokenRecords(&r)
+		case tagSource:
+			fx.source = Source{r.Uvarint(), readInt(&r)}
 		default:
 			return effects{}, fmt.Errorf("%w: effect %d", codec.ErrUnknownVersion, tag)
 		}
@@ -113,6 +120,9 @@ func (s *State) applyEffects(fx *effects) {
 	}
 	if len(fx.tokens) > 0 {
 		s.tokens.apply(fx.tokens)
+	}
+	if fx.source.Cluster != 0 {
+		s.source = fx.source
 	}
 	s.leases.apply(fx.leases)
 }

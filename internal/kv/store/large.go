@@ -12,6 +12,9 @@ func (s *State) Exceeds(c *Command, keys int) bool {
 	switch c.Kind {
 	case KindTxn:
 		return s.keysLeft(c.Txn, keys) < 0
+	case KindImport:
+		items, _ := c.Import.weigh()
+		return items > keys
 	case KindRevoke:
 		return s.leases.countKeys(c.Lease) > keys
 	}

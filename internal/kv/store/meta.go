@@ -37,7 +37,7 @@ func (s *State) AppendMeta(b []byte) []byte {
 	}
 
 	// The rest is written as the effects that would bring it about.
-	fx := effects{compacts: s.compacted != neverCompacted, compactTo: s.compacted, floor: s.requests.floor, tokens: s.tokens.all()}
+	fx := effects{compacts: s.compacted != neverCompacted, compactTo: s.compacted, floor: s.requests.floor, tokens: s.tokens.all(), source: s.source}
 	for l := range s.Leases() {
 		fx.leases = append(fx.leases, edit[Lease]{item: l})
 	}

@@ -14,6 +14,8 @@ type Seed struct {
 	Keys     []*entry.KeyValue // the live ones, in any order
 	Leases   []Lease           // of which Expiry is ignored
 	Policy   *auth.Edit        // nil if there are no users or roles
+	// Source, unless 0, is the id of a running etcd that the store is to follow.
+	Source uint64
 	// Checksum starts the chain, and Wall is the time, of a first entry that
 	// stands for all that happened there.
 	Checksum entry.Checksum
@@ -27,7 +29,7 @@ func (seed *Seed) State() (*State, error) {
 	s := Empty()
 	s.position = entry.Position{Epoch: 1, Index: 1, Revision: seed.Revision, Checksum: seed.Checksum}
 	s.stamp = entry.Stamp{Wall: seed.Wall}
-	fx := effects{compacts: true, compactTo: seed.Revision, floor: seed.Revision, policy: seed.Policy}
+	fx := effects{compacts: true, compactTo: seed.Revision, floor: seed.Revision, policy: seed.Policy, source: Source{Cluster: seed.Source}}
 	for _, l := range seed.Leases {
 		fx.leases = append(fx.leases, edit[Lease]{item: leaseFrom(s.stamp, l.ID, max(l.TTL, LeaseTTLMin))})
 	}

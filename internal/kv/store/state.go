@@ -46,6 +46,7 @@ type State struct {
 	vacancies  vacancyTable
 	policy     *auth.Policy
 	tokens     tokenTable
+	source     Source
 }
 
 // neverCompacted is below 0 because etcd accepts one compaction at revision 0.

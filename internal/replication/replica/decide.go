@@ -118,7 +118,9 @@ func (r *Replica) housekeep() {
 
 // urgent reports whether p goes before the writes that wait. A read is cheap, and
 // key leases must not expire for want of room to renew them.
-func urgent(p *store.Proposal) bool { return p == nil || p.Command.Idempotent() }
+func urgent(p *store.Proposal) bool {
+	return p == nil || p.Command.Idempotent() && p.Command.Kind != store.KindImport
+}
 
 // renews reports whether p renews key leases. It and its reply overtake the entries
 // and writes between two nodes, which on a full link may be half a minute's worth.
@@ -237,6 +239,8 @@ func (r *Replica) decide(a arrival, loaded []*entry.KeyValue) {
 		r.answer(from, req, store.Result{}, false)
 	case r.newest().Exceeds(&p.Command, r.StepKeys):
 		r.decideLarge(a, loaded)
+	case p.Command.Kind == store.KindImport:
+		r.decideImport(a)
 	default:
 		r.operands.Loaded = loaded
 		now := r.stamp()

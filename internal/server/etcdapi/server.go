@@ -153,6 +153,7 @@ func New(backend Backend, h *history.History, hub *watch.Hub, o Options) *Server
 	v3electionpb.RegisterElectionServer(s.grpc, electionService{Server: s})
 	healthpb.RegisterHealthServer(s.grpc, s.health)
 	s.grpc.RegisterService(&resolveService, s)
+	s.grpc.RegisterService(&importService, s)
 	s.grpc.Prompt(s.begin, promptMethods...)
 	if s.batcher, _ = backend.(Batcher); s.batcher != nil {
 		s.batcher.OnFinished(tripsFinished)
@@ -296,6 +297,9 @@ func (s *Server) admit(ctx context.Context, method string, request any, leaderle
 		} else if err != nil {
 			return err
 		}
+	}
+	if err := s.refuseWhileImporting(ctx, method, request); err != nil {
+		return err
 	}
 	if s.history.Current().Policy().Enabled() && ruleForMethod(method) != nil {
 		_, _, err := s.authorize(ctx, ruleForMethod(method))

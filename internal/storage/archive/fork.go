@@ -68,6 +68,9 @@ func (a *Archive) Fork(ctx context.Context, to *Archive, at RestorePoint, cluste
 	if err != nil {
 		return nil, head.Head{}, err
 	}
+	if state.Source().Importing() {
+		return nil, head.Head{}, errImporting
+	}
 	values, err := a.SpoolValues(ctx, source.Manifest, allKeys(state))
 	if err != nil {
 		return nil, head.Head{}, err
@@ -96,6 +99,22 @@ func alreadyLoaded(context.Context, []*entry.KeyValue, []byte) error { return ni
 
 // bootstrap asks for the last entry only after the long upload, so that attempts which fail there use up no revisions.
 func (a *Archive) bootstrap(ctx context.Context, h head.Head, state *store.State, load Loader, last func() (entry.Body, error)) (head.Head, error) {
+	h, err := a.putBase(ctx, h, state, load)
+	if err != nil {
+		return head.Head{}, err
+	}
+	body, err := last()
+	if err != nil {
+		return head.Head{}, err
+	}
+	if err := a.extend(ctx, &h, []entry.Record{finalRecord(&h, state, body)}); err != nil {
+		return head.Head{}, err
+	}
+	return h, a.putFirstHead(ctx, h)
+}
+
+// putBase uploads the state at which a new cluster's history starts, and returns a first head that names it.
+func (a *Archive) putBase(ctx context.Context, h head.Head, state *store.State, load Loader) (head.Head, error) {
 	at, now := state.Position(), a.opts.Now().UnixMilli()
 	h = head.Head{
 		Cluster: h.Cluster, Lease: h.Lease, Replicas: h.Replicas, Quorum: h.Quorum,
@@ -109,15 +128,7 @@ func (a *Archive) bootstrap(ctx context.Context, h head.Head, state *store.State
 		}
 		h.Floor, h.Snapshots = at, []head.Snapshot{snapshot}
 	}
-
-	body, err := last()
-	if err != nil {
-		return head.Head{}, err
-	}
-	if err := a.extend(ctx, &h, []entry.Record{finalRecord(&h, state, body)}); err != nil {
-		return head.Head{}, err
-	}
-	return h, a.putFirstHead(ctx, h)
+	return h, nil
 }
 
 // PutSnapshot writes all of a snapshot at once, for a head of h's cluster and epoch to name.

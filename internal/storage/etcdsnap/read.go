@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"runtime/debug"
 	"time"
@@ -52,9 +53,13 @@ type reader struct {
 	seed     store.Seed
 }
 
+func newReader(o ReadOptions) *reader {
+	return &reader{ReadOptions: o, progress: rate.Sometimes{Interval: progressInterval}}
+}
+
 // Read returns the state that the snapshot at path holds. It may be compressed, or in an archive.
 func Read(ctx context.Context, path string, o ReadOptions) (*store.State, error) {
-	r := &reader{ReadOptions: o, progress: rate.Sometimes{Interval: progressInterval}}
+	r := newReader(o)
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -66,14 +71,9 @@ func Read(ctx context.Context, path string, o ReadOptions) (*store.State, error)
 	if err != nil {
 		return nil, err
 	}
-	hash, err := r.checkHash(ctx, database)
-	if err != nil {
-		return nil, err
-	}
-	// Objects are named after the chain's checksum, so no two files share names.
-	r.seed = store.Seed{Checksum: entry.Checksum(binary.BigEndian.Uint64(hash)), Wall: time.Now().UnixMilli(), Revision: entry.Origin.Revision}
-	r.fileHash = hash
-	if err := r.readDatabase(ctx, database); err != nil {
+	if err := r.view(ctx, database, func(tx *bbolt.Tx) error {
+		return errors.Join(r.readCompaction(tx.Bucket(metaBucket)), r.readLeases(tx.Bucket(leaseBucket)), r.readPolicy(tx), r.readKeys(ctx, tx.Bucket(keyBucket), math.MaxInt64))
+	}); err != nil {
 		return nil, err
 	}
 	return r.seed.State()
@@ -118,7 +118,13 @@ func (r *reader) checkHash(ctx context.Context, f *os.File) ([]byte, error) {
 	return hash.Sum(nil), err
 }
 
-func (r *reader) readDatabase(ctx context.Context, f *os.File) (err error) {
+// view checks a database, starts the seed, and calls look.
+func (r *reader) view(ctx context.Context, f *os.File, look func(*bbolt.Tx) error) (err error) {
+	if r.fileHash, err = r.checkHash(ctx, f); err != nil {
+		return err
+	}
+	// Objects are named after the chain's checksum, so no two files share names.
+	r.seed = store.Seed{Checksum: entry.Checksum(binary.BigEndian.Uint64(r.fileHash)), Wall: time.Now().UnixMilli(), Revision: entry.Origin.Revision}
 	// bbolt trusts its file, and meets damage with a panic or a bad address.
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -133,11 +139,10 @@ func (r *reader) readDatabase(ctx context.Context, f *os.File) (err error) {
 	}
 	defer db.Close()
 	return db.View(func(tx *bbolt.Tx) error {
-		keys, leases, meta := tx.Bucket(keyBucket), tx.Bucket(leaseBucket), tx.Bucket(metaBucket)
-		if keys == nil || leases == nil || meta == nil {
+		if tx.Bucket(keyBucket) == nil || tx.Bucket(leaseBucket) == nil || tx.Bucket(metaBucket) == nil {
 			return errors.New("it is not etcd's database")
 		}
-		return errors.Join(r.readCompaction(meta), r.readLeases(leases), r.readPolicy(tx), r.readKeys(ctx, keys))
+		return look(tx)
 	})
 }
 
@@ -166,35 +171,44 @@ func (r *reader) readLeases(leases *bbolt.Bucket) error {
 	})
 }
 
-// readKeys goes from the newest version back, so the first of each key decides.
-func (r *reader) readKeys(ctx context.Context, keys *bbolt.Bucket) error {
+// readKeys finds the keys that are live at a revision. It goes from the newest version back, so the first of each key decides.
+func (r *reader) readKeys(ctx context.Context, keys *bbolt.Bucket, revision int64) error {
 	seen := map[string]bool{}
 	cursor := keys.Cursor()
 	var later []byte
 	for at, value := cursor.Last(); at != nil && ctx.Err() == nil; at, value = cursor.Prev() {
-		revision, deletion, err := parseRevisionKey(at)
+		kv, err := readVersion(at, value)
 		if err != nil {
 			return err
 		}
 		if later != nil && bytes.Compare(at, later) >= 0 {
-			return fmt.Errorf("%w: revision %d is out of order", codec.ErrCorrupt, revision)
+			return fmt.Errorf("%w: revision %d is out of order", codec.ErrCorrupt, kv.ModRevision)
 		}
-		later = at
-		r.progress.Do(func() { r.Logger.Info("reading keys", "live", len(r.seed.Keys), "back_to_revision", revision) })
-		r.seed.Revision = max(r.seed.Revision, revision)
-		var kv mvccpb.KeyValue
-		if err := proto.Unmarshal(value, &kv); err != nil {
-			return fmt.Errorf("%w: revision %d: %w", codec.ErrCorrupt, revision, err)
+		if later = at; kv.ModRevision > revision {
+			continue
 		}
-		if err := checkVersion(&kv, revision, deletion); err != nil {
-			return err
-		}
-		if !deletion && len(kv.Key) > 0 && !seen[string(kv.Key)] {
-			r.seed.Keys = append(r.seed.Keys, &entry.KeyValue{
-				Key: kv.Key, Value: entry.ValueOf(kv.Value), CreateRevision: kv.CreateRevision, ModRevision: revision, Version: kv.Version, Lease: kv.Lease,
-			})
+		r.progress.Do(func() { r.Logger.Info("reading keys", "live", len(r.seed.Keys), "back_to_revision", kv.ModRevision) })
+		r.seed.Revision = max(r.seed.Revision, kv.ModRevision)
+		if !kv.Deleted() && !seen[string(kv.Key)] {
+			r.seed.Keys = append(r.seed.Keys, kv)
 		}
 		seen[string(kv.Key)] = true
 	}
 	return ctx.Err()
+}
+
+// readVersion decodes an item of the bucket of keys. One that only bumps the revision is the deletion of an empty key.
+func readVersion(at, value []byte) (*entry.KeyValue, error) {
+	revision, deletion, err := parseRevisionKey(at)
+	if err != nil {
+		return nil, err
+	}
+	var kv mvccpb.KeyValue
+	if err := proto.Unmarshal(value, &kv); err != nil {
+		return nil, fmt.Errorf("%w: revision %d: %w", codec.ErrCorrupt, revision, err)
+	}
+	if err := checkVersion(&kv, revision, deletion); err != nil || deletion {
+		return &entry.KeyValue{Key: kv.Key, ModRevision: revision}, err
+	}
+	return &entry.KeyValue{Key: kv.Key, Value: entry.ValueOf(kv.Value), CreateRevision: kv.CreateRevision, ModRevision: revision, Version: kv.Version, Lease: kv.Lease}, nil
 }

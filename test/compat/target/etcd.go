@@ -102,6 +102,17 @@ func (e *Etcd) Stop() (dirs []string) {
 	return dirs
 }
 
+// Wipe replaces the cluster by an empty one, with the same flags.
+func (e *Etcd) Wipe() {
+	for i, dir := range e.Stop() {
+		require.NoError(e.t, os.RemoveAll(dir))
+		e.nodes[i].start(e.t)
+	}
+	for _, n := range e.nodes {
+		n.await(e.t)
+	}
+}
+
 func (n *etcdNode) start(t *testing.T) {
 	process := exec.Command(n.command[0], n.command[1:]...)
 	process.Stderr = os.Stderr

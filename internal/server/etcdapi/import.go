@@ -1,0 +1,125 @@
+package etcdapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"strings"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/cairn-kv/cairn/internal/format/extension"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
+	"github.com/cairn-kv/cairn/internal/kv/store"
+)
+
+// ImportPath is the stream on which `cairn import --follow` feeds a cluster: see docs/reference/formats/import.md.
+const ImportPath = "/cairn.v1.Import/Feed"
+
+// importBytesMax is room for the largest revision, and fits in a frame between nodes.
+const importBytesMax = store.ChangeBytesMax + 1<<20
+
+// ImportProgress answers each command on that stream, with a state that is no older than its decision.
+type ImportProgress struct {
+	Refusal      store.Refusal
+	Cluster      uint64
+	Source       store.Source
+	Revision     int64
+	AuthRevision uint64
+	AuthEnabled  bool
+}
+
+var importService = grpc.ServiceDesc{
+	ServiceName: "cairn.v1.Import",
+	HandlerType: (*any)(nil),
+	Streams: []grpc.StreamDesc{{
+		StreamName: "Feed", ServerStreams: true, ClientStreams: true,
+		Handler: func(server any, stream grpc.ServerStream) error {
+			for {
+				if err := server.(*Server).importNext(stream); err != nil {
+					return err
+				}
+			}
+		},
+	}},
+}
+
+// importNext carries out one command, which comes in pieces and ends with an empty one.
+func (s *Server) importNext(stream grpc.ServerStream) error {
+	ctx := stream.Context()
+	room := clientOf(ctx).Room()
+	defer room.Release()
+	var encoded []byte
+	for {
+		piece := new(wrapperspb.BytesValue)
+		if err := stream.RecvMsg(piece); err != nil {
+			return err
+		}
+		if len(piece.Value) == 0 {
+			break
+		}
+		if encoded = append(encoded, piece.Value...); len(encoded) > importBytesMax {
+			return refusalErrors[store.TooLarge]
+		}
+		if !room.TryGrow(int64(len(encoded))) {
+			return limitError(errors.New("no room for the import's next revisions"))
+		}
+	}
+	refusal, err := s.submitImport(ctx, encoded)
+	if err != nil {
+		return err
+	}
+	state := s.history.Current()
+	answer, err := json.Marshal(ImportProgress{refusal, s.backend.Cluster().ID, state.Source(), state.Revision(), state.Policy().Revision(), state.Policy().Enabled()})
+	if err != nil {
+		return err
+	}
+	return stream.SendMsg(wrapperspb.Bytes(answer))
+}
+
+func (s *Server) submitImport(ctx context.Context, encoded []byte) (store.Refusal, error) {
+	if !s.history.Current().Source().Importing() {
+		return store.Accepted, nil
+	}
+	c, err := store.DecodeCommand(encoded)
+	if err != nil || c.Kind != store.KindImport {
+		return 0, status.Error(codes.InvalidArgument, "cairn: this is not a command of `cairn import`: use the same build as the nodes")
+	}
+	v, err := s.submitFor(ctx, store.Proposal{Command: c})
+	if v.Refusal != store.Overloaded && refusalErrors[v.Refusal] != nil {
+		return v.Refusal, nil
+	}
+	return store.Accepted, err
+}
+
+var errImporting = requestid.Refused(codes.FailedPrecondition,
+	errors.New("the cluster follows an etcd, and until `cairn import --switch` it serves only watches and serializable reads"))
+
+// refuseWhileImporting keeps from a cluster that follows etcd every call that would change it, or take it for up to date.
+func (s *Server) refuseWhileImporting(ctx context.Context, method string, request any) error {
+	if !s.history.Current().Source().Importing() || servedWhileImporting(method, request) {
+		return nil
+	}
+	// This node may not have heard of the switch.
+	if err := s.sync(ctx); err != nil || !s.history.Current().Source().Importing() {
+		return err
+	}
+	return errImporting
+}
+
+func servedWhileImporting(method string, request any) bool {
+	switch method {
+	case pb.KV_Range_FullMethodName:
+		r, _ := request.(*pb.RangeRequest)
+		return r.GetSerializable()
+	case ImportPath, extension.FollowPath, pb.Watch_Watch_FullMethodName, pb.Cluster_MemberList_FullMethodName,
+		pb.Auth_Authenticate_FullMethodName, pb.Auth_AuthStatus_FullMethodName:
+		return true
+	}
+	return strings.HasPrefix(method, "/"+pb.Maintenance_ServiceDesc.ServiceName+"/") || strings.HasPrefix(method, "/"+healthpb.Health_ServiceDesc.ServiceName+"/")
+}

@@ -1,0 +1,33 @@
+package follow
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const startOver = "Stop the nodes, and import again into an empty prefix"
+
+// A finalError is one that trying again would not mend.
+type finalError struct{ error }
+
+func finalf(format string, args ...any) error { return finalError{fmt.Errorf(format, args...)} }
+
+func isFinal(err error) bool {
+	if _, final := errors.AsType[finalError](err); final {
+		return true
+	}
+	code := codeOf(err)
+	return code == codes.PermissionDenied || code == codes.Unimplemented ||
+		code == codes.InvalidArgument && !errors.Is(err, rpctypes.ErrAuthOldRevision)
+}
+
+func codeOf(err error) codes.Code {
+	if known, ok := errors.AsType[rpctypes.EtcdError](err); ok {
+		return known.Code()
+	}
+	return status.Code(err)
+}
