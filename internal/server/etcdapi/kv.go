@@ -41,11 +41,11 @@ func (s kvService) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	if err := validateRange(r); err != nil {
 		return nil, err
 	}
-	return s.readRange(ctx, r, false)
+	return s.readRange(ctx, r, false, s.loadToSend)
 }
 
 // readRange answers r. synced says that this node has made sure already that its state is linearizable.
-func (s *Server) readRange(ctx context.Context, r *pb.RangeRequest, synced bool) (*pb.RangeResponse, error) {
+func (s *Server) readRange(ctx context.Context, r *pb.RangeRequest, synced bool, source valueSource) (*pb.RangeResponse, error) {
 	state, view, err := s.read(ctx, r.Revision, r.Serializable || synced, mayRead(r.Key, r.RangeEnd))
 	if err != nil {
 		return nil, err
@@ -55,12 +55,12 @@ func (s *Server) readRange(ctx context.Context, r *pb.RangeRequest, synced bool)
 	work.addRange(r)
 	work.state, work.rangesPast = nil, work.rangesPast && !inMemory(view)
 	var response *pb.RangeResponse
-	err = s.build(ctx, work, func(load store.Loader, scale store.ResponseBudget) (err error) {
+	err = s.buildWith(ctx, work, source, func(load store.Loader, scale store.ResponseBudget) (err error) {
 		response, err = store.Range(view, r, load, scale)
 		return err
 	})
 	if r.Revision <= 0 && s.compactedDuringRead(revision, err) {
-		return s.readRange(ctx, r, synced)
+		return s.readRange(ctx, r, synced, source)
 	}
 	if err != nil {
 		return nil, readError(err)
@@ -166,7 +166,7 @@ func (s kvService) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServe
 // has no view of its own while it waits for the client, or for room.
 func (s *Server) streamRange(ctx context.Context, hold *history.Hold, r *pb.RangeRequest, send func(*pb.RangeResponse) error) (*pb.RangeResponse, error) {
 	read := func(f func(store.View, store.Loader, store.ResponseBudget) (*pb.RangeResponse, error)) (part *pb.RangeResponse, err error) {
-		err = s.build(ctx, cost{}, func(load store.Loader, scale store.ResponseBudget) error {
+		err = s.buildWith(ctx, cost{}, s.loadToSend, func(load store.Loader, scale store.ResponseBudget) error {
 			view, err := hold.View(ctx)
 			if err != nil {
 				return err

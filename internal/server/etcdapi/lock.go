@@ -116,7 +116,7 @@ func (s electionService) electedAt(ctx context.Context, q lockQueue, revision in
 	past, err := s.readRange(ctx, &pb.RangeRequest{
 		Key: q.keys.Start, RangeEnd: q.keys.End, Revision: revision, Serializable: true,
 		SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, Limit: 1,
-	}, false)
+	}, false, s.history.Load)
 	switch {
 	case s.compactedDuringRead(revision, err):
 		return s.elected(ctx, q)

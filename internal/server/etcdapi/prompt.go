@@ -205,5 +205,5 @@ func (r *promptRead) respond(ctx context.Context) (any, error) {
 	if _, err := r.server.endTrip(ctx, &r.trip); err != nil {
 		return nil, syncError(err)
 	}
-	return r.server.readRange(ctx, &r.request, true)
+	return r.server.readRange(ctx, &r.request, true, r.server.loadToSend)
 }

@@ -177,7 +177,7 @@ func (q lockQueue) spareProclaimed(ctx context.Context, own *entry.KeyValue, val
 	if len(metadata.ValueFromIncomingContext(ctx, extension.UnpingedKey)) == 0 {
 		return nil
 	}
-	present, err := q.readRange(ctx, &pb.RangeRequest{Key: own.Key, Serializable: true}, false)
+	present, err := q.readRange(ctx, &pb.RangeRequest{Key: own.Key, Serializable: true}, false, q.history.Load)
 	if err == nil && len(present.Kvs) > 0 && !bytes.Equal(present.Kvs[0].Value, value) {
 		return errProclaimed
 	}

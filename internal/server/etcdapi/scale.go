@@ -18,6 +18,13 @@ import (
 // room for all that it had come to. So nobody waits with values, or with a turn at the
 // processors. The room stays with the call, until that builds again or ends.
 func (s *Server) build(ctx context.Context, work cost, f func(store.Loader, store.ResponseBudget) error) error {
+	return s.buildWith(ctx, work, s.history.Load, f)
+}
+
+// A valueSource is History.Load, or the like.
+type valueSource func(context.Context, []*entry.KeyValue) error
+
+func (s *Server) buildWith(ctx context.Context, work cost, source valueSource, f func(store.Loader, store.ResponseBudget) error) error {
 	call := grpcserver.CallOf(ctx)
 	call.Keep(nil)
 	sc, hurried := &scale{room: call.Account().Room()}, grpcserver.InHurry(ctx)
@@ -28,7 +35,7 @@ func (s *Server) build(ctx context.Context, work cost, f func(store.Loader, stor
 		if hurried {
 			return s.loadNoWait(kvs)
 		}
-		return s.history.Load(ctx, kvs)
+		return source(ctx, kvs)
 	}
 	// Whatever the limit, there is room for a key or two.
 	sc.weightMax = max(call.Account().Share(quota.Bytes), 2*int64(s.options.MaxRequestBytes+messageOverheadBytes))
@@ -55,6 +62,15 @@ func (s *Server) build(ctx context.Context, work cost, f func(store.Loader, stor
 			return cmp.Or(ctx.Err(), error(oversizeError{err}))
 		}
 	}
+}
+
+// loadToSend is a valueSource whose values last only until the call's next message is encoded.
+func (s *Server) loadToSend(ctx context.Context, kvs []*entry.KeyValue) error {
+	bytes := store.UnloadedBytes(kvs)
+	if bytes == 0 {
+		return nil
+	}
+	return s.history.LoadInParallel(ctx, kvs, grpcserver.CallOf(ctx).Scratch(int(bytes)))
 }
 
 // loadNoWait is a store.Loader for a hurried call.

@@ -84,7 +84,7 @@ func (s *Server) makeSnapshot(ctx context.Context, out *snapshotSender) (err err
 	var buffer []byte
 	load := loaderWith(unshown, func(kvs []*entry.KeyValue) error {
 		buffer = slices.Grow(buffer[:0], int(store.UnloadedBytes(kvs)))
-		return s.history.LoadInto(ctx, kvs, buffer)
+		return s.history.LoadInParallel(ctx, kvs, buffer)
 	})
 	if err := etcdsnap.Write(ctx, state, s.claimFileRevision(ctx, out.revision), load, out.add); err != nil {
 		return out.failure(err)

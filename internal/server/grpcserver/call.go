@@ -74,9 +74,10 @@ type Call struct {
 	readable   chan struct{} // is made when first needed, as is writable: few calls wait
 
 	// These are for sending.
-	begun    bool // the response's headers are written
-	torn     bool // part of a message is
-	toCome   int  // bytes of the message that WritePart has yet to be given; belongs to whoever sends
+	begun    bool    // the response's headers are written
+	torn     bool    // part of a message is
+	toCome   int     // bytes of the message that WritePart has yet to be given; belongs to whoever sends
+	scratch  *buffer // belongs to whoever sends, too
 	window   int
 	place    *list.Element // in the connection's line
 	writable chan struct{}

@@ -74,7 +74,8 @@ func (c *Call) TrySendMsg(m proto.Message, sizeMax int) bool {
 }
 
 func (c *Call) queue(m any) (err error) {
-	message := m.(proto.Message)
+	message, scratch := m.(proto.Message), c.scratch
+	c.scratch = nil
 	size := proto.Size(message)
 	if size >= hugeMessageBytes {
 		encoded, err := encodeInPieces(message)
@@ -83,11 +84,12 @@ func (c *Call) queue(m any) (err error) {
 		}
 		return c.Write(encoded...)
 	}
-	b := getBuffer(size)
-	defer b.free()
+	b := getLarge(size)
+	defer b.freeLarge()
 	if b.bytes, err = withCachedSizes.MarshalAppend(b.bytes, message); err != nil {
 		return encodingError(err)
 	}
+	scratch.freeLarge()
 	return c.Write(b.bytes)
 }
 

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,10 @@ const (
 	oneLoadsDiskReadsMax = 16
 	// bytesBetweenYields takes about a quarter of a millisecond to load.
 	bytesBetweenYields = 256 << 10
+	// LoadInParallel deals its work out in spans of about spanBytes, to at most loadHelpersMax more cores for all callers together.
+	spanBytes          = 128 << 10
+	spansBetweenYields = 4
+	loadHelpersMax     = 4
 	// diskTimeout is how long the disk may answer nothing before the bucket is asked instead.
 	diskTimeout = time.Second
 
@@ -105,6 +110,45 @@ func (h *History) LoadInto(ctx context.Context, kvs []*entry.KeyValue, buffer []
 	})
 }
 
+// LoadInParallel is LoadInto for a client that waits. Other cores help, as far as History has any to spare.
+func (h *History) LoadInParallel(ctx context.Context, kvs []*entry.KeyValue, buffer []byte) error {
+	type span struct {
+		kvs    []*entry.KeyValue
+		buffer []byte
+	}
+	var spans []span
+	for rest := kvs; len(rest) > 0; {
+		n, bytes := 0, 0
+		for ; n < len(rest) && bytes < spanBytes; n++ {
+			bytes += int(store.UnloadedBytes(rest[n : n+1]))
+		}
+		bytes = min(bytes, len(buffer))
+		spans, rest, buffer = append(spans, span{rest[:n], buffer[:bytes:bytes]}), rest[n:], buffer[bytes:]
+	}
+	var taken atomic.Int64
+	work := func() {
+		for done := 1; ; done++ {
+			i := int(taken.Add(1)) - 1
+			if i >= len(spans) {
+				return
+			}
+			if h.loadAtHand(spans[i].kvs, spans[i].buffer); done%spansBetweenYields == 0 {
+				yield.Yield()
+			}
+		}
+	}
+	var helping sync.WaitGroup
+	for n := 2; 2*n <= len(spans) && h.loadHelpers.TryAcquire(1); n++ {
+		helping.Go(func() {
+			defer h.loadHelpers.Release(1)
+			work()
+		})
+	}
+	work()
+	helping.Wait()
+	return h.Load(ctx, kvs)
+}
+
 // WithPrevious returns a copy of records, with those of their previous values that a chunk
 // stores, as far as this node has them. It waits for the disk for so long at most. It uses the
 // memory of *buffer, which it grows to fit.
@@ -140,6 +184,14 @@ func (h *History) WithPrevious(records []entry.Record, timeout time.Duration, bu
 
 // loadLocal returns the places in kvs that still need loading.
 func (h *History) loadLocal(ctx context.Context, kvs []*entry.KeyValue, buffer []byte) (missing []int) {
+	if missing = h.loadAtHand(kvs, buffer); len(missing) > 0 && ctx.Err() == nil {
+		h.loadFromDisk(ctx, kvs, missing)
+	}
+	return slices.DeleteFunc(missing, func(i int) bool { return !kvs[i].NeedsLoading() })
+}
+
+// loadAtHand is loadLocal for the values that take no waiting.
+func (h *History) loadAtHand(kvs []*entry.KeyValue, buffer []byte) (missing []int) {
 	buffer = buffer[:cap(buffer)]
 	var sinceYield int
 	for i, kv := range kvs {
@@ -156,10 +208,7 @@ func (h *History) loadLocal(ctx context.Context, kvs []*entry.KeyValue, buffer [
 		}
 		buffer, sinceYield = buffer[n:], sinceYield+kv.Value.Len()
 	}
-	if len(missing) > 0 && ctx.Err() == nil {
-		h.loadFromDisk(ctx, kvs, missing)
-	}
-	return slices.DeleteFunc(missing, func(i int) bool { return !kvs[i].NeedsLoading() })
+	return missing
 }
 
 // loadFromDisk reads several values at a time. A read of a file cannot be canceled, so
