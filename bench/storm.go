@@ -52,6 +52,7 @@ type stormResult struct {
 	LoneWatcherSeconds float64      `json:"lone_watcher_seconds"`
 	OldReadSeconds     float64      `json:"old_read_seconds"`
 	ListSeconds        float64      `json:"list_seconds"`
+	ListFloorSeconds   float64      `json:"list_floor_seconds"`
 	DuringList         load.Summary `json:"during_list"`
 
 	DuringStall  load.Summary `json:"during_stall"`
@@ -237,13 +238,26 @@ func (s *storm) goBackAlone(context.Context) (err error) {
 	return err
 }
 
-func (s *storm) list(context.Context) (err error) {
+func (s *storm) list(ctx context.Context) (err error) {
 	g := s.generator
 	log.Printf("  listing every key at one revision, in pages of %d", listPageKeys)
 	s.result.DuringList, s.result.ListSeconds, err = s.timed(func(ctx context.Context) error {
 		return g.List(ctx, g.Fleet.All(), 0, listPageKeys)
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	log.Printf("  listed in %.1f s; measuring the floor", s.result.ListSeconds)
+	revision := g.Revision()
+	return floor.WithPages(s.servers.Endpoints[0], func(address string) error {
+		list := func(ctx context.Context) error {
+			return g.ListFrom(ctx, address, g.Fleet.All(), revision, listPageKeys)
+		}
+		if err = list(ctx); err == nil {
+			_, s.result.ListFloorSeconds, err = s.timed(list)
+		}
+		return err
+	})
 }
 
 // stall has a second set of wide watchers stop reading, and then catch up. They
@@ -417,7 +431,7 @@ func (r *stormResult) print() {
 		t.addf("an old read of one machine", "%.2f s", r.OldReadSeconds)
 	}
 	if r.ListSeconds > 0 {
-		t.addf("paged list of every key", "%.1f s, with confirm %v", r.ListSeconds, r.DuringList.Confirm)
+		t.addf("paged list of every key", "%.1f s, and %.1f s with no store; confirm %v", r.ListSeconds, r.ListFloorSeconds, r.DuringList.Confirm)
 	}
 	if r.DuringStall.Seconds > 0 {
 		t.addf("stalled readers", "confirm %v; %.2f GB of memory; current %.1f s after they read again",
