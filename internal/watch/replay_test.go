@@ -263,3 +263,44 @@ func TestWatchesThatResumeTogetherEachGetExactlyWhatTheyMissed(t *testing.T) {
 		}
 	})
 }
+
+func TestAWatcherCatchesUpThoughRecordsLeaveMemoryFasterThanTheBucketAnswers(t *testing.T) {
+	const perTick, tick = 10, 10 * time.Millisecond
+	for name, c := range map[string]struct {
+		recentBytes int64
+		valueBytes  int
+	}{
+		"memory has only what the bucket lacks":  {1, 10},
+		"a request outlasts all that can linger": {20 << 20, 40 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := rig{Node: historytest.Start(t, historytest.Options{RecentBytes: c.recentBytes}), t: t}
+				r.hub = NewHub(r.History, Options{})
+				historytest.Background(t, r.hub.Run)
+				r.Bucket.Throttle(func(int64) time.Duration { return 300 * time.Millisecond })
+				value := strings.Repeat("v", c.valueBytes)
+				write := func(d time.Duration) {
+					for i := range d / tick {
+						for range perTick {
+							r.Put(fmt.Sprint("other", r.Revision()), value)
+							r.Put("watched", "")
+						}
+						if time.Sleep(tick); i%5 == 0 {
+							r.Flush()
+						}
+					}
+				}
+				write(700 * time.Millisecond)
+				client := r.connect()
+				client.watch(Request{Range: prefix("watched"), Start: 1})
+				write(1500 * time.Millisecond)
+				if synctest.Wait(); r.hub.Stats().Lagging > 0 {
+					t.Error("it still lags")
+				}
+				settle()
+				client.verify()
+			})
+		})
+	}
+}

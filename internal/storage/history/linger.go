@@ -1,6 +1,7 @@
 package history
 
 import (
+	"math"
 	"sort"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -11,12 +12,38 @@ const lingerBytesMin = 8 << 20
 
 // lingering holds the records that have left recent before the index or the cache of values took them in.
 // Otherwise both would have to read them back from the bucket, which may have gone away meanwhile.
-// Readers are not shown them. History's lock guards it.
+// They also stay for a Chase, and no other reader is shown them. History's lock guards it.
 type lingering struct {
 	runs  []lingeringRun // oldest first
 	bytes int64
 	// indexed and copied are the last revisions that those two have taken in.
 	indexed, copied int64
+	chases          map[*Chase]int64 // the first revision that each needs
+}
+
+// setCursor takes math.MaxInt64 for none.
+func (l *lingering) setCursor(c *Chase, revision int64) {
+	if revision == math.MaxInt64 {
+		delete(l.chases, c)
+		return
+	}
+	if l.chases == nil {
+		l.chases = map[*Chase]int64{}
+	}
+	l.chases[c] = revision
+}
+
+// isWanted reports whether anybody has yet to pass revision.
+func (l *lingering) isWanted(revision int64) bool {
+	if revision > min(l.indexed, l.copied) {
+		return true
+	}
+	for _, from := range l.chases {
+		if from <= revision {
+			return true
+		}
+	}
+	return false
 }
 
 type lingeringRun struct {
@@ -32,7 +59,7 @@ func (l *lingering) add(records []entry.Record, bytes int64) {
 
 // trim drops the runs that have been taken in, and the oldest beyond the budget.
 func (l *lingering) trim(budget int64) {
-	for len(l.runs) > 0 && (l.runs[0].last() <= min(l.indexed, l.copied) || l.bytes > budget) {
+	for len(l.runs) > 0 && (l.bytes > budget || !l.isWanted(l.runs[0].last())) {
 		l.bytes -= l.runs[0].bytes
 		l.runs[0] = lingeringRun{}
 		l.runs = l.runs[1:]

@@ -79,10 +79,14 @@ var errStopped = errors.New("stopped")
 // *archive.DamageError if it has lost them.
 func (h *History) Scan(ctx context.Context, from int64, visit Visitor) (through int64, err error) {
 	_, inMemory := h.bounds()
-	if through = inMemory - 1; from > through {
-		return through, nil
+	return inMemory - 1, h.scanThrough(ctx, from, inMemory-1, visit)
+}
+
+func (h *History) scanThrough(ctx context.Context, from, through int64, visit Visitor) error {
+	if from > through {
+		return nil
 	}
-	return through, ignoreStop(resuming(from, visit, func(from int64, visit Visitor) error { return h.scan(ctx, from, through, visit) }))
+	return ignoreStop(resuming(from, visit, func(from int64, visit Visitor) error { return h.scan(ctx, from, through, visit) }))
 }
 
 // resuming calls read, which visits records from a revision on. If the spill is trimmed under it,

@@ -1,0 +1,79 @@
+package history
+
+import (
+	"context"
+	"math"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+)
+
+// chaseFactor is how many times as far behind as the oldest recent record a reader may be, and have records kept for it.
+const chaseFactor = 8
+
+// A Chase is for a reader that must catch up with the writes. The bucket takes a third of a second to answer, and on a
+// busy node more records leave memory meanwhile. So a reader that only ever fetched what had left would never get into
+// memory, however quick it is. Records therefore linger for a Chase that is near, and after one miss its scans aim ahead.
+type Chase struct {
+	history *History
+	first   int64 // the oldest record that was recent when it began
+	missed  bool  // a whole scan has not brought it into memory
+}
+
+// Chase returns one that is for one goroutine, and must be closed.
+func (h *History) Chase() *Chase {
+	_, first := h.bounds()
+	return &Chase{history: h, first: first}
+}
+
+// Recent is History.Recent that also has the records which linger for c. Its reader needs none before from.
+func (c *Chase) Recent(from int64) (records []entry.Record, inMemory bool) {
+	h := c.history
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if inMemory = from >= h.recent.from; inMemory {
+		records, _ = h.recent.since(from)
+	} else if lingering := h.lingering.after(from); from >= c.first && len(lingering) > 0 && lingering[0].Revision == from {
+		records, inMemory = lingering, true
+	}
+	next := h.Current().Revision() + 1
+	if !inMemory && !c.missed && (next-from)/chaseFactor > next-h.recent.from {
+		from = math.MaxInt64
+	}
+	c.missed = c.missed && !inMemory
+	h.lingering.setCursor(c, from)
+	return records, inMemory
+}
+
+// Scan is History.Scan, but may go on into records that are still recent.
+func (c *Chase) Scan(ctx context.Context, from int64, visit Visitor) (through int64, err error) {
+	h := c.history
+	m, inMemory := h.bounds()
+	if through = inMemory - 1; c.missed {
+		through = max(through, min(max(m.Tip.Revision, h.archive.SpilledRevision()), h.Current().Revision()))
+	}
+	stopped, last := false, through
+	err = h.scanThrough(ctx, from, last, func(records []entry.Record) func() bool {
+		next := records[len(records)-1].Revision + 1
+		inOrder := visit(records)
+		return func() bool {
+			if stopped = !inOrder(); stopped {
+				return false
+			}
+			if _, stopped = c.Recent(next); stopped {
+				through = next - 1
+			}
+			return !stopped
+		}
+	})
+	c.missed = c.missed || err == nil && !stopped
+	return through, err
+}
+
+// Close lets go of what lingers for c.
+func (c *Chase) Close() {
+	h := c.history
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lingering.setCursor(c, math.MaxInt64)
+	h.trimRecent()
+}
