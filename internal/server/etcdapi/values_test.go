@@ -189,3 +189,34 @@ func TestAStreamOfThePresentThatHasSentNothingIsNotCalledCompacted(t *testing.T)
 		}
 	}
 }
+
+func TestListsThatShareMemoryEachGetTheirOwnValues(t *testing.T) {
+	const keys, readers = 120, 6
+	n := historytest.Start(t, historytest.Options{RecentBytes: 1, Values: values.Options{MemoryBytes: 128 << 20}})
+	value := func(k int) string { return strings.Repeat(fmt.Sprintf("%03d", k), 1+k%7*3000) }
+	for k := range keys {
+		n.Put(fmt.Sprintf("%03d", k), value(k))
+	}
+	for n.Restart(); !n.History.Warm(); { // so that they are in the cache alone
+		time.Sleep(time.Millisecond)
+	}
+	kv := serveFaulty(t, apitest.Faulty{Node: apitest.NewNodeOver(t, nil, n.History)}, etcdapi.Options{}).kv()
+	var reading sync.WaitGroup
+	for first := range readers {
+		reading.Go(func() {
+			for range 4 {
+				r := &pb.RangeRequest{Key: fmt.Appendf(nil, "%03d", first), RangeEnd: []byte{0}}
+				got := must(kv.Range(t.Context(), r)).Kvs
+				for stream := must(kv.RangeStream(t.Context(), r)); len(got) < 2*(keys-first); {
+					got = append(got, must(stream.Recv()).RangeResponse.Kvs...)
+				}
+				for i, kv := range got {
+					if string(kv.Value) != value(first+i%(keys-first)) {
+						t.Errorf("%s has another value", kv.Key)
+					}
+				}
+			}
+		})
+	}
+	reading.Wait()
+}
