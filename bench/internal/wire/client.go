@@ -42,7 +42,7 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 		return status.Error(codes.Unavailable, err.Error())
 	}
 	u := unaries.Get().(*unary)
-	defer unaries.Put(u)
+	defer u.free()
 	if u.request, err = (proto.MarshalOptions{}).MarshalAppend(append(u.request[:0], make([]byte, prefixBytes)...), request.(proto.Message)); err != nil {
 		return err
 	}
@@ -57,10 +57,10 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	if err != nil {
 		return err
 	}
-	if len(u.response) < prefixBytes {
+	if u.response.Len() < prefixBytes {
 		return status.Error(codes.Internal, "the call ended with no response")
 	}
-	return proto.Unmarshal(u.response[prefixBytes:], response.(proto.Message))
+	return proto.Unmarshal(u.response.Bytes()[prefixBytes:], response.(proto.Message))
 }
 
 // NewStream implements grpc.ClientConnInterface. It always fails: streams are a Call's job.
@@ -98,13 +98,34 @@ func (c *Client) connect(ctx context.Context) (*link, error) {
 
 // A unary is one call. Whoever takes it out of its link's map sends its outcome on done.
 type unary struct {
-	id                uint32
-	request, response []byte
-	window            int // what the server has added to the stream's initial window, less what was sent
-	done              chan error
+	id       uint32
+	request  []byte
+	response *bytes.Buffer // is small, or borrowed
+	small    bytes.Buffer
+	window   int // what the server has added to the stream's initial window, less what was sent
+	done     chan error
 }
 
-var unaries = sync.Pool{New: func() any { return &unary{done: make(chan error, 1)} }}
+var unaries = sync.Pool{New: func() any {
+	u := &unary{done: make(chan error, 1)}
+	u.response = &u.small
+	return u
+}}
+
+func (u *unary) receive(data []byte) {
+	if u.response.Len() == 0 && len(data) >= prefixBytes && binary.BigEndian.Uint32(data[1:]) > readBufferBytes {
+		u.response = pageBuffers.Get().(*bytes.Buffer)
+	}
+	u.response.Write(data)
+}
+
+func (u *unary) free() {
+	if u.response.Reset(); u.response != &u.small {
+		pageBuffers.Put(u.response)
+		u.response = &u.small
+	}
+	unaries.Put(u)
+}
 
 // A link is one connection. Callers add frames to out, and one goroutine writes all that it finds there.
 type link struct {
@@ -132,7 +153,7 @@ func newLink(conn net.Conn, authority string) *link {
 		out: new(bytes.Buffer), calls: map[uint32]*unary{}, window: initialWindowBytes, initialWindow: initialWindowBytes,
 	}
 	l.retire, l.widened.L = sync.OnceFunc(func() { close(l.retired) }), &l.mu
-	l.framer, l.encoder = http2.NewFramer(l.out, bufio.NewReaderSize(conn, 2*readBufferBytes)), hpack.NewEncoder(&l.block)
+	l.framer, l.encoder = http2.NewFramer(l.out, bufio.NewReaderSize(conn, readBufferBytes)), hpack.NewEncoder(&l.block)
 	l.framer.SetReuseFrames()
 	l.out.WriteString(http2.ClientPreface)
 	_ = l.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: math.MaxInt32})
@@ -155,7 +176,7 @@ func (l *link) send(ctx context.Context, method string, u *unary) {
 		return
 	}
 	l.lastID = l.lastID + 1 | 1
-	u.id, u.window, u.response = l.lastID, 0, u.response[:0]
+	u.id, u.window = l.lastID, 0
 	l.calls[u.id] = u
 	l.block.Reset()
 	for _, h := range requestHeaders(method, l.authority) {
@@ -269,7 +290,7 @@ func (l *link) read() error {
 			err = cmp.Or(err, decoder.Close())
 		case *http2.DataFrame:
 			if u := l.calls[f.StreamID]; u != nil {
-				u.response = append(u.response, f.Data()...)
+				u.receive(f.Data())
 			}
 			if consumed += f.Length; consumed >= WindowBytes/4 {
 				_ = l.framer.WriteWindowUpdate(0, consumed)

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
@@ -33,9 +32,7 @@ const (
 	headerTableBytes   = 4096
 
 	prefixBytes     = 5 // before each gRPC message: a compression flag, and its length
-	readBufferBytes = 32 << 10
-	// A stream lets go of a larger buffer once it is done with it.
-	keptBufferBytes = 512 << 10
+	readBufferBytes = 64 << 10
 	dialTimeout     = 5 * time.Second
 )
 
@@ -72,7 +69,10 @@ func (c Call) Stream(ctx context.Context, address string, sink Sink) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	s := &stream{conn: conn, sink: sink, place: c.Place}
-	s.framer = http2.NewFramer(conn, bufio.NewReaderSize(s, readBufferBytes))
+	if s.in, err = newSocketReader(conn.(*net.TCPConn)); err != nil {
+		return err
+	}
+	s.framer = http2.NewFramer(conn, s)
 	s.framer.SetReuseFrames()
 	s.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
 	_, err = conn.Write(opening)
@@ -128,50 +128,71 @@ func requestHeaders(method, authority string) [7]hpack.HeaderField {
 
 type stream struct {
 	conn     net.Conn
+	in       *socketReader
 	framer   *http2.Framer
 	sink     Sink
 	place    sync.Locker
-	partial  []byte // the start of a message
-	consumed uint32 // of the window, since the last update
-	heard    bool   // anything, since the read deadline was set
+	partial  *bytes.Buffer // the start of a message, or nil
+	consumed uint32        // of the window, since the last update
+	heard    bool          // anything, since the read deadline was set
 	pinged   bool
 }
 
-// Read reads from the connection, and pings a server that has gone silent.
+// Read is for the framer.
 func (s *stream) Read(b []byte) (int, error) {
+	some, err := s.next(len(b))
+	return copy(b, some), err
+}
+
+// next returns up to n bytes, which are good until it is called again.
+func (s *stream) next(n int) (some []byte, err error) {
+	if len(s.in.unread) == 0 {
+		err = s.fill()
+	}
+	n = min(n, len(s.in.unread))
+	some, s.in.unread = s.in.unread[:n], s.in.unread[n:]
+	return some, err
+}
+
+// fill reads from the connection, and pings a server that has gone silent.
+func (s *stream) fill() error {
 	if s.place != nil {
 		s.place.Unlock()
 		defer s.place.Lock()
 	}
 	for {
-		n, err := s.conn.Read(b)
+		err := s.in.fill()
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			s.heard = true
-			return n, err
+			return err
 		}
 		if s.pinged && !s.heard {
-			return 0, errors.New("the server does not answer pings")
+			return errors.New("the server does not answer pings")
 		}
 		if s.pinged, s.heard = !s.heard, false; s.pinged {
 			if err := s.framer.WritePing(false, [8]byte{}); err != nil {
-				return 0, err
+				return err
 			}
 		}
 		if err := s.conn.SetReadDeadline(time.Now().Add(PingAfter)); err != nil {
-			return 0, err
+			return err
 		}
 	}
 }
 
 func (s *stream) handleFrame() error {
-	frame, err := s.framer.ReadFrame()
+	header, err := s.framer.ReadFrameHeader()
+	if err != nil {
+		return err
+	}
+	if header.Type == http2.FrameData && !header.Flags.Has(http2.FlagDataPadded) {
+		return s.readData(header.Length)
+	}
+	frame, err := s.framer.ReadFrameForHeader(header)
 	switch f := frame.(type) {
 	case *http2.DataFrame:
 		s.receive(f.Data())
-		if s.consumed += f.Length; s.consumed >= WindowBytes/4 {
-			err = errors.Join(s.framer.WriteWindowUpdate(0, s.consumed), s.framer.WriteWindowUpdate(streamID, s.consumed))
-			s.consumed = 0
-		}
+		return s.consume(f.Length)
 	case *http2.SettingsFrame:
 		if !f.IsAck() {
 			return s.framer.WriteSettingsAck()
@@ -190,28 +211,51 @@ func (s *stream) handleFrame() error {
 	return err
 }
 
-// receive delivers the messages that data completes. It copies only those that
-// span frames.
-func (s *stream) receive(data []byte) {
-	buffered := len(s.partial) > 0
-	if buffered {
-		s.partial = append(s.partial, data...)
-		data = s.partial
+// readData takes a frame's data where it lies. The framer would copy it.
+func (s *stream) readData(length uint32) error {
+	for left := int(length); left > 0; {
+		some, err := s.next(left)
+		if err != nil {
+			return err
+		}
+		s.receive(some)
+		left -= len(some)
 	}
-	rest := data
-	for len(rest) >= prefixBytes {
-		end := prefixBytes + int(binary.BigEndian.Uint32(rest[1:]))
-		if end > len(rest) {
+	return s.consume(length)
+}
+
+func (s *stream) consume(bytes uint32) (err error) {
+	if s.consumed += bytes; s.consumed >= WindowBytes/4 {
+		err = errors.Join(s.framer.WriteWindowUpdate(0, s.consumed), s.framer.WriteWindowUpdate(streamID, s.consumed))
+		s.consumed = 0
+	}
+	return err
+}
+
+// receive delivers the messages that data completes. It copies only what follows the start of one that it does not.
+func (s *stream) receive(data []byte) {
+	if s.partial != nil {
+		s.partial.Write(data)
+		if s.partial.Next(s.deliver(s.partial.Bytes())); s.partial.Len() == 0 {
+			s.partial.Reset()
+			messageBuffers.Put(s.partial)
+			s.partial = nil
+		}
+	} else if rest := data[s.deliver(data):]; len(rest) > 0 {
+		s.partial = messageBuffers.Get().(*bytes.Buffer)
+		s.partial.Write(rest)
+	}
+}
+
+// deliver gives the sink the whole messages that data begins with, and returns their length.
+func (s *stream) deliver(data []byte) (n int) {
+	for len(data) >= n+prefixBytes {
+		end := n + prefixBytes + int(binary.BigEndian.Uint32(data[n+1:]))
+		if end > len(data) {
 			break
 		}
-		s.sink(rest[prefixBytes:end])
-		rest = rest[end:]
+		s.sink(data[n+prefixBytes : end])
+		n = end
 	}
-	if buffered && len(rest) == len(data) {
-		return
-	}
-	if len(rest) == 0 && cap(s.partial) > keptBufferBytes {
-		s.partial = nil
-	}
-	s.partial = append(s.partial[:0], rest...)
+	return n
 }
