@@ -5,14 +5,11 @@ import (
 	"github.com/cairn-kv/cairn/internal/replication/wire"
 )
 
-// billed reports whether bytes to a peer are likely to cross zones, and so are worth processor time.
-// Where a zone is unknown, only voters are taken to be apart. That bounds the streams for
-// which a leader compresses each entry again, as relays do where the zones are known.
+// billed reports whether bytes to a peer cross zones. Halving them takes a tenth more of the processors, so
+// it is off for nodes without a --zone. Give one wherever traffic is billed: see journal/690-bytes-between-zones.md.
 func (m *member) billed(name string) bool {
-	if own, theirs := m.Protocol.Zone, m.roster.zones[name]; own != "" && theirs != "" {
-		return own != theirs
-	}
-	return m.votes(name) && m.votes(m.Name)
+	own, theirs := m.Protocol.Zone, m.roster.zones[name]
+	return own != "" && theirs != "" && own != theirs
 }
 
 func quoting(bytesMax int64) transport.Quoting {
