@@ -24,20 +24,23 @@ import (
 // -full tries a migration at the customer's size. It is off because of
 // the disk and memory that it takes. Give it after a change to how snapshots are read or written. See
 // journal/81-etcd-snapshots.md.
-var full = flag.Bool("full", false, "also move 4 GB, which takes 15 GB each of disk and memory")
+var full = flag.Bool("full", false, "also move 4 GB, which takes up to 50 GB each of disk and memory")
 
-const fullKeys, fullValueBytes = 600_000, 6700
+var (
+	fullKeys       = flag.Int64("full-keys", 600_000, "with -full, how many keys")
+	fullValueBytes = flag.Int("full-value-bytes", 6700, "with -full, the size of each value")
+)
 
-// fullSnapshot returns a file of values that do not compress, and the last of them.
-func fullSnapshot(t *testing.T) (file string, last *entry.KeyValue) {
-	seed, random := store.Seed{Revision: fullKeys + 1}, rand.NewChaCha8([32]byte{})
+// fullSnapshot returns a file of values that do not compress, its keys, and the last of them.
+func fullSnapshot(t *testing.T) (file string, keys []string, last *entry.KeyValue) {
+	seed, random := store.Seed{Revision: *fullKeys + 1}, rand.NewChaCha8([32]byte{})
 	for revision := int64(2); revision <= seed.Revision; revision++ {
 		last = &entry.KeyValue{
-			Key: fmt.Appendf(nil, "/k/%016x", random.Uint64()), Value: entry.ValueOf(make([]byte, fullValueBytes)),
+			Key: fmt.Appendf(nil, "/k/%016x", random.Uint64()), Value: entry.ValueOf(make([]byte, *fullValueBytes)),
 			CreateRevision: revision, ModRevision: revision, Version: 1,
 		}
 		random.Read(last.Value.Bytes())
-		seed.Keys = append(seed.Keys, last)
+		seed.Keys, keys = append(seed.Keys, last), append(keys, string(last.Key))
 	}
 	state, err := seed.State()
 	require.NoError(t, err)
@@ -48,14 +51,14 @@ func fullSnapshot(t *testing.T) (file string, last *entry.KeyValue) {
 		_, err := f.Write(piece)
 		return err
 	}))
-	return f.Name(), last
+	return f.Name(), keys, last
 }
 
 func TestTheRoundTripAtFullSize(t *testing.T) {
 	if !*full {
 		t.Skip("run with -full")
 	}
-	file, last := fullSnapshot(t)
+	file, _, last := fullSnapshot(t)
 	c := clustertest.Start(t, cluster.Config{})
 	imported := importInto(t, c, file)
 	require.NoError(t, os.Remove(file))
