@@ -117,6 +117,8 @@ func servedWhileImporting(method string, request any) bool {
 	case pb.KV_Range_FullMethodName:
 		r, _ := request.(*pb.RangeRequest)
 		return r.GetSerializable()
+	case pb.Maintenance_Snapshot_FullMethodName: // its keys would name leases that it lacks, and so never expire
+		return false
 	case ImportPath, extension.FollowPath, pb.Watch_Watch_FullMethodName, pb.Cluster_MemberList_FullMethodName,
 		pb.Auth_Authenticate_FullMethodName, pb.Auth_AuthStatus_FullMethodName:
 		return true

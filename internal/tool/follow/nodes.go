@@ -106,6 +106,8 @@ func (r refusal) Error() string {
 		return "etcd's data does not fit in the nodes' quota: give them more --memory-bytes, a larger disk or a higher --quota-backend-bytes, and run it again"
 	case store.TooLarge:
 		return fmt.Sprintf("etcd's revision %d changes more than Cairn can at one revision. %s, once etcd has compacted past it", r.Revision+1, startOver)
+	case store.LeaseNotFound:
+		return "one of etcd's keys names a lease that etcd no longer has: delete that key or put it again"
 	case store.LeaseFull:
 		return "one of etcd's leases holds more keys than Cairn can delete at one revision: spread them over several"
 	}

@@ -124,8 +124,9 @@ func TestAMoveUnderLoadKeepsEveryRevisionThroughKills(t *testing.T) {
 	require.NoError(t, err)
 	_, err = etcd.Put(ctx, "/held", "", clientv3.WithLease(held.ID))
 	require.NoError(t, err)
-	_, err = cairn.Get(ctx, "/held")
-	for _, err := range append(writes(t, cairn, held.ID), err) {
+	_, read := cairn.Get(ctx, "/held")
+	_, saved := cairn.SnapshotWithVersion(ctx)
+	for _, err := range append(writes(t, cairn, held.ID), read, saved) {
 		require.ErrorContains(t, err, "follows an etcd")
 	}
 
