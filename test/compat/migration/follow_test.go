@@ -118,7 +118,7 @@ func TestAMoveUnderLoadKeepsEveryRevisionThroughKills(t *testing.T) {
 	churn(t, etcd)
 	lastConfirmed := writeUntilFenced(t, etcd)
 
-	nodes, follower := target.StartFollowing(t, members.Endpoints(), clustertest.Start(t, cluster.Config{}))
+	nodes, follower := target.StartFollowing(t, members.Endpoints(), clustertest.Start(t, cluster.Config{EmulatorFlags: []string{"--latency", "5ms"}}))
 	cairn := clustertest.Client(t, nodes.Endpoints()...)
 	held, err := etcd.Grant(ctx, 600)
 	require.NoError(t, err)
