@@ -139,6 +139,9 @@ func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
 		"makes the defaults --replicas 1 and --flush-interval "+node.ThriftyFlushInterval.String())
 	flags.DurationVar(&p.Lease, "lease", p.Lease, "length of the leader lease")
 	flags.DurationVar(&p.Periods.OutageLease, "outage-lease", p.Periods.OutageLease, "how long a quorum goes on confirming writes without the bucket; 0 stops them with --lease"+ofCluster)
+	// protocol.Succession says what this gains, why it is off, and when to turn it on. See journal/700-the-line-of-succession.md.
+	flags.TextVar(&p.Succession, "succession", p.Succession, "`when` a voter may replace the leader without the bucket: off, auto (while the bucket is slow or out) or always; "+
+		"meanwhile, writes stop without a quorum")
 	flags.DurationVar(&p.LeaderTimeout, "leader-timeout", p.LeaderTimeout, "how long a node may give no sign of life before it counts as dead; a leader is then replaced")
 	flags.DurationVar(&p.FlushInterval, "flush-interval", p.FlushInterval, "how long a write that a quorum holds waits to be uploaded")
 	sizeFlag(flags, &p.BacklogBytes, "backlog-bytes", 0, "writes, with the values that they replace, that the bucket may lack before more are delayed, not counting those that wait on the disks in an outage"+fromMemory)

@@ -25,7 +25,7 @@ type maintainer struct {
 func (m *member) updateMaintainer() {
 	var epoch entry.Epoch
 	s := m.Status()
-	if s.Leading {
+	if s.Leading && s.Turn == 0 {
 		epoch = s.Epoch
 	}
 	if epoch == m.keeper.epoch {

@@ -30,7 +30,7 @@ func (m *member) watchBucket(ctx context.Context) {
 			m.tellOfDamage(damage.Object)
 		}
 		s := m.Status()
-		if !s.Leading {
+		if !s.Leading || s.Turn != 0 {
 			return
 		}
 		err := errors.Join(checker.Step(ctx, s.Head),

@@ -19,7 +19,7 @@ func (m *member) shareTrouble(ctx context.Context) {
 	every(ctx, admin.TellInterval, func() {
 		trouble := m.admin.SharedTrouble()
 		message := &wire.Trouble{Level: uint64(trouble.Level()), Text: trouble.String()}
-		if (last != 0 || message.Level != 0) && m.Status().Head.Holder == m.Protocol.Self {
+		if (last != 0 || message.Level != 0) && m.Status().Holder() == m.Protocol.Self {
 			m.do(func() {
 				for name := range m.roster.up {
 					(*env)(m).Send(name, message)

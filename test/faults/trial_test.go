@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,6 +32,9 @@ import (
 // needs a quiet machine. Give it before a release. What else it finds was not measured. See
 // journal/bug-M8-tests-on-a-starved-machine.md.
 var full = flag.Bool("full", false, "run at 3,000 writes a second, for longer, one story at a time")
+
+// -node-flags tells the stories of another setting, such as --succession. Those that count on the default then fail.
+var nodeFlags = flag.String("node-flags", "", "more flags for every node")
 
 // storiesAtOnce is the default -parallel on a big machine. All their clients
 // share this process, which under the race detector starves with many more.
@@ -97,7 +101,7 @@ func begin(t *testing.T, s setup) *trial {
 	// Small budgets make even a short run snapshot, delete, and serve from the bucket.
 	flags := slices.Concat(
 		[]string{"--restore-period", "5s", "--delete-grace", "2s", "--watch-progress-notify-interval", "1s"},
-		sized([]string{"--snapshot-bytes", "100000", "--recent-bytes", "100000"}, nil), s.flags)
+		sized([]string{"--snapshot-bytes", "100000", "--recent-bytes", "100000"}, nil), s.flags, strings.Fields(*nodeFlags))
 	if s.cold = s.cold || *cold; s.cold {
 		flags = append(flags, "--recent-bytes", "10000")
 	}

@@ -150,7 +150,7 @@ func (p *process) tendKeeper() {
 		k.stop()
 		p.keeper = keeper{}
 	}
-	if p.keeper.epoch != 0 || !leads || !p.replica.Status().Leading {
+	if p.keeper.epoch != 0 || !leads || !p.replica.Status().Leading || p.head.Epoch != route.Epoch {
 		return
 	}
 	p.w.moment(firstCommit, p.node)

@@ -35,7 +35,7 @@ const searchSeeds = 20_000
 var mistakes = []mistake{
 	// Those that a model of the protocol caught.
 	{name: "put before sealing", seed: 86, edits: []edit{
-		{"replication/protocol/takeover.go", "m.sealed, m.source = m.epoch, nil", ""}}},
+		{"replication/protocol/takeover.go", "m.sealed, m.source = max(m.sealed, m.epoch, through), nil", ""}}},
 	{name: "one seal too few", seed: 248, edits: []edit{
 		{"format/head/head.go", "len(h.Voters) - h.Quorum + 1", "max(1, len(h.Voters)-h.Quorum)"}}},
 	{name: "no incarnations", seed: 120, edits: []edit{
@@ -77,7 +77,7 @@ var mistakes = []mistake{
 		{"replication/protocol/takeover.go", "m.restore.needed, v.attempt = true, nil", "m.restore.needed = true"},
 		{"replication/protocol/leaderless.go", "v.agreedAt, v.attempt = 0, nil", "v.agreedAt = 0"}}},
 	{name: "a log is saved as final without a seal", story: "TestAVoterThatIsLeftAloneSavesAFinalLogAndTheClusterGoesOnIfTheOthersReturn", edits: []edit{
-		{"replication/protocol/savelog.go", "m.seal()", ""}}},
+		{"replication/protocol/savelog.go", "m.seal(m.head.LastEpoch())", ""}}},
 	{name: "rule b without having led", story: "TestAHolderThatNeverLedDoesNotCloseItsEpochAlone", edits: []edit{
 		{"replication/protocol/takeover.go", "r.from == h.Holder && r.Led", "r.from == h.Holder"}}},
 	{name: "a timed read while leaving bucket mode", story: "TestALeaseVouchesForNoReadWhileLeavingBucketMode", edits: []edit{

@@ -88,8 +88,11 @@ func (w *world) processes() (all []*process) {
 	return all
 }
 
-// holder returns the node that the head names, or any if it names none.
+// holder returns the node that the head names, or its heir, or any if it names none.
 func (w *world) holder() *node {
+	if w.turn > w.head.Epoch {
+		return w.heir
+	}
 	if w.head.Holder.Name == "" {
 		return pick(w.dice, w.nodes...)
 	}

@@ -22,10 +22,11 @@ type plan struct {
 	config    protocol.Config
 	policy    archive.Policy
 
-	outageLease    time.Duration
-	memoryCheckGap time.Duration // between measurements, if longer than memoryInterval
-	longOutages    bool          // come on top of the other faults
-	rollout        head.Settings // if not zero, the nodes are restarted with these and back
+	outageLease     time.Duration
+	memoryCheckGap  time.Duration // between measurements, if longer than memoryInterval
+	longOutages     bool          // come on top of the other faults
+	mixedSuccession bool          // processes may start with another setting than config's
+	rollout         head.Settings // if not zero, the nodes are restarted with these and back
 
 	tick          time.Duration // between steps without input
 	stepDelay     time.Duration // for which inputs pile up before a step

@@ -49,6 +49,7 @@ type world struct {
 	storage
 	history
 	branches
+	heirs
 	clients
 	faults
 }

@@ -46,7 +46,7 @@ func (v Voters) String() string {
 // A Head is replaced only by conditional put. Treat it as immutable.
 type Head struct {
 	Cluster uint64 `json:"cluster,string"`
-	// Counter is one more than that of the head replaced. It orders heads, and
+	// Counter is one more than that of the head replaced, or as much more as Epoch is in a takeover. It orders heads, and
 	// keeps their bytes, and so their ETags, from ever repeating.
 	Counter uint64        `json:"counter"`
 	Epoch   entry.Epoch   `json:"epoch"`
@@ -55,6 +55,9 @@ type Head struct {
 	// Released says that the holder has stopped serving for good.
 	Released bool   `json:"released"`
 	Voters   Voters `json:"voters"`
+	Award    Award  `json:"award,omitzero"`
+	// Skipped counts the epochs that awards have set aside, and that no head has had.
+	Skipped entry.Epoch `json:"skipped,omitempty"`
 	// HolderLock, unless it is 0, identifies the holder's lock on its data directory.
 	HolderLock uint64 `json:"holder_lock,string,omitempty"`
 	// Disk means something only if there is one voter.

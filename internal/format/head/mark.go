@@ -63,6 +63,9 @@ func (k Mark) Check(h *Head) error {
 		return nil // a recovery may give up anything that came before it
 	}
 	k.Written, k.Lapses = h.Written, h.Lapses // which tell no two other heads apart
+	if k.Counter == 0 && h.Spans(k.Epoch) {
+		k.Epoch = h.Epoch // a log may have an heir's entries before any head tells of that heir
+	}
 	older := h.Counter < k.Counter || h.Epoch < k.Epoch || h.Tip.Index < k.Tip.Index
 	// A bid raises both the counter and the epoch. So no number of bids makes up for a leader's put that was lost.
 	older = older || k.Counter != 0 && h.Counter+uint64(k.Epoch) < k.Counter+uint64(h.Epoch)

@@ -73,7 +73,7 @@ func (l *leader) pauseAfterCheck(a *announcement, split bool) MonoTime {
 
 // announcing reports whether clients wait for this leader to announce its win, or a head that has landed.
 func (l *leader) announcing() bool {
-	return !l.win.announced || l.put != nil && l.put.landing != nil && l.put.landing.telling
+	return !l.win.announced && !l.heir || l.put != nil && l.put.landing != nil && l.put.landing.telling
 }
 
 // A win is the head that began a leader's epoch. It first reads the others' records, since its own bid may have been over a head that was put back.
@@ -91,6 +91,9 @@ type win struct {
 
 func (l *leader) announceWin() {
 	w := &l.win
+	if l.unclaimed() {
+		return
+	}
 	if !w.listed {
 		if l.now >= w.listAt && !l.noticeOnItsWay() {
 			l.listForWin()
@@ -171,7 +174,7 @@ func (l *leader) announcesLater(next *head.Head) bool {
 // One that names the same voters, and no entry that they lack, need not be announced.
 func (l *leader) mayAdopt(n *landing) bool {
 	voters := l.head.Voters
-	same := len(voters) > 0 && slices.Equal(voters, n.Voters)
+	same := len(voters) > 0 && slices.Equal(voters, n.Voters) && n.Award == l.head.Award
 	switch {
 	case n.unwitnessed:
 	case l.stopped, same && (n.Tip == l.head.Tip || l.quorumIndex(voters) >= n.Tip.Index):

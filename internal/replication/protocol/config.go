@@ -18,6 +18,7 @@ type Config struct {
 	// ConfirmFromDisk has this process be the only voter while it is alone, and Replicas is 1. See alone.go.
 	ConfirmFromDisk bool
 	Lock            DirLock
+	Succession      Succession
 
 	// Lease is the length of the leader lease.
 	Lease time.Duration

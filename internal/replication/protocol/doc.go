@@ -20,6 +20,8 @@
 //     the others' records do not oppose it. So an epoch's entries have one author, even
 //     if someone puts an older head back (announce.go, notice.go, witness.go, halt.go).
 //
+// With Config.Succession the head also awards epochs ahead, which voters take without a put (award.go, succession.go, heir.go).
+//
 // When a node takes over or steps down bears on none of these (leaderless.go, trial.go, stepdown.go).
 //
 // # A write

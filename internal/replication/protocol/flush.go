@@ -41,7 +41,9 @@ func (m *Machine) Amend(epoch entry.Epoch, a head.Amendment, done func(error)) {
 
 // mayUpload is false with a lapsed lease, and after a stall long enough to have
 // cost the lease, until it is known not to have.
-func (l *leader) mayUpload() bool { return l.leased() && !l.stopped && l.mayPutHead() }
+func (l *leader) mayUpload() bool {
+	return l.leased() && !l.stopped && l.mayPutHead() && !l.unclaimed()
+}
 
 // urgent reports whether someone is waiting for the bucket.
 func (l *leader) urgent() bool {
@@ -62,6 +64,9 @@ func (l *leader) urgent() bool {
 func (l *leader) ailing() bool {
 	limit := l.head.Lease / 3
 	late := l.now >= l.leaseEnd-limit || l.put != nil && l.now > l.put.firstSent+limit
+	if l.unclaimed() {
+		late = l.now > l.since+limit
+	}
 	if l.put != nil && l.put.landing != nil {
 		late = l.now > l.put.landing.at+limit // the record has a put's time of its own
 	}
@@ -84,6 +89,8 @@ func (l *leader) flush() {
 	switch {
 	case !l.mayPutHead():
 		l.readHead(l.Heartbeat)
+	case l.put == nil && l.exit == nil && l.unclaimed():
+		l.claimHead()
 	case l.put == nil && l.exit == nil && l.unopposed():
 		l.updateHead(urgent)
 	}
@@ -131,14 +138,14 @@ func (l *leader) uploadInline() bool {
 // updateHead puts the head if it has something to say, or the lease needs it.
 func (l *leader) updateHead(urgent bool) {
 	uploaded, tip := 0, l.head.Tip.Index
-	for ; uploaded < len(l.uploads) && l.uploads[uploaded].chunk != nil; uploaded++ {
+	for ; uploaded < len(l.uploads) && l.uploads[uploaded].chunk != nil && l.mayName(l.uploads[uploaded].chunk.Last.Index); uploaded++ {
 		tip = l.uploads[uploaded].chunk.Last.Index
 	}
 	amended := 0
 	for amended < len(l.amendments) && l.amendments[amended].Needs <= tip {
 		amended++
 	}
-	changed := l.change != nil && max(tip, l.quorumIndex(l.change.voters)) >= l.change.through
+	changed := !l.bound() && l.change != nil && max(tip, l.quorumIndex(l.change.voters)) >= l.change.through
 	rested := urgent || l.now >= l.lastPut+l.FlushInterval || uploaded >= uploadsMax/4
 	asked := l.asked != nil && l.asked.counter == l.head.Counter
 	if !changed && !asked && !(uploaded+amended > 0 && rested) && l.now < l.lastPut+l.head.Lease/3 {
@@ -146,7 +153,9 @@ func (l *leader) updateHead(urgent bool) {
 	}
 
 	next, before := l.head.Head, l.head.Settings()
-	next.Keep = l.agreement.keep
+	if !l.bound() || l.agreement.keep.OutageLease == next.Keep.OutageLease {
+		next.Keep = l.agreement.keep
+	}
 	run := make([]head.Chunk, uploaded)
 	for i := range run {
 		run[i] = *l.uploads[i].chunk
@@ -179,7 +188,7 @@ func (l *leader) updateHead(urgent bool) {
 func (l *leader) renew(next head.Head, landed func()) {
 	l.lastPut, l.stalledFor = l.now, 0
 	if next.Tip == l.log.last() {
-		next.Flushed = l.wall
+		next.Flushed = l.lastLed()
 	}
 	next.Disk = l.describeDisk(&next)
 	next.Pending = next.Tip.Index - min(l.committed, next.Tip.Index)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
@@ -17,6 +18,7 @@ type leaderless struct {
 	droppedAt         MonoTime // where one seal is enough, when a live leader would have dropped this node, or 0
 	stepDownRequested bool
 	warnAt            MonoTime
+	turn              entry.Epoch // that this node would take as an heir, or 0
 	attempt           *attempt
 	save              *logSave
 }
@@ -25,12 +27,15 @@ func (m *Machine) lostLeader() bool {
 	return m.leader == nil && (m.sealed >= m.epoch || m.now >= m.lostAt || m.leaderSilent() || m.holderGone())
 }
 
+// holder returns the process that holds the current epoch, if the head spans that.
+func (m *Machine) holder() head.Member { return m.head.HolderOf(m.epoch) }
+
 // holderGone reports whether the current epoch's holder is plainly not leading.
 func (m *Machine) holderGone() bool {
-	if m.head.Epoch != m.epoch {
+	if !m.head.Spans(m.epoch) {
 		return false
 	}
-	holder := m.head.Holder
+	holder := m.holder()
 	if m.head.Released || holder.Name == m.Self.Name {
 		return true
 	}
@@ -64,11 +69,12 @@ func (m *Machine) seekLeader() {
 		m.readHead(min(waited/16, 2*m.ProgressTimeout))
 		m.readNodes(min(waited/2, m.Lease))
 	}
-	if m.head.Epoch != m.epoch {
+	if !m.head.Spans(m.epoch) {
 		return
 	}
 	m.requestStepDown(v)
 	m.saveLogIfStuck(v)
+	m.planTurn(v)
 	if m.now >= v.warnAt {
 		v.warnAt = m.now + m.Lease
 		m.logger.Warn("writes are refused until there is a leader", "waiting_for", m.waitingFor())
@@ -81,7 +87,7 @@ func (m *Machine) seekLeader() {
 		v.agreedAt = m.now
 		fallthrough
 	default:
-		if v.attempt != nil || m.now >= v.agreedAt+m.candidateWait() && m.maySeal() {
+		if due := v.agreedAt + m.candidateWait(); v.attempt != nil || v.turn != 0 && m.now >= due || m.now >= due+m.heirsHeadStart() && m.maySeal() {
 			m.takeOver(v)
 		}
 	}
@@ -114,8 +120,8 @@ func (m *Machine) leaderLostAt() MonoTime {
 func (m *Machine) leaderStatus() *LeaderStatus {
 	return &LeaderStatus{
 		Epoch: m.epoch, Lost: m.lostLeader(), LostAt: m.leaderLostAt(),
-		Resigned: m.head.Epoch == m.epoch && m.head.Holder == m.Self, Successor: m.successor,
-		Stands: m.eligible(), Leaving: m.departure.requested, Last: m.log.last(),
+		Resigned: m.head.Spans(m.epoch) && m.holder() == m.Self, Successor: m.successor,
+		Stands: m.eligible(), Leaving: m.departure.requested, Last: m.log.last(), Line: m.inLine(),
 	}
 }
 
@@ -144,7 +150,7 @@ func (m *Machine) anyHearsLeader(lost bool) bool {
 
 // agreed reports whether enough voters have lost the leader for sealing to work.
 func (m *Machine) agreed(v *leaderless) bool {
-	holder := m.find(m.head.Holder.Name)
+	holder := m.find(m.holder().Name)
 	if len(m.head.Voters) == 0 || m.led == m.epoch || m.hasStatus(holder, true) && holder.resigned == m.epoch {
 		return true
 	}
@@ -183,7 +189,7 @@ func (m *Machine) timeToDropVoter() MonoTime {
 // candidateWait returns how long this node leaves the field to better candidates.
 func (m *Machine) candidateWait() MonoTime {
 	successor := m.successor
-	if p := m.find(m.head.Holder.Name); m.hasStatus(p, true) && p.stance.Resigned {
+	if p := m.find(m.holder().Name); m.hasStatus(p, true) && p.stance.Resigned {
 		successor = p.stance.Successor
 	}
 	if successor == m.Self.Name {

@@ -33,6 +33,7 @@ type Append struct {
 	Adrift    bool // the leader reaches neither its voters nor the bucket
 	Putting   bool // a put of the head is in doubt, so the follower's copy may be stale
 	Standing  MemberState
+	Line      Line
 }
 
 // A Relay asks a follower to pass an Append on, with its entries through a position.
@@ -89,12 +90,14 @@ type Ack struct {
 
 	Settings head.Settings // that it asks for; zero in most
 	Zone     string
+	At       MonoTime // on its clock, if it may be an heir, or else 0
 }
 
 // An AppendReject answers an Append of an epoch that its sender has sealed or passed.
 type AppendReject struct {
 	Epoch  entry.Epoch // the highest that the sender has seen
 	Sealed bool        // it has sealed that one too
+	Line   uint64      // as in a LeaderStatus
 }
 
 // A LeaderStatus is what a node that has lost the leader keeps telling the others. One
@@ -112,6 +115,8 @@ type LeaderStatus struct {
 	Stands  bool
 	Leaving bool
 	Last    entry.Position
+	// Line is the id of the award under which the sender would seal for an heir, or 0.
+	Line uint64
 }
 
 // A Seal asks a node to refuse Epoch from now on, and to report its log.
@@ -121,6 +126,10 @@ type Seal struct {
 	Tip     entry.Position    // the head's
 	Voter   entry.Incarnation // the one that the head names for this node
 	LostAt  MonoTime          // from this node's last LeaderStatus
+	// Through is the last epoch to refuse. It is later than Epoch only under an award.
+	Through entry.Epoch
+	// Line is the id of the award if an heir asks, and 0 if a bidder does.
+	Line uint64
 }
 
 // A SealReply answers a Seal.

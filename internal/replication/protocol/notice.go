@@ -26,13 +26,13 @@ func (m *Machine) giveNotice() {
 	m.bidOver = m.head.Mark()
 	p := m.find(m.head.Holder.Name)
 	holderHeard := m.head.Holder == m.Self || p != nil && (p.process == m.head.Holder || p.earlier == m.head.Holder) && p.heard != 0
-	if m.record.Bids == m.epoch+1 && slices.Equal(m.bidVoters, m.head.Voters) {
+	if m.record.Bids == m.bidEpoch() && slices.Equal(m.bidVoters, m.head.Voters) {
 		return // the notice of the last bid stands
 	}
 	m.noticed, m.bidVoters, m.record.Bids = 0, m.head.Voters, 0
 	m.noticeSerial, m.noticeAt = m.record.Serial+1, m.now
 	if holderHeard {
-		m.record.Bids, m.record.Serial = m.epoch+1, m.noticeSerial
+		m.record.Bids, m.record.Serial = m.bidEpoch(), m.noticeSerial
 	}
 }
 

@@ -18,8 +18,9 @@ const DefaultOutageLease = 6 * time.Hour
 
 // outageState is what a leader needs to tell whether it has forfeited the outage lease.
 type outageState struct {
-	quorumAt MonoTime // when a quorum of the voters had last been heard
-	gapAt    MonoTime // the last time at which that was a whole leader lease ago
+	quorumAt     MonoTime // when a quorum of the voters had last been heard
+	gapAt        MonoTime // the last time at which that was a whole leader lease ago
+	inheritedEnd MonoTime // of an heir's outage lease, until it has claimed the head
 }
 
 // mayCommit reports whether the leader lease, or else the outage lease, lets this leader commit.
@@ -36,6 +37,9 @@ func (l *leader) renewedAt() MonoTime { return l.leaseEnd - l.head.Lease }
 // A recovery takes longer than a leader lease. So if the quorum has been away for that long, an
 // operator may have given its nodes up, and only a put from after the gap shows that none has.
 func (l *leader) outageLeaseLeft() time.Duration {
+	if l.unclaimed() {
+		return l.inheritedLeaseLeft()
+	}
 	if len(l.head.Voters) < 2 || l.inGap() || l.renewedAt() < l.outage.gapAt {
 		return 0
 	}
@@ -85,6 +89,9 @@ func (l *leader) keepsVoters() bool {
 // brings the sealed node back only if the bucket takes the put for the next epoch. In an
 // outage it would instead end the writes that the other voters can still confirm.
 func (l *leader) outlastsSeal() bool {
+	if l.bound() && l.succession.excludes {
+		return true // that node would refuse an heir too, so the line is shut first
+	}
 	return l.outageLeaseLeft() > 0 && l.renewedAt() < l.sealMet && l.putsFail()
 }
 

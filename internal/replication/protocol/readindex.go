@@ -90,7 +90,7 @@ func (l *leader) leadershipConfirmed(w *pendingRead) bool {
 		landed = l.put.head.Tip
 	}
 	shown := max(l.committed, l.opening) // no read is answered before the opening entry commits
-	return l.headProbe >= w.probe && shown >= min(w.exposed, landed.Index) || shown >= w.exposed && l.votersVouch(w)
+	return !l.bound() && l.headProbe >= w.probe && shown >= min(w.exposed, landed.Index) || shown >= w.exposed && l.votersVouch(w)
 }
 
 func (l *leader) votersVouch(w *pendingRead) bool {
@@ -104,7 +104,7 @@ func (l *leader) changeInDoubt() bool { return l.change != nil && l.change.inDou
 // vouchable reports whether the voters or the head seem to be there to vouch for reads.
 func (l *leader) vouchable() bool {
 	return l.quorumBacks() && (!l.changeInDoubt() || l.quorumActiveIn(l.change.voters)) ||
-		l.now < l.headReads.answered+l.BucketTimeout
+		!l.bound() && l.now < l.headReads.answered+l.BucketTimeout
 }
 
 func (l *leader) vouchedBy(voters head.Voters, w *pendingRead) bool {
@@ -138,7 +138,7 @@ func (l *leader) answerReads() {
 		})
 	}
 	// Where the voters do not answer, the head can.
-	if n := len(l.waiters); n > 0 && (!l.quorumActive() || l.now >= l.waiters[0].at+l.ProgressTimeout/2) &&
+	if n := len(l.waiters); n > 0 && !l.bound() && (!l.quorumActive() || l.now >= l.waiters[0].at+l.ProgressTimeout/2) &&
 		!(l.leadershipConfirmed(&l.waiters[0]) && l.leadershipConfirmed(&l.waiters[n-1])) {
 		l.readHead(l.Heartbeat)
 	}

@@ -40,7 +40,7 @@ func (m *Machine) saveLogIfStuck(v *leaderless) {
 	if s.saving || m.now < s.retryAt {
 		return
 	}
-	m.seal()
+	m.seal(m.head.LastEpoch())
 	log := head.SavedLog{Node: m.Self.Name, Seen: m.head.Mark(), Base: m.log.base, Last: m.log.last(), Process: m.Self.Incarnation, Sealed: true}
 	if m.log.contains(m.storedTip()) {
 		log.Base = m.storedTip()

@@ -29,10 +29,10 @@ func (m *Machine) noteLateness() {
 	}
 }
 
-// maySeal reports whether seals would stop no leader that could still serve, or else a
+// maySeal reports whether seals would stop no leader or heir that could still serve, or else a
 // put that was sent since the leader became late has just landed.
 func (m *Machine) maySeal() bool {
-	return len(m.head.Voters) == 0 || m.sealed >= m.epoch || m.holderGone() ||
+	return len(m.head.Voters) == 0 || (m.sealed >= m.epoch || m.holderGone()) && !m.heirsMayServe() ||
 		m.landedSent >= m.lateSince && m.now < m.landedAt+m.ProgressTimeout
 }
 

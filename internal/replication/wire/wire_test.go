@@ -25,6 +25,7 @@ func fill(m protocol.Message, i int) protocol.Message {
 		&head.Version{Head: h, ETag: "tag"},
 		&store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: 5}, ID: store.RequestID{Nonce: [16]byte{1}, Since: 2}, Repeat: true},
 		head.Settings{Replicas: 5, Periods: head.Periods{Retention: 1, RestorePeriod: 2, DeleteGrace: 3}},
+		protocol.Line{Award: 4, Until: time.Hour, QuorumAt: -time.Second},
 		store.Result{Revision: 7, Wrote: true},
 		head.NodeVersion{Node: head.Node{Serial: 4, Seen: h.Mark()}, ETag: "tag"},
 		head.Member{Name: "leader", Incarnation: 3},

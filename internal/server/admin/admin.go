@@ -24,7 +24,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/cairn-kv/cairn/internal/base/quota"
-	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/replication/protocol"
@@ -90,8 +89,8 @@ type Sources struct {
 	Records func(ctx context.Context) ([]head.Node, error)
 	// Calls, unless it is nil, counts the clients' calls.
 	Calls func() []grpcserver.Counts
-	// FirstEpoch is the one that the incarnation found as it started.
-	FirstEpoch entry.Epoch
+	// EarlierTakeovers are those from before the incarnation started.
+	EarlierTakeovers uint64
 	// CatchingUp, unless it is nil, says that the node may have a state but answers no client yet.
 	CatchingUp func() bool
 	// Stuck, unless it is nil, says that the node has taken no step for seconds, so that all the rest is stale.

@@ -22,7 +22,7 @@ func (out emitter) etcd(v *nodeState, m *Metrics) {
 		if v.started {
 			gauge("etcd_server_is_leader", "1 while this node leads.", oneIf(v.role() == status.Leader))
 			gauge("etcd_server_is_learner", "1 while this node follows without a vote.", oneIf(v.role() == status.Learner))
-			counter("etcd_server_leader_changes_seen_total", "Takeovers since this node started, clean handovers included.", float64(max(v.Head.Epoch, v.firstEpoch)-v.firstEpoch))
+			counter("etcd_server_leader_changes_seen_total", "Takeovers since this node started, clean handovers included.", float64(max(v.Head.Takeovers(), v.earlierTakeovers)-v.earlierTakeovers))
 		}
 		counter("etcd_server_proposals_failed_total", "Writes that got no verdict.", readCounter(m.refused)+readCounter(m.unknown))
 		out.renamed(m.logSyncs, "etcd_disk_wal_fsync_duration_seconds", "Writes to the local log, with their syncs.")

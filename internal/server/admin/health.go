@@ -154,7 +154,7 @@ func (v *nodeState) backlogProblem() Problem {
 
 // leaderProblem is how a follower knows, since it seldom writes to the bucket itself.
 func (v *nodeState) leaderProblem() Problem {
-	if r := v.told; r != nil && r.from == v.Head.Holder && time.Since(r.at) < toldFor {
+	if r := v.told; r != nil && r.from == v.Holder() && time.Since(r.at) < toldFor {
 		return ofLeader.problem(r.level, "at "+r.from.Name+", which holds the lease: "+r.text)
 	}
 	return Problem{}

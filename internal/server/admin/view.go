@@ -26,8 +26,8 @@ type nodeState struct {
 	watches watch.Stats
 	usage   []quota.Usage
 
-	calls      func() []grpcserver.Counts
-	firstEpoch entry.Epoch
+	calls            func() []grpcserver.Counts
+	earlierTakeovers uint64
 
 	awaited      string
 	bucket       Problem
@@ -46,7 +46,7 @@ func (s *Server) currentState() *nodeState {
 		v.started, v.Status, v.state = true, sources.Status(), sources.State()
 		v.values, v.stuck = sources.Values(), holds(sources.Stuck)
 		v.Limits, v.watches, v.usage = sources.Limits(), sources.Watches(), sources.Usage()
-		v.calls, v.firstEpoch = sources.Calls, sources.FirstEpoch
+		v.calls, v.earlierTakeovers = sources.Calls, sources.EarlierTakeovers
 		if sources.BucketLacks != nil {
 			v.bucketLacks = sources.BucketLacks()
 		}
@@ -80,7 +80,7 @@ func (v *nodeState) lag(f protocol.FollowerStatus) entry.Index {
 
 func (s *Server) report(v *nodeState) *status.Report {
 	r := &status.Report{
-		Name: v.Name, Version: version.String(), Role: v.role(), NotReady: v.notReady(), Trouble: s.Trouble().Texts(), Epoch: v.Head.Epoch,
+		Name: v.Name, Version: version.String(), Role: v.role(), NotReady: v.notReady(), Trouble: s.Trouble().Texts(), Epoch: v.NewestEpoch(),
 		Committed: v.state.Revision(), Flushed: v.Head.Tip.Revision, BacklogBytes: v.BacklogBytes, BucketFailing: v.BucketFailing,
 		Keys: v.state.Keys(), Bytes: v.state.Bytes(), Watchers: v.watches.Watchers, Lagging: v.watches.Lagging,
 		Quota: status.Quota{Bytes: v.Quota.Bytes, KeysBytes: v.Quota.MemoryBytes, Used: v.Quota.Used(v.state), Smallest: v.Smallest},
@@ -88,6 +88,7 @@ func (s *Server) report(v *nodeState) *status.Report {
 	}
 	left, _ := v.writesLast()
 	r.BacklogDiskBytes, r.BacklogRoomBytes, r.OutageLeftSeconds = v.Room.UsedBytes, v.Room.FreeBytes, left.Seconds()
+	r.Succession = v.Succession
 	if v.started {
 		r.Cluster = status.ID(&v.Head)
 	}

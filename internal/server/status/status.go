@@ -67,6 +67,8 @@ type Report struct {
 	OutageLeftSeconds float64 `json:"outage_left_seconds"`
 	// BucketFailing, at the leader, says that its puts fail or hang.
 	BucketFailing bool `json:"bucket_failing,omitempty"`
+	// Succession, at a leader with that setting, says whether the line is open, or why not.
+	Succession string `json:"succession,omitempty"`
 	// Lags, at the leader, are the entries that each live follower's disk lacks.
 	Lags map[string]entry.Index `json:"lags,omitempty"`
 
@@ -133,8 +135,9 @@ type Cluster struct {
 	// newest in the bucket. If no node answered, the two are equal.
 	Committed int64 `json:"committed"`
 	Flushed   int64 `json:"flushed"`
-	// BucketFailing is the leader's.
-	BucketFailing bool `json:"bucket_failing"`
+	// BucketFailing and Succession are the leader's.
+	BucketFailing bool   `json:"bucket_failing"`
+	Succession    string `json:"succession,omitempty"`
 	// Oldest is the first revision that a restore can reach.
 	Oldest    int64      `json:"oldest"`
 	Snapshots []Snapshot `json:"snapshots"`
@@ -238,6 +241,7 @@ func (c *Cluster) addReports() {
 		return
 	}
 	c.Leader, c.Quota, c.BucketFailing = leader.Name, &leader.Quota, leader.BucketFailing
+	c.Succession = leader.Succession
 	c.node(leader.Name).Lag = new(entry.Index)
 	for name, lag := range leader.Lags {
 		c.node(name).Lag = &lag

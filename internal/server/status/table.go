@@ -19,6 +19,9 @@ func (c *Cluster) WriteTable(w io.Writer) error {
 	fmt.Fprintf(t, "lease\t%s\n", c.lease())
 	fmt.Fprintf(t, "voters\t%s\n", c.voters())
 	c.writeZones(t)
+	if c.Succession != "" {
+		fmt.Fprintf(t, "succession\t%s\n", c.Succession)
+	}
 	fmt.Fprintf(t, "bucket\t%s\n", c.bucket())
 	fmt.Fprintf(t, "history\t%s\n", c.history())
 	c.Settings.writeRows(t)

@@ -125,7 +125,7 @@ func (a *Archive) Recover(ctx context.Context, over head.Version, tail []*entry.
 	for _, e := range tail {
 		h.SurveyedEpoch = max(h.SurveyedEpoch, e.Epoch) // which is higher only if the head was rolled back
 	}
-	h.Counter, h.Epoch = h.Counter+1, max(h.Epoch, h.SurveyedEpoch)+1
+	h.Counter, h.Epoch = h.Counter+1, max(h.LastEpoch(), h.SurveyedEpoch)+1
 	if over.Tip != v.Tip {
 		if err := a.foldAll(ctx, &h); err != nil {
 			return head.Head{}, err
@@ -147,7 +147,7 @@ func (a *Archive) putRecovered(ctx context.Context, h head.Head, over string, st
 	}
 	h.Recovered = h.Epoch
 	h.SetWritten(a.opts.Now().UnixMilli())
-	h.Holder, h.Voters, h.Released = head.Member{}, nil, true
+	h.Holder, h.Voters, h.Award, h.Released = head.Member{}, nil, head.Award{}, true
 	if err := a.extend(ctx, &h, records); err != nil {
 		return head.Head{}, err
 	}

@@ -34,7 +34,7 @@ func choose(h *head.Head, tails []archive.Tail) choice {
 	slices.SortFunc(tails, func(x, y archive.Tail) int { return cmp.Or(y.Last().Compare(x.Last()), cmp.Compare(x.From, y.From)) })
 	for _, t := range tails {
 		c.epoch = max(c.epoch, t.Last().Epoch)
-		if t := withoutOpenings(t, h.Epoch); outranks(t, c.kept) {
+		if t := withoutOpenings(t, h.LastEpoch()); outranks(t, c.kept) {
 			c.kept = t
 		}
 	}

@@ -24,7 +24,7 @@ func (r *roll) outageLease() time.Duration {
 		}
 		return max(longest, protocol.DefaultOutageLease)
 	}
-	leads := slices.Contains(unheard, r.head.Holder.Name)
+	leads := slices.Contains(unheard, r.head.Holder.Name) || r.head.Award.ID != 0 // any voter may be an heir
 	voters := slices.DeleteFunc(unheard, func(name string) bool { return !r.head.Voters.Names(name) })
 	if !leads || len(voters) < max(r.head.Quorum, 2) { // an only voter stops with its leader lease
 		return 0

@@ -1,0 +1,113 @@
+package protocol
+
+import "github.com/cairn-kv/cairn/internal/format/entry"
+
+// An heir is a voter that takes an epoch which the head has awarded it. It closes the earlier epochs
+// as a bidder does (takeover.go), but serves first, and claims the head when it can. See docs/design/succession.md.
+
+// heardLine is the latest word on the line. Appends may overtake each other, so it has their order.
+type heardLine struct {
+	Line
+	epoch entry.Epoch
+	probe uint64
+}
+
+func (m *Machine) hearLine(a *Append) {
+	if a.Epoch > m.line.epoch || a.Probe >= m.line.probe {
+		m.line = heardLine{a.Line, a.Epoch, a.Probe}
+	}
+}
+
+// mayBeHeir is false with another lease than the head's, since an heir keeps that.
+func (m *Machine) mayBeHeir() bool { return m.Succession != SuccessionOff && m.Lease == m.head.Lease }
+
+// clockToTell returns the At for an Ack.
+func (m *Machine) clockToTell() MonoTime {
+	if m.mayBeHeir() {
+		return m.now
+	}
+	return 0
+}
+
+// inLine returns the id of the award under which this process may seal for an heir, or 0.
+func (m *Machine) inLine() uint64 {
+	if a := m.head.Award; m.line.Award == a.ID && m.sealed < a.Last && m.head.Voters.Contains(m.Self) {
+		return a.ID
+	}
+	return 0
+}
+
+// planTurn decides whether this node's takeover is to be an heir's or a bidder's.
+func (m *Machine) planTurn(v *leaderless) {
+	if v.turn = m.nextTurn(); v.attempt != nil && v.attempt.turn != v.turn {
+		v.attempt = nil
+	}
+}
+
+// nextTurn returns this node's next turn, if a quorum seems ready to seal for it, or else 0.
+func (m *Machine) nextTurn() entry.Epoch {
+	award, ready := m.inLine(), 1
+	if award == 0 || !m.mayBeHeir() {
+		return 0
+	}
+	for _, p := range m.peers {
+		if m.hasStatus(p, true) && p.stance.Line == award {
+			ready++
+		}
+	}
+	for turn := max(m.epoch, m.sealed) + 1; ready >= m.head.Quorum && m.head.Spans(turn); turn++ {
+		if m.head.HolderOf(turn) == m.Self {
+			return turn
+		}
+	}
+	return 0
+}
+
+// closedForHeir is closedBy for an heir. Only a voter that is in the line answers one.
+func (m *Machine) closedForHeir(reports []reply) rule {
+	if len(reports) >= m.head.Quorum {
+		return byLine
+	}
+	return stillOpen
+}
+
+// inherit begins the turn for which a has closed the earlier epochs.
+func (m *Machine) inherit(a *attempt) {
+	m.accept(a.fetched)
+	m.dropAfter(a.target.Index)
+	m.observeEpoch(a.turn)
+	m.logger.Info("taking over as an heir", "epoch", m.epoch, "tip", a.target, "fetched", len(a.fetched))
+	m.lead(m.now)
+	l := m.leader
+	l.heir, l.leaseEnd, l.claimed.leaseEnd = true, 0, 0
+	l.outage = outageState{quorumAt: m.line.QuorumAt, inheritedEnd: m.line.Until}
+	l.succession.heardAt = m.now
+	l.Propose(entry.Body{})
+	l.settle()
+}
+
+// unclaimed reports whether this leader is an heir whose head is still a predecessor's.
+func (l *leader) unclaimed() bool { return l.head.Epoch != l.epoch }
+
+// inheritedLeaseLeft is outageLeaseLeft until the claim lands.
+func (l *leader) inheritedLeaseLeft() MonoTime {
+	if l.inGap() || l.outage.gapAt != 0 {
+		return 0
+	}
+	return max(l.outage.inheritedEnd-l.now, 0)
+}
+
+// claimHead puts the head with this epoch and holder. If a predecessor's put lands first, it is called again.
+func (l *leader) claimHead() {
+	next := l.head.Head
+	next.Epoch, next.Holder, next.HolderLock = l.epoch, l.Self, 0
+	next.Lapses++ // it has gone on without a lease, perhaps through a recovery that was undone
+	l.lastPut, l.stalledFor = l.now, 0
+	l.putHead(next, 1, func(p *headPut, landed bool) {
+		if landed && l == l.leader {
+			l.cut, l.win.counter, l.agreement.keep, l.backedAt = next.Tip, p.head.Counter, next.Keep, l.now
+			l.noteRenewal(l.now - p.firstSent)
+			l.logger.Info("claimed the lease", "epoch", l.epoch, "after", l.now-l.since)
+		}
+	})
+}

@@ -1,0 +1,192 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
+)
+
+// While the line of succession is open, a voter may have replaced the leader with no trace in the
+// bucket. So the leader is bound: it takes the bucket's word for nothing. It is free again once a quorum has
+// heard that the line is shut, since an heir needs a quorum that has not. See docs/design/succession.md.
+
+// calmLeases is for how many leases SuccessionAuto keeps the line open after the bucket last ailed.
+const calmLeases = 4
+
+// A Line is a leader's word that the line of succession is open. The zero Line says that it is shut.
+type Line struct {
+	Award uint64 // the id of the head's
+	// An heir may commit before Until without a put, and a quorum was last heard at QuorumAt. Both are
+	// on the receiver's clock, and no later than the truth. They are 0 until the leader has an Ack from it.
+	Until, QuorumAt MonoTime
+}
+
+// lineState is a leader's part in the line. Whether it is bound outlasts it, in Machine.line.
+type lineState struct {
+	shutProbe uint64   // the first that said that the line is shut, while the leader is still bound, or 0
+	ailedAt   MonoTime // when the bucket last ailed
+	heardAt   MonoTime // when a quorum last seemed to be answering
+	// excludes says that a node has sealed this epoch and is not in the line, so that only a bid brings it back.
+	excludes bool
+
+	// No heir had served at ledWall. The same will hold of askedWall once a quorum has answered wallProbe.
+	ledWall, askedWall int64
+	wallProbe          uint64
+	askAt              MonoTime // not before
+}
+
+// bound reports whether this process, in the last epoch that it led or followed, may have an heir.
+func (m *Machine) bound() bool { return m.line.Award != 0 }
+
+// tendLine opens and shuts the line.
+func (l *leader) tendLine() {
+	if l.head.Award.ID == 0 {
+		return
+	}
+	s := &l.succession
+	if l.bucketAils() {
+		s.ailedAt = l.now
+	}
+	if l.hearsVoters() {
+		s.heardAt = l.now
+	}
+	switch {
+	case !l.bound():
+		if l.wantsLine() && l.mayOpenLine() {
+			l.line.Award, s.ledWall = l.head.Award.ID, l.wall
+			l.logger.Info("the line of succession is open", "epoch", l.epoch)
+		}
+	case s.shutProbe == 0:
+		if l.win.announced && !l.wantsLine() {
+			s.shutProbe, l.probeWanted = l.probe+1, true
+		}
+	case l.vouchedBy(l.head.Voters, &pendingRead{probe: s.shutProbe}):
+		l.line.Line, s.shutProbe, l.recheck = Line{}, 0, true
+		l.logger.Info("the line of succession is shut", "epoch", l.epoch)
+	}
+	if l.bound() {
+		l.line.Until, l.line.QuorumAt = max(l.leaseEnd, l.now+l.outageLeaseLeft()), l.outage.quorumAt
+		l.noteLedWall()
+	}
+}
+
+// mayOpenLine reports whether a quorum of the voters has all that the bucket has confirmed, or may yet.
+func (l *leader) mayOpenLine() bool {
+	newest := &l.head.Head
+	if l.put != nil {
+		newest = &l.put.head
+	}
+	return l.serving() && newest.Award == l.head.Award && l.quorumIndex(l.head.Voters) >= max(l.opening, newest.Tip.Index)
+}
+
+// wantsLine does not bear on safety.
+func (l *leader) wantsLine() bool {
+	s := &l.succession
+	switch {
+	case l.Succession == SuccessionAuto && l.now >= s.ailedAt+calmLeases*l.Lease, l.lineObstacle() != "":
+		return false
+	case l.now == s.ailedAt:
+		return l.bound() || l.quorumActive() && !l.votersLag()
+	}
+	live := 0
+	for _, v := range l.head.Voters {
+		if p := l.peerFor(v); v == l.Self || p != nil && l.live(p) {
+			live++
+		}
+	}
+	return live > l.head.Quorum
+}
+
+// lineObstacle says what keeps the line shut whatever the state of the bucket, or returns "".
+func (l *leader) lineObstacle() string {
+	h := &l.head
+	switch {
+	case len(h.Voters) <= h.Quorum:
+		return "there is no voter to spare"
+	case l.zoneIsNeeded():
+		return "the loss of one zone would leave no quorum"
+	case l.change != nil || l.agreement.keep.OutageLease != h.Keep.OutageLease:
+		return "the voters or the settings are changing"
+	case l.epoch+2*head.ReplicasMax > h.Award.Last, l.succession.excludes && !l.putsFail():
+		return "the next leader must win its epoch in the bucket"
+	}
+	for _, v := range h.Voters {
+		if p := l.peerFor(v); p != nil && p.ack.At == 0 {
+			return "a voter has --succession=off, or another --lease"
+		}
+	}
+	return ""
+}
+
+func (l *leader) describeLine() string {
+	switch {
+	case l.Succession == SuccessionOff:
+		return ""
+	case l.bound():
+		return "open"
+	case l.lineObstacle() != "":
+		return "shut: " + l.lineObstacle()
+	case l.Succession == SuccessionAuto && !l.bucketAils():
+		return "shut: the bucket is well"
+	}
+	return "shut: too few voters keep up"
+}
+
+// zoneIsNeeded reports whether only the bucket could make up for some zone. One that holds a quorum is not counted on to fail.
+func (l *leader) zoneIsNeeded() bool {
+	voters := l.head.Voters
+	return slices.ContainsFunc(voters, func(v head.Member) bool {
+		zone, inside := l.zoneOf(v), 0
+		for _, other := range voters {
+			if zone != "" && l.zoneOf(other) == zone {
+				inside++
+			}
+		}
+		return max(inside, len(voters)-inside) < l.head.Quorum
+	})
+}
+
+func (l *leader) bucketAils() bool {
+	p := l.put
+	return l.unclaimed() || p != nil && p.landing == nil && l.now >= p.firstSent+l.lateAfter(0) || l.bucketLate()
+}
+
+// lineFor returns this leader's word for p. The clock of p has passed the reading in its last Ack.
+func (l *leader) lineFor(p *peer) Line {
+	if !l.bound() || l.succession.shutProbe != 0 {
+		return Line{}
+	}
+	if p.ack.At == 0 || p.member != p.process {
+		return Line{Award: l.line.Award}
+	}
+	shift := p.ack.At - l.now
+	return Line{l.line.Award, l.line.Until + shift, l.line.QuorumAt + shift}
+}
+
+// mayName reports whether a head may name the entries through index. An heir may lack any that are not committed.
+func (l *leader) mayName(index entry.Index) bool { return !l.bound() || index <= l.committed }
+
+// mayHaveHeir reports whether this leader must leave the bucket alone. No read of the head can show that it still leads.
+func (l *leader) mayHaveHeir() bool { return l.bound() && (l.stallProbe != 0 || !l.hearsVoters()) }
+
+// stranded reports whether this leader can neither serve nor get free. If its voters have restarted, a takeover needs its seal.
+func (l *leader) stranded() bool { return l.bound() && l.now >= l.succession.heardAt+l.BucketTimeout }
+
+func (l *leader) noteLedWall() {
+	s := &l.succession
+	if s.wallProbe != 0 && l.vouchedBy(l.head.Voters, &pendingRead{probe: s.wallProbe}) {
+		s.ledWall, s.wallProbe = s.askedWall, 0
+	}
+	if s.wallProbe == 0 && l.now >= s.askAt {
+		s.askedWall, s.wallProbe, s.askAt, l.probeWanted = l.wall, l.probe+1, l.now+l.commonSilence/2, true
+	}
+}
+
+// lastLed returns a wall time before which no other leader can have confirmed a write, provided that this one's next put lands.
+func (l *leader) lastLed() int64 {
+	if l.bound() {
+		return min(l.wall, l.succession.ledWall)
+	}
+	return l.wall
+}

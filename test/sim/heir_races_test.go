@@ -1,0 +1,72 @@
+package sim
+
+import "testing"
+
+// These are the races of the line of succession that seeds seldom reach. The checks are those made in every run.
+
+// The put lands after an heir has served, and names entries that were on no follower when it was sent.
+func TestTheLineDoesNotOpenBeforeAQuorumHasWhatAPutInDoubtNames(t *testing.T) {
+	p := linePlan()
+	p.config.WindowBytes, p.valueBytes, p.requestGap, p.linkLatency = 2<<10, 1<<10, 5*ms, 3*ms
+	tellOfHeirs(t, p, always, func(w *world) {
+		old := w.holder()
+		rest := w.others(old)
+		lineOpen := func(n *node) bool { return n.process.replica.Status().LineOpen }
+		resume := pause(w, rest[0])
+		w.finely("the line is shut", func() bool { return !lineOpen(old) })
+		resume = both(resume, pause(w, rest[1]))
+		old.delayNext("head", 3*second)
+		w.finely("a put is in doubt", func() bool { return old.delayed.prefix == "" })
+		heal := both(rest[0].cutFromBucket(), rest[1].cutFromBucket())
+		resume()
+		w.finely("the line is open", func() bool { return lineOpen(rest[0]) && lineOpen(rest[1]) })
+		heal = both(heal, w.isolate(old))
+		w.runFor(4 * second)
+		heal()
+	})
+}
+
+// The leader hears that a voter is leaving, but nobody hears that the line is to be shut.
+func TestTheVotersDoNotChangeUntilTheLineIsShut(t *testing.T) {
+	tellOfHeirs(t, linePlan(), always, func(w *world) {
+		old := w.holder()
+		rest := w.others(old)
+		w.idle = true
+		w.runFor(3 * second)
+		w.afterRenewal()
+		heal := both(both(rest[0].cutFromBucket(), rest[1].cutFromBucket()), muteness(w, old))
+		restart := cleanStop(w, rest[0])
+		w.until("there is an heir", func() bool { return w.turnsTaken > 0 })
+		w.runFor(second)
+		heal()
+		restart()
+		w.idle = false
+	})
+}
+
+// The two voters hear only a learner, whose bid then hangs while they meet again.
+func TestVotersThatHaveSealedForABidTakeNoTurn(t *testing.T) {
+	p := linePlan()
+	p.nodeCount, p.config.Hedge = 4, 1
+	tellOfHeirs(t, p, always, func(w *world) {
+		var voters []*node
+		var learner *node
+		for _, n := range w.others(w.holder()) {
+			if w.head.Voters.Names(n.name) {
+				voters = append(voters, n)
+			} else {
+				learner = n
+			}
+		}
+		heal, meet := both(voters[0].cutFromBucket(), voters[1].cutFromBucket()), w.partition(voters[:1], voters[1:])
+		learner.delayNext("head", 2*second)
+		w.afterRenewal()
+		restart := kill(w, w.holder())
+		w.until("the learner has bid", func() bool { return learner.delayed.prefix == "" })
+		meet()
+		w.runFor(5 * second)
+		w.awaitService(mendLimit, learner)
+		heal()
+		restart()
+	})
+}

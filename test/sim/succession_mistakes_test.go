@@ -1,0 +1,43 @@
+package sim
+
+func init() {
+	for _, m := range successionMistakes {
+		m.search = "TestSuccessionSeeds"
+		mistakes = append(mistakes, m)
+	}
+}
+
+var successionMistakes = []mistake{
+	{name: "a bound leader's head names what is not committed", story: "TestALeaderThatHasAnHeirTakesNothing", edits: []edit{
+		{"replication/protocol/succession.go", "!l.bound() || index <= l.committed", "true"}}},
+	{name: "the head vouches for a bound leader", story: "TestALeaderThatHasAnHeirTakesNothing", edits: []edit{
+		{"replication/protocol/readindex.go", "!l.bound() && l.headProbe", "l.headProbe"}}},
+	{name: "a bound leader that wakes goes by the head", story: "TestALeaderThatHasAnHeirTakesNothing", edits: []edit{
+		{"replication/protocol/succession.go", "l.stallProbe != 0 || ", ""}}},
+	{name: "a bound leader vouches for the present", story: "TestADeposedLeadersHeadDoesNotVouch", edits: []edit{
+		{"replication/protocol/succession.go", "min(l.wall, l.succession.ledWall)", "l.wall"}}},
+	{name: "the line is shut without a quorum", story: "TestALeaderThatHasAnHeirTakesNothing", edits: []edit{
+		{"replication/protocol/succession.go", "case l.vouchedBy(l.head.Voters, &pendingRead{probe: s.shutProbe}):", "default:"}}},
+	{name: "the line opens before a quorum has what the bucket confirmed", story: "TestTheLineDoesNotOpenBefore", edits: []edit{
+		{"replication/protocol/succession.go", " && l.quorumIndex(l.head.Voters) >= max(l.opening, newest.Tip.Index)", ""}}},
+	{name: "the voters change under an open line", story: "TestTheVotersDoNotChangeUntil", edits: []edit{
+		{"replication/protocol/flush.go", "changed := !l.bound() && ", "changed := "}}},
+	{name: "a bound leader's word closes its epoch", seed: 94, edits: []edit{
+		{"replication/protocol/takeover.go", " && !m.bound()", ""}}},
+	{name: "a voter seals for an heir though the line is shut", seed: 184, edits: []edit{
+		{"replication/protocol/heir.go", "m.line.Award == a.ID && ", ""}}},
+	{name: "an heir takes one seal too few", seed: 331, edits: []edit{
+		{"replication/protocol/heir.go", "len(reports) >= m.head.Quorum", "len(reports) >= m.head.Quorum-1"}}},
+	{name: "an heir seals only the present epoch", seed: 84, edits: []edit{
+		{"replication/protocol/takeover.go", "= a.turn-1,", "= 0,"}}},
+	{name: "a bid seals no turn", story: "TestVotersThatHaveSealedForABid", edits: []edit{
+		{"replication/protocol/takeover.go", ", Through: m.head.LastEpoch()", ""}}},
+	{name: "a saved log seals no turn", story: "TestANodeThatHasSealedEveryTurn", edits: []edit{
+		{"replication/protocol/savelog.go", "m.seal(m.head.LastEpoch())", "m.seal(0)"}}},
+	{name: "an heir has an outage lease of its own", story: "TestHeirsShareOneOutageLease", edits: []edit{
+		{"replication/protocol/heir.go", "inheritedEnd: m.line.Until", "inheritedEnd: m.now + m.head.OutageLease()"}}},
+	{name: "an heir forgets when a quorum was last heard", story: "TestHeirsThatSleptForALease", edits: []edit{
+		{"replication/protocol/heir.go", "quorumAt: m.line.QuorumAt", "quorumAt: m.now"}}},
+	{name: "a bound leader waits for its voters for ever", story: "TestAnOpenLineStopsALeader", edits: []edit{
+		{"replication/protocol/stepdown.go", "if l.stranded() {", "if false {"}}},
+}
