@@ -101,3 +101,17 @@ func TestTheFleetBenchmarkListsAndCompacts(t *testing.T) {
 		t.Errorf("the shift is %+v", s)
 	}
 }
+
+func TestTheOverloadBenchmarkPlaysAPeakBetweenCalms(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a cluster")
+	}
+	dir := t.TempDir()
+	results := filepath.Join(dir, "overload.json")
+	execute(t, "overload", "--heartbeats=2000", "--rate=100", "--duration=1s", "--calm=1s", "--warm-up=0s", "--writers=16", "--clients=package", "--dir", dir, "--json", results)
+	var r report
+	decodeFile(t, results, json.Unmarshal, &r)
+	if run := r.Overload[0]; run.Served.Confirm.Count+run.Refused.Count < 4*run.Calm.Confirm.Count || run.Offered != 200 {
+		t.Errorf("the run is %+v", run)
+	}
+}

@@ -30,6 +30,7 @@ type report struct {
 	Dead       []*deadRun       `json:"dead,omitempty"`
 	Idle       *idleResult      `json:"idle,omitempty"`
 	Heartbeats []*heartbeatsRun `json:"heartbeats,omitempty"`
+	Overload   []*overloadRun   `json:"overload,omitempty"`
 	Calls      []callRun        `json:"calls,omitempty"`
 	Storm      *stormResult     `json:"storm,omitempty"`
 	Retention  *retentionResult `json:"retention,omitempty"`
