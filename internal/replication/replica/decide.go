@@ -153,7 +153,7 @@ func (r *Replica) admit(from head.Member, req *Request) {
 // before its sender would give up on it and send another.
 func (r *Replica) decideWaiting() {
 	r.reorderWaiting()
-	for r.longestWait() >= r.BucketTimeout/2 {
+	for r.longestWait() >= r.patience() {
 		r.reject(r.waiting.pop(false))
 	}
 	if !r.mayDecide() {

@@ -1,5 +1,19 @@
 package replica
 
+import "time"
+
+// PatientWritesMax is how many writes etcd lets wait before it refuses any. So many are no overload, but a heavy client's turn.
+const PatientWritesMax = 5000
+
+// patience returns how long a write may stand in the leader's line. That is halved while the line is long for want of time to decide
+// it. It is still longer than a full backlog lets a write stand.
+func (r *Replica) patience() time.Duration {
+	if r.waiting.len() > PatientWritesMax && r.mayDecide() {
+		return r.BucketTimeout/4 + r.Heartbeat
+	}
+	return r.BucketTimeout / 2
+}
+
 // A line is requests that wait their turn, oldest first.
 //
 // While it is crowded it is served from both ends by turns. A compare-and-set

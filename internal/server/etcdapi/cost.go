@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -127,12 +128,26 @@ func (s *Server) unitsOf(command *store.Command) (units int64, cheap bool) {
 	return units, false
 }
 
-// takeCheapWrite counts a cheap write as under way, unless its client has too many.
-func takeCheapWrite(account *quota.Account, units int64) (taken bool) {
-	if taken = account.AddWrites(units) <= cheapWritesMax; !taken {
+// takeCheapWrite counts a cheap write as under way, unless its client or the node has too many.
+func (s *Server) takeCheapWrite(account *quota.Account, p *store.Proposal, units int64) (taken bool) {
+	var room int64 // beyond the door's limit
+	own := account.AddWrites(units)
+	switch modest := own <= modestWritesMax; {
+	case mayBeRepeat(p), modest && p.Caller.Name != "": // to refuse a repeat would tell its client nothing
+		room = math.MaxInt64
+	case modest:
+		room = unnamedResubmitsMax
+	}
+	if taken = own <= cheapWritesMax && s.door.enter(room); !taken {
 		account.AddWrites(-units)
 	}
 	return taken
+}
+
+// endCheapWrite undoes takeCheapWrite for a write that has that outcome.
+func (s *Server) endCheapWrite(account *quota.Account, units int64, v store.Result, err error) {
+	account.AddWrites(-units)
+	s.door.leave(v, err)
 }
 
 // submitInTurn is the Backend's Submit, after any wait that p's cost calls for.
@@ -141,10 +156,10 @@ func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Re
 	switch {
 	case units == 0:
 		return s.backend.Submit(ctx, p)
-	case cheap && !takeCheapWrite(clientOf(ctx), units):
+	case cheap && !s.takeCheapWrite(clientOf(ctx), &p, units):
 		return store.Result{Refusal: store.Overloaded}, nil
 	case cheap:
-		defer clientOf(ctx).AddWrites(-units)
+		defer func() { s.endCheapWrite(clientOf(ctx), units, v, err) }()
 		return s.submitThroughFlood(ctx, p)
 	}
 	clientOf(ctx).AddCostlyWrites(units)

@@ -72,12 +72,21 @@ type promptWrite struct {
 }
 
 func (s *Server) beginWrite(ctx context.Context, rpc *grpcserver.Call, now time.Time) *promptWrite {
+	if s.refuseUnread(ctx, rpc) {
+		return nil
+	}
 	w := &promptWrite{server: s, trip: trip{rpc: rpc, began: now}}
 	if !w.prepare(ctx) || s.allow(ctx, &w.write) != nil {
 		return nil
 	}
 	units, cheap := s.unitsOf(&w.write.Command)
-	if !cheap || !takeCheapWrite(rpc.Account(), units) {
+	if !cheap {
+		return nil
+	}
+	if !s.takeCheapWrite(rpc.Account(), &w.write.Proposal, units) {
+		if !mayBeRepeat(&w.write.Proposal) {
+			rpc.Refuse(refusalErrors[store.Overloaded])
+		}
 		return nil
 	}
 	w.units, w.until, w.write.begun = units, now.Add(s.writeWait(ctx, s.options.WriteTimeout)), w
@@ -132,7 +141,7 @@ func (w *promptWrite) outcome(ctx context.Context) (store.Result, error) {
 			defer cancel()
 			w.verdict, w.failure = s.resubmit(ctx, w.write.Proposal, w.began, w.verdict)
 		}
-		w.rpc.Account().AddWrites(-w.units)
+		s.endCheapWrite(w.rpc.Account(), w.units, w.verdict, w.failure)
 		w.units = 0
 	}
 	return w.verdict, w.failure

@@ -68,6 +68,8 @@ type Options struct {
 	// AdmitStrangers lets them in without, while authentication is off.
 	AdmitStrangers bool
 	Logger         *slog.Logger
+	// Zone is shown to the clients that follow the cluster, which may prefer their own.
+	Zone string
 	// ConnContext, if not nil, adds values to the context of all the calls on one gRPC connection.
 	ConnContext func(context.Context, net.Conn) context.Context
 	// Repeatable, if not nil, returns a context in which a read or a write may be handled again and is applied
@@ -112,6 +114,7 @@ type Server struct {
 	passwords sync.Map // by user, a digest of the password that last let them in
 	signIns   signInLocks
 
+	door         door
 	resubmitting atomic.Int64 // see unnamedResubmitsMax
 	snapshotting sync.Mutex   // bounds what slow clients of Snapshot hold to one copy of the store
 
@@ -171,6 +174,7 @@ func (s *Server) Serve(l net.Listener) error {
 	go s.useWatchersTokens()
 	go s.checkFreshness()
 	go s.checkBackend()
+	go s.tendDoor()
 	return s.Frontend.Serve(l)
 }
 

@@ -43,6 +43,7 @@ type Call struct {
 	// These are for a prompt method: see prompt.go.
 	request       *buffer // while it is being begun
 	pending       Pending
+	refusedWith   error // see Refuse
 	overdueAt     time.Time
 	claimed       atomic.Bool // by Resume or by interrupt, whichever came first
 	response      any         // that Resume has got, and could not write

@@ -35,12 +35,17 @@ const (
 	// They go on when no more than unstartedMax handlers have yet to start, and look each startInterval.
 	unstartedMax  = 32
 	startInterval = 500 * time.Microsecond
+	// Each time that giving way takes slowYield, a reader of prompt calls doubles its turn, up to stretchMax times, or about 5 ms.
+	// Otherwise a node that is short of processors would leave its queue in the sockets, where nothing can refuse it.
+	slowYield  = time.Millisecond
+	stretchMax = 4
 )
 
 // pacing slows the reader of a connection whose frames cost the node more than they
 // cost its client. TCP then slows the client.
 type pacing struct {
-	rest time.Duration // that the reader owes
+	rest    time.Duration // that the reader owes
+	stretch int           // see stretchMax; a prompt call that needs a goroutine ends it
 
 	// A client is a stranger until it has made a call whose account is not anonymous.
 	known  bool
@@ -87,7 +92,12 @@ func (p *pacing) afterFrame(s *Server) error {
 	defer func() { p.since, p.calls = time.Now(), 0 }()
 	fast := time.Since(p.since) <= time.Second
 	if fast && p.calls >= busyCalls {
-		s.giveWay()
+		began := time.Now()
+		if s.giveWay(); time.Since(began) >= slowYield && p.known {
+			p.stretch = min(p.stretch+1, stretchMax)
+		} else {
+			p.stretch = max(p.stretch-1, 0)
+		}
 	} else {
 		runtime.Gosched()
 	}

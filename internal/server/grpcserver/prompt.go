@@ -22,6 +22,9 @@ const (
 	// While a reader has such calls, so many frames count as one for its pacing. They start
 	// few goroutines, and giving way wakes another processor, which costs as much as three calls.
 	promptFramesPerFrame = 4
+	// Most of what a lone refusal costs is the read and the write. So a reader that has refused fewer than refusedAtOnce lets more arrive for refusalPause.
+	refusedAtOnce = 64
+	refusalPause  = 5 * time.Millisecond
 	// requestGrace is how long a call waits without a goroutine for a request that did not come with its headers.
 	requestGrace = 100 * time.Millisecond
 	// A connection looks for suspended calls that are overdue no more often than
@@ -57,16 +60,28 @@ func (c *Call) Request() []byte { return c.request.bytes }
 // Suspend takes over a call that is being begun. It is overdue at until, or at its own deadline if that is sooner.
 func (c *Call) Suspend(p Pending, until time.Time) { c.pending, c.overdueAt = p, until }
 
+// Refuse ends a call that is being begun, with no goroutine. No interceptor sees the error.
+func (c *Call) Refuse(err error) { c.refusedWith = err }
+
 // promptCalls is a connection's part in this.
 type promptCalls struct {
 	// These are the reader's.
 	unbegun   []*Call // have neither a goroutine nor anything to wait for
 	offered   []*Call
 	listeners []Listener // that have taken messages
+	refused   int        // since it last read
 
 	// The connection's lock guards these.
 	sweeper *time.Timer
 	sweepAt time.Time // is zero unless sweeper is set
+}
+
+// beforeReading is called when the reader has run out of bytes.
+func (c *conn) beforeReading(drained bool) {
+	if c.beginCalls(); drained && c.refused > 0 && c.refused < refusedAtOnce {
+		time.Sleep(refusalPause)
+	}
+	c.refused = 0
 }
 
 // beginCalls sees to the calls that the reader has gathered. It must not have the lock.
@@ -78,6 +93,7 @@ func (c *conn) beginCalls() {
 	for _, call := range c.unbegun {
 		switch {
 		case call.ended || call.refusal != nil:
+			c.pacing.stretch = 0
 			c.server.start(call)
 		case len(call.inbox) == 1 && call.inbox[0].len() <= frameBytesMax:
 			call.request, c.offered = call.inbox[0], append(c.offered, call)
@@ -85,6 +101,7 @@ func (c *conn) beginCalls() {
 			call.overdueAt = time.Now().Add(requestGrace)
 			c.suspend(call)
 		default:
+			c.pacing.stretch = 0
 			c.server.start(call)
 		}
 	}
@@ -98,15 +115,26 @@ func (c *conn) beginCalls() {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	refused, now := 0, c.server.age()
 	for _, call := range c.offered {
-		if call.pending == nil {
-			call.request = nil
+		if call.pending == nil && call.refusedWith == nil {
+			call.request, c.pacing.stretch = nil, 0
 			c.server.start(call)
 			continue
 		}
 		call.request.free()
 		call.request, call.inbox = nil, slices.Delete(call.inbox, 0, 1)
-		c.suspend(call)
+		if call.refusedWith == nil {
+			c.suspend(call)
+		} else {
+			call.finish(call.refusedWith, now)
+			refused++
+		}
+	}
+	if refused > 0 {
+		c.flush()
+		c.handlers.Add(-refused)
+		c.refused += refused
 	}
 	clear(c.offered)
 	c.offered = c.offered[:0]
