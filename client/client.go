@@ -15,6 +15,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -79,9 +80,30 @@ func New(config clientv3.Config) (*Client, error) { return NewFor(0, config) }
 // NewFor is New for the cluster with that id, and needs only one of its nodes in order to start.
 // If the cluster has ever been recovered it needs most of them, since that one might run on a copy.
 func NewFor(cluster uint64, config clientv3.Config) (*Client, error) {
+	return Options{Cluster: cluster}.New(config)
+}
+
+// Options say which nodes a client uses. The zero value is what New and DialOptions have.
+type Options struct {
+	// Cluster is the id that NewFor takes, or 0.
+	Cluster uint64
+	// Zone is the client's own. Nodes with that --zone are preferred while they keep up, which spares calls and events the crossing
+	// between zones. A client cannot know it by itself. Give it if there are clients in every zone.
+	Zone string
+	// Discover has the client use every node, at its --client-advertise, and so spread onto those that are added. It needs at least two
+	// endpoints. It is off because endpoints may be chosen on purpose. Turn it on if the client can reach the advertised addresses.
+	// journal/671-clients-spread-and-keep-to-their-zone.md has the reasons for both.
+	Discover bool
+}
+
+// New is the package's New, with these options.
+func (o Options) New(config clientv3.Config) (*Client, error) {
+	if o.Discover && len(config.Endpoints) < 2 {
+		return nil, errors.New("cairn: Discover needs at least two endpoints")
+	}
 	retrier := newRetrier()
 	retrier.Sender = senderOf(&config)
-	config.DialOptions = retrier.DialOptions(cluster, config.DialOptions...)
+	config.DialOptions = retrier.DialOptions(failover.Scope(o), config.DialOptions...)
 	etcd, err := clientv3.New(config)
 	if err != nil {
 		return nil, err
@@ -133,7 +155,10 @@ func nameIn(shown *tls.Certificate) string {
 func DialOptions() []grpc.DialOption { return DialOptionsFor(0) }
 
 // DialOptionsFor is to DialOptions as NewFor is to New.
-func DialOptionsFor(cluster uint64) []grpc.DialOption { return newRetrier().DialOptions(cluster) }
+func DialOptionsFor(cluster uint64) []grpc.DialOption { return Options{Cluster: cluster}.DialOptions() }
+
+// DialOptions is the package's DialOptions, with these options.
+func (o Options) DialOptions() []grpc.DialOption { return newRetrier().DialOptions(failover.Scope(o)) }
 
 func newRetrier() *failover.Retrier {
 	return &failover.Retrier{

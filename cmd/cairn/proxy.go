@@ -51,6 +51,10 @@ func proxyCommand() *cobra.Command {
 	// because the id exists only once the cluster does, and a restore changes it. Give it if there are fewer than three endpoints, or
 	// their addresses may be reused. The gain was not measured. See journal/175-one-cluster-for-life.md.
 	flags.StringVar(&cfg.ClusterID, "cluster-id", "", "serve only this cluster, named as by cairn status (default: the one that most endpoints lead to at the start)")
+	// This keeps calls and events from crossing between zones, which clouds charge for. It is off because a proxy cannot know its zone, and
+	// because all its streams must then move when one node dies. Give it if clients are in every zone. With three zones it spares two
+	// thirds of the clients' bytes the crossing. See journal/671-clients-spread-and-keep-to-their-zone.md.
+	flags.StringVar(&cfg.API.Zone, "zone", "", "this proxy's availability zone; nodes with the same --zone are preferred while they keep up")
 	flags.StringVar(&cfg.ClientListen, "client-listen", "127.0.0.1:23790", "address for etcd clients, or several with commas")
 	flags.StringSliceVar(&cfg.ClientAdvertise, "client-advertise", nil, "URLs that the member list gives for every node (default: the address that the caller reached)")
 	// This gains metrics and health checks for callers that have no certificate. It is off because the client port serves them too.

@@ -43,10 +43,9 @@ type settings struct{ observer Observer }
 
 type settingsKey struct{}
 
-// Open returns a Channel that starts from endpoints, and also finds the nodes that are not among
-// them. It serves the given cluster, or with 0 the one that most endpoints first lead to.
+// Open returns a Channel that starts from endpoints, and also finds the nodes that are not among them.
 // ended hears of the attempts of SendAhead, as from grpcclient.New.
-func (r *Retrier) Open(endpoints []string, cluster uint64, o Observer, creds credentials.TransportCredentials, ended func(tags []any)) (*Channel, error) {
+func (r *Retrier) Open(endpoints []string, scope Scope, o Observer, creds credentials.TransportCredentials, ended func(tags []any)) (*Channel, error) {
 	state, err := resolve(endpoints, o)
 	if err != nil {
 		return nil, err
@@ -54,7 +53,7 @@ func (r *Retrier) Open(endpoints []string, cluster uint64, o Observer, creds cre
 	c := &Channel{retrier: r, ended: ended}
 	c.state.Store(&channelState{replaced: make(chan struct{})})
 	c.pool = poolBuilder{}.Build(poolHost{channel: c}, balancer.BuildOptions{DialCreds: creds})
-	return c, c.pool.UpdateClientConnState(balancer.ClientConnState{ResolverState: state, BalancerConfig: &poolConfig{Cluster: cluster}})
+	return c, c.pool.UpdateClientConnState(balancer.ClientConnState{ResolverState: state, BalancerConfig: &poolConfig{Scope: scope}})
 }
 
 func resolve(endpoints []string, o Observer) (resolver.State, error) {

@@ -2,10 +2,12 @@ package failover
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,16 +52,19 @@ type Retrier struct {
 	// cluster is the one that the first call went to. It binds the further connections
 	// that etcd's client makes with the same options, for calls about one node.
 	cluster atomic.Uint64
+
+	makeTurns sync.Once
+	turns     chan struct{} // see awaitTurn
 }
 
 // DialOptions give a connection the pool, and r's interceptors. Among the caller's
 // own options, an interceptor sees each call once, and connection parameters win.
-// It serves the given cluster, or with 0 the one that most endpoints first lead to.
-func (r *Retrier) DialOptions(cluster uint64, own ...grpc.DialOption) []grpc.DialOption {
+func (r *Retrier) DialOptions(scope Scope, own ...grpc.DialOption) []grpc.DialOption {
+	config, _ := json.Marshal(scope) // no value of a Scope can fail
 	return slices.Concat([]grpc.DialOption{grpc.WithConnectParams(reconnect)}, own, []grpc.DialOption{
 		grpc.WithIdleTimeout(0),         // or gRPC would replace the pool, which knows the cluster
 		grpc.WithDisableServiceConfig(), // etcd's resolver asks for round robin
-		grpc.WithDefaultServiceConfig(fmt.Sprintf(`{"loadBalancingConfig": [{%q: {"cluster": "%d"}}]}`, balancerName, cluster)),
+		grpc.WithDefaultServiceConfig(fmt.Sprintf(`{"loadBalancingConfig": [{%q: %s}]}`, balancerName, config)),
 		// gRPC sends a call again by itself if its headers never left, whatever WithDisableRetry says. It may
 		// then replay only some requests, or report a failure as a clean end. So it may keep none to replay.
 		grpc.WithDefaultCallOptions(grpc.MaxRetryRPCBufferSize(0)),
@@ -84,6 +89,8 @@ type NodeState struct {
 	Connected, Usable, Ready bool
 	// Cluster, Recovered, Identity and Epoch are those of a usable node's view.
 	Cluster, Recovered, Identity, Epoch uint64
+	// Zone is that of a usable node.
+	Zone string
 	// Error says why the node is not usable, if that is known.
 	Error string
 }
@@ -113,12 +120,12 @@ func parseEndpoint(endpoint string) (resolver.Address, error) {
 	return resolver.Address{Addr: u.Host, ServerName: u.Host}, nil
 }
 
-// An Affinity keeps a group of calls on one node for as long as that is usable,
+// An Affinity keeps a group of calls on one node at a time,
 // so that they see what a client of a single node would. The calls of a connection
 // that name no Affinity share one.
 type Affinity struct {
-	node atomic.Pointer[node]
-	lead atomic.Pointer[lead]
+	placement atomic.Pointer[placement]
+	lead      atomic.Pointer[lead]
 }
 
 type affinityKey struct{}

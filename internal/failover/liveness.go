@@ -235,6 +235,7 @@ func (p *pool) startProbe(n *node, now time.Time) {
 	go func() {
 		l.probe()
 		p.update(func() {
+			n.noteProbe(l, time.Since(now))
 			if l.probing, l.suspectedAt = false, (time.Time{}); time.Since(now) < promptAnswer {
 				l.promptAt = now
 			} else if n.link == l && l.admitted && time.Since(now) > probeTimeout/2 {

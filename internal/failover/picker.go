@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,10 +29,11 @@ const (
 
 // An attempt is what one copy of a call and the picker tell each other.
 type attempt struct {
-	cluster   *atomic.Uint64               // the Retrier's
-	avoid     *node                        // failed the copy before
-	picked    atomic.Pointer[node]         // stays nil if the copy was never sent
-	floor     atomic.Pointer[floor]        // is set once picked is
+	cluster   *atomic.Uint64        // the Retrier's
+	avoid     *node                 // failed the copy before
+	picked    atomic.Pointer[node]  // stays nil if the copy was never sent
+	floor     atomic.Pointer[floor] // is set once picked is, as is pool
+	pool      atomic.Pointer[pool]
 	countedIn atomic.Pointer[atomic.Int32] // a traffic's waiting, while the copy has a request unanswered
 
 	cancel   context.CancelFunc // ends a stream's copy
@@ -48,6 +48,7 @@ type picker struct {
 	cluster       uint64 // its identity, which a Retrier remembers for longer than a pool may last
 	usable, ready []*node
 	subs          map[*node]balancer.SubConn // of the usable, and of those that are only shunned
+	homes         []home
 	leader        *node
 	failure       error // for every call, once no node has been usable for a while
 }
@@ -72,6 +73,7 @@ func (p *pool) publish(now time.Time) (next time.Time) {
 			k.ready = append(k.ready, n)
 		}
 	}
+	k.homes = p.findHomes(k.usable, now)
 	state := connectivity.Ready
 	switch settled := p.started.Add(startTimeout); {
 	case now.Before(settled) && slices.ContainsFunc(p.nodes, func(n *node) bool { return !n.tried && !n.discovered }):
@@ -88,9 +90,9 @@ func (p *pool) publish(now time.Time) (next time.Time) {
 	default:
 		state, k.failure = connectivity.TransientFailure, cmp.Or(p.refusal(), p.unreachable())
 	}
-	if old := p.picker; old == nil || !maps.Equal(old.subs, k.subs) || !slices.Equal(old.ready, k.ready) ||
-		!slices.Equal(old.usable, k.usable) || old.leader != k.leader || !errors.Is(old.failure, k.failure) {
-		p.picker = k
+	if old := p.picker.Load(); old == nil || !maps.Equal(old.subs, k.subs) || !slices.Equal(old.ready, k.ready) ||
+		!slices.Equal(old.usable, k.usable) || !slices.Equal(old.homes, k.homes) || old.leader != k.leader || !errors.Is(old.failure, k.failure) {
+		p.picker.Store(k)
 		p.cc.UpdateState(balancer.State{ConnectivityState: state, Picker: k})
 	}
 	return next
@@ -132,6 +134,7 @@ func (k *picker) Pick(info balancer.PickInfo) (balancer.PickResult, error) {
 		n = k.nodeFor(info.Ctx, a.avoid)
 	}
 	a.picked.Store(n)
+	a.pool.Store(k.pool)
 	a.floor.Store(k.affinityOf(info.Ctx).floor())
 	n.calls.Add(1)
 	a.asked()
@@ -158,36 +161,6 @@ func (k *picker) affinityOf(ctx context.Context) *Affinity {
 		return affinity
 	}
 	return &k.pool.affinity
-}
-
-// nodeFor returns the node of the call's Affinity, which it first moves if it must.
-func (k *picker) nodeFor(ctx context.Context, avoid *node) *node {
-	affinity := k.affinityOf(ctx)
-	for {
-		n := affinity.node.Load()
-		if n != avoid && slices.Contains(k.usable, n) {
-			return n
-		}
-		// New affinities are dealt out in turn. One that moves goes by chance: if it went by
-		// turns, clients that had once moved together would do so for ever, and all end up on one node.
-		turn := rand.Uint32()
-		if n == nil {
-			turn = k.pool.turn.Add(1)
-		}
-		if other := k.choose(turn, avoid); affinity.node.CompareAndSwap(n, other) {
-			return other
-		}
-	}
-}
-
-// choose returns the one of the best nodes whose turn it is.
-func (k *picker) choose(turn uint32, avoid *node) *node {
-	for _, nodes := range [][]*node{k.ready, k.usable} {
-		if others := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n == avoid }); len(others) > 0 {
-			return others[turn%uint32(len(others))]
-		}
-	}
-	return avoid
 }
 
 func requiresLeader(ctx context.Context) bool {

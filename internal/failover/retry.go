@@ -33,6 +33,9 @@ const (
 	// leaderlessNodesMax is how many attempts may meet a node without a leader before a
 	// caller that requires one is told. The first may only be cut off, or just back.
 	leaderlessNodesMax = 2
+	// turnsMax of a client's writes may be sent again at a time, once an overloaded cluster has refused them. If all
+	// were, a client that goes on making new ones would soon leave the nodes time for nothing but refusals.
+	turnsMax = 32
 )
 
 var errDiverted = status.Error(codes.Unavailable, "cairn: the node's answers arrive too slowly")
@@ -70,6 +73,24 @@ func (l *retryLoop) sent() bool { return l.last.picked.Load() != nil }
 
 // stay keeps the next attempt on the same node, which was not at fault.
 func (l *retryLoop) stay() { l.last = nil }
+
+// noteStrain tells the pool that the last attempt's node may have more than it can bear.
+func (l *retryLoop) noteStrain() {
+	if n := l.last.picked.Load(); n != nil {
+		setFlag(&n.traffic.strained)
+	}
+}
+
+// awaitTurn waits until a write that was refused for overload may be sent again, or ctx ends. Call end once that write is over.
+func (r *Retrier) awaitTurn(ctx context.Context) (end func()) {
+	r.makeTurns.Do(func() { r.turns = make(chan struct{}, turnsMax) })
+	select {
+	case r.turns <- struct{}{}:
+		return func() { <-r.turns }
+	case <-ctx.Done():
+		return func() {}
+	}
+}
 
 // progressed starts a new count of failures.
 func (l *retryLoop) progressed() {
@@ -126,6 +147,9 @@ func (l *retryLoop) lasts() bool {
 func (l *retryLoop) again(ctx context.Context, failure error) error {
 	if l.last.diverted.Load() && status.Code(failure) == codes.Canceled {
 		failure = errDiverted
+	}
+	if foundNoRoom(failure) {
+		l.noteStrain()
 	}
 	if l.worked(failure) {
 		l.progressed()

@@ -72,7 +72,7 @@ func newCluster(t *testing.T, o etcdapi.Options, cluster uint64) *rig {
 func (r *rig) dial(endpoints ...string) {
 	retrier := &Retrier{Patience: time.Minute, Unknown: func(_ string, cause error) error { return fmt.Errorf("unknown: %w", cause) }}
 	if strings.HasPrefix(r.Name(), "TestAChannel") {
-		channel, err := retrier.Open(endpoints, r.named, r, insecure.NewCredentials(), nil)
+		channel, err := retrier.Open(endpoints, Scope{Cluster: r.named}, r, insecure.NewCredentials(), nil)
 		r.must(err)
 		r.conn = channel
 		r.Cleanup(channel.Close)
@@ -93,7 +93,7 @@ func (r *Retrier) dial(endpoints []string, cluster uint64, o Observer, options .
 	}
 	source := manual.NewBuilderWithScheme(balancerName)
 	source.InitialState(state)
-	conn, err := grpc.NewClient(balancerName+":///cluster", append(r.DialOptions(cluster, options...), grpc.WithResolvers(source))...)
+	conn, err := grpc.NewClient(balancerName+":///cluster", append(r.DialOptions(Scope{Cluster: cluster}, options...), grpc.WithResolvers(source))...)
 	if err == nil {
 		conn.Connect()
 	}

@@ -42,7 +42,7 @@ func (s shortcut) Take(encoded []byte) bool {
 		}
 		w.delivered(last)
 	case *keepAlivePosition:
-		if !s.outlet.TryPass(encoded) {
+		if s.isLeftBehind() || !s.outlet.TryPass(encoded) {
 			return false
 		}
 		p.answered()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -150,6 +151,9 @@ func (r *Retrier) interceptStream(ctx context.Context, desc *grpc.StreamDesc, co
 		}
 		return streamer(ctx, desc, conn, method, options...)
 	}
+	s.openOther = func(ctx context.Context, desc *grpc.StreamDesc, method string) (grpc.ClientStream, error) {
+		return streamer(ctx, desc, conn, method)
+	}
 	var err error
 	if s.current, err = s.open(); err != nil {
 		s.end()
@@ -167,10 +171,13 @@ type stream struct {
 	signIn func() bool // reports whether the next leg will have a good token
 	outlet Outlet      // may be nil
 
-	// These three belong to the receiver.
-	moved bool
-	loop  retryLoop
-	err   error // that ended the stream
+	openOther func(context.Context, *grpc.StreamDesc, string) (grpc.ClientStream, error) // makes a call that is not sent again
+
+	// These belong to the receiver.
+	moved   bool
+	follows bool // it is to follow its Affinity before it receives more
+	loop    retryLoop
+	err     error // that ended the stream
 
 	shrunk chan struct{} // wakes a caller that waits for the backlog to shrink
 
@@ -178,6 +185,7 @@ type stream struct {
 	position   position
 	current    *streamAttempt // only the receiver changes it
 	closedSend bool
+	followedAt time.Time
 }
 
 // A streamAttempt is the part of a stream that one node serves.
@@ -314,6 +322,10 @@ func (s *stream) receive(m any) error {
 		if s.releaseHeld(m) {
 			return nil
 		}
+		if s.follows {
+			s.follows = false
+			s.followAffinity()
+		}
 		if err := s.current.RecvMsg(m); err != nil {
 			s.err = s.move(err)
 			continue
@@ -334,6 +346,7 @@ func (s *stream) receive(m any) error {
 		s.noteShrinking()
 		h, isHolder := s.position.(holder)
 		held := isHolder && h.holds()
+		s.follows = !held && s.movesCheaply(m) && s.isLeftBehind()
 		s.mu.Unlock()
 		if deliver {
 			s.loop.progressed()
@@ -349,6 +362,15 @@ func (s *stream) receive(m any) error {
 	}
 	s.end()
 	return s.err
+}
+
+// movesCheaply reports whether s would have nothing to replay if it moved after that response. It needs the lock.
+func (s *stream) movesCheaply(response any) bool {
+	if r, ok := response.(*pb.WatchResponse); ok {
+		return r.WatchId == extension.CheckpointID && !s.position.waiting()
+	}
+	_, renews := s.position.(*keepAlivePosition)
+	return renews
 }
 
 func (s *stream) releaseHeld(m any) bool {

@@ -13,6 +13,8 @@ type traffic struct {
 	// answered says that a request has been answered, and pushed that a message has come which
 	// answers none, such as a watch's event. The pool clears both when it starts to wait.
 	answered, pushed atomic.Bool
+	// strained says that the node seems to have more than it can bear. The pool clears it when it looks.
+	strained atomic.Bool
 	// renewers is the set of attempts that are streams of renewals.
 	renewers sync.Map
 }

@@ -210,7 +210,7 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 	if err := w.adoptID(ctx); err != nil {
 		return err
 	}
-	for {
+	for hasTurn := false; ; {
 		if a := aheadOf(ctx); a != nil {
 			w.id = a.id
 		} else if !w.inDoubt && !w.given {
@@ -228,12 +228,20 @@ func (w *write) run(ctx context.Context, send func(context.Context) error) (err 
 		cancel()
 		if status.Code(err) == codes.DeadlineExceeded || time.Since(began) >= w.timeout { // the node may be first to say so
 			w.timeout *= 2
+			w.loop.noteStrain()
 		}
 		if err == nil || !w.noteFailure(ctx, err) {
 			return err
 		}
 		if err := w.loop.backOff(ctx, err); err != nil {
 			return err
+		}
+		if r.RetryOverload && !hasTurn && !w.inDoubt && errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+			hasTurn = true
+			defer r.awaitTurn(ctx)()
+			if ctx.Err() != nil {
+				return status.FromContextError(ctx.Err()).Err()
+			}
 		}
 	}
 }
@@ -267,7 +275,9 @@ func (w *write) noteFailure(ctx context.Context, err error) bool {
 		deadline, ok := ctx.Deadline()
 		return !ok || time.Until(deadline) > 2*pauseMax
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
+		w.loop.noteStrain()
 		w.loop.stay()
+		w.loop.pause = pauseMax // the refusal came at once, and so would the next
 		return w.inDoubt || r.RetryOverload || w.outlastsFlood(ctx)
 	}
 	return transient(err) || status.Code(err) == codes.DeadlineExceeded

@@ -48,6 +48,8 @@ type View struct {
 	Recovered uint64 `json:"recovered,string,omitempty"`
 	// Identity is random. A copy of the cluster's bucket has the same Cluster, but is given another Identity before a node serves there.
 	Identity uint64 `json:"home,string,omitempty"`
+	// Zone is the --zone of the node or the proxy, or empty.
+	Zone string `json:"zone,omitempty"`
 	// ReadOnly says that the node only follows the bucket, so that none of its reads is linearizable.
 	ReadOnly bool `json:"readOnly,omitempty"`
 	// Ready says that the node has a leader and fresh data, and is not stopping.

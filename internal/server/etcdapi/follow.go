@@ -53,7 +53,7 @@ func (s *Frontend) follow(stream grpc.ServerStream, view func() (*extension.View
 	defer s.followers.Delete(call)
 	for slowMessages, receiving := call.SlowMessages(), false; ; {
 		current, changed := view()
-		current.Receiving, receiving = receiving, false
+		current.Zone, current.Receiving, receiving = s.options.Zone, receiving, false
 		if err := stream.SendMsg(current.Encode()); err != nil {
 			return err
 		}

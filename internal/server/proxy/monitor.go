@@ -110,7 +110,7 @@ func (m *monitor) Nodes(nodes []failover.NodeState) {
 		}
 		switch old, _ := find(before, n.Address); {
 		case n.Usable && !old.Usable:
-			m.logger.Info("connected to a node", "address", n.Address, "cluster", fmt.Sprintf("%x", n.Cluster))
+			m.logger.Info("connected to a node", "address", n.Address, "cluster", fmt.Sprintf("%x", n.Cluster), "zone", n.Zone)
 		case n.Error != "" && (old.Error == "" || n.Connected && n.Error != old.Error):
 			m.logger.Warn("cannot use a node", "address", n.Address, "error", n.Error)
 			go m.diagnose(n.Address)

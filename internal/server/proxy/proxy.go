@@ -89,7 +89,7 @@ func Listen(config Config, logger *slog.Logger) (_ *Proxy, err error) {
 
 	retrier := &failover.Retrier{Patience: patience, Unknown: func(_ string, cause error) error { return inDoubt{cause} }, OnRetry: p.monitor.observeRetry}
 	retrier.ConfirmCaller, retrier.ModestWrites, retrier.Relays = p.frontend.ConfirmCaller, modestWrites, true
-	p.cluster, err = retrier.Open(config.Endpoints, cluster, p.monitor, nodeCredentials, resume)
+	p.cluster, err = retrier.Open(config.Endpoints, failover.Scope{Cluster: cluster, Zone: config.API.Zone}, p.monitor, nodeCredentials, resume)
 	if err != nil {
 		return nil, fmt.Errorf("--endpoints: %w", err)
 	}

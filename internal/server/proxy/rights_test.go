@@ -2,8 +2,11 @@ package proxy_test
 
 import (
 	"context"
+	"net"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -185,4 +188,30 @@ func TestAWatchDoesNotPassToANewUserOfTheSameName(t *testing.T) {
 			t.Errorf("the deleted user's watch got %v, %v", r, err)
 		}
 	})
+}
+
+// The watch could not be resumed there.
+func TestAWatchWhoseTokenHasEndedDoesNotMoveToAPreferredNode(t *testing.T) {
+	t.Parallel()
+	node := populated(t)
+	_, far := node.Serve(t, node, etcdapi.Options{})
+	late, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	address := start(t, proxy.Config{
+		Endpoints: []string{far, late.Addr().String()}, ClusterID: strconv.FormatUint(node.Cluster().ID, 16), API: etcdapi.Options{Zone: "near"},
+	})
+	stale := watchTwo(t, node, address)
+	administer(t, node, newPassword)
+	var denied atomic.Bool
+	near := etcdapi.New(node, node.History, node.Hub, etcdapi.Options{Zone: "near", ObserveDenial: func(auth.Denial) { denied.Store(true) }})
+	go near.Serve(late)
+	t.Cleanup(func() { near.Stop(t.Context()) })
+	// It asks that node for its status before it moves.
+	for asked := 0; asked < 2; time.Sleep(10 * time.Millisecond) {
+		_, err := node.Submit(t.Context(), store.Proposal{Command: store.Command{Kind: store.KindCompact, Revision: stale.put("other")}, Caller: auth.Node})
+		must(t, err)
+		if stale.requireRunning("key"); denied.Load() {
+			asked++
+		}
+	}
 }

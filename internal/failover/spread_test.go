@@ -1,0 +1,111 @@
+package failover
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/internal/format/extension"
+)
+
+// A crowd is many affinities of one pool, on a clock of its own.
+type crowd struct {
+	*testing.T
+	pool       *pool
+	now        time.Time
+	placements [3000]*placement
+	moves      int
+}
+
+func newCrowd(t *testing.T, zone string, zones ...string) *crowd {
+	c := &crowd{T: t, pool: &pool{scope: Scope{Zone: zone}}, now: time.Now()}
+	for _, zone := range zones {
+		c.add(zone)
+	}
+	c.run(time.Second)
+	return c
+}
+
+func readyLink(zone string) *link {
+	return &link{admitted: true, view: &extension.View{Ready: true, Zone: zone}}
+}
+
+func (c *crowd) add(zone string) { c.pool.nodes = append(c.pool.nodes, &node{link: readyLink(zone)}) }
+
+// run has each affinity make a call every second.
+func (c *crowd) run(d time.Duration) {
+	for end := c.now.Add(d); c.now.Before(end); c.now = c.now.Add(time.Second) {
+		k := &picker{pool: c.pool, usable: slices.DeleteFunc(slices.Clone(c.pool.nodes), func(n *node) bool { return !n.usable() })}
+		k.ready = slices.DeleteFunc(slices.Clone(k.usable), func(n *node) bool { return !n.ready() })
+		k.homes = c.pool.findHomes(k.usable, c.now)
+		for i, old := range c.placements {
+			if c.placements[i] = k.place(old, nil, func() time.Time { return c.now }); old != nil && old.node != c.placements[i].node {
+				c.moves++
+			}
+		}
+	}
+}
+
+// expect checks the moves since it was last called, and the numbers on each node. It allows seven standard deviations.
+func (c *crowd) expect(when string, moves int, on ...int) {
+	c.Helper()
+	got := make([]int, len(on))
+	for _, p := range c.placements {
+		got[slices.Index(c.pool.nodes, p.node)]++
+	}
+	near := func(got, want int) bool { return got == want || want > 0 && max(got-want, want-got) < 200 }
+	if !near(c.moves, moves) || !slices.EqualFunc(got, on, near) {
+		c.Errorf("%s, %d moves have left %v, and not %d moves %v", when, c.moves, got, moves, on)
+	}
+	c.moves = 0
+}
+
+func TestOnlyTheShareOfANodeThatIsAddedOrComesBackMoves(t *testing.T) {
+	c := newCrowd(t, "", "", "", "")
+	c.add("")
+	c.add("")
+	c.run(settledAfter)
+	c.expect("before the new nodes have settled", 0, 1000, 1000, 1000, 0, 0)
+	c.run(3 * settledAfter)
+	c.expect("with two more nodes", 1200, 600, 600, 600, 600, 600)
+	c.pool.nodes[0].link = nil
+	c.run(4 * settledAfter)
+	c.expect("after a death", 600, 0, 750, 750, 750, 750)
+	c.pool.nodes[0].link = readyLink("")
+	c.run(4 * settledAfter)
+	c.expect("with that node back", 600, 600, 600, 600, 600, 600)
+	for _, ready := range []bool{false, true} {
+		for _, n := range c.pool.nodes {
+			n.link.view.Ready = ready
+			c.run(time.Second)
+		}
+	}
+	c.run(4 * settledAfter)
+	c.expect("after a takeover", 0, 600, 600, 600, 600, 600)
+}
+
+func TestAZoneIsPreferredWhileItHasANodeThatKeepsUp(t *testing.T) {
+	c := newCrowd(t, "A", "a", "b", "c")
+	own := c.pool.nodes[0]
+	c.expect("at the start", 0, 3000, 0, 0)
+	own.link = nil
+	c.run(time.Second)
+	c.expect("as soon as its node is dead", 3000, 0, 1500, 1500)
+	own.link = readyLink("a")
+	c.run(4 * settledAfter)
+	c.expect("with that back", 3000, 3000, 0, 0)
+
+	for _, took := range []time.Duration{slowProbe, slowProbe, 0, slowProbe, slowProbe} {
+		own.noteProbe(own.link, took)
+	}
+	c.run(4 * settledAfter)
+	c.expect("after a few slow probes", 0, 3000, 0, 0)
+	own.noteProbe(own.link, slowProbe)
+	c.run(4 * settledAfter)
+	c.expect("once the node is strained", 2000, 1000, 1000, 1000)
+	c.now = c.now.Add(2 * spillFor)
+	c.run(time.Second)
+	c.expect("long after that", 2000, 3000, 0, 0)
+
+	newCrowd(t, "elsewhere", "a", "b", "").expect("in a zone without nodes", 0, 1000, 1000, 1000)
+}
