@@ -37,7 +37,7 @@ const (
 	// zstdBytesMin is the least that is worth a block.
 	zstdBytesMin = 160
 	// zstdWindowBytes is how far back the stream refers.
-	zstdWindowBytes = 256 << 10
+	zstdWindowBytes = 64 << 10
 	// A stream spends at most one part in leanShare of its time on lean batches, and may get leanBurst ahead
 	// of that. The others go as usual, so a stream that needs the speed has it.
 	leanShare = 2

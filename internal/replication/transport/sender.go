@@ -14,8 +14,8 @@ const (
 	// inlineBytesMax bounds the time that Send spends encrypting. It is well
 	// below socketBytes, so that an inline write never waits for the network.
 	inlineBytesMax = 64 << 10
-	// inlineLeanBytesMax takes about as long, with its compressing.
-	inlineLeanBytesMax = 16 << 10
+	// inlineLeanBytesMax keeps zstd out of the caller's time, and has the peers' batches compressed side by side.
+	inlineLeanBytesMax = 2 << 10
 	// inlineShare keeps a busy caller from spending more than about one part in
 	// this many of its time on one peer's system calls.
 	inlineShare = 5
