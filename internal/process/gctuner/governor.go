@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -32,7 +33,8 @@ var reserveOnce = sync.OnceValue(reserveHugePages)
 // Run governs the whole process until ctx ends, and has the collector keep it
 // within memoryBytes. mappedBytes tells the size of buffers outside the heap.
 func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
-	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}}
 	metrics.Read(heap)
 	allocation := allocationMeter{total: heap[1].Value.Uint64()}
 	percent := 0 // unknown: an earlier Run may have set it
@@ -50,6 +52,8 @@ func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
 	var growth sync.WaitGroup
 	defer growth.Wait()
 	large := false
+	var quiet atomic.Bool
+	var release releaser
 	ticks := time.NewTicker(interval)
 	defer ticks.Stop()
 	for at, used := time.Now(), cpuTime(); ; {
@@ -64,7 +68,11 @@ func Run(ctx context.Context, memoryBytes int64, mappedBytes func() int64) {
 		if !large && liveBytes > largeHeapBytes && memoryBytes >= largeMemoryBytes {
 			large = true
 			reserved := reserveOnce()
-			growth.Go(func() { reserved.prefault(ctx) })
+			growth.Go(func() { reserved.prefault(ctx, quiet.Load) })
+		}
+		quiet.Store(allocation.recentBytes < quietBytes)
+		if !fixedGC && release.due(quiet.Load(), liveBytes, int64(heap[2].Value.Uint64()+heap[3].Value.Uint64())) {
+			growth.Go(debug.FreeOSMemory)
 		}
 		// Each setting stops the world, so small changes are not worth making.
 		if next := runtimeLimit(memoryBytes, mappedBytes()); !fixedLimit && max(next-limit, limit-next) > memoryBytes/50 {
@@ -96,16 +104,17 @@ func cpuTime() time.Duration {
 }
 
 const (
-	garbageBytesMin   = 1280 << 20
+	// busyGarbageBytes is the room that a small heap may have if it is filled in three times meteredIntervals.
+	busyGarbageBytes  = 1280 << 20
+	garbageBytesMin   = 64 << 20
 	garbagePercentMin = 10
 	garbagePercentMax = 400
 )
 
-// collectionIntervals is the time that a busy node would like between collections. Marking a million
-// keys and their recent history takes about a second of CPU, and slows the writes that meet it.
-const collectionIntervals = int64(10 * time.Second / interval)
+// meteredIntervals is the time over which a node counts as busy or quiet.
+const meteredIntervals = int64(10 * time.Second / interval)
 
-// An allocationMeter knows about how much was allocated in the last collectionIntervals.
+// An allocationMeter knows about how much was allocated in the last meteredIntervals.
 type allocationMeter struct {
 	total       uint64
 	recentBytes int64
@@ -113,15 +122,14 @@ type allocationMeter struct {
 
 // add takes the total that has been allocated, after each interval.
 func (m *allocationMeter) add(total uint64) {
-	m.recentBytes += int64(total-m.total) - m.recentBytes/collectionIntervals
+	m.recentBytes += int64(total-m.total) - m.recentBytes/meteredIntervals
 	m.total = total
 }
 
-// garbagePercent gives garbage as much room as the live heap, as Go would, but more to
-// a small heap, which is then collected less often. It takes at most a quarter of the memory.
-// Up to an eighth, it also has room for what was allocated lately: see journal/522-the-collector-at-a-high-rate.md.
+// garbagePercent gives garbage as much room as the live heap, as Go would. A small heap gets more while the node is busy,
+// and is then collected less often. It takes at most a quarter of the memory. See journal/692-memory-follows-the-data.md.
 func garbagePercent(memoryBytes, liveBytes, allocatedBytes int64) int {
-	garbage := min(max(liveBytes, garbageBytesMin, min(allocatedBytes, memoryBytes/8)), memoryBytes/4)
+	garbage := min(max(liveBytes, garbageBytesMin, min(3*allocatedBytes, busyGarbageBytes)), memoryBytes/4)
 	return int(min(max(100*garbage/(liveBytes+1), garbagePercentMin), garbagePercentMax))
 }
 

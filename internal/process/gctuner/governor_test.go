@@ -43,8 +43,8 @@ func TestManyKeysAreNotMarkedMoreOftenThanMemoryRequires(t *testing.T) {
 	}
 }
 
-func TestABusyNodeCollectsLessOftenOnlyWhileItIsBusyAndHasTheMemory(t *testing.T) {
-	const live = 2<<30 - 1
+func TestRoomForGarbageFollowsTheLoadAndNotTheMachine(t *testing.T) {
+	const live = busyGarbageBytes/3 - 1
 	var meter allocationMeter
 	for _, phase := range []struct {
 		bytesPerSecond uint64
@@ -52,12 +52,11 @@ func TestABusyNodeCollectsLessOftenOnlyWhileItIsBusyAndHasTheMemory(t *testing.T
 		memory         int64
 		least, most    int
 	}{
-		{50 << 20, 60, 128 << 30, 99, 100},
-		{600 << 20, 60, 128 << 30, 280, 300},
-		{600 << 20, 1, 32 << 30, 199, 200},
-		{600 << 20, 1, 12 << 30, 99, 100},
-		{4 << 30, 60, 1 << 40, garbagePercentMax, garbagePercentMax},
-		{0, 60, 128 << 30, 99, 100},
+		{5 << 20, 60, 128 << 30, 99, 100},
+		{600 << 20, 1, 128 << 30, 299, 300},
+		{4 << 30, 60, 1 << 40, 299, 300},
+		{4 << 30, 1, 2 << 30, 119, 120},
+		{0, 90, 128 << 30, 99, 100},
 	} {
 		for range phase.seconds * 10 {
 			meter.add(meter.total + phase.bytesPerSecond/10)
@@ -65,5 +64,21 @@ func TestABusyNodeCollectsLessOftenOnlyWhileItIsBusyAndHasTheMemory(t *testing.T
 		if got := garbagePercent(phase.memory, live, meter.recentBytes); got < phase.least || got > phase.most {
 			t.Errorf("%+v: %d%%", phase, got)
 		}
+	}
+}
+
+func TestOnlyAQuietNodeWithMuchToGiveBackCollectsForThat(t *testing.T) {
+	const live = 1 << 30
+	var r releaser
+	if r.due(false, live, 3*live) || r.due(true, live, live+live/5) || !r.due(true, live, 2*live) {
+		t.Error("it collects while it is busy or for little, or not at all")
+	}
+	for range releaseIntervals - 1 {
+		if r.due(true, live, 2*live) {
+			t.Fatal("it collects again too soon")
+		}
+	}
+	if !r.due(true, live, 2*live) {
+		t.Error("it never collects again")
 	}
 }

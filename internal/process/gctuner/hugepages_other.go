@@ -10,4 +10,4 @@ type reserve struct{}
 // shadow memory for all that is reserved.
 func reserveHugePages() reserve { return reserve{} }
 
-func (reserve) prefault(context.Context) {}
+func (reserve) prefault(context.Context, func() bool) {}

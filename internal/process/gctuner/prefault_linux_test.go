@@ -3,14 +3,13 @@
 package gctuner
 
 import (
-	"context"
 	"testing"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-func TestOnlyMemoryJustAheadOfTheHeapIsMadeReadyAndNoByteChanges(t *testing.T) {
+func TestOnlyMemoryJustAheadOfAGrowingHeapIsMadeReadyAndNoByteChanges(t *testing.T) {
 	memory, err := unix.Mmap(-1, 0, 2*aheadBytesMax, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err != nil || unix.Madvise(memory[:1], unix.MADV_POPULATE_WRITE) != nil {
 		t.Skip("this system cannot supply memory ahead of its use", err)
@@ -19,10 +18,13 @@ func TestOnlyMemoryJustAheadOfTheHeapIsMadeReadyAndNoByteChanges(t *testing.T) {
 	const top, used = 32 << 20, 48 << 20
 	memory[used] = 7
 	start := uintptr(unsafe.Pointer(&memory[0]))
-	backed, _ := heapBytes()
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	reserve{heap: start + top - backed, start: start, end: start + uintptr(len(memory))}.prefault(ctx)
+	end := start + uintptr(len(memory))
+	p := prefaulter{reserve{start: start, end: end}, end, end}
+	for shrinking := end; shrinking > start+top; shrinking -= aheadBytesMin / 2 {
+		p.follow(shrinking, true)
+	}
+	p.follow(start+top-growthBytesMin, true)
+	p.follow(start+top, true)
 
 	for at, want := range map[uintptr]byte{top / 2: 0, top + aheadBytesMin*3/4: 1, top + 2*aheadBytesMin: 0} {
 		var resident byte
