@@ -20,6 +20,8 @@ type keyTable struct {
 	hints    *hints // nil in a table that has never been written to
 	slots    int    // how many are in use or free
 	free     *freeSlots
+	// Since it last shrank, it has had at most peak keys. Its pages then had pagedSlots.
+	peak, pagedSlots int
 }
 
 // freeSlots is an immutable stack of the slots that deletions have left.
@@ -37,7 +39,7 @@ func lastKeyEdits(edits []keyEdit) []keyEdit {
 
 // newKeyTable returns the table of kvs, which are sorted and distinct, and take residentBytes.
 func newKeyTable(kvs []*entry.KeyValue, residentBytes int64) keyTable {
-	t, slots := keyTable{hints: new(hints), slots: len(kvs)}, make([]slot, len(kvs))
+	t, slots := keyTable{hints: new(hints), slots: len(kvs), peak: len(kvs)}, make([]slot, len(kvs))
 	w := t.versions.write(len(kvs), len(kvs), residentBytes)
 	for i, kv := range kvs {
 		slots[i] = slot(i)
@@ -121,7 +123,6 @@ func (t *keyTable) edit(edits []keyEdit, residentBytes int64, changed func(old, 
 		t.hints = new(hints)
 	}
 	w := t.versions.write(len(edits), t.slots+len(edits), residentBytes)
-	defer w.done()
 	keys := keyFinder{keyTable: t, many: len(edits) > walkEditsMin}
 	reordered := make([]edit[slot], 0, 1)
 	var unused, freed []slot
@@ -154,6 +155,8 @@ func (t *keyTable) edit(edits []keyEdit, residentBytes int64, changed func(old, 
 	}
 	t.release(unused)
 	t.release(freed)
+	w.done()
+	t.shrink(residentBytes)
 }
 
 // takeSlot returns a slot for a new key. It takes free ones in batches, of which unused is the rest.
