@@ -64,7 +64,14 @@ func (p *parcels) keep(r *parcel.Parcel) {
 		p.byFirst = map[*byte]*parcel.Parcel{}
 	}
 	p.byFirst[&r.Frames[0][0]], p.runs, p.bytes = r, append(p.runs, r), p.bytes+r.Bytes+parcelCostBytes
-	for p.bytes > p.bytesMax {
+	p.trim(p.bytesMax)
+}
+
+// decay drops the older half. Called now and then, it empties a node whose load has ended.
+func (p *parcels) decay() { p.trim(p.bytes / 2) }
+
+func (p *parcels) trim(bytesMax int) {
+	for p.bytes > bytesMax {
 		delete(p.byFirst, &p.runs[0].Frames[0][0])
 		p.bytes -= p.runs[0].Bytes + parcelCostBytes
 		p.runs[0], p.runs = nil, p.runs[1:]

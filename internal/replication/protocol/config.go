@@ -54,6 +54,9 @@ type Config struct {
 	// RecentBytes bounds the log in memory, counted in the same way, unless the
 	// backlog is larger. A follower that is further behind catches up from the bucket.
 	RecentBytes int64
+	// OldBytes, unless it is 0, takes the place of RecentBytes for entries that are older than RecentTime.
+	OldBytes   int64
+	RecentTime time.Duration
 	// WindowBytes bounds the entries on their way to one follower, but for the first and the last.
 	WindowBytes int64
 	// DirectBytes bounds the entries that a leader sends its learners in a second,
@@ -81,6 +84,7 @@ func DefaultConfig() Config {
 		BacklogBytes:    1536 << 20,
 		DrainBytes:      32 << 20,
 		RecentBytes:     512 << 20,
+		RecentTime:      2 * time.Minute,
 		WindowBytes:     16 << 20,
 		DirectBytes:     256 << 20,
 		StepKeys:        2048,

@@ -97,9 +97,11 @@ func (l *log) records(after, through entry.Index) []entry.Record {
 }
 
 // bytesSince returns the weight of the entries in memory that came after a time.
-func (l *log) bytesSince(at MonoTime) int64 {
-	older := sort.Search(l.items.Len(), func(i int) bool { return l.items.At(i).at > at })
-	return l.bytesAfter(l.base.Index + entry.Index(older))
+func (l *log) bytesSince(at MonoTime) int64 { return l.bytesAfter(l.lastBy(at)) }
+
+// lastBy returns the last entry that had come by a time, or the base.
+func (l *log) lastBy(at MonoTime) entry.Index {
+	return l.base.Index + entry.Index(sort.Search(l.items.Len(), func(i int) bool { return l.items.At(i).at > at }))
 }
 
 func (l *log) append(r entry.Record, now MonoTime) {

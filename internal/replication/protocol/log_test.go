@@ -50,3 +50,17 @@ func BenchmarkLog(b *testing.B) {
 	}
 	b.ReportMetric(float64(longest.Microseconds()), "longest-µs")
 }
+
+func TestOldEntriesLeaveMemoryOnceTheBucketHasThem(t *testing.T) {
+	m := &Machine{Config: DefaultConfig(), settled: 100}
+	for i := range 100 {
+		m.log.append(entry.Record{Entry: entry.Next(m.log.last(), 1, entry.Stamp{}, entry.Body{})}, MonoTime(i+1))
+	}
+	m.OldBytes = m.log.sizeAfter(90)
+	for _, step := range []struct{ oldThrough, flushed, base entry.Index }{{0, 30, 0}, {20, 30, 20}, {50, 30, 30}, {100, 100, 90}} {
+		m.now, m.head.Tip = m.RecentTime+MonoTime(step.oldThrough), m.log.position(step.flushed)
+		if m.trimLog(); m.log.base.Index != step.base {
+			t.Fatalf("%+v: the log starts after %d", step, m.log.base.Index)
+		}
+	}
+}

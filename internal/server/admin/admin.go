@@ -89,6 +89,8 @@ type Sources struct {
 	Records func(ctx context.Context) ([]head.Node, error)
 	// Calls, unless it is nil, counts the clients' calls.
 	Calls func() []grpcserver.Counts
+	// History, unless it is nil, says what that holds in memory.
+	History func() history.Memory
 	// EarlierTakeovers are those from before the incarnation started.
 	EarlierTakeovers uint64
 	// CatchingUp, unless it is nil, says that the node may have a state but answers no client yet.
@@ -128,7 +130,7 @@ type Server struct {
 func Start(l net.Listener, config Config) *Server {
 	registry := prometheus.NewRegistry()
 	s := &Server{Metrics: newMetrics(registry), config: config, addr: l.Addr()}
-	registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(gauges{s}, collectors.NewGoCollector(collectors.WithGoCollectorRuntimeMetrics(liveHeap)), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.ClientMetrics = promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: clientScrapesMax})
 
 	mux := http.NewServeMux()

@@ -34,6 +34,7 @@ func (g gauges) Collect(metrics chan<- prometheus.Metric) {
 	}
 	out.store(v)
 	out.values(v)
+	out.memory(v)
 	out.bucket(v)
 	out.limits(v)
 	if v.calls != nil {

@@ -27,6 +27,7 @@ type nodeState struct {
 	usage   []quota.Usage
 
 	calls            func() []grpcserver.Counts
+	history          func() history.Memory
 	earlierTakeovers uint64
 
 	awaited      string
@@ -46,7 +47,7 @@ func (s *Server) currentState() *nodeState {
 		v.started, v.Status, v.state = true, sources.Status(), sources.State()
 		v.values, v.stuck = sources.Values(), holds(sources.Stuck)
 		v.Limits, v.watches, v.usage = sources.Limits(), sources.Watches(), sources.Usage()
-		v.calls, v.earlierTakeovers = sources.Calls, sources.EarlierTakeovers
+		v.calls, v.history, v.earlierTakeovers = sources.Calls, sources.History, sources.EarlierTakeovers
 		if sources.BucketLacks != nil {
 			v.bucketLacks = sources.BucketLacks()
 		}

@@ -95,6 +95,7 @@ type Archive struct {
 	tables *lru[string, *table] // by object name
 
 	packers   freeList[packer] // of chunks
+	buffered  atomic.Int64     // see NoteBuffer
 	fetching  budget           // for the downloads of history, by all callers together
 	decoding  budget           // for large blocks
 	downloads downloads
@@ -287,6 +288,7 @@ func (a *Archive) PutChunk(ctx context.Context, cluster uint64, epoch entry.Epoc
 
 // putPacked uploads the chunk that p holds.
 func (a *Archive) putPacked(ctx context.Context, p *packer, footer *table) (head.Chunk, error) {
+	defer a.NoteBuffer(p.bytes())()
 	c := footer.chunks[0].Chunk
 	if err := a.put(ctx, p.name, p.object); err != nil {
 		return head.Chunk{}, err

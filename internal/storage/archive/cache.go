@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cairn-kv/cairn/internal/base/wait"
+	"github.com/cairn-kv/cairn/internal/format/entry"
+	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
 const (
@@ -25,10 +27,15 @@ const (
 // get. A nil diskCache holds nothing.
 type diskCache struct {
 	dir    string
-	files  *lru[extent, string]  // to paths
+	files  *lru[extent, cachedFile]
 	free   func() (int64, error) // or nil
 	serial atomic.Uint64
 	disk   wait.Disk
+}
+
+type cachedFile struct {
+	path string
+	last entry.Index // of its object
 }
 
 // newDiskCache removes what an earlier process left, which may be another bucket's.
@@ -45,7 +52,7 @@ func newDiskCache(dir string, bytesMax int64, free func() (int64, error), timeou
 	if bytesMax <= 0 {
 		return nil
 	}
-	return &diskCache{dir: dir, files: newLRU[extent, string](bytesMax), free: free, disk: wait.Disk{Timeout: timeout}}
+	return &diskCache{dir: dir, files: newLRU[extent, cachedFile](bytesMax), free: free, disk: wait.Disk{Timeout: timeout}}
 }
 
 // read returns want, which lies within the extent that was cached, or nil.
@@ -53,12 +60,12 @@ func (c *diskCache) read(cached, want extent) []byte {
 	if c == nil {
 		return nil
 	}
-	path, ok := c.files.get(cached)
+	file, ok := c.files.get(cached)
 	if !ok {
 		return nil
 	}
 	var data []byte
-	if !c.disk.Try(func() { data = readRange(path, want.offset-cached.offset, want.bytes) }) {
+	if !c.disk.Try(func() { data = readRange(file.path, want.offset-cached.offset, want.bytes) }) {
 		return nil
 	}
 	return data
@@ -94,9 +101,22 @@ func (c *diskCache) store(e extent, data []byte) {
 		_ = os.Remove(path)
 		return
 	}
-	for _, old := range c.files.add(e, path, e.bytes+diskBlockBytes) {
-		_ = os.Remove(old)
+	name, _ := parseName(e.name)
+	for _, old := range c.files.add(e, cachedFile{path, name.last}, e.bytes+diskBlockBytes) {
+		_ = os.Remove(old.path)
 	}
+}
+
+// DropCachedBelow deletes the cached parts of the chunks and indexes that lie wholly below m's history.
+func (a *Archive) DropCachedBelow(m head.Manifest) {
+	if a.cache == nil {
+		return
+	}
+	a.cache.disk.Try(func() {
+		for _, f := range a.cache.files.removeFunc(func(f cachedFile) bool { return f.last <= m.Floor.Index && !m.Prelude.Spans(f.last) }) {
+			_ = os.Remove(f.path)
+		}
+	})
 }
 
 // TrimCache deletes cached files while the disk is short of space. Call it several
@@ -118,11 +138,11 @@ func (c *diskCache) makeRoom(bytes int64) bool {
 		return true // the limit on the cache's own size still holds
 	}
 	for free < bytes+diskHeadroomBytes {
-		path, size, ok := c.files.dropOldest()
+		file, size, ok := c.files.dropOldest()
 		if !ok {
 			return false
 		}
-		_ = os.Remove(path)
+		_ = os.Remove(file.path)
 		free += size
 	}
 	return true

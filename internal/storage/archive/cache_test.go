@@ -58,3 +58,26 @@ func TestADiskThatHangsCostsReadersOneTimeoutAndNoAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestTheCacheDropsWhatHasLeftTheHistory(t *testing.T) {
+	l := newLeader(t, small, Policy{})
+	l.run(5, 4)
+	o, chunks := l.opts, l.head.Chunks
+	o.CacheDir, o.CacheBytes = t.TempDir(), 1<<30
+	a := New(l.bucket, o)
+	for _, c := range chunks {
+		must(a.FetchChunk(t.Context(), c))
+	}
+	m := l.head.Manifest
+	m.Floor, m.Prelude.Snapshot.At, m.Prelude.Chunk = chunks[2].Last, chunks[1].Last, chunks[2]
+	a.DropCachedBelow(m)
+	files, _ := os.ReadDir(o.CacheDir)
+	requests := l.bucket.count(func() {
+		for _, c := range chunks[2:] {
+			must(a.FetchChunk(t.Context(), c))
+		}
+	})
+	if len(files) != len(chunks)-2 || len(requests) > 0 {
+		t.Errorf("%d of %d chunks are cached, and reading the prelude and the history takes %v", len(files), len(chunks), requests)
+	}
+}

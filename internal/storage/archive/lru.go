@@ -37,6 +37,12 @@ func (c *lru[K, V]) get(key K) (value V, ok bool) {
 	return e.Value.(lruItem[K, V]).value, true
 }
 
+func (c *lru[K, V]) size() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes
+}
+
 // add returns the values that it replaced or pushed out.
 func (c *lru[K, V]) add(key K, value V, bytes int64) (dropped []V) {
 	c.mu.Lock()
@@ -57,6 +63,18 @@ func (c *lru[K, V]) remove(key K) {
 	if e, ok := c.items[key]; ok {
 		c.drop(e)
 	}
+}
+
+// removeFunc removes and returns the values that are unwanted.
+func (c *lru[K, V]) removeFunc(unwanted func(V) bool) (removed []V) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, e := range c.items {
+		if unwanted(e.Value.(lruItem[K, V]).value) {
+			removed = append(removed, c.drop(e).value)
+		}
+	}
+	return removed
 }
 
 // dropOldest removes and returns the value that was used longest ago, if there is any.

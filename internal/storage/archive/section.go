@@ -100,10 +100,14 @@ func (p *packer) endBlock() {
 	p.object, p.block = appendSection(p.object, p.name, p.block), p.block[:0]
 }
 
+func (p *packer) bytes() int64 {
+	return int64(cap(p.object)+cap(p.block)+cap(p.keys)) + p.changes.Bytes()
+}
+
 // retire leaves p for another object. No put of this one may have failed: that
 // could still be reading it, and could yet land.
 func (p *packer) retire(to freeList[packer], bytesMax int64) {
-	if int64(cap(p.object)+cap(p.block)+cap(p.keys))+p.changes.Bytes() <= bytesMax {
+	if p.bytes() <= bytesMax {
 		to.keep(*p)
 	}
 }

@@ -135,6 +135,7 @@ func (w *snapshotWriter) putPart(ctx context.Context, p part) (part, error) {
 	if err := w.pack(ctx, &p, &packer); err != nil {
 		return p, err
 	}
+	defer a.NoteBuffer(packer.bytes())()
 	err := a.retry(ctx, func() error { attempts++; return w.put(ctx, p.name, packer.object) })
 	if errors.Is(err, bucket.ErrConditionFailed) {
 		p.partLayout, err = a.adoptPart(ctx, p, packer.object)

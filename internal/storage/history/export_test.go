@@ -4,10 +4,3 @@ import "github.com/cairn-kv/cairn/internal/kv/store"
 
 // BaseOf returns the state that a view of an old revision keeps alive.
 func BaseOf(v store.View) *store.State { return v.(pastView).base }
-
-// IndexSize returns the memory that the index takes.
-func (h *History) IndexSize() int64 {
-	h.index.mu.RLock()
-	defer h.index.mu.RUnlock()
-	return h.index.keys.size()
-}

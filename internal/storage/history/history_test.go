@@ -134,7 +134,7 @@ func TestTheIndexKeepsToItsBudgetAndOldRevisionsStayReadable(t *testing.T) {
 	for range 2 {
 		mustRead(t, n, first, everything, 10)
 		mustRead(t, n, first+1000, everything, 2000)
-		if size := n.History.IndexSize(); size > 2*indexBytes {
+		if size := n.History.Memory().Index; size > 2*indexBytes {
 			t.Errorf("the index takes %d bytes, with a budget of %d", size, indexBytes)
 		}
 		n.Restart()

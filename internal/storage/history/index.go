@@ -241,8 +241,9 @@ func (h *History) indexFromMemory(from, through int64) bool {
 		return false
 	}
 	h.index.addBatch(batch, next-1)
+	h.batchBytes.Store(max(h.batchBytes.Load(), batch.Bytes()))
 	if batch.Bytes() > 2*batchBytesMax { // a deletion of many keys
-		*batch = archive.ChangeSet{}
+		h.dropBatch()
 	}
 	return true
 }

@@ -120,10 +120,14 @@ func (n *newestStates) add(state *store.State, weight, budget int64) {
 	n.states = append(n.states, sizedState{state, weight})
 	n.bytes += weight
 	for len(n.states) > statesMax || n.bytes > budget && len(n.states) > 2 {
-		n.bytes -= n.states[0].bytes
-		n.states[0] = sizedState{}
-		n.states = n.states[1:]
+		n.dropOldest()
 	}
+}
+
+func (n *newestStates) dropOldest() {
+	n.bytes -= n.states[0].bytes
+	n.states[0] = sizedState{}
+	n.states = n.states[1:]
 }
 
 // at returns the state at revision, or nil.

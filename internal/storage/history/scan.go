@@ -323,6 +323,7 @@ func (h *History) read(ctx context.Context, fetches []fetch, from, through int64
 		scratches []*archive.Scratch
 		buffers   = h.newArena(fetches)
 	)
+	defer h.archive.NoteBuffer(int64(heldMax))()
 	defer buffers.close()
 	defer decoding.abandon()
 	drainTo := func(n int) error {

@@ -33,6 +33,7 @@ import (
 type Options struct {
 	ReadAheadBytes int64
 	RecentBytes    int64
+	OldBytes       int64
 	IndexBytes     int64
 	BlockBytes     int
 	// Values configures the cache of large values. By default it holds none.
@@ -88,7 +89,7 @@ func (n *Node) Restart() {
 	n.stop()
 	n.History = history.New(archive.New(n.Bucket, archive.Options{Spill: n.spill}), history.Options{
 		RecentBytes: n.options.RecentBytes, IndexBytes: n.options.IndexBytes, ReadAheadBytes: n.options.ReadAheadBytes,
-		Values: values.Open(n.options.Values), Audit: n.options.Audit,
+		Values: values.Open(n.options.Values), Audit: n.options.Audit, OldBytes: n.options.OldBytes,
 	})
 	n.History.SetPeers(n.options.Peers)
 	n.Flush()
