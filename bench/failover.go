@@ -33,8 +33,9 @@ type fault struct {
 	name      string
 	follower  bool
 	cairnOnly bool
-	slowPuts  bool
-	wholeZone bool // it strikes every node of the victim's zone, and their disks are lost
+	bucket    func(*emulator.Settings) // what ails it meanwhile, or nil
+	forHeirs  bool                     // it is meant for --succession, and is done only if named
+	wholeZone bool                     // it strikes every node of the victim's zone, and their disks are lost
 	strike    func(ctx context.Context, s *system.System, victim int) error
 }
 
@@ -62,13 +63,20 @@ func cutOff(ctx context.Context, s *system.System, victim int) error {
 	return errors.Join(s.Cluster.Emulator().SetClient(ctx, s.Cluster.Nodes()[victim].Name, silence), cutFromPeers(ctx, s, victim))
 }
 
+func slowPuts(s *emulator.Settings) { s.PutLatency = emulator.Exactly(slowPut) }
+
+func noBucket(s *emulator.Settings) { s.Outage = emulator.OutageErrors }
+
 var faults = []fault{
 	{name: "kill", strike: kill},
 	{name: "pause", strike: pause},
 	{name: "restart", strike: terminate},
 	{name: "cut-off", cairnOnly: true, strike: cutOff},
 	{name: "cut-from-followers", cairnOnly: true, strike: cutFromPeers},
-	{name: "kill-slow-puts", cairnOnly: true, slowPuts: true, strike: kill},
+	{name: "kill-slow-puts", cairnOnly: true, bucket: slowPuts, strike: kill},
+	{name: "pause-slow-puts", cairnOnly: true, forHeirs: true, bucket: slowPuts, strike: pause},
+	{name: "kill-outage", cairnOnly: true, forHeirs: true, bucket: noBucket, strike: kill},
+	{name: "pause-outage", cairnOnly: true, forHeirs: true, bucket: noBucket, strike: pause},
 	{name: "zone-loss", cairnOnly: true, wholeZone: true, strike: pause},
 	{name: "follower-kill", follower: true, strike: kill},
 	{name: "follower-pause", follower: true, strike: pause},
@@ -103,21 +111,23 @@ func failoverCommand() *cobra.Command {
 	cmd := f.command("failover", "Measure the longest gap between confirmed writes through each kind of fault", f.run)
 	f.addSystemFlags(cmd)
 	cmd.Flags().StringVar(&f.name, "system", system.Cairn, "cairn or etcd, which is only killed, paused and restarted")
-	cmd.Flags().StringSliceVar(&f.faults, "faults", faultNames(), "what to do")
+	cmd.Flags().StringSliceVar(&f.faults, "faults", faultNames(false), "what to do; with --cairn-flag=--succession=auto or always, also pause-slow-puts, kill-outage and pause-outage")
 	cmd.Flags().IntVar(&f.rounds, "rounds", 10, "how many times to do each")
 	cmd.Flags().DurationVar(&f.calm, "calm", time.Minute, "how long to count takeovers first, with no fault")
 	return cmd
 }
 
-func faultNames() (names []string) {
+func faultNames(forHeirs bool) (names []string) {
 	for _, f := range faults {
-		names = append(names, f.name)
+		if forHeirs || !f.forHeirs {
+			names = append(names, f.name)
+		}
 	}
 	return names
 }
 
 func (f *failover) run(ctx context.Context) error {
-	if err := errors.Join(checkChoices("faults", f.faults, faultNames()),
+	if err := errors.Join(checkChoices("faults", f.faults, faultNames(true)),
 		checkChoices("system", []string{f.name}, []string{system.Cairn, system.Etcd})); err != nil {
 		return err
 	}
@@ -195,14 +205,14 @@ func (f *failover) try(ctx context.Context, s *system.System, g *load.Generator,
 }
 
 func (c fault) inflict(ctx context.Context, s *system.System, g *load.Generator) (struck, mended time.Duration, err error) {
-	if c.slowPuts {
+	if c.bucket != nil {
 		usual, err := s.Cluster.Emulator().Settings(ctx)
 		if err != nil {
 			return 0, 0, err
 		}
-		slow := usual
-		slow.PutLatency = emulator.Exactly(slowPut)
-		if err := s.Cluster.Emulator().Set(ctx, slow); err != nil {
+		ailing := usual
+		c.bucket(&ailing)
+		if err := s.Cluster.Emulator().Set(ctx, ailing); err != nil {
 			return 0, 0, err
 		}
 		defer func() { _ = s.Cluster.Emulator().Set(ctx, usual) }() // a dead emulator fails the run anyway

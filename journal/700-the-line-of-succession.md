@@ -38,6 +38,36 @@ We tried on paper to let each claim renew the award, so that turns never run out
 
 Two planted mistakes of the default protocol were reworded for the new argument of `seal`, and the simulation's check that the counter rises by one now allows for the jump.
 
+## The trade
+
+Seconds without a confirmed write, as the median (and worst) of ten simulated runs of three nodes with the shipped settings. A request to the bucket takes 100 ms, and a slow put 2 s more.
+The bucket is in its state from 10 s before the fault, and both last 30 s from then. The load's own gaps reach 0.08 s, so that figure means that nothing showed. `go test ./test/sim -run EachSettingOf -trade -v` prints it.
+
+| bucket | fault | off | auto | always |
+|---|---|---|---|---|
+| well | leader silent | 0.38 (0.42) | 0.40 (0.41) | 0.21 (0.21) |
+| well | leader killed | 0.18 (0.21) | 0.19 (0.20) | 0.08 (0.10) |
+| well | leader cut off | 0.39 (0.50) | 0.38 (0.41) | 0.21 (0.21) |
+| well | follower silent | 0.08 (0.11) | 0.08 (0.10) | 0.09 (0.11) |
+| well | both followers silent | 0.76 (0.84) | 0.75 (0.79) | 31.45 (31.54) |
+| slow | leader silent | 3.94 (4.53) | 0.21 (0.23) | 0.21 (0.22) |
+| slow | leader killed | 3.04 (4.38) | 0.08 (0.10) | 0.09 (0.10) |
+| slow | leader cut off | 4.23 (4.94) | 0.21 (0.23) | 0.21 (0.21) |
+| slow | follower silent | 0.08 (0.10) | 0.08 (0.09) | 0.08 (0.09) |
+| slow | both followers silent | 7.80 (9.25) | 31.08 (31.32) | 31.03 (31.13) |
+| down | leader silent | 30.60 (30.88) | 0.21 (0.22) | 0.21 (0.21) |
+| down | leader killed | 31.00 (32.73) | 0.08 (0.09) | 0.08 (0.13) |
+| down | leader cut off | 31.74 (32.68) | 0.21 (0.22) | 0.21 (0.22) |
+| down | follower silent | 0.08 (0.11) | 0.09 (0.10) | 0.08 (0.11) |
+| down | both followers silent | 31.94 (33.01) | 32.32 (32.49) | 31.26 (32.28) |
+| | **one of each** | 146 | 66 | 96 |
+| | **those of one node** | 105.7 | 2.2 | 1.8 |
+
+`auto` loses in one row, where both followers fail while the bucket is slow. `always` gains 0.1 to 0.2 s a failover over it, and loses the whole of any fault that takes both followers at once.
+So it pays only if leaders fail some hundreds of times as often as that, or if the short failover is itself the goal.
+
+The line costs 545 lines of the product, comments included, and 1043 of tests.
+
 ## What it leaves
 
 - If the head is lost while an heir has yet to claim it, and the old leader saves a log with a tail that was never confirmed, `cairn recover` sees two branches and asks the operator to choose. It does not know of the award.

@@ -25,6 +25,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [531](531-renewals-on-the-reader.md) Renewals of key leases wake none of their stream's goroutines
 - [532](532-a-snapshot-sent-as-it-is-made.md) A snapshot is sent as it is made, and the other slow calls
 - [700](700-the-line-of-succession.md) The line of succession: a failover without the bucket
+- [701](701-trusting-disks.md) Trusting disks, and a restart in an outage
 
 ## Clients, and a machine that dies
 

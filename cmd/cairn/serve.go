@@ -142,6 +142,10 @@ func replicationFlags(flags *pflag.FlagSet, p *protocol.Config) {
 	// protocol.Succession says what this gains, why it is off, and when to turn it on. See journal/700-the-line-of-succession.md.
 	flags.TextVar(&p.Succession, "succession", p.Succession, "`when` a voter may replace the leader without the bucket: off, auto (while the bucket is slow or out) or always; "+
 		"meanwhile, writes stop without a quorum")
+	// This gains service within seconds when all nodes crash and only a majority returns. It is off because one disk that is rolled back
+	// can then lose the last writes. Turn it on where no disk is ever restored from a snapshot or cloned. See journal/701-trusting-disks.md.
+	flags.BoolVar(&p.TrustDisks, "trust-disks", false, "after a crash, count this node's disk for its vote, so that a majority goes on without the rest; "+
+		"a disk that is rolled back or cloned may then lose the last writes")
 	flags.DurationVar(&p.LeaderTimeout, "leader-timeout", p.LeaderTimeout, "how long a node may give no sign of life before it counts as dead; a leader is then replaced")
 	flags.DurationVar(&p.FlushInterval, "flush-interval", p.FlushInterval, "how long a write that a quorum holds waits to be uploaded")
 	sizeFlag(flags, &p.BacklogBytes, "backlog-bytes", 0, "writes, with the values that they replace, that the bucket may lack before more are delayed, not counting those that wait on the disks in an outage"+fromMemory)

@@ -201,3 +201,14 @@ func TestRollingRestartFailsNoRequestOnTheNodesThatStayUp(t *testing.T) {
 		return slices.ContainsFunc(downtime[op.Endpoint], func(s span) bool { return op.Call <= s.until && s.from <= op.Return })
 	})
 }
+
+func TestTwoTrustedDisksGoOnAfterAllThreeNodesAreKilled(t *testing.T) {
+	tr := begin(t, setup{flags: []string{"--trust-disks"}})
+	rest := tr.cluster.Others(tr.leader())
+	together(tr.cluster.Nodes(), (*cluster.Node).Kill)
+	for _, n := range rest {
+		tr.must(n.Start())
+	}
+	tr.awaitWrites(rest...)
+	tr.end()
+}

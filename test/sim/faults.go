@@ -120,6 +120,10 @@ func (n *node) restart() {
 			n.tryWrongDisk()
 		case w.reckless:
 			n.wipeDisk()
+		case w.trusted[n.index]:
+			if others+1 < w.quorum() {
+				n.wipeDisk()
+			}
 		case others+1 < w.quorum() || w.fullVoters() == 0:
 			pick(w.dice, n.wipeDisk, n.rollBackDisk, n.rollBackDisk, n.damageDisk)()
 		}

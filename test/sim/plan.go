@@ -19,6 +19,7 @@ const (
 type plan struct {
 	nodeCount int
 	zones     [nodesMax]string // of each node
+	trusted   [nodesMax]bool   // the nodes with --trust-disks
 	config    protocol.Config
 	policy    archive.Policy
 

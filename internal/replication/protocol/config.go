@@ -7,7 +7,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
-// Config holds one process's limits and timing. Only Lease and Lock bear on safety.
+// Config holds one process's limits and timing. Only Lease, Lock and TrustDisks bear on safety.
 type Config struct {
 	Self head.Member
 	// Zone names the machines that may fail together with this one, or is empty. See zones.go.
@@ -19,6 +19,8 @@ type Config struct {
 	ConfirmFromDisk bool
 	Lock            DirLock
 	Succession      Succession
+	// TrustDisks says that this node's disk is never rolled back or copied, so that it may stand in for a voter that ran on it.
+	TrustDisks bool
 
 	// Lease is the length of the leader lease.
 	Lease time.Duration

@@ -137,6 +137,7 @@ type SealReply struct {
 	Attempt   uint64
 	Led       bool // this process led the epoch, and no other has served in it
 	Remembers bool // the disk remembers the Seal's Voter
+	Trusted   bool // see Config.TrustDisks
 	HoldsTip  bool
 	Last      entry.Position
 }

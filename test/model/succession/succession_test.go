@@ -73,6 +73,7 @@ type node struct {
 	epoch, sealed int8
 	open          bool // at a leader, and after it has stopped, that it is bound
 	restarted     bool
+	oldDisk       bool // every other is trusted
 	leadership
 	attempt
 	put head // in doubt, over the counter before its own
@@ -93,6 +94,7 @@ type state struct {
 type mistakes struct {
 	opensEarly, namesUncommitted, headVouches, freeAtOnce, sealsWhileShut                                   bool
 	heirSealsOneEpoch, bidSealsOneEpoch, boundHolderCloses, heirStartsFree, heirKeepsOwnLog, restartedSeals bool
+	trustsOldDisk                                                                                           bool
 }
 
 func (s *state) confirm(l log) {
@@ -140,9 +142,9 @@ func (s *state) steps(m mistakes, visit func(*state)) {
 		step(n.put.counter != 0, func(s *state, n *node) { s.land(n.put) })
 		step(s.left.restarts > 0 && !n.restarted, func(s *state, n *node) {
 			if s.left.restarts--; s.left.restarts == 0 { // the last comes back with an old disk
-				n.log = n.log.prefix(1)
+				n.log, n.oldDisk = n.log.prefix(1), true
 			}
-			*n = node{log: n.log, epoch: n.log.epochs[n.log.length-1], restarted: true, put: n.put}
+			*n = node{log: n.log, epoch: n.log.epochs[n.log.length-1], restarted: true, oldDisk: n.oldDisk, put: n.put}
 		})
 	}
 }
@@ -254,7 +256,7 @@ func (s *state) answer(m mistakes, c *node, j int8) {
 		v.epoch, v.attempt = c.epoch, attempt{}
 	}
 	v.seal(through)
-	if c.answered[j] = true; !v.restarted || m.restartedSeals && !bids {
+	if c.answered[j] = true; !v.restarted || m.restartedSeals && !bids || bids && (!v.oldDisk || m.trustsOldDisk) {
 		c.attempt.sealed++
 	}
 	if v.log.outranks(c.best) && (!bids || v.log.holds(s.head.tip)) {
@@ -294,10 +296,11 @@ var (
 	twoHeirs   = bounds{writes: 1, openings: 1, turns: 2}
 	heirAndBid = bounds{writes: 1, openings: 1, turns: 1, bids: 1}
 	restart    = bounds{writes: 1, openings: 1, turns: 1, restarts: 1}
+	crash      = bounds{openings: 1, turns: 1, bids: 1, restarts: 2}
 )
 
 func TestHeirsAndBiddersKeepOneHistory(t *testing.T) {
-	all := []bounds{oneHeir, twoHeirs, heirAndBid, restart}
+	all := []bounds{oneHeir, twoHeirs, heirAndBid, restart, crash}
 	if *deep {
 		all = append(all,
 			bounds{writes: 1, flushes: 1, openings: 2, turns: 2},
@@ -320,7 +323,7 @@ func TestTheModelCatchesEachMistake(t *testing.T) {
 		{freeAtOnce: true}: oneHeir, {sealsWhileShut: true}: oneHeir, {heirKeepsOwnLog: true}: oneHeir,
 		{heirSealsOneEpoch: true}: twoHeirs, {heirStartsFree: true}: twoHeirs,
 		{bidSealsOneEpoch: true}: heirAndBid, {boundHolderCloses: true}: heirAndBid,
-		{restartedSeals: true}: restart,
+		{restartedSeals: true}: restart, {trustsOldDisk: true}: crash,
 	} {
 		if _, _, unsafe := explore(b, m); unsafe == nil {
 			t.Errorf("%+v loses nothing", m)
