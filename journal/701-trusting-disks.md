@@ -26,6 +26,9 @@ The model of succession counts every disk but an old one, and catches the mistak
 Of the first 3,000 seeds one failed, on the simulation's own error that [700](700-the-line-of-succession.md) describes: a *bid* that has lost to a claim is also made again with the same counter and epoch.
 The protocol told its own puts apart in the same way. With a head put back, it could have dated a lease from the later of two such puts. Both now compare `skipped` too, which is 0 without `--succession`.
 
+Then 4,000 seeds passed. From the crash to the next confirmed write took 2.3 s in the simulation, and 3.9 s in one run of real processes on a busy machine. etcd takes about one.
+The rest is the start's reads of the bucket, the second's wait, the bid, and an opening entry that only the bucket can confirm.
+
 ## A restart in an outage
 
 The earlier branch had each node write a snapshot of its state to its disk once an outage began, with the head, its peers' keys and its own private key. A restarted node then served as a learner, and could not vote.

@@ -125,7 +125,8 @@ func (a *Archive) Recover(ctx context.Context, over head.Version, tail []*entry.
 	for _, e := range tail {
 		h.SurveyedEpoch = max(h.SurveyedEpoch, e.Epoch) // which is higher only if the head was rolled back
 	}
-	h.Counter, h.Epoch = h.Counter+1, max(h.LastEpoch(), h.SurveyedEpoch)+1
+	turns := v.LastEpoch() - v.Epoch // which it passes over as a bid does
+	h.Counter, h.Epoch, h.Skipped = h.Counter+uint64(turns)+1, max(h.LastEpoch(), h.SurveyedEpoch)+1, h.Skipped+turns
 	if over.Tip != v.Tip {
 		if err := a.foldAll(ctx, &h); err != nil {
 			return head.Head{}, err

@@ -32,6 +32,9 @@ func TestARecoveryOutlastsAndOutranksEveryHeir(t *testing.T) {
 		r.must(err)
 		h, err := p.Apply(r.Context())
 		r.must(err)
+		if !h.Mark().Covers(r.mark) || h.Takeovers() != 2 {
+			r.Errorf("%+v does not pass for one takeover after %+v", h.Mark(), r.mark)
+		}
 		if waited := time.Since(began); waited < time.Hour || h.Recovered <= award.Last || h.Award != (head.Award{}) {
 			r.Errorf("after %v, it went from the award %v to epoch %d and the award %v", waited, award, h.Recovered, h.Award)
 		}
