@@ -172,6 +172,8 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [71](71-other-peoples-suites.md) Other people's suites
 - [106](106-where-3.6-is-right.md) Where etcd 3.6 is right
 - [109](109-json-over-http2.md) JSON over HTTP/2
+- [715](715-following-a-live-etcd.md) Following a running etcd
+- [716](716-a-real-control-plane.md) A real control plane in CI
 
 ## Running it
 
