@@ -62,12 +62,13 @@ That pause should grow with what was missed, so a long interruption at full load
 
 ## Figures
 
-On four cores of a busy machine, with one member of etcd, 12,000 leases and about 2,900 writes a second. The files were in memory. One run each.
+On a busy machine, with one member of etcd, one watcher, 12,000 leases and 2,850 to 2,990 writes a second. The files were in memory. One run each.
 
 | | until the nodes follow | comparing | longest pause before the switch | across it |
 |---|---|---|---|---|
-| 600,000 keys of 800 bytes | 58 s | 30 s | 0.43 s | 1.15 s |
-| 20,000 keys of 3.3 KB | 19 s | 0.6 s | see above | 0.75 s |
+| 600,000 keys of 6.7 KB; 32 cores, at a load average of 110 | 57 s | under 29 s | 0.11 s | 0.61 s |
+| 600,000 keys of 800 bytes; four cores | 58 s | 30 s | 0.43 s | 1.15 s |
+| 20,000 keys of 3.3 KB; four cores | 19 s | 0.6 s | see above | 0.75 s |
 
 With 425 keys and two leases the switch took 7 ms. It reads no value but those of the last revisions.
 
