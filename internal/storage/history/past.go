@@ -24,6 +24,9 @@ const (
 	// or keeps alive about twice Options.RecentBytes of versions replaced since.
 	keptViewsMax = 16
 	keptViewIdle = 30 * time.Second
+	// Beyond that, views stay only while pages keep being read of them, and their keys together fit that much
+	// memory. A list that loses its view must get every key that has changed since from the bucket.
+	costlyViewIdle = 2 * time.Second
 	// baseSharedFor is longer than most reads of the past take, so few bases are alive at once.
 	baseSharedFor = 10 * time.Second
 
@@ -122,6 +125,7 @@ type past struct {
 
 	published int64     // History's, when base was taken
 	used      time.Time // guarded by History's lock
+	paged     bool      // it has been read more than once; likewise
 }
 
 type keptViews []*past
@@ -129,7 +133,7 @@ type keptViews []*past
 func (k keptViews) use(revision int64) *past {
 	for _, p := range k {
 		if p.revision == revision {
-			p.used = time.Now()
+			p.used, p.paged = time.Now(), true
 			return p
 		}
 	}
@@ -148,7 +152,18 @@ func (h *History) expireViews(now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	costly := func(published int64) bool { return h.published-published > 2*h.options.RecentBytes }
-	h.kept = slices.DeleteFunc(h.kept, func(p *past) bool { return now.Sub(p.used) > keptViewIdle || costly(p.published) })
+	// However much is written, a view keeps alive no more than its own keys.
+	room := 2 * h.options.RecentBytes
+	h.kept = slices.DeleteFunc(h.kept, func(p *past) bool {
+		if !costly(p.published) {
+			return now.Sub(p.used) > keptViewIdle
+		}
+		if !p.paged || now.Sub(p.used) > costlyViewIdle || p.base.MemoryBytes() > room {
+			return true
+		}
+		room -= p.base.MemoryBytes()
+		return false
+	})
 	for hold := range h.holds {
 		// Each past has its difference, so holds may not keep alive those that others have displaced.
 		v, isPast := hold.view.(pastView)

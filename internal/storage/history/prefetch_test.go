@@ -216,3 +216,32 @@ func BenchmarkListOfThePast(b *testing.B) {
 	}
 	b.ReportMetric(float64(n.Bucket.Reads.Load())/float64(b.N), "requests/op")
 }
+
+func TestAListThatKeepsPagingNeedsNoBucketHoweverOftenItsKeysChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keys = 100
+		n := historytest.Start(t, historytest.Options{RecentBytes: 128 << 10})
+		putAll := func(value string) {
+			for k := range keys {
+				n.Put(fmt.Sprint(k), value)
+			}
+			n.Flush()
+		}
+		putAll("listed")
+		revision := n.Revision()
+		for k := range 50 {
+			putAll("later")
+			time.Sleep(time.Second)
+			reads := n.Bucket.Reads.Load()
+			view, err := n.History.At(t.Context(), revision)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var value []byte
+			err = view.Ascend(entry.RangeOf(fmt.Append(nil, k), nil), func(kv *entry.KeyValue) bool { value = kv.Value.Bytes(); return true })
+			if reads = n.Bucket.Reads.Load() - reads; err != nil || string(value) != "listed" || reads > 0 {
+				t.Fatalf("page %d has %q after %d reads of the bucket: %v", k, value, reads, err)
+			}
+		}
+	})
+}
