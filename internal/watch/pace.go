@@ -123,7 +123,8 @@ func (p *pass) await(ctx context.Context, s *Stream) bool {
 	p.waits++
 	began := time.Now()
 	worthIt := p.accounts.await(ctx, s, p.pace)
-	p.stretch.waited += time.Since(began)
+	waited := time.Since(began)
+	p.waited, p.stretch.waited = p.waited+waited, p.stretch.waited+waited
 	return worthIt
 }
 
