@@ -60,6 +60,7 @@ type stormResult struct {
 	StallCatchUp load.Latency `json:"stall_catch_up"`
 
 	Storm            *stretch     `json:"storm,omitempty"`
+	Replaying        *stretch     `json:"replaying,omitempty"` // the storm, once its watchers have connected
 	CatchUp          load.Latency `json:"catch_up"`
 	LatecomerCatchUp load.Latency `json:"latecomer_catch_up"`
 	ReplayedBytes    float64      `json:"replayed_bytes"`
@@ -81,6 +82,7 @@ type storm struct {
 	name          string
 	parts         []string
 	history, calm time.Duration
+	heartbeats    bool
 
 	servers   *system.System
 	generator *load.Generator
@@ -101,6 +103,7 @@ func stormCommand() *cobra.Command {
 	cmd.Flags().StringSliceVar(&s.parts, "parts", stormParts, "what to measure")
 	cmd.Flags().DurationVar(&s.history, "history", time.Hour, "how much history to write first, counted at --rate")
 	cmd.Flags().DurationVar(&s.calm, "calm", 20*time.Second, "length of the calm measurement, and half that of the stall")
+	cmd.Flags().BoolVar(&s.heartbeats, "heartbeats", false, "give the machines no tasks, so that every write is small")
 	return cmd
 }
 
@@ -108,6 +111,9 @@ func (s *storm) run(ctx context.Context) error {
 	if err := errors.Join(checkChoices("parts", s.parts, stormParts),
 		checkChoices("system", []string{s.name}, []string{system.Cairn, system.Etcd})); err != nil {
 		return err
+	}
+	if s.heartbeats {
+		s.load.Fleet = workload.NewWithTasks(s.prefix, s.scale, 0)
 	}
 	s.report.Storm = &s.result
 	s.result.System, s.result.HistoryWrites = s.name, max(1, int(s.rate*s.history.Seconds()))
@@ -316,10 +322,29 @@ func (s *storm) replay(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.Storm = newStretch(record, crowd.Joined(), crowd.Joined()+time.Duration(r.CatchUp.Max*float64(time.Millisecond)))
+	took := time.Duration(r.CatchUp.Max * float64(time.Millisecond))
+	r.Storm = newStretch(record, crowd.Joined(), crowd.Joined()+took)
+	if took > latecomersJoin {
+		r.Replaying = newStretch(record, crowd.Joined()+latecomersJoin, crowd.Joined()+took)
+	}
 	r.FurtherTakeovers = g.Term() - term
+	s.logPasses()
 	log.Printf("  storm: caught up in %.1f s; measuring the floors", r.CatchUp.Max/1000)
 	return s.measureFloors(ctx, crowd.ReplayedBytes())
+}
+
+// logPasses repeats what the nodes say their replays waited for.
+func (s *storm) logPasses() {
+	if s.servers.Cluster == nil {
+		return
+	}
+	for _, n := range s.servers.Cluster.Nodes() {
+		for line := range strings.Lines(n.Log()) {
+			if _, figures, found := strings.Cut(line, `replayed history"`); found {
+				log.Printf("  storm: a pass of %s:%s", n.Name, figures)
+			}
+		}
+	}
 }
 
 // emptyCaches deletes what the nodes have cached on disk, which may vanish at any time.
@@ -439,6 +464,9 @@ func (r *stormResult) print() {
 	}
 	if r.Storm != nil {
 		t.addSummary("storm: ", r.Storm.Summary)
+		if r.Replaying != nil {
+			t.addf(fmt.Sprint("storm: confirm, after ", latecomersJoin), "%v", r.Replaying.Confirm)
+		}
 		t.addf("storm: caught up", "all in %.1f s, half in %.1f s; latecomers in %.2f s", r.CatchUp.Max/1000, r.CatchUp.P50/1000, r.LatecomerCatchUp.Max/1000)
 		t.addf("storm: floors", "%.1f s to push %.2f GB; %.1f s to download %.2f GB to each node", r.PushSeconds, r.ReplayedBytes/1e9, r.DownloadSeconds, r.HistoryBytes/1e9)
 		t.addf("storm: further takeovers", "%d", r.FurtherTakeovers)

@@ -25,6 +25,8 @@ const (
 	downloadAttemptsMax = 10
 
 	pushMessageBytes = 64 << 10
+	// pushConnectionsMax are open at a time. Both ends of each count against this process's limit on files.
+	pushConnectionsMax = 2000
 	// pushBytesMax bounds what Push sends. Beyond it, it extrapolates.
 	pushBytesMax = 20e9
 )
@@ -84,6 +86,7 @@ func Push(ctx context.Context, bytesByConnection []int64) (time.Duration, error)
 	share := min(1, pushBytesMax/total)
 	began := time.Now()
 	pulls, ctx := errgroup.WithContext(ctx)
+	pulls.SetLimit(pushConnectionsMax)
 	for _, n := range bytesByConnection {
 		pulls.Go(func() error { return pull(ctx, listener.Addr().String(), int64(float64(n)*share)) })
 	}
