@@ -130,18 +130,22 @@ func (s *Server) unitsOf(command *store.Command) (units int64, cheap bool) {
 
 // takeCheapWrite counts a cheap write as under way, unless its client or the node has too many.
 func (s *Server) takeCheapWrite(account *quota.Account, p *store.Proposal, units int64) (taken bool) {
-	var room int64 // beyond the door's limit
 	own := account.AddWrites(units)
-	switch modest := own <= modestWritesMax; {
-	case mayBeRepeat(p), modest && p.Caller.Name != "": // to refuse a repeat would tell its client nothing
-		room = math.MaxInt64
-	case modest:
-		room = unnamedResubmitsMax
-	}
-	if taken = own <= cheapWritesMax && s.door.enter(room); !taken {
+	if taken = own <= cheapWritesMax && s.door.enter(roomFor(p, own <= modestWritesMax)); !taken {
 		account.AddWrites(-units)
 	}
 	return taken
+}
+
+// roomFor returns how far beyond the door's limit a write is let in.
+func roomFor(p *store.Proposal, modest bool) int64 {
+	switch {
+	case mayBeRepeat(p), modest && p.Caller.Name != "": // to refuse a repeat would tell its client nothing
+		return math.MaxInt64
+	case modest:
+		return unnamedResubmitsMax
+	}
+	return 0
 }
 
 // endCheapWrite undoes takeCheapWrite for a write that has that outcome.
@@ -162,8 +166,12 @@ func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Re
 		defer func() { s.endCheapWrite(clientOf(ctx), units, v, err) }()
 		return s.submitThroughFlood(ctx, p)
 	}
-	clientOf(ctx).AddCostlyWrites(units)
+	modest := clientOf(ctx).AddCostlyWrites(units)-units < modestCostlyMax && clientOf(ctx).AddWrites(0) < modestWritesMax
 	defer clientOf(ctx).AddCostlyWrites(-units)
+	if !s.door.enter(roomFor(&p, modest)) {
+		return store.Result{Refusal: store.Overloaded}, nil
+	}
+	defer func() { s.door.leave(v, err) }()
 	late := clientOf(ctx).Do(ctx, quota.Writing, units, func() error {
 		v, err = s.submitThroughFlood(ctx, p)
 		return nil

@@ -16,7 +16,7 @@ import (
 	"github.com/cairn-kv/cairn/internal/server/grpcserver"
 )
 
-// A door keeps a node from taking in more cheap writes than its cluster can decide. A write that is refused
+// A door keeps a node from taking in more writes than its cluster can decide. A write that is refused
 // there costs a few microseconds. One that is let in costs more if its caller gives up than if it is served.
 //
 // It counts writes from when the node takes them until they are answered, so it does not matter whether they wait for the leader,

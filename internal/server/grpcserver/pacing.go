@@ -35,17 +35,16 @@ const (
 	// They go on when no more than unstartedMax handlers have yet to start, and look each startInterval.
 	unstartedMax  = 32
 	startInterval = 500 * time.Microsecond
-	// Each time that giving way takes slowYield, a reader of prompt calls doubles its turn, up to stretchMax times, or about 5 ms.
+	// A busy reader then goes on for as long as it has waited, up to turnMax, while its calls need few goroutines.
 	// Otherwise a node that is short of processors would leave its queue in the sockets, where nothing can refuse it.
-	slowYield  = time.Millisecond
-	stretchMax = 4
+	turnMax = 5 * time.Millisecond
 )
 
 // pacing slows the reader of a connection whose frames cost the node more than they
 // cost its client. TCP then slows the client.
 type pacing struct {
-	rest    time.Duration // that the reader owes
-	stretch int           // see stretchMax; a prompt call that needs a goroutine ends it
+	rest     time.Duration // that the reader owes
+	turnEnds time.Time
 
 	// A client is a stranger until it has made a call whose account is not anonymous.
 	known  bool
@@ -92,12 +91,7 @@ func (p *pacing) afterFrame(s *Server) error {
 	defer func() { p.since, p.calls = time.Now(), 0 }()
 	fast := time.Since(p.since) <= time.Second
 	if fast && p.calls >= busyCalls {
-		began := time.Now()
-		if s.giveWay(); time.Since(began) >= slowYield && p.known {
-			p.stretch = min(p.stretch+1, stretchMax)
-		} else {
-			p.stretch = max(p.stretch-1, 0)
-		}
+		p.takeTurn(s)
 	} else {
 		runtime.Gosched()
 	}
@@ -111,6 +105,17 @@ func (p *pacing) afterFrame(s *Server) error {
 	}
 	time.Sleep(turn.Delay())
 	return nil
+}
+
+// takeTurn has a busy reader give way, unless its turn still lasts.
+func (p *pacing) takeTurn(s *Server) {
+	began := time.Now()
+	if p.known && began.Before(p.turnEnds) && s.opened.Load()-s.started.Load() < unstartedMax {
+		return
+	}
+	s.giveWay()
+	now := time.Now()
+	p.turnEnds = now.Add(min(now.Sub(began), turnMax))
 }
 
 // repeatedBytes returns how much larger f's headers are than an honest client's could

@@ -93,7 +93,6 @@ func (c *conn) beginCalls() {
 	for _, call := range c.unbegun {
 		switch {
 		case call.ended || call.refusal != nil:
-			c.pacing.stretch = 0
 			c.server.start(call)
 		case len(call.inbox) == 1 && call.inbox[0].len() <= frameBytesMax:
 			call.request, c.offered = call.inbox[0], append(c.offered, call)
@@ -101,7 +100,6 @@ func (c *conn) beginCalls() {
 			call.overdueAt = time.Now().Add(requestGrace)
 			c.suspend(call)
 		default:
-			c.pacing.stretch = 0
 			c.server.start(call)
 		}
 	}
@@ -118,7 +116,7 @@ func (c *conn) beginCalls() {
 	refused, now := 0, c.server.age()
 	for _, call := range c.offered {
 		if call.pending == nil && call.refusedWith == nil {
-			call.request, c.pacing.stretch = nil, 0
+			call.request = nil
 			c.server.start(call)
 			continue
 		}
