@@ -3,8 +3,10 @@ package failover
 import (
 	"bytes"
 	"context"
+	"errors"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/balancer"
 
 	"github.com/cairn-kv/cairn/internal/failover/grpcclient"
@@ -91,6 +93,18 @@ func (a *Ahead) Response(bytesMax int) (encoded []byte, ok bool) {
 	a.call.Close()
 	a.finish(nil)
 	return encoded, true
+}
+
+// Overloaded completes a write, and reports true, if its attempt has been refused for overload, and it would not be sent again.
+func (a *Ahead) Overloaded() bool {
+	r := a.retrier
+	if a.done == nil || r.RetryOverload || r.writes.Load() <= r.ModestWrites ||
+		!errors.Is(a.call.Failure(), rpctypes.ErrGRPCRequestTooManyRequests) || hasID(a.ctx) {
+		return false
+	}
+	setFlag(&a.attempt.picked.Load().traffic.strained)
+	a.Close()
+	return true
 }
 
 type aheadKey struct{}

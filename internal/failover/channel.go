@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -66,6 +67,16 @@ func resolve(endpoints []string, o Observer) (resolver.State, error) {
 		state.Endpoints = append(state.Endpoints, resolver.Endpoint{Addresses: []resolver.Address{address}})
 	}
 	return state, nil
+}
+
+// Waits reports whether calls may be waiting for a failover: no node is ready, or one that has been asked says nothing.
+func (c *Channel) Waits() bool {
+	p := c.pool.(*pool)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !slices.ContainsFunc(p.nodes, (*node).ready) || slices.ContainsFunc(p.nodes, func(n *node) bool {
+		return n.usable() && (n.link.probing || n.traffic.waiting.Load().Load() > 0) && time.Since(n.link.socket.heardAt()) > promptAnswer
+	})
 }
 
 // Close fails every call.

@@ -29,14 +29,14 @@ var tokenSeed = maphash.MakeSeed()
 
 // UserInToken returns the user whose token is in a call's metadata, if any.
 func UserInToken(ctx context.Context) string {
-	if token, ok := auth.ParseToken(strings.TrimPrefix(tokenOf(ctx), "Bearer ")); ok {
+	if token, ok := auth.ParseToken(strings.TrimPrefix(TokenOf(ctx), "Bearer ")); ok {
 		return token.Caller.Name
 	}
 	return ""
 }
 
-// tokenOf returns the token in a call's metadata, if any.
-func tokenOf(ctx context.Context) string {
+// TokenOf returns the token in a call's metadata, if any.
+func TokenOf(ctx context.Context) string {
 	tokens := metadata.ValueFromOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC)
 	if len(tokens) == 0 {
 		tokens = metadata.ValueFromOutgoingContext(ctx, rpctypes.TokenFieldNameSwagger)
@@ -53,7 +53,7 @@ type signInKey struct{}
 // signingIn returns the context for a call that etcd's client cannot be left to make again once it has signed
 // in: a stream that has begun, or a write that is in doubt, whose caller would get the error of a failed sign-in.
 func (r *Retrier) signingIn(ctx context.Context, conn *grpc.ClientConn) context.Context {
-	if !r.SignsIn || tokenOf(ctx) != "" { // one in the metadata cannot be replaced
+	if !r.SignsIn || TokenOf(ctx) != "" { // one in the metadata cannot be replaced
 		return ctx
 	}
 	return context.WithValue(ctx, signInKey{}, conn)

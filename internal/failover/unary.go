@@ -68,7 +68,7 @@ func (r *Retrier) interceptUnary(ctx context.Context, method string, request, re
 	case errors.Is(err, rpctypes.ErrGRPCUserEmpty):
 		r.seenBy(ctx).Store(nil)
 	case errors.Is(err, rpctypes.ErrGRPCInvalidAuthToken):
-		r.accepted.remove(tokenOf(ctx))
+		r.accepted.remove(TokenOf(ctx))
 	case err == nil && ok:
 		r.noteRevision(ctx, method, response.GetHeader().GetRevision(), began, isOld)
 	}
@@ -83,7 +83,7 @@ func (r *Retrier) noteRevision(ctx context.Context, method string, revision int6
 	if !isOld {
 		r.seenBy(ctx).Store(&seenRevision{revision, began})
 	}
-	r.accepted.add(tokenOf(ctx))
+	r.accepted.add(TokenOf(ctx))
 }
 
 // repeating returns an Invoker for calls that are safe to repeat.
@@ -363,7 +363,7 @@ type seenRevision struct {
 // seenBy returns the last sighting by calls with a token, or by those without, as ctx
 // is. So a caller without one gets an id only while the cluster lets such callers in.
 func (r *Retrier) seenBy(ctx context.Context) *atomic.Pointer[seenRevision] {
-	if tokenOf(ctx) != "" {
+	if TokenOf(ctx) != "" {
 		return &r.seenWithToken
 	}
 	return &r.seenWithout
@@ -384,7 +384,7 @@ func (r *Retrier) NewID(ctx context.Context, ask Invoker) (string, error) {
 // recentRevision returns one that will do for a new id of ctx's caller, if it has seen one.
 func (r *Retrier) recentRevision(ctx context.Context) (revision int64, ok bool) {
 	seen := r.seenBy(ctx).Load()
-	if seen == nil || time.Since(seen.at) >= sightingAgeMax || !r.accepted.has(tokenOf(ctx)) {
+	if seen == nil || time.Since(seen.at) >= sightingAgeMax || !r.accepted.has(TokenOf(ctx)) {
 		return 0, false
 	}
 	return seen.revision, true

@@ -71,6 +71,13 @@ func (call *Call) Response() (encoded []byte, ok bool) {
 	return *s.inbox[0], true
 }
 
+// Failure returns the error of a call that has failed, or else nil or io.EOF.
+func (call *Call) Failure() error {
+	call.s.mu.Lock()
+	defer call.s.mu.Unlock()
+	return call.s.err
+}
+
 // Await waits for the call to end, and ends it if ctx does first.
 func (call *Call) Await(ctx context.Context, reply any) error {
 	s := &call.s

@@ -2,13 +2,13 @@ package replica
 
 import "time"
 
-// PatientWritesMax is how many writes etcd lets wait before it refuses any. So many are no overload, but a heavy client's turn.
-const PatientWritesMax = 5000
+// A line of up to shortLineMax is no overload, but a heavy client's turn: etcd lets as many wait.
+const shortLineMax = 5000
 
 // patience returns how long a write may stand in the leader's line. That is halved while the line is long for want of time to decide
 // it. It is still longer than a full backlog lets a write stand.
 func (r *Replica) patience() time.Duration {
-	if r.waiting.len() > PatientWritesMax && r.mayDecide() {
+	if r.waiting.len() > shortLineMax && r.mayDecide() {
 		return r.BucketTimeout/4 + r.Heartbeat
 	}
 	return r.BucketTimeout / 2

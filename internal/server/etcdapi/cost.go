@@ -131,7 +131,7 @@ func (s *Server) unitsOf(command *store.Command) (units int64, cheap bool) {
 // takeCheapWrite counts a cheap write as under way, unless its client or the node has too many.
 func (s *Server) takeCheapWrite(account *quota.Account, p *store.Proposal, units int64) (taken bool) {
 	own := account.AddWrites(units)
-	if taken = own <= cheapWritesMax && s.door.enter(roomFor(p, own <= modestWritesMax)); !taken {
+	if taken = own <= cheapWritesMax && s.door.Enter(roomFor(p, own <= modestWritesMax)); !taken {
 		account.AddWrites(-units)
 	}
 	return taken
@@ -140,8 +140,10 @@ func (s *Server) takeCheapWrite(account *quota.Account, p *store.Proposal, units
 // roomFor returns how far beyond the door's limit a write is let in.
 func roomFor(p *store.Proposal, modest bool) int64 {
 	switch {
-	case mayBeRepeat(p), modest && p.Caller.Name != "": // to refuse a repeat would tell its client nothing
+	case modest && p.Caller.Name != "":
 		return math.MaxInt64
+	case mayBeRepeat(p): // to refuse that tells its client nothing
+		return 2 * quota.PatientWritesMax
 	case modest:
 		return unnamedResubmitsMax
 	}
@@ -151,7 +153,7 @@ func roomFor(p *store.Proposal, modest bool) int64 {
 // endCheapWrite undoes takeCheapWrite for a write that has that outcome.
 func (s *Server) endCheapWrite(account *quota.Account, units int64, v store.Result, err error) {
 	account.AddWrites(-units)
-	s.door.leave(v, err)
+	s.leaveDoor(v, err)
 }
 
 // submitInTurn is the Backend's Submit, after any wait that p's cost calls for.
@@ -168,10 +170,10 @@ func (s *Server) submitInTurn(ctx context.Context, p store.Proposal) (v store.Re
 	}
 	modest := clientOf(ctx).AddCostlyWrites(units)-units < modestCostlyMax && clientOf(ctx).AddWrites(0) < modestWritesMax
 	defer clientOf(ctx).AddCostlyWrites(-units)
-	if !s.door.enter(roomFor(&p, modest)) {
+	if !s.door.Enter(roomFor(&p, modest)) {
 		return store.Result{Refusal: store.Overloaded}, nil
 	}
-	defer func() { s.door.leave(v, err) }()
+	defer func() { s.leaveDoor(v, err) }()
 	late := clientOf(ctx).Do(ctx, quota.Writing, units, func() error {
 		v, err = s.submitThroughFlood(ctx, p)
 		return nil

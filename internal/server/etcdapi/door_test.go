@@ -1,68 +1,63 @@
-package etcdapi
+package etcdapi_test
 
 import (
+	"context"
+	"errors"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/cairn-kv/cairn/internal/base/quota"
+	"github.com/cairn-kv/cairn/internal/format/requestid"
 	"github.com/cairn-kv/cairn/internal/kv/store"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi"
+	"github.com/cairn-kv/cairn/internal/server/etcdapi/apitest"
 )
 
-// A stretch is some looks of a door, before each of which so many writes come, and up to so many are decided.
-type stretch struct {
-	looks, offered, capacity int
-	// loop, if it is not 0, replaces offered by a client that keeps so many under way.
-	loop       int
-	stopped    bool
-	commitTook time.Duration
-}
-
-func (s stretch) play(d *door) (decided, refused int) {
-	for range s.looks {
-		for range max(s.offered, s.loop-int(d.underWay.Load())) {
-			if !d.enter(0) {
-				refused++
-			}
+func TestOnceTheLeaderTurnsWritesAwayANodeRefusesOnlyTheFloodsNewWritesItself(t *testing.T) {
+	node := apitest.NewNode(t)
+	var waiting atomic.Int32
+	f := serveFaulty(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
+		switch string(p.Command.Txn.Success[0].GetRequestPut().GetKey()) {
+		case "waits":
+			waiting.Add(1)
+			<-ctx.Done()
+			return store.Result{}, store.ErrRefused
+		case "turned away":
+			return store.Result{Refusal: store.Overloaded}, nil
 		}
-		for range min(s.capacity, int(d.underWay.Load())) {
-			d.leave(store.Result{}, nil)
-			decided++
-		}
-		d.look(s.stopped, s.commitTook)
+		return node.Submit(ctx, p)
+	}}, etcdapi.Options{WriteTimeout: time.Hour})
+	const flood = 1100
+	for range flood {
+		go f.kv().Put(f.Ctx(), putOf("waits"))
 	}
-	return decided, refused
-}
-
-func TestADoorRefusesNothingThatOnlyHasToWaitItsTurn(t *testing.T) {
-	for name, stretches := range map[string][]stretch{
-		"a burst":        {{looks: 1, offered: 80_000, capacity: 3000}, {looks: 50, offered: 100, capacity: 3000}},
-		"a heavy client": {{looks: 200, loop: 20_000, capacity: 500}},
-		"a stall":        {{looks: 10, offered: 3000, capacity: 4000}, {looks: 8, offered: 3000}, {looks: 50, offered: 3000, capacity: 4000}},
-		"a failover with a slow start": {
-			{looks: 5, offered: 3000, stopped: true}, {looks: 10, offered: 3000, capacity: 1000}, {looks: 50, offered: 3000, capacity: 4000},
-		},
+	eventually(t, "the flood is under way", func() bool { return waiting.Load() == flood })
+	refused := func(err error) bool { return errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) }
+	for name, write := range map[string]func() error{
+		"a put":         func() error { return failure(f.kv().Put(f.Ctx(), putOf("a"))) },
+		"a large put":   func() error { return failure(f.kv().Put(f.Ctx(), putOf(strings.Repeat("a", 20<<10)))) },
+		"a transaction": func() error { return failure(f.kv().Txn(f.Ctx(), store.Put(putOf("a")).Txn)) },
+		"a deletion":    func() error { return failure(f.kv().DeleteRange(f.Ctx(), &pb.DeleteRangeRequest{Key: []byte("a")})) },
 	} {
-		d := new(door)
-		for _, s := range stretches {
-			if _, refused := s.play(d); refused > 0 {
-				t.Errorf("%s had %d writes refused", name, refused)
-			}
-		}
+		eventually(t, name+" is refused", func() bool { return refused(failure(f.kv().Put(f.Ctx(), putOf("turned away")))) && refused(write()) })
 	}
-}
 
-func TestADoorKeepsAnOverloadedClusterBusyAndItsQueueShortAndOpensAfterwards(t *testing.T) {
-	const capacity = 1000
-	overload := stretch{looks: 100, offered: 2 * capacity, capacity: capacity, commitTook: 20 * time.Millisecond}
-	for name, after := range map[string]stretch{
-		"a calm":                       {looks: calmLooks + 5, offered: capacity / 2, capacity: capacity},
-		"a heavy client that persists": {looks: 2*trialLooks + calmLooks, loop: 4096, capacity: capacity},
+	read := &pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("a")}}}}}
+	id := requestid.FormatID(requestid.ID{Since: node.History.Current().Revision(), Nonce: [16]byte{1}})
+	for name, err := range map[string]error{
+		"a read":      failure(f.kv().Txn(f.Ctx(), read)),
+		"a repeat":    failure(f.kv().Put(metadata.AppendToOutgoingContext(f.Ctx(), requestid.IDKey, id, requestid.RepeatKey, "true"), putOf("a"))),
+		"a bystander": failure(pb.NewKVClient(dialFrom(t, 2, f.address)).Put(t.Context(), putOf("a"))),
 	} {
-		d := new(door)
-		if decided, _ := overload.play(d); decided < overload.looks*capacity*99/100 || d.underWay.Load() > 5*capacity {
-			t.Errorf("in the overload %d writes were decided, and %d are left waiting", decided, d.underWay.Load())
-		}
-		if after.play(d); d.limit.Load() != 0 {
-			t.Errorf("with %s the door stays narrow", name)
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
+	eventually(t, "the refused calls hold nothing", func() bool { return f.server.Usage()[quota.Streams].Held == flood })
 }

@@ -114,7 +114,7 @@ type Server struct {
 	passwords sync.Map // by user, a digest of the password that last let them in
 	signIns   signInLocks
 
-	door         door
+	door         quota.Door
 	resubmitting atomic.Int64 // see unnamedResubmitsMax
 	snapshotting sync.Mutex   // bounds what slow clients of Snapshot hold to one copy of the store
 

@@ -60,7 +60,7 @@ func (c *Call) Request() []byte { return c.request.bytes }
 // Suspend takes over a call that is being begun. It is overdue at until, or at its own deadline if that is sooner.
 func (c *Call) Suspend(p Pending, until time.Time) { c.pending, c.overdueAt = p, until }
 
-// Refuse ends a call that is being begun, with no goroutine. No interceptor sees the error.
+// Refuse ends a call that is being begun, or whose hurried Finish is about to fail, with no goroutine. No interceptor sees the error.
 func (c *Call) Refuse(err error) { c.refusedWith = err }
 
 // promptCalls is a connection's part in this.

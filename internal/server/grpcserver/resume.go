@@ -102,6 +102,11 @@ func (c *conn) writeResponses(calls []*Call, encoded *buffer) {
 	defer encoded.free()
 	finished, rest, now := 0, encoded.bytes, c.server.age()
 	for _, call := range calls {
+		if call.refusedWith != nil {
+			call.finish(call.refusedWith, now)
+			finished++
+			continue
+		}
 		if call.responseBytes < 0 {
 			c.server.start(call)
 			continue

@@ -3,13 +3,16 @@ package proxy_test
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/cairn-kv/cairn/internal/kv/store"
 	"github.com/cairn-kv/cairn/internal/server/etcdapi"
@@ -34,5 +37,51 @@ func TestAModestProxysWriteOutlastsAFloodIfItsCallerHasTime(t *testing.T) {
 	defer cancel()
 	if _, err := c.Put(hurried, "hurried", ""); !errors.Is(err, rpctypes.ErrTooManyRequests) && hurried.Err() == nil {
 		t.Error("a caller without the time for another copy got", err)
+	}
+}
+
+func TestAProxyWithManyWritesUnderWayPassesARefusalOnAndItsDoorSparesTheModest(t *testing.T) {
+	const flood = 1100
+	node := apitest.NewNode(t)
+	var waiting, turnedAway atomic.Int32
+	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
+		switch string(p.Command.Txn.GetSuccess()[0].GetRequestPut().Key) {
+		case "waits":
+			if !p.Repeat {
+				waiting.Add(1)
+			}
+			<-ctx.Done()
+			return store.Result{}, store.ErrUnknown
+		case "turned away":
+			turnedAway.Add(1)
+			return store.Result{Revision: 1, Refusal: store.Overloaded}, nil
+		}
+		return node.Submit(ctx, p)
+	}}, etcdapi.Options{})
+	p, err := proxy.Listen(proxy.Config{Endpoints: []string{address}, ClientListen: "127.0.0.1:0"}, slog.New(slog.DiscardHandler))
+	must(t, err)
+	var tasks sync.WaitGroup
+	t.Cleanup(tasks.Wait)
+	tasks.Go(func() { _ = p.Serve(t.Context()) })
+	kv := pb.NewKVClient(connect(t, p.Addr().String()))
+	put := func(ctx context.Context, key string) error {
+		_, err := kv.Put(ctx, &pb.PutRequest{Key: []byte(key)})
+		return err
+	}
+	must(t, put(t.Context(), "first"))
+	for range flood {
+		tasks.Go(func() { _ = put(t.Context(), "waits") })
+	}
+	for waiting.Load() < flood {
+		time.Sleep(time.Millisecond)
+	}
+	if err := put(t.Context(), "turned away"); !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || turnedAway.Load() != 1 {
+		t.Errorf("after %d copies: %v", turnedAway.Load(), err)
+	}
+	for p.NarrowDoor(); !errors.Is(put(t.Context(), "more"), rpctypes.ErrGRPCRequestTooManyRequests); p.NarrowDoor() {
+		time.Sleep(time.Millisecond)
+	}
+	if err := put(metadata.AppendToOutgoingContext(t.Context(), rpctypes.TokenFieldNameGRPC, "another's"), "modest"); errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+		t.Error("a caller with a token of its own:", err)
 	}
 }

@@ -2,9 +2,11 @@ package proxy
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -27,6 +29,8 @@ type promptCall struct {
 	request proto.Message
 	began   time.Time
 	ahead   failover.Ahead
+	call    *grpcserver.Call
+	entered *atomic.Int32 // what the door gave it, if it is a put
 }
 
 // begin leaves a call that is at fault to its ordinary handler, which says why.
@@ -35,9 +39,20 @@ func (p *Proxy) begin(calls []*grpcserver.Call) {
 	var unsent []*grpcserver.Call
 	for _, call := range calls {
 		m := p.methods[call.Method()]
-		c := &promptCall{method: m, request: m.request.New().Interface(), began: now}
 		ctx, err := p.outgoing(call.Hurried())
-		if deadline, ok := ctx.Deadline(); err != nil || ok && deadline.Before(now) || proto.Unmarshal(call.Request(), c.request) != nil {
+		if deadline, ok := ctx.Deadline(); err != nil || ok && deadline.Before(now) {
+			continue
+		}
+		var entered *atomic.Int32
+		if etcdapi.IsNewPut(ctx, call) {
+			if entered = p.door.enter(ctx, call.Account()); entered == nil {
+				call.Refuse(rpctypes.ErrGRPCRequestTooManyRequests)
+				continue
+			}
+		}
+		c := &promptCall{method: m, request: m.request.New().Interface(), began: now, call: call, entered: entered}
+		if proto.Unmarshal(call.Request(), c.request) != nil {
+			p.door.leave(entered, false)
 			continue
 		}
 		call.Suspend(c, failover.OverdueAt(now))
@@ -63,12 +78,19 @@ func (c *promptCall) Finish(ctx context.Context) (any, error) {
 	if grpcserver.InHurry(ctx) {
 		response, ok := c.ahead.Response(etcdapi.ResponseBytesFree)
 		if !ok {
+			if c.ahead.Overloaded() {
+				m.door.leave(c.entered, true)
+				m.monitor.observeCall(m.path, c.began, rpctypes.ErrGRPCRequestTooManyRequests)
+				c.call.Refuse(rpctypes.ErrGRPCRequestTooManyRequests)
+			}
 			return nil, grpcserver.ErrWouldWait
 		}
+		m.door.leave(c.entered, true)
 		m.monitor.observeCall(m.path, c.began, nil)
 		return grpcserver.Encoded(response), nil
 	}
 	defer c.ahead.Close()
+	defer func() { m.door.leave(c.entered, ctx.Err() == nil) }()
 	intercept := m.frontend.Intercepted(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		response, err := handler(c.ahead.Continue(ctx), request)
 		m.monitor.observeCall(m.path, c.began, err)

@@ -45,6 +45,7 @@ type Proxy struct {
 	methods  map[string]*method // by path
 	monitor  *monitor
 	memory   *streamMemory
+	door     door
 
 	signInRetriers chan struct{} // has an element for each
 
@@ -142,6 +143,7 @@ func (p *Proxy) Serve(ctx context.Context) (err error) {
 		servers.Go(func() { _ = server.Serve(p.operator) }) // which fails only with its listener
 	}
 	servers.Go(p.endUnreadStreams)
+	servers.Go(p.tendDoor)
 	served := make(chan error, 1)
 	servers.Go(func() { served <- p.frontend.Serve(p.clients) })
 	select {

@@ -1,0 +1,66 @@
+package quota
+
+import (
+	"testing"
+	"time"
+)
+
+// A stretch is some looks of a door, before each of which so many writes come, and up to so many are decided.
+type stretch struct {
+	looks, offered, capacity int
+	// loop, if it is not 0, replaces offered by a client that keeps so many under way.
+	loop       int
+	stopped    bool
+	commitTook time.Duration
+}
+
+func (s stretch) play(d *Door) (decided, refused int) {
+	for range s.looks {
+		for range max(s.offered, s.loop-int(d.underWay.Load())) {
+			if !d.Enter(0) {
+				refused++
+			}
+		}
+		for range min(s.capacity, int(d.underWay.Load())) {
+			d.Leave(true)
+			decided++
+		}
+		d.look(s.stopped, s.commitTook)
+	}
+	return decided, refused
+}
+
+func TestADoorRefusesNothingThatOnlyHasToWaitItsTurn(t *testing.T) {
+	for name, stretches := range map[string][]stretch{
+		"a burst":        {{looks: 1, offered: 80_000, capacity: 3000}, {looks: 50, offered: 100, capacity: 3000}},
+		"a heavy client": {{looks: 200, loop: 20_000, capacity: 500}},
+		"a stall":        {{looks: 10, offered: 3000, capacity: 4000}, {looks: 8, offered: 3000}, {looks: 50, offered: 3000, capacity: 4000}},
+		"a failover with a slow start": {
+			{looks: 5, offered: 3000, stopped: true}, {looks: 10, offered: 3000, capacity: 1000}, {looks: 50, offered: 3000, capacity: 4000},
+		},
+	} {
+		d := new(Door)
+		for _, s := range stretches {
+			if _, refused := s.play(d); refused > 0 {
+				t.Errorf("%s had %d writes refused", name, refused)
+			}
+		}
+	}
+}
+
+func TestADoorKeepsAnOverloadedClusterBusyAndItsQueueShortAndOpensAfterwards(t *testing.T) {
+	const capacity = 1000
+	overload := stretch{looks: 100, offered: 2 * capacity, capacity: capacity, commitTook: 20 * time.Millisecond}
+	for name, after := range map[string]stretch{
+		"a calm":                       {looks: calmLooks + 5, offered: capacity / 2, capacity: capacity},
+		"a heavy client that persists": {looks: 2*trialLooks + calmLooks, loop: 4096, capacity: capacity},
+	} {
+		d := new(Door)
+		if decided, _ := overload.play(d); decided < overload.looks*capacity*99/100 || d.underWay.Load() > 5*capacity {
+			t.Errorf("in the overload %d writes were decided, and %d are left waiting", decided, d.underWay.Load())
+		}
+		if after.play(d); d.limit.Load() != 0 {
+			t.Errorf("with %s the door stays narrow", name)
+		}
+	}
+}
