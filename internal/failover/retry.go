@@ -84,12 +84,18 @@ func (l *retryLoop) noteStrain() {
 // awaitTurn waits until a write that was refused for overload may be sent again, or ctx ends. Call end once that write is over.
 func (r *Retrier) awaitTurn(ctx context.Context) (end func()) {
 	r.makeTurns.Do(func() { r.turns = make(chan struct{}, turnsMax) })
+	began := time.Now()
 	select {
 	case r.turns <- struct{}{}:
-		return func() { <-r.turns }
+		if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > min(time.Since(began), time.Second) {
+			return func() { <-r.turns }
+		}
+		// In a long line the first is always about to give up, and a copy would only leave it in doubt.
+		<-r.turns
+		<-ctx.Done()
 	case <-ctx.Done():
-		return func() {}
 	}
+	return func() {}
 }
 
 // progressed starts a new count of failures.

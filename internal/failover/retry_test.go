@@ -1,6 +1,9 @@
 package failover
 
 import (
+	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,4 +68,31 @@ func TestAWatchThatRequiresNoLeaderWaitsWithoutLimit(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOnlySoManyRefusedWritesAreSentAgainAtATimeAndAllGetThrough(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writes = 1000
+		r := &Retrier{Patience: time.Hour, RetryOverload: true}
+		var copies atomic.Int32
+		overloadedUntil := time.Now().Add(5 * time.Second)
+		write := r.exactlyOnce(func(_ context.Context, method string, _, _ any) error {
+			if method == pb.KV_Put_FullMethodName && time.Now().Before(overloadedUntil) {
+				copies.Add(1)
+				return rpctypes.ErrGRPCRequestTooManyRequests
+			}
+			return nil
+		})
+		var callers sync.WaitGroup
+		for range writes {
+			callers.Go(func() {
+				if err := write(t.Context(), pb.KV_Put_FullMethodName, new(pb.PutRequest), new(pb.PutResponse)); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		if callers.Wait(); copies.Load() > 2*writes {
+			t.Errorf("%d writes were refused %d times", writes, copies.Load())
+		}
+	})
 }

@@ -122,7 +122,7 @@ func (c *conn) beginCalls() {
 		}
 		call.request.free()
 		call.request, call.inbox = nil, slices.Delete(call.inbox, 0, 1)
-		if call.refusedWith == nil {
+		if call.pending != nil { // which Resume may have, and may have refused
 			c.suspend(call)
 		} else {
 			call.finish(call.refusedWith, now)

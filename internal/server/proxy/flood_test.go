@@ -45,6 +45,9 @@ func TestAProxyWithManyWritesUnderWayPassesARefusalOnAndItsDoorSparesTheModest(t
 	node := apitest.NewNode(t)
 	var waiting, turnedAway atomic.Int32
 	_, address := node.Serve(t, apitest.Faulty{Node: node, OnSubmit: func(ctx context.Context, p store.Proposal) (store.Result, error) {
+		if p.Command.Kind != store.KindTxn {
+			return node.Submit(ctx, p)
+		}
 		switch string(p.Command.Txn.GetSuccess()[0].GetRequestPut().Key) {
 		case "waits":
 			if !p.Repeat {
@@ -78,6 +81,17 @@ func TestAProxyWithManyWritesUnderWayPassesARefusalOnAndItsDoorSparesTheModest(t
 	if err := put(t.Context(), "turned away"); !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || turnedAway.Load() != 1 {
 		t.Errorf("after %d copies: %v", turnedAway.Load(), err)
 	}
+	var refusals sync.WaitGroup // some come back while their connection's reader is still beginning others
+	for range 3000 {
+		refusals.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			if put(ctx, "turned away") == nil {
+				t.Error("a write that was turned away has succeeded")
+			}
+		})
+	}
+	refusals.Wait()
 	for p.NarrowDoor(); !errors.Is(put(t.Context(), "more"), rpctypes.ErrGRPCRequestTooManyRequests); p.NarrowDoor() {
 		time.Sleep(time.Millisecond)
 	}
