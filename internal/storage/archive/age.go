@@ -22,7 +22,7 @@ type ageState struct {
 	// makes no entries, so the time since then is added.
 	clock  int64
 	seenAt time.Time
-	stamps *lru[entry.Index, entry.Stamp] // of the entries that end chunks; zero for a damaged one
+	stamps *lru[entry.Index, entry.Stamp] // of the end of the chunk that holds an entry; zero for a damaged one
 }
 
 // noteClock must be called at each step.
@@ -43,12 +43,20 @@ func (k *Maintainer) isOlder(ctx context.Context, m head.Manifest, index entry.I
 	if age == 0 {
 		return true, nil
 	}
-	chunks, err := k.archive.chunks(ctx, m, entriesAfter(index-1))
-	if err != nil {
-		return false, err
+	// This is asked at each step, so it must not keep reading indexes.
+	stamp, _ := k.stamps.get(index)
+	for next := index; stamp == (entry.Stamp{}); { // a damaged chunk takes the age of the next sound one
+		chunks, err := k.archive.chunks(ctx, m, func(after, last entry.Position) bool { return after.Index < next && next <= last.Index })
+		if err != nil || len(chunks) == 0 {
+			return false, err
+		}
+		if _, stamp, err = k.firstStamp(ctx, chunks); err != nil {
+			return false, err
+		}
+		next = chunks[0].Last.Index + 1
 	}
-	i, stamp, err := k.firstStamp(ctx, chunks)
-	return i < len(chunks) && stamp.Clock <= k.cutoff(age), err
+	k.stamps.add(index, stamp, 1)
+	return stamp.Clock <= k.cutoff(age), nil
 }
 
 // countOlder returns how many of the chunks, from the first, are at least that old.

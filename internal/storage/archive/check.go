@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/cairn-kv/cairn/bucket"
+	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/head"
 )
 
@@ -53,13 +56,20 @@ func essentials(all []expected) []expected {
 	return slices.DeleteFunc(slices.Clone(all), func(e expected) bool { return !e.essential })
 }
 
-// expectedObjects returns the objects of m's snapshots, indexes and chunks.
-func (a *Archive) expectedObjects(ctx context.Context, h head.Head) (all []expected, err error) {
-	m, newest := h.Manifest, newestSnapshot(h.Manifest)
-	snapshots, chunks, err := a.Live(ctx, m)
+// expectedObjects returns the objects of m's snapshots, indexes and chunks. With onlyEssential it may leave
+// out the others, and does not read the indexes of hours of history.
+func (a *Archive) expectedObjects(ctx context.Context, h head.Head, onlyEssential bool) (all []expected, err error) {
+	m, newest, live := h.Manifest, newestSnapshot(h.Manifest), a.Live
+	if onlyEssential {
+		live = func(ctx context.Context, m head.Manifest) ([]head.Snapshot, []head.Chunk, error) {
+			chunks, err := a.chunks(ctx, m, entriesAfter(newest.At.Index))
+			return m.Snapshots, chunks, err
+		}
+	}
+	snapshots, chunks, err := live(ctx, m)
 	if isDamage(err) { // of an index, and the chunks must be checked all the same
 		if m, err = a.withGaps(ctx, h); err == nil {
-			snapshots, chunks, err = a.Live(ctx, m)
+			snapshots, chunks, err = live(ctx, m)
 		}
 	}
 	if err != nil {
@@ -96,7 +106,7 @@ func (a *Archive) expectedObjects(ctx context.Context, h head.Head) (all []expec
 	return all, err
 }
 
-// essentialPrefixes returns up to three prefixes that cover h's essential objects, and not many more.
+// essentialPrefixes returns a few prefixes that cover h's essential objects, and not many more.
 func essentialPrefixes(h head.Head, essential []expected) (prefixes []string) {
 	if len(h.Snapshots) > 0 {
 		prefixes = append(prefixes, SnapshotName(newestSnapshot(h.Manifest)))
@@ -109,11 +119,14 @@ func essentialPrefixes(h head.Head, essential []expected) (prefixes []string) {
 	oldest, _ := parseName(essential[i].name)
 	newest, _ := parseName(essential[len(essential)-1].name)
 	digits := len(strconv.Itoa(int(newest.first - oldest.first)))
-	for _, l := range []parsedName{oldest, newest} {
-		name := fmt.Sprintf("%s%016d", folder(chunksPrefix, h.Cluster), l.first)
+	if len(essential) > objectsPerRound && digits > 1 { // then ten more requests save a hundred pages
+		digits--
+	}
+	for unit, n := entry.Index(math.Pow10(digits)), oldest.first; n/unit <= newest.first/unit; n += unit {
+		name := fmt.Sprintf("%s%016d", folder(chunksPrefix, h.Cluster), n)
 		prefixes = append(prefixes, name[:len(name)-digits])
 	}
-	return slices.Compact(prefixes)
+	return prefixes
 }
 
 // compareListing lists all of h's objects, or only the essential ones. It reports those that are missing
@@ -134,9 +147,6 @@ func (a *Archive) compareListing(ctx context.Context, h head.Head, all []expecte
 		o := listed[e.name]
 		was, known := seen[e.name]
 		if onlyEssential && !e.essential {
-			if known {
-				now[e.name] = was
-			}
 			continue
 		}
 		now[e.name] = o
@@ -150,6 +160,10 @@ func (a *Archive) compareListing(ctx context.Context, h head.Head, all []expecte
 	}
 	if err := errors.Join(a.reportIfNamed(ctx, wrong), a.readObjects(ctx, rewritten, expected.whole)); err != nil {
 		return seen, err
+	}
+	if onlyEssential && seen != nil {
+		maps.Copy(seen, now)
+		return seen, nil
 	}
 	return now, nil
 }
@@ -221,7 +235,7 @@ func (c *Checker) Step(ctx context.Context, h head.Head) error {
 	}
 	c.dueAt = a.opts.Now().Add(checkInterval)
 	a.damage.forgetTried()
-	all, err := a.expectedObjects(ctx, h)
+	all, err := a.expectedObjects(ctx, h, c.skips > 0)
 	if err != nil {
 		return err
 	}
@@ -267,7 +281,7 @@ func (a *Archive) CheckNow(ctx context.Context, readFor time.Duration) error {
 	if err := a.Lacks(v.Manifest); err != nil {
 		return err
 	}
-	all, err := a.expectedObjects(ctx, v.Head)
+	all, err := a.expectedObjects(ctx, v.Head, false)
 	if err != nil {
 		return err
 	}
@@ -295,7 +309,7 @@ func (a *Archive) CheckNow(ctx context.Context, readFor time.Duration) error {
 // Misses reports whether a listing shows that some of h's essential objects are gone. Unlike CheckNow it
 // does not need the bucket's head, and so cannot tell a loss from a deletion by a later leader.
 func (a *Archive) Misses(ctx context.Context, h head.Head) bool {
-	all, err := a.expectedObjects(ctx, h)
+	all, err := a.expectedObjects(ctx, h, true)
 	var listed Stock
 	if all = essentials(all); err == nil {
 		listed, err = a.listStock(ctx, essentialPrefixes(h, all)...)

@@ -76,9 +76,8 @@ func (k *Maintainer) rebuildIndexes(ctx context.Context) error {
 
 // repairs is what the keeper knows of the chunks that the indexes list as unreadable, gaps among them.
 type repairs struct {
-	unreadable []entry.Position // their ends
-	listedBy   head.Index
-	lookAt     time.Time // not before
+	unreadable map[head.Index][]entry.Position // their ends, for each live index, so that none is read twice
+	lookAt     time.Time                       // not before
 }
 
 // lookForRepairs has the indexes rebuilt once such a chunk has been put back. No reader would look at it again.
@@ -88,32 +87,14 @@ func (k *Maintainer) lookForRepairs(ctx context.Context) error {
 		return nil
 	}
 	r.lookAt = a.opts.Now().Add(repairInterval)
-	if r.listedBy != h.Index {
-		indexes, err := a.indexes(ctx, h.Manifest)
-		if err != nil {
-			return err
-		}
-		var unreadable []entry.Position
-		for _, x := range indexes {
-			t, err := a.table(ctx, source{index: x})
-			if err != nil {
-				return err
-			}
-			for i := range t.chunks {
-				if t.chunks[i].check() != nil {
-					unreadable = append(unreadable, t.chunks[i].Last)
-				}
-			}
-		}
-		r.unreadable, r.listedBy = unreadable, h.Index
-	}
-	if r.unreadable = slices.DeleteFunc(r.unreadable, func(p entry.Position) bool { return p.Index <= h.Floor.Index }); len(r.unreadable) == 0 {
-		return nil
+	unreadable, err := r.update(ctx, a, h.Manifest)
+	if len(unreadable) == 0 {
+		return err
 	}
 	listed, err := a.list(withoutRetries(ctx), folder(chunksPrefix, h.Cluster))
 	for _, o := range listed {
 		l, _ := parseName(o.Name)
-		if !slices.ContainsFunc(r.unreadable, func(p entry.Position) bool { return p.Index == l.last && p.Checksum == l.checksum }) {
+		if !slices.ContainsFunc(unreadable, func(p entry.Position) bool { return p.Index == l.last && p.Checksum == l.checksum }) {
 			continue
 		}
 		if c, err := a.identifyChunk(withoutRetries(ctx), o); err != nil {
@@ -124,6 +105,32 @@ func (k *Maintainer) lookForRepairs(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// update returns the ends of m's live chunks that are listed as unreadable.
+func (r *repairs) update(ctx context.Context, a *Archive, m head.Manifest) (all []entry.Position, _ error) {
+	indexes, err := a.indexes(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	unreadable := make(map[head.Index][]entry.Position, len(indexes))
+	for _, x := range indexes {
+		ends, known := r.unreadable[x]
+		if !known {
+			t, err := a.table(ctx, source{index: x})
+			if err != nil {
+				return nil, err
+			}
+			for i := range t.chunks {
+				if t.chunks[i].check() != nil {
+					ends = append(ends, t.chunks[i].Last)
+				}
+			}
+		}
+		unreadable[x], all = ends, append(all, ends...)
+	}
+	r.unreadable = unreadable
+	return slices.DeleteFunc(all, func(p entry.Position) bool { return p.Index <= m.Floor.Index }), nil
 }
 
 // writeIndex uploads the index that follows m's, and takes in m's chunks.

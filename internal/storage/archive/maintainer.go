@@ -78,6 +78,8 @@ type Maintainer struct {
 	sharedAt time.Time       // when its last share was begun
 	caughtUp bool            // there has been a moment in this epoch when no snapshot was due
 
+	sinceSnapshot tally
+
 	tip      entry.Position // the flushed one
 	tipSince time.Time
 

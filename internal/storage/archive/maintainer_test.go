@@ -81,6 +81,30 @@ func TestHeadStaysSmallAndHistoryTakesFewRequests(t *testing.T) {
 	l.wantReadable()
 }
 
+func TestChoresDoNotKeepReadingAHistoryWhoseIndexesOutgrowTheMemory(t *testing.T) {
+	l := newLeader(t, Options{TransferBytes: 1 << 20}, Policy{RestorePeriod: 2 * time.Hour, SnapshotChunks: 200, DeleteGrace: 2 * time.Hour})
+	l.run(objectsPerRound+150, 2)
+	_ = l.Compact(l.ctx, l.State().Revision())
+	checker := NewChecker(l.archive)
+	round := func() {
+		if l.run(int(checkInterval/time.Second), 0); checker.Step(l.ctx, l.head.Head) != nil {
+			t.Fatal("the check failed")
+		}
+	}
+	round() // which lists everything
+	l.run(1, 0)
+	var reads atomic.Int64
+	l.bucket.intercept(func(verb, name string) error {
+		if verb == "get" && strings.HasPrefix(name, indexesPrefix) {
+			reads.Add(1)
+		}
+		return nil
+	})
+	if round(); reads.Load() > 0 {
+		t.Errorf("they read %d indexes in half a minute", reads.Load())
+	}
+}
+
 func TestBucketLevelsOffUnderRetention(t *testing.T) {
 	l := newLeader(t, Options{}, Policy{Retention: 100 * time.Second, DeleteGrace: 5 * time.Second, SnapshotChunks: 4, IndexChunks: 4})
 	for range 40 {

@@ -244,12 +244,22 @@ func (k *Maintainer) snapshotDue(ctx context.Context, m head.Manifest, state *st
 	case at == last:
 		return false, nil
 	}
-	chunks, err := k.archive.chunks(ctx, m, entriesAfter(newest.At.Index))
-	var weight int64
-	for _, c := range chunks {
-		weight += c.Weight
+	t := &k.sinceSnapshot
+	if t.after != newest.At.Index {
+		*t = tally{after: newest.At.Index, last: newest.At.Index}
 	}
-	return k.policy.isDue(newest, len(chunks), weight, state.Position().Index-newest.At.Index) || isDamage(err), err
+	chunks, err := k.archive.chunks(ctx, m, entriesAfter(t.last))
+	for _, c := range chunks {
+		t.chunks, t.weight, t.last = t.chunks+1, t.weight+c.Weight, c.Last.Index
+	}
+	return k.policy.isDue(newest, t.chunks, t.weight, state.Position().Index-newest.At.Index) || isDamage(err), err
+}
+
+// A tally sums up the chunks that hold the entries after one, through another, so that a step looks only at new ones.
+type tally struct {
+	after, last entry.Index
+	chunks      int
+	weight      int64
 }
 
 // isDue reports whether another snapshot is worth writing, given what has come since the newest.
