@@ -130,7 +130,7 @@ func (a *audit) lacking() bool { return a.passed.Load() != a.skips.Load() }
 func (h *History) doubt(missing []*entry.KeyValue, skips int64) {
 	a := &h.audit
 	if h.options.Audit && (!a.full || skips != a.marked) {
-		a.doubted = slices.Clone(missing)
+		a.doubted = missing
 	}
 	if skips != a.marked { // the new state shares nothing with the old
 		a.mu.Lock()
@@ -138,7 +138,9 @@ func (h *History) doubt(missing []*entry.KeyValue, skips int64) {
 		a.mu.Unlock()
 	}
 	a.marked = skips
-	h.clearDoubts()
+	// One is enough to know. Going through the millions that an empty node lacks would put off its refill for seconds.
+	state := h.Current()
+	a.conclude(slices.ContainsFunc(a.doubted, func(kv *entry.KeyValue) bool { return h.lacks(state, kv) }))
 }
 
 // settleDoubts follows the refill of missing, which ended with err, and returns that or a worse error.
@@ -211,7 +213,11 @@ func (h *History) lacks(state *store.State, kv *entry.KeyValue) bool {
 func (h *History) clearDoubts() {
 	a, state := &h.audit, h.Current()
 	a.doubted = slices.DeleteFunc(a.doubted, func(kv *entry.KeyValue) bool { return kv == nil || !h.lacks(state, kv) })
-	if len(a.doubted) > 0 {
+	a.conclude(len(a.doubted) > 0)
+}
+
+func (a *audit) conclude(inDoubt bool) {
+	if inDoubt {
 		a.passed.Store(0)
 		return
 	}
