@@ -115,3 +115,17 @@ func TestTheOverloadBenchmarkPlaysAPeakBetweenCalms(t *testing.T) {
 		t.Errorf("the run is %+v", run)
 	}
 }
+
+func TestTheBenchmarkOfAnEmptyNodeTimesItsVoteAndItsValues(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a cluster")
+	}
+	dir := t.TempDir()
+	results := filepath.Join(dir, "empty.json")
+	execute(t, "empty", "--scale=0.001", "--rate=20", "--rounds=1", "--calm=100ms", "--warm-up=0s", "--dir", dir, "--json", results)
+	var r report
+	decodeFile(t, results, json.Unmarshal, &r)
+	if round := r.Empty[0]; round.VoteSeconds == 0 || round.ReadySeconds < round.VoteSeconds || round.ReadBytes == 0 {
+		t.Errorf("the round is %+v", round)
+	}
+}

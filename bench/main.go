@@ -38,6 +38,6 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(loadCommand(), fleetCommand(), compareCommand(), failoverCommand(), deadCommand(), idleCommand(), idleClientsCommand(),
-		heartbeatsCommand(), overloadCommand(), callsCommand(), stormCommand(), retentionCommand(), outageCommand(), plotCommand(), relayCommand(), spreadCommand())
+		heartbeatsCommand(), overloadCommand(), callsCommand(), stormCommand(), retentionCommand(), outageCommand(), emptyCommand(), plotCommand(), relayCommand(), spreadCommand())
 	return root
 }

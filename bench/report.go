@@ -32,6 +32,7 @@ type report struct {
 	Heartbeats []*heartbeatsRun `json:"heartbeats,omitempty"`
 	Overload   []*overloadRun   `json:"overload,omitempty"`
 	Calls      []callRun        `json:"calls,omitempty"`
+	Empty      []emptyResult    `json:"empty,omitempty"`
 	Storm      *stormResult     `json:"storm,omitempty"`
 	Retention  *retentionResult `json:"retention,omitempty"`
 }

@@ -430,20 +430,7 @@ func (s *storm) rebuild(ctx context.Context) error {
 		return err
 	}
 	r.RebuildBytes = usage.Bucket.ReadBytesByNode[node.Name]
-	return s.measureRebuildFloor(ctx)
-}
-
-// measureRebuildFloor downloads as many bytes as the rebuild did, newest objects first.
-func (s *storm) measureRebuildFloor(ctx context.Context) error {
-	objects, err := s.objects(ctx, "")
-	if err != nil {
-		return err
-	}
-	slices.SortFunc(objects, func(a, b bucket.Object) int { return b.Modified.Compare(a.Modified) })
-	left := int64(s.result.RebuildBytes)
-	objects = slices.DeleteFunc(objects, func(o bucket.Object) bool { left -= o.Bytes; return left+o.Bytes <= 0 })
-	took, err := floor.Download(ctx, s.bucket, objects, 1)
-	s.result.RebuildFloorSeconds = took.Seconds()
+	r.RebuildFloorSeconds, err = downloadSeconds(ctx, s.bucket, r.RebuildBytes)
 	return err
 }
 

@@ -146,10 +146,11 @@ func (w *writer) write(k workload.Key) (bytes int64) {
 	return int64(len(value))
 }
 
-func (w *writer) load(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
+func (w *writer) load(_ context.Context, kvs []*entry.KeyValue, buffer []byte) error {
 	for i, kv := range kvs {
 		if kv.NeedsLoading() {
-			kvs[i] = kv.WithValue(w.fleet.AppendValue(nil, w.keyAt[kv.ModRevision], workload.Tag(kv.ModRevision)))
+			buffer = w.fleet.AppendValue(buffer[len(buffer):], w.keyAt[kv.ModRevision], workload.Tag(kv.ModRevision))
+			kvs[i] = kv.WithValue(buffer)
 		}
 	}
 	return nil
@@ -191,7 +192,8 @@ func timed(b *testing.B, unit string, do func()) {
 }
 
 var (
-	scale  = flag.Float64("scale", 1, "the size of the fleet, for Refill and Restore")
+	scale  = flag.Float64("scale", 1, "the size of the fleet, for Refill, Restore and Snapshot")
+	rate   = flag.Int("rate", 30_000, "writes a second, for Snapshot")
 	behind = flag.Float64("behind", 4, "how many times the snapshot the chunks since weigh, for Refill and Restore")
 )
 
