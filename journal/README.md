@@ -104,6 +104,9 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [162](162-a-small-nodes-reserve.md) A small node keeps a larger reserve, and so has a smaller quota
 - [550](550-mid-sized-values-stay-on-the-disk.md) Mid-sized values stay on the disk, and the cache gets cheaper
 - [552](552-pacing-a-drain.md) A drain keeps an even pace, and a block lasts through an outage
+- [680](680-a-snapshot-outlasts-its-leader.md) A snapshot begins with an outline of its keys, so any leader can finish it
+- [681](681-a-restores-writes-go-to-the-disk.md) The writes of a long restore go to the disk
+- [682](682-chores-at-ten-times.md) The chores at ten times the fleet: retention fell behind, and snapshots did not
 
 ## Watches and history
 
@@ -490,7 +493,7 @@ A page for each bug that outside checks of de2a8f9 found, or that we found while
 - [F72](bug-F72-a-read-only-node-took-anothers-disk.md) A read-only node took another cluster's data directory
 - [F76](bug-F76-verify-stopped-early.md) `cairn verify` did not name every damaged object (narrowed, and open)
 - [F77](bug-F77-a-hand-over-in-an-outage.md) `etcdctl move-leader` during an outage of the bucket stopped all reads
-- [F78](bug-F78-one-object-that-cannot-be-deleted.md) One object that could not be deleted stopped all deleting (narrowed, and open)
+- [F78](bug-F78-one-object-that-cannot-be-deleted.md) One object that could not be deleted stopped all deleting
 - [F79](bug-F79-a-chunk-that-was-put-back.md) A chunk that was put back stayed damaged, if it had been indexed while it was away
 - [F80](bug-F80-a-recovery-that-was-shut-out.md) `cairn recover` went on without nodes that were running, and lost their writes (narrowed, and open)
 - [F85](bug-F85-applied-and-told-to-try-again.md) A write without an id was told "applied" with a code on which npm's client repeats it

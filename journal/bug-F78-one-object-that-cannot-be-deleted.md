@@ -1,4 +1,4 @@
-Superseded in part by [410](410-looking-for-damage.md).
+Closed by [410](410-looking-for-damage.md) and [682](682-chores-at-ten-times.md).
 
 # F78: One object that could not be deleted stopped all deleting
 

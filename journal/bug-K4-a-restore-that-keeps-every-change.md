@@ -1,3 +1,5 @@
+Closed by [681](681-a-restores-writes-go-to-the-disk.md).
+
 # K4, R7: A restoring follower keeps every change, and so restores for ever
 
 **It showed** on nodes of 256 MiB whose 50,000 keys were overwritten 10,000 times a second. A follower with a slow link to the bucket logged `restoring again` without end, also after a restart.

@@ -1,3 +1,5 @@
+Closed by [680](680-a-snapshot-outlasts-its-leader.md).
+
 # K6: Frequent takeovers starved snapshots and deletion
 
 **How it showed.** With a handover every few seconds no snapshot was finished, and the parts of each attempt stayed in the bucket. Nothing was deleted unless a leader lasted for `--delete-grace`.

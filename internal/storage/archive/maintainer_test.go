@@ -95,13 +95,13 @@ func TestChoresDoNotKeepReadingAHistoryWhoseIndexesOutgrowTheMemory(t *testing.T
 	l.run(1, 0)
 	var reads atomic.Int64
 	l.bucket.intercept(func(verb, name string) error {
-		if verb == "get" && strings.HasPrefix(name, indexesPrefix) {
+		if o, _ := parseName(name); verb == "get" && o.kind == indexesPrefix && o.last < newestSnapshot(l.head.Manifest).At.Index {
 			reads.Add(1)
 		}
 		return nil
 	})
 	if round(); reads.Load() > 0 {
-		t.Errorf("they read %d indexes in half a minute", reads.Load())
+		t.Errorf("they read %d indexes from before the newest snapshot in half a minute", reads.Load())
 	}
 }
 
