@@ -2,7 +2,6 @@ package entry
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/bits"
 
@@ -62,7 +61,11 @@ func Next(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
 		}
 	}
 
-	b := make([]byte, prefixBytes, size)
+	// The entry is filled in as it is encoded, with just what Decode would make of the bytes.
+	e, b := newEntry(), make([]byte, prefixBytes, size)
+	e.Position, e.Stamp = Position{Epoch: epoch, Index: after.Index + 1, Revision: revision}, stamp
+	e.JumpTo, e.parent = body.JumpTo, after.Checksum
+	e.makeChanges(len(body.Changes), e.Changes)
 	b = binary.LittleEndian.AppendUint64(b, uint64(after.Checksum))
 	for _, v := range header {
 		b = binary.AppendUvarint(b, uint64(v))
@@ -70,27 +73,51 @@ func Next(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
 	b = codec.AppendBool(b, body.JumpTo != 0)
 	b = binary.AppendUvarint(b, uint64(len(body.Changes)))
 	for i := range body.Changes {
-		kv := &body.Changes[i]
+		kv, own := &body.Changes[i], &e.Changes[i]
 		b = codec.AppendBytes(b, kv.Key)
-		b = ValueAt(i, kv.Value.Bytes()).append(b)
+		own.Key = tail(b, len(kv.Key))
+		v := ValueAt(i, kv.Value.Bytes())
+		if b = v.append(b); !v.Large() {
+			v.bytes = tail(b, v.Len())
+		}
+		own.Value, own.CreateRevision, own.ModRevision, own.Version, own.Lease = v, kv.CreateRevision, revision, kv.Version, kv.Lease
 		b = binary.AppendUvarint(b, uint64(kv.CreateRevision))
 		b = binary.AppendUvarint(b, uint64(kv.Version))
 		b = binary.AppendUvarint(b, uint64(kv.Lease))
 	}
 	b = codec.AppendBytes(b, body.Effects)
+	e.Effects = tail(b, len(body.Effects))
 	binary.LittleEndian.PutUint32(b[checksumBytes:], uint32(len(b)))
-	binary.LittleEndian.PutUint64(b, xxhash.Sum64(b[checksumBytes:]))
+	e.Checksum = Checksum(xxhash.Sum64(b[checksumBytes:]))
+	binary.LittleEndian.PutUint64(b, uint64(e.Checksum))
 	for i := range body.Changes {
 		if v := body.Changes[i].Value; v.Large() {
 			b = append(b, v.Bytes()...)
+			e.Changes[i].Value.bytes = tail(b, v.Len())
 		}
 	}
-
-	e := newEntry()
-	if err := errors.Join(e.parseSummary(summaryOf(b)), e.attachValues(b)); err != nil {
-		panic(fmt.Sprintf("entry: cannot read back a new entry: %v", err))
-	}
+	e.encoded = b
 	return e
+}
+
+// tail returns the last n bytes of b as a codec.Reader would: nil if there are none.
+func tail(b []byte, n int) []byte {
+	if n == 0 {
+		return nil
+	}
+	return b[len(b)-n : len(b) : len(b)]
+}
+
+// makeChanges gives e so many changes, in the memory of spare if they fit.
+func (e *Entry) makeChanges(n int, spare []KeyValue) {
+	switch {
+	case n == 0:
+		e.Changes = nil
+	case n <= cap(spare):
+		e.Changes = spare[:n]
+	default:
+		e.Changes = make([]KeyValue, n)
+	}
 }
 
 // Decode checks and decodes one entry. The entry keeps b.
@@ -177,11 +204,7 @@ func (e *Entry) parseSummary(b []byte) error {
 	if r.Bool() {
 		e.JumpTo = e.Revision
 	}
-	if n := r.Count(); n > cap(spare) {
-		e.Changes = make([]KeyValue, n)
-	} else if n > 0 {
-		e.Changes = spare[:n]
-	}
+	e.makeChanges(r.Count(), spare)
 	for i := range e.Changes {
 		e.Changes[i] = KeyValue{
 			Key:            r.Bytes(),

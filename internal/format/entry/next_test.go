@@ -1,0 +1,40 @@
+package entry
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"testing"
+)
+
+func TestANewEntryIsWhatItsBytesDecodeTo(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var given [][]byte
+	some := func() []byte {
+		sizes := [...]int{0, 1, 100, SmallValueBytesMax, SmallValueBytesMax + 1, 5000}
+		b := make([]byte, sizes[random.IntN(len(sizes))])
+		for i := range b {
+			b[i] = byte(random.Int())
+		}
+		given = append(given, b)
+		return b
+	}
+	var made []*Entry
+	for after := Origin; len(made) < 1000; after = made[len(made)-1].Position {
+		body := Body{Effects: some()}
+		for range random.IntN(4) {
+			body.Changes = append(body.Changes, KeyValue{some(), ValueOf(some()), random.Int64(), random.Int64(), random.Int64N(3), -random.Int64N(3)})
+		}
+		if len(body.Changes) == 0 && random.IntN(2) == 0 {
+			body.JumpTo = after.Revision + 1000
+		}
+		made = append(made, Next(after, 3, Stamp{random.Int64(), random.Int64()}, body))
+	}
+	for _, b := range given {
+		clear(b) // no entry may share it
+	}
+	for _, e := range made {
+		if decoded, err := Decode(e.Bytes()); err != nil || !reflect.DeepEqual(decoded, e) {
+			t.Fatalf("%+v decodes to %+v, %v", e, decoded, err)
+		}
+	}
+}
