@@ -44,6 +44,11 @@ func uvarintBytes(numbers ...int64) (n int) {
 // Next makes the entry that follows after. It copies what it needs of body, and
 // sets the changes' ModRevision itself.
 func Next(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
+	return (*Stock)(nil).Next(after, epoch, stamp, &body)
+}
+
+// Next is the function Next, with memory from s.
+func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body) *Entry {
 	revision := after.Revision
 	switch {
 	case body.JumpTo != 0:
@@ -62,11 +67,11 @@ func Next(after Position, epoch Epoch, stamp Stamp, body Body) *Entry {
 	}
 
 	// The entry is filled in as it is encoded, with just what Decode would make of the bytes.
-	e, b := newEntry(), make([]byte, prefixBytes, size)
+	e, b := s.entry(size)
 	e.Position, e.Stamp = Position{Epoch: epoch, Index: after.Index + 1, Revision: revision}, stamp
 	e.JumpTo, e.parent = body.JumpTo, after.Checksum
 	e.makeChanges(len(body.Changes), e.Changes)
-	b = binary.LittleEndian.AppendUint64(b, uint64(after.Checksum))
+	b = binary.LittleEndian.AppendUint64(b[:prefixBytes], uint64(after.Checksum))
 	for _, v := range header {
 		b = binary.AppendUvarint(b, uint64(v))
 	}
@@ -123,16 +128,6 @@ func (e *Entry) makeChanges(n int, spare []KeyValue) {
 // Decode checks and decodes one entry. The entry keeps b.
 func Decode(b []byte) (*Entry, error) {
 	return newEntry().Decode(b)
-}
-
-// newEntry returns an entry with room for one change, which is all that most have.
-func newEntry() *Entry {
-	both := new(struct {
-		Entry
-		change [1]KeyValue
-	})
-	both.Changes = both.change[:0]
-	return &both.Entry
 }
 
 // Decode is the function Decode, into the memory of an entry that nobody uses any more.

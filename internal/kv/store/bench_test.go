@@ -28,6 +28,7 @@ func BenchmarkSwap(b *testing.B) {
 				proposals[i] = &Proposal{Command: swap(nil, 0, value)}
 			}
 			var operands Operands
+			var stock Stock
 			b.ReportAllocs()
 			b.ResetTimer()
 			for n := 0; n < b.N; n += batch {
@@ -61,9 +62,9 @@ func BenchmarkSwap(b *testing.B) {
 					}
 					if role == "leader" {
 						_, body := l.DecideWithin(Quota{MemoryBytes: 1 << 40}, &operands, *proposals[i], l.now)
-						e = entry.Next(l.Position(), l.epoch, l.now, *body)
+						e = stock.Next(l.Position(), l.epoch, l.now, body)
 					}
-					l.State, _ = l.Apply(e)
+					l.State, _ = stock.Apply(l.State, e)
 				}
 			}
 		})

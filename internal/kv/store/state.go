@@ -107,12 +107,26 @@ func byKey(a, b *entry.KeyValue) int { return bytes.Compare(a.Key, b.Key) }
 // An entry can change one key twice (etcd's check for that has gaps). As in
 // etcd's watches, each change's Previous is then the version before the entry,
 // or nil if the change creates the key.
-func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
+func (s *State) Apply(e *entry.Entry) (*State, entry.Record) { return s.applyInto(new(State), nil, e) }
+
+// A Stock is an entry.Stock that has states too. The zero one is ready.
+type Stock struct {
+	entry.Stock
+	states entry.Spares[*State]
+}
+
+// Apply is s.Apply, with memory from the stock.
+func (k *Stock) Apply(s *State, e *entry.Entry) (*State, entry.Record) {
+	return s.applyInto(k.states.Take(func() *State { return new(State) }), &k.Stock, e)
+}
+
+func (s *State) applyInto(next *State, stock *entry.Stock, e *entry.Entry) (*State, entry.Record) {
 	mustFollow(e, s.position)
-	next, record := *s, entry.Record{Entry: e}
+	*next = *s
+	record := entry.Record{Entry: e}
 	next.advance(runEntry{e.Position, e.Stamp, e.JumpTo, e.Effects})
 	if len(e.Changes) == 0 {
-		return &next, record
+		return next, record
 	}
 	record.Previous = make([]*entry.KeyValue, len(e.Changes))
 	// The table reports what it replaces in key order. A single change and a range's deletions
@@ -125,7 +139,7 @@ func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
 			record.Previous[i] = s.Get(kv.Key)
 		}
 		if !kv.Deleted() {
-			kv = kv.Unloaded()
+			kv = stock.Unloaded(kv)
 		}
 		edits = append(edits, keyEdit{kv, kv.Deleted()})
 	}
@@ -134,7 +148,7 @@ func (s *State) Apply(e *entry.Entry) (*State, entry.Record) {
 	} else {
 		next.editKeys(lastKeyEdits(edits), nil)
 	}
-	return &next, record
+	return next, record
 }
 
 func strictlyAscending(changes []entry.KeyValue) bool {
