@@ -31,15 +31,21 @@ import (
 type Client struct {
 	Address string
 
-	mu   sync.Mutex
-	link *link // or nil
+	mu       sync.Mutex
+	link     *link // or nil
+	failure  error // of the last dial, which every call gets until redialAt
+	redialAt time.Time
 }
+
+// redialPause is the shortest that the generator gives gRPC's client. Without it each call
+// for a dead node would wait its turn to dial, and at a high rate that line would only grow.
+const redialPause = 100 * time.Millisecond
 
 // Invoke implements grpc.ClientConnInterface. It ignores the options, and dials if it must.
 func (c *Client) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
 	l, err := c.connect(ctx)
 	if err != nil {
-		return status.Error(codes.Unavailable, err.Error())
+		return err
 	}
 	u := unaries.Get().(*unary)
 	defer u.free()
@@ -88,9 +94,13 @@ func (c *Client) connect(ctx context.Context) (*link, error) {
 			return c.link, nil
 		}
 	}
+	if time.Now().Before(c.redialAt) {
+		return nil, c.failure
+	}
 	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", c.Address)
 	if err != nil {
-		return nil, err
+		c.failure, c.redialAt = status.Error(codes.Unavailable, err.Error()), time.Now().Add(redialPause)
+		return nil, c.failure
 	}
 	c.link = newLink(conn, c.Address)
 	return c.link, nil
