@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"runtime"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -45,6 +46,20 @@ func (r *Replica) prefetchArriving(e *entry.Entry) {
 	prefetcher := r.newest().Prefetcher()
 	prefetcher.Entries(rest[:n])
 	prefetcher.Flush()
+}
+
+// prefetched yields what is staged, and prefetches as it goes.
+func prefetched(all []staged) iter.Seq2[*store.State, entry.Record] {
+	return func(yield func(*store.State, entry.Record) bool) {
+		for i, s := range all {
+			if i%prefetchWrites == 0 {
+				prefetchStaged(all[i:min(i+prefetchWrites, len(all))])
+			}
+			if !yield(s.state, s.record) {
+				return
+			}
+		}
+	}
 }
 
 // prefetchStaged does the same for what publishing reads. It was staged a round trip ago, often on another core.
