@@ -5,6 +5,7 @@ import (
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/format/parcel"
+	"github.com/cairn-kv/cairn/internal/replication/protocol"
 	"github.com/cairn-kv/cairn/internal/replication/transport"
 )
 
@@ -20,6 +21,7 @@ type parcels struct {
 	byFirst map[*byte]*parcel.Parcel
 	runs    []*parcel.Parcel // oldest first
 	bytes   int
+	newest  entry.Position // that this node has sent as a leader
 }
 
 // add appends the encodings of consecutive entries to a batch. Those that follow
@@ -39,6 +41,21 @@ func (p *parcels) add(batch *transport.Batch, entries [][]byte) {
 			return
 		}
 	}
+	p.addRun(batch, entries)
+}
+
+// firstSendOf reports whether a has only entries that this leader has made and never sent. No run
+// has those, which saves the step a search for each.
+func (p *parcels) firstSendOf(a *protocol.Append) (first bool) {
+	if n := len(a.Entries); n > 0 && a.Entries[n-1].Compare(p.newest) > 0 {
+		first = a.Entries[0].Epoch == a.Epoch && a.Entries[0].Compare(p.newest) > 0
+		p.newest = a.Entries[n-1].Position
+	}
+	return first
+}
+
+// addRun appends the encodings, if there are any, as a new run.
+func (p *parcels) addRun(batch *transport.Batch, entries [][]byte) {
 	if len(entries) > 0 {
 		r := parcel.New(slices.Clone(entries))
 		batch.AddParcel(r)
