@@ -10,7 +10,6 @@ import "reflect"
 type Stock struct {
 	entries  Spares[*Entry]
 	versions [len(withRoom)]Spares[roomyVersion]
-	bytes    []byte
 }
 
 // Spares are things that were allocated in a row. Each is an object of its own, and keeps no other alive.
@@ -32,24 +31,11 @@ func (s *Spares[T]) Take(allocate func() T) (item T) {
 	return item
 }
 
-const (
-	// Encodings of up to sharedBytesMax are cut from blocks of blockBytes. Entries
-	// leave memory in the order in which they were made, so their blocks do too.
-	sharedBytesMax = 1 << 10
-	blockBytes     = 16 << 10
-)
-
-// entry returns an entry with room for one change, and an empty slice with room for just so many bytes.
-func (s *Stock) entry(bytes int) (*Entry, []byte) {
-	if s == nil || bytes > sharedBytesMax {
-		return newEntry(), make([]byte, 0, bytes)
+func (s *Stock) entry() *Entry {
+	if s == nil {
+		return newEntry()
 	}
-	if len(s.bytes) < bytes {
-		s.bytes = make([]byte, blockBytes)
-	}
-	b := s.bytes[:0:bytes]
-	s.bytes = s.bytes[bytes:]
-	return s.entries.Take(newEntry), b
+	return s.entries.Take(newEntry)
 }
 
 // newEntry returns an entry with room for one change, which is all that most have.
