@@ -1,3 +1,5 @@
+*Partly replaced by [660](660-a-snapshot-is-whole-before-it-is-sent.md). The figures beside etcd below are wrong: on a machine that ran nothing else, `snapshot` had 0.26 to 0.48 of etcd's speed, and was never level.*
+
 # 532. A snapshot is sent as it is made, and the other slow calls
 
 ## The problem

@@ -24,6 +24,8 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [530](530-calls-without-goroutines.md) Small calls take no goroutine
 - [531](531-renewals-on-the-reader.md) Renewals of key leases wake none of their stream's goroutines
 - [532](532-a-snapshot-sent-as-it-is-made.md) A snapshot is sent as it is made, and the other slow calls
+- [660](660-a-snapshot-is-whole-before-it-is-sent.md) A snapshot is whole before any of it is sent
+- [662](662-a-page-of-a-list.md) A page of a list is loaded on several cores, into memory that is used again
 - [700](700-the-line-of-succession.md) The line of succession: a failover without the bucket
 - [701](701-trusting-disks.md) Trusting disks, and a restart in an outage
 
@@ -119,6 +121,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [46](46-a-rebuild-that-nobody-waits-for.md) A rebuild that nobody waits for
 - [47](47-giving-way.md) Giving way: a write in the storm waits for the kernel
 - [48](48-reading-ahead.md) Reading ahead: how far, and into what
+- [661](661-a-pass-that-never-reached-memory.md) A pass that never reached memory, and what bounds a storm
 - [49](49-damage-and-watches.md) Which watches a damaged chunk ends
 - [127](127-listing-the-past.md) A list of the past fetches ahead for its later pages
 - [551](551-the-index-in-sorted-batches.md) The index takes changes in sorted batches, and records wait for it
