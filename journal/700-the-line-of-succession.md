@@ -36,6 +36,37 @@ We tried on paper to let each claim renew the award, so that turns never run out
   The fourth showed that a stranded leader's stepping down is not needed for liveness, since it ails and hands over anyway. It stays, because it tells clients sooner.
 - **By reading** we found that a deposed leader's last head could vouch, as `flushed`, for a time at which its heir had confirmed writes. A restore to that time would have lacked them in silence. And etcd's alert on leader changes would have counted each bid as 100, so the head counts the epochs that were skipped.
 
+### Real processes
+
+All of these ran on a machine with about three times as much work as cores.
+
+**Two heirs could duel.** Under the race detector, with five clusters on four cores, `TestHeirsServeThroughAnOutageInWhichTwoLeadersFail` failed. A round trip outlasted the better candidate's head start, so both asked for seals.
+Each answer came with a request for a later turn, which cancelled the attempt that it answered. They used 75 turns in 5 s. That was a whole lease without a quorum, so writes then waited for the bucket. Nothing was lost.
+The seeds had missed it, since they ask for service only once the bucket is back. An heir that loses its turn now stands back, and `TestTwoHeirsOnASlowLinkDoNotUseUpTheTurns` fails without that.
+The test of real processes then passed, with three clusters on those cores and not five, and so did 5,000 fresh seeds.
+
+Four runs of the promise check came before that fix:
+
+| setting | faults | verdict |
+|---|---|---|
+| `always`, seed 701 | 25, of leaders, the bucket and the head; 35 heirs | `lost-head` broken once, and every other rule kept |
+| `auto` with `--lease 5s` and `--churn`, seed 702 | the same; the line opened 14 times, with 14 heirs | the same |
+| `always`, seed 703 | 10: recoveries, rebuilds, restores and read-only nodes | passed |
+| `always` and `--trust-disks`, five nodes in zones behind proxies, seed 704 | 9 | passed |
+
+Both breaks were known issue R1, in *head-put-back-at-once*: the old leader put the head once more, and confirmed nothing by it. The default setting broke the rule in one round of three of that fault.
+
+| longest gap between confirmed writes, seconds; one run at 200 actions a second | `always` | `auto` |
+|---|---|---|
+| leader killed; paused | 0.10; 0.25 | 0.41; 0.47 |
+| with slow puts: killed; paused | 0.05; 0.22 | 0.06; 0.23 |
+| in an outage: killed; destroyed in silence | 0.08; 0.28 | 0.08; 0.40 |
+
+With five nodes, a leader destroyed in an outage cost 1.3 s and one paused with slow puts 0.54 s. We did not find out whether the busy machine explains that.
+**The p99 to the last watcher at full size has not been measured.** This does it, though its count of needless takeovers goes by epochs and so means nothing here:
+
+    go run ./bench failover --calm 0 --rounds 3 --cairn-flag=--succession=always --faults kill,pause,pause-slow-puts,kill-outage,pause-outage
+
 Two planted mistakes of the default protocol were reworded for the new argument of `seal`, and the simulation's check that the counter rises by one now allows for the jump.
 
 ## The trade
@@ -71,4 +102,5 @@ The line costs 545 lines of the product, comments included, and 1043 of tests.
 ## What it leaves
 
 - If the head is lost while an heir has yet to claim it, and the old leader saves a log with a tail that was never confirmed, `cairn recover` sees two branches and asks the operator to choose. It does not know of the award.
+- Leaders that keep stalling can use up the turns within one outage, where with the setting off the first would have stayed.
 - `embed` has no field for the setting.

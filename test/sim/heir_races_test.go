@@ -70,3 +70,19 @@ func TestVotersThatHaveSealedForABidTakeNoTurn(t *testing.T) {
 		restart()
 	})
 }
+
+// A round trip outlasts the better one's head start, so both ask for seals. Each answer then comes with a request for a later turn.
+func TestTwoHeirsOnASlowLinkDoNotUseUpTheTurns(t *testing.T) {
+	tellOfHeirs(t, linePlan(), always, func(w *world) {
+		rest, heal := w.others(w.holder()), bucketOutage(w, nil)
+		there, back := w.path(rest[0], rest[1]), w.path(rest[1], rest[0])
+		there.delay, back.delay = 350*ms, 350*ms
+		restart := kill(w, w.holder())
+		w.runFor(3 * second)
+		there.delay, back.delay = 0, 0
+		w.expect(w.turnsTaken > 0, "one of them has taken its turn")
+		w.awaitService(3*second, rest...)
+		heal()
+		restart()
+	})
+}

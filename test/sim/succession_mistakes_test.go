@@ -38,6 +38,8 @@ var successionMistakes = []mistake{
 		{"replication/protocol/heir.go", "inheritedEnd: m.line.Until", "inheritedEnd: m.now + m.head.OutageLease()"}}},
 	{name: "an heir forgets when a quorum was last heard", story: "TestHeirsThatSleptForALease", edits: []edit{
 		{"replication/protocol/heir.go", "quorumAt: m.line.QuorumAt", "quorumAt: m.now"}}},
+	{name: "an heir that has lost its turn asks for the next at once", story: "TestTwoHeirsOnASlowLink", edits: []edit{
+		{"replication/protocol/leaderless.go", ", v.yieldUntil)", ")"}}},
 	{name: "a bound leader waits for its voters for ever", story: "TestAnOpenLineStopsALeader", edits: []edit{
 		{"replication/protocol/stepdown.go", "if l.stranded() {", "if false {"}}},
 }

@@ -38,7 +38,14 @@ func (m *Machine) inLine() uint64 {
 }
 
 // planTurn decides whether this node's takeover is to be an heir's or a bidder's.
+//
+// One that has had to seal its own turn for a rival leaves that rival time to finish, and more each time.
+// If it asked for a later turn at once, two of them on a slow link would use up the award.
 func (m *Machine) planTurn(v *leaderless) {
+	if a := v.attempt; a != nil && a.turn != 0 && a.turn <= m.sealed {
+		v.yielded++
+		v.yieldUntil = m.now + m.commonSilence<<min(v.yielded, 3)
+	}
 	if v.turn = m.nextTurn(); v.attempt != nil && v.attempt.turn != v.turn {
 		v.attempt = nil
 	}

@@ -19,6 +19,8 @@ type leaderless struct {
 	stepDownRequested bool
 	warnAt            MonoTime
 	turn              entry.Epoch // that this node would take as an heir, or 0
+	yielded           int         // how often it has lost a turn to a rival,
+	yieldUntil        MonoTime    // and until when it stands back
 	attempt           *attempt
 	save              *logSave
 }
@@ -87,7 +89,7 @@ func (m *Machine) seekLeader() {
 		v.agreedAt = m.now
 		fallthrough
 	default:
-		if due := v.agreedAt + m.candidateWait(); v.attempt != nil || v.turn != 0 && m.now >= due || m.now >= due+m.heirsHeadStart() && m.maySeal() {
+		if due := max(v.agreedAt+m.candidateWait(), v.yieldUntil); v.attempt != nil || v.turn != 0 && m.now >= due || m.now >= due+m.heirsHeadStart() && m.maySeal() {
 			m.takeOver(v)
 		}
 	}
