@@ -274,8 +274,12 @@ func TestNodesGoOnWhenTheNewestHeadIsBackThoughACutOffBidderHeardOfItsWin(t *tes
 		bidder.weather = weather{slowWrites: 2 * second, sparesRecord: true, refusesReads: true}
 		rival.weather = weather{refusesPuts: true, sparesRecord: true}
 		old.kill()
-		w.finely("it has bid", func() bool { return bidder.process.headPuts[headKey{last.Counter + 1, last.Epoch + 1}] != 0 })
-		w.finely("its rival has bid", func() bool { return rival.process.headPuts[headKey{last.Counter + 1, last.Epoch + 1}] != 0 })
+		w.finely("it has bid", func() bool {
+			return bidder.process.headPuts[headKey{last.Counter + 1, last.Epoch + 1, last.Skipped}] != 0
+		})
+		w.finely("its rival has bid", func() bool {
+			return rival.process.headPuts[headKey{last.Counter + 1, last.Epoch + 1, last.Skipped}] != 0
+		})
 		heal := w.isolate(bidder)
 		rival.weather = weather{}
 		w.finely("the rival has won", func() bool { return w.holder() == rival })

@@ -401,7 +401,9 @@ func TestAFollowerDoesNotMixUpTwoWinnersOfOneEpoch(t *testing.T) {
 
 		late.weather = weather{slowWrites: 2 * second, sparesRecord: true, refusesReads: true}
 		learner.weather.refusesReads = true
-		w.until("it has bid", func() bool { return late.process.headPuts[headKey{last.Counter + 1, last.Epoch + 1}] != 0 })
+		w.until("it has bid", func() bool {
+			return late.process.headPuts[headKey{last.Counter + 1, last.Epoch + 1, last.Skipped}] != 0
+		})
 		heal := w.partition([]*node{late, learner}, rest)
 		shown := w.shown
 		w.until("another serves", func() bool { return w.shown > shown })

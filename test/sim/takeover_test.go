@@ -224,7 +224,7 @@ func (w *world) duringAPut() {
 	p := w.holder().process
 	w.runFor(4 * second) // by when it seldom puts its record as well
 	w.afterRenewal()
-	w.finely("the leader puts the head", func() bool { return p.headPuts[headKey{w.head.Counter + 1, w.head.Epoch}] != 0 })
+	w.finely("the leader puts the head", func() bool { return p.headPuts[headKey{w.head.Counter + 1, w.head.Epoch, w.head.Skipped}] != 0 })
 	w.runFor(w.about(w.bucketLatency / 2))
 }
 

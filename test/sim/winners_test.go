@@ -198,7 +198,7 @@ func TestABidderThatHasFollowedAnotherWinnerOfItsEpochKeepsWhatItAcknowledged(t 
 		w.afterRenewal()
 		old, last := w.holder(), w.head
 		late, other := w.others(old)[0], w.others(old)[1]
-		w.finely("the leader puts the head", func() bool { return old.process.headPuts[headKey{last.Counter + 1, last.Epoch}] != 0 })
+		w.finely("the leader puts the head", func() bool { return old.process.headPuts[headKey{last.Counter + 1, last.Epoch, last.Skipped}] != 0 })
 		other.weather = weather{refusesReads: true, losesRecord: true}
 		w.cut([]*node{old}, []*node{other})
 		w.finely("one follower has that head", func() bool { return late.process.head.Counter > last.Counter })
