@@ -98,3 +98,48 @@ func (r *Recorder) Fill(ctx context.Context, meanwhile func()) error {
 	}
 	return nil
 }
+
+// Ballast adds 60 MB of large values while meanwhile runs, so that a snapshot takes many parts.
+func (r *Recorder) Ballast(ctx context.Context, meanwhile func()) {
+	for first := 0; first < 600; first += 10 {
+		r.insist(ctx, func() *h.Op {
+			op := &h.Op{Kind: h.Txn}
+			for i := range 10 {
+				op.Then = append(op.Then, r.sizedPut(fmt.Sprint("f/", first+i), 100<<10))
+			}
+			return op
+		})
+	}
+	listing, stop := context.WithCancel(ctx)
+	var listers sync.WaitGroup
+	for i := range 2 * len(r.fronts()) {
+		listers.Go(func() {
+			for sleep(listing, rand.N(2*time.Second)) {
+				r.do(listing, r.front(i), probeTimeout, plain(h.Step{Do: h.Get, Key: fmt.Sprint("f/", rand.IntN(600)), End: "f0", Limit: 1 + rand.Int64N(60)}))
+			}
+		})
+	}
+	meanwhile()
+	stop()
+	listers.Wait()
+	ctx, cancel := context.WithTimeout(ctx, r.cfg.Settle)
+	defer cancel()
+	r.insist(ctx, func() *h.Op { return plain(h.Step{Do: h.Delete, Key: "f/", End: "f0"}) })
+}
+
+// Flood sends puts without waiting for answers, far faster than a small cluster decides them, until ctx ends.
+func (r *Recorder) Flood(ctx context.Context) {
+	const perBeat, beat, most = 200, 10 * time.Millisecond, 60_000
+	room := make(chan struct{}, most)
+	var writers sync.WaitGroup
+	for sleep(ctx, beat) {
+		for i := range min(perBeat, most-len(room)) {
+			room <- struct{}{}
+			writers.Go(func() {
+				r.do(r.load.ctx, r.front(i), probeTimeout, plain(r.put(fmt.Sprint("f/", i))))
+				<-room
+			})
+		}
+	}
+	writers.Wait()
+}
