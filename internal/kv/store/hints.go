@@ -21,7 +21,7 @@ type hintSet [8]uint64
 
 const (
 	hintShards = 64
-	// With this many keys for each set, fewer than one in a hundred find theirs full.
+	// With this many keys for each set, fewer than one in a hundred find theirs full, and go to the next.
 	keysPerSetMax = 4
 )
 
@@ -32,24 +32,24 @@ func hashKey(key []byte) keyHash { return keyHash(maphash.Bytes(hintSeed, key) |
 
 func (h keyHash) matches(hint uint64) bool { return hint>>32 == uint64(h)>>32 }
 
-func (h keyHash) setIn(sets []hintSet) *hintSet { return &sets[uint64(h)>>32*uint64(len(sets))>>32] }
+// setIn returns the set that h's hint belongs in, or with beyond = 1 the one that takes it if that is full.
+func (h keyHash) setIn(sets []hintSet, beyond int) *hintSet {
+	return &sets[min(int(uint64(h)>>32*uint64(len(sets))>>32)+beyond, len(sets)-1)]
+}
 
-// set returns the set that a key's hint would be in, or nil.
+// set returns the set that a key's hint would probably be in, or nil.
 func (c *hints) set(h keyHash) *hintSet {
 	if sets := c[h%hintShards].Load(); sets != nil {
-		return h.setIn(*sets)
+		return h.setIn(*sets, 0)
 	}
 	return nil
 }
 
 // get returns the slot that a key may be in.
 func (c *hints) get(h keyHash) (_ slot, found bool) {
-	if set := c.set(h); set != nil {
-		for i := range set {
-			if hint := atomic.LoadUint64(&set[i]); h.matches(hint) {
-				return slot(hint), true
-			}
-		}
+	if sets := c[h%hintShards].Load(); sets != nil {
+		hint := atomic.LoadUint64(h.placeIn(*sets))
+		return slot(hint), h.matches(hint)
 	}
 	return 0, false
 }
@@ -63,19 +63,23 @@ func (c *hints) put(h keyHash, at slot, keys int) {
 		sets = resized(sets, wanted+wanted*int(hintShards+h%hintShards)/(4*hintShards))
 		shard.Store(sets)
 	}
-	atomic.StoreUint64(h.placeIn(h.setIn(*sets)), uint64(h)>>32<<32|uint64(at))
+	atomic.StoreUint64(h.placeIn(*sets), uint64(h)>>32<<32|uint64(at))
 }
 
-// placeIn returns the place for h's hint. In a full set it displaces another, perhaps of a key that is gone.
-func (h keyHash) placeIn(set *hintSet) *uint64 {
+// placeIn returns the place for h's hint. If both its sets are full it displaces another, perhaps of a key that is gone.
+func (h keyHash) placeIn(sets []hintSet) *uint64 {
 	var all uint64
-	for i := range set {
-		hint := atomic.LoadUint64(&set[i])
-		if hint == 0 || h.matches(hint) {
-			return &set[i]
+	for beyond := range 2 {
+		set := h.setIn(sets, beyond)
+		for i := range set {
+			hint := atomic.LoadUint64(&set[i])
+			if hint == 0 || h.matches(hint) {
+				return &set[i]
+			}
+			all += hint >> 33
 		}
-		all += hint >> 33
 	}
+	set := h.setIn(sets, 0)
 	return &set[(all+uint64(h)/hintShards)%uint64(len(set))]
 }
 
@@ -84,7 +88,7 @@ func resized(old *[]hintSet, size int) *[]hintSet {
 	for i := 0; old != nil && i < len(*old); i++ {
 		for j := range (*old)[i] {
 			if hint := atomic.LoadUint64(&(*old)[i][j]); hint != 0 {
-				*keyHash(hint).placeIn(keyHash(hint).setIn(sets)) = hint
+				*keyHash(hint).placeIn(sets) = hint
 			}
 		}
 	}
