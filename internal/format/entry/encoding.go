@@ -67,11 +67,11 @@ func (s *Stock) Next(after Position, epoch Epoch, stamp Stamp, body *Body) *Entr
 	}
 
 	// The entry is filled in as it is encoded, with just what Decode would make of the bytes.
-	e, b := s.entry(), make([]byte, prefixBytes, size)
+	e, b := s.entry(size)
 	e.Position, e.Stamp = Position{Epoch: epoch, Index: after.Index + 1, Revision: revision}, stamp
 	e.JumpTo, e.parent = body.JumpTo, after.Checksum
 	e.makeChanges(len(body.Changes), e.Changes)
-	b = binary.LittleEndian.AppendUint64(b, uint64(after.Checksum))
+	b = binary.LittleEndian.AppendUint64(b[:prefixBytes], uint64(after.Checksum))
 	for _, v := range header {
 		b = binary.AppendUvarint(b, uint64(v))
 	}

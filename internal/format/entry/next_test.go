@@ -18,6 +18,7 @@ func TestANewEntryIsWhatItsBytesDecodeTo(t *testing.T) {
 		given = append(given, b)
 		return b
 	}
+	stocks := [...]*Stock{nil, new(Stock)}
 	var made []*Entry
 	for after := Origin; len(made) < 1000; after = made[len(made)-1].Position {
 		body := Body{Effects: some()}
@@ -27,7 +28,7 @@ func TestANewEntryIsWhatItsBytesDecodeTo(t *testing.T) {
 		if len(body.Changes) == 0 && random.IntN(2) == 0 {
 			body.JumpTo = after.Revision + 1000
 		}
-		made = append(made, Next(after, 3, Stamp{random.Int64(), random.Int64()}, body))
+		made = append(made, stocks[len(made)%2].Next(after, 3, Stamp{random.Int64(), random.Int64()}, &body))
 	}
 	for _, b := range given {
 		clear(b) // no entry may share it

@@ -2,15 +2,19 @@ package entry
 
 import "reflect"
 
-// A Stock is memory for the next few entries and versions. It changes no answer. The zero one is ready, a nil one
-// allocates each thing when it is asked, and neither may be used by two goroutines at once.
+// A Stock is memory for the next few entries and versions, under 400 KB in all. It changes no answer. The zero
+// one is ready, a nil one allocates each thing when it is asked, and neither may be used by two goroutines at once.
 //
 // Fresh memory is in no cache, and each atomic write waits until all that was stored before it has been fetched. So a
 // write that allocates between atomic writes waits for memory several times over, while allocations in a row wait together.
 type Stock struct {
-	entries  Spares[*Entry]
-	versions [len(withRoom)]Spares[roomyVersion]
+	entries   Spares[*Entry]
+	encodings [1024 / sizeStepBytes]Spares[[]byte]
+	versions  [len(withRoom)]Spares[roomyVersion]
 }
+
+// sizeStepBytes is the difference between one size in stock and the next.
+const sizeStepBytes = 32
 
 // Spares are things that were allocated in a row. Each is an object of its own, and keeps no other alive.
 type Spares[T any] struct {
@@ -31,11 +35,14 @@ func (s *Spares[T]) Take(allocate func() T) (item T) {
 	return item
 }
 
-func (s *Stock) entry() *Entry {
-	if s == nil {
-		return newEntry()
+// entry returns an entry with room for one change, and an empty slice with room for just so many bytes.
+func (s *Stock) entry(bytes int) (*Entry, []byte) {
+	i := (bytes - 1) / sizeStepBytes
+	if s == nil || i >= len(s.encodings) {
+		return newEntry(), make([]byte, 0, bytes)
 	}
-	return s.entries.Take(newEntry)
+	b := s.encodings[i].Take(func() []byte { return make([]byte, 0, (i+1)*sizeStepBytes) })
+	return s.entries.Take(newEntry), b[:0:bytes]
 }
 
 // newEntry returns an entry with room for one change, which is all that most have.
@@ -57,7 +64,7 @@ type roomyVersion struct {
 }
 
 func (s *Stock) version(bytes int) roomyVersion {
-	switch i := (bytes - 1) / 32; {
+	switch i := (bytes - 1) / sizeStepBytes; {
 	case i >= len(withRoom):
 		return roomyVersion{new(KeyValue), make([]byte, 0, bytes)}
 	case s == nil:
