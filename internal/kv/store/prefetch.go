@@ -39,17 +39,18 @@ func (f *Prefetcher) Proposals(proposals []*Proposal) {
 	}
 }
 
-// warmRequests reads the first compare and put of each proposal, a level at a time. Another core decoded them.
+// warmRequests reads the first compare and operations of each proposal, a level at a time. Another core decoded them.
 func warmRequests(batch []*Proposal) {
 	var (
-		txns     [prefetchBatch]*pb.TxnRequest
-		compares [prefetchBatch]*pb.Compare
-		ops      [prefetchBatch]*pb.RequestOp
-		puts     [prefetchBatch]*pb.PutRequest
-		sum      byte
+		txns      [prefetchBatch]*pb.TxnRequest
+		compares  [prefetchBatch]*pb.Compare
+		ops       [prefetchBatch]*pb.RequestOp
+		fallbacks [prefetchBatch]*pb.RequestOp
+		puts      [prefetchBatch]*pb.PutRequest
+		sum       byte
 	)
 	for i, p := range batch {
-		txns[i], sum = p.Command.Txn, sum+p.ID.Nonce[0]
+		txns[i], sum = p.Command.Txn, sum+p.ID.Nonce[0]+byte(len(p.Command.Tokens)+len(p.Caller.Name))
 	}
 	for i, txn := range txns[:len(batch)] {
 		if len(txn.GetCompare()) > 0 {
@@ -58,9 +59,14 @@ func warmRequests(batch []*Proposal) {
 		if len(txn.GetSuccess()) > 0 {
 			ops[i] = txn.Success[0]
 		}
+		if len(txn.GetFailure()) > 0 {
+			fallbacks[i] = txn.Failure[0]
+		}
 	}
 	for i, op := range ops[:len(batch)] {
-		puts[i] = op.GetRequestPut()
+		if puts[i] = op.GetRequestPut(); fallbacks[i].GetRequest() != nil {
+			sum++
+		}
 	}
 	for i, put := range puts[:len(batch)] {
 		for _, b := range [...][]byte{compares[i].GetKey(), put.GetKey()} {
@@ -69,8 +75,8 @@ func warmRequests(batch []*Proposal) {
 			}
 		}
 	}
-	for _, put := range puts[:len(batch)] {
-		sum += warmBytes(put.GetValue())
+	for i, put := range puts[:len(batch)] {
+		sum += warmBytes(put.GetValue()) + byte(compares[i].GetModRevision())
 	}
 	runtime.KeepAlive(sum)
 }

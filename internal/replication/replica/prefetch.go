@@ -71,7 +71,7 @@ func prefetchStaged(batch []staged) {
 	}
 	for i := range batch {
 		if record := &batch[i].record; len(record.Effects) > 0 && len(record.Previous) > 0 {
-			sum += int64(record.Effects[0]) + record.Changes[0].Lease
+			sum += int64(record.Effects[0]+record.Effects[len(record.Effects)-1]) + record.Changes[0].Lease
 			if previous := record.Previous[0]; previous != nil {
 				sum += int64(len(previous.Key)) + previous.Lease
 			}
