@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"runtime"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -45,6 +46,8 @@ func serveCommand() *cobra.Command {
 			cfg.FillDefaults(node.Given{Name: given("name"), Replicas: given("replicas"), FlushInterval: given("flush-interval")})
 			if profiling {
 				cfg.Host.Routes = profiles.Handle
+			} else {
+				runtime.MemProfileRate = 0 // nobody could read the samples
 			}
 			return node.Run(cmd.Context(), cfg, logger.With("node", cfg.Name))
 		},
