@@ -30,7 +30,9 @@ const (
 	// dataPrefix keeps the source's objects where not even `cairn recover` looks, should the marker be lost.
 	dataPrefix     = "data/"
 	finishedPrefix = "finished/"
-	givenPrefix    = "given/"
+	// Under these, empty objects are named by numbers: the ends of the source's blocks of
+	// revisions, and the backup's last entry at each time that the source was seen to lack it.
+	givenPrefix, partedPrefix = "given/", "parted/"
 
 	// requestsMax bounds the small requests that are in flight together.
 	requestsMax = 64
@@ -190,11 +192,16 @@ func (b *Backup) entryAt(ctx context.Context, c *catalog, index entry.Index) (_ 
 	return entry.Position{}, 0, nil
 }
 
-// revisionsGivenOut returns the end of the last block of revisions that the source was seen to have given out, or 0.
-func (b *Backup) revisionsGivenOut(ctx context.Context) (end int64, _ error) {
-	objects, err := b.list(ctx, givenPrefix)
+// note records a number under a prefix.
+func (b *Backup) note(ctx context.Context, prefix string, number int64) error {
+	return b.put(ctx, fmt.Sprintf("%s%019d", prefix, number), nil)
+}
+
+// noted returns the highest number under a prefix, or 0.
+func (b *Backup) noted(ctx context.Context, prefix string) (end int64, _ error) {
+	objects, err := b.list(ctx, prefix)
 	for _, o := range objects {
-		if n, err := strconv.ParseInt(strings.TrimPrefix(o.Name, givenPrefix), 10, 64); err == nil {
+		if n, err := strconv.ParseInt(strings.TrimPrefix(o.Name, prefix), 10, 64); err == nil {
 			end = max(end, n)
 		}
 	}

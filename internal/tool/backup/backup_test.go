@@ -328,6 +328,74 @@ func TestAnotherHistoryOrClusterIsRefused(t *testing.T) {
 	w.wantRestore(archive.RestorePoint{}, w.state().Revision())
 }
 
+func TestAnotherHistoryIsRefusedAfterItHasDroppedWhereTheyPart(t *testing.T) {
+	for _, how := range []string{"rolled back", "recovered unseen"} {
+		t.Run(how, func(t *testing.T) {
+			w := newWorld(t)
+			w.write(2)
+			old := w.head
+			w.write(2)
+			w.backUp()
+			truth := w.states
+			w.head, w.states = old, truth[:old.Tip.Index+1:old.Tip.Index+1]
+			w.head.Epoch++
+			if w.write(1); how == "recovered unseen" {
+				w.head.Recovered = w.head.Epoch
+			} else if err := w.tryBackup(w.locked(), 0); !errors.Is(err, ErrDiverged) {
+				t.Fatalf("at first it ended with %v", err)
+			}
+			w.write(4)
+			floor := w.snapshot().At
+			w.head.Manifest = w.head.Amend(head.Amendment{Floor: floor})
+			w.write(1)
+			if err := w.tryBackup(w.locked(), 0); !errors.Is(err, ErrDiverged) {
+				t.Fatalf("later it ended with %v", err)
+			}
+			w.states = truth
+			w.wantRestore(archive.RestorePoint{}, w.state().Revision())
+		})
+	}
+}
+
+func TestItGoesOnOnceTheNewestHeadIsBack(t *testing.T) {
+	w := newWorld(t)
+	w.write(2)
+	old := w.head.Encode()
+	w.write(2)
+	w.backUp()
+	must(w.source.Put(t.Context(), "head", old, bucket.Condition{}))
+	if err := w.tryBackup(w.locked(), 0); !errors.Is(err, ErrDiverged) {
+		t.Fatalf("under an old head it ended with %v", err)
+	}
+	w.write(1)
+	w.backUp()
+	w.write(4)
+	floor := w.snapshot().At
+	w.head.Manifest = w.head.Amend(head.Amendment{Floor: floor})
+	w.write(1)
+	w.backUp() // across a gap, as before
+}
+
+func TestACopierDeletesNothingThatASlowerOneIsCopying(t *testing.T) {
+	w := newWorld(t)
+	w.write(4)
+	first := w.snapshot()
+	w.write(2)
+	reported := w.state().Revision()
+	overtaken := guarded{w.target, func(name string, _ bool) error {
+		if name != finishedName(first) {
+			return nil
+		}
+		w.write(2)
+		w.snapshot()
+		return w.tryBackup(w.target, time.Hour)
+	}}
+	if err := w.tryBackup(overtaken, time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	w.wantRevisions(first.At.Revision, reported, true)
+}
+
 func TestItKeepsItsOwnPeriodAndDeletesTheRest(t *testing.T) {
 	w := newWorld(t)
 	w.write(1)

@@ -19,8 +19,8 @@ import (
 // damagePause is how long a damaged object of the source's is left alone. Its cluster may have mended it by then.
 const damagePause = time.Minute
 
-// ErrDiverged says that the source's history does not pass through the backup's.
-var ErrDiverged = errors.New("the source has lost writes that the backup has, so nothing more is copied. " +
+// ErrDiverged says that the source's history cannot be taken to pass through the backup's.
+var ErrDiverged = errors.New("the source was rolled back or recovered, and does not show that it kept all the writes that the backup has, so nothing more is copied. " +
 	"Put its newest head back, or keep this backup as it is and begin another in a new prefix")
 
 // A Copier brings a backup up to date. It only reads the source. Chunks and snapshots
@@ -34,6 +34,7 @@ type Copier struct {
 
 	// Only the caller of copyChunks uses these.
 	highest entry.Position // the furthest entry that any object in the backup may have
+	parted  entry.Index    // highest's, when the source was last seen to lack it
 	cursor  entry.Index    // no chunk is wanted up to here, unless it is 0
 
 	mu      sync.Mutex
@@ -74,6 +75,11 @@ func (c *Copier) resume(ctx context.Context) (err error) {
 	if c.catalog, err = c.backup.survey(ctx); err != nil {
 		return err
 	}
+	parted, err := c.backup.noted(ctx, partedPrefix)
+	if err != nil {
+		return err
+	}
+	c.parted = entry.Index(parted)
 	tip, wall, err := c.backup.entryAt(ctx, &c.catalog, c.catalog.tip())
 	if err != nil {
 		return err
@@ -107,7 +113,7 @@ func (c *Copier) readHead(ctx context.Context) (*head.Head, error) {
 	h, last := &v.Head, c.head.Mark()
 	last.Cluster = c.backup.Cluster
 	if err := last.Check(h); err != nil {
-		return nil, err
+		return nil, c.part(ctx, err)
 	}
 	// A deposed leader may have added entries that it could not commit to a head that was put back.
 	if !last.SameLeader(h) || h.Tip != last.Tip && !h.Confirms(h.Tip.Index) {
@@ -128,18 +134,31 @@ func (c *Copier) readHead(ctx context.Context) (*head.Head, error) {
 	return h, nil
 }
 
+// checkLineage trusts a source that no longer has the backup's last entry only if nothing has cast doubt on it since.
 func (c *Copier) checkLineage(ctx context.Context, h *head.Head) error {
 	switch {
-	case c.highest.Index == 0, c.highest == h.Tip, c.highest.Index < h.Floor.Index:
+	case c.highest.Index == 0, c.highest == h.Tip:
 		return nil
 	case c.highest.Index >= h.Tip.Index:
-		return ErrDiverged
+		return c.part(ctx, ErrDiverged)
 	}
 	kinship, err := c.source.Kinship(ctx, h.Manifest, c.highest)
-	if err == nil && (kinship == archive.OffHistory || kinship == archive.Unproven && h.Recovered > c.highest.Epoch) {
-		return ErrDiverged
+	doubted := h.Recovered > c.highest.Epoch || c.parted >= c.highest.Index
+	if err == nil && (kinship == archive.OffHistory || kinship == archive.Unproven && doubted) {
+		return c.part(ctx, ErrDiverged)
 	}
 	return err
+}
+
+// part records that the source has left the backup's history, since its retention will drop the evidence. It returns the reason.
+func (c *Copier) part(ctx context.Context, reason error) error {
+	if c.parted < c.highest.Index {
+		if err := c.backup.note(ctx, partedPrefix, int64(c.highest.Index)); err != nil {
+			return errors.Join(reason, err)
+		}
+		c.parted = c.highest.Index
+	}
+	return reason
 }
 
 // bestBase returns the source's newest that is not known to be damaged, or else its newest. The caller holds mu.
@@ -251,10 +270,10 @@ func (c *Copier) copyLedger(ctx context.Context) error {
 	if err != nil || given == 0 {
 		return err
 	}
-	if noted, err := c.backup.revisionsGivenOut(ctx); err != nil || noted >= given {
+	if noted, err := c.backup.noted(ctx, givenPrefix); err != nil || noted >= given {
 		return err
 	}
-	return c.backup.put(ctx, fmt.Sprintf("%s%019d", givenPrefix, given), nil)
+	return c.backup.note(ctx, givenPrefix, given)
 }
 
 // noteIfCurrent reports whether the backup can restore the tip of h, which was read no earlier than asked.

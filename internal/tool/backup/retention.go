@@ -26,6 +26,10 @@ func (c *Copier) Expire(ctx context.Context, retention time.Duration) error {
 			finished = append(finished, finishedName(bases[0].Snapshot))
 		}
 	}
+	// What lies before a young snapshot may be another copier's work.
+	if c.now().Sub(bases[0].finished) < retention {
+		return nil
+	}
 	// A snapshot must stop counting as whole before any of it goes.
 	if err := c.backup.delete(ctx, finished); err != nil {
 		return err

@@ -95,7 +95,7 @@ func (b *Backup) stretches(ctx context.Context, c catalog) (all []Stretch, damag
 	if len(c.bases) == 0 {
 		return nil, nil, ErrEmpty
 	}
-	given, err := b.revisionsGivenOut(ctx)
+	given, err := b.noted(ctx, givenPrefix)
 	if err != nil {
 		return nil, nil, err
 	}
