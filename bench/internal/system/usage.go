@@ -65,17 +65,22 @@ func (s *System) Measure(ctx context.Context, work func() error) (u Usage, err e
 			nodes = append(nodes, p.PID())
 		}
 	}
+	before := s.peerTraffic() // which takes seconds if there are many sockets, so no clock runs yet
 	bucketUsage, err := s.meterBucket(ctx)
 	if err != nil {
 		return u, err
 	}
 	cores, generatorCores := MeterCores(nodes...), MeterCores(os.Getpid())
-	began, before := time.Now(), s.peerTraffic()
+	began := time.Now()
 	if err := work(); err != nil {
 		return u, err
 	}
 	u.Cores, u.GeneratorCores = cores(), generatorCores()
-	seconds, after := time.Since(began).Seconds(), s.peerTraffic()
+	seconds := time.Since(began).Seconds()
+	if u.Bucket, err = bucketUsage(); err != nil {
+		return u, err
+	}
+	after := s.peerTraffic()
 	u.PeerBytesPerSecond, u.ZoneBytesPerSecond = (after.all-before.all)/seconds, (after.betweenZones-before.betweenZones)/seconds
 	for _, pid := range nodes {
 		process, err := procfs.NewProc(pid)
@@ -91,8 +96,7 @@ func (s *System) Measure(ctx context.Context, work func() error) (u Usage, err e
 	for _, dir := range s.dataDirs {
 		u.DiskBytes = max(u.DiskBytes, diskBytes(dir))
 	}
-	u.Bucket, err = bucketUsage()
-	return u, err
+	return u, nil
 }
 
 // ResidentBytes returns a process's resident memory, or 0 if it is gone.
