@@ -109,6 +109,9 @@ type leader struct {
 	archive *Archive
 	keeper  *Maintainer
 
+	// A test that changes now or records in the middle of a step holds midStep, since a snapshot reads them beside the step.
+	midStep sync.Mutex
+
 	head      head.Version
 	states    []*store.State // by index
 	records   []entry.Record // by index - 1
@@ -128,7 +131,11 @@ func newLeaderOf(t testing.TB, cluster uint64, o Options, p Policy) *leader {
 		t: t, ctx: t.Context(), random: rand.New(rand.NewPCG(1, 2)), now: birth,
 		policy: p, states: []*store.State{store.Empty()},
 	}
-	o.Now = func() time.Time { return l.now }
+	o.Now = func() time.Time {
+		l.midStep.Lock()
+		defer l.midStep.Unlock()
+		return l.now
+	}
 	o.Sleep = func(ctx context.Context, _ time.Duration) error { return wait.Sleep(ctx, 0) }
 	l.opts = o
 	l.bucket = &spy{Bucket: memory.New(o.Now), requests: map[string]int{}}
@@ -255,6 +262,8 @@ func (l *leader) load(kvs []*entry.KeyValue) {
 func (l *leader) Retain(*store.State) (Loader, func(int)) {
 	l.retained++
 	return func(_ context.Context, kvs []*entry.KeyValue, _ []byte) error {
+			l.midStep.Lock()
+			defer l.midStep.Unlock()
 			l.load(kvs)
 			return l.failLoad
 		}, func(keys int) {

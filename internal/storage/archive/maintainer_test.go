@@ -363,8 +363,10 @@ func TestSnapshotsGoOnWhileADeleteHangs(t *testing.T) {
 	// The keeper sleeps on the goroutine that owns the leader, which goes on flushing meanwhile.
 	l.archive.opts.Sleep = func(ctx context.Context, d time.Duration) error {
 		if hangs.Load() && seconds < 100 {
+			l.midStep.Lock()
 			l.now = l.now.Add(d)
 			l.write()
+			l.midStep.Unlock()
 			l.flush()
 			if seconds++; seconds == 100 {
 				if len(l.head.Snapshots) == 0 {
