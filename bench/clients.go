@@ -3,6 +3,9 @@ package main
 import (
 	"context"
 	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -11,6 +14,7 @@ import (
 
 	"github.com/cairn-kv/cairn/bench/internal/load"
 	"github.com/cairn-kv/cairn/bench/internal/system"
+	"github.com/cairn-kv/cairn/bench/internal/wire"
 	"github.com/cairn-kv/cairn/client"
 )
 
@@ -67,4 +71,22 @@ func connOf(c *clientv3.Client, err error) (load.Conn, error) {
 		grpc.ClientConnInterface
 		io.Closer
 	}{c.ActiveConnection(), c}, nil
+}
+
+// sharing returns a load.Config.Connect that deals out the same n connections to each endpoint. They last as long as the program.
+func sharing(endpoints []string, n int) func() (load.Conn, error) {
+	var dials []func() (*grpc.ClientConn, error)
+	for _, endpoint := range slices.Repeat(endpoints, n) {
+		dials = append(dials, sync.OnceValues(func() (*grpc.ClientConn, error) {
+			return load.Dial(endpoint, grpc.WithStaticStreamWindowSize(wire.WindowBytes), grpc.WithStaticConnWindowSize(wire.WindowBytes))
+		}))
+	}
+	var turn atomic.Int64
+	return func() (load.Conn, error) {
+		conn, err := dials[int(turn.Add(1))%len(dials)]()
+		return struct {
+			grpc.ClientConnInterface
+			io.Closer
+		}{conn, io.NopCloser(nil)}, err
+	}
 }

@@ -39,6 +39,7 @@ type visit struct {
 	rates      []float64
 	generators int64
 	usePackage bool
+	shared     int
 }
 
 func loadCommand() *cobra.Command {
@@ -50,6 +51,9 @@ func loadCommand() *cobra.Command {
 		if v.usePackage {
 			v.load.Connect = func() (load.Conn, error) { return clientKind{connect: packageClient}.dial(v.endpoints) }
 			v.load.AttemptTimeout = v.load.Patience
+		}
+		if v.shared > 0 {
+			v.load.Connect = sharing(v.endpoints, v.shared)
 		}
 		if err := v.withGenerator(ctx, v.endpoints, v.work); err != nil {
 			return err
@@ -70,7 +74,10 @@ func loadCommand() *cobra.Command {
 	// stock client waited 40 s at full size (README.md). It is off because most users have the stock client, with which etcd is
 	// measured too. Give it to measure the package. See journal/140-one-failover-with-two-faces.md.
 	f.BoolVar(&v.usePackage, "package-client", false, "connect through package client, which chooses the nodes and repeats calls itself")
-	cmd.MarkFlagsMutuallyExclusive("package-client", "watch-endpoints")
+	// This spares a server that no proxy can front a packet for each delivery: it is for the relay, on a network that drops
+	// packets. It is off because a fleet's machines have a connection each. See journal/646-ten-times-in-three-zones.md.
+	f.IntVar(&v.shared, "shared-connections", 0, "put all calls and streams on so many connections to each endpoint, as a proxy would")
+	cmd.MarkFlagsMutuallyExclusive("package-client", "watch-endpoints", "shared-connections")
 	return cmd
 }
 
