@@ -13,6 +13,8 @@ import (
 //     commit waits for an inlet that dies or stalls, unless a node of another zone fails with it.
 //   - An inlet that falls behind loses its place, and a node that falls behind a sound
 //     inlet is served directly. Each stays so for longer if it happens again: see bypass.
+//
+// A leader that could not serve everyone itself has other rules: see crowd.go.
 
 // inletLag is how old an entry may be that an inlet, or a node behind one, has not acknowledged.
 // A follower acknowledges at least once in a Heartbeat, whatever its disk does.
@@ -27,13 +29,17 @@ func (l *leader) assignInlets(heavy bool) {
 		}
 	}
 	slices.SortStableFunc(zoned, func(p, q *peer) int { return cmp.Compare(p.ack.Zone, q.ack.Zone) })
-	for len(zoned) > 0 {
+	for crowded := l.weighCrowd(zoned); len(zoned) > 0; {
 		zone, n := zoned[0].ack.Zone, 1
 		for n < len(zoned) && zoned[n].ack.Zone == zone {
 			n++
 		}
 		far := zone != l.Zone
-		l.serveZone(zoned[:n], far || heavy, far && l.quorumOutside(zone))
+		if crowded && (far || heavy) {
+			l.serveCrowd(zoned[:n])
+		} else {
+			l.serveZone(zoned[:n], far || heavy, far && l.quorumOutside(zone))
+		}
 		zoned = zoned[n:]
 	}
 }
@@ -70,13 +76,7 @@ func (l *leader) chooseInlet(nodes []*peer) (inlet *peer) {
 		if p.inlet && !prompt {
 			l.bypass(p)
 		}
-		rank := 0
-		if p.inlet {
-			rank++
-		}
-		if l.inForce(p.member) {
-			rank += 2
-		}
+		rank := l.inletRank(p)
 		if p.inlet = false; prompt && rank > best && l.now >= p.directUntil && !p.ack.Restoring && !p.ack.Leaving {
 			inlet, best = p, rank
 		}
@@ -85,6 +85,16 @@ func (l *leader) chooseInlet(nodes []*peer) (inlet *peer) {
 		inlet.inlet = true
 	}
 	return inlet
+}
+
+func (l *leader) inletRank(p *peer) (rank int) {
+	if p.inlet {
+		rank++
+	}
+	if l.inForce(p.member) {
+		rank += 2
+	}
+	return rank
 }
 
 // quorumOutside reports whether entries are being committed promptly without a zone's voters.
