@@ -23,6 +23,8 @@ const (
 	slowProbesMax = 3
 	// If it is of the pool's zone, that is not preferred for spillFor, and up to as long again.
 	spillFor = 5 * time.Minute
+	// With fewer learners than this the voters are homes too.
+	sparingLearnersMin = 6
 	// followPause is the least time between a stream's attempts to follow its Affinity.
 	followPause = 10 * time.Second
 )
@@ -54,10 +56,11 @@ type placement struct {
 // findHomes returns the homes among the nodes that take calls. A moment without a leader makes none of them new.
 func (p *pool) findHomes(usable []*node, now time.Time) (homes []home) {
 	local := func(n *node) bool { return p.scope.Zone != "" && strings.EqualFold(n.link.view.Zone, p.scope.Zone) }
-	hasLocal := false
+	sparing, hasLocal := sparesVoters(usable), false
+	spared := func(n *node) bool { return sparing && !n.link.view.Learner }
 	for _, n := range usable {
 		n.link.wasReady = n.link.wasReady || n.ready()
-		hasLocal = hasLocal || n.link.wasReady && local(n)
+		hasLocal = hasLocal || n.link.wasReady && local(n) && !spared(n)
 		if n.traffic.strained.Swap(false) && local(n) && now.After(p.spillsUntil) {
 			p.spillsUntil = now.Add(spillFor + rand.N(spillFor))
 		}
@@ -66,7 +69,7 @@ func (p *pool) findHomes(usable []*node, now time.Time) (homes []home) {
 		switch l := n.link; {
 		case l == nil:
 			n.traffic.strained.Store(false)
-		case !slices.Contains(usable, n) || hasLocal && now.After(p.spillsUntil) && !local(n):
+		case !slices.Contains(usable, n) || spared(n) || hasLocal && now.After(p.spillsUntil) && !local(n):
 			l.homeSince = time.Time{}
 		case n.ready():
 			if l.homeSince.IsZero() {
@@ -76,6 +79,20 @@ func (p *pool) findHomes(usable []*node, now time.Time) (homes []home) {
 		}
 	}
 	return homes
+}
+
+// sparesVoters reports whether there are learners enough to carry all the clients. Every write waits
+// for the voters, whose links also feed the learners. See journal/646-ten-times-in-three-zones.md.
+func sparesVoters(usable []*node) bool {
+	var learners, voters int
+	for _, n := range usable {
+		if !n.link.view.Learner {
+			voters++
+		} else if n.link.wasReady || n.ready() {
+			learners++
+		}
+	}
+	return learners >= max(sparingLearnersMin, 2*voters)
 }
 
 // noteProbe takes the time that n took to answer one.

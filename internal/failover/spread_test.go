@@ -109,3 +109,18 @@ func TestAZoneIsPreferredWhileItHasANodeThatKeepsUp(t *testing.T) {
 
 	newCrowd(t, "elsewhere", "a", "b", "").expect("in a zone without nodes", 0, 1000, 1000, 1000)
 }
+
+func TestVotersAreSparedOnceThereAreLearnersEnough(t *testing.T) {
+	c := newCrowd(t, "", "", "", "")
+	addLearners := func(n int) {
+		for range n {
+			c.add("")
+			c.pool.nodes[len(c.pool.nodes)-1].link.view.Learner = true
+		}
+		c.run(4 * settledAfter)
+	}
+	addLearners(5)
+	c.expect("with five learners", 1875, 375, 375, 375, 375, 375, 375, 375, 375)
+	addLearners(1)
+	c.expect("with six", 3*375+500, 0, 0, 0, 500, 500, 500, 500, 500, 500)
+}

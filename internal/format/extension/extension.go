@@ -50,6 +50,8 @@ type View struct {
 	Identity uint64 `json:"home,string,omitempty"`
 	// Zone is the --zone of the node or the proxy, or empty.
 	Zone string `json:"zone,omitempty"`
+	// Learner says that the node has no vote.
+	Learner bool `json:"learner,omitempty"`
 	// ReadOnly says that the node only follows the bucket, so that none of its reads is linearizable.
 	ReadOnly bool `json:"readOnly,omitempty"`
 	// Ready says that the node has a leader and fresh data, and is not stopping.

@@ -106,7 +106,9 @@ type Member struct {
 
 // Differs reports whether the clients that follow c must be told of next.
 func (c Cluster) Differs(next Cluster) bool {
-	same := func(a, b Member) bool { return a.ID == b.ID && a.ClientURL == b.ClientURL && a.Silent == b.Silent }
+	same := func(a, b Member) bool {
+		return a.ID == b.ID && a.ClientURL == b.ClientURL && a.Silent == b.Silent && a.Learner == b.Learner
+	}
 	return c.ID != next.ID || c.Recovered != next.Recovered || c.Leader != next.Leader || c.Identity != next.Identity ||
 		c.Epoch != next.Epoch || c.Ready != next.Ready || !slices.EqualFunc(c.Members, next.Members, same)
 }

@@ -147,6 +147,7 @@ func (s *Server) view() (*extension.View, <-chan struct{}) {
 	v.Recovered, v.Identity, v.ReadOnly = uint64(c.Recovered), c.Identity, c.ReadOnly
 	for _, m := range c.Members {
 		v.Members = append(v.Members, extension.Member{ID: m.ID, ClientURL: m.ClientURL, Silent: m.Silent})
+		v.Learner = v.Learner || m.ID == c.Self && m.Learner
 	}
 	return v, c.Changed
 }
