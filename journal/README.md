@@ -143,6 +143,8 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [59](59-a-paused-follower.md) Why a paused follower cost more than a killed one
 - [512](512-a-generator-for-heartbeats.md) A generator for a million heartbeats, and a benchmark of every call
 - [513](513-the-write-path-measured.md) The write path, measured whole
+- [645](645-four-times-on-one-machine.md) Four times the fleet on one machine, and what a delivery still costs
+- [646](646-ten-times-in-three-zones.md) Ten times the fleet in three zones: a crowded leader keeps its inlets, and clients leave the voters alone
 - [516](516-putting-the-quicker-parts-together.md) What failed when the quicker parts were put together
 
 ## Faults

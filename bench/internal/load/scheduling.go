@@ -34,11 +34,15 @@ func FitProcessors(rate float64) {
 // beyond the lean one, to pass a broadcast to 3,000 connections without a queue.
 const stockClientRate = 9 * workload.PeakRate
 
+// A broadcast wakes every connection at once, and the answers to writes queue behind it. So a larger
+// audience than the usual one gets more processors: see journal/645-four-times-on-one-machine.md.
+const connectionsFree, connectionsPerProcessor = 3000, 1500
+
 func (g *Generator) fitProcessors(rate float64) {
 	if g.StockClient {
 		rate += stockClientRate
 	} else {
 		rate = min(rate, bulkRate*2/3)
 	}
-	FitProcessors(rate)
+	FitProcessors(rate + workload.PeakRate*float64(max(0, g.connections-connectionsFree))/connectionsPerProcessor)
 }

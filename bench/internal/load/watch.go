@@ -76,7 +76,7 @@ type Audience struct {
 // to create them.
 func (g *Generator) Watch(watches []workload.Watch, connections int) error {
 	a := g.NewAudience(watches, connections, func() int64 { return g.Revision() + 1 })
-	a.timed = true
+	a.timed, g.connections = true, g.connections+len(a.links)
 	for _, w := range a.watchers {
 		g.eachMachine(w, func(m int) { g.fanOut[m]++ })
 	}

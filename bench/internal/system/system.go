@@ -39,6 +39,8 @@ type Config struct {
 	Nodes      int
 	Cairn      cluster.Config // all but Dir and Nodes
 	EtcdBinary string         // if empty, the one that test/etcd pins is built
+	// BucketDir, unless it is empty, is the parent of the emulator's directory.
+	BucketDir string
 	// Machines gives each node a network namespace. It needs EnterNamespace.
 	Machines bool
 	// Cores, unless it is 0, is how many cores each node has to itself. It can use no others.
@@ -66,12 +68,13 @@ type System struct {
 	Cluster   *cluster.Cluster // nil unless it is Cairn
 	Machines  []*Machine       // nil without Config.Machines
 
-	config   Config
-	dir      string
-	dataDirs []string
-	proxy    *process    // or nil
-	tls      *tls.Config // or nil
-	tlsFlags []string
+	config    Config
+	dir       string
+	bucketDir string // empty if the bucket is under dir
+	dataDirs  []string
+	proxy     *process    // or nil
+	tls       *tls.Config // or nil
+	tlsFlags  []string
 }
 
 // Start returns once every node serves.
@@ -117,6 +120,17 @@ func (s *System) startCairn(ctx context.Context, c Config) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	c.Cairn.Dir = s.dir
+	if c.BucketDir != "" {
+		if s.bucketDir, err = os.MkdirTemp(c.BucketDir, "bench-bucket-"); err != nil {
+			return err
+		}
+		if s.bucketDir, err = filepath.Abs(s.bucketDir); err != nil {
+			return err
+		}
+		if err := os.Symlink(s.bucketDir, filepath.Join(s.dir, "bucket")); err != nil {
+			return err
+		}
+	}
 	if c.Machines {
 		c.Cairn.EmulatorAddress = clusterNetwork.address(outside, 9000)
 	}
@@ -279,5 +293,5 @@ func (s *System) Close(outcome error) error {
 	if outcome != nil && os.Rename(s.logDir(), s.dir+"-logs") == nil {
 		outcome = fmt.Errorf("%w\nthe logs are in %s-logs", outcome, s.dir)
 	}
-	return errors.Join(outcome, os.RemoveAll(s.dir))
+	return errors.Join(outcome, os.RemoveAll(s.dir), os.RemoveAll(s.bucketDir))
 }
