@@ -26,3 +26,18 @@ which made two tests fail whose clocks let no time pass.
 
 Since [410](410-looking-for-damage.md) the other chores went on, but each delete that failed still ended its step, and so ten that hung cost ten times 15 s. There are now 64 deleters, and a failure stops only its own.
 The next listing, and a rebuild of the indexes, still wait for the one attempt.
+
+`TestSnapshotsGoOnWhileADeleteHangs` now takes a lock as it moves its clock and writes, since a snapshot reads both from another goroutine. Its checks are the same.
+
+## An empty node
+
+A restore of 6,000,000 keys and 12,000,000 entries took 18 s and 34 s of CPU. With 9,600,000 entries it took 15 s and 31 before these changes, so no gain in its speed is claimed.
+The gain is that [it starts from the outline](680-a-snapshot-outlasts-its-leader.md), which ends the replay at about 12,000,000 entries where it could be 19,000,000.
+
+`bench empty` times real nodes. Its one run had 1,500,000 keys on three shared cores: a vote after 7.2 s, and 1,030,000 values after 26 s, whose bytes download in 0.8 s.
+The fill took 6 s of CPU. Half was on one goroutine, before and after the download: 1.0 s to mark, 1.2 s to doubt what was missing, and 0.5 s to settle that.
+Doubting now stops at the first missing value, which was not timed again. Marking could overlap the download.
+
+The first runs seemed to lose two fifths of their events. That was the benchmark, whose keys' names were garbled beyond 1,200,000 heartbeats.
+
+**Not measured:** any of this at 150,000 small writes a second, whole nodes at 6,000,000 keys, and what the chores do to the writes' p99.
