@@ -89,7 +89,7 @@ func (s *Server) report(v *nodeState) *status.Report {
 	}
 	left, _ := v.writesLast()
 	r.BacklogDiskBytes, r.BacklogRoomBytes, r.OutageLeftSeconds = v.Room.UsedBytes, v.Room.FreeBytes, left.Seconds()
-	r.Succession = v.Succession
+	r.Succession, r.Importing = v.Succession, v.state.Source().Importing()
 	if v.started {
 		r.Cluster = status.ID(&v.Head)
 	}

@@ -69,6 +69,8 @@ type Report struct {
 	BucketFailing bool `json:"bucket_failing,omitempty"`
 	// Succession, at a leader with that setting, says whether the line is open, or why not.
 	Succession string `json:"succession,omitempty"`
+	// Importing says that the cluster follows an etcd, and has yet to switch.
+	Importing bool `json:"importing,omitempty"`
 	// Lags, at the leader, are the entries that each live follower's disk lacks.
 	Lags map[string]entry.Index `json:"lags,omitempty"`
 
@@ -135,7 +137,8 @@ type Cluster struct {
 	// newest in the bucket. If no node answered, the two are equal.
 	Committed int64 `json:"committed"`
 	Flushed   int64 `json:"flushed"`
-	// BucketFailing and Succession are the leader's.
+	// These three are the leader's.
+	Importing     bool   `json:"importing,omitempty"`
 	BucketFailing bool   `json:"bucket_failing"`
 	Succession    string `json:"succession,omitempty"`
 	// Oldest is the first revision that a restore can reach.
@@ -241,7 +244,7 @@ func (c *Cluster) addReports() {
 		return
 	}
 	c.Leader, c.Quota, c.BucketFailing = leader.Name, &leader.Quota, leader.BucketFailing
-	c.Succession = leader.Succession
+	c.Succession, c.Importing = leader.Succession, leader.Importing
 	c.node(leader.Name).Lag = new(entry.Index)
 	for name, lag := range leader.Lags {
 		c.node(name).Lag = &lag

@@ -14,6 +14,9 @@ import (
 func (c *Cluster) WriteTable(w io.Writer) error {
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(t, "cluster\t%s\n", c.ID)
+	if c.Importing {
+		fmt.Fprintln(t, "import\tit follows an etcd, and takes no writes until `cairn import --switch`")
+	}
 	fmt.Fprintf(t, "leader\t%s\n", cmp.Or(c.Leader, "none that answers"))
 	fmt.Fprintf(t, "epoch\t%d\n", c.Epoch)
 	fmt.Fprintf(t, "lease\t%s\n", c.lease())

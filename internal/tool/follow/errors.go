@@ -9,7 +9,10 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-const startOver = "Stop the nodes, and import again into an empty prefix"
+const (
+	startOver = "Stop the nodes, and import again into an empty prefix"
+	giveRoot  = "give --user, or a certificate, with the role root"
+)
 
 // A finalError is one that trying again would not mend.
 type finalError struct{ error }
@@ -23,6 +26,11 @@ func isFinal(err error) bool {
 	code := codeOf(err)
 	return code == codes.PermissionDenied || code == codes.Unimplemented ||
 		code == codes.InvalidArgument && !errors.Is(err, rpctypes.ErrAuthOldRevision)
+}
+
+// lacksUser reports whether a call that named no user has met authentication.
+func lacksUser(err error) bool {
+	return errors.Is(err, rpctypes.ErrUserEmpty) || errors.Is(err, rpctypes.ErrGRPCUserEmpty)
 }
 
 func codeOf(err error) codes.Code {

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/cairn-kv/cairn/internal/base/wait"
 )
 
 // callTimeout outlasts an election on either side. It is also the least between pings that gRPC allows.
@@ -22,21 +24,72 @@ const callTimeout = 10 * time.Second
 func dial(ctx context.Context, config clientv3.Config) (*clientv3.Client, error) {
 	config.Context, config.DialTimeout = context.WithoutCancel(ctx), callTimeout
 	config.DialKeepAliveTime, config.DialKeepAliveTimeout = callTimeout, callTimeout
-	// etcd's client waits for a connection, and then says only that time ran out. A bare call gives the cause.
-	anonymous := config
-	anonymous.Username = ""
-	probe, err := clientv3.New(anonymous)
-	if err != nil {
+	if err := Probe(ctx, config); err != nil {
 		return nil, err
+	}
+	return clientv3.New(config)
+}
+
+// Probe says why no endpoint answers, if none does. etcd's client would wait for a connection, and then say only that time ran out.
+func Probe(ctx context.Context, config clientv3.Config) error {
+	config.Username = ""
+	probe, err := clientv3.New(config)
+	if err != nil {
+		return err
 	}
 	defer probe.Close()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, err = pb.NewMaintenanceClient(probe.ActiveConnection()).Status(ctx, new(pb.StatusRequest))
+	_, err = askAll(ctx, probe, func(ctx context.Context, member pb.MaintenanceClient) (*pb.StatusResponse, error) {
+		return member.Status(ctx, new(pb.StatusRequest))
+	})
 	if ctx.Err() != nil || status.Code(err) == codes.Unavailable {
-		return nil, fmt.Errorf("no answer from %v: %s", config.Endpoints, status.Convert(err).Message())
+		return fmt.Errorf("no answer from %v: %s", config.Endpoints, status.Convert(err).Message())
 	}
-	return clientv3.New(config)
+	return nil
+}
+
+// askAll makes a call at each endpoint, so that a frozen member holds nothing up. It returns the first answer, which may be a refusal.
+func askAll[T any](ctx context.Context, c *clientv3.Client, call func(context.Context, pb.MaintenanceClient) (T, error)) (T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		answer T
+		err    error
+	}
+	outcomes := make(chan outcome, len(c.Endpoints()))
+	for _, endpoint := range c.Endpoints() {
+		go func() {
+			var answer T
+			connection, err := c.Dial(endpoint)
+			if err == nil {
+				defer connection.Close()
+				answer, err = call(ctx, pb.NewMaintenanceClient(connection))
+			}
+			outcomes <- outcome{answer, err}
+		}()
+	}
+	var o outcome
+	for range cap(outcomes) {
+		if o = <-outcomes; status.Code(o.err) != codes.Unavailable {
+			break
+		}
+	}
+	return o.answer, o.err
+}
+
+// alarm lists alarms, or disarms one with as many attempts as it takes. It is not interrupted, since it also serves after an interruption.
+func (m *mover) alarm(ctx context.Context, r *pb.AlarmRequest) (*pb.AlarmResponse, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*callTimeout)
+	defer cancel()
+	for {
+		response, err := askAll(ctx, m.etcd, func(ctx context.Context, member pb.MaintenanceClient) (*pb.AlarmResponse, error) {
+			return member.Alarm(ctx, r)
+		})
+		if status.Code(err) != codes.Unavailable || r.Action == pb.AlarmRequest_GET || wait.Sleep(ctx, retryInterval/10) != nil {
+			return response, err
+		}
+	}
 }
 
 // present returns the header of a linearizable read.
@@ -56,7 +109,7 @@ func (m *mover) checkEtcd(ctx context.Context) (*pb.ResponseHeader, error) {
 	defer cancel()
 	// The bare call spares an anonymous caller the client's hundred attempts to sign in.
 	if _, err := pb.NewAuthClient(m.etcd.ActiveConnection()).RoleList(ctx, new(pb.AuthRoleListRequest)); isFinal(err) || codeOf(err) == codes.FailedPrecondition {
-		return nil, fmt.Errorf("give --user, or a certificate, with the role root: %s", status.Convert(err).Message())
+		return nil, fmt.Errorf("%s: %s", giveRoot, status.Convert(err).Message())
 	}
 	if _, err := m.etcd.AuthStatus(ctx); codeOf(err) == codes.Unimplemented {
 		return nil, errors.New("it is older than 3.5, and cannot tell whether its users change: upgrade it, or import a snapshot")

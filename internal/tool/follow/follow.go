@@ -55,6 +55,7 @@ type mover struct {
 	feed            *feed
 	sawImporting    bool
 	compared        bool
+	raised          int // fences of this run that may still stand
 }
 
 // Run follows etcd until the switch, whoever makes it, and returns the last revision that the two share.
@@ -68,11 +69,14 @@ func Run(ctx context.Context, o Options) (revision int64, err error) {
 	if err := m.begin(ctx); err != nil {
 		return 0, err
 	}
+	defer func() { err = m.explain(ctx, err) }()
 	warning := rate.Sometimes{Interval: reportInterval}
 	for {
 		began := time.Now()
 		switch revision, err = m.session(ctx); {
-		case err == nil || isFinal(err):
+		case lacksUser(err) && o.Etcd.Username == "":
+			return 0, errors.New("authentication has been enabled: " + giveRoot)
+		case err == nil || isFinal(err) && !lacksUser(err): // the next session signs in
 			return revision, err
 		case ctx.Err() == nil:
 			warning.Do(func() { m.Logger.Warn("waiting", "because", err) })

@@ -32,20 +32,21 @@ const leasesInFlight = 128
 
 // switchOver stops etcd's writes and starts the cluster's. If it leaves that in doubt, its error is not final.
 func (m *mover) switchOver(ctx context.Context, n *nodes) error {
+	if _, err := m.fences(ctx); err != nil {
+		return err
+	}
 	member, err := m.dialLeader(ctx)
 	if err != nil {
 		return fmt.Errorf("etcd: %w", err)
 	}
 	defer member.Close()
-	if _, err := m.fences(ctx); err != nil {
-		return err
-	}
 
 	fence, began := fenceMark<<32|uint64(rand.Uint32()), time.Now()
 	m.Logger.Info("stopping etcd's writes")
 	paused, cancel := context.WithTimeoutCause(ctx, m.PauseLimit, fmt.Errorf("it took longer than --pause-limit, %v", m.PauseLimit))
 	defer cancel()
 	var last *store.Import
+	m.raised++
 	if err = raise(ctx, member, fence); err == nil {
 		last, err = m.readLast(paused, member, n)
 	}
@@ -120,25 +121,36 @@ func readLeases(ctx context.Context, member *clientv3.Client) ([]store.Lease, er
 	return leases, reads.Wait()
 }
 
-// callOff lifts a fence, and returns an error that says whether etcd takes writes again.
+// callOff lifts a fence, and returns the error with which the run ends.
 func (m *mover) callOff(ctx context.Context, fence uint64, reason error) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*callTimeout)
-	defer cancel()
-	_, err := m.etcd.AlarmDisarm(ctx, &clientv3.AlarmMember{MemberID: fence, Alarm: pb.AlarmType_CORRUPT})
-	if err != nil {
-		return finalf("the switch failed: %v. etcd may still take no writes (%v): run it again to finish the switch", reason, err)
+	if _, err := m.alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: fence, Alarm: pb.AlarmType_CORRUPT}); err != nil {
+		return finalf("the switch failed: %v. Its alarm could not be disarmed: %v", reason, err)
 	}
-	if fences, _ := m.fences(ctx); fences > 0 {
-		return finalf("the switch failed: %v. etcd still takes no writes, because of another attempt: run it again to finish the switch", reason)
+	m.raised--
+	if fences, err := m.fences(ctx); fences > 0 || err != nil {
+		return finalf("the switch failed: %v", reason)
 	}
 	return finalf("the switch is called off, and etcd takes writes again: %v", reason)
 }
 
+// explain adds to a run's error that it leaves etcd stopped, if it does.
+func (m *mover) explain(ctx context.Context, failure error) error {
+	if failure == nil {
+		return nil
+	}
+	const remedy = "since a switch was begun: run it again with --switch, or see docs/operate/live-import.md for how to give up"
+	switch fences, err := m.fences(ctx); {
+	case fences > 0:
+		return fmt.Errorf("%w. etcd takes no writes, %s", failure, remedy)
+	case err != nil && m.raised > 0:
+		return fmt.Errorf("%w. etcd may take no writes, %s", failure, remedy)
+	}
+	return failure
+}
+
 // fences counts those that stand. It fails if etcd has found itself to be corrupt.
 func (m *mover) fences(ctx context.Context) (count int, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	list, err := m.etcd.AlarmList(ctx)
+	list, err := m.alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_GET})
 	if err != nil {
 		return 0, fmt.Errorf("etcd: %w", err)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
@@ -319,4 +320,34 @@ func TestAMoveFollowsUsersOverTLS(t *testing.T) {
 	require.NoError(t, err)
 	must(root.AlarmDisarm(ctx, new(clientv3.AlarmMember)))
 	target.Follow(t, endpoints, nodes.Cluster, again...).Ends(1, "separate stores")
+}
+
+func TestAMoveShowsWhereItStandsAndFollowsAuthenticationBeingEnabled(t *testing.T) {
+	t.Parallel()
+	ctx, etcd := t.Context(), startEtcd(t)
+	must := func(_ any, err error) { t.Helper(); require.NoError(t, err) }
+	nodes, follower := target.StartFollowing(t, etcd.Endpoints(), clustertest.Start(t, quickBucket))
+	cairn, err := cluster.Build()
+	require.NoError(t, err)
+	run := func(args ...string) *target.Process {
+		return target.StartProcess(t, cairn, append(args, "--bucket", nodes.BucketURL())...)
+	}
+	run("status").Ends(0, "follows an etcd")
+
+	// This is the fence of a switch that was killed.
+	must(pb.NewMaintenanceClient(etcd.ActiveConnection()).Alarm(ctx, &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 0x63616972 << 32, Alarm: pb.AlarmType_CORRUPT}))
+	follower.Interrupt()
+	follower.Ends(1, "etcd takes no writes")
+	must(etcd.AlarmDisarm(ctx, new(clientv3.AlarmMember)))
+	must(etcd.Put(ctx, "key", "which the nodes will stamp later"))
+	before := time.Now()
+
+	follower = target.Follow(t, etcd.Endpoints(), nodes.Cluster)
+	follower.Await("msg=following")
+	must(etcd.UserAdd(ctx, "root", "secret"))
+	must(etcd.UserGrantRole(ctx, "root", "root"))
+	must(etcd.AuthEnable(ctx))
+	follower.Ends(1, "with the role root")
+	target.Switch(t, etcd.Endpoints(), nodes.Cluster, "--user", "root:secret").Ends(0, switched)
+	run("undo", "key", "--time", before.Format(time.RFC3339Nano), "--user", "root:secret", "--endpoints", nodes.Endpoints()[0]).Ends(1, "etcd records no times")
 }

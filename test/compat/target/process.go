@@ -129,3 +129,6 @@ func (p *Process) Kill() {
 	p.cmd.Process.Kill()
 	<-p.exited
 }
+
+// Interrupt is Ctrl-C.
+func (p *Process) Interrupt() { require.NoError(p.t, p.cmd.Process.Signal(os.Interrupt)) }

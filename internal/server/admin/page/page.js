@@ -72,6 +72,7 @@ function health(c) {
   if (!c.leader) return ["bad", "no leader answers"];
   if (new Date(c.at) - new Date(c.renewed) > c.lease_seconds * 1000) return ["bad", "the leader cannot reach the bucket"];
   if (c.bucket_failing) return ["warn", "the leader's puts to the bucket fail or hang"];
+  if (c.importing) return ["warn", "follows an etcd, and takes no writes until the switch"];
   if (reportsOf(c).some(r => r.trouble)) return ["warn", "trouble: see the nodes' states"];
   if (c.voters.length === 0) return [c.replicas > 1 ? "warn" : "good", "writes confirm through the bucket"];
   if (c.zone_warning) return ["warn", c.zone_warning];
