@@ -2,11 +2,14 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/cairn-kv/cairn/client"
+	"github.com/cairn-kv/cairn/internal/failover"
+	"github.com/cairn-kv/cairn/internal/tool/follow"
 	"github.com/cairn-kv/cairn/internal/tool/undo"
 )
 
@@ -29,7 +32,7 @@ func undoCommand() *cobra.Command {
 	// This lets a script undo. It is off because an undo also drops the good writes since that moment, so someone should
 	// read the list first. Give it where nobody else writes to the prefix. See journal/721-undoing-a-mistake.md.
 	yes := cmd.Flags().Bool("yes", false, "do not ask")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		ctx, out := cmd.Context(), cmd.OutOrStdout()
 		at, err := moment()
 		if err != nil {
@@ -46,8 +49,20 @@ func undoCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := follow.Probe(ctx, *config); err != nil {
+			return err
+		}
+		h, err := past.ExistingHead(ctx)
+		if err != nil {
+			return err
+		}
+		defer func() {
+			if errors.Is(err, failover.ErrOtherCluster) {
+				err = fmt.Errorf("--bucket holds cluster %x, but --endpoints lead to another", h.Cluster)
+			}
+		}()
 		config.DialTimeout = undo.CallTimeout
-		live, err := client.New(*config)
+		live, err := client.NewFor(h.Cluster, *config)
 		if err != nil {
 			return err
 		}

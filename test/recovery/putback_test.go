@@ -14,6 +14,27 @@ import (
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
+// undoAfter runs `cairn undo`, and confirms it after meanwhile has run. It returns what was printed from then on.
+func (s *scene) undoAfter(meanwhile func(), args ...string) (string, error) {
+	cmd := s.command(s.ctx, append([]string{"undo", "--bucket", s.BucketURL()}, args...)...)
+	cmd.Stderr = s.t.Output()
+	typed, err := cmd.StdinPipe()
+	s.must(err)
+	pipe, err := cmd.StdoutPipe()
+	s.must(err)
+	s.must(cmd.Start())
+	output := bufio.NewReader(pipe)
+	for line := ""; !strings.HasPrefix(line, "Back to"); {
+		if line, err = output.ReadString('\n'); err != nil {
+			s.t.Fatalf("it showed no plan, and ended with %v", cmd.Wait())
+		}
+	}
+	meanwhile()
+	fmt.Fprintln(typed, "yes")
+	rest, _ := io.ReadAll(output)
+	return string(rest), cmd.Wait()
+}
+
 func TestUndoPutsAPrefixBackAndSparesWhatChangesMeanwhile(t *testing.T) {
 	s := startLoss(t, 3)
 	c := clustertest.Client(t, s.Endpoints()...)
@@ -66,20 +87,8 @@ func TestUndoPutsAPrefixBackAndSparesWhatChangesMeanwhile(t *testing.T) {
 		t.Fatalf("unconfirmed, it ended with %v at revision %d, after %d", err, revision, bad)
 	}
 
-	cmd := s.command(s.ctx, "undo", "/a/", "--revision", fmt.Sprint(good), endpoints, "--bucket", s.BucketURL())
-	typed, err := cmd.StdinPipe()
-	s.must(err)
-	pipe, err := cmd.StdoutPipe()
-	s.must(err)
-	s.must(cmd.Start())
-	output := bufio.NewReader(pipe)
-	for line := ""; !strings.HasPrefix(line, "Back to"); s.must(err) {
-		line, err = output.ReadString('\n')
-	}
-	do(clientv3.OpPut("/a/00/01", "mended"), clientv3.OpPut("/a/03/00", "mended"))
-	fmt.Fprintln(typed, "yes")
-	rest, _ := io.ReadAll(output)
-	if err := cmd.Wait(); err == nil || strings.Count(string(rest), "changed meanwhile") != 2 {
+	rest, err := s.undoAfter(func() { do(clientv3.OpPut("/a/00/01", "mended"), clientv3.OpPut("/a/03/00", "mended")) }, "/a/", "--revision", fmt.Sprint(good), endpoints)
+	if err == nil || strings.Count(rest, "changed meanwhile") != 2 {
 		t.Errorf("with two keys changed meanwhile it ended with %v: %s", err, rest)
 	}
 	want["/a/00/01"], want["/a/03/00"], want["/a0"] = "mended0", "mended0", "outside0"
@@ -107,5 +116,44 @@ func TestUndoPutsAPrefixBackAndSparesWhatChangesMeanwhile(t *testing.T) {
 	s.must(s.Init(s.ctx, other))
 	if said, err := s.command(s.ctx, "undo", "/a/", "--revision=1", "--yes", endpoints, "--bucket", other).CombinedOutput(); err == nil || !strings.Contains(string(said), "--endpoints lead to") {
 		t.Errorf("with another cluster's bucket it said %s", said)
+	}
+}
+
+func TestUndoGoesOnPastDeadEndpointsLargePagesAndKeysThatAreRefused(t *testing.T) {
+	const requestBytes = 100_000
+	s := startQuick(t, 1, "--max-request-bytes", fmt.Sprint(requestBytes), "--max-inflight-bytes", "8MiB")
+	c := clustertest.Client(t, s.Endpoints()...)
+	put := func(key string, bytes int, options ...clientv3.OpOption) {
+		_, err := c.Put(s.ctx, key, strings.Repeat("v", bytes), options...)
+		s.must(err)
+	}
+	for i := range 120 {
+		put(fmt.Sprint("/kept/", i), 90_000)
+	}
+	lease, err := c.Grant(s.ctx, 1000)
+	s.must(err)
+	put("/lost/a", requestBytes-30)
+	put("/lost/b", 1)
+	put("/lost/c", 1, clientv3.WithLease(lease.ID))
+	put("/lost/\xff\x00", 1)
+	deleted, err := c.Delete(s.ctx, "/lost/", clientv3.WithPrefix())
+	s.must(err)
+	good := fmt.Sprint("--revision=", deleted.Header.Revision-1)
+
+	dead, err := s.ReserveAddress()
+	s.must(err)
+	if said, _ := s.cairn("", "undo", "/", good, "--endpoints", dead); !strings.Contains(said, "connection refused") {
+		t.Error("it did not say why the endpoint gave no answer")
+	}
+	said, err := s.undoAfter(func() {
+		_, err := c.Revoke(s.ctx, lease.ID)
+		s.must(err)
+	}, "", good, "--endpoints", dead+","+s.Endpoints()[0])
+	if err == nil || !strings.Contains(said, `--max-request-bytes, and left alone: "/lost/a"`) || !strings.Contains(said, `lease, and left alone: "/lost/c"`) {
+		t.Errorf("it ended with %v: %s", err, said)
+	}
+	back, err := c.Get(s.ctx, "/lost/", clientv3.WithPrefix())
+	if s.must(err); len(back.Kvs) != 2 || string(back.Kvs[0].Key) != "/lost/b" || string(back.Kvs[1].Key) != "/lost/\xff\x00" {
+		t.Errorf("it put back %v", back.Kvs)
 	}
 }

@@ -2,9 +2,11 @@ package undo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
@@ -16,27 +18,41 @@ const (
 	batchBytes = 256 << 10
 )
 
-// Apply makes each change whose key is still as the plan saw it. It names the others, and then fails.
+// refusals are the errors for which one key may be to blame, with what is said of it.
+var refusals = map[error]string{
+	rpctypes.ErrLeaseNotFound:   "without its lease",
+	rpctypes.ErrRequestTooLarge: "too large, with its compare, for the nodes' --max-request-bytes",
+}
+
+// Apply makes each change whose key is still as the plan saw it, and which the cluster takes. It names the others, and then fails.
 func (p *Plan) Apply(ctx context.Context, out io.Writer) error {
 	written := 0
-	for left := p.changes; len(left) > 0; {
-		batch := left[:nextBatch(left)]
+	for left, keys := p.changes, batchKeys; len(left) > 0; {
+		batch := left[:min(keys, nextBatch(left))]
 		response, err := p.write(ctx, batch)
-		if err != nil {
+		known, _ := errors.AsType[rpctypes.EtcdError](err)
+		switch why, refused := refusals[known]; {
+		case refused && len(batch) > 1:
+			keys = len(batch) / 2
+			continue
+		case refused:
+			fmt.Fprintf(out, "%s, and left alone: %q\n", why, batch[0].key)
+		case err != nil:
 			return fmt.Errorf("stopped at %q, with at least %d keys put back: %w. To go on, run it again with --revision %d", batch[0].key, written, err, p.past.Revision())
-		}
-		for i, r := range response.Responses {
-			if !r.GetResponseTxn().GetSucceeded() {
-				fmt.Fprintf(out, "changed meanwhile, and left alone: %q\n", batch[i].key)
-			} else if written++; written == 1 {
-				fmt.Fprintf(out, "To take this back, undo to --revision %d.\n", response.Header.Revision-1)
+		default:
+			for i, r := range response.Responses {
+				if !r.GetResponseTxn().GetSucceeded() {
+					fmt.Fprintf(out, "changed meanwhile, and left alone: %q\n", batch[i].key)
+				} else if written++; written == 1 {
+					fmt.Fprintf(out, "To take this back, undo to --revision %d.\n", response.Header.Revision-1)
+				}
 			}
 		}
-		left = left[len(batch):]
+		left, keys = left[len(batch):], min(2*keys, batchKeys)
 	}
 	fmt.Fprintf(out, "Put back %d keys.\n", written)
 	if skipped := len(p.changes) - written; skipped > 0 {
-		return fmt.Errorf("%d keys were changed meanwhile, and left alone. To put them back too, run it again with --revision %d", skipped, p.past.Revision())
+		return fmt.Errorf("%d keys were left alone. To try them again, run it with --revision %d", skipped, p.past.Revision())
 	}
 	return nil
 }

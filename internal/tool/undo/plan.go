@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -12,6 +13,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/cairn-kv/cairn/internal/format/entry"
 	"github.com/cairn-kv/cairn/internal/kv/store"
@@ -21,7 +24,7 @@ import (
 const (
 	// CallTimeout bounds each call to the cluster. It outlasts any failover.
 	CallTimeout = 30 * time.Second
-	// pageKeys keeps a page of the largest values within what a response may hold.
+	// pageKeys is halved for as long as a node has no room for a page.
 	pageKeys = 500
 )
 
@@ -52,6 +55,7 @@ type Plan struct {
 }
 
 // NewPlan compares the prefix at a moment with the present. It reads every value that it will need, and changes nothing.
+// The client must be bound to the archive's cluster.
 func NewPlan(ctx context.Context, a *archive.Archive, live *clientv3.Client, prefix string, at archive.RestorePoint) (*Plan, error) {
 	v, err := a.ExistingHead(ctx)
 	if err != nil {
@@ -62,8 +66,6 @@ func NewPlan(ctx context.Context, a *archive.Archive, live *clientv3.Client, pre
 	switch {
 	case err != nil:
 		return nil, err
-	case now.Header.ClusterId != v.Cluster:
-		return nil, fmt.Errorf("--bucket holds cluster %x, but --endpoints lead to cluster %x", v.Cluster, now.Header.ClusterId)
 	case at.Revision > now.Header.Revision:
 		return nil, fmt.Errorf("revision %d is in the future: the cluster is at %d", at.Revision, now.Header.Revision)
 	case at.Revision > v.Tip.Revision:
@@ -73,6 +75,9 @@ func NewPlan(ctx context.Context, a *archive.Archive, live *clientv3.Client, pre
 	}
 	if p.past, v, err = a.ConfirmedAt(ctx, at); err != nil {
 		return nil, err
+	}
+	if p.past.Source().Importing() && !at.Time.IsZero() {
+		return nil, errors.New("that time is before the switch from etcd, and etcd records no times: give --revision")
 	}
 	if err := p.compare(ctx, prefix); err != nil {
 		return nil, err
@@ -115,9 +120,12 @@ func (p *Plan) compare(ctx context.Context, prefix string) error {
 			p.changes = append(p.changes, change{key: past[0].Key, past: past[0]})
 		}
 	}
-	for from, more := max(prefix, "\x00"), true; more; {
-		page, err := p.get(ctx, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(pageKeys))
-		if err != nil {
+	for from, limit, more := max(prefix, "\x00"), int64(pageKeys), true; more; {
+		page, err := p.get(ctx, from, clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(limit))
+		if status.Code(err) == codes.ResourceExhausted && limit > 1 {
+			limit /= 2
+			continue
+		} else if err != nil {
 			return err
 		}
 		for _, kv := range page.Kvs {
