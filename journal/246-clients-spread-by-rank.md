@@ -1,4 +1,4 @@
-*From a branch that never landed. Not ported, and to be redone with [245](245-two-connections.md).*
+*From a branch that never landed. Redone as [671](671-clients-spread-and-keep-to-their-zone.md), which keeps its moves at checkpoints.*
 
 # Clients spread by themselves
 

@@ -24,6 +24,7 @@ spec:
         - --endpoints=https://10.0.0.1:2379,https://10.0.0.2:2379,https://10.0.0.3:2379
         # With this, one node is enough to start on.
         - --cluster-id=my-cluster-id
+        # To keep to the nodes of this machine's zone, add --zone as in cairn.yaml.
         - --cacert=/etc/kubernetes/pki/etcd/ca.crt
         - --cert=/etc/kubernetes/pki/etcd/peer.crt
         - --key=/etc/kubernetes/pki/etcd/peer.key
