@@ -188,8 +188,10 @@ func transient(err error) bool {
 
 // foundNoRoom reports whether err is a refusal by one of a node's limits on what its clients hold.
 func foundNoRoom(err error) bool {
-	return status.Code(err) == codes.ResourceExhausted && strings.HasPrefix(status.Convert(err).Message(), "cairn: too many ")
+	return status.Code(err) == codes.ResourceExhausted && strings.HasPrefix(status.Convert(err).Message(), noRoomPrefix)
 }
+
+const noRoomPrefix = "cairn: too many "
 
 // wasAnonymous reports whether such a refusal was of a call without valid credentials.
 func wasAnonymous(err error) bool { return strings.Contains(err.Error(), quota.ErrAnonymous.Error()) }

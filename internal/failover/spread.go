@@ -187,3 +187,9 @@ func (s *stream) followAffinity() {
 		Shed(s)
 	}
 }
+
+// followedInVain reports whether s has just left a node that served it for one that, by this response, has no room for a watch.
+func (s *stream) followedInVain(response any) bool {
+	r, _ := response.(*pb.WatchResponse)
+	return strings.HasPrefix(r.GetCancelReason(), noRoomPrefix) && time.Since(s.followedAt) < followPause
+}

@@ -357,6 +357,9 @@ func (s *stream) receive(m any) error {
 		}
 		if errors.Is(err, errWatchLacksToken) && s.signIn() { // the caller would resume from its last event, which may be compacted
 			err = s.move(err)
+		} else if err != nil && s.followedInVain(m) {
+			s.loop.noteStrain()
+			err = s.move(err)
 		}
 		s.err = err
 	}

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -119,4 +120,26 @@ func TestClientsKeepToTheirZoneLeaveItWithItsNodeAndComeBack(t *testing.T) {
 	}
 	must(t, own.Start())
 	awaitRoamers(t, own, 6, direct, proxied)
+}
+
+func TestAWatchOutlivesAMoveToANodeThatHasNoRoomForIt(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, cluster.Config{Nodes: 2, Zones: []string{"a", "b"}})
+	direct, proxied := newRoamers(t, c, 6, client.Options{Zone: "c", Discover: true})
+	full, err := c.AddNode("--zone", "c", "--max-watches", "4")
+	must(t, err)
+	refused := regexp.MustCompile(`limit_refusals_total\{.*max-watches"\} [1-9]`)
+	must(t, cluster.Await(clustertest.Context(t), "a watch to be refused there", func(ctx context.Context) error {
+		metrics, _ := full.Get(ctx, "/metrics")
+		var revision int64
+		for _, r := range slices.Concat(direct, proxied) {
+			revision, _ = r.beat(t)
+		}
+		if refused.Match(metrics) {
+			return nil
+		}
+		_, err := direct[0].Compact(clustertest.Context(t), revision)
+		must(t, err)
+		return fmt.Errorf("none has been, by revision %d", revision)
+	}))
 }
