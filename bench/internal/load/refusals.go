@@ -10,7 +10,33 @@ import (
 // offeredMax replaces inFlightMax where writes may be refused. It only guards the generator's memory.
 const offeredMax = 600_000
 
-var errRefused = errors.New("the write was refused")
+var (
+	errRefused = errors.New("the write was refused")
+	errInDoubt = errors.New("the write may have been applied")
+)
+
+// judgeFailure returns one of those for the first failure of a write.
+func (g *Generator) judgeFailure(err error) error {
+	if g.Refused(err) {
+		return errRefused
+	}
+	g.failures.Add(1)
+	g.lastFailure.Store(&err)
+	return errInDoubt
+}
+
+// awaitSettling holds a write that is in doubt until the run is over, and then until its turn. The ledger needs its
+// outcome, but if it were repeated at once the load would be many times what is said to be offered.
+func (g *Generator) awaitSettling() (done func()) {
+	<-g.settling
+	return func() { g.settling <- struct{}{} }
+}
+
+func (g *Generator) startSettling() {
+	for range cap(g.settling) {
+		g.settling <- struct{}{}
+	}
+}
 
 func (g *Generator) inFlightMax() int {
 	if g.Refused != nil {

@@ -38,13 +38,17 @@ const (
 	// A busy reader then goes on for as long as it has waited, up to turnMax, while its calls need few goroutines.
 	// Otherwise a node that is short of processors would leave its queue in the sockets, where nothing can refuse it.
 	turnMax = 5 * time.Millisecond
+	// One that has not emptied its socket for behindAfter has turns that are behindFactor times as long, and may start as many times the goroutines.
+	behindAfter  = 250 * time.Millisecond
+	behindFactor = 8
 )
 
 // pacing slows the reader of a connection whose frames cost the node more than they
 // cost its client. TCP then slows the client.
 type pacing struct {
-	rest     time.Duration // that the reader owes
-	turnEnds time.Time
+	rest      time.Duration // that the reader owes
+	turnEnds  time.Time
+	fullSince time.Time // is zero unless the last read has left bytes in the socket
 
 	// A client is a stranger until it has made a call whose account is not anonymous.
 	known  bool
@@ -90,7 +94,7 @@ func (p *pacing) afterFrame(s *Server) error {
 	}
 	defer func() { p.since, p.calls = time.Now(), 0 }()
 	fast := time.Since(p.since) <= time.Second
-	if fast && p.calls >= busyCalls {
+	if fast && p.calls >= busyCalls || p.isBehind() {
 		p.takeTurn(s)
 	} else {
 		runtime.Gosched()
@@ -107,15 +111,31 @@ func (p *pacing) afterFrame(s *Server) error {
 	return nil
 }
 
+// noteRead is told whether the last read has emptied the socket.
+func (p *pacing) noteRead(drained bool) {
+	if drained {
+		p.fullSince = time.Time{}
+	} else if p.fullSince.IsZero() {
+		p.fullSince = time.Now()
+	}
+}
+
+func (p *pacing) isBehind() bool {
+	return p.known && !p.fullSince.IsZero() && time.Since(p.fullSince) > behindAfter
+}
+
 // takeTurn has a busy reader give way, unless its turn still lasts.
 func (p *pacing) takeTurn(s *Server) {
-	began := time.Now()
-	if p.known && began.Before(p.turnEnds) && s.opened.Load()-s.started.Load() < unstartedMax {
+	began, factor := time.Now(), int64(1)
+	if p.isBehind() {
+		factor = behindFactor
+	}
+	if p.known && began.Before(p.turnEnds) && s.opened.Load()-s.started.Load() < factor*unstartedMax {
 		return
 	}
 	s.giveWay()
 	now := time.Now()
-	p.turnEnds = now.Add(min(now.Sub(began), turnMax))
+	p.turnEnds = now.Add(time.Duration(factor) * min(now.Sub(began), turnMax))
 }
 
 // repeatedBytes returns how much larger f's headers are than an honest client's could

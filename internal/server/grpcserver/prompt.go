@@ -78,6 +78,7 @@ type promptCalls struct {
 
 // beforeReading is called when the reader has run out of bytes.
 func (c *conn) beforeReading(drained bool) {
+	c.pacing.noteRead(drained)
 	if c.beginCalls(); drained && c.refused > 0 && c.refused < refusedAtOnce {
 		time.Sleep(refusalPause)
 	}
