@@ -79,6 +79,14 @@ func (c *Channel) Waits() bool {
 	})
 }
 
+// Voterless reports whether a ready node says that writes commit through the bucket.
+func (c *Channel) Voterless() bool {
+	p := c.pool.(*pool)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.nodes, func(n *node) bool { return n.ready() && n.link.view.Voterless })
+}
+
 // Close fails every call.
 func (c *Channel) Close() {
 	c.pool.Close()

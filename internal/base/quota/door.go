@@ -19,6 +19,10 @@ import (
 //
 // The zero Door is wide open. It is safe for concurrent use.
 type Door struct {
+	// Voterless, if not nil, reports whether each commit waits for the bucket. The door is then wide open: a long queue only shows that
+	// a put is slow, and a put takes all that waits. So a limit would lower the rate, and that the limit. The backlog bounds the queue.
+	Voterless func() bool
+
 	underWay atomic.Int64
 	limit    atomic.Int64 // on underWay, or 0 while the door is wide open
 	answered atomic.Int64 // since the last look
@@ -115,6 +119,9 @@ func (d *Door) look(stopped bool, commitTook time.Duration) {
 			d.trialAt = d.looks + trialLooks + rand.N(trialLooks)
 		}
 		d.opensAt = d.looks + calmLooks
+	}
+	if d.Voterless != nil && d.Voterless() {
+		d.opensAt = 0
 	}
 	switch {
 	case d.looks < d.trialAt:

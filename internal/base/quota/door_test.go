@@ -64,3 +64,20 @@ func TestADoorKeepsAnOverloadedClusterBusyAndItsQueueShortAndOpensAfterwards(t *
 		}
 	}
 }
+
+func TestADoorIsOpenWhileCommitsWaitForTheBucket(t *testing.T) {
+	voterless := false
+	d := &Door{Voterless: func() bool { return voterless }}
+	if _, refused := (stretch{looks: 100, offered: 2000, capacity: 1000}).play(d); refused == 0 {
+		t.Fatal("an overload has not narrowed the door")
+	}
+	voterless = true
+	d.look(false, 0)
+	for put := range 10 { // each takes four seconds, and commits what had come before it
+		waiting := int(d.underWay.Load())
+		if _, refused := (stretch{looks: 40, offered: 300, commitTook: 4 * time.Second}).play(d); refused > 0 {
+			t.Fatalf("%d writes were refused during put %d", refused, put)
+		}
+		stretch{looks: 1, capacity: waiting, commitTook: 4 * time.Second}.play(d)
+	}
+}

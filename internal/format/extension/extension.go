@@ -52,6 +52,8 @@ type View struct {
 	Zone string `json:"zone,omitempty"`
 	// Learner says that the node has no vote.
 	Learner bool `json:"learner,omitempty"`
+	// Voterless says that no node has one, so that writes commit through the bucket.
+	Voterless bool `json:"voterless,omitempty"`
 	// ReadOnly says that the node only follows the bucket, so that none of its reads is linearizable.
 	ReadOnly bool `json:"readOnly,omitempty"`
 	// Ready says that the node has a leader and fresh data, and is not stopping.

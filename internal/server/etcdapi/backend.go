@@ -88,6 +88,8 @@ type Cluster struct {
 	Ready bool
 	// LacksVoter says that Members leaves out a voter, whose addresses this node has yet to learn.
 	LacksVoter bool
+	// Voterless says that the head names no voters, so that writes commit through the bucket.
+	Voterless bool
 	// CommitTook is how long the last entry that this node saw committed had waited for that.
 	CommitTook time.Duration
 	// Changed is closed once there is a Cluster that Differs. It is nil if there never will be.
@@ -110,7 +112,7 @@ func (c Cluster) Differs(next Cluster) bool {
 		return a.ID == b.ID && a.ClientURL == b.ClientURL && a.Silent == b.Silent && a.Learner == b.Learner
 	}
 	return c.ID != next.ID || c.Recovered != next.Recovered || c.Leader != next.Leader || c.Identity != next.Identity ||
-		c.Epoch != next.Epoch || c.Ready != next.Ready || !slices.EqualFunc(c.Members, next.Members, same)
+		c.Epoch != next.Epoch || c.Ready != next.Ready || c.Voterless != next.Voterless || !slices.EqualFunc(c.Members, next.Members, same)
 }
 
 // MemberID returns the id, never 0, that clients know the named node by.

@@ -13,6 +13,7 @@ import (
 )
 
 func (s *Server) tendDoor() {
+	s.door.Voterless = func() bool { return s.backend.Cluster().Voterless }
 	s.door.Tend(s.running, s.options.Logger, func() (bool, time.Duration) {
 		_, stopped := s.options.Trouble()
 		c := s.backend.Cluster()

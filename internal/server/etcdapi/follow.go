@@ -144,7 +144,7 @@ func (s *Frontend) hasSubscribers() bool {
 func (s *Server) view() (*extension.View, <-chan struct{}) {
 	c := s.backend.Cluster()
 	v := &extension.View{Cluster: c.ID, Self: c.Self, Leader: c.Leader, Epoch: uint64(c.Epoch), Ready: c.Ready && !s.stale.Load()}
-	v.Recovered, v.Identity, v.ReadOnly = uint64(c.Recovered), c.Identity, c.ReadOnly
+	v.Recovered, v.Identity, v.ReadOnly, v.Voterless = uint64(c.Recovered), c.Identity, c.ReadOnly, c.Voterless
 	for _, m := range c.Members {
 		v.Members = append(v.Members, extension.Member{ID: m.ID, ClientURL: m.ClientURL, Silent: m.Silent})
 		v.Learner = v.Learner || m.ID == c.Self && m.Learner

@@ -51,5 +51,6 @@ func (d *door) leave(own *atomic.Int32, answered bool) {
 }
 
 func (p *Proxy) tendDoor() {
+	p.door.Voterless = p.cluster.Voterless
 	p.door.Tend(p.running, p.monitor.logger, func() (bool, time.Duration) { return p.cluster.Waits(), nodeTime })
 }
