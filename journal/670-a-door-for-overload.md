@@ -40,6 +40,7 @@ The last row has two changes, and we did not separate them. [The figures](../doc
   The client's window updates stood behind it, and 10,000 responses waited for them.
 - That etcd's 5,000 would do as the least limit. Three nodes then hold a second of work, and compares go stale. But under a lower one, a closed loop that repeats what is refused keeps the door narrow for ever. Hence the trials.
 - That the nodes' doors would protect a proxy. One that was short of processors queued until nothing was in time, and the nodes were idle.
+- That allowing for the time of a commit would cover a cluster without voters. A second reader gave a lone node 3,000 writes a second and puts of 2 s, and the door refused 83%. It now stays open without voters.
 - That repeats need no bound. A proxy makes one of every write that takes 2 s.
 
 ## A leader killed at 100,000 writes a second

@@ -40,3 +40,16 @@ The rule for the minute after a loss held. With a `--leader-timeout` of 300 ms, 
 **X6, tried again.** To see the most that leaving nodes more cheaply could gain, the marked test was run once with a pool that never probes, and leaves a node only when its connection breaks. It carried the load before the death,
 11,923 writes in 8 s where the unchanged pool made 194, and yet it did not recover: 59 to 2,258 in each later window, where 12,000 are due. The unchanged pool made 266 to 13,458. The machine was overloaded by other work,
 and there was no run with stock clients, so this shows little. It suggests that departures are not the whole cause, and that repeats and new connections should be looked at next. Nothing was changed.
+
+**X6, a third time.** The death itself no longer shows: in all eight runs with the package, the first two windows after it had over 10,000 of the 12,000 writes that are due. What fails is a later window, about every 24 s. That is a garbage collection.
+Each node has a seventh of a core. With stock clients it has time to spare, and collects 130 MB in 0.2 to 0.9 s. With the package it has none, and 200 MB take 2 to 2.8 s, much of it in assists. That is longer than a write's first copy is given.
+
+| client | runs that passed | the worst window of each |
+|---|---|---|
+| stock | 1 of 1 | 11,832 |
+| the package, which did not yet [spread](671-clients-spread-and-keep-to-their-zone.md), or with that turned off | 2 of 2 | 11,637 and 10,315 |
+| the package as it is | 0 of 5 | 6,953, 3,165, 8,241, 70 and 3,099 |
+| with watches that follow six times as slowly; not kept | 0 of 1 | 5,247 |
+
+So spreading seems to cost these nodes their last margin, perhaps because three of them batch less than two on the one core. The machine was busy, and the runs are few. The test is unchanged, and still marked.
+Next to try: serve `Follow` without a goroutine for each client, since stacks and streams are what the package adds to the heap.
