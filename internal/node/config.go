@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -83,6 +84,18 @@ func isEtcds(dataDir string) bool {
 	return err == nil
 }
 
+// isBucket reports whether a URL names that very directory. The log would hold the lock that the bucket's puts need.
+func isBucket(dataDir, bucketURL string) bool {
+	u, err := url.Parse(bucketURL)
+	if err != nil || u.Scheme != "file" {
+		return false
+	}
+	dir, _ := filepath.Abs(dataDir)
+	one, _ := os.Stat(dir)
+	other, _ := os.Stat(u.Path)
+	return dir == filepath.Clean(u.Path) || os.SameFile(one, other)
+}
+
 func (c *Config) validate() error {
 	p := &c.Protocol
 	switch {
@@ -94,6 +107,8 @@ func (c *Config) validate() error {
 		return errors.New("--data-dir is required")
 	case c.DataDir != "" && isEtcds(c.DataDir):
 		return fmt.Errorf("--data-dir %s is etcd's, which Cairn cannot read: bring its keys over with `cairn import`, and give another directory", c.DataDir)
+	case c.DataDir != "" && isBucket(c.DataDir, c.Bucket):
+		return fmt.Errorf("--data-dir %s is the bucket's own directory: give another", c.DataDir)
 	case p.Replicas < 1 || p.Replicas > head.ReplicasMax:
 		return fmt.Errorf("--replicas %d: must be from 1 to %d", p.Replicas, head.ReplicasMax)
 	case p.ConfirmFromDisk && (p.Replicas != 1 || c.ReadOnly):

@@ -198,6 +198,19 @@ func TestEtcdsDataDirectoryIsRefused(t *testing.T) {
 	}
 }
 
+func TestTheBucketsOwnDirectoryIsRefusedAsTheDataDirectory(t *testing.T) {
+	dir, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	if err := os.Symlink(dir, link); err != nil {
+		t.Fatal(err)
+	}
+	for dataDir, refused := range map[string]bool{dir + "/": true, link: true, dir + "/node": false, filepath.Dir(dir): false} {
+		c := Config{Name: "only", Bucket: "file://" + dir, DataDir: dataDir, Protocol: protocol.DefaultConfig()}
+		if err := c.validate(); refused != (err != nil && strings.Contains(err.Error(), "the bucket's own")) {
+			t.Errorf("--data-dir %s with --bucket %s: %v", dataDir, c.Bucket, err)
+		}
+	}
+}
+
 func initCluster(t *testing.T, p *deps) {
 	if _, err := archive.New(p.bucket, archive.Options{}).Init(t.Context(), p.Protocol.Bootstrap(1, 0)); err != nil {
 		t.Fatal(err)
