@@ -78,6 +78,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [521](521-request-ids-at-a-high-rate.md) Request ids are remembered for 30 s at any rate
 - [522](522-the-collector-at-a-high-rate.md) The collector and the heap at a high rate
 - [523](523-what-bounds-the-rate.md) What bounds the rate of small writes
+- [630](630-a-shorter-step.md) A shorter step, and what still bounds small writes
 
 ## The archive, and memory
 
