@@ -193,6 +193,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [720](720-a-second-copy.md) A second copy that is only ever added to
 - [721](721-undoing-a-mistake.md) Undoing a mistake from the bucket
 - [733](733-breaking-backup-undo-and-the-live-import.md) Breaking the backup, undo and the live import
+- [735](735-breaking-the-default-path.md) Breaking what changed on the default path
 - [621](621-closer-to-http2.md) Closer to HTTP/2 and gRPC
 - [465](465-a-short-manual.md) A short manual, apart from the records
 - [80](80-recovery.md) How `cairn recover` gets the surviving logs, and what running nodes do about it
