@@ -1,3 +1,5 @@
+*Between named zones, [690](690-bytes-between-zones.md) replaces s2.*
+
 # What goes between nodes
 
 At peak the nodes send each other 36 MB a second. Between AWS's zones a GB costs $0.01 to leave and $0.01 to arrive, so

@@ -1,4 +1,4 @@
-*From a branch that never landed. Not ported. Its test that the accounts add up to the heap is still wanted.*
+*From a branch that never landed. Only its test that the accounts add up to the heap was ported: see [692](692-memory-follows-the-data.md).*
 
 # One memory monitor
 

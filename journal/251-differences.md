@@ -1,4 +1,4 @@
-*From a branch that never landed. Not ported. It is where work on the bytes between zones should start.*
+*From a branch that never landed. Not ported. [690](690-bytes-between-zones.md) halves the bytes without differences.*
 
 # Differences
 

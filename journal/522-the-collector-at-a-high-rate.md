@@ -1,3 +1,5 @@
+*[692](692-memory-follows-the-data.md) takes the room for garbage away again. Huge pages stay.*
+
 # The collector and the heap at a high rate
 
 Decision: a busy node's garbage gets room for ten seconds, a large heap is in huge pages, and those are touched ahead of use. 2027-01-08. Stands.

@@ -15,6 +15,8 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [05](05-tails-in-the-head.md) Small tails inside the head
 - [06](06-synced-or-in-memory.md) A synced log, or a quorum in memory
 - [07](07-bytes-between-nodes.md) What goes between nodes
+- [690](690-bytes-between-zones.md) Half the bytes between zones
+- [691](691-inlets.md) An entry crosses into a zone once
 - [08](08-our-own-transport.md) gRPC's server side, written again
 - [09](09-the-deathwatch.md) Half of a failover was still the kernel
 - [102](102-the-permits-length.md) The permit's length: a constant, and stalls that cost a round trip
@@ -77,6 +79,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [520](520-updates-off-the-tree.md) An update copies no path of the tree
 - [521](521-request-ids-at-a-high-rate.md) Request ids are remembered for 30 s at any rate
 - [522](522-the-collector-at-a-high-rate.md) The collector and the heap at a high rate
+- [692](692-memory-follows-the-data.md) Memory follows the data
 - [523](523-what-bounds-the-rate.md) What bounds the rate of small writes
 - [630](630-a-shorter-step.md) A shorter step, and what still bounds small writes
 

@@ -15,8 +15,8 @@ import (
 	"github.com/cairn-kv/cairn/test/cluster/clustertest"
 )
 
-// uncountedMebibytesMax is for what has a small bound: 16 MiB each for the packed parcels and for the index's
-// batch, and the buffers of the local log, of peers and of the runtime. Estimates may also be an eighth too low.
+// uncountedMebibytesMax is for what has a small bound: 16 MiB of parcels and their packed
+// copies, and the buffers of the local log, of peers and of the runtime. Estimates may also be an eighth too low.
 const uncountedMebibytesMax = 56
 
 var memoryMetric = regexp.MustCompile(`(?m)^(?:cairn_memory_used_bytes\{part="(\w+)"\}|go_gc_heap_live_bytes|go_memstats_stack_inuse_bytes) (\S+)$`)
