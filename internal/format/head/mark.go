@@ -39,12 +39,17 @@ type Mark struct {
 	Tip     entry.Position `json:"tip"`
 	Written int64          `json:"written,omitempty"`
 	Lapses  uint64         `json:"lapses,omitempty"`
+	// LastTurn is the last epoch of the head's award, if it has one.
+	LastTurn entry.Epoch `json:"last_turn,omitempty"`
 }
 
 // Mark returns h's mark.
 func (h *Head) Mark() Mark {
-	return Mark{Cluster: h.Cluster, Counter: h.Counter, Epoch: h.Epoch, Holder: h.Holder, Lease: h.Lease, Tip: h.Tip, Written: h.Written, Lapses: h.Lapses}
+	return Mark{Cluster: h.Cluster, Counter: h.Counter, Epoch: h.Epoch, Holder: h.Holder, Lease: h.Lease, Tip: h.Tip, Written: h.Written, Lapses: h.Lapses, LastTurn: h.Award.Last}
 }
+
+// Awards reports whether an heir may have led epoch while the marked head was the newest.
+func (k Mark) Awards(epoch entry.Epoch) bool { return k.Epoch < epoch && epoch <= k.LastTurn }
 
 // Check returns a Loss unless h can be the marked head or a later one. The read
 // of h must have begun after the marked head was written. Otherwise h may be older
@@ -62,7 +67,7 @@ func (k Mark) Check(h *Head) error {
 	case h.Recovered > k.Epoch:
 		return nil // a recovery may give up anything that came before it
 	}
-	k.Written, k.Lapses = h.Written, h.Lapses // which tell no two other heads apart
+	k.Written, k.Lapses, k.LastTurn = h.Written, h.Lapses, h.Award.Last // which tell no two other heads apart
 	if k.Counter == 0 && h.Spans(k.Epoch) {
 		k.Epoch = h.Epoch // a log may have an heir's entries before any head tells of that heir
 	}

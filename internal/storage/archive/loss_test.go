@@ -445,6 +445,18 @@ func TestARebuildDoesNotChooseBetweenTheBucketsBranchAndACopys(t *testing.T) {
 			l.saveLog(fork, nil)
 			l.save(onCopy.savedLog("x", fork, nil))
 		},
+		"a saved log against that of an heir on the copy": func(l, onCopy *leader, fork entry.Index) {
+			l.append(entry.Body{})
+			l.saveLog(fork, nil)
+			l.putRecord()
+			onCopy.head.MakeAward()
+			seen := onCopy.head.Mark()
+			onCopy.takeOver()
+			onCopy.write()
+			log, entries := onCopy.savedLog("x", fork, nil)
+			log.Seen = seen
+			l.save(log, entries)
+		},
 		"chunks against a record": func(l, onCopy *leader, _ entry.Index) {
 			l.run(1, 3)
 			l.putRecord()

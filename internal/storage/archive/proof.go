@@ -23,7 +23,8 @@ import (
 //     operator is told all the same, since chunks that were copied in look no different.
 //
 // A saved log alone does not show that an epoch was won here, since its disk may have
-// run on a copy of the bucket. A head, a node's record or a leader's chunk does.
+// run on a copy of the bucket. A head, a node's record or a leader's chunk does. So does an
+// award by a leader of this bucket, since only its running voters can take those epochs.
 
 // ErrBranched says that a head cannot be rebuilt without an operator's choice.
 var ErrBranched = errors.New("the bucket holds two branches of the history, and either may have confirmed writes")
@@ -51,6 +52,10 @@ func (b *rebuilder) traces(e evidence, objects []dataObject) (traces []Trace, wo
 	}
 	for _, l := range b.Logs {
 		traces = append(traces, Trace{savedLogName(l), l.Last, l.Last.Epoch, false})
+		sawLeader := func(n head.Node) bool { return n.Seen.Epoch == l.Seen.Epoch && n.Seen.Holder == l.Seen.Holder }
+		if l.Seen.Awards(l.Last.Epoch) && slices.ContainsFunc(e.records, sawLeader) {
+			won = max(won, l.Last.Epoch)
+		}
 	}
 	for end, c := range b.endingAt {
 		traces = append(traces, Trace{ChunkName(c), end, end.Epoch, false})
