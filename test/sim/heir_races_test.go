@@ -1,6 +1,12 @@
 package sim
 
-import "testing"
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cairn-kv/cairn/test/known"
+)
 
 // These are the races of the line of succession that seeds seldom reach. The checks are those made in every run.
 
@@ -83,6 +89,63 @@ func TestTwoHeirsOnASlowLinkDoNotUseUpTheTurns(t *testing.T) {
 		w.expect(w.turnsTaken > 0, "one of them has taken its turn")
 		w.awaitService(3*second, rest...)
 		heal()
+		restart()
+	})
+}
+
+// sealInVain has a voter seal for an heir. Its answer is lost, and that heir hears the leader again.
+func (w *world) sealInVain() {
+	leader := w.holder()
+	rest := w.others(leader)
+	there, back := w.path(rest[0], rest[1]), w.path(rest[1], rest[0])
+	there.delay, back.delay = 50*ms, 50*ms
+	speak, meet := muteness(w, leader), func() {}
+	w.ambush[sealing], w.lastMax = 1, second
+	w.kinds = []fault{func(*world, *node) func() {
+		w.kinds, meet = nil, w.partition(rest[:1], rest[1:])
+		return func() {}
+	}}
+	w.finely("a voter has sealed", func() bool { return w.kinds == nil })
+	speak()
+	w.runFor(second)
+	there.delay, back.delay = 0, 0
+	meet()
+}
+
+func TestAVoterThatSealedForAnHeirWhoNeverCameIsBroughtBackInAnOutage(t *testing.T) {
+	tellOfHeirs(t, linePlan(), always, func(w *world) {
+		heal := bucketOutage(w, nil)
+		w.runFor(w.config.Lease) // so that the leader keeps its voters, and the line open
+		w.sealInVain()
+		w.awaitService(3*w.config.BucketTimeout, w.nodes...) // it may have sealed the next turn too
+		heal()
+	})
+}
+
+// The leader sets out to drop that voter, by a put that stays in doubt. So the line is shut, and only a bid can bring it back.
+func TestAVoterThatSealsInVainAsAnOutageBeginsIsBroughtBack(t *testing.T) {
+	known.SlowBug(t, "H37", "does not serve")
+	tellOfHeirs(t, linePlan(), always, func(w *world) {
+		heal := bucketOutage(w, nil)
+		w.sealInVain()
+		w.awaitService(mendLimit, w.nodes...)
+		heal()
+	})
+}
+
+// An heir can tell a voter the time that is left only once it has heard from that voter.
+func TestTheOutageLeaseOutlastsAnHeirThatFailsBeforeItIsAnswered(t *testing.T) {
+	p := outagePlan(5, time.Hour)
+	p.config.Replicas, p.linkLatency = 5, 5*ms
+	tellOfHeirs(t, p, always, func(w *world) {
+		old, heal := w.holder(), bucketOutage(w, nil)
+		restart := kill(w, old)
+		w.finely("there is an heir", func() bool { return w.turnsTaken > 0 })
+		first := w.heir
+		resume := pause(w, first)
+		w.awaitService(3*second, slices.DeleteFunc(w.others(old), func(n *node) bool { return n == first })...)
+		heal()
+		resume()
 		restart()
 	})
 }

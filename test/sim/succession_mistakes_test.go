@@ -40,6 +40,10 @@ var successionMistakes = []mistake{
 		{"replication/protocol/heir.go", "quorumAt: m.line.QuorumAt", "quorumAt: m.now"}}},
 	{name: "an heir that has lost its turn asks for the next at once", story: "TestTwoHeirsOnASlowLink", edits: []edit{
 		{"replication/protocol/leaderless.go", ", v.yieldUntil)", ")"}}},
+	{name: "a voter forgets the outage lease at an heir's first word", story: "TestTheOutageLeaseOutlastsAnHeir", edits: []edit{
+		{"replication/protocol/heir.go", "line.Until == 0", "false"}}},
+	{name: "a bound leader leaves a sealed voter out until the bucket is back", story: "TestAVoterThatSealedForAnHeirWho", edits: []edit{
+		{"replication/protocol/outage.go", "l.succession.shutProbe == 0", "false"}}},
 	{name: "a bound leader waits for its voters for ever", story: "TestAnOpenLineStopsALeader", edits: []edit{
 		{"replication/protocol/stepdown.go", "if l.stranded() {", "if false {"}}},
 }

@@ -14,7 +14,11 @@ type heardLine struct {
 
 func (m *Machine) hearLine(a *Append) {
 	if a.Epoch > m.line.epoch || a.Probe >= m.line.probe {
-		m.line = heardLine{a.Line, a.Epoch, a.Probe}
+		line := a.Line
+		if line.Award == m.line.Award && line.Until == 0 {
+			line = m.line.Line // an heir has yet to hear this node's clock, so its predecessor's times stand
+		}
+		m.line = heardLine{line, a.Epoch, a.Probe}
 	}
 }
 

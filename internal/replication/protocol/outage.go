@@ -92,6 +92,9 @@ func (l *leader) outlastsSeal() bool {
 	if l.bound() && l.succession.excludes {
 		return true // that node would refuse an heir too, so the line is shut first
 	}
+	if l.bound() && l.succession.shutProbe == 0 && l.lineObstacle() == "" {
+		return false // an heir needs no put
+	}
 	return l.outageLeaseLeft() > 0 && l.renewedAt() < l.sealMet && l.putsFail()
 }
 
