@@ -101,6 +101,6 @@ The line costs 545 lines of the product, comments included, and 1043 of tests.
 
 ## What it leaves
 
-- If the head is lost while an heir has yet to claim it, and the old leader saves a log with a tail that was never confirmed, `cairn recover` sees two branches and asks the operator to choose. It does not know of the award.
+- If the head is lost while an heir has yet to claim it, and the old leader saves a log with a tail that was never confirmed, `cairn recover` sees two branches and asks the operator to choose. It does not know of the award. [737](737-a-check-of-the-line.md) mended that.
 - Leaders that keep stalling can use up the turns within one outage, where with the setting off the first would have stayed.
 - `embed` has no field for the setting.

@@ -30,6 +30,7 @@ things are now, see [the architecture](../docs/design/architecture.md). To read 
 - [662](662-a-page-of-a-list.md) A page of a list is loaded on several cores, into memory that is used again
 - [700](700-the-line-of-succession.md) The line of succession: a failover without the bucket
 - [701](701-trusting-disks.md) Trusting disks, and a restart in an outage
+- [737](737-a-check-of-the-line.md) A second reader's check of the line of succession
 
 ## Clients, and a machine that dies
 
