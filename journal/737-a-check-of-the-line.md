@@ -31,6 +31,7 @@ The last two stories began as one, which still failed after the fix. We split it
 ## Gaps with five nodes
 
 We did not reproduce those of 0.54 and 1.3 s. In 180 simulated deaths of a silent leader, with and without zones, and with links of up to 15 ms, none reached 0.5 s.
+With five real processes in zones, 18 leaders in a row were paused within one outage, under light load. A write sent at each pause took 0.20 to 0.22 s, and all were kept. So we suspect the busy machine.
 
 One way to a longer gap did show. A voter times a leader's silence only once that leader has called it a voter, which a new one does when its peers have answered, or after a second.
 An heir that was paused before any answer cost 1.9 s. The code is the same for the winner of a bid, so we left it.
