@@ -77,13 +77,14 @@ func (t *turn) killAllRotLog() {
 
 // rebuildHead crashes all nodes, and copies the bucket and a majority of the disks, of which one has the last writes.
 // When the run is over it loses the copy's head, and does what docs/operate/recovery.md says.
-func (t *turn) rebuildHead(rollBack bool) {
+func (t *turn) rebuildHead(rollBack bool, prepare func()) {
 	name := fmt.Sprint("estate", len(t.afterwards), "-rebuilt")
 	if rollBack {
 		t.must(t.bucket.snapshot(t.object("head"), t.disk(name+"-head")))
 		t.wait(5 * time.Second) // for newer ones, of which the slow bucket may take none
 	}
-	kept := t.followers[:len(t.bareQuorum())+1]
+	prepare()
+	kept := t.followers[:t.Profile.Nodes/2+1]
 	t.kill(t.all()...)
 	heir := &h.Heir{T: h.Now(), Name: name, Whole: true}
 	t.must(t.bucket.snapshot(t.disk("bucket"), t.disk(name)))

@@ -69,11 +69,16 @@ func (t *turn) destroyLeaderForHeir() {
 	t.serve(t.followers, func() { t.wait(outage) })
 }
 
-// loseUnclaimedHeir crashes every node under an heir of which the bucket has not heard, and takes that heir's disk.
-func (t *turn) loseUnclaimedHeir() {
+// leaveUnclaimedHeir has writes confirmed by an heir of which neither the bucket nor the leader has heard.
+func (t *turn) leaveUnclaimedHeir() {
 	t.openLine()
 	t.isolate(t.leader)
 	t.serve(t.followers, func() { t.wait(outage) })
+}
+
+// loseUnclaimedHeir crashes every node under such an heir, and takes its disk.
+func (t *turn) loseUnclaimedHeir() {
+	t.leaveUnclaimedHeir()
 	heir := t.rec.Leader()
 	if t.kill(t.all()...); heir >= 0 {
 		t.Detail += fmt.Sprint(", wiped ", heir)
