@@ -294,6 +294,8 @@ Each is true of the commits that it names.
 - [2027-01-06](run-2027-01-06-last-checks.md) The last checks of 2027-01-06
 - [2027-01-06](run-2027-01-06-later-checks.md) The later checks of 2027-01-06
 - [2027-01-06](run-2027-01-06-what-the-fixes-cost.md) What the fixes cost, 6 January 2027
+- [730](730-checking-succession-zones-and-overload.md) The promise check, with succession, inlets and overload
+- [731](731-a-second-reading-of-changed-tests.md) A second reading of the tests that changed
 
 ## Removing faults by design
 
