@@ -37,6 +37,8 @@ Other work shared the machine, at a load of 30 to 470 on 32 cores. The disks wer
 | 9cfee4b4 | 7321 to 7323, 7325 | `plan short`, `disasters`, `succession`, `more` | passed |
 | | 7324 | `--shared`, beside `bench load`, through a killed leader | **failed** |
 | | 7326 | `bench heartbeats --rate 100000 --kill`, which has its own audit | passed; it reached 54,000 to 84,000 a second, and the longest gap was 0.18 s |
+| | 7327, 7329 | `plan strain`, `plan zones` | passed |
+| | 7328 | the brief's three failures, at 2,500 writes a second in zones | passed; porcupine gave up on four registers |
 
 - **7301** broke `lost-head`. The leader that was cut off put the head once more, and confirmed nothing by it. That is one of the [known issues](../docs/known-issues.md) R1.
 - **7319** broke `recovery`, by our mistake: the benchmark stopped its cluster before the recorder's closing write. So `run` now has `--shared`, and keeps the cluster itself.
