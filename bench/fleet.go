@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log"
 	"time"
 
@@ -19,7 +21,8 @@ const bucketLogInterval = 2 * time.Second
 type fleet struct {
 	options
 	shift
-	systems []string
+	systems     []string
+	connections int
 }
 
 func fleetCommand() *cobra.Command {
@@ -30,12 +33,17 @@ func fleetCommand() *cobra.Command {
 	f.addFlags(flags)
 	f.load.StockClient, flags.Lookup("stock-client").DefValue = false, "false"
 	flags.StringSliceVar(&f.systems, "systems", []string{system.Cairn}, "what to measure, in order; a name may be repeated")
+	flags.IntVar(&f.connections, "watch-connections", 0, "how many connections the watchers share (default 3,000 times --audience)")
 	return cmd
 }
 
 func (f *fleet) run(ctx context.Context) error {
-	if f.duration <= 0 || len(f.systems) == 0 {
-		return errors.New("--duration must be positive, and --systems must name one")
+	if f.duration <= 0 || f.connections < 0 || len(f.systems) == 0 {
+		return errors.New("--duration and --watch-connections must be positive, and --systems must name one")
+	}
+	f.connections = cmp.Or(f.connections, f.load.Fleet.Connections())
+	if err := load.CheckOpenFiles(f.connections); err != nil {
+		return fmt.Errorf("%w; give fewer --watch-connections", err)
 	}
 	if err := checkChoices("systems", f.systems, []string{system.Cairn, system.Etcd, system.Relay}); err != nil {
 		return err
@@ -56,7 +64,7 @@ func (f *fleet) run(ctx context.Context) error {
 }
 
 func (f *fleet) measure(ctx context.Context, s *system.System, g *load.Generator) error {
-	if err := f.attach(g, g.Fleet.Watches(), g.Fleet.Connections()); err != nil {
+	if err := f.attach(g, g.Fleet.Watches(), f.connections); err != nil {
 		return err
 	}
 	shift := f.shift

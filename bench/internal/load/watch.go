@@ -114,7 +114,12 @@ func (a *Audience) Join() {
 	g := a.g
 	g.mu.Lock()
 	g.audiences = append(g.audiences, a)
+	connections := len(g.conns)
+	for _, each := range g.audiences {
+		connections += len(each.links)
+	}
 	g.mu.Unlock()
+	g.check(CheckOpenFiles(connections))
 	if len(a.links) > g.Fleet.Connections()/2 {
 		g.fitProcessors(bulkRate)
 	}
